@@ -1,0 +1,1 @@
+//! Judges the promises from a flight record.

@@ -1,0 +1,73 @@
+//! A law as the protocol and the checker see it: a pure function over opaque state bytes.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Samples, Setpoints, Values};
+
+/// The largest serialized state that a law may have.
+pub const MAX_STATE_BYTES: usize = 64 * 1024;
+
+/// One named quantity of a sample or an output, with its valid range.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Field {
+    pub name: String,
+    pub min: f32,
+    pub max: f32,
+}
+
+/// What the rest of the system must know about a law.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LawDescription {
+    pub name: String,
+    pub version: u32,
+    pub sensor_fields: Vec<Field>,
+    pub output_fields: Vec<Field>,
+    /// The output that `actuator:surfaces` holds in the safe state.
+    pub safe_output: Values,
+    /// The setpoints before any command.
+    pub initial_setpoints: Setpoints,
+}
+
+/// The verdict of sensor selection for one frame. Bit N of each mask stands for `sensor:N`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct SensorFlags {
+    /// The samples that took part in the selection.
+    pub used: u8,
+    /// The samples with a NaN, an infinity, a value out of range or a wrong field count.
+    pub invalid: u8,
+    /// The sensors whose values stay constant while the others' change.
+    pub frozen: u8,
+}
+
+/// The result of one frame.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Step {
+    pub output: Values,
+    pub sensor_flags: SensorFlags,
+}
+
+/// Why a law produced no output for a frame.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum LawError {
+    #[error("no sensor delivered a valid sample")]
+    NoValidSample,
+    #[error("the law failed: {0}")]
+    Failed(String),
+}
+
+/// A control law, with sensor selection, behind serialized state. Equal arguments must give equal bits.
+pub trait Law: Send + Sync {
+    fn get_description(&self) -> &LawDescription;
+
+    /// Returns the state from which the law continues smoothly after `last_output`.
+    fn initialize_state(&self, last_output: &Values, setpoints: &Setpoints) -> Result<Vec<u8>, LawError>;
+
+    /// Computes one frame, and replaces the contents of `next_state`.
+    fn compute_step(
+        &self,
+        state: &[u8],
+        samples: &Samples,
+        setpoints: &Setpoints,
+        next_state: &mut Vec<u8>,
+    ) -> Result<Step, LawError>;
+}

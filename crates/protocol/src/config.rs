@@ -1,0 +1,90 @@
+//! What a process is given when it starts.
+
+use gerrow_record::{FRAME_NS, Frame};
+use serde::{Deserialize, Serialize};
+
+use crate::keys::KeyRing;
+
+/// Identifies one start of one process. It is drawn at random and never stored.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct BootId(pub [u8; 8]);
+
+/// Hashes of what all of an aircraft's processes must have in common. A peer that differs is refused.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Fingerprint {
+    pub build: [u8; 4],
+    pub law: [u8; 4],
+    pub configuration: [u8; 4],
+}
+
+#[derive(Clone, Debug)]
+pub struct NodeConfig {
+    pub keys: KeyRing,
+    pub fingerprint: Fingerprint,
+    pub tuning: Tuning,
+    pub boot: BootId,
+    pub pid: u32,
+    /// The first guess at frame time minus local time; see [`guess_clock_offset_ns`].
+    pub clock_offset_ns: i64,
+    /// The entries of the process's file, oldest first.
+    pub stored_entries: Vec<Vec<u8>>,
+    /// `actuator:surfaces` only: the last frame that its flight record shows as applied or missed.
+    pub last_recorded_frame: Option<Frame>,
+}
+
+/// Returns the first guess at frame time minus local time: the wall clock, delayed by the aircraft's phase so that
+/// the fleet's frames are spread over the 20 ms. Clock synchronization corrects a wrong guess.
+pub fn guess_clock_offset_ns(wall_minus_local_ns: i64, aircraft: u32, aircraft_count: u32) -> i64 {
+    wall_minus_local_ns - FRAME_NS * i64::from(aircraft) / i64::from(aircraft_count.max(1))
+}
+
+/// The message pattern of a frame's first attempt. No setting affects a promise, and a repair always uses every path.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Tuning {
+    /// How many channels each sensor sends to, 1 to 3. The others get the sample in the exchange.
+    pub sample_receivers: u8,
+    /// How many peers each channel sends its exchange to, 1 or 2.
+    pub exchange_receivers: u8,
+    /// Vote only after a peer has reported the same inputs.
+    pub agree_before_computing: bool,
+    /// Send first votes to the standby controller too.
+    pub vote_to_standby: bool,
+    /// Confirm every frame to the channels, not only a repaired one.
+    pub confirm_to_channels: bool,
+    /// Send what normally can't change the outcome on the background lane.
+    pub use_background_lane: bool,
+    /// Send each delivery twice.
+    pub duplicate_deliveries: bool,
+    /// Authenticate votes with Ed25519 signatures in place of MACs.
+    pub sign_votes: bool,
+}
+
+impl Default for Tuning {
+    fn default() -> Self {
+        Self {
+            sample_receivers: 3,
+            exchange_receivers: 2,
+            agree_before_computing: true,
+            vote_to_standby: true,
+            confirm_to_channels: true,
+            use_background_lane: false,
+            duplicate_deliveries: false,
+            sign_votes: false,
+        }
+    }
+}
+
+impl Tuning {
+    /// Checks the ranges, and that every channel can get every sample.
+    pub fn validate_ranges(&self) -> Result<(), String> {
+        let Self { sample_receivers, exchange_receivers, .. } = *self;
+        match (sample_receivers, exchange_receivers) {
+            (2..=3, 1..=2) | (1, 2) => Ok(()),
+            _ => Err(format!(
+                "tuning.sample_receivers is {sample_receivers} and tuning.exchange_receivers is {exchange_receivers}; \
+                 expected 1 to 3 and 1 to 2, with a sum of at least 3"
+            )),
+        }
+    }
+}

@@ -1,0 +1,157 @@
+//! The messages of a frame.
+
+use gerrow_law::{Samples, SensorFlags, Setpoints, Values};
+use gerrow_record::{Digest, Frame, Process, Sequence};
+use serde::{Deserialize, Serialize};
+
+use super::SignedCommand;
+use crate::config::BootId;
+use crate::keys::{KeyRing, Purpose, SignatureBytes, Tag, hash_value};
+
+/// With 64 chunks this covers the largest law state.
+pub const STATE_CHUNK_BYTES: usize = 1280;
+
+/// A sensor's values with one tag for each channel, so that a channel can relay them.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Sample {
+    pub frame: Frame,
+    pub values: Values,
+    pub tags: [Tag; 3],
+}
+
+impl Sample {
+    pub fn new(keys: &KeyRing, frame: Frame, values: Values) -> Self {
+        let digest = hash_value(&(frame, &values));
+        let tags = Process::CHANNELS.map(|channel| keys.compute_tag(channel, Purpose::Sample, digest));
+        Self { frame, values, tags }
+    }
+
+    /// Returns whether `sensor` tagged this sample for the channel that owns `keys`.
+    pub fn verify_tag(&self, keys: &KeyRing, sensor: Process) -> bool {
+        let tag = &self.tags[keys.get_process().get_index()];
+        keys.verify_tag(sensor, Purpose::Sample, hash_value(&(self.frame, &self.values)), tag)
+    }
+}
+
+/// What a channel holds for a frame.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Exchange {
+    pub frame: Frame,
+    /// Sent whole, so that a peer that missed the last frame can recompute it.
+    pub parent: Option<FrameRecord>,
+    pub samples: [Option<Sample>; 3],
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct FrameInputs {
+    pub samples: Samples,
+    /// A setpoint command, which executes when the record is applied.
+    pub command: Option<Box<SignedCommand>>,
+    /// Initialize the law from the parent's output and setpoints, because no channel holds the parent's state.
+    pub reset: bool,
+}
+
+/// One frame's computation. Its digest is what channels vote for.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct FrameRecord {
+    pub frame: Frame,
+    pub parent: Digest,
+    pub inputs: FrameInputs,
+    pub state_digest: Digest,
+    pub setpoints: Setpoints,
+    /// The command that last changed each setpoint, in the order of `CommandAction::SETPOINTS`.
+    pub setpoint_sequences: [Sequence; 3],
+    pub output: Values,
+    pub sensor_flags: SensorFlags,
+}
+
+impl FrameRecord {
+    pub fn compute_digest(&self) -> Digest {
+        hash_value(self)
+    }
+}
+
+/// A channel's word to `surfaces` that it voted for a digest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Proof {
+    Tag(Tag),
+    Signature(SignatureBytes),
+}
+
+impl Proof {
+    pub fn new(keys: &KeyRing, digest: Digest, sign: bool) -> Self {
+        if sign {
+            Self::Signature(keys.sign_digest(Purpose::Vote, digest))
+        } else {
+            Self::Tag(keys.compute_tag(Process::SURFACES, Purpose::Vote, digest))
+        }
+    }
+
+    /// Returns whether `channel` voted for `digest`. `keys` are those of `surfaces`.
+    pub fn verify_vote(&self, keys: &KeyRing, channel: Process, digest: Digest) -> bool {
+        match self {
+            Self::Tag(tag) => keys.verify_tag(channel, Purpose::Vote, digest, tag),
+            Self::Signature(signature) => keys.verify_signature(channel, Purpose::Vote, digest, signature),
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Vote {
+    pub record: FrameRecord,
+    pub proof: Proof,
+    /// The latest repair round that the channel has heard of; 0 in the first attempt.
+    pub repair_round: u8,
+}
+
+/// A certificate: a record with the proof of each channel that voted for it.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Delivery {
+    pub record: FrameRecord,
+    pub proofs: [Option<Proof>; 3],
+    /// No repair led to this delivery, so its arrival time measures the frame path's delay.
+    pub is_first_attempt: bool,
+}
+
+/// An applied record with a tag under the key that only `surfaces` holds.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct SealedRecord {
+    pub record: FrameRecord,
+    pub seal: Tag,
+}
+
+/// The word of `surfaces` on the current frame.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Status {
+    pub frame: Frame,
+    /// How many times `surfaces` has asked for repair in this frame.
+    pub repair_round: u8,
+    /// The last applied record; `None` before the aircraft's first.
+    pub applied: Option<SealedRecord>,
+    pub boot: BootId,
+    pub active_controller: u8,
+    pub safe_state: bool,
+    /// Repairs are frequent, so first attempts up to this frame use every path.
+    pub redundant_through: Frame,
+}
+
+impl Status {
+    /// Returns whether `frame` has its output.
+    pub fn is_confirmation(&self) -> bool {
+        self.applied.as_ref().is_some_and(|applied| applied.record.frame == self.frame)
+    }
+
+    /// Returns a key that increases with each change of status, since the bus reorders datagrams.
+    pub fn get_version(&self) -> (Frame, bool, u8) {
+        (self.frame, self.is_confirmation(), self.repair_round)
+    }
+}
+
+/// Bytes `index * STATE_CHUNK_BYTES` onwards of a law state of `state_bytes` bytes.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct StateChunk {
+    pub state_digest: Digest,
+    pub state_bytes: u32,
+    pub index: u8,
+    pub bytes: Vec<u8>,
+}

@@ -1,0 +1,49 @@
+//! What each onboard process tells the gateway about itself.
+
+use gerrow_record::Frame;
+use serde::{Deserialize, Serialize};
+
+use super::FrameRecord;
+use crate::config::BootId;
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Heartbeat {
+    pub boot: BootId,
+    /// Increases within a boot, so that a delayed or duplicated heartbeat is no sign of life.
+    pub counter: u64,
+    /// The nonce of the latest challenge, which proves that `boot` was current after the gateway chose it.
+    pub nonce: u64,
+    pub pid: u32,
+    pub synchronized: bool,
+    pub report: RoleReport,
+}
+
+/// In each `recent_*` mask, bit N stands for the frame N before the heartbeat's.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum RoleReport {
+    Channel {
+        recent_votes: u64,
+        law_failed: bool,
+    },
+    /// Bit N of `excluded_channels` stands for `channel:N`.
+    Controller {
+        excluded_channels: u8,
+    },
+    Sensor,
+    Surfaces(Box<SurfacesReport>),
+    DiscreteActuator,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct SurfacesReport {
+    pub frame: Frame,
+    /// The last applied record, which holds the samples, the setpoints and the output.
+    pub applied: Option<FrameRecord>,
+    /// Whether this boot has applied a record.
+    pub has_flown: bool,
+    pub safe_state: bool,
+    pub active_controller: u8,
+    pub recent_applied: u64,
+    /// The frames missed since this boot's first output.
+    pub missed_count: u64,
+}

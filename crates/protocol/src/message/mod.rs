@@ -1,0 +1,85 @@
+//! Every message of the protocol. The order of variants and fields is the wire format.
+
+mod command;
+mod frame;
+mod heartbeat;
+
+pub use command::{
+    Binding, Command, CommandDelivery, Fence, LOG_PAGE_ENTRIES, LogEntry, LogPage, LogRequest, Outcome, Receipt,
+    SignedCommand,
+};
+pub use frame::{
+    Delivery, Exchange, FrameInputs, FrameRecord, Proof, STATE_CHUNK_BYTES, Sample, SealedRecord, StateChunk, Status,
+    Vote,
+};
+use gerrow_record::{Digest, Sequence};
+pub use heartbeat::{Heartbeat, RoleReport, SurfacesReport};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "boxing would allocate in the frame path")]
+pub enum Message {
+    /// Sensor to channel.
+    Sample(Sample),
+    /// Channel to channel.
+    Exchange(Exchange),
+    /// Channel to controller.
+    Vote(Vote),
+    /// Controller to `surfaces`.
+    Delivery(Delivery),
+    /// `surfaces` to computer or sensor: a confirmation, a request for repair, or the reply to a request.
+    Status(Status),
+    /// Channel to `surfaces`.
+    StatusRequest,
+    /// A restarted `surfaces` to computer.
+    RecoveryRequest,
+    /// Computer to `surfaces`: the newest confirmation that it holds.
+    Recovery(Option<SealedRecord>),
+    /// Channel to channel. Bit N of `chunk_mask` asks for chunk N.
+    StateRequest {
+        state_digest: Digest,
+        chunk_mask: u64,
+    },
+    /// Channel to channel.
+    StateChunk(StateChunk),
+    /// Gateway to channel. No command below `settled_below` can execute any more.
+    Uplink {
+        command: SignedCommand,
+        settled_below: Sequence,
+    },
+    /// Channel to controller and gateway.
+    Binding(Binding),
+    /// Controller to discrete actuator.
+    CommandDelivery(CommandDelivery),
+    /// Controller or gateway to actuator, and gateway to controller: asks for the command's receipt. Only the gateway
+    /// may set `close`.
+    Inquiry {
+        command: SignedCommand,
+        close: bool,
+    },
+    /// Actuator to controller: the command has no receipt, and is or is not being executed.
+    InquiryReply {
+        sequence: Sequence,
+        in_progress: bool,
+    },
+    /// A command with its receipt, if any. It authenticates itself, so any process may relay it.
+    Entry(LogEntry),
+    /// Gateway or controller to actuator or controller.
+    LogRequest(LogRequest),
+    LogPage(LogPage),
+    /// Onboard process to computer, and computer to `surfaces`.
+    ClockProbe {
+        nonce: u64,
+    },
+    /// The header's `sent_ns` is the clock reading.
+    ClockReply {
+        nonce: u64,
+        synchronized: bool,
+    },
+    /// Onboard process to gateway.
+    Heartbeat(Heartbeat),
+    /// Gateway to onboard process: asks for a heartbeat that repeats `nonce`.
+    Challenge {
+        nonce: u64,
+    },
+}

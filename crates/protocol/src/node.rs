@@ -1,0 +1,106 @@
+//! The boundary between a state machine and whatever drives it: the Linux runtime or the simulator.
+
+use std::ops::Range;
+
+use gerrow_law::Values;
+use gerrow_record::{CommandAction, Event, Frame, Process};
+
+use crate::uplink::CommandRecord;
+
+/// A state machine. `now_ns` is the process's local monotonic clock, read after the input arrived.
+///
+/// A driver passes in every waiting input, background lane first, then calls [`Node::poll`] once, and then
+/// performs the actions of the outbox in order.
+pub trait Node {
+    fn handle_datagram(&mut self, now_ns: i64, datagram: &[u8], outbox: &mut Outbox);
+
+    /// Reports that the first `write_count` [`Action::Append`] and [`Action::Rewrite`] of this boot are durable.
+    fn handle_synced(&mut self, now_ns: i64, write_count: u64, outbox: &mut Outbox);
+
+    /// Acts on the inputs so far and on expired timers.
+    fn poll(&mut self, now_ns: i64, outbox: &mut Outbox) -> Wakeup;
+
+    /// Records what is still unrecorded, before an orderly exit.
+    fn shut_down(&mut self, now_ns: i64, outbox: &mut Outbox);
+}
+
+/// When a node must be polled again, besides on a prompt datagram or a completed write.
+#[must_use]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Wakeup {
+    /// On the local clock; always after the `now_ns` of the poll.
+    pub deadline_ns: i64,
+    /// Whether a datagram on the background lane must wake the node too.
+    pub on_background: bool,
+}
+
+/// Each onboard process receives on two sockets. The gateway has one, for both lanes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Lane {
+    /// Wakes the receiver.
+    Prompt,
+    /// Normally can't change the outcome, so it waits until the receiver wakes for another reason.
+    Background,
+}
+
+/// An effect on the airframe.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Actuation {
+    /// Move the control surfaces. The boundary of `frame` was `offset_ns` before the `now_ns` of the call.
+    Surfaces {
+        frame: Frame,
+        offset_ns: i64,
+        output: Values,
+    },
+    Discrete(CommandAction),
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Action {
+    /// Send the range `datagram` of [`Outbox::bytes`].
+    Send {
+        receiver: Process,
+        lane: Lane,
+        datagram: Range<usize>,
+    },
+    /// Write the event to the flight recorder, with the host's time at the `now_ns` of the call.
+    Record(Event),
+    Actuate(Actuation),
+    /// Append an entry to the process's file and sync it, without blocking the node.
+    Append(Vec<u8>),
+    /// Replace the process's file atomically with these entries and sync it, without blocking the node.
+    Rewrite(Vec<Vec<u8>>),
+    /// Gateway only: store the record under its ID, as [`CommandRecord::supersedes`] allows. It must be durable
+    /// before any later datagram is sent and before a client sees it.
+    Journal(Box<CommandRecord>),
+}
+
+/// The actions that a node asks for. The driver clears and reuses it, so the frame path does not allocate.
+#[derive(Clone, Debug, Default)]
+pub struct Outbox {
+    pub actions: Vec<Action>,
+    pub bytes: Vec<u8>,
+}
+
+impl Outbox {
+    pub fn record_event(&mut self, event: Event) {
+        self.actions.push(Action::Record(event));
+    }
+
+    pub fn send_datagram(&mut self, receiver: Process, lane: Lane, datagram: &[u8]) {
+        let start = self.bytes.len();
+        self.bytes.extend_from_slice(datagram);
+        self.actions.push(Action::Send { receiver, lane, datagram: start..self.bytes.len() });
+    }
+
+    pub fn clear(&mut self) {
+        self.actions.clear();
+        self.bytes.clear();
+    }
+}
+
+/// A sensor's connection to the airframe.
+pub trait Transducer {
+    /// Returns the measurement for `frame`, or `None` while the airframe has none.
+    fn read_values(&mut self, frame: Frame) -> Option<Values>;
+}

@@ -1,0 +1,118 @@
+//! The datagram format: a header and one message in postcard encoding, then a MAC under the pairwise key.
+
+use gerrow_record::Process;
+use serde::{Deserialize, Serialize};
+
+use crate::config::Fingerprint;
+use crate::keys::{KeyRing, Tag};
+use crate::message::Message;
+use crate::node::{Action, Lane, Outbox};
+
+pub const WIRE_VERSION: u8 = 1;
+
+/// Fits an MTU of 1500 with IPv6 and UDP headers.
+pub const MAX_DATAGRAM_BYTES: usize = 1452;
+
+/// The part of a datagram before the message. Its first three fields keep their layout in every wire version.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Header {
+    pub version: u8,
+    #[serde(with = "postcard::fixint::le")]
+    pub aircraft: u32,
+    pub sender: Process,
+    pub fingerprint: Fingerprint,
+    /// The sender's frame time when it sent the datagram.
+    #[serde(with = "postcard::fixint::le")]
+    pub sent_ns: i64,
+}
+
+/// Why a datagram was dropped.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Rejection {
+    #[error("the datagram is malformed")]
+    Malformed,
+    #[error("the datagram is for another aircraft, or its sender is no peer")]
+    Misaddressed,
+    #[error("the datagram's MAC is invalid")]
+    InvalidMac,
+    #[error("{peer} runs a different {part}")]
+    Mismatch { peer: Process, part: &'static str },
+}
+
+/// A message whose sender is proven. What the message relays from others is not yet verified.
+#[derive(Clone, Debug)]
+#[non_exhaustive]
+pub struct Authenticated {
+    pub sender: Process,
+    pub sent_ns: i64,
+    pub message: Message,
+}
+
+/// Returns the unauthenticated header, by which a gateway finds the aircraft.
+pub fn peek_header(datagram: &[u8]) -> Option<Header> {
+    postcard::from_bytes(datagram).ok()
+}
+
+/// Encodes and decodes the datagrams of one process.
+#[derive(Clone, Debug)]
+pub struct Codec {
+    pub keys: KeyRing,
+    pub fingerprint: Fingerprint,
+}
+
+impl Codec {
+    /// Encodes `message` once, and queues it with the MAC of each receiver.
+    pub fn send_message(
+        &self,
+        sent_ns: i64,
+        receivers: impl IntoIterator<Item = Process>,
+        lane: Lane,
+        message: &Message,
+        outbox: &mut Outbox,
+    ) {
+        let (aircraft, sender) = (self.keys.get_aircraft(), self.keys.get_process());
+        let header = Header { version: WIRE_VERSION, aircraft, sender, fingerprint: self.fingerprint, sent_ns };
+        let mut buffer = [0; MAX_DATAGRAM_BYTES - Tag::BYTES];
+        let body = postcard::to_slice(&(header, message), &mut buffer).expect("every message is bounded below the MTU");
+        for receiver in receivers.into_iter().filter(|&receiver| receiver != sender) {
+            let start = outbox.bytes.len();
+            outbox.bytes.extend_from_slice(body);
+            outbox.bytes.extend_from_slice(&self.keys.compute_mac(receiver, body).0);
+            outbox.actions.push(Action::Send { receiver, lane, datagram: start..outbox.bytes.len() });
+        }
+    }
+
+    /// Authenticates and decodes a received datagram.
+    pub fn open_datagram(&self, datagram: &[u8]) -> Result<Authenticated, Rejection> {
+        if datagram.len() > MAX_DATAGRAM_BYTES {
+            return Err(Rejection::Malformed);
+        }
+        let (body, tag) = datagram.split_last_chunk().ok_or(Rejection::Malformed)?;
+        let (header, payload): (Header, _) = postcard::take_from_bytes(body).map_err(|_| Rejection::Malformed)?;
+        let peer = header.sender;
+        let is_peer = peer.get_index() < Process::PEER_COUNT && peer != self.keys.get_process();
+        if !is_peer || header.aircraft != self.keys.get_aircraft() {
+            return Err(Rejection::Misaddressed);
+        }
+        // A first byte of 128 or more would make the MAC double as a relayable tag.
+        if header.version >= 128 || !self.keys.compute_mac(peer, body).matches(&Tag(*tag)) {
+            return Err(Rejection::InvalidMac);
+        }
+        let differences = [
+            (header.version != WIRE_VERSION, "wire version"),
+            (header.fingerprint.law != self.fingerprint.law, "control law"),
+            (header.fingerprint.build != self.fingerprint.build, "build"),
+            (header.fingerprint.configuration != self.fingerprint.configuration, "configuration"),
+        ];
+        if let Some((_, part)) = differences.into_iter().find(|&(differs, _)| differs) {
+            return Err(Rejection::Mismatch { peer, part });
+        }
+        let message = postcard::from_bytes(payload).map_err(|_| Rejection::Malformed)?;
+        Ok(Authenticated { sender: peer, sent_ns: header.sent_ns, message })
+    }
+}
+
+/// Decodes a datagram without authenticating it, for tools that inspect traffic.
+pub fn decode_unauthenticated(datagram: &[u8]) -> Option<(Header, Message)> {
+    postcard::from_bytes(datagram).ok()
+}

@@ -1,0 +1,219 @@
+//! The events of a flight record. Stored as postcard, so new variants go at the end of each enum.
+
+use std::fmt;
+
+use gerrow_law::{Samples, SensorFlags, Setpoints, Values};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use crate::{CommandId, CommandState, Frame, Order, Process, Sequence};
+
+/// A BLAKE3 hash truncated to 128 bits. Text formats hold it as hexadecimal.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Digest(pub [u8; 16]);
+
+impl Digest {
+    /// The parent of an aircraft's first record.
+    pub const GENESIS: Self = Self([0; 16]);
+}
+
+impl fmt::Display for Digest {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.pad(&hex::encode(self.0))
+    }
+}
+
+impl fmt::Debug for Digest {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, formatter)
+    }
+}
+
+impl Serialize for Digest {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        if serializer.is_human_readable() { hex::serialize(self.0, serializer) } else { self.0.serialize(serializer) }
+    }
+}
+
+impl<'de> Deserialize<'de> for Digest {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        if deserializer.is_human_readable() {
+            hex::deserialize(deserializer).map(Self)
+        } else {
+            Deserialize::deserialize(deserializer).map(Self)
+        }
+    }
+}
+
+/// The inputs of a voted record.
+///
+/// The record's setpoints are its parent's, changed by `command`. Its state before the step is its parent's, or
+/// with `reset` the law's initial state for the parent's output and setpoints. [`Digest::GENESIS`] has the law's
+/// safe output and initial setpoints.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Inputs {
+    pub samples: Samples,
+    pub command: Option<Order>,
+    pub reset: bool,
+}
+
+/// Why `actuator:surfaces` refused a record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Refusal {
+    /// Fewer than two channels authenticated it.
+    NoQuorum,
+    /// Its frame is over, or already applied or marked missed.
+    Late,
+    /// Its frame has not begun.
+    Early,
+    WrongParent,
+    /// It is a reset outside the safe state, or one that changes the setpoints.
+    InvalidReset,
+    /// Its setpoint command is forged, expired, closed, executed or meant for another boot.
+    InvalidCommand,
+    /// The actuator has not recovered its last record or synchronized its clock.
+    Starting,
+}
+
+/// A rare path that a process took. Reports count these; no promise is judged by them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Note {
+    /// F1: a channel resumed after its peers had moved on to a later frame.
+    FrameSkew,
+    /// F3: a sample addressed to a channel did not reach it in a frame in which a peer held it.
+    SampleMissed,
+    /// F3: a channel first learned an uplink from a peer.
+    UplinkRelayed,
+    /// `actuator:surfaces` held no record at its repair timeout and said so.
+    RepairRequested,
+    /// A channel voted for a second record in one frame.
+    RepairVote,
+    /// A channel voted for a record that leaves out a disputed input.
+    FallbackVote,
+    ResetVote,
+    /// A channel recomputed a parent for which it had not voted.
+    ParentRecomputed,
+    StateFetched,
+    /// The standby controller delivered a non-repeatable command.
+    StandbyDelivery,
+    /// An actuator closed a command without executing it.
+    CommandClosed,
+    /// An actuator's window or the expiry passed while the intent was being written.
+    IntentOverrun,
+    /// A process moved its frame clock to a far-off majority.
+    ClockJump,
+    /// The gateway restored a setpoint that a restart of `actuator:surfaces` had reverted.
+    SetpointRestored,
+    /// The runtime muted a peer that exceeded its datagram rate.
+    PeerMuted,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum FaultPhase {
+    Start,
+    End,
+}
+
+/// The start or the end of an injected fault, on one process of one aircraft.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FaultEvent {
+    pub kind: String,
+    /// The Byzantine mode; `keep`, `stale` or `empty` for a kill; `step` or `drift` for a clock fault.
+    pub mode: Option<String>,
+    pub target: Process,
+    pub phase: FaultPhase,
+    /// The index of the scenario's `[[fault]]` entry.
+    pub entry: u32,
+    /// The aircraft's frame at that moment, by which the records of different hosts are aligned.
+    pub frame: Frame,
+    /// `before_logging`, `before_sending` or `before_confirmation` for a fault that a command triggered.
+    pub trigger_point: Option<String>,
+    /// The processes that a partition cuts off from the target.
+    pub peers: Vec<Process>,
+    pub one_way: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Event {
+    /// Every process, at each start.
+    Started { pid: u32 },
+    /// The recorder dropped events of this process.
+    Gap { event_count: u64 },
+    /// Every bus process, when its frame clock is first set and at each correction. `frame_time_ns` is the clock's
+    /// reading at the event's time.
+    Clock { frame_time_ns: i64 },
+    /// A sensor.
+    Sample { frame: Frame, values: Values },
+    /// A channel, once for each distinct record. `round` counts its earlier votes in the frame.
+    Vote { frame: Frame, round: u8, digest: Digest, parent: Digest, inputs: Inputs, output: Values },
+    /// A channel, once a minute: the law state after the record `digest`, from which a truncated record is replayed.
+    Checkpoint { frame: Frame, digest: Digest, output: Values, setpoints: Setpoints, state: Vec<u8> },
+    /// A channel, in each frame in which it votes for the command.
+    Bound { id: CommandId, frame: Frame },
+    /// A channel whose law returned an error.
+    LawFailed { frame: Frame, reason: String },
+    /// A controller, for each delivery. With `id`, it is a non-repeatable command and `frame` is the bound frame.
+    Sent { frame: Frame, id: Option<CommandId> },
+    /// A controller, when it first sees the confirmation of a frame, or the execution receipt of `id`.
+    Confirmed { frame: Frame, id: Option<CommandId> },
+    /// `actuator:surfaces`, when the controller `subject` delivers in place of the other.
+    Switchover { frame: Frame, subject: Process },
+    /// A controller.
+    Excluded { frame: Frame, subject: Process },
+    /// A controller.
+    Readmitted { frame: Frame, subject: Process },
+    /// `actuator:surfaces`.
+    Applied {
+        frame: Frame,
+        digest: Digest,
+        parent: Digest,
+        output: Values,
+        controller: u8,
+        offset_us: u32,
+        sensor_flags: SensorFlags,
+    },
+    /// `actuator:surfaces`: the `count` frames from `frame` on had no output.
+    Missed { frame: Frame, count: u64 },
+    /// `actuator:surfaces`: `frame` is the first frame in, or out of, the safe state.
+    SafeState { frame: Frame, entered: bool },
+    /// `actuator:surfaces`, once a boot: the record from which this boot's history continues.
+    Recovered { frame: Frame, digest: Digest, output: Values, setpoints: Setpoints },
+    /// `actuator:surfaces`, once for each frame and reason.
+    RecordRefused { frame: Frame, controller: u8, reason: Refusal },
+    /// An actuator.
+    Executed { id: CommandId, frame: Frame, bound_frame: Frame },
+    /// An actuator that refused a repeated delivery.
+    DuplicateSuppressed { id: CommandId, frame: Frame },
+    /// The gateway, when it signs a command: a client's, or its own that restores a setpoint.
+    Signed { order: Order, sequence: Sequence, expiry: Frame },
+    /// The client. `position` counts its aircraft's accepted submissions; a resubmission repeats it.
+    Submitted { order: Order, position: u64 },
+    /// The client. `frame` is the bound frame.
+    Acknowledged { id: CommandId, frame: Frame },
+    /// The client, on learning the state `refused`, `lost` or `unknown`.
+    Reported { id: CommandId, state: CommandState, reason: String },
+    /// The runner.
+    Fault(Box<FaultEvent>),
+    /// The stall probe, recorded for each aircraft whose `actuator:surfaces` shares its core or host: it did not
+    /// run for `duration_us` before the event's time.
+    Stall { duration_us: u64 },
+    /// The runner: the scenario's measured interval covers `frame_count` frames from `first_frame`.
+    Window { first_frame: Frame, frame_count: u64 },
+    /// Any bus process, once for each peer that runs another build, law or configuration.
+    PeerRefused { peer: Process, reason: String },
+    /// Any bus process.
+    Note { frame: Frame, note: Note },
+    /// The testbed: an increment of a named count, such as `datagrams.sent`.
+    Counter { name: String, increment: u64 },
+}
+
+/// An event with its author and its host's monotonic time.
+#[derive(Clone, Debug, PartialEq)]
+pub struct TimedEvent {
+    pub process: Process,
+    pub time_ns: i64,
+    pub event: Event,
+}

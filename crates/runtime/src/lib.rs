@@ -1,0 +1,1 @@
+//! Linux sockets, timers, disk and the recorder around one state machine.

@@ -1,0 +1,3 @@
+pub fn run_subcommand() -> std::process::ExitCode {
+    std::process::ExitCode::from(2)
+}
