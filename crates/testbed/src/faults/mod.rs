@@ -1,1 +1,23 @@
-//! The faults.
+//! Fault injection around a state machine. Real processes and the simulator use the same wrapper.
+//!
+//! A node's actions pass through three stages: the Byzantine mode rewrites them, the command trigger may cut them
+//! short, and the link drops, damages or delays the datagrams that remain. Kills and pauses are the driver's job.
+
+mod clock;
+mod counters;
+mod link;
+mod node;
+mod state;
+mod trigger;
+
+pub use link::DelayedDatagram;
+pub use node::FaultyNode;
+pub use state::{
+    ByzantineMode, ClockFault, CommandTrigger, FaultState, LinkConditions, ProcessSet, TriggerPoint, TriggerSignal,
+};
+
+type Generator = rand_xoshiro::Xoshiro256PlusPlus;
+
+fn convert_ms_to_ns(duration_ms: f64) -> i64 {
+    (duration_ms * 1e6) as i64
+}

@@ -1,0 +1,156 @@
+//! Loss, duplication, corruption, delay and partitions, applied by the sender.
+
+use std::collections::BTreeMap;
+use std::mem;
+use std::ops::Range;
+
+use gerrow_protocol::node::{Action, Lane, Outbox};
+use gerrow_record::Process;
+use rand::Rng;
+
+use super::counters::Counters;
+use super::{FaultState, Generator, LinkConditions, convert_ms_to_ns};
+
+/// A link that holds this many datagrams drops the next, as a router's queue does.
+const MAX_DELAYED_DATAGRAMS: usize = 16_384;
+
+/// A datagram in flight.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct DelayedDatagram {
+    pub due_ns: i64,
+    pub receiver: Process,
+    pub lane: Lane,
+    pub bytes: Vec<u8>,
+}
+
+/// Datagrams by due time, and then in the order of insertion.
+#[derive(Debug, Default)]
+pub struct DelayQueue {
+    datagrams: BTreeMap<(i64, u64), DelayedDatagram>,
+    insertion_count: u64,
+}
+
+impl DelayQueue {
+    /// Returns false if the queue is full.
+    pub fn push_datagram(&mut self, datagram: DelayedDatagram) -> bool {
+        let has_room = self.datagrams.len() < MAX_DELAYED_DATAGRAMS;
+        if has_room {
+            self.insertion_count += 1;
+            self.datagrams.insert((datagram.due_ns, self.insertion_count), datagram);
+        }
+        has_room
+    }
+
+    pub fn get_deadline_ns(&self) -> i64 {
+        self.datagrams.first_key_value().map_or(i64::MAX, |(&(due_ns, _), _)| due_ns)
+    }
+
+    pub fn pop_due(&mut self, now_ns: i64) -> Option<DelayedDatagram> {
+        self.datagrams.first_entry().filter(|entry| entry.key().0 <= now_ns).map(|entry| entry.remove())
+    }
+
+    pub fn release_due(&mut self, now_ns: i64, outbox: &mut Outbox) {
+        while let Some(datagram) = self.pop_due(now_ns) {
+            outbox.send_datagram(datagram.receiver, datagram.lane, &datagram.bytes);
+        }
+    }
+}
+
+/// The state of one link direction when it was last used.
+#[derive(Clone, Copy, Debug)]
+struct Observation {
+    time_ns: i64,
+    is_down: bool,
+}
+
+/// The outgoing links of one process.
+#[derive(Debug)]
+pub struct Links {
+    sender: Process,
+    generator: Generator,
+    observations: [Option<Observation>; Process::COUNT],
+    /// Reused, so that filtering does not allocate.
+    pending_actions: Vec<Action>,
+    pub delayed: DelayQueue,
+}
+
+impl Links {
+    pub fn new(sender: Process, generator: Generator) -> Self {
+        let observations = [None; Process::COUNT];
+        Self { sender, generator, observations, pending_actions: Vec::new(), delayed: DelayQueue::default() }
+    }
+
+    /// Applies `state` to the sends among the actions from `first_index` on.
+    pub fn filter_actions(
+        &mut self,
+        host_ns: i64,
+        state: &FaultState,
+        first_index: usize,
+        outbox: &mut Outbox,
+        counters: &mut Counters,
+    ) {
+        let mut actions = mem::take(&mut self.pending_actions);
+        actions.extend(outbox.actions.drain(first_index..));
+        for action in actions.drain(..) {
+            let Action::Send { receiver, lane, datagram } = action else {
+                outbox.actions.push(action);
+                continue;
+            };
+            let is_ground_link = self.sender == Process::GATEWAY || receiver == Process::GATEWAY;
+            let conditions = if is_ground_link { &state.ground_link } else { &state.bus };
+            let mut is_delivered = false;
+            if !state.blocked_receivers.contains(receiver) && !self.draw_loss(host_ns, receiver, conditions) {
+                for _ in 0..=u8::from(self.draw_event(conditions.duplicate)) {
+                    is_delivered |= self.transmit_copy(host_ns, conditions, receiver, lane, datagram.clone(), outbox);
+                }
+            }
+            counters.sent_datagrams += 1;
+            counters.dropped_datagrams += u64::from(!is_delivered);
+        }
+        self.pending_actions = actions;
+    }
+
+    fn draw_event(&mut self, probability: f64) -> bool {
+        probability > 0.0 && self.generator.random::<f64>() < probability
+    }
+
+    /// With bursts, a link direction is a two-state Markov process. Its state relaxes exponentially to the mean
+    /// loss, so one draw for each datagram samples it exactly, without timers.
+    fn draw_loss(&mut self, host_ns: i64, receiver: Process, conditions: &LinkConditions) -> bool {
+        let &LinkConditions { loss, loss_burst_ms, .. } = conditions;
+        if loss_burst_ms <= 0.0 || loss >= 1.0 {
+            return self.draw_event(loss);
+        }
+        let probability = self.observations[receiver.get_index()].map_or(loss, |previous| {
+            let elapsed_ms = (host_ns - previous.time_ns) as f64 / 1e6;
+            loss + (f64::from(previous.is_down) - loss) * libm::exp(-elapsed_ms / (loss_burst_ms * (1.0 - loss)))
+        });
+        let is_down = self.draw_event(probability);
+        self.observations[receiver.get_index()] = Some(Observation { time_ns: host_ns, is_down });
+        is_down
+    }
+
+    fn transmit_copy(
+        &mut self,
+        host_ns: i64,
+        conditions: &LinkConditions,
+        receiver: Process,
+        lane: Lane,
+        mut datagram: Range<usize>,
+        outbox: &mut Outbox,
+    ) -> bool {
+        if !datagram.is_empty() && self.draw_event(conditions.corrupt) {
+            let start = outbox.bytes.len();
+            outbox.bytes.extend_from_within(datagram);
+            datagram = start..outbox.bytes.len();
+            outbox.bytes[self.generator.random_range(datagram.clone())] ^= self.generator.random_range(1..=u8::MAX);
+        }
+        if conditions.delay_ms <= 0.0 && conditions.jitter_ms <= 0.0 {
+            outbox.actions.push(Action::Send { receiver, lane, datagram });
+            return true;
+        }
+        let delay_ms = conditions.delay_ms + conditions.jitter_ms * self.generator.random::<f64>();
+        let due_ns = host_ns.saturating_add(convert_ms_to_ns(delay_ms));
+        self.delayed.push_datagram(DelayedDatagram { due_ns, receiver, lane, bytes: outbox.bytes[datagram].to_vec() })
+    }
+}

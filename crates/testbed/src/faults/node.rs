@@ -1,0 +1,160 @@
+//! The wrapper that makes a state machine faulty.
+
+use std::borrow::{Borrow, BorrowMut};
+use std::sync::Arc;
+use std::{iter, mem};
+
+use gerrow_law::Law;
+use gerrow_protocol::config::NodeConfig;
+use gerrow_protocol::node::{Node, Outbox, Wakeup};
+use gerrow_protocol::wire::peek_header;
+use gerrow_record::Process;
+use rand::SeedableRng;
+
+use super::clock::SkewedClock;
+use super::counters::Counters;
+use super::link::Links;
+use super::trigger::Trigger;
+use super::{CommandTrigger, DelayedDatagram, FaultState, Generator};
+
+/// A node under the faults of a [`FaultState`]. Its behaviour is a pure function of the seed and the calls.
+///
+/// The driver passes host time, and the inner node sees local time, which clock faults alter.
+pub struct FaultyNode<N> {
+    inner: N,
+    state: FaultState,
+    clock: SkewedClock,
+    trigger: Trigger,
+    links: Links,
+    counters: Counters,
+    driver_holds_delayed: bool,
+}
+
+impl<N: Node> FaultyNode<N> {
+    /// Wraps a node that never lies, such as the gateway's. `seed` should differ for each process and boot.
+    pub fn new(inner: N, process: Process, seed: u64) -> Self {
+        Self {
+            inner,
+            state: FaultState::default(),
+            clock: SkewedClock::default(),
+            trigger: Trigger::default(),
+            links: Links::new(process, Generator::seed_from_u64(seed)),
+            counters: Counters::default(),
+            driver_holds_delayed: false,
+        }
+    }
+
+    /// Wraps the node that `build_node` returns, with access to its keys and its law for the Byzantine modes.
+    pub fn new_onboard(
+        config: NodeConfig,
+        law: Arc<dyn Law>,
+        seed: u64,
+        build_node: impl FnOnce(NodeConfig, Arc<dyn Law>) -> N,
+    ) -> Self {
+        let process = config.keys.get_process();
+        Self::new(build_node(config, law), process, seed)
+    }
+
+    pub fn get_fault_state(&self) -> &FaultState {
+        &self.state
+    }
+
+    /// Replaces the faults. A clock fault moves the node's deadline, so poll it afterwards.
+    pub fn set_fault_state(&mut self, host_ns: i64, state: FaultState) {
+        let previous = mem::replace(&mut self.state, state);
+        if previous.clock_faults != self.state.clock_faults {
+            self.clock.replace_faults(host_ns, &previous.clock_faults, &self.state.clock_faults);
+        }
+    }
+
+    /// Returns the `now_ns` for a direct call of the inner node.
+    pub fn convert_to_local_ns(&self, host_ns: i64) -> i64 {
+        self.clock.convert_to_local_ns(host_ns)
+    }
+
+    /// Returns the trigger that has fired. The driver calls this after it has performed the outbox, and then applies
+    /// the signal at once. Until then the node emits nothing more; afterwards it continues from the trigger point.
+    pub fn take_fired_trigger(&mut self) -> Option<CommandTrigger> {
+        self.trigger.fired.take()
+    }
+
+    /// Leaves delayed datagrams to a driver that calls [`Self::take_delayed_datagrams`] after each poll, so that
+    /// they stay in flight when the sender is killed or paused.
+    pub fn delegate_delays(&mut self) {
+        self.driver_holds_delayed = true;
+    }
+
+    /// Removes the datagrams in flight. Their `due_ns` is host time.
+    pub fn take_delayed_datagrams(&mut self) -> impl Iterator<Item = DelayedDatagram> {
+        iter::from_fn(|| self.links.delayed.pop_due(i64::MAX))
+    }
+
+    /// Runs `call` at local time, and passes the actions that it adds through the faults.
+    fn call_inner<T>(
+        &mut self,
+        host_ns: i64,
+        outbox: &mut Outbox,
+        call: impl FnOnce(&mut N, i64, &mut Outbox) -> T,
+    ) -> T {
+        let local_ns = self.clock.convert_to_local_ns(host_ns);
+        let first_index = outbox.actions.len();
+        self.trigger.resume_actions(local_ns, outbox);
+        let result = call(&mut self.inner, local_ns, outbox);
+        if outbox.actions.len() > first_index {
+            let has_fired = self.trigger.cut_actions(local_ns, self.state.trigger, first_index, outbox);
+            self.links.filter_actions(host_ns, &self.state, first_index, outbox, &mut self.counters);
+            if has_fired {
+                self.counters.flush_counts(outbox);
+            }
+        }
+        result
+    }
+}
+
+impl<N: Node> Node for FaultyNode<N> {
+    fn handle_datagram(&mut self, host_ns: i64, datagram: &[u8], outbox: &mut Outbox) {
+        let blocked = self.state.blocked_senders;
+        if !blocked.is_empty() && peek_header(datagram).is_some_and(|header| blocked.contains(header.sender)) {
+            self.counters.dropped_datagrams += 1;
+            return;
+        }
+        self.call_inner(host_ns, outbox, |inner, local_ns, outbox| inner.handle_datagram(local_ns, datagram, outbox));
+    }
+
+    fn handle_synced(&mut self, host_ns: i64, write_count: u64, outbox: &mut Outbox) {
+        self.call_inner(host_ns, outbox, |inner, local_ns, outbox| inner.handle_synced(local_ns, write_count, outbox));
+    }
+
+    fn poll(&mut self, host_ns: i64, outbox: &mut Outbox) -> Wakeup {
+        let wakeup = self.call_inner(host_ns, outbox, N::poll);
+        let mut deadline_ns = self.clock.convert_deadline_ns(host_ns, wakeup.deadline_ns);
+        if !self.driver_holds_delayed {
+            self.links.delayed.release_due(host_ns, outbox);
+            deadline_ns = deadline_ns.min(self.links.delayed.get_deadline_ns());
+        }
+        if self.trigger.fired.is_some() {
+            deadline_ns = host_ns + 1;
+        }
+        self.counters.flush_if_due(host_ns, outbox);
+        Wakeup { deadline_ns, ..wakeup }
+    }
+
+    fn shut_down(&mut self, host_ns: i64, outbox: &mut Outbox) {
+        self.state.trigger = None;
+        self.trigger.fired = None;
+        self.call_inner(host_ns, outbox, N::shut_down);
+        self.counters.flush_counts(outbox);
+    }
+}
+
+impl<N> Borrow<N> for FaultyNode<N> {
+    fn borrow(&self) -> &N {
+        &self.inner
+    }
+}
+
+impl<N> BorrowMut<N> for FaultyNode<N> {
+    fn borrow_mut(&mut self) -> &mut N {
+        &mut self.inner
+    }
+}

@@ -1,0 +1,191 @@
+//! The description of the faults that currently apply to one process.
+
+use gerrow_record::{Process, Role};
+use serde::{Deserialize, Serialize};
+
+/// The largest `delay_ms`, `jitter_ms` and `loss_burst_ms`.
+const MAX_LINK_TIME_MS: f64 = 600_000.0;
+
+/// Everything that is wrong with one process. The default is a healthy process on perfect links.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct FaultState {
+    /// Applies to what the process sends to onboard processes.
+    pub bus: LinkConditions,
+    /// Applies to what the process sends to the gateway, and to all that the gateway sends.
+    pub ground_link: LinkConditions,
+    /// Datagrams to these processes are dropped.
+    pub blocked_receivers: ProcessSet,
+    /// Datagrams from these processes are dropped.
+    pub blocked_senders: ProcessSet,
+    pub clock_faults: Vec<ClockFault>,
+    /// Ignored unless [`ByzantineMode::is_allowed_for`] the process.
+    pub byzantine: Option<ByzantineMode>,
+    pub trigger: Option<CommandTrigger>,
+}
+
+impl FaultState {
+    /// Cuts the process off from `peers`. Their own states need no change.
+    pub fn add_partition(&mut self, peers: impl IntoIterator<Item = Process>, one_way: bool) {
+        for peer in peers {
+            self.blocked_receivers.insert(peer);
+            if !one_way {
+                self.blocked_senders.insert(peer);
+            }
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ProcessSet(u32);
+
+impl ProcessSet {
+    pub fn insert(&mut self, process: Process) {
+        self.0 |= 1 << process.get_index();
+    }
+
+    pub fn contains(self, process: Process) -> bool {
+        self.0 & (1 << process.get_index()) != 0
+    }
+
+    pub fn is_empty(self) -> bool {
+        self.0 == 0
+    }
+}
+
+/// A scenario's `[bus]` or `[ground_link]` table.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct LinkConditions {
+    pub loss: f64,
+    /// Above 0, the loss comes as outages of one link direction with this mean length.
+    pub loss_burst_ms: f64,
+    pub duplicate: f64,
+    /// The share of datagrams with flipped bits.
+    pub corrupt: f64,
+    pub delay_ms: f64,
+    /// The upper bound of a uniform extra delay.
+    pub jitter_ms: f64,
+}
+
+impl LinkConditions {
+    /// Checks each value. The error names the key as `table.key`.
+    pub fn validate_ranges(&self, table: &str) -> Result<(), String> {
+        let values = [
+            ("loss", self.loss, 1.0),
+            ("loss_burst_ms", self.loss_burst_ms, MAX_LINK_TIME_MS),
+            ("duplicate", self.duplicate, 1.0),
+            ("corrupt", self.corrupt, 1.0),
+            ("delay_ms", self.delay_ms, MAX_LINK_TIME_MS),
+            ("jitter_ms", self.jitter_ms, MAX_LINK_TIME_MS),
+        ];
+        match values.into_iter().find(|(_, value, max)| !(0.0..=*max).contains(value)) {
+            Some((key, value, max)) => Err(format!("{table}.{key} is {value}; expected 0 to {max}")),
+            None => Ok(()),
+        }
+    }
+}
+
+/// An error of the local clock. When the fault ends, the rate returns to normal and the offset stays.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ClockFault {
+    /// The step is applied when this number first appears in the state.
+    pub occurrence: u64,
+    pub step_ms: f64,
+    pub drift_ppm: f64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ByzantineMode {
+    WrongOutput,
+    CorruptState,
+    Equivocate,
+    Forge,
+    Replay,
+    Late,
+    Babble,
+    Random,
+    Stuck,
+    Bias,
+    Nan,
+}
+
+impl ByzantineMode {
+    pub const ALL: [Self; 11] = [
+        Self::WrongOutput,
+        Self::CorruptState,
+        Self::Equivocate,
+        Self::Forge,
+        Self::Replay,
+        Self::Late,
+        Self::Babble,
+        Self::Random,
+        Self::Stuck,
+        Self::Bias,
+        Self::Nan,
+    ];
+
+    pub fn get_name(self) -> &'static str {
+        match self {
+            Self::WrongOutput => "wrong_output",
+            Self::CorruptState => "corrupt_state",
+            Self::Equivocate => "equivocate",
+            Self::Forge => "forge",
+            Self::Replay => "replay",
+            Self::Late => "late",
+            Self::Babble => "babble",
+            Self::Random => "random",
+            Self::Stuck => "stuck",
+            Self::Bias => "bias",
+            Self::Nan => "nan",
+        }
+    }
+
+    /// Actuators and gateways only crash, and three modes exist only for sensors.
+    pub fn is_allowed_for(self, process: Process) -> bool {
+        match process.get_role() {
+            Role::Sensor(_) => true,
+            Role::Channel(_) | Role::Controller(_) => !matches!(self, Self::Stuck | Self::Bias | Self::Nan),
+            _ => false,
+        }
+    }
+}
+
+/// A point in a controller's handling of a non-repeatable command.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum TriggerPoint {
+    BeforeLogging,
+    BeforeSending,
+    BeforeConfirmation,
+}
+
+impl TriggerPoint {
+    pub const ALL: [Self; 3] = [Self::BeforeLogging, Self::BeforeSending, Self::BeforeConfirmation];
+
+    pub fn get_name(self) -> &'static str {
+        match self {
+            Self::BeforeLogging => "before_logging",
+            Self::BeforeSending => "before_sending",
+            Self::BeforeConfirmation => "before_confirmation",
+        }
+    }
+}
+
+/// What the driver does to the process at the trigger point.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum TriggerSignal {
+    Kill,
+    Stop,
+    /// The process continues; the driver only needs the moment, to start a fault elsewhere.
+    Continue,
+}
+
+/// Stops a controller at `point` of the next non-repeatable command.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CommandTrigger {
+    /// Each number fires once in a boot. The driver removes the trigger before it restarts the process.
+    pub occurrence: u64,
+    pub point: TriggerPoint,
+    pub signal: TriggerSignal,
+}
