@@ -1,3 +1,3 @@
 fn main() -> std::process::ExitCode {
-    gerrow::run_command_line()
+    std::process::ExitCode::from(2)
 }

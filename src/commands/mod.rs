@@ -1,3 +1,85 @@
-pub fn run_subcommand() -> std::process::ExitCode {
-    std::process::ExitCode::from(2)
+//! The subcommands, one a file.
+
+mod cancel;
+mod check;
+mod determinism;
+mod explain;
+mod export;
+mod host;
+mod keygen;
+mod node;
+mod replay;
+mod run;
+mod sim;
+mod status;
+mod token;
+mod up;
+mod uplink;
+
+use std::process::ExitCode;
+use std::sync::Arc;
+
+use clap::Parser;
+use gerrow_law::Law;
+
+/// Triple-redundant flight control for a fleet of autonomous cargo aircraft.
+#[derive(Parser)]
+#[command(name = "gerrow", version)]
+enum Subcommand {
+    /// Fly a scenario on real processes and check the promises
+    Run(run::Arguments),
+    /// Fly a scenario under virtual time, deterministically, and check the promises
+    Sim(sim::Arguments),
+    /// Check the promises over flight records
+    Check(check::Arguments),
+    /// Write flight records to standard output
+    Export(export::Arguments),
+    /// Recompute every applied output from the recorded inputs
+    Replay(replay::Arguments),
+    /// Print the timeline of one command or frame
+    Explain(explain::Arguments),
+    /// Start a fleet and its gateway on this machine, until SIGINT or SIGTERM
+    Up(up::Arguments),
+    /// Submit one command and follow it to its final state
+    Uplink(uplink::Arguments),
+    /// Show each aircraft's mode and each process's health
+    Status(status::Arguments),
+    /// Cancel a command that has not executed
+    Cancel(cancel::Arguments),
+    /// Manage operator tokens
+    Token(token::Arguments),
+    /// Write one key file for each machine of a fleet file
+    Keygen(keygen::Arguments),
+    /// Start and supervise this machine's share of a fleet file
+    Host(host::Arguments),
+    /// Check that the control law gives identical bits in two runs
+    Determinism(determinism::Arguments),
+    /// Run one process for a supervisor
+    #[command(hide = true)]
+    Node(node::Arguments),
+}
+
+/// Runs the subcommand that the process's arguments name. An error gives exit code 2.
+pub fn run_subcommand(law: &Arc<dyn Law>) -> ExitCode {
+    let result = match Subcommand::parse() {
+        Subcommand::Run(arguments) => run::run_command(arguments, law),
+        Subcommand::Sim(arguments) => sim::run_command(arguments, law),
+        Subcommand::Check(arguments) => check::run_command(arguments, law),
+        Subcommand::Export(arguments) => export::run_command(arguments, law),
+        Subcommand::Replay(arguments) => replay::run_command(arguments, law),
+        Subcommand::Explain(arguments) => explain::run_command(arguments, law),
+        Subcommand::Up(arguments) => up::run_command(arguments, law),
+        Subcommand::Uplink(arguments) => uplink::run_command(arguments, law),
+        Subcommand::Status(arguments) => status::run_command(arguments, law),
+        Subcommand::Cancel(arguments) => cancel::run_command(arguments, law),
+        Subcommand::Token(arguments) => token::run_command(arguments, law),
+        Subcommand::Keygen(arguments) => keygen::run_command(arguments, law),
+        Subcommand::Host(arguments) => host::run_command(arguments, law),
+        Subcommand::Determinism(arguments) => determinism::run_command(arguments, law),
+        Subcommand::Node(arguments) => node::run_command(arguments, law),
+    };
+    result.unwrap_or_else(|error| {
+        eprintln!("error: {error:#}");
+        ExitCode::from(2)
+    })
 }
