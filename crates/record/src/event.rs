@@ -116,6 +116,20 @@ pub enum FaultPhase {
     End,
 }
 
+/// Why blocks are absent from a record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum GapCause {
+    /// The writer deleted its oldest segments.
+    SizeBound,
+    /// The disk was full or failed.
+    WriteFailed,
+    /// The writer was not running: its host failed or restarted, or it has not yet written this far.
+    HostDown,
+    /// Blocks that were written are corrupt or missing. Nothing in the record explains this.
+    Damaged,
+}
+
 /// The start or the end of an injected fault, on one process of one aircraft.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FaultEvent {
@@ -208,6 +222,10 @@ pub enum Event {
     Note { frame: Frame, note: Note },
     /// The testbed: an increment of a named count, such as `datagrams.sent`.
     Counter { name: String, increment: u64 },
+    /// The reader, at the start and at the end of an interval in which the files hold nothing of this process.
+    Unrecorded { cause: GapCause, phase: FaultPhase },
+    /// Any bus process, when an fsync that took 20 ms or more returns.
+    SlowSync { duration_us: u64 },
 }
 
 /// An event with its author and its host's monotonic time.

@@ -2,12 +2,24 @@
 
 #![forbid(unsafe_code)]
 
+mod block;
 mod command;
+mod entry;
 mod event;
 mod frame;
+mod layout;
+mod manifest;
 mod process;
+mod reader;
+mod series;
+mod writer;
 
 pub use command::{CommandAction, CommandId, CommandState, InvalidCommand, Order, Sequence};
-pub use event::{Digest, Event, FaultEvent, FaultPhase, Inputs, Note, Refusal, TimedEvent};
+pub use entry::{decode_entry, encode_entry};
+pub use event::{Digest, Event, FaultEvent, FaultPhase, GapCause, Inputs, Note, Refusal, TimedEvent};
 pub use frame::{FRAME_NS, Frame};
+pub use layout::{FORMAT_VERSION, RecordError, get_record_directory};
+pub use manifest::{Conditions, FaultEntry, FlightKind, LinkQuality, Manifest};
 pub use process::{Process, Role, UnknownProcess};
+pub use reader::{AircraftReader, ClockId, Record, RecordedEvent};
+pub use writer::{DEFAULT_MAX_RECORD_BYTES, RecordWriter};

@@ -1,0 +1,240 @@
+//! Stores the entries that a host's supervisor drains from its processes' rings.
+//!
+//! Votes repeat the samples and each other, so one block holds all of an aircraft's processes and compresses to
+//! little more than one copy. The writer decodes only the first entries of a chunk, and keeps no file open.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use zstd::bulk::Compressor;
+
+use crate::block::{BlockHeader, MAX_BLOCK_BYTES, encode_block, encode_chunk};
+use crate::layout::SeriesDirectory;
+use crate::{Event, Process, RecordError, TimedEvent, decode_entry, encode_entry, get_record_directory};
+
+pub const DEFAULT_MAX_RECORD_BYTES: u64 = 16 << 30;
+
+/// Deleting one segment then loses an eighth of an aircraft's history.
+const SEGMENTS_PER_SERIES: u64 = 8;
+const COMPRESSION_LEVEL: i32 = 1;
+/// A chunk whose first entries show no frame time is not decoded any further.
+const PEEKED_ENTRY_COUNT: usize = 3;
+
+/// The entries of one aircraft that are not yet in a block.
+#[derive(Default)]
+struct Pending {
+    chunks: Vec<u8>,
+    index_entries: Vec<u8>,
+    start_ns: Option<i64>,
+    frame_offsets_ns: Vec<i64>,
+}
+
+struct Segment {
+    number: u64,
+    size_bytes: u64,
+}
+
+/// One aircraft's segments.
+struct Series {
+    directory: SeriesDirectory,
+    closed: VecDeque<Segment>,
+    current: Segment,
+    /// The fields that carry over from one block to the next.
+    header: BlockHeader,
+    pending: Pending,
+}
+
+/// Writes one host's record. A write that fails drops its block, and the next block that is written marks the gap.
+///
+/// Several writers may share a directory if each has its own aircraft.
+pub struct RecordWriter {
+    directory: PathBuf,
+    max_series_bytes: u64,
+    series: BTreeMap<u32, Series>,
+    compressor: Compressor<'static>,
+    compressed: Vec<u8>,
+    scratch: Vec<u8>,
+    dropped_block_count: u64,
+}
+
+impl RecordWriter {
+    /// Continues the record in the output or data directory `directory`, or starts one. Each of this host's
+    /// `aircraft_count` aircraft gets an equal share of `max_bytes`.
+    pub fn open(directory: &Path, aircraft_count: u32, max_bytes: u64) -> Result<Self, RecordError> {
+        let path = get_record_directory(directory);
+        fs::create_dir_all(&path).map_err(RecordError::from_io(&path))?;
+        Ok(Self {
+            directory: directory.to_owned(),
+            max_series_bytes: max_bytes / u64::from(aircraft_count.max(1)),
+            series: BTreeMap::new(),
+            compressor: Compressor::new(COMPRESSION_LEVEL).map_err(RecordError::from_io(&path))?,
+            compressed: Vec::new(),
+            scratch: Vec::new(),
+            dropped_block_count: 0,
+        })
+    }
+
+    /// Adds whole entries, as [`encode_entry`] concatenates them, to the aircraft's next block.
+    pub fn append_entries(&mut self, aircraft: u32, process: Process, entries: &[u8]) {
+        if entries.is_empty() {
+            return;
+        }
+        let open_series = || Series::open(SeriesDirectory::new(&self.directory, aircraft));
+        let pending = &mut self.series.entry(aircraft).or_insert_with(open_series).pending;
+        pending.add_chunk(process, entries);
+        if let Some(start_ns) = pending.start_ns.filter(|_| pending.chunks.len() > MAX_BLOCK_BYTES / 4) {
+            self.write_block(aircraft, start_ns);
+        }
+    }
+
+    pub fn append_event(&mut self, aircraft: u32, event: &TimedEvent) {
+        let mut entry = std::mem::take(&mut self.scratch);
+        entry.clear();
+        encode_entry(event.time_ns, &event.event, &mut entry);
+        self.append_entries(aircraft, event.process, &entry);
+        self.scratch = entry;
+    }
+
+    /// Writes what was appended for `aircraft`, if anything. Call it after draining all of the aircraft's rings, with
+    /// the host's time before the drain.
+    pub fn write_block(&mut self, aircraft: u32, now_ns: i64) {
+        if self.series.get(&aircraft).is_some_and(|series| !series.pending.chunks.is_empty()) {
+            self.store_pending(aircraft, now_ns, false);
+        }
+    }
+
+    /// Calls [`Self::write_block`] for every aircraft.
+    pub fn write_blocks(&mut self, now_ns: i64) {
+        self.list_aircraft().into_iter().for_each(|aircraft| self.write_block(aircraft, now_ns));
+    }
+
+    /// Writes each aircraft's last block. Returns the value for `Manifest::dropped_block_count`.
+    pub fn finish(mut self, now_ns: i64) -> u64 {
+        self.list_aircraft().into_iter().for_each(|aircraft| self.store_pending(aircraft, now_ns, true));
+        self.dropped_block_count
+    }
+
+    fn list_aircraft(&self) -> Vec<u32> {
+        self.series.keys().copied().collect()
+    }
+
+    fn store_pending(&mut self, aircraft: u32, now_ns: i64, is_last: bool) {
+        let Some(series) = self.series.get_mut(&aircraft) else { return };
+        series.enforce_size_bound(self.max_series_bytes);
+        let header = series.build_header(now_ns, is_last);
+        self.compressed.clear();
+        self.compressed.reserve(zstd::zstd_safe::compress_bound(series.pending.chunks.len()));
+        let result = self.compressor.compress_to_buffer(&series.pending.chunks, &mut self.compressed).and_then(|_| {
+            encode_block(&header, &self.compressed, &mut self.scratch);
+            series.append_block(&self.scratch)
+        });
+        series.header.index += 1;
+        series.header.dropped_count = if result.is_ok() { 0 } else { header.dropped_count + 1 };
+        self.dropped_block_count += u64::from(result.is_err());
+        series.pending.clear();
+    }
+}
+
+impl Series {
+    /// Starts a session in a new segment, so that a torn tail of the previous session stays at the end of its file.
+    fn open(directory: SeriesDirectory) -> Self {
+        // A directory that can't be listed can't be written either, and the failed writes are counted.
+        let numbers = directory.list_segments().unwrap_or_default();
+        let get_size = |number| fs::metadata(directory.get_segment_path(number)).map_or(0, |file| file.len());
+        let closed = numbers.iter().map(|&number| Segment { number, size_bytes: get_size(number) }).collect();
+        let session = numbers.last().map_or(0, |last| last + 1);
+        let header =
+            BlockHeader { session, first_segment: numbers.first().map_or(0, |&first| first), ..<_>::default() };
+        Self { directory, closed, current: Segment { number: session, size_bytes: 0 }, header, pending: <_>::default() }
+    }
+
+    fn enforce_size_bound(&mut self, max_bytes: u64) {
+        let segment_bytes = (max_bytes / SEGMENTS_PER_SERIES).max(1);
+        if self.current.size_bytes < segment_bytes {
+            return;
+        }
+        let next = Segment { number: self.current.number + 1, size_bytes: 0 };
+        self.closed.push_back(std::mem::replace(&mut self.current, next));
+        while self.closed.iter().map(|segment| segment.size_bytes).sum::<u64>() + 2 * segment_bytes > max_bytes {
+            let Some(oldest) = self.closed.pop_front() else { break };
+            // A segment need not have an index, and one that can't be deleted only stays readable.
+            let _ = fs::remove_file(self.directory.get_index_path(oldest.number));
+            let _ = fs::remove_file(self.directory.get_segment_path(oldest.number));
+            self.header.first_segment = oldest.number + 1;
+        }
+    }
+
+    fn build_header(&mut self, now_ns: i64, is_last: bool) -> BlockHeader {
+        let offsets_ns = &mut self.pending.frame_offsets_ns;
+        offsets_ns.sort_unstable();
+        let wall_ns = SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |time| time.as_nanos() as i64);
+        BlockHeader {
+            is_last,
+            start_ns: self.pending.start_ns.unwrap_or(now_ns),
+            end_ns: now_ns,
+            frame_offset_ns: offsets_ns.get(offsets_ns.len() / 2).copied(),
+            wall_offset_ns: wall_ns.saturating_sub(now_ns),
+            ..self.header
+        }
+    }
+
+    /// Writes at the end of the last whole block, and so replaces what a failed write left behind.
+    fn append_block(&mut self, block: &[u8]) -> io::Result<()> {
+        let Segment { number, size_bytes } = self.current;
+        if size_bytes == 0 {
+            fs::create_dir_all(&self.directory.0)?;
+        }
+        if !self.pending.index_entries.is_empty() {
+            let mut index = File::options().append(true).create(true).open(self.directory.get_index_path(number))?;
+            index.write_all(&self.pending.index_entries)?;
+        }
+        let path = self.directory.get_segment_path(number);
+        File::options().write(true).create(true).truncate(false).open(path)?.write_all_at(block, size_bytes)?;
+        self.current.size_bytes += block.len() as u64;
+        Ok(())
+    }
+}
+
+impl Pending {
+    fn add_chunk(&mut self, process: Process, mut entries: &[u8]) {
+        encode_chunk(process, entries, &mut self.chunks);
+        let is_onboard = process.get_index() < Process::ONBOARD_COUNT;
+        let entry_limit = if is_onboard { PEEKED_ENTRY_COUNT } else { usize::MAX };
+        for (time_ns, event) in std::iter::from_fn(|| decode_entry(&mut entries)).take(entry_limit) {
+            self.start_ns = Some(self.start_ns.map_or(time_ns, |start_ns| start_ns.min(time_ns)));
+            if matches!(event, Event::Submitted { .. } | Event::Signed { .. } | Event::Window { .. }) {
+                encode_entry(time_ns, &event, &mut self.index_entries);
+            }
+            if let Some(frame_time_ns) = estimate_frame_time_ns(&event) {
+                self.frame_offsets_ns.push(frame_time_ns.saturating_sub(time_ns));
+                if is_onboard {
+                    break;
+                }
+            }
+        }
+    }
+
+    fn clear(&mut self) {
+        self.chunks.clear();
+        self.index_entries.clear();
+        self.frame_offsets_ns.clear();
+        self.start_ns = None;
+    }
+}
+
+/// Returns the frame time at which `event` was recorded, if the event shows it to within a frame.
+fn estimate_frame_time_ns(event: &Event) -> Option<i64> {
+    match event {
+        Event::Clock { frame_time_ns } => Some(*frame_time_ns),
+        Event::Sample { frame, .. }
+        | Event::Vote { frame, .. }
+        | Event::Applied { frame, .. }
+        | Event::Executed { frame, .. }
+        | Event::Confirmed { frame, id: None } => Some(frame.get_start_ns()),
+        _ => None,
+    }
+}
