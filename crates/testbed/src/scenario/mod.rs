@@ -1,1 +1,165 @@
-//! The scenario.
+//! Scenario files, the schedule that follows from one, and the logic that the runner and the simulator share.
+
+mod client;
+mod fault;
+mod file;
+mod injection;
+mod placement;
+mod schedule;
+mod target;
+mod traffic;
+
+use std::net::SocketAddr;
+use std::ops::Range;
+
+use gerrow_protocol::config::Tuning;
+use gerrow_protocol::uplink::DEFAULT_TTL_MS;
+use gerrow_record::{CommandAction, CommandId, FRAME_NS};
+use serde::Deserialize;
+
+pub use self::client::ClientLedger;
+pub use self::fault::{AircraftChoice, DiskFate, Fault, FaultKind, Timing};
+pub use self::file::Overrides;
+pub use self::injection::{FaultAction, FaultInjector, Observation, create_skipped_counter};
+pub use self::schedule::{AircraftSchedule, Occurrence, Schedule, Submission, Trigger};
+pub use self::target::Target;
+use crate::faults::{FaultState, LinkConditions};
+
+/// A run's fleet, traffic and faults. `docs/scenarios.md` describes the file.
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Scenario {
+    #[serde(default)]
+    pub seed: u64,
+    #[serde(rename = "aircraft")]
+    pub aircraft_count: u32,
+    pub duration_s: f64,
+    #[serde(rename = "gateways", default = "get_default_gateway_count")]
+    pub gateway_count: u32,
+    #[serde(default)]
+    pub bus: LinkConditions,
+    #[serde(default)]
+    pub ground_link: LinkConditions,
+    #[serde(default)]
+    pub uplinks: UplinkTraffic,
+    #[serde(rename = "command", default)]
+    pub commands: Vec<ScriptedCommand>,
+    #[serde(rename = "fault", default)]
+    pub faults: Vec<Fault>,
+    #[serde(default)]
+    pub tuning: Tuning,
+    #[serde(default)]
+    pub airframe: AirframeSettings,
+    #[serde(default)]
+    pub disk: DiskConditions,
+}
+
+fn get_default_gateway_count() -> u32 {
+    1
+}
+
+/// The `[uplinks]` table.
+#[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct UplinkTraffic {
+    /// Commands, not arrivals, fleet-wide.
+    pub per_hour: f64,
+    pub zipf: f64,
+    pub burst: u32,
+    pub non_repeatable: f64,
+    pub resubmit: f64,
+    /// Applies to `[[command]]` entries too.
+    pub ttl_ms: u32,
+}
+
+impl Default for UplinkTraffic {
+    fn default() -> Self {
+        Self { per_hour: 0.0, zipf: 0.0, burst: 1, non_repeatable: 0.0, resubmit: 0.0, ttl_ms: DEFAULT_TTL_MS }
+    }
+}
+
+/// A `[[command]]` entry.
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ScriptedCommand {
+    pub at_s: f64,
+    pub aircraft: u32,
+    pub action: CommandAction,
+    pub value: Option<f32>,
+    pub id: Option<CommandId>,
+}
+
+/// The `[airframe]` table.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct AirframeSettings {
+    /// The UDP address of a flight model that replaces the built-in one.
+    pub external: Option<SocketAddr>,
+}
+
+/// The `[disk]` table, which only the simulator reads.
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct DiskConditions {
+    pub fsync_ms: f64,
+    /// The share of fsyncs that take `slow_fsync_ms`.
+    pub slow_fsync: f64,
+    pub slow_fsync_ms: f64,
+    /// The `[start, end]` intervals in which every write fails.
+    pub full_s: Vec<[f64; 2]>,
+}
+
+impl Default for DiskConditions {
+    fn default() -> Self {
+        Self { fsync_ms: 1.0, slow_fsync: 0.0, slow_fsync_ms: 500.0, full_s: Vec::new() }
+    }
+}
+
+impl Scenario {
+    /// Returns a scenario with no loss, uplinks or faults.
+    pub fn new(aircraft_count: u32, duration_s: f64) -> Self {
+        Self {
+            seed: 0,
+            aircraft_count,
+            duration_s,
+            gateway_count: get_default_gateway_count(),
+            bus: LinkConditions::default(),
+            ground_link: LinkConditions::default(),
+            uplinks: UplinkTraffic::default(),
+            commands: Vec::new(),
+            faults: Vec::new(),
+            tuning: Tuning::default(),
+            airframe: AirframeSettings::default(),
+            disk: DiskConditions::default(),
+        }
+    }
+
+    pub fn get_duration_ns(&self) -> i64 {
+        convert_seconds_to_ns(self.duration_s)
+    }
+
+    /// Returns the number of frames that each aircraft's measured interval covers.
+    pub fn get_frame_count(&self) -> u64 {
+        (self.get_duration_ns() / FRAME_NS) as u64
+    }
+
+    /// Returns the state of a process with no fault but the scenario's link conditions.
+    pub fn get_link_state(&self) -> FaultState {
+        FaultState { bus: self.bus, ground_link: self.ground_link, ..FaultState::default() }
+    }
+
+    /// Returns the aircraft that share a gateway with `aircraft`.
+    pub fn get_gateway_aircraft(&self, aircraft: u32) -> Range<u32> {
+        let share = self.aircraft_count.div_ceil(self.gateway_count);
+        let first = aircraft / share * share;
+        first..self.aircraft_count.min(first + share)
+    }
+}
+
+pub fn convert_seconds_to_ns(time_s: f64) -> i64 {
+    (time_s * 1e9).round() as i64
+}
+
+pub fn convert_milliseconds_to_ns(time_ms: f64) -> i64 {
+    (time_ms * 1e6).round() as i64
+}

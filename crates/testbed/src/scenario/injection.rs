@@ -1,0 +1,283 @@
+//! Turns one aircraft's occurrences into timed actions. It does no I/O, so the runner and the simulator share it.
+//!
+//! Faults may overlap on one process, so actions are not emitted for each fault. The injector derives each process's
+//! condition from all faults in progress, and emits the difference from the previous condition.
+
+use std::collections::VecDeque;
+
+use gerrow_record::{Event, FaultEvent, FaultPhase, Frame, Process};
+
+use super::target::resolve_targets;
+use super::{DiskFate, Fault, FaultKind, Occurrence, Scenario, Target};
+use crate::faults::{ClockFault, CommandTrigger, FaultState, TriggerPoint, TriggerSignal};
+
+/// A step for the driver. `Pause` and `Kill` may name a controller that has already signalled itself.
+#[derive(Clone, Debug, PartialEq)]
+pub enum FaultAction {
+    /// Give the process this state, now and at every later start.
+    SetState(Process, Box<FaultState>),
+    Pause(Process),
+    Resume(Process),
+    Kill(Process),
+    Restart(Process, DiskFate),
+    /// Record the event as the runner's. With several hosts, only the one that runs the process records it.
+    Record(Process, Event),
+}
+
+/// What the driver knows at the moment of a call.
+#[derive(Clone, Copy, Debug)]
+pub struct Observation {
+    /// From the start of the measured interval.
+    pub time_ns: i64,
+    pub frame: Frame,
+    /// The index of the controller that delivered last.
+    pub active_controller: usize,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum RunState {
+    Running,
+    Paused,
+    Killed(DiskFate),
+}
+
+/// An occurrence that is armed or in progress.
+#[derive(Debug)]
+struct Injection {
+    occurrence: Occurrence,
+    targets: Vec<Process>,
+    peers: Vec<Process>,
+    /// The controller that holds the trigger, and the trigger.
+    witness: Option<(Process, CommandTrigger)>,
+    has_struck: bool,
+    /// The end of the fault, or of the wait for the trigger.
+    deadline_ns: i64,
+}
+
+pub struct FaultInjector<'a> {
+    scenario: &'a Scenario,
+    pending: VecDeque<Occurrence>,
+    injections: Vec<Injection>,
+    /// By process index, as of the last emitted actions.
+    conditions: [(RunState, FaultState); Process::PEER_COUNT],
+    are_links_faulty: bool,
+}
+
+/// Returns the `Counter` event for occurrences of `entry` that were skipped.
+pub fn create_skipped_counter(entry: u32, count: u64) -> Event {
+    Event::Counter { name: format!("faults.skipped.{entry}"), increment: count }
+}
+
+impl<'a> FaultInjector<'a> {
+    /// Every process starts with [`Scenario::get_link_state`]. `occurrences` are sorted by start.
+    pub fn new(scenario: &'a Scenario, occurrences: Vec<Occurrence>) -> Self {
+        let conditions = std::array::from_fn(|_| (RunState::Running, scenario.get_link_state()));
+        Self { scenario, pending: occurrences.into(), injections: Vec::new(), conditions, are_links_faulty: true }
+    }
+
+    /// Returns when [`Self::poll`] is due next. The last call is at the end of the measured interval, and removes
+    /// the link conditions too.
+    pub fn get_deadline_ns(&self) -> Option<i64> {
+        let ends = self.injections.iter().map(|injection| injection.deadline_ns);
+        let links_end = self.are_links_faulty.then(|| self.scenario.get_duration_ns());
+        ends.chain(self.pending.front().map(|occurrence| occurrence.start_ns)).chain(links_end).min()
+    }
+
+    /// Returns each armed trigger with the controller that holds it, and the occurrence.
+    pub fn iter_armed_triggers(&self) -> impl Iterator<Item = (Process, CommandTrigger, &Occurrence)> {
+        let armed = self.injections.iter().filter(|injection| !injection.has_struck);
+        armed.filter_map(|injection| {
+            injection.witness.map(|(process, trigger)| (process, trigger, &injection.occurrence))
+        })
+    }
+
+    /// Starts, arms and ends what is due. An extra call moves an armed trigger after a switchover.
+    #[must_use]
+    pub fn poll(&mut self, observation: Observation) -> Vec<FaultAction> {
+        let mut actions = Vec::new();
+        while let Some(index) =
+            self.injections.iter().position(|injection| injection.deadline_ns <= observation.time_ns)
+        {
+            let injection = self.injections.remove(index);
+            self.emit_changes(&mut actions);
+            self.record_end(&injection, observation, &mut actions);
+        }
+        for index in 0..self.injections.len() {
+            if !self.injections[index].has_struck {
+                self.injections[index] = self.create_injection(self.injections[index].occurrence.clone(), observation);
+            }
+        }
+        while let Some(occurrence) = self.pending.pop_front_if(|next| next.start_ns <= observation.time_ns) {
+            let is_immediate = occurrence.trigger.is_none();
+            self.injections.push(self.create_injection(occurrence, observation));
+            if is_immediate {
+                self.strike_targets(self.injections.len() - 1, observation, &mut actions);
+            }
+        }
+        self.are_links_faulty &= observation.time_ns < self.scenario.get_duration_ns();
+        self.emit_changes(&mut actions);
+        actions
+    }
+
+    /// Starts the fault whose trigger, numbered `occurrence`, has fired.
+    #[must_use]
+    pub fn handle_trigger(&mut self, occurrence: u64, observation: Observation) -> Vec<FaultAction> {
+        let mut actions = Vec::new();
+        let is_armed = |injection: &Injection| !injection.has_struck && injection.occurrence.seed == occurrence;
+        if let Some(index) = self.injections.iter().position(is_armed) {
+            self.strike_targets(index, observation, &mut actions);
+            self.emit_changes(&mut actions);
+        }
+        actions
+    }
+
+    fn get_fault(&self, occurrence: &Occurrence) -> &'a Fault {
+        &self.scenario.faults[occurrence.entry as usize]
+    }
+
+    fn create_injection(&self, occurrence: Occurrence, observation: Observation) -> Injection {
+        let fault = self.get_fault(&occurrence);
+        let active_index = observation.active_controller;
+        let targets = match occurrence.is_collateral {
+            true => vec![Process::GATEWAY],
+            false => resolve_targets(&fault.targets, occurrence.seed, active_index),
+        };
+        let peers = match &fault.kind {
+            FaultKind::Partition { peers, .. } => resolve_peers(peers, active_index),
+            _ => Vec::new(),
+        };
+        let witness = occurrence.trigger.as_ref().map(|trigger| {
+            let [active, standby] = [active_index, 1 - active_index].map(|index| Process::CONTROLLERS[index]);
+            // A standby logs a command but normally doesn't send it.
+            let (witness, point) = match targets.contains(&standby) && !targets.contains(&active) {
+                true => (standby, TriggerPoint::BeforeLogging),
+                false => (active, trigger.point),
+            };
+            let signal = match fault.kind {
+                FaultKind::Kill { .. } if targets.contains(&witness) => TriggerSignal::Kill,
+                FaultKind::Pause if targets.contains(&witness) => TriggerSignal::Stop,
+                _ => TriggerSignal::Continue,
+            };
+            (witness, CommandTrigger { occurrence: occurrence.seed, point, signal })
+        });
+        let deadline_ns = occurrence.start_ns + occurrence.trigger.as_ref().map_or(0, |trigger| trigger.timeout_ns);
+        Injection { occurrence, targets, peers, witness, has_struck: false, deadline_ns }
+    }
+
+    fn strike_targets(&mut self, index: usize, observation: Observation, actions: &mut Vec<FaultAction>) {
+        let injection = &mut self.injections[index];
+        injection.has_struck = true;
+        injection.deadline_ns =
+            (observation.time_ns + injection.occurrence.duration_ns).min(self.scenario.get_duration_ns());
+        let injection = &self.injections[index];
+        self.record_phase(injection, FaultPhase::Start, observation, actions);
+        let counter = Event::Counter { name: format!("faults.injected.{}", injection.occurrence.entry), increment: 1 };
+        actions.push(FaultAction::Record(injection.get_counting_process(), counter));
+    }
+
+    fn record_end(&self, injection: &Injection, observation: Observation, actions: &mut Vec<FaultAction>) {
+        if injection.has_struck {
+            self.record_phase(injection, FaultPhase::End, observation, actions);
+        } else {
+            let counter = create_skipped_counter(injection.occurrence.entry, 1);
+            actions.push(FaultAction::Record(injection.get_counting_process(), counter));
+        }
+    }
+
+    fn record_phase(
+        &self,
+        injection: &Injection,
+        phase: FaultPhase,
+        observation: Observation,
+        actions: &mut Vec<FaultAction>,
+    ) {
+        let kind = &self.get_fault(&injection.occurrence).kind;
+        for &target in &injection.targets {
+            let witness = injection.witness.filter(|&(witness, _)| witness == target);
+            let event = FaultEvent {
+                kind: kind.get_name().to_owned(),
+                mode: kind.get_mode_name().map(str::to_owned),
+                target,
+                phase,
+                entry: injection.occurrence.entry,
+                frame: observation.frame,
+                trigger_point: witness.map(|(_, trigger)| trigger.point.get_name().to_owned()),
+                peers: injection.peers.iter().copied().filter(|&peer| peer != target).collect(),
+                one_way: matches!(kind, FaultKind::Partition { one_way: true, .. }),
+            };
+            actions.push(FaultAction::Record(target, Event::Fault(Box::new(event))));
+        }
+    }
+
+    fn emit_changes(&mut self, actions: &mut Vec<FaultAction>) {
+        for process in iter_peers() {
+            let (run_state, fault_state) = self.derive_condition(process);
+            let (previous_run_state, previous_fault_state) = &mut self.conditions[process.get_index()];
+            if *previous_fault_state != fault_state {
+                previous_fault_state.clone_from(&fault_state);
+                actions.push(FaultAction::SetState(process, Box::new(fault_state)));
+            }
+            match (std::mem::replace(previous_run_state, run_state), run_state) {
+                (RunState::Killed(previous_disk), RunState::Killed(disk)) => {
+                    *previous_run_state = RunState::Killed(disk.max(previous_disk));
+                }
+                (RunState::Killed(disk), _) => {
+                    actions.push(FaultAction::Restart(process, disk));
+                    actions.extend((run_state == RunState::Paused).then_some(FaultAction::Pause(process)));
+                }
+                (_, RunState::Killed(_)) => actions.push(FaultAction::Kill(process)),
+                (RunState::Running, RunState::Paused) => actions.push(FaultAction::Pause(process)),
+                (RunState::Paused, RunState::Running) => actions.push(FaultAction::Resume(process)),
+                (RunState::Running, RunState::Running) | (RunState::Paused, RunState::Paused) => {}
+            }
+        }
+    }
+
+    fn derive_condition(&self, process: Process) -> (RunState, FaultState) {
+        let mut state = if self.are_links_faulty { self.scenario.get_link_state() } else { FaultState::default() };
+        let (mut is_paused, mut worst_disk) = (false, None);
+        for injection in &self.injections {
+            if !injection.has_struck {
+                let trigger = injection.witness.filter(|&(witness, _)| witness == process).map(|(_, trigger)| trigger);
+                state.trigger = state.trigger.or(trigger);
+            } else if injection.targets.contains(&process) {
+                match self.get_fault(&injection.occurrence).kind {
+                    FaultKind::Pause => is_paused = true,
+                    FaultKind::Kill { disk } => worst_disk = worst_disk.max(Some(disk)),
+                    FaultKind::Partition { one_way, .. } => {
+                        state.add_partition(injection.peers.iter().copied(), one_way)
+                    }
+                    FaultKind::Byzantine { mode } => state.byzantine = Some(mode),
+                    FaultKind::Clock { step_ms, drift_ppm } => {
+                        state.clock_faults.push(ClockFault {
+                            occurrence: injection.occurrence.seed,
+                            step_ms,
+                            drift_ppm,
+                        });
+                    }
+                }
+            }
+        }
+        let run_state = if is_paused { RunState::Paused } else { RunState::Running };
+        (worst_disk.map_or(run_state, RunState::Killed), state)
+    }
+}
+
+impl Injection {
+    /// Returns the process whose host counts the occurrence, so that it is counted once.
+    fn get_counting_process(&self) -> Process {
+        self.witness.map_or(self.targets[0], |(witness, _)| witness)
+    }
+}
+
+fn iter_peers() -> impl Iterator<Item = Process> {
+    Process::iter_onboard().chain([Process::GATEWAY])
+}
+
+fn resolve_peers(peers: &[Target], active_controller: usize) -> Vec<Process> {
+    let is_selected = |process: Process, peer: &Target| match peer.is_controller_role() {
+        true => resolve_targets(&[*peer], 0, active_controller) == [process],
+        false => peer.get_candidates().contains(&process),
+    };
+    iter_peers().filter(|&process| peers.is_empty() || peers.iter().any(|peer| is_selected(process, peer))).collect()
+}

@@ -1,0 +1,94 @@
+//! Every uplink and fault occurrence of a run, as a pure function of the scenario and its seed.
+//!
+//! Hosts and the simulator compute the same schedule without communicating, so only integer arithmetic, basic
+//! floating-point operations and `libm` are used. Times count from the start of the measured interval.
+
+use std::ops::Range;
+
+use gerrow_law::Setpoints;
+use gerrow_record::{CommandId, Order};
+use rand::{Rng, SeedableRng};
+use rand_xoshiro::Xoshiro256PlusPlus;
+
+use super::Scenario;
+use super::placement::place_faults;
+use super::traffic::draw_submissions;
+use crate::faults::TriggerPoint;
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Schedule {
+    /// By aircraft number.
+    pub aircraft: Vec<AircraftSchedule>,
+    /// For each `[[fault]]` entry, the occurrences that found no free aircraft or no command.
+    pub skipped_counts: Vec<u64>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct AircraftSchedule {
+    /// In the order of submission.
+    pub submissions: Vec<Submission>,
+    /// Sorted by start.
+    pub occurrences: Vec<Occurrence>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Submission {
+    pub time_ns: i64,
+    pub order: Order,
+    pub is_resubmission: bool,
+}
+
+/// One fault on one aircraft.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Occurrence {
+    /// The index of the `[[fault]]` entry.
+    pub entry: u32,
+    /// With a trigger, this is when the command is submitted and the fault is armed.
+    pub start_ns: i64,
+    /// Counts from the strike. Every fault ends with the measured interval at the latest.
+    pub duration_ns: i64,
+    pub trigger: Option<Trigger>,
+    /// Selects the random targets, and identifies the occurrence in a `FaultState`.
+    pub seed: u64,
+    /// The occurrence stops this aircraft's gateway and was drawn for another aircraft, so it hits only the gateway.
+    pub is_collateral: bool,
+}
+
+/// The command for which an occurrence waits.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Trigger {
+    pub id: CommandId,
+    pub point: TriggerPoint,
+    /// If the command has not gone out by then, the occurrence is skipped, since it could overlap a later one.
+    pub timeout_ns: i64,
+}
+
+impl Schedule {
+    /// `scenario` must have passed [`Scenario::validate_values`]. `initial_setpoints` are the law's.
+    pub fn new(scenario: &Scenario, initial_setpoints: &Setpoints) -> Self {
+        let create_aircraft_schedule = |submissions| AircraftSchedule { submissions, occurrences: Vec::new() };
+        let mut aircraft: Vec<_> =
+            draw_submissions(scenario, initial_setpoints).into_iter().map(create_aircraft_schedule).collect();
+        let skipped_counts = place_faults(scenario, &mut aircraft);
+        Self { aircraft, skipped_counts }
+    }
+}
+
+/// Returns an independent generator for each purpose and index, so that editing one entry leaves the others' draws.
+pub(super) fn create_random_stream(seed: u64, purpose: &str, index: usize) -> Xoshiro256PlusPlus {
+    let mut hasher = blake3::Hasher::new();
+    hasher.update(&seed.to_le_bytes()).update(&(index as u64).to_le_bytes()).update(purpose.as_bytes());
+    Xoshiro256PlusPlus::from_seed(hasher.finalize().into())
+}
+
+pub(super) fn draw_poisson_arrivals(random: &mut impl Rng, rate_hz: f64, interval_ns: Range<i64>) -> Vec<i64> {
+    let mut arrivals = Vec::new();
+    let mut time_ns = interval_ns.start as f64;
+    loop {
+        time_ns -= libm::log(1.0 - random.random::<f64>()) / rate_hz * 1e9;
+        if rate_hz <= 0.0 || time_ns >= interval_ns.end as f64 {
+            return arrivals;
+        }
+        arrivals.push(time_ns as i64);
+    }
+}

@@ -1,0 +1,79 @@
+//! The uplinks of a schedule.
+
+use gerrow_law::Setpoints;
+use gerrow_record::{CommandAction, CommandId, Order};
+use rand::Rng;
+use rand::seq::IndexedRandom;
+
+use super::schedule::{create_random_stream, draw_poisson_arrivals};
+use super::{Scenario, Submission, convert_seconds_to_ns};
+
+/// The delay of a resubmission is log-uniform, so that it meets its command in every state.
+const RESUBMISSION_DELAY_NS: [f64; 2] = [1e6, 2e9];
+
+/// Returns each aircraft's submissions, sorted by time.
+pub(super) fn draw_submissions(scenario: &Scenario, initial_setpoints: &Setpoints) -> Vec<Vec<Submission>> {
+    let traffic = &scenario.uplinks;
+    let duration_ns = scenario.get_duration_ns();
+    let mut fleet = vec![Vec::new(); scenario.aircraft_count as usize];
+    for (index, command) in scenario.commands.iter().enumerate() {
+        let id = command.id.clone().unwrap_or_else(|| create_id(format!("scripted-{index}")));
+        let order = Order { id, action: command.action, value: command.value };
+        let time_ns = convert_seconds_to_ns(command.at_s);
+        fleet[command.aircraft as usize].push(Submission { time_ns, order, is_resubmission: false });
+    }
+
+    let mut random = create_random_stream(scenario.seed, "uplinks", 0);
+    let arrival_rate_hz = traffic.per_hour / 3600.0 / f64::from(traffic.burst);
+    let cumulative_weights = compute_cumulative_zipf_weights(scenario.aircraft_count, traffic.zipf);
+    let total_weight = cumulative_weights[cumulative_weights.len() - 1];
+    let mut command_count = 0_u64;
+    for time_ns in draw_poisson_arrivals(&mut random, arrival_rate_hz, 0..duration_ns) {
+        let point = random.random::<f64>() * total_weight;
+        let aircraft = cumulative_weights.partition_point(|&weight| weight < point);
+        for _ in 0..traffic.burst {
+            let actions = match random.random_bool(traffic.non_repeatable) {
+                true => CommandAction::NON_REPEATABLE,
+                false => CommandAction::SETPOINTS,
+            };
+            let action = *actions.choose(&mut random).expect("the action lists are not empty");
+            let id = create_id(format!("uplink-{command_count}"));
+            command_count += 1;
+            let order = Order { id, action, value: draw_value(action, initial_setpoints, &mut random) };
+            fleet[aircraft].push(Submission { time_ns, order: order.clone(), is_resubmission: false });
+            if random.random_bool(traffic.resubmit) {
+                let [shortest_ns, longest_ns] = RESUBMISSION_DELAY_NS;
+                let delay_ns = shortest_ns * libm::pow(longest_ns / shortest_ns, random.random());
+                let time_ns = (time_ns + delay_ns as i64).min(duration_ns - 1);
+                fleet[aircraft].push(Submission { time_ns, order, is_resubmission: true });
+            }
+        }
+    }
+    // The sort is stable, which keeps a burst in order and a resubmission after its original.
+    fleet.iter_mut().for_each(|submissions| submissions.sort_by_key(|submission| submission.time_ns));
+    fleet
+}
+
+fn create_id(text: String) -> CommandId {
+    text.try_into().expect("a generated ID has at most 29 bytes")
+}
+
+fn compute_cumulative_zipf_weights(aircraft_count: u32, exponent: f64) -> Vec<f64> {
+    let accumulate_weight = |sum: &mut f64, rank: u32| {
+        *sum += libm::pow(f64::from(rank), -exponent);
+        Some(*sum)
+    };
+    (1..=aircraft_count).scan(0.0, accumulate_weight).collect()
+}
+
+/// Returns a whole number near the initial setpoint, so that the aircraft stays inside its flight envelope.
+fn draw_value(action: CommandAction, initial: &Setpoints, random: &mut impl Rng) -> Option<f32> {
+    let range = action.get_value_range()?;
+    let deviation = random.random_range(-1.0_f32..1.0);
+    let value = match action {
+        CommandAction::SetAltitude => initial.altitude_m + 200.0 * deviation,
+        CommandAction::SetHeading => (initial.heading_deg + 30.0 * deviation).rem_euclid(360.0),
+        _ => initial.airspeed_m_s * (1.0 + 0.05 * deviation),
+    };
+    Some(value.round().clamp(*range.start(), *range.end()))
+}
