@@ -151,6 +151,7 @@ pub struct FaultEvent {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
+#[expect(clippy::large_enum_variant, reason = "a boxed vote would allocate in the frame path")]
 pub enum Event {
     /// Every process, at each start.
     Started { pid: u32 },
