@@ -1,0 +1,253 @@
+//! The JSON types of the HTTP API. Their comments are the descriptions in `/openapi.json`.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use gerrow_law::Setpoints;
+use gerrow_protocol::uplink::{AircraftMode, DEFAULT_TTL_MS, Health, MAX_TTL_MS};
+use gerrow_record::{CommandAction, CommandId, CommandState, InvalidCommand, Order, Process};
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+/// Why a request failed. Only `Unavailable` leaves open whether a command was stored.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ApiError {
+    #[error("{0}")]
+    Invalid(String),
+    #[error("{0}")]
+    Unauthenticated(String),
+    #[error("{0}")]
+    Forbidden(String),
+    #[error("{0}")]
+    NotFound(String),
+    #[error("{0}")]
+    Conflict(String),
+    #[error("{0}")]
+    Overloaded(String),
+    #[error("{0}")]
+    Unavailable(String),
+}
+
+impl From<InvalidCommand> for ApiError {
+    fn from(error: InvalidCommand) -> Self {
+        Self::Invalid(error.to_string())
+    }
+}
+
+/// The body of every reply with a status of 400 or more.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct ErrorBody {
+    pub error: String,
+}
+
+/// A submission. The same ID and body again return the same command.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct CommandRequest {
+    /// Text of 1 to 64 bytes, chosen by the client.
+    pub id: String,
+    /// `set-altitude`, `set-heading`, `set-airspeed`, `release-cargo`, `restart-engine` or `cut-fuel-valve`.
+    pub action: String,
+    /// For a setpoint action only: meters, degrees or meters per second.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub value: Option<f32>,
+    /// How long after its acceptance the command may execute: 1 to 120000, by default 10000.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub ttl_ms: Option<u32>,
+}
+
+impl CommandRequest {
+    /// Returns the validated order and its time to live.
+    pub fn parse_order(&self) -> Result<(Order, u32), ApiError> {
+        // Adding 0 turns -0 into 0, since orders are compared bitwise.
+        let value = self.value.map(|value| value + 0.0);
+        let order = Order { id: self.id.parse()?, action: self.action.parse()?, value };
+        order.validate_value()?;
+        match self.ttl_ms.unwrap_or(DEFAULT_TTL_MS) {
+            ttl_ms @ 1..=MAX_TTL_MS => Ok((order, ttl_ms)),
+            ttl_ms => Err(ApiError::Invalid(format!("ttl_ms is {ttl_ms}; expected 1 to {MAX_TTL_MS}"))),
+        }
+    }
+}
+
+/// A command, as the journal holds it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Command {
+    #[schema(value_type = String)]
+    pub id: CommandId,
+    pub aircraft: u32,
+    #[schema(value_type = String)]
+    pub action: CommandAction,
+    pub value: Option<f32>,
+    /// Null for a command that the gateway learned from the aircraft's logs.
+    pub ttl_ms: Option<u32>,
+    /// `queued`, `sent`, `bound` or `unknown`, or one of the final states `executed`, `refused` and `lost`.
+    #[schema(value_type = String)]
+    pub state: CommandState,
+    pub bound_frame: Option<u64>,
+    pub executed_frame: Option<u64>,
+    pub reason: Option<String>,
+    /// The position among its aircraft's accepted submissions, from 1; null if this journal saw no submission.
+    pub position: Option<u64>,
+    /// Who submitted it.
+    pub operator: Option<String>,
+    pub cancel_requested: bool,
+    pub cancelled_by: Option<String>,
+    /// The reverted setpoint command that the gateway repeats with this one.
+    #[schema(value_type = Option<String>)]
+    pub restores: Option<CommandId>,
+    /// The states that it has had, oldest first.
+    pub stages: Vec<Stage>,
+    /// The `Last-Event-ID` of its latest change.
+    pub event_id: u64,
+}
+
+impl Command {
+    pub fn get_order(&self) -> Order {
+        Order { id: self.id.clone(), action: self.action, value: self.value }
+    }
+
+    /// Returns whether the state is final or `unknown`, so that a client stops waiting.
+    pub fn has_outcome(&self) -> bool {
+        self.state.is_final() || self.state == CommandState::Unknown
+    }
+}
+
+/// When the gateway learned of a state.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Stage {
+    #[schema(value_type = String)]
+    pub state: CommandState,
+    pub time_unix_us: u64,
+}
+
+/// Selects commands. All given conditions must hold.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct HistoryQuery {
+    /// The start of the ID, case-sensitive.
+    pub search: Option<String>,
+    pub aircraft: Option<u32>,
+    #[param(value_type = Option<String>)]
+    pub state: Option<CommandState>,
+    #[param(value_type = Option<String>)]
+    pub action: Option<CommandAction>,
+    pub operator: Option<String>,
+    /// The `next` of the previous page.
+    pub before: Option<u64>,
+    /// 1 to 500, by default 50.
+    pub limit: Option<u32>,
+}
+
+/// Commands, newest first.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct HistoryPage {
+    pub commands: Vec<Command>,
+    /// The `before` of the next page, or null at the end. A page can be short or empty before the end.
+    pub next: Option<u64>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Fleet {
+    pub aircraft: Vec<Aircraft>,
+}
+
+/// `warning`: redundancy is reduced. `critical`: the aircraft is in the safe state, unreachable or without an actuator.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum AlertLevel {
+    None,
+    Warning,
+    Critical,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Aircraft {
+    pub number: u32,
+    /// `starting`, `flying`, `safe_state` or `unreachable`.
+    #[schema(value_type = String)]
+    pub mode: AircraftMode,
+    /// The gateway's estimate of the current frame; null before the first contact.
+    pub frame: Option<u64>,
+    pub alert: AlertLevel,
+    pub alert_reasons: Vec<String>,
+    pub accepts_commands: bool,
+    pub healthy_channel_count: u32,
+    pub active_controller: Option<u8>,
+    /// Null outside the safe state.
+    pub safe_state_cause: Option<String>,
+    /// The frames missed since the first output of this boot of `actuator:surfaces`.
+    pub missed_frame_count: u64,
+    /// The time since the last report of `actuator:surfaces`, the source of the mode, the counts and the samples.
+    pub data_age_ms: Option<u64>,
+    pub processes: Vec<ProcessState>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct ProcessState {
+    #[schema(value_type = String)]
+    pub name: Process,
+    pub pid: Option<u32>,
+    /// `healthy`, `starting`, `faulty` or `silent`.
+    #[schema(value_type = String)]
+    pub health: Health,
+    /// True for the active controller only.
+    pub active: bool,
+    /// The time since its last heartbeat.
+    pub age_ms: Option<u64>,
+}
+
+/// Values by the law's field names. JSON holds a NaN or an infinity as null.
+pub type NamedValues = BTreeMap<String, f32>;
+
+/// An aircraft with its last applied record.
+#[derive(Clone, Debug, Serialize, ToSchema)]
+pub struct AircraftDetail {
+    #[serde(flatten)]
+    pub summary: Aircraft,
+    /// One for each channel, then one for `actuator:surfaces`.
+    pub recent_frames: Vec<FrameStrip>,
+    /// The frame of `samples`, `sensors`, `setpoints` and `output`.
+    pub applied_frame: Option<u64>,
+    /// For each field, the median of the sensors in use.
+    #[schema(value_type = BTreeMap<String, f32>)]
+    pub samples: NamedValues,
+    pub sensors: Vec<SensorState>,
+    /// `altitude_m`, `heading_deg` and `airspeed_m_s`.
+    #[schema(value_type = Option<BTreeMap<String, f32>>)]
+    pub setpoints: Option<Setpoints>,
+    #[schema(value_type = BTreeMap<String, f32>)]
+    pub output: NamedValues,
+}
+
+/// The 64 frames up to a process's last heartbeat.
+#[derive(Clone, Debug, Serialize, ToSchema)]
+pub struct FrameStrip {
+    #[schema(value_type = String)]
+    pub process: Process,
+    /// Oldest first: `1` where the channel voted or the actuator applied an output, otherwise `0`.
+    pub frames: String,
+    pub age_ms: Option<u64>,
+}
+
+#[derive(Clone, Debug, Serialize, ToSchema)]
+pub struct SensorState {
+    #[schema(value_type = String)]
+    pub name: Process,
+    pub used: bool,
+    pub invalid: bool,
+    pub frozen: bool,
+    /// Empty if the record holds no sample of this sensor.
+    #[schema(value_type = BTreeMap<String, f32>)]
+    pub values: NamedValues,
+}
+
+/// A change that subscribers are told of.
+#[derive(Clone, Debug)]
+pub enum Update {
+    /// A durable change of a command.
+    Command(Arc<Command>),
+    /// A change of an aircraft's mode, or of a process's health, pid or activity.
+    Aircraft(Arc<Aircraft>),
+}

@@ -1,0 +1,39 @@
+//! What a gateway is given when it starts.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+
+use gerrow_law::LawDescription;
+use gerrow_protocol::config::NodeConfig;
+use gerrow_record::Process;
+
+pub struct GatewayConfig {
+    /// Consecutive aircraft, in ascending order.
+    pub aircraft: Vec<AircraftLink>,
+    /// Names the fields of samples and outputs.
+    pub law: LawDescription,
+    /// The UDP address on which the gateway talks to all of its aircraft.
+    pub link_address: SocketAddr,
+    /// The TCP address of the HTTP API. The MAVLink ports use the same IP address.
+    pub listen_address: SocketAddr,
+    /// Holds the journal and the MAVLink adapter's state.
+    pub data_directory: PathBuf,
+    /// The file of `gerrow token`. Tokens are required if it exists, and beyond loopback.
+    pub token_file: PathBuf,
+    /// Aircraft N speaks MAVLink on this port plus N.
+    pub mavlink_base_port: Option<u16>,
+    pub mavlink_signing_key: Option<[u8; 32]>,
+    /// Also record `Submitted`, `Acknowledged` and `Reported` as [`Process::CLIENT`], for clients without a recorder.
+    pub record_client_events: bool,
+    /// Set it, from a signal handler for example, to stop the gateway within 100 ms.
+    pub stop_requested: Arc<AtomicBool>,
+}
+
+pub struct AircraftLink {
+    /// Holds the gateway's keys for this aircraft. Local time is `CLOCK_MONOTONIC`.
+    pub node: NodeConfig,
+    /// By process index: the address of the prompt lane, then that of the background lane.
+    pub addresses: [[SocketAddr; 2]; Process::ONBOARD_COUNT],
+}
