@@ -34,6 +34,19 @@ pub struct Overrides {
     pub assignments: Vec<String>,
 }
 
+impl Overrides {
+    fn format_comments(&self) -> String {
+        let flags = [
+            self.seed.map(|seed| format!("--seed {seed}")),
+            self.aircraft_count.map(|count| format!("--aircraft {count}")),
+            self.scale_rates.then(|| "--scale-rates".to_owned()),
+            self.duration_s.map(|duration_s| format!("--duration-s {duration_s}")),
+        ];
+        let assignments = self.assignments.iter().map(|assignment| format!("--set {}", assignment.escape_debug()));
+        flags.into_iter().flatten().chain(assignments).map(|flag| format!("\n# overridden by {flag}")).collect()
+    }
+}
+
 impl Scenario {
     /// Reads and validates the file at `path`.
     pub fn load_file(path: &Path, overrides: &Overrides) -> anyhow::Result<Self> {
@@ -65,6 +78,7 @@ impl Scenario {
             scenario.scale_rates(f64::from(aircraft_count) / f64::from(scenario.aircraft_count.max(1)));
         }
         scenario.aircraft_count = aircraft_count;
+        scenario.text = Some(text.to_owned() + &overrides.format_comments());
         scenario.validate_values()?;
         Ok(scenario)
     }

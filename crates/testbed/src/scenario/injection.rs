@@ -5,7 +5,7 @@
 
 use std::collections::VecDeque;
 
-use gerrow_record::{Event, FaultEvent, FaultPhase, Frame, Process};
+use gerrow_record::{FaultEvent, FaultPhase, Frame, Process};
 
 use super::target::resolve_targets;
 use super::{DiskFate, Fault, FaultKind, Occurrence, Scenario, Target};
@@ -20,8 +20,15 @@ pub enum FaultAction {
     Resume(Process),
     Kill(Process),
     Restart(Process, DiskFate),
-    /// Record the event as the runner's. With several hosts, only the one that runs the process records it.
-    Record(Process, Event),
+    /// Record an `Event::Fault` as the runner's. With several hosts, only the one that runs the process records it.
+    Record(Process, Box<FaultEvent>),
+    /// Add one to the manifest's injected or skipped count of `entry`. With several hosts, only the one that runs
+    /// `process` counts.
+    Count {
+        process: Process,
+        entry: usize,
+        is_injected: bool,
+    },
 }
 
 /// What the driver knows at the moment of a call.
@@ -61,11 +68,6 @@ pub struct FaultInjector<'a> {
     /// By process index, as of the last emitted actions.
     conditions: [(RunState, FaultState); Process::PEER_COUNT],
     are_links_faulty: bool,
-}
-
-/// Returns the `Counter` event for occurrences of `entry` that were skipped.
-pub fn create_skipped_counter(entry: u32, count: u64) -> Event {
-    Event::Counter { name: format!("faults.skipped.{entry}"), increment: count }
 }
 
 impl<'a> FaultInjector<'a> {
@@ -171,16 +173,14 @@ impl<'a> FaultInjector<'a> {
             (observation.time_ns + injection.occurrence.duration_ns).min(self.scenario.get_duration_ns());
         let injection = &self.injections[index];
         self.record_phase(injection, FaultPhase::Start, observation, actions);
-        let counter = Event::Counter { name: format!("faults.injected.{}", injection.occurrence.entry), increment: 1 };
-        actions.push(FaultAction::Record(injection.get_counting_process(), counter));
+        actions.push(injection.create_count());
     }
 
     fn record_end(&self, injection: &Injection, observation: Observation, actions: &mut Vec<FaultAction>) {
         if injection.has_struck {
             self.record_phase(injection, FaultPhase::End, observation, actions);
         } else {
-            let counter = create_skipped_counter(injection.occurrence.entry, 1);
-            actions.push(FaultAction::Record(injection.get_counting_process(), counter));
+            actions.push(injection.create_count());
         }
     }
 
@@ -205,7 +205,7 @@ impl<'a> FaultInjector<'a> {
                 peers: injection.peers.iter().copied().filter(|&peer| peer != target).collect(),
                 one_way: matches!(kind, FaultKind::Partition { one_way: true, .. }),
             };
-            actions.push(FaultAction::Record(target, Event::Fault(Box::new(event))));
+            actions.push(FaultAction::Record(target, Box::new(event)));
         }
     }
 
@@ -264,9 +264,9 @@ impl<'a> FaultInjector<'a> {
 }
 
 impl Injection {
-    /// Returns the process whose host counts the occurrence, so that it is counted once.
-    fn get_counting_process(&self) -> Process {
-        self.witness.map_or(self.targets[0], |(witness, _)| witness)
+    fn create_count(&self) -> FaultAction {
+        let process = self.witness.map_or(self.targets[0], |(witness, _)| witness);
+        FaultAction::Count { process, entry: self.occurrence.entry as usize, is_injected: self.has_struck }
     }
 }
 

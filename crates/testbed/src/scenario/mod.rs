@@ -4,6 +4,7 @@ mod client;
 mod fault;
 mod file;
 mod injection;
+mod manifest;
 mod placement;
 mod schedule;
 mod target;
@@ -20,7 +21,7 @@ use serde::Deserialize;
 pub use self::client::ClientLedger;
 pub use self::fault::{AircraftChoice, DiskFate, Fault, FaultKind, Timing};
 pub use self::file::Overrides;
-pub use self::injection::{FaultAction, FaultInjector, Observation, create_skipped_counter};
+pub use self::injection::{FaultAction, FaultInjector, Observation};
 pub use self::schedule::{AircraftSchedule, Occurrence, Schedule, Submission, Trigger};
 pub use self::target::Target;
 use crate::faults::{FaultState, LinkConditions};
@@ -52,6 +53,9 @@ pub struct Scenario {
     pub airframe: AirframeSettings,
     #[serde(default)]
     pub disk: DiskConditions,
+    /// The file's text, with the overrides appended as comments.
+    #[serde(skip)]
+    pub text: Option<String>,
 }
 
 fn get_default_gateway_count() -> u32 {
@@ -131,6 +135,7 @@ impl Scenario {
             tuning: Tuning::default(),
             airframe: AirframeSettings::default(),
             disk: DiskConditions::default(),
+            text: None,
         }
     }
 

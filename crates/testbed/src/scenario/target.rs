@@ -2,7 +2,7 @@
 
 use std::str::FromStr;
 
-use anyhow::{Context, anyhow, ensure};
+use anyhow::{Context, anyhow};
 use gerrow_record::Process;
 use rand::SeedableRng;
 use rand::seq::IndexedRandom;
@@ -46,6 +46,13 @@ impl FromStr for Target {
 }
 
 impl Target {
+    pub fn get_name(&self) -> &'static str {
+        match self {
+            Self::Named(process) => process.get_name(),
+            _ => SELECTOR_NAMES.iter().find(|(_, target)| target == self).map_or("", |(name, _)| name),
+        }
+    }
+
     /// Returns every process to which this target can resolve.
     pub fn get_candidates(&self) -> &[Process] {
         match self {
@@ -90,7 +97,8 @@ pub(super) fn resolve_targets(targets: &[Target], seed: u64, active_controller: 
         };
         let excludes_controllers = reserves_controllers && !target.is_controller_role();
         candidates.retain(|process| {
-            !resolved.contains(process) && !(excludes_controllers && Process::CONTROLLERS.contains(process))
+            let is_reserved = excludes_controllers && Process::CONTROLLERS.contains(process);
+            !is_reserved && !resolved.contains(process)
         });
         resolved.extend(candidates.choose(&mut random));
     }
