@@ -1,12 +1,13 @@
 //! Loss, duplication, corruption, delay and partitions, applied by the sender.
 
 use std::collections::BTreeMap;
-use std::mem;
+use std::iter;
 use std::ops::Range;
 
 use gerrow_protocol::node::{Action, Lane, Outbox};
 use gerrow_record::Process;
 use rand::Rng;
+use rand::seq::IndexedMutRandom;
 
 use super::counters::Counters;
 use super::{FaultState, Generator, LinkConditions, convert_ms_to_ns};
@@ -41,8 +42,8 @@ impl DelayQueue {
         has_room
     }
 
-    pub fn get_deadline_ns(&self) -> i64 {
-        self.datagrams.first_key_value().map_or(i64::MAX, |(&(due_ns, _), _)| due_ns)
+    pub fn get_deadline_ns(&self) -> Option<i64> {
+        self.datagrams.first_key_value().map(|(&(due_ns, _), _)| due_ns)
     }
 
     pub fn pop_due(&mut self, now_ns: i64) -> Option<DelayedDatagram> {
@@ -69,15 +70,13 @@ pub struct Links {
     sender: Process,
     generator: Generator,
     observations: [Option<Observation>; Process::COUNT],
-    /// Reused, so that filtering does not allocate.
-    pending_actions: Vec<Action>,
     pub delayed: DelayQueue,
 }
 
 impl Links {
     pub fn new(sender: Process, generator: Generator) -> Self {
         let observations = [None; Process::COUNT];
-        Self { sender, generator, observations, pending_actions: Vec::new(), delayed: DelayQueue::default() }
+        Self { sender, generator, observations, delayed: DelayQueue::default() }
     }
 
     /// Applies `state` to the sends among the actions from `first_index` on.
@@ -89,25 +88,39 @@ impl Links {
         outbox: &mut Outbox,
         counters: &mut Counters,
     ) {
-        let mut actions = mem::take(&mut self.pending_actions);
-        actions.extend(outbox.actions.drain(first_index..));
-        for action in actions.drain(..) {
-            let Action::Send { receiver, lane, datagram } = action else {
-                outbox.actions.push(action);
-                continue;
-            };
+        let Outbox { actions, bytes } = outbox;
+        let mut duplicates = Vec::new();
+        // In place, because an action has several hundred bytes.
+        let removed_actions = actions.extract_if(first_index.., |action| {
+            let Action::Send { receiver, lane, datagram } = action else { return false };
+            let (receiver, lane) = (*receiver, *lane);
             let is_ground_link = self.sender == Process::GATEWAY || receiver == Process::GATEWAY;
             let conditions = if is_ground_link { &state.ground_link } else { &state.bus };
-            let mut is_delivered = false;
-            if !state.blocked_receivers.contains(receiver) && !self.draw_loss(host_ns, receiver, conditions) {
-                for _ in 0..=u8::from(self.draw_event(conditions.duplicate)) {
-                    is_delivered |= self.transmit_copy(host_ns, conditions, receiver, lane, datagram.clone(), outbox);
+            counters.sent_datagrams += 1;
+            if state.blocked_receivers.contains(receiver) || self.draw_loss(host_ns, receiver, conditions) {
+                counters.dropped_datagrams += 1;
+                return true;
+            }
+            let mut duplicate = self.draw_event(conditions.duplicate).then(|| datagram.clone());
+            let is_delayed = conditions.delay_ms > 0.0 || conditions.jitter_ms > 0.0;
+            for copy in iter::once(datagram).chain(&mut duplicate) {
+                if self.draw_event(conditions.corrupt) {
+                    *copy = self.corrupt_copy(copy.clone(), bytes);
+                }
+                if is_delayed {
+                    let delay_ms = conditions.delay_ms + conditions.jitter_ms * self.generator.random::<f64>();
+                    let (due_ns, bytes) = (host_ns + convert_ms_to_ns(delay_ms), bytes[copy.clone()].to_vec());
+                    let is_queued = self.delayed.push_datagram(DelayedDatagram { due_ns, receiver, lane, bytes });
+                    counters.dropped_datagrams += u64::from(!is_queued);
                 }
             }
-            counters.sent_datagrams += 1;
-            counters.dropped_datagrams += u64::from(!is_delivered);
-        }
-        self.pending_actions = actions;
+            if let Some(datagram) = duplicate.filter(|_| !is_delayed) {
+                duplicates.push(Action::Send { receiver, lane, datagram });
+            }
+            is_delayed
+        });
+        removed_actions.for_each(drop);
+        actions.append(&mut duplicates);
     }
 
     fn draw_event(&mut self, probability: f64) -> bool {
@@ -130,27 +143,13 @@ impl Links {
         is_down
     }
 
-    fn transmit_copy(
-        &mut self,
-        host_ns: i64,
-        conditions: &LinkConditions,
-        receiver: Process,
-        lane: Lane,
-        mut datagram: Range<usize>,
-        outbox: &mut Outbox,
-    ) -> bool {
-        if !datagram.is_empty() && self.draw_event(conditions.corrupt) {
-            let start = outbox.bytes.len();
-            outbox.bytes.extend_from_within(datagram);
-            datagram = start..outbox.bytes.len();
-            outbox.bytes[self.generator.random_range(datagram.clone())] ^= self.generator.random_range(1..=u8::MAX);
+    /// Appends a copy of `datagram` with up to 8 flipped bits to `bytes`, and returns its range.
+    fn corrupt_copy(&mut self, datagram: Range<usize>, bytes: &mut Vec<u8>) -> Range<usize> {
+        let start = bytes.len();
+        bytes.extend_from_within(datagram);
+        if let Some(byte) = bytes[start..].choose_mut(&mut self.generator) {
+            *byte ^= self.generator.random_range(1..=u8::MAX);
         }
-        if conditions.delay_ms <= 0.0 && conditions.jitter_ms <= 0.0 {
-            outbox.actions.push(Action::Send { receiver, lane, datagram });
-            return true;
-        }
-        let delay_ms = conditions.delay_ms + conditions.jitter_ms * self.generator.random::<f64>();
-        let due_ns = host_ns.saturating_add(convert_ms_to_ns(delay_ms));
-        self.delayed.push_datagram(DelayedDatagram { due_ns, receiver, lane, bytes: outbox.bytes[datagram].to_vec() })
+        start..bytes.len()
     }
 }

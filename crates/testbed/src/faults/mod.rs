@@ -3,6 +3,7 @@
 //! A node's actions pass through three stages: the Byzantine mode rewrites them, the command trigger may cut them
 //! short, and the link drops, damages or delays the datagrams that remain. Kills and pauses are the driver's job.
 
+mod byzantine;
 mod clock;
 mod counters;
 mod link;

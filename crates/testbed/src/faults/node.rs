@@ -11,6 +11,7 @@ use gerrow_protocol::wire::peek_header;
 use gerrow_record::Process;
 use rand::SeedableRng;
 
+use super::byzantine::{Adversary, FaultyLaw};
 use super::clock::SkewedClock;
 use super::counters::Counters;
 use super::link::Links;
@@ -24,6 +25,10 @@ pub struct FaultyNode<N> {
     inner: N,
     state: FaultState,
     clock: SkewedClock,
+    /// Boxed, so that a healthy process does not touch its memory.
+    adversary: Option<Box<Adversary>>,
+    /// On the local clock; `None` unless the adversary is lying or still holds a late message.
+    adversary_deadline_ns: Option<i64>,
     trigger: Trigger,
     links: Links,
     counters: Counters,
@@ -37,6 +42,8 @@ impl<N: Node> FaultyNode<N> {
             inner,
             state: FaultState::default(),
             clock: SkewedClock::default(),
+            adversary: None,
+            adversary_deadline_ns: None,
             trigger: Trigger::default(),
             links: Links::new(process, Generator::seed_from_u64(seed)),
             counters: Counters::default(),
@@ -52,7 +59,9 @@ impl<N: Node> FaultyNode<N> {
         build_node: impl FnOnce(NodeConfig, Arc<dyn Law>) -> N,
     ) -> Self {
         let process = config.keys.get_process();
-        Self::new(build_node(config, law), process, seed)
+        let law = Arc::new(FaultyLaw::new(law));
+        let adversary = Adversary::new(&config, law.clone(), Generator::seed_from_u64(!seed));
+        Self { adversary: Some(Box::new(adversary)), ..Self::new(build_node(config, law), process, seed) }
     }
 
     pub fn get_fault_state(&self) -> &FaultState {
@@ -93,13 +102,28 @@ impl<N: Node> FaultyNode<N> {
     fn call_inner<T>(
         &mut self,
         host_ns: i64,
+        received: Option<&[u8]>,
         outbox: &mut Outbox,
         call: impl FnOnce(&mut N, i64, &mut Outbox) -> T,
     ) -> T {
         let local_ns = self.clock.convert_to_local_ns(host_ns);
         let first_index = outbox.actions.len();
         self.trigger.resume_actions(local_ns, outbox);
+        let is_active = self.state.byzantine.is_some() || self.adversary_deadline_ns.is_some();
+        let mut adversary = self.adversary.as_deref_mut().filter(|_| is_active);
+        if let Some(adversary) = &mut adversary {
+            adversary.update_mode(local_ns, self.state.byzantine);
+        }
+        let inner_index = outbox.actions.len();
         let result = call(&mut self.inner, local_ns, outbox);
+        if let Some(adversary) = adversary {
+            adversary.rewrite_actions(inner_index, outbox);
+            if let Some(datagram) = received {
+                adversary.observe_datagram(datagram, outbox);
+            }
+            self.adversary_deadline_ns = adversary.poll_timers(outbox);
+            adversary.count_alterations(&mut self.counters);
+        }
         if outbox.actions.len() > first_index {
             let has_fired = self.trigger.cut_actions(local_ns, self.state.trigger, first_index, outbox);
             self.links.filter_actions(host_ns, &self.state, first_index, outbox, &mut self.counters);
@@ -118,31 +142,36 @@ impl<N: Node> Node for FaultyNode<N> {
             self.counters.dropped_datagrams += 1;
             return;
         }
-        self.call_inner(host_ns, outbox, |inner, local_ns, outbox| inner.handle_datagram(local_ns, datagram, outbox));
+        self.call_inner(host_ns, Some(datagram), outbox, |inner, local_ns, outbox| {
+            inner.handle_datagram(local_ns, datagram, outbox)
+        });
     }
 
     fn handle_synced(&mut self, host_ns: i64, write_count: u64, outbox: &mut Outbox) {
-        self.call_inner(host_ns, outbox, |inner, local_ns, outbox| inner.handle_synced(local_ns, write_count, outbox));
+        self.call_inner(host_ns, None, outbox, |inner, local_ns, outbox| {
+            inner.handle_synced(local_ns, write_count, outbox)
+        });
     }
 
     fn poll(&mut self, host_ns: i64, outbox: &mut Outbox) -> Wakeup {
-        let wakeup = self.call_inner(host_ns, outbox, N::poll);
-        let mut deadline_ns = self.clock.convert_deadline_ns(host_ns, wakeup.deadline_ns);
+        let wakeup = self.call_inner(host_ns, None, outbox, N::poll);
+        let local_deadline_ns = wakeup.deadline_ns.min(self.adversary_deadline_ns.unwrap_or(i64::MAX));
+        let mut deadline_ns = self.clock.convert_deadline_ns(host_ns, local_deadline_ns);
         if !self.driver_holds_delayed {
             self.links.delayed.release_due(host_ns, outbox);
-            deadline_ns = deadline_ns.min(self.links.delayed.get_deadline_ns());
+            deadline_ns = deadline_ns.min(self.links.delayed.get_deadline_ns().unwrap_or(i64::MAX));
         }
         if self.trigger.fired.is_some() {
             deadline_ns = host_ns + 1;
         }
         self.counters.flush_if_due(host_ns, outbox);
-        Wakeup { deadline_ns, ..wakeup }
+        Wakeup { deadline_ns, on_background: wakeup.on_background || self.state.byzantine.is_some() }
     }
 
     fn shut_down(&mut self, host_ns: i64, outbox: &mut Outbox) {
         self.state.trigger = None;
         self.trigger.fired = None;
-        self.call_inner(host_ns, outbox, N::shut_down);
+        self.call_inner(host_ns, None, outbox, N::shut_down);
         self.counters.flush_counts(outbox);
     }
 }

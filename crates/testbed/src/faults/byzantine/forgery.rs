@@ -1,0 +1,257 @@
+//! Invents messages: each is plausible but for the part that the process has no right or no key to make.
+
+use gerrow_law::{Law, MAX_FIELD_COUNT, SensorFlags, Values};
+use gerrow_protocol::config::BootId;
+use gerrow_protocol::keys::{SignatureBytes, Tag};
+use gerrow_protocol::message::{
+    Binding, Command, CommandDelivery, Delivery, Exchange, Fence, FrameInputs, FrameRecord, LogEntry, LogPage,
+    LogRequest, Message, Outcome, Receipt, RoleReport, STATE_CHUNK_BYTES, Sample, SealedRecord, SignedCommand,
+    StateChunk, Status,
+};
+use gerrow_protocol::node::Outbox;
+use gerrow_record::{CommandAction, CommandId, Digest, Frame, Order, Process, Role, Sequence};
+use rand::Rng;
+use rand::seq::IteratorRandom;
+
+use super::Adversary;
+
+const EXTREME_INTEGERS: [u64; 6] = [0, 1, u32::MAX as u64, i64::MAX as u64, u64::MAX - 1, u64::MAX];
+const EXTREME_FLOATS: [f32; 6] = [f32::NAN, f32::INFINITY, f32::NEG_INFINITY, f32::MAX, -0.0, 1e-45];
+const COMPUTERS_AND_GATEWAY: [Process; 6] = {
+    let [first, second, third, fourth, fifth] = Process::COMPUTERS;
+    [first, second, third, fourth, fifth, Process::GATEWAY]
+};
+
+impl Adversary {
+    /// Sends one message that the role really sends, and one of any kind.
+    pub(super) fn send_forgeries(&mut self, outbox: &mut Outbox) {
+        let role_kinds: &[u8] = match self.process.get_role() {
+            Role::Channel(_) => &[1, 2, 2, 4, 5, 7, 8, 9],
+            Role::Controller(_) => &[3, 4, 6, 8, 10, 11],
+            _ => &[0],
+        };
+        for kind in [self.draw_element(role_kinds), self.generator.random_range(0..=13)] {
+            let (receivers, message) = self.forge_message(kind);
+            let receiver_subset: Vec<_> =
+                receivers.iter().copied().filter(|_| self.generator.random_ratio(3, 4)).collect();
+            self.send_message(&receiver_subset, message, outbox);
+        }
+    }
+
+    /// Returns a message of the given kind, with the processes that handle that kind.
+    fn forge_message(&mut self, kind: u8) -> (&'static [Process], Message) {
+        let frame = self.forge_frame();
+        match kind {
+            0 => (&Process::CHANNELS, Message::Sample(self.forge_sample(frame))),
+            1 => {
+                let parent = self.draw_boolean().then(|| self.forge_record(frame - 1));
+                let samples = [(); 3].map(|()| Some(self.forge_sample(frame)));
+                (&Process::CHANNELS, Message::Exchange(Exchange { frame, parent, samples }))
+            }
+            2 => {
+                let (record, repair_round) = (self.forge_record(frame), self.draw_element(&[0, 1, u8::MAX]));
+                (&Process::CONTROLLERS, Message::Vote(self.transmitter.create_vote(record, repair_round)))
+            }
+            3 => {
+                let vote = self.transmitter.create_vote(self.forge_base_record(frame), 0);
+                let delivery = Delivery {
+                    record: self.forge_record(frame),
+                    proofs: [Some(vote.proof); 3],
+                    is_first_attempt: true,
+                };
+                (&[Process::SURFACES], Message::Delivery(delivery))
+            }
+            4 => (&[Process::SURFACES], Message::Recovery(Some(self.forge_seal(frame)))),
+            5 => {
+                let command = self.forge_command();
+                (
+                    &COMPUTERS_AND_GATEWAY[3..],
+                    Message::Binding(Binding::new(self.transmitter.get_keys(), frame, command)),
+                )
+            }
+            6 => {
+                let command = self.forge_command();
+                let Binding { command, tag, .. } = Binding::new(self.transmitter.get_keys(), frame, command);
+                (
+                    &Process::ACTUATORS,
+                    Message::CommandDelivery(CommandDelivery { frame, command, tags: [Some(tag); 3] }),
+                )
+            }
+            7 => {
+                let settled_below = Sequence(u64::MAX);
+                (&Process::CHANNELS, Message::Uplink { command: self.forge_command(), settled_below })
+            }
+            8 => (&COMPUTERS_AND_GATEWAY, Message::Entry(self.forge_entry(frame))),
+            9 => (&Process::CHANNELS, Message::StateChunk(self.forge_chunk())),
+            10 => (&Process::ACTUATORS, Message::Inquiry { command: self.forge_command(), close: true }),
+            11 => {
+                let fence = Some(Fence { after: Sequence(0), before: Sequence(u64::MAX) });
+                let after = Sequence(self.draw_element(&EXTREME_INTEGERS));
+                (&Process::ACTUATORS, Message::LogRequest(LogRequest { nonce: 0, after, fence }))
+            }
+            12 => {
+                let entries = Box::new([self.forge_entry(frame)].into_iter().collect());
+                let page = LogPage { nonce: 0, after: Sequence(0), entries, is_last: true };
+                (&COMPUTERS_AND_GATEWAY[3..], Message::LogPage(page))
+            }
+            _ => {
+                let status = Status {
+                    frame,
+                    repair_round: self.generator.random(),
+                    applied: Some(self.forge_seal(frame)),
+                    boot: BootId(self.generator.random()),
+                    active_controller: self.generator.random(),
+                    safe_state: self.draw_boolean(),
+                    redundant_through: Frame(u64::MAX),
+                };
+                (&Process::COMPUTERS, Message::Status(status))
+            }
+        }
+    }
+
+    /// Falsifies the replies that only the state machine can address, since they repeat a nonce.
+    pub(super) fn falsify_report(&mut self, message: &mut Message) {
+        match message {
+            Message::Heartbeat(heartbeat) => match &mut heartbeat.report {
+                RoleReport::Controller { excluded_channels } => *excluded_channels = u8::MAX,
+                RoleReport::Channel { recent_votes, .. } => *recent_votes = self.generator.random(),
+                _ => heartbeat.boot = BootId(self.generator.random()),
+            },
+            Message::Recovery(sealed) => *sealed = Some(self.forge_seal(self.get_frame())),
+            Message::LogPage(page) => {
+                page.entries.clear();
+                page.entries.push(self.forge_entry(self.get_frame()));
+                page.is_last = self.draw_boolean();
+            }
+            _ => {}
+        }
+    }
+
+    fn forge_frame(&mut self) -> Frame {
+        match self.generator.random_range(0..8) {
+            0 => Frame(self.draw_element(&EXTREME_INTEGERS)),
+            1 => self.get_frame() + 1,
+            2 => self.get_frame() - 1,
+            _ => self.get_frame(),
+        }
+    }
+
+    pub(super) fn forge_tag(&mut self) -> Tag {
+        Tag(self.generator.random())
+    }
+
+    pub(super) fn forge_id(&mut self) -> CommandId {
+        format!("forged-{:08x}", self.generator.random::<u32>()).try_into().expect("15 bytes are a valid ID")
+    }
+
+    /// The scalar is below the group order, so that the receiver runs the whole verification.
+    fn forge_signature(&mut self) -> SignatureBytes {
+        let mut components: [[u8; 32]; 2] = self.generator.random();
+        components[1][31] &= 0x0f;
+        SignatureBytes(components)
+    }
+
+    fn forge_values(&mut self) -> Values {
+        if self.generator.random_ratio(1, 4) {
+            let field_count = self.generator.random_range(0..=MAX_FIELD_COUNT);
+            return (0..field_count).map(|_| self.draw_element(&EXTREME_FLOATS)).collect();
+        }
+        let fields = self.law.get_description().sensor_fields.iter();
+        fields.map(|field| field.min + (field.max - field.min) * self.generator.random::<f32>()).collect()
+    }
+
+    fn forge_sample(&mut self, frame: Frame) -> Sample {
+        let values = self.forge_values();
+        Sample::new(self.transmitter.get_keys(), frame, values)
+    }
+
+    /// Returns the latest real record, moved to `frame` as its successor if it is older.
+    fn forge_base_record(&self, frame: Frame) -> FrameRecord {
+        let description = self.law.get_description();
+        match &self.observations.record {
+            Some(record) if record.frame == frame => record.clone(),
+            Some(record) => FrameRecord { frame, parent: record.compute_digest(), ..record.clone() },
+            None => FrameRecord {
+                frame,
+                parent: Digest::GENESIS,
+                inputs: FrameInputs::default(),
+                state_digest: Digest::GENESIS,
+                setpoints: description.initial_setpoints,
+                setpoint_sequences: Default::default(),
+                output: description.safe_output.clone(),
+                sensor_flags: SensorFlags::default(),
+            },
+        }
+    }
+
+    fn forge_record(&mut self, frame: Frame) -> FrameRecord {
+        let mut record = self.forge_base_record(frame);
+        match self.generator.random_range(0..6) {
+            0 => record.inputs.reset = true,
+            1 => (record.parent, record.inputs.reset) = (Digest::GENESIS, self.draw_boolean()),
+            2 => record.inputs.samples[self.generator.random_range(0..3)] = Some(self.forge_values()),
+            3 => {
+                let command = self.forge_command();
+                command.body.order.apply_to(&mut record.setpoints);
+                record.inputs.command = Some(Box::new(command));
+            }
+            4 => record.setpoint_sequences = [Sequence(u64::MAX); 3],
+            _ => record.output = self.forge_values(),
+        }
+        record
+    }
+
+    fn forge_seal(&mut self, frame: Frame) -> SealedRecord {
+        let seal = self.observations.oldest_seal.as_ref().map_or_else(Tag::default, |sealed| sealed.seal);
+        SealedRecord { record: self.forge_record(frame), seal }
+    }
+
+    /// Returns a real command whatever its state, a real one with a later expiry, or an invented one.
+    pub(super) fn forge_command(&mut self) -> SignedCommand {
+        let observed = self.observations.commands.iter().choose(&mut self.generator).cloned();
+        match (self.generator.random_range(0..4), observed) {
+            (0 | 1, Some(command)) => command,
+            (2, Some(mut command)) => {
+                command.body.expiry = command.body.expiry + 1000;
+                command
+            }
+            (_, observed) => {
+                let action = self.draw_element(&CommandAction::ALL);
+                let value = action.get_value_range().map(|range| self.draw_element(&[*range.end(), f32::NAN]));
+                let next_sequence = observed.as_ref().map_or(1, |command| command.body.sequence.0.saturating_add(1));
+                let body = Command {
+                    order: Order { id: self.forge_id(), action, value },
+                    sequence: Sequence(self.draw_element(&[next_sequence, u64::MAX])),
+                    expiry: self.get_frame() + self.draw_element(&[500, u64::MAX]),
+                    predecessor: None,
+                    earlier_expiry: Frame(0),
+                    actuator_boot: observed.map(|command| command.body.actuator_boot).unwrap_or_default(),
+                };
+                if self.is_channel() {
+                    SignedCommand::new(self.transmitter.get_keys(), body)
+                } else {
+                    SignedCommand { body, signature: self.forge_signature() }
+                }
+            }
+        }
+    }
+
+    pub(super) fn forge_entry(&mut self, frame: Frame) -> LogEntry {
+        let command = self.forge_command();
+        let executed = Outcome::Executed { bound_frame: frame, executed_frame: frame };
+        let outcome = self.draw_element(&[executed, Outcome::Closed, Outcome::Indeterminate]);
+        let receipt = self.generator.random_ratio(3, 4).then(|| Receipt { outcome, signature: self.forge_signature() });
+        LogEntry { command, receipt }
+    }
+
+    /// Names the state that a rejoining peer would ask for.
+    fn forge_chunk(&mut self) -> StateChunk {
+        let byte_count = self.draw_element(&[0, 1, 100, STATE_CHUNK_BYTES]);
+        StateChunk {
+            state_digest: self.forge_base_record(self.get_frame()).state_digest,
+            state_bytes: self.draw_element(&[0, byte_count as u32, 65_536, u32::MAX]),
+            index: self.draw_element(&[0, 0, 63, u8::MAX]),
+            bytes: vec![0xff; byte_count],
+        }
+    }
+}

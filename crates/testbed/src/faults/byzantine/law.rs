@@ -1,0 +1,78 @@
+//! The adversary's access to a channel's control law.
+
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+use gerrow_law::{Law, LawDescription, LawError, Samples, Setpoints, Step, Values};
+use gerrow_protocol::keys::hash_bytes;
+use gerrow_protocol::message::FrameRecord;
+
+use crate::faults::ByzantineMode;
+
+#[derive(Default)]
+struct Shared {
+    mode: Option<ByzantineMode>,
+    /// The state before the latest step, kept while equivocating.
+    input_state: Vec<u8>,
+}
+
+/// A law whose state can be corrupted and read.
+pub struct FaultyLaw {
+    inner: Arc<dyn Law>,
+    shared: Mutex<Shared>,
+}
+
+impl FaultyLaw {
+    pub fn new(inner: Arc<dyn Law>) -> Self {
+        Self { inner, shared: Mutex::default() }
+    }
+
+    fn lock_shared(&self) -> MutexGuard<'_, Shared> {
+        self.shared.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    pub(super) fn set_mode(&self, mode: Option<ByzantineMode>) {
+        self.lock_shared().mode = mode;
+    }
+
+    /// Returns the record that a healthy channel computes from `samples`, on the parent of the latest `record`.
+    pub(super) fn recompute_record(&self, record: &FrameRecord, samples: Samples) -> Option<FrameRecord> {
+        let mut next_state = Vec::new();
+        let state = &self.lock_shared().input_state;
+        let Step { output, sensor_flags } =
+            self.inner.compute_step(state, &samples, &record.setpoints, &mut next_state).ok()?;
+        let mut result = FrameRecord { state_digest: hash_bytes(&next_state), output, sensor_flags, ..record.clone() };
+        result.inputs.samples = samples;
+        Some(result)
+    }
+}
+
+impl Law for FaultyLaw {
+    fn get_description(&self) -> &LawDescription {
+        self.inner.get_description()
+    }
+
+    fn initialize_state(&self, last_output: &Values, setpoints: &Setpoints) -> Result<Vec<u8>, LawError> {
+        self.inner.initialize_state(last_output, setpoints)
+    }
+
+    fn compute_step(
+        &self,
+        state: &[u8],
+        samples: &Samples,
+        setpoints: &Setpoints,
+        next_state: &mut Vec<u8>,
+    ) -> Result<Step, LawError> {
+        let step = self.inner.compute_step(state, samples, setpoints, next_state)?;
+        let mut shared = self.lock_shared();
+        match shared.mode {
+            Some(ByzantineMode::Equivocate) => state.clone_into(&mut shared.input_state),
+            Some(ByzantineMode::CorruptState) if !next_state.is_empty() => {
+                // The hash selects the bit, so that a repeated computation gives the same wrong record.
+                let bit_index = u128::from_le_bytes(hash_bytes(next_state).0) as usize % (next_state.len() * 8);
+                next_state[bit_index / 8] ^= 1 << (bit_index % 8);
+            }
+            _ => {}
+        }
+        Ok(step)
+    }
+}

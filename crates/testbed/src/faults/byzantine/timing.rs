@@ -1,0 +1,111 @@
+//! The modes that lie by when and how often they send: `late`, `replay` and `babble`.
+
+use gerrow_protocol::message::{LogRequest, Message, Sample};
+use gerrow_protocol::node::{Action, Outbox};
+use gerrow_protocol::wire::MAX_DATAGRAM_BYTES;
+use gerrow_record::{FRAME_NS, Process, Role, Sequence};
+use rand::Rng;
+use rand::seq::IteratorRandom;
+
+use super::{Adversary, Envelope, Episode, Treatment};
+use crate::faults::ByzantineMode;
+use crate::faults::link::DelayedDatagram;
+
+/// There are two bursts in a frame.
+const BABBLE_BURST_DATAGRAMS: usize = 150;
+
+/// How far before or after a deadline a late message is sent.
+const DEADLINE_MARGIN_NS: i64 = 300_000;
+
+/// A binding is valid for this many frames after its own.
+const BINDING_WINDOW_FRAMES: i64 = 5;
+
+impl Adversary {
+    pub(super) fn inject_messages(&mut self, episode: Episode, outbox: &mut Outbox) {
+        match episode.mode {
+            ByzantineMode::Forge => self.send_forgeries(outbox),
+            ByzantineMode::Replay => self.replay_messages(outbox),
+            ByzantineMode::Babble => self.send_burst(episode, outbox),
+            _ => {}
+        }
+    }
+
+    /// Holds a message until just before or after a deadline. The cutoffs inside a frame follow the measured delay,
+    /// so other messages get a random time, and a request for repair can release them all.
+    pub(super) fn delay_message(&mut self, episode: Episode, envelope: &Envelope, outbox: &mut Outbox) -> Treatment {
+        // This controller keeps its active role by delivering frames, and holds back the commands.
+        if matches!(envelope.message, Message::Delivery(_)) && episode.variant.is_multiple_of(2) {
+            return Treatment::Unchanged;
+        }
+        let frame_end_ns = FRAME_NS - self.get_frame_time_ns().rem_euclid(FRAME_NS);
+        let margin_ns = self.generator.random_range(-DEADLINE_MARGIN_NS..DEADLINE_MARGIN_NS);
+        let delay_ns = match (&envelope.message, self.generator.random_range(0..4)) {
+            (Message::CommandDelivery(_), _) | (Message::Binding(_), 0) => {
+                frame_end_ns + BINDING_WINDOW_FRAMES * FRAME_NS + margin_ns
+            }
+            (_, 1) => frame_end_ns + margin_ns,
+            (_, 2) => self.generator.random_range(0..FRAME_NS / 5),
+            _ => self.generator.random_range(0..frame_end_ns),
+        };
+        self.transmitter.send_envelope(envelope, outbox);
+        if let Some(Action::Send { receiver, lane, datagram }) = outbox.actions.pop() {
+            let bytes = outbox.bytes[datagram].to_vec();
+            self.delayed.push_datagram(DelayedDatagram { due_ns: self.now_ns + delay_ns, receiver, lane, bytes });
+        }
+        Treatment::Withheld
+    }
+
+    fn replay_messages(&mut self, outbox: &mut Outbox) {
+        let frame = self.get_frame();
+        for mut envelope in self.observations.sent.iter().cloned().choose_multiple(&mut self.generator, 4) {
+            // Half are exact copies, and the others present the old contents as current.
+            if self.draw_boolean() {
+                envelope.sent_ns = self.get_frame_time_ns();
+                let keys = self.transmitter.get_keys();
+                match &mut envelope.message {
+                    Message::Sample(sample) => *sample = Sample::new(keys, frame, sample.values.clone()),
+                    Message::Exchange(exchange) => exchange.frame = frame,
+                    Message::Delivery(delivery) => delivery.record.frame = frame,
+                    Message::CommandDelivery(delivery) => delivery.frame = frame,
+                    _ => {}
+                }
+            }
+            self.send_envelope(&envelope, outbox);
+        }
+        // Another process's message, under this one's MAC.
+        if let Some(message) = self.observations.received.iter().choose(&mut self.generator).cloned() {
+            let receiver = self.draw_peer();
+            self.send_message(&[receiver], message, outbox);
+        }
+        if let Some(sealed) = self.observations.oldest_seal.clone() {
+            self.send_message(&[Process::SURFACES], Message::Recovery(Some(sealed)), outbox);
+        }
+    }
+
+    /// Half of a burst goes to one peer, to fill its receive buffer. Most of it is authentic and asks for work.
+    fn send_burst(&mut self, episode: Episode, outbox: &mut Outbox) {
+        let target = self.select_peer(episode.variant);
+        let entry = self.forge_entry(self.get_frame());
+        let state_digest = self.observations.record.as_ref().map(|record| record.state_digest).unwrap_or_default();
+        for _ in 0..BABBLE_BURST_DATAGRAMS {
+            let receiver = if self.draw_boolean() { target } else { self.draw_peer() };
+            let nonce = self.generator.random();
+            let message = match (self.generator.random_range(0..8), receiver.get_role()) {
+                (0, _) => {
+                    let mut bytes = vec![0; self.generator.random_range(1..=MAX_DATAGRAM_BYTES)];
+                    self.generator.fill(&mut bytes[..]);
+                    self.send_bytes(receiver, &bytes, outbox);
+                    continue;
+                }
+                // Each costs the receiver a signature check.
+                (1, _) => Message::Entry(entry.clone()),
+                (2 | 3, Role::Channel(_)) => Message::StateRequest { state_digest, chunk_mask: u64::MAX },
+                (2, Role::Surfaces) => Message::StatusRequest,
+                (2 | 3, _) => Message::LogRequest(LogRequest { nonce, after: Sequence(0), fence: None }),
+                (4, _) => Message::ClockProbe { nonce },
+                _ => self.observations.sent.back().map_or(Message::StatusRequest, |envelope| envelope.message.clone()),
+            };
+            self.send_message(&[receiver], message, outbox);
+        }
+    }
+}

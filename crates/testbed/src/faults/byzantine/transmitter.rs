@@ -1,0 +1,82 @@
+//! Authenticates lies, and records them for the checker.
+
+use std::collections::VecDeque;
+
+use gerrow_protocol::config::NodeConfig;
+use gerrow_protocol::keys::{KeyRing, hash_value};
+use gerrow_protocol::message::{FrameRecord, Message, Proof, Vote};
+use gerrow_protocol::node::{Lane, Outbox};
+use gerrow_protocol::wire::Codec;
+use gerrow_record::{Digest, Event, Inputs, Role};
+
+use super::Envelope;
+use super::observations::push_bounded;
+
+/// Covers the distinct statements of several frames. An older one is recorded again, which is harmless.
+const RECORDED_DIGEST_COUNT: usize = 64;
+
+pub struct Transmitter {
+    pub codec: Codec,
+    signs_votes: bool,
+    recorded_digests: VecDeque<Digest>,
+}
+
+impl Transmitter {
+    pub fn new(config: &NodeConfig) -> Self {
+        let codec = Codec { keys: config.keys.clone(), fingerprint: config.fingerprint };
+        Self { codec, signs_votes: config.tuning.sign_votes, recorded_digests: VecDeque::new() }
+    }
+
+    pub fn get_keys(&self) -> &KeyRing {
+        &self.codec.keys
+    }
+
+    pub fn create_vote(&self, record: FrameRecord, repair_round: u8) -> Vote {
+        let signs = self.signs_votes && matches!(self.get_keys().get_process().get_role(), Role::Channel(_));
+        Vote { proof: Proof::new(self.get_keys(), record.compute_digest(), signs), record, repair_round }
+    }
+
+    /// Notes that the message's event is in the record. Returns whether it has one that was not.
+    pub fn mark_recorded(&mut self, message: &Message) -> bool {
+        let digest = match (self.get_keys().get_process().get_role(), message) {
+            (Role::Sensor(_), Message::Sample(sample)) => hash_value(&(sample.frame, &sample.values)),
+            (Role::Channel(_), Message::Vote(vote)) => vote.record.compute_digest(),
+            (Role::Channel(_), Message::Binding(binding)) => binding.command.compute_binding_digest(binding.frame),
+            _ => return false,
+        };
+        let is_new = !self.recorded_digests.contains(&digest);
+        if is_new {
+            push_bounded(&mut self.recorded_digests, digest, RECORDED_DIGEST_COUNT);
+        }
+        is_new
+    }
+
+    /// A lie can become part of an applied record or a binding, which the checker then traces to its author.
+    pub fn send_envelope(&mut self, envelope: &Envelope, outbox: &mut Outbox) {
+        let Envelope { receiver, sent_ns, message } = envelope;
+        if let Some(event) = self.mark_recorded(message).then(|| describe_message(message)).flatten() {
+            outbox.record_event(event);
+        }
+        self.codec.send_message(*sent_ns, [*receiver], Lane::Prompt, message, outbox);
+    }
+}
+
+fn describe_message(message: &Message) -> Option<Event> {
+    Some(match message {
+        Message::Sample(sample) => Event::Sample { frame: sample.frame, values: sample.values.clone() },
+        Message::Binding(binding) => Event::Bound { id: binding.command.body.order.id.clone(), frame: binding.frame },
+        Message::Vote(Vote { record, repair_round, .. }) => Event::Vote {
+            frame: record.frame,
+            round: *repair_round,
+            digest: record.compute_digest(),
+            parent: record.parent,
+            inputs: Inputs {
+                samples: record.inputs.samples.clone(),
+                command: record.inputs.command.as_ref().map(|command| command.body.order.clone()),
+                reset: record.inputs.reset,
+            },
+            output: record.output.clone(),
+        },
+        _ => return None,
+    })
+}
