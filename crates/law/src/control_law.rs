@@ -1,0 +1,139 @@
+//! The trait that users implement, and its adapter to the byte-level [`Law`].
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::selection::Selector;
+use crate::{Field, Fields, Law, LawDescription, LawError, MAX_STATE_BYTES};
+use crate::{Samples, SensorFlags, Setpoints, Step, Values};
+
+/// The length of a frame.
+pub const FRAME_S: f32 = 0.02;
+
+/// Control software for one aircraft.
+///
+/// Channels vote on the bits of the output and of the serialized state, so both must be pure functions of the
+/// arguments: no clock, random source, global variable or hash map order, and [`libm`] for transcendental functions.
+pub trait ControlLaw: Send + Sync + 'static {
+    const NAME: &'static str;
+    /// Increment it with each change of behavior or of `State`. Processes of different versions refuse each other.
+    const VERSION: u32;
+    /// What `actuator:surfaces` holds in the safe state.
+    const SAFE_OUTPUT: Self::Output;
+    const INITIAL_SETPOINTS: Setpoints;
+
+    /// Everything that the law keeps between frames, at most [`MAX_STATE_BYTES`] when serialized.
+    type State: Serialize + DeserializeOwned;
+    type Sensors: Fields;
+    type Output: Fields;
+
+    /// Returns the state from which the law continues smoothly after `last_output`: at the first start, and in
+    /// flight when no channel holds the state any more.
+    fn initialize_state(&self, last_output: &Self::Output, setpoints: &Setpoints) -> Self::State;
+
+    /// Computes one frame. Every field of `sensors` is within its range.
+    fn compute_output(
+        &self,
+        state: &mut Self::State,
+        sensors: &Self::Sensors,
+        sensor_flags: SensorFlags,
+        setpoints: &Setpoints,
+    ) -> Self::Output;
+}
+
+/// Adds sensor selection, state serialization and failure containment to `law`.
+///
+/// # Panics
+///
+/// If a field of `L::SAFE_OUTPUT` is outside its range.
+pub fn create_law<L: ControlLaw>(law: L) -> Arc<dyn Law> {
+    let description = LawDescription {
+        name: L::NAME.to_owned(),
+        version: L::VERSION,
+        sensor_fields: L::Sensors::RANGES.iter().map(Field::from).collect(),
+        output_fields: L::Output::RANGES.iter().map(Field::from).collect(),
+        safe_output: validate_output(&L::SAFE_OUTPUT).expect("SAFE_OUTPUT is invalid"),
+        initial_setpoints: L::INITIAL_SETPOINTS,
+    };
+    Arc::new(Adapter { law, description })
+}
+
+struct Adapter<L> {
+    law: L,
+    description: LawDescription,
+}
+
+impl<L: ControlLaw> Law for Adapter<L> {
+    fn get_description(&self) -> &LawDescription {
+        &self.description
+    }
+
+    fn initialize_state(&self, last_output: &Values, setpoints: &Setpoints) -> Result<Vec<u8>, LawError> {
+        let last_output = L::Output::from_values(last_output).ok_or_else(|| {
+            let expected_count = L::Output::RANGES.len();
+            LawError::Failed(format!("last_output has {} fields; expected {expected_count}", last_output.len()))
+        })?;
+        contain_panic(|| {
+            let mut state = Vec::new();
+            encode_state(&Selector::default(), &self.law.initialize_state(&last_output, setpoints), &mut state)?;
+            Ok(state)
+        })
+    }
+
+    fn compute_step(
+        &self,
+        state: &[u8],
+        samples: &Samples,
+        setpoints: &Setpoints,
+        next_state: &mut Vec<u8>,
+    ) -> Result<Step, LawError> {
+        contain_panic(|| {
+            let (mut selector, mut law_state) = decode_state::<L::State>(state)?;
+            let (sensors, sensor_flags) = selector.select_values(samples).ok_or(LawError::NoValidSample)?;
+            let output = validate_output(&self.law.compute_output(&mut law_state, &sensors, sensor_flags, setpoints))?;
+            encode_state(&selector, &law_state, next_state)?;
+            Ok(Step { output, sensor_flags })
+        })
+    }
+}
+
+/// Identical channels would all abort on the same input, so a panic must cost only its frame.
+fn contain_panic<T>(compute: impl FnOnce() -> Result<T, LawError>) -> Result<T, LawError> {
+    // The closure works on a decoded copy of the state, which unwinding discards.
+    catch_unwind(AssertUnwindSafe(compute)).unwrap_or_else(|payload| {
+        let message = payload.downcast_ref::<String>().map(String::as_str).or(payload.downcast_ref::<&str>().copied());
+        Err(LawError::Failed(format!("panic: {}", message.unwrap_or("no message"))))
+    })
+}
+
+fn validate_output<O: Fields>(output: &O) -> Result<Values, LawError> {
+    let values = output.to_values();
+    match O::RANGES.iter().zip(values.iter()).find(|(range, value)| !range.contains_value(**value)) {
+        Some((range, value)) => Err(LawError::Failed(format!(
+            "output field {} is {value}; expected {} to {}",
+            range.name, range.min, range.max
+        ))),
+        None => Ok(values),
+    }
+}
+
+fn decode_state<S: DeserializeOwned>(bytes: &[u8]) -> Result<(Selector, S), LawError> {
+    match postcard::take_from_bytes(bytes) {
+        Ok((state, [])) => Ok(state),
+        Ok((_, trailing)) => Err(LawError::Failed(format!("the state has {} trailing bytes", trailing.len()))),
+        Err(error) => Err(LawError::Failed(format!("the state can't be deserialized: {error}"))),
+    }
+}
+
+fn encode_state(selector: &Selector, law_state: &impl Serialize, bytes: &mut Vec<u8>) -> Result<(), LawError> {
+    bytes.clear();
+    postcard::to_io(&(selector, law_state), &mut *bytes)
+        .map_err(|error| LawError::Failed(format!("the state can't be serialized: {error}")))?;
+    match bytes.len() {
+        0..=MAX_STATE_BYTES => Ok(()),
+        size => Err(LawError::Failed(format!("the state has {size} bytes; expected at most {MAX_STATE_BYTES}"))),
+    }
+}

@@ -1,0 +1,123 @@
+//! Sensor selection: one value for each field out of up to three samples, of which one may be arbitrary.
+//!
+//! The median of three lies between two healthy values. Two samples have no majority, so the tie-breaker is a
+//! prediction, which follows the earlier selections. That rule has two weaknesses, and the state here closes both:
+//! a wrong value that is selected once could capture the prediction, so the prediction moves less than halfway
+//! to each selection; and a stuck sensor always agrees with the past, so it is detected and left out.
+
+use arrayvec::ArrayVec;
+use serde::{Deserialize, Serialize};
+
+use crate::{FieldRange, Fields, Samples, SensorFlags, Values};
+
+/// Below 0.5, so that after one wrong selection the prediction is still nearer the healthy sensor.
+const PREDICTION_GAIN: f32 = 0.3;
+
+/// A sensor is frozen after this many repetitions of its sample, in frames in which all other samples changed.
+const FROZEN_REPEAT_COUNT: u8 = 10;
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+struct SensorHistory {
+    /// Bytes, because a variable-length integer would change the size of the state from frame to frame.
+    sample_hash: [u8; 4],
+    repeat_count: u8,
+}
+
+impl SensorHistory {
+    fn is_frozen(self) -> bool {
+        self.repeat_count >= FROZEN_REPEAT_COUNT
+    }
+}
+
+/// The part of the replicated state that sensor selection owns.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Selector {
+    /// Empty before the first selection.
+    prediction: Values,
+    histories: [SensorHistory; 3],
+}
+
+impl Selector {
+    /// Returns `None` if no sample is both valid and not frozen.
+    pub(crate) fn select_values<S: Fields>(&mut self, samples: &Samples) -> Option<(S, SensorFlags)> {
+        let valid_samples =
+            samples.each_ref().map(|sample| sample.as_deref().filter(|values| S::accepts_values(values)));
+        self.update_histories(valid_samples);
+
+        let mut flags = SensorFlags::default();
+        let mut candidates = ArrayVec::<&[f32], 3>::new();
+        for (sensor_index, valid_sample) in valid_samples.into_iter().enumerate() {
+            let mask = 1 << sensor_index;
+            match valid_sample {
+                None if samples[sensor_index].is_some() => flags.invalid |= mask,
+                _ if self.histories[sensor_index].is_frozen() => flags.frozen |= mask,
+                None => {}
+                Some(values) => {
+                    flags.used |= mask;
+                    candidates.push(values);
+                }
+            }
+        }
+
+        let selection = S::RANGES.iter().enumerate().map(|(index, range)| match candidates[..] {
+            [first, second, third] => Some(select_median(range, [first[index], second[index], third[index]])),
+            [first, second] => Some(select_nearer(range, [first[index], second[index]], self.prediction.get(index))),
+            [only] => Some(only[index]),
+            _ => None,
+        });
+        let selection: Values = selection.collect::<Option<_>>()?;
+        self.update_prediction(S::RANGES, &selection);
+        Some((S::from_values(&selection)?, flags))
+    }
+
+    fn update_histories(&mut self, valid_samples: [Option<&[f32]>; 3]) {
+        let hashes = valid_samples.map(|sample| sample.map(hash_values));
+        let sample_count = hashes.iter().flatten().count();
+        let repeated_count =
+            self.histories.iter().zip(hashes).filter(|(history, hash)| *hash == Some(history.sample_hash)).count();
+        for (history, hash) in self.histories.iter_mut().zip(hashes) {
+            let Some(sample_hash) = hash else { continue };
+            if sample_hash != history.sample_hash {
+                *history = SensorHistory { sample_hash, repeat_count: 0 };
+            } else if sample_count > 1 && !history.is_frozen() {
+                // A second constant sensor is evidence that the quantities themselves are constant.
+                history.repeat_count = if repeated_count == 1 { history.repeat_count + 1 } else { 0 };
+            }
+        }
+    }
+
+    fn update_prediction(&mut self, ranges: &[FieldRange], selection: &Values) {
+        if self.prediction.len() != selection.len() {
+            self.prediction = selection.clone();
+        }
+        for ((predicted, &selected), range) in self.prediction.iter_mut().zip(selection.iter()).zip(ranges) {
+            *predicted = range.limit_value(*predicted + PREDICTION_GAIN * range.subtract_values(selected, *predicted));
+        }
+    }
+}
+
+/// The median is the value outside the most distant pair. Unlike sorting, this definition also holds on a circle.
+fn select_median(range: &FieldRange, [first, second, third]: [f32; 3]) -> f32 {
+    let measure_distance = |left, right| range.subtract_values(left, right).abs();
+    let without_first = measure_distance(second, third);
+    let without_second = measure_distance(first, third);
+    let without_third = measure_distance(first, second);
+    if without_first >= without_second && without_first >= without_third {
+        first
+    } else if without_second >= without_third {
+        second
+    } else {
+        third
+    }
+}
+
+fn select_nearer(range: &FieldRange, [first, second]: [f32; 2], prediction: Option<&f32>) -> f32 {
+    let measure_error = |value| prediction.map(|&predicted| range.subtract_values(value, predicted).abs());
+    if measure_error(second) < measure_error(first) { second } else { first }
+}
+
+/// FNV-1a over 32-bit words, rotated so that high bits reach low ones. A change of one field always changes it.
+fn hash_values(values: &[f32]) -> [u8; 4] {
+    let mix_value = |hash: u32, value: &f32| (hash ^ value.to_bits()).wrapping_mul(0x0100_0193).rotate_left(13);
+    values.iter().fold(0x811c_9dc5, mix_value).to_le_bytes()
+}
