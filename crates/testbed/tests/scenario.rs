@@ -1,0 +1,246 @@
+//! The scenario file's errors, and the properties of a schedule and of its injection.
+
+use std::collections::HashSet;
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use gerrow_law::Setpoints;
+use gerrow_record::{CommandState, Event, FaultPhase, Frame, Order, Process};
+use gerrow_testbed::faults::TriggerSignal;
+use gerrow_testbed::scenario::{
+    ClientLedger, DiskFate, FaultAction, FaultInjector, Observation, Overrides, Scenario, Schedule,
+};
+
+const SETPOINTS: Setpoints = Setpoints { altitude_m: 3000.0, heading_deg: 10.0, airspeed_m_s: 120.0 };
+const MILLISECOND_NS: i64 = 1_000_000;
+const HEADER: &str = "aircraft = 2\nduration_s = 10\n";
+
+fn get_scenario_directory() -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios")
+}
+
+fn load_reference(overrides: &Overrides) -> Scenario {
+    Scenario::load_file(&get_scenario_directory().join("reference.toml"), overrides).unwrap()
+}
+
+fn parse_body(body: &str) -> anyhow::Result<Scenario> {
+    Scenario::parse_text(&format!("{HEADER}{body}"), &Overrides::default())
+}
+
+fn create_observation(time_ns: i64) -> Observation {
+    Observation { time_ns, frame: Frame(0), active_controller: 1 }
+}
+
+/// Returns aircraft 0's actions on processes, with their times in milliseconds.
+fn collect_process_actions(scenario: &Scenario) -> Vec<(i64, FaultAction)> {
+    let mut injector =
+        FaultInjector::new(scenario, Schedule::new(scenario, &SETPOINTS).aircraft[0].occurrences.clone());
+    let mut actions = Vec::new();
+    while let Some(time_ns) = injector.get_deadline_ns() {
+        actions.extend(
+            injector.poll(create_observation(time_ns)).into_iter().map(|action| (time_ns / MILLISECOND_NS, action)),
+        );
+    }
+    actions.retain(|(_, action)| !matches!(action, FaultAction::Record(..) | FaultAction::Count { .. }));
+    actions
+}
+
+#[test]
+fn every_bundled_scenario_is_valid() {
+    let paths: Vec<_> = fs::read_dir(get_scenario_directory()).unwrap().map(|entry| entry.unwrap().path()).collect();
+    assert!(paths.len() >= 10);
+    for path in paths {
+        Scenario::load_file(&path, &Overrides::default()).unwrap();
+    }
+}
+
+#[test]
+fn an_invalid_scenario_names_the_cause() {
+    let cases = [
+        ("speed = 3", "unknown field `speed`"),
+        ("bus.los = 0.1", "unknown field `los`"),
+        ("bus.loss = 1.5", "bus.loss is 1.5"),
+        ("uplinks.resubmit = nan", "`uplinks.resubmit` is NaN"),
+        ("uplinks.burst = 0", "`uplinks.burst` is 0"),
+        ("gateways = 3", "`gateways` is 3"),
+        ("tuning.sample_receivers = 4", "tuning.sample_receivers is 4"),
+        ("disk.full_s = [[5, 2]]", "`disk.full_s` has [5, 2]"),
+        ("command = [{at_s = 1, aircraft = 0, action = 'set-heading'}]", "needs a value"),
+        ("command = [{at_s = 1, aircraft = 2, action = 'release-cargo'}]", "`aircraft` is 2"),
+    ];
+    let fault_cases = [
+        ("kind = 'melt', target = 'channel', at_s = 1", "unknown variant `melt`"),
+        ("kind = 'pause', target = 'channel:3', at_s = 1", "unknown process `channel:3`"),
+        ("kind = 'pause', target = 'airframe', at_s = 1", "unknown process `airframe`"),
+        ("kind = 'pause', target = 'channel'", "exactly one of `at_s` and `per_minute`"),
+        ("kind = 'pause', target = 'channel', at_s = 10", "`at_s` is 10"),
+        ("kind = 'pause', target = 'channel', at_s = 1, end_s = 2", "only with `per_minute`"),
+        ("kind = 'pause', target = 'channel', at_s = 1, disk = 'empty'", "`disk` applies only"),
+        ("kind = 'pause', target = 'channel', at_s = 1, aircraft = [2]", "`aircraft` is 2"),
+        ("kind = 'pause', target = 'channel', at_s = 1, duration_ms = -1", "`duration_ms` is -1"),
+        ("kind = 'pause', target = ['channel:0', 'channel:0'], at_s = 1", "selects a process twice"),
+        ("kind = 'kill', target = 'controller', at_s = 1, trigger = 'command'", "the scenario has none"),
+        ("kind = 'byzantine', target = 'channel', at_s = 1", "needs the key `mode`"),
+        ("kind = 'byzantine', target = 'channel', at_s = 1, mode = 'stuck'", "only to sensors"),
+        ("kind = 'byzantine', target = 'actuator', at_s = 1, mode = 'late'", "can only crash"),
+        ("kind = 'clock', target = 'channel', at_s = 1", "`step_ms` or `drift_ppm`"),
+    ];
+    let fault_cases = fault_cases.map(|(keys, expected)| (format!("fault = [{{{keys}}}]"), expected));
+    for (body, expected) in cases.map(|(body, expected)| (body.to_owned(), expected)).into_iter().chain(fault_cases) {
+        let message = format!("{:#}", parse_body(&body).expect_err(&body));
+        assert!(message.contains(expected), "{body}: {message}");
+    }
+    let oversized = "aircraft = 1\nduration_s = 600000\nuplinks.per_hour = 1e8";
+    assert!(Scenario::parse_text(oversized, &Overrides::default()).unwrap_err().to_string().contains("the limit is"));
+}
+
+#[test]
+fn crlf_and_a_byte_order_mark_change_nothing() {
+    let clean = load_reference(&Overrides::default());
+    let text = format!("\u{feff}{}", clean.text.as_ref().unwrap().replace('\n', "\r\n"));
+    let parsed = Scenario::parse_text(&text, &Overrides::default()).unwrap();
+    assert_eq!(Scenario { text: clean.text.clone(), ..parsed }, clean);
+}
+
+#[test]
+fn overrides_replace_only_their_keys() {
+    let assignments = vec!["tuning.sign_votes=true".to_owned(), "uplinks.burst=2".to_owned()];
+    let overrides = Overrides { aircraft_count: Some(40), scale_rates: true, assignments, ..Overrides::default() };
+    let Scenario { aircraft_count, uplinks, tuning, .. } = load_reference(&overrides);
+    assert_eq!((aircraft_count, uplinks.per_hour, uplinks.burst, uplinks.zipf), (40, 3000.0, 2, 1.1));
+    assert!(tuning.sign_votes);
+}
+
+#[test]
+fn the_reference_schedule_keeps_the_overlap_rule_and_skips_under_five_percent() {
+    for seed in 0..200 {
+        let scenario = load_reference(&Overrides { seed: Some(seed), ..Overrides::default() });
+        let schedule = Schedule::new(&scenario, &SETPOINTS);
+        let mut placed_counts = vec![0; scenario.faults.len()];
+        for aircraft in &schedule.aircraft {
+            let mut free_from_ns = 0;
+            for occurrence in &aircraft.occurrences {
+                placed_counts[occurrence.entry as usize] += 1;
+                assert!(occurrence.start_ns >= free_from_ns, "seed {seed}: {occurrence:?} overlaps");
+                free_from_ns = occurrence.start_ns + occurrence.duration_ns + 1000 * MILLISECOND_NS;
+                if let Some(trigger) = &occurrence.trigger {
+                    free_from_ns += trigger.timeout_ns;
+                    let command =
+                        aircraft.submissions.iter().find(|submission| submission.order.id == trigger.id).unwrap();
+                    assert_eq!((command.time_ns, command.order.value), (occurrence.start_ns, None));
+                }
+            }
+        }
+        for (placed, skipped) in placed_counts.into_iter().zip(schedule.skipped_counts) {
+            assert!(skipped * 20 < placed + skipped, "seed {seed}: {skipped} skipped and {placed} placed");
+        }
+    }
+}
+
+#[test]
+fn uplinks_follow_the_seed_and_the_rates() {
+    let scenario = load_reference(&Overrides { duration_s: Some(3600.0), ..Overrides::default() });
+    let schedule = Schedule::new(&scenario, &SETPOINTS);
+    assert!(schedule == Schedule::new(&scenario, &SETPOINTS));
+    assert!(schedule != Schedule::new(&Scenario { seed: 2, ..scenario }, &SETPOINTS));
+    let mut orders = HashSet::new();
+    let mut resubmission_count = 0;
+    for submission in schedule.aircraft.iter().flat_map(|aircraft| &aircraft.submissions) {
+        submission.order.validate_value().unwrap();
+        assert_eq!(orders.insert(&submission.order), !submission.is_resubmission);
+        resubmission_count += usize::from(submission.is_resubmission);
+    }
+    assert!((29_300..30_700).contains(&orders.len()));
+    assert!((8600..9400).contains(&orders.iter().filter(|order| order.value.is_none()).count()));
+    assert!((1350..1650).contains(&resubmission_count));
+    assert!(schedule.aircraft[0].submissions.len() > 8 * schedule.aircraft[9].submissions.len());
+}
+
+#[test]
+fn a_busy_aircraft_is_skipped_unless_overlap_is_set() {
+    let body = "fault = [
+        {kind = 'kill', target = 'channel:0', aircraft = [0], at_s = 1, duration_ms = 1000, disk = 'stale'},
+        {kind = 'pause', target = 'channel:0', aircraft = [0], at_s = 1.5, duration_ms = 1000, overlap = true},
+        {kind = 'pause', target = 'sensor:0', aircraft = 'all', at_s = 3.4, duration_ms = 10},
+        {kind = 'pause', target = 'controller:standby', aircraft = [0], at_s = 3.5},
+    ]";
+    let scenario = parse_body(body).unwrap();
+    assert_eq!(Schedule::new(&scenario, &SETPOINTS).skipped_counts, [0, 0, 1, 0]);
+    let (channel, standby) = (Process::CHANNELS[0], Process::CONTROLLERS[0]);
+    let expected = [
+        (1000, FaultAction::Kill(channel)),
+        (2000, FaultAction::Restart(channel, DiskFate::Stale)),
+        (2000, FaultAction::Pause(channel)),
+        (2500, FaultAction::Resume(channel)),
+        (3500, FaultAction::Pause(standby)),
+        (10_000, FaultAction::Resume(standby)),
+    ];
+    assert_eq!(collect_process_actions(&scenario), expected);
+}
+
+#[test]
+fn killing_a_gateway_hits_all_of_its_aircraft_and_no_others() {
+    let text = "aircraft = 6\nduration_s = 5\ngateways = 2
+        fault = [{kind = 'kill', target = ['gateway', 'channel'], aircraft = [4], at_s = 1}]";
+    let schedule = Schedule::new(&Scenario::parse_text(text, &Overrides::default()).unwrap(), &SETPOINTS);
+    let collateral_flags: Vec<_> = schedule
+        .aircraft
+        .iter()
+        .map(|aircraft| aircraft.occurrences.first().map(|first| first.is_collateral))
+        .collect();
+    assert_eq!(collateral_flags, [None, None, None, Some(true), Some(false), Some(true)]);
+}
+
+#[test]
+fn a_triggered_fault_strikes_when_it_fires_and_is_skipped_otherwise() {
+    let body = "command = [{at_s = 2, aircraft = 0, action = 'release-cargo'}]
+        fault = [{kind = 'kill', target = 'controller:active', trigger = 'command', at_s = 1, duration_ms = 100}]";
+    let scenario = parse_body(body).unwrap();
+    let controller = Process::CONTROLLERS[1];
+    let arm_injector = || {
+        let occurrences = Schedule::new(&scenario, &SETPOINTS).aircraft[0].occurrences.clone();
+        let mut injector = FaultInjector::new(&scenario, occurrences);
+        let actions = injector.poll(create_observation(2000 * MILLISECOND_NS));
+        let [FaultAction::SetState(process, state)] = &actions[..] else { panic!("{actions:?}") };
+        let trigger = state.trigger.unwrap();
+        assert_eq!((*process, trigger.signal), (controller, TriggerSignal::Kill));
+        (injector, trigger)
+    };
+
+    let (mut injector, trigger) = arm_injector();
+    let actions = injector.handle_trigger(trigger.occurrence, create_observation(2030 * MILLISECOND_NS));
+    assert!(matches!(&actions[0], FaultAction::Record(_, event) if event.phase == FaultPhase::Start));
+    assert_eq!(actions.last(), Some(&FaultAction::Kill(controller)));
+    assert_eq!(injector.get_deadline_ns(), Some(2130 * MILLISECOND_NS));
+
+    let (mut injector, _) = arm_injector();
+    let actions = injector.poll(create_observation(injector.get_deadline_ns().unwrap()));
+    let skipped = FaultAction::Count { process: controller, entry: 0, is_injected: false };
+    assert_eq!(actions, [FaultAction::SetState(controller, Box::default()), skipped]);
+}
+
+#[test]
+fn the_client_records_each_outcome_once_and_proof_replaces_unknown() {
+    let create_order =
+        |id: &str| Order { id: id.parse().unwrap(), action: "release-cargo".parse().unwrap(), value: None };
+    let mut ledger = ClientLedger::default();
+    for (id, position) in [("a", 0), ("b", 1), ("a", 0)] {
+        assert_eq!(
+            ledger.register_submission(&create_order(id)),
+            Event::Submitted { order: create_order(id), position }
+        );
+    }
+    let id = create_order("a").id;
+    let states = [
+        CommandState::Bound,
+        CommandState::Unknown,
+        CommandState::Executed,
+        CommandState::Unknown,
+        CommandState::Executed,
+    ];
+    let events: Vec<_> =
+        states.into_iter().filter_map(|state| ledger.observe_state(&id, state, Some(Frame(7)), None)).collect();
+    let unknown = Event::Reported { id: id.clone(), state: CommandState::Unknown, reason: String::new() };
+    assert_eq!(events, [unknown, Event::Acknowledged { id, frame: Frame(7) }]);
+    assert!(ledger.iter_open_ids().eq([&create_order("b").id]));
+}
