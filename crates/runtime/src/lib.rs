@@ -1,9 +1,17 @@
 //! Linux sockets, timers, disk and the recorder around one state machine.
 
+mod bus;
 pub mod clock;
+mod event_loop;
 mod mailbox;
+mod muting;
+pub mod process;
 pub mod recorder;
+mod storage;
 mod system;
 
+pub use bus::{Bus, Endpoint, Peers, bind_socket};
+pub use event_loop::{EventLoop, Hooks};
 pub use mailbox::Mailbox;
+pub use storage::Storage;
 pub use system::{PAGE_BYTES, SharedMemory};

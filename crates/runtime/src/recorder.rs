@@ -5,7 +5,7 @@
 //! call and no lock. A full ring drops events and counts them, and the count becomes an [`Event::Gap`].
 //!
 //! The ring outlives the process, and the next boot continues it. Its header page also holds the process's
-//! [`Progress`] and a [`Mailbox`].
+//! [`Progress`] and a [`Mailbox`] for each direction.
 
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
@@ -28,7 +28,8 @@ const OUTCOME_HEAD: usize = 6;
 const PREVIOUS_OUTCOME_FRAME: usize = 7;
 /// The reader's word has its own cache line.
 const TAIL: usize = 8;
-const MAILBOX: usize = 16;
+const REPLY_MAILBOX: usize = 16;
+const MAILBOX: usize = 32;
 const HEADER_WORDS: usize = PAGE_BYTES / 8;
 
 /// An entry is a word with the aircraft and the byte count, a word with the time, and the event in postcard.
@@ -77,6 +78,12 @@ impl Ring {
         Self { memory }
     }
 
+    /// Returns the small mailbox from the process to its supervisor.
+    pub fn get_reply_mailbox(&self) -> Mailbox {
+        Mailbox::new(self.memory.slice_words(REPLY_MAILBOX..MAILBOX))
+    }
+
+    /// Returns the mailbox from the supervisor to the process.
     pub fn get_mailbox(&self) -> Mailbox {
         Mailbox::new(self.memory.slice_words(MAILBOX..HEADER_WORDS))
     }

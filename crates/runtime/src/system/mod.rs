@@ -2,6 +2,10 @@
 
 #![allow(unsafe_code)]
 
+mod datagrams;
+mod processes;
 mod shared_memory;
 
+pub use datagrams::{ReceiveBatch, SendBatch};
+pub use processes::{ChildExit, read_cpu_time_ns, reap_child, set_realtime_priority};
 pub use shared_memory::{PAGE_BYTES, SharedMemory, load_bytes, store_bytes};

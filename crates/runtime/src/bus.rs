@@ -1,0 +1,238 @@
+//! A process's two UDP sockets.
+
+use std::net::{SocketAddrV4, UdpSocket};
+
+use anyhow::{Context, anyhow};
+use gerrow_protocol::node::{Action, Lane, Outbox, Wakeup};
+use gerrow_record::Process;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::io::Errno;
+use serde::{Deserialize, Serialize};
+use socket2::SockRef;
+
+use crate::clock::read_monotonic_ns;
+use crate::muting::RateLimiter;
+use crate::system::{ReceiveBatch, SendBatch};
+
+/// Holds the backlog of a pause or a babbler's first burst. The kernel caps it at `net.core.rmem_max`.
+const SOCKET_BUFFER_BYTES: usize = 2 << 20;
+
+/// Bounds the delay of a SIGTERM that arrives between the check of its flag and the start of the wait.
+const MAX_WAIT_NS: i64 = 999_999_999;
+
+/// Where a process receives each lane. It sends from `prompt`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Endpoint {
+    pub prompt: SocketAddrV4,
+    pub background: SocketAddrV4,
+}
+
+impl Endpoint {
+    pub fn get_address(&self, lane: Lane) -> SocketAddrV4 {
+        match lane {
+            Lane::Prompt => self.prompt,
+            Lane::Background => self.background,
+        }
+    }
+}
+
+/// The endpoints of an aircraft's onboard processes and its gateway, by process index.
+pub type Peers = [Endpoint; Process::PEER_COUNT];
+
+/// Returns a non-blocking socket on `address`, or an error that says what to change.
+pub fn bind_socket(address: SocketAddrV4) -> anyhow::Result<UdpSocket> {
+    let socket = UdpSocket::bind(address).map_err(|error| match Errno::from_io_error(&error) {
+        Some(Errno::ADDRINUSE) => anyhow!(
+            "UDP address {address} is in use; stop the program that `ss -ulpn sport = {}` shows, or choose another \
+             base port",
+            address.port()
+        ),
+        Some(Errno::ADDRNOTAVAIL) => {
+            anyhow!("{} is not an address of this machine; check the host's name or index", address.ip())
+        }
+        _ => anyhow!("cannot bind UDP address {address}: {error}"),
+    })?;
+    socket.set_nonblocking(true)?;
+    SockRef::from(&socket).set_recv_buffer_size(SOCKET_BUFFER_BYTES)?;
+    SockRef::from(&socket).set_send_buffer_size(SOCKET_BUFFER_BYTES)?;
+    Ok(socket)
+}
+
+pub struct Bus {
+    prompt: UdpSocket,
+    background: UdpSocket,
+    peers: Peers,
+    own_address: SocketAddrV4,
+    uses_plain_calls: bool,
+    limiter: RateLimiter,
+    /// The muted sources that the attached filter drops; with none there is no filter.
+    filtered_sources: u16,
+    batch: ReceiveBatch,
+}
+
+impl Bus {
+    /// Binds the endpoint of `process`. With `uses_plain_calls`, each datagram takes its own system call.
+    pub fn bind_endpoint(process: Process, peers: Peers, uses_plain_calls: bool) -> anyhow::Result<Self> {
+        let endpoint = peers.get(process.get_index()).with_context(|| format!("{process} is not on the bus"))?;
+        Ok(Self {
+            prompt: bind_socket(endpoint.prompt)?,
+            background: bind_socket(endpoint.background)?,
+            peers,
+            own_address: endpoint.prompt,
+            uses_plain_calls,
+            limiter: RateLimiter::new(peers.map(|peer| peer.prompt), read_monotonic_ns()),
+            filtered_sources: 0,
+            batch: ReceiveBatch::new(),
+        })
+    }
+
+    /// Returns a function with which another thread ends [`Self::wait_for_input`]. It sends an empty datagram, so
+    /// the wait needs no further descriptor; a full queue drops it, but then the wait ends anyway.
+    pub(crate) fn create_waker(&self) -> anyhow::Result<impl Fn() + Send + 'static> {
+        let (socket, address) = (self.prompt.try_clone()?, self.own_address);
+        Ok(move || drop(socket.send_to(&[], address)))
+    }
+
+    /// Sleeps until a datagram, a handled signal or the deadline. Returns whether a prompt datagram may be waiting.
+    pub(crate) fn wait_for_input(&self, wakeup: Wakeup) -> bool {
+        let deadline_ns = wakeup.deadline_ns.min(self.limiter.get_deadline_ns());
+        let timeout =
+            Timespec { tv_sec: 0, tv_nsec: deadline_ns.saturating_sub(read_monotonic_ns()).clamp(0, MAX_WAIT_NS) };
+        let mut sockets = [&self.prompt, &self.background].map(|socket| PollFd::new(socket, PollFlags::IN));
+        // The kernel checks the sockets once more after a timeout, so an empty result is current.
+        let result = poll(&mut sockets[..1 + usize::from(wakeup.on_background)], Some(&timeout));
+        result.is_err() || !sockets[0].revents().is_empty()
+    }
+
+    /// Receives one batch, background lane first. Returns whether more datagrams may be waiting.
+    pub(crate) fn receive_batch(&mut self, reads_prompt: bool) -> bool {
+        self.batch.clear();
+        self.batch.receive_from(&self.background, self.uses_plain_calls);
+        if reads_prompt {
+            self.batch.receive_from(&self.prompt, self.uses_plain_calls);
+        }
+        self.batch.is_full()
+    }
+
+    /// Passes the batch's datagrams from unmuted sources to `handle`. Returns how many sources became muted.
+    pub(crate) fn deliver_batch(&mut self, now_ns: i64, mut handle: impl FnMut(&[u8])) -> u32 {
+        for (source, datagram) in self.batch.iter_datagrams() {
+            if source != self.own_address && self.limiter.admit_datagram(now_ns, source) {
+                handle(datagram);
+            }
+        }
+        if !self.batch.is_full() {
+            self.limiter.finish_drain(now_ns);
+        }
+        if self.limiter.get_muted_sources() == self.filtered_sources { 0 } else { self.replace_filter() }
+    }
+
+    #[cold]
+    fn replace_filter(&mut self) -> u32 {
+        let muted_sources = self.limiter.get_muted_sources();
+        for socket in [&self.prompt, &self.background].map(SockRef::from) {
+            // If the kernel refuses the filter, the limiter still drops the datagrams after they are received.
+            if muted_sources == 0 || socket.attach_filter(&self.limiter.build_filter()).is_err() {
+                let _ = socket.detach_filter();
+            }
+        }
+        (muted_sources & !std::mem::replace(&mut self.filtered_sources, muted_sources)).count_ones()
+    }
+
+    /// Performs every [`Action::Send`] of `outbox`.
+    pub(crate) fn send_datagrams(&self, outbox: &Outbox) {
+        let mut batch = SendBatch::new(&self.prompt);
+        for action in &outbox.actions {
+            let Action::Send { receiver, lane, datagram } = action else { continue };
+            let Some(peer) = self.peers.get(receiver.get_index()) else { continue };
+            let (address, datagram) = (peer.get_address(*lane), &outbox.bytes[datagram.clone()]);
+            if self.uses_plain_calls {
+                let _ = self.prompt.send_to(datagram, address);
+            } else {
+                batch.push_datagram(address, datagram);
+            }
+        }
+        batch.flush_datagrams();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::Ipv4Addr;
+
+    use super::*;
+
+    /// Returns the buses of the three channels, on a loopback address of this process and `test_index`.
+    fn bind_channels(test_index: u32, uses_plain_calls: bool) -> [Bus; 3] {
+        let ip = Ipv4Addr::from_bits(127 << 24 | std::process::id() << 2 | test_index);
+        let peers = std::array::from_fn(|index| {
+            let [prompt, background] = [0, 1].map(|lane| SocketAddrV4::new(ip, 17_000 + 2 * index as u16 + lane));
+            Endpoint { prompt, background }
+        });
+        Process::CHANNELS.map(|process| Bus::bind_endpoint(process, peers, uses_plain_calls).unwrap())
+    }
+
+    fn send_to_first(bus: &Bus, lane: Lane, values: impl IntoIterator<Item = u8>) {
+        let mut outbox = Outbox::default();
+        values.into_iter().for_each(|value| outbox.send_datagram(Process::CHANNELS[0], lane, &[value]));
+        bus.send_datagrams(&outbox);
+    }
+
+    fn receive_all(bus: &mut Bus) -> Vec<u8> {
+        let mut values = Vec::new();
+        loop {
+            let has_more = bus.receive_batch(true);
+            bus.deliver_batch(read_monotonic_ns(), |datagram| values.extend_from_slice(datagram));
+            if !has_more {
+                return values;
+            }
+        }
+    }
+
+    #[test]
+    fn background_lane_is_read_first_and_does_not_wake() {
+        for uses_plain_calls in [false, true] {
+            let [mut receiver, sender, _] = bind_channels(0, uses_plain_calls);
+            send_to_first(&sender, Lane::Background, 0..5);
+            let deadline_ns = read_monotonic_ns() + 5_000_000;
+            assert!(!receiver.wait_for_input(Wakeup { deadline_ns, on_background: false }));
+            assert!(read_monotonic_ns() >= deadline_ns);
+            send_to_first(&sender, Lane::Prompt, 20..60);
+            send_to_first(&sender, Lane::Background, 5..20);
+            assert!(receiver.wait_for_input(Wakeup { deadline_ns: i64::MAX, on_background: false }));
+            assert_eq!(receive_all(&mut receiver), (0..60).collect::<Vec<_>>());
+        }
+    }
+
+    #[test]
+    fn failed_send_does_not_drop_later_datagrams() {
+        let [mut receiver, sender, _] = bind_channels(1, false);
+        let mut outbox = Outbox::default();
+        for datagram in [&[0; 70_000][..], &[1], &[0; 70_000], &[2]] {
+            outbox.send_datagram(Process::CHANNELS[0], Lane::Prompt, datagram);
+        }
+        sender.send_datagrams(&outbox);
+        assert_eq!(receive_all(&mut receiver), [1, 2]);
+    }
+
+    #[test]
+    fn muted_babbler_cannot_fill_the_queue() {
+        let [mut receiver, babbler, healthy] = bind_channels(2, false);
+        // A constant time keeps the test independent of the machine's speed.
+        let now_ns = read_monotonic_ns();
+        while receiver.filtered_sources == 0 {
+            send_to_first(&babbler, Lane::Prompt, [0; 16]);
+            receiver.receive_batch(true);
+            receiver.deliver_batch(now_ns, |_| {});
+        }
+        send_to_first(&babbler, Lane::Prompt, [0; 20_000]);
+        send_to_first(&healthy, Lane::Prompt, [7]);
+        receiver.receive_batch(true);
+        assert_eq!(receiver.batch.iter_datagrams().map(|(_, bytes)| bytes[0]).collect::<Vec<_>>(), [7]);
+
+        receiver.deliver_batch(now_ns + 1_000_000_000, |_| {});
+        send_to_first(&babbler, Lane::Prompt, [8]);
+        receiver.receive_batch(true);
+        assert_eq!(receiver.batch.iter_datagrams().count(), 1);
+    }
+}

@@ -1,0 +1,118 @@
+//! The loop that drives one onboard [`Node`].
+//!
+//! A process wakes with cold caches, so a wake-up costs what it touches. It makes at most four system calls (the
+//! wait, a receive for each lane and one send for all datagrams) and allocates nothing.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use gerrow_protocol::node::{Action, Actuation, Node, Outbox, Wakeup};
+use gerrow_record::{Event, Frame, Note};
+use signal_hook::consts::{SIGCONT, SIGTERM};
+
+use crate::clock::read_monotonic_ns;
+use crate::recorder::Recorder;
+use crate::{Bus, Storage};
+
+/// The most batches between two polls, so that a flood can't starve the node's timers. It exceeds the queues' size.
+const MAX_BATCH_COUNT: usize = 1024;
+
+/// What a process adds to the loop. Every `now_ns` is the host's monotonic time.
+pub trait Hooks<N> {
+    fn apply_actuation(&mut self, now_ns: i64, actuation: &Actuation);
+
+    /// Runs before the node gets its inputs.
+    fn prepare_node(&mut self, _now_ns: i64, _node: &mut N) {}
+
+    /// Runs after the node's actions are performed.
+    fn finish_actions(&mut self, _node: &mut N) {}
+}
+
+pub struct EventLoop {
+    aircraft: u32,
+    bus: Bus,
+    recorder: Recorder,
+    storage: Storage,
+    reported_synced_count: u64,
+    outbox: Outbox,
+    is_terminated: Arc<AtomicBool>,
+}
+
+impl EventLoop {
+    /// Installs the signal handlers, and returns the loop with the entries stored in `data_directory`.
+    pub fn new(
+        aircraft: u32,
+        bus: Bus,
+        recorder: Recorder,
+        data_directory: &Path,
+    ) -> anyhow::Result<(Self, Vec<Vec<u8>>)> {
+        let is_terminated = Arc::new(AtomicBool::new(false));
+        signal_hook::flag::register(SIGTERM, Arc::clone(&is_terminated))?;
+        // Without a handler, the kernel resumes a stopped `ppoll` with the timeout that was left before the pause.
+        signal_hook::flag::register(SIGCONT, Arc::default())?;
+        let (storage, entries) = Storage::open_directory(data_directory, bus.create_waker()?)?;
+        let outbox = Outbox { actions: Vec::with_capacity(16), bytes: Vec::with_capacity(4096) };
+        Ok((Self { aircraft, bus, recorder, storage, reported_synced_count: 0, outbox, is_terminated }, entries))
+    }
+
+    /// Drives `node` until SIGTERM, and then shuts it down.
+    pub fn run_node<N: Node>(mut self, node: &mut N, hooks: &mut impl Hooks<N>) -> anyhow::Result<()> {
+        let mut has_prompt_input = true;
+        while !self.is_terminated.load(Ordering::Relaxed) {
+            let wakeup = self.handle_wakeup(has_prompt_input, node, hooks)?;
+            has_prompt_input = self.bus.wait_for_input(wakeup);
+        }
+        let now_ns = read_monotonic_ns();
+        node.shut_down(now_ns, &mut self.outbox);
+        self.perform_actions(now_ns, node, hooks)
+    }
+
+    fn handle_wakeup<N: Node>(
+        &mut self,
+        has_prompt_input: bool,
+        node: &mut N,
+        hooks: &mut impl Hooks<N>,
+    ) -> anyhow::Result<Wakeup> {
+        let mut batch_count = 0;
+        loop {
+            let has_more = self.bus.receive_batch(has_prompt_input || batch_count > 0);
+            batch_count += 1;
+            // Read after receiving, so that no datagram seems to have arrived before it was sent.
+            let now_ns = read_monotonic_ns();
+            hooks.prepare_node(now_ns, node);
+            let outbox = &mut self.outbox;
+            for _ in 0..self.bus.deliver_batch(now_ns, |datagram| node.handle_datagram(now_ns, datagram, outbox)) {
+                let offset_ns = self.recorder.get_ring().get_progress().clock_offset_ns.unwrap_or(0);
+                let frame = Frame::from_time_ns(now_ns.saturating_add(offset_ns));
+                outbox.record_event(Event::Note { frame, note: Note::PeerMuted });
+            }
+            let synced_count = self.storage.get_synced_count();
+            if synced_count != std::mem::replace(&mut self.reported_synced_count, synced_count) {
+                node.handle_synced(now_ns, synced_count, outbox);
+            }
+            let wakeup = (!has_more || batch_count == MAX_BATCH_COUNT).then(|| node.poll(now_ns, outbox));
+            self.perform_actions(now_ns, node, hooks)?;
+            if let Some(wakeup) = wakeup {
+                return Ok(wakeup);
+            }
+        }
+    }
+
+    /// Sends last, in one call. No datagram therefore precedes an event or an actuation that came before it.
+    fn perform_actions<N>(&mut self, now_ns: i64, node: &mut N, hooks: &mut impl Hooks<N>) -> anyhow::Result<()> {
+        for action in &mut self.outbox.actions {
+            match action {
+                Action::Record(event) => self.recorder.record_event(self.aircraft, now_ns, event),
+                Action::Actuate(actuation) => hooks.apply_actuation(now_ns, actuation),
+                Action::Append(entry) => self.storage.append_entry(std::mem::take(entry))?,
+                Action::Rewrite(entries) => self.storage.replace_entries(std::mem::take(entries))?,
+                Action::Send { .. } | Action::Journal(_) => {}
+            }
+        }
+        self.bus.send_datagrams(&self.outbox);
+        self.outbox.clear();
+        hooks.finish_actions(node);
+        Ok(())
+    }
+}

@@ -1,0 +1,121 @@
+//! Keeps a babbling peer from filling the receive queue that all peers share.
+//!
+//! Dropping its datagrams after receiving them is too late, since they have displaced others' by then. So a source
+//! above its rate is dropped by a socket filter in the kernel for a while. Sources are told apart by address: the
+//! sender field of a datagram is unauthenticated here, and a liar could get a healthy peer muted with it.
+
+use std::net::SocketAddrV4;
+
+use gerrow_record::Process;
+use socket2::SockFilter;
+
+/// 5,000 datagrams a second, or 100 a frame. A state transfer has 64.
+const DATAGRAM_COST_NS: i64 = 200_000;
+const BURST_NS: i64 = 256 * DATAGRAM_COST_NS;
+const MUTE_NS: i64 = 200_000_000;
+
+/// The peers by process index, and then all unknown addresses as one source.
+const SOURCE_COUNT: usize = Process::PEER_COUNT + 1;
+const UNKNOWN_SOURCE: usize = Process::PEER_COUNT;
+
+/// A token bucket for each source.
+pub struct RateLimiter {
+    addresses: [SocketAddrV4; Process::PEER_COUNT],
+    /// The time by which each source's datagrams so far are within its rate.
+    paid_until_ns: [i64; SOURCE_COUNT],
+    /// When the queues were last empty. The waiting datagrams are charged from then on, so a backlog after a pause of
+    /// this process is no burst.
+    drained_ns: i64,
+    /// Bit N is set while source N is muted.
+    muted_sources: u16,
+    unmute_ns: i64,
+}
+
+impl RateLimiter {
+    pub fn new(addresses: [SocketAddrV4; Process::PEER_COUNT], now_ns: i64) -> Self {
+        let paid_until_ns = [i64::MIN; SOURCE_COUNT];
+        Self { addresses, paid_until_ns, drained_ns: now_ns, muted_sources: 0, unmute_ns: i64::MAX }
+    }
+
+    /// Charges a datagram to its source, and returns whether to pass it on.
+    pub fn admit_datagram(&mut self, now_ns: i64, address: SocketAddrV4) -> bool {
+        let source = self.addresses.iter().position(|&known| known == address).unwrap_or(UNKNOWN_SOURCE);
+        if self.muted_sources & 1 << source != 0 {
+            return false;
+        }
+        let paid_until_ns = self.paid_until_ns[source].max(self.drained_ns - BURST_NS) + DATAGRAM_COST_NS;
+        self.paid_until_ns[source] = paid_until_ns;
+        if paid_until_ns > now_ns {
+            self.muted_sources |= 1 << source;
+            self.unmute_ns = self.unmute_ns.min(now_ns + MUTE_NS);
+        }
+        paid_until_ns <= now_ns
+    }
+
+    /// Notes that the queues are empty, and unmutes all sources if that is due.
+    pub fn finish_drain(&mut self, now_ns: i64) {
+        self.drained_ns = now_ns;
+        if now_ns >= self.unmute_ns {
+            (self.muted_sources, self.unmute_ns) = (0, i64::MAX);
+        }
+    }
+
+    pub fn get_muted_sources(&self) -> u16 {
+        self.muted_sources
+    }
+
+    pub fn get_deadline_ns(&self) -> i64 {
+        self.unmute_ns
+    }
+
+    /// Returns the classic BPF program that drops the muted sources.
+    pub fn build_filter(&self) -> Vec<SockFilter> {
+        use libc::{BPF_ABS, BPF_H, BPF_JEQ, BPF_JMP, BPF_LD, BPF_RET, BPF_W, SKF_NET_OFF};
+        let load = |width: u32, offset: i32| SockFilter::new((BPF_LD | width | BPF_ABS) as u16, 0, 0, offset as u32);
+        let skip_unless = |value: u32, count: u8| SockFilter::new((BPF_JMP | BPF_JEQ) as u16, 0, count, value);
+        let decide = |source: usize| {
+            let kept_bytes = if self.muted_sources & 1 << source == 0 { u32::MAX } else { 0 };
+            SockFilter::new(BPF_RET as u16, 0, 0, kept_bytes)
+        };
+        // Offset 0 is the UDP header's source port, and offset 12 of the IPv4 header is the source address.
+        let peers = self.addresses.iter().enumerate().flat_map(|(source, address)| {
+            let (port, ip) = (address.port().into(), address.ip().to_bits());
+            [load(BPF_H, 0), skip_unless(port, 3), load(BPF_W, SKF_NET_OFF + 12), skip_unless(ip, 1), decide(source)]
+        });
+        peers.chain([decide(UNKNOWN_SOURCE)]).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn get_address(index: usize) -> SocketAddrV4 {
+        SocketAddrV4::new([127, 0, 0, 1].into(), 1000 + index as u16)
+    }
+
+    fn count_admitted(limiter: &mut RateLimiter, now_ms: i64, source: usize, count: usize) -> usize {
+        let now_ns = now_ms * 1_000_000;
+        let admitted_count = (0..count).filter(|_| limiter.admit_datagram(now_ns, get_address(source))).count();
+        limiter.finish_drain(now_ns);
+        admitted_count
+    }
+
+    #[test]
+    fn state_transfers_and_a_backlog_after_a_pause_are_admitted() {
+        let mut limiter = RateLimiter::new(std::array::from_fn(get_address), 0);
+        for frame in 0..500 {
+            assert_eq!(count_admitted(&mut limiter, frame * 20, 1, 64 + 16), 80);
+        }
+        assert_eq!(count_admitted(&mut limiter, 12_000, 1, 4000), 4000);
+    }
+
+    #[test]
+    fn only_the_babbler_is_muted_and_only_for_a_while() {
+        let mut limiter = RateLimiter::new(std::array::from_fn(get_address), 0);
+        assert_eq!(count_admitted(&mut limiter, 0, 2, 1000), 256);
+        assert_eq!(count_admitted(&mut limiter, 100, 2, 1), 0);
+        assert_eq!(count_admitted(&mut limiter, 200, 1, 10), 10);
+        assert_eq!(count_admitted(&mut limiter, 201, 2, 10), 10);
+    }
+}

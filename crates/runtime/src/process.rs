@@ -1,0 +1,51 @@
+//! The calling process's scheduling and lifetime, and the accounting of its children.
+
+use std::fs::File;
+use std::io;
+use std::num::NonZeroU64;
+use std::os::fd::AsFd;
+
+use rustix::process::{Pid, Signal, getpid, getppid, set_parent_process_death_signal};
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity, set_current_timer_slack};
+
+pub use crate::system::{ChildExit, read_cpu_time_ns, reap_child, set_realtime_priority};
+
+/// Returns the cores of the process's affinity mask.
+pub fn list_allowed_cores() -> io::Result<Vec<usize>> {
+    let mask = sched_getaffinity(Some(getpid()))?;
+    Ok((0..CpuSet::MAX_CPU).filter(|&core| mask.is_set(core)).collect())
+}
+
+/// Pins the calling thread to `core` and gives it the `SCHED_FIFO` priority `priority`, each where permitted.
+pub fn enter_frame_scheduling(core: Option<usize>, priority: Option<i32>) {
+    // Without real-time priority, the default slack would delay each timer by 50 µs.
+    let _ = set_current_timer_slack(Some(NonZeroU64::MIN));
+    // The priority comes first: at normal priority the thread would queue behind all other work of its new core.
+    if let Some(priority) = priority {
+        let _ = set_realtime_priority(priority);
+    }
+    if let Some(core) = core {
+        let mut mask = CpuSet::new();
+        mask.set(core);
+        let _ = sched_setaffinity(None, &mask);
+    }
+}
+
+/// Has the kernel send SIGKILL, which also ends a stopped process, when the thread that started this process exits.
+pub fn bind_lifetime_to_parent(parent_pid: u32) -> io::Result<()> {
+    set_parent_process_death_signal(Some(Signal::KILL))?;
+    if getppid() == Pid::from_raw(parent_pid as i32) {
+        Ok(())
+    } else {
+        Err(io::Error::other(format!("the parent process {parent_pid} has exited")))
+    }
+}
+
+/// Returns the files that the parent passed as standard input and output. Standard input then reads from
+/// `/dev/null`, and standard output goes to standard error.
+pub fn take_inherited_files() -> io::Result<[File; 2]> {
+    let files = [io::stdin().as_fd().try_clone_to_owned()?, io::stdout().as_fd().try_clone_to_owned()?];
+    rustix::stdio::dup2_stdin(File::open("/dev/null")?)?;
+    rustix::stdio::dup2_stdout(io::stderr())?;
+    Ok(files.map(File::from))
+}

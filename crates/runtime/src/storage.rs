@@ -1,0 +1,237 @@
+//! A process's file: a list of entries that a background thread appends to, or replaces, and syncs.
+//!
+//! The file is the magic, a version byte, and for each entry its length, a checksum and its bytes. A crash can tear
+//! the tail, so reading stops at the first invalid entry and the next write starts there. A replacement is renamed
+//! into place. The thread has normal priority and starts at the first write, since most processes never write.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, mpsc};
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Context, bail};
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+
+const FILE_NAME: &str = "entries";
+const MAGIC: &[u8] = b"gerrow entries\n";
+const VERSION: u8 = 1;
+const RETRY_INTERVAL: Duration = Duration::from_millis(200);
+
+struct Write {
+    replaces_file: bool,
+    entries: Vec<Vec<u8>>,
+}
+
+pub struct Storage {
+    synced_count: Arc<AtomicU64>,
+    writes: mpsc::Sender<Write>,
+    unstarted_writer: Option<Box<Writer>>,
+}
+
+impl Storage {
+    /// Creates `directory` if needed, and returns its entries, oldest first. `wake` is called after each sync.
+    pub fn open_directory(directory: &Path, wake: impl Fn() + Send + 'static) -> anyhow::Result<(Self, Vec<Vec<u8>>)> {
+        // A full disk must not keep the process from flying; the writer creates the directory again.
+        let _ = fs::create_dir_all(directory);
+        let path = directory.join(FILE_NAME);
+        let bytes = match fs::read(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
+            result => result.with_context(|| format!("cannot read {}", path.display()))?,
+        };
+        let (entries, valid_bytes) = decode_file(&bytes).with_context(|| format!("cannot read {}", path.display()))?;
+        let (writes, receiver) = mpsc::channel();
+        let synced_count = Arc::new(AtomicU64::new(0));
+        let writer = Writer {
+            directory: directory.to_owned(),
+            file: None,
+            valid_bytes: valid_bytes as u64,
+            writes: receiver,
+            synced_count: Arc::clone(&synced_count),
+            wake: Box::new(wake),
+            affinity: sched_getaffinity(None)?,
+        };
+        Ok((Self { synced_count, writes, unstarted_writer: Some(Box::new(writer)) }, entries))
+    }
+
+    /// Returns how many writes of this boot are durable.
+    pub fn get_synced_count(&self) -> u64 {
+        self.synced_count.load(Ordering::Acquire)
+    }
+
+    pub fn append_entry(&mut self, entry: Vec<u8>) -> anyhow::Result<()> {
+        self.queue_write(Write { replaces_file: false, entries: vec![entry] })
+    }
+
+    pub fn replace_entries(&mut self, entries: Vec<Vec<u8>>) -> anyhow::Result<()> {
+        self.queue_write(Write { replaces_file: true, entries })
+    }
+
+    #[cold]
+    fn queue_write(&mut self, write: Write) -> anyhow::Result<()> {
+        self.writes.send(write).ok().context("the storage thread has exited")?;
+        if let Some(writer) = self.unstarted_writer.take() {
+            let builder = thread::Builder::new().name("storage".into());
+            builder.spawn(|| writer.run_writes()).context("cannot start the storage thread; raise `ulimit -u`")?;
+        }
+        Ok(())
+    }
+}
+
+fn compute_checksum(entry: &[u8]) -> [u8; 8] {
+    *blake3::hash(entry).as_bytes().first_chunk().expect("a hash has 32 bytes")
+}
+
+/// Returns the entries and the length of the valid prefix. A file without the magic counts as an empty disk.
+fn decode_file(bytes: &[u8]) -> anyhow::Result<(Vec<Vec<u8>>, usize)> {
+    let Some((&version, mut rest)) = bytes.strip_prefix(MAGIC).and_then(<[u8]>::split_first) else {
+        return Ok((Vec::new(), 0));
+    };
+    if version != VERSION {
+        bail!("its format version is {version}; this build reads version {VERSION}");
+    }
+    let entries = std::iter::from_fn(|| {
+        let (length, after_length) = rest.split_first_chunk()?;
+        let (checksum, after_checksum) = after_length.split_first_chunk()?;
+        let (entry, after_entry) = after_checksum.split_at_checked(u32::from_le_bytes(*length) as usize)?;
+        (compute_checksum(entry) == *checksum).then(|| {
+            rest = after_entry;
+            entry.to_vec()
+        })
+    });
+    Ok((entries.collect(), bytes.len() - rest.len()))
+}
+
+struct Writer {
+    directory: PathBuf,
+    file: Option<File>,
+    /// The length of the file's valid prefix, or 0 if the next write replaces the file.
+    valid_bytes: u64,
+    writes: mpsc::Receiver<Write>,
+    synced_count: Arc<AtomicU64>,
+    wake: Box<dyn Fn() + Send>,
+    /// The process's mask from before it was pinned. On the pinned core this thread would wait for every frame.
+    affinity: CpuSet,
+}
+
+impl Writer {
+    fn run_writes(mut self) {
+        let _ = sched_setaffinity(None, &self.affinity);
+        let (mut pending, mut write_count, mut is_failing) = (Vec::new(), 0, false);
+        loop {
+            let first = match self.writes.recv_timeout(if is_failing { RETRY_INTERVAL } else { Duration::MAX }) {
+                Err(mpsc::RecvTimeoutError::Disconnected) => return,
+                result => result.ok(),
+            };
+            for write in first.into_iter().chain(self.writes.try_iter()) {
+                write_count += 1;
+                if write.replaces_file {
+                    pending.clear();
+                    self.valid_bytes = 0;
+                }
+                for entry in &write.entries {
+                    pending.extend([&(entry.len() as u32).to_le_bytes()[..], &compute_checksum(entry), entry].concat());
+                }
+            }
+            let result = if self.valid_bytes == 0 { self.replace_file(&pending) } else { self.append_bytes(&pending) };
+            match &result {
+                Ok(()) => {
+                    pending.clear();
+                    self.synced_count.store(write_count, Ordering::Release);
+                    (self.wake)();
+                }
+                Err(error) if !is_failing => {
+                    eprintln!("warning: cannot write to {}, retrying: {error}", self.directory.display());
+                }
+                Err(_) => {}
+            }
+            is_failing = result.is_err();
+        }
+    }
+
+    /// After a failure the file is opened and truncated again: a failed fsync may have discarded the written pages.
+    fn append_bytes(&mut self, bytes: &[u8]) -> io::Result<()> {
+        let file = match self.file.take() {
+            Some(file) => file,
+            None => {
+                let file = File::options().write(true).open(self.directory.join(FILE_NAME))?;
+                file.set_len(self.valid_bytes)?;
+                file
+            }
+        };
+        file.write_all_at(bytes, self.valid_bytes)?;
+        file.sync_data()?;
+        self.valid_bytes += bytes.len() as u64;
+        self.file = Some(file);
+        Ok(())
+    }
+
+    fn replace_file(&mut self, bytes: &[u8]) -> io::Result<()> {
+        let (path, contents) = (self.directory.join(FILE_NAME), [MAGIC, &[VERSION], bytes].concat());
+        fs::create_dir_all(&self.directory)?;
+        let file = File::create(path.with_extension("new"))?;
+        file.write_all_at(&contents, 0)?;
+        file.sync_data()?;
+        fs::rename(path.with_extension("new"), path)?;
+        File::open(&self.directory)?.sync_all()?;
+        (self.file, self.valid_bytes) = (Some(file), contents.len() as u64);
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Opens `directory`, calls `write`, waits until `write_count` writes are durable, and returns what it had read.
+    fn run_boot(directory: &Path, write_count: u64, write: impl FnOnce(&mut Storage)) -> Vec<Vec<u8>> {
+        let (sender, wakeups) = mpsc::channel();
+        let (mut storage, entries) = Storage::open_directory(directory, move || sender.send(()).unwrap_or(())).unwrap();
+        write(&mut storage);
+        while storage.get_synced_count() < write_count {
+            wakeups.recv_timeout(Duration::from_secs(60)).unwrap();
+        }
+        entries
+    }
+
+    #[test]
+    fn torn_tail_keeps_a_prefix_and_later_appends_follow_it() {
+        let directory = tempfile::tempdir().unwrap();
+        let (path, entries) = (directory.path().join(FILE_NAME), [vec![1, 2], vec![], vec![3; 5]]);
+        run_boot(directory.path(), 3, |storage| {
+            storage.append_entry(vec![9]).unwrap();
+            storage.replace_entries(entries[..2].to_vec()).unwrap();
+            storage.append_entry(entries[2].clone()).unwrap();
+        });
+        let complete = fs::read(&path).unwrap();
+        for (length, kept_count) in [(0, 0), (10, 0), (29, 0), (30, 1), (42, 2), (58, 2), (59, 3)] {
+            fs::write(&path, [&complete[..length], &[0; 40]].concat()).unwrap();
+            let recovered = run_boot(directory.path(), 1, |storage| storage.append_entry(vec![7]).unwrap());
+            assert_eq!(recovered, entries[..kept_count]);
+            assert_eq!(run_boot(directory.path(), 0, |_| {}), [recovered, vec![vec![7]]].concat());
+        }
+    }
+
+    /// P2: an actuator must not hear that its intent is durable while the disk refuses it.
+    #[test]
+    fn failed_write_is_not_reported_and_is_retried() {
+        let directory = tempfile::tempdir().unwrap();
+        let obstacle = directory.path().join("entries.new");
+        fs::create_dir(&obstacle).unwrap();
+        run_boot(directory.path(), 1, |storage| {
+            storage.append_entry(vec![1]).unwrap();
+            thread::sleep(RETRY_INTERVAL);
+            assert_eq!(storage.get_synced_count(), 0);
+            fs::remove_dir(&obstacle).unwrap();
+        });
+        assert_eq!(run_boot(directory.path(), 0, |_| {}), [vec![1]]);
+    }
+
+    #[test]
+    fn newer_version_is_refused() {
+        assert!(decode_file(&[MAGIC, &[2]].concat()).unwrap_err().to_string().contains("version is 2"));
+    }
+}
