@@ -1,1 +1,27 @@
-//! Judges the promises from a flight record.
+//! Judges the promises from a flight record, with the record format and the law and none of the protocol's logic.
+//!
+//! [`AircraftChecker`] takes one aircraft's events and yields a [`Report`]. Reports merge. [`check_record`] does both
+//! for a record on disk.
+
+#![forbid(unsafe_code)]
+
+mod aircraft;
+mod clocks;
+mod commands;
+mod context;
+mod controllers;
+mod evidence;
+mod fleet;
+mod frames;
+mod histogram;
+mod history;
+mod impairments;
+mod rejoin;
+mod report;
+mod summary;
+
+pub use aircraft::AircraftChecker;
+pub use fleet::{check_record, write_report};
+pub use histogram::Histogram;
+pub use report::{Difference, MissCause, Promise, Report, Violation};
+pub use summary::format_summary;

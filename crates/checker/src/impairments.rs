@@ -1,0 +1,237 @@
+//! When each process was faulty, stalled or unrecorded. Times are on the record's aligned axis.
+
+use std::collections::VecDeque;
+use std::ops::{BitAnd, BitOr, Not, RangeInclusive};
+
+use gerrow_record::{FRAME_NS, FaultEvent, FaultPhase, Process};
+
+pub const SECOND_NS: i64 = 1_000_000_000;
+
+/// Longer than the longest life of a command.
+const RETENTION_NS: i64 = 300 * SECOND_NS;
+
+pub type Span = RangeInclusive<i64>;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ProcessSet(u32);
+
+impl ProcessSet {
+    pub const CHANNELS: Self = Self(0b111);
+    pub const CONTROLLERS: Self = Self(0b11 << 3);
+    pub const COMPUTERS: Self = Self(0b11111);
+    pub const SENSORS: Self = Self(0b111 << 5);
+    pub const ACTUATORS: Self = Self(0b1111 << 8);
+
+    pub fn count_members(self) -> u32 {
+        self.0.count_ones()
+    }
+
+    pub fn is_empty(self) -> bool {
+        self.0 == 0
+    }
+
+    pub fn has_any(self, other: impl Into<Self>) -> bool {
+        !(self & other).is_empty()
+    }
+
+    /// Returns whether the other processes include two channels and a controller.
+    pub fn leaves_quorum(self) -> bool {
+        (self & Self::CHANNELS).count_members() <= 1 && (self & Self::CONTROLLERS).count_members() <= 1
+    }
+
+    /// Returns whether the other processes can apply a frame.
+    pub fn leaves_frame_path(self) -> bool {
+        self.leaves_quorum() && (!self).has_any(Self::SENSORS) && !self.has_any(Process::SURFACES)
+    }
+}
+
+impl From<Process> for ProcessSet {
+    fn from(process: Process) -> Self {
+        Self(1 << process.get_index())
+    }
+}
+
+impl FromIterator<Process> for ProcessSet {
+    fn from_iter<I: IntoIterator<Item = Process>>(processes: I) -> Self {
+        processes.into_iter().fold(Self::default(), BitOr::bitor)
+    }
+}
+
+impl<T: Into<ProcessSet>> BitOr<T> for ProcessSet {
+    type Output = Self;
+
+    fn bitor(self, other: T) -> Self {
+        Self(self.0 | other.into().0)
+    }
+}
+
+impl<T: Into<ProcessSet>> BitAnd<T> for ProcessSet {
+    type Output = Self;
+
+    fn bitand(self, other: T) -> Self {
+        Self(self.0 & other.into().0)
+    }
+}
+
+impl Not for ProcessSet {
+    type Output = Self;
+
+    fn not(self) -> Self {
+        Self(!self.0)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    Pause,
+    Kill,
+    /// A partition from every process that it needs.
+    Isolation,
+    /// A partition from some processes, or a fault of a kind that the checker does not know.
+    Degradation,
+    Byzantine,
+    Clock,
+    SlowSync,
+    Unrecorded,
+}
+
+impl Kind {
+    fn from_fault(fault: &FaultEvent) -> Self {
+        let is_cut_off = |peer: Process| peer == fault.target || fault.peers.contains(&peer);
+        match fault.kind.as_str() {
+            "pause" => Self::Pause,
+            "kill" => Self::Kill,
+            "byzantine" => Self::Byzantine,
+            "clock" => Self::Clock,
+            "partition" if fault.peers.is_empty() || Process::iter_onboard().all(is_cut_off) => Self::Isolation,
+            _ => Self::Degradation,
+        }
+    }
+
+    /// Returns how long after its end a fault can still affect the process. P5 allows 50 frames for a rejoin.
+    fn get_recovery_ns(self) -> i64 {
+        match self {
+            Self::Pause | Self::SlowSync => 2 * FRAME_NS,
+            Self::Clock => 100 * FRAME_NS,
+            _ => 50 * FRAME_NS,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Interval {
+    pub process: Process,
+    pub kind: Kind,
+    entry: u32,
+    pub start_ns: i64,
+    /// `i64::MAX` while it lasts.
+    pub end_ns: i64,
+}
+
+impl Interval {
+    /// The runner records a fault just before or just after it takes effect, hence the frame before the start.
+    pub fn get_affected_span(&self) -> Span {
+        self.start_ns.saturating_sub(FRAME_NS)..=self.end_ns.saturating_add(self.kind.get_recovery_ns())
+    }
+}
+
+pub fn has_overlap(first: &Span, second: &Span) -> bool {
+    first.start() <= second.end() && second.start() <= first.end()
+}
+
+#[derive(Default)]
+pub struct Impairments {
+    intervals: Vec<Interval>,
+    stalls: VecDeque<Span>,
+    disk_losses: Vec<(Process, i64)>,
+}
+
+impl Impairments {
+    pub fn observe_fault(&mut self, fault: &FaultEvent, time_ns: i64) {
+        let kind = Kind::from_fault(fault);
+        self.observe_phase(fault.target, kind, fault.entry, fault.phase, time_ns);
+        if fault.phase == FaultPhase::Start && matches!(fault.mode.as_deref(), Some("stale" | "empty")) {
+            self.add_disk_loss(fault.target, time_ns);
+        }
+    }
+
+    pub fn observe_phase(&mut self, process: Process, kind: Kind, entry: u32, phase: FaultPhase, time_ns: i64) {
+        if phase == FaultPhase::Start {
+            // Commands are judged against gaps at the end of the record, so gaps are kept.
+            let oldest_ns = time_ns.saturating_sub(RETENTION_NS);
+            self.intervals.retain(|interval| interval.kind == Kind::Unrecorded || interval.end_ns > oldest_ns);
+            self.intervals.push(Interval { process, kind, entry, start_ns: time_ns, end_ns: i64::MAX });
+        } else if let Some(interval) = self.intervals.iter_mut().find(|interval| {
+            (interval.process, interval.kind, interval.entry, interval.end_ns) == (process, kind, entry, i64::MAX)
+        }) {
+            interval.end_ns = time_ns;
+        }
+    }
+
+    pub fn add_interval(&mut self, process: Process, kind: Kind, span: Span) {
+        self.observe_phase(process, kind, u32::MAX, FaultPhase::Start, *span.start());
+        self.observe_phase(process, kind, u32::MAX, FaultPhase::End, *span.end());
+    }
+
+    pub fn add_stall(&mut self, span: Span) {
+        while self.stalls.pop_front_if(|stall| stall.end().saturating_add(RETENTION_NS) < *span.start()).is_some() {}
+        self.stalls.push_back(span);
+    }
+
+    pub fn add_disk_loss(&mut self, process: Process, time_ns: i64) {
+        self.disk_losses.push((process, time_ns));
+    }
+
+    pub fn has_lost_disk(&self, process: Process, span: Span) -> bool {
+        self.disk_losses.iter().any(|(victim, time_ns)| *victim == process && span.contains(time_ns))
+    }
+
+    /// Returns the intervals that affect any part of `span`.
+    pub fn iter_intervals(&self, span: Span) -> impl Iterator<Item = &Interval> + Clone {
+        self.intervals.iter().filter(move |interval| has_overlap(&interval.get_affected_span(), &span))
+    }
+
+    pub fn iter_stalls(&self, span: Span) -> impl Iterator<Item = &Span> {
+        self.stalls.iter().filter(move |stall| has_overlap(stall, &span))
+    }
+
+    /// Returns how long the host was stalled, in the stalls that overlap `span`.
+    pub fn sum_stalls_ns(&self, span: Span) -> i64 {
+        self.iter_stalls(span).map(|stall| stall.end() - stall.start()).fold(0, i64::saturating_add)
+    }
+
+    /// Returns the processes that any interval affects in `span`.
+    pub fn find_impaired(&self, span: Span) -> ProcessSet {
+        self.iter_intervals(span).map(|interval| interval.process).collect()
+    }
+
+    /// Returns the processes that an interval of one of `kinds` affects in `span`.
+    pub fn find_affected(&self, kinds: &[Kind], span: Span) -> ProcessSet {
+        let intervals = self.iter_intervals(span).filter(|interval| kinds.contains(&interval.kind));
+        intervals.map(|interval| interval.process).collect()
+    }
+
+    /// Returns the processes whose own events at `time_ns` prove nothing. A process learns of the end of its
+    /// Byzantine fault when it next wakes.
+    pub fn find_byzantine(&self, time_ns: i64) -> ProcessSet {
+        let intervals = self.iter_intervals(time_ns..=time_ns).filter(|interval| interval.kind == Kind::Byzantine);
+        let lasting = intervals.filter(|interval| time_ns <= interval.end_ns.saturating_add(10 * FRAME_NS));
+        lasting.map(|interval| interval.process).collect()
+    }
+
+    /// Returns whether `is_enough` accepts the impaired processes at every instant of `span`.
+    pub fn is_always_enough(&self, span: Span, is_enough: impl Fn(ProcessSet) -> bool) -> bool {
+        let starts = self.iter_intervals(span.clone()).map(|interval| *interval.get_affected_span().start());
+        starts
+            .map(|start_ns| start_ns.max(*span.start()))
+            .all(|time_ns| is_enough(self.find_impaired(time_ns..=time_ns)))
+    }
+
+    /// Returns whether the clock error of `processes` is bounded: no fault moves their clocks, and the computers
+    /// that they follow have at most one wrong clock.
+    pub fn are_clocks_bounded(&self, processes: impl Into<ProcessSet>, span: Span) -> bool {
+        let moved = self.find_affected(&[Kind::Clock], span.clone());
+        let wrong = (moved | self.find_affected(&[Kind::Byzantine], span)) & ProcessSet::COMPUTERS;
+        !moved.has_any(processes) && wrong.count_members() <= 1
+    }
+}

@@ -1,0 +1,320 @@
+//! The contents of `report.json`. Every list is bounded, and merging gives the same result in any order.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use gerrow_record::{CommandId, FaultEntry, Frame, Manifest, Note};
+use serde::Serialize;
+
+use crate::Histogram;
+
+const REPORT_VERSION: u32 = 1;
+pub(crate) const MAX_LIST_LENGTH: usize = 1000;
+const MAX_TIMELINE_SECONDS: usize = 20_000;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+pub enum Promise {
+    P1,
+    P2,
+    P3,
+    P4,
+    P5,
+    /// The record is not empty and has no unexplained gap.
+    #[serde(rename = "record")]
+    Record,
+}
+
+impl Promise {
+    pub const ALL: [Self; 6] = [Self::P1, Self::P2, Self::P3, Self::P4, Self::P5, Self::Record];
+
+    pub fn get_statement(self) -> &'static str {
+        match self {
+            Self::P1 => "every output is the majority's, and equals the recomputed law",
+            Self::P2 => "each command executes at most once, and none is lost unreported",
+            Self::P3 => "acknowledged commands were bound, and execute within 5 frames, in order",
+            Self::P4 => "outputs are in frame order and never late",
+            Self::P5 => "channels rejoin within 50 frames, and the safe state holds without a majority",
+            Self::Record => "the record is not empty and has no unexplained gap",
+        }
+    }
+}
+
+impl fmt::Display for Promise {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.pad(["P1", "P2", "P3", "P4", "P5", "record"][*self as usize])
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+pub struct Violation {
+    /// The simulator's seed.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub seed: Option<u64>,
+    pub frame: Frame,
+    pub aircraft: u32,
+    pub promise: Promise,
+    pub detail: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct Verdict {
+    pub held: bool,
+    pub violation_count: u64,
+}
+
+/// An applied output that the law does not reproduce.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+pub struct Difference {
+    pub frame: Frame,
+    pub aircraft: u32,
+    pub detail: String,
+}
+
+/// The first cause that applies, in this order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum MissCause {
+    Unavoidable,
+    HostStall,
+    DuringFault,
+    Other,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+pub struct MissedRun {
+    pub frame: Frame,
+    pub aircraft: u32,
+    pub count: u64,
+    pub cause: MissCause,
+}
+
+/// Defines a struct of counts, and how two of them merge: `sum` fields add up and `max` fields keep the larger.
+macro_rules! define_counts {
+    ($name:ident { sum: $($sum:ident),*; max: $($max:ident),*; }) => {
+        #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+        pub struct $name {
+            $(pub $sum: u64,)*
+            $(pub $max: u64,)*
+        }
+
+        impl $name {
+            fn merge_counts(&mut self, other: &Self) {
+                $(self.$sum = self.$sum.saturating_add(other.$sum);)*
+                $(self.$max = self.$max.max(other.$max);)*
+            }
+        }
+    };
+}
+
+define_counts!(FrameCounts {
+    sum: total, applied, missed, missed_unavoidable, missed_host_stall, missed_during_fault, missed_other, unchecked,
+        not_recomputed, safe_state;
+    max: longest_missed_run;
+});
+define_counts!(CommandCounts {
+    sum: submitted, acknowledged, executed, refused, lost, unknown, executed_twice, resubmitted_after_disk_loss,
+        duplicates_suppressed, restored_setpoints;
+    max: first_binding_to_execution_frames_max;
+});
+define_counts!(Overruns { sum: lost_or_refused, first_binding, rejoin; max: ; });
+define_counts!(Failures { sum: f1, f2, f3; max: ; });
+define_counts!(Datagrams { sum: sent, dropped; max: ; });
+define_counts!(Totals {
+    sum: aircraft, healthy_channels_excluded, exclusions, readmissions, switchovers, faults_injected, faults_skipped;
+    max: ;
+});
+
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Commands {
+    #[serde(flatten)]
+    pub counts: CommandCounts,
+    /// Never truncated: P2 promises each of them.
+    pub lost_ids: Vec<CommandId>,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub struct CpuUsage {
+    pub computers: f64,
+    pub total: f64,
+}
+
+/// What happened in one second of the measured interval.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Second {
+    pub faults: BTreeMap<String, u64>,
+    pub missed: BTreeMap<MissCause, u64>,
+}
+
+/// `docs/record.md` describes each field.
+#[derive(Clone, Debug, Serialize)]
+pub struct Report {
+    pub version: u32,
+    pub verdicts: BTreeMap<Promise, Verdict>,
+    pub violations: Vec<Violation>,
+    pub process_count: u64,
+    pub frames: FrameCounts,
+    pub frame_latency_us: Histogram,
+    pub commands: Commands,
+    pub uplink_latency_us: Histogram,
+    pub rejoin_frames: Histogram,
+    #[serde(flatten)]
+    pub totals: Totals,
+    pub datagrams: Datagrams,
+    pub cpu_us_per_aircraft_frame: CpuUsage,
+    pub overruns: Overruns,
+    pub failures: Failures,
+    pub faults: Vec<FaultEntry>,
+    pub trigger_points: BTreeMap<String, u64>,
+    pub notes: BTreeMap<Note, u64>,
+    pub counters: BTreeMap<String, u64>,
+    pub first_difference: Option<Difference>,
+    pub missed_runs: Vec<MissedRun>,
+    pub timeline: BTreeMap<u64, Second>,
+}
+
+impl Default for Report {
+    fn default() -> Self {
+        Self {
+            version: REPORT_VERSION,
+            verdicts: Promise::ALL.map(|promise| (promise, Verdict { held: true, violation_count: 0 })).into(),
+            violations: Vec::new(),
+            process_count: 0,
+            frames: <_>::default(),
+            frame_latency_us: <_>::default(),
+            commands: <_>::default(),
+            uplink_latency_us: <_>::default(),
+            rejoin_frames: <_>::default(),
+            totals: <_>::default(),
+            datagrams: <_>::default(),
+            cpu_us_per_aircraft_frame: <_>::default(),
+            overruns: <_>::default(),
+            failures: <_>::default(),
+            faults: Vec::new(),
+            trigger_points: BTreeMap::new(),
+            notes: BTreeMap::new(),
+            counters: BTreeMap::new(),
+            first_difference: None,
+            missed_runs: Vec::new(),
+            timeline: BTreeMap::new(),
+        }
+    }
+}
+
+impl Report {
+    pub fn has_violations(&self) -> bool {
+        !self.violations.is_empty()
+    }
+
+    pub fn add_violation(&mut self, violation: Violation) {
+        self.count_violations(violation.promise, 1);
+        if self.violations.len() < MAX_LIST_LENGTH {
+            self.violations.push(violation);
+        }
+    }
+
+    /// Names the simulator's seed in each violation, before reports of different seeds are merged.
+    pub fn set_seed(&mut self, seed: u64) {
+        self.violations.iter_mut().for_each(|violation| violation.seed = Some(seed));
+    }
+
+    /// Adds the report of other aircraft or of another seed.
+    pub fn merge_report(&mut self, other: Self) {
+        other.verdicts.iter().for_each(|(&promise, verdict)| self.count_violations(promise, verdict.violation_count));
+        merge_lists(&mut self.violations, other.violations, MAX_LIST_LENGTH);
+        merge_lists(&mut self.missed_runs, other.missed_runs, MAX_LIST_LENGTH);
+        merge_lists(&mut self.commands.lost_ids, other.commands.lost_ids, usize::MAX);
+        self.frames.merge_counts(&other.frames);
+        self.commands.counts.merge_counts(&other.commands.counts);
+        self.totals.merge_counts(&other.totals);
+        self.datagrams.merge_counts(&other.datagrams);
+        self.overruns.merge_counts(&other.overruns);
+        self.failures.merge_counts(&other.failures);
+        self.frame_latency_us.merge_histogram(&other.frame_latency_us);
+        self.uplink_latency_us.merge_histogram(&other.uplink_latency_us);
+        self.rejoin_frames.merge_histogram(&other.rejoin_frames);
+        merge_maps(&mut self.trigger_points, other.trigger_points);
+        merge_maps(&mut self.notes, other.notes);
+        merge_maps(&mut self.counters, other.counters);
+        self.first_difference = self.first_difference.take().into_iter().chain(other.first_difference).min();
+        for (index, entry) in other.faults.iter().enumerate() {
+            let own = self.get_fault_entry(index);
+            own.injected += entry.injected;
+            own.skipped += entry.skipped;
+        }
+        for (index, second) in other.timeline {
+            self.update_second(index, |own| {
+                merge_maps(&mut own.faults, second.faults);
+                merge_maps(&mut own.missed, second.missed);
+            });
+        }
+    }
+
+    /// Sets the figures that come from the hosts' manifests. Call it after the last merge.
+    pub fn apply_manifests<'a>(&mut self, manifests: impl IntoIterator<Item = &'a Manifest>) {
+        let frame_count = self.frames.total.max(1) as f64;
+        for manifest in manifests {
+            self.process_count += manifest.process_count;
+            self.cpu_us_per_aircraft_frame.computers += manifest.cpu_computers_us as f64 / frame_count;
+            self.cpu_us_per_aircraft_frame.total += manifest.cpu_total_us as f64 / frame_count;
+            for (index, entry) in manifest.faults.iter().enumerate() {
+                self.get_fault_entry(index).description.clone_from(&entry.description);
+            }
+        }
+    }
+
+    pub fn get_missed_per_million(&self) -> f64 {
+        self.frames.missed as f64 * 1e6 / self.frames.total.max(1) as f64
+    }
+
+    /// Adds a `Counter` event, and updates the field that it stands for, if any.
+    pub(crate) fn add_counter(&mut self, name: &str, increment: u64) {
+        let add_to = |count: &mut u64| *count = count.saturating_add(increment);
+        add_to(self.counters.entry(name.to_owned()).or_default());
+        let parse_entry = |prefix| name.strip_prefix(prefix)?.parse::<u16>().ok().map(usize::from);
+        if let Some(index) = parse_entry("faults.injected.") {
+            add_to(&mut self.get_fault_entry(index).injected);
+            add_to(&mut self.totals.faults_injected);
+        } else if let Some(index) = parse_entry("faults.skipped.") {
+            add_to(&mut self.get_fault_entry(index).skipped);
+            add_to(&mut self.totals.faults_skipped);
+        } else if name == "datagrams.sent" {
+            add_to(&mut self.datagrams.sent);
+        } else if name == "datagrams.dropped" {
+            add_to(&mut self.datagrams.dropped);
+        }
+    }
+
+    pub(crate) fn update_second(&mut self, index: u64, update: impl FnOnce(&mut Second)) {
+        update(self.timeline.entry(index).or_default());
+        if self.timeline.len() > MAX_TIMELINE_SECONDS {
+            self.timeline.pop_last();
+        }
+    }
+
+    fn count_violations(&mut self, promise: Promise, count: u64) {
+        self.verdicts.entry(promise).and_modify(|verdict| {
+            verdict.violation_count += count;
+            verdict.held = verdict.violation_count == 0;
+        });
+    }
+
+    fn get_fault_entry(&mut self, index: usize) -> &mut FaultEntry {
+        self.faults.resize(self.faults.len().max(index + 1), FaultEntry::default());
+        &mut self.faults[index]
+    }
+}
+
+fn merge_lists<T: Ord>(list: &mut Vec<T>, other: Vec<T>, max_length: usize) {
+    if !other.is_empty() {
+        list.extend(other);
+        list.sort();
+        list.truncate(max_length);
+    }
+}
+
+fn merge_maps<K: Ord>(counts: &mut BTreeMap<K, u64>, other: BTreeMap<K, u64>) {
+    for (key, increment) in other {
+        let count = counts.entry(key).or_default();
+        *count = count.saturating_add(increment);
+    }
+}
