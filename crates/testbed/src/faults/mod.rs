@@ -9,6 +9,8 @@ mod counters;
 mod link;
 mod node;
 mod state;
+#[cfg(test)]
+mod tests;
 mod trigger;
 
 pub use link::DelayedDatagram;
