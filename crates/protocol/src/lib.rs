@@ -1,10 +1,32 @@
 //! The flight protocol as state machines without I/O.
+//!
+//! [`OnboardNode`] is a channel, a controller, a sensor or an actuator, and [`uplink::Uplink`] is the gateway's side
+//! of one aircraft. Both implement [`node::Node`], so the Linux runtime and the simulator drive the same code.
+//! Identical channels would hit one assertion together, so input is rejected and never asserted on.
 
 #![forbid(unsafe_code)]
 
+mod actuator;
+mod channel;
+mod clock;
+mod command_log;
 pub mod config;
+mod context;
+mod controller;
 pub mod keys;
 pub mod message;
 pub mod node;
+mod onboard;
+mod sensor;
 pub mod uplink;
 pub mod wire;
+
+pub use onboard::OnboardNode;
+
+/// P3: a command executes at most this many frames after the frame to which it is bound.
+pub const EXECUTION_WINDOW_FRAMES: u64 = 5;
+
+/// P5: this many missed frames in a row enter the safe state.
+pub const SAFE_STATE_MISSED_FRAMES: u64 = 5;
+
+const MILLISECOND_NS: i64 = 1_000_000;

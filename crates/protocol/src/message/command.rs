@@ -151,7 +151,7 @@ pub struct Fence {
     pub before: Sequence,
 }
 
-/// Asks for the entries above `after`. An actuator first closes the commands in the gateway's `fence`.
+/// Asks for the entries above `after`. An actuator first closes every command below the gateway's `fence`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct LogRequest {
     pub nonce: u64,

@@ -142,8 +142,57 @@ impl Status {
     }
 
     /// Returns a key that increases with each change of status, since the bus reorders datagrams.
-    pub fn get_version(&self) -> (Frame, bool, u8) {
+    fn get_version(&self) -> (Frame, bool, u8) {
         (self.frame, self.is_confirmation(), self.repair_round)
+    }
+}
+
+/// The newest status that a process has heard.
+#[derive(Clone, Debug, Default, Hash)]
+pub(crate) struct LatestStatus(Option<Status>);
+
+impl LatestStatus {
+    /// Keeps `status` if it is newer, and returns whether it was. A status beyond the next frame comes from a wrong
+    /// clock and would hide all true ones, so it is never kept.
+    pub fn update_status(&mut self, status: Status, frame: Frame) -> bool {
+        let is_plausible = |status: &Status| status.frame <= frame + 1;
+        let held = self.0.as_ref().filter(|held| is_plausible(held));
+        let is_newer = is_plausible(&status) && held.is_none_or(|held| status.get_version() > held.get_version());
+        if is_newer {
+            self.0 = Some(status);
+        }
+        is_newer
+    }
+
+    pub fn get_status(&self) -> Option<&Status> {
+        self.0.as_ref()
+    }
+
+    pub fn get_applied(&self) -> Option<&SealedRecord> {
+        self.0.as_ref()?.applied.as_ref()
+    }
+
+    pub fn get_active_controller(&self) -> usize {
+        self.0.as_ref().map_or(0, |status| usize::from(status.active_controller != 0))
+    }
+
+    /// Returns whether `frame` needs no more work, because it has its output or `surfaces` has left it.
+    pub fn is_settled(&self, frame: Frame) -> bool {
+        self.0
+            .as_ref()
+            .is_some_and(|status| status.frame == frame + 1 || status.frame == frame && status.is_confirmation())
+    }
+
+    /// Returns how many times `surfaces` has asked for repair in `frame`, or 0 once the frame has its output.
+    pub fn get_repair_round(&self, frame: Frame) -> u8 {
+        self.0
+            .as_ref()
+            .filter(|status| status.frame == frame && !status.is_confirmation())
+            .map_or(0, |status| status.repair_round)
+    }
+
+    pub fn needs_every_path(&self, frame: Frame) -> bool {
+        self.get_repair_round(frame) > 0 || self.0.as_ref().is_some_and(|status| frame <= status.redundant_through)
     }
 }
 

@@ -8,6 +8,7 @@ pub use command::{
     Binding, Command, CommandDelivery, Fence, LOG_PAGE_ENTRIES, LogEntry, LogPage, LogRequest, Outcome, Receipt,
     SignedCommand,
 };
+pub(crate) use frame::LatestStatus;
 pub use frame::{
     Delivery, Exchange, FrameInputs, FrameRecord, Proof, STATE_CHUNK_BYTES, Sample, SealedRecord, StateChunk, Status,
     Vote,
@@ -17,7 +18,6 @@ pub use heartbeat::{Heartbeat, RoleReport, SurfacesReport};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-#[expect(clippy::large_enum_variant, reason = "boxing would allocate in the frame path")]
 pub enum Message {
     /// Sensor to channel.
     Sample(Sample),
@@ -71,7 +71,7 @@ pub enum Message {
     ClockProbe {
         nonce: u64,
     },
-    /// The header's `sent_ns` is the clock reading.
+    /// The header's `sent_ns` is the clock reading. Sent unasked, it prompts the receiver to check its clock.
     ClockReply {
         nonce: u64,
         synchronized: bool,

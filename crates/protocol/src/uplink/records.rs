@@ -34,6 +34,21 @@ pub struct CommandRecord {
 }
 
 impl CommandRecord {
+    /// Returns the record of a queued command.
+    pub fn new(order: Order, ttl_ms: Option<u32>) -> Self {
+        Self {
+            order,
+            ttl_ms,
+            state: CommandState::Queued,
+            bound_frame: None,
+            executed_frame: None,
+            reason: None,
+            signed: None,
+            cancel_requested: false,
+            restores: None,
+        }
+    }
+
     /// Returns whether the journal must replace `stored`, which has the same ID, with this record.
     pub fn supersedes(&self, stored: &Self) -> bool {
         !stored.state.is_final() && self != stored

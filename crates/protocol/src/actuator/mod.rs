@@ -1,0 +1,10 @@
+//! The actuators. Each is the commit point for its own outputs: only the receiver can refuse a duplicate, a late
+//! output or a controller's forgery.
+
+mod discrete;
+mod ledger;
+mod repair_timer;
+mod surfaces;
+
+pub use discrete::DiscreteActuator;
+pub use surfaces::Surfaces;

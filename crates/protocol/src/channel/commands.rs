@@ -1,0 +1,116 @@
+//! P3: which uplinked command a channel binds.
+//!
+//! Order across actuators rests on one rule: a healthy channel binds a command only when no earlier one can execute
+//! any more. Every certificate has a healthy channel's vote, so the actuators need not know about each other.
+
+use std::collections::BTreeMap;
+
+use gerrow_record::{Event, Frame, Note, Process, Sequence};
+
+use crate::context::Context;
+use crate::message::{Binding, LogEntry, Message, Outcome, SignedCommand};
+use crate::uplink::MAX_OPEN_COMMANDS;
+
+/// Covers the clock error between a channel and an earlier command's actuator.
+const EXPIRY_GUARD_FRAMES: u64 = 1;
+
+#[derive(Clone, Debug, Default, Hash)]
+pub struct CommandQueue {
+    /// The commands from `settled_below` on, with their receipts.
+    entries: BTreeMap<Sequence, LogEntry>,
+    /// No command below this can execute any more.
+    settled_below: Sequence,
+    last_binding: Option<(Frame, Sequence)>,
+}
+
+impl CommandQueue {
+    pub fn handle_uplink(&mut self, command: SignedCommand, settled_below: Sequence, context: &mut Context) {
+        self.settle_below(settled_below);
+        self.handle_entry(Process::GATEWAY, LogEntry { command, receipt: None }, context);
+    }
+
+    pub fn handle_entry(&mut self, sender: Process, entry: LogEntry, context: &mut Context) {
+        let (sequence, body) = (entry.get_sequence(), &entry.command.body);
+        let is_new =
+            sequence >= self.settled_below && self.entries.get(&sequence).is_none_or(|known| entry.supersedes(known));
+        if !is_new || body.order.validate_value().is_err() || !context.verify_entry(sender, &entry) {
+            return;
+        }
+        match entry.get_outcome() {
+            None if sender.is_computer() && context.get_frame() <= body.expiry => {
+                context.record_note(Note::UplinkRelayed)
+            }
+            // It was eligible, so everything before it was settled.
+            Some(Outcome::Executed { .. }) => self.settle_below(sequence),
+            _ => {}
+        }
+        self.entries.insert(sequence, entry);
+        if self.entries.len() > 2 * MAX_OPEN_COMMANDS {
+            self.entries.pop_first();
+        }
+    }
+
+    fn settle_below(&mut self, sequence: Sequence) {
+        if sequence > self.settled_below {
+            self.settled_below = sequence;
+            self.entries = self.entries.split_off(&sequence);
+        }
+    }
+
+    /// Returns the execution receipt of the command's predecessor, if it is from `frame` or earlier.
+    fn get_predecessor_receipt(&self, command: &SignedCommand, frame: Frame) -> Option<&LogEntry> {
+        let entry = self.entries.get(&command.body.predecessor?)?;
+        matches!(entry.get_outcome()?, Outcome::Executed { executed_frame, .. } if executed_frame <= frame)
+            .then_some(entry)
+    }
+
+    fn iter_open(&self, frame: Frame) -> impl DoubleEndedIterator<Item = &SignedCommand> {
+        let is_open = move |entry: &&LogEntry| entry.receipt.is_none() && frame <= entry.command.body.expiry;
+        self.entries.values().filter(is_open).map(|entry| &entry.command)
+    }
+
+    /// Returns the highest command that may be bound to `frame`.
+    pub fn find_eligible(&self, frame: Frame) -> Option<&SignedCommand> {
+        self.iter_open(frame).rfind(|command| {
+            command.body.sequence == self.settled_below
+                || frame > command.body.earlier_expiry + EXPIRY_GUARD_FRAMES
+                || self.get_predecessor_receipt(command, frame).is_some()
+        })
+    }
+
+    /// Binds the eligible command if it is non-repeatable. That needs no sample, no law and no `surfaces`, so none of
+    /// them can block a fuel cut.
+    pub fn bind_discrete_command(&mut self, context: &mut Context) {
+        let frame = context.get_frame();
+        if self.iter_open(frame).next().is_none() {
+            return;
+        }
+        context.wake_in_frame(frame + 1, 0);
+        if let Some(command) = self.find_eligible(frame).filter(|command| command.get_actuator() != Process::SURFACES) {
+            self.announce_binding(frame, command.clone(), context);
+        }
+    }
+
+    /// Records and sends the binding of `command` to `frame`, once. For a setpoint the vote is the binding, and this
+    /// only informs the gateway and the peers.
+    pub fn announce_binding(&mut self, frame: Frame, command: SignedCommand, context: &mut Context) {
+        let binding = Some((frame, command.body.sequence));
+        if std::mem::replace(&mut self.last_binding, binding) == binding {
+            return;
+        }
+        context.record_event(Event::Bound { id: command.body.order.id.clone(), frame });
+        let controllers = if command.get_actuator() == Process::SURFACES { &[][..] } else { &Process::CONTROLLERS };
+        let message = Message::Binding(Binding::new(context.get_keys(), frame, command));
+        context.send_message(controllers.iter().copied().chain([Process::GATEWAY]), &message);
+        self.relay_eligible(frame, context);
+    }
+
+    /// F3: sends the peers the eligible command and the receipt that made it eligible.
+    pub fn relay_eligible(&self, frame: Frame, context: &mut Context) {
+        let Some(command) = self.find_eligible(frame) else { return };
+        let entry = LogEntry { command: command.clone(), receipt: None };
+        for entry in self.get_predecessor_receipt(command, frame).cloned().into_iter().chain([entry]) {
+            context.send_message(Process::CHANNELS, &Message::Entry(entry));
+        }
+    }
+}

@@ -1,0 +1,103 @@
+//! The samples that a channel and its peers hold for one frame.
+
+use gerrow_law::Samples;
+use gerrow_record::{Frame, Process};
+
+use crate::keys::KeyRing;
+use crate::message::Sample;
+
+/// A sensor is not waited for once it has been silent this long, so a dead one adds no latency.
+const SENSOR_TIMEOUT_FRAMES: u64 = 3;
+
+/// A set of sensors: bit N stands for `sensor:N`.
+pub type SensorMask = u8;
+
+pub fn create_mask(contains: impl Fn(usize) -> bool) -> SensorMask {
+    (0..3).map(|sensor| u8::from(contains(sensor)) << sensor).sum()
+}
+
+/// Returns the sensors that send their first attempt to `channel`.
+pub fn get_direct_sensors(channel: usize, sample_receivers: u8) -> SensorMask {
+    create_mask(|sensor| (channel + 3 - sensor) % 3 < usize::from(sample_receivers))
+}
+
+#[derive(Clone, Debug, Default, Hash)]
+pub struct SampleSet {
+    frame: Frame,
+    /// The first authentic sample of each sensor.
+    held: [Option<Sample>; 3],
+    received_directly: SensorMask,
+    /// What each peer last said that it holds.
+    peer_reports: [Option<Samples>; 3],
+    last_heard: [Frame; 3],
+}
+
+impl SampleSet {
+    pub fn start_frame(&mut self, frame: Frame) {
+        if frame != self.frame + 1 {
+            self.last_heard = [frame; 3];
+        }
+        *self = Self { frame, last_heard: self.last_heard, ..Self::default() };
+    }
+
+    /// A direct sample's tag goes unchecked, since its datagram is authenticated.
+    pub fn add_direct_sample(&mut self, sensor: usize, sample: Sample) {
+        self.last_heard[sensor] = self.frame;
+        if sample.frame == self.frame {
+            self.received_directly |= 1 << sensor;
+            self.held[sensor].get_or_insert(sample);
+        }
+    }
+
+    pub fn add_peer_samples(&mut self, peer: usize, samples: [Option<Sample>; 3], keys: &KeyRing) {
+        self.peer_reports[peer] = Some(get_values(&samples));
+        for (sensor, sample) in samples.into_iter().enumerate() {
+            if self.held[sensor].is_none()
+                && let Some(sample) = sample
+                    .filter(|sample| sample.frame == self.frame && sample.verify_tag(keys, Process::SENSORS[sensor]))
+            {
+                (self.held[sensor], self.last_heard[sensor]) = (Some(sample), self.frame);
+            }
+        }
+    }
+
+    pub fn get_samples(&self) -> &[Option<Sample>; 3] {
+        &self.held
+    }
+
+    pub fn get_values(&self) -> Samples {
+        get_values(&self.held)
+    }
+
+    pub fn get_held_mask(&self) -> SensorMask {
+        create_mask(|sensor| self.held[sensor].is_some())
+    }
+
+    /// Returns the sensors that are worth waiting for: those heard lately, and those that the parent used.
+    pub fn get_expected_mask(&self, parent_samples: Option<&Samples>) -> SensorMask {
+        create_mask(|sensor| {
+            self.frame <= self.last_heard[sensor] + SENSOR_TIMEOUT_FRAMES
+                || parent_samples.is_none_or(|samples| samples[sensor].is_some())
+        })
+    }
+
+    /// Returns the sensors whose sample came only through a peer.
+    pub fn get_relayed_mask(&self) -> SensorMask {
+        self.get_held_mask() & !self.received_directly
+    }
+
+    pub fn has_matching_peer(&self) -> bool {
+        self.peer_reports.contains(&Some(self.get_values()))
+    }
+
+    /// Returns the held samples that some peer lacks or holds with other values.
+    pub fn get_disputed_mask(&self) -> SensorMask {
+        let values = self.get_values();
+        self.get_held_mask()
+            & create_mask(|sensor| self.peer_reports.iter().flatten().any(|report| report[sensor] != values[sensor]))
+    }
+}
+
+fn get_values(samples: &[Option<Sample>; 3]) -> Samples {
+    samples.each_ref().map(|sample| sample.as_ref().map(|sample| sample.values.clone()))
+}

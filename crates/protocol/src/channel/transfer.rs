@@ -1,0 +1,97 @@
+//! P5: fetching the law's state from a peer, outside the frame path.
+
+use gerrow_law::MAX_STATE_BYTES;
+use gerrow_record::{Digest, FRAME_NS, Frame, Process};
+
+use super::history::{Computed, History};
+use crate::MILLISECOND_NS;
+use crate::context::Context;
+use crate::keys::hash_bytes;
+use crate::message::{FrameRecord, Message, STATE_CHUNK_BYTES, StateChunk};
+
+/// The state as one peer has sent it so far. Each peer has its own, so a liar can't spoil the other's.
+#[derive(Clone, Debug, Default, Hash)]
+struct Assembly {
+    state: Vec<u8>,
+    received_mask: u64,
+}
+
+#[derive(Clone, Debug, Hash)]
+pub struct Transfer {
+    pub record: FrameRecord,
+    pub started: Frame,
+    assemblies: [Assembly; 3],
+    request_count: usize,
+    next_request_ns: i64,
+}
+
+fn count_chunks(state_bytes: usize) -> usize {
+    state_bytes.div_ceil(STATE_CHUNK_BYTES).max(1)
+}
+
+impl Transfer {
+    pub fn new(record: FrameRecord, started: Frame) -> Self {
+        Self { record, started, assemblies: Default::default(), request_count: 0, next_request_ns: i64::MIN }
+    }
+
+    /// Asks the two peers in turn for what they have not yet sent.
+    pub fn request_chunks(&mut self, own_index: usize, context: &mut Context) {
+        if context.get_now_ns() >= self.next_request_ns {
+            let peer = (own_index + 1 + self.request_count % 2) % 3;
+            let chunk_mask = !self.assemblies[peer].received_mask;
+            context.send_message(
+                [Process::CHANNELS[peer]],
+                &Message::StateRequest { state_digest: self.record.state_digest, chunk_mask },
+            );
+            self.request_count += 1;
+            let timeout_ns = 4 * MILLISECOND_NS + context.get_clock().get_round_trip_ns();
+            self.next_request_ns = context.get_now_ns() + timeout_ns.min(FRAME_NS / 2);
+        }
+        context.wake_at(self.next_request_ns);
+    }
+
+    /// Returns the record with its state once a peer's chunks add up to the record's state digest.
+    pub fn add_chunk(&mut self, peer: usize, chunk: &StateChunk) -> Option<Computed> {
+        let (state_bytes, index) = (chunk.state_bytes as usize, usize::from(chunk.index));
+        let chunk_count = count_chunks(state_bytes);
+        if chunk.state_digest != self.record.state_digest || state_bytes > MAX_STATE_BYTES || index >= chunk_count {
+            return None;
+        }
+        let assembly = &mut self.assemblies[peer];
+        assembly.state.resize(state_bytes, 0);
+        let start = index * STATE_CHUNK_BYTES;
+        let target = &mut assembly.state[start..state_bytes.min(start + STATE_CHUNK_BYTES)];
+        if target.len() != chunk.bytes.len() {
+            return None;
+        }
+        target.copy_from_slice(&chunk.bytes);
+        assembly.received_mask |= 1 << index;
+        if (assembly.received_mask.trailing_ones() as usize) < chunk_count {
+            return None;
+        }
+        let state = std::mem::take(assembly).state;
+        let record = &self.record;
+        (hash_bytes(&state) == record.state_digest).then(|| Computed {
+            digest: record.compute_digest(),
+            record: record.clone(),
+            state,
+        })
+    }
+}
+
+/// Answers a peer's request. Each 16 chunks count as one costly operation.
+pub fn send_chunks(history: &History, receiver: Process, state_digest: Digest, chunk_mask: u64, context: &mut Context) {
+    let Some(Computed { state, .. }) = history.find_computed(|computed| computed.record.state_digest == state_digest)
+    else {
+        return;
+    };
+    let indexes = (0..count_chunks(state.len()).min(64)).filter(|index| chunk_mask & (1 << index) != 0);
+    for (sent_count, index) in indexes.enumerate() {
+        if sent_count % 16 == 0 && !context.admit_costly_operation(receiver) {
+            return;
+        }
+        let bytes = state.chunks(STATE_CHUNK_BYTES).nth(index).unwrap_or_default().to_vec();
+        let chunk = StateChunk { state_digest, state_bytes: state.len() as u32, index: index as u8, bytes };
+        context.send_message([receiver], &Message::StateChunk(chunk));
+    }
+}

@@ -1,0 +1,127 @@
+//! How far to move a clock, given one reading of each witness.
+//!
+//! A round trip doesn't yield an offset but an interval that certainly contains it. A pause or an asymmetric delay
+//! only widens the interval, and a clock moves only when the intervals exclude it, so neither looks like an offset.
+//!
+//! Far-off clocks are settled first: the largest cluster of agreeing witnesses wins. Inside that cluster the clock
+//! takes the fault-tolerant midpoint, which one liar can't pull outside the range of the healthy clocks.
+
+use arrayvec::ArrayVec;
+use gerrow_record::Process;
+
+use crate::MILLISECOND_NS;
+
+/// Clocks further apart than this are in different clusters.
+pub const CLUSTER_RADIUS_NS: i64 = 4 * MILLISECOND_NS;
+
+/// Bounds on how far a witness's clock is ahead of this process's.
+#[derive(Clone, Copy, Debug, Hash)]
+pub struct Reading {
+    pub witness: Process,
+    pub lower_ns: i64,
+    pub upper_ns: i64,
+    pub synchronized: bool,
+}
+
+/// At most the five computers and `surfaces`.
+pub type Readings = ArrayVec<Reading, 6>;
+
+impl Reading {
+    fn get_midpoint_ns(&self) -> i64 {
+        self.lower_ns.midpoint(self.upper_ns)
+    }
+
+    fn is_near(&self, offset_ns: i64) -> bool {
+        (self.lower_ns - CLUSTER_RADIUS_NS..=self.upper_ns + CLUSTER_RADIUS_NS).contains(&offset_ns)
+    }
+}
+
+/// Returns the correction toward the largest cluster of synchronized witnesses, or `None` if no two agree.
+pub fn follow_majority(readings: &[Reading], round_trip_ns: i64) -> Option<i64> {
+    let witnesses = || readings.iter().filter(|reading| reading.synchronized);
+    let get_cluster = |center_ns: i64| witnesses().filter(move |reading| reading.is_near(center_ns));
+    // Between equal clusters, which a liar can keep apart, the one with `surfaces` wins: it never lies.
+    let center_ns = witnesses().map(Reading::get_midpoint_ns).chain([0]).max_by_key(|&center_ns| {
+        let has_surfaces = get_cluster(center_ns).any(|reading| reading.witness == Process::SURFACES);
+        (get_cluster(center_ns).count(), has_surfaces, -center_ns.abs())
+    })?;
+    let mut cluster: Readings = get_cluster(center_ns).copied().collect();
+    if cluster.len() > 3 {
+        // `surfaces` follows the computers, so it would only damp them.
+        cluster.retain(|reading| reading.witness != Process::SURFACES);
+    }
+    (cluster.len() >= 2).then(|| compute_midpoint_ns(&mut cluster, round_trip_ns))
+}
+
+/// Returns the correction when no cluster exists, as at a cold start: toward `surfaces`, whose frame numbers must
+/// not go back, or else toward the median computer.
+pub fn choose_first_time(readings: &[Reading], round_trip_ns: i64, may_use_median: bool) -> Option<i64> {
+    let mut sorted: Readings = readings.iter().copied().collect();
+    sorted.sort_by_key(Reading::get_midpoint_ns);
+    let median = (may_use_median && sorted.len() >= 3).then(|| &sorted[sorted.len() / 2]);
+    let chosen = readings.iter().find(|reading| reading.witness == Process::SURFACES).or(median)?;
+    Some(compute_midpoint_ns(&mut [*chosen], round_trip_ns))
+}
+
+fn compute_midpoint_ns(cluster: &mut [Reading], round_trip_ns: i64) -> i64 {
+    let discarded_count = usize::from(cluster.len() >= 3);
+    cluster.sort_by_key(|reading| -reading.lower_ns);
+    let lower_ns = cluster[discarded_count].lower_ns;
+    cluster.sort_by_key(|reading| reading.upper_ns);
+    let upper_ns = cluster[discarded_count].upper_ns;
+    if lower_ns > upper_ns {
+        return lower_ns.midpoint(upper_ns);
+    }
+    // The intervals overlap. A pause can make the overlap wide, so the clock goes just inside its nearer edge.
+    match (lower_ns > 0, upper_ns < 0) {
+        (true, _) => lower_ns.midpoint(upper_ns.min(lower_ns + round_trip_ns)),
+        (_, true) => upper_ns.midpoint(lower_ns.max(upper_ns - round_trip_ns)),
+        _ => 0,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+    use proptest::test_runner::RngSeed;
+
+    use super::*;
+
+    fn create_readings(offsets_ns: &[i64], half_width_ns: i64) -> Vec<Reading> {
+        let create_reading = |(&offset_ns, witness)| Reading {
+            witness,
+            lower_ns: offset_ns - half_width_ns,
+            upper_ns: offset_ns + half_width_ns,
+            synchronized: true,
+        };
+        offsets_ns.iter().zip(Process::COMPUTERS).map(create_reading).collect()
+    }
+
+    #[test]
+    fn a_pause_does_not_move_the_clock() {
+        let readings = create_readings(&[-15 * MILLISECOND_NS; 5], 15 * MILLISECOND_NS + 50_000);
+        assert_eq!(follow_majority(&readings, 100_000), Some(0));
+    }
+
+    #[test]
+    fn a_far_off_clock_jumps_to_the_majority() {
+        let hour_ns = 3_600_000 * MILLISECOND_NS;
+        let readings = create_readings(&[0, hour_ns, hour_ns, hour_ns, -hour_ns], 50_000);
+        assert_eq!(follow_majority(&readings, 100_000), Some(hour_ns));
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..ProptestConfig::default() })]
+
+        #[test]
+        fn one_liar_cannot_pull_a_clock_outside_the_healthy_range(
+            healthy in prop::array::uniform3(-2 * MILLISECOND_NS..2 * MILLISECOND_NS),
+            lie in prop_oneof![-20 * MILLISECOND_NS..20 * MILLISECOND_NS, -1_i64 << 60..1 << 60],
+        ) {
+            let offsets = [0, healthy[0], healthy[1], healthy[2], lie];
+            let correction = follow_majority(&create_readings(&offsets, 0), 0).unwrap();
+            prop_assert!(offsets[..4].iter().any(|&offset| offset <= correction));
+            prop_assert!(offsets[..4].iter().any(|&offset| offset >= correction));
+        }
+    }
+}

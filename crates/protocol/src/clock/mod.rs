@@ -1,0 +1,255 @@
+//! The frame clock: an offset from the local monotonic clock, kept in step by rounds of probes.
+//!
+//! Rounds are rare while they find nothing. One starts at once when there is a hint of trouble: a wake-up far past
+//! its deadline, or a datagram from the future.
+
+mod convergence;
+
+use convergence::{CLUSTER_RADIUS_NS, Reading, Readings};
+use gerrow_record::{Event, FRAME_NS, Frame, Note, Process};
+
+use crate::MILLISECOND_NS;
+use crate::config::BootId;
+use crate::node::Outbox;
+
+const MIN_INTERVAL_NS: i64 = 100 * MILLISECOND_NS;
+const MAX_INTERVAL_NS: i64 = 8000 * MILLISECOND_NS;
+const MAX_ROUND_TRIP_NS: i64 = 200 * MILLISECOND_NS;
+/// Scheduled rounds start this far into a frame, when its work is done.
+const ROUND_OFFSET_NS: i64 = FRAME_NS / 2;
+/// A wake-up this late means a pause or a step of the local clock.
+const DISCONTINUITY_NS: i64 = FRAME_NS / 2;
+/// The attempts for which a cold start waits for `surfaces`, before the computers settle the time alone.
+const COLD_START_ATTEMPTS: u32 = 6;
+/// About 146 years. Bounding a peer's reading keeps all arithmetic on it from overflowing.
+const MAX_FRAME_TIME_NS: i64 = 1 << 62;
+
+/// The local clock, with backward steps removed.
+#[derive(Clone, Debug, Hash)]
+pub struct MonotonicTime {
+    now_ns: i64,
+    removed_ns: i64,
+}
+
+impl MonotonicTime {
+    pub fn new(now_ns: i64) -> Self {
+        Self { now_ns, removed_ns: 0 }
+    }
+
+    /// Takes a reading of the local clock, and returns whether that clock stepped back.
+    pub fn advance_to(&mut self, local_ns: i64) -> bool {
+        let step_ns = (self.now_ns - local_ns - self.removed_ns).max(0);
+        self.removed_ns += step_ns;
+        self.now_ns = local_ns + self.removed_ns;
+        step_ns > 0
+    }
+
+    pub fn get_now_ns(&self) -> i64 {
+        self.now_ns
+    }
+
+    /// Converts a deadline to the local clock, and puts it after the present.
+    pub fn convert_deadline(&self, deadline_ns: i64) -> i64 {
+        deadline_ns.max(self.now_ns + 1) - self.removed_ns
+    }
+}
+
+#[derive(Clone, Debug, Hash)]
+struct Round {
+    started_ns: i64,
+    attempt_count: u32,
+    readings: Readings,
+}
+
+#[derive(Clone, Debug, Hash)]
+pub struct FrameClock {
+    process: Process,
+    time: MonotonicTime,
+    offset_ns: i64,
+    synchronized: bool,
+    /// After a discontinuity and until a round completes: the time that may not really have passed.
+    unverified_ns: Option<i64>,
+    expected_wakeup_ns: i64,
+    round: Option<Round>,
+    /// When the next round starts, or the current attempt times out.
+    timer_ns: i64,
+    interval_ns: i64,
+    /// Hints are ignored until then, since a liar can send them at will.
+    next_hint_ns: i64,
+    round_trip_ns: i64,
+    /// A probe's nonce is its send time under this mask, so a reply to an earlier boot decodes to no valid time.
+    nonce_mask: u64,
+}
+
+impl FrameClock {
+    pub fn new(process: Process, boot: BootId, offset_ns: i64, now_ns: i64) -> Self {
+        Self {
+            process,
+            time: MonotonicTime::new(now_ns),
+            offset_ns,
+            synchronized: false,
+            unverified_ns: None,
+            expected_wakeup_ns: now_ns,
+            round: None,
+            timer_ns: now_ns,
+            interval_ns: MIN_INTERVAL_NS,
+            next_hint_ns: now_ns,
+            round_trip_ns: 0,
+            nonce_mask: u64::from_le_bytes(boot.0) ^ (1 << 62),
+        }
+    }
+
+    /// Returns the time for durations, which no correction changes.
+    pub fn get_now_ns(&self) -> i64 {
+        self.time.get_now_ns()
+    }
+
+    pub fn get_frame_time_ns(&self) -> i64 {
+        self.get_now_ns() + self.offset_ns
+    }
+
+    pub fn get_frame(&self) -> Frame {
+        Frame::from_time_ns(self.get_frame_time_ns())
+    }
+
+    /// Returns the frame that has begun even if the local clock has just stepped forward.
+    pub fn get_certain_frame(&self) -> Frame {
+        Frame::from_time_ns(self.get_frame_time_ns() - self.unverified_ns.unwrap_or(0))
+    }
+
+    /// Converts a frame time to the time of [`Self::get_now_ns`].
+    pub fn convert_frame_time(&self, frame_time_ns: i64) -> i64 {
+        frame_time_ns.saturating_sub(self.offset_ns)
+    }
+
+    pub fn is_synchronized(&self) -> bool {
+        self.synchronized
+    }
+
+    /// Returns whether the clock is synchronized and no discontinuity has occurred since.
+    pub fn is_verified(&self) -> bool {
+        self.synchronized && self.unverified_ns.is_none()
+    }
+
+    /// Returns the typical round trip to a computer.
+    pub fn get_round_trip_ns(&self) -> i64 {
+        self.round_trip_ns
+    }
+
+    pub fn advance_to(&mut self, local_ns: i64) {
+        let previous_ns = self.get_now_ns();
+        let stepped_back = self.time.advance_to(local_ns);
+        let is_late = self.get_now_ns() - self.expected_wakeup_ns.max(previous_ns) > DISCONTINUITY_NS;
+        if stepped_back || is_late {
+            self.unverified_ns = Some(self.unverified_ns.unwrap_or(0) + self.get_now_ns() - previous_ns);
+            self.round = None;
+            self.timer_ns = self.get_now_ns();
+        }
+    }
+
+    /// Returns the local deadline for the earlier of `deadline_ns` and the clock's own timer.
+    pub fn schedule_wakeup(&mut self, deadline_ns: i64) -> i64 {
+        self.expected_wakeup_ns = deadline_ns.min(self.timer_ns);
+        self.time.convert_deadline(self.expected_wakeup_ns)
+    }
+
+    /// Returns whether a datagram sent at `sent_ns` proves that the sender's clock or this one is wrong.
+    pub fn is_from_future(&self, sent_ns: i64) -> bool {
+        self.synchronized && sent_ns > self.get_frame_time_ns() + self.round_trip_ns + MILLISECOND_NS
+    }
+
+    /// Starts a round soon. Returns false if another hint came too recently.
+    pub fn accept_hint(&mut self) -> bool {
+        let now_ns = self.get_now_ns();
+        if now_ns < self.next_hint_ns {
+            return false;
+        }
+        self.next_hint_ns = now_ns + 2 * FRAME_NS;
+        if self.round.is_none() {
+            self.timer_ns = now_ns;
+        }
+        true
+    }
+
+    pub fn iter_witnesses(&self) -> impl Iterator<Item = Process> + use<> {
+        let process = self.process;
+        let surfaces = process.is_computer().then_some(Process::SURFACES);
+        Process::COMPUTERS.into_iter().filter(move |&witness| witness != process).chain(surfaces)
+    }
+
+    pub fn handle_reply(&mut self, witness: Process, nonce: u64, reading_ns: i64, synchronized: bool) {
+        let (now_ns, frame_time_ns) = (self.get_now_ns(), self.get_frame_time_ns());
+        let probed_ns = (nonce ^ self.nonce_mask) as i64;
+        let is_valid = self.iter_witnesses().any(|known| known == witness)
+            && (0..MAX_FRAME_TIME_NS).contains(&reading_ns)
+            && (now_ns - MAX_ROUND_TRIP_NS..=now_ns).contains(&probed_ns);
+        if let Some(round) = self.round.as_mut().filter(|round| is_valid && probed_ns >= round.started_ns) {
+            let lower_ns = reading_ns - frame_time_ns;
+            round.readings.retain(|reading| reading.witness != witness);
+            round.readings.push(Reading { witness, lower_ns, upper_ns: lower_ns + now_ns - probed_ns, synchronized });
+        }
+    }
+
+    /// Completes or starts a round. Returns the nonce with which to probe the witnesses, if they are to be probed.
+    pub fn poll_round(&mut self, outbox: &mut Outbox) -> Option<u64> {
+        let now_ns = self.get_now_ns();
+        let is_due = now_ns >= self.timer_ns;
+        let has_all_readings = |round: &Round| round.readings.len() == self.iter_witnesses().count();
+        if let Some(round) = self.round.as_ref().filter(|round| is_due || has_all_readings(round)).cloned()
+            && let Some(correction_ns) = self.compute_correction(&round)
+        {
+            self.apply_correction(correction_ns, outbox);
+            return None;
+        }
+        if !is_due {
+            return None;
+        }
+        let round = self.round.get_or_insert(Round { started_ns: now_ns, attempt_count: 0, readings: Readings::new() });
+        if round.attempt_count >= COLD_START_ATTEMPTS {
+            // The attempts are now far enough apart for a witness to have corrected its clock.
+            round.readings.clear();
+        }
+        let timeout_ns = (2 * (MILLISECOND_NS + self.round_trip_ns)) << round.attempt_count.min(8);
+        round.attempt_count = round.attempt_count.saturating_add(1);
+        self.timer_ns = now_ns + timeout_ns.min(MAX_ROUND_TRIP_NS);
+        Some(now_ns as u64 ^ self.nonce_mask)
+    }
+
+    fn compute_correction(&mut self, round: &Round) -> Option<i64> {
+        let mut readings = round.readings.clone();
+        // The shortest round trip may be a liar's, and the longest a paused peer's.
+        readings.sort_by_key(|reading| reading.upper_ns - reading.lower_ns);
+        let second = readings.get(1)?;
+        let sample_ns = (second.upper_ns - second.lower_ns).min(FRAME_NS / 2);
+        let smoothed_ns = if self.synchronized { (3 * self.round_trip_ns + sample_ns) / 4 } else { sample_ns };
+        self.round_trip_ns = sample_ns.min(smoothed_ns);
+
+        if !self.process.is_computer() {
+            return convergence::follow_majority(&readings, self.round_trip_ns).filter(|_| readings.len() >= 3);
+        }
+        readings.push(Reading { witness: self.process, lower_ns: 0, upper_ns: 0, synchronized: self.synchronized });
+        convergence::follow_majority(&readings, self.round_trip_ns).or_else(|| {
+            // One attempt can miss the majority through loss alone.
+            let may_leave_own_time = round.attempt_count >= if self.synchronized { COLD_START_ATTEMPTS } else { 2 };
+            let may_use_median = round.attempt_count >= COLD_START_ATTEMPTS;
+            convergence::choose_first_time(&readings, self.round_trip_ns, may_use_median).filter(|_| may_leave_own_time)
+        })
+    }
+
+    fn apply_correction(&mut self, correction_ns: i64, outbox: &mut Outbox) {
+        self.offset_ns += correction_ns;
+        if correction_ns != 0 || !self.synchronized {
+            outbox.record_event(Event::Clock { frame_time_ns: self.get_frame_time_ns() });
+        }
+        if correction_ns.abs() > CLUSTER_RADIUS_NS && self.synchronized {
+            outbox.record_event(Event::Note { frame: self.get_frame(), note: Note::ClockJump });
+        }
+        // The interval settles where drift amounts to about the error of one reading.
+        let is_large = correction_ns.abs() > self.round_trip_ns + MILLISECOND_NS / 10;
+        self.interval_ns = if is_large { self.interval_ns / 4 } else { self.interval_ns * 2 };
+        self.interval_ns = self.interval_ns.clamp(MIN_INTERVAL_NS, MAX_INTERVAL_NS);
+        let next_frame = Frame::from_time_ns(self.get_frame_time_ns() + self.interval_ns);
+        self.timer_ns = self.convert_frame_time(next_frame.get_start_ns() + ROUND_OFFSET_NS);
+        (self.synchronized, self.unverified_ns, self.round) = (true, None, None);
+    }
+}

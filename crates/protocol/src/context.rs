@@ -1,0 +1,116 @@
+//! What a role's state machine can see and do during one call.
+
+use gerrow_record::{Event, Frame, Note, Process};
+
+use crate::clock::FrameClock;
+use crate::config::{BootId, Tuning};
+use crate::keys::KeyRing;
+use crate::message::{LogEntry, Message};
+use crate::node::{Lane, Outbox};
+use crate::wire::Codec;
+
+/// The costly operations, such as a signature check or a recomputed frame, that one computer can cause in a frame.
+const COSTLY_OPERATIONS_PER_FRAME: u8 = 12;
+
+/// What every onboard process has, whatever its role.
+#[derive(Clone, Debug)]
+pub struct Endpoint {
+    pub codec: Codec,
+    pub clock: FrameClock,
+    pub tuning: Tuning,
+    pub boot: BootId,
+    pub is_heartbeat_due: bool,
+    /// For each computer, the latest frame in which it caused costly operations, and how many.
+    pub costly_operations: [(Frame, u8); 5],
+}
+
+pub struct Context<'a> {
+    pub endpoint: &'a mut Endpoint,
+    pub outbox: &'a mut Outbox,
+    /// The earliest time, on [`FrameClock::get_now_ns`], at which the role asked to be polled.
+    pub deadline_ns: i64,
+    pub wakes_on_background: bool,
+}
+
+impl<'a> Context<'a> {
+    pub fn new(endpoint: &'a mut Endpoint, local_ns: i64, outbox: &'a mut Outbox) -> Self {
+        endpoint.clock.advance_to(local_ns);
+        Self { endpoint, outbox, deadline_ns: i64::MAX, wakes_on_background: false }
+    }
+
+    pub fn get_clock(&self) -> &FrameClock {
+        &self.endpoint.clock
+    }
+
+    pub fn get_frame(&self) -> Frame {
+        self.endpoint.clock.get_frame()
+    }
+
+    pub fn get_now_ns(&self) -> i64 {
+        self.endpoint.clock.get_now_ns()
+    }
+
+    pub fn get_keys(&self) -> &KeyRing {
+        &self.endpoint.codec.keys
+    }
+
+    pub fn get_process(&self) -> Process {
+        self.get_keys().get_process()
+    }
+
+    pub fn get_tuning(&self) -> Tuning {
+        self.endpoint.tuning
+    }
+
+    /// Returns the lane for a message that normally can't change the outcome.
+    pub fn get_background_lane(&self) -> Lane {
+        if self.endpoint.tuning.use_background_lane { Lane::Background } else { Lane::Prompt }
+    }
+
+    /// Sends on the prompt lane, to each of `receivers` but this process.
+    pub fn send_message(&mut self, receivers: impl IntoIterator<Item = Process>, message: &Message) {
+        self.send_on_lane(receivers, Lane::Prompt, message);
+    }
+
+    pub fn send_on_lane(&mut self, receivers: impl IntoIterator<Item = Process>, lane: Lane, message: &Message) {
+        let sent_ns = self.endpoint.clock.get_frame_time_ns();
+        self.endpoint.codec.send_message(sent_ns, receivers, lane, message, self.outbox);
+    }
+
+    pub fn record_event(&mut self, event: Event) {
+        self.outbox.record_event(event);
+    }
+
+    pub fn record_note(&mut self, note: Note) {
+        self.record_event(Event::Note { frame: self.get_frame(), note });
+    }
+
+    pub fn wake_at(&mut self, deadline_ns: i64) {
+        self.deadline_ns = self.deadline_ns.min(deadline_ns);
+    }
+
+    pub fn wake_in_frame(&mut self, frame: Frame, offset_ns: i64) {
+        self.wake_at(self.get_clock().convert_frame_time(frame.get_start_ns().saturating_add(offset_ns)));
+    }
+
+    /// Returns whether `frame` is `offset_ns` old, and otherwise asks to be polled when it is.
+    pub fn wait_in_frame(&mut self, frame: Frame, offset_ns: i64) -> bool {
+        let has_passed = self.get_clock().get_frame_time_ns() >= frame.get_start_ns().saturating_add(offset_ns);
+        if !has_passed {
+            self.wake_in_frame(frame, offset_ns);
+        }
+        has_passed
+    }
+
+    /// Returns whether `sender` may cause one more costly operation in this frame.
+    pub fn admit_costly_operation(&mut self, sender: Process) -> bool {
+        let frame = self.get_frame();
+        let Some(spent) = self.endpoint.costly_operations.get_mut(sender.get_index()) else { return true };
+        *spent = (frame, if spent.0 == frame { spent.1.saturating_add(1) } else { 1 });
+        spent.1 <= COSTLY_OPERATIONS_PER_FRAME
+    }
+
+    pub fn verify_entry(&mut self, sender: Process, entry: &LogEntry) -> bool {
+        self.admit_costly_operation(sender) && entry.verify_origin(self.get_keys(), sender)
+    }
+}

@@ -1,0 +1,213 @@
+//! P2 and F2: the shared command log, and the delivery of non-repeatable commands.
+//!
+//! Both controllers get every binding and every receipt, and each passes on what it logs. The standby times each
+//! command by itself, since an active controller can deliver frames and withhold a command. It first asks the
+//! actuator, and sends only what was never confirmed.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use gerrow_record::{Event, FRAME_NS, Note, Process, Role, Sequence};
+
+use super::tally::Exclusions;
+use crate::command_log::{CommandLog, LogCursor};
+use crate::config::NodeConfig;
+use crate::context::Context;
+use crate::message::{Binding, CommandDelivery, LogEntry, LogRequest, Message, Outcome, SignedCommand};
+use crate::{EXECUTION_WINDOW_FRAMES, MILLISECOND_NS};
+
+const BINDINGS_PER_CHANNEL: usize = 16;
+/// How often, and until how long after its expiry, a controller asks about a command whose window has passed.
+const INQUIRY_INTERVAL_NS: i64 = 10 * FRAME_NS;
+const INQUIRY_FRAMES_AFTER_EXPIRY: u64 = 50;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Stage {
+    /// The other controller should be delivering.
+    StandingBy,
+    /// The actuator has been asked whether it has the command.
+    Asking,
+    Delivering,
+}
+
+/// A bound command without a receipt.
+#[derive(Clone, Debug, Hash)]
+struct OpenCommand {
+    delivery: CommandDelivery,
+    stage: Stage,
+    /// `None` when the next step is due at once.
+    timer_ns: Option<i64>,
+}
+
+#[derive(Clone, Debug, Hash)]
+pub struct CommandDispatcher {
+    peer: Process,
+    log: CommandLog,
+    /// The copy of the peer's log, since this disk may be stale or empty.
+    catch_up: LogCursor,
+    /// Each channel's latest bindings. Separate queues keep a babbling channel from evicting the others'.
+    bindings: [VecDeque<Binding>; 3],
+    open: BTreeMap<Sequence, OpenCommand>,
+}
+
+impl CommandDispatcher {
+    pub fn new(peer: Process, config: &NodeConfig) -> Self {
+        let request = LogRequest { nonce: u64::from_le_bytes(config.boot.0), after: Sequence(0), fence: None };
+        Self {
+            peer,
+            log: CommandLog::load_entries(&config.stored_entries),
+            catch_up: LogCursor::new(request),
+            bindings: Default::default(),
+            open: BTreeMap::new(),
+        }
+    }
+
+    pub fn handle_message(
+        &mut self,
+        sender: Process,
+        message: Message,
+        exclusions: &Exclusions,
+        context: &mut Context,
+    ) {
+        match (sender.get_role(), message) {
+            (Role::Channel(channel), Message::Binding(binding)) => {
+                self.handle_binding(channel, binding, exclusions, context)
+            }
+            (Role::Controller(_) | Role::Surfaces | Role::DiscreteActuator, Message::Entry(entry))
+                if self.log.is_new(&entry) && context.verify_entry(sender, &entry) =>
+            {
+                self.log_entry(entry, sender != self.peer, context);
+            }
+            (Role::DiscreteActuator, Message::InquiryReply { sequence, in_progress }) => {
+                if let Some(open) = self.open.get_mut(&sequence).filter(|open| open.stage == Stage::Asking) {
+                    open.stage = if in_progress { Stage::StandingBy } else { Stage::Asking };
+                    open.timer_ns = in_progress.then(|| context.get_now_ns() + get_takeover_delay_ns(context));
+                }
+            }
+            (Role::Gateway, Message::Inquiry { command, .. }) => _ = self.send_receipt(sender, &command, context),
+            (Role::Gateway | Role::Controller(_), Message::LogRequest(request)) => {
+                self.log.send_pages(sender, request, context)
+            }
+            (Role::Controller(_), Message::LogPage(page)) if self.catch_up.accept_page(&page) => {
+                for entry in *page.entries {
+                    if self.log.is_new(&entry) && entry.verify_origin(context.get_keys(), sender) {
+                        self.log_entry(entry, false, context);
+                    }
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// Logs a command that two channels have bound.
+    pub fn log_binding(&mut self, command: &SignedCommand, context: &mut Context) {
+        let entry = LogEntry { command: command.clone(), receipt: None };
+        if self.log.is_new(&entry) {
+            self.log_entry(entry, true, context);
+        }
+    }
+
+    fn log_entry(&mut self, entry: LogEntry, is_shared: bool, context: &mut Context) {
+        if let Some(Outcome::Executed { bound_frame, .. }) = entry.get_outcome() {
+            context
+                .record_event(Event::Confirmed { frame: bound_frame, id: Some(entry.command.body.order.id.clone()) });
+        }
+        if entry.receipt.is_some() {
+            self.open.remove(&entry.get_sequence());
+        }
+        self.log.append_entry(entry.clone(), context.outbox);
+        if is_shared {
+            context.send_message([self.peer], &Message::Entry(entry));
+        }
+    }
+
+    /// Returns whether the log has a receipt for `command`, and then sends it.
+    fn send_receipt(&self, receiver: Process, command: &SignedCommand, context: &mut Context) -> bool {
+        let entry = self.log.get_entry(command.body.sequence).filter(|entry| entry.receipt.is_some());
+        entry.inspect(|&entry| context.send_message([receiver], &Message::Entry(entry.clone()))).is_some()
+    }
+
+    fn handle_binding(&mut self, channel: usize, binding: Binding, exclusions: &Exclusions, context: &mut Context) {
+        if self.send_receipt(Process::CHANNELS[channel], &binding.command, context) {
+            return;
+        }
+        let find_tag = |bindings: &VecDeque<Binding>| {
+            bindings
+                .iter()
+                .find(|held| held.frame == binding.frame && held.command == binding.command)
+                .map(|held| held.tag)
+        };
+        if find_tag(&self.bindings[channel]).is_some() || binding.command.get_actuator() == Process::SURFACES {
+            return;
+        }
+        self.bindings[channel].truncate(BINDINGS_PER_CHANNEL - 1);
+        self.bindings[channel].push_front(binding.clone());
+        let tags = exclusions.filter_proofs(self.bindings.each_ref().map(find_tag));
+        if tags.iter().flatten().count() < 2 || binding.frame > context.get_frame() + 1 {
+            return;
+        }
+        self.log_binding(&binding.command, context);
+        let delivery = CommandDelivery { frame: binding.frame, command: binding.command, tags };
+        let timer_ns = Some(context.get_now_ns() + get_takeover_delay_ns(context));
+        let sequence = delivery.command.body.sequence;
+        let open = self.open.entry(sequence).or_insert(OpenCommand {
+            delivery: delivery.clone(),
+            stage: Stage::StandingBy,
+            timer_ns,
+        });
+        if delivery.frame >= open.delivery.frame {
+            // The slow inquiries after a window may have put the timer far ahead.
+            (open.delivery, open.timer_ns) = (delivery, open.timer_ns.min(timer_ns));
+        }
+    }
+
+    pub fn poll(&mut self, is_active: bool, context: &mut Context) {
+        let (frame, now_ns) = (context.get_frame(), context.get_now_ns());
+        self.open.retain(|_, open| frame <= open.delivery.command.body.expiry + INQUIRY_FRAMES_AFTER_EXPIRY);
+        for open in self.open.values_mut() {
+            if is_active && open.stage != Stage::Delivering {
+                (open.stage, open.timer_ns) = (Stage::Delivering, None);
+            }
+            if open.timer_ns.is_none_or(|timer_ns| now_ns >= timer_ns) {
+                open.timer_ns = Some(now_ns + open.take_step(context));
+            }
+            context.wake_at(open.timer_ns.unwrap_or(i64::MAX));
+        }
+
+        // One page a frame: checking its signatures takes 0.2 ms, and the frame path doesn't need the log.
+        if !self.catch_up.is_complete {
+            if now_ns >= self.catch_up.next_request_ns {
+                self.catch_up.next_request_ns = now_ns + FRAME_NS;
+                context.send_message([self.peer], &Message::LogRequest(self.catch_up.request));
+            }
+            context.wake_at(self.catch_up.next_request_ns + FRAME_NS);
+        }
+    }
+}
+
+impl OpenCommand {
+    /// Asks or delivers, and returns the time until the next step.
+    fn take_step(&mut self, context: &mut Context) -> i64 {
+        let CommandDelivery { frame, command, .. } = &self.delivery;
+        let actuator = command.get_actuator();
+        let is_window_over = context.get_frame() > (*frame + EXECUTION_WINDOW_FRAMES).min(command.body.expiry);
+        if is_window_over || self.stage == Stage::StandingBy {
+            context.send_message([actuator], &Message::Inquiry { command: command.clone(), close: false });
+            if is_window_over {
+                return INQUIRY_INTERVAL_NS;
+            }
+            self.stage = Stage::Asking;
+        } else {
+            if std::mem::replace(&mut self.stage, Stage::Delivering) == Stage::Asking {
+                context.record_note(Note::StandbyDelivery);
+            }
+            context.record_event(Event::Sent { frame: *frame, id: Some(command.body.order.id.clone()) });
+            context.send_message([actuator], &Message::CommandDelivery(self.delivery.clone()));
+        }
+        get_takeover_delay_ns(context)
+    }
+}
+
+/// Returns the time in which a delivery, an fsync and the receipt normally complete.
+fn get_takeover_delay_ns(context: &Context) -> i64 {
+    (5 * MILLISECOND_NS + 2 * context.get_clock().get_round_trip_ns()).min(FRAME_NS)
+}

@@ -1,0 +1,122 @@
+//! The votes of one frame, and the exclusion of a channel that they prove wrong.
+
+use gerrow_record::{Event, Frame, Process};
+
+use crate::message::{FrameRecord, Proof, Vote};
+use crate::node::Outbox;
+
+/// The most distinct records for which one channel may vote in a frame.
+pub const MAX_VOTES_PER_FRAME: usize = 12;
+
+/// An excluded channel is readmitted after this many frames in which its vote matched another's.
+const READMISSION_FRAMES: u8 = 10;
+
+/// A record with the proof of each channel that voted for it.
+#[derive(Clone, Debug, Hash)]
+pub struct Candidate {
+    pub record: FrameRecord,
+    pub proofs: [Option<Proof>; 3],
+    /// The repair round and the number of proofs of its last delivery.
+    pub last_delivery: Option<(u8, usize)>,
+}
+
+#[derive(Clone, Debug, Default, Hash)]
+pub struct Tally {
+    pub frame: Frame,
+    pub candidates: Vec<Candidate>,
+    /// The latest repair round that each channel has heard of.
+    repair_rounds: [u8; 3],
+}
+
+impl Tally {
+    pub fn start_frame(&mut self, frame: Frame) {
+        (self.frame, self.repair_rounds) = (frame, [0; 3]);
+        self.candidates.clear();
+    }
+
+    pub fn add_vote(&mut self, channel: usize, vote: Vote) {
+        self.repair_rounds[channel] = self.repair_rounds[channel].max(vote.repair_round);
+        if let Some(candidate) = self.candidates.iter_mut().find(|candidate| candidate.record == vote.record) {
+            candidate.proofs[channel].get_or_insert(vote.proof);
+        } else if self.iter_votes(channel).count() < MAX_VOTES_PER_FRAME {
+            let proofs = std::array::from_fn(|index| (index == channel).then_some(vote.proof));
+            self.candidates.push(Candidate { record: vote.record, proofs, last_delivery: None });
+        }
+    }
+
+    /// Returns the repair round that at least two channels, and so one healthy channel, have heard of.
+    pub fn get_repair_round(&self) -> u8 {
+        let mut rounds = self.repair_rounds;
+        rounds.sort_unstable();
+        rounds[1]
+    }
+
+    fn iter_votes(&self, channel: usize) -> impl Iterator<Item = &Candidate> {
+        self.candidates.iter().filter(move |candidate| candidate.proofs[channel].is_some())
+    }
+
+    /// Returns whether the other two channels computed another result from the same parent and inputs. Lateness,
+    /// silence and different inputs are never evidence (F1, F3).
+    fn proves_wrong(&self, channel: usize) -> bool {
+        let agreed =
+            || self.iter_votes((channel + 1) % 3).filter(|candidate| candidate.proofs[(channel + 2) % 3].is_some());
+        self.candidates.len() > 1
+            && self.iter_votes(channel).any(|Candidate { record: own, .. }| {
+                agreed().any(|Candidate { record, .. }| {
+                    record.parent == own.parent && record.inputs == own.inputs && record != own
+                })
+            })
+    }
+}
+
+/// For each channel, the frames that it must still match before its votes count again.
+#[derive(Clone, Debug, Default, Hash)]
+pub struct Exclusions {
+    remaining_frames: [u8; 3],
+    last_judged: Frame,
+}
+
+impl Exclusions {
+    pub fn is_excluded(&self, channel: usize) -> bool {
+        self.remaining_frames[channel] > 0
+    }
+
+    /// Returns `proofs` without those of excluded channels.
+    pub fn filter_proofs<T: Copy>(&self, proofs: [Option<T>; 3]) -> [Option<T>; 3] {
+        std::array::from_fn(|channel| proofs[channel].filter(|_| !self.is_excluded(channel)))
+    }
+
+    /// Judges a frame that is over.
+    pub fn judge_frame(&mut self, tally: &Tally, outbox: &mut Outbox) {
+        if tally.candidates.is_empty() {
+            return;
+        }
+        self.last_judged = tally.frame;
+        for channel in 0..3 {
+            let has_matched =
+                || tally.iter_votes(channel).any(|candidate| candidate.proofs.iter().flatten().count() >= 2);
+            if tally.proves_wrong(channel) {
+                self.set_remaining_frames(channel, READMISSION_FRAMES, tally.frame, outbox);
+            } else if self.is_excluded(channel) && has_matched() {
+                self.set_remaining_frames(channel, self.remaining_frames[channel] - 1, tally.frame, outbox);
+            }
+        }
+    }
+
+    /// A standby that gets no votes can't see a channel recover, so its evidence expires.
+    pub fn expire_evidence(&mut self, frame: Frame, outbox: &mut Outbox) {
+        if frame.0.abs_diff(self.last_judged.0) > u64::from(READMISSION_FRAMES) {
+            (0..3).for_each(|channel| self.set_remaining_frames(channel, 0, frame, outbox));
+        }
+    }
+
+    fn set_remaining_frames(&mut self, channel: usize, frame_count: u8, frame: Frame, outbox: &mut Outbox) {
+        let subject = Process::CHANNELS[channel];
+        match (self.is_excluded(channel), frame_count > 0) {
+            (false, true) => outbox.record_event(Event::Excluded { frame, subject }),
+            (true, false) => outbox.record_event(Event::Readmitted { frame, subject }),
+            _ => {}
+        }
+        self.remaining_frames[channel] = frame_count;
+    }
+}

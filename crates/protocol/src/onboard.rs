@@ -1,0 +1,195 @@
+//! An onboard process: authentication, clock synchronization and heartbeats around one role's state machine.
+
+use std::sync::Arc;
+
+use gerrow_law::Law;
+use gerrow_record::{Event, FRAME_NS, Frame, Process, Role};
+
+use crate::actuator::{DiscreteActuator, Surfaces};
+use crate::channel::Channel;
+use crate::clock::FrameClock;
+use crate::config::NodeConfig;
+use crate::context::{Context, Endpoint};
+use crate::controller::Controller;
+use crate::message::{Heartbeat, Message, RoleReport};
+use crate::node::{Node, Outbox, Transducer, Wakeup};
+use crate::sensor::Sensor;
+use crate::wire::{Authenticated, Codec, Rejection};
+
+/// The part of a process that differs by role.
+pub(crate) trait Machine {
+    /// `sender` is authenticated, but may lie if it is a computer or a sensor.
+    fn handle_message(&mut self, sender: Process, message: Message, context: &mut Context);
+
+    fn handle_synced(&mut self, _write_count: u64) {}
+
+    /// Called only while the clock is synchronized.
+    fn poll(&mut self, context: &mut Context);
+
+    fn shut_down(&mut self, _context: &mut Context) {}
+
+    fn create_report(&self, frame: Frame) -> RoleReport;
+}
+
+/// Returns the frames between two heartbeats of `process`. The gateway's decision to refuse commands rests on the
+/// channels', so those are the most frequent.
+pub(crate) fn get_heartbeat_interval_frames(process: Process) -> u64 {
+    match process.get_role() {
+        Role::Channel(_) => 10,
+        Role::Controller(_) | Role::Surfaces => 20,
+        _ => 40,
+    }
+}
+
+/// A channel, a controller, a sensor or an actuator.
+pub struct OnboardNode {
+    endpoint: Endpoint,
+    machine: Box<dyn Machine>,
+    pid: u32,
+    heartbeat_count: u64,
+    heartbeat_period: Option<u64>,
+    challenge_nonce: u64,
+    /// A bit for each peer whose refusal has been recorded.
+    refused_peers: u16,
+}
+
+impl OnboardNode {
+    /// Panics if `config.keys` are not those of an onboard process, or if a sensor gets no `transducer`.
+    pub fn new(config: NodeConfig, law: Arc<dyn Law>, transducer: Option<Box<dyn Transducer>>, now_ns: i64) -> Self {
+        let process = config.keys.get_process();
+        let mut clock_offset_ns = config.clock_offset_ns;
+        let machine: Box<dyn Machine> = match process.get_role() {
+            Role::Channel(index) => Box::new(Channel::new(index, law)),
+            Role::Controller(index) => Box::new(Controller::new(index, &config)),
+            Role::Sensor(index) => Box::new(Sensor::new(index, transducer.expect("a sensor has a transducer"))),
+            Role::DiscreteActuator => Box::new(DiscreteActuator::new(&config)),
+            Role::Surfaces => {
+                let surfaces = Surfaces::new(&config, law.get_description().safe_output.clone());
+                // At a cold start the computers adopt this clock, so it must not be behind the frames already used.
+                let guessed_frame = Frame::from_time_ns(now_ns + clock_offset_ns);
+                clock_offset_ns += Frame(surfaces.get_last_used_frame().count_since(guessed_frame)).get_start_ns();
+                Box::new(surfaces)
+            }
+            Role::Gateway | Role::OffBus => panic!("{process} is not an onboard process"),
+        };
+        let endpoint = Endpoint {
+            codec: Codec { keys: config.keys, fingerprint: config.fingerprint },
+            clock: FrameClock::new(process, config.boot, clock_offset_ns, now_ns),
+            tuning: config.tuning,
+            boot: config.boot,
+            is_heartbeat_due: false,
+            costly_operations: Default::default(),
+        };
+        Self {
+            endpoint,
+            machine,
+            pid: config.pid,
+            heartbeat_count: 0,
+            heartbeat_period: None,
+            challenge_nonce: 0,
+            refused_peers: 0,
+        }
+    }
+}
+
+impl Node for OnboardNode {
+    fn handle_datagram(&mut self, now_ns: i64, datagram: &[u8], outbox: &mut Outbox) {
+        let context = &mut Context::new(&mut self.endpoint, now_ns, outbox);
+        let Authenticated { sender, sent_ns, message } = match context.endpoint.codec.open_datagram(datagram) {
+            Ok(authenticated) => authenticated,
+            Err(rejection) => return record_refusal(rejection, &mut self.refused_peers, context.outbox),
+        };
+        let synchronized = context.get_clock().is_synchronized();
+        match message {
+            Message::ClockProbe { nonce } => {
+                context.send_message([sender], &Message::ClockReply { nonce, synchronized });
+            }
+            Message::ClockReply { nonce: 0, .. } => _ = context.endpoint.clock.accept_hint(),
+            Message::ClockReply { nonce, synchronized } => {
+                context.endpoint.clock.handle_reply(sender, nonce, sent_ns, synchronized);
+            }
+            Message::Challenge { nonce } if sender == Process::GATEWAY => {
+                self.challenge_nonce = nonce;
+                context.endpoint.is_heartbeat_due = true;
+            }
+            message => {
+                let is_suspect = sender != Process::GATEWAY && context.get_clock().is_from_future(sent_ns);
+                if is_suspect && context.endpoint.clock.accept_hint() {
+                    context.send_message([sender], &Message::ClockReply { nonce: 0, synchronized });
+                }
+                self.machine.handle_message(sender, message, context);
+            }
+        }
+    }
+
+    fn handle_synced(&mut self, _now_ns: i64, write_count: u64, _outbox: &mut Outbox) {
+        self.machine.handle_synced(write_count);
+    }
+
+    fn poll(&mut self, now_ns: i64, outbox: &mut Outbox) -> Wakeup {
+        let mut context = Context::new(&mut self.endpoint, now_ns, outbox);
+        let was_synchronized = context.get_clock().is_synchronized();
+        if let Some(nonce) = context.endpoint.clock.poll_round(context.outbox) {
+            context.send_message(context.get_clock().iter_witnesses(), &Message::ClockProbe { nonce });
+        }
+        let synchronized = context.get_clock().is_synchronized();
+        if synchronized {
+            self.machine.poll(&mut context);
+        }
+
+        // An aircraft's heartbeats share a frame, so the gateway reads them in one wake-up. The timer is half a frame
+        // late, so a process that works in every frame never wakes for it.
+        let frame = context.get_frame();
+        let interval_frames = get_heartbeat_interval_frames(context.get_process());
+        let stagger_frames = u64::from(context.get_keys().get_aircraft());
+        let period = (frame.0 + stagger_frames) / interval_frames;
+        context.wake_in_frame(Frame((period + 1) * interval_frames - stagger_frames), FRAME_NS / 2);
+        let is_requested = std::mem::take(&mut context.endpoint.is_heartbeat_due) || synchronized != was_synchronized;
+        if self.heartbeat_period.replace(period) != Some(period) || is_requested {
+            self.heartbeat_count += 1;
+            let heartbeat = Heartbeat {
+                boot: context.endpoint.boot,
+                counter: self.heartbeat_count,
+                nonce: self.challenge_nonce,
+                pid: self.pid,
+                synchronized,
+                report: self.machine.create_report(frame),
+            };
+            context.send_message([Process::GATEWAY], &Message::Heartbeat(heartbeat));
+        }
+        let deadline_ns = context.endpoint.clock.schedule_wakeup(context.deadline_ns);
+        Wakeup { deadline_ns, on_background: context.wakes_on_background }
+    }
+
+    fn shut_down(&mut self, now_ns: i64, outbox: &mut Outbox) {
+        self.machine.shut_down(&mut Context::new(&mut self.endpoint, now_ns, outbox));
+    }
+}
+
+/// Records, once for each peer, that it runs another build, law or configuration.
+pub(crate) fn record_refusal(rejection: Rejection, refused_peers: &mut u16, outbox: &mut Outbox) {
+    if let Rejection::Mismatch { peer, .. } = rejection
+        && *refused_peers & (1 << peer.get_index()) == 0
+    {
+        *refused_peers |= 1 << peer.get_index();
+        outbox.record_event(Event::PeerRefused { peer, reason: rejection.to_string() });
+    }
+}
+
+/// Which of the last 64 frames had some event, for a heartbeat.
+#[derive(Clone, Copy, Debug, Default, Hash)]
+pub(crate) struct RecentFrames {
+    latest: Frame,
+    mask: u64,
+}
+
+impl RecentFrames {
+    pub fn insert_frame(&mut self, frame: Frame) {
+        *self = Self { latest: frame, mask: self.get_mask(frame) | 1 };
+    }
+
+    /// Bit N stands for the frame N before `frame`.
+    pub fn get_mask(&self, frame: Frame) -> u64 {
+        self.mask.unbounded_shl(frame.count_since(self.latest).min(64) as u32)
+    }
+}

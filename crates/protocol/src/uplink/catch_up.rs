@@ -1,0 +1,120 @@
+//! What a starting gateway does before it signs, since it can't tell a stale journal from a good one.
+//!
+//! It numbers its commands from the aircraft's frame number, which puts them above any that it has forgotten. It has
+//! each actuator close everything below that fence, and copies the actuators' and controllers' logs, by which it
+//! recognizes a resubmitted ID.
+
+use std::collections::BTreeMap;
+
+use gerrow_record::{FRAME_NS, Frame, Process, Sequence};
+
+use super::MAX_TTL_MS;
+use crate::MILLISECOND_NS;
+use crate::command_log::{LogCursor, PAGES_PER_GATEWAY_REQUEST};
+use crate::keys::KeyRing;
+use crate::message::{LogEntry, LogPage, LogRequest};
+
+/// Far more than an aircraft can execute in a frame.
+const SEQUENCES_PER_FRAME: u64 = 1024;
+const RETRY_NS: i64 = 250 * MILLISECOND_NS;
+/// How long signing waits for a source that makes no progress.
+const SOURCE_TIMEOUT_NS: i64 = 2000 * MILLISECOND_NS;
+
+#[derive(Clone, Debug, Hash)]
+struct Source {
+    process: Process,
+    cursor: LogCursor,
+    page_count: u32,
+}
+
+#[derive(Clone, Debug, Hash)]
+pub struct CatchUp {
+    pub fence: Sequence,
+    /// Every forgotten command has expired after this frame.
+    forgotten_expiry: Frame,
+    sources: [Source; 6],
+    last_progress_ns: i64,
+    is_ready: bool,
+    /// Held back until the catch-up is ready: a journal with only some of them would hide the rest from the next start.
+    entries: BTreeMap<Sequence, LogEntry>,
+}
+
+impl CatchUp {
+    /// `frame` must come from heartbeats that were sent after this gateway started.
+    pub fn new(nonce: u64, last_sequence: Sequence, frame: Frame, now_ns: i64) -> Self {
+        let fence =
+            Sequence((frame + 1).0.saturating_mul(SEQUENCES_PER_FRAME).max(last_sequence.0 + SEQUENCES_PER_FRAME));
+        let cursor = LogCursor::new(LogRequest {
+            nonce,
+            after: last_sequence,
+            fence: Some(crate::message::Fence { after: Sequence(0), before: fence }),
+        });
+        let processes = [
+            Process::SURFACES,
+            Process::CARGO,
+            Process::ENGINE,
+            Process::FUEL,
+            Process::CONTROLLERS[0],
+            Process::CONTROLLERS[1],
+        ];
+        Self {
+            fence,
+            forgotten_expiry: frame + (i64::from(MAX_TTL_MS) * MILLISECOND_NS / FRAME_NS) as u64,
+            sources: processes.map(|process| Source { process, cursor: cursor.clone(), page_count: 0 }),
+            last_progress_ns: now_ns,
+            is_ready: false,
+            entries: BTreeMap::new(),
+        }
+    }
+
+    pub fn is_ready(&self) -> bool {
+        self.is_ready
+    }
+
+    /// Returns whether every ID that `actuator` knows has been imported.
+    pub fn has_log_of(&self, actuator: Process) -> bool {
+        self.is_ready && self.sources.iter().any(|source| source.process == actuator && source.cursor.is_complete)
+    }
+
+    /// Returns the last frame in which a forgotten command could execute, unless every actuator has closed them.
+    pub fn get_forgotten_expiry(&self) -> Option<Frame> {
+        (!Process::ACTUATORS.into_iter().all(|actuator| self.has_log_of(actuator))).then_some(self.forgotten_expiry)
+    }
+
+    pub fn handle_page(&mut self, sender: Process, page: LogPage, keys: &KeyRing, now_ns: i64) {
+        let Some(source) = self.sources.iter_mut().find(|source| source.process == sender) else { return };
+        if !source.cursor.accept_page(&page) {
+            return;
+        }
+        source.page_count += 1;
+        source.cursor.next_request_ns =
+            now_ns + if source.page_count.is_multiple_of(PAGES_PER_GATEWAY_REQUEST) { 0 } else { RETRY_NS };
+        for entry in *page.entries {
+            let is_own = self.is_ready && entry.get_sequence() >= self.fence;
+            let is_new = self.entries.get(&entry.get_sequence()).is_none_or(|known| entry.supersedes(known));
+            if is_new && !is_own && entry.verify_origin(keys, sender) {
+                self.entries.insert(entry.get_sequence(), entry);
+                self.last_progress_ns = now_ns;
+            }
+        }
+    }
+
+    /// Calls `send` for each request that is due, and returns when the next one is.
+    pub fn poll_requests(&mut self, now_ns: i64, mut send: impl FnMut(Process, LogRequest)) -> i64 {
+        let mut deadline_ns = i64::MAX;
+        for Source { process, cursor, .. } in self.sources.iter_mut().filter(|source| !source.cursor.is_complete) {
+            if now_ns >= cursor.next_request_ns {
+                cursor.next_request_ns = now_ns + RETRY_NS;
+                send(*process, cursor.request);
+            }
+            deadline_ns = deadline_ns.min(cursor.next_request_ns);
+        }
+        self.is_ready |= deadline_ns == i64::MAX || now_ns - self.last_progress_ns > SOURCE_TIMEOUT_NS;
+        deadline_ns
+    }
+
+    /// Returns the entries to import, once the catch-up is ready.
+    pub fn take_entries(&mut self) -> BTreeMap<Sequence, LogEntry> {
+        if self.is_ready { std::mem::take(&mut self.entries) } else { BTreeMap::new() }
+    }
+}

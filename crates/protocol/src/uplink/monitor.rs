@@ -1,0 +1,199 @@
+//! What the gateway knows about an aircraft from its processes' own heartbeats.
+
+use gerrow_record::{FRAME_NS, Process, Role};
+
+use super::{AircraftMode, AircraftStatus, Health, ProcessStatus};
+use crate::MILLISECOND_NS;
+use crate::config::BootId;
+use crate::message::{Heartbeat, RoleReport, SurfacesReport};
+use crate::onboard::get_heartbeat_interval_frames;
+
+const CHALLENGE_INTERVAL_NS: i64 = 100 * MILLISECOND_NS;
+/// The ground link counts as down when no process has been heard for this long.
+const LINK_TIMEOUT_NS: i64 = 500 * MILLISECOND_NS;
+
+#[derive(Clone, Debug, Hash)]
+struct Heard {
+    heartbeat: Heartbeat,
+    received_ns: i64,
+    /// Frame time minus the gateway's time, too low by the heartbeat's delay.
+    offset_ns: i64,
+}
+
+/// A question to a process whose boot is not known to be current.
+#[derive(Clone, Debug, Hash)]
+struct Challenge {
+    nonce: u64,
+    next_send_ns: i64,
+    remaining_sends: u8,
+}
+
+#[derive(Clone, Debug, Default, Hash)]
+struct Peer {
+    /// The latest heartbeat of the boot that answered the last challenge.
+    heard: Option<Heard>,
+    challenge: Option<Challenge>,
+    mismatch: Option<&'static str>,
+}
+
+#[derive(Clone, Debug, Hash)]
+pub struct Monitor {
+    peers: [Peer; Process::ONBOARD_COUNT],
+    last_nonce: u64,
+    /// When the gateway learned of the current safe state.
+    safe_state_since_ns: Option<i64>,
+}
+
+impl Monitor {
+    pub fn new(boot: BootId, now_ns: i64) -> Self {
+        let last_nonce = u64::from_le_bytes(boot.0) >> 1 | 1;
+        let challenge = Some(Challenge { nonce: last_nonce, next_send_ns: now_ns, remaining_sends: 1 });
+        let peers = std::array::from_fn(|_| Peer { challenge: challenge.clone(), ..Peer::default() });
+        Self { peers, last_nonce, safe_state_since_ns: None }
+    }
+
+    pub fn handle_mismatch(&mut self, process: Process, part: &'static str) {
+        self.peers[process.get_index()].mismatch = Some(part);
+    }
+
+    pub fn handle_heartbeat(&mut self, process: Process, heartbeat: Heartbeat, sent_ns: i64, now_ns: i64) {
+        let peer = &mut self.peers[process.get_index()];
+        let is_answer = peer.challenge.take_if(|challenge| challenge.nonce == heartbeat.nonce).is_some();
+        let known = peer.heard.as_ref().map(|heard| &heard.heartbeat).filter(|known| known.boot == heartbeat.boot);
+        let is_fresh = known.map_or(is_answer, |known| heartbeat.counter > known.counter);
+        if known.is_none() && !is_answer && peer.challenge.is_none() {
+            self.last_nonce += 1;
+            peer.challenge = Some(Challenge { nonce: self.last_nonce, next_send_ns: now_ns, remaining_sends: 0 });
+        }
+        if let Some(challenge) = &mut peer.challenge {
+            challenge.remaining_sends = 10;
+        }
+        if is_fresh {
+            if let (Process::SURFACES, RoleReport::Surfaces(report)) = (process, &heartbeat.report) {
+                self.safe_state_since_ns = report.safe_state.then(|| self.safe_state_since_ns.unwrap_or(now_ns));
+            }
+            peer.heard = Some(Heard { heartbeat, received_ns: now_ns, offset_ns: sent_ns.saturating_sub(now_ns) });
+            peer.mismatch = None;
+        }
+    }
+
+    /// Calls `send` for each challenge that is due, and returns when the next one is.
+    pub fn poll_challenges(&mut self, now_ns: i64, mut send: impl FnMut(Process, u64)) -> i64 {
+        let mut deadline_ns = i64::MAX;
+        for (process, peer) in Process::iter_onboard().zip(&mut self.peers) {
+            let Some(challenge) = peer.challenge.as_mut().filter(|challenge| challenge.remaining_sends > 0) else {
+                continue;
+            };
+            if now_ns >= challenge.next_send_ns {
+                send(process, challenge.nonce);
+                challenge.remaining_sends -= 1;
+                challenge.next_send_ns = now_ns + CHALLENGE_INTERVAL_NS;
+            }
+            deadline_ns = deadline_ns.min(challenge.next_send_ns);
+        }
+        deadline_ns
+    }
+
+    /// Returns the latest heartbeat of `process`, unless three in a row are missing.
+    fn get_recent(&self, process: Process, now_ns: i64) -> Option<&Heard> {
+        let timeout_ns = get_heartbeat_interval_frames(process) as i64 * FRAME_NS * 7 / 2;
+        self.peers[process.get_index()].heard.as_ref().filter(|heard| now_ns - heard.received_ns < timeout_ns)
+    }
+
+    fn get_synchronized(&self, process: Process, now_ns: i64) -> Option<&Heard> {
+        self.get_recent(process, now_ns).filter(|heard| heard.heartbeat.synchronized)
+    }
+
+    pub fn is_link_up(&self, now_ns: i64) -> bool {
+        self.peers.iter().flat_map(|peer| &peer.heard).any(|heard| now_ns - heard.received_ns < LINK_TIMEOUT_NS)
+    }
+
+    /// Returns a lower bound on the aircraft's frame time. It takes the third-highest clock, since one process may
+    /// lie and another's clock may have stepped.
+    pub fn estimate_frame_time_ns(&self, now_ns: i64) -> Option<i64> {
+        let heard = Process::iter_onboard().filter_map(|process| self.get_synchronized(process, now_ns));
+        let mut offsets_ns: arrayvec::ArrayVec<_, { Process::ONBOARD_COUNT }> =
+            heard.map(|heard| heard.offset_ns).collect();
+        offsets_ns.sort_unstable();
+        offsets_ns.iter().nth_back(2).map(|offset_ns| offset_ns.saturating_add(now_ns))
+    }
+
+    /// P5: returns whether two channels can bind a command. The safe state casts doubt on all earlier heartbeats.
+    pub fn has_two_channels(&self, now_ns: i64) -> bool {
+        let heard = Process::CHANNELS.into_iter().filter_map(|channel| self.get_synchronized(channel, now_ns));
+        heard.filter(|heard| Some(heard.received_ns) >= self.safe_state_since_ns).count() >= 2
+    }
+
+    /// Returns the boot of a running actuator, unless there is a sign of another.
+    pub fn get_boot(&self, actuator: Process, now_ns: i64) -> Option<BootId> {
+        let is_challenged = self.peers[actuator.get_index()].challenge.is_some();
+        self.get_synchronized(actuator, now_ns).filter(|_| !is_challenged).map(|heard| heard.heartbeat.boot)
+    }
+
+    fn get_report(&self, process: Process, now_ns: i64) -> Option<&RoleReport> {
+        self.get_recent(process, now_ns).map(|heard| &heard.heartbeat.report)
+    }
+
+    pub fn get_surfaces_report(&self, now_ns: i64) -> Option<&SurfacesReport> {
+        let RoleReport::Surfaces(report) = self.get_report(Process::SURFACES, now_ns)? else { return None };
+        Some(report)
+    }
+
+    fn is_faulty(&self, process: Process, now_ns: i64) -> bool {
+        let surfaces = self.get_surfaces_report(now_ns);
+        match process.get_role() {
+            Role::Channel(index) => {
+                let active =
+                    Process::CONTROLLERS[usize::from(surfaces.is_some_and(|report| report.active_controller != 0))];
+                matches!(self.get_report(process, now_ns), Some(RoleReport::Channel { law_failed: true, .. }))
+                    || matches!(self.get_report(active, now_ns), Some(RoleReport::Controller { excluded_channels }) if excluded_channels >> index & 1 != 0)
+            }
+            Role::Sensor(index) => {
+                let flags = surfaces.and_then(|report| report.applied.as_ref()).map(|applied| applied.sensor_flags);
+                flags.is_some_and(|flags| (flags.invalid | flags.frozen) >> index & 1 != 0)
+            }
+            _ => false,
+        }
+    }
+
+    fn get_process_status(&self, process: Process, now_ns: i64) -> ProcessStatus {
+        let Peer { heard, mismatch, .. } = &self.peers[process.get_index()];
+        let health = match self.get_recent(process, now_ns) {
+            None => Health::Silent,
+            Some(heard) if !heard.heartbeat.synchronized => Health::Starting,
+            Some(_) if self.is_faulty(process, now_ns) => Health::Faulty,
+            Some(_) => Health::Healthy,
+        };
+        let active = self.get_surfaces_report(now_ns).map(|report| Role::Controller(report.active_controller.into()));
+        ProcessStatus {
+            process,
+            pid: heard.as_ref().map(|heard| heard.heartbeat.pid),
+            health,
+            active: active == Some(process.get_role()),
+            age_ns: heard.as_ref().map(|heard| now_ns - heard.received_ns),
+            recent_votes: match self.get_report(process, now_ns) {
+                Some(&RoleReport::Channel { recent_votes, .. }) => recent_votes,
+                _ => 0,
+            },
+            mismatch: *mismatch,
+        }
+    }
+
+    pub fn get_status(&self, is_caught_up: bool, now_ns: i64) -> AircraftStatus {
+        let surfaces = self.get_surfaces_report(now_ns);
+        // `flying` tells a client that it can submit, so it waits for the catch-up that follows the gateway's start.
+        let mode = match surfaces {
+            None if self.peers[Process::SURFACES.get_index()].heard.is_some() => AircraftMode::Unreachable,
+            Some(report) if report.has_flown && report.safe_state => AircraftMode::SafeState,
+            Some(report) if report.has_flown && is_caught_up => AircraftMode::Flying,
+            _ => AircraftMode::Starting,
+        };
+        AircraftStatus {
+            mode,
+            frame_time_ns: self.estimate_frame_time_ns(now_ns),
+            accepts_commands: is_caught_up && self.has_two_channels(now_ns),
+            processes: Process::iter_onboard().map(|process| self.get_process_status(process, now_ns)).collect(),
+            surfaces: surfaces.cloned(),
+        }
+    }
+}
