@@ -1,54 +1,249 @@
 //! The gateway as the HTTP API and the MAVLink adapter see it.
+//!
+//! Submissions and cancellations go to the driver. Everything else reads the journal or the published statuses, so no
+//! amount of reading delays a command.
 
 use std::ops::Range;
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
-use gerrow_record::CommandId;
-use tokio::sync::broadcast;
+use gerrow_law::LawDescription;
+use gerrow_protocol::uplink::AircraftStatus;
+use gerrow_record::{CommandId, CommandState};
+use tokio::sync::{Notify, Semaphore, broadcast, oneshot};
+use tokio::time::{Instant, timeout, timeout_at};
 
-use crate::api::{Aircraft, AircraftDetail, ApiError, Command, CommandRequest, Update};
+use crate::api::{Aircraft, AircraftDetail, ApiError, Command, CommandRequest, HistoryPage, HistoryQuery, Update};
+use crate::driver::{InboxSender, Input, Operation, Request};
+use crate::journal::JournalReader;
+use crate::metrics::Metrics;
 use crate::operators::Operator;
+use crate::status;
 
-/// A cloneable handle. The bodies follow in the next commit; the signatures are final.
+/// Submissions and cancellations for one aircraft: ten times the rate at which it executes commands.
+const REQUEST_INTERVAL: Duration = Duration::from_millis(2);
+const MAX_REQUEST_BURST: u32 = 1000;
+const COMMIT_TIMEOUT: Duration = Duration::from_secs(10);
+const READ_QUEUE_TIMEOUT: Duration = Duration::from_secs(1);
+pub(crate) const MAX_PAGE_COMMANDS: u32 = 500;
+/// A subscriber that falls further behind gets `RecvError::Lagged`.
+const UPDATE_BUFFER_CAPACITY: usize = 16_384;
+
+/// A cloneable handle to the running gateway.
 #[derive(Clone)]
-pub struct Gateway;
+pub struct Gateway(Arc<Shared>);
 
-fn report_missing<T>() -> Result<T, ApiError> {
-    Err(ApiError::Unavailable("the driver is not implemented".into()))
+struct Shared {
+    first_aircraft: u32,
+    aircraft: Vec<AircraftSlot>,
+    law: LawDescription,
+    driver: InboxSender,
+    updates: broadcast::Sender<Update>,
+    metrics: Metrics,
+    data_directory: PathBuf,
+    idle_readers: Mutex<Vec<JournalReader>>,
+    /// Searches have their own permits, so that many of them don't delay a client that follows its command.
+    lookup_permits: Arc<Semaphore>,
+    search_permits: Arc<Semaphore>,
+}
+
+struct AircraftSlot {
+    status: Mutex<AircraftStatus>,
+    outcome_published: Notify,
+    /// When the requests admitted so far would have ended at one each [`REQUEST_INTERVAL`].
+    admitted_until: Mutex<Instant>,
+}
+
+/// No holder leaves a guarded value half changed, so poisoning carries no information.
+fn acquire_lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+pub(crate) fn convert_read_error(error: anyhow::Error) -> ApiError {
+    ApiError::Unavailable(format!("cannot read the journal: {error:#}"))
 }
 
 impl Gateway {
+    pub(crate) fn new(
+        first_aircraft: u32,
+        statuses: impl Iterator<Item = AircraftStatus>,
+        law: LawDescription,
+        data_directory: PathBuf,
+        driver: InboxSender,
+    ) -> Self {
+        let create_slot = |status| AircraftSlot {
+            status: Mutex::new(status),
+            outcome_published: Notify::new(),
+            admitted_until: Mutex::new(Instant::now()),
+        };
+        Self(Arc::new(Shared {
+            first_aircraft,
+            aircraft: statuses.map(create_slot).collect(),
+            law,
+            driver,
+            updates: broadcast::Sender::new(UPDATE_BUFFER_CAPACITY),
+            metrics: Metrics::default(),
+            data_directory,
+            idle_readers: Mutex::default(),
+            lookup_permits: Arc::new(Semaphore::new(4)),
+            search_permits: Arc::new(Semaphore::new(2)),
+        }))
+    }
+
     pub fn get_aircraft_range(&self) -> Range<u32> {
-        0..0
+        self.0.first_aircraft..self.0.first_aircraft + self.0.aircraft.len() as u32
     }
 
     /// Returns the command once it is durable. The same ID and body again return the same command.
-    pub async fn submit_command(&self, _aircraft: u32, _: &CommandRequest, _: &Operator) -> Result<Command, ApiError> {
-        report_missing()
+    pub async fn submit_command(
+        &self,
+        aircraft: u32,
+        request: &CommandRequest,
+        operator: &Operator,
+    ) -> Result<Command, ApiError> {
+        let (order, ttl_ms) = request.parse_order()?;
+        operator.authorize_action(order.action)?;
+        let id = order.id.clone();
+        self.call_driver(aircraft, id, Operation::Submit { order, ttl_ms, operator: operator.name.clone() }).await
     }
 
-    pub async fn cancel_command(&self, _: &CommandId, _: &Operator) -> Result<Command, ApiError> {
-        report_missing()
+    /// Returns the command once the cancellation is durable. It may still execute; its outcome tells.
+    pub async fn cancel_command(&self, id: &CommandId, operator: &Operator) -> Result<Command, ApiError> {
+        let command = self.get_command(id).await?;
+        operator.authorize_action(command.action)?;
+        let operation = Operation::Cancel { operator: operator.name.clone() };
+        let command = self.call_driver(command.aircraft, command.id, operation).await?;
+        if command.state == CommandState::Executed && !command.cancel_requested {
+            return Err(ApiError::Conflict(format!("command {:?} has already executed", id.as_str())));
+        }
+        Ok(command)
     }
 
-    pub async fn get_command(&self, _: &CommandId) -> Result<Command, ApiError> {
-        report_missing()
+    pub async fn get_command(&self, id: &CommandId) -> Result<Command, ApiError> {
+        let key = id.clone();
+        let command = self.read_journal(&self.0.lookup_permits, move |reader| reader.find_command(&key)).await?;
+        command.ok_or_else(|| ApiError::NotFound(format!("the journal holds no command {:?}", id.as_str())))
     }
 
     /// Returns the command when it has an outcome, or as it is after `timeout`.
-    pub async fn wait_for_outcome(&self, _: &CommandId, _timeout: Duration) -> Result<Command, ApiError> {
-        report_missing()
+    pub async fn wait_for_outcome(&self, id: &CommandId, timeout: Duration) -> Result<Command, ApiError> {
+        let deadline = Instant::now() + timeout;
+        let command = self.get_command(id).await?;
+        let Some(slot) = self.get_slot(command.aircraft).ok().filter(|_| !command.has_outcome()) else {
+            return Ok(command);
+        };
+        loop {
+            // Created before the read, so that no outcome falls between the two.
+            let notification = slot.outcome_published.notified();
+            let command = self.get_command(id).await?;
+            if command.has_outcome() || Instant::now() >= deadline {
+                return Ok(command);
+            }
+            let _ = timeout_at(deadline, notification).await;
+        }
+    }
+
+    pub async fn search_history(&self, query: HistoryQuery) -> Result<HistoryPage, ApiError> {
+        let limit = query.limit.unwrap_or(50);
+        if !(1..=MAX_PAGE_COMMANDS).contains(&limit) {
+            return Err(ApiError::Invalid(format!("limit is {limit}; expected 1 to {MAX_PAGE_COMMANDS}")));
+        }
+        self.read_journal(&self.0.search_permits, move |reader| reader.search_history(&query, limit)).await
+    }
+
+    /// Returns the next commands whose latest change is after `event_id`, in the order of those changes.
+    pub(crate) async fn list_changes(&self, event_id: u64) -> Result<Vec<Command>, ApiError> {
+        self.read_journal(&self.0.lookup_permits, move |reader| reader.list_changes(event_id, MAX_PAGE_COMMANDS)).await
+    }
+
+    pub(crate) async fn get_last_event_id(&self) -> Result<u64, ApiError> {
+        self.read_journal(&self.0.lookup_permits, JournalReader::get_last_event_id).await
     }
 
     pub fn list_aircraft(&self) -> Vec<Aircraft> {
-        Vec::new()
+        let slots = self.get_aircraft_range().zip(&self.0.aircraft);
+        slots.map(|(number, slot)| status::summarize_aircraft(number, &acquire_lock(&slot.status))).collect()
     }
 
-    pub fn get_aircraft_detail(&self, _aircraft: u32) -> Result<AircraftDetail, ApiError> {
-        report_missing()
+    pub fn get_aircraft_detail(&self, aircraft: u32) -> Result<AircraftDetail, ApiError> {
+        let status = acquire_lock(&self.get_slot(aircraft)?.status).clone();
+        Ok(status::describe_aircraft(aircraft, &status, &self.0.law))
     }
 
     pub fn subscribe_updates(&self) -> broadcast::Receiver<Update> {
-        broadcast::channel(1).1
+        self.0.updates.subscribe()
+    }
+
+    pub(crate) fn get_metrics(&self) -> &Metrics {
+        &self.0.metrics
+    }
+
+    pub(crate) fn publish_command(&self, command: Command) {
+        if let Some(slot) = self.get_slot(command.aircraft).ok().filter(|_| command.has_outcome()) {
+            slot.outcome_published.notify_waiters();
+        }
+        let _ = self.0.updates.send(Update::Command(Arc::new(command)));
+    }
+
+    pub(crate) fn publish_status(&self, aircraft: u32, current: AircraftStatus) {
+        let Ok(slot) = self.get_slot(aircraft) else { return };
+        let mut published = acquire_lock(&slot.status);
+        if status::has_changed(&published, &current) {
+            let _ = self.0.updates.send(Update::Aircraft(Arc::new(status::summarize_aircraft(aircraft, &current))));
+        }
+        *published = current;
+    }
+
+    fn get_slot(&self, aircraft: u32) -> Result<&AircraftSlot, ApiError> {
+        let Range { start, end } = self.get_aircraft_range();
+        let slot = aircraft.checked_sub(start).and_then(|index| self.0.aircraft.get(index as usize));
+        slot.ok_or_else(|| {
+            ApiError::NotFound(format!("there is no aircraft {aircraft}; this gateway serves {start} to {}", end - 1))
+        })
+    }
+
+    fn admit_request(&self, aircraft: u32) -> Result<(), ApiError> {
+        let now = Instant::now();
+        let mut admitted_until = acquire_lock(&self.get_slot(aircraft)?.admitted_until);
+        if *admitted_until >= now + REQUEST_INTERVAL * MAX_REQUEST_BURST {
+            return Err(ApiError::Overloaded(format!(
+                "aircraft {aircraft} is limited to one request each {REQUEST_INTERVAL:?}, in bursts of {MAX_REQUEST_BURST}"
+            )));
+        }
+        *admitted_until = now.max(*admitted_until) + REQUEST_INTERVAL;
+        Ok(())
+    }
+
+    async fn call_driver(&self, aircraft: u32, id: CommandId, operation: Operation) -> Result<Command, ApiError> {
+        self.admit_request(aircraft)?;
+        let (reply, receiver) = oneshot::channel();
+        self.0.driver.send_input(Input::Request(Request { aircraft, id, operation, reply }));
+        let cause = match timeout(COMMIT_TIMEOUT, receiver).await {
+            Ok(Ok(result)) => return result,
+            Ok(Err(_)) => "the gateway is stopping".into(),
+            Err(_) => format!("the journal did not commit within {COMMIT_TIMEOUT:?}"),
+        };
+        Err(ApiError::Unavailable(format!("{cause}; the result is unknown, so retry with the same ID")))
+    }
+
+    async fn read_journal<T: Send + 'static>(
+        &self,
+        permits: &Arc<Semaphore>,
+        query: impl FnOnce(&JournalReader) -> anyhow::Result<T> + Send + 'static,
+    ) -> Result<T, ApiError> {
+        let Ok(Ok(permit)) = timeout(READ_QUEUE_TIMEOUT, permits.clone().acquire_owned()).await else {
+            return Err(ApiError::Overloaded(format!("the journal's readers were busy for {READ_QUEUE_TIMEOUT:?}")));
+        };
+        let shared = self.0.clone();
+        let task = tokio::task::spawn_blocking(move || {
+            let _permit = permit;
+            let idle_reader = acquire_lock(&shared.idle_readers).pop();
+            let reader = idle_reader.map_or_else(|| JournalReader::open_journal(&shared.data_directory), Ok)?;
+            let result = query(&reader);
+            acquire_lock(&shared.idle_readers).push(reader);
+            result
+        });
+        task.await.map_err(anyhow::Error::from).flatten().map_err(convert_read_error)
     }
 }

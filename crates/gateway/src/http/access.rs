@@ -1,0 +1,67 @@
+//! Who may send a request.
+//!
+//! On loopback no token is needed by default, so the danger is a page from another site in the operator's browser.
+//! Its requests carry that site's `Origin`. If it has rebound its DNS name to 127.0.0.1, they carry that name as `Host`.
+
+use std::net::IpAddr;
+use std::sync::Arc;
+
+use axum::extract::{Request, State};
+use axum::http::header::{AUTHORIZATION, HOST, ORIGIN};
+use axum::http::uri::Authority;
+use axum::http::{HeaderMap, HeaderName};
+use axum::middleware::Next;
+use axum::response::Response;
+
+use crate::api::ApiError;
+use crate::operators::{Authenticator, Operator};
+
+/// Refuses a request that a page from another site has caused.
+pub async fn check_origin(
+    State(authenticator): State<Arc<Authenticator>>,
+    request: Request,
+    next: Next,
+) -> Result<Response, ApiError> {
+    // Beyond loopback a token is required, which a browser never attaches by itself.
+    if authenticator.is_loopback {
+        let host = get_header(request.headers(), HOST).unwrap_or_default();
+        if !is_loopback_host(host) {
+            return Err(ApiError::Forbidden(format!("Host is {host:?}; expected localhost or a loopback address")));
+        }
+        if let Some(origin) = get_header(request.headers(), ORIGIN)
+            && !origin.split_once("://").is_some_and(|(_, authority)| authority.eq_ignore_ascii_case(host))
+        {
+            return Err(ApiError::Forbidden(format!("Origin is {origin:?}; expected http://{host}")));
+        }
+    }
+    Ok(next.run(request).await)
+}
+
+/// Attaches the request's [`Operator`]. Every operator has the right to view.
+pub async fn identify_operator(
+    State(authenticator): State<Arc<Authenticator>>,
+    mut request: Request,
+    next: Next,
+) -> Result<Response, ApiError> {
+    let operator = authenticate_headers(&authenticator, request.headers())?;
+    request.extensions_mut().insert(operator);
+    Ok(next.run(request).await)
+}
+
+pub fn authenticate_headers(authenticator: &Authenticator, headers: &HeaderMap) -> Result<Operator, ApiError> {
+    let credentials = get_header(headers, AUTHORIZATION).and_then(|value| value.split_once(' '));
+    let token = credentials.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer")).map(|(_, token)| token.trim());
+    authenticator.authenticate_token(token)
+}
+
+/// Returns a value that is not ASCII as empty, so that it fails the checks and does not count as absent.
+fn get_header(headers: &HeaderMap, name: HeaderName) -> Option<&str> {
+    headers.get(name).map(|value| value.to_str().unwrap_or_default())
+}
+
+fn is_loopback_host(host: &str) -> bool {
+    host.parse::<Authority>().is_ok_and(|authority| {
+        let name = authority.host().trim_matches(['[', ']']);
+        name.eq_ignore_ascii_case("localhost") || name.parse::<IpAddr>().is_ok_and(|ip| ip.to_canonical().is_loopback())
+    })
+}

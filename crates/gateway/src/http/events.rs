@@ -1,0 +1,122 @@
+//! The event stream.
+//!
+//! The journal is its own event log: each row holds the ID of its latest change, and all of its stages. A reader that
+//! resumes, or falls behind, gets the rows that changed after its last ID. Aircraft are state, not history, so such a
+//! reader gets the current state of each. Nothing is stored for the stream, and no ID ever expires.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::extract::{Extension, State};
+use axum::http::HeaderMap;
+use axum::response::IntoResponse;
+use axum::response::sse::{Event, Sse};
+use gerrow_record::CommandState;
+use serde::Serialize;
+use tokio::sync::broadcast::Receiver;
+use tokio::sync::broadcast::error::RecvError;
+use tokio::time::{Interval, MissedTickBehavior};
+
+use super::access::authenticate_headers;
+use crate::Gateway;
+use crate::api::{ApiError, Command, Update};
+use crate::operators::Authenticator;
+
+/// How often the stream sends a comment and checks its token again.
+const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(2);
+
+/// Follow commands and aircraft
+///
+/// Server-sent events. `command` holds a `Command` after each change. `restored` holds the `Command` with which the
+/// gateway restored a reverted setpoint. `aircraft` holds an `Aircraft`: each one at the start, then after each change.
+/// `ready` ends the catch-up.
+#[utoipa::path(get, path = "/v1/events",
+    params(("Last-Event-ID" = Option<u64>, Header, description = "Resume after this event; 0 replays every command")),
+    responses((status = 200, description = "The stream", content_type = "text/event-stream", body = String)))]
+pub async fn stream_events(
+    State(gateway): State<Gateway>,
+    Extension(authenticator): Extension<Arc<Authenticator>>,
+    headers: HeaderMap,
+) -> Result<impl IntoResponse, ApiError> {
+    let last_event_id = match headers.get("last-event-id").filter(|value| !value.is_empty()) {
+        None => gateway.get_last_event_id().await?,
+        Some(value) => {
+            let event_id = value.to_str().ok().and_then(|text| text.parse().ok());
+            event_id.ok_or_else(|| ApiError::Invalid(format!("Last-Event-ID is {value:?}; expected an event's ID")))?
+        }
+    };
+    let mut keep_alive = tokio::time::interval(KEEP_ALIVE_INTERVAL);
+    keep_alive.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let updates = gateway.subscribe_updates();
+    let queue = VecDeque::new();
+    let subscription =
+        Subscription { gateway, authenticator, headers, updates, keep_alive, last_event_id, is_behind: true, queue };
+    Ok(Sse::new(futures_util::stream::unfold(subscription, |mut subscription| async {
+        let event = subscription.wait_for_event().await.ok()?;
+        Some((Ok::<_, ApiError>(event), subscription))
+    })))
+}
+
+struct Subscription {
+    gateway: Gateway,
+    authenticator: Arc<Authenticator>,
+    headers: HeaderMap,
+    updates: Receiver<Update>,
+    keep_alive: Interval,
+    last_event_id: u64,
+    is_behind: bool,
+    queue: VecDeque<Event>,
+}
+
+impl Subscription {
+    async fn wait_for_event(&mut self) -> Result<Event, ApiError> {
+        loop {
+            if let Some(event) = self.queue.pop_front() {
+                return Ok(event);
+            }
+            if self.is_behind {
+                self.read_changes().await?;
+                continue;
+            }
+            tokio::select! {
+                _ = self.keep_alive.tick() => {
+                    authenticate_headers(&self.authenticator, &self.headers)?;
+                    return Ok(Event::default().comment(""));
+                }
+                update = self.updates.recv() => match update {
+                    Ok(Update::Command(command)) => self.queue_command(&command),
+                    Ok(Update::Aircraft(aircraft)) => return Ok(create_event("aircraft", &*aircraft)),
+                    Err(RecvError::Lagged(_) | RecvError::Closed) => self.is_behind = true,
+                },
+            }
+        }
+    }
+
+    async fn read_changes(&mut self) -> Result<(), ApiError> {
+        // Subscribing first leaves no gap between the journal and the live updates; the IDs remove the overlap.
+        self.updates = self.gateway.subscribe_updates();
+        let commands = self.gateway.list_changes(self.last_event_id).await?;
+        commands.iter().for_each(|command| self.queue_command(command));
+        if commands.len() < crate::handle::MAX_PAGE_COMMANDS as usize {
+            self.is_behind = false;
+            self.queue.extend(self.gateway.list_aircraft().iter().map(|aircraft| create_event("aircraft", aircraft)));
+            self.queue.push_back(Event::default().event("ready").data("{}").id(self.last_event_id.to_string()));
+        }
+        Ok(())
+    }
+
+    fn queue_command(&mut self, command: &Command) {
+        if command.event_id > self.last_event_id {
+            self.last_event_id = command.event_id;
+            if command.restores.is_some() && command.state == CommandState::Executed {
+                self.queue.push_back(create_event("restored", command));
+            }
+            self.queue.push_back(create_event("command", command).id(command.event_id.to_string()));
+        }
+    }
+}
+
+fn create_event(name: &str, data: &impl Serialize) -> Event {
+    Event::default().event(name).data(serde_json::to_string(data).expect("the API's types have string keys"))
+}

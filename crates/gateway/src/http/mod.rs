@@ -1,0 +1,90 @@
+//! The HTTP server: connections and their limits.
+
+mod access;
+mod events;
+mod routes;
+
+use std::collections::HashMap;
+use std::io::{ErrorKind, Write};
+use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, anyhow};
+use axum::Router;
+use hyper::server::conn::http1;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::service::TowerToHyperService;
+use socket2::SockRef;
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::sync::Semaphore;
+
+use crate::Gateway;
+use crate::operators::Authenticator;
+
+const MAX_CONNECTIONS: usize = 4096;
+/// For one address beyond loopback, so that one machine can't take every connection.
+const MAX_PEER_CONNECTIONS: usize = 512;
+const MAX_HEADER_BYTES: usize = 16 * 1024;
+/// For a request's headers. It also ends an idle connection.
+const HEADER_TIMEOUT: Duration = Duration::from_secs(10);
+/// The kernel closes a connection whose peer accepts no data for this long, such as a stalled event reader.
+const WRITE_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Binds `address` and serves the API and the console on the current Tokio runtime.
+pub fn start_server(address: SocketAddr, gateway: Gateway, authenticator: Authenticator) -> Result<()> {
+    let bind_listener = || {
+        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        socket.set_reuseaddr(true)?;
+        socket.bind(address)?;
+        socket.listen(MAX_CONNECTIONS as u32)
+    };
+    let listener = bind_listener().map_err(|error| match error.kind() {
+        ErrorKind::AddrInUse => anyhow!("TCP address {address} is in use; choose another one with --listen"),
+        _ => anyhow!("cannot listen on {address}: {error}"),
+    })?;
+    tokio::spawn(accept_connections(listener, routes::create_router(gateway, Arc::new(authenticator))));
+    Ok(())
+}
+
+async fn accept_connections(listener: TcpListener, router: Router) {
+    let permits = Arc::new(Semaphore::new(MAX_CONNECTIONS));
+    // Each connection holds a clone of its address's counter.
+    let mut peers = HashMap::<IpAddr, Arc<()>>::new();
+    loop {
+        let Ok((stream, address)) = listener.accept().await else {
+            // Most likely out of file descriptors, which only time cures.
+            tokio::time::sleep(Duration::from_millis(10)).await;
+            continue;
+        };
+        peers.retain(|_, counter| Arc::strong_count(counter) > 1);
+        let ip = address.ip().to_canonical();
+        let counter = peers.entry(ip).or_default();
+        let is_within_share = ip.is_loopback() || Arc::strong_count(counter) <= MAX_PEER_CONNECTIONS;
+        let Some(permit) = permits.clone().try_acquire_owned().ok().filter(|_| is_within_share) else {
+            refuse_connection(stream);
+            continue;
+        };
+        let (router, guards) = (router.clone(), (permit, counter.clone()));
+        tokio::spawn(async move {
+            serve_connection(stream, router).await;
+            drop(guards);
+        });
+    }
+}
+
+fn refuse_connection(stream: TcpStream) {
+    let body = r#"{"error":"the gateway has too many connections"}"#;
+    let headers = format!("content-type: application/json\r\ncontent-length: {}\r\nconnection: close", body.len());
+    let response = format!("HTTP/1.1 503 Service Unavailable\r\n{headers}\r\n\r\n{body}");
+    let _ = stream.into_std().and_then(|mut stream| stream.write(response.as_bytes()));
+}
+
+async fn serve_connection(stream: TcpStream, router: Router) {
+    let _ = stream.set_nodelay(true);
+    let _ = SockRef::from(&stream).set_tcp_user_timeout(Some(WRITE_TIMEOUT));
+    let mut builder = http1::Builder::new();
+    builder.timer(TokioTimer::new()).header_read_timeout(HEADER_TIMEOUT).max_buf_size(MAX_HEADER_BYTES);
+    // An error is the peer's, and concerns only this connection.
+    let _ = builder.serve_connection(TokioIo::new(stream), TowerToHyperService::new(router)).await;
+}

@@ -1,0 +1,238 @@
+//! The API's routes. The first paragraph of a handler's comment is its summary in `/openapi.json`.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::body::{Body, to_bytes};
+use axum::extract::rejection::{PathRejection, QueryRejection};
+use axum::extract::{Extension, Path, Query, State};
+use axum::http::header::{CACHE_CONTROL, CONTENT_TYPE, RETRY_AFTER, WWW_AUTHENTICATE, X_CONTENT_TYPE_OPTIONS};
+use axum::http::{HeaderValue, StatusCode, Uri};
+use axum::middleware::{from_fn_with_state, map_response_with_state};
+use axum::response::{IntoResponse, Response};
+use axum::routing::{get, post};
+use axum::{Json, Router};
+use serde::Deserialize;
+use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
+use utoipa::{IntoParams, OpenApi};
+
+use super::{access, events};
+use crate::api::{AircraftDetail, ApiError, Command, CommandRequest, ErrorBody, Fleet, HistoryPage, HistoryQuery};
+use crate::operators::{Authenticator, Operator};
+use crate::{Gateway, console};
+
+const MAX_BODY_BYTES: usize = 4096;
+const BODY_TIMEOUT: Duration = Duration::from_secs(2);
+const MAX_WAIT_MS: u64 = 60_000;
+
+type Reply<T> = Result<Json<T>, ApiError>;
+type PathResult<T> = Result<Path<T>, PathRejection>;
+type QueryResult<T> = Result<Query<T>, QueryRejection>;
+
+#[derive(OpenApi)]
+#[openapi(
+    info(title = "Gerrow ground gateway"),
+    paths(
+        submit_command, get_command, cancel_command, search_history, list_aircraft, get_aircraft, get_operator,
+        get_metrics, events::stream_events
+    ),
+    security((), ("token" = []))
+)]
+struct ApiDescription;
+
+pub fn create_router(gateway: Gateway, authenticator: Arc<Authenticator>) -> Router {
+    Router::new()
+        .route("/v1/aircraft", get(list_aircraft))
+        .route("/v1/aircraft/{aircraft}", get(get_aircraft))
+        .route("/v1/aircraft/{aircraft}/commands", post(submit_command))
+        .route("/v1/commands", get(search_history))
+        // An ID may contain slashes, encoded or not, so nothing can follow it in a path.
+        .route("/v1/commands/{*id}", get(get_command).delete(cancel_command))
+        .route("/v1/events", get(events::stream_events).layer(Extension(authenticator.clone())))
+        .route("/v1/operator", get(get_operator))
+        .route("/metrics", get(get_metrics))
+        .route_layer(from_fn_with_state(authenticator.clone(), access::identify_operator))
+        .route("/openapi.json", get(describe_api))
+        .with_state(gateway.clone())
+        .merge(console::create_router())
+        .fallback(async |uri: Uri| ApiError::NotFound(format!("there is no path {}; see /openapi.json", uri.path())))
+        .layer(from_fn_with_state(authenticator, access::check_origin))
+        .layer(map_response_with_state(gateway, finish_response))
+}
+
+/// Submit a command
+///
+/// Replies once the command is durable. After a timeout or a 503, send the same ID and body again.
+#[utoipa::path(post, path = "/v1/aircraft/{aircraft}/commands", request_body = CommandRequest,
+    params(("aircraft" = u32, Path), WaitQuery),
+    responses(
+        (status = 200, description = "The command, also if it is refused or a resubmission", body = Command),
+        (status = 400, description = "Invalid input", body = ErrorBody),
+        (status = 403, description = "The operator's rights do not cover the action", body = ErrorBody),
+        (status = 409, description = "The ID names a command with another body or aircraft", body = ErrorBody),
+        (status = 429, description = "The aircraft's queue or rate limit is exceeded", body = ErrorBody),
+        (status = 503, description = "The journal can't be written", body = ErrorBody),
+    ))]
+async fn submit_command(
+    State(gateway): State<Gateway>,
+    Extension(operator): Extension<Operator>,
+    aircraft: PathResult<u32>,
+    query: QueryResult<WaitQuery>,
+    body: Body,
+) -> Reply<Command> {
+    let request = read_request(body).await?;
+    let timeout = query?.get_timeout()?;
+    let command = gateway.submit_command(aircraft?.0, &request, &operator).await.map_err(|error| match error {
+        ApiError::NotFound(message) => ApiError::Invalid(message),
+        error => error,
+    })?;
+    if timeout.is_zero() {
+        return Ok(Json(command));
+    }
+    // An error from here on would read as if the command had not been accepted.
+    Ok(Json(gateway.wait_for_outcome(&command.id, timeout).await.unwrap_or(command)))
+}
+
+async fn read_request(body: Body) -> Result<CommandRequest, ApiError> {
+    let bytes = match tokio::time::timeout(BODY_TIMEOUT, to_bytes(body, MAX_BODY_BYTES)).await {
+        Ok(Ok(bytes)) => bytes,
+        Ok(Err(error)) => {
+            Err(ApiError::Invalid(format!("expected a body of at most {MAX_BODY_BYTES} bytes: {error}")))?
+        }
+        Err(_) => Err(ApiError::Invalid(format!("the body did not arrive within {BODY_TIMEOUT:?}")))?,
+    };
+    let text = bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&bytes);
+    Json::from_bytes(text).map(|Json(request)| request).map_err(|error| ApiError::Invalid(error.body_text()))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct WaitQuery {
+    /// Delay the reply until the state is final or `unknown`, by at most this long; up to 60000.
+    wait_ms: Option<u64>,
+}
+
+impl WaitQuery {
+    fn get_timeout(&self) -> Result<Duration, ApiError> {
+        match self.wait_ms.unwrap_or(0) {
+            wait_ms @ ..=MAX_WAIT_MS => Ok(Duration::from_millis(wait_ms)),
+            wait_ms => Err(ApiError::Invalid(format!("wait_ms is {wait_ms}; expected at most {MAX_WAIT_MS}"))),
+        }
+    }
+}
+
+/// Get a command
+#[utoipa::path(get, path = "/v1/commands/{id}", params(("id" = String, Path), WaitQuery),
+    responses(
+        (status = 200, description = "The command", body = Command),
+        (status = 404, description = "The journal does not hold the ID", body = ErrorBody),
+    ))]
+async fn get_command(
+    State(gateway): State<Gateway>,
+    id: PathResult<String>,
+    query: QueryResult<WaitQuery>,
+) -> Reply<Command> {
+    gateway.wait_for_outcome(&id?.parse()?, query?.get_timeout()?).await.map(Json)
+}
+
+/// Cancel a command
+///
+/// The cancellation races with the execution, and the command's outcome tells which won. The command stays in the
+/// history, and its ID stays taken.
+#[utoipa::path(delete, path = "/v1/commands/{id}", params(("id" = String, Path)),
+    responses(
+        (status = 200, description = "The command", body = Command),
+        (status = 403, description = "The operator's rights do not cover the action", body = ErrorBody),
+        (status = 404, description = "The journal does not hold the ID", body = ErrorBody),
+        (status = 409, description = "The command had already executed", body = ErrorBody),
+    ))]
+async fn cancel_command(
+    State(gateway): State<Gateway>,
+    Extension(operator): Extension<Operator>,
+    id: PathResult<String>,
+) -> Reply<Command> {
+    gateway.cancel_command(&id?.parse()?, &operator).await.map(Json)
+}
+
+/// Search the command history
+#[utoipa::path(get, path = "/v1/commands", params(HistoryQuery),
+    responses((status = 200, description = "One page", body = HistoryPage)))]
+async fn search_history(State(gateway): State<Gateway>, query: QueryResult<HistoryQuery>) -> Reply<HistoryPage> {
+    gateway.search_history(query?.0).await.map(Json)
+}
+
+/// List the aircraft
+#[utoipa::path(get, path = "/v1/aircraft", responses((status = 200, description = "By number", body = Fleet)))]
+async fn list_aircraft(State(gateway): State<Gateway>) -> Json<Fleet> {
+    Json(Fleet { aircraft: gateway.list_aircraft() })
+}
+
+/// Get an aircraft with its recent frames, samples and setpoints
+#[utoipa::path(get, path = "/v1/aircraft/{aircraft}", params(("aircraft" = u32, Path)),
+    responses(
+        (status = 200, description = "The aircraft", body = AircraftDetail),
+        (status = 404, description = "This gateway does not serve the aircraft", body = ErrorBody),
+    ))]
+async fn get_aircraft(State(gateway): State<Gateway>, aircraft: PathResult<u32>) -> Reply<AircraftDetail> {
+    gateway.get_aircraft_detail(aircraft?.0).map(Json)
+}
+
+/// Get the token's operator and rights
+#[utoipa::path(get, path = "/v1/operator",
+    responses(
+        (status = 200, description = "The operator", body = Operator),
+        (status = 401, description = "The token is missing, unknown or revoked", body = ErrorBody),
+    ))]
+async fn get_operator(Extension(operator): Extension<Operator>) -> Json<Operator> {
+    Json(operator)
+}
+
+/// Get the Prometheus metrics
+#[utoipa::path(get, path = "/metrics",
+    responses((status = 200, description = "OpenMetrics", content_type = "application/openmetrics-text", body = String)))]
+async fn get_metrics(State(gateway): State<Gateway>) -> impl IntoResponse {
+    let text = gateway.get_metrics().encode_text(&gateway.list_aircraft());
+    ([(CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], text)
+}
+
+async fn describe_api() -> Json<utoipa::openapi::OpenApi> {
+    let mut description = ApiDescription::openapi();
+    description.info.license = None;
+    let scheme = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
+    description.components.get_or_insert_default().add_security_scheme("token", scheme);
+    Json(description)
+}
+
+async fn finish_response(State(gateway): State<Gateway>, mut response: Response) -> Response {
+    gateway.get_metrics().count_response(response.status().as_u16());
+    response.headers_mut().insert(X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
+    response.headers_mut().entry(CACHE_CONTROL).or_insert(HeaderValue::from_static("no-store"));
+    response
+}
+
+impl IntoResponse for ApiError {
+    fn into_response(self) -> Response {
+        let (status, header) = match self {
+            Self::Invalid(_) => (StatusCode::BAD_REQUEST, None),
+            Self::Unauthenticated(_) => (StatusCode::UNAUTHORIZED, Some([(WWW_AUTHENTICATE, "Bearer")])),
+            Self::Forbidden(_) => (StatusCode::FORBIDDEN, None),
+            Self::NotFound(_) => (StatusCode::NOT_FOUND, None),
+            Self::Conflict(_) => (StatusCode::CONFLICT, None),
+            Self::Overloaded(_) => (StatusCode::TOO_MANY_REQUESTS, Some([(RETRY_AFTER, "1")])),
+            Self::Unavailable(_) => (StatusCode::SERVICE_UNAVAILABLE, Some([(RETRY_AFTER, "1")])),
+        };
+        (status, header, Json(ErrorBody { error: self.to_string() })).into_response()
+    }
+}
+
+impl From<PathRejection> for ApiError {
+    fn from(rejection: PathRejection) -> Self {
+        Self::Invalid(rejection.body_text())
+    }
+}
+
+impl From<QueryRejection> for ApiError {
+    fn from(rejection: QueryRejection) -> Self {
+        Self::Invalid(rejection.body_text())
+    }
+}

@@ -1,0 +1,89 @@
+//! Searches of the command history, in a time that does not grow with the journal.
+//!
+//! Two conditions can each match half of the journal and together nothing, so no choice of indexes bounds a search.
+//! A request therefore examines at most [`MAX_EXAMINED_ROWS`] rows, and returns a cursor where it stopped. It walks
+//! the index whose rows reach furthest back within that budget, which is the most selective one. Any condition that
+//! is rare by itself is thereby answered in one request.
+
+use anyhow::Result;
+use rusqlite::types::Value;
+use rusqlite::{OptionalExtension, params_from_iter};
+
+use super::{Entry, JournalReader, get_state_name};
+use crate::api::{HistoryPage, HistoryQuery};
+
+pub(super) const MAX_EXAMINED_ROWS: i64 = 10_000;
+
+/// One condition and the index that serves it. `?V` in `sql` stands for `value`.
+struct Condition {
+    index: &'static str,
+    sql: &'static str,
+    value: Value,
+}
+
+fn list_conditions(query: &HistoryQuery) -> Vec<Condition> {
+    let convert_text = |text: &str| Value::from(text.to_owned());
+    let prefix = query.search.as_deref().filter(|prefix| !prefix.is_empty());
+    let candidates = [
+        // No UTF-8 text contains the byte FF.
+        ("by_id", "id >= ?V AND id < ?V || x'FF'", prefix.map(convert_text)),
+        ("by_aircraft", "aircraft = ?V", query.aircraft.map(Value::from)),
+        ("by_state", "state = ?V", query.state.map(get_state_name).map(convert_text)),
+        ("by_action", "action = ?V", query.action.map(|action| convert_text(action.get_name()))),
+        ("by_operator", "operator = ?V", query.operator.as_deref().map(convert_text)),
+    ];
+    candidates.into_iter().filter_map(|(index, sql, value)| Some(Condition { index, sql, value: value? })).collect()
+}
+
+impl JournalReader {
+    /// Returns up to `limit` matching commands, newest first.
+    pub fn search_history(&self, query: &HistoryQuery, limit: u32) -> Result<HistoryPage> {
+        let sql = "SELECT coalesce(max(number), 0) + 1 FROM commands";
+        let end: i64 = self.connection.prepare_cached(sql)?.query_one([], |row| row.get(0))?;
+        let before = query.before.map_or(end, |before| before.min(end as u64) as i64);
+        let conditions = list_conditions(query);
+
+        // The request examines the numbers from `lowest` to `before`.
+        let (mut lowest, mut access) = (before - MAX_EXAMINED_ROWS, "NOT INDEXED".to_owned());
+        for condition in &conditions {
+            if let Some(reach) = self.measure_reach(condition, before)?.filter(|&reach| reach < lowest) {
+                (lowest, access) = (reach, format!("INDEXED BY {}", condition.index));
+            }
+        }
+
+        let mut sql = format!("SELECT entry, number FROM commands {access} WHERE number >= ?1 AND number < ?2");
+        let mut values = vec![Value::from(lowest), before.into(), limit.into()];
+        for condition in conditions {
+            values.push(condition.value);
+            sql += &format!(" AND {}", condition.sql.replace("?V", &format!("?{}", values.len())));
+        }
+        let mut statement = self.connection.prepare_cached(&(sql + " ORDER BY number DESC LIMIT ?3"))?;
+        let mut rows = statement.query(params_from_iter(values))?;
+        let mut commands = Vec::new();
+        while let Some(row) = rows.next()? {
+            commands.push(postcard::from_bytes::<Entry>(row.get_ref(0)?.as_blob()?)?.into());
+            if commands.len() == limit as usize {
+                lowest = row.get(1)?;
+            }
+        }
+        Ok(HistoryPage { commands, next: (lowest > 1).then_some(lowest as u64) })
+    }
+
+    /// Returns the lowest number that the budget reaches on the condition's index: 0 if it covers every match, and
+    /// `None` if the index can't be used.
+    fn measure_reach(&self, condition: &Condition, before: i64) -> Result<Option<i64>> {
+        // The ID index is not in the order of numbers, so it helps only if the budget covers all matches.
+        let is_ordered = condition.index != "by_id";
+        let sql = format!(
+            "SELECT number FROM commands INDEXED BY {} WHERE {} {} LIMIT 1 OFFSET {MAX_EXAMINED_ROWS}",
+            condition.index,
+            condition.sql.replace("?V", "?1"),
+            if is_ordered { "AND number < ?2 ORDER BY number DESC" } else { "AND ?2 NOTNULL" },
+        );
+        let mut statement = self.connection.prepare_cached(&sql)?;
+        Ok(match statement.query_one((&condition.value, before), |row| row.get::<_, i64>(0)).optional()? {
+            None => Some(0),
+            Some(number) => is_ordered.then_some(number + 1),
+        })
+    }
+}

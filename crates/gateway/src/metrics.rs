@@ -1,0 +1,111 @@
+//! Prometheus metrics. Labels hold aircraft numbers and fixed names, never a client's text.
+
+use std::sync::atomic::AtomicU64;
+use std::time::Duration;
+
+use gerrow_protocol::uplink::AircraftMode;
+use gerrow_record::CommandState;
+use prometheus_client::encoding::text::encode;
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::registry::Registry;
+
+use crate::api::Aircraft;
+use crate::journal::{Committed, get_state_name};
+
+type Label<T> = [(&'static str, T); 1];
+
+/// A name, a description, and the aircraft's value if it has one.
+type AircraftGauge = (&'static str, &'static str, fn(&Aircraft) -> Option<f64>);
+
+const AIRCRAFT_GAUGES: [AircraftGauge; 5] = [
+    ("alert_level", "0: none, 1: warning, 2: critical", |aircraft| Some(f64::from(aircraft.alert as u8))),
+    ("healthy_channels", "Healthy channels", |aircraft| Some(aircraft.healthy_channel_count.into())),
+    ("safe_state", "1 in the safe state", |aircraft| Some((aircraft.mode == AircraftMode::SafeState).into())),
+    ("unreachable", "1 while unreachable", |aircraft| Some((aircraft.mode == AircraftMode::Unreachable).into())),
+    ("data_age_seconds", "Age of the last report", |aircraft| aircraft.data_age_ms.map(|age_ms| age_ms as f64 / 1e3)),
+];
+
+pub struct Metrics {
+    stages: Family<Label<&'static str>, Counter>,
+    restored_setpoints: Counter,
+    acknowledgement_seconds: Histogram,
+    commit_seconds: Histogram,
+    responses: Family<Label<u16>, Counter>,
+    pub commands_in_flight: Gauge,
+    pub journal_failing: Gauge,
+    pub received_datagrams: Counter,
+}
+
+impl Default for Metrics {
+    fn default() -> Self {
+        let stages = Family::default();
+        // Prometheus sees no increase in a series that first appears with the value 1.
+        for state in [CommandState::Executed, CommandState::Refused, CommandState::Lost, CommandState::Unknown] {
+            drop(stages.get_or_create(&[("state", get_state_name(state))]));
+        }
+        Self {
+            stages,
+            restored_setpoints: Counter::default(),
+            acknowledgement_seconds: Histogram::new(exponential_buckets(0.005, 2.0, 12)),
+            commit_seconds: Histogram::new(exponential_buckets(0.000_312_5, 2.0, 14)),
+            responses: Family::default(),
+            commands_in_flight: Gauge::default(),
+            journal_failing: Gauge::default(),
+            received_datagrams: Counter::default(),
+        }
+    }
+}
+
+impl Metrics {
+    pub fn count_response(&self, status: u16) {
+        self.responses.get_or_create(&[("status", status)]).inc();
+    }
+
+    pub fn observe_commit(&self, duration: Duration, committed: &[Committed]) {
+        self.commit_seconds.observe(duration.as_secs_f64());
+        for Committed { command, first_new_stage } in committed {
+            for stage in &command.stages[*first_new_stage..] {
+                self.stages.get_or_create(&[("state", get_state_name(stage.state))]).inc();
+                if stage.state == CommandState::Executed && command.restores.is_some() {
+                    self.restored_setpoints.inc();
+                } else if stage.state == CommandState::Executed && command.position.is_some() {
+                    let latency_us = stage.time_unix_us.saturating_sub(command.stages[0].time_unix_us);
+                    self.acknowledgement_seconds.observe(latency_us as f64 / 1e6);
+                }
+            }
+        }
+    }
+
+    /// Returns the metrics in the OpenMetrics text format.
+    pub fn encode_text(&self, fleet: &[Aircraft]) -> String {
+        let mut registry = Registry::with_prefix("gerrow");
+        registry.register("commands", "Commands that entered each state", self.stages.clone());
+        registry.register("commands_in_flight", "Commands without an outcome", self.commands_in_flight.clone());
+        registry.register("restored_setpoints", "Reverted setpoints restored", self.restored_setpoints.clone());
+        registry.register("acknowledgement_seconds", "Acceptance to receipt", self.acknowledgement_seconds.clone());
+        registry.register("journal_commit_seconds", "Duration of a transaction", self.commit_seconds.clone());
+        registry.register("journal_failing", "1 while the journal can't be written", self.journal_failing.clone());
+        registry.register("http_responses", "Responses by status", self.responses.clone());
+        registry.register("received_datagrams", "Datagrams from aircraft", self.received_datagrams.clone());
+
+        for (name, description, get_value) in AIRCRAFT_GAUGES {
+            let family = Family::<Label<u32>, Gauge<f64, AtomicU64>>::default();
+            for (number, value) in fleet.iter().filter_map(|aircraft| Some((aircraft.number, get_value(aircraft)?))) {
+                family.get_or_create(&[("aircraft", number)]).set(value);
+            }
+            registry.register(format!("aircraft_{name}"), description, family);
+        }
+        let missed_frames = Family::<Label<u32>, Counter>::default();
+        for aircraft in fleet {
+            missed_frames.get_or_create(&[("aircraft", aircraft.number)]).inc_by(aircraft.missed_frame_count);
+        }
+        registry.register("aircraft_missed_frames", "Frames without an output", missed_frames);
+
+        let mut text = String::new();
+        encode(&mut text, &registry).expect("writing to a string can't fail");
+        text
+    }
+}
