@@ -221,9 +221,9 @@ fn create_delivering_controller(point: TriggerPoint) -> TestNode {
         sensor_flags: SensorFlags::default(),
     };
     let (codec, script) = (create_codec(SENDER), get_script(&mut node));
-    script
-        .actions
-        .push(Action::Append(postcard::to_stdvec(&LogEntry { command: command.clone(), receipt: None }).unwrap()));
+    script.actions.push(Action::Append(
+        postcard::to_stdvec(&(0_u8, LogEntry { command: command.clone(), receipt: None })).unwrap(),
+    ));
     script.record_event(Event::Sent { frame, id });
     let message = Message::CommandDelivery(CommandDelivery { frame, command, tags: [None; 3] });
     codec.send_message(0, [Process::CARGO], Lane::Prompt, &message, script);

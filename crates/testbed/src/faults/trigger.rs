@@ -110,6 +110,7 @@ fn find_cut_index(point: TriggerPoint, actions: &[Action], bytes: &[u8]) -> Opti
 
 fn is_logging_binding(action: &Action) -> bool {
     let Action::Append(bytes) = action else { return false };
-    postcard::from_bytes::<LogEntry>(bytes)
-        .is_ok_and(|entry| entry.receipt.is_none() && entry.command.body.order.action.get_setpoint_index().is_none())
+    // A stored command is the variant index 0 and its entry.
+    let Ok((0_u8, LogEntry { command, receipt })) = postcard::from_bytes(bytes) else { return false };
+    receipt.is_none() && command.body.order.action.get_setpoint_index().is_none()
 }

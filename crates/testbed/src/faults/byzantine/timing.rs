@@ -1,5 +1,6 @@
 //! The modes that lie by when and how often they send: `late`, `replay` and `babble`.
 
+use gerrow_protocol::EXECUTION_WINDOW_FRAMES;
 use gerrow_protocol::message::{LogRequest, Message, Sample};
 use gerrow_protocol::node::{Action, Outbox};
 use gerrow_protocol::wire::MAX_DATAGRAM_BYTES;
@@ -16,9 +17,6 @@ const BABBLE_BURST_DATAGRAMS: usize = 150;
 
 /// How far before or after a deadline a late message is sent.
 const DEADLINE_MARGIN_NS: i64 = 300_000;
-
-/// A binding is valid for this many frames after its own.
-const BINDING_WINDOW_FRAMES: i64 = 5;
 
 impl Adversary {
     pub(super) fn inject_messages(&mut self, episode: Episode, outbox: &mut Outbox) {
@@ -41,7 +39,7 @@ impl Adversary {
         let margin_ns = self.generator.random_range(-DEADLINE_MARGIN_NS..DEADLINE_MARGIN_NS);
         let delay_ns = match (&envelope.message, self.generator.random_range(0..4)) {
             (Message::CommandDelivery(_), _) | (Message::Binding(_), 0) => {
-                frame_end_ns + BINDING_WINDOW_FRAMES * FRAME_NS + margin_ns
+                frame_end_ns + EXECUTION_WINDOW_FRAMES as i64 * FRAME_NS + margin_ns
             }
             (_, 1) => frame_end_ns + margin_ns,
             (_, 2) => self.generator.random_range(0..FRAME_NS / 5),
