@@ -1,0 +1,22 @@
+# A gateway that may have forgotten
+
+**Problem.** A gateway that starts on a stale or empty journal may have signed commands that it no longer knows. It must
+not reuse their numbers, let them run after newer commands, or sign their IDs again.
+
+**Numbers.** "Above the actuators' highest" misses commands that are signed and still in flight, and can't be learned from
+a dead actuator. Numbers now start at 1,024 times the current frame. The frame comes from heartbeats that answered this
+boot's challenge, so it is later than anything an earlier boot knew.
+
+**Closing the forgotten.** The first version fenced only the range between the journal's last number and the new start,
+to spare the known commands in flight. That is wrong: boot 2 fences three of four actuators, signs a command and stops;
+boot 3 has a good journal, fences only above that command, and a command of boot 1 is still open at the fourth actuator.
+The fence now closes *everything* below it, and known commands get 2 s to finish first.
+
+**Importing logs.** For the same reason the imported entries are journaled together and not as they arrive: a crash after
+importing number 100 from one actuator would hide number 50 at another from the next start.
+
+**`refused` needs the log.** "Never signed" is a claim about all boots. Until the target actuator's log is imported, a
+command that can't be sent is `unknown`.
+
+**Cost.** With an actuator unreachable at the gateway's start, forgotten commands can only be waited out. The wait is the
+longest allowed time to live, which is why that is 120 s and not more.
