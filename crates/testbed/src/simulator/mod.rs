@@ -1,1 +1,162 @@
-//! The simulator.
+//! The production state machines under virtual time, network and disk. `docs/simulator.md` describes the model.
+//!
+//! A simulation is a pure function of its scenario and seed. Aircraft share nothing, so each is flown and checked by
+//! itself, on any core.
+
+mod campaign;
+mod conditions;
+mod disk;
+mod flight;
+mod ground;
+mod host;
+mod inbox;
+mod monitor;
+mod world;
+
+use std::fs;
+use std::panic::{self, AssertUnwindSafe};
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::{Context, ensure};
+use gerrow_checker::{AircraftChecker, Promise, Report, Violation};
+use gerrow_law::Law;
+use gerrow_record::{DEFAULT_MAX_RECORD_BYTES, FlightKind, Manifest, RecordWriter, TimedEvent, get_record_directory};
+use rayon::prelude::*;
+
+pub use self::campaign::{Campaign, CampaignResult};
+use self::flight::{Flight, Stall};
+use self::world::{World, create_airframe};
+use crate::scenario::{Overrides, Scenario, Schedule};
+
+type Generator = rand_xoshiro::Xoshiro256PlusPlus;
+
+const BLOCK_INTERVAL_NS: i64 = 1_000_000_000;
+
+/// One scenario with one seed.
+pub struct Simulation {
+    scenario: Scenario,
+    schedule: Schedule,
+    manifest: Manifest,
+    law: Arc<dyn Law>,
+    /// Whether each flight ends with a new command for each actuator. A scenario file's report counts only its own.
+    submits_probes: bool,
+}
+
+impl Simulation {
+    pub fn new(scenario: Scenario, law: Arc<dyn Law>) -> anyhow::Result<Self> {
+        ensure!(scenario.airframe.external.is_none(), "`airframe.external` runs in real time; use `gerrow run`");
+        let schedule = Schedule::new(&scenario, &law.get_description().initial_setpoints);
+        let manifest = scenario.create_manifest(FlightKind::Sim, law.get_description().clone(), &schedule);
+        let simulation = Self { scenario, schedule, manifest, law, submits_probes: false };
+        create_airframe(&simulation, 0)?;
+        Ok(simulation)
+    }
+
+    /// Draws the scenario from `seed`, and applies `overrides` to it.
+    pub fn draw(seed: u64, overrides: &Overrides, law: Arc<dyn Law>) -> anyhow::Result<Self> {
+        let overrides = Overrides { seed: Some(seed), ..overrides.clone() };
+        let scenario = Scenario::parse_text(&conditions::draw_scenario_text(seed), &overrides)
+            .with_context(|| format!("the scenario of seed {seed}"))?;
+        Ok(Self { submits_probes: true, ..Self::new(scenario, law)? })
+    }
+
+    /// Flies and checks every aircraft.
+    pub fn check_fleet(&self) -> Report {
+        let aircraft = (0..self.scenario.aircraft_count).into_par_iter();
+        self.merge_reports(aircraft.map(|aircraft| self.check_aircraft(aircraft, |_| {})).collect()).0
+    }
+
+    /// As [`Self::check_fleet`], and writes the record and `scenario.toml` into `directory`.
+    pub fn record_fleet(&self, directory: &Path) -> anyhow::Result<Report> {
+        remove_simulated_record(directory)?;
+        self.manifest.write_file(directory)?;
+        let record_aircraft = |aircraft| -> anyhow::Result<_> {
+            let mut writer = RecordWriter::open(directory, self.scenario.aircraft_count, DEFAULT_MAX_RECORD_BYTES)?;
+            let (mut block_start_ns, mut last_ns) = (0, 0);
+            let flown = self.check_aircraft(aircraft, |event| {
+                if event.time_ns >= block_start_ns + BLOCK_INTERVAL_NS {
+                    writer.write_block(aircraft, event.time_ns);
+                    block_start_ns = event.time_ns;
+                }
+                writer.append_event(aircraft, event);
+                last_ns = event.time_ns;
+            });
+            ensure!(writer.finish(last_ns) == 0, "cannot write the record into {}", directory.display());
+            Ok(flown)
+        };
+        let aircraft = (0..self.scenario.aircraft_count).into_par_iter();
+        let (report, manifest) = self.merge_reports(aircraft.map(record_aircraft).collect::<Result<_, _>>()?);
+        manifest.write_file(directory)?;
+        if let Some(text) = &self.scenario.text {
+            let path = get_record_directory(directory).join("scenario.toml");
+            fs::write(&path, text).with_context(|| format!("cannot write {}", path.display()))?;
+        }
+        Ok(report)
+    }
+
+    /// Flies and checks one aircraft, and shows each event to `observe_event` in time order.
+    pub fn check_aircraft(&self, aircraft: u32, mut observe_event: impl FnMut(&TimedEvent)) -> FlownAircraft {
+        let mut checker = AircraftChecker::new(aircraft, Arc::clone(&self.law), &self.manifest);
+        let mut sink = |event| {
+            observe_event(&event);
+            checker.observe_event(event);
+        };
+        let mut world = World::new(self, aircraft, &mut sink);
+        let mut fault_counts = vec![[0; 2]; self.scenario.faults.len()];
+        // After a panic only the clock and the checker are used, and a node can reach neither.
+        let result = panic::catch_unwind(AssertUnwindSafe(|| {
+            let result = Flight::new(self, aircraft, &mut world, &mut fault_counts).run_phases();
+            world.shut_down_processes();
+            result
+        }));
+        let (frame, process) = (world.monitor.get_frame(world.now_ns), world.running_process);
+        let (mut report, stall) = match result {
+            Ok(result) => (checker.finish(), result.err()),
+            // The record stops in mid-flight, so the checker's verdict on its end would only add noise.
+            Err(payload) => {
+                let message = payload.downcast_ref::<String>().map(String::as_str);
+                let message = message.or(payload.downcast_ref::<&str>().copied()).unwrap_or_default();
+                let detail = format!("panic while {process} was running: {message}");
+                (Report::default(), Some(Stall { promise: Promise::P1, detail }))
+            }
+        };
+        if let Some(Stall { promise, detail }) = stall {
+            report.add_violation(Violation { seed: None, frame, aircraft, promise, detail });
+        }
+        FlownAircraft { report, fault_counts }
+    }
+
+    /// Returns the fleet's report and its final manifest.
+    fn merge_reports(&self, fleet: Vec<FlownAircraft>) -> (Report, Manifest) {
+        let (mut report, mut manifest) = (Report::default(), self.manifest.clone());
+        for flown in fleet {
+            report.merge_report(flown.report);
+            for (entry, [injected, skipped]) in manifest.faults.iter_mut().zip(flown.fault_counts) {
+                entry.injected += injected;
+                entry.skipped += skipped;
+            }
+        }
+        manifest.dropped_block_count = Some(0);
+        report.apply_manifests([&manifest]);
+        report.set_seed(self.scenario.seed);
+        (report, manifest)
+    }
+}
+
+pub struct FlownAircraft {
+    pub report: Report,
+    /// For each `[[fault]]` entry, the occurrences that were injected and those whose trigger never fired.
+    fault_counts: Vec<[u64; 2]>,
+}
+
+/// A simulated record can be computed again from its seed. Any other record is irreplaceable, so it is refused.
+fn remove_simulated_record(directory: &Path) -> anyhow::Result<()> {
+    let path = get_record_directory(directory);
+    if path.exists() {
+        let is_simulated = Manifest::read_file(directory).is_ok_and(|manifest| manifest.kind == FlightKind::Sim);
+        ensure!(is_simulated, "{} is not a simulation's record; choose another --output-directory", path.display());
+        fs::remove_dir_all(&path).with_context(|| format!("cannot replace {}", path.display()))?;
+    }
+    Ok(())
+}

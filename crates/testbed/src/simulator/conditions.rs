@@ -1,0 +1,259 @@
+//! Draws a scenario from a seed.
+//!
+//! Faults mask each other: under constant kills no command lives long enough to expire, and under constant loss the
+//! first attempt of a frame never runs. So each seed enables a random subset of the features and draws their rates
+//! over several orders of magnitude (swarm testing). The result is scenario text, which a person can read, edit and
+//! run again.
+
+use std::fmt::Write;
+
+use gerrow_protocol::config::Tuning;
+use gerrow_record::Process;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+
+use super::Generator;
+use crate::faults::ByzantineMode;
+
+/// 10,000 frames.
+const AIRCRAFT_SECONDS_PER_SEED: u32 = 200;
+
+/// A liar's messages and its corrupted state outlive the fault, and two liars at once are outside the fault model.
+const BYZANTINE_GAP_S: f64 = 3.0;
+
+const SINGLE_TARGETS: [&str; 10] = [
+    r#""computer""#,
+    r#""computer""#,
+    r#""channel""#,
+    r#""controller""#,
+    r#""controller:active""#,
+    r#""controller:standby""#,
+    r#""sensor""#,
+    r#""actuator""#,
+    r#""actuator:surfaces""#,
+    r#""gateway""#,
+];
+
+const GROUP_TARGETS: [&str; 9] = [
+    r#"["channel", "controller"]"#,
+    r#"["channel", "channel"]"#,
+    r#"["channel:0", "channel:1", "channel:2"]"#,
+    r#"["controller:0", "controller:1"]"#,
+    r#"["channel:0", "channel:1", "channel:2", "controller:0", "controller:1"]"#,
+    r#"["sensor", "sensor"]"#,
+    r#"["actuator:surfaces", "computer"]"#,
+    r#"["actuator:cargo", "actuator:engine", "actuator:fuel"]"#,
+    r#"["gateway", "actuator"]"#,
+];
+
+struct Drawing {
+    random: Generator,
+    text: String,
+    aircraft_count: u32,
+    duration_s: f64,
+    has_non_repeatable: bool,
+}
+
+/// Returns the TOML text of the scenario for `seed`.
+pub fn draw_scenario_text(seed: u64) -> String {
+    let mut random = Generator::seed_from_u64(seed);
+    let aircraft_count = *[1, 2, 4].choose(&mut random).expect("the list is not empty");
+    let duration_s = f64::from(AIRCRAFT_SECONDS_PER_SEED / aircraft_count);
+    let text = format!("aircraft = {aircraft_count}\nduration_s = {duration_s}\n");
+    let mut drawing = Drawing { random, text, aircraft_count, duration_s, has_non_repeatable: false };
+    drawing.draw_links();
+    drawing.draw_tuning();
+    drawing.draw_disk();
+    drawing.draw_uplinks();
+    drawing.draw_benign_faults();
+    drawing.draw_byzantine_episodes(&Process::COMPUTERS, 0.6);
+    drawing.draw_byzantine_episodes(&Process::SENSORS, 0.3);
+    drawing.text
+}
+
+impl Drawing {
+    fn draw_bool(&mut self, probability: f64) -> bool {
+        self.random.random_bool(probability)
+    }
+
+    fn draw_choice<T: Copy>(&mut self, choices: &[T]) -> T {
+        *choices.choose(&mut self.random).expect("no list of choices is empty")
+    }
+
+    /// Returns a log-uniform value, rounded for the reader.
+    fn draw_magnitude(&mut self, min: f64, max: f64) -> f64 {
+        (min * libm::pow(max / min, self.random.random()) * 1e4).round() / 1e4
+    }
+
+    fn write_table(&mut self, header: &str) {
+        writeln!(self.text, "\n{header}").expect("a String accepts every write");
+    }
+
+    fn write_key(&mut self, key: &str, value: impl std::fmt::Display) {
+        writeln!(self.text, "{key} = {value}").expect("a String accepts every write");
+    }
+
+    /// With `probability`, writes `key` with a log-uniform value.
+    fn draw_key(&mut self, key: &str, probability: f64, min: f64, max: f64) {
+        if self.draw_bool(probability) {
+            let value = self.draw_magnitude(min, max);
+            self.write_key(key, value);
+        }
+    }
+
+    fn draw_choice_key(&mut self, key: &str, choices: &[&str]) {
+        let value = self.draw_choice(choices);
+        self.write_key(key, value);
+    }
+
+    fn draw_links(&mut self) {
+        // The timing clauses apply only on good links, so a third of the seeds have them.
+        if self.draw_bool(0.35) {
+            for table in ["[bus]", "[ground_link]"] {
+                self.write_table(table);
+                self.draw_choice_key("loss", &["0", "0.01", "0.01"]);
+                self.draw_key("duplicate", 0.2, 0.001, 0.3);
+            }
+            return;
+        }
+        for (table, max_delay_ms, max_burst_ms) in [("[bus]", 4.0, 200.0), ("[ground_link]", 600.0, 5000.0)] {
+            self.write_table(table);
+            self.draw_key("loss", 0.8, 0.005, 0.3);
+            self.draw_key("loss_burst_ms", 0.3, 1.0, max_burst_ms);
+            self.draw_key("duplicate", 0.3, 0.001, 0.3);
+            self.draw_key("corrupt", 0.2, 0.001, 0.05);
+            self.draw_key("delay_ms", 0.4, max_delay_ms / 40.0, max_delay_ms);
+            self.draw_key("jitter_ms", 0.4, max_delay_ms / 40.0, max_delay_ms * 1.5);
+        }
+    }
+
+    fn draw_tuning(&mut self) {
+        if self.draw_bool(0.4) {
+            return;
+        }
+        let tuning = loop {
+            let tuning = Tuning {
+                sample_receivers: self.random.random_range(1..=3),
+                exchange_receivers: self.random.random_range(1..=2),
+                agree_before_computing: self.draw_bool(0.5),
+                vote_to_standby: self.draw_bool(0.5),
+                confirm_to_channels: self.draw_bool(0.5),
+                use_background_lane: self.draw_bool(0.5),
+                duplicate_deliveries: self.draw_bool(0.5),
+                // Rare, since signatures make a frame cost ten times as much.
+                sign_votes: self.draw_bool(0.02),
+            };
+            if tuning.validate_ranges().is_ok() {
+                break tuning;
+            }
+        };
+        self.write_table("[tuning]");
+        self.text += &toml::to_string(&tuning).expect("Tuning is a flat table");
+    }
+
+    fn draw_disk(&mut self) {
+        self.write_table("[disk]");
+        self.draw_key("fsync_ms", 0.5, 0.1, 19.0);
+        if self.draw_bool(0.2) {
+            self.draw_key("slow_fsync", 1.0, 0.01, 0.5);
+            self.draw_key("slow_fsync_ms", 1.0, 20.0, 2000.0);
+        }
+        if self.draw_bool(0.1) {
+            let start_s = self.random.random_range(0.0..self.duration_s - 1.0).floor();
+            let end_s = (start_s + self.draw_magnitude(0.1, 20.0)).min(self.duration_s);
+            self.write_key("full_s", format_args!("[[{start_s:?}, {end_s:?}]]"));
+        }
+    }
+
+    fn draw_uplinks(&mut self) {
+        if self.draw_bool(0.05) {
+            return;
+        }
+        // High rates are rare, since the signatures of one command cost as much as 20 frames.
+        let rate_hz = if self.draw_bool(0.03) { self.draw_magnitude(2.0, 60.0) } else { self.draw_magnitude(0.1, 2.0) };
+        self.write_table("[uplinks]");
+        self.write_key("per_hour", (rate_hz * 3600.0).round() * f64::from(self.aircraft_count));
+        self.draw_choice_key("burst", &["1", "1", "2", "3", "5", "12"]);
+        let non_repeatable = self.draw_choice(&[0.0, 0.3, 0.5, 0.7, 1.0]);
+        self.has_non_repeatable = non_repeatable > 0.0;
+        self.write_key("non_repeatable", non_repeatable);
+        self.draw_key("resubmit", 0.6, 0.05, 1.0);
+        if self.draw_bool(0.6) {
+            let ttl_ms = self.draw_magnitude(30.0, 20_000.0).round();
+            self.write_key("ttl_ms", ttl_ms);
+        }
+    }
+
+    fn draw_benign_faults(&mut self) {
+        let overlap = self.draw_bool(0.7);
+        let all_kinds = ["pause", "kill", "kill", "partition", "clock"];
+        let kinds: Vec<_> = all_kinds.into_iter().filter(|_| self.draw_bool(0.6)).collect();
+        for _ in 0..self.random.random_range(0..=2 * kinds.len()) {
+            let kind = self.draw_choice(&kinds);
+            self.write_table("[[fault]]");
+            self.write_key("kind", format_args!("{kind:?}"));
+            let is_group = kind != "clock" && self.draw_bool(0.25);
+            self.draw_choice_key("target", if is_group { &GROUP_TARGETS } else { &SINGLE_TARGETS });
+            let duration_ms = self.draw_magnitude(5.0, 5000.0);
+            self.write_key("duration_ms", duration_ms);
+            // One entry's faults are in progress for at most a quarter of the time, so that the aircraft flies.
+            let per_minute = self.draw_magnitude(1.0, 120.0).min((15_000.0 / duration_ms).ceil());
+            self.write_key("per_minute", per_minute * f64::from(self.aircraft_count));
+            self.write_key("overlap", overlap);
+            if self.has_non_repeatable && self.draw_bool(0.35) {
+                self.write_key("trigger", r#""command""#);
+            }
+            self.draw_fault_parameters(kind);
+        }
+    }
+
+    fn draw_fault_parameters(&mut self, kind: &str) {
+        match kind {
+            "kill" => self.draw_choice_key("disk", &[r#""keep""#, r#""stale""#, r#""empty""#]),
+            "partition" => {
+                self.draw_choice_key("one_way", &["false", "true"]);
+                if self.draw_bool(0.6) {
+                    let peers = [r#""channel""#, r#""controller""#, r#""actuator""#, r#"["channel:0", "sensor:1"]"#];
+                    self.draw_choice_key("peers", &peers);
+                }
+            }
+            "clock" => {
+                let (key, min, max) = self.draw_choice(&[
+                    ("step_ms", 1.0, 200.0),
+                    ("step_ms", 200.0, 1e7),
+                    ("drift_ppm", 100.0, 100_000.0),
+                ]);
+                let value = self.draw_magnitude(min, max) * self.draw_choice(&[-1.0, 1.0]);
+                self.write_key(key, value);
+            }
+            _ => {}
+        }
+    }
+
+    /// With `probability`, makes one of `processes` after another lie. The same one may lie again without a gap.
+    fn draw_byzantine_episodes(&mut self, processes: &[Process], probability: f64) {
+        if !self.draw_bool(probability) {
+            return;
+        }
+        let mut target = self.draw_choice(processes);
+        let mut modes = ByzantineMode::ALL.to_vec();
+        modes.retain(|&mode| mode == ByzantineMode::Random || mode.is_allowed_for(target) && self.draw_bool(0.5));
+        let mut start_s = self.draw_magnitude(0.1, 20.0);
+        while start_s < self.duration_s {
+            let mode = self.draw_choice(&modes);
+            // A babbler makes a frame cost many times as much, and shows its effect at once.
+            let can_babble = matches!(mode, ByzantineMode::Babble | ByzantineMode::Random);
+            let duration_ms = self.draw_magnitude(200.0, if can_babble { 3000.0 } else { 30_000.0 }).round();
+            self.write_table("[[fault]]\nkind = \"byzantine\"\naircraft = \"all\"\noverlap = true");
+            self.write_key("target", format_args!("\"{target}\""));
+            self.write_key("mode", format_args!("\"{}\"", mode.get_name()));
+            self.write_key("at_s", format_args!("{start_s:.4}"));
+            self.write_key("duration_ms", duration_ms);
+            start_s += duration_ms / 1e3 + self.draw_magnitude(0.1, 20.0);
+            if self.draw_bool(0.5) {
+                target = self.draw_choice(processes);
+                start_s += BYZANTINE_GAP_S;
+            }
+        }
+    }
+}

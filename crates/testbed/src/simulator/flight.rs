@@ -1,0 +1,191 @@
+//! One aircraft's flight: the cold start, the measured interval with its faults and uplinks, and the recovery.
+
+use gerrow_checker::Promise;
+use gerrow_protocol::uplink::DEFAULT_TTL_MS;
+use gerrow_record::{CommandAction, Event, FRAME_NS, Frame, Order, Process};
+use rand::Rng;
+
+use super::Simulation;
+use super::world::{Interruption, World};
+use crate::faults::FaultState;
+use crate::scenario::{FaultAction, FaultInjector, Observation, convert_milliseconds_to_ns};
+
+const START_TIMEOUT_NS: i64 = 20_000_000_000;
+/// The time from the end of the faults to full health.
+const RECOVERY_TIMEOUT_NS: i64 = 30_000_000_000;
+
+/// A liveness condition that the aircraft did not meet.
+pub(super) struct Stall {
+    pub promise: Promise,
+    pub detail: String,
+}
+
+pub(super) struct Flight<'a, 'w> {
+    simulation: &'a Simulation,
+    aircraft: u32,
+    world: &'a mut World<'w>,
+    fault_counts: &'a mut [[u64; 2]],
+}
+
+impl<'a, 'w> Flight<'a, 'w> {
+    pub fn new(
+        simulation: &'a Simulation,
+        aircraft: u32,
+        world: &'a mut World<'w>,
+        fault_counts: &'a mut [[u64; 2]],
+    ) -> Self {
+        Self { simulation, aircraft, world, fault_counts }
+    }
+
+    pub fn run_phases(&mut self) -> Result<(), Stall> {
+        let scenario = &self.simulation.scenario;
+        // The scenario's links may be too bad to fly on, and then the measured interval must still take place.
+        if self.wait_until_healthy("the start", START_TIMEOUT_NS).is_err() {
+            self.world.add_count("simulator.starts_on_perfect_links", 1);
+            self.world.set_fault_states(&FaultState::default());
+            self.wait_until_healthy("the start", START_TIMEOUT_NS)?;
+            self.world.set_fault_states(&scenario.get_link_state());
+        }
+        self.fly_window();
+
+        self.world.monitor.reset_progress();
+        let timeout_ns = RECOVERY_TIMEOUT_NS + convert_milliseconds_to_ns(scenario.uplinks.ttl_ms.into());
+        self.wait_until_healthy("the last fault", timeout_ns)?;
+        // A backlog is signed only now, and each batch of it may wait for its expiry.
+        self.wait_until("the recovery", 4 * timeout_ns, |world| {
+            let id = world.ground.unreported_ids.first().map_or("a resubmission", |id| id.as_str());
+            (!world.ground.is_idle()).then(|| (Promise::P2, format!("{id} has no reported outcome")))
+        })?;
+        if self.simulation.submits_probes {
+            self.submit_probes()?;
+        }
+        Ok(())
+    }
+
+    /// Runs frame by frame until `find_defect` returns `None`. `origin` names the moment of the call.
+    fn wait_until(
+        &mut self,
+        origin: &str,
+        timeout_ns: i64,
+        mut find_defect: impl FnMut(&mut World) -> Option<(Promise, String)>,
+    ) -> Result<(), Stall> {
+        let deadline_ns = self.world.now_ns + timeout_ns;
+        while let Some((promise, defect)) = find_defect(self.world) {
+            if self.world.now_ns >= deadline_ns {
+                let detail = format!("liveness: {} s after {origin}, {defect}", timeout_ns / 1_000_000_000);
+                return Err(Stall { promise, detail });
+            }
+            self.world.run_until(self.world.now_ns + FRAME_NS);
+        }
+        Ok(())
+    }
+
+    fn wait_until_healthy(&mut self, origin: &str, timeout_ns: i64) -> Result<(), Stall> {
+        self.wait_until(origin, timeout_ns, |world| {
+            let status = world.change_host(Process::GATEWAY, |host, now_ns| {
+                host.get_uplink(now_ns).map(|(uplink, local_ns)| uplink.get_status(local_ns))
+            });
+            world.monitor.find_defect(status)
+        })
+    }
+
+    /// Requires that a new command for each actuator executes.
+    fn submit_probes(&mut self) -> Result<(), Stall> {
+        // The gateway's view of the aircraft lags, and a command for an actuator's earlier boot can't execute.
+        let settled_ns = self.world.now_ns + 100 * FRAME_NS;
+        while !matches!(self.world.run_until(settled_ns), Interruption::Deadline) {}
+        let altitude_m = self.simulation.law.get_description().initial_setpoints.altitude_m;
+        let actions = CommandAction::NON_REPEATABLE.map(|action| (action, None));
+        // Long enough to outlive the expiry of any earlier command that is still `unknown`.
+        let ttl_ms = self.simulation.scenario.uplinks.ttl_ms + DEFAULT_TTL_MS;
+        for (action, value) in actions.into_iter().chain([(CommandAction::SetAltitude, Some(altitude_m))]) {
+            let id = format!("probe-{}-{action}", self.aircraft).try_into().expect("the ID has under 64 bytes");
+            let order = Order { id, action, value };
+            self.world.monitor.open_probe_ids.insert(order.id.clone());
+            self.submit_order(order, ttl_ms, false);
+        }
+        self.wait_until("its submission", convert_milliseconds_to_ns(ttl_ms.into()), |world| {
+            world.monitor.open_probe_ids.first().map(|id| (Promise::P2, format!("{id} is not acknowledged")))
+        })
+    }
+
+    fn submit_order(&mut self, order: Order, ttl_ms: u32, is_resubmission: bool) {
+        let event = self.world.ground.submit_order(order, ttl_ms, is_resubmission);
+        self.world.record_event(Process::CLIENT, event);
+        self.world.change_host(Process::GATEWAY, |host, now_ns| {
+            if host.node.is_some() {
+                host.deadline_ns = now_ns;
+            }
+        });
+    }
+
+    fn fly_window(&mut self) {
+        let Simulation { scenario, schedule, .. } = self.simulation;
+        let schedule = &schedule.aircraft[self.aircraft as usize];
+        let first_frame = self.get_frame() + 1;
+        self.world
+            .record_event(Process::RUNNER, Event::Window { first_frame, frame_count: scenario.get_frame_count() });
+        let start_ns = self.world.monitor.get_boundary_ns(first_frame);
+        self.world.window_start_ns = Some(start_ns);
+        let mut injector = FaultInjector::new(scenario, schedule.occurrences.clone());
+        let mut submissions = schedule.submissions.iter().peekable();
+        // Actions that wait for the kill among them to strike inside an outbox, for at most one frame.
+        let mut deferred: Option<(Vec<FaultAction>, i64)> = None;
+
+        while let Some(injector_ns) = injector.get_deadline_ns() {
+            let submission_ns = submissions.peek().map_or(i64::MAX, |submission| submission.time_ns);
+            let deferral_ns = deferred.as_ref().map_or(i64::MAX, |&(_, deadline_ns)| deadline_ns);
+            let interruption = self.world.run_until(start_ns + injector_ns.min(submission_ns).min(deferral_ns));
+            if let Some((actions, _)) = deferred.take() {
+                self.world.doomed_process = None;
+                self.perform_fault_actions(actions);
+            }
+            let time_ns = self.world.now_ns - start_ns;
+            let active_controller = self.world.monitor.active_controller;
+            let observation = Observation { time_ns, frame: self.get_frame(), active_controller };
+            if let Interruption::Trigger(trigger) = interruption {
+                self.perform_fault_actions(injector.handle_trigger(trigger.occurrence, observation));
+            }
+            while let Some(submission) = submissions.next_if(|submission| submission.time_ns <= time_ns) {
+                self.submit_order(submission.order.clone(), scenario.uplinks.ttl_ms, submission.is_resubmission);
+            }
+            let actions = injector.poll(observation);
+            self.world.doomed_process = actions.iter().find_map(|action| match action {
+                FaultAction::Kill(process) if self.world.random.random() => Some(*process),
+                _ => None,
+            });
+            match self.world.doomed_process {
+                Some(_) => deferred = Some((actions, time_ns + FRAME_NS)),
+                None => self.perform_fault_actions(actions),
+            }
+        }
+        self.world.doomed_process = None;
+        self.perform_fault_actions(deferred.map(|(actions, _)| actions).unwrap_or_default());
+        self.world.window_start_ns = None;
+    }
+
+    fn perform_fault_actions(&mut self, actions: Vec<FaultAction>) {
+        for action in actions {
+            match action {
+                FaultAction::SetState(process, state) => {
+                    self.world.change_host(process, |host, now_ns| host.set_fault_state(now_ns, *state));
+                }
+                FaultAction::Pause(process) => self.world.change_host(process, |host, _| host.is_paused = true),
+                FaultAction::Resume(process) => self.world.change_host(process, |host, _| host.is_paused = false),
+                FaultAction::Kill(process) => self.world.kill_process(process),
+                FaultAction::Restart(process, fate) => self.world.restart_process(process, fate),
+                FaultAction::Record(_, mut event) => {
+                    event.frame = self.get_frame();
+                    self.world.record_event(Process::RUNNER, Event::Fault(event));
+                }
+                FaultAction::Count { entry, is_injected, .. } => {
+                    self.fault_counts[entry][usize::from(!is_injected)] += 1
+                }
+            }
+        }
+    }
+
+    fn get_frame(&self) -> Frame {
+        self.world.monitor.get_frame(self.world.now_ns)
+    }
+}

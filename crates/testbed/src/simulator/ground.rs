@@ -1,0 +1,119 @@
+//! The gateway's driver and the client: what the HTTP API and the SQLite journal do around an [`Uplink`].
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use gerrow_protocol::node::Lane;
+use gerrow_protocol::uplink::{CommandRecord, JournalSummary, Uplink};
+use gerrow_record::{CommandId, CommandState, Event, Order, Process};
+
+use super::disk::Disk;
+use crate::scenario::ClientLedger;
+
+/// A datagram that may not leave before the first `write_count` writes are durable.
+pub(super) struct HeldDatagram {
+    pub write_count: usize,
+    pub receiver: Process,
+    pub lane: Lane,
+    pub delay_ns: i64,
+    pub bytes: Vec<u8>,
+}
+
+#[derive(Default)]
+pub(super) struct Ground {
+    /// The journal's rows, uncommitted ones included, each with its index in the order of acceptance.
+    rows: BTreeMap<CommandId, (usize, CommandRecord)>,
+    pub held_datagrams: VecDeque<HeldDatagram>,
+    ledger: ClientLedger,
+    /// The requests that the gateway has not read, with their `ttl_ms`.
+    unread_requests: VecDeque<(Order, u32)>,
+    /// The requests that it has read and not answered. The client repeats them after a restart.
+    unanswered_requests: Vec<(Order, u32)>,
+    /// The submitted IDs for which the client has learned no outcome.
+    pub unreported_ids: BTreeSet<CommandId>,
+}
+
+impl Ground {
+    /// Returns the client's event.
+    pub fn submit_order(&mut self, order: Order, ttl_ms: u32, is_resubmission: bool) -> Event {
+        let event = self.ledger.register_submission(&order);
+        if !is_resubmission {
+            self.unreported_ids.insert(order.id.clone());
+        }
+        self.unread_requests.push_back((order, ttl_ms));
+        event
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.unread_requests.is_empty() && self.unanswered_requests.is_empty() && self.unreported_ids.is_empty()
+    }
+
+    /// Passes the requests with new IDs to `uplink`, in order. While its queue is full, the client retries.
+    pub fn accept_requests(&mut self, uplink: &mut Uplink, local_ns: i64) {
+        while let Some((order, ttl_ms)) = self.unread_requests.pop_front() {
+            let is_unanswered = self.unanswered_requests.iter().any(|(other, _)| other.id == order.id);
+            if is_unanswered || self.rows.contains_key(&order.id) {
+                continue;
+            }
+            if uplink.submit_order(local_ns, order.clone(), ttl_ms).is_err() {
+                return self.unread_requests.push_front((order, ttl_ms));
+            }
+            self.unanswered_requests.push((order, ttl_ms));
+        }
+    }
+
+    /// Returns whether `record` changed the journal.
+    pub fn store_record(&mut self, record: &CommandRecord) -> bool {
+        let stored = self.rows.get(&record.order.id);
+        let is_change = stored.is_none_or(|(_, stored)| record.supersedes(stored));
+        if is_change {
+            let index = stored.map_or(self.rows.len(), |&(index, _)| index);
+            self.rows.insert(record.order.id.clone(), (index, record.clone()));
+        }
+        is_change
+    }
+
+    /// Shows the client a durable record, and returns the client's event if the record holds a new outcome.
+    pub fn publish_record(&mut self, record: &CommandRecord) -> Option<Event> {
+        let id = &record.order.id;
+        self.unanswered_requests.retain(|(order, _)| order.id != *id);
+        let event = self.ledger.observe_state(id, record.state, record.bound_frame, record.reason.as_deref())?;
+        self.unreported_ids.remove(id);
+        Some(event)
+    }
+
+    /// Reads the journal of a starting gateway. The client reconnects, repeats its unanswered requests and asks for
+    /// each other open command; what it learns is added to `client_events`.
+    pub fn open_journal(&mut self, disk: &Disk, client_events: &mut Vec<Event>) -> JournalSummary {
+        self.rows.clear();
+        self.held_datagrams.clear();
+        disk.iter_records(0..disk.writes.len()).for_each(|record| _ = self.store_record(record));
+        while let Some(request) = self.unanswered_requests.pop() {
+            self.unread_requests.push_front(request);
+        }
+        for id in self.ledger.iter_open_ids().cloned().collect::<Vec<_>>() {
+            if let Some((_, record)) = self.rows.get(&id).cloned() {
+                client_events.extend(self.publish_record(&record));
+            } else if self.unread_requests.iter().all(|(order, _)| order.id != id) {
+                client_events.extend(self.ledger.observe_absence(&id));
+                self.unreported_ids.remove(&id);
+            }
+        }
+        self.summarize_journal()
+    }
+
+    fn summarize_journal(&self) -> JournalSummary {
+        let mut rows: Vec<_> = self.rows.values().collect();
+        rows.sort_unstable_by_key(|(index, _)| index);
+        let records = rows.into_iter().map(|(_, record)| record);
+        let find_executed_setpoint = |setpoint_index| {
+            let executed = records.clone().filter(|record| record.state == CommandState::Executed);
+            let matching = executed.filter(|record| record.order.action.get_setpoint_index() == Some(setpoint_index));
+            matching.max_by_key(|record| record.get_sequence()).cloned()
+        };
+        JournalSummary {
+            open: records.clone().filter(|record| !record.state.is_final()).cloned().collect(),
+            last_sequence: records.clone().filter_map(CommandRecord::get_sequence).max().unwrap_or_default(),
+            executed_setpoints: std::array::from_fn(find_executed_setpoint),
+        }
+    }
+}
