@@ -1,13 +1,77 @@
-//! `gerrow check`.
+//! `gerrow check`, and what the subcommands that read a record share.
 
+use std::io::{ErrorKind, Write};
+use std::path::PathBuf;
 use std::process::ExitCode;
 use std::sync::Arc;
 
+use anyhow::{Context, ensure};
+use gerrow_checker::{check_record, format_summary, write_report};
 use gerrow_law::Law;
+use gerrow_record::Record;
 
 #[derive(clap::Args)]
-pub struct Arguments {}
+pub struct Arguments {
+    #[command(flatten)]
+    record: RecordArguments,
+    /// The hosts whose records were destroyed, by index. What only they recorded counts as unchecked
+    #[arg(long, value_name = "I,J,...", value_delimiter = ',')]
+    lost_hosts: Vec<u32>,
+}
 
-pub fn run_command(_arguments: Arguments, _law: &Arc<dyn Law>) -> anyhow::Result<ExitCode> {
-    anyhow::bail!("`gerrow check` is not implemented")
+#[derive(clap::Args)]
+pub struct RecordArguments {
+    /// The output or data directory of each host
+    #[arg(required = true, value_name = "DIR")]
+    directories: Vec<PathBuf>,
+}
+
+impl RecordArguments {
+    pub fn open_record(&self) -> anyhow::Result<Record> {
+        Record::open(&self.directories).context("cannot open the flight record")
+    }
+}
+
+pub fn run_command(arguments: Arguments, law: &Arc<dyn Law>) -> anyhow::Result<ExitCode> {
+    let record = arguments.record.open_record()?;
+    let (recorded, own) = (&record.get_manifest().law, law.get_description());
+    ensure!(
+        (&recorded.name, recorded.version) == (&own.name, own.version),
+        "the record is of law `{}` version {} and this binary has `{}` version {}; check it with the binary that flew \
+         it, or compare the laws with `replay`",
+        recorded.name,
+        recorded.version,
+        own.name,
+        own.version
+    );
+    let missing: Vec<u32> = record.iter_missing_hosts().filter(|host| !arguments.lost_hosts.contains(host)).collect();
+    ensure!(
+        missing.is_empty(),
+        "no DIR has the record of hosts {missing:?}; add their directories, or name them in --lost-hosts"
+    );
+    let report = check_record(&record, law)?;
+    write_report(&report, &arguments.record.directories[0])?;
+    print_text(&format_summary(&report))?;
+    Ok(ExitCode::from(u8::from(report.has_violations())))
+}
+
+pub fn validate_aircraft(record: &Record, aircraft: u32) -> anyhow::Result<()> {
+    let aircraft_count = record.get_manifest().aircraft_count;
+    ensure!(
+        aircraft < aircraft_count,
+        "--aircraft is {aircraft}; the record has {aircraft_count} aircraft, numbered from 0"
+    );
+    Ok(())
+}
+
+pub fn print_text(text: &str) -> anyhow::Result<()> {
+    ignore_closed_pipe(std::io::stdout().write_all(text.as_bytes()).map_err(Into::into))
+}
+
+/// A reader such as `head` closes its end when it has enough, which is not an error.
+pub fn ignore_closed_pipe(result: anyhow::Result<()>) -> anyhow::Result<()> {
+    result.or_else(|error| {
+        let mut io_errors = error.chain().filter_map(|cause| cause.downcast_ref::<std::io::Error>());
+        if io_errors.any(|cause| cause.kind() == ErrorKind::BrokenPipe) { Ok(()) } else { Err(error) }
+    })
 }

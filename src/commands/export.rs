@@ -1,13 +1,46 @@
 //! `gerrow export`.
 
+use std::fs::File;
+use std::io::{BufWriter, IsTerminal};
+use std::os::fd::AsFd;
 use std::process::ExitCode;
 use std::sync::Arc;
 
+use anyhow::ensure;
+use gerrow_checker::{export_jsonl, export_mcap};
 use gerrow_law::Law;
 
-#[derive(clap::Args)]
-pub struct Arguments {}
+use super::check::{RecordArguments, ignore_closed_pipe, validate_aircraft};
 
-pub fn run_command(_arguments: Arguments, _law: &Arc<dyn Law>) -> anyhow::Result<ExitCode> {
-    anyhow::bail!("`gerrow export` is not implemented")
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Format {
+    Jsonl,
+    Mcap,
+}
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    record: RecordArguments,
+    #[arg(long, value_enum, ignore_case = true, default_value = "jsonl")]
+    format: Format,
+    /// Export only this aircraft
+    #[arg(long, value_name = "N")]
+    aircraft: Option<u32>,
+}
+
+pub fn run_command(arguments: Arguments, _law: &Arc<dyn Law>) -> anyhow::Result<ExitCode> {
+    let record = arguments.record.open_record()?;
+    arguments.aircraft.map_or(Ok(()), |aircraft| validate_aircraft(&record, aircraft))?;
+    let aircraft = arguments.aircraft.map_or(0..record.get_manifest().aircraft_count, |only| only..only + 1);
+    // `Stdout` would search each batch for its last newline and split the write there.
+    let output = File::from(std::io::stdout().as_fd().try_clone_to_owned()?);
+    ignore_closed_pipe(match arguments.format {
+        Format::Jsonl => export_jsonl(&record, aircraft, output),
+        Format::Mcap => {
+            ensure!(!output.is_terminal(), "--format mcap writes binary data; redirect standard output to a file");
+            export_mcap(&record, aircraft, BufWriter::new(output))
+        }
+    })?;
+    Ok(ExitCode::SUCCESS)
 }

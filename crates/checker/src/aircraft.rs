@@ -181,6 +181,7 @@ impl AircraftChecker {
                 self.rejoins.mark_start(process, time_ns);
                 if process == Process::SURFACES {
                     self.frames.mark_restart();
+                    self.history.mark_restart();
                 }
             }
             Event::Gap { event_count } => {

@@ -9,6 +9,7 @@ use gerrow_law::Law;
 use gerrow_record::{Event, Record, RecordError};
 use rayon::prelude::*;
 
+use crate::html::format_html;
 use crate::{AircraftChecker, Report};
 
 pub fn check_record(record: &Record, law: &Arc<dyn Law>) -> Result<Report, RecordError> {
@@ -37,7 +38,9 @@ fn check_aircraft(record: &Record, law: &Arc<dyn Law>, aircraft: u32) -> Result<
 
 /// Writes `report.json` and `report.html` into `directory`.
 pub fn write_report(report: &Report, directory: &Path) -> anyhow::Result<()> {
-    let path = directory.join("report.json");
-    fs::write(&path, serde_json::to_string_pretty(report)? + "\n")
-        .with_context(|| format!("cannot write {}", path.display()))
+    let files = [("report.json", serde_json::to_string_pretty(report)? + "\n"), ("report.html", format_html(report))];
+    files.into_iter().try_for_each(|(name, text)| {
+        let path = directory.join(name);
+        fs::write(&path, text).with_context(|| format!("cannot write {}", path.display()))
+    })
 }

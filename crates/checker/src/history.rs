@@ -61,6 +61,11 @@ impl History {
         self.is_contiguous = false;
     }
 
+    /// A boot of `surfaces` that recovers no record continues from the genesis.
+    pub fn mark_restart(&mut self) {
+        self.push_record(create_genesis(self.law.as_ref()));
+    }
+
     pub fn judge_recovery(&mut self, context: &mut Context, recovered: Snapshot) {
         let Snapshot { frame, digest, .. } = recovered;
         let known = match digest {

@@ -80,6 +80,12 @@ pub enum MissCause {
     Other,
 }
 
+impl MissCause {
+    pub fn get_label(self) -> &'static str {
+        ["unavoidable", "host stall", "during a fault", "other"][self as usize]
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 pub struct MissedRun {
     pub frame: Frame,
@@ -236,11 +242,7 @@ impl Report {
         merge_maps(&mut self.notes, other.notes);
         merge_maps(&mut self.counters, other.counters);
         self.first_difference = self.first_difference.take().into_iter().chain(other.first_difference).min();
-        for (index, entry) in other.faults.iter().enumerate() {
-            let own = self.get_fault_entry(index);
-            own.injected += entry.injected;
-            own.skipped += entry.skipped;
-        }
+        other.faults.iter().enumerate().for_each(|(index, entry)| self.add_fault_entry(index, entry));
         for (index, second) in other.timeline {
             self.update_second(index, |own| {
                 merge_maps(&mut own.faults, second.faults);
@@ -249,7 +251,7 @@ impl Report {
         }
     }
 
-    /// Sets the figures that come from the hosts' manifests. Call it after the last merge.
+    /// Adds the figures that come from the hosts' manifests. Call it once all of their aircraft are merged.
     pub fn apply_manifests<'a>(&mut self, manifests: impl IntoIterator<Item = &'a Manifest>) {
         let frame_count = self.frames.total.max(1) as f64;
         for manifest in manifests {
@@ -257,7 +259,9 @@ impl Report {
             self.cpu_us_per_aircraft_frame.computers += manifest.cpu_computers_us as f64 / frame_count;
             self.cpu_us_per_aircraft_frame.total += manifest.cpu_total_us as f64 / frame_count;
             for (index, entry) in manifest.faults.iter().enumerate() {
-                self.get_fault_entry(index).description.clone_from(&entry.description);
+                self.add_fault_entry(index, entry);
+                self.totals.faults_injected += entry.injected;
+                self.totals.faults_skipped += entry.skipped;
             }
         }
     }
@@ -296,6 +300,15 @@ impl Report {
             verdict.violation_count += count;
             verdict.held = verdict.violation_count == 0;
         });
+    }
+
+    fn add_fault_entry(&mut self, index: usize, entry: &FaultEntry) {
+        let own = self.get_fault_entry(index);
+        own.injected += entry.injected;
+        own.skipped += entry.skipped;
+        if !entry.description.is_empty() {
+            own.description.clone_from(&entry.description);
+        }
     }
 
     fn get_fault_entry(&mut self, index: usize) -> &mut FaultEntry {

@@ -76,7 +76,7 @@ impl Command {
     fn judge_origin(&self, context: &mut Context, id: &CommandId, unrecorded: ProcessSet) {
         let is_signing_recorded = !unrecorded.has_any(Process::GATEWAY);
         let is_resubmitted = self.is_resubmitted_after_disk_loss(context, i64::MAX);
-        for (frame, _, order) in &self.applications {
+        for (frame, applied_ns, order) in &self.applications {
             let is_submitted = is_resubmitted || self.accepted.as_ref().is_none_or(|(accepted, _)| accepted == order);
             let is_signed = self.signatures.iter().any(|signature| signature.order == *order);
             if !is_submitted || !is_signed && is_signing_recorded {
@@ -84,7 +84,9 @@ impl Command {
                 context.add_violation(Promise::P1, *frame, detail);
             }
             let is_executed = self.executions.iter().any(|execution| execution.frame == *frame);
-            if !is_executed && !unrecorded.has_any(Process::SURFACES) {
+            // A kill can fall between the two events.
+            let killed = context.impairments.find_affected(&[Kind::Kill], *applied_ns..=*applied_ns);
+            if !is_executed && !(unrecorded | killed).has_any(Process::SURFACES) {
                 let detail = format!("the applied record contains command `{id}`, which did not execute in that frame");
                 context.add_violation(Promise::P2, *frame, detail);
             }
