@@ -69,33 +69,27 @@ impl Transducer for AirframeTransducer {
     }
 }
 
-/// A host's clocks, as functions of virtual time.
+/// A host's clocks, as functions of virtual time. They keep its rate, since the record has one time axis; a `clock`
+/// fault adds drift.
 pub(super) struct HostClock {
     monotonic_origin_ns: i64,
-    drift: f64,
     wall_error_ns: i64,
 }
 
 impl HostClock {
-    pub fn draw(max_wall_error_ns: i64, max_drift: f64, random: &mut Generator) -> Self {
+    pub fn draw(max_wall_error_ns: i64, random: &mut Generator) -> Self {
         Self {
             monotonic_origin_ns: random.random_range(0..MAX_UPTIME_NS),
-            drift: random.random_range(-max_drift..=max_drift),
             wall_error_ns: random.random_range(-max_wall_error_ns..=max_wall_error_ns),
         }
     }
 
     pub fn read_monotonic_ns(&self, now_ns: i64) -> i64 {
-        self.monotonic_origin_ns + now_ns + (now_ns as f64 * self.drift) as i64
+        self.monotonic_origin_ns + now_ns
     }
 
     pub fn read_wall_ns(&self, now_ns: i64) -> i64 {
         EPOCH_UNIX_NS + now_ns + self.wall_error_ns
-    }
-
-    /// Returns the virtual time that passes while the monotonic clock advances by `duration_ns`.
-    pub fn convert_duration_ns(&self, duration_ns: i64) -> i64 {
-        duration_ns.saturating_sub((duration_ns as f64 * self.drift) as i64)
     }
 }
 

@@ -76,10 +76,9 @@ impl<'a> World<'a> {
         let mut random = Generator::from_seed(blake3::hash(&secret).into());
         let mut draw_choice = |choices: &[i64]| *choices.choose(&mut random).expect("no list of choices is empty");
         let max_wall_error_ns = draw_choice(&[0, 50_000_000, 50_000_000, 5_000_000_000]);
-        let max_drift = draw_choice(&[0, 50]) as f64 * 1e-6;
         let max_start_ns = draw_choice(&[0, FRAME_NS, 50 * FRAME_NS]);
         let hosts = derive_key_rings(&secret, aircraft).map(|keys| {
-            let clock = HostClock::draw(max_wall_error_ns, max_drift, &mut random);
+            let clock = HostClock::draw(max_wall_error_ns, &mut random);
             Host::new(keys, clock, scenario.get_link_state(), random.random_range(0..=max_start_ns))
         });
         let airframe = create_airframe(simulation, aircraft).expect("Simulation::new has created an airframe");
@@ -234,7 +233,7 @@ impl<'a> World<'a> {
         let overflow_count =
             host.inbox.drain_datagrams(self.now_ns, |bytes| node.handle_datagram(host_ns, bytes, outbox));
         let wakeup = node.poll(host_ns, outbox);
-        let timeout_ns = host.clock.convert_duration_ns(wakeup.deadline_ns.saturating_sub(host_ns));
+        let timeout_ns = wakeup.deadline_ns.saturating_sub(host_ns);
         host.deadline_ns = timeout_ns.saturating_add(self.now_ns + self.random.random_range(TIMER_JITTER_NS));
         host.wakes_on_background = wakeup.on_background;
         let trigger = node.take_fired_trigger();
