@@ -1,0 +1,186 @@
+//! P2 and P3, and the clause of P5 about uplinks.
+
+use gerrow_checker::Promise::{P2, P3, P5};
+use gerrow_record::*;
+
+use crate::flight::*;
+
+const CONTROLLERS: [Process; 2] = Process::CONTROLLERS;
+
+fn create_report(id: &str, state: CommandState) -> Event {
+    Event::Reported { id: create_id(id), state, reason: "expired".to_owned() }
+}
+
+/// Adds a command that is submitted in frame 1700 and reported as `state` in 1750.
+fn create_failure(state: CommandState) -> Flight {
+    let mut flight = Flight::new();
+    flight.add_event(Process::CLIENT, 1700, 0, Event::Submitted { order: create_release("late"), position: 2 });
+    flight.add_event(Process::CLIENT, 1750, 0, create_report("late", state));
+    flight
+}
+
+#[test]
+fn p2_second_effect_is_counted_apart_only_after_every_disk_was_lost() {
+    let mut flight = Flight::new();
+    flight.add_command(&create_release("drop"), 1, 1900);
+    for process in [Process::GATEWAY, Process::CARGO, CONTROLLERS[0]] {
+        assert_eq!(flight.assert_violation(P2, "executed again").commands.counts.executed_twice, 1);
+        flight.add_fault("kill:empty", process, 1600..1610);
+    }
+    let counts = flight.assert_clean().commands.counts;
+    assert_eq!((counts.executed_twice, counts.resubmitted_after_disk_loss), (0, 1));
+}
+
+#[test]
+fn p2_controller_never_sends_what_it_saw_confirmed() {
+    for id in [None, Some(create_id("drop"))] {
+        let mut flight = Flight::new();
+        flight.add_event(CONTROLLERS[0], DROP_FRAME, 700, Event::Sent { frame: Frame(DROP_FRAME), id });
+        flight.assert_violation(P2, "confirmed");
+        flight.add_event(CONTROLLERS[0], DROP_FRAME, 650, Event::Started { pid: 2 });
+        flight.assert_clean();
+    }
+}
+
+#[test]
+fn p2_standby_sends_no_command_unless_disturbed() {
+    let mut flight = Flight::new();
+    let sent = Event::Sent { frame: Frame(DROP_FRAME), id: Some(create_id("drop")) };
+    flight.add_event(CONTROLLERS[1], DROP_FRAME, 320, sent);
+    flight.add_event(
+        CONTROLLERS[1],
+        DROP_FRAME,
+        319,
+        Event::Note { frame: Frame(DROP_FRAME), note: Note::StandbyDelivery },
+    );
+    flight.assert_violation(P2, "the standby controller:1");
+    flight.add_fault("pause", CONTROLLERS[0], DROP_FRAME..DROP_FRAME + 1);
+    assert_eq!(flight.assert_clean().failures.f2, 1);
+}
+
+#[test]
+fn p2_refused_and_lost_ids_never_execute() {
+    for state in [CommandState::Refused, CommandState::Lost] {
+        let mut flight = Flight::new();
+        flight.get_event(Process::CLIENT, DROP_FRAME, 900).event = create_report("drop", state);
+        flight.assert_violation(P2, "executed, and was reported");
+    }
+}
+
+#[test]
+fn p2_every_id_gets_an_outcome() {
+    let mut flight = Flight::new();
+    flight.get_event(Process::CLIENT, DROP_FRAME, 900).event = create_report("drop", CommandState::Unknown);
+    assert_eq!(flight.assert_clean().commands.counts.unknown, 1);
+    flight.remove_events(&[Process::CLIENT], DROP_FRAME..DROP_FRAME + 1);
+    flight.assert_violation(P2, "no reported outcome");
+}
+
+#[test]
+fn p2_nothing_is_lost_while_what_it_needs_is_up() {
+    for state in [CommandState::Refused, CommandState::Lost, CommandState::Unknown] {
+        let mut flight = create_failure(state);
+        for process in [Process::CHANNELS[0], CONTROLLERS[0], Process::FUEL] {
+            flight.add_fault("pause", process, 1690..1760);
+        }
+        flight.assert_violation(P2, "while all that it needed was up");
+    }
+    for processes in [&Process::CHANNELS[..2], &CONTROLLERS, &[Process::CARGO], &[Process::GATEWAY]] {
+        let mut flight = create_failure(CommandState::Lost);
+        processes.iter().for_each(|&process| flight.add_fault("pause", process, 1690..1760));
+        let report = flight.assert_clean();
+        assert_eq!((report.overruns.lost_or_refused, report.commands.lost_ids), (1, vec![create_id("late")]));
+    }
+}
+
+#[test]
+fn p2_loss_clause_needs_low_loss_fast_disks_and_recorded_faults() {
+    let edits: [fn(&mut Manifest); 4] = [
+        |manifest| manifest.conditions.ground_link.loss = 0.02,
+        |manifest| manifest.conditions.bus = LinkQuality { loss: 0.01, loss_burst_ms: 50.0, ..<_>::default() },
+        |manifest| manifest.conditions.max_fsync_ms = 20.0,
+        |manifest| manifest.kind = FlightKind::Up,
+    ];
+    for edit in edits {
+        let mut flight = create_failure(CommandState::Refused);
+        edit(&mut flight.manifest);
+        assert_eq!(flight.assert_clean().overruns.lost_or_refused, 1);
+    }
+}
+
+#[test]
+fn p2_actuator_executes_only_signed_commands() {
+    let mut flight = Flight::new();
+    flight.remove_events(&[Process::GATEWAY], DROP_FRAME - 1..DROP_FRAME);
+    flight.assert_violation(P2, "never signed");
+}
+
+#[test]
+fn restoring_command_needs_no_submission() {
+    let mut flight = Flight::new();
+    flight.remove_events(&[Process::CLIENT], 1000..1200);
+    assert_eq!(flight.assert_clean().commands.counts.restored_setpoints, 1);
+}
+
+#[test]
+fn p3_two_channels_bind_the_acknowledged_frame() {
+    let mut flight = Flight::new();
+    flight.get_event(Process::CLIENT, DROP_FRAME, 900).event =
+        Event::Acknowledged { id: create_id("drop"), frame: Frame(1) };
+    flight.assert_violation(P3, "acknowledged for frame 1 ");
+    let mut flight = Flight::new();
+    flight.events.retain(|event| !matches!(event.event, Event::Bound { .. }) || event.process == Process::CHANNELS[0]);
+    flight.assert_violation(P3, "1 channels bound it");
+}
+
+#[test]
+fn p3_acknowledgement_follows_the_execution() {
+    let mut flight = Flight::new();
+    flight.get_event(Process::CLIENT, DROP_FRAME, 900).time_ns -= 800_000;
+    flight.assert_violation(P3, "before it executed");
+}
+
+#[test]
+fn p3_execution_is_within_five_frames_and_before_the_expiry() {
+    let delay_execution = |frame_count| {
+        let (mut flight, bound_frame) = (Flight::new(), Frame(DROP_FRAME));
+        let executed = Event::Executed { id: create_id("drop"), frame: bound_frame + frame_count, bound_frame };
+        flight.get_event(Process::CARGO, DROP_FRAME, 410).event = executed;
+        flight
+    };
+    delay_execution(5).assert_clean();
+    delay_execution(6).assert_violation(P3, "outside 0 to 5 frames");
+    delay_execution(101).assert_violation(P3, "after its expiry");
+}
+
+#[test]
+fn p3_first_binding_bound_holds_under_its_conditions() {
+    let (mut flight, number) = (Flight::new(), DROP_FRAME - 6);
+    for channel in &Process::CHANNELS[..2] {
+        flight.assert_clean();
+        flight.add_event(*channel, number, 210, Event::Bound { id: create_id("drop"), frame: Frame(number) });
+    }
+    flight.assert_violation(P3, "6 frames after its first binding");
+    flight.add_fault("pause", Process::CARGO, number..DROP_FRAME);
+    let report = flight.assert_clean();
+    assert_eq!((report.overruns.first_binding, report.commands.counts.first_binding_to_execution_frames_max), (1, 6));
+}
+
+#[test]
+fn p3_order_holds_across_actuators() {
+    let mut flight = Flight::new();
+    flight.add_command(&Order { action: CommandAction::CutFuelValve, ..create_release("cut") }, 2, DROP_FRAME - 10);
+    flight.assert_violation(P3, "`cut` executed before `drop`");
+    flight.add_fault("clock:step", Process::CARGO, DROP_FRAME - 20..DROP_FRAME + 20);
+    flight.assert_clean();
+}
+
+#[test]
+fn p5_gateway_signs_nothing_for_one_healthy_channel() {
+    let mut flight = Flight::with_missed(1600..1900, false);
+    Process::CHANNELS[..2].iter().for_each(|&channel| flight.add_fault("pause", channel, 1600..1900));
+    flight.assert_clean();
+    let signed = Event::Signed { order: create_release("blind"), sequence: Sequence(9), expiry: Frame(1900) };
+    flight.add_event(Process::GATEWAY, 1850, 0, signed);
+    flight.assert_violation(P5, "while two channels were stopped");
+}

@@ -1,0 +1,140 @@
+//! Checking, exporting and explaining a record on disk.
+
+use gerrow_checker::*;
+use gerrow_law::create_reference_law;
+use gerrow_record::*;
+use serde_json::{Value, json};
+use tempfile::{TempDir, tempdir};
+
+use crate::flight::*;
+
+/// Writes `flight` as the records of `host_count` hosts, whose clocks are an hour apart.
+fn write_flight(flight: &Flight, host_count: u32) -> Vec<TempDir> {
+    let placement = vec![std::array::from_fn(|index| index as u32 % host_count)];
+    let write_host = |host_index| {
+        let (directory, skew_ns) = (tempdir().unwrap(), i64::from(host_index) * 3_600_000_000_000);
+        let mut manifest = Manifest { host_index, host_count, placement: placement.clone(), ..flight.manifest.clone() };
+        let mut writer = RecordWriter::open(directory.path(), 1, DEFAULT_MAX_RECORD_BYTES).unwrap();
+        let events = flight.sort_events().into_iter().filter(|event| manifest.get_host(0, event.process) == host_index);
+        for (index, event) in events.enumerate() {
+            let time_ns = event.time_ns + skew_ns;
+            writer.append_event(0, &TimedEvent { time_ns, ..event });
+            if index % 10 == 9 {
+                writer.write_blocks(time_ns);
+            }
+        }
+        manifest.dropped_block_count = Some(writer.finish(get_time_ns(FRAMES.end, 0) + skew_ns));
+        manifest.write_file(directory.path()).unwrap();
+        directory
+    };
+    (0..host_count).map(write_host).collect()
+}
+
+fn check_directories(directories: &[TempDir]) -> Report {
+    check_record(&Record::open(directories).unwrap(), &create_reference_law()).unwrap()
+}
+
+#[test]
+fn hosts_with_unrelated_clocks_give_the_report_of_one() {
+    let mut flight = Flight::with_missed(1200..1210, true);
+    for violation_count in [0, 1] {
+        let (expected, report) = (flight.check_events(), check_directories(&write_flight(&flight, 5)));
+        assert_eq!(report.violations.len(), violation_count);
+        assert_eq!((report.violations, report.frames), (expected.violations, expected.frames));
+        assert_eq!(report.commands.counts, expected.commands.counts);
+        flight.remove_events(&Process::CHANNELS[..2], 1300..1301);
+    }
+}
+
+#[test]
+fn lost_host_causes_no_violation_and_unchecks_only_its_actuator() {
+    for (lost_host, unchecked_count) in [(0, 0), (1, 0), (3, 1000), (4, 0)] {
+        let mut directories = write_flight(&Flight::new(), 5);
+        directories.remove(lost_host);
+        let report = check_directories(&directories);
+        assert_eq!((report.violations, report.frames.unchecked), (vec![], unchecked_count), "host {lost_host}");
+    }
+}
+
+#[test]
+fn record_of_up_needs_no_window() {
+    let mut flight = Flight::with_missed(1200..1300, false);
+    flight.manifest.kind = FlightKind::Up;
+    flight.remove_events(&[Process::RUNNER], 0..FRAMES.end);
+    let report = check_directories(&write_flight(&flight, 1));
+    assert_eq!((report.violations, report.frames.total, report.frames.missed), (vec![], 1000, 100));
+}
+
+#[test]
+fn export_has_the_public_fields_and_one_line_for_each_missed_frame() {
+    let mut flight = Flight::new();
+    flight.add_event(Process::SURFACES, 2003, 0, Event::Missed { frame: Frame(2000), count: 3 });
+    let reported = Event::Reported { id: create_id("\"x\n"), state: CommandState::Lost, reason: "closed".to_owned() };
+    flight.add_event(Process::CLIENT, 2004, 0, reported);
+    let (directories, mut jsonl, mut mcap) = (write_flight(&flight, 1), Vec::new(), Vec::new());
+    let record = Record::open(&directories).unwrap();
+    export_jsonl(&record, 0..1, &mut jsonl).unwrap();
+    let lines: Vec<Value> = str::from_utf8(&jsonl).unwrap().lines().map(|line| line.parse().unwrap()).collect();
+    let list_field = |name: &str, field: &str| {
+        lines.iter().filter(|line| line["event"] == name).map(|line| line[field].clone()).collect::<Value>()
+    };
+    assert_eq!(lines.len(), flight.events.len() + 2);
+    assert_eq!(list_field("missed", "frame"), json!([2000, 2001, 2002]));
+    assert_eq!(list_field("lost", "id"), json!(["\"x\n"]));
+    assert_eq!(list_field("applied", "digest")[0], create_digest(FRAMES.start).to_string());
+    let submitted = json!({"event": "submitted", "aircraft": 0, "process": "client", "host": 0,
+        "time_ns": get_time_ns(CLIMB_FRAME - 1, 0), "id": "climb", "action": "set-altitude", "value": 4000.0, "order": 0});
+    assert!(lines.contains(&submitted));
+    assert_eq!(lines.iter().filter(|line| line["event"] == "sent" && line.get("id").is_some()).count(), 1);
+
+    export_mcap(&record, 0..1, &mut mcap).unwrap();
+    let messages = mcap::MessageStream::new(&mcap).unwrap();
+    let objects: Vec<Value> = messages.map(|message| serde_json::from_slice(&message.unwrap().data).unwrap()).collect();
+    assert_eq!(objects, lines);
+}
+
+#[test]
+fn explain_tells_a_commands_story_with_the_faults_that_it_met() {
+    let mut flight = Flight::new();
+    flight.add_fault("kill", Process::CONTROLLERS[1], 1400..1600);
+    flight.add_fault("pause", Process::CHANNELS[0], 1300..1302);
+    let directories = write_flight(&flight, 1);
+    let record = Record::open(&directories).unwrap();
+    let text = explain_command(&record, &create_id("drop")).unwrap();
+    assert!(text.contains("executed by actuator:cargo in frame 1500; acknowledged"), "{text}");
+    assert!(text.contains("kind=kill") && !text.contains("kind=pause"), "{text}");
+    assert!(explain_command(&record, &create_id("other")).is_err());
+    assert!(explain_frame(&record, 0, Frame(5)).unwrap_err().to_string().contains("1000 to 1999"));
+}
+
+#[test]
+fn explain_names_the_field_for_which_a_channel_was_excluded() {
+    let (mut flight, subject) = (Flight::new(), Process::CHANNELS[1]);
+    let Event::Vote { digest, output, .. } = &mut flight.get_event(subject, 1200, 200).event else { panic!() };
+    (*digest, output[0]) = (create_digest(1), 0.75);
+    flight.add_event(Process::CONTROLLERS[0], 1200, 350, Event::Excluded { frame: Frame(1200), subject });
+    let directories = write_flight(&flight, 1);
+    let text = explain_frame(&Record::open(&directories).unwrap(), 0, Frame(1230)).unwrap();
+    let field = &flight.manifest.law.output_fields[0].name;
+    assert!(
+        text.contains("excluded channel:1 in frame 1200") && text.contains(&format!("`{field}` was 0.75")),
+        "{text}"
+    );
+}
+
+#[test]
+fn reports_merge_in_any_order_and_show_ids_as_text() {
+    let mut flight = Flight::with_missed(1200..1203, false);
+    flight.add_event(Process::CLIENT, 1700, 0, Event::Submitted { order: create_release("<b>\x1b"), position: 2 });
+    let (first, second) = (flight.check_events(), Flight::with_missed(1300..1310, false).check_events());
+    let (mut forward, mut backward) = (first.clone(), second.clone());
+    forward.merge_report(second);
+    backward.merge_report(first);
+    assert_eq!(json!(forward), json!(backward));
+    assert_eq!((forward.frames.missed, forward.frames.longest_missed_run), (13, 10));
+    let directory = tempdir().unwrap();
+    write_report(&forward, directory.path()).unwrap();
+    let html = std::fs::read_to_string(directory.path().join("report.html")).unwrap();
+    assert!(html.contains("&lt;b&gt;") && !html.contains("<b>"));
+    assert!(!format_summary(&forward).contains('\x1b'));
+}

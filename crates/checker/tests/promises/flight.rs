@@ -1,0 +1,197 @@
+//! A hand-made flight of one aircraft, on a host whose clock equals frame time.
+
+use std::ops::Range;
+
+use gerrow_checker::{AircraftChecker, Promise, Report};
+use gerrow_law::{Values, create_reference_law};
+use gerrow_record::*;
+
+/// The frames of the flight. The window covers all of them.
+pub const FRAMES: Range<u64> = 1000..2000;
+/// The frame to which the setpoint command `climb` is bound.
+pub const CLIMB_FRAME: u64 = 1100;
+/// The frame to which the non-repeatable command `drop` is bound.
+pub const DROP_FRAME: u64 = 1500;
+pub const CHECKPOINT_FRAME: u64 = 1800;
+
+pub struct Flight {
+    pub manifest: Manifest,
+    pub events: Vec<TimedEvent>,
+}
+
+pub fn get_time_ns(frame: u64, offset_us: i64) -> i64 {
+    frame as i64 * FRAME_NS + offset_us * 1000
+}
+
+pub fn create_id(text: &str) -> CommandId {
+    text.parse().unwrap()
+}
+
+pub fn create_digest(frame: u64) -> Digest {
+    Digest(u128::from(frame).to_le_bytes())
+}
+
+pub fn create_release(id: &str) -> Order {
+    Order { id: create_id(id), action: CommandAction::ReleaseCargo, value: None }
+}
+
+impl Flight {
+    pub fn new() -> Self {
+        Self::with_missed(0..0, false)
+    }
+
+    /// Misses `missed`. With `reset`, the next record resets the law.
+    pub fn with_missed(missed: Range<u64>, reset: bool) -> Self {
+        let law = create_reference_law();
+        let description = law.get_description();
+        let mut flight = Self { manifest: Manifest::new(FlightKind::Run, description.clone(), 1), events: Vec::new() };
+        for process in Process::iter_onboard().chain([Process::GATEWAY]) {
+            flight.add_event(process, 900, 0, Event::Started { pid: 1 });
+            flight.add_event(process, 900, 1, Event::Clock { frame_time_ns: get_time_ns(900, 1) });
+        }
+        let window = Event::Window { first_frame: Frame(FRAMES.start), frame_count: FRAMES.end - FRAMES.start };
+        flight.add_event(Process::RUNNER, 999, 0, window);
+        let climb = Order { id: create_id("climb"), action: CommandAction::SetAltitude, value: Some(4000.0) };
+        let (mut output, mut setpoints) = (description.safe_output.clone(), description.initial_setpoints);
+        let (mut state, mut parent) = (law.initialize_state(&output, &setpoints).unwrap(), Digest::GENESIS);
+        for number in FRAMES {
+            let (frame, digest) = (Frame(number), create_digest(number));
+            if missed.contains(&number) {
+                flight.add_event(Process::SURFACES, number + 1, 0, Event::Missed { frame, count: 1 });
+                if number == missed.start + 4 {
+                    let entry = Event::SafeState { frame: frame + 1, entered: true };
+                    flight.add_event(Process::SURFACES, number + 1, 1, entry);
+                }
+                continue;
+            }
+            let samples = [0, 1, 2].map(|index| {
+                let share = 0.3 + (number % 17 + index) as f32 * 1e-4;
+                let fields = description.sensor_fields.iter();
+                let values: Values = fields.map(|field| field.min + (field.max - field.min) * share).collect();
+                flight.add_event(
+                    Process::SENSORS[index as usize],
+                    number,
+                    50,
+                    Event::Sample { frame, values: values.clone() },
+                );
+                Some(values)
+            });
+            let command = (number == CLIMB_FRAME).then(|| climb.clone());
+            let inputs = Inputs { samples, command, reset: reset && number == missed.end };
+            if inputs.reset {
+                state = law.initialize_state(&output, &setpoints).unwrap();
+            }
+            inputs.command.iter().for_each(|order| order.apply_to(&mut setpoints));
+            let step = law.compute_step(&state.clone(), &inputs.samples, &setpoints, &mut state).unwrap();
+            output = step.output;
+            for channel in Process::CHANNELS {
+                let vote =
+                    Event::Vote { frame, round: 0, digest, parent, inputs: inputs.clone(), output: output.clone() };
+                flight.add_event(channel, number, 200, vote);
+                if number == CHECKPOINT_FRAME {
+                    let (output, state) = (output.clone(), state.clone());
+                    flight.add_event(
+                        channel,
+                        number,
+                        201,
+                        Event::Checkpoint { frame, digest, output, setpoints, state },
+                    );
+                }
+            }
+            flight.add_event(Process::CONTROLLERS[0], number, 300, Event::Sent { frame, id: None });
+            let (output, sensor_flags) = (output.clone(), step.sensor_flags);
+            let applied = Event::Applied { frame, digest, parent, output, controller: 0, offset_us: 400, sensor_flags };
+            flight.add_event(Process::SURFACES, number, 400, applied);
+            flight.add_event(Process::CONTROLLERS[0], number, 500, Event::Confirmed { frame, id: None });
+            parent = digest;
+        }
+        flight.add_command(&climb, 0, CLIMB_FRAME);
+        flight.add_command(&create_release("drop"), 1, DROP_FRAME);
+        flight
+    }
+
+    pub fn add_event(&mut self, process: Process, frame: u64, offset_us: i64, event: Event) {
+        self.events.push(TimedEvent { process, time_ns: get_time_ns(frame, offset_us), event });
+    }
+
+    /// Adds the whole life of a command that is bound to `number` and executes in it.
+    pub fn add_command(&mut self, order: &Order, position: u64, number: u64) {
+        let (id, frame) = (order.id.clone(), Frame(number));
+        self.add_event(Process::CLIENT, number - 1, 0, Event::Submitted { order: order.clone(), position });
+        let signed = Event::Signed { order: order.clone(), sequence: Sequence(number), expiry: frame + 100 };
+        self.add_event(Process::GATEWAY, number - 1, 100, signed);
+        for channel in Process::CHANNELS {
+            self.add_event(channel, number, 210, Event::Bound { id: id.clone(), frame });
+        }
+        if order.value.is_none() {
+            self.add_event(Process::CONTROLLERS[0], number, 310, Event::Sent { frame, id: Some(id.clone()) });
+            self.add_event(Process::CONTROLLERS[0], number, 600, Event::Confirmed { frame, id: Some(id.clone()) });
+        }
+        let executed = Event::Executed { id: id.clone(), frame, bound_frame: frame };
+        self.add_event(order.action.get_actuator(), number, 410, executed);
+        self.add_event(Process::CLIENT, number, 900, Event::Acknowledged { id, frame });
+    }
+
+    /// `kind` may name a mode, as in `kill:empty`.
+    pub fn add_fault(&mut self, kind: &str, target: Process, frames: Range<u64>) {
+        let (kind, mode) = kind.split_once(':').map_or((kind, None), |(kind, mode)| (kind, Some(mode.to_owned())));
+        for (phase, frame) in [(FaultPhase::Start, frames.start), (FaultPhase::End, frames.end)] {
+            let (kind, mode, peers) = (kind.to_owned(), mode.clone(), Vec::new());
+            let fault = FaultEvent {
+                kind,
+                mode,
+                target,
+                phase,
+                entry: 0,
+                frame: Frame(frame),
+                trigger_point: None,
+                peers,
+                one_way: false,
+            };
+            self.add_event(Process::RUNNER, frame, 10, Event::Fault(Box::new(fault)));
+        }
+    }
+
+    /// Removes the events that `processes` recorded in `frames`.
+    pub fn remove_events(&mut self, processes: &[Process], frames: Range<u64>) {
+        let times_ns = get_time_ns(frames.start, 0)..get_time_ns(frames.end, 0);
+        self.events.retain(|event| !(processes.contains(&event.process) && times_ns.contains(&event.time_ns)));
+    }
+
+    /// Returns the event that `process` recorded at `offset_us` in `frame`.
+    pub fn get_event(&mut self, process: Process, frame: u64, offset_us: i64) -> &mut TimedEvent {
+        let key = (process, get_time_ns(frame, offset_us));
+        self.events.iter_mut().find(|event| (event.process, event.time_ns) == key).unwrap()
+    }
+
+    pub fn sort_events(&self) -> Vec<TimedEvent> {
+        let mut events = self.events.clone();
+        events.sort_by_key(|event| event.time_ns);
+        events
+    }
+
+    pub fn check_events(&self) -> Report {
+        let mut checker = AircraftChecker::new(0, create_reference_law(), &self.manifest);
+        self.sort_events().into_iter().for_each(|event| checker.observe_event(event));
+        checker.finish()
+    }
+
+    #[track_caller]
+    pub fn assert_clean(&self) -> Report {
+        let report = self.check_events();
+        assert_eq!(report.violations, []);
+        report
+    }
+
+    #[track_caller]
+    pub fn assert_violation(&self, promise: Promise, detail: &str) -> Report {
+        let report = self.check_events();
+        let has_match = report.violations.iter().any(|found| found.promise == promise && found.detail.contains(detail));
+        assert!(
+            has_match && !report.verdicts[&promise].held,
+            "expected {promise} `{detail}` in {:#?}",
+            report.violations
+        );
+        report
+    }
+}

@@ -1,0 +1,241 @@
+//! P1, P4 and P5.
+
+use gerrow_checker::Promise::{P1, P4, P5, Record};
+use gerrow_law::create_reference_law;
+use gerrow_record::*;
+
+use crate::flight::*;
+
+const CHANNELS: [Process; 3] = Process::CHANNELS;
+const SURFACES: Process = Process::SURFACES;
+
+fn edit_applied(flight: &mut Flight, frame: u64, edit: impl FnOnce(&mut Digest, &mut [f32], &mut u32)) {
+    let Event::Applied { parent, output, offset_us, .. } = &mut flight.get_event(SURFACES, frame, 400).event else {
+        panic!()
+    };
+    edit(parent, output, offset_us);
+}
+
+fn edit_votes(flight: &mut Flight, frame: u64, edit: impl Fn(&mut Digest, &mut Inputs, &mut [f32])) {
+    for channel in CHANNELS {
+        let Event::Vote { parent, inputs, output, .. } = &mut flight.get_event(channel, frame, 200).event else {
+            panic!()
+        };
+        edit(parent, inputs, output);
+    }
+}
+
+fn add_gap(flight: &mut Flight, process: Process, cause: GapCause, frames: std::ops::Range<u64>) {
+    flight.remove_events(&[process], frames.clone());
+    flight.add_event(process, frames.start, 0, Event::Unrecorded { cause, phase: FaultPhase::Start });
+    flight.add_event(process, frames.end, 0, Event::Unrecorded { cause, phase: FaultPhase::End });
+}
+
+/// Kills `channel:2` in frame 1200 and restarts it in 1210. Its first vote is in `first_vote`.
+fn create_restart(first_vote: u64) -> Flight {
+    let mut flight = Flight::new();
+    flight.remove_events(&[CHANNELS[2]], 1200..first_vote);
+    flight.add_fault("kill:empty", CHANNELS[2], 1200..1210);
+    flight.add_event(CHANNELS[2], 1210, 20, Event::Started { pid: 2 });
+    flight
+}
+
+#[test]
+fn clean_flight_passes_with_its_counts() {
+    let report = Flight::new().assert_clean();
+    assert_eq!((report.frames.total, report.frames.applied, report.frames.not_recomputed), (1000, 1000, 0));
+    assert_eq!(report.frame_latency_us.get_quantile(0.5), 400);
+    let counts = report.commands.counts;
+    assert_eq!((counts.submitted, counts.acknowledged, counts.executed), (2, 2, 2));
+    assert_eq!(report.uplink_latency_us.get_max(), 20_900);
+}
+
+#[test]
+fn p1_needs_two_distinct_voters() {
+    let mut flight = Flight::new();
+    flight.remove_events(&CHANNELS[..1], 1200..1201);
+    flight.assert_clean();
+    flight.get_event(CHANNELS[1], 1200, 200).process = CHANNELS[2];
+    flight.assert_violation(P1, "votes of 1 healthy");
+}
+
+#[test]
+fn p1_byzantine_channel_is_a_possible_voter_but_never_the_only_one() {
+    let mut flight = Flight::new();
+    flight.add_fault("byzantine", CHANNELS[0], 1190..1210);
+    flight.remove_events(&CHANNELS[..2], 1200..1201);
+    flight.assert_clean();
+    flight.get_event(CHANNELS[2], 1200, 200).process = CHANNELS[0];
+    flight.assert_violation(P1, "votes of 0 healthy");
+}
+
+#[test]
+fn p1_output_must_be_the_voted_one_and_the_recomputed_one() {
+    let mut flight = Flight::new();
+    edit_applied(&mut flight, 1200, |_, output, _| output[1] += 0.001);
+    flight.assert_violation(P1, "with another parent, input or output");
+    edit_votes(&mut flight, 1200, |_, _, output| output[1] += 0.001);
+    let field = format!("field `{}`", flight.manifest.law.output_fields[1].name);
+    assert_eq!(flight.assert_violation(P1, &field).first_difference.unwrap().frame, Frame(1200));
+}
+
+#[test]
+fn p1_inputs_must_come_from_the_sensors_and_the_gateway() {
+    let mut flight = Flight::new();
+    flight.remove_events(&Process::SENSORS[1..2], 1200..1201);
+    flight.assert_violation(P1, "sensor:1 never sent");
+    flight.remove_events(&[Process::GATEWAY], FRAMES);
+    flight.assert_violation(P1, "not submitted and signed");
+}
+
+#[test]
+fn p1_history_must_not_fork() {
+    let mut flight = Flight::new();
+    edit_applied(&mut flight, 1200, |parent, _, _| *parent = create_digest(1198));
+    edit_votes(&mut flight, 1200, |parent, _, _| *parent = create_digest(1198));
+    flight.assert_violation(P1, "the last applied is");
+}
+
+#[test]
+fn p1_reset_is_recomputed_and_needs_the_safe_state() {
+    assert_eq!(Flight::with_missed(1200..1210, true).assert_clean().frames.not_recomputed, 0);
+    Flight::with_missed(1200..1202, true).assert_violation(P1, "outside the safe state");
+}
+
+#[test]
+fn p1_restarted_surfaces_recovers_only_what_it_applied() {
+    let mut flight = Flight::with_missed(1050..1053, false);
+    let Event::Applied { output, .. } = flight.get_event(SURFACES, 1049, 400).event.clone() else { panic!() };
+    let setpoints = create_reference_law().get_description().initial_setpoints;
+    let create_recovery = |digest| Event::Recovered { frame: Frame(1049), digest, output: output.clone(), setpoints };
+    flight.add_event(SURFACES, 1051, 5, Event::Started { pid: 2 });
+    flight.add_event(SURFACES, 1052, 5, create_recovery(create_digest(1049)));
+    assert_eq!(flight.assert_clean().frames.not_recomputed, 0);
+    flight.get_event(SURFACES, 1052, 5).event = create_recovery(create_digest(7));
+    flight.assert_violation(P1, "never applied");
+}
+
+#[test]
+fn p4_frame_has_exactly_one_outcome() {
+    let mut flight = Flight::new();
+    flight.add_event(SURFACES, 1201, 0, Event::Missed { frame: Frame(1200), count: 1 });
+    flight.assert_violation(P4, "marked missed when frame 1200");
+    for frames in [1200..1201, 1000..1003, 1990..2000] {
+        let mut flight = Flight::new();
+        flight.remove_events(&[SURFACES], frames);
+        flight.assert_violation(P4, "neither applied nor marked missed");
+    }
+}
+
+#[test]
+fn p4_order_across_a_restart_is_excused_only_by_a_clock_fault() {
+    let mut flight = Flight::new();
+    flight.add_event(SURFACES, 1999, 500, Event::Started { pid: 2 });
+    flight.add_event(SURFACES, 2000, 0, Event::Missed { frame: Frame(1998), count: 2 });
+    flight.assert_violation(P4, "already had its outcome");
+    flight.add_fault("clock:step", SURFACES, 1990..2010);
+    flight.assert_clean();
+    flight.remove_events(&[SURFACES], 1999..2000);
+    flight.assert_violation(P4, "already had its outcome");
+}
+
+#[test]
+fn p4_late_output_is_caught_by_its_offset_and_by_the_host_clock() {
+    let mut flight = Flight::new();
+    edit_applied(&mut flight, 1200, |_, _, offset_us| *offset_us = 20_000);
+    flight.assert_violation(P4, "offset_us 20000");
+    let mut flight = Flight::new();
+    flight.get_event(SURFACES, 1999, 400).time_ns += 3 * FRAME_NS;
+    flight.assert_violation(P4, "applied an output 40400 us after the deadline");
+    flight.assert_violation(P4, "against the host's clock");
+}
+
+#[test]
+fn p4_healthy_controller_starts_no_late_send() {
+    let mut flight = Flight::new();
+    flight.add_event(Process::CONTROLLERS[1], 1201, 2000, Event::Sent { frame: Frame(1200), id: None });
+    flight.assert_violation(P4, "started a send 2000 us after the deadline");
+    flight.add_fault("byzantine:late", Process::CONTROLLERS[1], 1190..1210);
+    flight.assert_clean();
+}
+
+#[test]
+fn p4_no_sample_precedes_its_frame() {
+    let mut flight = Flight::new();
+    flight.get_event(Process::SENSORS[0], 1200, 50).time_ns -= 10_000_000;
+    flight.assert_violation(P4, "before the frame began, by its own clock");
+    flight.assert_violation(P4, "before the frame began at the actuator");
+    flight.add_fault("clock:step", Process::SENSORS[0], 1190..1210);
+    flight.assert_clean();
+}
+
+#[test]
+fn p5_rejoin_bound_is_50_frames_under_its_conditions() {
+    assert_eq!(create_restart(1259).assert_clean().rejoin_frames.get_max(), 50);
+    let mut flight = create_restart(1260);
+    flight.assert_violation(P5, "did not rejoin within 50");
+    flight.manifest.conditions.bus.loss = 0.05;
+    assert_eq!(flight.assert_clean().overruns.rejoin, 1);
+}
+
+#[test]
+fn p5_never_rejoining_is_a_violation_at_any_loss() {
+    let mut flight = create_restart(FRAMES.end);
+    flight.manifest.conditions.bus.loss = 0.05;
+    flight.assert_violation(P5, "never rejoined");
+}
+
+#[test]
+fn p5_safe_state_follows_exactly_five_missed_frames() {
+    let frames = Flight::with_missed(1200..1212, false).assert_clean().frames;
+    assert_eq!((frames.missed, frames.longest_missed_run, frames.safe_state), (12, 12, 7));
+    for (frame, detail) in [(1204, "after 4 missed"), (1206, "after 6 missed")] {
+        let mut flight = Flight::with_missed(1200..1212, false);
+        flight.get_event(SURFACES, 1205, 1).event = Event::SafeState { frame: Frame(frame), entered: true };
+        flight.assert_violation(P5, detail);
+        flight.events.retain(|event| !matches!(event.event, Event::SafeState { .. }));
+        flight.assert_violation(P5, "without entering the safe state");
+    }
+}
+
+#[test]
+fn missed_frames_get_their_causes() {
+    let mut flight = Flight::with_missed(1200..1220, false);
+    flight.add_fault("pause", CHANNELS[0], 1202..1210);
+    flight.add_fault("pause", CHANNELS[1], 1204..1206);
+    flight.add_event(Process::PROBE, 1216, 9000, Event::Stall { duration_us: 5000 });
+    let frames = flight.assert_clean().frames;
+    let causes = (frames.missed_unavoidable, frames.missed_host_stall, frames.missed_during_fault, frames.missed_other);
+    assert_eq!(causes, (3, 1, 9, 7));
+}
+
+#[test]
+fn exclusion_of_a_channel_with_no_byzantine_fault_is_counted() {
+    let mut flight = Flight::new();
+    flight.add_fault("byzantine", CHANNELS[0], 1190..1210);
+    for subject in [CHANNELS[0], CHANNELS[1]] {
+        flight.add_event(Process::CONTROLLERS[0], 1200, 350, Event::Excluded { frame: Frame(1200), subject });
+    }
+    let totals = flight.assert_clean().totals;
+    assert_eq!((totals.exclusions, totals.healthy_channels_excluded), (2, 1));
+}
+
+#[test]
+fn empty_record_and_unexplained_gaps_fail() {
+    Flight { events: Vec::new(), ..Flight::new() }.assert_violation(Record, "no applied frame");
+    let mut flight = Flight::new();
+    flight.add_event(CHANNELS[0], 1200, 0, Event::Gap { event_count: 3 });
+    flight.assert_violation(Record, "dropped 3 events");
+    add_gap(&mut flight, SURFACES, GapCause::Damaged, 1200..1300);
+    flight.assert_violation(Record, "corrupt or missing");
+}
+
+#[test]
+fn explained_gap_is_unchecked_and_recomputation_resumes_at_two_checkpoints() {
+    let mut flight = Flight::new();
+    add_gap(&mut flight, SURFACES, GapCause::HostDown, 1200..1300);
+    let frames = flight.assert_clean().frames;
+    assert_eq!((frames.total, frames.unchecked, frames.not_recomputed), (1000, 100, CHECKPOINT_FRAME + 1 - 1300));
+    flight.events.retain(|event| !matches!(event.event, Event::Checkpoint { .. }) || event.process == CHANNELS[0]);
+    assert_eq!(flight.assert_clean().frames.not_recomputed, 700);
+}

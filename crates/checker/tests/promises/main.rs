@@ -1,0 +1,6 @@
+//! Each test edits a clean, hand-made flight so that it breaks one clause, or so that a stated condition excuses it.
+
+mod commands;
+mod files;
+mod flight;
+mod frames;

@@ -1,0 +1,169 @@
+//! The record's files return what was written, and name the cause of everything that is absent.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use gerrow_record::*;
+use proptest::prelude::*;
+use tempfile::{TempDir, tempdir};
+
+const BLOCK_NS: i64 = 10 * FRAME_NS;
+
+fn create_manifest() -> Manifest {
+    Manifest::new(FlightKind::Run, gerrow_law::create_reference_law().get_description().clone(), 1)
+}
+
+fn create_sample(frame: u64, time_ns: i64) -> TimedEvent {
+    let values = (0..8).map(|field| ((frame * 8 + field) as f32).sqrt()).collect();
+    TimedEvent { process: Process::SENSORS[0], time_ns, event: Event::Sample { frame: Frame(frame), values } }
+}
+
+/// Writes ten frames a block, on a host clock that reads 0 in frame `origin`.
+fn write_samples(writer: &mut RecordWriter, blocks: std::ops::Range<u64>, origin: u64) {
+    for frame in blocks.start * 10..blocks.end * 10 {
+        let time_ns = (frame - origin) as i64 * FRAME_NS;
+        writer.append_event(0, &create_sample(frame, time_ns));
+        if frame % 10 == 9 {
+            writer.write_blocks(time_ns + 1);
+        }
+    }
+}
+
+fn finish_record(directory: &Path, writer: RecordWriter) {
+    let dropped_block_count = Some(writer.finish(1000 * BLOCK_NS));
+    Manifest { dropped_block_count, ..create_manifest() }.write_file(directory).unwrap();
+}
+
+fn create_record(block_count: u64, max_bytes: u64) -> TempDir {
+    let directory = tempdir().unwrap();
+    let mut writer = RecordWriter::open(directory.path(), 1, max_bytes).unwrap();
+    write_samples(&mut writer, 0..block_count, 0);
+    finish_record(directory.path(), writer);
+    directory
+}
+
+fn read_events(directories: &[&Path]) -> Vec<RecordedEvent> {
+    Record::open(directories).unwrap().read_aircraft(0).unwrap().map(Result::unwrap).collect()
+}
+
+/// Returns the frames of the samples, and the cause of each of the sensor's gaps.
+fn read_samples(directory: &Path) -> (Vec<u64>, Vec<GapCause>) {
+    let (mut frames, mut causes) = (Vec::new(), Vec::new());
+    for event in read_events(&[directory]).into_iter().filter(|event| event.timed.process == Process::SENSORS[0]) {
+        match event.timed.event {
+            Event::Sample { frame, .. } => frames.push(frame.0),
+            Event::Unrecorded { cause, phase: FaultPhase::Start } => causes.push(cause),
+            _ => {}
+        }
+    }
+    (frames, causes)
+}
+
+fn list_segments(directory: &Path) -> Vec<PathBuf> {
+    let entries = fs::read_dir(directory.join("record/aircraft-0")).unwrap();
+    let mut paths: Vec<_> = entries.map(|entry| entry.unwrap().path()).collect();
+    paths.sort();
+    paths
+}
+
+#[test]
+fn whole_record_has_every_event_and_no_gap() {
+    assert_eq!(read_samples(create_record(20, 1 << 30).path()), ((0..200).collect(), vec![]));
+}
+
+#[test]
+fn cause_drained_after_its_effect_is_read_before_it() {
+    let directory = tempdir().unwrap();
+    let mut writer = RecordWriter::open(directory.path(), 1, 1 << 30).unwrap();
+    let effect = TimedEvent { process: Process::SURFACES, time_ns: 102, event: Event::Started { pid: 1 } };
+    writer.append_event(0, &effect);
+    writer.write_blocks(100);
+    writer.append_event(0, &create_sample(0, 101));
+    writer.write_blocks(200);
+    finish_record(directory.path(), writer);
+    let events: Vec<_> = read_events(&[directory.path()]).into_iter().map(|event| event.timed).collect();
+    assert_eq!(events, [create_sample(0, 101), effect]);
+}
+
+#[test]
+fn size_bound_deletes_the_oldest_segments_and_marks_the_gap() {
+    let directory = create_record(500, 40_000);
+    let size_bytes: u64 = list_segments(directory.path()).iter().map(|path| path.metadata().unwrap().len()).sum();
+    assert!((20_000..=40_000).contains(&size_bytes), "{size_bytes}");
+    let (frames, causes) = read_samples(directory.path());
+    assert_eq!((frames.clone(), causes), ((frames[0]..5000).collect(), vec![GapCause::SizeBound]));
+}
+
+#[test]
+fn deleted_segment_is_damage() {
+    for index in [0, 2] {
+        let directory = create_record(500, 40_000);
+        fs::remove_file(&list_segments(directory.path())[index]).unwrap();
+        assert_eq!(read_samples(directory.path()).1.last(), Some(&GapCause::Damaged));
+    }
+}
+
+#[test]
+fn failed_writes_are_marked_and_writing_resumes() {
+    let directory = tempdir().unwrap();
+    let mut writer = RecordWriter::open(directory.path(), 1, 1 << 30).unwrap();
+    write_samples(&mut writer, 0..2, 0);
+    let (segment, moved) = (list_segments(directory.path()).remove(0), directory.path().join("moved"));
+    fs::rename(&segment, &moved).unwrap();
+    fs::create_dir(&segment).unwrap();
+    write_samples(&mut writer, 2..4, 0);
+    fs::remove_dir(&segment).unwrap();
+    fs::write(&segment, [fs::read(&moved).unwrap(), b"GRB half a block".to_vec()].concat()).unwrap();
+    write_samples(&mut writer, 4..6, 0);
+    finish_record(directory.path(), writer);
+    assert_eq!(read_samples(directory.path()), ((0..20).chain(40..60).collect(), vec![GapCause::WriteFailed]));
+}
+
+#[test]
+fn host_restart_after_a_torn_tail_continues_on_a_new_clock() {
+    let directory = tempdir().unwrap();
+    write_samples(&mut RecordWriter::open(directory.path(), 1, 1 << 30).unwrap(), 0..3, 0);
+    let segment = fs::File::options().write(true).open(&list_segments(directory.path())[0]).unwrap();
+    segment.set_len(segment.metadata().unwrap().len() - 5).unwrap();
+    let mut writer = RecordWriter::open(directory.path(), 1, 1 << 30).unwrap();
+    write_samples(&mut writer, 10..12, 100);
+    finish_record(directory.path(), writer);
+    assert_eq!(read_samples(directory.path()), ((0..20).chain(100..120).collect(), vec![GapCause::HostDown]));
+    let events = read_events(&[directory.path()]);
+    assert!(events.is_sorted_by_key(|event| event.aligned_ns));
+    assert_ne!(events[0].clock, events.last().unwrap().clock);
+}
+
+#[test]
+fn seeking_skips_the_blocks_of_other_frames() {
+    let directory = create_record(20, 1 << 30);
+    let events = Record::open(&[directory.path()]).unwrap().read_frames(0, Frame(55)..=Frame(62)).unwrap();
+    let times_ns: Vec<_> = events.map(|event| event.unwrap().timed.time_ns / FRAME_NS).collect();
+    assert_eq!(times_ns, (50..70).collect::<Vec<_>>());
+}
+
+#[test]
+fn other_version_other_flight_and_repeated_host_are_refused() {
+    let (first, second) = (create_record(1, 1 << 30), create_record(1, 1 << 30));
+    let get_error = || Record::open(&[first.path(), second.path()]).err().unwrap().to_string();
+    assert!(get_error().contains("host_index 0 is also that of"));
+    Manifest { seed: Some(9), ..create_manifest() }.write_file(second.path()).unwrap();
+    assert!(get_error().contains("seed differs"));
+    Manifest { version: 9, ..create_manifest() }.write_file(second.path()).unwrap();
+    assert!(get_error().contains("version is 9"));
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { cases: 64, rng_seed: proptest::test_runner::RngSeed::Fixed(1), ..<_>::default() })]
+
+    #[test]
+    fn flipped_bit_is_damage_and_never_a_wrong_event(index: prop::sample::Index, bit in 0..8_u8) {
+        let directory = create_record(5, 1 << 30);
+        let path = list_segments(directory.path()).remove(0);
+        let mut bytes = fs::read(&path).unwrap();
+        *index.get_mut(&mut bytes) ^= 1 << bit;
+        fs::write(&path, bytes).unwrap();
+        let (frames, causes) = read_samples(directory.path());
+        prop_assert_eq!((frames.clone(), causes), ((0..frames.len() as u64).collect(), vec![GapCause::Damaged]));
+    }
+}
