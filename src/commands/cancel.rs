@@ -2,12 +2,40 @@
 
 use std::process::ExitCode;
 use std::sync::Arc;
+use std::time::Duration;
 
+use gerrow_gateway::client::ClientError;
 use gerrow_law::Law;
+use gerrow_record::{CommandId, CommandState};
+
+use super::uplink::{ClientArguments, UNKNOWN_EXIT_CODE, follow_command, print_outcome};
 
 #[derive(clap::Args)]
-pub struct Arguments {}
+#[command(after_help = "Exit code 0: it will never execute. 1: it has executed. 2: not accepted. 3: unknown.")]
+pub struct Arguments {
+    /// The command's ID
+    id: CommandId,
+    /// When to stop waiting and report `unknown`
+    #[arg(long, default_value_t = 10_000)]
+    timeout_ms: u32,
+    #[command(flatten)]
+    client: ClientArguments,
+}
 
-pub fn run_command(_arguments: Arguments, _law: &Arc<dyn Law>) -> anyhow::Result<ExitCode> {
-    anyhow::bail!("`gerrow cancel` is not implemented")
+pub fn run_command(arguments: Arguments, _law: &Arc<dyn Law>) -> anyhow::Result<ExitCode> {
+    let (client, id) = (arguments.client.create_client(), &arguments.id);
+    let command = match client.cancel_command(id) {
+        Err(ClientError::Status { status: 409, .. }) => client.get_command(id, Duration::ZERO),
+        result => result,
+    }?;
+    let timeout = Duration::from_millis(arguments.timeout_ms.into());
+    let command = follow_command(command.aircraft, command.get_order(), Some(command), timeout, |wait| {
+        client.get_command(id, wait)
+    })?;
+    print_outcome(&command, arguments.client.json)?;
+    Ok(ExitCode::from(match command.state {
+        CommandState::Refused | CommandState::Lost => 0,
+        CommandState::Executed => 1,
+        _ => UNKNOWN_EXIT_CODE,
+    }))
 }

@@ -1,13 +1,52 @@
 //! `gerrow status`.
 
+use std::io::{self, ErrorKind, Write};
 use std::process::ExitCode;
 use std::sync::Arc;
 
+use gerrow_gateway::api::{Aircraft, Fleet};
 use gerrow_law::Law;
+use serde::Serialize;
+
+use super::uplink::ClientArguments;
 
 #[derive(clap::Args)]
-pub struct Arguments {}
+pub struct Arguments {
+    #[command(flatten)]
+    client: ClientArguments,
+}
 
-pub fn run_command(_arguments: Arguments, _law: &Arc<dyn Law>) -> anyhow::Result<ExitCode> {
-    anyhow::bail!("`gerrow status` is not implemented")
+pub fn run_command(arguments: Arguments, _law: &Arc<dyn Law>) -> anyhow::Result<ExitCode> {
+    let fleet: Fleet = arguments.client.create_client().fetch_json("/v1/aircraft")?;
+    let text = match arguments.client.json {
+        true => serde_json::to_string(&fleet)? + "\n",
+        false => fleet.aircraft.iter().map(format_aircraft).collect(),
+    };
+    match io::stdout().write_all(text.as_bytes()) {
+        Err(error) if error.kind() != ErrorKind::BrokenPipe => Err(error.into()),
+        _ => Ok(ExitCode::SUCCESS),
+    }
+}
+
+fn format_aircraft(aircraft: &Aircraft) -> String {
+    let Aircraft { number, missed_frame_count, .. } = aircraft;
+    let (mode, frame) = (format_value(aircraft.mode), format_value(aircraft.frame));
+    let mut text = format!("aircraft {number}: {mode}, frame {frame}, {missed_frame_count} missed\n");
+    if !aircraft.alert_reasons.is_empty() {
+        text += &format!("  {}: {}\n", format_value(aircraft.alert), aircraft.alert_reasons.join("; "));
+    }
+    for process in &aircraft.processes {
+        let (name, health, pid) = (process.name, format_value(process.health), format_value(process.pid));
+        text += &format!("  {name:<18} {health:<9} pid {pid}{}\n", if process.active { "  active" } else { "" });
+    }
+    text
+}
+
+/// Returns a name or a number as the API spells it, and `-` for none.
+fn format_value(value: impl Serialize) -> String {
+    match serde_json::to_value(value).unwrap_or_default() {
+        serde_json::Value::Null => "-".into(),
+        serde_json::Value::String(name) => name,
+        number => number.to_string(),
+    }
 }

@@ -1,13 +1,63 @@
 //! `gerrow token`.
 
+use std::path::PathBuf;
 use std::process::ExitCode;
 use std::sync::Arc;
 
+use anyhow::Context;
+use gerrow_gateway::operators::{Operator, Rights, TokenFile};
 use gerrow_law::Law;
 
 #[derive(clap::Args)]
-pub struct Arguments {}
+pub struct Arguments {
+    #[command(subcommand)]
+    operation: Operation,
+}
 
-pub fn run_command(_arguments: Arguments, _law: &Arc<dyn Law>) -> anyhow::Result<ExitCode> {
-    anyhow::bail!("`gerrow token` is not implemented")
+#[derive(clap::Subcommand)]
+enum Operation {
+    /// Create an operator and print its token, which is stored only as a hash
+    Add {
+        name: String,
+        /// view, command (setpoints too) or hazardous (every action)
+        #[arg(long)]
+        rights: Rights,
+        #[command(flatten)]
+        file: FileArgument,
+    },
+    /// Remove an operator; a running gateway refuses the token at once
+    Revoke {
+        name: String,
+        #[command(flatten)]
+        file: FileArgument,
+    },
+    /// List the operators and their rights
+    List(FileArgument),
+}
+
+#[derive(clap::Args)]
+struct FileArgument {
+    /// The gateway's token file
+    #[arg(long, value_name = "FILE")]
+    token_file: PathBuf,
+}
+
+pub fn run_command(arguments: Arguments, _law: &Arc<dyn Law>) -> anyhow::Result<ExitCode> {
+    match arguments.operation {
+        Operation::Add { name, rights, file } => {
+            let add_operator = |tokens: &mut TokenFile| tokens.add_operator(Operator { name, rights });
+            println!("{}", TokenFile::update_file(&file.token_file, add_operator)?);
+        }
+        Operation::Revoke { name, file } => {
+            TokenFile::update_file(&file.token_file, |tokens| tokens.revoke_operator(&name))?;
+        }
+        Operation::List(FileArgument { token_file }) => {
+            let tokens = TokenFile::read_file(&token_file)?;
+            for operator in tokens.with_context(|| format!("{} does not exist", token_file.display()))?.iter_operators()
+            {
+                println!("{:<10} {}", operator.rights, operator.name);
+            }
+        }
+    }
+    Ok(ExitCode::SUCCESS)
 }

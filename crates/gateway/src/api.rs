@@ -103,6 +103,28 @@ pub struct Command {
 }
 
 impl Command {
+    /// Returns what a client knows of a command that no gateway has confirmed.
+    pub fn create_unknown(aircraft: u32, Order { id, action, value }: Order) -> Self {
+        Self {
+            id,
+            aircraft,
+            action,
+            value,
+            ttl_ms: None,
+            state: CommandState::Unknown,
+            bound_frame: None,
+            executed_frame: None,
+            reason: None,
+            position: None,
+            operator: None,
+            cancel_requested: false,
+            cancelled_by: None,
+            restores: None,
+            stages: Vec::new(),
+            event_id: 0,
+        }
+    }
+
     pub fn get_order(&self) -> Order {
         Order { id: self.id.clone(), action: self.action, value: self.value }
     }

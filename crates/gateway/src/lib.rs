@@ -6,6 +6,7 @@
 #![forbid(unsafe_code)]
 
 pub mod api;
+pub mod client;
 mod config;
 mod console;
 mod driver;

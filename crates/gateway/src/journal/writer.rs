@@ -6,7 +6,7 @@ use std::path::Path;
 
 use anyhow::{Result, bail};
 use gerrow_protocol::uplink::CommandRecord;
-use gerrow_record::{CommandId, CommandState, Order};
+use gerrow_record::{CommandId, Order};
 use rusqlite::{Connection, TransactionBehavior, params};
 
 use super::{Entry, SCHEMA, VERSION, get_state_name, open_connection, query_entries, read_unix_time_us};
@@ -127,17 +127,7 @@ fn apply_write(connection: &Connection, slot: &mut Option<Entry>, write: &Write)
             let sql = "SELECT entry FROM commands INDEXED BY by_aircraft
                        WHERE aircraft = ? AND operator IS NOT NULL ORDER BY number DESC LIMIT 1";
             let previous = query_entries(connection, sql, [aircraft])?.pop().and_then(|entry| entry.position);
-            let record = CommandRecord {
-                order: order.clone(),
-                ttl_ms: Some(*ttl_ms),
-                state: CommandState::Queued,
-                bound_frame: None,
-                executed_frame: None,
-                reason: None,
-                signed: None,
-                cancel_requested: false,
-                restores: None,
-            };
+            let record = CommandRecord::new(order.clone(), Some(*ttl_ms));
             *slot = create_entry(record, Some(previous.unwrap_or(0) + 1), Some(operator.clone()));
         }
         (Change::Record(record), None) => *slot = create_entry((**record).clone(), None, None),
