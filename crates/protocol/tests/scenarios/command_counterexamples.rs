@@ -1,0 +1,140 @@
+//! Traces that broke earlier designs of the uplink protocol. `CHANNEL_C` is the liar.
+
+use gerrow_protocol::message::{LogEntry, Message, Outcome, Receipt};
+use gerrow_record::{CommandAction, CommandState, FRAME_NS, Note, Process};
+
+use crate::harness::*;
+
+fn wait_for_state(aircraft: &mut Aircraft, id: &str, expected: CommandState, timeout_frames: u64) {
+    aircraft.wait_until(timeout_frames, |aircraft| aircraft.history.get_state(id) == Some(expected));
+}
+
+fn is_command_delivery(packet: &Packet) -> bool {
+    matches!(packet.message, Message::CommandDelivery(_))
+}
+
+/// Returns an aircraft whose cargo actuator has executed `cargo`, and has told nobody.
+fn execute_without_receipt() -> Aircraft {
+    let mut aircraft = Aircraft::start_flying();
+    aircraft.drop_packets(|packet| packet.sender == Process::CARGO && !matches!(packet.message, Message::Heartbeat(_)));
+    aircraft.submit_order("cargo", CommandAction::ReleaseCargo, None, 2000);
+    aircraft.wait_until(5, |aircraft| aircraft.history.list_executed_ids() == ["cargo"]);
+    aircraft.clear_filters();
+    aircraft
+}
+
+#[test]
+fn p2_refusal_by_channels_is_no_proof() {
+    let mut aircraft = Aircraft::start_flying();
+    aircraft.kill_process(CHANNEL_B);
+    aircraft.rewrite_packets(|packet| packet.delay_ns += if is_command_delivery(packet) { 3 * FRAME_NS } else { 0 });
+    aircraft.release_cargo("cargo");
+    aircraft.wait_until(5, |aircraft| aircraft.traffic.iter().any(is_command_delivery));
+    aircraft.restart_process(CHANNEL_A, Disk::Empty);
+    let command = aircraft.history.find_record("cargo").and_then(|record| record.signed.clone()).unwrap();
+    for channel in [CHANNEL_A, CHANNEL_C] {
+        let receipt = Some(Receipt::new(get_keys(channel), &command, Outcome::Closed));
+        aircraft.send_message(
+            channel,
+            Process::GATEWAY,
+            Message::Entry(LogEntry { command: command.clone(), receipt }),
+        );
+    }
+    wait_for_state(&mut aircraft, "cargo", CommandState::Executed, 10);
+}
+
+#[test]
+fn p2_actuator_that_restarts_empty_with_an_earlier_clock_does_not_execute_again() {
+    let mut aircraft = execute_without_receipt();
+    let delivery = aircraft.find_packet(is_command_delivery);
+    // Its clock passes through the whole window again after it has synchronized.
+    aircraft
+        .rewrite_packets(|packet| packet.sent_ns -= if packet.receiver == Process::CARGO { 20 * FRAME_NS } else { 0 });
+    aircraft.restart_process(Process::CARGO, Disk::Empty);
+    for _ in 0..40 {
+        aircraft.send_packet(delivery.clone());
+        aircraft.run_frames(1);
+    }
+    assert_eq!(aircraft.history.discrete_actuation_count, 1);
+}
+
+#[test]
+fn p3_successor_of_an_expired_command_waits_for_the_one_before() {
+    let mut aircraft = Aircraft::start_flying();
+    aircraft.drop_packets(|packet| packet.receiver == Process::CARGO && is_command_delivery(packet));
+    aircraft.submit_order("c0", CommandAction::ReleaseCargo, None, 5000);
+    aircraft.submit_order("c1", CommandAction::RestartEngine, None, 100);
+    aircraft.submit_order("c2", CommandAction::CutFuelValve, None, 10_000);
+    wait_for_state(&mut aircraft, "c1", CommandState::Refused, 50);
+    aircraft.run_frames(50);
+    aircraft.clear_filters();
+    wait_for_state(&mut aircraft, "c2", CommandState::Executed, 300);
+    assert_eq!(aircraft.history.list_executed_ids(), ["c0", "c2"]);
+}
+
+#[test]
+fn p2_actuator_that_restarts_empty_does_not_close_what_it_executed() {
+    let mut aircraft = execute_without_receipt();
+    aircraft.restart_process(Process::CARGO, Disk::Empty);
+    aircraft.call_gateway(|uplink, _| uplink.cancel_command(&"cargo".parse().unwrap()));
+    aircraft.run_frames(300);
+    assert_eq!(aircraft.history.get_state("cargo"), Some(CommandState::Unknown));
+    assert_eq!(aircraft.history.discrete_actuation_count, 1);
+}
+
+#[test]
+fn p3_window_and_expiry_are_checked_again_after_a_slow_fsync() {
+    let mut aircraft = Aircraft::start_flying();
+    aircraft.get_host(Process::CARGO).fsync_ns = 500 * MILLISECOND_NS;
+    aircraft.submit_order("short", CommandAction::ReleaseCargo, None, 200);
+    wait_for_state(&mut aircraft, "short", CommandState::Lost, 200);
+    aircraft.run_frames(100);
+    // No later binding arrives during this fsync, so the window passes and the expiry does not.
+    aircraft.release_cargo("long");
+    aircraft.run_frames(1);
+    aircraft.drop_packets(is_command_delivery);
+    aircraft.run_frames(50);
+    assert_eq!(aircraft.history.count_notes(Note::IntentOverrun), 1);
+    assert_eq!(aircraft.history.discrete_actuation_count, 0);
+    aircraft.clear_filters();
+    wait_for_state(&mut aircraft, "long", CommandState::Executed, 10);
+}
+
+#[test]
+fn p2_id_resubmitted_to_a_gateway_that_restarted_empty_executes_once() {
+    let mut aircraft = Aircraft::start_flying();
+    aircraft.release_cargo("cargo");
+    wait_for_state(&mut aircraft, "cargo", CommandState::Executed, 10);
+    aircraft.restart_process(Process::GATEWAY, Disk::Empty);
+    aircraft.release_cargo("cargo");
+    aircraft.set_altitude("next", 3500.0);
+    wait_for_state(&mut aircraft, "next", CommandState::Executed, 200);
+    assert_eq!(aircraft.history.get_state("cargo"), Some(CommandState::Executed));
+    assert_eq!(aircraft.history.discrete_actuation_count, 1);
+}
+
+#[test]
+fn p3_receipt_that_only_one_channel_holds_releases_the_successor() {
+    let mut aircraft = Aircraft::start_flying();
+    aircraft.kill_process(CHANNEL_C);
+    aircraft.drop_packets(|packet| {
+        let has_receipt = matches!(packet.message, Message::Entry(LogEntry { receipt: Some(_), .. }));
+        let is_hidden =
+            packet.receiver == Process::GATEWAY || (packet.receiver == CHANNEL_B && packet.sender != CHANNEL_A);
+        has_receipt && is_hidden
+    });
+    aircraft.release_cargo("c0");
+    aircraft.submit_order("c1", CommandAction::CutFuelValve, None, 10_000);
+    aircraft.wait_until(10, |aircraft| aircraft.history.list_executed_ids() == ["c0", "c1"]);
+}
+
+#[test]
+fn p3_command_that_the_active_controller_withholds_executes_within_5_frames() {
+    let mut aircraft = Aircraft::start_flying();
+    let active = aircraft.get_active_controller();
+    aircraft.drop_packets(move |packet| packet.sender == active && is_command_delivery(packet));
+    aircraft.release_cargo("cargo");
+    assert_eq!(aircraft.run_frames(10), 0);
+    assert!(matches!(aircraft.history.count_frames_to_execution("cargo"), Some(0..=5)));
+    assert_eq!(aircraft.get_active_controller(), active);
+}

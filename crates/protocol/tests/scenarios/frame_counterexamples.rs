@@ -1,0 +1,221 @@
+//! Traces that broke earlier designs of the frame protocol. `CHANNEL_C` is the liar.
+
+use gerrow_protocol::keys::{Purpose, Tag};
+use gerrow_protocol::message::{Delivery, FrameRecord, Message, Proof, Sample, SealedRecord, Vote};
+use gerrow_record::{CommandAction, CommandState, Digest, Event, Note, Process, Refusal};
+
+use crate::harness::*;
+
+const SENSOR: Process = Process::SENSORS[2];
+
+fn withhold_votes(aircraft: &mut Aircraft, channel: Process) {
+    aircraft.drop_packets(move |packet| packet.sender == channel && matches!(packet.message, Message::Vote(_)));
+}
+
+fn start_at_altitude(altitude_m: f32) -> Aircraft {
+    let mut aircraft = Aircraft::start_flying();
+    aircraft.set_altitude("climb", altitude_m);
+    aircraft.wait_until(10, |aircraft| aircraft.history.get_state("climb") == Some(CommandState::Executed));
+    aircraft
+}
+
+#[test]
+fn p1_input_handed_to_one_channel_just_before_the_cutoff_costs_no_frame() {
+    let mut aircraft = Aircraft::start_flying();
+    aircraft.drop_packets(|packet| packet.sender == SENSOR && [CHANNEL_A, CHANNEL_B].contains(&packet.receiver));
+    withhold_votes(&mut aircraft, CHANNEL_C);
+    aircraft.rewrite_packets(|packet| match (packet.sender, packet.receiver, &mut packet.message) {
+        (CHANNEL_C, CHANNEL_A, Message::Exchange(exchange)) => exchange.samples[2] = None,
+        // The cutoff adapts, so the arrival sweeps the whole frame in steps of 50 us.
+        (CHANNEL_C, CHANNEL_B, Message::Exchange(exchange)) => {
+            packet.delay_ns = (exchange.frame.0 % 400) as i64 * 50_000
+        }
+        _ => {}
+    });
+    assert_eq!(aircraft.run_frames(400), 0);
+    assert!(aircraft.history.count_notes(Note::RepairVote) > 0);
+}
+
+#[test]
+fn p1_sensor_with_three_values_that_cannot_be_relayed_costs_no_frame() {
+    for dead_channel in [None, Some(CHANNEL_C)] {
+        let mut aircraft = Aircraft::start_flying();
+        dead_channel.into_iter().for_each(|channel| aircraft.kill_process(channel));
+        aircraft.rewrite_packets(|packet| {
+            if let (SENSOR, Message::Sample(sample)) = (packet.sender, &mut packet.message) {
+                let index = packet.receiver.get_index();
+                let values = sample.values.iter().map(|value| value + 0.01 * index as f32).collect();
+                *sample = Sample::new(get_keys(SENSOR), sample.frame, values);
+                sample.tags =
+                    std::array::from_fn(|other| if other == index { sample.tags[index] } else { Tag::default() });
+            }
+        });
+        assert_eq!(aircraft.run_frames(100), 0);
+        assert_eq!(aircraft.get_applied_record().inputs.samples[2], None);
+        assert!(!Process::CHANNELS.into_iter().any(|channel| aircraft.history.is_excluded_ever(channel)));
+    }
+}
+
+#[test]
+fn p1_liar_that_echoes_each_parent_does_not_keep_two_channels_apart() {
+    for isolated_frame_count in [1, 2, 10] {
+        let mut aircraft = Aircraft::start_flying();
+        aircraft.drop_packets(|packet| packet.involves_process(CHANNEL_A));
+        assert_eq!(aircraft.run_frames(isolated_frame_count), 0);
+        aircraft.clear_filters();
+        aircraft.drop_packets(|packet| packet.sender == CHANNEL_C);
+        aircraft.add_filter(|packet| match (packet.receiver, &packet.message) {
+            (CHANNEL_C, Message::Exchange(_)) => vec![Packet { sender: CHANNEL_C, receiver: packet.sender, ..packet }],
+            _ => vec![packet],
+        });
+        assert_eq!(aircraft.run_frames(20), 0, "after {isolated_frame_count} frames of isolation");
+    }
+}
+
+#[test]
+fn p5_first_record_certified_in_the_safe_state_does_not_erase_the_setpoints() {
+    let mut aircraft = start_at_altitude(4000.0);
+    let first_vote = aircraft.traffic.iter().find_map(|packet| match &packet.message {
+        Message::Vote(vote) if vote.record.parent == Digest::GENESIS => Some(vote.record.clone()),
+        _ => None,
+    });
+    Process::CHANNELS.into_iter().for_each(|channel| aircraft.kill_process(channel));
+    aircraft.run_frames(10);
+    assert!(aircraft.get_surfaces_status().safe_state);
+    for reset in [false, true] {
+        aircraft.run_for(5 * MILLISECOND_NS);
+        let mut record = FrameRecord { frame: aircraft.get_frame(), ..first_vote.clone().unwrap() };
+        record.inputs.reset = reset;
+        let proofs =
+            Process::CHANNELS.map(|channel| Some(Proof::new(get_keys(channel), record.compute_digest(), false)));
+        let delivery = Delivery { record, proofs, is_first_attempt: true };
+        aircraft.send_message(Process::CONTROLLERS[0], Process::SURFACES, Message::Delivery(delivery));
+        assert_eq!(aircraft.run_frames(1), 1);
+    }
+    aircraft.restart_process(CHANNEL_A, Disk::Empty);
+    aircraft.restart_process(CHANNEL_C, Disk::Empty);
+    aircraft.wait_until(50, |aircraft| aircraft.is_flying());
+    assert_eq!(aircraft.get_applied_record().setpoints.altitude_m, 4000.0);
+}
+
+#[test]
+fn p4_actuator_that_restarts_within_a_frame_does_not_apply_it_again() {
+    let mut aircraft = Aircraft::start_flying();
+    let previous_seal = aircraft.get_surfaces_status().applied;
+    aircraft.run_for(4 * MILLISECOND_NS);
+    let (boot_frame, delivery) =
+        (aircraft.get_frame(), aircraft.find_packet(|packet| matches!(packet.message, Message::Delivery(_))));
+    assert!(aircraft.is_flying());
+    // Neither the flight record nor any computer tells the new boot about this frame.
+    aircraft.rewrite_packets(move |packet| {
+        if let Message::Recovery(sealed) = &mut packet.message {
+            sealed.clone_from(&previous_seal);
+        }
+    });
+    aircraft.history.last_recorded_frame = None;
+    aircraft.restart_process(Process::SURFACES, Disk::Empty);
+    for _ in 0..30 {
+        aircraft.send_packet(delivery.clone());
+        aircraft.run_for(MILLISECOND_NS);
+    }
+    let count_applications = |aircraft: &Aircraft| {
+        aircraft.history.count_events(|event| matches!(event, Event::Applied { frame, .. } if *frame >= boot_frame))
+    };
+    assert_eq!(count_applications(&aircraft), 1);
+    aircraft.wait_until(50, |aircraft| aircraft.is_flying());
+}
+
+#[test]
+fn p1_liar_cannot_forge_the_confirmation_that_a_restarted_actuator_recovers() {
+    let mut aircraft = start_at_altitude(4000.0);
+    let mut record = aircraft.get_applied_record();
+    (record.frame, record.setpoints.altitude_m) = (record.frame + 1, 100.0);
+    let seal = get_keys(CHANNEL_C).compute_tag(Process::SURFACES, Purpose::Seal, record.compute_digest());
+    let forgery = Message::Recovery(Some(SealedRecord { record, seal }));
+    aircraft.rewrite_packets(move |packet| match (packet.sender, &packet.message) {
+        (CHANNEL_C, Message::Recovery(_)) => packet.message = forgery.clone(),
+        (_, Message::Recovery(_)) => packet.delay_ns = MILLISECOND_NS,
+        _ => {}
+    });
+    aircraft.kill_process(Process::GATEWAY);
+    aircraft.restart_process(Process::SURFACES, Disk::Empty);
+    aircraft.wait_until(50, |aircraft| aircraft.is_flying());
+    assert_eq!(aircraft.get_applied_record().setpoints.altitude_m, 4000.0);
+}
+
+#[test]
+fn p1_echoed_vote_with_a_tag_that_only_the_actuator_rejects_costs_no_frame() {
+    let mut aircraft = Aircraft::start_flying();
+    aircraft.drop_packets(|packet| packet.sender == CHANNEL_C);
+    // A's first vote lacks a sample, so the first certificate is not the one that can be applied.
+    aircraft.rewrite_packets(|packet| {
+        let is_first_attempt = packet.get_phase_ns() < MILLISECOND_NS / 2;
+        if let (CHANNEL_A, true, Message::Exchange(exchange)) = (packet.receiver, is_first_attempt, &mut packet.message)
+        {
+            exchange.samples[2] = None;
+        }
+    });
+    aircraft.drop_packets(|packet| (packet.sender, packet.receiver) == (SENSOR, CHANNEL_A));
+    aircraft.add_filter(|packet| match (packet.sender, &packet.message) {
+        (CHANNEL_A, Message::Vote(vote)) => {
+            let message = Message::Vote(Vote { proof: Proof::Tag(Tag::default()), ..vote.clone() });
+            vec![Packet { sender: CHANNEL_C, message, ..packet.clone() }, packet]
+        }
+        (CHANNEL_B, Message::Vote(_)) => vec![Packet { delay_ns: MILLISECOND_NS / 2, ..packet }],
+        _ => vec![packet],
+    });
+    assert_eq!(aircraft.run_frames(50), 0);
+    assert!(
+        aircraft.history.count_events(|event| matches!(event, Event::RecordRefused { reason: Refusal::NoQuorum, .. }))
+            > 0
+    );
+}
+
+/// The receive buffers are the runtime's. The state machines must not multiply a flood or let it displace a vote.
+#[test]
+fn p1_babbling_peer_is_not_amplified_and_displaces_no_vote() {
+    let mut aircraft = Aircraft::start_flying();
+    aircraft.kill_process(CHANNEL_C);
+    let first_index = aircraft.traffic.len();
+    for _ in 0..20 {
+        aircraft.run_for(MILLISECOND_NS);
+        let applied = aircraft.get_applied_record();
+        for index in 0..100 {
+            let mut record =
+                FrameRecord { frame: applied.frame + 1, parent: applied.compute_digest(), ..applied.clone() };
+            record.output[0] = index as f32;
+            let vote = Message::Vote(Vote { record, proof: Proof::Tag(Tag::default()), repair_round: 0 });
+            Process::CONTROLLERS
+                .into_iter()
+                .for_each(|controller| aircraft.send_message(CHANNEL_C, controller, vote.clone()));
+            aircraft.send_message(
+                CHANNEL_C,
+                CHANNEL_A,
+                Message::StateRequest { state_digest: applied.state_digest, chunk_mask: u64::MAX },
+            );
+            aircraft.send_message(CHANNEL_C, Process::SURFACES, Message::StatusRequest);
+        }
+        assert_eq!(aircraft.run_frames(1), 0);
+    }
+    let healthy_count = aircraft.traffic.len() - first_index;
+    assert!(healthy_count < 20 * 400, "8000 babbled datagrams caused {healthy_count}");
+}
+
+#[test]
+fn p1_invalid_number_that_reaches_all_three_channels_stops_none() {
+    for invalid_value in [f32::NAN, f32::INFINITY, f32::NEG_INFINITY, f32::MAX, -1e9] {
+        let mut aircraft = Aircraft::start_flying();
+        aircraft.rewrite_packets(move |packet| {
+            if let (SENSOR, Message::Sample(sample)) = (packet.sender, &mut packet.message) {
+                sample.values[sample.frame.0 as usize % 8] = invalid_value;
+                *sample = Sample::new(get_keys(SENSOR), sample.frame, sample.values.clone());
+            }
+        });
+        aircraft.submit_order("invalid", CommandAction::SetAltitude, Some(invalid_value), 200);
+        aircraft.set_altitude("valid", 3500.0);
+        assert_eq!(aircraft.run_frames(50), 0, "value {invalid_value}");
+        assert_eq!(aircraft.history.list_executed_ids(), ["valid"]);
+        assert_eq!(aircraft.history.get_state("invalid"), Some(CommandState::Refused));
+        assert_eq!(aircraft.get_applied_record().sensor_flags.invalid, 0b100);
+    }
+}

@@ -1,0 +1,59 @@
+//! One aircraft and its gateway in memory, under virtual time.
+//!
+//! Every message passes through the test's filters and is then authenticated with its sender's real keys. A filter
+//! that drops or delays is a network fault, and one that rewrites or adds messages is a liar.
+
+mod aircraft;
+mod history;
+mod host;
+pub mod mutation;
+
+use std::sync::LazyLock;
+
+pub use aircraft::Aircraft;
+use gerrow_protocol::keys::{KeyRing, derive_key_rings};
+use gerrow_protocol::message::Message;
+use gerrow_protocol::node::Lane;
+use gerrow_record::{FRAME_NS, Process};
+pub use host::Disk;
+
+pub const MILLISECOND_NS: i64 = 1_000_000;
+pub const HOUR_NS: i64 = 3_600_000 * MILLISECOND_NS;
+const HOP_NS: i64 = 100_000;
+
+pub const CHANNEL_A: Process = Process::CHANNELS[0];
+pub const CHANNEL_B: Process = Process::CHANNELS[1];
+pub const CHANNEL_C: Process = Process::CHANNELS[2];
+
+pub fn get_keys(process: Process) -> &'static KeyRing {
+    static KEY_RINGS: LazyLock<[KeyRing; Process::PEER_COUNT]> = LazyLock::new(|| derive_key_rings(b"test", 0));
+    &KEY_RINGS[process.get_index()]
+}
+
+/// Returns a pseudo-random number that depends only on `input`.
+pub fn hash_integer(input: u64) -> u64 {
+    u64::from_le_bytes(*blake3::hash(&input.to_le_bytes()).as_bytes().first_chunk().unwrap())
+}
+
+/// A message on its way from one process to another.
+#[derive(Clone, Debug)]
+pub struct Packet {
+    pub sender: Process,
+    pub receiver: Process,
+    pub lane: Lane,
+    /// The sender's frame time; 0 from the gateway, which has no frame clock.
+    pub sent_ns: i64,
+    pub delay_ns: i64,
+    pub message: Message,
+}
+
+impl Packet {
+    /// Returns the time from the frame boundary to the send.
+    pub fn get_phase_ns(&self) -> i64 {
+        self.sent_ns.rem_euclid(FRAME_NS)
+    }
+
+    pub fn involves_process(&self, process: Process) -> bool {
+        self.sender == process || self.receiver == process
+    }
+}

@@ -1,0 +1,90 @@
+//! Delayed commands, and counters near their limits.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use gerrow_protocol::message::Message;
+use gerrow_record::{CommandAction, CommandState, FRAME_NS, Frame, Process, Sequence};
+
+use crate::harness::*;
+
+/// Delays every message of one hop that carries the command `delayed`.
+fn delay_command(aircraft: &mut Aircraft, hop_index: usize, delay_ns: i64) {
+    aircraft.rewrite_packets(move |packet| {
+        let (index, command) = match &packet.message {
+            Message::Uplink { command, .. } => (0, Some(command)),
+            Message::Binding(binding) => (1, Some(&binding.command)),
+            Message::Vote(vote) => (1, vote.record.inputs.command.as_deref()),
+            Message::CommandDelivery(delivery) => (2, Some(&delivery.command)),
+            Message::Delivery(delivery) => (2, delivery.record.inputs.command.as_deref()),
+            _ => return,
+        };
+        if index == hop_index && command.is_some_and(|command| command.body.order.id.as_str() == "delayed") {
+            packet.delay_ns = delay_ns;
+        }
+    });
+}
+
+#[test]
+fn p3_delayed_command_never_overtakes_its_successor_or_outlives_its_expiry() {
+    for (action, value) in [(CommandAction::ReleaseCargo, None), (CommandAction::SetAltitude, Some(3500.0))] {
+        // The expiry is 20 frames after the submission.
+        for (hop_index, delay_frames) in
+            (0..3).flat_map(|hop_index| [1, 4, 5, 6, 18, 19, 20, 21, 60].map(|delay| (hop_index, delay)))
+        {
+            let mut aircraft = Aircraft::start_flying();
+            delay_command(&mut aircraft, hop_index, delay_frames * FRAME_NS);
+            aircraft.submit_order("delayed", action, value, 400);
+            aircraft.submit_order("successor", CommandAction::CutFuelValve, None, 10_000);
+            aircraft.run_frames(100);
+            let context = format!("{action}, hop_index {hop_index}, delay_frames {delay_frames}");
+            assert_eq!(aircraft.history.list_executed_ids().last(), Some(&"successor"), "{context}");
+            assert!(aircraft.history.get_state("delayed").is_some_and(CommandState::is_final), "{context}");
+            assert!(delay_frames <= 20 || aircraft.history.executed_ids.len() == 1, "{context}");
+        }
+    }
+}
+
+#[test]
+fn p2_commands_that_expire_during_a_ground_link_outage_never_execute() {
+    let mut aircraft = Aircraft::start_flying();
+    // For 100 frames the link buffers the gateway's datagrams, and then it delivers the newest first.
+    let buffer = Rc::new(RefCell::new(Vec::new()));
+    let filter_buffer = Rc::clone(&buffer);
+    aircraft.drop_packets(move |packet| {
+        filter_buffer.borrow_mut().extend((packet.sender == Process::GATEWAY).then(|| packet.clone()));
+        packet.involves_process(Process::GATEWAY)
+    });
+    aircraft.submit_order("expired", CommandAction::ReleaseCargo, None, 1000);
+    aircraft.set_altitude("first", 3500.0);
+    aircraft.set_altitude("second", 2500.0);
+    aircraft.run_frames(100);
+    aircraft.clear_filters();
+    // Without the closure, only the expiry stops the first command.
+    for packet in buffer.take().into_iter().rev().filter(|packet| matches!(packet.message, Message::Uplink { .. })) {
+        aircraft.send_packet(packet);
+    }
+    assert_eq!(aircraft.run_frames(100), 0);
+    assert_eq!(aircraft.history.list_executed_ids(), ["first", "second"]);
+    assert_eq!(aircraft.history.get_state("expired"), Some(CommandState::Refused));
+    assert_eq!(aircraft.get_applied_record().setpoints.altitude_m, 2500.0);
+}
+
+#[test]
+fn p4_frame_and_sequence_numbers_pass_powers_of_two() {
+    // The last frame is in the year 2115, just below the largest frame time that a clock accepts.
+    for (frame, sequence) in [(50, 1 << 16), (1 << 16, 1 << 32), (1 << 32, 1 << 53), (230_000_000_000, 1 << 63)] {
+        let mut aircraft = Aircraft::new_at(Frame(frame - 50));
+        // A starting gateway skips 1024 numbers.
+        aircraft.first_sequence = Sequence(sequence - 1024 - 3);
+        aircraft.start_all();
+        aircraft.wait_until(50, |aircraft| aircraft.get_frame() == Frame(frame - 3));
+        for (index, action) in CommandAction::ALL.into_iter().enumerate() {
+            aircraft.submit_order(&index.to_string(), action, action.get_value_range().map(|_| 120.0), 10_000);
+        }
+        aircraft.restart_process(CHANNEL_A, Disk::Empty);
+        assert_eq!(aircraft.run_frames(30), 0);
+        assert_eq!(aircraft.history.list_executed_ids(), ["0", "1", "2", "3", "4", "5"]);
+        assert_eq!(aircraft.history.find_record("3").unwrap().get_sequence(), Some(Sequence(sequence)));
+    }
+}

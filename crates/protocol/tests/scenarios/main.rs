@@ -1,0 +1,9 @@
+//! Scripted scenarios on the real state machines. Every run also checks the safety clauses of P1 to P4.
+
+mod authenticated_input;
+mod clocks;
+mod command_counterexamples;
+mod common_failures;
+mod frame_counterexamples;
+mod harness;
+mod limits;
