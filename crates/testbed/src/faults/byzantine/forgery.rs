@@ -144,11 +144,11 @@ impl Adversary {
         format!("forged-{:08x}", self.generator.random::<u32>()).try_into().expect("15 bytes are a valid ID")
     }
 
-    /// The scalar is below the group order, so that the receiver runs the whole verification.
-    fn forge_signature(&mut self) -> SignatureBytes {
-        let mut components: [[u8; 32]; 2] = self.generator.random();
-        components[1][31] &= 0x0f;
-        SignatureBytes(components)
+    /// The base point and a scalar below the group order make the receiver run the whole verification.
+    pub(super) fn forge_signature(&mut self) -> SignatureBytes {
+        let (mut base_point, mut scalar) = ([0x66; 32], self.generator.random::<[u8; 32]>());
+        (base_point[0], scalar[31]) = (0x58, scalar[31] & 0x0f);
+        SignatureBytes([base_point, scalar])
     }
 
     fn forge_values(&mut self) -> Values {
@@ -166,7 +166,7 @@ impl Adversary {
     }
 
     /// Returns the latest real record, moved to `frame` as its successor if it is older.
-    fn forge_base_record(&self, frame: Frame) -> FrameRecord {
+    pub(super) fn forge_base_record(&self, frame: Frame) -> FrameRecord {
         let description = self.law.get_description();
         match &self.observations.record {
             Some(record) if record.frame == frame => record.clone(),

@@ -1,7 +1,7 @@
 //! The modes that lie by when and how often they send: `late`, `replay` and `babble`.
 
 use gerrow_protocol::EXECUTION_WINDOW_FRAMES;
-use gerrow_protocol::message::{LogRequest, Message, Sample};
+use gerrow_protocol::message::{Delivery, LogRequest, Message, Proof, Sample};
 use gerrow_protocol::node::{Action, Outbox};
 use gerrow_protocol::wire::MAX_DATAGRAM_BYTES;
 use gerrow_record::{FRAME_NS, Process, Role, Sequence};
@@ -84,7 +84,9 @@ impl Adversary {
     fn send_burst(&mut self, episode: Episode, outbox: &mut Outbox) {
         let target = self.select_peer(episode.variant);
         let entry = self.forge_entry(self.get_frame());
-        let state_digest = self.observations.record.as_ref().map(|record| record.state_digest).unwrap_or_default();
+        let record = self.forge_base_record(self.get_frame());
+        let state_digest = record.state_digest;
+        let proofs = [Some(Proof::Signature(self.forge_signature())); 3];
         for _ in 0..BABBLE_BURST_DATAGRAMS {
             let receiver = if self.draw_boolean() { target } else { self.draw_peer() };
             let nonce = self.generator.random();
@@ -95,7 +97,10 @@ impl Adversary {
                     self.send_bytes(receiver, &bytes, outbox);
                     continue;
                 }
-                // Each costs the receiver a signature check.
+                // These two ask the receiver for signature checks.
+                (1 | 5.., Role::Surfaces) => {
+                    Message::Delivery(Delivery { record: record.clone(), proofs, is_first_attempt: true })
+                }
                 (1, _) => Message::Entry(entry.clone()),
                 (2 | 3, Role::Channel(_)) => Message::StateRequest { state_digest, chunk_mask: u64::MAX },
                 (2, Role::Surfaces) => Message::StatusRequest,
