@@ -1,7 +1,7 @@
 //! The reference autopilot: altitude, heading and airspeed hold.
 //!
 //! Three cascades: altitude to climb rate to pitch to elevator, heading to roll to aileron, and airspeed to throttle.
-//! No loop differentiates a measurement, and every output is rate-limited, so one wrong sample barely moves a surface.
+//! Every output is rate-limited, so one wrong sample barely moves a surface.
 
 use std::sync::Arc;
 
@@ -11,16 +11,21 @@ use crate::{ControlLaw, FRAME_S, Law, SensorFlags, Setpoints, create_law, define
 
 // Envelope protection: setpoints outside these limits are flown at the limit.
 const MIN_ALTITUDE_M: f32 = 100.0;
-const MIN_AIRSPEED_M_S: f32 = 100.0;
+const SEA_LEVEL_MIN_AIRSPEED_M_S: f32 = 90.0;
+/// In thinner air, the same lift needs a higher true airspeed.
+const MIN_AIRSPEED_M_S_PER_M: f32 = 0.005;
 const MAX_AIRSPEED_M_S: f32 = 250.0;
 const MAX_CLIMB_RATE_M_S: f32 = 10.0;
 const MAX_PITCH_DEG: f32 = 20.0;
 const MAX_ROLL_DEG: f32 = 25.0;
 
 // Each gain is in units of the loop's output for one unit of its error; integral gains are also per second.
-const ALTITUDE_GAIN: f32 = 0.15;
-const CLIMB_RATE_GAINS: Gains = Gains { proportional: 0.3, integral: 0.06 };
-const PITCH_GAINS: Gains = Gains { proportional: 0.15, integral: 0.03 };
+const ALTITUDE_GAIN: f32 = 0.12;
+const CLIMB_RATE_GAINS: Gains = Gains { proportional: 0.4, integral: 0.08 };
+const PITCH_GAINS: Gains = Gains { proportional: 0.08, integral: 0.02 };
+/// Without it, the short-period mode of JSBSim's transports diverges (journal/autopilot.md).
+const PITCH_RATE_GAIN: f32 = 0.12;
+const PITCH_FILTER_S: f32 = 0.1;
 const HEADING_GAIN: f32 = 1.8;
 const ROLL_GAIN: f32 = 0.06;
 const AIRSPEED_GAINS: Gains = Gains { proportional: 0.08, integral: 0.008 };
@@ -58,8 +63,9 @@ define_fields! {
 pub struct AutopilotState {
     last_output: AutopilotOutput,
     climb_rate_command_m_s: f32,
-    /// `None` until the first measurement, so that the law takes over at the current attitude.
+    /// Both are `None` until the first measurement, so that the law takes over at the current attitude.
     pitch_integrator_deg: Option<f32>,
+    filtered_pitch_deg: Option<f32>,
     elevator_integrator: f32,
     throttle_integrator: f32,
 }
@@ -74,7 +80,7 @@ pub fn create_reference_law() -> Arc<dyn Law> {
 
 impl ControlLaw for Autopilot {
     const NAME: &'static str = "reference-autopilot";
-    const VERSION: u32 = 1;
+    const VERSION: u32 = 2;
     const SAFE_OUTPUT: AutopilotOutput = AutopilotOutput { elevator: 0.0, aileron: 0.0, throttle: 0.35 };
     const INITIAL_SETPOINTS: Setpoints = Setpoints { altitude_m: 3000.0, heading_deg: 90.0, airspeed_m_s: 150.0 };
 
@@ -87,6 +93,7 @@ impl ControlLaw for Autopilot {
             last_output: *last_output,
             climb_rate_command_m_s: 0.0,
             pitch_integrator_deg: None,
+            filtered_pitch_deg: None,
             elevator_integrator: last_output.elevator,
             throttle_integrator: last_output.throttle,
         }
@@ -101,7 +108,8 @@ impl ControlLaw for Autopilot {
     ) -> AutopilotOutput {
         let elevator = state.hold_altitude(sensors, setpoints.altitude_m.max(MIN_ALTITUDE_M));
         let aileron = hold_heading(sensors, setpoints.heading_deg);
-        let airspeed_error = setpoints.airspeed_m_s.clamp(MIN_AIRSPEED_M_S, MAX_AIRSPEED_M_S) - sensors.airspeed_m_s;
+        let airspeed_m_s = setpoints.airspeed_m_s.max(compute_min_airspeed_m_s(sensors)).min(MAX_AIRSPEED_M_S);
+        let airspeed_error = airspeed_m_s - sensors.airspeed_m_s;
         let throttle = AIRSPEED_GAINS.compute_command(&mut state.throttle_integrator, airspeed_error, 0.0, 1.0);
 
         let last_output = state.last_output;
@@ -118,10 +126,10 @@ impl AutopilotState {
     /// Returns the elevator command.
     fn hold_altitude(&mut self, sensors: &AutopilotSensors, altitude_setpoint_m: f32) -> f32 {
         // When thrust is insufficient, altitude yields to airspeed: each m/s below the minimum costs 1 m/s of climb.
-        let climb_limit_m_s = MAX_CLIMB_RATE_M_S + sensors.airspeed_m_s - MIN_AIRSPEED_M_S;
+        let climb_limit_m_s = MAX_CLIMB_RATE_M_S + sensors.airspeed_m_s - compute_min_airspeed_m_s(sensors);
         let climb_rate_m_s = (ALTITUDE_GAIN * (altitude_setpoint_m - sensors.altitude_m))
-            .min(climb_limit_m_s)
-            .clamp(-MAX_CLIMB_RATE_M_S, MAX_CLIMB_RATE_M_S);
+            .clamp(-MAX_CLIMB_RATE_M_S, MAX_CLIMB_RATE_M_S)
+            .min(climb_limit_m_s);
         self.climb_rate_command_m_s =
             limit_rate(self.climb_rate_command_m_s, climb_rate_m_s, MAX_VERTICAL_ACCELERATION_M_S2);
 
@@ -131,8 +139,21 @@ impl AutopilotState {
             -MAX_PITCH_DEG,
             MAX_PITCH_DEG,
         );
-        PITCH_GAINS.compute_command(&mut self.elevator_integrator, pitch_command_deg - sensors.pitch_deg, -1.0, 1.0)
+        let pitch_error_deg = pitch_command_deg - sensors.pitch_deg;
+        let elevator = PITCH_GAINS.compute_command(&mut self.elevator_integrator, pitch_error_deg, -1.0, 1.0);
+        (elevator - PITCH_RATE_GAIN * self.estimate_pitch_rate_deg_s(sensors.pitch_deg)).clamp(-1.0, 1.0)
     }
+
+    fn estimate_pitch_rate_deg_s(&mut self, pitch_deg: f32) -> f32 {
+        let filtered_pitch_deg = self.filtered_pitch_deg.get_or_insert(pitch_deg);
+        let pitch_rate_deg_s = (pitch_deg - *filtered_pitch_deg) / PITCH_FILTER_S;
+        *filtered_pitch_deg += pitch_rate_deg_s * FRAME_S;
+        pitch_rate_deg_s
+    }
+}
+
+fn compute_min_airspeed_m_s(sensors: &AutopilotSensors) -> f32 {
+    SEA_LEVEL_MIN_AIRSPEED_M_S + MIN_AIRSPEED_M_S_PER_M * sensors.altitude_m
 }
 
 /// Returns the aileron command.
@@ -144,6 +165,7 @@ fn hold_heading(sensors: &AutopilotSensors, heading_setpoint_deg: f32) -> f32 {
 
 fn limit_rate(previous: f32, target: f32, max_rate_per_s: f32) -> f32 {
     let max_change = max_rate_per_s * FRAME_S;
+    // Unlike `clamp`, these don't panic on a NaN from a corrupt state.
     target.max(previous - max_change).min(previous + max_change)
 }
 

@@ -7,7 +7,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::selection::Selector;
-use crate::{Field, Fields, Law, LawDescription, LawError, MAX_STATE_BYTES};
+use crate::{Field, Fields, Law, LawDescription, LawError, MAX_LAW_STATE_BYTES};
 use crate::{Samples, SensorFlags, Setpoints, Step, Values};
 
 /// The length of a frame.
@@ -25,7 +25,7 @@ pub trait ControlLaw: Send + Sync + 'static {
     const SAFE_OUTPUT: Self::Output;
     const INITIAL_SETPOINTS: Setpoints;
 
-    /// Everything that the law keeps between frames, at most [`MAX_STATE_BYTES`] when serialized.
+    /// Everything that the law keeps between frames, at most [`MAX_LAW_STATE_BYTES`] when serialized.
     type State: Serialize + DeserializeOwned;
     type Sensors: Fields;
     type Output: Fields;
@@ -98,6 +98,11 @@ impl<L: ControlLaw> Law for Adapter<L> {
             Ok(Step { output, sensor_flags })
         })
     }
+
+    fn describe_state(&self, state: &[u8]) -> Option<serde_json::Value> {
+        let (_, law_state) = contain_panic(|| decode_state::<L::State>(state)).ok()?;
+        serde_json::to_value(law_state).ok()
+    }
 }
 
 /// Identical channels would all abort on the same input, so a panic must cost only its frame.
@@ -130,10 +135,10 @@ fn decode_state<S: DeserializeOwned>(bytes: &[u8]) -> Result<(Selector, S), LawE
 
 fn encode_state(selector: &Selector, law_state: &impl Serialize, bytes: &mut Vec<u8>) -> Result<(), LawError> {
     bytes.clear();
-    postcard::to_io(&(selector, law_state), &mut *bytes)
-        .map_err(|error| LawError::Failed(format!("the state can't be serialized: {error}")))?;
-    match bytes.len() {
-        0..=MAX_STATE_BYTES => Ok(()),
-        size => Err(LawError::Failed(format!("the state has {size} bytes; expected at most {MAX_STATE_BYTES}"))),
+    let convert_error = |error| LawError::Failed(format!("the state can't be serialized: {error}"));
+    let selector_size = postcard::to_io(selector, &mut *bytes).map_err(convert_error)?.len();
+    match postcard::to_io(law_state, bytes).map_err(convert_error)?.len() - selector_size {
+        0..=MAX_LAW_STATE_BYTES => Ok(()),
+        size => Err(LawError::Failed(format!("the state has {size} bytes; expected at most {MAX_LAW_STATE_BYTES}"))),
     }
 }

@@ -4,8 +4,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Samples, Setpoints, Values};
 
-/// The largest serialized state that a law may have.
-pub const MAX_STATE_BYTES: usize = 64 * 1024;
+/// The largest serialized state that a [`ControlLaw`](crate::ControlLaw) may have.
+pub const MAX_LAW_STATE_BYTES: usize = 64 * 1024;
+
+/// The largest state of a [`Law`]: the control law's, and at most 80 bytes of sensor selection.
+pub const MAX_STATE_BYTES: usize = MAX_LAW_STATE_BYTES + 80;
 
 /// One named quantity of a sample or an output, with its valid range.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -70,4 +73,9 @@ pub trait Law: Send + Sync {
         setpoints: &Setpoints,
         next_state: &mut Vec<u8>,
     ) -> Result<Step, LawError>;
+
+    /// Returns the fields of `state` by name, for diagnostics, or `None` if they can't be decoded.
+    fn describe_state(&self, _state: &[u8]) -> Option<serde_json::Value> {
+        None
+    }
 }

@@ -12,7 +12,7 @@ mod values;
 pub use autopilot::{Autopilot, AutopilotOutput, AutopilotSensors, AutopilotState, create_reference_law};
 pub use control_law::{ControlLaw, FRAME_S, create_law};
 pub use fields::{FieldRange, Fields, subtract_wrapping};
-pub use interface::{Field, Law, LawDescription, LawError, MAX_STATE_BYTES, SensorFlags, Step};
+pub use interface::{Field, Law, LawDescription, LawError, MAX_LAW_STATE_BYTES, MAX_STATE_BYTES, SensorFlags, Step};
 /// The pinned mathematics library. Unlike the standard library's, its results are the same on every machine.
 pub use libm;
 pub use values::{MAX_FIELD_COUNT, Samples, Setpoints, Values};

@@ -121,3 +121,15 @@ fn hash_values(values: &[f32]) -> [u8; 4] {
     let mix_value = |hash: u32, value: &f32| (hash ^ value.to_bits()).wrapping_mul(0x0100_0193).rotate_left(13);
     values.iter().fold(0x811c_9dc5, mix_value).to_le_bytes()
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{MAX_FIELD_COUNT, MAX_LAW_STATE_BYTES, MAX_STATE_BYTES};
+
+    #[test]
+    fn largest_selector_fits_beside_the_largest_law_state() {
+        let selector = Selector { prediction: [0.0; MAX_FIELD_COUNT].into_iter().collect(), ..Selector::default() };
+        assert_eq!(postcard::to_stdvec(&selector).unwrap().len(), MAX_STATE_BYTES - MAX_LAW_STATE_BYTES);
+    }
+}

@@ -1,6 +1,6 @@
 //! A law's failures become errors, and the reference autopilot is deterministic and doesn't allocate.
 
-use gerrow_law::{ControlLaw, LawError, MAX_STATE_BYTES, Samples, SensorFlags, Setpoints, Step, Values};
+use gerrow_law::{ControlLaw, LawError, MAX_LAW_STATE_BYTES, Samples, SensorFlags, Setpoints, Step, Values};
 use gerrow_law::{create_law, create_reference_law, define_fields};
 use proptest::prelude::*;
 
@@ -70,8 +70,9 @@ fn oversized_state_is_an_error() {
         state.resize(SIZE, 0);
         0.0
     }
-    assert!(run_script(resize_state::<{ MAX_STATE_BYTES - 100 }>).is_ok());
-    assert_failure(resize_state::<MAX_STATE_BYTES>, "expected at most");
+    // The vector's length takes 3 bytes.
+    assert!(run_script(resize_state::<{ MAX_LAW_STATE_BYTES - 3 }>).is_ok());
+    assert_failure(resize_state::<{ MAX_LAW_STATE_BYTES - 2 }>, "the state has 65537 bytes; expected at most 65536");
 }
 
 #[test]
@@ -101,7 +102,7 @@ fn run_reference_law() -> (u64, u64) {
 fn reference_autopilot_gives_the_same_bits_everywhere() {
     assert_eq!(
         (create_reference_law().get_description().version, run_reference_law().0),
-        (1, 11_304_466_039_931_044_410)
+        (2, 912_887_874_324_579_922)
     );
 }
 

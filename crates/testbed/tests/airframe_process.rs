@@ -9,8 +9,8 @@ use std::time::{Duration, Instant};
 use gerrow_law::{Fields, create_reference_law};
 use gerrow_protocol::node::{Actuation, Transducer};
 use gerrow_record::{CommandAction, Frame};
+use gerrow_runtime::clock::read_monotonic_ns;
 use gerrow_testbed::airframe::{AirframeConfig, AirframeLink, LINK_WORD_COUNT, Quantities, run_airframe};
-use rustix::time::{ClockId, clock_gettime};
 use serde_json::{Value, json};
 
 const TIMEOUT: Duration = Duration::from_secs(20);
@@ -40,9 +40,8 @@ fn start_airframe(link: &Link, external: Option<SocketAddr>) -> AirframeThread {
 }
 
 fn apply_output(link: &Link, output: [f32; 3]) {
-    let now = clock_gettime(ClockId::Monotonic);
     let actuation = Actuation::Surfaces { frame: Frame(1000), offset_ns: 0, output: output.into_iter().collect() };
-    link.perform_actuation(&actuation, now.tv_sec * 1_000_000_000 + now.tv_nsec);
+    link.perform_actuation(&actuation, read_monotonic_ns());
 }
 
 #[track_caller]

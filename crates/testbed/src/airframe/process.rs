@@ -10,8 +10,9 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use gerrow_law::LawDescription;
 use gerrow_record::{FRAME_NS, Frame};
+use gerrow_runtime::clock::read_monotonic_ns;
 use rustix::thread::clock_nanosleep_absolute;
-use rustix::time::{ClockId, Timespec, clock_gettime};
+use rustix::time::{ClockId, Timespec};
 
 use super::external::ExternalPhysics;
 use super::link::AirframeLink;
@@ -73,7 +74,7 @@ pub fn run_airframe<R: Deref<Target = [AtomicU64]>>(
     };
     let mut published_frame = None;
     while !is_stopping.load(Ordering::Relaxed) {
-        let now_ns = read_clock_ns();
+        let now_ns = read_monotonic_ns();
         let Some(output) = link.read_output() else {
             let quantities = physics.advance_frames(0, &Controls::default(), link.read_discretes());
             [Frame(0), Frame(1)].into_iter().for_each(|frame| link.write_quantities(frame, quantities.as_ref()));
@@ -90,11 +91,6 @@ pub fn run_airframe<R: Deref<Target = [AtomicU64]>>(
         sleep_until(output.boundary_ns.min(now_ns) + next_index * FRAME_NS);
     }
     Ok(())
-}
-
-fn read_clock_ns() -> i64 {
-    let time = clock_gettime(ClockId::Monotonic);
-    time.tv_sec * SECOND_NS + time.tv_nsec
 }
 
 fn sleep_until(deadline_ns: i64) {
