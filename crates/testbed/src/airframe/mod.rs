@@ -3,6 +3,7 @@
 //! The simulator owns one [`SimulatedAirframe`] for each aircraft. Real processes share an [`AirframeLink`]: the
 //! actuators write to it, [`run_airframe`] steps the physics, and each sensor reads through a [`LinkTransducer`].
 
+mod determinism;
 mod external;
 mod link;
 mod model;
@@ -11,6 +12,7 @@ mod process;
 mod signals;
 mod simulated;
 
+pub use determinism::{TraceFrame, TraceRecorder};
 pub use link::{AirframeLink, LINK_WORD_COUNT, LinkTransducer};
 pub use process::{AirframeConfig, run_airframe};
 pub use signals::{Controls, FieldMapping, Quantities, UnknownField};

@@ -1,0 +1,87 @@
+//! Comparing two traces names the first frame and field in which a law is not a pure function.
+
+use std::collections::HashMap;
+use std::sync::atomic::{AtomicU32, Ordering};
+
+use gerrow_law::{Autopilot, AutopilotOutput, AutopilotSensors, ControlLaw, SensorFlags, Setpoints, create_law};
+use gerrow_testbed::airframe::{TraceFrame, TraceRecorder};
+use serde::{Deserialize, Serialize};
+
+#[derive(Default, Serialize, Deserialize)]
+struct State {
+    frame_count: u32,
+    history: [u32; 2],
+    table: HashMap<u8, u8>,
+}
+
+type Defect = fn(&mut State, &mut AutopilotOutput, u32);
+
+/// From frame 70 on, passes the number of calls so far to `defect`.
+struct ImpureLaw {
+    defect: Defect,
+    call_count: AtomicU32,
+}
+
+impl ControlLaw for ImpureLaw {
+    const NAME: &'static str = "impure";
+    const VERSION: u32 = 1;
+    const SAFE_OUTPUT: AutopilotOutput = Autopilot::SAFE_OUTPUT;
+    const INITIAL_SETPOINTS: Setpoints = Autopilot::INITIAL_SETPOINTS;
+    type State = State;
+    type Sensors = AutopilotSensors;
+    type Output = AutopilotOutput;
+
+    fn initialize_state(&self, _: &AutopilotOutput, _: &Setpoints) -> State {
+        State::default()
+    }
+
+    fn compute_output(
+        &self,
+        state: &mut State,
+        _: &AutopilotSensors,
+        _: SensorFlags,
+        _: &Setpoints,
+    ) -> AutopilotOutput {
+        let (mut output, call_count) = (Self::SAFE_OUTPUT, self.call_count.fetch_add(1, Ordering::Relaxed));
+        if state.frame_count >= 70 {
+            (self.defect)(state, &mut output, call_count);
+        }
+        state.frame_count += 1;
+        output
+    }
+}
+
+fn find_difference(defect: Defect) -> Option<(u32, String)> {
+    let laws = [0, 1].map(|_| create_law(ImpureLaw { defect, call_count: AtomicU32::new(0) }));
+    let mut first_run = TraceRecorder::new(&*laws[0], 1, false).unwrap();
+    let mut second_run = TraceRecorder::new(&*laws[1], 1, true).unwrap();
+    (0..100).find_map(|frame| {
+        let mut bytes = Vec::new();
+        second_run.record_frame().write_to(&mut bytes).unwrap();
+        let second = TraceFrame::read_from(&mut bytes.as_slice()).unwrap();
+        Some((frame, first_run.record_frame().describe_difference(&second, &*laws[0])?))
+    })
+}
+
+#[test]
+fn pure_law_has_no_difference() {
+    assert_eq!(find_difference(|state, output, _| output.aileron = state.frame_count as f32 / 1000.0), None);
+}
+
+#[test]
+fn output_field_is_named() {
+    let difference = find_difference(|_, output, call_count| output.aileron = call_count as f32 / 1000.0);
+    assert_eq!(difference, Some((70, "output.aileron is 0.07 and 0.141".to_owned())));
+}
+
+#[test]
+fn state_field_is_named() {
+    let difference = find_difference(|state, _, call_count| state.history[1] = call_count);
+    assert_eq!(difference, Some((70, "state.history[1] is 70 and 141".to_owned())));
+}
+
+#[test]
+fn hash_map_order_is_detected() {
+    let (frame, text) = find_difference(|state, _, _| state.table.extend((0..50).map(|key| (key, 0)))).unwrap();
+    assert!(frame == 70 && text.contains("HashMap"), "frame {frame}: {text}");
+}
