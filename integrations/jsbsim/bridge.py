@@ -1,0 +1,205 @@
+"""Serves JSBSim's physics to gerrow's airframe processes, over the UDP interface of docs/airframe.md."""
+
+import argparse
+import csv
+import json
+import math
+import socket
+import sys
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any, TextIO
+
+import jsbsim
+
+INTERFACE_VERSION = 1
+FRAME_S = 0.02
+FOOT_M = 0.3048
+POUND_KG = 0.45359237
+EARTH_RADIUS_M = 6_371_000
+MAX_REQUEST_BYTES = 4096
+MAX_AIRCRAFT_COUNT = 400
+# One minute. A request that is further ahead would block the other aircraft, so the rest is skipped.
+MAX_STEP_COUNT = 3000
+# JSBSim's transports have no cargo point mass, so a release takes this mass out of the last fuel tank.
+PALLET_MASS_KG = 250
+TANK_PROPERTIES = {"B747": "propulsion/tank[4]/contents-lbs", "MD11": "propulsion/tank[3]/contents-lbs"}
+
+
+@dataclass(frozen=True)
+class Request:
+    aircraft: int
+    session: int
+    step: int
+    initial: dict[str, float]
+    controls: dict[str, float]
+    release_count: int
+    is_fuel_cut: bool
+
+
+def parse_numbers(values: dict[str, Any], names: list[str]) -> dict[str, float]:
+    numbers = {name: float(values[name]) for name in names}
+    if not all(map(math.isfinite, numbers.values())):
+        raise ValueError(f"{numbers} has a value that is not finite")
+    return numbers
+
+
+def parse_request(datagram: bytes) -> Request:
+    """Raises ValueError, with the cause, if the datagram is not a request of INTERFACE_VERSION."""
+    try:
+        fields = json.loads(datagram)
+        if fields["version"] != INTERFACE_VERSION:
+            raise ValueError(f"version is {fields['version']!r}; expected {INTERFACE_VERSION}")
+        return Request(
+            aircraft=int(fields["aircraft"]),
+            session=int(fields["session"]),
+            step=int(fields["step"]),
+            initial=parse_numbers(fields["initial"], ["altitude_m", "heading_deg", "airspeed_m_s"]),
+            controls=parse_numbers(fields["controls"], ["elevator", "aileron", "rudder", "throttle"]),
+            release_count=int(fields["release_count"]),
+            is_fuel_cut=bool(fields["is_fuel_cut"]),
+        )
+    except (KeyError, TypeError, OverflowError, RecursionError) as error:
+        raise ValueError(f"missing or invalid field: {error}") from error
+
+
+class Aircraft:
+    """One JSBSim instance, trimmed for level flight at the initial values of its first request."""
+
+    def __init__(self, model_name: str, request: Request) -> None:
+        self.session = request.session
+        self.step = request.step
+        self.release_count = 0
+        self.is_fuel_cut = False
+        self.tank_property = TANK_PROPERTIES[model_name]
+        self.physics = physics = jsbsim.FGFDMExec(None)
+        physics.load_model(model_name)
+        physics.set_dt(FRAME_S)
+        physics["ic/h-sl-ft"] = request.initial["altitude_m"] / FOOT_M
+        physics["ic/psi-true-deg"] = request.initial["heading_deg"]
+        physics["ic/vt-fps"] = request.initial["airspeed_m_s"] / FOOT_M
+        physics["gear/gear-cmd-norm"] = physics["gear/gear-pos-norm"] = 0
+        physics.run_ic()
+        physics["propulsion/set-running"] = -1
+        try:
+            physics.do_trim(1)
+        except jsbsim.TrimFailureError as error:
+            raise ValueError(f"{model_name} can't be trimmed at {request.initial}") from error
+        self.engine_count = physics.get_propulsion().get_num_engines()
+
+    def advance_to(self, request: Request) -> None:
+        physics, controls = self.physics, request.controls
+        # In JSBSim, a positive elevator lowers the nose and a positive rudder yaws to the left.
+        physics["fcs/elevator-cmd-norm"] = -controls["elevator"]
+        physics["fcs/aileron-cmd-norm"] = controls["aileron"]
+        physics["fcs/rudder-cmd-norm"] = -controls["rudder"]
+        for engine_index in range(self.engine_count):
+            physics[f"fcs/throttle-cmd-norm[{engine_index}]"] = controls["throttle"]
+        self.apply_discretes(request)
+        for _ in range(min(request.step - self.step, MAX_STEP_COUNT)):
+            physics.run()
+        self.step = request.step
+
+    def apply_discretes(self, request: Request) -> None:
+        physics = self.physics
+        if request.release_count > self.release_count:
+            released_lb = (request.release_count - self.release_count) * PALLET_MASS_KG / POUND_KG
+            physics[self.tank_property] = max(0.0, physics[self.tank_property] - released_lb)
+            self.release_count = request.release_count
+        if request.is_fuel_cut != self.is_fuel_cut:
+            # Engine 1 is the one nearest the centerline in both models.
+            physics["propulsion/active_engine"] = 1
+            physics["propulsion/cutoff_cmd"] = request.is_fuel_cut
+            if not request.is_fuel_cut:
+                physics["propulsion/set-running"] = 1
+            self.is_fuel_cut = request.is_fuel_cut
+
+    def get_quantities(self) -> dict[str, float]:
+        physics = self.physics
+        return {
+            "altitude_m": physics["position/h-sl-meters"],
+            "heading_deg": physics["attitude/psi-deg"],
+            "airspeed_m_s": physics["velocities/vt-fps"] * FOOT_M,
+            "climb_rate_m_s": physics["velocities/h-dot-fps"] * FOOT_M,
+            "pitch_deg": physics["attitude/theta-deg"],
+            "roll_deg": physics["attitude/phi-deg"],
+            "north_m": physics["position/lat-gc-rad"] * EARTH_RADIUS_M,
+            "east_m": physics["position/long-gc-rad"] * 2e7 / math.pi,
+            "roll_rate_deg_s": math.degrees(physics["velocities/p-rad_sec"]),
+            "load_factor": physics["accelerations/Nz"],
+            "mass_kg": physics["inertia/weight-lbs"] * POUND_KG,
+            "running_engine_count": sum(
+                physics[f"propulsion/engine[{engine_index}]/set-running"] for engine_index in range(self.engine_count)
+            ),
+        }
+
+
+class Bridge:
+    def __init__(self, model_name: str, log_file: TextIO | None) -> None:
+        self.model_name = model_name
+        self.fleet: dict[int, Aircraft] = {}
+        self.log_writer = csv.writer(log_file) if log_file else None
+        self.has_log_header = False
+
+    def answer_request(self, request: Request) -> bytes:
+        aircraft = self.fleet.get(request.aircraft)
+        if aircraft is None and len(self.fleet) >= MAX_AIRCRAFT_COUNT:
+            raise ValueError(f"more than {MAX_AIRCRAFT_COUNT} aircraft")
+        if aircraft is None or aircraft.session != request.session:
+            aircraft = self.fleet[request.aircraft] = Aircraft(self.model_name, request)
+        if request.step > aircraft.step:
+            aircraft.advance_to(request)
+        quantities = aircraft.get_quantities()
+        self.log_row({"aircraft": request.aircraft, "step": aircraft.step, **request.controls, **quantities})
+        reply = {"version": INTERFACE_VERSION, "session": aircraft.session, "step": aircraft.step}
+        return json.dumps({**reply, "quantities": quantities}).encode()
+
+    def log_row(self, row: dict[str, float]) -> None:
+        if self.log_writer:
+            if not self.has_log_header:
+                self.log_writer.writerow(row.keys())
+                self.has_log_header = True
+            self.log_writer.writerow(row.values())
+
+    def serve_requests(self, server: socket.socket) -> None:
+        """Runs until the socket is closed or the process is interrupted."""
+        last_error = ""
+        while True:
+            datagram, sender = server.recvfrom(MAX_REQUEST_BYTES)
+            try:
+                server.sendto(self.answer_request(parse_request(datagram)), sender)
+            except ValueError as error:
+                # A wrong request repeats 50 times a second.
+                if str(error) != last_error:
+                    last_error = str(error)
+                    print(f"ignored a request: {error}", file=sys.stderr)
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--listen", default="127.0.0.1:5550", help="UDP address; port 0 picks a free one")
+    parser.add_argument("--model", type=str.upper, choices=TANK_PROPERTIES, default="B747")
+    parser.add_argument("--log", type=Path, help="new CSV file for the controls and true quantities of each step")
+    arguments = parser.parse_args()
+    jsbsim.FGJSBBase().debug_lvl = 0
+
+    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as server:
+        try:
+            host, port = arguments.listen.rsplit(":", 1)
+            server.bind((host, int(port)))
+        except (OSError, ValueError, OverflowError) as error:
+            parser.error(f"can't listen on {arguments.listen} (expected a free HOST:PORT): {error}")
+        try:
+            log_file = arguments.log.open("x", newline="", buffering=1) if arguments.log else None
+        except OSError as error:
+            parser.error(f"can't create the log: {error}")
+        print("listening on {}:{}".format(*server.getsockname()), flush=True)
+        try:
+            Bridge(arguments.model, log_file).serve_requests(server)
+        except KeyboardInterrupt:
+            pass
+    return 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())
