@@ -57,24 +57,18 @@ impl OnboardNode {
     /// Panics if `config.keys` are not those of an onboard process, or if a sensor gets no `transducer`.
     pub fn new(config: NodeConfig, law: Arc<dyn Law>, transducer: Option<Box<dyn Transducer>>, now_ns: i64) -> Self {
         let process = config.keys.get_process();
-        let mut clock_offset_ns = config.clock_offset_ns;
+
         let machine: Box<dyn Machine> = match process.get_role() {
             Role::Channel(index) => Box::new(Channel::new(index, law)),
             Role::Controller(index) => Box::new(Controller::new(index, &config)),
             Role::Sensor(index) => Box::new(Sensor::new(index, transducer.expect("a sensor has a transducer"))),
             Role::DiscreteActuator => Box::new(DiscreteActuator::new(&config)),
-            Role::Surfaces => {
-                let surfaces = Surfaces::new(&config, law.get_description().safe_output.clone());
-                // At a cold start the computers adopt this clock, so it must not be behind the frames already used.
-                let guessed_frame = Frame::from_time_ns(now_ns + clock_offset_ns);
-                clock_offset_ns += Frame(surfaces.get_last_used_frame().count_since(guessed_frame)).get_start_ns();
-                Box::new(surfaces)
-            }
+            Role::Surfaces => Box::new(Surfaces::new(&config, law.get_description().safe_output.clone())),
             Role::Gateway | Role::OffBus => panic!("{process} is not an onboard process"),
         };
         let endpoint = Endpoint {
             codec: Codec { keys: config.keys, fingerprint: config.fingerprint },
-            clock: FrameClock::new(process, config.boot, clock_offset_ns, now_ns),
+            clock: FrameClock::new(process, config.boot, config.clock_offset_ns, now_ns),
             tuning: config.tuning,
             boot: config.boot,
             is_heartbeat_due: false,
@@ -107,6 +101,9 @@ impl Node for OnboardNode {
             Message::ClockReply { nonce: 0, .. } => _ = context.endpoint.clock.accept_hint(),
             Message::ClockReply { nonce, synchronized } => {
                 context.endpoint.clock.handle_reply(sender, nonce, sent_ns, synchronized);
+            }
+            Message::ClockFloor(floor) if sender == Process::SURFACES => {
+                context.endpoint.clock.jump_past(floor, context.outbox)
             }
             Message::Challenge { nonce } if sender == Process::GATEWAY => {
                 self.challenge_nonce = nonce;

@@ -129,7 +129,7 @@ impl Ledger {
                 }
             }
             Message::LogRequest(request) if is_gateway => {
-                self.closed_below = self.closed_below.max(request.fence.map(|fence| fence.before).unwrap_or_default());
+                self.closed_below = self.closed_below.max(request.fence.unwrap_or_default());
                 self.log.send_pages(sender, request, context);
             }
             _ => {}

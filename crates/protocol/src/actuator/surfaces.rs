@@ -11,7 +11,7 @@ use super::repair_timer::RepairTimer;
 use crate::config::NodeConfig;
 use crate::context::Context;
 use crate::keys::{KeyRing, Purpose};
-use crate::message::{Delivery, FrameRecord, Message, RoleReport, SealedRecord, Status, SurfacesReport};
+use crate::message::{Delivery, FrameRecord, Message, Proof, RoleReport, SealedRecord, Status, SurfacesReport};
 use crate::node::{Action, Actuation};
 use crate::onboard::{Machine, RecentFrames};
 use crate::{MILLISECOND_NS, SAFE_STATE_MISSED_FRAMES};
@@ -36,6 +36,7 @@ pub struct Surfaces {
     applied: Option<(Digest, SealedRecord)>,
     /// Every frame up to this one is applied or marked missed.
     marked_through: Option<Frame>,
+    floor_sent_in: Frame,
     safe_state: bool,
     active_controller: u8,
     /// The refusals recorded in one frame, as a bit for each reason.
@@ -54,6 +55,7 @@ impl Surfaces {
             recovery: Some(Recovery::default()),
             applied: None,
             marked_through: config.last_recorded_frame,
+            floor_sent_in: Frame(0),
             safe_state: true,
             active_controller: 0,
             refusals: Default::default(),
@@ -67,7 +69,7 @@ impl Surfaces {
     }
 
     /// Returns the latest frame that this boot or an earlier one is known to have used.
-    pub fn get_last_used_frame(&self) -> Frame {
+    fn get_last_used_frame(&self) -> Frame {
         self.marked_through.max(self.get_applied().map(|record| record.frame)).unwrap_or_default()
     }
 
@@ -131,6 +133,10 @@ impl Surfaces {
         }
         if record.frame > frame {
             return Err(Refusal::Early);
+        }
+        let is_signed = delivery.proofs.iter().any(|proof| matches!(proof, Some(Proof::Signature(_))));
+        if is_signed && !(context.get_tuning().sign_votes && context.admit_costly_operation(sender)) {
+            return Err(Refusal::NoQuorum);
         }
         let digest = record.compute_digest();
         let proofs = Process::CHANNELS.into_iter().zip(&delivery.proofs);
@@ -313,6 +319,13 @@ impl Machine for Surfaces {
         let is_recovered = self.poll_recovery(context);
         self.mark_missed_before(context.get_clock().get_certain_frame(), context);
         let frame = context.get_frame();
+        // P4: no frame number is used twice, and waiting for a clock that restarted far behind could take hours.
+        if frame + SAFE_STATE_MISSED_FRAMES < self.get_last_used_frame()
+            && std::mem::replace(&mut self.floor_sent_in, frame) != frame
+        {
+            context.send_message(Process::COMPUTERS, &Message::ClockFloor(self.get_last_used_frame()));
+            context.wake_in_frame(frame + 1, FRAME_NS / 2);
+        }
         if !is_recovered {
             return;
         }

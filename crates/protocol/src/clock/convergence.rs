@@ -36,8 +36,8 @@ impl Reading {
     }
 }
 
-/// Returns the correction toward the largest cluster of synchronized witnesses, or `None` if no two agree.
-pub fn follow_majority(readings: &[Reading], round_trip_ns: i64) -> Option<i64> {
+/// Returns the correction toward the largest cluster of synchronized witnesses, if it has `min_size` of them.
+pub fn follow_majority(readings: &[Reading], min_size: usize, round_trip_ns: i64) -> Option<i64> {
     let witnesses = || readings.iter().filter(|reading| reading.synchronized);
     let get_cluster = |center_ns: i64| witnesses().filter(move |reading| reading.is_near(center_ns));
     // Between equal clusters, which a liar can keep apart, the one with `surfaces` wins: it never lies.
@@ -50,11 +50,11 @@ pub fn follow_majority(readings: &[Reading], round_trip_ns: i64) -> Option<i64> 
         // `surfaces` follows the computers, so it would only damp them.
         cluster.retain(|reading| reading.witness != Process::SURFACES);
     }
-    (cluster.len() >= 2).then(|| compute_midpoint_ns(&mut cluster, round_trip_ns))
+    (cluster.len() >= min_size).then(|| compute_midpoint_ns(&mut cluster, round_trip_ns))
 }
 
-/// Returns the correction when no cluster exists, as at a cold start: toward `surfaces`, whose frame numbers must
-/// not go back, or else toward the median computer.
+/// Returns the correction when no cluster exists, as at a cold start: toward `surfaces`, which never lies, or
+/// else toward the median computer.
 pub fn choose_first_time(readings: &[Reading], round_trip_ns: i64, may_use_median: bool) -> Option<i64> {
     let mut sorted: Readings = readings.iter().copied().collect();
     sorted.sort_by_key(Reading::get_midpoint_ns);
@@ -100,14 +100,14 @@ mod tests {
     #[test]
     fn a_pause_does_not_move_the_clock() {
         let readings = create_readings(&[-15 * MILLISECOND_NS; 5], 15 * MILLISECOND_NS + 50_000);
-        assert_eq!(follow_majority(&readings, 100_000), Some(0));
+        assert_eq!(follow_majority(&readings, 3, 100_000), Some(0));
     }
 
     #[test]
     fn a_far_off_clock_jumps_to_the_majority() {
         let hour_ns = 3_600_000 * MILLISECOND_NS;
         let readings = create_readings(&[0, hour_ns, hour_ns, hour_ns, -hour_ns], 50_000);
-        assert_eq!(follow_majority(&readings, 100_000), Some(hour_ns));
+        assert_eq!(follow_majority(&readings, 3, 100_000), Some(hour_ns));
     }
 
     proptest! {
@@ -119,7 +119,7 @@ mod tests {
             lie in prop_oneof![-20 * MILLISECOND_NS..20 * MILLISECOND_NS, -1_i64 << 60..1 << 60],
         ) {
             let offsets = [0, healthy[0], healthy[1], healthy[2], lie];
-            let correction = follow_majority(&create_readings(&offsets, 0), 0).unwrap();
+            let correction = follow_majority(&create_readings(&offsets, 0), 3, 0).unwrap();
             prop_assert!(offsets[..4].iter().any(|&offset| offset <= correction));
             prop_assert!(offsets[..4].iter().any(|&offset| offset >= correction));
         }

@@ -171,6 +171,13 @@ impl FrameClock {
         true
     }
 
+    /// Moves the clock forward by whole frames until it is past `floor`.
+    pub fn jump_past(&mut self, floor: Frame, outbox: &mut Outbox) {
+        if self.synchronized && self.get_frame() < floor {
+            self.apply_correction(Frame((floor + 1).count_since(self.get_frame())).get_start_ns(), outbox);
+        }
+    }
+
     pub fn iter_witnesses(&self) -> impl Iterator<Item = Process> + use<> {
         let process = self.process;
         let surfaces = process.is_computer().then_some(Process::SURFACES);
@@ -225,10 +232,12 @@ impl FrameClock {
         self.round_trip_ns = sample_ns.min(smoothed_ns);
 
         if !self.process.is_computer() {
-            return convergence::follow_majority(&readings, self.round_trip_ns).filter(|_| readings.len() >= 3);
+            return convergence::follow_majority(&readings, 2, self.round_trip_ns).filter(|_| readings.len() >= 3);
         }
         readings.push(Reading { witness: self.process, lower_ns: 0, upper_ns: 0, synchronized: self.synchronized });
-        convergence::follow_majority(&readings, self.round_trip_ns).or_else(|| {
+        // A liar that echoes each prober's time makes a pair with every clock, so a pair counts only as a majority.
+        let min_size = if readings.len() > 3 { 3 } else { 2 };
+        convergence::follow_majority(&readings, min_size, self.round_trip_ns).or_else(|| {
             // One attempt can miss the majority through loss alone.
             let may_leave_own_time = round.attempt_count >= if self.synchronized { COLD_START_ATTEMPTS } else { 2 };
             let may_use_median = round.attempt_count >= COLD_START_ATTEMPTS;

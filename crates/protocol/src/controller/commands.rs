@@ -44,6 +44,7 @@ pub struct CommandDispatcher {
     log: CommandLog,
     /// The copy of the peer's log, since this disk may be stale or empty.
     catch_up: LogCursor,
+    is_page_awaited: bool,
     /// Each channel's latest bindings. Separate queues keep a babbling channel from evicting the others'.
     bindings: [VecDeque<Binding>; 3],
     open: BTreeMap<Sequence, OpenCommand>,
@@ -56,6 +57,7 @@ impl CommandDispatcher {
             peer,
             log: CommandLog::load_entries(&config.stored_entries),
             catch_up: LogCursor::new(request),
+            is_page_awaited: false,
             bindings: Default::default(),
             open: BTreeMap::new(),
         }
@@ -87,7 +89,10 @@ impl CommandDispatcher {
             (Role::Gateway | Role::Controller(_), Message::LogRequest(request)) => {
                 self.log.send_pages(sender, request, context)
             }
-            (Role::Controller(_), Message::LogPage(page)) if self.catch_up.accept_page(&page) => {
+            (Role::Controller(_), Message::LogPage(page))
+                if self.is_page_awaited && self.catch_up.accept_page(&page) =>
+            {
+                self.is_page_awaited = false;
                 for entry in *page.entries {
                     if self.log.is_new(&entry) && entry.verify_origin(context.get_keys(), sender) {
                         self.log_entry(entry, false, context);
@@ -176,7 +181,7 @@ impl CommandDispatcher {
         // One page a frame: checking its signatures takes 0.2 ms, and the frame path doesn't need the log.
         if !self.catch_up.is_complete {
             if now_ns >= self.catch_up.next_request_ns {
-                self.catch_up.next_request_ns = now_ns + FRAME_NS;
+                (self.catch_up.next_request_ns, self.is_page_awaited) = (now_ns + FRAME_NS, true);
                 context.send_message([self.peer], &Message::LogRequest(self.catch_up.request));
             }
             context.wake_at(self.catch_up.next_request_ns + FRAME_NS);

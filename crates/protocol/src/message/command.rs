@@ -144,19 +144,12 @@ impl LogEntry {
     }
 }
 
-/// The sequence numbers strictly between `after` and `before`, which a gateway may have used and forgotten.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Fence {
-    pub after: Sequence,
-    pub before: Sequence,
-}
-
 /// Asks for the entries above `after`. An actuator first closes every command below the gateway's `fence`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct LogRequest {
     pub nonce: u64,
     pub after: Sequence,
-    pub fence: Option<Fence>,
+    pub fence: Option<Sequence>,
 }
 
 /// The entries that directly follow `after`.

@@ -5,15 +5,14 @@ mod frame;
 mod heartbeat;
 
 pub use command::{
-    Binding, Command, CommandDelivery, Fence, LOG_PAGE_ENTRIES, LogEntry, LogPage, LogRequest, Outcome, Receipt,
-    SignedCommand,
+    Binding, Command, CommandDelivery, LOG_PAGE_ENTRIES, LogEntry, LogPage, LogRequest, Outcome, Receipt, SignedCommand,
 };
 pub(crate) use frame::LatestStatus;
 pub use frame::{
     Delivery, Exchange, FrameInputs, FrameRecord, Proof, STATE_CHUNK_BYTES, Sample, SealedRecord, StateChunk, Status,
     Vote,
 };
-use gerrow_record::{Digest, Sequence};
+use gerrow_record::{Digest, Frame, Sequence};
 pub use heartbeat::{Heartbeat, RoleReport, SurfacesReport};
 use serde::{Deserialize, Serialize};
 
@@ -82,4 +81,6 @@ pub enum Message {
     Challenge {
         nonce: u64,
     },
+    /// `surfaces` to computer: it has already used this frame, so the aircraft's time must move past it.
+    ClockFloor(Frame),
 }

@@ -11,7 +11,7 @@ use gerrow_record::{FRAME_NS, Frame, Process, Sequence};
 use super::MAX_TTL_MS;
 use crate::MILLISECOND_NS;
 use crate::command_log::{LogCursor, PAGES_PER_GATEWAY_REQUEST};
-use crate::keys::KeyRing;
+
 use crate::message::{LogEntry, LogPage, LogRequest};
 
 /// Far more than an aircraft can execute in a frame.
@@ -25,11 +25,15 @@ struct Source {
     process: Process,
     cursor: LogCursor,
     page_count: u32,
+    /// The entries above the journal's last are imported. The older ones follow, since an earlier boot of the gateway
+    /// may have signed without ever reaching this source.
+    has_newest: bool,
 }
 
 #[derive(Clone, Debug, Hash)]
 pub struct CatchUp {
     pub fence: Sequence,
+    is_journal_empty: bool,
     /// Every forgotten command has expired after this frame.
     forgotten_expiry: Frame,
     sources: [Source; 6],
@@ -44,11 +48,7 @@ impl CatchUp {
     pub fn new(nonce: u64, last_sequence: Sequence, frame: Frame, now_ns: i64) -> Self {
         let fence =
             Sequence((frame + 1).0.saturating_mul(SEQUENCES_PER_FRAME).max(last_sequence.0 + SEQUENCES_PER_FRAME));
-        let cursor = LogCursor::new(LogRequest {
-            nonce,
-            after: last_sequence,
-            fence: Some(crate::message::Fence { after: Sequence(0), before: fence }),
-        });
+        let cursor = LogCursor::new(LogRequest { nonce, after: last_sequence, fence: Some(fence) });
         let processes = [
             Process::SURFACES,
             Process::CARGO,
@@ -59,8 +59,14 @@ impl CatchUp {
         ];
         Self {
             fence,
+            is_journal_empty: last_sequence == Sequence(0),
             forgotten_expiry: frame + (i64::from(MAX_TTL_MS) * MILLISECOND_NS / FRAME_NS) as u64,
-            sources: processes.map(|process| Source { process, cursor: cursor.clone(), page_count: 0 }),
+            sources: processes.map(|process| Source {
+                process,
+                cursor: cursor.clone(),
+                page_count: 0,
+                has_newest: false,
+            }),
             last_progress_ns: now_ns,
             is_ready: false,
             entries: BTreeMap::new(),
@@ -71,6 +77,11 @@ impl CatchUp {
         self.is_ready
     }
 
+    /// Returns whether `actuator` has closed the forgotten commands, and their outcomes are imported.
+    pub fn is_fenced(&self, actuator: Process) -> bool {
+        self.is_ready && self.sources.iter().any(|source| source.process == actuator && source.has_newest)
+    }
+
     /// Returns whether every ID that `actuator` knows has been imported.
     pub fn has_log_of(&self, actuator: Process) -> bool {
         self.is_ready && self.sources.iter().any(|source| source.process == actuator && source.cursor.is_complete)
@@ -78,24 +89,39 @@ impl CatchUp {
 
     /// Returns the last frame in which a forgotten command could execute, unless every actuator has closed them.
     pub fn get_forgotten_expiry(&self) -> Option<Frame> {
-        (!Process::ACTUATORS.into_iter().all(|actuator| self.has_log_of(actuator))).then_some(self.forgotten_expiry)
+        (!Process::ACTUATORS.into_iter().all(|actuator| self.is_fenced(actuator))).then_some(self.forgotten_expiry)
     }
 
-    pub fn handle_page(&mut self, sender: Process, page: LogPage, keys: &KeyRing, now_ns: i64) {
+    /// `verify` tells whether an entry is authentic.
+    pub fn handle_page(
+        &mut self,
+        sender: Process,
+        page: LogPage,
+        now_ns: i64,
+        mut verify: impl FnMut(&LogEntry) -> bool,
+    ) {
         let Some(source) = self.sources.iter_mut().find(|source| source.process == sender) else { return };
         if !source.cursor.accept_page(&page) {
             return;
         }
         source.page_count += 1;
-        source.cursor.next_request_ns =
-            now_ns + if source.page_count.is_multiple_of(PAGES_PER_GATEWAY_REQUEST) { 0 } else { RETRY_NS };
+        let is_burst_over = source.page_count.is_multiple_of(PAGES_PER_GATEWAY_REQUEST);
+        source.cursor.next_request_ns = now_ns + if is_burst_over { 0 } else { RETRY_NS };
         for entry in *page.entries {
             let is_own = self.is_ready && entry.get_sequence() >= self.fence;
             let is_new = self.entries.get(&entry.get_sequence()).is_none_or(|known| entry.supersedes(known));
-            if is_new && !is_own && entry.verify_origin(keys, sender) {
+            if is_new && !is_own && verify(&entry) {
                 self.entries.insert(entry.get_sequence(), entry);
-                self.last_progress_ns = now_ns;
+                self.last_progress_ns = if source.has_newest { self.last_progress_ns } else { now_ns };
             }
+        }
+        if source.cursor.is_complete
+            && !std::mem::replace(&mut source.has_newest, true)
+            && sender.is_actuator()
+            && !self.is_journal_empty
+        {
+            (source.cursor, source.page_count) =
+                (LogCursor::new(LogRequest { after: Sequence(0), ..source.cursor.request }), 0);
         }
     }
 
@@ -109,7 +135,8 @@ impl CatchUp {
             }
             deadline_ns = deadline_ns.min(cursor.next_request_ns);
         }
-        self.is_ready |= deadline_ns == i64::MAX || now_ns - self.last_progress_ns > SOURCE_TIMEOUT_NS;
+        self.is_ready |=
+            self.sources.iter().all(|source| source.has_newest) || now_ns - self.last_progress_ns > SOURCE_TIMEOUT_NS;
         deadline_ns
     }
 

@@ -7,7 +7,7 @@ mod open_command;
 mod records;
 
 use catch_up::CatchUp;
-use gerrow_record::{CommandId, CommandState, Event, Frame, Note, Order, Role, Sequence};
+use gerrow_record::{CommandId, CommandState, Event, Frame, Note, Order, Process, Role, Sequence};
 use monitor::Monitor;
 use open_command::OpenCommand;
 pub use records::{
@@ -28,6 +28,7 @@ const DRAIN_NS: i64 = 2000 * MILLISECOND_NS;
 /// How long a command waits for missing channels or a missing actuator. It outlasts a restart or a short fade.
 const REFUSAL_DELAY_NS: i64 = 1000 * MILLISECOND_NS;
 const RESTORE_INTERVAL_NS: i64 = 2000 * MILLISECOND_NS;
+const DISTRUST_NS: i64 = 1000 * MILLISECOND_NS;
 const QUEUE_POLL_NS: i64 = 20 * MILLISECOND_NS;
 const IDLE_POLL_NS: i64 = 5000 * MILLISECOND_NS;
 
@@ -46,6 +47,7 @@ pub struct Uplink {
     predecessor: Option<Sequence>,
     executed_setpoints: [Option<CommandRecord>; 3],
     next_restore_ns: i64,
+    distrusted_until_ns: [i64; Process::ONBOARD_COUNT],
     refused_peers: u16,
 }
 
@@ -68,6 +70,7 @@ impl Uplink {
             predecessor: None,
             executed_setpoints: journal.executed_setpoints,
             next_restore_ns: now_ns,
+            distrusted_until_ns: [i64::MIN; Process::ONBOARD_COUNT],
             refused_peers: 0,
         }
     }
@@ -109,10 +112,6 @@ impl Uplink {
         self.open.push(OpenCommand::new(record, self.time.get_now_ns() + ttl_ns, true));
     }
 
-    fn find_signed(&self, command: &SignedCommand) -> Option<usize> {
-        self.open.iter().position(|open| open.record.signed.as_ref() == Some(command))
-    }
-
     fn apply_entry(&mut self, index: usize, entry: &LogEntry) {
         let open = &mut self.open[index];
         let could_execute = open.may_execute();
@@ -131,7 +130,7 @@ impl Uplink {
     }
 
     /// Takes in a command that the aircraft's logs hold and the journal has forgotten.
-    fn import_entry(&mut self, entry: &LogEntry) {
+    fn import_entry(&mut self, entry: &LogEntry, outbox: &mut Outbox) {
         let order = &entry.command.body.order;
         self.last_sequence = self.last_sequence.max(entry.get_sequence());
         let index = self.open.iter().position(|open| open.record.order.id == order.id).unwrap_or_else(|| {
@@ -146,6 +145,10 @@ impl Uplink {
         }
         if open.record.signed.as_ref() == Some(&entry.command) {
             self.apply_entry(index, entry);
+        }
+        // A log has thousands of entries, which must not pile up among the open commands.
+        if self.open[index].is_finished() {
+            outbox.actions.push(Action::Journal(Box::new(self.open.remove(index).record)));
         }
     }
 
@@ -162,7 +165,7 @@ impl Uplink {
             self.codec.send_message(0, [receiver], Lane::Prompt, &Message::LogRequest(request), outbox);
         });
         let (entries, fence) = (catch_up.take_entries(), catch_up.fence);
-        entries.values().for_each(|entry| self.import_entry(entry));
+        entries.values().for_each(|entry| self.import_entry(entry, outbox));
         if self.predecessor.is_none() && self.last_sequence >= fence {
             // The aircraft's frame numbers have gone back, so the fence was too low.
             self.catch_up = None;
@@ -196,7 +199,7 @@ impl Uplink {
                 unreachable
             });
         }
-        let catch_up = self.catch_up.as_ref().filter(|catch_up| catch_up.has_log_of(actuator));
+        let catch_up = self.catch_up.as_ref().filter(|catch_up| catch_up.is_fenced(actuator));
         let (catch_up, actuator_boot) =
             catch_up.zip(self.monitor.get_boot(actuator, now_ns)).ok_or("its actuator is not running")?;
         let earlier_expiries = self.iter_unsettled().map(|body| body.expiry).chain(catch_up.get_forgotten_expiry());
@@ -289,6 +292,10 @@ impl Uplink {
     }
 }
 
+fn find_signed(open: &[OpenCommand], command: &SignedCommand) -> Option<usize> {
+    open.iter().position(|open| open.record.signed.as_ref() == Some(command))
+}
+
 impl Node for Uplink {
     fn handle_datagram(&mut self, now_ns: i64, datagram: &[u8], outbox: &mut Outbox) {
         self.time.advance_to(now_ns);
@@ -302,23 +309,30 @@ impl Node for Uplink {
                 return record_refusal(rejection, &mut self.refused_peers, outbox);
             }
         };
+        // A forged entry proves that its sender lies. Ignoring it for a while bounds the time that it can take from the
+        // gateway's other aircraft.
+        let mut verify = |entry: &LogEntry| {
+            let distrusted_until_ns = &mut self.distrusted_until_ns[sender.get_index()];
+            if now_ns >= *distrusted_until_ns && !entry.verify_origin(&self.codec.keys, sender) {
+                *distrusted_until_ns = now_ns + DISTRUST_NS;
+            }
+            now_ns >= *distrusted_until_ns
+        };
         match (sender.get_role(), message) {
             (_, Message::Heartbeat(heartbeat)) => self.monitor.handle_heartbeat(sender, heartbeat, sent_ns, now_ns),
             (Role::Channel(channel), Message::Binding(binding)) => {
-                if let Some(index) = self.find_signed(&binding.command) {
+                if let Some(index) = find_signed(&self.open, &binding.command) {
                     self.open[index].handle_binding(channel, binding.frame);
                 }
             }
             (_, Message::Entry(entry)) if entry.receipt.is_some() => {
-                if let Some(index) =
-                    self.find_signed(&entry.command).filter(|_| entry.verify_origin(&self.codec.keys, sender))
-                {
+                if let Some(index) = find_signed(&self.open, &entry.command).filter(|_| verify(&entry)) {
                     self.apply_entry(index, &entry);
                 }
             }
             (_, Message::LogPage(page)) => {
                 if let Some(catch_up) = &mut self.catch_up {
-                    catch_up.handle_page(sender, page, &self.codec.keys, now_ns);
+                    catch_up.handle_page(sender, page, now_ns, verify);
                 }
             }
             _ => {}
