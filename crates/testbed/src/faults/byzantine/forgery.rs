@@ -4,9 +4,8 @@ use gerrow_law::{Law, MAX_FIELD_COUNT, SensorFlags, Values};
 use gerrow_protocol::config::BootId;
 use gerrow_protocol::keys::{SignatureBytes, Tag};
 use gerrow_protocol::message::{
-    Binding, Command, CommandDelivery, Delivery, Exchange, Fence, FrameInputs, FrameRecord, LogEntry, LogPage,
-    LogRequest, Message, Outcome, Receipt, RoleReport, STATE_CHUNK_BYTES, Sample, SealedRecord, SignedCommand,
-    StateChunk, Status,
+    Binding, Command, CommandDelivery, Delivery, Exchange, FrameInputs, FrameRecord, LogEntry, LogPage, LogRequest,
+    Message, Outcome, Receipt, RoleReport, STATE_CHUNK_BYTES, Sample, SealedRecord, SignedCommand, StateChunk, Status,
 };
 use gerrow_protocol::node::Outbox;
 use gerrow_record::{CommandAction, CommandId, Digest, Frame, Order, Process, Role, Sequence};
@@ -85,7 +84,7 @@ impl Adversary {
             9 => (&Process::CHANNELS, Message::StateChunk(self.forge_chunk())),
             10 => (&Process::ACTUATORS, Message::Inquiry { command: self.forge_command(), close: true }),
             11 => {
-                let fence = Some(Fence { after: Sequence(0), before: Sequence(u64::MAX) });
+                let fence = Some(Sequence(u64::MAX));
                 let after = Sequence(self.draw_element(&EXTREME_INTEGERS));
                 (&Process::ACTUATORS, Message::LogRequest(LogRequest { nonce: 0, after, fence }))
             }
