@@ -5,11 +5,10 @@
 mod commands;
 
 use std::process::ExitCode;
-use std::sync::Arc;
 
 pub use gerrow_law::*;
 
 /// Runs the subcommand that the process's arguments name, with `law` in every channel.
-pub fn run_command_line(law: Arc<dyn Law>) -> ExitCode {
-    commands::run_subcommand(&law)
+pub fn run_command_line(law: impl ControlLaw) -> ExitCode {
+    commands::run_subcommand(&create_law(law))
 }

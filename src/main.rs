@@ -1,3 +1,3 @@
 fn main() -> std::process::ExitCode {
-    std::process::ExitCode::from(2)
+    gerrow::run_command_line(gerrow::Autopilot)
 }

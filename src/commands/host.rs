@@ -1,13 +1,41 @@
-//! `gerrow host`.
+//! `gerrow host`: one machine's share of a fleet file.
 
+use std::path::PathBuf;
 use std::process::ExitCode;
 use std::sync::Arc;
 
+use anyhow::Context;
 use gerrow_law::Law;
+use gerrow_testbed::fleet::{Fleet, HostKeys};
+use gerrow_testbed::supervisor::run_service;
+
+use super::up::ServiceArguments;
 
 #[derive(clap::Args)]
-pub struct Arguments {}
+pub struct Arguments {
+    /// The fleet file, the same on every host
+    fleet_file: PathBuf,
+    /// This machine, as the fleet file names it
+    #[arg(long, value_name = "HOST")]
+    name: String,
+    /// This machine's file from `gerrow keygen`
+    #[arg(long, value_name = "FILE")]
+    key_file: PathBuf,
+    /// Pretend that the wall clock is ahead by this much, to test several hosts on one machine
+    #[arg(long, value_name = "MS", default_value_t = 0, allow_negative_numbers = true)]
+    clock_offset_ms: i32,
+    #[command(flatten)]
+    service: ServiceArguments,
+}
 
-pub fn run_command(_arguments: Arguments, _law: &Arc<dyn Law>) -> anyhow::Result<ExitCode> {
-    anyhow::bail!("`gerrow host` is not implemented")
+pub fn run_command(arguments: Arguments, law: &Arc<dyn Law>) -> anyhow::Result<ExitCode> {
+    let fleet = Fleet::read_file(&arguments.fleet_file)?;
+    let host_index = fleet.find_host(&arguments.name).with_context(|| {
+        format!("--name is {}; expected one of the fleet's hosts: {}", arguments.name, fleet.hosts.join(", "))
+    })?;
+    let keys = HostKeys::read_file(&arguments.key_file)?;
+    let mut config = arguments.service.create_config(fleet, host_index, keys, law.as_ref());
+    config.wall_clock_offset_ns = i64::from(arguments.clock_offset_ms) * 1_000_000;
+    run_service(config)?;
+    Ok(ExitCode::SUCCESS)
 }

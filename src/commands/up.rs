@@ -1,13 +1,80 @@
-//! `gerrow up`.
+//! `gerrow up`: a fleet and its gateway on this machine.
 
+use std::fs;
+use std::net::SocketAddr;
+use std::path::PathBuf;
 use std::process::ExitCode;
 use std::sync::Arc;
 
+use anyhow::Context;
 use gerrow_law::Law;
+use gerrow_testbed::fleet::{Fleet, GatewaySettings, HostKeys, read_or_create_secret};
+use gerrow_testbed::supervisor::{SupervisorConfig, run_service};
 
 #[derive(clap::Args)]
-pub struct Arguments {}
+pub struct Arguments {
+    /// How many aircraft to fly
+    #[arg(long, value_name = "N", default_value_t = 1)]
+    aircraft: u32,
+    /// The address of the gateway's HTTP API and console; port 0 picks a free port
+    #[arg(long, value_name = "ADDRESS", default_value = "127.0.0.1:8080")]
+    listen: SocketAddr,
+    /// The operator tokens of `gerrow token` [default: DIR/tokens.json]
+    #[arg(long, value_name = "FILE")]
+    token_file: Option<PathBuf>,
+    /// Aircraft N speaks MAVLink on UDP port PORT + N
+    #[arg(long, value_name = "PORT")]
+    mavlink_base_port: Option<u16>,
+    /// A file with the MAVLink signing key as 64 hexadecimal digits
+    #[arg(long, value_name = "FILE", requires = "mavlink_base_port")]
+    mavlink_signing_key_file: Option<PathBuf>,
+    /// The lowest UDP port of the bus, which takes 24 for each aircraft [default: 16384]
+    #[arg(long, value_name = "PORT")]
+    base_port: Option<u16>,
+    #[command(flatten)]
+    service: ServiceArguments,
+}
 
-pub fn run_command(_arguments: Arguments, _law: &Arc<dyn Law>) -> anyhow::Result<ExitCode> {
-    anyhow::bail!("`gerrow up` is not implemented")
+/// The options that `up` and `host` share.
+#[derive(clap::Args)]
+pub struct ServiceArguments {
+    /// Holds the flight record and each process's data
+    #[arg(long, value_name = "DIR", default_value = "gerrow-data")]
+    data_directory: PathBuf,
+    /// The UDP address of external physics, in place of the built-in airframe
+    #[arg(long, value_name = "ADDRESS")]
+    airframe: Option<SocketAddr>,
+    /// The size above which the oldest parts of the flight record are deleted
+    #[arg(long, value_name = "MIB", default_value_t = gerrow_record::DEFAULT_MAX_RECORD_BYTES >> 20)]
+    #[arg(value_parser = clap::value_parser!(u64).range(1..1 << 40))]
+    max_record_mib: u64,
+}
+
+impl ServiceArguments {
+    pub fn create_config(self, fleet: Fleet, host_index: usize, keys: HostKeys, law: &dyn Law) -> SupervisorConfig {
+        SupervisorConfig {
+            external_airframe: self.airframe,
+            max_record_bytes: self.max_record_mib << 20,
+            ..SupervisorConfig::new(fleet, host_index, keys, law.get_description().clone(), self.data_directory)
+        }
+    }
+}
+
+pub fn run_command(arguments: Arguments, law: &Arc<dyn Law>) -> anyhow::Result<ExitCode> {
+    let mut fleet = Fleet::create_local(arguments.aircraft, 1);
+    fleet.base_port = arguments.base_port.unwrap_or(fleet.base_port);
+    fleet.gateways = vec![GatewaySettings {
+        host_index: 0,
+        listen_address: arguments.listen,
+        token_file: arguments.token_file,
+        mavlink_base_port: arguments.mavlink_base_port,
+        mavlink_signing_key_file: arguments.mavlink_signing_key_file,
+    }];
+    fleet.validate_ranges()?;
+    let directory = &arguments.service.data_directory;
+    fs::create_dir_all(directory).with_context(|| format!("cannot create the directory {}", directory.display()))?;
+    // The stored commands and receipts are signed, so a later start in this directory needs the same keys.
+    let keys = HostKeys::derive_for_host(&fleet, 0, &read_or_create_secret(&directory.join("fleet.secret"))?)?;
+    run_service(arguments.service.create_config(fleet, 0, keys, law.as_ref()))?;
+    Ok(ExitCode::SUCCESS)
 }

@@ -22,9 +22,6 @@ const MAX_BATCH_COUNT: usize = 1024;
 pub trait Hooks<N> {
     fn apply_actuation(&mut self, now_ns: i64, actuation: &Actuation);
 
-    /// Runs before the node gets its inputs.
-    fn prepare_node(&mut self, _now_ns: i64, _node: &mut N) {}
-
     /// Runs after the node's actions are performed.
     fn finish_actions(&mut self, _node: &mut N) {}
 }
@@ -80,7 +77,6 @@ impl EventLoop {
             batch_count += 1;
             // Read after receiving, so that no datagram seems to have arrived before it was sent.
             let now_ns = read_monotonic_ns();
-            hooks.prepare_node(now_ns, node);
             let outbox = &mut self.outbox;
             for _ in 0..self.bus.deliver_batch(now_ns, |datagram| node.handle_datagram(now_ns, datagram, outbox)) {
                 let offset_ns = self.recorder.get_ring().get_progress().clock_offset_ns.unwrap_or(0);
@@ -89,6 +85,9 @@ impl EventLoop {
             }
             let synced_count = self.storage.get_synced_count();
             if synced_count != std::mem::replace(&mut self.reported_synced_count, synced_count) {
+                if let Some(duration_us) = self.storage.take_slow_sync_us() {
+                    outbox.record_event(Event::SlowSync { duration_us });
+                }
                 node.handle_synced(now_ns, synced_count, outbox);
             }
             let wakeup = (!has_more || batch_count == MAX_BATCH_COUNT).then(|| node.poll(now_ns, outbox));

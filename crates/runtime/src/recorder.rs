@@ -7,10 +7,11 @@
 //! The ring outlives the process, and the next boot continues it. Its header page also holds the process's
 //! [`Progress`] and a [`Mailbox`] for each direction.
 
+use std::ops::Range;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 
-use gerrow_record::{Event, Frame};
+use gerrow_record::{Event, Frame, Process, encode_entry};
 
 use crate::Mailbox;
 use crate::system::{PAGE_BYTES, SharedMemory, load_bytes, store_bytes};
@@ -32,9 +33,6 @@ const REPLY_MAILBOX: usize = 16;
 const MAILBOX: usize = 32;
 const HEADER_WORDS: usize = PAGE_BYTES / 8;
 
-/// An entry is a word with the aircraft and the byte count, a word with the time, and the event in postcard.
-const ENTRY_HEADER_WORDS: usize = 2;
-
 /// The aircraft number of an entry that concerns every aircraft of its process, such as a gap.
 pub const ALL_AIRCRAFT: u32 = u32::MAX;
 
@@ -51,13 +49,13 @@ pub struct Progress {
     pub last_recorded_frame: Option<Frame>,
 }
 
-/// One event as the ring stores it.
+/// One event. The ring stores a word with the aircraft (32 bits), byte count (24) and process (8), then the bytes.
 #[derive(Clone, Copy, Debug)]
 pub struct Entry<'a> {
     pub aircraft: u32,
-    pub time_ns: i64,
-    /// The [`Event`] in postcard.
-    pub encoded_event: &'a [u8],
+    pub process: Process,
+    /// The time and the event, from [`encode_entry`].
+    pub bytes: &'a [u8],
 }
 
 /// A header page followed by the entries. It may have one [`Recorder`] and one drainer at a time.
@@ -67,6 +65,9 @@ pub struct Ring {
 }
 
 impl Ring {
+    /// Where the memory holds the mailbox of [`Self::get_mailbox`].
+    pub const MAILBOX_BYTES: Range<usize> = MAILBOX * 8..PAGE_BYTES;
+
     /// Returns the size of the memory for a ring that holds at least `capacity_bytes` of entries.
     pub fn compute_size_bytes(capacity_bytes: usize) -> usize {
         PAGE_BYTES + capacity_bytes.next_multiple_of(PAGE_BYTES)
@@ -108,11 +109,13 @@ impl Ring {
         }
         while tail < head {
             let mut words = self.iter_words(tail);
-            let [first, time_ns] = [(); ENTRY_HEADER_WORDS].map(|()| words.next().map_or(0, |word| word.load(Relaxed)));
-            let byte_count = first as u32 as usize;
+            let header = words.next().map_or(0, |word| word.load(Relaxed));
+            let (aircraft, byte_count) = ((header >> 32) as u32, (header as u32 >> 8) as usize);
             buffer.clear();
             load_bytes(words, byte_count, buffer);
-            consume(Entry { aircraft: (first >> 32) as u32, time_ns: time_ns as i64, encoded_event: buffer });
+            if let Some(process) = Process::from_index(usize::from(header as u8)) {
+                consume(Entry { aircraft, process, bytes: buffer });
+            }
             tail += count_entry_words(byte_count);
         }
         self.memory[TAIL].store(head, Release);
@@ -127,25 +130,26 @@ impl Ring {
 }
 
 fn count_entry_words(byte_count: usize) -> u64 {
-    (ENTRY_HEADER_WORDS + byte_count.div_ceil(8)) as u64
+    (1 + byte_count.div_ceil(8)) as u64
 }
 
 /// The writing end of a [`Ring`].
 #[derive(Debug)]
 pub struct Recorder {
     ring: Ring,
+    process: Process,
     buffer: Vec<u8>,
 }
 
 impl Recorder {
     /// Continues `ring` where the last boot left it.
-    pub fn new(ring: Ring) -> Self {
+    pub fn new(ring: Ring, process: Process) -> Self {
         // Withdraw an outcome whose event the last boot did not publish, before the head moves past it.
         let last_frame = ring.get_progress().last_recorded_frame.unwrap_or_default();
         ring.memory[OUTCOME_FRAME].store(last_frame.0, Release);
         ring.memory[OUTCOME_HEAD].store(0, Release);
         ring.memory[IS_FLYING].store(0, Release);
-        Self { ring, buffer: Vec::with_capacity(512) }
+        Self { ring, process, buffer: Vec::with_capacity(512) }
     }
 
     pub fn get_ring(&self) -> &Ring {
@@ -154,7 +158,12 @@ impl Recorder {
 
     /// Writes `event`, or counts it as dropped if the ring is full. `time_ns` is the host's monotonic time.
     pub fn record_event(&mut self, aircraft: u32, time_ns: i64, event: &Event) {
-        let entry_end = if self.record_gap(time_ns) { self.write_entry(aircraft, time_ns, event) } else { None };
+        self.record_event_as(aircraft, self.process, time_ns, event);
+    }
+
+    /// Like [`Self::record_event`] with another author: the gateway also writes the events of its clients.
+    pub fn record_event_as(&mut self, aircraft: u32, author: Process, time_ns: i64, event: &Event) {
+        let entry_end = self.record_gap(time_ns).then(|| self.write_entry(aircraft, author, time_ns, event)).flatten();
         self.update_progress(time_ns, event, entry_end.unwrap_or(0));
         match entry_end {
             Some(head) => self.ring.memory[HEAD].store(head, Release),
@@ -166,7 +175,9 @@ impl Recorder {
     pub fn record_gap(&mut self, time_ns: i64) -> bool {
         let event_count = self.ring.memory[DROPPED_COUNT].load(Relaxed);
         if event_count > 0 {
-            let Some(head) = self.write_entry(ALL_AIRCRAFT, time_ns, &Event::Gap { event_count }) else { return false };
+            let Some(head) = self.write_entry(ALL_AIRCRAFT, self.process, time_ns, &Event::Gap { event_count }) else {
+                return false;
+            };
             self.ring.memory[HEAD].store(head, Release);
             self.ring.memory[DROPPED_COUNT].store(0, Release);
         }
@@ -174,9 +185,9 @@ impl Recorder {
     }
 
     /// Writes an entry after the head, and returns the head that would publish it.
-    fn write_entry(&mut self, aircraft: u32, time_ns: i64, event: &Event) -> Option<u64> {
+    fn write_entry(&mut self, aircraft: u32, author: Process, time_ns: i64, event: &Event) -> Option<u64> {
         self.buffer.clear();
-        postcard::to_io(event, &mut self.buffer).ok()?;
+        encode_entry(time_ns, event, &mut self.buffer);
         let memory = &self.ring.memory;
         let head = memory[HEAD].load(Relaxed);
         let entry_end = head + count_entry_words(self.buffer.len());
@@ -184,8 +195,8 @@ impl Recorder {
             return None;
         }
         let mut words = self.ring.iter_words(head);
-        words.next()?.store(u64::from(aircraft) << 32 | self.buffer.len() as u64, Relaxed);
-        words.next()?.store(time_ns as u64, Relaxed);
+        let header = u64::from(aircraft) << 32 | (self.buffer.len() << 8 | author.get_index()) as u64;
+        words.next()?.store(header, Relaxed);
         store_bytes(words, &self.buffer);
         Some(entry_end)
     }
@@ -216,12 +227,14 @@ mod tests {
     use super::*;
 
     fn create_recorder() -> Recorder {
-        Recorder::new(Ring::new(SharedMemory::create_private(Ring::compute_size_bytes(1)).unwrap()))
+        Recorder::new(Ring::new(SharedMemory::create_private(Ring::compute_size_bytes(1)).unwrap()), Process::SURFACES)
     }
 
     fn drain_events(ring: &Ring) -> Vec<Event> {
         let mut events = Vec::new();
-        ring.drain_entries(&mut Vec::new(), |entry| events.push(postcard::from_bytes(entry.encoded_event).unwrap()));
+        ring.drain_entries(&mut Vec::new(), |mut entry| {
+            events.push(gerrow_record::decode_entry(&mut entry.bytes).unwrap().1)
+        });
         events
     }
 
@@ -256,10 +269,10 @@ mod tests {
         let mut recorder = create_recorder();
         recorder.record_event(0, 1, &Event::Missed { frame: Frame(10), count: 3 });
         let unpublished = Event::Missed { frame: Frame(13), count: 1 };
-        let entry_end = recorder.write_entry(0, 2, &unpublished).unwrap();
+        let entry_end = recorder.write_entry(0, Process::SURFACES, 2, &unpublished).unwrap();
         recorder.update_progress(2, &unpublished, entry_end);
 
-        let mut next_boot = Recorder::new(recorder.ring);
+        let mut next_boot = Recorder::new(recorder.ring, Process::SURFACES);
         next_boot.record_event(0, 3, &Event::Started { pid: 1 });
         assert_eq!(next_boot.ring.get_progress().last_recorded_frame, Some(Frame(12)));
         assert_eq!(drain_events(&next_boot.ring)[1..], [Event::Started { pid: 1 }]);

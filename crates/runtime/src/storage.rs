@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, mpsc};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
@@ -20,14 +20,23 @@ const FILE_NAME: &str = "entries";
 const MAGIC: &[u8] = b"gerrow entries\n";
 const VERSION: u8 = 1;
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
+/// The promises' timing clauses assume a shorter fsync.
+const SLOW_SYNC: Duration = Duration::from_millis(20);
 
 struct Write {
     replaces_file: bool,
     entries: Vec<Vec<u8>>,
 }
 
+#[derive(Default)]
+struct Completions {
+    synced_count: AtomicU64,
+    /// The longest unreported write of at least [`SLOW_SYNC`], or 0.
+    slow_sync_us: AtomicU64,
+}
+
 pub struct Storage {
-    synced_count: Arc<AtomicU64>,
+    completions: Arc<Completions>,
     writes: mpsc::Sender<Write>,
     unstarted_writer: Option<Box<Writer>>,
 }
@@ -44,22 +53,27 @@ impl Storage {
         };
         let (entries, valid_bytes) = decode_file(&bytes).with_context(|| format!("cannot read {}", path.display()))?;
         let (writes, receiver) = mpsc::channel();
-        let synced_count = Arc::new(AtomicU64::new(0));
+        let completions = Arc::default();
         let writer = Writer {
             directory: directory.to_owned(),
             file: None,
             valid_bytes: valid_bytes as u64,
             writes: receiver,
-            synced_count: Arc::clone(&synced_count),
+            completions: Arc::clone(&completions),
             wake: Box::new(wake),
             affinity: sched_getaffinity(None)?,
         };
-        Ok((Self { synced_count, writes, unstarted_writer: Some(Box::new(writer)) }, entries))
+        Ok((Self { completions, writes, unstarted_writer: Some(Box::new(writer)) }, entries))
     }
 
     /// Returns how many writes of this boot are durable.
     pub fn get_synced_count(&self) -> u64 {
-        self.synced_count.load(Ordering::Acquire)
+        self.completions.synced_count.load(Ordering::Acquire)
+    }
+
+    /// Returns the duration of the longest slow write that completed since the last call.
+    pub fn take_slow_sync_us(&self) -> Option<u64> {
+        Some(self.completions.slow_sync_us.swap(0, Ordering::Relaxed)).filter(|&duration_us| duration_us > 0)
     }
 
     pub fn append_entry(&mut self, entry: Vec<u8>) -> anyhow::Result<()> {
@@ -111,7 +125,7 @@ struct Writer {
     /// The length of the file's valid prefix, or 0 if the next write replaces the file.
     valid_bytes: u64,
     writes: mpsc::Receiver<Write>,
-    synced_count: Arc<AtomicU64>,
+    completions: Arc<Completions>,
     wake: Box<dyn Fn() + Send>,
     /// The process's mask from before it was pinned. On the pinned core this thread would wait for every frame.
     affinity: CpuSet,
@@ -120,8 +134,9 @@ struct Writer {
 impl Writer {
     fn run_writes(mut self) {
         let _ = sched_setaffinity(None, &self.affinity);
-        let (mut pending, mut write_count, mut is_failing) = (Vec::new(), 0, false);
+        let (mut pending, mut write_count, mut failing_since) = (Vec::new(), 0, None);
         loop {
+            let is_failing = failing_since.is_some();
             let first = match self.writes.recv_timeout(if is_failing { RETRY_INTERVAL } else { Duration::MAX }) {
                 Err(mpsc::RecvTimeoutError::Disconnected) => return,
                 result => result.ok(),
@@ -136,11 +151,15 @@ impl Writer {
                     pending.extend([&(entry.len() as u32).to_le_bytes()[..], &compute_checksum(entry), entry].concat());
                 }
             }
+            let start = failing_since.unwrap_or_else(Instant::now);
             let result = if self.valid_bytes == 0 { self.replace_file(&pending) } else { self.append_bytes(&pending) };
             match &result {
                 Ok(()) => {
                     pending.clear();
-                    self.synced_count.store(write_count, Ordering::Release);
+                    if start.elapsed() >= SLOW_SYNC {
+                        self.completions.slow_sync_us.fetch_max(start.elapsed().as_micros() as u64, Ordering::Relaxed);
+                    }
+                    self.completions.synced_count.store(write_count, Ordering::Release);
                     (self.wake)();
                 }
                 Err(error) if !is_failing => {
@@ -148,7 +167,7 @@ impl Writer {
                 }
                 Err(_) => {}
             }
-            is_failing = result.is_err();
+            failing_since = result.err().map(|_| start);
         }
     }
 

@@ -1,1 +1,225 @@
-//! The fleet.
+//! A fleet: which processes exist, on which host each runs, and at which address.
+//!
+//! Placement and ports are arithmetic on the aircraft number, so every host derives them from the same few values
+//! and no coordinator is needed.
+
+mod addresses;
+mod file;
+mod keys;
+
+use std::fmt;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::ops::Range;
+use std::path::PathBuf;
+
+use anyhow::{Context, ensure};
+use gerrow_law::LawDescription;
+use gerrow_protocol::config::{Fingerprint, Tuning};
+use gerrow_record::Process;
+
+pub use addresses::AddressBook;
+pub use keys::{HostKeys, read_hexadecimal_key, read_or_create_secret};
+
+pub const MAX_AIRCRAFT_COUNT: u32 = 100_000;
+/// With 10 hosts or more, 4,000 aircraft then stay below port 16384.
+pub const DEFAULT_BASE_PORT: u16 = 6000;
+/// Above the well-known UDP ports, MAVLink's included, which other programs bind on every address.
+const LOCAL_BASE_PORT: u16 = 16_384;
+
+/// An aircraft's units of placement: each of its five computers, and all of its other processes together.
+const UNIT_COUNT: usize = Process::COMPUTERS.len() + 1;
+
+/// One process as seen from one aircraft. A gateway has one for each of its aircraft.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ProcessId {
+    pub aircraft: u32,
+    pub process: Process,
+}
+
+impl fmt::Display for ProcessId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{} of aircraft {}", self.process, self.aircraft)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct GatewaySettings {
+    pub host_index: usize,
+    /// The address of the HTTP API. For port 0 the supervisor picks a free port and keeps it across restarts.
+    pub listen_address: SocketAddr,
+    /// By default `tokens.json` in the host's directory.
+    pub token_file: Option<PathBuf>,
+    pub mavlink_base_port: Option<u16>,
+    /// Holds the 32-byte key as hexadecimal.
+    pub mavlink_signing_key_file: Option<PathBuf>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Fleet {
+    pub aircraft_count: u32,
+    /// Host names or IPv4 addresses.
+    pub hosts: Vec<String>,
+    /// The first this many hosts run onboard processes; the others run only gateways.
+    pub onboard_host_count: usize,
+    /// Each host's lowest UDP port.
+    pub base_port: u16,
+    /// They own consecutive, equal ranges of aircraft.
+    pub gateways: Vec<GatewaySettings>,
+    pub tuning: Tuning,
+}
+
+impl Fleet {
+    /// Returns a fleet on a random loopback address, so that it can't clash with another on this machine.
+    pub fn create_local(aircraft_count: u32, gateway_count: u32) -> Self {
+        let [second, third, fourth] = [(); 3].map(|()| rand::random_range(1..255));
+        let address = Ipv4Addr::new(127, second, third, fourth);
+        let mut fleet = Self::create_for_hosts(vec![address.to_string()], aircraft_count, gateway_count);
+        fleet.gateways.iter_mut().for_each(|gateway| gateway.listen_address.set_ip(address.into()));
+        Self { base_port: LOCAL_BASE_PORT, ..fleet }
+    }
+
+    /// Returns a fleet whose gateways are spread over `hosts`, each with its API on a free loopback port.
+    pub fn create_for_hosts(hosts: Vec<String>, aircraft_count: u32, gateway_count: u32) -> Self {
+        let create_gateway = |index: u32| GatewaySettings {
+            host_index: index as usize * hosts.len() / gateway_count as usize,
+            listen_address: (Ipv4Addr::LOCALHOST, 0).into(),
+            token_file: None,
+            mavlink_base_port: None,
+            mavlink_signing_key_file: None,
+        };
+        let gateways = (0..gateway_count).map(create_gateway).collect();
+        let (onboard_host_count, tuning) = (hosts.len(), Tuning::default());
+        Self { aircraft_count, hosts, onboard_host_count, base_port: DEFAULT_BASE_PORT, gateways, tuning }
+    }
+
+    /// The other methods may panic unless this succeeds.
+    pub fn validate_ranges(&self) -> anyhow::Result<()> {
+        let Self { aircraft_count, base_port, .. } = *self;
+        ensure!(
+            (1..=MAX_AIRCRAFT_COUNT).contains(&aircraft_count),
+            "aircraft is {aircraft_count}; expected 1 to {MAX_AIRCRAFT_COUNT}"
+        );
+        ensure!((1..=self.hosts.len()).contains(&self.onboard_host_count), "hosts is empty; expected at least one");
+        ensure!(!self.gateways.is_empty(), "the fleet has no gateway; expected at least one");
+        for (index, host) in self.hosts.iter().enumerate() {
+            let is_name_character = |character: char| character.is_ascii_alphanumeric() || "-_.".contains(character);
+            let is_name = host.starts_with(char::is_alphanumeric) && host.chars().all(is_name_character);
+            ensure!(is_name, "host {host:?} is not a host name or an IPv4 address");
+            ensure!(self.find_host(host) == Some(index), "host {host} is listed twice");
+        }
+        let port_count = self.count_ports();
+        ensure!(
+            base_port > 0 && usize::from(base_port) + port_count <= 1 << 16,
+            "each host needs {port_count} UDP ports from base port {base_port}, which do not fit between 1 and 65535; \
+             use another base port, fewer aircraft or more hosts"
+        );
+        self.tuning.validate_ranges().map_err(anyhow::Error::msg)
+    }
+
+    pub fn find_host(&self, name: &str) -> Option<usize> {
+        self.hosts.iter().position(|host| host.eq_ignore_ascii_case(name))
+    }
+
+    /// Returns the index of the host that runs the process. The airframe is with the sensors and actuators.
+    pub fn get_host(&self, id: ProcessId) -> usize {
+        if id.process == Process::GATEWAY {
+            return self.gateways[self.get_gateway_index(id.aircraft)].host_index;
+        }
+        // Consecutive aircraft start on consecutive hosts, so each host gets an equal number of each unit, with
+        // phases from all over the frame. The stride keeps a fleet with fewer aircraft than hosts spread out.
+        let unit = id.process.get_index().min(UNIT_COUNT - 1);
+        let stride = (self.onboard_host_count / UNIT_COUNT).max(1);
+        (id.aircraft as usize + unit * stride) % self.onboard_host_count
+    }
+
+    /// Returns the value of `Manifest::placement`.
+    pub fn list_placement(&self) -> Vec<[u32; Process::PEER_COUNT]> {
+        let place_aircraft = |aircraft| {
+            std::array::from_fn(|index| {
+                Process::from_index(index).map_or(0, |process| self.get_host(ProcessId { aircraft, process }) as u32)
+            })
+        };
+        if self.hosts.len() == 1 { Vec::new() } else { (0..self.aircraft_count).map(place_aircraft).collect() }
+    }
+
+    /// Returns the host's processes in ascending order, with a gateway once for each of its aircraft.
+    pub fn iter_processes(&self, host_index: usize) -> impl Iterator<Item = ProcessId> {
+        let processes = Process::iter_onboard().chain([Process::GATEWAY, Process::AIRFRAME]);
+        (0..self.aircraft_count)
+            .flat_map(move |aircraft| processes.clone().map(move |process| ProcessId { aircraft, process }))
+            .filter(move |&id| self.get_host(id) == host_index)
+    }
+
+    pub fn get_gateway_index(&self, aircraft: u32) -> usize {
+        (aircraft / self.get_gateway_share()) as usize
+    }
+
+    /// Returns the aircraft that share a gateway with `aircraft`.
+    pub fn get_gateway_aircraft(&self, aircraft: u32) -> Range<u32> {
+        let share = self.get_gateway_share();
+        let first = aircraft / share * share;
+        first..self.aircraft_count.min(first + share)
+    }
+
+    fn get_gateway_share(&self) -> u32 {
+        self.aircraft_count.div_ceil(self.gateways.len() as u32)
+    }
+
+    /// Returns how many UDP ports from `base_port` on a host may use.
+    pub fn count_ports(&self) -> usize {
+        let row_count = (self.aircraft_count as usize).div_ceil(self.onboard_host_count);
+        self.gateways.len() + row_count * 2 * Process::ONBOARD_COUNT
+    }
+
+    /// Returns the hashes of this executable, of `law` and of the values that all hosts must share.
+    pub fn compute_fingerprint(&self, law: &LawDescription) -> anyhow::Result<Fingerprint> {
+        let truncate_hash = |hash: blake3::Hash| std::array::from_fn(|index| hash.as_bytes()[index]);
+        let executable = std::fs::File::open("/proc/self/exe").context("cannot read this executable")?;
+        let gateway_hosts: Vec<_> = self.gateways.iter().map(|gateway| gateway.host_index).collect();
+        let configuration = (self.aircraft_count, self.onboard_host_count, self.base_port, gateway_hosts, self.tuning);
+        Ok(Fingerprint {
+            build: truncate_hash(blake3::Hasher::new().update_reader(executable)?.finalize()),
+            law: truncate_hash(blake3::hash(&postcard::to_stdvec(law)?)),
+            configuration: truncate_hash(blake3::hash(&postcard::to_stdvec(&configuration)?)),
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::HashSet;
+
+    use super::*;
+
+    pub(super) fn create_fleet(host_count: usize, aircraft_count: u32) -> Fleet {
+        let hosts = (0..host_count).map(|index| format!("127.0.1.{}", index + 1)).collect();
+        Fleet::create_for_hosts(hosts, aircraft_count, 2)
+    }
+
+    #[test]
+    fn computers_are_apart_and_the_load_is_balanced() {
+        for host_count in 5..=64 {
+            let fleet = create_fleet(host_count, 400);
+            for (aircraft, hosts) in (0..).zip(fleet.list_placement()) {
+                assert_eq!(hosts[..5].iter().collect::<HashSet<_>>().len(), 5);
+                let airframe_host = fleet.get_host(ProcessId { aircraft, process: Process::AIRFRAME }) as u32;
+                assert_eq!(hosts[5..Process::ONBOARD_COUNT], [airframe_host; 7]);
+                assert!(host_count == 5 || !hosts[..5].contains(&airframe_host));
+            }
+            for host_index in 0..host_count {
+                let count = fleet.iter_processes(host_index).filter(|id| id.process != Process::GATEWAY).count();
+                assert!((13 * (400 / host_count)..=13 * 400usize.div_ceil(host_count)).contains(&count));
+            }
+        }
+    }
+
+    #[test]
+    fn impossible_fleets_are_refused() {
+        let get_error = |fleet: Fleet| fleet.validate_ranges().unwrap_err().to_string();
+        assert!(get_error(create_fleet(1, 0)).contains("aircraft is 0"));
+        assert!(get_error(create_fleet(0, 1)).contains("hosts is empty"));
+        assert!(get_error(create_fleet(1, 4000)).contains("96002 UDP ports"));
+        assert!(get_error(Fleet::create_for_hosts(vec!["a".into(), "A".into()], 1, 1)).contains("listed twice"));
+        assert!(get_error(Fleet::create_for_hosts(vec!["../a".into()], 1, 1)).contains("not a host name"));
+    }
+}

@@ -1,1 +1,343 @@
-//! The supervisor.
+//! Starts, signals and accounts for one host's processes, and stores their flight record.
+//!
+//! Nothing in the frame path waits for the supervisor. The kernel kills every child when the supervisor exits, for
+//! whatever reason. A program may have one supervisor at a time, and it reaps all of the program's children.
+
+mod child;
+mod collector;
+mod launch;
+mod limits;
+mod options;
+mod plan;
+mod service;
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::process::ExitStatus;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, ensure};
+use gerrow_law::LawDescription;
+use gerrow_record::{DEFAULT_MAX_RECORD_BYTES, Manifest, Process, RecordWriter};
+use gerrow_runtime::Mailbox;
+use gerrow_runtime::process::{ChildExit, read_cpu_time_ns, reap_child};
+use gerrow_runtime::recorder::{Progress, Ring};
+use rayon::prelude::*;
+use rustix::process::{Pid, Signal, kill_process};
+
+pub use self::child::run_child;
+pub use self::collector::EventSender;
+use self::collector::{Collector, Source};
+pub use self::options::RuntimeOptions;
+use self::plan::Plan;
+pub use self::service::run_service;
+use crate::faults::{CommandTrigger, FaultState};
+use crate::fleet::{Fleet, HostKeys, ProcessId};
+
+const SPAWNER_THREAD_COUNT: usize = 4;
+/// How long processes have after SIGTERM until SIGKILL.
+const STOP_TIMEOUT: Duration = Duration::from_secs(5);
+
+pub struct SupervisorConfig {
+    pub fleet: Fleet,
+    pub host_index: usize,
+    pub keys: HostKeys,
+    pub law: LawDescription,
+    /// Gets the flight record, and each process's data directory under `data/`.
+    pub directory: PathBuf,
+    /// Seeds the turbulence, the sensor noise and the injected faults.
+    pub seed: u64,
+    /// For a scenario, the first state of every process. With `None`, no process can be told to misbehave, and the
+    /// gateway records its clients' events.
+    pub fault_state: Option<FaultState>,
+    pub external_airframe: Option<SocketAddr>,
+    /// Added to the wall clock, to test several hosts on one machine.
+    pub wall_clock_offset_ns: i64,
+    pub max_record_bytes: u64,
+}
+
+impl SupervisorConfig {
+    pub fn new(fleet: Fleet, host_index: usize, keys: HostKeys, law: LawDescription, directory: PathBuf) -> Self {
+        Self {
+            fleet,
+            host_index,
+            keys,
+            law,
+            directory,
+            seed: 0,
+            fault_state: None,
+            external_airframe: None,
+            wall_clock_offset_ns: 0,
+            max_record_bytes: DEFAULT_MAX_RECORD_BYTES,
+        }
+    }
+}
+
+/// User plus system time since the start, with that of exited processes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct CpuTime {
+    pub computers_ns: u64,
+    /// All children and the supervising process.
+    pub total_ns: u64,
+}
+
+impl CpuTime {
+    fn add_time(&mut self, process: Process, time_ns: u64) {
+        self.computers_ns += if process.is_computer() { time_ns } else { 0 };
+        self.total_ns += time_ns;
+    }
+}
+
+struct Child {
+    ring: Ring,
+    fired_triggers: Mailbox,
+    /// Set until the process is reaped, so it never names another process.
+    pid: Option<u32>,
+    start_count: u64,
+}
+
+/// A method that takes a [`ProcessId`] does nothing, or returns `None`, if the process is on another host. A gateway
+/// may be named by any of its aircraft.
+pub struct Supervisor {
+    plan: Plan,
+    children: BTreeMap<ProcessId, Child>,
+    owners: BTreeMap<u32, ProcessId>,
+    /// A child dies with the thread that started it, so these threads live as long as the supervisor.
+    spawners: rayon::ThreadPool,
+    collector: Option<Collector>,
+    has_child_signal: Arc<AtomicBool>,
+    reaped_cpu_time: CpuTime,
+    _directory_lock: File,
+}
+
+impl Supervisor {
+    /// Checks the machine and starts all of the host's processes.
+    pub fn start(config: SupervisorConfig) -> anyhow::Result<Self> {
+        let directory_lock = lock_directory(&config.directory)?;
+        let plan = Plan::new(config)?;
+        let (mut children, mut sources) = (BTreeMap::new(), Vec::new());
+        for (&id, region) in &plan.rings {
+            let ring = Ring::new(plan.get_memory(region));
+            sources.push(Source { aircraft: plan.get_served_aircraft(id), process: id.process, ring: ring.clone() });
+            children.insert(id, Child { fired_triggers: ring.get_reply_mailbox(), ring, pid: None, start_count: 0 });
+        }
+        let SupervisorConfig { fleet, host_index, directory, max_record_bytes, fault_state, .. } = &plan.config;
+        for region in plan.fault_mailboxes.values() {
+            Mailbox::new(plan.get_memory(region)).post_message(&fault_state.clone().unwrap_or_default())?;
+        }
+        let mut local_aircraft: Vec<_> = fleet.iter_processes(*host_index).map(|id| id.aircraft).collect();
+        local_aircraft.dedup();
+        let writer = RecordWriter::open(directory, local_aircraft.len() as u32, *max_record_bytes)?;
+        let mut supervisor = Self {
+            collector: Some(Collector::start_threads(sources, writer, fleet.aircraft_count)?),
+            plan,
+            children,
+            owners: BTreeMap::new(),
+            spawners: rayon::ThreadPoolBuilder::new().num_threads(SPAWNER_THREAD_COUNT).build()?,
+            has_child_signal: Arc::default(),
+            reaped_cpu_time: CpuTime::default(),
+            _directory_lock: directory_lock,
+        };
+        signal_hook::flag::register(signal_hook::consts::SIGCHLD, Arc::clone(&supervisor.has_child_signal))?;
+        supervisor.spawn_processes(&supervisor.iter_processes().collect::<Vec<_>>())?;
+        Ok(supervisor)
+    }
+
+    pub fn get_fleet(&self) -> &Fleet {
+        &self.plan.config.fleet
+    }
+
+    /// Returns the host's operating-system processes; a gateway appears under its first aircraft.
+    pub fn iter_processes(&self) -> impl ExactSizeIterator<Item = ProcessId> {
+        self.children.keys().copied()
+    }
+
+    /// Sets the manifest's host, placement and process count.
+    pub fn describe_host(&self, manifest: &mut Manifest) {
+        manifest.host_index = self.plan.config.host_index as u32;
+        manifest.host_count = self.get_fleet().hosts.len() as u32;
+        manifest.placement = self.get_fleet().list_placement();
+        manifest.process_count = self.children.len() as u64 + 1;
+    }
+
+    /// Returns the address of the HTTP API of the aircraft's gateway, if this host runs it.
+    pub fn get_gateway_address(&self, aircraft: u32) -> Option<SocketAddr> {
+        let first_aircraft = self.get_fleet().get_gateway_aircraft(aircraft).start;
+        self.plan.gateways.get(&first_aircraft).map(|gateway| gateway.listen_address)
+    }
+
+    /// Returns the core to which the aircraft's processes on this host are pinned.
+    pub fn get_core(&self, aircraft: u32) -> Option<usize> {
+        self.plan.cores.get(&aircraft).copied()
+    }
+
+    pub fn get_data_directory(&self, id: ProcessId) -> PathBuf {
+        self.plan.get_data_directory(id)
+    }
+
+    pub fn get_pid(&self, id: ProcessId) -> Option<u32> {
+        self.children.get(&self.normalize_id(id))?.pid
+    }
+
+    pub fn get_progress(&self, id: ProcessId) -> Option<Progress> {
+        Some(self.children.get(&self.normalize_id(id))?.ring.get_progress())
+    }
+
+    pub fn get_event_sender(&self) -> EventSender {
+        self.collector.as_ref().expect("only `stop` removes the collector").events.clone()
+    }
+
+    /// Gives the process `state` from its next wake-up on, and at every later start. A gateway has a state for each
+    /// aircraft.
+    pub fn post_fault_state(&self, id: ProcessId, state: &FaultState) -> anyhow::Result<()> {
+        ensure!(self.plan.config.fault_state.is_some(), "the processes were not started for a scenario");
+        let Some(region) = self.plan.fault_mailboxes.get(&id) else { return Ok(()) };
+        let result = Mailbox::new(self.plan.get_memory(region)).post_message(state);
+        result.with_context(|| format!("{id} has too many faults at once"))
+    }
+
+    /// Returns, once, the trigger that last fired in the process. The process applies the trigger's signal to itself.
+    pub fn take_fired_trigger(&mut self, id: ProcessId) -> Option<CommandTrigger> {
+        self.children.get_mut(&id)?.fired_triggers.take_message()
+    }
+
+    pub fn pause_process(&self, id: ProcessId) {
+        self.send_signal(id, Signal::STOP);
+    }
+
+    pub fn resume_process(&self, id: ProcessId) {
+        self.send_signal(id, Signal::CONT);
+    }
+
+    /// Sends SIGKILL and does not wait.
+    pub fn kill_process(&self, id: ProcessId) {
+        self.send_signal(id, Signal::KILL);
+    }
+
+    /// Kills the process if it is running and reaps it. Its data directory may then be changed.
+    pub fn kill_and_reap(&mut self, id: ProcessId) {
+        self.reap_before(id, Instant::now());
+    }
+
+    /// Calls [`Self::kill_and_reap`] and starts the process again.
+    pub fn restart_process(&mut self, id: ProcessId) -> anyhow::Result<()> {
+        let id = self.normalize_id(id);
+        self.kill_and_reap(id);
+        if self.children.contains_key(&id) { self.spawn_processes(&[id]) } else { Ok(()) }
+    }
+
+    /// Reaps and returns the processes that have exited, killed ones too. If none has, it makes no system call.
+    pub fn reap_exited(&mut self) -> Vec<(ProcessId, ExitStatus)> {
+        let mut exits = Vec::new();
+        if self.has_child_signal.swap(false, Ordering::AcqRel) {
+            while let Some(exit) = reap_child(None) {
+                exits.extend(self.account_exit(exit).map(|id| (id, exit.status)));
+            }
+        }
+        exits
+    }
+
+    pub fn measure_cpu_time(&self) -> CpuTime {
+        let mut time = self.reaped_cpu_time;
+        for (pid, process) in self.owners.iter().map(|(&pid, id)| (pid, id.process)) {
+            time.add_time(process, read_cpu_time_ns(pid).unwrap_or(0));
+        }
+        time.add_time(Process::RUNNER, read_cpu_time_ns(std::process::id()).unwrap_or(0));
+        time
+    }
+
+    /// Returns the mean proportional set size of the running processes other than gateways.
+    pub fn measure_mean_pss_kib(&self) -> Option<u64> {
+        let pids = self.owners.iter().filter(|(_, id)| id.process != Process::GATEWAY).map(|(pid, _)| pid);
+        let sizes_kib: Vec<_> =
+            pids.filter_map(|pid| limits::read_field(&format!("/proc/{pid}/smaps_rollup"), "Pss:")).collect();
+        sizes_kib.iter().sum::<u64>().checked_div(sizes_kib.len() as u64)
+    }
+
+    /// Stops all processes and completes the record. Returns the value for `Manifest::dropped_block_count`.
+    pub fn stop(mut self) -> anyhow::Result<u64> {
+        self.stop_processes();
+        self.collector.take().map_or(Ok(0), Collector::finish_record)
+    }
+
+    fn stop_processes(&mut self) {
+        // `surfaces` goes first, or it would record the shutdown of the others as missed frames.
+        let (first, rest): (Vec<_>, Vec<_>) = self.iter_processes().partition(|id| id.process == Process::SURFACES);
+        for group in [first, rest] {
+            for &id in &group {
+                [Signal::TERM, Signal::CONT].into_iter().for_each(|signal| self.send_signal(id, signal));
+            }
+            let deadline = Instant::now() + STOP_TIMEOUT;
+            group.into_iter().for_each(|id| self.reap_before(id, deadline));
+        }
+    }
+
+    /// Waits until the process has exited, and kills it at `deadline`.
+    fn reap_before(&mut self, id: ProcessId, deadline: Instant) {
+        let Some(pid) = self.get_pid(id) else { return };
+        let exit = loop {
+            if let Some(exit) = reap_child(Some(pid)) {
+                break exit;
+            }
+            if Instant::now() >= deadline {
+                self.kill_process(id);
+            }
+            thread::sleep(Duration::from_micros(200));
+        };
+        self.account_exit(exit);
+    }
+
+    fn account_exit(&mut self, exit: ChildExit) -> Option<ProcessId> {
+        let id = self.owners.remove(&exit.pid)?;
+        self.children.get_mut(&id)?.pid = None;
+        self.reaped_cpu_time.add_time(id.process, exit.cpu_time_ns);
+        Some(id)
+    }
+
+    fn spawn_processes(&mut self, ids: &[ProcessId]) -> anyhow::Result<()> {
+        let spawn_process = |&id: &ProcessId| {
+            let launch = self.plan.create_launch(id, self.children[&id].start_count);
+            launch.spawn_process(&self.plan.shared_file).with_context(|| format!("cannot start {id}"))
+        };
+        let results: Vec<_> = self.spawners.install(|| ids.par_iter().map(spawn_process).collect());
+        for (&id, result) in ids.iter().zip(&results) {
+            if let (Some(child), &Ok(pid)) = (self.children.get_mut(&id), result) {
+                (child.pid, child.start_count) = (Some(pid), child.start_count + 1);
+                self.owners.insert(pid, id);
+            }
+        }
+        results.into_iter().try_for_each(|result| result.map(drop))
+    }
+
+    fn send_signal(&self, id: ProcessId, signal: Signal) {
+        if let Some(pid) = self.get_pid(id).and_then(|pid| Pid::from_raw(pid as i32)) {
+            // It can't fail for an unreaped child.
+            let _ = kill_process(pid, signal);
+        }
+    }
+
+    fn normalize_id(&self, id: ProcessId) -> ProcessId {
+        ProcessId { aircraft: self.plan.get_served_aircraft(id).start, ..id }
+    }
+}
+
+impl Drop for Supervisor {
+    fn drop(&mut self) {
+        self.stop_processes();
+        let _ = self.collector.take().map(Collector::finish_record);
+    }
+}
+
+/// Creates `directory`, and keeps other supervisors out of it until the result is dropped.
+fn lock_directory(directory: &Path) -> anyhow::Result<File> {
+    let open_directory = || fs::create_dir_all(directory).and_then(|()| File::open(directory));
+    let file = open_directory().with_context(|| format!("cannot create the directory {}", directory.display()))?;
+    let is_locked = matches!(file.try_lock(), Err(fs::TryLockError::WouldBlock));
+    ensure!(!is_locked, "another fleet is running in {}; stop it or choose another directory", directory.display());
+    Ok(file)
+}

@@ -1,0 +1,108 @@
+//! The fleet file, which docs/deployment.md describes.
+
+use std::fs::File;
+use std::io::Read;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, ensure};
+use gerrow_protocol::config::Tuning;
+use serde::Deserialize;
+
+use super::{DEFAULT_BASE_PORT, Fleet, GatewaySettings};
+
+const VERSION: u32 = 1;
+const MAX_FILE_BYTES: u64 = 1 << 20;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct FleetFile {
+    version: Option<u32>,
+    aircraft: u32,
+    hosts: Vec<String>,
+    base_port: Option<u16>,
+    #[serde(default)]
+    gateway: Vec<GatewayTable>,
+    #[serde(default)]
+    tuning: Tuning,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct GatewayTable {
+    host: Option<String>,
+    listen: Option<SocketAddr>,
+    token_file: Option<PathBuf>,
+    mavlink_base_port: Option<u16>,
+    mavlink_signing_key_file: Option<PathBuf>,
+}
+
+impl Fleet {
+    pub fn read_file(path: &Path) -> anyhow::Result<Self> {
+        let read_fleet = || {
+            let mut text = String::new();
+            File::open(path)?.take(MAX_FILE_BYTES + 1).read_to_string(&mut text)?;
+            ensure!(text.len() as u64 <= MAX_FILE_BYTES, "it has more than {MAX_FILE_BYTES} bytes");
+            Self::parse_toml(&text, path.parent().unwrap_or(path))
+        };
+        read_fleet().with_context(|| format!("cannot read the fleet file {}", path.display()))
+    }
+
+    /// Relative paths in `text` start at `base_directory`.
+    fn parse_toml(text: &str, base_directory: &Path) -> anyhow::Result<Self> {
+        let mut file: FleetFile = toml::from_str(text.trim_start_matches('\u{feff}'))?;
+        let version = file.version.unwrap_or(VERSION);
+        ensure!(version == VERSION, "version is {version}; this build reads version {VERSION}");
+        if file.gateway.is_empty() {
+            file.gateway.push(GatewayTable::default());
+        }
+        let mut fleet = Self::create_for_hosts(file.hosts, file.aircraft, 0);
+        (fleet.base_port, fleet.tuning) = (file.base_port.unwrap_or(DEFAULT_BASE_PORT), file.tuning);
+        for table in file.gateway {
+            let host_index = table.host.map_or(0, |host| {
+                fleet.find_host(&host).unwrap_or_else(|| {
+                    fleet.hosts.push(host);
+                    fleet.hosts.len() - 1
+                })
+            });
+            fleet.gateways.push(GatewaySettings {
+                host_index,
+                listen_address: table.listen.unwrap_or((Ipv4Addr::LOCALHOST, 8080).into()),
+                token_file: table.token_file.map(|path| base_directory.join(path)),
+                mavlink_base_port: table.mavlink_base_port,
+                mavlink_signing_key_file: table.mavlink_signing_key_file.map(|path| base_directory.join(path)),
+            });
+        }
+        fleet.validate_ranges()?;
+        Ok(fleet)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const TEXT: &str =
+        "aircraft = 9\nhosts = [\"a\", \"b\"]\n[[gateway]]\nhost = \"B\"\n[[gateway]]\nhost = \"ground\"\n";
+
+    fn parse_text(text: &str) -> anyhow::Result<Fleet> {
+        Fleet::parse_toml(text, Path::new(""))
+    }
+
+    #[test]
+    fn gateway_may_have_its_own_host() {
+        let fleet = parse_text(TEXT).unwrap();
+        assert_eq!(fleet.gateways.iter().map(|gateway| gateway.host_index).collect::<Vec<_>>(), [1, 2]);
+        assert_eq!(fleet.iter_processes(2).map(|id| id.aircraft).collect::<Vec<_>>(), [5, 6, 7, 8]);
+        assert_eq!(parse_text(&format!("\u{feff}{}", TEXT.replace('\n', "\r\n"))).unwrap(), fleet);
+    }
+
+    #[test]
+    fn errors_name_the_key() {
+        for (prefix, expected) in
+            [("version = 2", "version is 2"), ("port = 1", "`port`"), ("base_port = 65530", "65530")]
+        {
+            assert!(parse_text(&format!("{prefix}\n{TEXT}")).unwrap_err().to_string().contains(expected));
+        }
+    }
+}

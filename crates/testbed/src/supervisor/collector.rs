@@ -1,0 +1,156 @@
+//! Moves events from the processes' rings to the flight record on disk.
+//!
+//! One thread drains the rings and another compresses and writes, with a bounded queue between them. A slow disk
+//! fills that queue and then the rings, which costs events, marked as gaps, and never a frame. Entries are copied
+//! without being decoded.
+
+use std::collections::HashSet;
+use std::ops::Range;
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender, SyncSender};
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use anyhow::Context;
+use gerrow_record::{Event, Process, RecordWriter, TimedEvent, decode_entry, encode_entry};
+use gerrow_runtime::clock::read_monotonic_ns;
+use gerrow_runtime::recorder::{ALL_AIRCRAFT, Entry, Recorder, Ring};
+
+const DRAIN_INTERVAL: Duration = Duration::from_millis(200);
+/// An aircraft's block covers this many drains. The aircraft take turns, which spreads the work.
+const DRAINS_PER_BLOCK: u32 = 5;
+/// With the rings' own capacity, the disk may stall for about 8 s.
+const MAX_QUEUED_BATCH_COUNT: usize = 32;
+
+/// Takes an aircraft number and an event of the supervising process, such as the runner's or the client's.
+pub type EventSender = Sender<(u32, TimedEvent)>;
+
+/// A ring with its writer and the aircraft that it serves.
+pub struct Source {
+    pub aircraft: Range<u32>,
+    pub process: Process,
+    pub ring: Ring,
+}
+
+/// The entries of one pass over all rings.
+#[derive(Default)]
+struct Batch {
+    start_ns: i64,
+    /// Runs of entries with the same aircraft and process.
+    chunks: Vec<(u32, Process, Range<usize>)>,
+    bytes: Vec<u8>,
+}
+
+impl Batch {
+    fn add_entry(&mut self, aircraft: u32, process: Process, entry: &[u8]) {
+        let start = self.bytes.len();
+        self.bytes.extend_from_slice(entry);
+        match self.chunks.last_mut() {
+            Some(last) if (last.0, last.1) == (aircraft, process) => last.2.end = self.bytes.len(),
+            _ => self.chunks.push((aircraft, process, start..self.bytes.len())),
+        }
+    }
+}
+
+pub struct Collector {
+    pub events: EventSender,
+    stop_signal: Sender<()>,
+    writer_thread: JoinHandle<u64>,
+}
+
+impl Collector {
+    pub fn start_threads(sources: Vec<Source>, writer: RecordWriter, aircraft_count: u32) -> anyhow::Result<Self> {
+        let (events, own_events) = mpsc::channel();
+        let (stop_signal, stop_receiver) = mpsc::channel();
+        let (full_sender, full_batches) = mpsc::sync_channel(MAX_QUEUED_BATCH_COUNT);
+        // Batches are reused, since fresh memory costs page faults.
+        let (empty_sender, empty_batches) = mpsc::channel();
+        let refusal = postcard::to_stdvec(&Event::PeerRefused { peer: Process::GATEWAY, reason: String::new() })?;
+        let drainer = Drainer { sources, own_events, refusal_variant: refusal[0], printed_refusals: HashSet::new() };
+        let drain = move || drainer.run_drains(&stop_receiver, &empty_batches, &full_sender);
+        thread::Builder::new().name("drain".into()).spawn(drain)?;
+        let write = move || write_batches(writer, aircraft_count, full_batches, &empty_sender);
+        Ok(Self { events, stop_signal, writer_thread: thread::Builder::new().name("record".into()).spawn(write)? })
+    }
+
+    /// Writes the rest, after all processes have exited. Returns the value for `Manifest::dropped_block_count`.
+    pub fn finish_record(self) -> anyhow::Result<u64> {
+        drop(self.stop_signal);
+        self.writer_thread.join().ok().context("the record's writer panicked")
+    }
+}
+
+struct Drainer {
+    sources: Vec<Source>,
+    own_events: Receiver<(u32, TimedEvent)>,
+    /// The first byte of an encoded [`Event::PeerRefused`].
+    refusal_variant: u8,
+    printed_refusals: HashSet<(Process, String)>,
+}
+
+impl Drainer {
+    fn run_drains(mut self, stop: &Receiver<()>, empty_batches: &Receiver<Batch>, full_batches: &SyncSender<Batch>) {
+        loop {
+            let is_last = stop.recv_timeout(DRAIN_INTERVAL) != Err(RecvTimeoutError::Timeout);
+            let mut batch = empty_batches.try_recv().unwrap_or_default();
+            batch.start_ns = read_monotonic_ns();
+            self.drain_sources(&mut batch);
+            if is_last {
+                // A process that exited with a full ring could not write its gap.
+                for source in &self.sources {
+                    Recorder::new(source.ring.clone(), source.process).record_gap(batch.start_ns);
+                }
+                self.drain_sources(&mut batch);
+            }
+            if full_batches.send(batch).is_err() || is_last {
+                return;
+            }
+        }
+    }
+
+    fn drain_sources(&mut self, batch: &mut Batch) {
+        let mut buffer = Vec::new();
+        for source in &self.sources {
+            source.ring.drain_entries(&mut buffer, |entry| {
+                let Entry { aircraft, process, bytes } = entry;
+                let concerned = if aircraft == ALL_AIRCRAFT { source.aircraft.clone() } else { aircraft..aircraft + 1 };
+                concerned.for_each(|aircraft| batch.add_entry(aircraft, process, bytes));
+                if postcard::from_bytes::<(i64, u8)>(bytes).is_ok_and(|(_, variant)| variant == self.refusal_variant) {
+                    print_refusal(entry, &mut self.printed_refusals);
+                }
+            });
+        }
+        for (aircraft, TimedEvent { process, time_ns, event }) in self.own_events.try_iter() {
+            buffer.clear();
+            encode_entry(time_ns, &event, &mut buffer);
+            batch.add_entry(aircraft, process, &buffer);
+        }
+    }
+}
+
+/// Prints only the first aircraft for each peer and reason, since one wrong host affects hundreds.
+fn print_refusal(Entry { aircraft, process, mut bytes }: Entry<'_>, printed: &mut HashSet<(Process, String)>) {
+    if let Some((_, Event::PeerRefused { peer, reason })) = decode_entry(&mut bytes)
+        && printed.insert((peer, reason.clone()))
+    {
+        eprintln!("warning: {process} of aircraft {aircraft} refuses {peer}: {reason}");
+    }
+}
+
+fn write_batches(
+    mut writer: RecordWriter,
+    aircraft_count: u32,
+    batches: Receiver<Batch>,
+    empty: &Sender<Batch>,
+) -> u64 {
+    for (turn, mut batch) in (0..DRAINS_PER_BLOCK).cycle().zip(batches) {
+        for (aircraft, process, range) in batch.chunks.drain(..) {
+            writer.append_entries(aircraft, process, &batch.bytes[range]);
+        }
+        for aircraft in (turn..aircraft_count).step_by(DRAINS_PER_BLOCK as usize) {
+            writer.write_block(aircraft, batch.start_ns);
+        }
+        batch.bytes.clear();
+        let _ = empty.send(batch);
+    }
+    writer.finish(read_monotonic_ns())
+}

@@ -1,0 +1,119 @@
+//! What a supervisor hands to a process that it starts.
+//!
+//! The child gets two files. Standard input is a memory file with its [`Launch`], so its keys are on no command
+//! line and no disk. Standard output is the host's shared memory, of which it maps only its own regions. One file for
+//! all rings keeps the supervisor's descriptor table, which every spawn copies, small.
+
+use std::fs::File;
+use std::io::{ErrorKind, Read, Seek, Write};
+use std::net::SocketAddr;
+use std::ops::Range;
+use std::os::unix::process::CommandExt;
+use std::path::PathBuf;
+use std::process::Command;
+
+use anyhow::{Context, anyhow};
+use gerrow_protocol::config::{BootId, Fingerprint, NodeConfig, Tuning};
+use gerrow_protocol::keys::KeyRing;
+use gerrow_record::Process;
+use gerrow_runtime::Peers;
+use rustix::fs::{MemfdFlags, memfd_create};
+use serde::{Deserialize, Serialize};
+
+/// A byte range of the host's shared memory.
+pub type Region = Range<usize>;
+
+#[derive(Serialize, Deserialize)]
+pub struct Launch {
+    pub supervisor_pid: u32,
+    pub aircraft: u32,
+    pub process: Process,
+    pub fingerprint: Fingerprint,
+    pub tuning: Tuning,
+    /// Seeds the turbulence, the sensor noise and the injected faults.
+    pub seed: u64,
+    pub start_count: u64,
+    pub data_directory: PathBuf,
+    pub ring: Region,
+    /// For sensors, actuators and the airframe.
+    pub airframe_link: Option<Region>,
+    pub external_airframe: Option<SocketAddr>,
+    pub core: Option<usize>,
+    pub priority: Option<i32>,
+    pub uses_plain_calls: bool,
+    /// One for an onboard process, none for the airframe, and one for each aircraft of a gateway.
+    pub memberships: Vec<Membership>,
+    pub gateway: Option<GatewayLaunch>,
+}
+
+/// A process's part in one aircraft's bus.
+#[derive(Serialize, Deserialize)]
+pub struct Membership {
+    pub keys: KeyRing,
+    pub peers: Peers,
+    pub clock_offset_ns: i64,
+    /// The mailbox of its `FaultState`. Without one, which is outside scenarios, nothing can make it misbehave.
+    pub fault_mailbox: Option<Region>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct GatewayLaunch {
+    pub listen_address: SocketAddr,
+    pub token_file: PathBuf,
+    pub mavlink_base_port: Option<u16>,
+    pub mavlink_signing_key: Option<[u8; 32]>,
+}
+
+impl Launch {
+    /// Starts `gerrow node` and returns its pid. The child is killed when the calling thread exits.
+    pub fn spawn_process(&self, shared_file: &File) -> anyhow::Result<u32> {
+        let mut launch_file = File::from(memfd_create("gerrow-launch", MemfdFlags::CLOEXEC)?);
+        launch_file.write_all(&postcard::to_stdvec(self)?)?;
+        launch_file.rewind()?;
+        // This path stays the running build even if the file is replaced. A process group of its own keeps Ctrl-C
+        // from the child, so that the supervisor decides the order of stopping.
+        let mut command = Command::new("/proc/self/exe");
+        command.arg0("gerrow").args(["node", &self.aircraft.to_string(), self.process.get_name()]).process_group(0);
+        let child = command.stdin(launch_file).stdout(shared_file.try_clone()?).spawn().map_err(|error| match error
+            .kind()
+        {
+            ErrorKind::WouldBlock => {
+                anyhow!(
+                    "the process limit is reached; raise `ulimit -u` or TasksMax= under systemd, or use fewer aircraft"
+                )
+            }
+            _ => error.into(),
+        })?;
+        Ok(child.id())
+    }
+
+    pub fn read_file(mut file: File) -> anyhow::Result<Self> {
+        let mut bytes = Vec::new();
+        // Reading a terminal or a pipe could block.
+        if file.metadata()?.is_file() {
+            file.read_to_end(&mut bytes)?;
+        }
+        postcard::from_bytes(&bytes).ok().context("only `gerrow up`, `host` and `run` can start this subcommand")
+    }
+
+    /// Returns the configuration of a boot with an empty disk and no flight record.
+    pub fn create_node_config(&self, membership: &Membership) -> anyhow::Result<NodeConfig> {
+        Ok(NodeConfig {
+            keys: membership.keys.clone(),
+            fingerprint: self.fingerprint,
+            tuning: self.tuning,
+            boot: BootId(getrandom::u64().map_err(anyhow::Error::msg)?.to_le_bytes()),
+            pid: std::process::id(),
+            clock_offset_ns: membership.clock_offset_ns,
+            stored_entries: Vec::new(),
+            last_recorded_frame: None,
+        })
+    }
+
+    /// Returns a seed that differs for each aircraft, process and start.
+    pub fn derive_fault_seed(&self, aircraft: u32) -> u64 {
+        let parts = [self.seed, aircraft.into(), self.process.get_index() as u64, self.start_count];
+        let hash = blake3::hash(parts.map(u64::to_le_bytes).as_flattened());
+        u64::from_le_bytes(std::array::from_fn(|index| hash.as_bytes()[index]))
+    }
+}

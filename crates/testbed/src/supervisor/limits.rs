@@ -1,0 +1,77 @@
+//! Checks, before anything starts, that the machine can hold its share of the fleet.
+
+use std::fs;
+use std::net::{SocketAddr, TcpListener};
+
+use anyhow::{Context, ensure};
+use rustix::process::{Resource, Rlimit, getrlimit, getuid, setrlimit};
+
+/// 64 aircraft. More would saturate the core, and at real-time priority starve the rest of the machine.
+const MAX_PROCESSES_PER_CORE: usize = 64 * 13;
+/// A lower bound, with the recorder ring and the kernel's share.
+const MEMORY_PER_PROCESS_KIB: u64 = 600;
+/// Besides the MAVLink sockets: the journal and the HTTP connections.
+const SPARE_DESCRIPTOR_COUNT: u64 = 256;
+
+/// Raises the soft limits, which children inherit, and checks the limits, the cores and the memory.
+pub fn prepare_machine(process_count: usize, core_count: usize, mavlink_socket_count: u64) -> anyhow::Result<()> {
+    let needed_core_count = process_count.div_ceil(MAX_PROCESSES_PER_CORE);
+    ensure!(
+        core_count >= needed_core_count,
+        "{process_count} processes need at least {needed_core_count} cores, and {core_count} are available; use fewer \
+         aircraft or more hosts"
+    );
+    let needed_kib = process_count as u64 * MEMORY_PER_PROCESS_KIB;
+    let available_kib = read_field("/proc/meminfo", "MemAvailable:").unwrap_or(u64::MAX);
+    ensure!(
+        available_kib >= needed_kib,
+        "{process_count} processes need at least {} MiB of memory, and {} MiB are available; use fewer aircraft or \
+         more hosts",
+        needed_kib / 1024,
+        available_kib / 1024
+    );
+    // Controllers and actuators each start a storage thread.
+    let task_count = process_count as u64 * 3 / 2 + 64;
+    let user_task_limit = raise_limit(Resource::Nproc);
+    let task_limits = [
+        (if getuid().is_root() { u64::MAX } else { user_task_limit }, "`ulimit -Hu` (LimitNPROC= under systemd)"),
+        (read_field("/proc/sys/kernel/pid_max", "").unwrap_or(u64::MAX), "`sysctl kernel.pid_max`"),
+    ];
+    for (limit, name) in task_limits {
+        ensure!(
+            limit >= task_count,
+            "the fleet needs {task_count} processes and threads, and the limit is {limit}; raise {name}"
+        );
+    }
+    let (descriptor_count, limit) = (mavlink_socket_count + SPARE_DESCRIPTOR_COUNT, raise_limit(Resource::Nofile));
+    ensure!(
+        limit >= descriptor_count,
+        "a process needs up to {descriptor_count} open files, and the limit is {limit}; raise `ulimit -Hn` \
+         (LimitNOFILE= under systemd)"
+    );
+    raise_limit(Resource::Rtprio);
+    Ok(())
+}
+
+/// Returns `address` with a free port in place of port 0, or an error if it can't be bound.
+pub fn probe_listen_address(address: SocketAddr) -> anyhow::Result<SocketAddr> {
+    let listener = TcpListener::bind(address).with_context(|| {
+        format!(
+            "the gateway cannot listen on {address} (choose another with `--listen`, or `listen` in the fleet file)"
+        )
+    })?;
+    Ok(listener.local_addr()?)
+}
+
+/// Raises the soft limit to the hard limit, and returns the soft limit.
+fn raise_limit(resource: Resource) -> u64 {
+    let maximum = getrlimit(resource).maximum;
+    let _ = setrlimit(resource, Rlimit { current: maximum, maximum });
+    getrlimit(resource).current.unwrap_or(u64::MAX)
+}
+
+/// Returns the number after `prefix` in a file of `/proc`.
+pub fn read_field(path: &str, prefix: &str) -> Option<u64> {
+    let text = fs::read_to_string(path).ok()?;
+    text.lines().find_map(|line| line.strip_prefix(prefix)?.split_whitespace().next()?.parse().ok())
+}

@@ -1,0 +1,200 @@
+//! Derives what each of a host's processes is given: its shared memory, core, addresses and keys.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::ops::Range;
+use std::path::PathBuf;
+
+use anyhow::Context;
+use gerrow_gateway::operators::TOKEN_FILE_NAME;
+use gerrow_law::MAX_STATE_BYTES;
+use gerrow_protocol::config::{Fingerprint, guess_clock_offset_ns};
+use gerrow_record::{Process, Role};
+use gerrow_runtime::clock::measure_wall_offset_ns;
+use gerrow_runtime::process::list_allowed_cores;
+use gerrow_runtime::recorder::Ring;
+use gerrow_runtime::{PAGE_BYTES, SharedMemory, bind_socket};
+
+use super::launch::{GatewayLaunch, Launch, Membership, Region};
+use super::{RuntimeOptions, SupervisorConfig, limits};
+use crate::airframe::LINK_WORD_COUNT;
+use crate::fleet::{AddressBook, ProcessId, read_hexadecimal_key};
+
+/// At least 1.5 s of any onboard process's events, which are drained five times a second.
+const RING_BYTES: usize = 16 << 10;
+const GATEWAY_RING_BYTES: usize = 2 << 20;
+/// A gateway has one fault mailbox for each aircraft.
+const GATEWAY_MAILBOX_BYTES: usize = 2048;
+
+pub struct Plan {
+    pub config: SupervisorConfig,
+    /// The ring of each operating-system process. A gateway is listed under its first aircraft.
+    pub rings: BTreeMap<ProcessId, Region>,
+    pub shared_file: File,
+    /// The core of each aircraft that has a pinned process on this host.
+    pub cores: BTreeMap<u32, usize>,
+    /// By first aircraft.
+    pub gateways: BTreeMap<u32, GatewayLaunch>,
+    /// Empty outside scenarios.
+    pub fault_mailboxes: BTreeMap<ProcessId, Region>,
+    memory: SharedMemory,
+    airframe_links: BTreeMap<u32, Region>,
+    addresses: AddressBook,
+    options: RuntimeOptions,
+    fingerprint: Fingerprint,
+    /// Measured once, so that the timers of an aircraft's processes coincide and share one interrupt.
+    wall_offset_ns: i64,
+}
+
+impl Plan {
+    pub fn new(config: SupervisorConfig) -> anyhow::Result<Self> {
+        let (fleet, options) = (&config.fleet, RuntimeOptions::read_environment()?);
+        let addresses = AddressBook::resolve_hosts(fleet.clone())?;
+        config.keys.validate_owners(fleet, config.host_index)?;
+
+        let mut size_bytes = 0;
+        let mut allocate_region = |byte_count: usize, alignment_bytes: usize| {
+            let start = usize::next_multiple_of(size_bytes, alignment_bytes);
+            size_bytes = start + byte_count;
+            start..size_bytes
+        };
+        let [mut rings, mut fault_mailboxes] = [(); 2].map(|()| BTreeMap::new());
+        let (mut airframe_links, mut gateways) = (BTreeMap::new(), BTreeMap::new());
+        for id in fleet.iter_processes(config.host_index) {
+            let is_gateway = id.process == Process::GATEWAY;
+            if !is_gateway || fleet.get_gateway_aircraft(id.aircraft).start == id.aircraft {
+                rings.insert(id, allocate_region(Ring::compute_size_bytes(get_ring_bytes(id.process)), PAGE_BYTES));
+                if is_gateway {
+                    gateways.insert(id.aircraft, prepare_gateway(&config, id.aircraft)?);
+                }
+            }
+            if id.process == Process::AIRFRAME {
+                airframe_links.insert(id.aircraft, allocate_region(LINK_WORD_COUNT * 8, PAGE_BYTES));
+            } else if config.fault_state.is_some() {
+                let region = if is_gateway {
+                    allocate_region(GATEWAY_MAILBOX_BYTES, 8)
+                } else {
+                    rings[&id].start + Ring::MAILBOX_BYTES.start..rings[&id].start + Ring::MAILBOX_BYTES.end
+                };
+                fault_mailboxes.insert(id, region);
+            }
+        }
+
+        let mut usable_cores = list_allowed_cores()?;
+        usable_cores.truncate(options.core_count.map_or(usize::MAX, usize::from));
+        let mavlink_gateways = gateways.iter().filter(|(_, gateway)| gateway.mavlink_base_port.is_some());
+        let mavlink_socket_count = mavlink_gateways.map(|(&first, _)| fleet.get_gateway_aircraft(first).len()).max();
+        limits::prepare_machine(rings.len(), usable_cores.len(), mavlink_socket_count.unwrap_or(0) as u64)?;
+        // Binding here gives one message for a port in use instead of one from each process.
+        for &id in rings.keys().filter(|id| id.process != Process::AIRFRAME) {
+            let endpoint = addresses.get_endpoint(id);
+            [endpoint.prompt, endpoint.background]
+                .into_iter()
+                .try_for_each(|address| bind_socket(address).map(drop))?;
+        }
+        let cores = if options.pins_aircraft { assign_cores(rings.keys(), usable_cores) } else { BTreeMap::new() };
+
+        let size_bytes = size_bytes.max(PAGE_BYTES);
+        let shared_file = SharedMemory::create_file("gerrow", size_bytes)?;
+        let memory = SharedMemory::map_file(&shared_file, 0..size_bytes).context("cannot map the recorder rings")?;
+        Ok(Self {
+            fingerprint: fleet.compute_fingerprint(&config.law)?,
+            wall_offset_ns: measure_wall_offset_ns().saturating_add(config.wall_clock_offset_ns),
+            config,
+            rings,
+            shared_file,
+            cores,
+            gateways,
+            fault_mailboxes,
+            memory,
+            airframe_links,
+            addresses,
+            options,
+        })
+    }
+
+    pub fn get_memory(&self, region: &Region) -> SharedMemory {
+        self.memory.slice_words(region.start / 8..region.end / 8)
+    }
+
+    /// Returns the aircraft that the process `id` serves.
+    pub fn get_served_aircraft(&self, id: ProcessId) -> Range<u32> {
+        let is_gateway = id.process == Process::GATEWAY;
+        if is_gateway { self.config.fleet.get_gateway_aircraft(id.aircraft) } else { id.aircraft..id.aircraft + 1 }
+    }
+
+    pub fn get_data_directory(&self, id: ProcessId) -> PathBuf {
+        let root = self.config.directory.join("data");
+        if id.process == Process::GATEWAY {
+            root.join(format!("gateway-{}", self.config.fleet.get_gateway_index(id.aircraft)))
+        } else {
+            root.join(format!("aircraft-{}", id.aircraft)).join(id.process.get_name().replace(':', "-"))
+        }
+    }
+
+    /// `id` must be a key of `rings`.
+    pub fn create_launch(&self, id: ProcessId, start_count: u64) -> Launch {
+        let (config, ProcessId { aircraft, process }) = (&self.config, id);
+        let is_gateway = process == Process::GATEWAY;
+        let create_membership = |aircraft| {
+            Some(Membership {
+                keys: config.keys.get_ring(ProcessId { aircraft, process })?.clone(),
+                peers: self.addresses.get_peers(aircraft),
+                clock_offset_ns: guess_clock_offset_ns(self.wall_offset_ns, aircraft, config.fleet.aircraft_count),
+                fault_mailbox: self.fault_mailboxes.get(&ProcessId { aircraft, process }).cloned(),
+            })
+        };
+        Launch {
+            supervisor_pid: std::process::id(),
+            aircraft,
+            process,
+            fingerprint: self.fingerprint,
+            tuning: config.fleet.tuning,
+            seed: config.seed,
+            start_count,
+            data_directory: self.get_data_directory(id),
+            ring: self.rings[&id].clone(),
+            airframe_link: self
+                .airframe_links
+                .get(&aircraft)
+                .filter(|_| !is_gateway && !process.is_computer())
+                .cloned(),
+            external_airframe: config.external_airframe,
+            core: self.cores.get(&aircraft).filter(|_| !is_gateway).copied(),
+            priority: self.options.get_priority(process),
+            uses_plain_calls: self.options.uses_plain_calls,
+            memberships: self.get_served_aircraft(id).filter_map(create_membership).collect(),
+            gateway: self.gateways.get(&aircraft).filter(|_| is_gateway).cloned(),
+        }
+    }
+}
+
+fn get_ring_bytes(process: Process) -> usize {
+    match process.get_role() {
+        // A checkpoint holds the law's state.
+        Role::Channel(_) => RING_BYTES + MAX_STATE_BYTES,
+        Role::Gateway => GATEWAY_RING_BYTES,
+        Role::OffBus => PAGE_BYTES,
+        _ => RING_BYTES,
+    }
+}
+
+fn prepare_gateway(config: &SupervisorConfig, aircraft: u32) -> anyhow::Result<GatewayLaunch> {
+    let settings = &config.fleet.gateways[config.fleet.get_gateway_index(aircraft)];
+    Ok(GatewayLaunch {
+        listen_address: limits::probe_listen_address(settings.listen_address)?,
+        token_file: settings.token_file.clone().unwrap_or_else(|| config.directory.join(TOKEN_FILE_NAME)),
+        mavlink_base_port: settings.mavlink_base_port,
+        mavlink_signing_key: settings.mavlink_signing_key_file.as_deref().map(read_hexadecimal_key).transpose()?,
+    })
+}
+
+/// Deals the aircraft to the cores in turn. Phases rise with the aircraft number, so each core's are evenly spread.
+fn assign_cores<'a>(processes: impl Iterator<Item = &'a ProcessId>, mut cores: Vec<usize>) -> BTreeMap<u32, usize> {
+    let mut aircraft: Vec<_> = processes.filter(|id| id.process != Process::GATEWAY).map(|id| id.aircraft).collect();
+    aircraft.dedup();
+    // Small fleets on one machine would otherwise all share its first cores.
+    let first_index = rand::random_range(0..cores.len());
+    cores.rotate_left(first_index);
+    aircraft.into_iter().zip(cores.into_iter().cycle()).collect()
+}

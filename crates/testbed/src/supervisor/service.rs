@@ -1,0 +1,99 @@
+//! Keeps a host's processes running until SIGINT or SIGTERM: the body of `gerrow up` and `gerrow host`.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::ensure;
+use gerrow_record::{FlightKind, Manifest, Process};
+use gerrow_runtime::process::set_realtime_priority;
+use signal_hook::consts::{SIGINT, SIGTERM};
+
+use super::{Supervisor, SupervisorConfig};
+use crate::fleet::ProcessId;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// The least time between two starts of a process that failed by itself, so that a crash loop stays cheap.
+const RESTART_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Fails if a process reports an error before the host is ready, since restarting would not cure it.
+pub fn run_service(config: SupervisorConfig) -> anyhow::Result<()> {
+    let is_stopping = Arc::new(AtomicBool::new(false));
+    for signal in [SIGINT, SIGTERM] {
+        signal_hook::flag::register(signal, Arc::clone(&is_stopping))?;
+    }
+    let directory = config.directory.clone();
+    let mut manifest = Manifest::new(FlightKind::Up, config.law.clone(), config.fleet.aircraft_count);
+    if let Ok(previous) = Manifest::read_file(&directory) {
+        ensure!(
+            (previous.kind, previous.aircraft_count, &previous.law)
+                == (manifest.kind, manifest.aircraft_count, &manifest.law),
+            "{} holds the record of a scenario, another law or another number of aircraft ({}); choose another data \
+             directory",
+            directory.display(),
+            previous.aircraft_count
+        );
+    }
+    let mut supervisor = Supervisor::start(config)?;
+    supervisor.describe_host(&mut manifest);
+    if let Err(error) = manifest.write_file(&directory) {
+        eprintln!("warning: {error}");
+    }
+    if !thread::spawn(|| set_realtime_priority(1).is_ok()).join().unwrap_or(false) {
+        eprintln!("note: real-time priority is not permitted, so other load can cost frames; see docs/deployment.md");
+    }
+    let result = supervise_processes(&mut supervisor, &is_stopping);
+    manifest.dropped_block_count = Some(supervisor.stop()?);
+    manifest.write_file(&directory)?;
+    result
+}
+
+fn supervise_processes(supervisor: &mut Supervisor, is_stopping: &AtomicBool) -> anyhow::Result<()> {
+    let (start, mut due_restarts) = (Instant::now(), BTreeMap::new());
+    let is_gateway = |id: &ProcessId| id.process == Process::GATEWAY;
+    let mut starting_gateways: Vec<_> = supervisor.iter_processes().filter(is_gateway).collect();
+    let mut is_flying = false;
+    println!("Started {} processes.", supervisor.iter_processes().len());
+    while !is_stopping.load(Ordering::Relaxed) {
+        let now = Instant::now();
+        for (id, status) in supervisor.reap_exited() {
+            let has_failed = status.code().is_some_and(|code| code != 0);
+            ensure!(!has_failed || is_flying && starting_gateways.is_empty(), "{id} could not start ({status})");
+            eprintln!("{id} ended ({status}); restarting it");
+            let was_killed =
+                std::os::unix::process::ExitStatusExt::signal(&status) == Some(signal_hook::consts::SIGKILL);
+            due_restarts.insert(id, if was_killed || status.success() { now } else { now + RESTART_INTERVAL });
+        }
+        due_restarts.retain(|&id, due| {
+            *due > now
+                || supervisor.restart_process(id).is_err_and(|error| {
+                    eprintln!("warning: {error:#}");
+                    *due = now + RESTART_INTERVAL;
+                    true
+                })
+        });
+        starting_gateways.retain(|id| !announce_gateway(supervisor, id.aircraft));
+        if !is_flying {
+            let surfaces: Vec<_> = supervisor.iter_processes().filter(|id| id.process == Process::SURFACES).collect();
+            is_flying = surfaces.iter().all(|&id| supervisor.get_progress(id).is_some_and(|state| state.is_flying));
+            if is_flying && !surfaces.is_empty() {
+                println!("{} aircraft flying after {:.1} s.", surfaces.len(), start.elapsed().as_secs_f64());
+            }
+        }
+        thread::sleep(POLL_INTERVAL);
+    }
+    Ok(())
+}
+
+/// Prints the gateway's URL if it accepts connections, and returns whether it does.
+fn announce_gateway(supervisor: &Supervisor, first_aircraft: u32) -> bool {
+    let Some(address) = supervisor.get_gateway_address(first_aircraft) else { return true };
+    let is_listening = std::net::TcpStream::connect_timeout(&address, POLL_INTERVAL).is_ok();
+    if is_listening {
+        let aircraft = supervisor.get_fleet().get_gateway_aircraft(first_aircraft);
+        println!("Gateway of aircraft {} to {}: http://{address}", aircraft.start, aircraft.end - 1);
+    }
+    is_listening
+}
