@@ -1,0 +1,181 @@
+//! Framing, signing and replay protection for one port.
+//!
+//! A signature covers neither the UDP port nor the gateway's boot, and every aircraft is system 1. With one key, a
+//! release for one aircraft would be valid for all, so each port has its own key. The `mavlink` crate's verifier starts
+//! with no timestamps and so accepts the previous minute again after a restart; this one takes a minimum timestamp.
+
+use std::collections::HashMap;
+use std::time::{Duration, SystemTime};
+
+use mavlink::dialects::common::MavMessage;
+use mavlink::{MAVLinkMessageRaw, MAVLinkV2MessageRaw, MavHeader, MavlinkReader, Message};
+use sha2::{Digest, Sha256};
+
+use super::{COMPONENT_ID, SYSTEM_ID};
+
+/// Signature timestamps count units of 10 µs from 2015-01-01.
+const SIGNATURE_EPOCH_UNIX: Duration = Duration::from_secs(1_420_070_400);
+const MAX_SIGNATURE_AGE: u64 = 60 * 100_000;
+
+/// An authentic message.
+pub struct Received {
+    pub system_id: u8,
+    pub component_id: u8,
+    pub signature_timestamp: Option<u64>,
+    pub message: MavMessage,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Rejection {
+    Malformed,
+    /// The signature is missing or wrong.
+    Unauthenticated,
+    /// The signature is right, but the message is a replay or its sender's clock is behind.
+    StaleTimestamp,
+}
+
+pub struct Signing {
+    key: [u8; 32],
+    /// Messages up to this timestamp may have been accepted before the gateway started.
+    boot_timestamp: u64,
+    sent_timestamp: u64,
+    /// By link, system and component ID.
+    stream_timestamps: HashMap<(u8, u32, u8), u64>,
+}
+
+fn get_current_timestamp() -> u64 {
+    let elapsed = SystemTime::now().duration_since(SystemTime::UNIX_EPOCH + SIGNATURE_EPOCH_UNIX);
+    (elapsed.unwrap_or_default().as_micros() / 10) as u64
+}
+
+impl Signing {
+    /// `stored_timestamp` is the highest timestamp of a command that an earlier boot accepted.
+    pub fn new(gateway_key: &[u8; 32], aircraft: u32, stored_timestamp: u64) -> Self {
+        // Ground stations take a passphrase and use its SHA-256 as the key.
+        let key = Sha256::digest(format!("{}:{aircraft}", hex::encode(gateway_key))).into();
+        let boot_timestamp = stored_timestamp.max(get_current_timestamp());
+        Self { key, boot_timestamp, sent_timestamp: boot_timestamp, stream_timestamps: HashMap::new() }
+    }
+
+    fn compute_signature(&self, frame: &MAVLinkV2MessageRaw) -> [u8; 6] {
+        let mut signature = [0; 6];
+        frame.calculate_signature(&self.key, &mut signature);
+        signature
+    }
+
+    fn verify_frame(&mut self, frame: &MAVLinkMessageRaw) -> Result<u64, Rejection> {
+        let frame = match frame {
+            MAVLinkMessageRaw::V2(frame) if frame.incompatibility_flags() & mavlink::consts::v2::IFLAG_SIGNED != 0 => {
+                frame
+            }
+            _ => return Err(Rejection::Unauthenticated),
+        };
+        // `blake3::Hash` compares in constant time.
+        if blake3::hash(&self.compute_signature(frame)) != blake3::hash(frame.signature_value()) {
+            return Err(Rejection::Unauthenticated);
+        }
+        let timestamp = frame.signature_timestamp();
+        let stream = (frame.signature_link_id(), frame.system_id(), frame.component_id());
+        let previous = self.stream_timestamps.entry(stream).or_insert(self.boot_timestamp);
+        if timestamp <= *previous || timestamp + MAX_SIGNATURE_AGE < get_current_timestamp() {
+            return Err(Rejection::StaleTimestamp);
+        }
+        *previous = timestamp;
+        self.sent_timestamp = self.sent_timestamp.max(timestamp);
+        Ok(timestamp)
+    }
+
+    fn sign_frame(&mut self, frame: &mut MAVLinkV2MessageRaw) {
+        self.sent_timestamp = get_current_timestamp().max(self.sent_timestamp + 1);
+        frame.signature_timestamp_bytes_mut().copy_from_slice(&self.sent_timestamp.to_le_bytes()[..6]);
+        let signature = self.compute_signature(frame);
+        frame.signature_value_mut().copy_from_slice(&signature);
+    }
+}
+
+pub struct Codec {
+    signing: Option<Signing>,
+}
+
+impl Codec {
+    pub fn new(signing: Option<Signing>) -> Self {
+        Self { signing }
+    }
+
+    /// Without signing, MAVLink 1 is accepted too: pymavlink uses it until it has received a MAVLink 2 frame.
+    pub fn decode_datagram(&mut self, datagram: &[u8]) -> Vec<Result<Received, Rejection>> {
+        let mut reader = MavlinkReader::with_capacity(datagram.len(), datagram);
+        let frames = std::iter::from_fn(|| reader.read_any_raw_message::<MavMessage>().ok());
+        frames.map(|frame| self.decode_frame(&frame)).collect()
+    }
+
+    fn decode_frame(&mut self, frame: &MAVLinkMessageRaw) -> Result<Received, Rejection> {
+        let signature_timestamp = self.signing.as_mut().map(|signing| signing.verify_frame(frame)).transpose()?;
+        let message = MavMessage::parse(frame.version(), frame.message_id(), frame.payload());
+        Ok(Received {
+            system_id: frame.system_id().try_into().map_err(|_| Rejection::Malformed)?,
+            component_id: frame.component_id(),
+            signature_timestamp,
+            message: message.map_err(|_| Rejection::Malformed)?,
+        })
+    }
+
+    pub fn encode_message(&mut self, sequence: u8, message: &MavMessage) -> MAVLinkV2MessageRaw {
+        let header = MavHeader { system_id: SYSTEM_ID.into(), component_id: COMPONENT_ID, sequence };
+        let mut frame = MAVLinkV2MessageRaw::new();
+        match &mut self.signing {
+            Some(signing) => {
+                frame.serialize_message_for_signing(header, message);
+                signing.sign_frame(&mut frame);
+            }
+            None => frame.serialize_message(header, message),
+        }
+        frame
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const KEY: [u8; 32] = [7; 32];
+
+    fn create_codec(aircraft: u32, stored_timestamp: u64) -> Codec {
+        Codec::new(Some(Signing::new(&KEY, aircraft, stored_timestamp)))
+    }
+
+    fn encode_heartbeat(codec: &mut Codec) -> Vec<u8> {
+        codec.encode_message(0, &MavMessage::HEARTBEAT(Default::default())).raw_bytes().to_vec()
+    }
+
+    fn decode_timestamp(codec: &mut Codec, datagram: &[u8]) -> Result<u64, Rejection> {
+        codec.decode_datagram(datagram).remove(0).map(|received| received.signature_timestamp.unwrap())
+    }
+
+    #[test]
+    fn frame_is_accepted_once_across_restarts_when_the_senders_clock_is_ahead() {
+        let datagram = encode_heartbeat(&mut create_codec(0, get_current_timestamp() + MAX_SIGNATURE_AGE));
+        let mut receiver = create_codec(0, 0);
+        let timestamp = decode_timestamp(&mut receiver, &datagram).unwrap();
+        assert_eq!(decode_timestamp(&mut receiver, &datagram), Err(Rejection::StaleTimestamp));
+        assert_eq!(decode_timestamp(&mut create_codec(0, timestamp), &datagram), Err(Rejection::StaleTimestamp));
+    }
+
+    #[test]
+    fn unsigned_frame_and_frame_for_another_aircraft_are_rejected() {
+        let mut receiver = create_codec(0, 0);
+        for datagram in [encode_heartbeat(&mut Codec::new(None)), encode_heartbeat(&mut create_codec(1, 0))] {
+            assert_eq!(decode_timestamp(&mut receiver, &datagram), Err(Rejection::Unauthenticated));
+        }
+    }
+
+    #[test]
+    fn datagram_yields_each_complete_frame() {
+        let mut codec = Codec::new(None);
+        let frame = encode_heartbeat(&mut codec);
+        let datagram = frame.repeat(40);
+        for length in 0..=datagram.len() {
+            assert_eq!(codec.decode_datagram(&datagram[..length]).len(), length / frame.len());
+        }
+    }
+}

@@ -1,0 +1,70 @@
+//! The messages that describe an aircraft to its clients.
+
+use gerrow_protocol::uplink::AircraftMode;
+use mavlink::dialects::common::{
+    ATTITUDE_DATA, GLOBAL_POSITION_INT_DATA, HEARTBEAT_DATA, MavAutopilot, MavMessage, MavModeFlag, MavSeverity,
+    MavState, MavType, STATUSTEXT_DATA,
+};
+
+use crate::api::{AircraftDetail, AlertLevel};
+
+const STATUS_TEXT_BYTES: usize = 50;
+
+/// Returns `None` for an unreachable aircraft, so that a ground station shows the loss of its link.
+pub fn create_heartbeat(aircraft: &AircraftDetail) -> Option<MavMessage> {
+    let system_status = match (aircraft.summary.mode, aircraft.summary.alert) {
+        (AircraftMode::Unreachable, _) => return None,
+        (AircraftMode::Starting, _) => MavState::MAV_STATE_BOOT,
+        (AircraftMode::SafeState, _) => MavState::MAV_STATE_EMERGENCY,
+        (AircraftMode::Flying, AlertLevel::Critical) => MavState::MAV_STATE_CRITICAL,
+        (AircraftMode::Flying, _) => MavState::MAV_STATE_ACTIVE,
+    };
+    Some(MavMessage::HEARTBEAT(HEARTBEAT_DATA {
+        mavtype: MavType::MAV_TYPE_FIXED_WING,
+        autopilot: MavAutopilot::MAV_AUTOPILOT_GENERIC,
+        base_mode: MavModeFlag::MAV_MODE_FLAG_SAFETY_ARMED | MavModeFlag::MAV_MODE_FLAG_GUIDED_ENABLED,
+        system_status,
+        ..Default::default()
+    }))
+}
+
+/// Returns the position and the attitude, each only if the law's sensors measure it.
+pub fn create_state_messages(aircraft: &AircraftDetail, time_boot_ms: u32) -> impl Iterator<Item = MavMessage> + use<> {
+    let get_sample = |name: &str| aircraft.samples.get(name).copied();
+    let scale_sample = |name, scale: f64| get_sample(name).map(|value| (f64::from(value) * scale).round());
+    let get_radians = |name| get_sample(name).map_or(f32::NAN, f32::to_radians);
+    let heading_deg = get_sample("heading_deg").map(|heading_deg| heading_deg.rem_euclid(360.0));
+    let position = scale_sample("altitude_m", 1e3).map(|altitude_mm| GLOBAL_POSITION_INT_DATA {
+        time_boot_ms,
+        lat: scale_sample("latitude_deg", 1e7).unwrap_or(0.0) as i32,
+        lon: scale_sample("longitude_deg", 1e7).unwrap_or(0.0) as i32,
+        alt: altitude_mm as i32,
+        relative_alt: altitude_mm as i32,
+        vz: scale_sample("climb_rate_m_s", -100.0).unwrap_or(0.0) as i16,
+        hdg: heading_deg.map_or(u16::MAX, |heading_deg| (heading_deg * 100.0) as u16 % 36_000),
+        ..Default::default()
+    });
+    let attitude = heading_deg.map(|heading_deg| ATTITUDE_DATA {
+        time_boot_ms,
+        roll: get_radians("roll_deg"),
+        pitch: get_radians("pitch_deg"),
+        yaw: ((heading_deg + 180.0) % 360.0 - 180.0).to_radians(),
+        rollspeed: get_radians("roll_rate_deg_s"),
+        pitchspeed: get_radians("pitch_rate_deg_s"),
+        yawspeed: get_radians("yaw_rate_deg_s"),
+    });
+    position.map(MavMessage::GLOBAL_POSITION_INT).into_iter().chain(attitude.map(MavMessage::ATTITUDE))
+}
+
+/// Splits `text` into the chunks of one `STATUSTEXT`. `id` is not 0 and differs from that of the previous text.
+pub fn create_status_text(severity: MavSeverity, id: u16, text: &str) -> Vec<MavMessage> {
+    // A NUL marks the last chunk.
+    let terminated = [text.as_bytes(), &[0]].concat();
+    let id = if text.len() < STATUS_TEXT_BYTES { 0 } else { id };
+    let chunks = terminated.chunks(STATUS_TEXT_BYTES).zip(0..=u8::MAX).map(|(chunk, chunk_seq)| {
+        let mut padded = [0; STATUS_TEXT_BYTES];
+        padded[..chunk.len()].copy_from_slice(chunk);
+        MavMessage::STATUSTEXT(STATUSTEXT_DATA { severity, text: padded.into(), id, chunk_seq })
+    });
+    chunks.collect()
+}
