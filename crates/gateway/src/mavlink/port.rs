@@ -17,7 +17,7 @@ use tokio::time::{Instant, MissedTickBehavior};
 use super::attempts::AttemptFile;
 use super::codec::{Codec, Received, Rejection};
 use super::request::{Denial, Request, parse_request};
-use super::telemetry::{create_heartbeat, create_state_messages, create_status_text};
+use super::telemetry::{compute_coordinates, create_heartbeat, create_state_messages, create_status_text};
 use crate::Gateway;
 use crate::api::{ApiError, Command, CommandRequest};
 use crate::operators::{Operator, Rights};
@@ -134,7 +134,8 @@ impl Port {
     }
 
     async fn handle_message(&mut self, received: Received, address: SocketAddr) {
-        let Some((command, request)) = parse_request(&received.message) else { return };
+        let get_coordinates = || compute_coordinates(&self.gateway.get_aircraft_detail(self.aircraft).ok()?);
+        let Some((command, request)) = parse_request(&received.message, get_coordinates) else { return };
         let caller = Caller { address, system_id: received.system_id, component_id: received.component_id, command };
         match request {
             Ok(request) => {

@@ -11,6 +11,9 @@ use super::{COMPONENT_ID, SYSTEM_ID};
 /// `MAV_FRAME_GLOBAL` and its older synonym `MAV_FRAME_GLOBAL_INT`.
 const MEAN_SEA_LEVEL_FRAMES: [f32; 2] = [0.0, 5.0];
 
+/// MAVSDK changes altitude by repositioning to the last reported position. This is about 2 km, or 15 s of flight.
+const POSITION_TOLERANCE_DEG: f64 = 0.02;
+
 /// `action_index` is an index of `CommandAction::NON_REPEATABLE`.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Request {
@@ -24,7 +27,11 @@ pub enum Request {
 pub struct Denial(pub MavResult, pub &'static str);
 
 /// Returns `None` unless `message` is a command for this system and component.
-pub fn parse_request(message: &MavMessage) -> Option<(MavCmd, Result<Request, Denial>)> {
+/// `get_coordinates` returns the aircraft's latitude and longitude.
+pub fn parse_request(
+    message: &MavMessage,
+    get_coordinates: impl FnOnce() -> Option<[f64; 2]>,
+) -> Option<(MavCmd, Result<Request, Denial>)> {
     let (target, command, frame, parameters) = match message {
         MavMessage::COMMAND_LONG(long) => {
             let parameters =
@@ -33,21 +40,26 @@ pub fn parse_request(message: &MavMessage) -> Option<(MavCmd, Result<Request, De
         }
         MavMessage::COMMAND_INT(int) => {
             // The specification's "no value" is `i32::MAX`; a client that casts a NaN produces `i32::MIN`.
-            let [x, y] =
-                [int.x, int.y].map(|value| if matches!(value, i32::MIN | i32::MAX) { 0.0 } else { value as f32 });
+            let [x, y] = [int.x, int.y]
+                .map(|value| if matches!(value, i32::MIN | i32::MAX) { 0.0 } else { value as f32 * 1e-7 });
             let parameters = [int.param1, int.param2, int.param3, int.param4, x, y, int.z];
             ((int.target_system, int.target_component), int.command, f32::from(int.frame as u8), parameters)
         }
         _ => return None,
     };
     matches!(target, (0 | SYSTEM_ID, 0 | COMPONENT_ID)).then(|| {
-        let request = translate_command(command, frame, parameters);
+        let request = translate_command(command, frame, parameters, get_coordinates());
         let is_broadcast = target.0 == 0 && !matches!(request, Ok(Request::Setpoint { .. }) | Err(_));
         (command, require_condition(!is_broadcast, "this command needs target_system 1").and(request))
     })
 }
 
-fn translate_command(command: MavCmd, frame: f32, parameters: [f32; 7]) -> Result<Request, Denial> {
+fn translate_command(
+    command: MavCmd,
+    frame: f32,
+    parameters: [f32; 7],
+    coordinates: Option<[f64; 2]>,
+) -> Result<Request, Denial> {
     let [param1, param2, param3, param4, latitude, longitude, altitude] = parameters;
     let is_unset = |value: f32| value == 0.0 || value.is_nan();
     let create_setpoint = |action, value| Request::Setpoint { action, value };
@@ -58,8 +70,16 @@ fn translate_command(command: MavCmd, frame: f32, parameters: [f32; 7]) -> Resul
     match command {
         MavCmd::MAV_CMD_DO_CHANGE_ALTITUDE => create_altitude(if is_unset(param2) { frame } else { param2 }, param1),
         MavCmd::MAV_CMD_DO_REPOSITION => {
-            let is_altitude_only = [param1.max(0.0), param3, param4, latitude, longitude].into_iter().all(is_unset);
-            require_condition(is_altitude_only, "only the altitude can be set; use 0 or NaN for the rest")?;
+            let is_near = |target: f32, current: f64| (f64::from(target) - current).abs() < POSITION_TOLERANCE_DEG;
+            let is_here = coordinates.is_some_and(|[north, east]| is_near(latitude, north) && is_near(longitude, east));
+            require_condition(
+                is_here || is_unset(latitude) && is_unset(longitude),
+                "position must be the current one, 0 or NaN",
+            )?;
+            require_condition(
+                [param1.max(0.0), param3, param4].into_iter().all(is_unset),
+                "speed, radius and yaw must be 0 or NaN",
+            )?;
             create_altitude(frame, altitude)
         }
         MavCmd::MAV_CMD_CONDITION_YAW => {

@@ -1,0 +1,95 @@
+// The fleet view: one row for each aircraft, the worst first.
+
+import { sendRequest } from "./api.js";
+import { createBadge, createElement, createRow, createTable, formatAge, updateChildren } from "./dom.js";
+
+/** @typedef {import("./api.js").Aircraft} Aircraft */
+
+const ALERT_LEVELS = ["critical", "warning", "none"];
+
+/** The heading of each group of processes, by the prefix of their names. */
+export const PROCESS_GROUPS = {
+  channel: "Channels",
+  controller: "Controllers",
+  sensor: "Sensors",
+  actuator: "Actuators",
+};
+
+/** Missed frames are left out: they accumulate, so they would reorder rows that need no attention.
+ * @param {Aircraft} first @param {Aircraft} second */
+function compareSeverity(first, second) {
+  return (
+    ALERT_LEVELS.indexOf(first.alert) - ALERT_LEVELS.indexOf(second.alert) ||
+    first.healthy_channel_count - second.healthy_channel_count ||
+    second.alert_reasons.length - first.alert_reasons.length ||
+    first.number - second.number
+  );
+}
+
+/** @param {Aircraft} aircraft @param {string} group a key of `PROCESS_GROUPS` */
+export function createProcessChips(aircraft, group) {
+  const processes = aircraft.processes.filter(({ name }) => name.startsWith(group));
+  return processes.map(({ name, health, active, pid }) => {
+    const attributes = { class: `chip ${health}`, title: `${name}: ${health}, pid ${pid ?? "unknown"}` };
+    return createElement("span", attributes, name.split(":")[1] + (active ? " active" : ""));
+  });
+}
+
+/** @param {Aircraft} aircraft */
+export function describeAlert({ safe_state_cause, alert_reasons }) {
+  const isCauseListed = alert_reasons.some((reason) => reason.includes(safe_state_cause ?? ""));
+  return [isCauseListed ? null : safe_state_cause, ...alert_reasons].filter(Boolean).join("; ");
+}
+
+/** @param {Aircraft} aircraft */
+function createAircraftRow(aircraft) {
+  const unhealthyActuators = createProcessChips(aircraft, "actuator").filter((chip) => !chip.matches(".healthy"));
+  return createRow({ class: aircraft.alert, "data-aircraft": aircraft.number }, [
+    [createElement("a", { href: `#/aircraft/${aircraft.number}` }, `Aircraft ${aircraft.number}`)],
+    [createBadge(aircraft.mode)],
+    [...createProcessChips(aircraft, "channel"), ` ${aircraft.healthy_channel_count}/3`],
+    createProcessChips(aircraft, "controller"),
+    createProcessChips(aircraft, "sensor"),
+    unhealthyActuators.length ? unhealthyActuators : [createElement("span", { class: "chip healthy" }, "all")],
+    [aircraft.missed_frame_count.toLocaleString("en")],
+    [formatAge(aircraft.data_age_ms)],
+    [describeAlert(aircraft)],
+  ]);
+}
+
+/** @param {string} label @param {number} count @param {string} alert the color of a count above 0 */
+function createCounter(label, count, alert = "") {
+  const value = createElement("strong", {}, count.toLocaleString("en"));
+  return createElement("div", { class: `panel ${count ? alert : ""}` }, value, label);
+}
+
+/** @returns {import("./dom.js").View} */
+export function createFleetView() {
+  const counters = createElement("div", { class: "counters" });
+  const rows = createElement("tbody");
+  const headings = ["Aircraft", "Mode", ...Object.values(PROCESS_GROUPS), "Missed frames", "Data age", "Alert"];
+  const table = createElement("section", { class: "panel fleet" }, createTable(headings, rows));
+
+  async function refresh() {
+    /** @type {Aircraft[]} */
+    const fleet = (await sendRequest("GET", "aircraft")).aircraft;
+    const [criticalCount, warningCount] = ALERT_LEVELS.map(
+      (level) => fleet.filter(({ alert }) => alert === level).length,
+    );
+    const missedCount = fleet.reduce((sum, aircraft) => sum + aircraft.missed_frame_count, 0);
+    updateChildren(counters, [
+      createCounter(`of ${fleet.length} aircraft flying`, fleet.filter(({ mode }) => mode === "flying").length),
+      createCounter("critical", criticalCount, "critical"),
+      createCounter("with reduced redundancy", warningCount, "warning"),
+      createCounter("missed frames", missedCount),
+    ]);
+    updateChildren(rows, fleet.sort(compareSeverity).map(createAircraftRow));
+  }
+
+  return {
+    element: createElement("div", {}, counters, table),
+    refreshPeriodMs: 1000,
+    eventTypes: ["aircraft"],
+    refresh,
+  };
+}
