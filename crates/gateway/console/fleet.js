@@ -15,6 +15,22 @@ export const PROCESS_GROUPS = {
   actuator: "Actuators",
 };
 
+const RESTART_NOTICE_MS = 60_000;
+
+/** By aircraft number and process name. @type {Map<string, {pid: number, restartTimeMs: number}>} */
+const knownProcesses = new Map();
+
+/** A process that is restarted at once raises no alert, so the page notices its new pid. @param {Aircraft} aircraft */
+function listRecentRestarts({ number, processes }) {
+  const nowMs = performance.now();
+  return processes.filter(({ name, pid }) => {
+    const key = `${number}/${name}`;
+    const known = knownProcesses.get(key);
+    if (pid !== null && pid !== known?.pid) knownProcesses.set(key, { pid, restartTimeMs: known ? nowMs : -Infinity });
+    return nowMs - (knownProcesses.get(key)?.restartTimeMs ?? -Infinity) < RESTART_NOTICE_MS;
+  });
+}
+
 /** Missed frames are left out: they accumulate, so they would reorder rows that need no attention.
  * @param {Aircraft} first @param {Aircraft} second */
 function compareSeverity(first, second) {
@@ -22,6 +38,7 @@ function compareSeverity(first, second) {
     ALERT_LEVELS.indexOf(first.alert) - ALERT_LEVELS.indexOf(second.alert) ||
     first.healthy_channel_count - second.healthy_channel_count ||
     second.alert_reasons.length - first.alert_reasons.length ||
+    listRecentRestarts(second).length - listRecentRestarts(first).length ||
     first.number - second.number
   );
 }
@@ -36,9 +53,11 @@ export function createProcessChips(aircraft, group) {
 }
 
 /** @param {Aircraft} aircraft */
-export function describeAlert({ safe_state_cause, alert_reasons }) {
+export function describeAlert(aircraft) {
+  const { safe_state_cause, alert_reasons } = aircraft;
+  const restarts = listRecentRestarts(aircraft).map(({ name }) => `${name} restarted`);
   const isCauseListed = alert_reasons.some((reason) => reason.includes(safe_state_cause ?? ""));
-  return [isCauseListed ? null : safe_state_cause, ...alert_reasons].filter(Boolean).join("; ");
+  return [isCauseListed ? null : safe_state_cause, ...alert_reasons, ...restarts].filter(Boolean).join("; ");
 }
 
 /** @param {Aircraft} aircraft */

@@ -1,0 +1,18 @@
+import os
+
+import pytest
+from fleet import Fleet
+
+
+@pytest.fixture
+def stopped_fleet(tmp_path):
+    """Two aircraft, for a test that configures them before `start_processes`."""
+    fleet = Fleet(os.environ["GERROW_BINARY"], tmp_path / "data", aircraft_count=2)
+    yield fleet
+    fleet.stop_processes()
+
+
+@pytest.fixture
+def fleet(stopped_fleet):
+    stopped_fleet.start_processes()
+    return stopped_fleet

@@ -1,0 +1,113 @@
+"""Runs `gerrow up` on loopback and observes it through its public interface."""
+
+import contextlib
+import json
+import os
+import random
+import signal
+import socket
+import subprocess
+import time
+import urllib.request
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from typing import Any, TypeVar
+
+T = TypeVar("T")
+
+TIMEOUT_S = 30.0
+
+
+def wait_until(get_value: Callable[[], T | None], description: str) -> T:
+    """Returns the first true result of `get_value`. An `OSError` counts as false, since the gateway may be starting."""
+    deadline = time.monotonic() + TIMEOUT_S
+    while time.monotonic() < deadline:
+        with contextlib.suppress(OSError):
+            if value := get_value():
+                return value
+        time.sleep(0.05)
+    raise TimeoutError(f"expected within {TIMEOUT_S} s: {description}")
+
+
+def find_free_ports(kind: socket.SocketKind, port_count: int) -> int:
+    """Returns the first of `port_count` consecutive free ports, below the ephemeral range."""
+    while True:
+        base_port = random.randrange(29_000, 32_000)
+        with contextlib.suppress(OSError), contextlib.ExitStack() as sockets:
+            for port in range(base_port, base_port + port_count):
+                sockets.enter_context(socket.socket(socket.AF_INET, kind)).bind(("127.0.0.1", port))
+            return base_port
+
+
+class Fleet:
+    """One `gerrow up` and its data directory."""
+
+    def __init__(self, binary: str, data_directory: Path, aircraft_count: int) -> None:
+        self.binary = binary
+        self.data_directory = data_directory
+        self.aircraft_count = aircraft_count
+        self.address = f"127.0.0.1:{find_free_ports(socket.SOCK_STREAM, 1)}"
+        self.url = f"http://{self.address}"
+        self.mavlink_base_port = find_free_ports(socket.SOCK_DGRAM, aircraft_count)
+        self.token: str | None = None
+        self.supervisor: subprocess.Popen[bytes] | None = None
+
+    def start_processes(self, *extra_arguments: str) -> None:
+        command = [self.binary, "up", "--aircraft", str(self.aircraft_count), "--listen", self.address]
+        command += ["--data-directory", str(self.data_directory), "--mavlink-base-port", str(self.mavlink_base_port)]
+        self.supervisor = subprocess.Popen([*command, *extra_arguments])
+        self.wait_until_flying()
+
+    def stop_processes(self) -> None:
+        if self.supervisor:
+            self.supervisor.terminate()
+            self.supervisor.wait(TIMEOUT_S)
+
+    def wait_until_flying(self) -> None:
+        def is_flying() -> bool:
+            if self.supervisor and self.supervisor.poll() is not None:
+                raise RuntimeError(f"`gerrow up` exited with status {self.supervisor.returncode}")
+            fleet = self.send_request("aircraft")["aircraft"]
+            return all(aircraft["accepts_commands"] and aircraft["alert"] == "none" for aircraft in fleet)
+
+        wait_until(is_flying, "every aircraft flies with no alert")
+
+    def run_subcommand(self, *arguments: str) -> str:
+        return subprocess.run([self.binary, *arguments], check=True, stdout=subprocess.PIPE, text=True).stdout
+
+    def send_request(self, path: str, body: dict[str, Any] | None = None) -> Any:
+        """Sends a GET to `/v1/path`, or a POST if there is a `body`."""
+        headers = {"Content-Type": "application/json"}
+        if self.token:
+            headers["Authorization"] = f"Bearer {self.token}"
+        request = urllib.request.Request(f"{self.url}/v1/{path}", json.dumps(body).encode() if body else None, headers)
+        with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request, timeout=TIMEOUT_S) as response:
+            return json.load(response)
+
+    def get_pid(self, aircraft: int, name: str) -> int:
+        processes = self.send_request(f"aircraft/{aircraft}")["processes"]
+        return int(next(process["pid"] for process in processes if process["name"] == name))
+
+    def get_gateway_pid(self) -> int:
+        return int([event["pid"] for event in self.export_events("started") if event["process"] == "gateway"][-1])
+
+    @contextlib.contextmanager
+    def pause_processes(self, aircraft: int, *names: str) -> Iterator[None]:
+        pids = [self.get_gateway_pid() if name == "gateway" else self.get_pid(aircraft, name) for name in names]
+        try:
+            for pid in pids:
+                os.kill(pid, signal.SIGSTOP)
+            yield
+        finally:
+            for pid in pids:
+                os.kill(pid, signal.SIGCONT)
+
+    def export_events(self, event_name: str) -> list[dict[str, Any]]:
+        lines = self.run_subcommand("export", str(self.data_directory)).splitlines()
+        events = (json.loads(line) for line in lines if f'"{event_name}"' in line)
+        return [event for event in events if event["event"] == event_name]
+
+    def list_executed_ids(self, process: str) -> list[str]:
+        """Stops the fleet, so that its record is complete, and returns one ID for each execution by `process`."""
+        self.stop_processes()
+        return [event["id"] for event in self.export_events("executed") if event["process"] == process]
