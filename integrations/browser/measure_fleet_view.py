@@ -9,10 +9,10 @@ import tempfile
 import time
 from pathlib import Path
 
-from fleet import Fleet
 from playwright.sync_api import Browser
 
 from browser.chromium import launch_chromium
+from fleet import Fleet
 
 LIMIT_MS = 1000
 

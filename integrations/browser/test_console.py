@@ -3,9 +3,10 @@ import signal
 import time
 
 import pytest
+from playwright.sync_api import expect
+
 from browser.chromium import launch_chromium
 from fleet import TIMEOUT_S, wait_until
-from playwright.sync_api import expect
 
 expect.set_options(timeout=TIMEOUT_S * 1000)
 

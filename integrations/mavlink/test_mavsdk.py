@@ -1,12 +1,13 @@
 import math
 
 import pytest
-from fleet import TIMEOUT_S, wait_until
 from mavsdk import ComponentType, Configuration, Mavsdk
 from mavsdk.plugins.action import Action
 from mavsdk.plugins.gripper import Gripper
 from mavsdk.plugins.gripper.gripper import GripperError, GripperResult
 from mavsdk.plugins.telemetry import Telemetry
+
+from fleet import TIMEOUT_S, wait_until
 
 
 @pytest.fixture

@@ -4,9 +4,10 @@ import os
 import signal
 
 import pytest
-from fleet import TIMEOUT_S, wait_until
 from pymavlink import mavutil
 from pymavlink.dialects.v20 import common as mavlink
+
+from fleet import TIMEOUT_S, wait_until
 
 ACCEPTED, DENIED, FAILED = mavlink.MAV_RESULT_ACCEPTED, mavlink.MAV_RESULT_DENIED, mavlink.MAV_RESULT_FAILED
 RELEASE_CARGO = (mavlink.MAV_CMD_DO_GRIPPER, 1, mavlink.GRIPPER_ACTION_RELEASE)
@@ -142,7 +143,7 @@ def test_signing_rejects_unsigned_misdirected_and_replayed_commands(stopped_flee
     fleet, gateway_key, key_file = stopped_fleet, os.urandom(32).hex(), tmp_path / "mavlink.key"
     key_file.touch(0o600)
     key_file.write_text(gateway_key + "\n")
-    fleet.start_processes("--mavlink-key-file", str(key_file))
+    fleet.start_processes("--mavlink-signing-key-file", str(key_file))
     unsigned_client, misdirected_client, client = (connect_client(fleet.mavlink_base_port) for _ in range(3))
     misdirected_client.setup_signing(hashlib.sha256(f"{gateway_key}:1".encode()).digest())
     client.setup_signing(hashlib.sha256(f"{gateway_key}:0".encode()).digest())
