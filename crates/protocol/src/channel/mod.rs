@@ -306,9 +306,10 @@ impl Machine for Channel {
         let missing = self.samples.get_expected_mask(parent_samples) & !held;
         self.send_exchange(parent, missing, repair_round, context);
 
+        // Without a repair, only another parent is worth another vote: the next frame would build on the wrong one.
         let is_ready = match repair_round {
             0 => {
-                self.attempts.is_empty()
+                !self.attempts.iter().any(|attempt| Some(attempt.parent) == parent)
                     && missing == 0
                     && (!context.get_tuning().agree_before_computing || self.samples.has_matching_peer())
             }

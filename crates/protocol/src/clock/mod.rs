@@ -247,9 +247,7 @@ impl FrameClock {
 
     fn apply_correction(&mut self, correction_ns: i64, outbox: &mut Outbox) {
         self.offset_ns += correction_ns;
-        if correction_ns != 0 || !self.synchronized {
-            outbox.record_event(Event::Clock { frame_time_ns: self.get_frame_time_ns() });
-        }
+        outbox.record_event(Event::Clock { frame_time_ns: self.get_frame_time_ns() });
         if correction_ns.abs() > CLUSTER_RADIUS_NS && self.synchronized {
             outbox.record_event(Event::Note { frame: self.get_frame(), note: Note::ClockJump });
         }
