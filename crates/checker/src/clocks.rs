@@ -26,11 +26,14 @@ struct Anchor {
 pub struct Clocks {
     /// Each process's frame time minus its host's time.
     offsets_ns: [Option<i64>; Process::COUNT],
+    /// The aligned time of each process's last `Clock` event.
+    set_times_ns: [i64; Process::COUNT],
     anchor: Option<Anchor>,
 }
 
 impl Clocks {
     pub fn set_clock(&mut self, event: &RecordedEvent, frame_time_ns: i64) {
+        self.set_times_ns[event.timed.process.get_index()] = event.aligned_ns;
         self.offsets_ns[event.timed.process.get_index()] = Some(frame_time_ns.saturating_sub(event.timed.time_ns));
     }
 
@@ -66,9 +69,14 @@ impl Clocks {
         let Some(frame_time_ns) = self.read_own_clock_ns(event) else { return };
         let early_ns = first.get_start_ns().saturating_sub(frame_time_ns);
         let late_ns = frame_time_ns.saturating_sub((last + 1).get_start_ns());
-        if early_ns.max(late_ns) > OWN_CLOCK_TOLERANCE_NS
-            && !context.impairments.find_affected(&[Kind::Clock, Kind::Byzantine], time_ns..=time_ns).has_any(process)
-        {
+        // A clock fault moves the local clock without a `Clock` event, and the error stays until the next one.
+        let is_excused = || {
+            let (impairments, set_ns) = (&context.impairments, self.set_times_ns[process.get_index()]);
+            impairments.find_affected(&[Kind::Clock], set_ns..=time_ns).has_any(process)
+                || impairments.find_affected(&[Kind::PauseInSend], time_ns..=time_ns).has_any(process)
+                || impairments.find_byzantine(time_ns).has_any(process)
+        };
+        if early_ns.max(late_ns) > OWN_CLOCK_TOLERANCE_NS && !is_excused() {
             let (frame, relation) =
                 if early_ns > 0 { (first, "before the frame began") } else { (last, "after the deadline") };
             let detail = format!("{process} {action} {} us {relation}, by its own clock", early_ns.max(late_ns) / 1000);

@@ -9,6 +9,8 @@ const MAX_LOSS: f64 = 0.01;
 const MAX_FSYNC_MS: f64 = 20.0;
 /// A frame takes four hops, so a slower bus does not connect the processes.
 const MAX_BUS_DELAY_MS: f64 = 4.0;
+/// What a command's life must allow for resends, on top of two round trips.
+const MIN_TTL_MARGIN_MS: f64 = 1000.0;
 /// One broken aircraft must not fill the report's list.
 const MAX_LISTED_VIOLATIONS: u64 = 5;
 
@@ -49,8 +51,12 @@ impl Context {
             && *max_fsync_ms < MAX_FSYNC_MS
     }
 
+    /// Returns whether the ground link has low loss and can deliver a command before it expires. A client that asks
+    /// for an earlier expiry asks for a refusal.
     pub fn is_ground_link_timely(&self) -> bool {
-        has_low_loss(&self.conditions.ground_link)
+        let Conditions { ground_link, ttl_ms, .. } = &self.conditions;
+        let min_ttl_ms = MIN_TTL_MARGIN_MS + 4.0 * (ground_link.delay_ms + ground_link.jitter_ms);
+        has_low_loss(ground_link) && ttl_ms.is_none_or(|ttl_ms| f64::from(ttl_ms) >= min_ttl_ms)
     }
 
     /// Returns whether the bus is known to lose and delay nothing. A real network between hosts is not.

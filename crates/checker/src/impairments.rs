@@ -84,6 +84,8 @@ impl Not for ProcessSet {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
     Pause,
+    /// A pause at a trigger point, which holds back a send that the process had already started.
+    PauseInSend,
     Kill,
     /// A partition from every process that it needs.
     Isolation,
@@ -99,6 +101,7 @@ impl Kind {
     fn from_fault(fault: &FaultEvent) -> Self {
         let is_cut_off = |peer: Process| peer == fault.target || fault.peers.contains(&peer);
         match fault.kind.as_str() {
+            "pause" if fault.trigger_point.is_some() => Self::PauseInSend,
             "pause" => Self::Pause,
             "kill" => Self::Kill,
             "byzantine" => Self::Byzantine,
@@ -111,7 +114,7 @@ impl Kind {
     /// Returns how long after its end a fault can still affect the process. P5 allows 50 frames for a rejoin.
     fn get_recovery_ns(self) -> i64 {
         match self {
-            Self::Pause | Self::SlowSync => 2 * FRAME_NS,
+            Self::Pause | Self::PauseInSend | Self::SlowSync => 2 * FRAME_NS,
             Self::Clock => 100 * FRAME_NS,
             _ => 50 * FRAME_NS,
         }

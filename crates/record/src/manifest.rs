@@ -36,6 +36,8 @@ pub struct Conditions {
     pub ground_link: LinkQuality,
     /// The longest injected fsync time; 0 if none is injected.
     pub max_fsync_ms: f64,
+    /// The `ttl_ms` of the scenario's uplinks; `None` for the gateway's default.
+    pub ttl_ms: Option<u32>,
 }
 
 /// One `[[fault]]` entry of the scenario, with this host's share of its occurrences.

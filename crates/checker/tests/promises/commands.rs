@@ -95,7 +95,8 @@ fn p2_nothing_is_lost_while_what_it_needs_is_up() {
 
 #[test]
 fn p2_loss_clause_needs_low_loss_fast_disks_and_recorded_faults() {
-    let edits: [fn(&mut Manifest); 4] = [
+    let edits: [fn(&mut Manifest); 5] = [
+        |manifest| manifest.conditions.ttl_ms = Some(100),
         |manifest| manifest.conditions.ground_link.loss = 0.02,
         |manifest| manifest.conditions.bus = LinkQuality { loss: 0.01, loss_burst_ms: 50.0, ..<_>::default() },
         |manifest| manifest.conditions.max_fsync_ms = 20.0,

@@ -154,6 +154,7 @@ fn p4_late_output_is_caught_by_its_offset_and_by_the_host_clock() {
 fn p4_healthy_controller_starts_no_late_send() {
     let mut flight = Flight::new();
     flight.add_event(Process::CONTROLLERS[1], 1201, 2000, Event::Sent { frame: Frame(1200), id: None });
+    flight.add_fault("pause", Process::CONTROLLERS[1], 1200..1201);
     flight.assert_violation(P4, "started a send 2000 us after the deadline");
     flight.add_fault("byzantine:late", Process::CONTROLLERS[1], 1190..1210);
     flight.assert_clean();

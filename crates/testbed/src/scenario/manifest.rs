@@ -27,6 +27,7 @@ impl Scenario {
                 bus: convert_link(self.bus),
                 ground_link: convert_link(self.ground_link),
                 max_fsync_ms,
+                ttl_ms: Some(self.uplinks.ttl_ms),
             },
             faults: self.faults.iter().zip(&schedule.skipped_counts).map(create_entry).collect(),
             ..Manifest::new(kind, law, self.aircraft_count)
