@@ -100,10 +100,7 @@ fn run_reference_law() -> (u64, u64) {
 /// needs a new `Autopilot::VERSION`.
 #[test]
 fn reference_autopilot_gives_the_same_bits_everywhere() {
-    assert_eq!(
-        (create_reference_law().get_description().version, run_reference_law().0),
-        (2, 912_887_874_324_579_922)
-    );
+    assert_eq!((create_reference_law().get_description().version, run_reference_law().0), (2, 912_887_874_324_579_922));
 }
 
 #[test]

@@ -1,0 +1,170 @@
+//! `gerrow up`, `keygen` and `host` on real processes, with faults from outside.
+
+mod service;
+
+use std::fs;
+use std::net::{Ipv4Addr, TcpListener, UdpSocket};
+use std::path::Path;
+
+use rustix::process::Signal;
+use service::{Service, export_events, find_pid, run_gerrow, send_signal, wait_until};
+use tempfile::tempdir;
+
+const UP: &str = "up --listen 127.0.0.1:0 --data-directory data";
+
+fn list_executed_ids(directory: &Path, records: &str) -> Vec<String> {
+    let events = export_events(directory, records, "executed");
+    events.iter().map(|event| event["id"].as_str().unwrap().to_owned()).collect()
+}
+
+/// Writes a fleet file and its keys. The loopback addresses are unique to this process and `test_index`.
+fn prepare_fleet(directory: &Path, test_index: u32, host_count: u32) -> Vec<String> {
+    let get_address =
+        |index| Ipv4Addr::from_bits(127 << 24 | (std::process::id() & 0x7_ffff) << 5 | test_index << 3 | index);
+    let hosts: Vec<_> = (0..host_count).map(|index| get_address(index).to_string()).collect();
+    let text = format!("aircraft = 2\nhosts = {hosts:?}\n[[gateway]]\nlisten = \"127.0.0.1:0\"\n");
+    fs::write(directory.join("fleet.toml"), text).unwrap();
+    run_gerrow(directory, "keygen fleet.toml --output-directory keys", 0);
+    hosts
+}
+
+fn format_host_command(fleet_file: &str, host: &str) -> String {
+    format!("host {fleet_file} --name {host} --key-file keys/{host}.keys --data-directory {host}")
+}
+
+/// P2, F2.
+#[test]
+fn command_executes_once_while_any_computer_is_killed_or_stopped() {
+    let directory = tempdir().unwrap();
+    let service = Service::start(directory.path(), UP);
+    let (mut expected_ids, mut killed_pid) = (Vec::new(), None);
+    for signal in [Signal::KILL, Signal::STOP] {
+        for name in ["channel:0", "channel:1", "channel:2", "controller:0", "controller:1"] {
+            let pid = find_pid(&service.wait_until_healthy(killed_pid), name);
+            let id = format!("{name}-{}", signal.as_raw());
+            send_signal(pid, signal);
+            assert_eq!(service.release_cargo(&id), "executed");
+            expected_ids.push(id);
+            if signal == Signal::STOP {
+                send_signal(pid, Signal::CONT);
+            } else {
+                killed_pid = Some(pid);
+            }
+        }
+    }
+    service.stop();
+    assert_eq!(list_executed_ids(directory.path(), "data"), expected_ids);
+    println!("{}", run_gerrow(directory.path(), "check data", 0));
+}
+
+/// P5.
+#[test]
+fn two_stopped_channels_give_the_safe_state_until_one_returns() {
+    let directory = tempdir().unwrap();
+    let service = Service::start(directory.path(), UP);
+    let aircraft = service.wait_until_healthy(None);
+    let pids = ["channel:0", "channel:2"].map(|name| find_pid(&aircraft, name));
+    pids.into_iter().for_each(|pid| send_signal(pid, Signal::STOP));
+    service.wait_for_aircraft(|aircraft| aircraft["mode"] == "safe_state" && aircraft["accepts_commands"] == false);
+    assert_eq!(service.release_cargo("during"), "refused");
+
+    send_signal(pids[1], Signal::CONT);
+    service.wait_for_aircraft(|aircraft| aircraft["mode"] == "flying" && aircraft["accepts_commands"] == true);
+    assert_eq!(service.release_cargo("after"), "executed");
+    service.stop();
+    assert_eq!(list_executed_ids(directory.path(), "data"), ["after"]);
+    run_gerrow(directory.path(), "check data", 0);
+}
+
+/// P2: the ID of the first flight is recognized in the second.
+#[test]
+fn second_start_continues_the_data_directory() {
+    let directory = tempdir().unwrap();
+    for ids in [&["first"][..], &["first", "second"]] {
+        let service = Service::start(directory.path(), UP);
+        service.wait_until_healthy(None);
+        assert!(run_gerrow(directory.path(), UP, 2).contains("another fleet is running"));
+        ids.iter().for_each(|id| assert_eq!(service.release_cargo(id), "executed"));
+        service.stop();
+    }
+    assert_eq!(list_executed_ids(directory.path(), "data"), ["first", "second"]);
+    run_gerrow(directory.path(), "check data", 0);
+}
+
+#[test]
+fn no_process_outlives_a_killed_supervisor() {
+    let directory = tempdir().unwrap();
+    let mut service = Service::start(directory.path(), UP);
+    send_signal(find_pid(&service.wait_until_healthy(None), "active"), Signal::STOP);
+    // The fields after the name start with the state and the parent's pid.
+    let read_fields = |path: &Path| {
+        let text = fs::read_to_string(path.join("stat")).ok()?;
+        Some(text.rsplit_once(") ")?.1.split(' ').map(str::to_owned).collect::<Vec<_>>())
+    };
+    let paths = fs::read_dir("/proc").unwrap().map(|entry| entry.unwrap().path());
+    let parent_pid = service.supervisor.id().to_string();
+    let children: Vec<_> =
+        paths.filter(|path| read_fields(path).is_some_and(|fields| fields[1] == parent_pid)).collect();
+    assert_eq!(children.len(), 14);
+
+    service.supervisor.kill().unwrap();
+    for path in children {
+        wait_until("a child to exit", || read_fields(&path).is_none_or(|fields| fields[0] == "Z").then_some(()));
+    }
+}
+
+/// P2, P4: six hosts whose wall clocks differ by up to 75 ms, one of which is restarted.
+#[test]
+fn fleet_flies_across_hosts_and_through_a_host_restart() {
+    let directory = tempdir().unwrap();
+    let hosts = prepare_fleet(directory.path(), 0, 6);
+    let start_host = |index: usize| {
+        let offset_ms = 15 * index as i32 - 40;
+        let arguments = format!("{} --clock-offset-ms {offset_ms}", format_host_command("fleet.toml", &hosts[index]));
+        Service::start(directory.path(), &arguments)
+    };
+    let mut services: Vec<_> = (0..6).map(start_host).collect();
+    let old_pid = find_pid(&services[0].wait_until_healthy(None), "controller:0");
+    services.remove(3).stop();
+    assert_eq!(services[0].release_cargo("without"), "executed");
+    services.insert(3, start_host(3));
+    services[0].wait_until_healthy(Some(old_pid));
+    assert_eq!(services[0].release_cargo("with"), "executed");
+    services.into_iter().rev().for_each(Service::stop);
+    assert_eq!(list_executed_ids(directory.path(), &hosts.join(" ")), ["without", "with"]);
+    run_gerrow(directory.path(), &format!("check {}", hosts.join(" ")), 0);
+}
+
+#[test]
+fn mismatched_configuration_is_refused_with_its_reason() {
+    let directory = tempdir().unwrap();
+    let hosts = prepare_fleet(directory.path(), 1, 2);
+    let text = fs::read_to_string(directory.path().join("fleet.toml")).unwrap();
+    let changed_value = !gerrow_protocol::config::Tuning::default().duplicate_deliveries;
+    fs::write(directory.path().join("other.toml"), format!("{text}[tuning]\nduplicate_deliveries = {changed_value}\n"))
+        .unwrap();
+    let services = [("fleet.toml", &hosts[0]), ("other.toml", &hosts[1])]
+        .map(|(fleet_file, host)| Service::start(directory.path(), &format_host_command(fleet_file, host)));
+    for service in &services {
+        assert!(service.wait_for_output(" refuses ").contains("different configuration"));
+    }
+}
+
+#[test]
+fn start_errors_say_what_to_change() {
+    let directory = tempdir().unwrap();
+    let hosts = prepare_fleet(directory.path(), 2, 2);
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let _socket = UdpSocket::bind((hosts[0].as_str(), 6000)).unwrap();
+    let wrong_keys = format!("host fleet.toml --name {} --key-file keys/{}.keys", hosts[0], hosts[1]);
+    for (arguments, expected) in [
+        (format!("up --listen {}", listener.local_addr().unwrap()), "choose another with `--listen`"),
+        (format_host_command("fleet.toml", &hosts[0]), "6000 is in use"),
+        (wrong_keys, "belong to another host"),
+        ("up --aircraft 0".to_owned(), "aircraft is 0"),
+        ("keygen fleet.toml --output-directory keys".to_owned(), "exists"),
+    ] {
+        let output = run_gerrow(directory.path(), &arguments, 2);
+        assert!(output.contains(expected), "{output}");
+    }
+}
