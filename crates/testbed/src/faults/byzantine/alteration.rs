@@ -55,6 +55,18 @@ impl Adversary {
     ) {
         use ByzantineMode::{CorruptState, Equivocate, Forge, Late, WrongOutput};
         match (episode.mode, sender.get_role(), message) {
+            // A true certificate wins the active role, in which the controller's next lie or silence does harm.
+            (Equivocate | Late, Role::Channel(_), Message::Vote(Vote { record, .. }))
+                if episode.withholds_commands() || episode.mode == Equivocate && record.frame.0.is_multiple_of(2) =>
+            {
+                let votes = self.observations.votes.each_ref();
+                let proofs =
+                    votes.map(|vote| vote.as_ref().filter(|vote| vote.record == *record).map(|vote| vote.proof));
+                if proofs.iter().flatten().count() == 2 {
+                    let delivery = Delivery { record: record.clone(), proofs, is_first_attempt: true };
+                    self.send_message(&[Process::SURFACES], Message::Delivery(delivery), outbox);
+                }
+            }
             (WrongOutput | CorruptState | Equivocate | Forge, Role::Channel(index), Message::Vote(vote)) => {
                 let mut proofs = [Some(vote.proof); 3];
                 let mut record = vote.record.clone();
@@ -171,7 +183,7 @@ impl Adversary {
                 let frame = binding.frame + self.generator.random_range(0..3) - 1;
                 *binding = Binding::new(self.transmitter.get_keys(), frame, binding.command.clone());
             }
-            Message::Delivery(delivery) if is_deceived => delivery.proofs.rotate_left(1),
+            Message::Delivery(delivery) if delivery.record.frame.0 % 2 == 1 => delivery.proofs.rotate_left(1),
             Message::LogPage(page) if is_deceived => page.entries.clear(),
             Message::Entry(entry) if is_deceived => entry.receipt = None,
             message if is_deceived => self.corrupt_stored_data(message),

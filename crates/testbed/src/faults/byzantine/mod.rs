@@ -40,6 +40,13 @@ struct Episode {
     end_ns: i64,
 }
 
+impl Episode {
+    /// Returns whether a controller delivers frames on time, and so stays active, while its commands are late.
+    fn withholds_commands(self) -> bool {
+        self.mode == ByzantineMode::Late && self.variant.is_multiple_of(2)
+    }
+}
+
 /// What the adversary does with one message of the healthy state machine.
 enum Treatment {
     Unchanged,

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use gerrow_law::Values;
-use gerrow_protocol::message::{Exchange, FrameRecord, LogEntry, Message, SealedRecord, SignedCommand};
+use gerrow_protocol::message::{Exchange, FrameRecord, LogEntry, Message, SealedRecord, SignedCommand, Vote};
 use gerrow_record::{Frame, Process, Role};
 
 use super::Envelope;
@@ -20,6 +20,8 @@ pub struct Observations {
     pub exchanges: [Option<Exchange>; 3],
     /// The latest frame in which each channel's exchange was sent back to it.
     pub echoed_frames: [Frame; 3],
+    /// The latest vote of each channel.
+    pub votes: [Option<Vote>; 3],
     /// The latest record in any vote.
     pub record: Option<FrameRecord>,
     /// The first confirmation seen, which gets older.
@@ -37,8 +39,10 @@ impl Observations {
     }
 
     pub fn store_received(&mut self, sender: Process, message: &Message) {
-        if let (Role::Channel(index), Message::Exchange(exchange)) = (sender.get_role(), message) {
-            self.exchanges[index] = Some(exchange.clone());
+        match (sender.get_role(), message) {
+            (Role::Channel(index), Message::Exchange(exchange)) => self.exchanges[index] = Some(exchange.clone()),
+            (Role::Channel(index), Message::Vote(vote)) => self.votes[index] = Some(vote.clone()),
+            _ => {}
         }
         self.store_contents(message);
         push_bounded(&mut self.received, message.clone(), HISTORY_MESSAGE_COUNT);

@@ -31,8 +31,7 @@ impl Adversary {
     /// Holds a message until just before or after a deadline. The cutoffs inside a frame follow the measured delay,
     /// so other messages get a random time, and a request for repair can release them all.
     pub(super) fn delay_message(&mut self, episode: Episode, envelope: &Envelope, outbox: &mut Outbox) -> Treatment {
-        // This controller keeps its active role by delivering frames, and holds back the commands.
-        if matches!(envelope.message, Message::Delivery(_)) && episode.variant.is_multiple_of(2) {
+        if matches!(envelope.message, Message::Delivery(_)) && episode.withholds_commands() {
             return Treatment::Unchanged;
         }
         let frame_end_ns = FRAME_NS - self.get_frame_time_ns().rem_euclid(FRAME_NS);
