@@ -1,13 +1,160 @@
 //! `gerrow run`.
 
+use std::fs::File;
+use std::io::Read;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::Arc;
 
+use anyhow::{Context, ensure};
+use gerrow_checker::{check_record, format_summary, write_report};
 use gerrow_law::Law;
+use gerrow_record::Record;
+use gerrow_testbed::runner::{
+    HostShare, Interrupted, Phase, RunConfig, RunMeasurements, run_scenario, run_stall_probe,
+};
+use gerrow_testbed::scenario::{Overrides, Scenario};
+use indicatif::{ProgressBar, ProgressDrawTarget, ProgressStyle};
+
+use super::check::print_text;
+
+const MAX_SECRET_BYTES: u64 = 1 << 16;
+const INTERRUPTED_EXIT_CODE: u8 = 130;
 
 #[derive(clap::Args)]
-pub struct Arguments {}
+pub struct Arguments {
+    /// The scenario file
+    #[arg(required_unless_present = "stall_probe")]
+    scenario: Option<PathBuf>,
+    /// Receives the flight record, report.json and report.html
+    #[arg(long, value_name = "DIR", required_unless_present = "stall_probe")]
+    output_directory: Option<PathBuf>,
+    /// Replace the scenario's seed
+    #[arg(long, value_name = "N")]
+    seed: Option<u64>,
+    /// Replace the scenario's number of aircraft
+    #[arg(long, value_name = "N")]
+    aircraft: Option<u32>,
+    /// Scale the fleet-wide rates of uplinks and faults with --aircraft
+    #[arg(long, requires = "aircraft")]
+    scale_rates: bool,
+    /// Replace the scenario's duration
+    #[arg(long, value_name = "S")]
+    duration_s: Option<f64>,
+    /// Replace a key of the scenario, such as tuning.sign_votes=true
+    #[arg(long = "set", value_name = "KEY=VALUE")]
+    assignments: Vec<String>,
+    /// Each host's lowest UDP port [default: 6000 with --hosts, otherwise 16384]
+    #[arg(long, value_name = "PORT")]
+    base_port: Option<u16>,
+    #[command(flatten)]
+    share: Option<ShareArguments>,
+    /// Run the stall probe on these cores
+    #[arg(long, hide = true, num_args = 0.., exclusive = true)]
+    stall_probe: Option<Vec<usize>>,
+}
 
-pub fn run_command(_arguments: Arguments, _law: &Arc<dyn Law>) -> anyhow::Result<ExitCode> {
-    anyhow::bail!("`gerrow run` is not implemented")
+#[derive(clap::Args)]
+#[group(requires_all = ["hosts", "host_index", "start_time", "secret_file"])]
+#[command(next_help_heading = "Several hosts")]
+struct ShareArguments {
+    /// The name or IPv4 address of every host, in the same order on each
+    #[arg(long, value_name = "A,B,...", value_delimiter = ',', required = false)]
+    hosts: Vec<String>,
+    /// This host's index in --hosts, from 0
+    #[arg(long, value_name = "I", required = false)]
+    host_index: usize,
+    /// When the measured interval starts; leave time for every host to start its processes
+    #[arg(long, value_name = "UNIX_S", required = false)]
+    start_time: f64,
+    /// A file with the same secret on every host, from which the keys are derived
+    #[arg(long, value_name = "FILE", required = false)]
+    secret_file: PathBuf,
+    /// Add this to the wall clock, to test several hosts on one machine
+    #[arg(long, value_name = "MS", default_value_t = 0.0, allow_negative_numbers = true)]
+    clock_offset_ms: f64,
+}
+
+pub fn run_command(arguments: Arguments, law: &Arc<dyn Law>) -> anyhow::Result<ExitCode> {
+    if let Some(cores) = &arguments.stall_probe {
+        run_stall_probe(cores)?;
+        return Ok(ExitCode::SUCCESS);
+    }
+    let config = create_config(arguments, law)?;
+    let measurements = match fly_with_progress_bar(&config) {
+        Err(error) if error.is::<Interrupted>() => {
+            eprintln!("{error}");
+            return Ok(ExitCode::from(INTERRUPTED_EXIT_CODE));
+        }
+        result => result?,
+    };
+    let directory = &config.output_directory;
+    if config.share.as_ref().is_some_and(|share| share.hosts.len() > 1) {
+        let advice = "Collect every host's directory and run `gerrow check` on them.";
+        print_text(&format!(
+            "{}This host's record is in {}. {advice}\n",
+            format_measurements(measurements),
+            directory.display()
+        ))?;
+        return Ok(ExitCode::SUCCESS);
+    }
+    let report = check_record(&Record::open(&[directory])?, law)?;
+    write_report(&report, directory)?;
+    let location = format!("The report is in {}\n", directory.join("report.html").display());
+    print_text(&(format_summary(&report) + &format_measurements(measurements) + &location))?;
+    Ok(ExitCode::from(u8::from(report.has_violations())))
+}
+
+fn create_config(arguments: Arguments, law: &Arc<dyn Law>) -> anyhow::Result<RunConfig> {
+    let Arguments { seed, aircraft, scale_rates, duration_s, assignments, base_port, .. } = arguments;
+    let overrides = Overrides { seed, aircraft_count: aircraft, scale_rates, duration_s, assignments };
+    let create_share = |share: ShareArguments| {
+        let ShareArguments { hosts, host_index, start_time, secret_file, clock_offset_ms } = share;
+        let secret = read_secret(&secret_file).with_context(|| format!("--secret-file {}", secret_file.display()))?;
+        anyhow::Ok(HostShare { hosts, host_index, start_time_unix_s: start_time, secret, clock_offset_ms })
+    };
+    Ok(RunConfig {
+        scenario: Scenario::load_file(&arguments.scenario.context("the scenario file is missing")?, &overrides)?,
+        law: law.get_description().clone(),
+        output_directory: arguments.output_directory.context("--output-directory is missing")?,
+        share: arguments.share.map(create_share).transpose()?,
+        base_port,
+    })
+}
+
+/// Any bytes will do. An editor's byte-order mark and line ending are not part of the secret.
+fn read_secret(path: &Path) -> anyhow::Result<Vec<u8>> {
+    let mut bytes = Vec::new();
+    File::open(path)?.take(MAX_SECRET_BYTES + 1).read_to_end(&mut bytes)?;
+    ensure!(bytes.len() as u64 <= MAX_SECRET_BYTES, "the file is larger than {MAX_SECRET_BYTES} bytes");
+    let secret = bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&bytes).trim_ascii();
+    ensure!(!secret.is_empty(), "the file is empty; create it with `head -c 32 /dev/urandom`");
+    Ok(secret.to_vec())
+}
+
+fn fly_with_progress_bar(config: &RunConfig) -> anyhow::Result<RunMeasurements> {
+    let duration_s = config.scenario.duration_s.ceil() as u64;
+    let style = ProgressStyle::with_template("{msg:9} {wide_bar} {pos}/{len} s")?;
+    let bar = ProgressBar::with_draw_target(Some(duration_s), ProgressDrawTarget::stderr_with_hz(4)).with_style(style);
+    let result = run_scenario(config, &|phase| {
+        let (message, elapsed_s) = match phase {
+            Phase::Starting => ("starting", 0),
+            Phase::Flying { elapsed_ns } => ("flying", elapsed_ns as u64 / 1_000_000_000),
+            Phase::Settling => ("settling", duration_s),
+        };
+        bar.set_position(elapsed_s);
+        bar.set_message(message);
+    });
+    bar.finish_and_clear();
+    result
+}
+
+fn format_measurements(measurements: RunMeasurements) -> String {
+    let RunMeasurements { start_up_s, mean_pss_kib, unexpected_exit_count } = measurements;
+    let lines = [
+        start_up_s.map(|time_s| format!("Start-up: flying after {time_s:.2} s\n")),
+        mean_pss_kib.map(|size_kib| format!("Memory: mean PSS {size_kib} KiB for an aircraft's process\n")),
+        (unexpected_exit_count > 0).then(|| format!("Processes that ended without a fault: {unexpected_exit_count}\n")),
+    ];
+    lines.into_iter().flatten().collect()
 }

@@ -1,1 +1,143 @@
-//! The runner.
+//! `gerrow run`: flies one host's share of a scenario on real processes, and records it.
+//!
+//! Hosts never talk to each other about the run. Each computes the same schedule, converts the common start time to
+//! its monotonic clock once, and acts on its own processes.
+
+mod api;
+mod client;
+mod directory;
+mod disks;
+mod driver;
+mod flight;
+mod observer;
+mod probe;
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+
+use anyhow::{Context, ensure};
+use gerrow_law::LawDescription;
+use gerrow_record::FlightKind;
+use gerrow_runtime::clock::{measure_wall_offset_ns, read_monotonic_ns};
+use signal_hook::consts::{SIGINT, SIGTERM};
+
+use self::flight::Flight;
+pub use self::probe::run_stall_probe;
+use crate::fleet::{Fleet, HostKeys};
+use crate::scenario::{Scenario, Schedule, convert_milliseconds_to_ns, convert_seconds_to_ns};
+use crate::supervisor::{Supervisor, SupervisorConfig};
+
+/// A later start time is taken for a mistake, such as milliseconds in place of seconds.
+const MAX_START_DELAY_S: f64 = 3600.0;
+
+pub struct RunConfig {
+    pub scenario: Scenario,
+    pub law: LawDescription,
+    pub output_directory: PathBuf,
+    /// `None` runs the whole fleet on this machine.
+    pub share: Option<HostShare>,
+    pub base_port: Option<u16>,
+}
+
+/// This host's part in a run on several hosts.
+pub struct HostShare {
+    pub hosts: Vec<String>,
+    pub host_index: usize,
+    /// When the measured interval starts.
+    pub start_time_unix_s: f64,
+    pub secret: Vec<u8>,
+    /// Added to the wall clock, to test several hosts on one machine.
+    pub clock_offset_ms: f64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Phase {
+    Starting,
+    Flying { elapsed_ns: i64 },
+    Settling,
+}
+
+/// What a run measures besides its flight record.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct RunMeasurements {
+    /// From the launch until the host's aircraft were all flying; `None` if they never were.
+    pub start_up_s: Option<f64>,
+    pub mean_pss_kib: Option<u64>,
+    pub unexpected_exit_count: u64,
+}
+
+/// SIGINT or SIGTERM stopped the run.
+#[derive(Debug, thiserror::Error)]
+#[error("the run was interrupted")]
+pub struct Interrupted;
+
+/// Flies the scenario and leaves its record in the output directory. Every process has exited when this returns.
+pub fn run_scenario(config: &RunConfig, report_phase: &dyn Fn(Phase)) -> anyhow::Result<RunMeasurements> {
+    let RunConfig { scenario, law, output_directory, share, .. } = config;
+    let is_interrupted = Arc::new(AtomicBool::new(false));
+    let is_finished = Arc::new(AtomicBool::new(false));
+    for signal in [SIGINT, SIGTERM] {
+        signal_hook::flag::register(signal, Arc::clone(&is_interrupted))?;
+        signal_hook::flag::register_conditional_default(signal, Arc::clone(&is_finished))?;
+    }
+    let start_ns = share.as_ref().map(|share| convert_start_time(share, scenario)).transpose()?;
+    let supervisor_config = create_supervisor_config(config)?;
+    let schedule = Schedule::new(scenario, &law.initial_setpoints);
+
+    let mut manifest = scenario.create_manifest(FlightKind::Run, law.clone(), &schedule);
+    manifest.start_time_unix_s = share.as_ref().map(|share| share.start_time_unix_s);
+    manifest.host_index = supervisor_config.host_index as u32;
+    manifest.host_count = supervisor_config.fleet.hosts.len() as u32;
+    if manifest.host_index > 0 {
+        // Reports add up the hosts' counts.
+        manifest.faults.iter_mut().for_each(|entry| entry.skipped = 0);
+    }
+    let is_resumed = directory::prepare_output_directory(output_directory, &manifest)?;
+
+    let launch_ns = read_monotonic_ns();
+    let mut supervisor = Supervisor::start(supervisor_config)?;
+    supervisor.describe_host(&mut manifest);
+    manifest.write_file(output_directory)?;
+    let flight = Flight { config, is_interrupted: &is_interrupted, report_phase, launch_ns, start_ns, is_resumed };
+    let result = flight.fly_schedule(&mut supervisor, schedule, &mut manifest);
+    manifest.dropped_block_count = Some(supervisor.stop()?);
+    manifest.write_file(output_directory)?;
+    is_finished.store(true, std::sync::atomic::Ordering::Relaxed);
+    result
+}
+
+/// Returns the start of the measured interval on the monotonic clock, which no later step of the wall clock moves.
+fn convert_start_time(share: &HostShare, scenario: &Scenario) -> anyhow::Result<i64> {
+    let (now_ns, start_time_unix_s) = (read_monotonic_ns(), share.start_time_unix_s);
+    let now_unix_s = (now_ns + measure_wall_offset_ns()) as f64 / 1e9 + share.clock_offset_ms / 1e3;
+    let delay_s = start_time_unix_s - now_unix_s;
+    ensure!(
+        -scenario.duration_s < delay_s && delay_s <= MAX_START_DELAY_S,
+        "--start-time is {start_time_unix_s} and this host's clock reads {now_unix_s:.0}; expected Unix seconds at \
+         most {MAX_START_DELAY_S} s ahead, of a run that has not ended"
+    );
+    Ok(now_ns + convert_seconds_to_ns(delay_s))
+}
+
+fn create_supervisor_config(config: &RunConfig) -> anyhow::Result<SupervisorConfig> {
+    let RunConfig { scenario, law, output_directory, share, base_port } = config;
+    let Scenario { aircraft_count, gateway_count, .. } = *scenario;
+    let (mut fleet, host_index, secret) = match share {
+        Some(HostShare { hosts, host_index, secret, start_time_unix_s, .. }) => {
+            // Each run has its own keys, so that processes left from another run on these ports are not heard.
+            let secret = [secret.as_slice(), &start_time_unix_s.to_le_bytes()].concat();
+            (Fleet::create_for_hosts(hosts.clone(), aircraft_count, gateway_count), *host_index, secret)
+        }
+        None => (Fleet::create_local(aircraft_count, gateway_count), 0, rand::random::<[u8; 32]>().to_vec()),
+    };
+    (fleet.tuning, fleet.base_port) = (scenario.tuning, base_port.unwrap_or(fleet.base_port));
+    let keys = HostKeys::derive_for_host(&fleet, host_index, &secret).context("invalid fleet")?;
+    Ok(SupervisorConfig {
+        seed: scenario.seed,
+        fault_state: Some(scenario.get_link_state()),
+        external_airframe: scenario.airframe.external,
+        wall_clock_offset_ns: share.as_ref().map_or(0, |share| convert_milliseconds_to_ns(share.clock_offset_ms)),
+        ..SupervisorConfig::new(fleet, host_index, keys, law.clone(), output_directory.clone())
+    })
+}

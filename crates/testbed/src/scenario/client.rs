@@ -9,6 +9,7 @@ use gerrow_record::{CommandId, CommandState, Event, Frame, Order};
 pub struct ClientLedger {
     entries: BTreeMap<CommandId, LedgerEntry>,
     open_ids: BTreeSet<CommandId>,
+    next_position: u64,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -19,13 +20,31 @@ struct LedgerEntry {
 }
 
 impl ClientLedger {
+    /// Continues a client that was restarted, from the events that it had recorded. `next_position` must be above
+    /// every position that it used, also in events that were lost.
+    pub fn restore_from_events(events: impl IntoIterator<Item = Event>, next_position: u64) -> Self {
+        let mut ledger = Self::default();
+        for event in events {
+            match event {
+                Event::Submitted { order, position } => {
+                    ledger.next_position = position;
+                    ledger.register_submission(&order);
+                }
+                Event::Acknowledged { id, .. } => drop(ledger.observe_state(&id, CommandState::Executed, None, None)),
+                Event::Reported { id, state, .. } => drop(ledger.observe_state(&id, state, None, None)),
+                _ => {}
+            }
+        }
+        Self { next_position, ..ledger }
+    }
+
     /// Returns the `Submitted` event of a submission or a resubmission. The client must deliver an aircraft's
     /// submissions to the gateway in the order of these calls.
     pub fn register_submission(&mut self, order: &Order) -> Event {
-        let position = self.entries.len() as u64;
         let entry = self.entries.entry(order.id.clone()).or_insert_with(|| {
             self.open_ids.insert(order.id.clone());
-            LedgerEntry { position, outcome: None }
+            self.next_position += 1;
+            LedgerEntry { position: self.next_position - 1, outcome: None }
         });
         Event::Submitted { order: order.clone(), position: entry.position }
     }

@@ -107,6 +107,13 @@ impl Fault {
         self.kind.stops_process() && self.targets.contains(&Target::Named(Process::GATEWAY))
     }
 
+    pub fn depends_on_active_controller(&self) -> bool {
+        let has_role = |targets: &[Target]| targets.iter().any(Target::is_controller_role);
+        self.is_triggered
+            || has_role(&self.targets)
+            || matches!(&self.kind, FaultKind::Partition { peers, .. } if has_role(peers))
+    }
+
     /// Checks the keys whose valid values depend on the rest of the scenario.
     pub(super) fn validate_bounds(&self, aircraft_count: u32, duration_s: f64) -> anyhow::Result<()> {
         if let AircraftChoice::Listed(numbers) = &self.aircraft {

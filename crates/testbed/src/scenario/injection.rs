@@ -31,6 +31,20 @@ pub enum FaultAction {
     },
 }
 
+impl FaultAction {
+    pub fn get_process(&self) -> Process {
+        match *self {
+            Self::SetState(process, _)
+            | Self::Pause(process)
+            | Self::Resume(process)
+            | Self::Kill(process)
+            | Self::Restart(process, _)
+            | Self::Record(process, _)
+            | Self::Count { process, .. } => process,
+        }
+    }
+}
+
 /// What the driver knows at the moment of a call.
 #[derive(Clone, Copy, Debug)]
 pub struct Observation {

@@ -153,6 +153,11 @@ impl Scenario {
         FaultState { bus: self.bus, ground_link: self.ground_link, ..FaultState::default() }
     }
 
+    /// Returns the typical time from a command's submission to its delivery.
+    pub fn estimate_delivery_delay_ns(&self) -> i64 {
+        convert_milliseconds_to_ns(self.ground_link.delay_ms) + FRAME_NS
+    }
+
     /// Returns the aircraft that share a gateway with `aircraft`.
     pub fn get_gateway_aircraft(&self, aircraft: u32) -> Range<u32> {
         let share = self.aircraft_count.div_ceil(self.gateway_count);

@@ -182,8 +182,12 @@ impl Placement<'_> {
         let (aircraft, start_ns, trigger) = if arrival.fault.is_triggered {
             let (start_ns, aircraft, index) = self.take_command(arrival, choice)?;
             let id = self.fleet[aircraft as usize].submissions[index].order.id.clone();
-            let point = *TriggerPoint::ALL.choose(random)?;
-            (aircraft, start_ns, Some(Trigger { id, point, timeout_ns: self.trigger_delay_ns }))
+            let trigger = Trigger { id, point: *TriggerPoint::ALL.choose(random)?, timeout_ns: self.trigger_delay_ns };
+            match arrival.fault.stops_gateway() {
+                // The gateway's other aircraft can't see the trigger, so all are hit when the command should go out.
+                true => (aircraft, start_ns + self.scenario.estimate_delivery_delay_ns(), None),
+                false => (aircraft, start_ns, Some(trigger)),
+            }
         } else {
             (self.find_aircraft(arrival, choice, random)?, arrival.time_ns, None)
         };

@@ -1,0 +1,208 @@
+//! The operator of a run: submits the scheduled uplinks to one gateway and records their outcomes.
+//!
+//! The order of acceptance is defined only if an aircraft has one submission in flight, and each waits for an fsync.
+//! So a pool of threads serves the aircraft in parallel, each aircraft's queue by one thread at a time. Outcomes come
+//! from the event stream; a poll of the open commands covers what the stream lost while the gateway was down.
+
+use std::collections::{BTreeMap, HashSet, VecDeque};
+use std::net::SocketAddr;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::mpsc::{self, Receiver, Sender};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::thread;
+use std::time::Duration;
+
+use gerrow_record::{CommandId, Event, Order, Process, TimedEvent};
+use gerrow_runtime::clock::read_monotonic_ns;
+
+use super::api::{CommandReport, GatewayApi};
+use crate::scenario::{ClientLedger, Submission};
+use crate::supervisor::EventSender;
+
+/// Enough for 2,000 submissions a second at 30 ms each.
+const MAX_WORKER_COUNT: usize = 64;
+const RETRY_INTERVAL: Duration = Duration::from_millis(50);
+const POLL_INTERVAL: Duration = Duration::from_millis(1000);
+
+/// One aircraft's share of the client's work.
+pub struct ClientPlan {
+    pub ledger: ClientLedger,
+    pub submissions: Vec<Submission>,
+}
+
+struct AircraftQueue {
+    ledger: ClientLedger,
+    /// The submissions that are due. The first stays here until the gateway has accepted it.
+    due_orders: VecDeque<Order>,
+    unaccepted_count: usize,
+}
+
+struct Shared {
+    api: GatewayApi,
+    ttl_ms: u32,
+    queues: BTreeMap<u32, Mutex<AircraftQueue>>,
+    events: EventSender,
+    is_stopped: AtomicBool,
+}
+
+/// The client's threads end after this is dropped, each when its request returns.
+pub struct Client(Arc<Shared>);
+
+impl Client {
+    /// `start_ns` is the monotonic time at which the measured interval starts.
+    pub fn start(
+        address: SocketAddr,
+        plans: BTreeMap<u32, ClientPlan>,
+        ttl_ms: u32,
+        start_ns: i64,
+        events: EventSender,
+    ) -> Self {
+        let mut timeline = Vec::new();
+        let mut queues = BTreeMap::new();
+        let mut worker_count = 0;
+        for (aircraft, ClientPlan { ledger, submissions }) in plans {
+            let unaccepted_count = submissions.len();
+            worker_count = MAX_WORKER_COUNT.min(worker_count + usize::from(unaccepted_count > 0));
+            queues
+                .insert(aircraft, Mutex::new(AircraftQueue { ledger, due_orders: VecDeque::new(), unaccepted_count }));
+            timeline.extend(submissions.into_iter().map(|next| (start_ns + next.time_ns, aircraft, next.order)));
+        }
+        timeline.sort_by_key(|&(time_ns, ..)| time_ns);
+        let api = GatewayApi::new(address, worker_count + 1);
+        let shared = Arc::new(Shared { api, ttl_ms, queues, events, is_stopped: AtomicBool::new(false) });
+        let (ready_sender, ready_receiver) = mpsc::channel();
+        let ready_receiver = Arc::new(Mutex::new(ready_receiver));
+        for _ in 0..worker_count {
+            let ready_receiver = Arc::clone(&ready_receiver);
+            spawn_task(&shared, move |shared| shared.serve_ready_aircraft(&ready_receiver));
+        }
+        spawn_task(&shared, move |shared| shared.dispatch_submissions(timeline, &ready_sender));
+        spawn_task(&shared, Shared::follow_event_stream);
+        spawn_task(&shared, Shared::poll_open_commands);
+        Self(shared)
+    }
+
+    /// Returns whether every submission was accepted and has a final state.
+    pub fn is_settled(&self) -> bool {
+        let is_settled = |queue: MutexGuard<AircraftQueue>| {
+            queue.unaccepted_count == 0 && queue.ledger.iter_open_ids().next().is_none()
+        };
+        self.0.queues.values().map(lock_mutex).all(is_settled)
+    }
+}
+
+impl Drop for Client {
+    fn drop(&mut self) {
+        self.0.is_stopped.store(true, Relaxed);
+    }
+}
+
+fn spawn_task(shared: &Arc<Shared>, task: impl FnOnce(&Shared) + Send + 'static) {
+    let shared = Arc::clone(shared);
+    thread::spawn(move || task(&shared));
+}
+
+fn lock_mutex<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+impl Shared {
+    fn is_running(&self) -> bool {
+        !self.is_stopped.load(Relaxed)
+    }
+
+    /// Changes an aircraft's ledger and records the resulting event under one lock, which keeps events in order.
+    fn update_ledger(&self, aircraft: u32, update: impl FnOnce(&mut ClientLedger) -> Option<Event>) {
+        let Some(mut queue) = self.queues.get(&aircraft).map(lock_mutex) else { return };
+        if let Some(event) = update(&mut queue.ledger) {
+            // The receiver is gone only after the run.
+            let _ = self
+                .events
+                .send((aircraft, TimedEvent { process: Process::CLIENT, time_ns: read_monotonic_ns(), event }));
+        }
+    }
+
+    fn observe_report(&self, report: &CommandReport) {
+        let CommandReport { id, aircraft, state, bound_frame, reason } = report;
+        self.update_ledger(*aircraft, |ledger| ledger.observe_state(id, *state, *bound_frame, reason.as_deref()));
+    }
+
+    fn dispatch_submissions(&self, timeline: Vec<(i64, u32, Order)>, ready_sender: &Sender<u32>) {
+        for (time_ns, aircraft, order) in timeline.into_iter().take_while(|_| self.is_running()) {
+            thread::sleep(Duration::from_nanos((time_ns - read_monotonic_ns()).max(0) as u64));
+            let mut queue = lock_mutex(&self.queues[&aircraft]);
+            queue.due_orders.push_back(order);
+            if queue.due_orders.len() == 1 && ready_sender.send(aircraft).is_err() {
+                return;
+            }
+        }
+    }
+
+    fn serve_ready_aircraft(&self, ready_receiver: &Mutex<Receiver<u32>>) {
+        loop {
+            let Ok(aircraft) = lock_mutex(ready_receiver).recv() else { return };
+            let mut next_order = lock_mutex(&self.queues[&aircraft]).due_orders.front().cloned();
+            while let Some(order) = next_order {
+                self.submit_until_accepted(aircraft, &order);
+                let mut queue = lock_mutex(&self.queues[&aircraft]);
+                queue.unaccepted_count -= 1;
+                queue.due_orders.pop_front();
+                next_order = queue.due_orders.front().cloned();
+            }
+        }
+    }
+
+    fn submit_until_accepted(&self, aircraft: u32, order: &Order) {
+        self.update_ledger(aircraft, |ledger| Some(ledger.register_submission(order)));
+        while self.is_running() {
+            match self.api.submit_order(aircraft, order, self.ttl_ms) {
+                Ok(report) => return self.observe_report(&report),
+                // A retry gets the same answer. The command is left without an outcome, which the checker reports.
+                Err(ureq::Error::StatusCode(status @ (400..=407 | 409..=428))) => {
+                    return eprintln!("warning: the gateway answered command {} with status {status}", order.id);
+                }
+                Err(_) => thread::sleep(RETRY_INTERVAL),
+            }
+        }
+    }
+
+    fn follow_event_stream(&self) {
+        while self.is_running() {
+            let reports = self.api.follow_commands().into_iter().flatten();
+            reports.take_while(|_| self.is_running()).for_each(|report| self.observe_report(&report));
+            thread::sleep(RETRY_INTERVAL);
+        }
+    }
+
+    /// Asks for the commands that stayed open for a whole interval.
+    fn poll_open_commands(&self) {
+        let mut previously_open = HashSet::new();
+        while self.is_running() {
+            thread::sleep(POLL_INTERVAL);
+            let open = self.list_accepted_open_commands();
+            for (aircraft, id) in open.intersection(&previously_open) {
+                match self.api.fetch_command(id) {
+                    Ok(report) => self.observe_report(&report),
+                    Err(ureq::Error::StatusCode(404)) => {
+                        self.update_ledger(*aircraft, |ledger| ledger.observe_absence(id))
+                    }
+                    Err(_) => break,
+                }
+            }
+            previously_open = open;
+        }
+    }
+
+    fn list_accepted_open_commands(&self) -> HashSet<(u32, CommandId)> {
+        let mut open = HashSet::new();
+        for (&aircraft, queue) in &self.queues {
+            let queue = lock_mutex(queue);
+            let id_in_flight = queue.due_orders.front().map(|order| &order.id);
+            open.extend(
+                queue.ledger.iter_open_ids().filter(|&id| Some(id) != id_in_flight).map(|id| (aircraft, id.clone())),
+            );
+        }
+        open
+    }
+}

@@ -1,0 +1,97 @@
+//! The stall probe: a process that tells a stalled machine from a slow protocol.
+//!
+//! One thread on each core sleeps to a deadline at the highest real-time priority, so nothing of the fleet can delay
+//! it. If it wakes late, the core itself did not run. Only the lateness is reported, which understates a stall by up
+//! to one period and so never excuses a frame that the stall did not overlap.
+
+use std::collections::{BTreeMap, HashMap};
+use std::io::{self, BufRead, BufReader, Write};
+use std::os::unix::process::CommandExt;
+use std::process::{Child, ChildStdout, Command, Stdio};
+use std::thread;
+use std::time::Duration;
+
+use anyhow::Context;
+use gerrow_record::{Event, FRAME_NS, Process, TimedEvent};
+use gerrow_runtime::clock::read_monotonic_ns;
+use gerrow_runtime::process::{enter_frame_scheduling, list_allowed_cores};
+
+use crate::supervisor::{EventSender, Supervisor};
+
+/// A stall that costs a frame lasts most of a frame, so half a frame finds it. The probe's CPU time counts too.
+const PERIOD_NS: i64 = FRAME_NS / 2;
+const MIN_STALL_NS: i64 = 2_000_000;
+const TOP_PRIORITY: i32 = 99;
+
+/// The probe's process. Dropping this stops it.
+pub struct StallProbe(Child);
+
+impl StallProbe {
+    /// Starts the probe on the cores of this host's `actuator:surfaces` processes, and records its stalls for them.
+    pub fn start(supervisor: &Supervisor) -> anyhow::Result<Self> {
+        let allowed_cores = list_allowed_cores()?;
+        let mut aircraft_by_core: BTreeMap<usize, Vec<u32>> = BTreeMap::new();
+        for id in supervisor.iter_processes().filter(|id| id.process == Process::SURFACES) {
+            for core in supervisor.get_core(id.aircraft).map_or_else(|| allowed_cores.clone(), |core| vec![core]) {
+                aircraft_by_core.entry(core).or_default().push(id.aircraft);
+            }
+        }
+        let mut command = Command::new("/proc/self/exe");
+        command.arg0("gerrow").args(["run", "--stall-probe"]).args(aircraft_by_core.keys().map(usize::to_string));
+        let mut child =
+            command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().context("cannot start the stall probe")?;
+        let (output, events) =
+            (child.stdout.take().context("the stall probe has no output pipe")?, supervisor.get_event_sender());
+        thread::spawn(move || record_stalls(output, &aircraft_by_core, &events));
+        Ok(Self(child))
+    }
+
+    pub fn get_pid(&self) -> u32 {
+        self.0.id()
+    }
+}
+
+impl Drop for StallProbe {
+    fn drop(&mut self) {
+        // `wait` closes the probe's standard input, on which it exits.
+        let _ = self.0.wait();
+    }
+}
+
+fn record_stalls(output: ChildStdout, aircraft_by_core: &BTreeMap<usize, Vec<u32>>, events: &EventSender) {
+    // An aircraft that is not pinned is on every core, and a stall of the whole machine must count once.
+    let mut last_ends_ns = HashMap::new();
+    for line in BufReader::new(output).lines().map_while(Result::ok) {
+        let Ok((core, start_ns, end_ns)) = serde_json::from_str::<(usize, i64, i64)>(&line) else { continue };
+        for &aircraft in aircraft_by_core.get(&core).into_iter().flatten() {
+            let last_end_ns = last_ends_ns.entry(aircraft).or_insert(start_ns);
+            let duration_ns = end_ns - start_ns.max(*last_end_ns);
+            if duration_ns >= MIN_STALL_NS {
+                *last_end_ns = end_ns;
+                let event = Event::Stall { duration_us: duration_ns as u64 / 1000 };
+                // The receiver is gone only after the run.
+                let _ = events.send((aircraft, TimedEvent { process: Process::PROBE, time_ns: end_ns, event }));
+            }
+        }
+    }
+}
+
+/// The probe's main function. It returns when standard input closes, which a crash of the runner causes too.
+pub fn run_stall_probe(cores: &[usize]) -> io::Result<()> {
+    for &core in cores {
+        thread::spawn(move || watch_core(core));
+    }
+    io::copy(&mut io::stdin(), &mut io::sink()).map(drop)
+}
+
+fn watch_core(core: usize) -> io::Result<()> {
+    enter_frame_scheduling(Some(core), Some(TOP_PRIORITY));
+    loop {
+        let deadline_ns = read_monotonic_ns() + PERIOD_NS;
+        thread::sleep(Duration::from_nanos(PERIOD_NS as u64));
+        let now_ns = read_monotonic_ns();
+        if now_ns - deadline_ns >= MIN_STALL_NS {
+            writeln!(io::stdout(), "[{core},{deadline_ns},{now_ns}]")?;
+        }
+    }
+}

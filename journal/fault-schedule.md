@@ -1,0 +1,35 @@
+# The schedule of uplinks and faults
+
+## Problem
+
+Several hosts run one scenario with no coordinator, and the simulator runs it too. They must agree on which aircraft
+each fault hits, and at most 5% of any fault entry may be skipped.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Decide at strike time, from the faults in progress | Needs a coordinator, since no host sees the whole fleet. Not built. |
+| Precompute, in time order | A `trigger = "command"` occurrence needs a command on a free aircraft. With `zipf = 1.1`, a fifth of the commands go to one aircraft, and random faults that came first take those few aircraft away. Not built. |
+| Precompute, the most constrained arrivals first | Chosen. |
+
+The overlap rule is chronological, so placing out of order needs a check in both directions: a new occurrence must not
+start inside an earlier one, nor cover the start of one already placed. Each aircraft keeps the union of its intervals
+and the set of exclusive starts in two ordered maps.
+
+`the_reference_schedule_keeps_the_overlap_rule_and_skips_under_five_percent` checks both properties for 200 seeds of
+`reference.toml`.
+
+## What can't be precomputed
+
+- **Which controller is active.** It is resolved at strike time. The other random targets are drawn so that they don't
+  depend on it, because a host without a controller of that aircraft can't know it.
+- **The moment of a triggered fault.** The trigger is armed in one controller when the command is submitted. Arming
+  both would kill the standby too, since it takes over within the same frame, before anything can disarm it. The
+  trigger is removed after a timeout, and the schedule reserves that time, so a late command can't cause an overlap.
+
+## Gateway faults
+
+Killing a gateway hits all of its aircraft. If all of them had to be free, it would always be skipped under the
+reference load, which keeps about 25 aircraft busy at any time. The overlap rule therefore considers only the chosen
+aircraft.

@@ -1,0 +1,209 @@
+//! `gerrow run` on real processes.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Output, Stdio};
+use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::thread::sleep;
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
+
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+use tempfile::TempDir;
+
+const TRAFFIC: &str = "
+    bus.loss = 0.01
+    ground_link.loss = 0.01
+    uplinks = {per_hour = 36000, non_repeatable = 0.5, resubmit = 0.2}
+";
+
+/// The fleets of this file take turns, so that two cores are enough for each.
+static FLEET_LOCK: Mutex<()> = Mutex::new(());
+
+fn lock_fleet() -> MutexGuard<'static, ()> {
+    FLEET_LOCK.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+struct Workspace(TempDir);
+
+impl Workspace {
+    fn new(scenario: &str) -> Self {
+        let workspace = Self(TempDir::new().unwrap());
+        fs::write(workspace.get_path("scenario.toml"), scenario).unwrap();
+        workspace
+    }
+
+    fn get_path(&self, name: &str) -> PathBuf {
+        self.0.path().join(name)
+    }
+
+    fn create_command(&self, arguments: &[&str]) -> Command {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_gerrow"));
+        command.current_dir(self.0.path()).args(arguments).stdout(Stdio::piped()).stderr(Stdio::piped());
+        command
+    }
+
+    fn start_run(&self, output_directory: &str, arguments: &[&str]) -> Child {
+        let mut command = self.create_command(&["run", "scenario.toml", "--output-directory", output_directory]);
+        command.args(arguments).spawn().unwrap()
+    }
+
+    fn complete_run(&self, arguments: &[&str]) -> Output {
+        self.start_run("out", arguments).wait_with_output().unwrap()
+    }
+
+    fn read_report(&self, output_directory: &str) -> Value {
+        serde_json::from_slice(&fs::read(self.get_path(output_directory).join("report.json")).unwrap()).unwrap()
+    }
+}
+
+#[track_caller]
+fn assert_exit_code(output: &Output, expected_code: i32) {
+    let (stdout, stderr) = (String::from_utf8_lossy(&output.stdout), String::from_utf8_lossy(&output.stderr));
+    assert_eq!(output.status.code(), Some(expected_code), "{stdout}{stderr}");
+}
+
+#[track_caller]
+fn assert_refusal(output: &Output, expected_text: &str) {
+    assert_exit_code(output, 2);
+    let stderr = String::from_utf8_lossy(&output.stderr);
+    assert!(stderr.contains(expected_text), "{stderr}");
+}
+
+fn get_count(report: &Value, pointer: &str) -> u64 {
+    report.pointer(pointer).and_then(Value::as_u64).unwrap_or_else(|| panic!("no count at {pointer}"))
+}
+
+/// Returns the processes whose working directory is `directory`, which a run's children inherit.
+fn list_processes_in(directory: &Path) -> Vec<PathBuf> {
+    let paths = fs::read_dir("/proc").unwrap().flatten().map(|entry| entry.path());
+    paths.filter(|path| fs::read_link(path.join("cwd")).is_ok_and(|current| current == directory)).collect()
+}
+
+#[track_caller]
+fn wait_until(mut condition: impl FnMut() -> bool) {
+    let deadline = Instant::now() + Duration::from_secs(30);
+    while !condition() {
+        assert!(Instant::now() < deadline, "timeout");
+        sleep(Duration::from_millis(50));
+    }
+}
+
+#[test]
+fn every_kind_of_fault_leaves_p1_to_p5_intact() {
+    let _fleet = lock_fleet();
+    let workspace = Workspace::new(&format!(
+        "aircraft = 3\nduration_s = 6\n{TRAFFIC}
+        fault = [
+            {{kind = 'byzantine', target = 'channel', mode = 'wrong_output', aircraft = [0], at_s = 0.5, duration_ms = 1000}},
+            {{kind = 'kill', target = 'channel', disk = 'empty', aircraft = [1], at_s = 0.5, duration_ms = 300}},
+            {{kind = 'pause', target = 'computer', aircraft = [2], at_s = 0.5, duration_ms = 30}},
+            {{kind = 'partition', target = 'controller:active', aircraft = [0], at_s = 3, duration_ms = 500}},
+            {{kind = 'clock', target = 'channel', step_ms = 5000, aircraft = [1], at_s = 3, duration_ms = 500}},
+            {{kind = 'kill', target = 'controller:active', trigger = 'command', aircraft = [2], at_s = 2, duration_ms = 300}},
+        ]"
+    ));
+    assert_exit_code(&workspace.complete_run(&[]), 0);
+    let report = workspace.read_report("out");
+    assert_eq!(get_count(&report, "/frames/total"), 3 * 6 * 50);
+    assert_eq!(get_count(&report, "/faults_injected") + get_count(&report, "/faults_skipped"), 6);
+    assert!(get_count(&report, "/faults_injected") >= 5);
+    assert!(get_count(&report, "/commands/executed") > 30);
+    assert!(report["cpu_us_per_aircraft_frame"]["computers"].as_f64().unwrap() > 0.0);
+    assert!(workspace.get_path("out/report.html").exists());
+}
+
+#[test]
+fn restarts_of_the_gateway_and_the_actuators_execute_nothing_twice() {
+    let _fleet = lock_fleet();
+    let workspace = Workspace::new(&format!(
+        "aircraft = 2\nduration_s = 7\ngateways = 2\n{}
+        fault = [
+            {{kind = 'kill', target = 'gateway', disk = 'stale', aircraft = [0], at_s = 3, duration_ms = 300}},
+            {{kind = 'kill', target = 'gateway', disk = 'empty', aircraft = [0], at_s = 5, duration_ms = 300}},
+            {{kind = 'kill', target = ['actuator:cargo', 'actuator:surfaces'], disk = 'stale', aircraft = [1], at_s = 3, duration_ms = 300}},
+        ]",
+        TRAFFIC.replace("0.2}", "0.2, ttl_ms = 2000}")
+    ));
+    assert_exit_code(&workspace.complete_run(&[]), 0);
+    let report = workspace.read_report("out");
+    assert_eq!(get_count(&report, "/faults_injected"), 3);
+    assert_eq!(get_count(&report, "/commands/executed_twice"), 0, "P2");
+    assert!(get_count(&report, "/commands/executed") > 20);
+}
+
+#[test]
+fn bad_input_exits_with_2_and_names_the_cause() {
+    let workspace = Workspace::new("aircraft = 1\nduration_s = 1\nbus.los = 0.1");
+    assert_refusal(&workspace.complete_run(&[]), "unknown field `los`");
+    assert!(!workspace.get_path("out").exists());
+
+    let workspace = Workspace::new("aircraft = 1\nduration_s = 1");
+    assert_refusal(&workspace.complete_run(&["--aircraft", "0"]), "`aircraft` is 0");
+    assert_refusal(&workspace.complete_run(&["--set", "tuning.speed=1"]), "--set tuning.speed=1");
+    assert_refusal(&workspace.complete_run(&["--hosts", "127.0.0.1,127.0.0.2"]), "--host-index");
+}
+
+#[test]
+fn a_run_replaces_only_an_earlier_run() {
+    let _fleet = lock_fleet();
+    let workspace = Workspace::new("aircraft = 1\nduration_s = 0.2");
+    let foreign_file = workspace.get_path("out/record/notes.txt");
+    fs::create_dir_all(foreign_file.parent().unwrap()).unwrap();
+    fs::write(&foreign_file, "keep").unwrap();
+    assert_refusal(&workspace.complete_run(&[]), "--output-directory");
+
+    let unrelated_file = workspace.get_path("out/notes.txt");
+    fs::rename(&foreign_file, &unrelated_file).unwrap();
+    fs::remove_dir(foreign_file.parent().unwrap()).unwrap();
+    assert_exit_code(&workspace.complete_run(&[]), 0);
+    assert_exit_code(&workspace.complete_run(&["--duration-s", "0.4"]), 0);
+    assert_eq!(get_count(&workspace.read_report("out"), "/frames/total"), 20);
+    assert_eq!(fs::read_to_string(unrelated_file).unwrap(), "keep");
+}
+
+#[test]
+fn an_interrupted_or_killed_runner_leaves_no_process() {
+    let _fleet = lock_fleet();
+    let scenario = "aircraft = 1\nduration_s = 60\nfault = [{kind = 'pause', target = 'channel', at_s = 0}]";
+    for (signal, expected_code) in [(Signal::INT, Some(130)), (Signal::KILL, None)] {
+        let workspace = Workspace::new(scenario);
+        let directory = workspace.0.path().canonicalize().unwrap();
+        let mut runner = workspace.start_run("out", &[]);
+        let is_stopped = |path: &PathBuf| fs::read_to_string(path.join("stat")).is_ok_and(|stat| stat.contains(") T "));
+        wait_until(|| list_processes_in(&directory).iter().any(is_stopped));
+        kill_process(Pid::from_child(&runner), signal).unwrap();
+        assert_eq!(runner.wait().unwrap().code(), expected_code);
+        wait_until(|| list_processes_in(&directory).is_empty());
+    }
+}
+
+#[test]
+fn hosts_with_offset_clocks_fly_one_fleet() {
+    let _fleet = lock_fleet();
+    let workspace = Workspace::new(&format!(
+        "aircraft = 2\nduration_s = 4\n{TRAFFIC}
+        fault = [{{kind = 'kill', target = 'controller:active', aircraft = 'all', at_s = 1, duration_ms = 500}}]"
+    ));
+    fs::write(workspace.get_path("secret"), "a secret that all hosts of this test share").unwrap();
+    // Addresses that no other test run uses keep the fixed ports free.
+    let subnet = format!("127.{}.{}", 1 + std::process::id() / 250 % 250, std::process::id() % 250);
+    let addresses: Vec<_> = (1..=5).map(|host| format!("{subnet}.{host}")).collect();
+    let start_time = (SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs() + 6).to_string();
+    let start_host = |(index, offset_ms): (usize, i32)| {
+        let arguments = format!(
+            "--hosts {} --host-index {index} --start-time {start_time} --secret-file secret --clock-offset-ms={offset_ms}",
+            addresses.join(",")
+        );
+        workspace.start_run(&format!("host-{index}"), &arguments.split(' ').collect::<Vec<_>>())
+    };
+    let hosts: Vec<_> = [0, 35, -20, 10, -45].into_iter().enumerate().map(start_host).collect();
+    hosts.into_iter().for_each(|host| assert_exit_code(&host.wait_with_output().unwrap(), 0));
+
+    let check = ["check", "host-0", "host-1", "host-2", "host-3", "host-4"];
+    assert_exit_code(&workspace.create_command(&check).output().unwrap(), 0);
+    let report = workspace.read_report("host-0");
+    assert_eq!(get_count(&report, "/frames/total"), 2 * 4 * 50);
+    assert_eq!(get_count(&report, "/faults_injected"), 2);
+    assert!(get_count(&report, "/commands/executed") > 20);
+}
