@@ -14,8 +14,8 @@ const START_TIMEOUT_NS: i64 = 20_000_000_000;
 /// The time from the end of the faults to full health.
 const RECOVERY_TIMEOUT_NS: i64 = 30_000_000_000;
 
-/// A liveness condition that the aircraft did not meet.
-pub(super) struct Stall {
+/// A violation that the simulator finds and the checker does not.
+pub(super) struct Failure {
     pub promise: Promise,
     pub detail: String,
 }
@@ -37,7 +37,7 @@ impl<'a, 'w> Flight<'a, 'w> {
         Self { simulation, aircraft, world, fault_counts }
     }
 
-    pub fn run_phases(&mut self) -> Result<(), Stall> {
+    pub fn run_phases(&mut self) -> Result<(), Failure> {
         let scenario = &self.simulation.scenario;
         // The scenario's links may be too bad to fly on, and then the measured interval must still take place.
         if self.wait_until_healthy("the start", START_TIMEOUT_NS).is_err() {
@@ -68,19 +68,19 @@ impl<'a, 'w> Flight<'a, 'w> {
         origin: &str,
         timeout_ns: i64,
         mut find_defect: impl FnMut(&mut World) -> Option<(Promise, String)>,
-    ) -> Result<(), Stall> {
+    ) -> Result<(), Failure> {
         let deadline_ns = self.world.now_ns + timeout_ns;
         while let Some((promise, defect)) = find_defect(self.world) {
             if self.world.now_ns >= deadline_ns {
                 let detail = format!("liveness: {} s after {origin}, {defect}", timeout_ns / 1_000_000_000);
-                return Err(Stall { promise, detail });
+                return Err(Failure { promise, detail });
             }
             self.world.run_until(self.world.now_ns + FRAME_NS);
         }
         Ok(())
     }
 
-    fn wait_until_healthy(&mut self, origin: &str, timeout_ns: i64) -> Result<(), Stall> {
+    fn wait_until_healthy(&mut self, origin: &str, timeout_ns: i64) -> Result<(), Failure> {
         self.wait_until(origin, timeout_ns, |world| {
             let status = world.change_host(Process::GATEWAY, |host, now_ns| {
                 host.get_uplink(now_ns).map(|(uplink, local_ns)| uplink.get_status(local_ns))
@@ -90,7 +90,7 @@ impl<'a, 'w> Flight<'a, 'w> {
     }
 
     /// Requires that a new command for each actuator executes.
-    fn submit_probes(&mut self) -> Result<(), Stall> {
+    fn submit_probes(&mut self) -> Result<(), Failure> {
         // The gateway's view of the aircraft lags, and a command for an actuator's earlier boot can't execute.
         let settled_ns = self.world.now_ns + 100 * FRAME_NS;
         while !matches!(self.world.run_until(settled_ns), Interruption::Deadline) {}

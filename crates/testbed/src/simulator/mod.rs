@@ -21,12 +21,16 @@ use std::sync::Arc;
 use anyhow::{Context, ensure};
 use gerrow_checker::{AircraftChecker, Promise, Report, Violation};
 use gerrow_law::Law;
-use gerrow_record::{DEFAULT_MAX_RECORD_BYTES, FlightKind, Manifest, RecordWriter, TimedEvent, get_record_directory};
+use gerrow_record::{
+    DEFAULT_MAX_RECORD_BYTES, FlightKind, Frame, Manifest, RecordWriter, TimedEvent, get_record_directory,
+};
 use rayon::prelude::*;
 
 pub use self::campaign::{Campaign, CampaignResult};
-use self::flight::{Flight, Stall};
-use self::world::{World, create_airframe};
+use self::flight::{Failure, Flight};
+use self::host::EPOCH_UNIX_NS;
+use self::world::World;
+use crate::airframe::SimulatedAirframe;
 use crate::scenario::{Overrides, Scenario, Schedule};
 
 type Generator = rand_xoshiro::Xoshiro256PlusPlus;
@@ -49,7 +53,7 @@ impl Simulation {
         let schedule = Schedule::new(&scenario, &law.get_description().initial_setpoints);
         let manifest = scenario.create_manifest(FlightKind::Sim, law.get_description().clone(), &schedule);
         let simulation = Self { scenario, schedule, manifest, law, submits_probes: false };
-        create_airframe(&simulation, 0)?;
+        simulation.create_airframe(0)?;
         Ok(simulation)
     }
 
@@ -59,6 +63,12 @@ impl Simulation {
         let scenario = Scenario::parse_text(&conditions::draw_scenario_text(seed), &overrides)
             .with_context(|| format!("the scenario of seed {seed}"))?;
         Ok(Self { submits_probes: true, ..Self::new(scenario, law)? })
+    }
+
+    /// Returns the airframe of `aircraft` before its first actuation.
+    pub fn create_airframe(&self, aircraft: u32) -> anyhow::Result<SimulatedAirframe> {
+        let origin = Frame::from_time_ns(EPOCH_UNIX_NS);
+        Ok(SimulatedAirframe::new(self.law.get_description(), self.scenario.seed, aircraft, origin)?)
     }
 
     /// Flies and checks every aircraft.
@@ -111,17 +121,22 @@ impl Simulation {
             result
         }));
         let (frame, process) = (world.monitor.get_frame(world.now_ns), world.running_process);
-        let (mut report, stall) = match result {
+        let (mut report, failure) = match result {
             Ok(result) => (checker.finish(), result.err()),
             // The record stops in mid-flight, so the checker's verdict on its end would only add noise.
             Err(payload) => {
                 let message = payload.downcast_ref::<String>().map(String::as_str);
                 let message = message.or(payload.downcast_ref::<&str>().copied()).unwrap_or_default();
                 let detail = format!("panic while {process} was running: {message}");
-                (Report::default(), Some(Stall { promise: Promise::P1, detail }))
+                (Report::default(), Some(Failure { promise: Promise::P1, detail }))
             }
         };
-        if let Some(Stall { promise, detail }) = stall {
+        let excluded_count = report.totals.healthy_channels_excluded;
+        let exclusion = (excluded_count > 0).then(|| Failure {
+            promise: Promise::P5,
+            detail: format!("F1: a healthy channel was excluded {excluded_count} times"),
+        });
+        for Failure { promise, detail } in failure.into_iter().chain(exclusion) {
             report.add_violation(Violation { seed: None, frame, aircraft, promise, detail });
         }
         FlownAircraft { report, fault_counts }

@@ -11,7 +11,7 @@ use std::rc::Rc;
 use gerrow_protocol::config::{BootId, Fingerprint, NodeConfig, guess_clock_offset_ns};
 use gerrow_protocol::keys::derive_key_rings;
 use gerrow_protocol::node::{Action, Lane, Node, Outbox};
-use gerrow_record::{Event, FRAME_NS, Frame, Process, TimedEvent};
+use gerrow_record::{Event, FRAME_NS, Process, TimedEvent};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
@@ -45,7 +45,7 @@ pub(super) struct World<'a> {
     pub monitor: Monitor,
     /// The start of the measured interval, while the scenario's disk faults apply.
     pub window_start_ns: Option<i64>,
-    /// The process that is killed between two actions of its next nonempty outbox.
+    /// The process that is killed between two actions of one of its next outboxes.
     pub doomed_process: Option<Process>,
     /// The process that ran last, to which a panic is attributed.
     pub running_process: Process,
@@ -63,12 +63,6 @@ pub(super) enum Interruption {
     Switchover,
 }
 
-/// Returns the airframe of `aircraft` before its first actuation.
-pub(super) fn create_airframe(simulation: &Simulation, aircraft: u32) -> anyhow::Result<SimulatedAirframe> {
-    let origin = Frame::from_time_ns(EPOCH_UNIX_NS);
-    Ok(SimulatedAirframe::new(simulation.law.get_description(), simulation.scenario.seed, aircraft, origin)?)
-}
-
 impl<'a> World<'a> {
     pub fn new(simulation: &'a Simulation, aircraft: u32, sink: &'a mut dyn FnMut(TimedEvent)) -> Self {
         let scenario = &simulation.scenario;
@@ -81,7 +75,7 @@ impl<'a> World<'a> {
             let clock = HostClock::draw(max_wall_error_ns, &mut random);
             Host::new(keys, clock, scenario.get_link_state(), random.random_range(0..=max_start_ns))
         });
-        let airframe = create_airframe(simulation, aircraft).expect("Simulation::new has created an airframe");
+        let airframe = simulation.create_airframe(aircraft).expect("Simulation::new has created an airframe");
         Self {
             simulation,
             aircraft,
@@ -198,7 +192,10 @@ impl<'a> World<'a> {
         self.finish_fsync(process, &mut outbox);
         let trigger = self.poll_node(process, &mut outbox);
 
-        let is_cut = self.doomed_process == Some(process) && trigger.is_none() && !outbox.actions.is_empty();
+        let is_cut = self.doomed_process == Some(process)
+            && trigger.is_none()
+            && !outbox.actions.is_empty()
+            && self.random.random();
         if is_cut {
             // The runtime sends after it has performed the other actions.
             outbox.actions.sort_by_key(|action| matches!(action, Action::Send { .. }));
