@@ -14,7 +14,7 @@ use tempfile::TempDir;
 const TRAFFIC: &str = "
     bus.loss = 0.01
     ground_link.loss = 0.01
-    uplinks = {per_hour = 36000, non_repeatable = 0.5, resubmit = 0.2}
+    uplinks = {per_hour = 36000, non_repeatable = 0.5, resubmit = 0.2, ttl_ms = 3000}
 ";
 
 /// The fleets of this file take turns, so that two cores are enough for each.
@@ -117,13 +117,12 @@ fn every_kind_of_fault_leaves_p1_to_p5_intact() {
 fn restarts_of_the_gateway_and_the_actuators_execute_nothing_twice() {
     let _fleet = lock_fleet();
     let workspace = Workspace::new(&format!(
-        "aircraft = 2\nduration_s = 7\ngateways = 2\n{}
+        "aircraft = 2\nduration_s = 7\ngateways = 2\n{TRAFFIC}
         fault = [
             {{kind = 'kill', target = 'gateway', disk = 'stale', aircraft = [0], at_s = 3, duration_ms = 300}},
             {{kind = 'kill', target = 'gateway', disk = 'empty', aircraft = [0], at_s = 5, duration_ms = 300}},
             {{kind = 'kill', target = ['actuator:cargo', 'actuator:surfaces'], disk = 'stale', aircraft = [1], at_s = 3, duration_ms = 300}},
-        ]",
-        TRAFFIC.replace("0.2}", "0.2, ttl_ms = 2000}")
+        ]"
     ));
     assert_exit_code(&workspace.complete_run(&[]), 0);
     let report = workspace.read_report("out");

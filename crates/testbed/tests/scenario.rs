@@ -8,7 +8,7 @@ use gerrow_law::Setpoints;
 use gerrow_record::{CommandState, Event, FaultPhase, Frame, Order, Process};
 use gerrow_testbed::faults::TriggerSignal;
 use gerrow_testbed::scenario::{
-    ClientLedger, DiskFate, FaultAction, FaultInjector, Observation, Overrides, Scenario, Schedule,
+    ClientLedger, DiskFate, FaultAction, FaultInjector, MAX_HOST_SKEW_NS, Observation, Overrides, Scenario, Schedule,
 };
 
 const SETPOINTS: Setpoints = Setpoints { altitude_m: 3000.0, heading_deg: 10.0, airspeed_m_s: 120.0 };
@@ -127,7 +127,8 @@ fn the_reference_schedule_keeps_the_overlap_rule_and_skips_under_five_percent() 
                     free_from_ns += trigger.timeout_ns;
                     let command =
                         aircraft.submissions.iter().find(|submission| submission.order.id == trigger.id).unwrap();
-                    assert_eq!((command.time_ns, command.order.value), (occurrence.start_ns, None));
+                    assert!((0..=MAX_HOST_SKEW_NS).contains(&(command.time_ns - occurrence.start_ns)));
+                    assert_eq!(command.order.value, None);
                 }
             }
         }

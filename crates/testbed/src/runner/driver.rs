@@ -8,12 +8,14 @@ use gerrow_runtime::clock::{measure_wall_offset_ns, read_monotonic_ns};
 use super::disks::{apply_disk_fate, take_snapshot};
 use super::observer::{ControllerTracker, estimate_frame};
 use crate::fleet::ProcessId;
-use crate::scenario::{DiskFate, FaultAction, FaultInjector, FaultKind, Observation, Occurrence, Scenario, Target};
+use crate::scenario::{
+    DiskFate, FaultAction, FaultInjector, FaultKind, MAX_HOST_SKEW_NS, Observation, Occurrence, Scenario, Target,
+};
 use crate::supervisor::{EventSender, Supervisor};
 
 /// How long before a kill a stale disk's copy is taken.
 const STALE_AGE_NS: i64 = 100 * FRAME_NS;
-/// How long the controllers are watched before an occurrence that depends on them, and after a trigger is removed.
+/// How long the controllers are watched to find the active one, and after a trigger is removed.
 const WATCH_NS: i64 = 5 * FRAME_NS;
 const WATCH_INTERVAL_NS: i64 = FRAME_NS / 4;
 const ARMED_INTERVAL_NS: i64 = 1_000_000;
@@ -76,7 +78,10 @@ impl<'a> FaultDriver<'a> {
                 }
             }
             if fault.depends_on_active_controller() {
-                self.preparations.insert((occurrence.start_ns - WATCH_NS, Preparation::WatchControllers { aircraft }));
+                self.preparations.insert((
+                    occurrence.start_ns - MAX_HOST_SKEW_NS - WATCH_NS,
+                    Preparation::WatchControllers { aircraft },
+                ));
             }
         }
         let injector = FaultInjector::new(self.scenario, occurrences);
@@ -101,7 +106,10 @@ impl<'a> FaultDriver<'a> {
                 }
                 Preparation::Snapshot(_) => {}
                 Preparation::WatchControllers { aircraft } => {
-                    self.aircraft.entry(aircraft).and_modify(|faults| faults.watch_end_ns = time_ns + WATCH_NS);
+                    self.aircraft.entry(aircraft).and_modify(|faults| {
+                        faults.controllers.set_decision_time(time_ns + WATCH_NS);
+                        faults.watch_end_ns = time_ns + WATCH_NS + MAX_HOST_SKEW_NS;
+                    });
                     self.poll_aircraft(aircraft, time_ns)?;
                 }
             }
@@ -133,7 +141,7 @@ impl<'a> FaultDriver<'a> {
         let now_ns = self.start_ns + time_ns;
         let frame = estimate_frame(self.supervisor, aircraft, now_ns)
             .unwrap_or_else(|| Frame::from_time_ns(now_ns + measure_wall_offset_ns()));
-        let active_controller = faults.controllers.find_active_controller(self.supervisor, aircraft, frame);
+        let active_controller = faults.controllers.find_active_controller(self.supervisor, aircraft, time_ns, frame);
         let observation = Observation { time_ns, frame, active_controller };
 
         let mut actions = Vec::new();
@@ -146,16 +154,12 @@ impl<'a> FaultDriver<'a> {
             }
         }
         // A trigger on another host can't be seen, so this host's targets are hit when the command should go out.
-        let delivery_delay_ns = self.scenario.estimate_delivery_delay_ns();
         let is_remote = |process| self.supervisor.get_progress(ProcessId { aircraft, process }).is_none();
+        let is_expected =
+            |occurrence: &Occurrence| occurrence.trigger.as_ref().is_some_and(|trigger| trigger.expected_ns <= time_ns);
         let armed = faults.injector.iter_armed_triggers();
-        let assumed: Vec<_> = armed
-            .filter(|&(witness, _, occurrence)| {
-                is_remote(witness) && occurrence.start_ns + delivery_delay_ns <= time_ns
-            })
-            .map(|(_, trigger, _)| trigger.occurrence)
-            .collect();
-        for occurrence in assumed {
+        let assumed = armed.filter(|&(witness, _, occurrence)| is_remote(witness) && is_expected(occurrence));
+        for occurrence in assumed.map(|(_, trigger, _)| trigger.occurrence).collect::<Vec<_>>() {
             actions.extend(faults.injector.handle_trigger(occurrence, observation));
         }
         actions.extend(faults.injector.poll(observation));

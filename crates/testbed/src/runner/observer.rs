@@ -29,12 +29,26 @@ struct Streak {
 pub struct ControllerTracker {
     /// `None` for a controller on another host.
     streaks: [Option<Streak>; 2],
+    active_index: usize,
+    decision_time_ns: i64,
 }
 
 impl ControllerTracker {
+    /// If the controllers are on two hosts, the answer stays fixed after `time_ns`. Otherwise the host whose clock is
+    /// behind would see the switchover that the other host's fault caused, and hit the second controller too.
+    pub fn set_decision_time(&mut self, time_ns: i64) {
+        self.decision_time_ns = time_ns;
+    }
+
     /// Returns the index of the active controller. If only one is on this host, the answer needs a call in each of
-    /// the last few frames.
-    pub fn find_active_controller(&mut self, supervisor: &Supervisor, aircraft: u32, frame: Frame) -> usize {
+    /// the last few frames before the decision time.
+    pub fn find_active_controller(
+        &mut self,
+        supervisor: &Supervisor,
+        aircraft: u32,
+        time_ns: i64,
+        frame: Frame,
+    ) -> usize {
         for (streak, process) in self.streaks.iter_mut().zip(Process::CONTROLLERS) {
             let Some(progress) = supervisor.get_progress(ProcessId { aircraft, process }) else { continue };
             let (streak, last_frame) = (streak.get_or_insert_default(), progress.last_sent_frame.unwrap_or_default());
@@ -45,10 +59,12 @@ impl ControllerTracker {
         }
         let is_active = |streak: Streak| streak.frame_count >= ACTIVE_STREAK_FRAMES && streak.last_frame + 1 >= frame;
         let get_rank = |streak: Streak| (is_active(streak), streak.last_frame, streak.frame_count);
-        usize::from(match self.streaks {
+        self.active_index = usize::from(match self.streaks {
             [Some(first), Some(second)] => get_rank(second) > get_rank(first),
+            _ if time_ns > self.decision_time_ns => return self.active_index,
             [Some(first), None] => !is_active(first),
             [None, second] => second.is_some_and(is_active),
-        })
+        });
+        self.active_index
     }
 }

@@ -26,6 +26,9 @@ pub use self::schedule::{AircraftSchedule, Occurrence, Schedule, Submission, Tri
 pub use self::target::Target;
 use crate::faults::{FaultState, LinkConditions};
 
+/// How far apart the wall clocks of a run's hosts may be for faults to hit as scheduled.
+pub const MAX_HOST_SKEW_NS: i64 = 10 * FRAME_NS;
+
 /// A run's fleet, traffic and faults. `docs/scenarios.md` describes the file.
 #[derive(Clone, Debug, PartialEq, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -151,11 +154,6 @@ impl Scenario {
     /// Returns the state of a process with no fault but the scenario's link conditions.
     pub fn get_link_state(&self) -> FaultState {
         FaultState { bus: self.bus, ground_link: self.ground_link, ..FaultState::default() }
-    }
-
-    /// Returns the typical time from a command's submission to its delivery.
-    pub fn estimate_delivery_delay_ns(&self) -> i64 {
-        convert_milliseconds_to_ns(self.ground_link.delay_ms) + FRAME_NS
     }
 
     /// Returns the aircraft that share a gateway with `aircraft`.

@@ -15,8 +15,8 @@ use rand_xoshiro::Xoshiro256PlusPlus;
 
 use super::schedule::{create_random_stream, draw_poisson_arrivals};
 use super::{
-    AircraftChoice, AircraftSchedule, Fault, Occurrence, Scenario, Timing, Trigger, convert_milliseconds_to_ns,
-    convert_seconds_to_ns,
+    AircraftChoice, AircraftSchedule, Fault, MAX_HOST_SKEW_NS, Occurrence, Scenario, Timing, Trigger,
+    convert_milliseconds_to_ns, convert_seconds_to_ns,
 };
 use crate::faults::TriggerPoint;
 
@@ -69,6 +69,13 @@ struct Arrival<'a> {
     seed: u64,
 }
 
+impl Arrival<'_> {
+    /// The trigger is armed ahead of its command, because the client may be on a host whose clock is ahead.
+    fn get_arming_time_ns(&self, command_ns: i64) -> i64 {
+        self.time_ns.max(command_ns - MAX_HOST_SKEW_NS)
+    }
+}
+
 /// A non-repeatable command that no occurrence waits for yet: its time, aircraft and index in the submissions.
 type FreeCommand = (i64, u32, usize);
 
@@ -77,20 +84,19 @@ struct Placement<'a> {
     fleet: &'a mut [AircraftSchedule],
     reservations: Vec<Reservations>,
     free_commands: BTreeSet<FreeCommand>,
-    /// How long after its submission a command goes out, at the latest, on a working ground link.
-    trigger_delay_ns: i64,
+    trigger_timeout_ns: i64,
 }
 
 /// Fills in the occurrences of `fleet`, and returns the skipped count of each entry.
 pub(super) fn place_faults(scenario: &Scenario, fleet: &mut [AircraftSchedule]) -> Vec<u64> {
     let link = &scenario.ground_link;
-    let trigger_delay_ns = convert_milliseconds_to_ns(link.delay_ms + link.jitter_ms) + DELIVERY_ALLOWANCE_NS;
+    let max_delivery_delay_ns = convert_milliseconds_to_ns(link.delay_ms + link.jitter_ms) + DELIVERY_ALLOWANCE_NS;
     let mut placement = Placement {
         scenario,
         reservations: vec![Reservations::default(); fleet.len()],
-        free_commands: list_trigger_commands(fleet, scenario.get_duration_ns() - trigger_delay_ns),
+        free_commands: list_trigger_commands(fleet, scenario.get_duration_ns() - max_delivery_delay_ns),
         fleet,
-        trigger_delay_ns,
+        trigger_timeout_ns: MAX_HOST_SKEW_NS + max_delivery_delay_ns,
     };
     let mut skipped_counts = vec![0; scenario.faults.len()];
     for arrival in draw_arrivals(scenario) {
@@ -180,13 +186,17 @@ impl Placement<'_> {
         random: &mut impl Rng,
     ) -> Option<(u32, Occurrence)> {
         let (aircraft, start_ns, trigger) = if arrival.fault.is_triggered {
-            let (start_ns, aircraft, index) = self.take_command(arrival, choice)?;
-            let id = self.fleet[aircraft as usize].submissions[index].order.id.clone();
-            let trigger = Trigger { id, point: *TriggerPoint::ALL.choose(random)?, timeout_ns: self.trigger_delay_ns };
+            let (command_ns, aircraft, index) = self.take_command(arrival, choice)?;
+            let trigger = Trigger {
+                id: self.fleet[aircraft as usize].submissions[index].order.id.clone(),
+                point: *TriggerPoint::ALL.choose(random)?,
+                expected_ns: command_ns + convert_milliseconds_to_ns(self.scenario.ground_link.delay_ms) + FRAME_NS,
+                timeout_ns: self.trigger_timeout_ns,
+            };
             match arrival.fault.stops_gateway() {
                 // The gateway's other aircraft can't see the trigger, so all are hit when the command should go out.
-                true => (aircraft, start_ns + self.scenario.estimate_delivery_delay_ns(), None),
-                false => (aircraft, start_ns, Some(trigger)),
+                true => (aircraft, trigger.expected_ns, None),
+                false => (aircraft, arrival.get_arming_time_ns(command_ns), Some(trigger)),
             }
         } else {
             (self.find_aircraft(arrival, choice, random)?, arrival.time_ns, None)
@@ -206,7 +216,9 @@ impl Placement<'_> {
     }
 
     fn take_command(&mut self, arrival: &Arrival, choice: Option<u32>) -> Option<FreeCommand> {
-        let is_usable = |&(time_ns, aircraft, _): &FreeCommand| self.is_available(arrival, aircraft, time_ns);
+        let is_usable = |&(time_ns, aircraft, _): &FreeCommand| {
+            self.is_available(arrival, aircraft, arrival.get_arming_time_ns(time_ns))
+        };
         let command = match choice {
             None => {
                 self.free_commands.range((arrival.time_ns, 0, 0)..).take(MAX_COMMAND_LOOKAHEAD).copied().find(is_usable)
@@ -244,7 +256,7 @@ impl Placement<'_> {
     }
 
     fn get_reservation_end_ns(&self, fault: &Fault, start_ns: i64) -> i64 {
-        let delay_ns = if fault.is_triggered { self.trigger_delay_ns } else { 0 };
+        let delay_ns = if fault.is_triggered { self.trigger_timeout_ns } else { 0 };
         start_ns + delay_ns + self.get_fault_duration_ns(fault, start_ns) + RECOVERY_NS
     }
 }

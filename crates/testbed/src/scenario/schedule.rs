@@ -43,7 +43,7 @@ pub struct Submission {
 pub struct Occurrence {
     /// The index of the `[[fault]]` entry.
     pub entry: u32,
-    /// With a trigger, this is when the command is submitted and the fault is armed.
+    /// With a trigger, this is when the fault is armed, shortly before the command is submitted.
     pub start_ns: i64,
     /// Counts from the strike. Every fault ends with the measured interval at the latest.
     pub duration_ns: i64,
@@ -59,7 +59,10 @@ pub struct Occurrence {
 pub struct Trigger {
     pub id: CommandId,
     pub point: TriggerPoint,
-    /// If the command has not gone out by then, the occurrence is skipped, since it could overlap a later one.
+    /// When the command should go out.
+    pub expected_ns: i64,
+    /// Counts from the occurrence's start. If the command has not gone out by then,
+    /// the occurrence is skipped, since it could overlap a later one.
     pub timeout_ns: i64,
 }
 
