@@ -85,6 +85,8 @@ class Aircraft:
             physics.do_trim(1)
         except jsbsim.TrimFailureError as error:
             raise ValueError(f"{model_name} can't be trimmed at {request.initial}") from error
+        # The first step after a trim clears the engines' cutoff, so it must precede any fuel cut.
+        physics.run()
         self.engine_count = physics.get_propulsion().get_num_engines()
 
     def advance_to(self, request: Request) -> None:
@@ -107,7 +109,7 @@ class Aircraft:
             physics[self.tank_property] = max(0.0, physics[self.tank_property] - released_lb)
             self.release_count = request.release_count
         if request.is_fuel_cut != self.is_fuel_cut:
-            # Engine 1 is the one nearest the centerline in both models.
+            # The valve belongs to the second engine. For `set-running`, the value is the engine's index.
             physics["propulsion/active_engine"] = 1
             physics["propulsion/cutoff_cmd"] = request.is_fuel_cut
             if not request.is_fuel_cut:
@@ -181,7 +183,7 @@ def main() -> int:
     parser.add_argument("--model", type=str.upper, choices=TANK_PROPERTIES, default="B747")
     parser.add_argument("--log", type=Path, help="new CSV file for the controls and true quantities of each step")
     arguments = parser.parse_args()
-    jsbsim.FGJSBBase().debug_lvl = 0
+    jsbsim.FGJSBBase().debug_lvl = 0  # type: ignore[no-untyped-call]
 
     with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as server:
         try:

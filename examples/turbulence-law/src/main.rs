@@ -87,5 +87,5 @@ impl ControlLaw for TurbulenceLaw {
 }
 
 fn main() -> ExitCode {
-    gerrow::run_command_line(gerrow::create_law(TurbulenceLaw))
+    gerrow::run_command_line(TurbulenceLaw)
 }

@@ -1,0 +1,66 @@
+"""The bridge's side of the interface in docs/airframe.md."""
+
+import json
+
+import pytest
+from bridge import PALLET_MASS_KG, Bridge, parse_request
+
+REQUEST = {
+    "version": 1,
+    "aircraft": 0,
+    "session": 1,
+    "step": 0,
+    "initial": {"altitude_m": 3000, "heading_deg": 90, "airspeed_m_s": 150},
+    "controls": {"elevator": 0, "aileron": 0, "rudder": 0, "throttle": 0.5},
+    "release_count": 0,
+    "is_fuel_cut": False,
+}
+
+
+@pytest.fixture(params=["B747", "MD11"])
+def bridge(request):
+    return Bridge(request.param, None)
+
+
+def request_quantities(bridge, **changes):
+    return json.loads(bridge.answer_request(parse_request(json.dumps(REQUEST | changes).encode())))["quantities"]
+
+
+@pytest.mark.parametrize(
+    ("control", "quantity"),
+    [("elevator", "pitch_deg"), ("aileron", "roll_deg"), ("rudder", "heading_deg"), ("throttle", "airspeed_m_s")],
+)
+def test_positive_control_increases_its_quantity(bridge, control, quantity):
+    initial = request_quantities(bridge)
+    deflected = request_quantities(bridge, step=100, controls=REQUEST["controls"] | {control: 1})
+    assert deflected[quantity] > initial[quantity] + 0.2
+
+
+def test_repeated_and_reordered_requests_change_nothing(bridge):
+    initial = request_quantities(bridge)
+    released = request_quantities(bridge, step=2, release_count=1)
+    assert initial["mass_kg"] - released["mass_kg"] == pytest.approx(PALLET_MASS_KG, abs=1)
+    assert request_quantities(bridge, step=2, release_count=1) == released
+    assert request_quantities(bridge, step=1) == released
+    assert request_quantities(bridge, session=2) == initial
+
+
+def test_fuel_cut_stops_one_engine_until_the_restart(bridge):
+    engine_count = request_quantities(bridge)["running_engine_count"]
+    assert request_quantities(bridge, step=50, is_fuel_cut=True)["running_engine_count"] == engine_count - 1
+    assert request_quantities(bridge, step=100)["running_engine_count"] == engine_count
+
+
+@pytest.mark.parametrize(
+    ("changes", "expected_text"),
+    [
+        ({"version": 2}, "version is 2; expected 1"),
+        ({"controls": {}}, "elevator"),
+        ({"step": None}, "invalid field"),
+        ({"controls": REQUEST["controls"] | {"rudder": float("nan")}}, "not finite"),
+        ({"initial": REQUEST["initial"] | {"airspeed_m_s": 10}}, "can't be trimmed"),
+    ],
+)
+def test_invalid_request_names_the_cause(bridge, changes, expected_text):
+    with pytest.raises(ValueError, match=expected_text):
+        request_quantities(bridge, **changes)
