@@ -261,11 +261,13 @@ fn f2_trigger_cuts_at_each_point_and_resumes_with_the_rest() {
 }
 
 #[test]
-fn p4_resumed_controller_does_not_send_a_frame_that_is_over() {
-    let mut node = create_delivering_controller(TriggerPoint::BeforeLogging);
-    poll_node(&mut node, 0);
-    node.take_fired_trigger();
-    assert_eq!(list_steps(&poll_node(&mut node, FRAME_NS).0), ALL_STEPS[..3]);
+fn p4_resumed_controller_does_not_deliver_after_a_deadline() {
+    for (resume_ns, step_count) in [(FRAME_NS, 3), (6 * FRAME_NS - 1, 3), (6 * FRAME_NS, 1)] {
+        let mut node = create_delivering_controller(TriggerPoint::BeforeLogging);
+        poll_node(&mut node, 0);
+        node.take_fired_trigger();
+        assert_eq!(list_steps(&poll_node(&mut node, resume_ns).0), ALL_STEPS[..step_count]);
+    }
 }
 
 #[test]

@@ -6,7 +6,8 @@
 
 use std::mem;
 
-use gerrow_protocol::message::{LogEntry, Message};
+use gerrow_protocol::EXECUTION_WINDOW_FRAMES;
+use gerrow_protocol::message::{CommandDelivery, LogEntry, Message};
 use gerrow_protocol::node::{Action, Outbox};
 use gerrow_protocol::wire::decode_unauthenticated;
 use gerrow_record::{Event, Frame};
@@ -63,25 +64,31 @@ impl Trigger {
     }
 
     /// Queues the suspended actions once the driver has taken the trigger. The controller has now read the clock
-    /// again, so it must not start the send of a frame that is over (P4).
+    /// again, so it must not start a delivery whose deadline has passed (P4).
     pub fn resume_actions(&mut self, local_ns: i64, outbox: &mut Outbox) {
         if self.fired.is_some() || self.suspended.actions.is_empty() {
             return;
         }
         let Outbox { actions, bytes } = mem::take(&mut self.suspended);
         let elapsed_ns = local_ns - self.suspended_at_ns;
-        let get_overdue_frame = |action: &Action| {
+        // An overdue delivery is identified by the event that announces it.
+        let describe_if_overdue = |action: &Action| {
             let Action::Send { datagram, .. } = action else { return None };
-            let (header, Message::Delivery(delivery)) = decode_unauthenticated(&bytes[datagram.clone()])? else {
-                return None;
+            let (header, message) = decode_unauthenticated(&bytes[datagram.clone()])?;
+            let (frame, id, last_frame) = match message {
+                Message::Delivery(delivery) => (delivery.record.frame, None, delivery.record.frame),
+                Message::CommandDelivery(CommandDelivery { frame, command, .. }) => {
+                    (frame, Some(command.body.order.id), command.body.expiry.min(frame + EXECUTION_WINDOW_FRAMES))
+                }
+                _ => return None,
             };
-            let current_frame = Frame::from_time_ns(header.sent_ns.saturating_add(elapsed_ns));
-            Some(delivery.record.frame).filter(|&frame| frame < current_frame)
+            let is_overdue = Frame::from_time_ns(header.sent_ns.saturating_add(elapsed_ns)) > last_frame;
+            is_overdue.then_some(Event::Sent { frame, id })
         };
-        let overdue_frames: Vec<_> = actions.iter().filter_map(get_overdue_frame).collect();
-        for action in actions.into_iter().filter(|action| get_overdue_frame(action).is_none()) {
+        let overdue_events: Vec<_> = actions.iter().filter_map(describe_if_overdue).collect();
+        for action in actions.into_iter().filter(|action| describe_if_overdue(action).is_none()) {
             match action {
-                Action::Record(Event::Sent { frame, id: None }) if overdue_frames.contains(&frame) => {}
+                Action::Record(event) if overdue_events.contains(&event) => {}
                 // The recorder stamps the event with the time of this call.
                 Action::Record(Event::Clock { frame_time_ns }) => {
                     outbox.record_event(Event::Clock { frame_time_ns: frame_time_ns.saturating_add(elapsed_ns) });

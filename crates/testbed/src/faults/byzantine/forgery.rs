@@ -29,7 +29,7 @@ impl Adversary {
             Role::Controller(_) => &[3, 4, 6, 8, 10, 11],
             _ => &[0],
         };
-        for kind in [self.draw_element(role_kinds), self.generator.random_range(0..=13)] {
+        for kind in [self.draw_element(role_kinds), self.generator.random_range(0..=14)] {
             let (receivers, message) = self.forge_message(kind);
             let receiver_subset: Vec<_> =
                 receivers.iter().copied().filter(|_| self.generator.random_ratio(3, 4)).collect();
@@ -93,6 +93,7 @@ impl Adversary {
                 let page = LogPage { nonce: 0, after: Sequence(0), entries, is_last: true };
                 (&COMPUTERS_AND_GATEWAY[3..], Message::LogPage(page))
             }
+            13 => (&Process::COMPUTERS, Message::ClockFloor(frame + 1000)),
             _ => {
                 let status = Status {
                     frame,
