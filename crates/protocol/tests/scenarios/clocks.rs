@@ -57,6 +57,39 @@ fn cold_start_converges_in_any_order_with_clocks_hours_apart() {
 }
 
 #[test]
+fn cold_start_converges_while_a_liar_confirms_each_clock() {
+    for seed in 0..60 {
+        let mut aircraft = Aircraft::new();
+        let liar = Process::COMPUTERS[seed as usize % 5];
+        aircraft.add_filter(move |packet| match packet.message {
+            Message::ClockProbe { nonce } if packet.receiver == liar => {
+                let message = Message::ClockReply { nonce, synchronized: true };
+                vec![Packet { sender: liar, receiver: packet.sender, message, ..packet }]
+            }
+            _ => vec![packet],
+        });
+        start_in_random_order(&mut aircraft, seed);
+        assert_synchronized(&mut aircraft, &format!("seed {seed}"));
+    }
+}
+
+#[test]
+fn p4_second_cold_start_flies_above_the_frames_of_the_first() {
+    for surfaces_delay_frames in [0, 50] {
+        let mut aircraft = Aircraft::start_flying();
+        for process in Process::iter_onboard() {
+            aircraft.kill_process(process);
+            aircraft.get_host(process).wall_clock_error_ns = -HOUR_NS;
+        }
+        Process::COMPUTERS.into_iter().for_each(|computer| aircraft.restart_process(computer, Disk::Keep));
+        aircraft.run_frames(surfaces_delay_frames + 1);
+        aircraft.start_all();
+        aircraft.run_frames(100);
+        assert_synchronized(&mut aircraft, &format!("surfaces started {surfaces_delay_frames} frames late"));
+    }
+}
+
+#[test]
 fn p4_drift_of_200_ppm_on_every_clock_costs_no_frame() {
     let mut aircraft = Aircraft::new();
     for process in Process::iter_onboard().chain([Process::GATEWAY]) {

@@ -1,7 +1,7 @@
 //! Traces that broke earlier designs of the uplink protocol. `CHANNEL_C` is the liar.
 
 use gerrow_protocol::message::{LogEntry, Message, Outcome, Receipt};
-use gerrow_record::{CommandAction, CommandState, FRAME_NS, Note, Process};
+use gerrow_record::{CommandAction, CommandState, Event, FRAME_NS, Note, Process};
 
 use crate::harness::*;
 
@@ -111,6 +111,45 @@ fn p2_id_resubmitted_to_a_gateway_that_restarted_empty_executes_once() {
     wait_for_state(&mut aircraft, "next", CommandState::Executed, 200);
     assert_eq!(aircraft.history.get_state("cargo"), Some(CommandState::Executed));
     assert_eq!(aircraft.history.discrete_actuation_count, 1);
+}
+
+#[test]
+fn p2_actuator_recognizes_a_resubmitted_id_that_the_gateway_did_not_import() {
+    let mut aircraft = Aircraft::start_flying();
+    aircraft.release_cargo("cargo");
+    wait_for_state(&mut aircraft, "cargo", CommandState::Executed, 10);
+    // The gateway's import of the logs is the first defence, and would hide a missing second one.
+    aircraft.rewrite_packets(|packet| {
+        if let Message::LogPage(page) = &mut packet.message {
+            page.entries.clear();
+        }
+    });
+    aircraft.restart_process(Process::GATEWAY, Disk::Empty);
+    aircraft.release_cargo("cargo");
+    wait_for_state(&mut aircraft, "cargo", CommandState::Executed, 200);
+    assert_eq!(aircraft.history.count_events(|event| matches!(event, Event::Signed { .. })), 2);
+    assert_eq!(aircraft.history.discrete_actuation_count, 1);
+}
+
+#[test]
+fn p2_executed_id_is_not_refused_by_a_gateway_whose_earlier_boot_missed_its_log() {
+    let mut aircraft = Aircraft::start_flying();
+    aircraft.release_cargo("cargo");
+    wait_for_state(&mut aircraft, "cargo", CommandState::Executed, 10);
+    aircraft.drop_packets(|packet| packet.involves_process(Process::CARGO));
+    Process::CONTROLLERS.into_iter().for_each(|controller| aircraft.restart_process(controller, Disk::Empty));
+    aircraft.restart_process(Process::GATEWAY, Disk::Empty);
+    aircraft.submit_order("climb", CommandAction::SetAltitude, Some(3500.0), 4000);
+    wait_for_state(&mut aircraft, "climb", CommandState::Refused, 400);
+    assert!(aircraft.history.find_record("climb").unwrap().signed.is_some());
+    aircraft.clear_filters();
+    aircraft.restart_process(Process::GATEWAY, Disk::Keep);
+    aircraft.run_frames(100);
+    aircraft.kill_process(CHANNEL_A);
+    aircraft.kill_process(CHANNEL_B);
+    aircraft.run_frames(100);
+    aircraft.release_cargo("cargo");
+    wait_for_state(&mut aircraft, "cargo", CommandState::Executed, 200);
 }
 
 #[test]

@@ -58,18 +58,32 @@ fn p1_sensor_with_three_values_that_cannot_be_relayed_costs_no_frame() {
 
 #[test]
 fn p1_liar_that_echoes_each_parent_does_not_keep_two_channels_apart() {
-    for isolated_frame_count in [1, 2, 10] {
-        let mut aircraft = Aircraft::start_flying();
-        aircraft.drop_packets(|packet| packet.involves_process(CHANNEL_A));
-        assert_eq!(aircraft.run_frames(isolated_frame_count), 0);
-        aircraft.clear_filters();
-        aircraft.drop_packets(|packet| packet.sender == CHANNEL_C);
-        aircraft.add_filter(|packet| match (packet.receiver, &packet.message) {
-            (CHANNEL_C, Message::Exchange(_)) => vec![Packet { sender: CHANNEL_C, receiver: packet.sender, ..packet }],
-            _ => vec![packet],
-        });
-        assert_eq!(aircraft.run_frames(20), 0, "after {isolated_frame_count} frames of isolation");
-    }
+    let mut aircraft = Aircraft::start_flying();
+    aircraft.add_filter(|packet| match (packet.sender, packet.receiver, &packet.message) {
+        (_, CHANNEL_C, Message::Exchange(_)) => {
+            vec![Packet { sender: CHANNEL_C, receiver: packet.sender, ..packet.clone() }, packet]
+        }
+        (CHANNEL_B | CHANNEL_C, CHANNEL_A, Message::Exchange(_)) => vec![],
+        _ => vec![packet],
+    });
+    // In one frame A alone gets other values and misses the confirmation, so it holds a parent that was not applied.
+    let fork_frame = aircraft.get_frame() + 1;
+    aircraft.add_filter(move |mut packet| match (packet.receiver, &mut packet.message) {
+        (CHANNEL_A, Message::Status(status)) if status.frame == fork_frame => vec![],
+        (CHANNEL_A, Message::Sample(sample)) if sample.frame == fork_frame => {
+            *sample = Sample::new(
+                get_keys(packet.sender),
+                fork_frame,
+                sample.values.iter().map(|value| value + 0.5).collect(),
+            );
+            vec![packet]
+        }
+        _ => vec![packet],
+    });
+    assert_eq!(aircraft.run_frames(1), 0);
+    withhold_votes(&mut aircraft, CHANNEL_C);
+    assert_eq!(aircraft.run_frames(20), 0);
+    assert!(aircraft.history.count_notes(Note::ParentRecomputed) > 0);
 }
 
 #[test]

@@ -43,7 +43,7 @@ fn select_template(aircraft: &Aircraft, selector: u8, age: u8) -> (Packet, Vec<u
 }
 
 /// Sends the messages that `input` describes from one liar, and returns how many were well-formed.
-fn send_mutated_messages(aircraft: &mut Aircraft, input: &[u8]) -> usize {
+pub fn send_mutated_messages(aircraft: &mut Aircraft, input: &[u8]) -> usize {
     let Some((&liar_selector, mut input)) = input.split_first() else { return 0 };
     let liar = Process::from_index(usize::from(liar_selector) % LIAR_COUNT).unwrap();
     let mut message_count = 0;
