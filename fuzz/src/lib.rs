@@ -1,0 +1,22 @@
+//! The scenario tests' aircraft, with a measure of each state machine's heap.
+
+use std::alloc::System;
+
+use cap::Cap;
+use gerrow_record::Process;
+
+#[path = "../../crates/protocol/tests/scenarios/harness/mod.rs"]
+pub mod harness;
+
+#[global_allocator]
+static ALLOCATOR: Cap<System> = Cap::new(System, usize::MAX);
+
+/// Drops each state machine, and returns the bytes that it held. No other thread may allocate meanwhile.
+pub fn measure_heaps(mut aircraft: harness::Aircraft) -> Vec<(Process, usize)> {
+    let measure_heap = |process| {
+        let allocated_bytes = ALLOCATOR.allocated();
+        aircraft.get_host(process).machine = None;
+        (process, allocated_bytes - ALLOCATOR.allocated())
+    };
+    Process::iter_onboard().chain([Process::GATEWAY]).map(measure_heap).collect()
+}
