@@ -35,6 +35,8 @@ pub fn run_command(arguments: Arguments, _law: &Arc<dyn Law>) -> anyhow::Result<
     let aircraft = arguments.aircraft.map_or(0..record.get_manifest().aircraft_count, |only| only..only + 1);
     // `Stdout` would search each batch for its last newline and split the write there.
     let output = File::from(std::io::stdout().as_fd().try_clone_to_owned()?);
+    // With the default 64 KiB, the writer and the reader of a pipe mostly wait for each other. A file refuses this.
+    let _ = rustix::pipe::fcntl_setpipe_size(&output, 1 << 20);
     ignore_closed_pipe(match arguments.format {
         Format::Jsonl => export_jsonl(&record, aircraft, output),
         Format::Mcap => {

@@ -10,7 +10,7 @@ use crate::impairments::{Kind, ProcessSet, SECOND_NS};
 /// Between a process's frame clock and that clock as its `Clock` events show it.
 const OWN_CLOCK_TOLERANCE_NS: i64 = 1_000_000;
 /// Between the frame clocks of two processes, on top of the bus's injected delay.
-const SYNC_TOLERANCE_NS: i64 = 5_000_000;
+pub const SYNC_TOLERANCE_NS: i64 = 5_000_000;
 /// In each period, frame time may gain or lose at most one frame against the host's clock.
 const RATE_PERIOD_NS: i64 = 10 * SECOND_NS;
 
@@ -73,7 +73,7 @@ impl Clocks {
         let is_excused = || {
             let (impairments, set_ns) = (&context.impairments, self.set_times_ns[process.get_index()]);
             impairments.find_affected(&[Kind::Clock], set_ns..=time_ns).has_any(process)
-                || impairments.find_affected(&[Kind::PauseInSend], time_ns..=time_ns).has_any(process)
+                || impairments.is_send_held_back(process, time_ns.saturating_sub(late_ns), time_ns)
                 || impairments.find_byzantine(time_ns).has_any(process)
         };
         if early_ns.max(late_ns) > OWN_CLOCK_TOLERANCE_NS && !is_excused() {

@@ -6,11 +6,13 @@ use gerrow_law::Values;
 use gerrow_record::{ClockId, Digest, Frame, Inputs, Process};
 
 use crate::Promise;
+use crate::clocks::SYNC_TOLERANCE_NS;
 use crate::context::Context;
 use crate::impairments::{Kind, ProcessSet, SECOND_NS};
 
-/// Bounds on what is kept of one process while no frame is applied.
-const RETENTION_NS: i64 = 5 * SECOND_NS;
+/// Bounds how long an entry of a far-off frame is kept.
+const MAX_LEAD_NS: i64 = 5 * SECOND_NS;
+/// Bounds what is kept of one process while no frame is applied.
 const MAX_ENTRY_COUNT: usize = 8192;
 
 pub struct Vote {
@@ -46,21 +48,25 @@ impl<T> Default for Recent<T> {
 
 impl<T> Recent<T> {
     pub fn push_entry(&mut self, frame: Frame, aligned_ns: i64, entry: T) {
-        let oldest_ns = aligned_ns.saturating_sub(RETENTION_NS);
-        while self.0.front().is_some_and(|(_, time_ns, _)| *time_ns < oldest_ns) || self.0.len() >= MAX_ENTRY_COUNT {
+        if self.0.len() == MAX_ENTRY_COUNT {
             self.0.pop_front();
         }
         self.0.push_back((frame, aligned_ns, entry));
     }
 
-    fn discard_before(&mut self, first: Frame) {
-        while self.0.front().is_some_and(|(frame, ..)| *frame < first) {
+    fn discard_before(&mut self, applied: &Applied) {
+        let oldest_ns = applied.aligned_ns.saturating_sub(MAX_LEAD_NS);
+        while self.0.front().is_some_and(|&(frame, time_ns, _)| frame < applied.frame || time_ns < oldest_ns) {
             self.0.pop_front();
         }
     }
 
-    fn find_entry(&self, frame: Frame, is_match: impl Fn(&T) -> bool) -> Option<&T> {
-        self.0.iter().find(|(own, _, entry)| *own == frame && is_match(entry)).map(|(.., entry)| entry)
+    /// A process whose clock jumped back repeats a frame, so a match from before the frame yields to a later one.
+    fn find_entry(&self, applied: &Applied, is_match: impl Fn(&T) -> bool) -> Option<&T> {
+        let mut matches = self.0.iter().filter(|(frame, _, entry)| *frame == applied.frame && is_match(entry));
+        let first = matches.next()?;
+        let is_timely = first.1 >= applied.aligned_ns.saturating_sub(SYNC_TOLERANCE_NS);
+        Some(if is_timely { &first.2 } else { &matches.next_back().unwrap_or(first).2 })
     }
 }
 
@@ -81,13 +87,13 @@ pub struct Support<'a> {
 
 impl Evidence {
     pub fn judge_record(&mut self, context: &mut Context, applied: &Applied) -> Support<'_> {
-        self.votes.iter_mut().for_each(|votes| votes.discard_before(applied.frame));
-        self.samples.iter_mut().for_each(|samples| samples.discard_before(applied.frame));
+        self.votes.iter_mut().for_each(|votes| votes.discard_before(applied));
+        self.samples.iter_mut().for_each(|samples| samples.discard_before(applied));
         let mut support = self.judge_votes(context, applied);
         let samples = support.inputs.iter().flat_map(|inputs| inputs.samples.iter().enumerate());
         for (index, values) in samples.filter_map(|(index, values)| Some((index, values.as_ref()?))) {
             let sensor = Process::SENSORS[index];
-            support.samples[index] = self.samples[index].find_entry(applied.frame, |sample| sample.values == *values);
+            support.samples[index] = self.samples[index].find_entry(applied, |sample| sample.values == *values);
             if support.samples[index].is_none() && !find_unrecorded(context, applied).has_any(sensor) {
                 let detail = format!("the applied record has the input {:?}, which {sensor} never sent", &**values);
                 context.add_violation(Promise::P1, applied.frame, detail);
@@ -101,7 +107,7 @@ impl Evidence {
         let byzantine = context.impairments.find_byzantine(applied.aligned_ns);
         let mut support = Support::default();
         for (channel, votes) in Process::CHANNELS.into_iter().zip(&self.votes) {
-            let Some(vote) = votes.find_entry(frame, |vote| vote.digest == digest) else { continue };
+            let Some(vote) = votes.find_entry(applied, |vote| vote.digest == digest) else { continue };
             if byzantine.has_any(channel) {
                 continue;
             }

@@ -128,8 +128,9 @@ fn draw_distribution(histogram_us: &Histogram) -> String {
     let mut shapes: String = counts.map(|count| draw_level(HEIGHT - get_height(count), &count.to_string())).collect();
     let ticks_us = (low as i32..=high as i32)
         .flat_map(|exponent| [1.0, 2.0, 5.0].map(|mantissa| mantissa * 10_f64.powi(exponent)));
-    for tick_us in ticks_us.filter(|tick_us| tick_us.log10() <= high) {
-        shapes += &draw_tick(get_x(tick_us.log10()), HEIGHT, &format!("{} ms", tick_us / 1000.0));
+    for tick_us in ticks_us.step_by(if high - low > 4.0 { 3 } else { 1 }).filter(|tick_us| tick_us.log10() <= high) {
+        let label = if tick_us < 1e6 { format!("{} ms", tick_us / 1e3) } else { format!("{} s", tick_us / 1e6) };
+        shapes += &draw_tick(get_x(tick_us.log10()), HEIGHT, &label);
     }
     for (&bin, &count) in &bins {
         let exponents = [bin, bin + 1].map(|edge| edge as f64 / BINS_PER_DECADE);
@@ -162,7 +163,7 @@ fn draw_bar(class: &str, [left, right]: [f64; 2], base: f64, height: f64, title:
 }
 
 fn wrap_svg(plot_height: f64, caption: &str, shapes: &str) -> String {
-    let (height, caption_y) = (plot_height + 46.0, plot_height + 40.0);
+    let (height, caption_y) = (plot_height + 50.0, plot_height + 40.0);
     format!(
         r#"<svg role="img" aria-label="{caption}" viewBox="0 -4 960 {height}">{shapes}<text x="{LEFT}" y="{caption_y}">{caption}</text></svg>"#
     )

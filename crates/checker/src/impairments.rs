@@ -222,6 +222,14 @@ impl Impairments {
         lasting.map(|interval| interval.process).collect()
     }
 
+    /// Returns whether a trigger stopped `process` in a send shortly before `deadline_ns`, and it resumed at `time_ns`.
+    /// Another pause can outlast the triggered one.
+    pub fn is_send_held_back(&self, process: Process, deadline_ns: i64, time_ns: i64) -> bool {
+        let send_span = deadline_ns.saturating_sub(6 * FRAME_NS)..=deadline_ns;
+        self.find_affected(&[Kind::PauseInSend], send_span).has_any(process)
+            && self.find_affected(&[Kind::Pause, Kind::PauseInSend], time_ns..=time_ns).has_any(process)
+    }
+
     /// Returns whether `is_enough` accepts the impaired processes at every instant of `span`.
     pub fn is_always_enough(&self, span: Span, is_enough: impl Fn(ProcessSet) -> bool) -> bool {
         let starts = self.iter_intervals(span.clone()).map(|interval| *interval.get_affected_span().start());

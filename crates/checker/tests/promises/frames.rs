@@ -171,6 +171,18 @@ fn p4_no_sample_precedes_its_frame() {
 }
 
 #[test]
+fn p4_sample_repeated_after_a_clock_jump_counts_at_its_later_time() {
+    let (mut flight, sensor) = (Flight::new(), Process::SENSORS[0]);
+    let sample = flight.get_event(sensor, 1200, 50).event.clone();
+    flight.add_event(sensor, 1150, 100, Event::Clock { frame_time_ns: get_time_ns(1200, 100) });
+    flight.add_event(sensor, 1150, 101, sample);
+    flight.add_event(sensor, 1150, 102, Event::Clock { frame_time_ns: get_time_ns(1150, 102) });
+    flight.assert_clean();
+    flight.remove_events(&[sensor], 1200..1201);
+    flight.assert_violation(P4, "before the frame began at the actuator");
+}
+
+#[test]
 fn p5_rejoin_bound_is_50_frames_under_its_conditions() {
     assert_eq!(create_restart(1259).assert_clean().rejoin_frames.get_max(), 50);
     let mut flight = create_restart(1260);
