@@ -16,6 +16,7 @@ from typing import Any, TypeVar
 T = TypeVar("T")
 
 TIMEOUT_S = 30.0
+BUS_PORTS_PER_AIRCRAFT = 24
 
 
 def wait_until(get_value: Callable[[], T | None], description: str) -> T:
@@ -31,12 +32,14 @@ def wait_until(get_value: Callable[[], T | None], description: str) -> T:
 
 def find_free_ports(kind: socket.SocketKind, port_count: int) -> int:
     """Returns the first of `port_count` consecutive free ports, below the ephemeral range."""
-    while True:
-        base_port = random.randrange(29_000, 32_000)
-        with contextlib.suppress(OSError), contextlib.ExitStack() as sockets:
+    for _ in range(100):
+        base_port = random.randrange(10_000, 32_768 - port_count)
+        with contextlib.suppress(OSError):
             for port in range(base_port, base_port + port_count):
-                sockets.enter_context(socket.socket(socket.AF_INET, kind)).bind(("127.0.0.1", port))
+                with socket.socket(socket.AF_INET, kind) as probe:
+                    probe.bind(("127.0.0.1", port))
             return base_port
+    raise RuntimeError(f"found no {port_count} consecutive free ports")
 
 
 class Fleet:
@@ -48,13 +51,14 @@ class Fleet:
         self.aircraft_count = aircraft_count
         self.address = f"127.0.0.1:{find_free_ports(socket.SOCK_STREAM, 1)}"
         self.url = f"http://{self.address}"
-        self.mavlink_base_port = find_free_ports(socket.SOCK_DGRAM, aircraft_count)
+        self.mavlink_base_port = find_free_ports(socket.SOCK_DGRAM, aircraft_count * (1 + BUS_PORTS_PER_AIRCRAFT))
         self.token: str | None = None
         self.supervisor: subprocess.Popen[bytes] | None = None
 
     def start_processes(self, *extra_arguments: str) -> None:
         command = [self.binary, "up", "--aircraft", str(self.aircraft_count), "--listen", self.address]
         command += ["--data-directory", str(self.data_directory), "--mavlink-base-port", str(self.mavlink_base_port)]
+        command += ["--base-port", str(self.mavlink_base_port + self.aircraft_count)]
         self.supervisor = subprocess.Popen([*command, *extra_arguments])
         self.wait_until_flying()
 
