@@ -101,13 +101,15 @@ impl TokenFile {
         parse_file().with_context(|| format!("cannot use the token file {}", path.display()))
     }
 
-    /// Applies `change` under a lock on the file's directory, and replaces the file atomically.
+    /// Applies `change` under a lock, and replaces the file atomically.
     pub fn update_file<T>(path: &Path, change: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
         let describe_failure = || format!("cannot write the token file {}", path.display());
         let absolute_path = std::path::absolute(path).with_context(describe_failure)?;
         let parent = absolute_path.parent().with_context(describe_failure)?;
         let directory = fs::create_dir_all(parent).and_then(|()| File::open(parent)).with_context(describe_failure)?;
-        directory.lock()?;
+        // The file itself is replaced, and a running `gerrow up` holds the directory's lock.
+        let lock_file = File::create(path.with_added_extension("lock")).with_context(describe_failure)?;
+        lock_file.lock()?;
         let mut tokens = Self::read_file(path)?.unwrap_or(Self { version: TOKEN_FILE_VERSION, operators: Vec::new() });
         let result = change(&mut tokens)?;
         let write_file = || {
@@ -192,5 +194,30 @@ impl Authenticator {
         let missing = || ApiError::Unauthenticated("this gateway requires a token (Authorization: Bearer)".into());
         let operator = tokens.find_operator(token.ok_or_else(missing)?);
         operator.cloned().ok_or_else(|| ApiError::Unauthenticated("the token is unknown or revoked".into()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::PermissionsExt;
+
+    use super::*;
+
+    #[test]
+    fn listening_beyond_loopback_needs_a_private_token_file() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join(TOKEN_FILE_NAME);
+        let get_error = || format!("{:#}", Authenticator::new(path.clone(), false).err().unwrap());
+        assert!(get_error().contains("requires operator tokens"));
+
+        let operator = Operator { name: "dispatch".into(), rights: Rights::View };
+        let token = TokenFile::update_file(&path, |tokens| tokens.add_operator(operator.clone())).unwrap();
+        assert!(TokenFile::update_file(&path, |tokens| tokens.add_operator(operator.clone())).is_err());
+        let authenticator = Authenticator::new(path.clone(), false).unwrap();
+        assert_eq!(authenticator.authenticate_token(Some(&token)), Ok(operator));
+        assert!(authenticator.authenticate_token(None).is_err());
+
+        fs::set_permissions(&path, fs::Permissions::from_mode(0o644)).unwrap();
+        assert!(get_error().contains("chmod 600"));
     }
 }

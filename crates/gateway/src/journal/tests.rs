@@ -1,1 +1,190 @@
+use std::time::Instant;
 
+use gerrow_protocol::config::BootId;
+use gerrow_protocol::keys::SignatureBytes;
+use gerrow_protocol::message::{self, SignedCommand};
+use gerrow_record::{CommandAction, Frame, Order, Sequence};
+use tempfile::TempDir;
+
+use super::history::MAX_EXAMINED_ROWS;
+use super::*;
+use crate::api::HistoryQuery;
+
+fn create_journal() -> (TempDir, JournalWriter, JournalReader) {
+    let directory = tempfile::tempdir().unwrap();
+    let writer = JournalWriter::open_journal(directory.path()).unwrap();
+    let reader = JournalReader::open_journal(directory.path()).unwrap();
+    (directory, writer, reader)
+}
+
+fn create_order(id: &str, action: CommandAction) -> Order {
+    Order { id: id.parse().unwrap(), action, value: action.get_value_range().map(|range| *range.start()) }
+}
+
+fn create_submission(aircraft: u32, order: &Order, operator: &str) -> Write {
+    let change = Change::Submitted { order: order.clone(), ttl_ms: 500, operator: operator.into() };
+    Write { aircraft, id: order.id.clone(), time_unix_us: 1, change }
+}
+
+fn create_transition(aircraft: u32, order: &Order, state: CommandState, sequence: u64) -> Write {
+    let body = message::Command {
+        order: order.clone(),
+        sequence: Sequence(sequence),
+        expiry: Frame(9),
+        predecessor: None,
+        earlier_expiry: Frame(0),
+        actuator_boot: BootId::default(),
+    };
+    let signed = Some(SignedCommand { body, signature: SignatureBytes([[7; 32]; 2]) });
+    let record = CommandRecord { state, signed, ..CommandRecord::new(order.clone(), None) };
+    Write { aircraft, id: order.id.clone(), time_unix_us: 2, change: Change::Record(Box::new(record)) }
+}
+
+/// Commits `command_count` commands with skewed aircraft, and rare states and operators.
+fn fill_journal(writer: &mut JournalWriter, command_count: u64) {
+    for start in (0..command_count).step_by(5000) {
+        let writes = (start..command_count.min(start + 5000)).flat_map(|index| {
+            let hash = index.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 16;
+            let aircraft = if hash % 2 == 0 { 0 } else { (hash / 2 % 400) as u32 };
+            let order = create_order(&format!("op-{hash:012x}"), CommandAction::ALL[(hash % 6) as usize]);
+            let state = if index % 9973 == 5 { CommandState::Lost } else { CommandState::Executed };
+            let operator = if index < 3 { "night" } else { "day" };
+            [create_submission(aircraft, &order, operator), create_transition(aircraft, &order, state, index + 1)]
+        });
+        writer.commit_writes(&writes.collect::<Vec<_>>()).unwrap();
+    }
+}
+
+fn list_queries() -> Vec<HistoryQuery> {
+    let queries = serde_json::json!([
+        {}, {"aircraft": 0}, {"aircraft": 7}, {"state": "lost"}, {"state": "executed", "action": "set-heading"},
+        {"search": "op-"}, {"search": "op-0"}, {"search": "op-0a1"}, {"search": "op-000000000000"}, {"search": "%"},
+        {"search": "' OR 1=1 --"}, {"operator": "night"}, {"operator": "day", "aircraft": 7, "search": "op-1"},
+        // Each condition matches many commands, and together they match few.
+        {"aircraft": 0, "action": "set-heading", "state": "executed", "operator": "day", "search": "op-"},
+    ]);
+    serde_json::from_value(queries).unwrap()
+}
+
+/// P2: a final state is never replaced.
+#[test]
+fn stages_accumulate_until_a_final_state() {
+    let (_directory, mut writer, reader) = create_journal();
+    let order = create_order("a/<b>\0", CommandAction::ReleaseCargo);
+    let states = [CommandState::Queued, CommandState::Sent, CommandState::Unknown, CommandState::Executed];
+    writer.commit_writes(&[create_submission(3, &order, "day"), create_transition(3, &order, states[1], 1)]).unwrap();
+    for state in [states[2], states[3], CommandState::Lost] {
+        let committed = writer.commit_writes(&[create_transition(3, &order, state, 1)]).unwrap();
+        assert_eq!(committed.len(), usize::from(state != CommandState::Lost));
+    }
+    let command = reader.find_command(&order.id).unwrap().unwrap();
+    assert_eq!(command.stages.iter().map(|stage| stage.state).collect::<Vec<_>>(), states);
+    assert_eq!((command.ttl_ms, command.operator.as_deref()), (Some(500), Some("day")));
+}
+
+/// P3: positions give the order of acceptance.
+#[test]
+fn positions_and_summary_survive_a_restart() {
+    let (directory, mut writer, reader) = create_journal();
+    let [old, new, open, imported, other, later] =
+        ["old", "new", "open", "imported", "other", "later"].map(|id| create_order(id, CommandAction::SetHeading));
+    let writes = [
+        create_submission(1, &new, "day"),
+        create_transition(1, &new, CommandState::Executed, 1 << 63),
+        create_transition(1, &old, CommandState::Executed, 5),
+        create_submission(2, &other, "day"),
+        create_submission(1, &open, "day"),
+        create_transition(1, &imported, CommandState::Lost, u64::MAX),
+    ];
+    writer.commit_writes(&writes).unwrap();
+    drop(writer);
+
+    let summary = reader.read_summary(1).unwrap();
+    assert_eq!(summary.open, [CommandRecord::new(open, Some(500))]);
+    assert_eq!(summary.last_sequence, Sequence(u64::MAX));
+    assert_eq!(summary.executed_setpoints.map(|record| record.map(|record| record.order)), [None, Some(new), None]);
+    assert_eq!(reader.list_last_transaction().unwrap().len(), writes.len() - 1);
+
+    let mut writer = JournalWriter::open_journal(directory.path()).unwrap();
+    let last_event_id = reader.get_last_event_id().unwrap();
+    let command = writer.commit_writes(&[create_submission(1, &later, "day")]).unwrap().remove(0).command;
+    assert_eq!(command.position, Some(3));
+    assert_eq!(reader.list_last_transaction().unwrap(), reader.list_changes(last_event_id, 10).unwrap());
+    assert_eq!(reader.list_last_transaction().unwrap(), [command]);
+}
+
+#[test]
+fn full_disk_fails_the_whole_transaction_and_a_retry_succeeds() {
+    let (_directory, mut writer, reader) = create_journal();
+    let orders: Vec<_> = (0..500).map(|index| create_order(&index.to_string(), CommandAction::SetHeading)).collect();
+    let writes: Vec<_> = orders.iter().map(|order| create_submission(0, order, "day")).collect();
+    writer.commit_writes(&writes[..1]).unwrap();
+    writer.connection.pragma_update(None, "max_page_count", 1).unwrap();
+    assert!(writer.commit_writes(&writes[1..]).unwrap_err().to_string().contains("disk is full"));
+    assert_eq!(reader.list_changes(0, 500).unwrap().len(), 1);
+    writer.connection.pragma_update(None, "max_page_count", 1 << 20).unwrap();
+    assert_eq!(writer.commit_writes(&writes[1..]).unwrap().last().unwrap().command.position, Some(500));
+}
+
+#[test]
+fn second_writer_and_newer_version_are_refused() {
+    let (directory, writer, _reader) = create_journal();
+    let get_error = || JournalWriter::open_journal(directory.path()).err().unwrap().to_string();
+    assert_eq!(get_error(), "another gateway is using it");
+    writer.connection.pragma_update(None, "user_version", VERSION + 1).unwrap();
+    drop(writer);
+    assert!(get_error().starts_with(&format!("its version is {}", VERSION + 1)));
+}
+
+#[test]
+fn pages_of_a_search_equal_a_full_scan() {
+    let (_directory, mut writer, reader) = create_journal();
+    fill_journal(&mut writer, 7 * MAX_EXAMINED_ROWS as u64);
+    let commands = reader.query_commands("SELECT entry FROM commands ORDER BY number DESC", []).unwrap();
+    for mut query in list_queries() {
+        let is_match = |command: &&Command| {
+            query.search.as_ref().is_none_or(|prefix| command.id.as_str().starts_with(prefix))
+                && query.aircraft.is_none_or(|aircraft| aircraft == command.aircraft)
+                && query.state.is_none_or(|state| state == command.state)
+                && query.action.is_none_or(|action| action == command.action)
+                && (query.operator.is_none() || query.operator == command.operator)
+        };
+        let expected: Vec<_> = commands.iter().filter(is_match).cloned().collect();
+        let mut found = Vec::new();
+        loop {
+            let page = reader.search_history(&query, 3001).unwrap();
+            found.extend(page.commands);
+            query.before = page.next;
+            if page.next.is_none() {
+                break;
+            }
+        }
+        assert!(found == expected, "{query:?} found {} of {}", found.len(), expected.len());
+    }
+}
+
+#[test]
+fn rare_condition_is_answered_in_one_request() {
+    let (_directory, mut writer, reader) = create_journal();
+    fill_journal(&mut writer, 2 * MAX_EXAMINED_ROWS as u64);
+    let query = HistoryQuery { operator: Some("night".into()), search: Some("op-".into()), ..HistoryQuery::default() };
+    let page = reader.search_history(&query, 50).unwrap();
+    assert_eq!((page.commands.len(), page.next), (3, None));
+}
+
+#[test]
+#[ignore = "a measurement; it writes a million commands"]
+fn measure_queries_with_a_million_commands() {
+    let (directory, mut writer, reader) = create_journal();
+    fill_journal(&mut writer, 1_000_000);
+    println!("{} MB", directory.path().join(FILE_NAME).metadata().unwrap().len() / 1_000_000);
+    let start = Instant::now();
+    (0..400).for_each(|aircraft| assert!(reader.read_summary(aircraft).unwrap().last_sequence > Sequence(0)));
+    println!("{:>10.2?} for the summaries of 400 aircraft", start.elapsed());
+    for query in list_queries() {
+        let reader = JournalReader::open_journal(directory.path()).unwrap();
+        let start = Instant::now();
+        let command_count = reader.search_history(&query, 500).unwrap().commands.len();
+        println!("{:>10.2?} for {command_count:>3} of {}", start.elapsed(), serde_json::to_string(&query).unwrap());
+    }
+}

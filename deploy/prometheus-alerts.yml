@@ -1,0 +1,47 @@
+# Example alert rules for the gateway's /metrics. They assume a scrape job named `gerrow` with an interval of 5 s.
+groups:
+  - name: gerrow
+    rules:
+      - alert: AircraftCritical
+        expr: gerrow_aircraft_alert_level == 2
+        labels: { severity: page }
+        annotations:
+          summary: Aircraft {{ $labels.aircraft }} is in the safe state, is unreachable or has lost an actuator
+      - alert: AircraftRedundancyLost
+        expr: gerrow_aircraft_alert_level == 1
+        for: 10s
+        labels: { severity: warning }
+        annotations:
+          summary: Aircraft {{ $labels.aircraft }} has a silent or faulty computer or sensor
+      - alert: AircraftMissingFrames
+        expr: increase(gerrow_aircraft_missed_frames_total[1m]) > 5
+        labels: { severity: warning }
+        annotations:
+          summary: Aircraft {{ $labels.aircraft }} missed more than 5 frames in a minute
+      - alert: CommandLostOrUnknown
+        expr: increase(gerrow_commands_total{state=~"lost|unknown"}[5m]) > 0
+        labels: { severity: page }
+        annotations:
+          summary: A command is {{ $labels.state }}; GET /v1/commands?state={{ $labels.state }} lists the IDs
+      - alert: SetpointRestored
+        expr: increase(gerrow_restored_setpoints_total[5m]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: A restart of actuator:surfaces reverted a setpoint, and the gateway restored it
+      - alert: JournalFailing
+        expr: gerrow_journal_failing == 1
+        labels: { severity: page }
+        annotations:
+          summary: The gateway can't write its journal and refuses commands
+      - alert: JournalSlow
+        expr: histogram_quantile(0.99, rate(gerrow_journal_commit_seconds_bucket[5m])) > 0.02
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: One journal commit in a hundred takes longer than a frame
+      - alert: GatewayDown
+        expr: up{job="gerrow"} == 0
+        for: 10s
+        labels: { severity: page }
+        annotations:
+          summary: The gateway {{ $labels.instance }} does not answer

@@ -1,0 +1,75 @@
+use std::io::Write;
+use std::process::{self, Stdio};
+
+use gerrow_gateway::api::{self, Command, HistoryPage};
+use gerrow_record::{CommandState, Process};
+
+use crate::fleet::{Fleet, GERROW, Pause, format_output};
+
+#[test]
+fn non_repeatable_action_needs_a_confirmation_that_names_the_aircraft() {
+    let fleet = Fleet::start(2);
+    let output = fleet.run_client(&["uplink", "1", "release-cargo"]);
+    assert_eq!(output.status.code(), Some(2));
+    assert!(format_output(&output).contains("add --yes"));
+
+    // `script` from util-linux gives the client a terminal.
+    let confirm_with = |answer: &str| {
+        let mut command = process::Command::new("script");
+        command.args(["--quiet", "--return", "--command", "\"$GERROW\" uplink 1 release-cargo", "/dev/null"]);
+        command.env("GERROW", GERROW).env("GERROW_GATEWAY", &fleet.address);
+        let mut child = command.stdin(Stdio::piped()).stdout(Stdio::null()).spawn().unwrap();
+        let mut input = child.stdin.take().unwrap();
+        writeln!(input, "{answer}").unwrap();
+        child.wait().unwrap().code().unwrap()
+    };
+    let count_commands = || fleet.client.fetch_json::<HistoryPage>("/v1/commands").unwrap().commands.len();
+    assert_eq!([confirm_with("yes"), confirm_with("0"), confirm_with("")], [2; 3]);
+    assert_eq!(count_commands(), 0);
+    assert_eq!((confirm_with("1"), count_commands()), (0, 1));
+}
+
+/// P2
+#[test]
+fn timeout_is_unknown_and_a_retry_with_the_printed_id_executes_once() {
+    let fleet = Fleet::start(1);
+    let pause = Pause::new(vec![fleet.get_gateway_pid()]);
+    let output = fleet.run_client(&["uplink", "0", "release-cargo", "--yes", "--json", "--timeout-ms", "100"]);
+    drop(pause);
+    let command: Command = serde_json::from_slice(&output.stdout).unwrap();
+    assert_eq!((output.status.code(), command.state), (Some(3), CommandState::Unknown));
+    assert!(output.stderr.starts_with(format!("id: {}\n", command.id).as_bytes()));
+
+    fleet.wait_until_flying();
+    let output = fleet.run_client(&["uplink", "0", "release-cargo", "--yes", "--id", command.id.as_str()]);
+    assert!(output.status.success() && format_output(&output).contains("\nexecuted: "), "{}", format_output(&output));
+    assert_eq!(fleet.run_client(&["cancel", command.id.as_str()]).status.code(), Some(1));
+    assert_eq!(fleet.check_record()["commands"]["executed"], 1);
+}
+
+#[test]
+fn exit_codes_tell_outcomes_from_bad_input() {
+    let fleet = Fleet::start(1);
+    let status: api::Fleet = serde_json::from_slice(&fleet.run_client(&["status", "--json"]).stdout).unwrap();
+    let pid = status.aircraft[0].processes[0].pid.unwrap();
+    assert!(format_output(&fleet.run_client(&["status"])).contains(&format!("healthy   pid {pid}\n")));
+    for (arguments, cause) in [
+        (&["uplink", "0", "set-heading", "-5"][..], "outside 0 to 360"),
+        (&["uplink", "0", "set-heading", "NaN"], "outside 0 to 360"),
+        (&["uplink", "7", "set-heading", "5"], "no aircraft 7"),
+        (&["cancel", "absent"], "no command"),
+    ] {
+        let output = fleet.run_client(arguments);
+        assert!(
+            output.status.code() == Some(2) && format_output(&output).contains(cause),
+            "{}",
+            format_output(&output)
+        );
+    }
+
+    let _pause = fleet.pause_processes(0, &Process::CONTROLLERS);
+    let arguments = ["uplink", "0", "set-heading", "5", "--id", "a"];
+    assert_eq!(fleet.run_client(&[&arguments[..], &["--timeout-ms", "100"]].concat()).status.code(), Some(3));
+    assert_eq!(fleet.run_client(&["cancel", "a"]).status.code(), Some(0));
+    assert_eq!(fleet.run_client(&arguments).status.code(), Some(1));
+}

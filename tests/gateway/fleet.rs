@@ -1,0 +1,219 @@
+//! A running `gerrow up` in a temporary directory.
+
+use std::fs::{self, File};
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::TcpStream;
+use std::path::PathBuf;
+use std::process::{self, Child, Output, Stdio};
+use std::time::{Duration, Instant};
+
+use gerrow_gateway::api::{self, Aircraft, Command, CommandRequest};
+use gerrow_gateway::client::{Client, ClientError};
+use gerrow_protocol::uplink::AircraftMode;
+use gerrow_record::Process;
+use rustix::process::{Pid, Signal, kill_process};
+use tempfile::TempDir;
+
+pub const GERROW: &str = env!("CARGO_BIN_EXE_gerrow");
+/// Long enough for a busy machine; a passing test never waits for it.
+pub const TIMEOUT: Duration = Duration::from_secs(30);
+
+pub struct Fleet {
+    pub directory: TempDir,
+    /// The gateway's host and port.
+    pub address: String,
+    pub client: Client,
+    supervisor: Child,
+}
+
+impl Fleet {
+    /// Returns once every aircraft is flying.
+    pub fn start(aircraft_count: u32) -> Self {
+        let directory = tempfile::tempdir().unwrap();
+        let log_path = directory.path().join("up.log");
+        // With SIGXFSZ ignored, a file size limit fails writes as a full disk does.
+        let supervisor = process::Command::new("sh")
+            .args(["-c", "trap '' XFSZ; exec \"$@\"", "sh", GERROW, "up", "--listen", "127.0.0.1:0", "--aircraft"])
+            .arg(aircraft_count.to_string())
+            .arg("--data-directory")
+            .arg(directory.path())
+            .stdout(File::create(&log_path).unwrap())
+            .spawn()
+            .unwrap();
+        let mut fleet = Self { directory, address: String::new(), client: Client::new("", None), supervisor };
+        fleet.address = wait_until("the gateway's address", || {
+            Some(fs::read_to_string(&log_path).ok()?.split_once("http://")?.1.split_once('\n')?.0.to_owned())
+        });
+        fleet.client = Client::new(&fleet.address, None);
+        fleet.wait_until_flying();
+        fleet
+    }
+
+    pub fn wait_until_flying(&self) {
+        wait_until("every aircraft to fly", || {
+            let api::Fleet { aircraft } = self.client.fetch_json("/v1/aircraft").ok()?;
+            let is_ready =
+                |aircraft: &Aircraft| aircraft.mode == AircraftMode::Flying && aircraft.alert_reasons.is_empty();
+            aircraft.iter().all(is_ready).then_some(())
+        });
+    }
+
+    pub fn get_aircraft(&self, aircraft: u32) -> Aircraft {
+        self.client.fetch_json(&format!("/v1/aircraft/{aircraft}")).unwrap()
+    }
+
+    pub fn get_pid(&self, aircraft: u32, process: Process) -> Pid {
+        Pid::from_raw(self.get_aircraft(aircraft).processes[process.get_index()].pid.unwrap() as i32).unwrap()
+    }
+
+    /// Pauses processes of `aircraft` until the result is dropped.
+    pub fn pause_processes(&self, aircraft: u32, processes: &[Process]) -> Pause {
+        Pause::new(processes.iter().map(|&process| self.get_pid(aircraft, process)).collect())
+    }
+
+    pub fn get_gateway_pid(&self) -> Pid {
+        let tasks = fs::read_dir(format!("/proc/{}/task", self.supervisor.id())).unwrap();
+        let children: String =
+            tasks.filter_map(|task| fs::read_to_string(task.ok()?.path().join("children")).ok()).collect();
+        let is_gateway =
+            |pid: &&str| fs::read(format!("/proc/{pid}/cmdline")).is_ok_and(|line| line.ends_with(b"gateway\0"));
+        Pid::from_raw(children.split_whitespace().find(is_gateway).unwrap().parse().unwrap()).unwrap()
+    }
+
+    pub fn get_journal_directory(&self) -> PathBuf {
+        self.directory.path().join("data/gateway-0")
+    }
+
+    /// Kills the gateway, with or without its disk, and waits for its successor.
+    pub fn restart_gateway(&self, keeps_disk: bool) {
+        let pid = self.get_gateway_pid();
+        if !keeps_disk {
+            fs::remove_dir_all(self.get_journal_directory()).unwrap();
+        }
+        kill_process(pid, Signal::KILL).unwrap();
+        wait_until("the gateway's exit", || rustix::process::test_kill_process(pid).err());
+        self.wait_until_flying();
+    }
+
+    /// Submits a command and waits for its outcome.
+    pub fn run_uplink(&self, aircraft: u32, id: &str, action: &str, value: Option<f32>) -> Command {
+        self.client.submit_command(aircraft, &create_request(id, action, value), TIMEOUT).unwrap()
+    }
+
+    /// Runs a client subcommand against this fleet, without a terminal.
+    pub fn run_client(&self, arguments: &[&str]) -> Output {
+        let mut command = process::Command::new(GERROW);
+        command.args(arguments).env("GERROW_GATEWAY", &self.address).env_remove("GERROW_TOKEN");
+        command.stdin(Stdio::null()).output().unwrap()
+    }
+
+    /// Sends the start of a request as given. `headers` are lines that end in CRLF.
+    pub fn open_request(&self, method_and_path: &str, headers: &str, body: &str) -> TcpStream {
+        let mut stream = TcpStream::connect(&self.address).unwrap();
+        stream.set_read_timeout(Some(TIMEOUT)).unwrap();
+        let mut request = format!("{method_and_path} HTTP/1.0\r\n{headers}");
+        for (name, default) in [("Host", self.address.clone()), ("Content-Length", body.len().to_string())] {
+            if !headers.contains(name) {
+                request += &format!("{name}: {default}\r\n");
+            }
+        }
+        stream.write_all(format!("{request}\r\n{body}").as_bytes()).unwrap();
+        stream
+    }
+
+    /// Returns the status and the body of the reply.
+    pub fn send_request(&self, method_and_path: &str, headers: &str, body: &str) -> (u16, String) {
+        let mut reply = String::new();
+        // A refusal of an unread body may end in a reset.
+        let _ = self.open_request(method_and_path, headers, body).read_to_string(&mut reply);
+        (reply[9..12].parse().unwrap(), reply.split_once("\r\n\r\n").unwrap().1.to_owned())
+    }
+
+    pub fn open_events(&self, headers: &str) -> impl Iterator<Item = ServerEvent> + use<> {
+        let mut lines = BufReader::new(self.open_request("GET /v1/events", headers, "")).lines().map_while(Result::ok);
+        let deadline = Instant::now() + 2 * TIMEOUT;
+        std::iter::from_fn(move || {
+            let mut event = ServerEvent::default();
+            loop {
+                assert!(Instant::now() < deadline, "timeout while waiting for an event");
+                match lines.next()?.split_once(": ") {
+                    Some(("event", name)) => event.name = name.into(),
+                    Some(("id", id)) => event.id = id.into(),
+                    Some(("data", data)) => event.data = serde_json::from_str(data).unwrap(),
+                    None if !event.name.is_empty() => return Some(event),
+                    _ => {}
+                }
+            }
+        })
+    }
+
+    /// Stops the fleet, requires that its record keeps every promise, and returns the report.
+    pub fn check_record(mut self) -> serde_json::Value {
+        self.stop_supervisor();
+        let output = process::Command::new(GERROW).arg("check").arg(self.directory.path()).output().unwrap();
+        assert!(output.status.success(), "{}", format_output(&output));
+        serde_json::from_slice(&fs::read(self.directory.path().join("report.json")).unwrap()).unwrap()
+    }
+
+    fn stop_supervisor(&mut self) {
+        if self.supervisor.try_wait().unwrap().is_none() {
+            kill_process(Pid::from_child(&self.supervisor), Signal::TERM).unwrap();
+            self.supervisor.wait().unwrap();
+        }
+    }
+}
+
+impl Drop for Fleet {
+    fn drop(&mut self) {
+        self.stop_supervisor();
+    }
+}
+
+#[derive(Debug, Default)]
+pub struct ServerEvent {
+    pub name: String,
+    pub id: String,
+    pub data: serde_json::Value,
+}
+
+pub struct Pause(Vec<Pid>);
+
+impl Pause {
+    pub fn new(pids: Vec<Pid>) -> Self {
+        pids.iter().for_each(|&pid| kill_process(pid, Signal::STOP).unwrap());
+        Self(pids)
+    }
+}
+
+impl Drop for Pause {
+    fn drop(&mut self) {
+        self.0.iter().for_each(|&pid| _ = kill_process(pid, Signal::CONT));
+    }
+}
+
+pub fn create_request(id: &str, action: &str, value: Option<f32>) -> CommandRequest {
+    CommandRequest { id: id.into(), action: action.into(), value, ttl_ms: None }
+}
+
+pub fn get_http_status<T>(result: Result<T, ClientError>) -> u16 {
+    match result {
+        Ok(_) => 200,
+        Err(ClientError::Status { status, .. }) => status,
+        Err(error) => panic!("{error}"),
+    }
+}
+
+pub fn format_output(output: &Output) -> String {
+    String::from_utf8_lossy(&[&output.stdout[..], &output.stderr].concat()).into_owned()
+}
+
+pub fn wait_until<T>(description: &str, mut probe: impl FnMut() -> Option<T>) -> T {
+    let deadline = Instant::now() + TIMEOUT;
+    loop {
+        if let Some(value) = probe() {
+            return value;
+        }
+        assert!(Instant::now() < deadline, "timeout while waiting for {description}");
+        std::thread::sleep(Duration::from_millis(20));
+    }
+}

@@ -1,0 +1,77 @@
+use std::io::{ErrorKind, Read, Write};
+use std::net::TcpStream;
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use gerrow_record::CommandState;
+
+use crate::fleet::{Fleet, TIMEOUT, create_request, get_http_status, wait_until};
+
+/// Reads until the gateway closes the connection, and fails if it keeps it open.
+fn wait_for_close(mut stream: TcpStream) {
+    stream.set_read_timeout(Some(TIMEOUT)).unwrap();
+    let deadline = Instant::now() + TIMEOUT;
+    while Instant::now() < deadline {
+        match stream.read(&mut [0; 65_536]) {
+            Ok(0) => return,
+            Ok(_) => {}
+            Err(error) => return assert_eq!(error.kind(), ErrorKind::ConnectionReset),
+        }
+    }
+    panic!("the connection is still open");
+}
+
+#[test]
+fn flood_is_refused_and_does_not_hold_up_another_aircraft() {
+    let fleet = Fleet::start(2);
+    let (is_finished, sent_count, refused_count) = (AtomicBool::new(false), AtomicU32::new(0), AtomicU32::new(0));
+    let deadline = Instant::now() + TIMEOUT;
+    let send_flood = || {
+        while !is_finished.load(Ordering::Relaxed) && Instant::now() < deadline {
+            let id = format!("flood-{}", sent_count.fetch_add(1, Ordering::Relaxed));
+            let request = create_request(&id, "set-heading", Some(1.0));
+            let status = get_http_status(fleet.client.submit_command(0, &request, Duration::ZERO));
+            assert!(status == 200 || status == 429, "{status}");
+            refused_count.fetch_add(u32::from(status == 429), Ordering::Relaxed);
+        }
+    };
+    thread::scope(|scope| {
+        (0..3).for_each(|_| drop(scope.spawn(send_flood)));
+        wait_until("a refusal", || (refused_count.load(Ordering::Relaxed) > 0).then_some(()));
+        // The flooded queue holds 256 commands, which take 5 s. A command behind it would expire.
+        let request = |index| format!(r#"{{"id": "{index}", "action": "set-heading", "value": 2, "ttl_ms": 2000}}"#);
+        let submit = |index| fleet.send_request("POST /v1/aircraft/1/commands?wait_ms=30000", "", &request(index)).1;
+        let replies: Vec<_> = (0..10).map(submit).collect();
+        is_finished.store(true, Ordering::Relaxed);
+        assert!(replies.iter().all(|reply| reply.contains(r#""state":"executed","bound_frame""#)), "{replies:?}");
+    });
+}
+
+#[test]
+fn oversized_and_slow_clients_are_disconnected() {
+    let fleet = Fleet::start(1);
+    let stalled_reader = fleet.open_request("GET /v1/events", "", "");
+    let slow_body = fleet.open_request("POST /v1/aircraft/0/commands", "Content-Length: 100\r\n", "{");
+    let mut slow_headers = TcpStream::connect(&fleet.address).unwrap();
+    slow_headers.write_all(b"GET /v1/aircraft HTTP/1.1\r\nHo").unwrap();
+
+    // The refusal arrives although the rest of the announced body never does.
+    let (status, reply) =
+        fleet.send_request("POST /v1/aircraft/0/commands", "Content-Length: 1000000000\r\n", &" ".repeat(5000));
+    assert!(status == 400 && reply.contains("at most 4096 bytes") && reply.contains("exceeded"), "{reply}");
+
+    // The events of these commands exceed the stalled reader's receive buffer.
+    for index in 0..250 {
+        let request = create_request(&format!("{index:064}"), "set-heading", Some(1.0));
+        fleet.client.submit_command(0, &request, Duration::ZERO).unwrap();
+    }
+    assert_eq!(fleet.run_uplink(0, "last", "set-heading", Some(2.0)).state, CommandState::Executed);
+    wait_for_close(slow_body);
+    wait_for_close(slow_headers);
+    let port = format!(":{:04X} 01 ", stalled_reader.local_addr().unwrap().port());
+    wait_until("the gateway to drop the stalled reader", || {
+        (!std::fs::read_to_string("/proc/net/tcp").unwrap().contains(&format!("0100007F{port}"))).then_some(())
+    });
+    wait_for_close(stalled_reader);
+}

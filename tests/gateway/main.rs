@@ -1,0 +1,8 @@
+//! The gateway's API and command-line clients, against the real processes of `gerrow up`.
+
+mod access;
+mod command_line;
+mod commands;
+mod events;
+mod fleet;
+mod limits;
