@@ -33,3 +33,25 @@ and the set of exclusive starts in two ordered maps.
 Killing a gateway hits all of its aircraft. If all of them had to be free, it would always be skipped under the
 reference load, which keeps about 25 aircraft busy at any time. The overlap rule therefore considers only the chosen
 aircraft.
+
+## Hosts whose clocks differ
+
+The first version resolved `controller:active` on each host at strike time: a host took its controller for the active
+one if it had sent the last three frames. With five hosts whose clocks were up to 80 ms apart, two scheduled kills gave
+three. The host that was ahead killed the active controller, the standby took over, and 80 ms later its host saw an
+active controller and killed it too.
+
+| Option | Result |
+|---|---|
+| Require a streak longer than any skew | After a recent switchover neither host claims the fault, and it is lost. Not built. |
+| Keep the schedule on each aircraft's frame clock | The client's host has no such clock. Not built. |
+| Decide 200 ms before the strike, and keep the decision | Chosen. Only a switchover between the two hosts' decisions can still confuse them. |
+
+For the same reason a trigger is armed up to 200 ms before its command is submitted.
+
+## A host that rejoins with an empty disk
+
+Its new record looked complete, so the checker blamed the protocol for the votes and executions that had been on the
+lost disk: 13 and 94 violations in two runs of 6 aircraft. A host that starts after `--start-time` with no record now
+writes an empty first session, dated before the launch. The reader reports the time between two sessions as a host
+failure, and the same two runs then had no violation and about 550 unchecked frames each.

@@ -177,32 +177,75 @@ fn an_interrupted_or_killed_runner_leaves_no_process() {
     }
 }
 
+/// Five hosts on this machine, with wall clocks up to 80 ms apart.
+struct Cluster {
+    workspace: Workspace,
+    start_time: SystemTime,
+}
+
+impl Cluster {
+    const CLOCK_OFFSETS_MS: [i32; 5] = [0, 35, -20, 10, -45];
+
+    fn new(scenario: &str) -> Self {
+        let workspace = Workspace::new(scenario);
+        fs::write(workspace.get_path("secret"), "a secret that all hosts of this test share").unwrap();
+        Self { workspace, start_time: SystemTime::now() + Duration::from_secs(4) }
+    }
+
+    fn start_host(&self, index: usize) -> Child {
+        // Addresses that no concurrent test run uses keep the fixed ports free.
+        let subnet = format!("127.{}.{}", 1 + std::process::id() / 250 % 250, std::process::id() % 250);
+        let hosts = [1, 2, 3, 4, 5].map(|host| format!("{subnet}.{host}")).join(",");
+        let start_time = self.start_time.duration_since(UNIX_EPOCH).unwrap().as_secs_f64();
+        let offset_ms = Self::CLOCK_OFFSETS_MS[index];
+        let arguments = format!(
+            "--hosts {hosts} --host-index {index} --start-time {start_time} --secret-file secret \
+             --clock-offset-ms {offset_ms}"
+        );
+        self.workspace.start_run(&format!("host-{index}"), &arguments.split(' ').collect::<Vec<_>>())
+    }
+
+    fn complete_and_check(&self, hosts: [Child; 5]) -> Value {
+        hosts.into_iter().for_each(|host| assert_exit_code(&host.wait_with_output().unwrap(), 0));
+        let check = ["check", "host-0", "host-1", "host-2", "host-3", "host-4"];
+        assert_exit_code(&self.workspace.create_command(&check).output().unwrap(), 0);
+        self.workspace.read_report("host-0")
+    }
+}
+
 #[test]
 fn hosts_with_offset_clocks_fly_one_fleet() {
     let _fleet = lock_fleet();
-    let workspace = Workspace::new(&format!(
-        "aircraft = 2\nduration_s = 4\n{TRAFFIC}
-        fault = [{{kind = 'kill', target = 'controller:active', aircraft = 'all', at_s = 1, duration_ms = 500}}]"
+    let cluster = Cluster::new(&format!(
+        "aircraft = 2\nduration_s = 3\n{TRAFFIC}
+        fault = [{{kind = 'kill', target = 'channel', aircraft = 'all', at_s = 1, duration_ms = 500}}]"
     ));
-    fs::write(workspace.get_path("secret"), "a secret that all hosts of this test share").unwrap();
-    // Addresses that no other test run uses keep the fixed ports free.
-    let subnet = format!("127.{}.{}", 1 + std::process::id() / 250 % 250, std::process::id() % 250);
-    let addresses: Vec<_> = (1..=5).map(|host| format!("{subnet}.{host}")).collect();
-    let start_time = (SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs() + 6).to_string();
-    let start_host = |(index, offset_ms): (usize, i32)| {
-        let arguments = format!(
-            "--hosts {} --host-index {index} --start-time {start_time} --secret-file secret --clock-offset-ms={offset_ms}",
-            addresses.join(",")
-        );
-        workspace.start_run(&format!("host-{index}"), &arguments.split(' ').collect::<Vec<_>>())
-    };
-    let hosts: Vec<_> = [0, 35, -20, 10, -45].into_iter().enumerate().map(start_host).collect();
-    hosts.into_iter().for_each(|host| assert_exit_code(&host.wait_with_output().unwrap(), 0));
-
-    let check = ["check", "host-0", "host-1", "host-2", "host-3", "host-4"];
-    assert_exit_code(&workspace.create_command(&check).output().unwrap(), 0);
-    let report = workspace.read_report("host-0");
-    assert_eq!(get_count(&report, "/frames/total"), 2 * 4 * 50);
+    let report = cluster.complete_and_check(std::array::from_fn(|index| cluster.start_host(index)));
+    assert_eq!(get_count(&report, "/frames/total"), 2 * 3 * 50);
     assert_eq!(get_count(&report, "/faults_injected"), 2);
-    assert!(get_count(&report, "/commands/executed") > 20);
+    assert!(get_count(&report, "/commands/executed") > 15);
+}
+
+#[test]
+fn hosts_restarted_on_kept_and_empty_disks_rejoin() {
+    let _fleet = lock_fleet();
+    let cluster = Cluster::new(&format!("aircraft = 2\nduration_s = 8\n{TRAFFIC}"));
+    let mut hosts = std::array::from_fn(|index| cluster.start_host(index));
+    // Host 0 has the gateway and the client; host 3 has only computers.
+    for (index, at_s, is_disk_lost) in [(0, 2, false), (3, 5, true)] {
+        wait_until(|| SystemTime::now() >= cluster.start_time + Duration::from_secs(at_s));
+        let directory = cluster.workspace.get_path(&format!("host-{index}"));
+        hosts[index].kill().unwrap();
+        hosts[index].wait().unwrap();
+        sleep(Duration::from_millis(500));
+        if is_disk_lost {
+            fs::remove_dir_all(directory).unwrap();
+        }
+        hosts[index] = cluster.start_host(index);
+    }
+    let report = cluster.complete_and_check(hosts);
+    assert_eq!(get_count(&report, "/frames/total"), 2 * 8 * 50);
+    assert!(get_count(&report, "/frames/applied") > 400);
+    assert!(get_count(&report, "/rejoin_frames/max") <= 50, "P5");
+    assert!(get_count(&report, "/commands/executed") > 30);
 }

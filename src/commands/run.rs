@@ -13,7 +13,7 @@ use gerrow_record::Record;
 use gerrow_testbed::runner::{
     HostShare, Interrupted, Phase, RunConfig, RunMeasurements, run_scenario, run_stall_probe,
 };
-use gerrow_testbed::scenario::{Overrides, Scenario};
+use gerrow_testbed::scenario::{DiskConditions, Overrides, Scenario};
 use indicatif::{ProgressBar, ProgressDrawTarget, ProgressStyle};
 
 use super::check::print_text;
@@ -81,6 +81,9 @@ pub fn run_command(arguments: Arguments, law: &Arc<dyn Law>) -> anyhow::Result<E
         return Ok(ExitCode::SUCCESS);
     }
     let config = create_config(arguments, law)?;
+    if config.scenario.disk != DiskConditions::default() {
+        eprintln!("note: [disk] applies only to `gerrow sim`");
+    }
     let measurements = match fly_with_progress_bar(&config) {
         Err(error) if error.is::<Interrupted>() => {
             eprintln!("{error}");

@@ -4,9 +4,15 @@ use std::fs::{self, File, TryLockError};
 use std::path::Path;
 
 use anyhow::{Context, ensure};
-use gerrow_record::{Event, FaultEvent, FaultPhase, FlightKind, Manifest, Process, Record, get_record_directory};
+use gerrow_record::{
+    Event, FaultEvent, FaultPhase, FlightKind, Manifest, Process, Record, RecordWriter, TimedEvent,
+    get_record_directory,
+};
+use gerrow_runtime::clock::measure_wall_offset_ns;
 
 use super::disks::remove_directory;
+use super::list_local_aircraft;
+use crate::supervisor::SupervisorConfig;
 
 /// Returns whether `directory` holds this host's record of the same flight, which is then continued. Otherwise an
 /// earlier run's files are removed. Files that no run wrote are never touched.
@@ -43,6 +49,21 @@ pub fn prepare_output_directory(directory: &Path, manifest: &Manifest) -> anyhow
     // The manifest marks the directory as a run's even if the fleet then fails to start.
     manifest.write_file(directory)?;
     Ok(false)
+}
+
+/// Starts the record of a host that joins a flight in progress without its earlier record.
+///
+/// A reader reports the time between two sessions of a record as a host failure, so this writes a session that holds
+/// only a clock reading, at the monotonic time `time_ns`, which must precede the launch of every host.
+pub fn mark_lost_history(config: &SupervisorConfig, time_ns: i64) -> anyhow::Result<()> {
+    let mut writer = RecordWriter::open(&config.directory, config.fleet.aircraft_count, config.max_record_bytes)?;
+    let event = Event::Clock { frame_time_ns: time_ns + measure_wall_offset_ns() };
+    let reading = TimedEvent { process: Process::RUNNER, time_ns, event };
+    for aircraft in list_local_aircraft(&config.fleet, config.host_index) {
+        writer.append_event(aircraft, &reading);
+    }
+    ensure!(writer.finish(time_ns) == 0, "cannot write the record in {}", config.directory.display());
+    Ok(())
 }
 
 /// What this host's earlier runner recorded for one aircraft.

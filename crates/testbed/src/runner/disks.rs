@@ -68,3 +68,26 @@ fn list_file_versions(directory: &Path) -> Vec<(OsString, u64, SystemTime)> {
 fn ignore_absence(result: io::Result<()>) -> io::Result<()> {
     result.or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(()) } else { Err(error) })
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_fate_leaves_its_own_files() {
+        let root = tempfile::tempdir().unwrap();
+        let directory = root.path().join("actuator-cargo");
+        let read_files = || ["log", "newer"].map(|name| fs::read_to_string(directory.join(name)).unwrap_or_default());
+        fs::create_dir(&directory).unwrap();
+        fs::write(directory.join("log"), "a").unwrap();
+        take_snapshot(&directory).unwrap();
+        fs::write(directory.join("log"), "ab").unwrap();
+        fs::write(directory.join("newer"), "c").unwrap();
+        for (fate, expected) in
+            [(DiskFate::Keep, ["ab", "c"]), (DiskFate::Stale, ["a", ""]), (DiskFate::Empty, ["", ""])]
+        {
+            apply_disk_fate(&directory, fate).unwrap();
+            assert_eq!(read_files(), expected);
+        }
+    }
+}

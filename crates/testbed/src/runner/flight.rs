@@ -1,6 +1,6 @@
 //! The phases of a run between the launch of the processes and their stop.
 
-use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::collections::{BTreeMap, HashSet};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::Duration;
@@ -17,7 +17,7 @@ use super::directory::{History, read_history};
 use super::driver::FaultDriver;
 use super::observer::estimate_frame;
 use super::probe::StallProbe;
-use super::{Interrupted, Phase, RunConfig, RunMeasurements};
+use super::{Interrupted, Phase, RunConfig, RunMeasurements, list_local_aircraft};
 use crate::fleet::ProcessId;
 use crate::scenario::{
     AircraftSchedule, ClientLedger, Schedule, Submission, convert_milliseconds_to_ns, convert_seconds_to_ns,
@@ -156,8 +156,7 @@ impl Flight<'_> {
         start_ns: i64,
     ) -> anyhow::Result<Vec<Client>> {
         let RunConfig { scenario, output_directory, share, .. } = self.config;
-        let local_aircraft: BTreeSet<_> =
-            driver.get_supervisor().get_fleet().iter_processes(host_index).map(|id| id.aircraft).collect();
+        let local_aircraft = list_local_aircraft(driver.get_supervisor().get_fleet(), host_index);
         let mut histories = BTreeMap::new();
         if self.is_resumed {
             let record = Record::open(&[output_directory])?;

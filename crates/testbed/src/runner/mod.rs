@@ -12,9 +12,10 @@ mod flight;
 mod observer;
 mod probe;
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::{Context, ensure};
 use gerrow_law::LawDescription;
@@ -76,6 +77,7 @@ pub struct Interrupted;
 pub fn run_scenario(config: &RunConfig, report_phase: &dyn Fn(Phase)) -> anyhow::Result<RunMeasurements> {
     let RunConfig { scenario, law, output_directory, share, .. } = config;
     let is_interrupted = Arc::new(AtomicBool::new(false));
+    // Once the processes have stopped, a signal ends the program at once again.
     let is_finished = Arc::new(AtomicBool::new(false));
     for signal in [SIGINT, SIGTERM] {
         signal_hook::flag::register(signal, Arc::clone(&is_interrupted))?;
@@ -96,6 +98,9 @@ pub fn run_scenario(config: &RunConfig, report_phase: &dyn Fn(Phase)) -> anyhow:
     let is_resumed = directory::prepare_output_directory(output_directory, &manifest)?;
 
     let launch_ns = read_monotonic_ns();
+    if let Some(start_ns) = start_ns.filter(|&start_ns| start_ns < launch_ns && !is_resumed) {
+        directory::mark_lost_history(&supervisor_config, start_ns - convert_seconds_to_ns(MAX_START_DELAY_S))?;
+    }
     let mut supervisor = Supervisor::start(supervisor_config)?;
     supervisor.describe_host(&mut manifest);
     manifest.write_file(output_directory)?;
@@ -103,8 +108,13 @@ pub fn run_scenario(config: &RunConfig, report_phase: &dyn Fn(Phase)) -> anyhow:
     let result = flight.fly_schedule(&mut supervisor, schedule, &mut manifest);
     manifest.dropped_block_count = Some(supervisor.stop()?);
     manifest.write_file(output_directory)?;
-    is_finished.store(true, std::sync::atomic::Ordering::Relaxed);
+    is_finished.store(true, Ordering::Relaxed);
     result
+}
+
+/// Returns the aircraft that have a process on the host.
+fn list_local_aircraft(fleet: &Fleet, host_index: usize) -> BTreeSet<u32> {
+    fleet.iter_processes(host_index).map(|id| id.aircraft).collect()
 }
 
 /// Returns the start of the measured interval on the monotonic clock, which no later step of the wall clock moves.

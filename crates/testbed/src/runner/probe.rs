@@ -18,8 +18,9 @@ use gerrow_runtime::process::{enter_frame_scheduling, list_allowed_cores};
 
 use crate::supervisor::{EventSender, Supervisor};
 
-/// A stall that costs a frame lasts most of a frame, so half a frame finds it. The probe's CPU time counts too.
-const PERIOD_NS: i64 = FRAME_NS / 2;
+/// A stall that costs a frame lasts most of a frame, and this finds each of 17 ms or more. A shorter period would add
+/// to the CPU time, in which the probe counts too.
+const PERIOD_NS: i64 = FRAME_NS * 3 / 4;
 const MIN_STALL_NS: i64 = 2_000_000;
 const TOP_PRIORITY: i32 = 99;
 
