@@ -24,12 +24,11 @@ machine. The profile puts over half of that in decompressing, decoding and copyi
 ## False alarms
 
 The first 300 random simulator seeds gave 18 failures of the checker's clauses, and a later 700 gave 3. The causes that
-were traced were the checker's own:
+were traced were in the checker or the testbed:
 
 | Alarm | Cause | Fix |
 |---|---|---|
 | P2: refused while everything was up | `ttl_ms` was 366 on a link with a 600 ms round trip | The clause needs a TTL that the link can meet |
-| P4: a send seconds after the deadline | A trigger paused the controller inside a send, and the event was stamped on resuming | Excused only after a triggered pause; a late send after any other pause is still a violation |
-| The same, after the first fix | An ordinary pause overlapped the triggered one and outlasted it | Look for the trigger before the deadline, not before the event |
+| P4: a send seconds after the deadline | A trigger paused the controller inside a send, and the event was stamped on resuming | An exception in the checker failed when another pause outlasted the triggered one. It was removed, and the fault wrapper now drops the overdue send |
 | P4: 1 to 2 ms late | A drift fault had ended, and its error stayed until the next `Clock` event | A clock reading is distrusted from the fault to the next correction |
 | P4: a sample 2 s early | A sensor sampled a frame, jumped back, and sampled the same values again | An early match yields to a later one |

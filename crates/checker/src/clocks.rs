@@ -73,7 +73,6 @@ impl Clocks {
         let is_excused = || {
             let (impairments, set_ns) = (&context.impairments, self.set_times_ns[process.get_index()]);
             impairments.find_affected(&[Kind::Clock], set_ns..=time_ns).has_any(process)
-                || impairments.is_send_held_back(process, time_ns.saturating_sub(late_ns), time_ns)
                 || impairments.find_byzantine(time_ns).has_any(process)
         };
         if early_ns.max(late_ns) > OWN_CLOCK_TOLERANCE_NS && !is_excused() {

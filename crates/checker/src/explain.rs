@@ -200,7 +200,7 @@ fn describe_difference(own: &Values, expected: &Values, fields: &[Field]) -> Str
 
 fn format_timeline(headings: &[String], events: &[RecordedEvent], origin_ns: i64) -> Result<String> {
     let mut lines = headings.to_vec();
-    lines.extend([String::new(), format!("{:>11}  {:<17}  {:<14}  fields", "time_ms", "process", "event")]);
+    lines.extend([String::new(), format!("{:>11}  {:<17}  {:<20}  fields", "time_ms", "process", "event")]);
     for event in events {
         let (name, fields) = match &event.timed.event {
             Event::Vote { frame, round, digest, parent, inputs, output } => {
@@ -219,7 +219,7 @@ fn format_timeline(headings: &[String], events: &[RecordedEvent], origin_ns: i64
             }
         };
         let time_ms = event.aligned_ns.saturating_sub(origin_ns) as f64 / 1e6;
-        lines.push(format!("{time_ms:>11.3}  {:<17}  {name:<14}  {fields}", event.timed.process));
+        lines.push(format!("{time_ms:>11.3}  {:<17}  {name:<20}  {fields}", event.timed.process));
     }
     Ok(lines.iter().map(|line| escape_controls(line) + "\n").collect())
 }

@@ -84,8 +84,6 @@ impl Not for ProcessSet {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
     Pause,
-    /// A pause at a trigger point, which holds back a send that the process had already started.
-    PauseInSend,
     Kill,
     /// A partition from every process that it needs.
     Isolation,
@@ -101,7 +99,6 @@ impl Kind {
     fn from_fault(fault: &FaultEvent) -> Self {
         let is_cut_off = |peer: Process| peer == fault.target || fault.peers.contains(&peer);
         match fault.kind.as_str() {
-            "pause" if fault.trigger_point.is_some() => Self::PauseInSend,
             "pause" => Self::Pause,
             "kill" => Self::Kill,
             "byzantine" => Self::Byzantine,
@@ -114,7 +111,7 @@ impl Kind {
     /// Returns how long after its end a fault can still affect the process. P5 allows 50 frames for a rejoin.
     fn get_recovery_ns(self) -> i64 {
         match self {
-            Self::Pause | Self::PauseInSend | Self::SlowSync => 2 * FRAME_NS,
+            Self::Pause | Self::SlowSync => 2 * FRAME_NS,
             Self::Clock => 100 * FRAME_NS,
             _ => 50 * FRAME_NS,
         }
@@ -220,14 +217,6 @@ impl Impairments {
         let intervals = self.iter_intervals(time_ns..=time_ns).filter(|interval| interval.kind == Kind::Byzantine);
         let lasting = intervals.filter(|interval| time_ns <= interval.end_ns.saturating_add(10 * FRAME_NS));
         lasting.map(|interval| interval.process).collect()
-    }
-
-    /// Returns whether a trigger stopped `process` in a send shortly before `deadline_ns`, and it resumed at `time_ns`.
-    /// Another pause can outlast the triggered one.
-    pub fn is_send_held_back(&self, process: Process, deadline_ns: i64, time_ns: i64) -> bool {
-        let send_span = deadline_ns.saturating_sub(6 * FRAME_NS)..=deadline_ns;
-        self.find_affected(&[Kind::PauseInSend], send_span).has_any(process)
-            && self.find_affected(&[Kind::Pause, Kind::PauseInSend], time_ns..=time_ns).has_any(process)
     }
 
     /// Returns whether `is_enough` accepts the impaired processes at every instant of `span`.
