@@ -1,6 +1,8 @@
 //! Keeps a host's processes running until SIGINT or SIGTERM: the body of `gerrow up` and `gerrow host`.
 
 use std::collections::BTreeMap;
+use std::net::TcpStream;
+use std::os::unix::process::ExitStatusExt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
@@ -9,7 +11,7 @@ use std::time::{Duration, Instant};
 use anyhow::ensure;
 use gerrow_record::{FlightKind, Manifest, Process};
 use gerrow_runtime::process::set_realtime_priority;
-use signal_hook::consts::{SIGINT, SIGTERM};
+use signal_hook::consts::{SIGINT, SIGKILL, SIGTERM};
 
 use super::{Supervisor, SupervisorConfig};
 use crate::fleet::ProcessId;
@@ -17,6 +19,8 @@ use crate::fleet::ProcessId;
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// The least time between two starts of a process that failed by itself, so that a crash loop stays cheap.
 const RESTART_INTERVAL: Duration = Duration::from_secs(1);
+/// A host whose aircraft wait for other hosts counts as started after this long.
+const START_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Fails if a process reports an error before the host is ready, since restarting would not cure it.
 pub fn run_service(config: SupervisorConfig) -> anyhow::Result<()> {
@@ -36,22 +40,24 @@ pub fn run_service(config: SupervisorConfig) -> anyhow::Result<()> {
             previous.aircraft_count
         );
     }
+    let start = Instant::now();
     let mut supervisor = Supervisor::start(config)?;
     supervisor.describe_host(&mut manifest);
-    if let Err(error) = manifest.write_file(&directory) {
-        eprintln!("warning: {error}");
-    }
     if !thread::spawn(|| set_realtime_priority(1).is_ok()).join().unwrap_or(false) {
         eprintln!("note: real-time priority is not permitted, so other load can cost frames; see docs/deployment.md");
     }
-    let result = supervise_processes(&mut supervisor, &is_stopping);
+    let result = thread::scope(|scope| {
+        // A slow or full disk must not delay a restart.
+        scope.spawn(|| manifest.write_file(&directory).unwrap_or_else(|error| eprintln!("warning: {error}")));
+        supervise_processes(&mut supervisor, start, &is_stopping)
+    });
     manifest.dropped_block_count = Some(supervisor.stop()?);
     manifest.write_file(&directory)?;
     result
 }
 
-fn supervise_processes(supervisor: &mut Supervisor, is_stopping: &AtomicBool) -> anyhow::Result<()> {
-    let (start, mut due_restarts) = (Instant::now(), BTreeMap::new());
+fn supervise_processes(supervisor: &mut Supervisor, start: Instant, is_stopping: &AtomicBool) -> anyhow::Result<()> {
+    let mut due_restarts = BTreeMap::new();
     let is_gateway = |id: &ProcessId| id.process == Process::GATEWAY;
     let mut starting_gateways: Vec<_> = supervisor.iter_processes().filter(is_gateway).collect();
     let mut is_flying = false;
@@ -60,10 +66,10 @@ fn supervise_processes(supervisor: &mut Supervisor, is_stopping: &AtomicBool) ->
         let now = Instant::now();
         for (id, status) in supervisor.reap_exited() {
             let has_failed = status.code().is_some_and(|code| code != 0);
-            ensure!(!has_failed || is_flying && starting_gateways.is_empty(), "{id} could not start ({status})");
+            let is_starting = start.elapsed() < START_TIMEOUT && !(is_flying && starting_gateways.is_empty());
+            ensure!(!(has_failed && is_starting), "{id} could not start ({status})");
             eprintln!("{id} ended ({status}); restarting it");
-            let was_killed =
-                std::os::unix::process::ExitStatusExt::signal(&status) == Some(signal_hook::consts::SIGKILL);
+            let was_killed = status.signal() == Some(SIGKILL);
             due_restarts.insert(id, if was_killed || status.success() { now } else { now + RESTART_INTERVAL });
         }
         due_restarts.retain(|&id, due| {
@@ -90,7 +96,7 @@ fn supervise_processes(supervisor: &mut Supervisor, is_stopping: &AtomicBool) ->
 /// Prints the gateway's URL if it accepts connections, and returns whether it does.
 fn announce_gateway(supervisor: &Supervisor, first_aircraft: u32) -> bool {
     let Some(address) = supervisor.get_gateway_address(first_aircraft) else { return true };
-    let is_listening = std::net::TcpStream::connect_timeout(&address, POLL_INTERVAL).is_ok();
+    let is_listening = TcpStream::connect_timeout(&address, POLL_INTERVAL).is_ok();
     if is_listening {
         let aircraft = supervisor.get_fleet().get_gateway_aircraft(first_aircraft);
         println!("Gateway of aircraft {} to {}: http://{address}", aircraft.start, aircraft.end - 1);
