@@ -217,13 +217,13 @@ impl Cluster {
 fn hosts_with_offset_clocks_fly_one_fleet() {
     let _fleet = lock_fleet();
     let cluster = Cluster::new(&format!(
-        "aircraft = 2\nduration_s = 3\n{TRAFFIC}
-        fault = [{{kind = 'kill', target = 'channel', aircraft = 'all', at_s = 1, duration_ms = 500}}]"
+        "aircraft = 2\nduration_s = 4\n{TRAFFIC}
+        fault = [{{kind = 'kill', target = 'controller:active', aircraft = 'all', at_s = 1, duration_ms = 500}}]"
     ));
     let report = cluster.complete_and_check(std::array::from_fn(|index| cluster.start_host(index)));
-    assert_eq!(get_count(&report, "/frames/total"), 2 * 3 * 50);
+    assert_eq!(get_count(&report, "/frames/total"), 2 * 4 * 50);
     assert_eq!(get_count(&report, "/faults_injected"), 2);
-    assert!(get_count(&report, "/commands/executed") > 15);
+    assert!(get_count(&report, "/commands/executed") > 20);
 }
 
 #[test]
