@@ -19,7 +19,9 @@ def add_values(key: str, total: Any, value: Any) -> Any:
     """Returns the sum of `total`, which is None at first, and `value`. Both are the values of `key`."""
     if isinstance(value, dict):
         total = total or {}
-        added = {name: add_values(name, total.get(name), item) for name, item in value.items() if name not in OMITTED_KEYS}
+        added = {
+            name: add_values(name, total.get(name), item) for name, item in value.items() if name not in OMITTED_KEYS
+        }
         return total | added
     if total is None:
         return value

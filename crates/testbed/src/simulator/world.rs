@@ -305,6 +305,6 @@ impl<'a> World<'a> {
     fn deliver_datagram(&mut self, receiver: Process, lane: Lane, delay_ns: i64, bytes: &[u8]) {
         let arrival_ns = self.now_ns + delay_ns + self.random.random_range(HOP_DELAY_NS) - WAKE_LATENCY_NS;
         let lane = if receiver == Process::GATEWAY { Lane::Prompt } else { lane };
-        self.change_host(receiver, |host, _| host.inbox.push_datagram(lane, arrival_ns, bytes));
+        self.change_host(receiver, |host, now_ns| host.inbox.push_datagram(now_ns, lane, arrival_ns, bytes));
     }
 }
