@@ -47,4 +47,5 @@ After the fixes, 2,000 further cold starts with four kinds of liar or 10% loss o
 
 To see whether the scenarios can fail, 15 checks were removed from the protocol one at a time, and 14 removals failed a
 test. The exception was the actuator's deduplication by ID: the restarted gateway imports the logs and never signs the
-ID again. A scenario that hides the logs from the gateway now covers it.
+ID again. A scenario that hides the logs from the gateway now fails without it. The scenario with two parents also
+passed without the repair status to the channels, so it was rewritten to fork a parent, and now fails without it.

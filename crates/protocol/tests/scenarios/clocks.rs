@@ -50,7 +50,7 @@ fn start_in_random_order(aircraft: &mut Aircraft, seed: u64) {
 #[test]
 fn cold_start_converges_in_any_order_with_clocks_hours_apart() {
     for seed in 0..30 {
-        let mut aircraft = Aircraft::new();
+        let mut aircraft = Aircraft::new_stopped();
         start_in_random_order(&mut aircraft, seed);
         assert_synchronized(&mut aircraft, &format!("seed {seed}"));
     }
@@ -59,7 +59,7 @@ fn cold_start_converges_in_any_order_with_clocks_hours_apart() {
 #[test]
 fn cold_start_converges_while_a_liar_confirms_each_clock() {
     for seed in 0..60 {
-        let mut aircraft = Aircraft::new();
+        let mut aircraft = Aircraft::new_stopped();
         let liar = Process::COMPUTERS[seed as usize % 5];
         aircraft.add_filter(move |packet| match packet.message {
             Message::ClockProbe { nonce } if packet.receiver == liar => {
@@ -91,7 +91,7 @@ fn p4_second_cold_start_flies_above_the_frames_of_the_first() {
 
 #[test]
 fn p4_drift_of_200_ppm_on_every_clock_costs_no_frame() {
-    let mut aircraft = Aircraft::new();
+    let mut aircraft = Aircraft::new_stopped();
     for process in Process::iter_onboard().chain([Process::GATEWAY]) {
         aircraft.get_host(process).drift_ppm = [200, -200, 70][process.get_index() % 3];
     }

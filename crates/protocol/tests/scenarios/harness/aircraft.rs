@@ -61,13 +61,13 @@ impl Aircraft {
         }
     }
 
-    pub fn new() -> Self {
+    pub fn new_stopped() -> Self {
         Self::new_at(DEFAULT_FIRST_FRAME)
     }
 
     /// Returns an aircraft that flies and accepts commands, 1 ms before a frame boundary.
     pub fn start_flying() -> Self {
-        let mut aircraft = Self::new();
+        let mut aircraft = Self::new_stopped();
         aircraft.start_all();
         aircraft
     }
