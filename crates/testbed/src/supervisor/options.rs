@@ -12,6 +12,9 @@ use gerrow_record::{Process, Role};
 pub struct RuntimeOptions {
     /// `GERROW_REALTIME`: take `SCHED_FIFO` where permitted.
     pub uses_realtime: bool,
+    /// `GERROW_EQUAL_PRIORITIES`: one priority for all processes. It saves about five context switches a frame, and is
+    /// off because that saved no measurable CPU time. Turn it on to compare latency (journal/event-loop.md).
+    pub uses_equal_priorities: bool,
     /// `GERROW_PIN`: keep an aircraft's processes on one core, where a wake-up needs no inter-processor interrupt.
     pub pins_aircraft: bool,
     /// `GERROW_CORES`: pin to only this many cores of the affinity mask.
@@ -25,6 +28,7 @@ impl RuntimeOptions {
     pub fn read_environment() -> anyhow::Result<Self> {
         Ok(Self {
             uses_realtime: read_variable("GERROW_REALTIME")?.unwrap_or(true),
+            uses_equal_priorities: read_variable("GERROW_EQUAL_PRIORITIES")?.unwrap_or(false),
             pins_aircraft: read_variable("GERROW_PIN")?.unwrap_or(true),
             core_count: read_variable("GERROW_CORES")?,
             uses_plain_calls: read_variable("GERROW_PLAIN_CALLS")?.unwrap_or(false),
@@ -35,12 +39,13 @@ impl RuntimeOptions {
     /// input queued, instead of once for each datagram.
     pub(super) fn get_priority(&self, process: Process) -> Option<i32> {
         let priority = match process.get_role() {
-            Role::Sensor(_) => 14,
+            Role::Gateway => return None,
+            _ if self.uses_equal_priorities => 11,
+            // The airframe, too: without it there are no samples, and the repairs that follow could starve it for good.
+            Role::Sensor(_) | Role::OffBus => 14,
             Role::Channel(_) => 13,
             Role::Controller(_) => 12,
             Role::Surfaces | Role::DiscreteActuator => 11,
-            Role::OffBus => 10,
-            Role::Gateway => return None,
         };
         self.uses_realtime.then_some(priority)
     }
