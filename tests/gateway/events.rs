@@ -2,7 +2,7 @@ use gerrow_record::Process;
 use rustix::process::{Signal, kill_process};
 use serde_json::Value;
 
-use crate::fleet::{Fleet, ServerEvent};
+use crate::fleet::{Fleet, Pause, ServerEvent};
 
 fn is_execution(event: &ServerEvent) -> bool {
     event.name == "command" && event.data["state"] == "executed"
@@ -47,6 +47,24 @@ fn stream_reports_a_restarted_channel() {
     let pid = fleet.get_pid(0, Process::CHANNELS[0]);
     kill_process(pid, Signal::KILL).unwrap();
     assert!(events.any(|event| event.name == "aircraft" && event.data["processes"][0]["pid"] != pid.as_raw_pid()));
+}
+
+#[test]
+fn stream_reports_a_restored_setpoint() {
+    let fleet = Fleet::start(1);
+    fleet.run_uplink(0, "original", "set-heading", Some(123.0));
+    let mut events = fleet.open_events("");
+    events.find(|event| event.name == "ready").unwrap();
+
+    // The setpoint reverts only if every process that holds it restarts empty.
+    let processes = [&Process::COMPUTERS[..], &[Process::SURFACES]].concat();
+    let pids: Vec<_> = processes.iter().map(|&process| fleet.get_pid(0, process)).collect();
+    let _pause = Pause::new(pids.clone());
+    std::fs::remove_dir_all(fleet.directory.path().join("data/aircraft-0")).unwrap();
+    pids.into_iter().for_each(|pid| kill_process(pid, Signal::KILL).unwrap());
+
+    let restored = events.find(|event| event.name == "restored").unwrap().data;
+    assert_eq!((&restored["restores"], &restored["value"]), (&"original".into(), &123.0.into()));
 }
 
 #[test]

@@ -11,7 +11,8 @@ use std::time::Duration;
 use gerrow_law::LawDescription;
 use gerrow_protocol::uplink::AircraftStatus;
 use gerrow_record::{CommandId, CommandState};
-use tokio::sync::{Notify, Semaphore, broadcast, oneshot};
+use tokio::sync::broadcast::error::RecvError;
+use tokio::sync::{Semaphore, broadcast, oneshot};
 use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::api::{Aircraft, AircraftDetail, ApiError, Command, CommandRequest, HistoryPage, HistoryQuery, Update};
@@ -29,6 +30,7 @@ const READ_QUEUE_TIMEOUT: Duration = Duration::from_secs(1);
 pub(crate) const MAX_PAGE_COMMANDS: u32 = 500;
 /// A subscriber that falls further behind gets `RecvError::Lagged`.
 const UPDATE_BUFFER_CAPACITY: usize = 16_384;
+const OUTCOME_BUFFER_CAPACITY: usize = 16;
 
 /// A cloneable handle to the running gateway.
 #[derive(Clone)]
@@ -50,7 +52,8 @@ struct Shared {
 
 struct AircraftSlot {
     status: Mutex<AircraftStatus>,
-    outcome_published: Notify,
+    /// Each command that gets an outcome.
+    outcomes: broadcast::Sender<Arc<Command>>,
     /// When the requests admitted so far would have ended at one each [`REQUEST_INTERVAL`].
     admitted_until: Mutex<Instant>,
 }
@@ -74,7 +77,7 @@ impl Gateway {
     ) -> Self {
         let create_slot = |status| AircraftSlot {
             status: Mutex::new(status),
-            outcome_published: Notify::new(),
+            outcomes: broadcast::Sender::new(OUTCOME_BUFFER_CAPACITY),
             admitted_until: Mutex::new(Instant::now()),
         };
         Self(Arc::new(Shared {
@@ -128,20 +131,49 @@ impl Gateway {
 
     /// Returns the command when it has an outcome, or as it is after `timeout`.
     pub async fn wait_for_outcome(&self, id: &CommandId, timeout: Duration) -> Result<Command, ApiError> {
-        let deadline = Instant::now() + timeout;
         let command = self.get_command(id).await?;
-        let Some(slot) = self.get_slot(command.aircraft).ok().filter(|_| !command.has_outcome()) else {
-            return Ok(command);
-        };
-        loop {
-            // Created before the read, so that no outcome falls between the two.
-            let notification = slot.outcome_published.notified();
-            let command = self.get_command(id).await?;
-            if command.has_outcome() || Instant::now() >= deadline {
-                return Ok(command);
+        match self.get_slot(command.aircraft) {
+            Ok(slot) if !command.has_outcome() && !timeout.is_zero() => {
+                // The outcome may have come just before the subscription.
+                let outcomes = slot.outcomes.subscribe();
+                Ok(self.follow_command(self.get_command(id).await?, outcomes, timeout).await)
             }
-            let _ = timeout_at(deadline, notification).await;
+            _ => Ok(command),
         }
+    }
+
+    /// Submits a command and waits for its outcome. It fails only where the submission does.
+    pub(crate) async fn submit_and_wait(
+        &self,
+        aircraft: u32,
+        request: &CommandRequest,
+        operator: &Operator,
+        timeout: Duration,
+    ) -> Result<Command, ApiError> {
+        let outcomes = self.get_slot(aircraft)?.outcomes.subscribe();
+        let command = self.submit_command(aircraft, request, operator).await?;
+        Ok(self.follow_command(command, outcomes, timeout).await)
+    }
+
+    /// `outcomes` was subscribed before `command` was read.
+    async fn follow_command(
+        &self,
+        mut command: Command,
+        mut outcomes: broadcast::Receiver<Arc<Command>>,
+        timeout: Duration,
+    ) -> Command {
+        let deadline = Instant::now() + timeout;
+        while !command.has_outcome() && Instant::now() < deadline {
+            match timeout_at(deadline, outcomes.recv()).await {
+                Ok(Ok(other)) if other.id != command.id || other.event_id <= command.event_id => {}
+                Ok(Ok(changed)) => command = Arc::unwrap_or_clone(changed),
+                Ok(Err(RecvError::Closed)) => break,
+                Ok(Err(RecvError::Lagged(_))) | Err(_) => {
+                    command = self.get_command(&command.id).await.unwrap_or(command)
+                }
+            }
+        }
+        command
     }
 
     pub async fn search_history(&self, query: HistoryQuery) -> Result<HistoryPage, ApiError> {
@@ -180,10 +212,11 @@ impl Gateway {
     }
 
     pub(crate) fn publish_command(&self, command: Command) {
+        let command = Arc::new(command);
         if let Some(slot) = self.get_slot(command.aircraft).ok().filter(|_| command.has_outcome()) {
-            slot.outcome_published.notify_waiters();
+            let _ = slot.outcomes.send(command.clone());
         }
-        let _ = self.0.updates.send(Update::Command(Arc::new(command)));
+        let _ = self.0.updates.send(Update::Command(command));
     }
 
     pub(crate) fn publish_status(&self, aircraft: u32, current: AircraftStatus) {

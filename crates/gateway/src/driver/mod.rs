@@ -29,7 +29,9 @@ pub use inbox::{Inbox, InboxSender, Input, Operation, Request, create_inbox};
 
 /// The least time between two passes, with and without commands in flight.
 const BUSY_INTERVAL_NS: i64 = 400_000;
-const IDLE_INTERVAL_NS: i64 = 5_000_000;
+const MAX_IDLE_INTERVAL_NS: i64 = 10_000_000;
+/// One aircraft sends about 100 heartbeats in this time, which a socket buffer of the default size holds.
+const BUFFERED_HEARTBEATS_NS: i64 = 4_000_000_000;
 const STATUS_INTERVAL_NS: i64 = 100_000_000;
 /// Keeps a flood of datagrams from starving timers and requests.
 const MAX_PASS_DATAGRAMS: usize = 1024;
@@ -174,7 +176,8 @@ impl<'a, N: UplinkNode> Driver<'a, N> {
 
     fn wait_for_input(&self, inbox: &Inbox, status_deadline_ns: i64, has_received: bool) {
         let is_busy = !self.ids_in_flight.is_empty() || self.effects.committer.is_committing();
-        let interval_ns = if is_busy { BUSY_INTERVAL_NS } else { IDLE_INTERVAL_NS };
+        let idle_interval_ns = (BUFFERED_HEARTBEATS_NS / self.slots.len() as i64).min(MAX_IDLE_INTERVAL_NS);
+        let interval_ns = if is_busy { idle_interval_ns.min(BUSY_INTERVAL_NS) } else { idle_interval_ns };
         let deadline_ns = self.timers.first().map_or(i64::MAX, |&(deadline_ns, _)| deadline_ns).min(status_deadline_ns);
         let timeout_ns = if has_received { 0 } else { deadline_ns.saturating_sub(read_monotonic_ns()) };
         let timeout = Timespec { tv_sec: 0, tv_nsec: timeout_ns.clamp(interval_ns, STATUS_INTERVAL_NS) };

@@ -103,7 +103,7 @@ impl<N: UplinkNode> Driver<'_, N> {
                     let index = self.get_index(request.aircraft);
                     self.slots[index].node.borrow_mut().cancel_command(&request.id);
                     self.poll_node(index);
-                    "the command was not sent and is cancelled"
+                    "this submission was not sent and is cancelled"
                 }
                 Operation::Cancel { .. } | Operation::Read => "the cancellation is sent when the journal recovers",
             };

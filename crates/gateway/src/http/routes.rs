@@ -82,15 +82,10 @@ async fn submit_command(
 ) -> Reply<Command> {
     let request = read_request(body).await?;
     let timeout = query?.get_timeout()?;
-    let command = gateway.submit_command(aircraft?.0, &request, &operator).await.map_err(|error| match error {
+    gateway.submit_and_wait(aircraft?.0, &request, &operator, timeout).await.map(Json).map_err(|error| match error {
         ApiError::NotFound(message) => ApiError::Invalid(message),
         error => error,
-    })?;
-    if timeout.is_zero() {
-        return Ok(Json(command));
-    }
-    // An error from here on would read as if the command had not been accepted.
-    Ok(Json(gateway.wait_for_outcome(&command.id, timeout).await.unwrap_or(command)))
+    })
 }
 
 async fn read_request(body: Body) -> Result<CommandRequest, ApiError> {

@@ -54,7 +54,12 @@ pub struct JournalWriter {
 impl JournalWriter {
     /// Opens the journal, or creates it.
     pub fn open_journal(data_directory: &Path) -> Result<Self> {
+        let new_directory_count = data_directory.ancestors().take_while(|path| !path.exists()).count();
         fs::create_dir_all(data_directory)?;
+        // SQLite syncs the entries of its own directory only.
+        for parent in data_directory.canonicalize()?.ancestors().skip(1).take(new_directory_count) {
+            File::open(parent)?.sync_all()?;
+        }
         let directory = File::open(data_directory)?;
         match directory.try_lock() {
             Err(TryLockError::WouldBlock) => bail!("another gateway is using it"),
