@@ -34,16 +34,34 @@ const SINGLE_TARGETS: [&str; 10] = [
     r#""gateway""#,
 ];
 
+const TWO_CHANNELS: &str = r#"["channel", "channel"]"#;
+const BOTH_CONTROLLERS: &str = r#"["controller:0", "controller:1"]"#;
+const DISCRETE_ACTUATORS: &str = r#"["actuator:cargo", "actuator:engine", "actuator:fuel"]"#;
+
 const GROUP_TARGETS: [&str; 9] = [
     r#"["channel", "controller"]"#,
-    r#"["channel", "channel"]"#,
+    TWO_CHANNELS,
     r#"["channel:0", "channel:1", "channel:2"]"#,
-    r#"["controller:0", "controller:1"]"#,
+    BOTH_CONTROLLERS,
     r#"["channel:0", "channel:1", "channel:2", "controller:0", "controller:1"]"#,
     r#"["sensor", "sensor"]"#,
     r#"["actuator:surfaces", "computer"]"#,
-    r#"["actuator:cargo", "actuator:engine", "actuator:fuel"]"#,
+    DISCRETE_ACTUATORS,
     r#"["gateway", "actuator"]"#,
+];
+
+/// Faults that matter only at one moment of a command's life, which independent arrivals almost never hit. Each is
+/// triggered by a command: its kind, its targets, and the range of its `duration_ms`.
+const COMMAND_FAULTS: [(&str, &[&str], [f64; 2]); 5] = [
+    // The gateway forgets a command in flight, and is back before the client resubmits it.
+    ("kill", &[r#""gateway""#, r#"["gateway", "actuator"]"#], [5.0, 300.0]),
+    // The command executes, and the gateway hears nothing until after its expiry.
+    ("partition", &[r#""gateway""#], [2000.0, 15_000.0]),
+    // The intent is written, and no later binding renews its window.
+    ("pause", &[BOTH_CONTROLLERS, TWO_CHANNELS], [100.0, 3000.0]),
+    // The actuator is back within the window.
+    ("kill", &[DISCRETE_ACTUATORS], [1.0, 60.0]),
+    ("kill", &[BOTH_CONTROLLERS], [5.0, 3000.0]),
 ];
 
 struct Drawing {
@@ -66,6 +84,7 @@ pub fn draw_scenario_text(seed: u64) -> String {
     drawing.draw_disk();
     drawing.draw_uplinks();
     drawing.draw_benign_faults();
+    drawing.draw_command_faults();
     drawing.draw_byzantine_episodes(&Process::COMPUTERS, 0.6);
     drawing.draw_byzantine_episodes(&Process::SENSORS, 0.3);
     drawing.text
@@ -154,8 +173,8 @@ impl Drawing {
     fn draw_disk(&mut self) {
         self.write_table("[disk]");
         self.draw_key("fsync_ms", 0.5, 0.1, 19.0);
-        if self.draw_bool(0.2) {
-            self.draw_key("slow_fsync", 1.0, 0.01, 0.5);
+        if self.draw_bool(0.25) {
+            self.draw_key("slow_fsync", 1.0, 0.02, 0.8);
             self.draw_key("slow_fsync_ms", 1.0, 20.0, 2000.0);
         }
         if self.draw_bool(0.1) {
@@ -190,21 +209,44 @@ impl Drawing {
         let kinds: Vec<_> = all_kinds.into_iter().filter(|_| self.draw_bool(0.6)).collect();
         for _ in 0..self.random.random_range(0..=2 * kinds.len()) {
             let kind = self.draw_choice(&kinds);
-            self.write_table("[[fault]]");
-            self.write_key("kind", format_args!("{kind:?}"));
-            let is_group = kind != "clock" && self.draw_bool(0.25);
-            self.draw_choice_key("target", if is_group { &GROUP_TARGETS } else { &SINGLE_TARGETS });
-            let duration_ms = self.draw_magnitude(5.0, 5000.0);
-            self.write_key("duration_ms", duration_ms);
-            // One entry's faults are in progress for at most a quarter of the time, so that the aircraft flies.
-            let per_minute = self.draw_magnitude(1.0, 120.0).min((15_000.0 / duration_ms).ceil());
-            self.write_key("per_minute", per_minute * f64::from(self.aircraft_count));
-            self.write_key("overlap", overlap);
-            if self.has_non_repeatable && self.draw_bool(0.35) {
-                self.write_key("trigger", r#""command""#);
-            }
-            self.draw_fault_parameters(kind);
+            let is_group = kind != "clock" && self.draw_bool(0.3);
+            let targets: &[&str] = if is_group { &GROUP_TARGETS } else { &SINGLE_TARGETS };
+            // A long outage outlasts the gateway's timeouts and the commands' expiry.
+            let duration_ms = if self.draw_bool(0.2) { [3000.0, 20_000.0] } else { [5.0, 3000.0] };
+            let is_triggered = self.has_non_repeatable && self.draw_bool(0.35);
+            self.draw_fault(kind, targets, duration_ms, overlap, is_triggered);
         }
+    }
+
+    fn draw_command_faults(&mut self) {
+        for (kind, targets, duration_ms) in COMMAND_FAULTS {
+            if self.has_non_repeatable && self.draw_bool(0.15) {
+                self.draw_fault(kind, targets, duration_ms, true, true);
+            }
+        }
+    }
+
+    fn draw_fault(
+        &mut self,
+        kind: &str,
+        targets: &[&str],
+        [min_ms, max_ms]: [f64; 2],
+        overlap: bool,
+        is_triggered: bool,
+    ) {
+        self.write_table("[[fault]]");
+        self.write_key("kind", format_args!("{kind:?}"));
+        self.draw_choice_key("target", targets);
+        let duration_ms = self.draw_magnitude(min_ms, max_ms);
+        self.write_key("duration_ms", duration_ms);
+        // One entry's faults are in progress for about a quarter of the time at most, so that the aircraft flies.
+        let per_minute = self.draw_magnitude(1.0, 120.0).min((15_000.0 / duration_ms).ceil());
+        self.write_key("per_minute", per_minute * f64::from(self.aircraft_count));
+        self.write_key("overlap", overlap);
+        if is_triggered {
+            self.write_key("trigger", r#""command""#);
+        }
+        self.draw_fault_parameters(kind);
     }
 
     fn draw_fault_parameters(&mut self, kind: &str) {

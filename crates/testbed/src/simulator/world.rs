@@ -197,8 +197,8 @@ impl<'a> World<'a> {
             && !outbox.actions.is_empty()
             && self.random.random();
         if is_cut {
-            // The runtime sends after it has performed the other actions.
-            outbox.actions.sort_by_key(|action| matches!(action, Action::Send { .. }));
+            // The drivers send and commit after they have performed the other actions.
+            outbox.actions.sort_by_key(|action| matches!(action, Action::Send { .. } | Action::Journal(_)));
             outbox.actions.truncate(self.random.random_range(0..=outbox.actions.len()));
             self.add_count("simulator.outboxes_cut", 1);
         }
