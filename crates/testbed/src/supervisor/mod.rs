@@ -39,7 +39,8 @@ pub use self::service::run_service;
 use crate::faults::{CommandTrigger, FaultState};
 use crate::fleet::{Fleet, HostKeys, ProcessId};
 
-const SPAWNER_THREAD_COUNT: usize = 4;
+/// A spawn mostly waits for the child's `exec`, so a large fleet starts faster with many at once.
+const SPAWNER_THREAD_COUNT: usize = 16;
 /// How long processes have after SIGTERM until SIGKILL.
 const STOP_TIMEOUT: Duration = Duration::from_secs(5);
 
