@@ -64,11 +64,11 @@ impl Default for Tuning {
     fn default() -> Self {
         Self {
             sample_receivers: 3,
-            exchange_receivers: 2,
-            agree_before_computing: true,
-            vote_to_standby: true,
-            confirm_to_channels: true,
-            use_background_lane: false,
+            exchange_receivers: 1,
+            agree_before_computing: false,
+            vote_to_standby: false,
+            confirm_to_channels: false,
+            use_background_lane: true,
             duplicate_deliveries: false,
             sign_votes: false,
         }
