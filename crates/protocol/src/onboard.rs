@@ -1,5 +1,6 @@
 //! An onboard process: authentication, clock synchronization and heartbeats around one role's state machine.
 
+use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
 use gerrow_law::Law;
@@ -31,6 +32,29 @@ pub(crate) trait Machine {
     fn create_report(&self, frame: Frame) -> RoleReport;
 }
 
+/// Held inline, so that a wake-up finds all of a process's state in adjacent cache lines.
+#[derive(Hash)]
+#[expect(clippy::large_enum_variant, reason = "a process has only one")]
+enum AnyMachine {
+    Channel(Channel),
+    Controller(Controller),
+    Sensor(Sensor),
+    Surfaces(Surfaces),
+    DiscreteActuator(DiscreteActuator),
+}
+
+impl AnyMachine {
+    fn as_machine(&mut self) -> &mut dyn Machine {
+        match self {
+            Self::Channel(machine) => machine,
+            Self::Controller(machine) => machine,
+            Self::Sensor(machine) => machine,
+            Self::Surfaces(machine) => machine,
+            Self::DiscreteActuator(machine) => machine,
+        }
+    }
+}
+
 /// Returns the frames between two heartbeats of `process`. The gateway's decision to refuse commands rests on the
 /// channels', so those are the most frequent.
 pub(crate) fn get_heartbeat_interval_frames(process: Process) -> u64 {
@@ -44,7 +68,7 @@ pub(crate) fn get_heartbeat_interval_frames(process: Process) -> u64 {
 /// A channel, a controller, a sensor or an actuator.
 pub struct OnboardNode {
     endpoint: Endpoint,
-    machine: Box<dyn Machine>,
+    machine: AnyMachine,
     pid: u32,
     heartbeat_count: u64,
     heartbeat_period: Option<u64>,
@@ -58,12 +82,14 @@ impl OnboardNode {
     pub fn new(config: NodeConfig, law: Arc<dyn Law>, transducer: Option<Box<dyn Transducer>>, now_ns: i64) -> Self {
         let process = config.keys.get_process();
 
-        let machine: Box<dyn Machine> = match process.get_role() {
-            Role::Channel(index) => Box::new(Channel::new(index, law)),
-            Role::Controller(index) => Box::new(Controller::new(index, &config)),
-            Role::Sensor(index) => Box::new(Sensor::new(index, transducer.expect("a sensor has a transducer"))),
-            Role::DiscreteActuator => Box::new(DiscreteActuator::new(&config)),
-            Role::Surfaces => Box::new(Surfaces::new(&config, law.get_description().safe_output.clone())),
+        let machine = match process.get_role() {
+            Role::Channel(index) => AnyMachine::Channel(Channel::new(index, law)),
+            Role::Controller(index) => AnyMachine::Controller(Controller::new(index, &config)),
+            Role::Sensor(index) => {
+                AnyMachine::Sensor(Sensor::new(index, transducer.expect("a sensor has a transducer")))
+            }
+            Role::DiscreteActuator => AnyMachine::DiscreteActuator(DiscreteActuator::new(&config)),
+            Role::Surfaces => AnyMachine::Surfaces(Surfaces::new(&config, law.get_description().safe_output.clone())),
             Role::Gateway | Role::OffBus => panic!("{process} is not an onboard process"),
         };
         let endpoint = Endpoint {
@@ -83,6 +109,27 @@ impl OnboardNode {
             challenge_nonce: 0,
             refused_peers: 0,
         }
+    }
+
+    /// Returns a copy from which a model checker explores another branch, or `None` for a sensor, whose transducer can't
+    /// be copied.
+    pub fn try_clone(&self) -> Option<Self> {
+        let machine = match &self.machine {
+            AnyMachine::Channel(machine) => AnyMachine::Channel(machine.clone()),
+            AnyMachine::Controller(machine) => AnyMachine::Controller(machine.clone()),
+            AnyMachine::Sensor(_) => return None,
+            AnyMachine::Surfaces(machine) => AnyMachine::Surfaces(machine.clone()),
+            AnyMachine::DiscreteActuator(machine) => AnyMachine::DiscreteActuator(machine.clone()),
+        };
+        Some(Self { endpoint: self.endpoint.clone(), machine, ..*self })
+    }
+}
+
+/// Covers the role's state and the boot, by which a model checker recognizes a state that it has seen. It leaves out
+/// the clock, the heartbeats and the rate limits.
+impl Hash for OnboardNode {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        (&self.machine, self.endpoint.boot).hash(hasher);
     }
 }
 
@@ -114,13 +161,13 @@ impl Node for OnboardNode {
                 if is_suspect && context.endpoint.clock.accept_hint() {
                     context.send_message([sender], &Message::ClockReply { nonce: 0, synchronized });
                 }
-                self.machine.handle_message(sender, message, context);
+                self.machine.as_machine().handle_message(sender, message, context);
             }
         }
     }
 
     fn handle_synced(&mut self, _now_ns: i64, write_count: u64, _outbox: &mut Outbox) {
-        self.machine.handle_synced(write_count);
+        self.machine.as_machine().handle_synced(write_count);
     }
 
     fn poll(&mut self, now_ns: i64, outbox: &mut Outbox) -> Wakeup {
@@ -131,7 +178,7 @@ impl Node for OnboardNode {
         }
         let synchronized = context.get_clock().is_synchronized();
         if synchronized {
-            self.machine.poll(&mut context);
+            self.machine.as_machine().poll(&mut context);
         }
 
         // An aircraft's heartbeats share a frame, so the gateway reads them in one wake-up. The timer is half a frame
@@ -150,7 +197,7 @@ impl Node for OnboardNode {
                 nonce: self.challenge_nonce,
                 pid: self.pid,
                 synchronized,
-                report: self.machine.create_report(frame),
+                report: self.machine.as_machine().create_report(frame),
             };
             context.send_message([Process::GATEWAY], &Message::Heartbeat(heartbeat));
         }
@@ -159,7 +206,7 @@ impl Node for OnboardNode {
     }
 
     fn shut_down(&mut self, now_ns: i64, outbox: &mut Outbox) {
-        self.machine.shut_down(&mut Context::new(&mut self.endpoint, now_ns, outbox));
+        self.machine.as_machine().shut_down(&mut Context::new(&mut self.endpoint, now_ns, outbox));
     }
 }
 

@@ -1,5 +1,7 @@
 //! A sensor: one sample at each frame boundary, sent again in each repair round.
 
+use std::hash::{Hash, Hasher};
+
 use gerrow_record::{Event, Frame, Process};
 
 use crate::context::Context;
@@ -18,6 +20,12 @@ pub struct Sensor {
 impl Sensor {
     pub fn new(index: usize, transducer: Box<dyn Transducer>) -> Self {
         Self { index, transducer, sample: None, status: LatestStatus::default(), answered_round: 0 }
+    }
+}
+
+impl Hash for Sensor {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        (&self.sample, &self.status, self.answered_round).hash(hasher);
     }
 }
 

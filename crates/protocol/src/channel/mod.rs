@@ -18,6 +18,7 @@ mod parent;
 mod samples;
 mod transfer;
 
+use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
 use commands::CommandQueue;
@@ -255,6 +256,12 @@ impl Channel {
         self.recent_votes.insert_frame(frame);
         self.parents.history.insert_computed(computed);
         Some(digest)
+    }
+}
+
+impl Hash for Channel {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        (self.frame, &self.samples, &self.parents, &self.commands, &self.attempts, self.last_exchange).hash(hasher);
     }
 }
 

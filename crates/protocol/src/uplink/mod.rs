@@ -6,6 +6,8 @@ mod monitor;
 mod open_command;
 mod records;
 
+use std::hash::{Hash, Hasher};
+
 use catch_up::CatchUp;
 use gerrow_record::{CommandId, CommandState, Event, Frame, Note, Order, Process, Role, Sequence};
 use monitor::Monitor;
@@ -294,6 +296,13 @@ impl Uplink {
 
 fn find_signed(open: &[OpenCommand], command: &SignedCommand) -> Option<usize> {
     open.iter().position(|open| open.record.signed.as_ref() == Some(command))
+}
+
+/// Covers the commands and the boot, by which a model checker recognizes a state that it has seen.
+impl Hash for Uplink {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        (self.boot, &self.catch_up, &self.open, self.last_sequence, &self.executed_setpoints).hash(hasher);
+    }
 }
 
 impl Node for Uplink {
