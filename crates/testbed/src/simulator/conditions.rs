@@ -37,8 +37,10 @@ const SINGLE_TARGETS: [&str; 10] = [
 const TWO_CHANNELS: &str = r#"["channel", "channel"]"#;
 const BOTH_CONTROLLERS: &str = r#"["controller:0", "controller:1"]"#;
 const DISCRETE_ACTUATORS: &str = r#"["actuator:cargo", "actuator:engine", "actuator:fuel"]"#;
+const COMPUTERS_AND_SURFACES: &str =
+    r#"["channel:0", "channel:1", "channel:2", "controller:0", "controller:1", "actuator:surfaces"]"#;
 
-const GROUP_TARGETS: [&str; 9] = [
+const GROUP_TARGETS: [&str; 10] = [
     r#"["channel", "controller"]"#,
     TWO_CHANNELS,
     r#"["channel:0", "channel:1", "channel:2"]"#,
@@ -48,11 +50,12 @@ const GROUP_TARGETS: [&str; 9] = [
     r#"["actuator:surfaces", "computer"]"#,
     DISCRETE_ACTUATORS,
     r#"["gateway", "actuator"]"#,
+    COMPUTERS_AND_SURFACES,
 ];
 
 /// Faults that matter only at one moment of a command's life, which independent arrivals almost never hit. Each is
 /// triggered by a command: its kind, its targets, and the range of its `duration_ms`.
-const COMMAND_FAULTS: [(&str, &[&str], [f64; 2]); 5] = [
+const COMMAND_FAULTS: [(&str, &[&str], [f64; 2]); 6] = [
     // The gateway forgets a command in flight, and is back before the client resubmits it.
     ("kill", &[r#""gateway""#, r#"["gateway", "actuator"]"#], [5.0, 300.0]),
     // The command executes, and the gateway hears nothing until after its expiry.
@@ -62,6 +65,8 @@ const COMMAND_FAULTS: [(&str, &[&str], [f64; 2]); 5] = [
     // The actuator is back within the window.
     ("kill", &[DISCRETE_ACTUATORS], [1.0, 60.0]),
     ("kill", &[BOTH_CONTROLLERS], [5.0, 3000.0]),
+    // Every holder of the latest setpoint forgets it, so the gateway must restore it.
+    ("kill", &[COMPUTERS_AND_SURFACES], [5.0, 1000.0]),
 ];
 
 struct Drawing {

@@ -46,11 +46,16 @@ impl<'a, 'w> Flight<'a, 'w> {
             self.wait_until_healthy("the start", START_TIMEOUT_NS)?;
             self.world.set_fault_states(&scenario.get_link_state());
         }
-        self.fly_window();
+        let last_frame = self.fly_window();
 
         self.world.monitor.reset_progress();
         let timeout_ns = RECOVERY_TIMEOUT_NS + convert_milliseconds_to_ns(scenario.uplinks.ttl_ms.into());
         self.wait_until_healthy("the last fault", timeout_ns)?;
+        // The frame clock goes back when every computer restarts on a host whose wall clock is behind.
+        self.wait_until("the recovery", timeout_ns, |world| {
+            let is_behind = world.monitor.last_recorded_frame < Some(last_frame);
+            is_behind.then(|| (Promise::P4, format!("actuator:surfaces has not reached frame {last_frame}")))
+        })?;
         // A backlog is signed only now, and each batch of it may wait for its expiry.
         self.wait_until("the recovery", 4 * timeout_ns, |world| {
             let id = world.ground.unreported_ids.first().map_or("a resubmission", |id| id.as_str());
@@ -119,7 +124,8 @@ impl<'a, 'w> Flight<'a, 'w> {
         });
     }
 
-    fn fly_window(&mut self) {
+    /// Flies the measured interval, and returns its last frame.
+    fn fly_window(&mut self) -> Frame {
         let Simulation { scenario, schedule, .. } = self.simulation;
         let schedule = &schedule.aircraft[self.aircraft as usize];
         let first_frame = self.get_frame() + 1;
@@ -162,6 +168,7 @@ impl<'a, 'w> Flight<'a, 'w> {
         self.world.doomed_process = None;
         self.perform_fault_actions(deferred.map(|(actions, _)| actions).unwrap_or_default());
         self.world.window_start_ns = None;
+        first_frame + scenario.get_frame_count() - 1
     }
 
     fn perform_fault_actions(&mut self, actions: Vec<FaultAction>) {
