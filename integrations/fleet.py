@@ -77,7 +77,7 @@ class Fleet:
         wait_until(is_flying, "every aircraft flies with no alert")
 
     def run_subcommand(self, *arguments: str) -> str:
-        return subprocess.run([self.binary, *arguments], check=True, stdout=subprocess.PIPE, text=True).stdout
+        return subprocess.check_output([self.binary, *arguments], text=True, timeout=TIMEOUT_S)
 
     def send_request(self, path: str, body: dict[str, Any] | None = None) -> Any:
         """Sends a GET to `/v1/path`, or a POST if there is a `body`."""

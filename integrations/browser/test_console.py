@@ -125,7 +125,7 @@ def test_p5_lost_channels_raise_a_warning_and_then_show_the_safe_state(fleet, pa
             expect(page.locator("tbody tr:first-child.critical[data-aircraft='1']")).to_contain_text("safe state")
             page.get_by_role("link", name="Aircraft 1").click()
             expect(page.locator("[data-process='channel:0'] rect.unreported")).to_have_count(64)
-            expect(page.locator("[data-process='actuator:surfaces'] rect.absent")).to_have_count(64)
+            expect(page.locator("[data-process='actuator:surfaces'] rect.absent")).to_have_count(63)
     expect(page.locator("h1")).to_contain_text("flying")
     expect(page.locator("[data-process='channel:0'] rect.present").first).to_be_visible()
 

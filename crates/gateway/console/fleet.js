@@ -69,7 +69,7 @@ function createAircraftRow(aircraft) {
     [...createProcessChips(aircraft, "channel"), ` ${aircraft.healthy_channel_count}/3`],
     createProcessChips(aircraft, "controller"),
     createProcessChips(aircraft, "sensor"),
-    unhealthyActuators.length ? unhealthyActuators : [createElement("span", { class: "chip healthy" }, "all")],
+    unhealthyActuators.length ? unhealthyActuators : [createElement("span", { class: "chip healthy" }, "all healthy")],
     [aircraft.missed_frame_count.toLocaleString("en")],
     [formatAge(aircraft.data_age_ms)],
     [describeAlert(aircraft)],

@@ -19,7 +19,7 @@ function formatTime(timeUnixUs) {
 function createStages({ stages }) {
   return stages.map(({ state, time_unix_us }, index) => {
     const delayMs = Math.round((time_unix_us - stages[0].time_unix_us) / 1000);
-    const text = index ? `${state} +${delayMs.toLocaleString("en")} ms` : state;
+    const text = index ? `${state} +${delayMs.toLocaleString("en")}` : state;
     return createElement("span", { class: "stage", title: `${formatTime(time_unix_us)} UTC` }, text);
   });
 }
@@ -46,7 +46,7 @@ export function createHistoryTable(operator) {
   const rows = createElement("tbody");
   const emptyText = createElement("p", { class: "muted" });
   const cancelError = createElement("p", { class: "alert critical", role: "alert" });
-  const table = createTable(["Time (UTC)", "ID", "Aircraft", "Command", "State", "Stages", "Operator", ""], rows);
+  const table = createTable(["Time (UTC)", "ID", "Aircraft", "Command", "State", "Stages (ms)", "Operator", ""], rows);
   let latestRequestNumber = 0;
 
   addButtonListener(rows, "cancel", async (id) => {
