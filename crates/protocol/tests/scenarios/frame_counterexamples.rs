@@ -157,19 +157,10 @@ fn p1_liar_cannot_forge_the_confirmation_that_a_restarted_actuator_recovers() {
     assert_eq!(aircraft.get_applied_record().setpoints.altitude_m, 4000.0);
 }
 
-#[test]
-fn p1_echoed_vote_with_a_tag_that_only_the_actuator_rejects_costs_no_frame() {
-    let mut aircraft = Aircraft::start_flying();
+/// Makes `CHANNEL_C` echo each vote of `CHANNEL_A` with an invalid tag, and asserts that `surfaces` refuses a
+/// certificate in each of 50 frames and misses none.
+fn check_echoed_votes(mut aircraft: Aircraft) {
     aircraft.drop_packets(|packet| packet.sender == CHANNEL_C);
-    // A's first vote lacks a sample, so the first certificate is not the one that can be applied.
-    aircraft.rewrite_packets(|packet| {
-        let is_first_attempt = packet.get_phase_ns() < MILLISECOND_NS / 2;
-        if let (CHANNEL_A, true, Message::Exchange(exchange)) = (packet.receiver, is_first_attempt, &mut packet.message)
-        {
-            exchange.samples[2] = None;
-        }
-    });
-    aircraft.drop_packets(|packet| (packet.sender, packet.receiver) == (SENSOR, CHANNEL_A));
     aircraft.add_filter(|packet| match (packet.sender, &packet.message) {
         (CHANNEL_A, Message::Vote(vote)) => {
             let message = Message::Vote(Vote { proof: Proof::Tag(Tag::default()), ..vote.clone() });
@@ -179,10 +170,34 @@ fn p1_echoed_vote_with_a_tag_that_only_the_actuator_rejects_costs_no_frame() {
         _ => vec![packet],
     });
     assert_eq!(aircraft.run_frames(50), 0);
-    assert!(
-        aircraft.history.count_events(|event| matches!(event, Event::RecordRefused { reason: Refusal::NoQuorum, .. }))
-            > 0
-    );
+    let is_refusal = |event: &Event| matches!(event, Event::RecordRefused { reason: Refusal::NoQuorum, .. });
+    assert_eq!(aircraft.history.count_events(is_refusal), 50);
+}
+
+/// The refused record is the right one, so the controller must deliver it again with the late vote of `CHANNEL_B`.
+#[test]
+fn p1_echoed_vote_with_a_tag_that_only_the_actuator_rejects_costs_no_frame() {
+    check_echoed_votes(Aircraft::start_flying());
+}
+
+/// The refused record lacks a sample, so the controller must also deliver the certificate of another record.
+#[test]
+fn p1_echoed_vote_for_a_record_that_is_never_applied_costs_no_frame() {
+    let mut aircraft = Aircraft::start_flying();
+    // In each frame, the sample of `SENSOR` reaches `CHANNEL_A` only after its first vote. `CHANNEL_B` gets no
+    // exchange, so it never learns that the sample is disputed and never votes for the record without it.
+    let mut voted_frame = None;
+    aircraft.add_filter(move |mut packet| {
+        match (packet.sender, packet.receiver, &mut packet.message) {
+            (CHANNEL_A, _, Message::Vote(vote)) => voted_frame = Some(vote.record.frame),
+            (SENSOR, CHANNEL_A, Message::Sample(sample)) if voted_frame != Some(sample.frame) => return vec![],
+            (_, CHANNEL_A, Message::Exchange(exchange)) => exchange.samples[2] = None,
+            (_, CHANNEL_B, Message::Exchange(_)) => return vec![],
+            _ => {}
+        }
+        vec![packet]
+    });
+    check_echoed_votes(aircraft);
 }
 
 /// The receive buffers are the runtime's. The state machines must not multiply a flood or let it displace a vote.

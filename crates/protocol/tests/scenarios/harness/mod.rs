@@ -14,7 +14,7 @@ pub use aircraft::Aircraft;
 use gerrow_protocol::keys::{KeyRing, derive_key_rings};
 use gerrow_protocol::message::Message;
 use gerrow_protocol::node::Lane;
-use gerrow_record::{FRAME_NS, Process};
+use gerrow_record::Process;
 pub use host::Disk;
 
 pub const MILLISECOND_NS: i64 = 1_000_000;
@@ -48,11 +48,6 @@ pub struct Packet {
 }
 
 impl Packet {
-    /// Returns the time from the frame boundary to the send.
-    pub fn get_phase_ns(&self) -> i64 {
-        self.sent_ns.rem_euclid(FRAME_NS)
-    }
-
     pub fn involves_process(&self, process: Process) -> bool {
         self.sender == process || self.receiver == process
     }
