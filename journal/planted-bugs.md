@@ -1,0 +1,52 @@
+# Drawing conditions that catch the planted bugs
+
+## Problem
+
+A campaign without a violation means something only if the same campaign finds bugs that are there. Of 25 planted
+bugs, the first drawn conditions caught 21 within 80 seeds. These had independent fault arrivals of at most 5 s.
+
+| Survivor | Why | Change |
+|---|---|---|
+| uplink-with-one-channel | the checker allows the gateway 3 s to notice, and two channels were rarely down that long | a fifth of the entries last 3 to 20 s |
+| refusal-without-proof | needs an execution, then silence until 2 s after the expiry | a command triggers a long partition of the gateway |
+| deduplication-by-sequence-only | needs a gateway that loses its disk and is back within the 2 s before a resubmission | a command triggers a short kill of the gateway |
+| window-not-checked-after-fsync | channels bind again in every frame, which renews the window during a slow fsync | a command triggers a pause of both controllers or two channels; more slow fsyncs |
+
+The changes were made together, so their separate gains were not measured. Raising all fault rates was not tried: 4% of
+the frames were already missed, and an aircraft that doesn't fly tests nothing.
+
+The counts of rare paths showed one more gap: 4 restored setpoints in 300 seeds. Restarting `surfaces` together with
+all five computers gave 905 in 250 seeds, and found an actuator that drops deliveries silently while its clock is ahead.
+An intent that overruns its window is still rare: 5 times in 250 seeds.
+
+## Result
+
+All 25 are caught within 90 seeds. The seeds change with any change of the protocol or the conditions.
+
+| Mutation | First seed |
+|---|---|
+| one-vote-accepted | 0 |
+| votes-not-verified | 1 |
+| no-parent-check | 1 |
+| late-output-applied | 1 |
+| missed-frames-unmarked | 2 |
+| late-safe-state | 0 |
+| seal-not-verified | 12 |
+| relayed-sample-not-verified | 1 |
+| reset-forgets-setpoints | 0 |
+| no-state-transfer | 1 |
+| no-readmission | 1 |
+| no-deduplication | 1 |
+| deduplication-by-sequence-only | 41 |
+| no-boot-check | 23 |
+| one-binding-accepted | 0 |
+| acknowledgement-on-binding | 0 |
+| window-not-checked-after-fsync | 52 |
+| expiry-ignored | 46 |
+| predecessor-ignored | 0 |
+| signature-not-verified | 1 |
+| standby-always-sends | 16 |
+| confirmed-command-resent | 0 |
+| refusal-without-proof | 32 |
+| uplink-with-one-channel | 89 |
+| exclusion-for-other-inputs | 0 |
