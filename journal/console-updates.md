@@ -17,3 +17,15 @@ mouse-down and mouse-up loses the click. `EventSource` can't send a token, so th
 
 A wrong guess: that a killed channel would show as silent. `gerrow up` restarts it before the heartbeat timeout, so a
 process in a crash loop could look healthy. The page now reports a changed pid.
+
+## 400 aircraft
+
+`measure_fleet_view`, 10 page loads each, dev profile, on a 32-core machine that was also compiling and running other fleets:
+
+| Version | Load, median / max | Lost channel, median / max |
+|---|---|---|
+| All 400 rows | 2,296 / 3,568 ms | 1,680 / 2,049 ms |
+| The worst 40 rows, the rest on request; modules preloaded | 271 / 283 ms | 813 / 860 ms |
+
+The background load differed between the two runs, so the table doesn't isolate the gain of either change. Of the second
+row's delay, 500 to 700 ms is the heartbeat timeout (3.5 intervals of 200 ms), and up to 100 ms the gateway's status interval.

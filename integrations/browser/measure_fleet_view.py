@@ -28,7 +28,7 @@ def measure_view(browser: Browser, fleet: Fleet, aircraft: int) -> tuple[float, 
 
     start_s = time.monotonic()
     page.goto(fleet.url)
-    load_ms = measure_until_painted(start_s, f"tbody tr:nth-child({fleet.aircraft_count})")
+    load_ms = measure_until_painted(start_s, "tbody tr")
     # The delay depends on the phases of the heartbeats and of the page's polling.
     page.wait_for_timeout(random.uniform(500, 1500))
     # A killed channel would be restarted at once; a stopped one stays lost.

@@ -190,3 +190,14 @@ def test_token_is_requested_and_its_rights_apply(stopped_fleet, page):
     expect(page.locator("tbody tr", has_text="executed")).to_contain_text("ada")
     fleet.run_subcommand("token", "revoke", "ada", "--token-file", token_file)
     expect(page.get_by_role("dialog")).to_contain_text("unknown or revoked")
+
+
+def test_large_fleet_shows_the_worst_rows_and_the_rest_on_request(fleet, page):
+    template = fleet.send_request("aircraft")["aircraft"][0]
+    aircraft = [template | {"number": number, "alert": "warning" if number == 399 else "none"} for number in range(400)]
+    page.route("**/v1/aircraft", lambda route: route.fulfill(json={"aircraft": aircraft}))
+    page.goto(fleet.url)
+    expect(page.locator("tbody tr")).to_have_count(40)
+    expect(page.locator("tbody tr").first).to_contain_text("Aircraft 399")
+    page.get_by_role("button", name="Show all 400 aircraft").click()
+    expect(page.locator("tbody tr")).to_have_count(400)

@@ -9,16 +9,13 @@ import { PLOT_DURATION_MS, QUANTITIES, createPlot } from "./plot.js";
 
 /** @typedef {import("./api.js").AircraftDetail} AircraftDetail */
 
-const FRAME_MS = 20;
 const RECENT_COMMAND_COUNT = 8;
 
 /** @param {import("./api.js").FrameStrip} strip @param {AircraftDetail} aircraft */
-function createFrameStrip({ process, frames, age_ms }, aircraft) {
+function createFrameStrip({ process, frames }, aircraft) {
   const health = aircraft.processes.find(({ name }) => name === process)?.health ?? "silent";
-  // A strip ends at the process's last heartbeat. For a silent process it is shifted, so that it ends now.
-  const unreportedCount = health === "silent" ? Math.min(frames.length, (age_ms ?? Infinity) / FRAME_MS) : 0;
   // The heartbeat's own frame was still in progress, so a 0 there is not a miss.
-  const marks = [...frames.replace(/0$/, "?").slice(unreportedCount).padEnd(frames.length, "?")];
+  const marks = [...(health === "silent" ? "?".repeat(frames.length) : frames.replace(/0$/, "?"))];
   const cells = marks.map((mark, index) => {
     const className = { 1: health === "faulty" ? "excluded" : "present", 0: "absent" }[mark] ?? "unreported";
     return createElement("rect", { class: className, x: index * 10, width: 8, height: 16, rx: 1.5 });

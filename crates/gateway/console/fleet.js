@@ -1,7 +1,15 @@
 // The fleet view: one row for each aircraft, the worst first.
 
 import { sendRequest } from "./api.js";
-import { createBadge, createElement, createRow, createTable, formatAge, updateChildren } from "./dom.js";
+import {
+  addButtonListener,
+  createBadge,
+  createElement,
+  createRow,
+  createTable,
+  formatAge,
+  updateChildren,
+} from "./dom.js";
 
 /** @typedef {import("./api.js").Aircraft} Aircraft */
 
@@ -15,6 +23,8 @@ export const PROCESS_GROUPS = {
   actuator: "Actuators",
 };
 
+/** Laying out hundreds of rows would delay the few that matter. */
+const DEFAULT_ROW_COUNT = 40;
 const RESTART_NOTICE_MS = 60_000;
 
 /** By aircraft number and process name. @type {Map<string, {pid: number, restartTimeMs: number}>} */
@@ -86,8 +96,15 @@ function createCounter(label, count, alert = "") {
 export function createFleetView() {
   const counters = createElement("div", { class: "counters" });
   const rows = createElement("tbody");
+  const footer = createElement("footer");
   const headings = ["Aircraft", "Mode", ...Object.values(PROCESS_GROUPS), "Missed frames", "Data age", "Alert"];
-  const table = createElement("section", { class: "panel fleet" }, createTable(headings, rows));
+  const table = createElement("section", { class: "panel fleet" }, createTable(headings, rows), footer);
+  let rowCount = DEFAULT_ROW_COUNT;
+  addButtonListener(footer, "expand", () => {
+    rowCount = Infinity;
+    // The periodic refresh repeats the request and reports its error.
+    refresh().catch(() => {});
+  });
 
   async function refresh() {
     /** @type {Aircraft[]} */
@@ -102,7 +119,11 @@ export function createFleetView() {
       createCounter("with reduced redundancy", warningCount, "warning"),
       createCounter("missed frames", missedCount),
     ]);
-    updateChildren(rows, fleet.sort(compareSeverity).map(createAircraftRow));
+    // Every aircraft's pids must be seen, also those of rows that are not shown.
+    fleet.forEach(listRecentRestarts);
+    updateChildren(rows, fleet.sort(compareSeverity).slice(0, rowCount).map(createAircraftRow));
+    const expandButton = createElement("button", { name: "expand" }, `Show all ${fleet.length} aircraft`);
+    updateChildren(footer, fleet.length > rowCount ? [expandButton] : []);
   }
 
   return {
