@@ -177,6 +177,10 @@ impl Node for OnboardNode {
             context.send_message(context.get_clock().iter_witnesses(), &Message::ClockProbe { nonce });
         }
         let synchronized = context.get_clock().is_synchronized();
+        if context.endpoint.clock.take_jump() && context.get_process().is_computer() {
+            // The aircraft's time may have changed, and an idle actuator would not notice.
+            context.send_message(Process::iter_onboard(), &Message::ClockReply { nonce: 0, synchronized });
+        }
         if synchronized {
             self.machine.as_machine().poll(&mut context);
         }

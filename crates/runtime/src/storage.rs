@@ -2,7 +2,8 @@
 //!
 //! The file is the magic, a version byte, and for each entry its length, a checksum and its bytes. A crash can tear
 //! the tail, so reading stops at the first invalid entry and the next write starts there. A replacement is renamed
-//! into place. The thread has normal priority and starts at the first write, since most processes never write.
+//! into place. The thread starts at the first write, since most processes never write. A command waits for it, so it
+//! runs below the frame path and above all other work.
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
@@ -16,6 +17,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
+use crate::system::{has_realtime_priority, set_realtime_priority};
+
 const FILE_NAME: &str = "entries";
 const MAGIC: &[u8] = b"gerrow entries\n";
 const VERSION: u8 = 1;
@@ -24,6 +27,7 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 const SLOW_SYNC: Duration = Duration::from_millis(20);
 
 struct Write {
+    queued_at: Instant,
     replaces_file: bool,
     entries: Vec<Vec<u8>>,
 }
@@ -77,11 +81,11 @@ impl Storage {
     }
 
     pub fn append_entry(&mut self, entry: Vec<u8>) -> anyhow::Result<()> {
-        self.queue_write(Write { replaces_file: false, entries: vec![entry] })
+        self.queue_write(Write { queued_at: Instant::now(), replaces_file: false, entries: vec![entry] })
     }
 
     pub fn replace_entries(&mut self, entries: Vec<Vec<u8>>) -> anyhow::Result<()> {
-        self.queue_write(Write { replaces_file: true, entries })
+        self.queue_write(Write { queued_at: Instant::now(), replaces_file: true, entries })
     }
 
     #[cold]
@@ -89,7 +93,10 @@ impl Storage {
         self.writes.send(write).ok().context("the storage thread has exited")?;
         if let Some(writer) = self.unstarted_writer.take() {
             let builder = thread::Builder::new().name("storage".into());
-            builder.spawn(|| writer.run_writes()).context("cannot start the storage thread; raise `ulimit -u`")?;
+            let is_realtime = has_realtime_priority();
+            builder
+                .spawn(move || writer.run_writes(is_realtime))
+                .context("cannot start the storage thread; raise `ulimit -u`")?;
         }
         Ok(())
     }
@@ -132,17 +139,21 @@ struct Writer {
 }
 
 impl Writer {
-    fn run_writes(mut self) {
+    fn run_writes(mut self, is_realtime: bool) {
+        if is_realtime {
+            let _ = set_realtime_priority(1);
+        }
         let _ = sched_setaffinity(None, &self.affinity);
-        let (mut pending, mut write_count, mut failing_since) = (Vec::new(), 0, None);
+        let (mut pending, mut write_count, mut oldest_queued_at) = (Vec::new(), 0, None);
         loop {
-            let is_failing = failing_since.is_some();
+            let is_failing = oldest_queued_at.is_some();
             let first = match self.writes.recv_timeout(if is_failing { RETRY_INTERVAL } else { Duration::MAX }) {
                 Err(mpsc::RecvTimeoutError::Disconnected) => return,
                 result => result.ok(),
             };
             for write in first.into_iter().chain(self.writes.try_iter()) {
                 write_count += 1;
+                oldest_queued_at.get_or_insert(write.queued_at);
                 if write.replaces_file {
                     pending.clear();
                     self.valid_bytes = 0;
@@ -151,7 +162,7 @@ impl Writer {
                     pending.extend([&(entry.len() as u32).to_le_bytes()[..], &compute_checksum(entry), entry].concat());
                 }
             }
-            let start = failing_since.unwrap_or_else(Instant::now);
+            let start = oldest_queued_at.unwrap_or_else(Instant::now);
             let result = if self.valid_bytes == 0 { self.replace_file(&pending) } else { self.append_bytes(&pending) };
             match &result {
                 Ok(()) => {
@@ -167,7 +178,7 @@ impl Writer {
                 }
                 Err(_) => {}
             }
-            failing_since = result.err().map(|_| start);
+            oldest_queued_at = result.err().map(|_| start);
         }
     }
 

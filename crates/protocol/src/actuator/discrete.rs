@@ -41,6 +41,10 @@ impl DiscreteActuator {
             Option::is_some_and(tag, |tag| context.get_keys().verify_tag(channel, Purpose::Binding, digest, &tag))
         };
         let vote_count = Process::CHANNELS.into_iter().zip(tags).filter(is_valid).count();
+        if vote_count >= 2 && !is_in_window(frame, context.get_frame()) {
+            // The delivery is late, or this clock is wrong.
+            context.endpoint.clock.accept_hint();
+        }
         if vote_count < 2
             || !self.ledger.verify_command(sender, &command, context)
             || !self.ledger.admit_delivery(&command, &[sender], context)

@@ -5,6 +5,7 @@
 
 mod convergence;
 
+use arrayvec::ArrayVec;
 use convergence::{CLUSTER_RADIUS_NS, Reading, Readings};
 use gerrow_record::{Event, FRAME_NS, Frame, Note, Process};
 
@@ -54,11 +55,14 @@ impl MonotonicTime {
     }
 }
 
-#[derive(Clone, Debug, Hash)]
+#[derive(Clone, Debug, Default, Hash)]
 struct Round {
     started_ns: i64,
     attempt_count: u32,
-    readings: Readings,
+    /// Each with the time of its arrival.
+    readings: ArrayVec<(Reading, i64), 6>,
+    /// When to try the readings, if not all witnesses answer.
+    evaluation_ns: Option<i64>,
 }
 
 #[derive(Clone, Debug, Hash)]
@@ -67,6 +71,7 @@ pub struct FrameClock {
     time: MonotonicTime,
     offset_ns: i64,
     synchronized: bool,
+    has_jumped: bool,
     /// After a discontinuity and until a round completes: the time that may not really have passed.
     unverified_ns: Option<i64>,
     expected_wakeup_ns: i64,
@@ -88,6 +93,7 @@ impl FrameClock {
             time: MonotonicTime::new(now_ns),
             offset_ns,
             synchronized: false,
+            has_jumped: false,
             unverified_ns: None,
             expected_wakeup_ns: now_ns,
             round: None,
@@ -149,7 +155,8 @@ impl FrameClock {
 
     /// Returns the local deadline for the earlier of `deadline_ns` and the clock's own timer.
     pub fn schedule_wakeup(&mut self, deadline_ns: i64) -> i64 {
-        self.expected_wakeup_ns = deadline_ns.min(self.timer_ns);
+        let evaluation_ns = self.round.as_ref().and_then(|round| round.evaluation_ns);
+        self.expected_wakeup_ns = deadline_ns.min(self.timer_ns).min(evaluation_ns.unwrap_or(i64::MAX));
         self.time.convert_deadline(self.expected_wakeup_ns)
     }
 
@@ -171,6 +178,11 @@ impl FrameClock {
         true
     }
 
+    /// Returns whether the clock has jumped since the last call.
+    pub fn take_jump(&mut self) -> bool {
+        std::mem::take(&mut self.has_jumped)
+    }
+
     /// Moves the clock forward by whole frames until it is past `floor`.
     pub fn jump_past(&mut self, floor: Frame, outbox: &mut Outbox) {
         if self.synchronized && self.get_frame() < floor {
@@ -185,45 +197,53 @@ impl FrameClock {
     }
 
     pub fn handle_reply(&mut self, witness: Process, nonce: u64, reading_ns: i64, synchronized: bool) {
-        let (now_ns, frame_time_ns) = (self.get_now_ns(), self.get_frame_time_ns());
+        let (now_ns, frame_time_ns, timeout_ns) = (self.get_now_ns(), self.get_frame_time_ns(), self.get_timeout_ns());
         let probed_ns = (nonce ^ self.nonce_mask) as i64;
         let is_valid = self.iter_witnesses().any(|known| known == witness)
             && (0..MAX_FRAME_TIME_NS).contains(&reading_ns)
             && (now_ns - MAX_ROUND_TRIP_NS..=now_ns).contains(&probed_ns);
         if let Some(round) = self.round.as_mut().filter(|round| is_valid && probed_ns >= round.started_ns) {
             let lower_ns = reading_ns - frame_time_ns;
-            round.readings.retain(|reading| reading.witness != witness);
-            round.readings.push(Reading { witness, lower_ns, upper_ns: lower_ns + now_ns - probed_ns, synchronized });
+            let upper_ns = lower_ns + now_ns - probed_ns;
+            round.readings.retain(|(reading, _)| reading.witness != witness);
+            round.readings.push((Reading { witness, lower_ns, upper_ns, synchronized }, now_ns));
+            round.evaluation_ns.get_or_insert(now_ns + timeout_ns);
         }
+    }
+
+    fn get_timeout_ns(&self) -> i64 {
+        (2 * (MILLISECOND_NS + self.round_trip_ns)).min(FRAME_NS / 2)
     }
 
     /// Completes or starts a round. Returns the nonce with which to probe the witnesses, if they are to be probed.
     pub fn poll_round(&mut self, outbox: &mut Outbox) -> Option<u64> {
         let now_ns = self.get_now_ns();
-        let is_due = now_ns >= self.timer_ns;
-        let has_all_readings = |round: &Round| round.readings.len() == self.iter_witnesses().count();
-        if let Some(round) = self.round.as_ref().filter(|round| is_due || has_all_readings(round)).cloned()
-            && let Some(correction_ns) = self.compute_correction(&round)
+        if self.round.is_some()
+            && let Some(correction_ns) = self.evaluate_round()
         {
             self.apply_correction(correction_ns, outbox);
+        }
+        if now_ns < self.timer_ns {
             return None;
         }
-        if !is_due {
-            return None;
-        }
-        let round = self.round.get_or_insert(Round { started_ns: now_ns, attempt_count: 0, readings: Readings::new() });
-        if round.attempt_count >= COLD_START_ATTEMPTS {
-            // The attempts are now far enough apart for a witness to have corrected its clock.
-            round.readings.clear();
-        }
-        let timeout_ns = (2 * (MILLISECOND_NS + self.round_trip_ns)) << round.attempt_count.min(8);
+        let timeout_ns = self.get_timeout_ns();
+        let round = self.round.get_or_insert_with(|| Round { started_ns: now_ns, ..Round::default() });
+        self.timer_ns = now_ns + (timeout_ns << round.attempt_count.min(8)).min(MAX_ROUND_TRIP_NS);
         round.attempt_count = round.attempt_count.saturating_add(1);
-        self.timer_ns = now_ns + timeout_ns.min(MAX_ROUND_TRIP_NS);
         Some(now_ns as u64 ^ self.nonce_mask)
     }
 
-    fn compute_correction(&mut self, round: &Round) -> Option<i64> {
-        let mut readings = round.readings.clone();
+    /// Returns the correction, once the round's readings suffice.
+    fn evaluate_round(&mut self) -> Option<i64> {
+        let (now_ns, witness_count) = (self.get_now_ns(), self.iter_witnesses().count());
+        let round = self.round.as_mut()?;
+        // A witness may have corrected its clock since an older reading.
+        round.readings.retain(|(_, received_ns)| now_ns - *received_ns <= FRAME_NS);
+        round
+            .evaluation_ns
+            .take_if(|evaluation_ns| now_ns >= *evaluation_ns || round.readings.len() == witness_count)?;
+        let attempt_count = round.attempt_count;
+        let mut readings: Readings = round.readings.iter().map(|&(reading, _)| reading).collect();
         // The shortest round trip may be a liar's, and the longest a paused peer's.
         readings.sort_by_key(|reading| reading.upper_ns - reading.lower_ns);
         let second = readings.get(1)?;
@@ -239,8 +259,8 @@ impl FrameClock {
         let min_size = if readings.len() > 3 { 3 } else { 2 };
         convergence::follow_majority(&readings, min_size, self.round_trip_ns).or_else(|| {
             // One attempt can miss the majority through loss alone.
-            let may_leave_own_time = round.attempt_count >= if self.synchronized { COLD_START_ATTEMPTS } else { 2 };
-            let may_use_median = round.attempt_count >= COLD_START_ATTEMPTS;
+            let may_leave_own_time = attempt_count >= if self.synchronized { COLD_START_ATTEMPTS } else { 2 };
+            let may_use_median = attempt_count >= COLD_START_ATTEMPTS;
             convergence::choose_first_time(&readings, self.round_trip_ns, may_use_median).filter(|_| may_leave_own_time)
         })
     }
@@ -249,6 +269,7 @@ impl FrameClock {
         self.offset_ns += correction_ns;
         outbox.record_event(Event::Clock { frame_time_ns: self.get_frame_time_ns() });
         if correction_ns.abs() > CLUSTER_RADIUS_NS && self.synchronized {
+            self.has_jumped = true;
             outbox.record_event(Event::Note { frame: self.get_frame(), note: Note::ClockJump });
         }
         // The interval settles where drift amounts to about the error of one reading.

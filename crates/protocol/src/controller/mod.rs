@@ -47,7 +47,10 @@ impl Controller {
         for frame in [frame, frame + 1] {
             let tally = &mut self.tallies[frame.0 as usize % 2];
             if tally.frame != frame {
-                self.exclusions.judge_frame(tally, context.outbox);
+                // After a long pause, the evidence is about a fault that may be over.
+                if frame <= tally.frame + 4 {
+                    self.exclusions.judge_frame(tally, context.outbox);
+                }
                 tally.start_frame(frame);
             }
         }

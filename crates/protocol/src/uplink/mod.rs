@@ -30,6 +30,8 @@ const DRAIN_NS: i64 = 2000 * MILLISECOND_NS;
 /// How long a command waits for missing channels or a missing actuator. It outlasts a restart or a short fade.
 const REFUSAL_DELAY_NS: i64 = 1000 * MILLISECOND_NS;
 const RESTORE_INTERVAL_NS: i64 = 2000 * MILLISECOND_NS;
+/// Enough for 100 commands a second over a 600 ms link, and few enough that no resend looks like babbling.
+const MAX_IN_FLIGHT_COMMANDS: usize = 64;
 const DISTRUST_NS: i64 = 1000 * MILLISECOND_NS;
 const QUEUE_POLL_NS: i64 = 20 * MILLISECOND_NS;
 const IDLE_POLL_NS: i64 = 5000 * MILLISECOND_NS;
@@ -216,7 +218,7 @@ impl Uplink {
     }
 
     /// Signs the queued commands in order, and refuses those that have waited too long.
-    fn sign_queued(&mut self, now_ns: i64, signed_events: &mut Vec<Event>) {
+    fn sign_queued(&mut self, now_ns: i64, outbox: &mut Outbox) {
         let is_ready = self.catch_up.as_ref().is_some_and(CatchUp::is_ready);
         let mut is_behind_another = false;
         for index in 0..self.open.len() {
@@ -247,7 +249,7 @@ impl Uplink {
                 }
             } else if let Some(body) = prepared.ok().filter(|_| !is_behind_another) {
                 (self.last_sequence, self.predecessor) = (body.sequence, Some(body.sequence));
-                signed_events.push(Event::Signed {
+                outbox.record_event(Event::Signed {
                     order: body.order.clone(),
                     sequence: body.sequence,
                     expiry: body.expiry,
@@ -359,8 +361,7 @@ impl Node for Uplink {
         });
         deadline_ns = deadline_ns.min(self.poll_catch_up(now_ns, outbox)).min(now_ns + IDLE_POLL_NS);
         self.restore_setpoints(now_ns, outbox);
-        let mut signed_events = Vec::new();
-        self.sign_queued(now_ns, &mut signed_events);
+        self.sign_queued(now_ns, outbox);
 
         for open in &mut self.open {
             open.check_closure_timeout(now_ns);
@@ -368,10 +369,15 @@ impl Node for Uplink {
                 outbox.actions.push(Action::Journal(Box::new(open.record.clone())));
             }
         }
-        signed_events.into_iter().for_each(|event| outbox.record_event(event));
+
         self.open.retain(|open| !open.is_finished());
         let settled_below = self.get_settled_below();
+        let mut in_flight_count = 0;
         for open in &mut self.open {
+            in_flight_count += usize::from(open.may_execute() && !open.is_closing(now_ns));
+            if in_flight_count > MAX_IN_FLIGHT_COMMANDS && !open.is_closing(now_ns) {
+                continue;
+            }
             let next_send_ns = open.poll_sends(settled_below, now_ns, |receivers, message| {
                 self.codec.send_message(0, receivers.iter().copied(), Lane::Prompt, message, outbox);
             });

@@ -53,6 +53,10 @@ impl OpenCommand {
         self.record.signed.is_some() && !self.record.state.is_final() && self.remaining_inquiries.is_none()
     }
 
+    pub fn is_closing(&self, now_ns: i64) -> bool {
+        self.record.cancel_requested || now_ns >= self.deadline_ns
+    }
+
     pub fn is_finished(&self) -> bool {
         self.record.state.is_final() || self.remaining_inquiries == Some(0)
     }
@@ -117,7 +121,7 @@ impl OpenCommand {
             return self.next_send_ns;
         }
         let (command, actuator) = (command.clone(), command.get_actuator());
-        let close = self.record.cancel_requested || now_ns >= self.deadline_ns;
+        let close = self.is_closing(now_ns);
         if let Some(remaining_inquiries) = &mut self.remaining_inquiries {
             *remaining_inquiries -= 1;
             send(&Process::CONTROLLERS, &Message::Inquiry { command, close: false });

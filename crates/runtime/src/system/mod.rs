@@ -7,5 +7,5 @@ mod processes;
 mod shared_memory;
 
 pub use datagrams::{ReceiveBatch, SendBatch};
-pub use processes::{ChildExit, read_cpu_time_ns, reap_child, set_realtime_priority};
+pub use processes::{ChildExit, has_realtime_priority, read_cpu_time_ns, reap_child, set_realtime_priority};
 pub use shared_memory::{PAGE_BYTES, SharedMemory, load_bytes, store_bytes};

@@ -15,6 +15,11 @@ pub fn set_realtime_priority(priority: i32) -> io::Result<()> {
     }
 }
 
+pub fn has_realtime_priority() -> bool {
+    // SAFETY: the call has no pointer arguments.
+    unsafe { libc::sched_getscheduler(0) & !libc::SCHED_RESET_ON_FORK == libc::SCHED_FIFO }
+}
+
 /// Returns the user plus system time of all threads of the process `pid`, unless it has been reaped.
 pub fn read_cpu_time_ns(pid: u32) -> Option<u64> {
     // SAFETY: zero is a valid value of both integer types, and each call writes only to its output argument.

@@ -125,7 +125,7 @@ impl<N: Node> FaultyNode<N> {
             adversary.count_alterations(&mut self.counters);
         }
         if outbox.actions.len() > first_index {
-            let has_fired = self.trigger.cut_actions(local_ns, self.state.trigger, first_index, outbox);
+            let has_fired = self.trigger.cut_actions(local_ns, self.state.trigger, inner_index, outbox);
             self.links.filter_actions(host_ns, &self.state, first_index, outbox, &mut self.counters);
             if has_fired {
                 self.counters.flush_counts(outbox);
