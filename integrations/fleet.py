@@ -93,7 +93,11 @@ class Fleet:
         return int(next(process["pid"] for process in processes if process["name"] == name))
 
     def get_gateway_pid(self) -> int:
-        return int([event["pid"] for event in self.export_events("started") if event["process"] == "gateway"][-1])
+        def list_gateway_pids() -> list[int]:
+            return [event["pid"] for event in self.export_events("started") if event["process"] == "gateway"]
+
+        # Events reach the record's files some time after they occur.
+        return wait_until(list_gateway_pids, "the gateway's `started` event in the record")[-1]
 
     @contextlib.contextmanager
     def pause_processes(self, aircraft: int, *names: str) -> Iterator[None]:
