@@ -1,0 +1,100 @@
+"""The command line. Exit 0: no violation. 1: a violation. 2: bad input, or a fleet that did not start."""
+
+import argparse
+import subprocess
+import sys
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
+from pathlib import Path
+
+from promise_check import live, runs
+from promise_check.flight import Violation
+from promise_check.injector import RecoveryTimeoutError
+
+MAX_AIRCRAFT_COUNT = 12
+PRINTED_PER_CLAUSE = 3
+REPOSITORY = Path(__file__).resolve().parents[2]
+BUNDLED_SCENARIOS = (
+    "every-fault",
+    "controllers-down",
+    "channels-restarted-empty",
+    "actuator-restarts",
+    "gateway-restarts",
+    "satellite-link",
+)
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(prog="promise_check", description="Checks gerrow's promises from outside.")
+    parser.add_argument("binary", help="the gerrow executable")
+    parser.add_argument("--strict-timing", action="store_true", help="also fail on what a host stall can cause")
+    modes = parser.add_subparsers(dest="mode", required=True)
+    all_parser = modes.add_parser("all", help="`live`, then `scenarios`")
+    all_parser.set_defaults(short=False, files=[])
+    live_parser = modes.add_parser("live", help="fail the processes of `gerrow up` under load")
+    live_parser.add_argument("--short", action="store_true", help="2 aircraft and 12 faults")
+    for mode_parser in (all_parser, live_parser):
+        mode_parser.add_argument("--seed", type=int, default=0, help="selects the load and the order of the faults")
+    scenarios_parser = modes.add_parser("scenarios", help="fly scenario files with `gerrow run`")
+    scenarios_parser.add_argument("files", nargs="*", type=Path, help="by default, the fault scenarios")
+    for mode_parser in (all_parser, live_parser, scenarios_parser):
+        mode_parser.add_argument("--output-directory", type=Path, required=True, help="must not exist")
+    modes.add_parser("check", help="check stored flights").add_argument("directories", nargs="+", type=Path)
+    return parser.parse_args()
+
+
+def print_verdict(name: Path, violations: Iterable[Violation], is_timing_strict: bool) -> bool:
+    """Returns whether the promises held."""
+    groups: dict[tuple[bool, str], list[Violation]] = defaultdict(list)
+    for violation in violations:
+        groups[is_timing_strict or not violation.depends_on_timing, violation.clause].append(violation)
+    has_held = not any(is_failure for is_failure, _ in groups)
+    print(f"{name}: {'held' if has_held else 'VIOLATED'}")
+    for (is_failure, clause), group in sorted(groups.items()):
+        print(f"  {clause}: {len(group)} {'violations' if is_failure else 'timing overruns'}")
+        for violation in group[:PRINTED_PER_CLAUSE]:
+            print(f"    aircraft {violation.aircraft}: {violation.detail}")
+    sys.stdout.flush()
+    return has_held
+
+
+def check_directory(binary: str, directory: Path) -> Iterable[Violation]:
+    if not (directory / live.HISTORY_FILE_NAME).exists():
+        return runs.check_run_directory(binary, directory)
+    print(live.describe_history(live.read_history(directory)))
+    return live.check_live_directory(binary, directory)
+
+
+def list_default_scenarios() -> list[Path]:
+    own_scenarios = sorted((Path(__file__).parent / "scenarios").glob("*.toml"))
+    return [REPOSITORY / "scenarios" / f"{name}.toml" for name in BUNDLED_SCENARIOS] + own_scenarios
+
+
+def generate_checks(arguments: argparse.Namespace) -> Iterator[tuple[Path, Iterable[Violation]]]:
+    binary = arguments.binary
+    if arguments.mode == "check":
+        for directory in arguments.directories:
+            yield directory, check_directory(binary, directory)
+        return
+    arguments.output_directory.mkdir(parents=True)
+    if arguments.mode in ("all", "live"):
+        directory = arguments.output_directory / "live"
+        live.fly_fleet(binary, directory, live.SHORT_PLAN if arguments.short else live.FULL_PLAN, arguments.seed)
+        yield directory, check_directory(binary, directory)
+    if arguments.mode in ("all", "scenarios"):
+        for file in arguments.files or list_default_scenarios():
+            directory = arguments.output_directory / file.stem
+            yield directory, runs.run_scenario(binary, file, directory, MAX_AIRCRAFT_COUNT)
+
+
+def run_checks(arguments: argparse.Namespace) -> bool:
+    verdicts = [print_verdict(*check, arguments.strict_timing) for check in generate_checks(arguments)]
+    return all(verdicts)
+
+
+if __name__ == "__main__":
+    try:
+        sys.exit(0 if run_checks(parse_arguments()) else 1)
+    except (OSError, ValueError, subprocess.SubprocessError, RecoveryTimeoutError) as error:
+        print(f"error: {error}", file=sys.stderr)
+        sys.exit(2)

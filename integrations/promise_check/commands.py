@@ -1,0 +1,233 @@
+"""The promises about commands, P2 and P3, judged from what a client saw and what the actuators did.
+
+The client's side is a `Command`. It comes from this package's own requests and replies (history.py), or from the
+`client` events of a `gerrow run`. The actuators' side always comes from the export.
+"""
+
+import itertools
+from collections import defaultdict
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+
+from promise_check.flight import (
+    ACTUATOR_OF_ACTION,
+    ACTUATORS,
+    CHANNELS,
+    CONTROLLERS,
+    FRAME_NS,
+    GATEWAY,
+    SECOND_NS,
+    Flight,
+    Json,
+    Violation,
+)
+
+WINDOW_FRAME_COUNT = 5
+OUTCOMES = ("executed", "refused", "lost", "unknown")
+# A starting gateway gives its known commands 2 s to finish before it signs new ones.
+GATEWAY_CATCH_UP_NS = 3 * SECOND_NS
+
+
+@dataclass(frozen=True)
+class Observation:
+    time_ns: int
+    state: str
+    bound_frame: int | None = None
+    executed_frame: int | None = None
+    reason: str | None = None
+
+
+@dataclass
+class Command:
+    """The gateway accepted the command between `first_request_ns` and `accepted_ns`."""
+
+    id: str
+    action: str
+    ttl_ns: int
+    first_request_ns: int
+    accepted_ns: int
+    last_request_ns: int
+    order: int | None
+    is_cancelled: bool = False
+    observations: list[Observation] = field(default_factory=list)
+
+
+def read_client_events(flight: Flight, ttl_ns: int) -> list[Command]:
+    commands: dict[str, Command] = {}
+    for event in flight.events:
+        name, time_ns = event["event"], event["time_ns"]
+        if name == "submitted":
+            # The event does not say when the gateway accepted the command, only that it did so before signing it.
+            signatures = flight.by_id["signed", event["id"]]
+            accepted_ns = max(time_ns, signatures[0]["time_ns"]) if signatures else time_ns
+            command = Command(event["id"], event["action"], ttl_ns, time_ns, accepted_ns, time_ns, event["order"])
+            commands.setdefault(event["id"], command).last_request_ns = time_ns
+        elif name == "acknowledged":
+            commands[event["id"]].observations.append(Observation(time_ns, "executed", bound_frame=event["frame"]))
+        elif name in ("refused", "lost", "unknown"):
+            commands[event["id"]].observations.append(Observation(time_ns, name, reason=event["reason"]))
+    return list(commands.values())
+
+
+def is_forgotten(flight: Flight, command: Command, holders: list[str], until_ns: int) -> bool:
+    """Returns whether the disks of all `holders` were lost after the submission, and a resubmission could follow."""
+    end_ns = min(until_ns, command.last_request_ns)
+    return command.last_request_ns > command.first_request_ns and (
+        flight.has_lost_disks([GATEWAY], command.first_request_ns, end_ns)
+        and flight.has_lost_disks(holders, command.first_request_ns, until_ns)
+    )
+
+
+def check_effects(flight: Flight, command: Command) -> Iterator[Violation]:
+    executions = flight.by_id["executed", command.id]
+    actuator = ACTUATOR_OF_ACTION[command.action]
+    for execution in executions:
+        if execution["process"] != actuator:
+            yield flight.report_violation("P2.target", f"{command.action} was executed as {execution}")
+        if execution["time_ns"] < command.first_request_ns - SECOND_NS:
+            yield flight.report_violation("P2.target", f"executed before it was submitted: {execution}")
+        late_ns = execution["time_ns"] - command.accepted_ns - command.ttl_ns
+        if late_ns > FRAME_NS and not is_forgotten(flight, command, [], execution["time_ns"]):
+            yield flight.report_violation("P3.expiry", f"executed {late_ns} ns after its ttl_ms: {execution}")
+    for repeat in executions[1:]:
+        if not is_forgotten(flight, command, [actuator, *CONTROLLERS], repeat["time_ns"]):
+            yield flight.report_violation("P2.once", f"executed {len(executions)} times: {executions}")
+    for observation in command.observations:
+        if observation.state in ("refused", "lost") and executions:
+            # Only the gateway holds a refused command for certain. A lost one was closed by its actuator.
+            holders = [actuator] if observation.state == "lost" else []
+            is_later = executions[0]["time_ns"] > observation.time_ns
+            if is_later and is_forgotten(flight, command, holders, executions[0]["time_ns"]):
+                continue
+            if is_later or not is_forgotten(flight, command, [actuator, *CONTROLLERS], observation.time_ns):
+                yield flight.report_violation("P2.final", f"{executions[0]} contradicts {observation}")
+                break
+    if not command.observations or command.observations[-1].state not in OUTCOMES:
+        yield flight.report_violation("P2.outcome", f"{command.id} has no outcome: {command.observations[-1:]}")
+
+
+def check_acknowledgements(flight: Flight, command: Command) -> Iterator[Violation]:
+    for observation in command.observations:
+        if observation.state not in ("bound", "executed"):
+            continue
+        frame, time_ns = observation.bound_frame, observation.time_ns
+        if frame is None or len(flight.list_binding_channels(command.id, frame, time_ns)) < 2:
+            yield flight.report_violation("P3.binding", f"two channels had not bound {command.id}: {observation}")
+        elif observation.state == "executed" and not any(
+            execution["time_ns"] <= time_ns
+            and 0 <= execution["frame"] - frame <= WINDOW_FRAME_COUNT
+            and observation.executed_frame in (None, execution["frame"])
+            for execution in flight.by_id["executed", command.id]
+        ):
+            yield flight.report_violation("P3.window", f"no execution of {command.id} matches {observation}")
+
+
+def check_command_liveness(flight: Flight, command: Command) -> Iterator[Violation]:
+    if command.is_cancelled or not command.observations or command.ttl_ns < 2 * SECOND_NS:
+        return
+    outcomes = [observation for observation in command.observations if observation.state in OUTCOMES]
+    if not outcomes or outcomes[-1].state == "executed":
+        return
+    # A command also waits for the earlier ones, which may need any actuator and live for as long.
+    start_ns = command.first_request_ns - command.ttl_ns - GATEWAY_CATCH_UP_NS
+    if flight.is_liveness_promised(start_ns, outcomes[-1].time_ns, [GATEWAY, *ACTUATORS]):
+        yield flight.report_violation("liveness.commands", f"{command.id} ended as {outcomes[-1]}")
+
+
+def check_refusal_without_majority(flight: Flight, command: Command) -> Iterator[Violation]:
+    """The gateway gets 2 s to notice the silence, and a command may wait 1 s for a second channel."""
+    start_ns, end_ns = command.first_request_ns - 2 * SECOND_NS, command.accepted_ns + 2 * SECOND_NS
+    stopped_processes = {
+        fault.target
+        for fault in flight.faults
+        if fault.kind in ("pause", "kill") and fault.start_ns < start_ns and end_ns < fault.end_ns
+    }
+    has_gateway_fault = any(fault.target == GATEWAY for fault in flight.list_faults(start_ns, end_ns))
+    if len(stopped_processes.intersection(CHANNELS)) >= 2 and flight.has_good_links and not has_gateway_fault:
+        states = [observation.state for observation in command.observations]
+        if "refused" not in states:
+            yield flight.report_violation("P5.refusal", f"{command.id} went through {states} with two channels stopped")
+
+
+def check_order(flight: Flight, commands: list[Command]) -> Iterator[Violation]:
+    """A command that the gateway forgot and accepted again has a new position, so it is left out."""
+    executed = [
+        (executions[0]["time_ns"], command)
+        for command in commands
+        if (executions := flight.by_id["executed", command.id])
+        and not is_forgotten(flight, command, [], executions[0]["time_ns"])
+    ]
+    executed.sort(key=lambda pair: pair[0])
+    latest_requested = None
+    for _, command in executed:
+        if latest_requested and command.accepted_ns < latest_requested.first_request_ns:
+            detail = f"{command.id} was accepted before {latest_requested.id} was submitted, but executed after it"
+            yield flight.report_violation("P3.order", detail)
+        if not latest_requested or command.first_request_ns > latest_requested.first_request_ns:
+            latest_requested = command
+    for (_, earlier), (_, later) in itertools.pairwise(executed):
+        if earlier.order is not None and later.order is not None and earlier.order >= later.order:
+            times_ns = (earlier.first_request_ns, later.first_request_ns, earlier.accepted_ns, later.accepted_ns)
+            if not flight.has_lost_disks([GATEWAY], min(times_ns), max(times_ns)):
+                detail = f"{earlier.id} (order {earlier.order}) executed before {later.id} (order {later.order})"
+                yield flight.report_violation("P3.order", detail)
+
+
+def find_first_bound_frame(flight: Flight, execution: Json) -> int | None:
+    channels_by_frame: dict[int, set[str]] = defaultdict(set)
+    for binding in flight.by_id["bound", execution["id"]]:
+        if not flight.has_fault(binding["process"], "byzantine", binding["time_ns"]):
+            channels_by_frame[binding["frame"]].add(binding["process"])
+    return min((frame for frame, channels in channels_by_frame.items() if len(channels) >= 2), default=None)
+
+
+def check_executions(flight: Flight, client_ids: set[str]) -> Iterator[Violation]:
+    """Covers unacknowledged executions too, and the gateway's own commands, which restore setpoints."""
+    for execution in flight.by_name["executed"]:
+        command_id, frame, time_ns = execution["id"], execution["frame"], execution["time_ns"]
+        if command_id not in client_ids and not (
+            any(event["action"].startswith("set-") for event in flight.by_id["signed", command_id])
+            and len(flight.by_id["executed", command_id]) == 1
+        ):
+            yield flight.report_violation("P2.target", f"no client submitted {execution}")
+        window = range(frame - WINDOW_FRAME_COUNT, frame + 1)
+        if not any(len(flight.list_binding_channels(command_id, bound, time_ns)) >= 2 for bound in window):
+            yield flight.report_violation("P3.window", f"not bound in the 5 frames before {execution}")
+        first_frame = find_first_bound_frame(flight, execution)
+        if first_frame is not None and frame - first_frame > WINDOW_FRAME_COUNT:
+            start_ns = flight.get_frame_start_ns(first_frame)
+            if flight.is_liveness_promised(start_ns, time_ns, [execution["process"]]):
+                detail = f"first bound in frame {first_frame}: {execution}"
+                yield flight.report_violation("P3.first_binding", detail, depends_on_timing=True)
+
+
+def check_controllers(flight: Flight) -> Iterator[Violation]:
+    confirmed: dict[str, set[str | int]] = defaultdict(set)
+    for event in flight.events:
+        process, subject = event["process"], event.get("id", event.get("frame", ""))
+        if event["event"] == "started":
+            confirmed[process].clear()
+        elif event["event"] == "confirmed":
+            confirmed[process].add(subject)
+        elif event["event"] == "sent" and subject in confirmed[process]:
+            is_new_command = "id" in event and flight.has_lost_disks([GATEWAY], 0, event["time_ns"])
+            is_new_command = is_new_command and len(flight.by_id["signed", event["id"]]) > 1
+            if not is_new_command and not flight.has_fault(process, "byzantine", event["time_ns"]):
+                yield flight.report_violation("P2.resend", f"sent after its confirmation: {event}")
+
+
+def check_idle_standby(flight: Flight) -> Iterator[Violation]:
+    """For a flight with no fault and no loss."""
+    for execution in flight.by_name["executed"]:
+        if len({event["process"] for event in flight.by_id["sent", execution["id"]]}) > 1:
+            detail = f"both controllers sent {execution['id']}"
+            yield flight.report_violation("P2.standby", detail, depends_on_timing=True)
+
+
+def check_commands(flight: Flight, commands: list[Command]) -> Iterator[Violation]:
+    for command in commands:
+        for check in (check_effects, check_acknowledgements, check_command_liveness, check_refusal_without_majority):
+            yield from check(flight, command)
+    yield from check_order(flight, commands)
+    yield from check_executions(flight, {command.id for command in commands})
+    yield from check_controllers(flight)

@@ -1,0 +1,187 @@
+"""The promises about frames, judged from one aircraft's exported events: P1, P4, P5 and F1."""
+
+import itertools
+import json
+from collections import Counter
+from collections.abc import Iterator
+
+from promise_check.flight import (
+    CHANNELS,
+    END_OF_TIME_NS,
+    FRAME_NS,
+    MILLISECOND_NS,
+    SECOND_NS,
+    SENSORS,
+    SURFACES,
+    Flight,
+    Json,
+    Violation,
+)
+
+SAFE_STATE_MISS_COUNT = 5
+REJOIN_FRAME_COUNT = 50
+# The protocol corrects smaller clock errors gradually, and jumps above this one.
+CLOCK_ERROR_NS = 4 * MILLISECOND_NS
+
+
+def list_matching_votes(flight: Flight, applied: Json) -> list[Json]:
+    votes = flight.by_frame["vote", applied["frame"]]
+    return [vote for vote in votes if all(vote[field] == applied[field] for field in ("digest", "parent", "output"))]
+
+
+def check_majority(flight: Flight) -> Iterator[Violation]:
+    for applied in flight.applied:
+        frame = applied["frame"]
+        votes = [vote for vote in list_matching_votes(flight, applied) if vote["time_ns"] <= applied["time_ns"]]
+        if len(voters := {vote["process"] for vote in votes}) < 2:
+            yield flight.report_violation("P1.majority", f"frame {frame} was applied with votes from {voters}")
+            continue
+        inputs = votes[0]["inputs"]
+        if any(vote["inputs"] != inputs for vote in votes):
+            yield flight.report_violation("P1.majority", f"the votes for frame {frame} have different inputs")
+        for sensor, values in zip(SENSORS, inputs["samples"], strict=True):
+            samples = flight.by_frame["sample", frame]
+            if values is not None and not any(s["process"] == sensor and s["values"] == values for s in samples):
+                yield flight.report_violation("P1.inputs", f"{sensor} did not send {values} in frame {frame}")
+        if command := inputs["command"]:
+            submitted = [(event["action"], event["value"]) for event in flight.by_id["submitted", command["id"]]]
+            if submitted and (command["action"], command["value"]) not in submitted:
+                yield flight.report_violation("P1.inputs", f"frame {frame} has {command}, submitted as {submitted}")
+            if not flight.by_id["signed", command["id"]]:
+                yield flight.report_violation("P1.inputs", f"frame {frame} has {command}, which was never signed")
+
+
+def check_lockstep(flight: Flight) -> Iterator[Violation]:
+    """Identical inputs on one parent give identical records, so a healthy voter shows what the law computes."""
+    for applied in flight.applied:
+        results: dict[tuple[str, str], tuple[str, list[float]]] = {}
+        for vote in flight.by_frame["vote", applied["frame"]]:
+            result = (vote["digest"], vote["output"])
+            is_different = results.setdefault((vote["parent"], json.dumps(vote["inputs"])), result) != result
+            if is_different and not any(flight.has_fault(name, "byzantine", vote["time_ns"]) for name in CHANNELS):
+                yield flight.report_violation("P1.lockstep", f"healthy channels diverge in frame {vote['frame']}")
+
+
+def check_history(flight: Flight) -> Iterator[Violation]:
+    """Follows `surfaces` through its boots: the chain of parents, the safe state, and resets."""
+    applied_digests: set[str] = set()
+    last_digest = None
+    is_safe = False
+    miss_count = 0
+    for event in flight.events:
+        if event["process"] != SURFACES:
+            continue
+        if event["event"] == "started":
+            # A boot starts in the safe state, as if it had already missed enough frames.
+            last_digest, miss_count = None, SAFE_STATE_MISS_COUNT
+        elif event["event"] == "missed":
+            miss_count += 1
+        elif event["event"] == "safe_state":
+            is_safe = event["entered"]
+            if is_safe and miss_count < SAFE_STATE_MISS_COUNT:
+                yield flight.report_violation("P5.safe_state", f"entered after {miss_count} missed frames: {event}")
+            if not is_safe and not flight.by_frame["applied", event["frame"]]:
+                yield flight.report_violation("P5.safe_state", f"left without an output: {event}")
+        elif event["event"] == "applied":
+            frame, parent = event["frame"], event["parent"]
+            is_first_of_boot = last_digest is None and (parent in applied_digests or int(parent, 16) == 0)
+            if parent != last_digest and not is_first_of_boot:
+                yield flight.report_violation("P1.history", f"frame {frame} has parent {parent}, not {last_digest}")
+            if not is_safe and any(vote["inputs"]["reset"] for vote in list_matching_votes(flight, event)):
+                yield flight.report_violation("P1.history", f"frame {frame} resets the law outside the safe state")
+            if is_safe != (miss_count >= SAFE_STATE_MISS_COUNT):
+                detail = f"the safe state is {is_safe} before frame {frame}, after {miss_count} missed frames"
+                yield flight.report_violation("P5.safe_state", detail)
+            applied_digests.add(event["digest"])
+            last_digest, miss_count = event["digest"], 0
+
+
+def check_frame_accounting(flight: Flight) -> Iterator[Violation]:
+    counts = Counter(event["frame"] for event in flight.applied + flight.by_name["missed"])
+    for frame in range(flight.applied_frames[0], max(counts) + 1):
+        if counts[frame] != 1:
+            yield flight.report_violation("P4.once", f"frame {frame} is applied or missed {counts[frame]} times")
+    for earlier, later in itertools.pairwise(flight.applied_frames):
+        if later <= earlier:
+            yield flight.report_violation("P4.order", f"frame {later} was applied after frame {earlier}")
+
+
+def check_deadlines(flight: Flight) -> Iterator[Violation]:
+    def has_clock_fault(event: Json) -> bool:
+        return any(flight.has_fault(name, "clock", event["time_ns"]) for name in (SURFACES, event["process"]))
+
+    def is_exempt(event: Json) -> bool:
+        return has_clock_fault(event) or flight.has_fault(event["process"], "byzantine", event["time_ns"])
+
+    reference = flight.applied[0]
+    for applied in flight.applied:
+        if not 0 <= applied["offset_us"] * 1000 < FRAME_NS:
+            yield flight.report_violation("P4.deadline", f"offset_us is outside the frame: {applied}")
+        elapsed_ns = flight.get_frame_start_ns(applied["frame"]) - flight.get_frame_start_ns(reference["frame"])
+        error_ns = elapsed_ns - (applied["frame"] - reference["frame"]) * FRAME_NS
+        if abs(error_ns) > FRAME_NS and not has_clock_fault(applied):
+            detail = f"frames {reference['frame']} to {applied['frame']} differ from the host's clock by {error_ns} ns"
+            yield flight.report_violation("P4.clock", detail)
+        if abs(error_ns) > FRAME_NS or elapsed_ns > 10 * SECOND_NS:
+            reference = applied
+    for sent in flight.by_name["sent"]:
+        late_ns = sent["time_ns"] - flight.get_frame_start_ns(sent["frame"] + 1)
+        if "id" not in sent and late_ns > CLOCK_ERROR_NS and not is_exempt(sent):
+            yield flight.report_violation("P4.deadline", f"sent {late_ns} ns after the deadline: {sent}")
+    for sample in flight.by_name["sample"]:
+        early_ns = flight.get_frame_start_ns(sample["frame"]) - sample["time_ns"]
+        if early_ns > CLOCK_ERROR_NS and sample["frame"] >= flight.applied_frames[0] and not is_exempt(sample):
+            yield flight.report_violation("P4.clock", f"sampled {early_ns} ns before its frame: {sample}")
+
+
+def check_rejoins(flight: Flight) -> Iterator[Violation]:
+    """Counts applied frames, since each shows that a majority existed, until the channel's next fault."""
+    for started in flight.by_name["started"]:
+        channel, start_ns = started["process"], started["time_ns"]
+        if channel not in CHANNELS:
+            continue
+        faults = [fault for fault in flight.faults if fault.target == channel]
+        later_faults = [fault for fault in faults if fault.end_ns > start_ns + 5 * FRAME_NS]
+        end_ns = min((fault.start_ns for fault in later_faults), default=END_OF_TIME_NS)
+        outputs = [event for event in flight.applied if start_ns < event["time_ns"] < end_ns][:REJOIN_FRAME_COUNT]
+        has_rejoined = any(
+            vote["process"] == channel for event in outputs for vote in list_matching_votes(flight, event)
+        )
+        if flight.has_good_links and len(outputs) == REJOIN_FRAME_COUNT and not has_rejoined:
+            yield flight.report_violation("P5.rejoin", f"no matching vote in the 50 applied frames after {started}")
+
+
+def check_exclusions(flight: Flight) -> Iterator[Violation]:
+    for event in flight.by_name["excluded"]:
+        if not any(flight.has_fault(event[role], "byzantine", event["time_ns"]) for role in ("subject", "process")):
+            yield flight.report_violation("F1.exclusion", f"a healthy channel was excluded: {event}")
+
+
+def check_frame_liveness(flight: Flight) -> Iterator[Violation]:
+    """A stall of the host can cost a few frames, but a second without an output is the product's failure."""
+    end_frame = max(event["frame"] for event in flight.applied + flight.by_name["missed"]) + 1
+    for earlier, later in itertools.pairwise([*flight.applied_frames, end_frame]):
+        start_times_ns = (flight.get_frame_start_ns(frame) for frame in range(earlier + 1, later))
+        miss_count = sum(flight.is_liveness_promised(ns, ns + FRAME_NS, [SURFACES]) for ns in start_times_ns)
+        if miss_count:
+            faults = flight.list_faults(flight.get_frame_start_ns(earlier), flight.get_frame_start_ns(later))
+            names = [f"{fault.kind} {fault.target} {fault.mode or ''}".strip() for fault in faults]
+            detail = f"{miss_count} frames missed between {earlier} and {later}, with the faults {names}"
+            yield flight.report_violation("liveness.frames", detail, depends_on_timing=miss_count < REJOIN_FRAME_COUNT)
+
+
+def check_frames(flight: Flight) -> Iterator[Violation]:
+    if not flight.applied:
+        yield flight.report_violation("liveness.frames", "the record has no applied frame")
+        return
+    for check in (
+        check_majority,
+        check_lockstep,
+        check_history,
+        check_frame_accounting,
+        check_deadlines,
+        check_rejoins,
+        check_exclusions,
+        check_frame_liveness,
+    ):
+        yield from check(flight)

@@ -1,0 +1,202 @@
+"""Fails the processes of a `gerrow up` from outside, with signals and by replacing their data directories."""
+
+import itertools
+import os
+import random
+import shutil
+import signal
+import time
+from collections.abc import Callable
+from dataclasses import dataclass
+from pathlib import Path
+
+from promise_check.client import TTL_MS, Client
+from promise_check.flight import (
+    ACTUATORS,
+    CHANNELS,
+    CONTROLLERS,
+    GATEWAY,
+    PROCESSES,
+    SENSORS,
+    SURFACES,
+    Fault,
+    Json,
+    Violation,
+    export_events,
+)
+from promise_check.formats import is_valid_status
+
+RECOVERY_TIMEOUT_S = 20.0
+STALE_DISK_AGE_S = 1.5
+DISKS = ("keep", "stale", "empty")
+
+
+@dataclass(frozen=True)
+class Step:
+    """Stops `targets` for `stop_s`. Then it continues them or, given a `disk`, kills them; the supervisor restarts."""
+
+    targets: tuple[str, ...]
+    stop_s: float
+    disk: str | None = None
+
+
+def list_aircraft_steps() -> list[Step]:
+    steps = [Step((name,), 0, disk) for name in CHANNELS + CONTROLLERS + ACTUATORS for disk in DISKS]
+    steps += [Step((name,), stop_s) for name in CHANNELS + CONTROLLERS + ACTUATORS for stop_s in (0.03, 1.0)]
+    steps += [Step((name,), 0.5, "keep") for name in SENSORS]
+    for targets in (CONTROLLERS, CHANNELS[:2], CHANNELS, (CHANNELS[2], CONTROLLERS[0])):
+        steps += [Step(targets, 5.0), *(Step(targets, 0.3, disk) for disk in DISKS)]
+    steps += [Step((name,), 4.0, disk) for name in ACTUATORS for disk in (None, "empty")]
+    steps += [Step(targets, 0, disk) for targets in (PROCESSES, CONTROLLERS + ACTUATORS) for disk in DISKS]
+    return steps
+
+
+SHORT_AIRCRAFT_STEPS = [
+    Step(CHANNELS[:1], 0.03),
+    Step(CHANNELS[1:2], 0, "empty"),
+    Step(CONTROLLERS[:1], 0, "stale"),
+    Step(CONTROLLERS, 4.0, "empty"),
+    Step(CHANNELS[:2], 5.0),
+    Step(CHANNELS, 0.3, "empty"),
+    Step((SURFACES,), 0, "stale"),
+    Step(("actuator:cargo",), 0.3, "empty"),
+]
+GATEWAY_STEPS = [Step((GATEWAY,), 1.0), *(Step((GATEWAY,), 0.2, disk) for disk in DISKS)]
+
+
+class RecoveryTimeoutError(Exception):
+    pass
+
+
+def read_process_status(pid: int) -> tuple[str, int] | None:
+    """Returns the state letter and the parent's pid."""
+    try:
+        state, parent_pid = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[:2]
+    except OSError:
+        return None
+    return state, int(parent_pid)
+
+
+def wait_until(is_done: Callable[[], bool], description: str, interval_s: float = 0.05) -> None:
+    deadline = time.monotonic() + RECOVERY_TIMEOUT_S
+    while not is_done():
+        if time.monotonic() > deadline:
+            raise RecoveryTimeoutError(f"expected within {RECOVERY_TIMEOUT_S} s: {description}")
+        time.sleep(interval_s)
+
+
+class Injector:
+    def __init__(self, binary: str, directory: Path, supervisor_pid: int, client: Client, aircraft_count: int) -> None:
+        self.binary = binary
+        self.directory = directory
+        self.supervisor_pid = supervisor_pid
+        self.client = client
+        self.aircraft_count = aircraft_count
+        self.step_indexes = itertools.count()
+        self.faults: list[Fault] = []
+        self.violations: list[Violation] = []
+
+    def get_status(self, aircraft: int) -> Json:
+        status, reply = self.client.send_request("GET", "/v1/aircraft")
+        if status != 200:
+            return {}
+        if not is_valid_status(entry := reply["aircraft"][aircraft]) or entry["number"] != aircraft:
+            self.violations.append(Violation("format.status", aircraft, f"invalid entry in /v1/aircraft: {entry}"))
+        return dict(entry)
+
+    def find_pids(self, aircraft: int, names: tuple[str, ...]) -> list[int]:
+        """Waits until each pid is a live child of this check's supervisor, so that no other process gets a signal."""
+        pids: dict[str, int] = {}
+
+        def update_pids() -> bool:
+            if GATEWAY in names:
+                events = export_events(self.binary, self.directory, aircraft)
+                pids.update({e["process"]: e["pid"] for e in events if e["event"] == "started"})
+            pids.update({entry["name"]: entry["pid"] for entry in self.get_status(aircraft).get("processes", [])})
+            statuses = [read_process_status(pids.get(name) or 0) for name in names]
+            return all(status and status[0] != "Z" and status[1] == self.supervisor_pid for status in statuses)
+
+        wait_until(update_pids, f"a live pid for each of {names}")
+        return [pids[name] for name in names]
+
+    def get_data_directory(self, aircraft: int, name: str) -> Path:
+        path = "gateway-0" if name == GATEWAY else f"aircraft-{aircraft}/{name.replace(':', '-')}"
+        return self.directory / "data" / path
+
+    def stop_processes(self, pids: list[int]) -> None:
+        for pid in pids:
+            os.kill(pid, signal.SIGSTOP)
+        wait_until(lambda: all(read_process_status(pid) == ("T", self.supervisor_pid) for pid in pids), "stop", 0.001)
+
+    def record_faults(self, aircraft: int, step: Step, start_ns: int) -> None:
+        kind, end_ns = "kill" if step.disk else "pause", time.monotonic_ns()
+        for name in step.targets:
+            numbers = range(self.aircraft_count) if name == GATEWAY else [aircraft]
+            self.faults += [Fault(number, name, kind, step.disk, start_ns, end_ns) for number in numbers]
+
+    def copy_disks(self, aircraft: int, names: tuple[str, ...], pids: list[int]) -> None:
+        """The processes are stopped meanwhile, so that each copy is a state that its disk really had."""
+        start_ns = time.monotonic_ns()
+        self.stop_processes(pids)
+        for name in names:
+            if (path := self.get_data_directory(aircraft, name)).exists():
+                shutil.copytree(path, path.with_suffix(".stale"))
+        for pid in pids:
+            os.kill(pid, signal.SIGCONT)
+        self.record_faults(aircraft, Step(names, 0), start_ns)
+
+    def inject_fault(self, aircraft: int, step: Step, pids: list[int]) -> None:
+        start_ns = time.monotonic_ns()
+        if step.stop_s or step.disk != "keep":
+            self.stop_processes(pids)
+        time.sleep(step.stop_s)
+        for name in step.targets if step.disk in ("stale", "empty") else ():
+            if (path := self.get_data_directory(aircraft, name)).exists():
+                shutil.rmtree(path)
+            if path.with_suffix(".stale").exists():
+                path.with_suffix(".stale").rename(path)
+        for pid in pids:
+            os.kill(pid, signal.SIGKILL if step.disk else signal.SIGCONT)
+        self.record_faults(aircraft, step, start_ns)
+
+    def wait_for_recovery(self, aircraft: int) -> None:
+        def is_healthy() -> bool:
+            status = self.get_status(aircraft)
+            return status.get("mode") == "flying" and all(entry["health"] == "healthy" for entry in status["processes"])
+
+        self.find_pids(aircraft, PROCESSES)
+        wait_until(is_healthy, "the aircraft flies with every process healthy")
+
+    def get_airspeed_setpoint(self, aircraft: int) -> float | None:
+        setpoints = self.client.send_request("GET", f"/v1/aircraft/{aircraft}")[1].get("setpoints")
+        return float(setpoints["airspeed_m_s"]) if setpoints else None
+
+    def run_step(self, aircraft: int, step: Step) -> None:
+        """Sets an airspeed just before the fault, after any stale copy, and expects the same one afterwards."""
+        pids = self.find_pids(aircraft, step.targets)
+        if step.disk == "stale":
+            self.copy_disks(aircraft, step.targets, pids)
+            time.sleep(STALE_DISK_AGE_S)
+        index = next(self.step_indexes)
+        airspeed_m_s = 145 + index / 16
+        body = {"id": f"airspeed-{index}", "action": "set-airspeed", "value": airspeed_m_s, "ttl_ms": TTL_MS}
+        state = self.client.submit_command(aircraft, body, wait_ms=3 * TTL_MS).reply.get("state")
+        self.inject_fault(aircraft, step, pids)
+        time.sleep(1.5)
+        self.wait_for_recovery(aircraft)
+        if state == "executed":
+            description = f"the acknowledged airspeed of {body['id']} is the setpoint"
+            wait_until(lambda: self.get_airspeed_setpoint(aircraft) == airspeed_m_s, description)
+
+    def run_steps(self, aircraft: int, steps: list[Step]) -> None:
+        for step in steps:
+            try:
+                self.run_step(aircraft, step)
+            except RecoveryTimeoutError as error:
+                detail = f"after {step}: {error}; status: {self.get_status(aircraft)}"
+                self.violations.append(Violation("liveness.recovery", aircraft, detail))
+
+
+def deal_steps(steps: list[Step], aircraft_count: int, seed: int) -> list[list[Step]]:
+    shuffled = random.Random(seed).sample(steps, len(steps))
+    return [shuffled[aircraft::aircraft_count] for aircraft in range(aircraft_count)]
