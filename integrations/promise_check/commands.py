@@ -202,7 +202,7 @@ def check_executions(flight: Flight, client_ids: set[str]) -> Iterator[Violation
 
 
 def check_controllers(flight: Flight) -> Iterator[Violation]:
-    confirmed: dict[str, set[str | int]] = defaultdict(set)
+    confirmed: dict[str, set[object]] = defaultdict(set)
     for event in flight.events:
         process, subject = event["process"], event.get("id", event.get("frame", ""))
         if event["event"] == "started":

@@ -62,6 +62,10 @@ SHORT_AIRCRAFT_STEPS = [
     Step(("actuator:cargo",), 0.3, "empty"),
 ]
 GATEWAY_STEPS = [Step((GATEWAY,), 1.0), *(Step((GATEWAY,), 0.2, disk) for disk in DISKS)]
+GATEWAY_AND_AIRCRAFT_STEPS = [
+    *(Step((GATEWAY, *targets), 0.2, disk) for targets in (ACTUATORS, CONTROLLERS) for disk in DISKS[1:]),
+    Step((GATEWAY, *PROCESSES), 0.2, "keep"),
+]
 
 
 class RecoveryTimeoutError(Exception):

@@ -18,6 +18,7 @@ from promise_check.formats import check_event_formats
 from promise_check.frames import check_frames
 from promise_check.history import check_applied_values, check_replies, read_commands
 from promise_check.injector import (
+    GATEWAY_AND_AIRCRAFT_STEPS,
     GATEWAY_STEPS,
     RECOVERY_TIMEOUT_S,
     SHORT_AIRCRAFT_STEPS,
@@ -45,7 +46,7 @@ class Plan:
     final_load_s: float = 3.0
 
 
-FULL_PLAN = Plan(8, list_aircraft_steps(), GATEWAY_STEPS * 3, list_aircraft_steps()[::2])
+FULL_PLAN = Plan(8, list_aircraft_steps(), GATEWAY_STEPS * 2 + GATEWAY_AND_AIRCRAFT_STEPS, list_aircraft_steps()[::2])
 SHORT_PLAN = Plan(2, SHORT_AIRCRAFT_STEPS, GATEWAY_STEPS, [])
 
 
@@ -84,7 +85,7 @@ def run_plan(injector: Injector, plan: Plan, seed: int) -> None:
         try:
             shares = deal_steps(plan.aircraft_steps, plan.aircraft_count, seed)
             list(pool.map(injector.run_steps, numbers, shares))
-            # Aircraft 0 is left without faults of its own, so that its setpoint must survive the gateway's.
+            # The steps that include the gateway hit aircraft 0, which has no others meanwhile.
             shares = [plan.gateway_steps, *deal_steps(plan.overlapping_steps, plan.aircraft_count - 1, seed)]
             list(pool.map(injector.run_steps, numbers, shares))
             time.sleep(plan.final_load_s)
