@@ -23,10 +23,14 @@ pub struct Reading {
     pub synchronized: bool,
 }
 
-/// At most the five computers and `surfaces`.
-pub type Readings = ArrayVec<Reading, 6>;
+pub type Readings = ArrayVec<Reading, { Process::ONBOARD_COUNT }>;
 
 impl Reading {
+    /// Returns whether the witness takes part in setting the time, and doesn't only follow it.
+    pub fn is_authority(&self) -> bool {
+        self.witness.is_computer() || self.witness == Process::SURFACES
+    }
+
     fn get_midpoint_ns(&self) -> i64 {
         self.lower_ns.midpoint(self.upper_ns)
     }
@@ -56,7 +60,7 @@ pub fn follow_majority(readings: &[Reading], min_size: usize, round_trip_ns: i64
 /// Returns the correction when no cluster exists, as at a cold start: toward `surfaces`, which never lies, or
 /// else toward the median computer.
 pub fn choose_first_time(readings: &[Reading], round_trip_ns: i64, may_use_median: bool) -> Option<i64> {
-    let mut sorted: Readings = readings.iter().copied().collect();
+    let mut sorted: Readings = readings.iter().copied().filter(Reading::is_authority).collect();
     sorted.sort_by_key(Reading::get_midpoint_ns);
     let median = (may_use_median && sorted.len() >= 3).then(|| &sorted[sorted.len() / 2]);
     let chosen = readings.iter().find(|reading| reading.witness == Process::SURFACES).or(median)?;

@@ -5,7 +5,6 @@
 
 mod convergence;
 
-use arrayvec::ArrayVec;
 use convergence::{CLUSTER_RADIUS_NS, Reading, Readings};
 use gerrow_record::{Event, FRAME_NS, Frame, Note, Process};
 
@@ -60,7 +59,7 @@ struct Round {
     started_ns: i64,
     attempt_count: u32,
     /// Each with the time of its arrival.
-    readings: ArrayVec<(Reading, i64), 6>,
+    readings: Vec<(Reading, i64)>,
     /// When to try the readings, if not all witnesses answer.
     evaluation_ns: Option<i64>,
 }
@@ -190,10 +189,13 @@ impl FrameClock {
         }
     }
 
+    /// A starting computer also asks the sensors and actuators, which keep the time if all computers restart.
     pub fn iter_witnesses(&self) -> impl Iterator<Item = Process> + use<> {
-        let process = self.process;
-        let surfaces = process.is_computer().then_some(Process::SURFACES);
-        Process::COMPUTERS.into_iter().filter(move |&witness| witness != process).chain(surfaces)
+        let (process, synchronized) = (self.process, self.synchronized);
+        Process::iter_onboard().filter(move |&witness| {
+            witness != process
+                && (witness.is_computer() || process.is_computer() && (witness == Process::SURFACES || !synchronized))
+        })
     }
 
     pub fn handle_reply(&mut self, witness: Process, nonce: u64, reading_ns: i64, synchronized: bool) {
@@ -256,7 +258,7 @@ impl FrameClock {
         }
         readings.push(Reading { witness: self.process, lower_ns: 0, upper_ns: 0, synchronized: self.synchronized });
         // A liar that echoes each prober's time makes a pair with every clock, so a pair counts only as a majority.
-        let min_size = if readings.len() > 3 { 3 } else { 2 };
+        let min_size = if readings.iter().filter(|reading| reading.is_authority()).count() > 3 { 3 } else { 2 };
         convergence::follow_majority(&readings, min_size, self.round_trip_ns).or_else(|| {
             // One attempt can miss the majority through loss alone.
             let may_leave_own_time = attempt_count >= if self.synchronized { COLD_START_ATTEMPTS } else { 2 };
@@ -274,7 +276,8 @@ impl FrameClock {
         }
         // The interval settles where drift amounts to about the error of one reading.
         let is_large = correction_ns.abs() > self.round_trip_ns + MILLISECOND_NS / 10;
-        self.interval_ns = if is_large { self.interval_ns / 4 } else { self.interval_ns * 2 };
+        self.interval_ns =
+            if is_large { self.interval_ns / 4 } else { self.interval_ns * if correction_ns == 0 { 4 } else { 2 } };
         self.interval_ns = self.interval_ns.clamp(MIN_INTERVAL_NS, MAX_INTERVAL_NS);
         let next_frame = Frame::from_time_ns(self.get_frame_time_ns() + self.interval_ns);
         self.timer_ns = self.convert_frame_time(next_frame.get_start_ns() + ROUND_OFFSET_NS);

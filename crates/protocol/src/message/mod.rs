@@ -66,7 +66,7 @@ pub enum Message {
     /// Gateway or controller to actuator or controller.
     LogRequest(LogRequest),
     LogPage(LogPage),
-    /// Onboard process to computer, and computer to `surfaces`.
+    /// Between onboard processes.
     ClockProbe {
         nonce: u64,
     },

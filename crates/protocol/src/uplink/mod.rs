@@ -60,7 +60,7 @@ impl Uplink {
         // The acceptance time of an unsigned command is lost, so its time to live counts as over.
         let resume = |record: CommandRecord| {
             let deadline_ns = if record.signed.is_some() { now_ns + DRAIN_NS } else { now_ns };
-            OpenCommand::new(record, deadline_ns, false)
+            OpenCommand::new(record, deadline_ns, true)
         };
         Self {
             codec: Codec { keys: config.keys, fingerprint: config.fingerprint },
@@ -113,7 +113,7 @@ impl Uplink {
 
     fn enqueue_record(&mut self, record: CommandRecord) {
         let ttl_ns = i64::from(record.ttl_ms.unwrap_or(DEFAULT_TTL_MS).min(MAX_TTL_MS)) * MILLISECOND_NS;
-        self.open.push(OpenCommand::new(record, self.time.get_now_ns() + ttl_ns, true));
+        self.open.push(OpenCommand::new(record, self.time.get_now_ns() + ttl_ns, false));
     }
 
     fn apply_entry(&mut self, index: usize, entry: &LogEntry) {
@@ -138,7 +138,7 @@ impl Uplink {
         let order = &entry.command.body.order;
         self.last_sequence = self.last_sequence.max(entry.get_sequence());
         let index = self.open.iter().position(|open| open.record.order.id == order.id).unwrap_or_else(|| {
-            self.open.push(OpenCommand::new(CommandRecord::new(order.clone(), None), 0, true));
+            self.open.push(OpenCommand::new(CommandRecord::new(order.clone(), None), 0, false));
             self.open.len() - 1
         });
         let open = &mut self.open[index];
@@ -242,11 +242,7 @@ impl Uplink {
                 } else {
                     prepared.err().unwrap_or("it expired in the queue")
                 };
-                match has_log {
-                    true => open.set_state(CommandState::Refused, Some(reason)),
-                    // An earlier boot of the gateway may have sent this ID.
-                    false => open.set_state(CommandState::Unknown, Some("not sent; its actuator's log is unreachable")),
-                }
+                open.give_up_signing(has_log, reason);
             } else if let Some(body) = prepared.ok().filter(|_| !is_behind_another) {
                 (self.last_sequence, self.predecessor) = (body.sequence, Some(body.sequence));
                 outbox.record_event(Event::Signed {

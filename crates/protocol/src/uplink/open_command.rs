@@ -26,6 +26,8 @@ pub struct OpenCommand {
     pub blocked_since_ns: Option<i64>,
     /// Whether `record` has changed since it was journaled.
     pub is_dirty: bool,
+    /// Whether it comes from the journal of an earlier boot, which may have signed it after that copy was made.
+    is_inherited: bool,
     pub next_send_ns: i64,
     retry_ns: i64,
     /// The frames of each channel's last two bindings.
@@ -35,12 +37,13 @@ pub struct OpenCommand {
 }
 
 impl OpenCommand {
-    pub fn new(record: CommandRecord, deadline_ns: i64, is_dirty: bool) -> Self {
+    pub fn new(record: CommandRecord, deadline_ns: i64, is_inherited: bool) -> Self {
         Self {
             record,
             deadline_ns,
             blocked_since_ns: None,
-            is_dirty,
+            is_dirty: !is_inherited,
+            is_inherited,
             next_send_ns: i64::MIN,
             retry_ns: FIRST_RETRY_NS,
             bindings: Default::default(),
@@ -64,6 +67,18 @@ impl OpenCommand {
     pub fn set_state(&mut self, state: CommandState, reason: Option<&str>) {
         if (self.record.state, self.record.reason.as_deref()) != (state, reason) {
             (self.record.state, self.record.reason, self.is_dirty) = (state, reason.map(str::to_owned), true);
+        }
+    }
+
+    /// Ends a command that this boot has not signed. An earlier boot may have, unless its actuator's log lacks the ID.
+    pub fn give_up_signing(&mut self, has_log: bool, reason: &str) {
+        if !has_log {
+            self.set_state(CommandState::Unknown, Some("not sent; its actuator's log is unreachable"));
+        } else if self.is_inherited {
+            self.remaining_inquiries = Some(0);
+            self.set_state(CommandState::Unknown, Some("it was queued when the gateway stopped, and no log has it"));
+        } else {
+            self.set_state(CommandState::Refused, Some(reason));
         }
     }
 
