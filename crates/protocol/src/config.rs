@@ -63,7 +63,7 @@ pub struct Tuning {
 impl Default for Tuning {
     fn default() -> Self {
         Self {
-            sample_receivers: 3,
+            sample_receivers: 2,
             exchange_receivers: 1,
             agree_before_computing: false,
             vote_to_standby: false,
@@ -76,14 +76,18 @@ impl Default for Tuning {
 }
 
 impl Tuning {
-    /// Checks the ranges, and that every channel can get every sample.
+    /// Returns whether the sensors send their first attempt to `channel`.
+    pub fn gets_first_samples(&self, channel: usize) -> bool {
+        channel < usize::from(self.sample_receivers)
+    }
+
     pub fn validate_ranges(&self) -> Result<(), String> {
         let Self { sample_receivers, exchange_receivers, .. } = *self;
         match (sample_receivers, exchange_receivers) {
-            (2..=3, 1..=2) | (1, 2) => Ok(()),
+            (1..=3, 1..=2) => Ok(()),
             _ => Err(format!(
                 "tuning.sample_receivers is {sample_receivers} and tuning.exchange_receivers is {exchange_receivers}; \
-                 expected 1 to 3 and 1 to 2, with a sum of at least 3"
+                 expected 1 to 3 and 1 to 2"
             )),
         }
     }

@@ -8,8 +8,9 @@ use std::fmt;
 use ed25519_dalek::{Signature, Signer, SigningKey, VerifyingKey};
 use gerrow_record::{Digest, Process, Role};
 use serde::{Deserialize, Serialize};
+use siphasher::sip128::SipHasher24;
 
-/// A keyed BLAKE3 hash truncated to 96 bits.
+/// A SipHash-2-4-128 MAC truncated to 96 bits.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Tag(pub [u8; Tag::BYTES]);
 
@@ -56,7 +57,7 @@ pub struct KeyRing {
     aircraft: u32,
     process: Process,
     /// The key shared with each peer. The process's own slot holds a key that nobody else has.
-    mac_keys: [[u8; 32]; Process::PEER_COUNT],
+    mac_keys: [[u8; 16]; Process::PEER_COUNT],
     signing_key: Option<SigningKey>,
     /// Compressed, since decompressing all of them would slow down each start.
     verifying_keys: [Option<[u8; 32]>; Process::PEER_COUNT],
@@ -73,8 +74,8 @@ impl KeyRing {
 
     /// Returns the MAC of `bytes` under the key shared with `peer`, which must be onboard or the gateway.
     pub fn compute_mac(&self, peer: Process, bytes: &[u8]) -> Tag {
-        let hash = blake3::keyed_hash(&self.mac_keys[peer.get_index()], bytes);
-        Tag(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
+        let hash = SipHasher24::new_with_key(&self.mac_keys[peer.get_index()]).hash(bytes);
+        Tag(*hash.as_bytes().first_chunk().expect("a hash has 16 bytes"))
     }
 
     /// Returns a tag on `digest` that only this process and `peer` can compute, and that any process can relay.
@@ -129,7 +130,9 @@ pub fn derive_key_rings(fleet_secret: &[u8], aircraft: u32) -> [KeyRing; Process
     std::array::from_fn(|index| KeyRing {
         aircraft,
         process: get_process(index),
-        mac_keys: std::array::from_fn(|peer| derive_key(1, index.min(peer), index.max(peer))),
+        mac_keys: std::array::from_fn(|peer| {
+            *derive_key(1, index.min(peer), index.max(peer)).first_chunk().expect("a key has 32 bytes")
+        }),
         signing_key: signing_keys[index].clone(),
         verifying_keys: signing_keys.each_ref().map(|key| key.as_ref().map(|key| key.verifying_key().to_bytes())),
     })

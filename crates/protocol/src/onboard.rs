@@ -85,9 +85,7 @@ impl OnboardNode {
         let machine = match process.get_role() {
             Role::Channel(index) => AnyMachine::Channel(Channel::new(index, law)),
             Role::Controller(index) => AnyMachine::Controller(Controller::new(index, &config)),
-            Role::Sensor(index) => {
-                AnyMachine::Sensor(Sensor::new(index, transducer.expect("a sensor has a transducer")))
-            }
+            Role::Sensor(_) => AnyMachine::Sensor(Sensor::new(transducer.expect("a sensor has a transducer"))),
             Role::DiscreteActuator => AnyMachine::DiscreteActuator(DiscreteActuator::new(&config)),
             Role::Surfaces => AnyMachine::Surfaces(Surfaces::new(&config, law.get_description().safe_output.clone())),
             Role::Gateway | Role::OffBus => panic!("{process} is not an onboard process"),

@@ -10,7 +10,6 @@ use crate::node::Transducer;
 use crate::onboard::Machine;
 
 pub struct Sensor {
-    index: usize,
     transducer: Box<dyn Transducer>,
     sample: Option<Sample>,
     status: LatestStatus,
@@ -18,8 +17,8 @@ pub struct Sensor {
 }
 
 impl Sensor {
-    pub fn new(index: usize, transducer: Box<dyn Transducer>) -> Self {
-        Self { index, transducer, sample: None, status: LatestStatus::default(), answered_round: 0 }
+    pub fn new(transducer: Box<dyn Transducer>) -> Self {
+        Self { transducer, sample: None, status: LatestStatus::default(), answered_round: 0 }
     }
 }
 
@@ -54,7 +53,7 @@ impl Machine for Sensor {
         self.answered_round = repair_round;
         let receiver_count =
             if self.status.needs_every_path(frame) { 3 } else { context.get_tuning().sample_receivers };
-        let receivers = (0..usize::from(receiver_count)).map(|step| Process::CHANNELS[(self.index + step) % 3]);
+        let receivers = Process::CHANNELS.into_iter().take(receiver_count.into());
         if let Some(sample) = self.sample.clone() {
             context.send_message(receivers, &Message::Sample(sample));
         }

@@ -72,12 +72,18 @@ impl Codec {
     ) {
         let (aircraft, sender) = (self.keys.get_aircraft(), self.keys.get_process());
         let header = Header { version: WIRE_VERSION, aircraft, sender, fingerprint: self.fingerprint, sent_ns };
-        let mut buffer = [0; MAX_DATAGRAM_BYTES - Tag::BYTES];
-        let body = postcard::to_slice(&(header, message), &mut buffer).expect("every message is bounded below the MTU");
-        for receiver in receivers.into_iter().filter(|&receiver| receiver != sender) {
-            let start = outbox.bytes.len();
-            outbox.bytes.extend_from_slice(body);
-            outbox.bytes.extend_from_slice(&self.keys.compute_mac(receiver, body).0);
+
+        let body_start = outbox.bytes.len();
+        outbox.bytes = postcard::to_extend(&(header, message), std::mem::take(&mut outbox.bytes))
+            .expect("encoding to a vector can't fail");
+        let body = body_start..outbox.bytes.len();
+        for (index, receiver) in receivers.into_iter().filter(|&receiver| receiver != sender).enumerate() {
+            if index > 0 {
+                outbox.bytes.extend_from_within(body.clone());
+            }
+            let start = outbox.bytes.len() - body.len();
+            let tag = self.keys.compute_mac(receiver, &outbox.bytes[start..]);
+            outbox.bytes.extend_from_slice(&tag.0);
             outbox.actions.push(Action::Send { receiver, lane, datagram: start..outbox.bytes.len() });
         }
     }

@@ -63,6 +63,8 @@ pub struct Bus {
     background: UdpSocket,
     peers: Peers,
     own_address: SocketAddrV4,
+    /// Only computers are sent anything on the background lane.
+    reads_background: bool,
     uses_plain_calls: bool,
     limiter: RateLimiter,
     /// The muted sources that the attached filter drops; with none there is no filter.
@@ -79,6 +81,7 @@ impl Bus {
             background: bind_socket(endpoint.background)?,
             peers,
             own_address: endpoint.prompt,
+            reads_background: process.is_computer(),
             uses_plain_calls,
             limiter: RateLimiter::new(peers.map(|peer| peer.prompt), read_monotonic_ns()),
             filtered_sources: 0,
@@ -100,14 +103,17 @@ impl Bus {
             Timespec { tv_sec: 0, tv_nsec: deadline_ns.saturating_sub(read_monotonic_ns()).clamp(0, MAX_WAIT_NS) };
         let mut sockets = [&self.prompt, &self.background].map(|socket| PollFd::new(socket, PollFlags::IN));
         // The kernel checks the sockets once more after a timeout, so an empty result is current.
-        let result = poll(&mut sockets[..1 + usize::from(wakeup.on_background)], Some(&timeout));
+        let result =
+            poll(&mut sockets[..1 + usize::from(wakeup.on_background && self.reads_background)], Some(&timeout));
         result.is_err() || !sockets[0].revents().is_empty()
     }
 
     /// Receives one batch, background lane first. Returns whether more datagrams may be waiting.
     pub(crate) fn receive_batch(&mut self, reads_prompt: bool) -> bool {
         self.batch.clear();
-        self.batch.receive_from(&self.background, self.uses_plain_calls);
+        if self.reads_background {
+            self.batch.receive_from(&self.background, self.uses_plain_calls);
+        }
         if reads_prompt {
             self.batch.receive_from(&self.prompt, self.uses_plain_calls);
         }

@@ -13,6 +13,7 @@ use signal_hook::consts::{SIGCONT, SIGTERM};
 
 use crate::clock::read_monotonic_ns;
 use crate::recorder::Recorder;
+use crate::system::prefetch_value;
 use crate::{Bus, Storage};
 
 /// The most batches between two polls, so that a flood can't starve the node's timers. It exceeds the queues' size.
@@ -58,7 +59,12 @@ impl EventLoop {
         let mut has_prompt_input = true;
         while !self.is_terminated.load(Ordering::Relaxed) {
             let wakeup = self.handle_wakeup(has_prompt_input, node, hooks)?;
+            let ring_words = self.recorder.get_ring().get_hot_words();
             has_prompt_input = self.bus.wait_for_input(wakeup);
+            // These loads complete while the kernel copies the datagrams.
+            ring_words.into_iter().for_each(prefetch_value);
+            prefetch_value(&self);
+            prefetch_value(node);
         }
         let now_ns = read_monotonic_ns();
         node.shut_down(now_ns, &mut self.outbox);

@@ -121,6 +121,13 @@ impl Ring {
         self.memory[TAIL].store(head, Release);
     }
 
+    /// Returns the words that the next event will touch, and those that announce a message.
+    pub(crate) fn get_hot_words(&self) -> [&[AtomicU64]; 2] {
+        let data = &self.memory[HEADER_WORDS..];
+        let next = &data[(self.memory[HEAD].load(Relaxed) % data.len() as u64) as usize..];
+        [&self.memory[..=MAILBOX], &next[..next.len().min(32)]]
+    }
+
     /// Returns every data word once, starting at `position`.
     fn iter_words(&self, position: u64) -> impl Iterator<Item = &AtomicU64> {
         let data = &self.memory[HEADER_WORDS..];

@@ -26,12 +26,13 @@ use gerrow_law::{Law, LawError};
 use gerrow_record::{Digest, Event, FRAME_NS, Frame, Inputs, Note, Process, Role};
 use history::{Base, Computed};
 use parent::{Parent, ParentTracker};
-use samples::{SampleSet, SensorMask, get_direct_sensors};
+use samples::{SampleSet, SensorMask};
 
 use crate::MILLISECOND_NS;
 use crate::context::Context;
 use crate::controller::MAX_VOTES_PER_FRAME;
 use crate::message::{Exchange, FrameInputs, Message, Proof, RoleReport, Vote};
+use crate::node::Lane;
 use crate::onboard::{Machine, RecentFrames};
 
 const CUTOFF_ROUND: u8 = 2;
@@ -88,8 +89,7 @@ impl Channel {
         if frame == self.frame {
             return;
         }
-        if self.samples.get_relayed_mask() & get_direct_sensors(self.index, context.get_tuning().sample_receivers) != 0
-        {
+        if self.samples.get_relayed_mask() != 0 && context.get_tuning().gets_first_samples(self.index) {
             context.record_event(Event::Note { frame: self.frame, note: Note::SampleMissed });
         }
         if frame > self.frame + 1 && !self.attempts.is_empty() && !context.get_clock().is_verified() {
@@ -112,12 +112,7 @@ impl Channel {
         let peers = (1..=usize::from(peer_count)).map(|step| (self.index + step) % 3);
         let is_due = match self.last_exchange {
             Some((round, sent)) => repair_round > round || repair_round >= CUTOFF_ROUND && held != sent,
-            None => {
-                // The first exchange waits for the samples that the next channel gets only from this one.
-                let relayed = get_direct_sensors(self.index, tuning.sample_receivers)
-                    & !get_direct_sensors((self.index + 1) % 3, tuning.sample_receivers);
-                repair_round > 0 || held != 0 && missing & if relayed == 0 { !0 } else { relayed } == 0
-            }
+            None => repair_round > 0 || held != 0 && missing == 0,
         };
         if !is_due {
             return;
@@ -125,8 +120,12 @@ impl Channel {
         self.last_exchange = Some((repair_round, held));
         let parent = self.get_held_parent(parent).map(|parent| parent.record.clone());
         let exchange = Exchange { frame: self.frame, parent, samples: self.samples.get_samples().clone() };
-        let receivers = peers.map(|peer| Process::CHANNELS[peer]);
-        context.send_on_lane(receivers, context.get_background_lane(), &Message::Exchange(exchange));
+        let message = Message::Exchange(exchange);
+        for peer in peers {
+            // A peer that has the samples from the sensors normally needs nothing from the exchange.
+            let lane = if tuning.gets_first_samples(peer) { context.get_background_lane() } else { Lane::Prompt };
+            context.send_on_lane([Process::CHANNELS[peer]], lane, &message);
+        }
         if repair_round > 0 {
             self.commands.relay_eligible(self.frame, context);
         }

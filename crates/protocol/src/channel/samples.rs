@@ -16,11 +16,6 @@ pub fn create_mask(contains: impl Fn(usize) -> bool) -> SensorMask {
     (0..3).map(|sensor| u8::from(contains(sensor)) << sensor).sum()
 }
 
-/// Returns the sensors that send their first attempt to `channel`.
-pub fn get_direct_sensors(channel: usize, sample_receivers: u8) -> SensorMask {
-    create_mask(|sensor| (channel + 3 - sensor) % 3 < usize::from(sample_receivers))
-}
-
 #[derive(Clone, Debug, Default, Hash)]
 pub struct SampleSet {
     frame: Frame,

@@ -3,9 +3,11 @@
 #![allow(unsafe_code)]
 
 mod datagrams;
+mod memory;
 mod processes;
 mod shared_memory;
 
 pub use datagrams::{ReceiveBatch, SendBatch};
+pub use memory::{prefetch_value, spawn_with_fixed_layout};
 pub use processes::{ChildExit, has_realtime_priority, read_cpu_time_ns, reap_child, set_realtime_priority};
 pub use shared_memory::{PAGE_BYTES, SharedMemory, load_bytes, store_bytes};

@@ -17,6 +17,7 @@ use gerrow_protocol::config::{BootId, Fingerprint, NodeConfig, Tuning};
 use gerrow_protocol::keys::KeyRing;
 use gerrow_record::Process;
 use gerrow_runtime::Peers;
+use gerrow_runtime::process::spawn_with_fixed_layout;
 use rustix::fs::{MemfdFlags, memfd_create};
 use serde::{Deserialize, Serialize};
 
@@ -74,9 +75,10 @@ impl Launch {
         // from the child, so that the supervisor decides the order of stopping.
         let mut command = Command::new("/proc/self/exe");
         command.arg0("gerrow").args(["node", &self.aircraft.to_string(), self.process.get_name()]).process_group(0);
-        let child = command.stdin(launch_file).stdout(shared_file.try_clone()?).spawn().map_err(|error| match error
-            .kind()
-        {
+        command.stdin(launch_file).stdout(shared_file.try_clone()?);
+        // The gateway faces operators' networks and contains C code, so its addresses stay random.
+        let result = if self.gateway.is_none() { spawn_with_fixed_layout(|| command.spawn()) } else { command.spawn() };
+        let child = result.map_err(|error| match error.kind() {
             ErrorKind::WouldBlock => {
                 anyhow!(
                     "the process limit is reached; raise `ulimit -u` or TasksMax= under systemd, or use fewer aircraft"
