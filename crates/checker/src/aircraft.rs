@@ -203,6 +203,11 @@ impl AircraftChecker {
             Event::Reported { id, state, reason } => {
                 self.ledger.add_outcome(context, time_ns, self.frames.get_last_frame(), id, *state, reason);
             }
+            Event::LawFailed { .. } if !context.impairments.find_byzantine(time_ns).has_any(process) => {
+                if let Role::Channel(channel) = process.get_role() {
+                    self.ledger.add_law_failure(channel, time_ns);
+                }
+            }
             _ => self.count_event(&event),
         }
     }

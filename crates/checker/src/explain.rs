@@ -130,7 +130,7 @@ fn get_id(event: &Event) -> Option<&CommandId> {
         Submitted { order, .. } | Signed { order, .. } => Some(&order.id),
         Sent { id, .. } | Confirmed { id, .. } => id.as_ref(),
         Bound { id, .. } | Executed { id, .. } | DuplicateSuppressed { id, .. } => Some(id),
-        Acknowledged { id, .. } | Reported { id, .. } => Some(id),
+        Acknowledged { id, .. } | Reported { id, .. } | Cancelled { id } => Some(id),
         _ => None,
     }
 }

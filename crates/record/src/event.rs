@@ -227,6 +227,8 @@ pub enum Event {
     Unrecorded { cause: GapCause, phase: FaultPhase },
     /// Any bus process, when an fsync that took 20 ms or more returns.
     SlowSync { duration_us: u64 },
+    /// The simulator's client, when it asks the gateway to cancel a command.
+    Cancelled { id: CommandId },
 }
 
 /// An event with its author and its host's monotonic time.

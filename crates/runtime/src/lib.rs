@@ -13,5 +13,6 @@ mod system;
 pub use bus::{Bus, Endpoint, Peers, bind_socket};
 pub use event_loop::{EventLoop, Hooks};
 pub use mailbox::Mailbox;
+pub use muting::RateLimiter;
 pub use storage::Storage;
 pub use system::{PAGE_BYTES, SharedMemory};

@@ -68,6 +68,10 @@ struct Command {
     /// The first submission's order, and its rank in the gateway's order of acceptance.
     accepted: Option<(Order, u64)>,
     submissions: Vec<Moment>,
+    /// Each submission that changes the order, with its time. Only a gateway that has lost its disk accepts one.
+    reuses: Vec<(i64, Order)>,
+    /// When the client first asked to cancel it.
+    cancelled_ns: Option<i64>,
     signatures: Vec<Signature>,
     bindings: Vec<Binding>,
     /// The controllers that had it in their logs.
@@ -88,6 +92,8 @@ pub struct Ledger {
     submitted_ids: Vec<CommandId>,
     /// The latest frames with a switchover or a standby's delivery.
     takeover_frames: VecDeque<Frame>,
+    /// When each channel's law last failed.
+    law_failures_ns: [Option<i64>; 3],
 }
 
 impl Ledger {
@@ -100,11 +106,15 @@ impl Ledger {
                 let rank = if context.are_faults_recorded() { *position } else { self.submitted_ids.len() as u64 };
                 let command = self.get_command(&order.id);
                 command.submissions.push(moment);
+                if command.get_order_at(aligned_ns).is_some_and(|current| current != order) {
+                    command.reuses.push((aligned_ns, order.clone()));
+                }
                 if command.accepted.is_none() {
                     command.accepted = Some((order.clone(), rank));
                     self.submitted_ids.push(order.id.clone());
                 }
             }
+            Event::Cancelled { id } => _ = self.get_command(id).cancelled_ns.get_or_insert(aligned_ns),
             Event::Signed { order, sequence, expiry } => {
                 let signature = Signature { order: order.clone(), sequence: *sequence, expiry: *expiry };
                 self.get_command(&order.id).signatures.push(signature);
@@ -128,6 +138,10 @@ impl Ledger {
         self.takeover_frames.push_back(frame);
     }
 
+    pub fn add_law_failure(&mut self, channel: usize, aligned_ns: i64) {
+        self.law_failures_ns[channel] = Some(aligned_ns);
+    }
+
     pub fn add_application(&mut self, order: &Order, frame: Frame, aligned_ns: i64) {
         self.get_command(&order.id).applications.push((frame, aligned_ns, order.clone()));
     }
@@ -145,6 +159,22 @@ impl Command {
     fn is_signed_twice(&self) -> bool {
         self.signatures.windows(2).any(|pair| pair[0].sequence != pair[1].sequence)
             || self.signatures.windows(2).any(|pair| pair[0].expiry != pair[1].expiry)
+    }
+
+    /// Returns the order that the client last submitted under this ID, by `time_ns`.
+    fn get_order_at(&self, time_ns: i64) -> Option<&Order> {
+        let reuse = self.reuses.iter().rfind(|(reused_ns, _)| *reused_ns <= time_ns).map(|(_, order)| order);
+        reuse.or(self.accepted.as_ref().map(|(order, _)| order))
+    }
+
+    /// Returns whether the ID names another order at `time_ns` than the one that `execution` carried out. A runner
+    /// also records submissions that got 409, so only a gateway's own record of its clients proves that.
+    fn is_reused_since(&self, context: &Context, execution: &Execution, time_ns: i64) -> bool {
+        let is_other = |order: &Order| {
+            order.action.get_actuator() != execution.actuator
+                || self.applications.iter().any(|(frame, _, applied)| *frame == execution.frame && applied != order)
+        };
+        !context.are_faults_recorded() && !self.reuses.is_empty() && self.get_order_at(time_ns).is_some_and(is_other)
     }
 
     /// Returns whether the client submitted the ID again, by `time_ns`, to a gateway that had lost its disk.

@@ -114,6 +114,9 @@ impl Command {
                 Some(execution) if moment.measure_since_ns(execution.moment).is_some_and(i64::is_negative) => {
                     "before it executed".to_owned()
                 }
+                Some(execution) if self.is_reused_since(context, execution, moment.aligned_ns) => {
+                    "in which another order with that ID executed".to_owned()
+                }
                 Some(_) => continue,
                 None if unrecorded.has_any(ProcessSet::ACTUATORS) => continue,
                 None => format!("but did not execute within {MAX_EXECUTION_FRAMES} frames of a binding to that frame"),
@@ -135,7 +138,7 @@ impl Command {
                 let is_forgotten = match executed_ns > outcome.aligned_ns {
                     true => self.is_resubmitted_after_disk_loss(context, executed_ns),
                     false => self.is_forgotten(context, execution, outcome.aligned_ns),
-                };
+                } || self.is_reused_since(context, execution, outcome.aligned_ns);
                 is_counted_apart |= is_forgotten;
                 if !is_forgotten {
                     let detail = format!("command `{id}` executed, and was reported {}", outcome.describe_state());
@@ -146,6 +149,8 @@ impl Command {
         context.report.commands.counts.resubmitted_after_disk_loss += u64::from(is_counted_apart);
         let is_unexecuted = self.executions.is_empty() && self.acknowledgements.is_empty();
         match self.outcomes.first().filter(|_| is_unexecuted) {
+            Some(outcome)
+                if outcome.state.is_final() && self.cancelled_ns.is_some_and(|ns| ns <= outcome.aligned_ns) => {}
             Some(outcome) if outcome.was_timely => {
                 let state = outcome.describe_state();
                 let detail = format!("command `{id}` was reported {state} while all that it needed was up");

@@ -108,7 +108,10 @@ impl Ledger {
             actuators = ProcessSet::ACTUATORS;
         }
         let span = start_ns.saturating_sub(get_view_age_ns(context))..=time_ns;
+        // A setpoint on which the law fails is in no record, so it expires, and holds up its successors until then.
+        let failed_count = self.law_failures_ns.iter().filter(|&&failed_ns| failed_ns >= Some(start_ns)).count();
         context.is_ground_link_timely()
+            && !(actuators.has_any(Process::SURFACES) && failed_count >= 2)
             && context.impairments.sum_stalls_ns(span.clone()) < MIN_HARMFUL_STALL_NS
             && were_processes_up(context, actuators | Process::GATEWAY, span)
     }

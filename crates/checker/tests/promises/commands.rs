@@ -110,6 +110,52 @@ fn p2_loss_clause_needs_low_loss_fast_disks_and_recorded_faults() {
 }
 
 #[test]
+fn p2_setpoint_may_expire_only_when_the_law_failed_on_two_channels() {
+    let create_flight = |action, value| {
+        let mut flight = create_failure(CommandState::Refused);
+        let order = Order { id: create_id("late"), action, value };
+        flight.get_event(Process::CLIENT, 1700, 0).event = Event::Submitted { order, position: 2 };
+        flight
+    };
+    let add_law_failure = |flight: &mut Flight, channel: usize, frame| {
+        let event = Event::LawFailed { frame: Frame(frame), reason: "NaN".to_owned() };
+        flight.add_event(Process::CHANNELS[channel], frame, 150, event);
+    };
+    let mut setpoint = create_flight(CommandAction::SetHeading, Some(1.0));
+    let mut release = create_flight(CommandAction::ReleaseCargo, None);
+    for (channel, frame) in [(0, 1690), (1, 1701), (1, 1702), (2, 1702)] {
+        setpoint.assert_violation(P2, "while all that it needed was up");
+        [&mut setpoint, &mut release].into_iter().for_each(|flight| add_law_failure(flight, channel, frame));
+    }
+    assert_eq!(setpoint.assert_clean().overruns.lost_or_refused, 1);
+    release.assert_violation(P2, "while all that it needed was up");
+}
+
+#[test]
+fn p2_command_may_be_refused_after_its_cancellation() {
+    let mut flight = create_failure(CommandState::Refused);
+    for frame in [1760, 1740] {
+        flight.assert_violation(P2, "while all that it needed was up");
+        flight.add_event(Process::CLIENT, frame, 0, Event::Cancelled { id: create_id("late") });
+    }
+    assert_eq!(flight.assert_clean().commands.counts.refused, 1);
+}
+
+#[test]
+fn p3_reused_id_is_not_acknowledged_for_the_earlier_order() {
+    let mut flight = Flight::new();
+    flight.manifest.kind = FlightKind::Up;
+    flight.add_event(Process::GATEWAY, 1600, 0, Event::Started { pid: 2 });
+    let order = Order { action: CommandAction::CutFuelValve, ..create_release("drop") };
+    flight.add_event(Process::CLIENT, 1700, 0, Event::Submitted { order, position: 1 });
+    flight.add_event(Process::CLIENT, 1750, 0, create_report("drop", CommandState::Refused));
+    assert_eq!(flight.assert_clean().commands.counts.resubmitted_after_disk_loss, 1);
+    flight.get_event(Process::CLIENT, 1750, 0).event =
+        Event::Acknowledged { id: create_id("drop"), frame: Frame(DROP_FRAME) };
+    flight.assert_violation(P3, "another order with that ID executed");
+}
+
+#[test]
 fn p2_actuator_executes_only_signed_commands() {
     let mut flight = Flight::new();
     flight.remove_events(&[Process::GATEWAY], DROP_FRAME - 1..DROP_FRAME);

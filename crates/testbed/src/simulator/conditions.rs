@@ -8,18 +8,21 @@
 use std::fmt::Write;
 
 use gerrow_protocol::config::Tuning;
-use gerrow_record::Process;
+use gerrow_record::{CommandId, Process};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
 use super::Generator;
 use crate::faults::ByzantineMode;
+use crate::scenario::Submission;
 
 /// 10,000 frames.
 const AIRCRAFT_SECONDS_PER_SEED: u32 = 200;
 
 /// A liar's messages and its corrupted state outlive the fault, and two liars at once are outside the fault model.
 const BYZANTINE_GAP_S: f64 = 3.0;
+
+const CANCELLATION_DELAY_NS: [f64; 2] = [3e5, 1e9];
 
 const SINGLE_TARGETS: [&str; 10] = [
     r#""computer""#,
@@ -93,6 +96,20 @@ pub fn draw_scenario_text(seed: u64) -> String {
     drawing.draw_byzantine_episodes(&Process::COMPUTERS, 0.6);
     drawing.draw_byzantine_episodes(&Process::SENSORS, 0.3);
     drawing.text
+}
+
+/// Returns the cancellations of one flight with their times, sorted. The delay is log-uniform, so that a cancellation
+/// meets its command in every state.
+pub fn draw_cancellations(submissions: &[Submission], random: &mut Generator) -> Vec<(i64, CommandId)> {
+    let share = *[0.0, 0.0, 0.1, 0.6].choose(random).expect("the list is not empty");
+    let [min_ns, max_ns] = CANCELLATION_DELAY_NS;
+    let draw_cancellation = |submission: &Submission| {
+        let delay_ns = (min_ns * libm::pow(max_ns / min_ns, random.random())) as i64;
+        random.random_bool(share).then(|| (submission.time_ns + delay_ns, submission.order.id.clone()))
+    };
+    let mut cancellations: Vec<_> = submissions.iter().filter_map(draw_cancellation).collect();
+    cancellations.sort();
+    cancellations
 }
 
 impl Drawing {

@@ -2,10 +2,11 @@
 
 use gerrow_checker::Promise;
 use gerrow_protocol::uplink::DEFAULT_TTL_MS;
-use gerrow_record::{CommandAction, Event, FRAME_NS, Frame, Order, Process};
+use gerrow_record::{CommandAction, CommandId, Event, FRAME_NS, Frame, Order, Process};
 use rand::Rng;
 
 use super::Simulation;
+use super::conditions::draw_cancellations;
 use super::world::{Interruption, World};
 use crate::faults::FaultState;
 use crate::scenario::{FaultAction, FaultInjector, Observation, convert_milliseconds_to_ns};
@@ -61,7 +62,7 @@ impl<'a, 'w> Flight<'a, 'w> {
             let id = world.ground.unreported_ids.first().map_or("a resubmission", |id| id.as_str());
             (!world.ground.is_idle()).then(|| (Promise::P2, format!("{id} has no reported outcome")))
         })?;
-        if self.simulation.submits_probes {
+        if self.simulation.is_drawn {
             self.submit_probes()?;
         }
         Ok(())
@@ -116,6 +117,16 @@ impl<'a, 'w> Flight<'a, 'w> {
 
     fn submit_order(&mut self, order: Order, ttl_ms: u32, is_resubmission: bool) {
         let event = self.world.ground.submit_order(order, ttl_ms, is_resubmission);
+        self.send_request(event);
+    }
+
+    fn cancel_command(&mut self, id: CommandId) {
+        let event = self.world.ground.cancel_command(id);
+        self.send_request(event);
+    }
+
+    /// Records the client's `event`, and wakes the gateway.
+    fn send_request(&mut self, event: Event) {
         self.world.record_event(Process::CLIENT, event);
         self.world.change_host(Process::GATEWAY, |host, now_ns| {
             if host.node.is_some() {
@@ -135,13 +146,16 @@ impl<'a, 'w> Flight<'a, 'w> {
         self.world.window_start_ns = Some(start_ns);
         let mut injector = FaultInjector::new(scenario, schedule.occurrences.clone());
         let mut submissions = schedule.submissions.iter().peekable();
+        let cancellable = if self.simulation.is_drawn { &schedule.submissions[..] } else { &[] };
+        let mut cancellations = draw_cancellations(cancellable, &mut self.world.random).into_iter().peekable();
         // Actions that wait for the kill among them to strike inside an outbox, for at most one frame.
         let mut deferred: Option<(Vec<FaultAction>, i64)> = None;
 
         while let Some(injector_ns) = injector.get_deadline_ns() {
             let submission_ns = submissions.peek().map_or(i64::MAX, |submission| submission.time_ns);
+            let request_ns = cancellations.peek().map_or(submission_ns, |&(time_ns, _)| time_ns.min(submission_ns));
             let deferral_ns = deferred.as_ref().map_or(i64::MAX, |&(_, deadline_ns)| deadline_ns);
-            let interruption = self.world.run_until(start_ns + injector_ns.min(submission_ns).min(deferral_ns));
+            let interruption = self.world.run_until(start_ns + injector_ns.min(request_ns).min(deferral_ns));
             if let Some((actions, _)) = deferred.take() {
                 self.world.doomed_process = None;
                 self.perform_fault_actions(actions);
@@ -154,6 +168,10 @@ impl<'a, 'w> Flight<'a, 'w> {
             }
             while let Some(submission) = submissions.next_if(|submission| submission.time_ns <= time_ns) {
                 self.submit_order(submission.order.clone(), scenario.uplinks.ttl_ms, submission.is_resubmission);
+            }
+            while let Some((_, id)) = cancellations.next_if(|&(due_ns, _)| due_ns <= time_ns) {
+                self.cancel_command(id);
+                self.world.add_count("simulator.cancellations", 1);
             }
             let actions = injector.poll(observation);
             self.world.doomed_process = actions.iter().find_map(|action| match action {

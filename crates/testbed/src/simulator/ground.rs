@@ -28,6 +28,7 @@ pub(super) struct Ground {
     unread_requests: VecDeque<(Order, u32)>,
     /// The requests that it has read and not answered. The client repeats them after a restart.
     unanswered_requests: Vec<(Order, u32)>,
+    unread_cancellations: Vec<CommandId>,
     /// The submitted IDs for which the client has learned no outcome.
     pub unreported_ids: BTreeSet<CommandId>,
 }
@@ -43,12 +44,19 @@ impl Ground {
         event
     }
 
+    /// Returns the client's event. The client does not repeat a cancellation.
+    pub fn cancel_command(&mut self, id: CommandId) -> Event {
+        self.unread_cancellations.push(id.clone());
+        Event::Cancelled { id }
+    }
+
     pub fn is_idle(&self) -> bool {
         self.unread_requests.is_empty() && self.unanswered_requests.is_empty() && self.unreported_ids.is_empty()
     }
 
-    /// Passes the requests with new IDs to `uplink`, in order. While its queue is full, the client retries.
+    /// Passes cancellations and requests with new IDs to `uplink`. While its queue is full, the client retries.
     pub fn accept_requests(&mut self, uplink: &mut Uplink, local_ns: i64) {
+        self.unread_cancellations.drain(..).for_each(|id| _ = uplink.cancel_command(&id));
         while let Some((order, ttl_ms)) = self.unread_requests.pop_front() {
             let is_unanswered = self.unanswered_requests.iter().any(|(other, _)| other.id == order.id);
             if is_unanswered || self.rows.contains_key(&order.id) {

@@ -129,7 +129,7 @@ impl Host {
             None => self.deadline_ns,
             Some(_) => {
                 let arrival_ns = self.inbox.get_next_arrival_ns(self.wakes_on_background);
-                self.deadline_ns.min(arrival_ns).min(self.disk.get_deadline_ns())
+                self.deadline_ns.min(arrival_ns).min(self.disk.get_deadline_ns()).min(self.inbox.get_unmute_ns())
             }
         }
     }
@@ -163,8 +163,7 @@ impl Host {
         node.delegate_delays();
         node.set_fault_state(host_ns, self.fault_state.clone());
         self.node = Some(node);
-        // The sockets were closed until now.
-        self.inbox.drain_datagrams(now_ns, |_| {});
+        self.inbox.open_sockets(now_ns, self.keys.get_process() != Process::GATEWAY);
     }
 
     pub fn set_fault_state(&mut self, now_ns: i64, state: FaultState) {

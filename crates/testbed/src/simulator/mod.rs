@@ -43,8 +43,9 @@ pub struct Simulation {
     schedule: Schedule,
     manifest: Manifest,
     law: Arc<dyn Law>,
-    /// Whether each flight ends with a new command for each actuator. A scenario file's report counts only its own.
-    submits_probes: bool,
+    /// With drawn conditions the client also cancels commands, and ends each flight with a new command for each
+    /// actuator. A scenario file's report counts only what the file asks for.
+    is_drawn: bool,
 }
 
 impl Simulation {
@@ -52,7 +53,7 @@ impl Simulation {
         ensure!(scenario.airframe.external.is_none(), "`airframe.external` runs in real time; use `gerrow run`");
         let schedule = Schedule::new(&scenario, &law.get_description().initial_setpoints);
         let manifest = scenario.create_manifest(FlightKind::Sim, law.get_description().clone(), &schedule);
-        let simulation = Self { scenario, schedule, manifest, law, submits_probes: false };
+        let simulation = Self { scenario, schedule, manifest, law, is_drawn: false };
         simulation.create_airframe(0)?;
         Ok(simulation)
     }
@@ -62,7 +63,7 @@ impl Simulation {
         let overrides = Overrides { seed: Some(seed), ..overrides.clone() };
         let scenario = Scenario::parse_text(&conditions::draw_scenario_text(seed), &overrides)
             .with_context(|| format!("the scenario of seed {seed}"))?;
-        Ok(Self { submits_probes: true, ..Self::new(scenario, law)? })
+        Ok(Self { is_drawn: true, ..Self::new(scenario, law)? })
     }
 
     /// Returns the airframe of `aircraft` before its first actuation.

@@ -227,14 +227,14 @@ impl<'a> World<'a> {
         }
         let host_ns = host.clock.read_monotonic_ns(self.now_ns);
         let node = host.node.as_mut()?;
-        let overflow_count =
-            host.inbox.drain_datagrams(self.now_ns, |bytes| node.handle_datagram(host_ns, bytes, outbox));
+        let drops = host.inbox.drain_datagrams(self.now_ns, |bytes| node.handle_datagram(host_ns, bytes, outbox));
         let wakeup = node.poll(host_ns, outbox);
         let timeout_ns = wakeup.deadline_ns.saturating_sub(host_ns);
         host.deadline_ns = timeout_ns.saturating_add(self.now_ns + self.random.random_range(TIMER_JITTER_NS));
         host.wakes_on_background = wakeup.on_background;
         let trigger = node.take_fired_trigger();
-        self.add_count("simulator.receive_overflows", overflow_count);
+        self.add_count("simulator.receive_overflows", drops.overflow_count);
+        self.add_count("simulator.peers_muted", drops.newly_muted_count);
         trigger
     }
 
@@ -247,7 +247,7 @@ impl<'a> World<'a> {
             events.into_iter().for_each(|event| self.record_event(Process::CLIENT, event));
             while let Some(held) = self.ground.held_datagrams.pop_front_if(|held| held.write_count <= fsync.writes.end)
             {
-                self.deliver_datagram(held.receiver, held.lane, held.delay_ns, &held.bytes);
+                self.deliver_datagram(process, held.receiver, held.lane, held.delay_ns, &held.bytes);
             }
         } else if let Some(node) = &mut host.node {
             let write_count = (fsync.writes.end - host.disk.inherited_count) as u64;
@@ -298,13 +298,13 @@ impl<'a> World<'a> {
             let (write_count, bytes) = (disk.writes.len(), bytes.to_vec());
             self.ground.held_datagrams.push_back(HeldDatagram { write_count, receiver, lane, delay_ns, bytes });
         } else {
-            self.deliver_datagram(receiver, lane, delay_ns, bytes);
+            self.deliver_datagram(sender, receiver, lane, delay_ns, bytes);
         }
     }
 
-    fn deliver_datagram(&mut self, receiver: Process, lane: Lane, delay_ns: i64, bytes: &[u8]) {
+    fn deliver_datagram(&mut self, sender: Process, receiver: Process, lane: Lane, delay_ns: i64, bytes: &[u8]) {
         let arrival_ns = self.now_ns + delay_ns + self.random.random_range(HOP_DELAY_NS) - WAKE_LATENCY_NS;
         let lane = if receiver == Process::GATEWAY { Lane::Prompt } else { lane };
-        self.change_host(receiver, |host, now_ns| host.inbox.push_datagram(now_ns, lane, arrival_ns, bytes));
+        self.change_host(receiver, |host, now_ns| host.inbox.push_datagram(now_ns, sender, lane, arrival_ns, bytes));
     }
 }
