@@ -20,3 +20,21 @@ command that can't be sent is `unknown`.
 
 **Cost.** With an actuator unreachable at the gateway's start, forgotten commands can only be waited out. The wait is the
 longest allowed time to live, which is why that is 120 s and not more.
+
+**Two boots in one frame.** The model check found that two boots within 20 ms, the second on a stale journal, drew the
+same fence. The first boot's command stayed open, and executed after the second had reported `refused`. The fence now
+comes from a frame above the boot's lowest estimate, which costs at most 20 ms at a start.
+
+**An old ID with another body.** The independent promise check restarted the gateway empty while one actuator was paused,
+and submitted `cut-fuel-valve` under the ID of an executed `release-cargo`. The gateway accepted it, the import then
+replaced the order in its row, and the client saw `executed`. The same window let an ID execute on a second aircraft.
+
+| Option | Result |
+|---|---|
+| 503 for unknown IDs until the import is complete | Not built: every client needs a retry loop, and one dead actuator stops the fleet's commands. |
+| Only refuse the queued order at the import | Leaves the second aircraft open, and answers 200 where 409 is promised. |
+| Hold unknown IDs until all imports are durable, for at most 5 s, and refuse at a later import | Chosen. A restart with a dead actuator anywhere delays new commands by up to 5 s. |
+
+The root cause was that three places took an equal ID for an equal command. A row now never changes its order, the import
+matches by order, and an actuator answers `Duplicate` only for the same order. The checker had the same blind spot, and
+now compares an acknowledged order with the one that executed.

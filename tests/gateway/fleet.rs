@@ -3,7 +3,7 @@
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpStream;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{self, Child, Output, Stdio};
 use std::time::{Duration, Instant};
 
@@ -84,15 +84,24 @@ impl Fleet {
         self.directory.path().join("data/gateway-0")
     }
 
-    /// Kills the gateway, with or without its disk, and waits for its successor.
+    /// Kills the gateway, with or without its disk, and waits until its successor has caught up.
     pub fn restart_gateway(&self, keeps_disk: bool) {
+        self.replace_gateway(|directory| {
+            if !keeps_disk {
+                fs::remove_dir_all(directory).unwrap();
+            }
+        });
+        self.wait_until_flying();
+    }
+
+    /// Stops the gateway, passes its data directory to `change_disk`, and waits until its successor answers.
+    pub fn replace_gateway(&self, change_disk: impl FnOnce(&Path)) {
         let pid = self.get_gateway_pid();
-        if !keeps_disk {
-            fs::remove_dir_all(self.get_journal_directory()).unwrap();
-        }
+        kill_process(pid, Signal::STOP).unwrap();
+        change_disk(&self.get_journal_directory());
         kill_process(pid, Signal::KILL).unwrap();
         wait_until("the gateway's exit", || rustix::process::test_kill_process(pid).err());
-        self.wait_until_flying();
+        wait_until("the gateway's start", || self.client.fetch_json::<api::Fleet>("/v1/aircraft").ok());
     }
 
     /// Submits a command and waits for its outcome.

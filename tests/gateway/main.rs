@@ -3,6 +3,7 @@
 mod access;
 mod command_line;
 mod commands;
+mod disks;
 mod events;
 mod fleet;
 mod limits;

@@ -12,7 +12,7 @@ use gerrow_law::LawDescription;
 use gerrow_protocol::uplink::AircraftStatus;
 use gerrow_record::{CommandId, CommandState};
 use tokio::sync::broadcast::error::RecvError;
-use tokio::sync::{Semaphore, broadcast, oneshot};
+use tokio::sync::{Semaphore, broadcast, oneshot, watch};
 use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::api::{Aircraft, AircraftDetail, ApiError, Command, CommandRequest, HistoryPage, HistoryQuery, Update};
@@ -42,6 +42,8 @@ struct Shared {
     law: LawDescription,
     driver: InboxSender,
     updates: broadcast::Sender<Update>,
+    /// True while the journal may lack IDs that the aircraft's logs hold.
+    is_starting: watch::Sender<bool>,
     metrics: Metrics,
     data_directory: PathBuf,
     idle_readers: Mutex<Vec<JournalReader>>,
@@ -86,6 +88,7 @@ impl Gateway {
             law,
             driver,
             updates: broadcast::Sender::new(UPDATE_BUFFER_CAPACITY),
+            is_starting: watch::Sender::new(true),
             metrics: Metrics::default(),
             data_directory,
             idle_readers: Mutex::default(),
@@ -108,7 +111,8 @@ impl Gateway {
         let (order, ttl_ms) = request.parse_order()?;
         operator.authorize_action(order.action)?;
         let id = order.id.clone();
-        self.call_driver(aircraft, id, Operation::Submit { order, ttl_ms, operator: operator.name.clone() }).await
+        let operation = Operation::Submit { order, ttl_ms, held_ms: 0, operator: operator.name.clone() };
+        self.call_driver(aircraft, id, operation).await
     }
 
     /// Returns the command once the cancellation is durable. It may still execute; its outcome tells.
@@ -123,9 +127,18 @@ impl Gateway {
         Ok(command)
     }
 
+    /// A starting gateway reports an ID as absent only after it has imported the aircraft's logs.
     pub async fn get_command(&self, id: &CommandId) -> Result<Command, ApiError> {
-        let key = id.clone();
-        let command = self.read_journal(&self.0.lookup_permits, move |reader| reader.find_command(&key)).await?;
+        let find_command = || {
+            let key = id.clone();
+            self.read_journal(&self.0.lookup_permits, move |reader| reader.find_command(&key))
+        };
+        let was_starting = *self.0.is_starting.borrow();
+        let mut command = find_command().await?;
+        if command.is_none() && was_starting {
+            let _ = self.0.is_starting.subscribe().wait_for(|&is_starting| !is_starting).await;
+            command = find_command().await?;
+        }
         command.ok_or_else(|| ApiError::NotFound(format!("the journal holds no command {:?}", id.as_str())))
     }
 
@@ -209,6 +222,10 @@ impl Gateway {
 
     pub(crate) fn get_metrics(&self) -> &Metrics {
         &self.0.metrics
+    }
+
+    pub(crate) fn publish_startup_end(&self) {
+        self.0.is_starting.send_replace(false);
     }
 
     pub(crate) fn publish_command(&self, command: Command) {

@@ -86,6 +86,10 @@ impl Committer {
         self.committing.is_some()
     }
 
+    pub fn is_idle(&self) -> bool {
+        self.writes.is_empty() && !self.is_committing()
+    }
+
     /// Starts the next transaction, if there is one and the thread is idle.
     pub fn start_commit(&mut self) {
         let is_backing_off = self.failure.as_ref().is_some_and(|(_, time)| time.elapsed() < RETRY_INTERVAL);

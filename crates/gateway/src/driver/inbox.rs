@@ -27,6 +27,8 @@ pub enum Operation {
     Submit {
         order: Order,
         ttl_ms: u32,
+        /// The part of `ttl_ms` that has passed in the hold of a starting gateway.
+        held_ms: u32,
         operator: String,
     },
     Cancel {

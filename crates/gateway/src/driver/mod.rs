@@ -7,6 +7,7 @@
 mod commit;
 mod inbox;
 mod requests;
+mod startup;
 
 use std::borrow::BorrowMut;
 use std::collections::{BTreeSet, HashSet};
@@ -26,6 +27,7 @@ use crate::Gateway;
 use crate::journal::{Change, JournalReader};
 pub use commit::Committer;
 pub use inbox::{Inbox, InboxSender, Input, Operation, Request, create_inbox};
+use startup::StartupHold;
 
 /// The least time between two passes, with and without commands in flight.
 const BUSY_INTERVAL_NS: i64 = 400_000;
@@ -96,12 +98,22 @@ pub struct Driver<'a, N> {
     effects: Effects<'a>,
     reader: JournalReader,
     ids_in_flight: HashSet<CommandId>,
+    startup_hold: Option<StartupHold>,
 }
 
 impl<'a, N: UplinkNode> Driver<'a, N> {
     pub fn new(gateway: &'a Gateway, slots: Vec<Slot<N>>, effects: Effects<'a>, reader: JournalReader) -> Self {
         let timers = slots.iter().enumerate().map(|(index, slot)| (slot.deadline_ns, index)).collect();
-        Self { gateway, slots, timers, outbox: Outbox::default(), effects, reader, ids_in_flight: HashSet::new() }
+        Self {
+            gateway,
+            slots,
+            timers,
+            outbox: Outbox::default(),
+            effects,
+            reader,
+            ids_in_flight: HashSet::new(),
+            startup_hold: Some(StartupHold::new()),
+        }
     }
 
     pub fn run_until_stopped(mut self, inbox: &Inbox, stop_requested: &AtomicBool) -> Result<()> {
@@ -117,6 +129,7 @@ impl<'a, N: UplinkNode> Driver<'a, N> {
             indexes.sort_unstable();
             indexes.dedup();
             indexes.drain(..).for_each(|index| self.poll_node(index));
+            self.poll_startup_hold();
             self.effects.committer.start_commit();
             if now_ns >= status_deadline_ns {
                 status_deadline_ns = now_ns + STATUS_INTERVAL_NS;

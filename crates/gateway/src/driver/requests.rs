@@ -22,10 +22,12 @@ impl<N: UplinkNode> Driver<'_, N> {
             let _ = request.reply.send(result);
         } else if let Some(batch) = self.effects.committer.find_command_batch(&request.id) {
             batch.requests.push(request);
+        } else if let Some(hold) = &mut self.startup_hold {
+            hold.add_submission(request);
         }
     }
 
-    /// Returns `None` if the request must wait for a write of its ID.
+    /// Returns `None` if the request must wait for a write of its ID, or for the end of the startup hold.
     fn apply_request(&mut self, request: &mut Request) -> Result<Option<Command>, ApiError> {
         let Request { aircraft, ref id, .. } = *request;
         let stored = self.reader.find_command(id).map_err(convert_read_error)?;
@@ -34,12 +36,13 @@ impl<N: UplinkNode> Driver<'_, N> {
             (Operation::Submit { order, ttl_ms, .. }, Some(stored)) => {
                 check_resubmission(&stored, aircraft, order, *ttl_ms).map(|()| Some(stored))
             }
-            (Operation::Submit { order, ttl_ms, operator }, None) => {
+            (Operation::Submit { order, ttl_ms, held_ms, operator }, None) => {
                 self.effects.check_journal()?;
-                if self.effects.committer.find_command_batch(id).is_none() {
+                if self.startup_hold.is_none() && self.effects.committer.find_command_batch(id).is_none() {
                     let slot = &mut self.slots[index];
                     let now_ns = slot.read_local_ns();
-                    let result = slot.node.borrow_mut().submit_order(now_ns, order.clone(), *ttl_ms);
+                    let result =
+                        slot.node.borrow_mut().submit_order(now_ns, order.clone(), ttl_ms.saturating_sub(*held_ms));
                     result.map_err(|error| ApiError::Overloaded(error.to_string()))?;
                     let change =
                         Change::Submitted { order: order.clone(), ttl_ms: *ttl_ms, operator: operator.clone() };

@@ -152,9 +152,9 @@ fn apply_write(connection: &Connection, slot: &mut Option<Entry>, write: &Write)
 }
 
 fn store_entry(connection: &Connection, entry: &Entry, is_stored: bool) -> Result<()> {
-    // The update leaves `operator` out of its assignments, so that SQLite skips that index.
+    // The update leaves `action` and `operator` out of its assignments, so that SQLite skips their indexes.
     let sql = if is_stored {
-        "UPDATE commands SET action = ?3, state = ?5, sequence = ?6, event_id = ?7, entry = ?8
+        "UPDATE commands SET state = ?5, sequence = ?6, event_id = ?7, entry = ?8
          WHERE id = ?1 AND aircraft = ?2"
     } else {
         "INSERT INTO commands VALUES (NULL, ?1, ?2, ?3, ?4, ?5, ?6, ?7, ?8)"

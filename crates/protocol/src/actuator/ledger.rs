@@ -75,10 +75,11 @@ impl Ledger {
                 Some(
                     Outcome::Executed { bound_frame, executed_frame }
                     | Outcome::Duplicate { bound_frame, executed_frame },
-                ) => {
+                ) if entry.command.body.order == body.order => {
                     return Some(Outcome::Duplicate { bound_frame, executed_frame });
                 }
-                Some(Outcome::Closed) => is_closed = true,
+                // An ID that executed with another value is used up, and that execution is not this command's.
+                Some(Outcome::Executed { .. } | Outcome::Duplicate { .. } | Outcome::Closed) => is_closed = true,
                 Some(Outcome::Indeterminate) => is_indeterminate = true,
                 None => is_indeterminate |= entry.command.body.actuator_boot != boot,
             }

@@ -43,6 +43,8 @@ pub struct Uplink {
     time: MonotonicTime,
     started_ns: i64,
     monitor: Monitor,
+    /// This boot's lowest estimate of the aircraft's frame. No earlier boot had a higher one.
+    first_frame: Option<Frame>,
     catch_up: Option<CatchUp>,
     /// In the order of acceptance.
     open: Vec<OpenCommand>,
@@ -68,6 +70,7 @@ impl Uplink {
             time: MonotonicTime::new(now_ns),
             started_ns: now_ns,
             monitor: Monitor::new(config.boot, now_ns),
+            first_frame: None,
             catch_up: None,
             open: journal.open.into_iter().map(resume).collect(),
             last_sequence: journal.last_sequence,
@@ -96,6 +99,13 @@ impl Uplink {
         let Some(open) = self.open.iter_mut().find(|open| open.record.order.id == *id) else { return false };
         (open.record.cancel_requested, open.is_dirty, open.next_send_ns) = (true, true, i64::MIN);
         true
+    }
+
+    /// Returns whether every ID in the actuators' logs has been passed to the journal.
+    pub fn has_imported_logs(&self) -> bool {
+        self.catch_up
+            .as_ref()
+            .is_some_and(|catch_up| Process::ACTUATORS.into_iter().all(|actuator| catch_up.has_log_of(actuator)))
     }
 
     pub fn get_status(&self, now_ns: i64) -> AircraftStatus {
@@ -137,13 +147,15 @@ impl Uplink {
     fn import_entry(&mut self, entry: &LogEntry, outbox: &mut Outbox) {
         let order = &entry.command.body.order;
         self.last_sequence = self.last_sequence.max(entry.get_sequence());
-        let index = self.open.iter().position(|open| open.record.order.id == order.id).unwrap_or_else(|| {
+        // The journal keeps the accepted order of an ID, so the records of another order under that ID are dropped.
+        self.open.iter_mut().for_each(|open| open.check_id_conflict(order));
+        let index = self.open.iter().position(|open| open.record.order == *order).unwrap_or_else(|| {
             self.open.push(OpenCommand::new(CommandRecord::new(order.clone(), None), 0, false));
             self.open.len() - 1
         });
         let open = &mut self.open[index];
         if open.record.signed.is_none() && !open.record.state.is_final() {
-            (open.record.order, open.record.signed) = (order.clone(), Some(entry.command.clone()));
+            open.record.signed = Some(entry.command.clone());
             open.deadline_ns = self.time.get_now_ns();
             open.set_state(CommandState::Sent, None);
         }
@@ -160,9 +172,15 @@ impl Uplink {
         if self.catch_up.is_none()
             && !(now_ns < self.started_ns + DRAIN_NS && self.open.iter().any(OpenCommand::may_execute))
         {
-            let frame = self.monitor.estimate_frame_time_ns(now_ns).map(Frame::from_time_ns);
+            let Some(frame_time_ns) = self.monitor.estimate_frame_time_ns(now_ns) else { return i64::MAX };
+            let frame = Frame::from_time_ns(frame_time_ns);
+            // The previous boot may have taken its fence from `first_frame`, and this fence must be above that one.
+            if self.first_frame.is_none_or(|first_frame| frame <= first_frame) {
+                self.first_frame = Some(frame);
+                return now_ns + (frame + 1).get_start_ns().saturating_sub(frame_time_ns).max(1);
+            }
             let nonce = u64::from_le_bytes(self.boot.0) ^ self.last_sequence.0;
-            self.catch_up = frame.map(|frame| CatchUp::new(nonce, self.last_sequence, frame, now_ns));
+            self.catch_up = Some(CatchUp::new(nonce, self.last_sequence, frame, now_ns));
         }
         let Some(catch_up) = &mut self.catch_up else { return i64::MAX };
         let deadline_ns = catch_up.poll_requests(now_ns, |receiver, request| {
@@ -235,10 +253,12 @@ impl Uplink {
             let open = &mut self.open[index];
             open.blocked_since_ns = is_blocked.then(|| open.blocked_since_ns.unwrap_or(now_ns));
             let has_waited = open.blocked_since_ns.is_some_and(|since_ns| now_ns - since_ns >= REFUSAL_DELAY_NS);
-            if has_waited || open.record.cancel_requested || now_ns >= open.deadline_ns {
+            if has_waited || open.has_id_conflict || open.record.cancel_requested || now_ns >= open.deadline_ns {
                 open.deadline_ns = open.deadline_ns.min(now_ns);
                 let reason = if open.record.cancel_requested {
                     "cancelled"
+                } else if open.has_id_conflict {
+                    "its ID already names another command in the aircraft's logs"
                 } else {
                     prepared.err().unwrap_or("it expired in the queue")
                 };
@@ -299,7 +319,8 @@ fn find_signed(open: &[OpenCommand], command: &SignedCommand) -> Option<usize> {
 /// Covers the commands and the boot, by which a model checker recognizes a state that it has seen.
 impl Hash for Uplink {
     fn hash<H: Hasher>(&self, hasher: &mut H) {
-        (self.boot, &self.catch_up, &self.open, self.last_sequence, &self.executed_setpoints).hash(hasher);
+        (self.boot, self.first_frame, &self.catch_up, &self.open, self.last_sequence, &self.executed_setpoints)
+            .hash(hasher);
     }
 }
 

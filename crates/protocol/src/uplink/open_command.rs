@@ -3,7 +3,7 @@
 //! `executed`, `refused` and `lost` are said only on proof: the actuator's receipt, or the fact that the command was
 //! never signed. Channels' refusals and timeouts prove nothing, and lead to `unknown`.
 
-use gerrow_record::{CommandState, Frame, Process, Sequence};
+use gerrow_record::{CommandState, Frame, Order, Process, Sequence};
 
 use super::CommandRecord;
 use crate::MILLISECOND_NS;
@@ -28,6 +28,8 @@ pub struct OpenCommand {
     pub is_dirty: bool,
     /// Whether it comes from the journal of an earlier boot, which may have signed it after that copy was made.
     is_inherited: bool,
+    /// Whether the aircraft's logs hold its ID with another action or value, so that it must not be signed.
+    pub has_id_conflict: bool,
     pub next_send_ns: i64,
     retry_ns: i64,
     /// The frames of each channel's last two bindings.
@@ -44,6 +46,7 @@ impl OpenCommand {
             blocked_since_ns: None,
             is_dirty: !is_inherited,
             is_inherited,
+            has_id_conflict: false,
             next_send_ns: i64::MIN,
             retry_ns: FIRST_RETRY_NS,
             bindings: Default::default(),
@@ -68,6 +71,10 @@ impl OpenCommand {
         if (self.record.state, self.record.reason.as_deref()) != (state, reason) {
             (self.record.state, self.record.reason, self.is_dirty) = (state, reason.map(str::to_owned), true);
         }
+    }
+
+    pub fn check_id_conflict(&mut self, logged: &Order) {
+        self.has_id_conflict |= logged.id == self.record.order.id && *logged != self.record.order;
     }
 
     /// Ends a command that this boot has not signed. An earlier boot may have, unless its actuator's log lacks the ID.

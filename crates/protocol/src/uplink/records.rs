@@ -49,9 +49,10 @@ impl CommandRecord {
         }
     }
 
-    /// Returns whether the journal must replace `stored`, which has the same ID, with this record.
+    /// Returns whether the journal must replace `stored`, which has the same ID, with this record. An ID never
+    /// changes its order, since a client would take the other order's outcome for its own.
     pub fn supersedes(&self, stored: &Self) -> bool {
-        !stored.state.is_final() && self != stored
+        !stored.state.is_final() && self.order == stored.order && self != stored
     }
 
     pub fn get_sequence(&self) -> Option<Sequence> {

@@ -132,6 +132,50 @@ fn p2_actuator_recognizes_a_resubmitted_id_that_the_gateway_did_not_import() {
 }
 
 #[test]
+fn p2_id_that_executed_with_another_value_is_refused() {
+    for is_imported in [true, false] {
+        let mut aircraft = Aircraft::start_flying();
+        aircraft.set_altitude("climb", 3500.0);
+        wait_for_state(&mut aircraft, "climb", CommandState::Executed, 10);
+        aircraft.rewrite_packets(move |packet| {
+            if let Message::LogPage(page) = &mut packet.message {
+                page.entries.retain(|_| is_imported);
+            }
+        });
+        aircraft.restart_process(Process::GATEWAY, Disk::Empty);
+        // The harness identifies a command by its ID, and the second order is another command.
+        aircraft.history.executed_ids.clear();
+        aircraft.set_altitude("climb", 3600.0);
+        aircraft.wait_until(200, |aircraft| aircraft.history.get_state("climb").is_some_and(CommandState::is_final));
+        let record = aircraft.history.find_record("climb").unwrap();
+        assert_eq!((record.order.value, record.executed_frame), (Some(3600.0), None));
+        assert_eq!(record.signed.is_none(), is_imported);
+        assert_eq!(aircraft.get_applied_record().setpoints.altitude_m, 3500.0);
+    }
+}
+
+#[test]
+fn p2_two_boots_of_the_gateway_in_one_frame_have_different_fences() {
+    let mut aircraft = Aircraft::start_flying();
+    let mut previous_fence = None;
+    for _ in 0..3 {
+        aircraft.traffic.clear();
+        aircraft.restart_process(Process::GATEWAY, Disk::Empty);
+        let fence = loop {
+            aircraft.run_for(MILLISECOND_NS);
+            let mut messages = aircraft.traffic.iter().map(|packet| &packet.message);
+            if let Some(fence) = messages.find_map(|message| match message {
+                Message::LogRequest(request) => request.fence,
+                _ => None,
+            }) {
+                break Some(fence);
+            }
+        };
+        assert!(fence > std::mem::replace(&mut previous_fence, fence));
+    }
+}
+
+#[test]
 fn p2_executed_id_is_not_refused_by_a_gateway_whose_earlier_boot_missed_its_log() {
     let mut aircraft = Aircraft::start_flying();
     aircraft.release_cargo("cargo");

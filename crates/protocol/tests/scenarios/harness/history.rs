@@ -69,6 +69,12 @@ impl History {
 
     pub fn store_record(&mut self, record: CommandRecord) {
         let id = &record.order.id;
+        if self
+            .find_record(id.as_str())
+            .is_some_and(|stored| stored.order != record.order && !record.supersedes(stored))
+        {
+            return;
+        }
         let is_executed = self.executed_ids.contains(id);
         match record.state {
             CommandState::Executed => assert!(is_executed, "P3: {id} acknowledged and not executed"),
