@@ -69,13 +69,18 @@ impl Default for Tuning {
             vote_to_standby: false,
             confirm_to_channels: false,
             use_background_lane: true,
-            duplicate_deliveries: false,
+            duplicate_deliveries: true,
             sign_votes: false,
         }
     }
 }
 
 impl Tuning {
+    /// Returns whether `channel` is one hop behind the other two in a first attempt.
+    pub fn votes_last(&self, channel: usize) -> bool {
+        channel == 2 && !self.gets_first_samples(channel)
+    }
+
     /// Returns whether the sensors send their first attempt to `channel`.
     pub fn gets_first_samples(&self, channel: usize) -> bool {
         channel < usize::from(self.sample_receivers)

@@ -16,6 +16,9 @@ use crate::node::{Action, Actuation};
 use crate::onboard::{Machine, RecentFrames};
 use crate::{MILLISECOND_NS, SAFE_STATE_MISSED_FRAMES};
 
+const BUSY_LATENESS_NS: i64 = MILLISECOND_NS / 4;
+/// No round is postponed past this offset, so that several still fit the frame.
+const LAST_POSTPONEMENT_NS: i64 = 11 * MILLISECOND_NS;
 const RECOVERY_RETRY_NS: i64 = 5 * MILLISECOND_NS;
 
 /// The start of a boot, during which `surfaces` collects its own old confirmations.
@@ -37,6 +40,8 @@ pub struct Surfaces {
     /// Every frame up to this one is applied or marked missed.
     marked_through: Option<Frame>,
     floor_sent_in: Frame,
+    /// A frame and round, with the offset until which it waits for a busy core.
+    postponed_round: ((Frame, u8), i64),
     safe_state: bool,
     active_controller: u8,
     /// The refusals recorded in one frame, as a bit for each reason.
@@ -56,6 +61,7 @@ impl Surfaces {
             applied: None,
             marked_through: config.last_recorded_frame,
             floor_sent_in: Frame(0),
+            postponed_round: Default::default(),
             safe_state: true,
             active_controller: 0,
             refusals: Default::default(),
@@ -279,6 +285,23 @@ impl Surfaces {
         })
     }
 
+    /// A late timer means that the core is busy, and that the frame's other processes are waiting for it too. A repair
+    /// would only add to its queue, so each round first waits twice that lateness. Returns whether the wait is over.
+    fn wait_for_queue(&mut self, frame: Frame, context: &mut Context) -> bool {
+        let offset_ns = context.get_clock().get_frame_time_ns() - frame.get_start_ns();
+        let lateness_ns = offset_ns - self.timer.get_timeout_ns(frame);
+        let round = (frame, self.timer.get_round(frame));
+        if self.postponed_round.0 != round {
+            let end_ns = if lateness_ns > BUSY_LATENESS_NS {
+                (offset_ns + 2 * lateness_ns).min(LAST_POSTPONEMENT_NS)
+            } else {
+                0
+            };
+            self.postponed_round = (round, end_ns);
+        }
+        context.wait_in_frame(frame, self.postponed_round.1)
+    }
+
     fn request_repair(&mut self, frame: Frame, context: &mut Context) {
         let clock = context.get_clock();
         self.timer.start_round(frame, clock.get_frame_time_ns() - frame.get_start_ns(), clock.get_round_trip_ns());
@@ -332,7 +355,7 @@ impl Machine for Surfaces {
         if frame <= self.get_last_used_frame() {
             return context.wake_in_frame(frame + 1, self.timer.get_timeout_ns(frame + 1));
         }
-        if context.wait_in_frame(frame, self.timer.get_timeout_ns(frame)) {
+        if context.wait_in_frame(frame, self.timer.get_timeout_ns(frame)) && self.wait_for_queue(frame, context) {
             self.request_repair(frame, context);
             context.wake_in_frame(frame, self.timer.get_timeout_ns(frame));
         }

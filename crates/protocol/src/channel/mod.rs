@@ -92,7 +92,7 @@ impl Channel {
         if self.samples.get_relayed_mask() != 0 && context.get_tuning().gets_first_samples(self.index) {
             context.record_event(Event::Note { frame: self.frame, note: Note::SampleMissed });
         }
-        if frame > self.frame + 1 && !self.attempts.is_empty() && !context.get_clock().is_verified() {
+        if frame > self.frame + 1 && !self.attempts.is_empty() {
             context.record_note(Note::FrameSkew);
         }
         (self.frame, self.last_exchange) = (frame, None);
@@ -201,7 +201,10 @@ impl Channel {
             .into_iter()
             .take(1 + usize::from(is_for_both));
         let proof = Proof::new(context.get_keys(), digest, tuning.sign_votes);
-        context.send_message(receivers, &Message::Vote(Vote { record, proof, repair_round }));
+        // The other two votes normally make the certificate, and this one only has to be judged.
+        let lane =
+            if tuning.votes_last(self.index) && !is_for_both { context.get_background_lane() } else { Lane::Prompt };
+        context.send_on_lane(receivers, lane, &Message::Vote(Vote { record, proof, repair_round }));
         Some(digest)
     }
 

@@ -17,8 +17,9 @@ const MAX_INTERVAL_NS: i64 = 8000 * MILLISECOND_NS;
 const MAX_ROUND_TRIP_NS: i64 = 200 * MILLISECOND_NS;
 /// Scheduled rounds start this far into a frame, when its work is done.
 const ROUND_OFFSET_NS: i64 = FRAME_NS / 2;
-/// A wake-up this late means a pause or a step of the local clock.
-const DISCONTINUITY_NS: i64 = FRAME_NS / 2;
+/// A wake-up this late may mean a step of the local clock. A smaller step is left to the hints, because a round in
+/// every process after each short stall of a machine would prolong the stall.
+const DISCONTINUITY_NS: i64 = 4 * FRAME_NS;
 /// The attempts for which a cold start waits for `surfaces`, before the computers settle the time alone.
 const COLD_START_ATTEMPTS: u32 = 6;
 /// About 146 years. Bounding a peer's reading keeps all arithmetic on it from overflowing.

@@ -19,8 +19,9 @@ use crate::onboard::Machine;
 #[derive(Clone, Debug, Hash)]
 pub struct Controller {
     index: usize,
-    /// The current frame's votes and the next one's, by frame parity: a channel's clock may be slightly ahead.
-    tallies: [Tally; 2],
+    /// The votes of the last frame, since its third vote may still be queued, of this one, and of the next, since a
+    /// channel's clock may be slightly ahead.
+    tallies: [Tally; 3],
     exclusions: Exclusions,
     status: LatestStatus,
     commands: CommandDispatcher,
@@ -41,14 +42,14 @@ impl Controller {
         self.status.get_status().is_some() && self.status.get_active_controller() == self.index
     }
 
-    /// Judges the frames that are over, and starts the tallies of the current frame and the next.
+    /// Judges the frames that are over, and starts the tallies around the current frame.
     fn advance_tallies(&mut self, context: &mut Context) {
         let frame = context.get_frame();
-        for frame in [frame, frame + 1] {
-            let tally = &mut self.tallies[frame.0 as usize % 2];
+        for frame in [frame - 1, frame, frame + 1] {
+            let tally = &mut self.tallies[frame.0 as usize % 3];
             if tally.frame != frame {
                 // After a long pause, the evidence is about a fault that may be over.
-                if frame <= tally.frame + 4 {
+                if frame <= tally.frame + 6 {
                     self.exclusions.judge_frame(tally, context.outbox);
                 }
                 tally.start_frame(frame);
@@ -68,7 +69,7 @@ impl Controller {
     fn deliver_certificates(&mut self, context: &mut Context) {
         // P4: only the current frame is ever sent.
         let (frame, is_active) = (context.get_frame(), self.is_active());
-        let tally = &mut self.tallies[frame.0 as usize % 2];
+        let tally = &mut self.tallies[frame.0 as usize % 3];
         let repair_round = self.status.get_repair_round(frame).max(tally.get_repair_round());
         let may_deliver = !self.status.is_settled(frame) && (is_active || repair_round > 0);
         for candidate in &mut tally.candidates {
@@ -92,7 +93,9 @@ impl Controller {
                 context.send_message(std::iter::repeat_n(Process::SURFACES, copy_count), &Message::Delivery(delivery));
             }
         }
-        if !self.tallies[(frame.0 as usize + 1) % 2].candidates.is_empty() {
+        let is_delivered = tally.candidates.iter().any(|candidate| candidate.last_delivery.is_some());
+        context.wakes_on_background = may_deliver && !tally.candidates.is_empty() && !is_delivered;
+        if !self.tallies[(frame.0 as usize + 1) % 3].candidates.is_empty() {
             context.wake_in_frame(frame + 1, 0);
         }
     }
