@@ -12,6 +12,8 @@ cd "$work_directory"
 
 cargo new --vcs none turbulence-law
 cd turbulence-law
+# A new release of a dependency must not change the result.
+cp "$repository/Cargo.lock" .
 cargo add --quiet gerrow --git "file://$repository" --rev "$(git -C "$repository" rev-parse HEAD)"
 cargo add --quiet serde --features derive
 cp "$example_directory/src/main.rs" src/
