@@ -12,7 +12,7 @@ from pathlib import Path
 
 from scripts.run_mutations import Mutation, MutationError, copy_working_tree, load_mutations
 
-# The other mutations break only liveness or P5, or need more deviations than the small bounds allow.
+# The other mutations break P5, liveness or a limit on the controllers' sends, for which the model has no invariant.
 DEFAULT_NAMES = [
     "one-vote-accepted",
     "votes-not-verified",
@@ -42,7 +42,9 @@ def find_violation(tree: Path) -> str | None:
     build = subprocess.run(command, cwd=tree, capture_output=True, text=True, check=False)
     if build.returncode != 0:
         raise MutationError(f"the build failed:\n{build.stderr}")
-    result = subprocess.run([tree / "target/debug/gerrow-model", "--small"], capture_output=True, text=True, check=False)
+    result = subprocess.run(
+        [tree / "target/debug/gerrow-model", "--small"], capture_output=True, text=True, check=False
+    )
     return next((line for line in result.stdout.splitlines() if ": VIOLATION: " in line), None)
 
 

@@ -134,6 +134,26 @@ pub fn list_scenarios() -> Vec<Scenario> {
             ..base
         },
         Scenario {
+            name: "recovery",
+            small_bound: 1,
+            large_bound: 2,
+            liars: ACCOMPLICES,
+            script: vec![set_altitude.clone(), (1, Deviation::Restart(Process::SURFACES, Disk::Empty))],
+            window: 1..3,
+            classes: SHORT_CLASSES,
+            goals: vec![(1, RecordRefused(Refusal::Starting)), (1, Noted(Note::RepairRequested))],
+        },
+        Scenario {
+            name: "stalls",
+            small_bound: 2,
+            large_bound: 2,
+            liars: &[],
+            script: vec![(0, create_submission(CommandAction::ReleaseCargo, 200))],
+            window: 0..2,
+            classes: &[Class::Stall, Class::Outage],
+            goals: vec![(2, Noted(Note::IntentOverrun)), (1, Reported(CommandState::Unknown))],
+        },
+        Scenario {
             name: "quorums",
             small_bound: 2,
             large_bound: 3,

@@ -1,0 +1,33 @@
+# Bounding deviations in a model check of the real state machines
+
+## Problem
+
+The design's earlier models were abstractions, and treated frames and uplinks separately. A check of the real code has
+13 processes, timers in nanoseconds, and tens of datagrams in each frame with a command, so all interleavings of even one
+frame are out of reach.
+
+## Options
+
+| Option | Result |
+|---|---|
+| `stateright` over all interleavings | Not built. Its parallel search needs states that are `Send`, and `OnboardNode` is not, because of the sensor's transducer. It also hashes after every step, where the machines' `Hash` is incomplete (rate limits). |
+| An abstract model | Not built. The first bug below is in the arithmetic of a sequence number, which an abstraction would have assumed correct. |
+| A bound on deviations from one schedule, with states merged at frame boundaries | Chosen. About 2,000 single deviations in 3 frames with four commands, and 1.6 million schedules with two. |
+
+A deviation is made as strong as one real fault: an isolation loses all of a process's datagrams, and a liar reads the
+whole bus. With single losses only, three deviations in two frames never produced competing records.
+
+The machines' `Hash` leaves out the clock and the gateway's view of heartbeats. The model hashes the inputs that
+determine them, so that merging loses no behaviour. A test compares the counts of a serial and a parallel search.
+
+## What it found
+
+1. **Two boots of the gateway in one frame had the same fence** (two deviations). The second did not close the first
+   one's commands, reported one as `refused`, and it executed. The fence now comes from a frame after the boot's first
+   estimate.
+2. **An ID can execute twice while a controller's disk still holds it** (a gateway, the actuator and one controller
+   restart empty, and the other controller is cut off for over 2 s). Waiting for both controllers would let one dead
+   controller block every command, so this is a limit and not a fix. The invariant's exception was widened to exactly this
+   case, which is counted apart. It needed a fault longer than the gateway's timeouts, which the first scenarios lacked.
+
+One counterexample was the model's own error: it expected a restoring command to be journaled before its `Signed` event.
