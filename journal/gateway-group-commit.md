@@ -45,5 +45,4 @@ otherwise for as long as about 100 heartbeats take to arrive, and 10 ms at most.
 
 ## Not tried
 
-SQLite's automatic checkpoint runs inside the commit that crosses 1,000 pages, and may show in the p99 latency. A
-checkpoint thread would take it off that path. The driver makes one `recv` call for each datagram.
+The driver makes one `recv` call for each datagram.

@@ -37,3 +37,9 @@ wall clock steps back at the same restart.
 
 Aircraft changes are not stored, which would cost an fsync for each change of health. A reader gets the current state
 of every aircraft when it connects.
+
+## Through HTTP
+
+With a million commands and the statuses of 400 aircraft, a new connection for each of 21 requests, the dev profile and a
+busy machine: `/v1/aircraft` (480 KB) took 8 ms at the median, the slowest search 19 ms, and the slowest of all 378
+requests 35 ms.

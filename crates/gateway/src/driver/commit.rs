@@ -10,12 +10,15 @@ use std::sync::mpsc;
 use std::time::{Duration, Instant};
 use std::{io, mem, thread};
 
-use gerrow_record::CommandId;
+use gerrow_record::{CommandId, CommandState};
 
 use super::inbox::{InboxSender, Input, Request};
-use crate::journal::{Committed, JournalWriter, Write};
+use crate::journal::{Change, Committed, JournalWriter, Write};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
+
+/// How long the state `bound` waits to share a transaction with the receipt, which would otherwise queue behind its fsync.
+const BINDING_DELAY: Duration = Duration::from_millis(5);
 
 /// Bounds the memory behind a hung disk. The state machines resend what is dropped.
 const MAX_HELD_DATAGRAMS: usize = 65_536;
@@ -39,6 +42,8 @@ pub struct Committer {
     queue: mpsc::Sender<Vec<Write>>,
     thread: thread::JoinHandle<()>,
     writes: Vec<Write>,
+    /// When `writes` must be committed, if there are any.
+    due_time: Option<Instant>,
     collecting: Batch,
     committing: Option<Batch>,
     /// Why and when the last transaction failed, until one succeeds.
@@ -53,12 +58,24 @@ impl Committer {
                 let start = Instant::now();
                 let committed = writer.commit_writes(&writes);
                 inbox.send_input(Input::Commit(CommitResult { writes, duration: start.elapsed(), committed }));
+                writer.advance_checkpoint();
             }
         })?;
-        Ok(Self { queue, thread, writes: Vec::new(), collecting: Batch::default(), committing: None, failure: None })
+        Ok(Self {
+            queue,
+            thread,
+            writes: Vec::new(),
+            due_time: None,
+            collecting: Batch::default(),
+            committing: None,
+            failure: None,
+        })
     }
 
     pub fn add_write(&mut self, write: Write) {
+        let is_binding = matches!(&write.change, Change::Record(record) if record.state == CommandState::Bound);
+        let due_time = Instant::now() + if is_binding { BINDING_DELAY } else { Duration::ZERO };
+        self.due_time = Some(self.due_time.map_or(due_time, |earlier| earlier.min(due_time)));
         self.collecting.aircraft.insert(write.aircraft);
         self.collecting.ids.insert(write.id.clone());
         self.writes.push(write);
@@ -90,10 +107,13 @@ impl Committer {
         self.writes.is_empty() && !self.is_committing()
     }
 
-    /// Starts the next transaction, if there is one and the thread is idle.
+    /// Starts the next transaction, if one is due and the thread is idle.
     pub fn start_commit(&mut self) {
         let is_backing_off = self.failure.as_ref().is_some_and(|(_, time)| time.elapsed() < RETRY_INTERVAL);
-        if !self.writes.is_empty() && self.committing.is_none() && !is_backing_off {
+        if self.committing.is_none()
+            && !is_backing_off
+            && self.due_time.take_if(|time| *time <= Instant::now()).is_some()
+        {
             self.committing = Some(mem::take(&mut self.collecting));
             self.queue.send(mem::take(&mut self.writes)).expect("the journal thread runs until it is stopped");
         }

@@ -3,6 +3,8 @@
 mod access;
 mod events;
 mod routes;
+#[cfg(test)]
+mod tests;
 
 use std::collections::HashMap;
 use std::io::{ErrorKind, Write};
@@ -31,8 +33,8 @@ const HEADER_TIMEOUT: Duration = Duration::from_secs(10);
 /// The kernel closes a connection whose peer accepts no data for this long, such as a stalled event reader.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// Binds `address` and serves the API and the console on the current Tokio runtime.
-pub fn start_server(address: SocketAddr, gateway: Gateway, authenticator: Authenticator) -> Result<()> {
+/// Binds `address` and serves the API and the console on the current Tokio runtime. Returns the bound address.
+pub fn start_server(address: SocketAddr, gateway: Gateway, authenticator: Authenticator) -> Result<SocketAddr> {
     let bind_listener = || {
         let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
         socket.set_reuseaddr(true)?;
@@ -43,8 +45,9 @@ pub fn start_server(address: SocketAddr, gateway: Gateway, authenticator: Authen
         ErrorKind::AddrInUse => anyhow!("TCP address {address} is in use; choose another one with --listen"),
         _ => anyhow!("cannot listen on {address}: {error}"),
     })?;
+    let bound_address = listener.local_addr()?;
     tokio::spawn(accept_connections(listener, routes::create_router(gateway, Arc::new(authenticator))));
-    Ok(())
+    Ok(bound_address)
 }
 
 async fn accept_connections(listener: TcpListener, router: Router) {

@@ -4,10 +4,11 @@
 //! `synchronous=FULL` a transaction becomes visible only after its fsync, so a reader sees nothing that a power loss
 //! could take back.
 
+mod checkpoint;
 mod history;
 mod reader;
 #[cfg(test)]
-mod tests;
+pub mod tests;
 mod writer;
 
 use std::path::Path;

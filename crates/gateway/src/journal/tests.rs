@@ -6,11 +6,12 @@ use gerrow_protocol::message::{self, SignedCommand};
 use gerrow_record::{CommandAction, Frame, Order, Sequence};
 use tempfile::TempDir;
 
+use super::checkpoint::{MIN_LOG_PAGES, run_checkpoint};
 use super::history::MAX_EXAMINED_ROWS;
 use super::*;
 use crate::api::HistoryQuery;
 
-fn create_journal() -> (TempDir, JournalWriter, JournalReader) {
+pub fn create_journal() -> (TempDir, JournalWriter, JournalReader) {
     let directory = tempfile::tempdir().unwrap();
     let writer = JournalWriter::open_journal(directory.path()).unwrap();
     let reader = JournalReader::open_journal(directory.path()).unwrap();
@@ -41,7 +42,7 @@ fn create_transition(aircraft: u32, order: &Order, state: CommandState, sequence
 }
 
 /// Commits `command_count` commands with skewed aircraft, and rare states and operators.
-fn fill_journal(writer: &mut JournalWriter, command_count: u64) {
+pub fn fill_journal(writer: &mut JournalWriter, command_count: u64) {
     for start in (0..command_count).step_by(5000) {
         let writes = (start..command_count.min(start + 5000)).flat_map(|index| {
             let hash = index.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 16;
@@ -55,7 +56,7 @@ fn fill_journal(writer: &mut JournalWriter, command_count: u64) {
     }
 }
 
-fn list_queries() -> Vec<HistoryQuery> {
+pub fn list_queries() -> Vec<HistoryQuery> {
     let queries = serde_json::json!([
         {}, {"aircraft": 0}, {"aircraft": 7}, {"state": "lost"}, {"state": "executed", "action": "set-heading"},
         {"search": "op-"}, {"search": "op-0"}, {"search": "op-0a1"}, {"search": "op-000000000000"}, {"search": "%"},
@@ -127,6 +128,26 @@ fn full_disk_fails_the_whole_transaction_and_a_retry_succeeds() {
 }
 
 #[test]
+fn log_is_reused_while_commits_continue() {
+    let (_directory, mut writer, reader) = create_journal();
+    writer.connection.pragma_update(None, "wal_autocheckpoint", 0).unwrap();
+    writer.connection.pragma_update(None, "synchronous", "OFF").unwrap();
+    let mut page_count = 0;
+    let is_log_reused = |index: &u32| {
+        let order = create_order(&index.to_string(), CommandAction::SetHeading);
+        writer.commit_writes(&[create_submission(0, &order, "day")]).unwrap();
+        writer.advance_checkpoint();
+        let previous_count = std::mem::replace(&mut page_count, run_checkpoint(&writer.connection, "NOOP").unwrap());
+        if previous_count >= MIN_LOG_PAGES {
+            std::thread::sleep(Duration::from_millis(10));
+        }
+        (0..previous_count).contains(&page_count)
+    };
+    let last_index = (1..3000).find(is_log_reused).expect("the log was never reused");
+    assert_eq!(reader.list_changes(0, u32::MAX).unwrap().len(), last_index as usize);
+}
+
+#[test]
 fn second_writer_and_newer_version_are_refused() {
     let (directory, writer, _reader) = create_journal();
     let get_error = || JournalWriter::open_journal(directory.path()).err().unwrap().to_string();
@@ -173,18 +194,34 @@ fn rare_condition_is_answered_in_one_request() {
 }
 
 #[test]
-#[ignore = "a measurement; it writes a million commands"]
-fn measure_queries_with_a_million_commands() {
-    let (directory, mut writer, reader) = create_journal();
-    fill_journal(&mut writer, 1_000_000);
-    println!("{} MB", directory.path().join(FILE_NAME).metadata().unwrap().len() / 1_000_000);
-    let start = Instant::now();
-    (0..400).for_each(|aircraft| assert!(reader.read_summary(aircraft).unwrap().last_sequence > Sequence(0)));
-    println!("{:>10.2?} for the summaries of 400 aircraft", start.elapsed());
-    for query in list_queries() {
-        let reader = JournalReader::open_journal(directory.path()).unwrap();
-        let start = Instant::now();
-        let command_count = reader.search_history(&query, 500).unwrap().commands.len();
-        println!("{:>10.2?} for {command_count:>3} of {}", start.elapsed(), serde_json::to_string(&query).unwrap());
+#[ignore = "a measurement; it commits for 5 s"]
+fn measure_commit_latency_at_2000_commands_a_second() {
+    const COMMAND_INTERVAL: Duration = Duration::from_micros(500);
+    let (_directory, mut writer, _reader) = create_journal();
+    fill_journal(&mut writer, 100_000);
+    run_checkpoint(&writer.connection, "PASSIVE").unwrap();
+    let (start, mut latencies) = (Instant::now(), Vec::new());
+    while latencies.len() < 10_000 {
+        let due_indexes = latencies.len() as u32..(start.elapsed().div_duration_f64(COMMAND_INTERVAL) as u32);
+        // Each new command comes with the binding and the receipt of two earlier ones.
+        let steps = [(0, CommandState::Sent), (20, CommandState::Bound), (24, CommandState::Executed)];
+        let writes =
+            due_indexes.clone().flat_map(|index| steps.map(|step| (index, step))).flat_map(|(index, (age, state))| {
+                let number = u64::from(index) + 200_000 - age;
+                let hash = number.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 16;
+                let order = create_order(&format!("op-{hash:012x}"), CommandAction::ALL[(hash % 6) as usize]);
+                let aircraft = (hash / 6 % 400) as u32;
+                let submission = (age == 0).then(|| create_submission(aircraft, &order, "day"));
+                submission.into_iter().chain([create_transition(aircraft, &order, state, number)])
+            });
+        if due_indexes.is_empty() {
+            std::thread::sleep(COMMAND_INTERVAL / 2);
+        } else {
+            writer.commit_writes(&writes.collect::<Vec<_>>()).unwrap();
+            latencies.extend(due_indexes.map(|index| start.elapsed() - COMMAND_INTERVAL * (index + 1)));
+            writer.advance_checkpoint();
+        }
     }
+    latencies.sort();
+    println!("p50, p90, p99, p99.9 of a write: {:.1?}", [5000, 9000, 9900, 9990].map(|rank| latencies[rank]));
 }

@@ -9,6 +9,7 @@ use gerrow_protocol::uplink::CommandRecord;
 use gerrow_record::{CommandId, Order};
 use rusqlite::{Connection, TransactionBehavior, params};
 
+use super::checkpoint::Checkpointer;
 use super::{Entry, SCHEMA, VERSION, get_state_name, open_connection, query_entries, read_unix_time_us};
 use crate::api::{Command, Stage};
 
@@ -45,6 +46,7 @@ pub struct Committed {
 }
 
 pub struct JournalWriter {
+    checkpointer: Checkpointer,
     pub(super) connection: Connection,
     last_event_id: u64,
     /// Two gateways on one journal would both sign for its aircraft.
@@ -75,7 +77,8 @@ impl JournalWriter {
         }
         let newest = query_entries(&connection, "SELECT entry FROM commands ORDER BY event_id DESC LIMIT 1", [])?;
         let last_event_id = newest.first().map_or(0, |entry| entry.event_id);
-        Ok(Self { connection, last_event_id, _directory_lock: directory })
+        let checkpointer = Checkpointer::new(data_directory, &connection)?;
+        Ok(Self { checkpointer, connection, last_event_id, _directory_lock: directory })
     }
 
     /// Applies `writes` in one durable transaction, and returns the changed commands in the order of their event IDs.
@@ -105,6 +108,11 @@ impl JournalWriter {
         transaction.commit()?;
         self.last_event_id = event_id;
         Ok(committed)
+    }
+
+    /// Call it after each transaction's result has been passed on. A failed checkpoint loses nothing, and is repeated.
+    pub fn advance_checkpoint(&mut self) {
+        let _ = self.checkpointer.advance_checkpoint(&self.connection);
     }
 }
 

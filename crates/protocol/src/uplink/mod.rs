@@ -350,7 +350,7 @@ impl Node for Uplink {
             (_, Message::Heartbeat(heartbeat)) => self.monitor.handle_heartbeat(sender, heartbeat, sent_ns, now_ns),
             (Role::Channel(channel), Message::Binding(binding)) => {
                 if let Some(index) = find_signed(&self.open, &binding.command) {
-                    self.open[index].handle_binding(channel, binding.frame);
+                    self.open[index].handle_binding(channel, binding.frame, now_ns);
                 }
             }
             (_, Message::Entry(entry)) if entry.receipt.is_some() => {

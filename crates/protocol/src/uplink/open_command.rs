@@ -9,7 +9,10 @@ use super::CommandRecord;
 use crate::MILLISECOND_NS;
 use crate::message::{LogEntry, Message, Outcome};
 
-const FIRST_RETRY_NS: i64 = 15 * MILLISECOND_NS;
+/// A setpoint waits up to a frame for its binding, so an earlier resend would be the rule.
+const FIRST_RETRY_NS: i64 = 22 * MILLISECOND_NS;
+/// The receipt follows the binding by an fsync at most. It is one datagram, so it is the likeliest to be lost.
+const RECEIPT_RETRY_NS: i64 = 5 * MILLISECOND_NS;
 const MAX_RETRY_NS: i64 = 160 * MILLISECOND_NS;
 /// How long after its deadline a command without a receipt is reported as `unknown`.
 const CLOSURE_TIMEOUT_NS: i64 = 2000 * MILLISECOND_NS;
@@ -89,12 +92,13 @@ impl OpenCommand {
         }
     }
 
-    pub fn handle_binding(&mut self, channel: usize, frame: Frame) {
+    pub fn handle_binding(&mut self, channel: usize, frame: Frame, now_ns: i64) {
         self.bindings[channel] = [Some(frame), self.bindings[channel][0]];
         let channel_count = self.bindings.iter().filter(|frames| frames.contains(&Some(frame))).count();
         if channel_count >= 2 && self.record.state == CommandState::Sent {
             self.record.bound_frame = Some(frame);
             self.set_state(CommandState::Bound, None);
+            (self.next_send_ns, self.retry_ns) = (self.next_send_ns.min(now_ns + RECEIPT_RETRY_NS), RECEIPT_RETRY_NS);
         }
     }
 
@@ -152,7 +156,7 @@ impl OpenCommand {
             send(&[actuator, Process::CONTROLLERS[0], Process::CONTROLLERS[1]], &Message::Inquiry { command, close });
         } else {
             send(&Process::CHANNELS, &Message::Uplink { command: command.clone(), settled_below });
-            if self.retry_ns > FIRST_RETRY_NS {
+            if self.retry_ns != FIRST_RETRY_NS {
                 send(&[actuator], &Message::Inquiry { command, close });
             }
         }

@@ -197,6 +197,23 @@ fn p2_executed_id_is_not_refused_by_a_gateway_whose_earlier_boot_missed_its_log(
 }
 
 #[test]
+fn p3_lost_receipt_is_requested_within_half_a_frame_of_the_binding() {
+    let mut aircraft = Aircraft::start_flying();
+    let mut is_first = true;
+    aircraft.drop_packets(move |packet| {
+        packet.receiver == Process::GATEWAY
+            && matches!(packet.message, Message::Entry(_))
+            && std::mem::take(&mut is_first)
+    });
+    aircraft.set_altitude("climb", 3500.0);
+    aircraft.run_for(3 * MILLISECOND_NS);
+    assert_eq!(aircraft.history.list_executed_ids(), ["climb"]);
+    assert_eq!(aircraft.history.get_state("climb"), Some(CommandState::Bound));
+    aircraft.run_for(FRAME_NS / 2);
+    assert_eq!(aircraft.history.get_state("climb"), Some(CommandState::Executed));
+}
+
+#[test]
 fn p3_receipt_that_only_one_channel_holds_releases_the_successor() {
     let mut aircraft = Aircraft::start_flying();
     aircraft.kill_process(CHANNEL_C);

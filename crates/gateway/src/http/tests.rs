@@ -1,0 +1,120 @@
+//! The server on a loopback socket, with a journal and fixed statuses in place of the driver.
+
+use std::io::Read;
+use std::path::Path;
+use std::time::Instant;
+
+use gerrow_protocol::uplink::{AircraftMode, AircraftStatus, Health, ProcessStatus};
+use gerrow_record::Process;
+use tokio::runtime::Runtime;
+
+use super::*;
+use crate::journal::tests::{create_journal, fill_journal, list_queries};
+use crate::operators::{Operator, Rights, TOKEN_FILE_NAME, TokenFile};
+
+const AIRCRAFT_COUNT: usize = 400;
+
+/// The server applies the rules for an address beyond loopback if `is_loopback` is false.
+fn start_test_server(directory: &Path, is_loopback: bool) -> (Runtime, SocketAddr) {
+    let create_process_status = |process| ProcessStatus {
+        process,
+        pid: Some(100_000),
+        health: Health::Healthy,
+        active: false,
+        age_ns: Some(1),
+        recent_votes: u64::MAX,
+        mismatch: None,
+    };
+    let processes = Process::iter_onboard().map(create_process_status).collect();
+    let status = AircraftStatus {
+        mode: AircraftMode::Flying,
+        frame_time_ns: Some(1),
+        accepts_commands: true,
+        processes,
+        surfaces: None,
+    };
+    let law = gerrow_law::create_reference_law().get_description().clone();
+    let (driver, _) = crate::driver::create_inbox().unwrap();
+    let gateway = Gateway::new(0, std::iter::repeat_n(status, AIRCRAFT_COUNT), law, directory.to_owned(), driver);
+    gateway.publish_startup_end();
+    let authenticator = Authenticator::new(directory.join(TOKEN_FILE_NAME), is_loopback).unwrap();
+    let runtime = Runtime::new().unwrap();
+    let address = runtime.block_on(async { start_server(([127, 0, 0, 1], 0).into(), gateway, authenticator).unwrap() });
+    (runtime, address)
+}
+
+/// Returns the status and the size of the reply. `headers` are lines that end in CRLF.
+fn send_request(address: SocketAddr, method_and_path: &str, headers: &str) -> (u16, usize) {
+    let body = r#"{"id": "a", "action": "release-cargo"}"#;
+    let body = if method_and_path.starts_with("POST") { body } else { "" };
+    let mut stream = std::net::TcpStream::connect(address).unwrap();
+    stream.set_read_timeout(Some(HEADER_TIMEOUT)).unwrap();
+    let request = format!("{method_and_path} HTTP/1.0\r\n{headers}Content-Length: {}\r\n\r\n{body}", body.len());
+    stream.write_all(request.as_bytes()).unwrap();
+    let mut reply = String::new();
+    // A refusal of an unread body may end in a reset.
+    let _ = stream.read_to_string(&mut reply);
+    (reply[9..12].parse().unwrap(), reply.len())
+}
+
+#[test]
+fn every_api_route_needs_a_token_beyond_loopback_whatever_the_host_header() {
+    let (directory, _writer, _reader) = create_journal();
+    let (path, operator) =
+        (directory.path().join(TOKEN_FILE_NAME), Operator { name: "day".into(), rights: Rights::View });
+    let token = TokenFile::update_file(&path, |tokens| tokens.add_operator(operator)).unwrap();
+    let (_runtime, address) = start_test_server(directory.path(), false);
+    let authorized = format!("Host: gateway.example\r\nAuthorization: Bearer {token}\r\n");
+    for (route, expected) in [
+        ("GET /v1/aircraft", Some(200)),
+        ("GET /v1/aircraft/0", Some(200)),
+        ("GET /v1/commands", Some(200)),
+        ("GET /v1/operator", Some(200)),
+        ("GET /metrics", Some(200)),
+        ("GET /v1/commands/a", Some(404)),
+        ("DELETE /v1/commands/a", Some(404)),
+        ("POST /v1/aircraft/0/commands", Some(403)),
+        // Its reply does not end.
+        ("GET /v1/events", None),
+    ] {
+        for headers in ["Host: localhost\r\n", "Host: gateway.example\r\n", "Authorization: Bearer gerrow_0\r\n"] {
+            assert_eq!(send_request(address, route, headers).0, 401, "{route} with {headers}");
+        }
+        assert!(expected.is_none_or(|status| send_request(address, route, &authorized).0 == status), "{route}");
+    }
+    std::fs::remove_file(path).unwrap();
+    for headers in [&authorized, "Host: localhost\r\n"] {
+        assert_eq!(send_request(address, "GET /v1/aircraft", headers).0, 401);
+    }
+}
+
+#[test]
+#[ignore = "a measurement; it writes a million commands"]
+fn measure_requests_with_a_million_commands() {
+    let (directory, mut writer, reader) = create_journal();
+    fill_journal(&mut writer, 1_000_000);
+    let start = Instant::now();
+    (0..AIRCRAFT_COUNT as u32)
+        .for_each(|aircraft| assert_ne!(reader.read_summary(aircraft).unwrap().last_sequence.0, 0));
+    println!("{:.1?} for the start-up summaries", start.elapsed());
+    let (_runtime, address) = start_test_server(directory.path(), true);
+    let searches = list_queries().into_iter().map(|query| {
+        let serde_json::Value::Object(fields) = serde_json::to_value(query).unwrap() else { unreachable!() };
+        let pairs = fields.into_iter().filter(|(_, value)| !value.is_null()).map(|(name, value)| {
+            let text = value.as_str().map_or_else(|| value.to_string(), str::to_owned);
+            format!("&{name}={}", text.replace('%', "%25").replace(' ', "%20"))
+        });
+        format!("/v1/commands?limit=500{}", pairs.collect::<String>())
+    });
+    let paths = ["/v1/aircraft", "/v1/aircraft/7", "/metrics", "/v1/commands/op-000000000000"].map(str::to_owned);
+    for path in paths.into_iter().chain(searches) {
+        let mut samples = [(); 21].map(|()| {
+            let start = Instant::now();
+            let (status, byte_count) = send_request(address, &format!("GET {path}"), "Host: localhost\r\n");
+            assert_eq!(status, 200, "{path}");
+            (start.elapsed(), byte_count)
+        });
+        samples.sort();
+        println!("median {:>8.1?}, max {:>8.1?}, {:>7} bytes: {path}", samples[10].0, samples[20].0, samples[0].1);
+    }
+}
