@@ -180,6 +180,7 @@ impl AircraftChecker {
                 self.forget_process_state(process);
                 self.rejoins.mark_start(process, time_ns);
                 if process == Process::SURFACES {
+                    self.controllers.set_active(Some(Process::CONTROLLERS[0]));
                     self.frames.mark_restart();
                     self.history.mark_restart();
                 }
@@ -213,7 +214,7 @@ impl AircraftChecker {
     }
 
     fn judge_applied(&mut self, event: &RecordedEvent) {
-        let Event::Applied { frame, digest, parent, ref output, controller, offset_us, .. } = event.timed.event else {
+        let Event::Applied { frame, digest, parent, ref output, offset_us, .. } = event.timed.event else {
             return;
         };
         let (context, aligned_ns) = (&mut self.context, event.aligned_ns);
@@ -230,7 +231,6 @@ impl AircraftChecker {
         context.report.frames.not_recomputed += u64::from(!is_recomputed && self.frames.is_counted(frame));
         self.clocks.judge_applied(context, event, frame, offset_us, &support.samples);
         self.rejoins.judge_applied(context, frame, support.voters, aligned_ns);
-        self.controllers.set_active(controller);
     }
 
     fn judge_gap(&mut self, process: Process, problem: Option<String>) {
@@ -239,6 +239,7 @@ impl AircraftChecker {
         }
         self.forget_process_state(process);
         if process == Process::SURFACES {
+            self.controllers.set_active(None);
             self.frames.mark_gap();
             self.history.mark_gap();
         }
@@ -265,7 +266,8 @@ impl AircraftChecker {
                     _ => {}
                 }
             }
-            Event::Switchover { .. } => {
+            Event::Switchover { subject, .. } => {
+                self.controllers.set_active(Some(*subject));
                 report.totals.switchovers += 1;
                 self.controllers.mark_disturbance(time_ns);
             }

@@ -19,15 +19,15 @@ struct Confirmations {
 #[derive(Default)]
 pub struct Controllers {
     confirmations: [Confirmations; 2],
-    /// The controller that delivered the last applied frame.
-    active: Option<usize>,
+    /// The controller that `surfaces` takes for the active one.
+    active: Option<Process>,
     /// When a frame last needed a repair or a switchover. On a perfect bus that shows a stall that no probe saw.
     disturbed_ns: Option<i64>,
 }
 
 impl Controllers {
-    pub fn set_active(&mut self, controller: u8) {
-        self.active = Some(controller.into());
+    pub fn set_active(&mut self, controller: Option<Process>) {
+        self.active = controller;
     }
 
     pub fn mark_disturbance(&mut self, time_ns: i64) {
@@ -70,7 +70,7 @@ impl Controllers {
             let detail = format!("{controller} sent command `{id}` after it saw it confirmed");
             context.add_violation(Promise::P2, frame, detail);
         }
-        if self.active == Some(1 - index) && self.is_undisturbed(context, event.aligned_ns) {
+        if self.active == Some(Process::CONTROLLERS[1 - index]) && self.is_undisturbed(context, event.aligned_ns) {
             let detail = format!("the standby {controller} sent command `{id}` with no fault, loss or stall");
             context.add_violation(Promise::P2, frame, detail);
         }

@@ -50,6 +50,10 @@ pub struct Tuning {
     pub agree_before_computing: bool,
     /// Send first votes to the standby controller too.
     pub vote_to_standby: bool,
+    /// The standby controller delivers first attempts too, unless they hold a command. It gets the votes for that.
+    /// Where there is time for one repair at most, this masks a lost delivery and a stall of a controller's machine. It
+    /// costs four datagrams and a wake-up, so it is the default only with several hosts (journal/separate-machines.md).
+    pub standby_delivers: bool,
     /// Confirm every frame to the channels, not only a repaired one.
     pub confirm_to_channels: bool,
     /// Send what normally can't change the outcome on the background lane.
@@ -67,6 +71,7 @@ impl Default for Tuning {
             exchange_receivers: 1,
             agree_before_computing: false,
             vote_to_standby: false,
+            standby_delivers: false,
             confirm_to_channels: false,
             use_background_lane: true,
             duplicate_deliveries: true,

@@ -143,7 +143,7 @@ impl Node for OnboardNode {
             Message::ClockProbe { nonce } => {
                 context.send_message([sender], &Message::ClockReply { nonce, synchronized });
             }
-            Message::ClockReply { nonce: 0, .. } => _ = context.endpoint.clock.accept_hint(),
+            Message::ClockReply { nonce: 0, .. } => context.endpoint.clock.handle_hint(sender),
             Message::ClockReply { nonce, synchronized } => {
                 context.endpoint.clock.handle_reply(sender, nonce, sent_ns, synchronized);
             }
@@ -178,6 +178,9 @@ impl Node for OnboardNode {
         if context.endpoint.clock.take_jump() && context.get_process().is_computer() {
             // The aircraft's time may have changed, and an idle actuator would not notice.
             context.send_message(Process::iter_onboard(), &Message::ClockReply { nonce: 0, synchronized });
+        }
+        if context.endpoint.clock.take_move() && context.get_process() == Process::SURFACES {
+            context.send_message(Process::SENSORS, &Message::ClockReply { nonce: 0, synchronized });
         }
         if synchronized {
             self.machine.as_machine().poll(&mut context);

@@ -107,6 +107,9 @@ pub enum Note {
     SetpointRestored,
     /// The runtime muted a peer that exceeded its datagram rate.
     PeerMuted,
+    /// A controller learned its role. Recorded only if both deliver first attempts, so that sends don't show it.
+    BecameActive,
+    BecameStandby,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -11,7 +11,7 @@ use std::ops::Range;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 
-use gerrow_record::{Event, Frame, Process, encode_entry};
+use gerrow_record::{Event, Frame, Note, Process, encode_entry};
 
 use crate::Mailbox;
 use crate::system::{PAGE_BYTES, SharedMemory, load_bytes, store_bytes};
@@ -41,7 +41,7 @@ pub const ALL_AIRCRAFT: u32 = u32::MAX;
 pub struct Progress {
     /// Frame time minus host time.
     pub clock_offset_ns: Option<i64>,
-    /// A controller: the last frame whose output it sent.
+    /// A controller: the last frame whose output it sent, unless it has noted that it is the standby.
     pub last_sent_frame: Option<Frame>,
     /// `actuator:surfaces`: it has applied an output since it last started or entered the safe state.
     pub is_flying: bool,
@@ -146,6 +146,7 @@ pub struct Recorder {
     ring: Ring,
     process: Process,
     buffer: Vec<u8>,
+    is_standby: bool,
 }
 
 impl Recorder {
@@ -156,7 +157,7 @@ impl Recorder {
         ring.memory[OUTCOME_FRAME].store(last_frame.0, Release);
         ring.memory[OUTCOME_HEAD].store(0, Release);
         ring.memory[IS_FLYING].store(0, Release);
-        Self { ring, process, buffer: Vec::with_capacity(512) }
+        Self { ring, process, buffer: Vec::with_capacity(512), is_standby: false }
     }
 
     pub fn get_ring(&self) -> &Ring {
@@ -208,7 +209,7 @@ impl Recorder {
         Some(entry_end)
     }
 
-    fn update_progress(&self, time_ns: i64, event: &Event, entry_end: u64) {
+    fn update_progress(&mut self, time_ns: i64, event: &Event, entry_end: u64) {
         let store_word = |index: usize, value: u64| self.ring.memory[index].store(value, Release);
         let store_outcome = |frame: Frame| {
             store_word(PREVIOUS_OUTCOME_FRAME, self.ring.memory[OUTCOME_FRAME].load(Relaxed));
@@ -217,7 +218,9 @@ impl Recorder {
         };
         match *event {
             Event::Clock { frame_time_ns } => store_word(CLOCK_OFFSET_NS, frame_time_ns.wrapping_sub(time_ns) as u64),
-            Event::Sent { frame, id: None } => store_word(SENT_FRAME, frame.0),
+            Event::Sent { frame, id: None } if !self.is_standby => store_word(SENT_FRAME, frame.0),
+            Event::Note { note: Note::BecameActive, .. } => self.is_standby = false,
+            Event::Note { note: Note::BecameStandby, .. } => self.is_standby = true,
             Event::SafeState { entered: true, .. } => store_word(IS_FLYING, 0),
             Event::Applied { frame, .. } => {
                 store_word(IS_FLYING, 1);

@@ -2,10 +2,15 @@
 //!
 //! This is the only retransmission timer of the frame path. `surfaces` alone knows whether a loss mattered, so a
 //! loss that the 2-of-3 vote masks costs nothing, and no other process wakes for a timer in a normal frame.
+//!
+//! Between machines, a late frame usually means a busy machine, and a round costs more datagrams than a first attempt.
+//! Early repairs then make every frame late for good. So on a slow path the timeout grows with the delay, a round that
+//! can't finish is left out, and repairs that don't help become rare (journal/separate-machines.md).
 
-use gerrow_record::Frame;
+use gerrow_record::{FRAME_NS, Frame};
 
 use crate::MILLISECOND_NS;
+use crate::channel::FALLBACK_ROUND;
 
 const MIN_MARGIN_NS: i64 = MILLISECOND_NS / 2;
 /// Leaves time for a repair even if a lying controller inflates the measured delay.
@@ -14,11 +19,21 @@ const MIN_ROUND_NS: i64 = MILLISECOND_NS;
 const MAX_ROUND_NS: i64 = 5 * MILLISECOND_NS / 2;
 const MAX_REDUNDANT_FRAMES: u64 = 256;
 
+/// A path is slow if the round trip to the computers is longer.
+const SLOW_ROUND_TRIP_NS: i64 = MILLISECOND_NS;
+const MAX_SLOW_FIRST_TIMEOUT_NS: i64 = 12 * MILLISECOND_NS;
+const MAX_SLOW_ROUND_NS: i64 = 4 * MILLISECOND_NS;
+/// After this many frames without an output on a slow path, only one frame in this many is repaired.
+const BACKOFF_FRAMES: u64 = 4;
+
 #[derive(Clone, Debug, Hash)]
 pub struct RepairTimer {
     /// The smoothed delay of first attempts and its mean deviation, as in TCP's retransmission timer.
     mean_delay_ns: i64,
     deviation_ns: i64,
+    observed_frame: Frame,
+    /// Of clock probes. Unlike the delay of first attempts, it is known while no frame succeeds.
+    round_trip_ns: i64,
     /// The latest frame with a repair, its number of rounds so far, and the offset of its next round.
     frame: Frame,
     round: u8,
@@ -32,6 +47,8 @@ impl RepairTimer {
         Self {
             mean_delay_ns: MILLISECOND_NS,
             deviation_ns: MILLISECOND_NS / 2,
+            observed_frame: Frame(0),
+            round_trip_ns: 0,
             frame: Frame(0),
             round: 0,
             next_offset_ns: 0,
@@ -40,10 +57,38 @@ impl RepairTimer {
         }
     }
 
-    pub fn observe_first_attempt(&mut self, delay_ns: i64) {
-        let error_ns = delay_ns.min(MAX_FIRST_TIMEOUT_NS) - self.mean_delay_ns;
+    pub fn observe_first_attempt(&mut self, frame: Frame, delay_ns: i64) {
+        if std::mem::replace(&mut self.observed_frame, frame) == frame {
+            return;
+        }
+        let error_ns = delay_ns.min(self.get_max_timeout_ns()) - self.mean_delay_ns;
         self.mean_delay_ns += error_ns / 16;
         self.deviation_ns += (error_ns.abs() - self.deviation_ns) / 16;
+    }
+
+    pub fn set_round_trip(&mut self, round_trip_ns: i64) {
+        self.round_trip_ns = round_trip_ns;
+    }
+
+    fn is_path_slow(&self) -> bool {
+        self.round_trip_ns > SLOW_ROUND_TRIP_NS
+    }
+
+    fn get_max_timeout_ns(&self) -> i64 {
+        if self.is_path_slow() { MAX_SLOW_FIRST_TIMEOUT_NS } else { MAX_FIRST_TIMEOUT_NS }
+    }
+
+    /// Returns the time that a round is given to succeed, which is 0 on a fast path.
+    fn get_round_delay_ns(&self) -> i64 {
+        if self.is_path_slow() { self.mean_delay_ns.max(self.round_trip_ns).min(MAX_SLOW_ROUND_NS) } else { 0 }
+    }
+
+    /// Returns whether a round that starts `offset_ns` into `frame` is worth its datagrams.
+    pub fn admits_round(&self, frame: Frame, offset_ns: i64, last_applied: Frame) -> bool {
+        let is_backing_off = self.is_path_slow()
+            && frame > last_applied + BACKOFF_FRAMES
+            && (self.frame + 1..self.frame + BACKOFF_FRAMES).contains(&frame);
+        !is_backing_off && offset_ns + self.get_round_delay_ns() < FRAME_NS
     }
 
     pub fn get_round(&self, frame: Frame) -> u8 {
@@ -59,18 +104,23 @@ impl RepairTimer {
         if self.frame == frame {
             return self.next_offset_ns;
         }
-        (self.mean_delay_ns + (4 * self.deviation_ns).max(MIN_MARGIN_NS)).min(MAX_FIRST_TIMEOUT_NS)
+        let timeout_ns = self.mean_delay_ns + (4 * self.deviation_ns).max(MIN_MARGIN_NS);
+        timeout_ns.max(3 * self.get_round_delay_ns()).min(self.get_max_timeout_ns())
     }
 
-    pub fn start_round(&mut self, frame: Frame, offset_ns: i64, round_trip_ns: i64) {
+    pub fn start_round(&mut self, frame: Frame, offset_ns: i64) {
         if self.frame != frame {
             self.adjust_redundancy(frame);
             (self.frame, self.round) = (frame, 0);
         }
         self.round = self.round.saturating_add(1);
-        // Later rounds are further apart, so that repairs don't overload a machine that is already late.
         let backoff_ns = i64::from(self.round - 1) * MIN_ROUND_NS / 2;
-        self.next_offset_ns = offset_ns + (round_trip_ns.max(MIN_ROUND_NS) + backoff_ns).min(MAX_ROUND_NS);
+        let interval_ns = (MIN_ROUND_NS + backoff_ns).min(MAX_ROUND_NS);
+        self.next_offset_ns = offset_ns + interval_ns.max(self.get_round_delay_ns());
+        if self.is_path_slow() && self.next_offset_ns + self.get_round_delay_ns() >= FRAME_NS {
+            // The last round must also defeat a dead or lying sensor.
+            self.round = self.round.max(FALLBACK_ROUND);
+        }
     }
 
     /// Repairs in consecutive frames point to a fault and not to loss, so first attempts then use every path, for
@@ -81,6 +131,48 @@ impl RepairTimer {
         } else if frame > self.redundant_through {
             self.redundant_frame_count = (2 * self.redundant_frame_count).clamp(8, MAX_REDUNDANT_FRAMES);
             self.redundant_through = frame + self.redundant_frame_count;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_timer(delay_us: i64) -> RepairTimer {
+        let mut timer = RepairTimer::new();
+        timer.set_round_trip(delay_us * 1000 * 2 / 3);
+        (1..200).for_each(|frame| timer.observe_first_attempt(Frame(frame), delay_us * 1000));
+        timer
+    }
+
+    /// Returns the offset in milliseconds and the number of each round of a frame that gets no record.
+    fn list_rounds(timer: &mut RepairTimer, frame: Frame, last_applied: Frame) -> Vec<(i64, u8)> {
+        let start_round = || {
+            let offset_ns = timer.get_timeout_ns(frame);
+            timer.admits_round(frame, offset_ns, last_applied).then(|| {
+                timer.start_round(frame, offset_ns);
+                (offset_ns / MILLISECOND_NS, timer.get_round(frame))
+            })
+        };
+        std::iter::from_fn(start_round).collect()
+    }
+
+    #[test]
+    fn slower_path_gets_later_and_fewer_rounds_that_reach_the_fallback() {
+        let [fast, slow, overloaded] =
+            [300, 3000, 9000].map(|delay_us| list_rounds(&mut create_timer(delay_us), Frame(200), Frame(199)));
+        assert_eq!(fast[..3], [(0, 1), (1, 2), (3, 3)]);
+        assert_eq!(slow, [(8, 1), (11, 2), (14, 3)]);
+        assert_eq!(overloaded, [(12, FALLBACK_ROUND)]);
+    }
+
+    #[test]
+    fn only_a_slow_path_backs_off_while_frames_are_missed() {
+        for (delay_us, expected_count) in [(300, 40), (9000, 13)] {
+            let mut timer = create_timer(delay_us);
+            let repaired = (200..240).filter(|&frame| !list_rounds(&mut timer, Frame(frame), Frame(199)).is_empty());
+            assert_eq!(repaired.count(), expected_count);
         }
     }
 }

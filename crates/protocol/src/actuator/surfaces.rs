@@ -20,6 +20,8 @@ const BUSY_LATENESS_NS: i64 = MILLISECOND_NS / 4;
 /// No round is postponed past this offset, so that several still fit the frame.
 const LAST_POSTPONEMENT_NS: i64 = 11 * MILLISECOND_NS;
 const RECOVERY_RETRY_NS: i64 = 5 * MILLISECOND_NS;
+/// When both controllers deliver, the active one is replaced after this many frames without a delivery.
+const ACTIVE_TIMEOUT_FRAMES: u64 = 2;
 
 /// The start of a boot, during which `surfaces` collects its own old confirmations.
 #[derive(Clone, Debug, Default, Hash)]
@@ -44,6 +46,8 @@ pub struct Surfaces {
     postponed_round: ((Frame, u8), i64),
     safe_state: bool,
     active_controller: u8,
+    /// The latest frame whose applied record the active controller delivered, first or second.
+    active_delivered_in: Frame,
     /// The refusals recorded in one frame, as a bit for each reason.
     refusals: (Frame, u8),
     recent_applied: RecentFrames,
@@ -64,6 +68,7 @@ impl Surfaces {
             postponed_round: Default::default(),
             safe_state: true,
             active_controller: 0,
+            active_delivered_in: Frame(0),
             refusals: Default::default(),
             recent_applied: RecentFrames::default(),
             missed_count: None,
@@ -134,7 +139,8 @@ impl Surfaces {
         if self.recovery.is_some() {
             return Err(Refusal::Starting);
         }
-        if record.frame < frame || record.frame <= self.get_last_used_frame() {
+        // P4: a frame that a correction of the clock has prolonged has passed its deadline.
+        if record.frame < frame || record.frame <= self.get_last_used_frame() || context.get_clock().is_rewound(frame) {
             return Err(Refusal::Late);
         }
         if record.frame > frame {
@@ -173,16 +179,21 @@ impl Surfaces {
     fn handle_delivery(&mut self, controller: usize, delivery: Delivery, context: &mut Context) {
         let frame = context.get_frame();
         let offset_ns = context.get_clock().get_frame_time_ns() - frame.get_start_ns();
+        let is_active = controller == usize::from(self.active_controller);
         if delivery.is_first_attempt
             && delivery.record.frame == frame
-            && controller == usize::from(self.active_controller)
+            && (is_active || context.get_tuning().standby_delivers)
         {
-            self.timer.observe_first_attempt(offset_ns);
+            self.timer.observe_first_attempt(frame, offset_ns);
         }
         match self.check_delivery(Process::CONTROLLERS[controller], &delivery, context) {
             Ok(digest) => self.apply_record(delivery.record, digest, controller as u8, offset_ns, context),
             // A second certificate of an applied frame is the normal end of a repair.
-            Err(Refusal::Late) if self.get_applied().is_some_and(|applied| applied.frame == delivery.record.frame) => {}
+            Err(Refusal::Late) if self.get_applied().is_some_and(|applied| applied.frame == delivery.record.frame) => {
+                if is_active && self.get_applied() == Some(&delivery.record) {
+                    self.active_delivered_in = delivery.record.frame;
+                }
+            }
             Err(reason) => {
                 let recorded = if self.refusals.0 == frame { self.refusals.1 } else { 0 };
                 self.refusals = (frame, recorded | 1 << reason as u8);
@@ -230,6 +241,14 @@ impl Surfaces {
             actuate(context);
         }
 
+        // When both controllers deliver, the standby's often arrives first, which is no sign of a fault.
+        let keeps_active = controller != self.active_controller
+            && context.get_tuning().standby_delivers
+            && frame <= self.active_delivered_in + ACTIVE_TIMEOUT_FRAMES;
+        let controller = if keeps_active { self.active_controller } else { controller };
+        if !keeps_active {
+            self.active_delivered_in = frame;
+        }
         // After an ordinary frame each channel assumes, rightly, that its own vote was applied.
         let is_ordinary = self.timer.get_round(frame) == 0
             && sealed.record.inputs.command.is_none()
@@ -287,8 +306,7 @@ impl Surfaces {
 
     /// A late timer means that the core is busy, and that the frame's other processes are waiting for it too. A repair
     /// would only add to its queue, so each round first waits twice that lateness. Returns whether the wait is over.
-    fn wait_for_queue(&mut self, frame: Frame, context: &mut Context) -> bool {
-        let offset_ns = context.get_clock().get_frame_time_ns() - frame.get_start_ns();
+    fn wait_for_queue(&mut self, frame: Frame, offset_ns: i64, context: &mut Context) -> bool {
         let lateness_ns = offset_ns - self.timer.get_timeout_ns(frame);
         let round = (frame, self.timer.get_round(frame));
         if self.postponed_round.0 != round {
@@ -302,12 +320,11 @@ impl Surfaces {
         context.wait_in_frame(frame, self.postponed_round.1)
     }
 
-    fn request_repair(&mut self, frame: Frame, context: &mut Context) {
-        let clock = context.get_clock();
-        self.timer.start_round(frame, clock.get_frame_time_ns() - frame.get_start_ns(), clock.get_round_trip_ns());
-        if self.timer.get_round(frame) == 1 {
+    fn request_repair(&mut self, frame: Frame, offset_ns: i64, context: &mut Context) {
+        if self.timer.get_round(frame) == 0 {
             context.record_note(Note::RepairRequested);
         }
+        self.timer.start_round(frame, offset_ns);
         // The active controller comes before the standby, so that a plain loss doesn't cause a switchover.
         let active = usize::from(self.active_controller);
         let controllers = [Process::CONTROLLERS[active], Process::CONTROLLERS[1 - active]];
@@ -340,6 +357,7 @@ impl Machine for Surfaces {
 
     fn poll(&mut self, context: &mut Context) {
         let is_recovered = self.poll_recovery(context);
+        let marked_through = self.marked_through;
         self.mark_missed_before(context.get_clock().get_certain_frame(), context);
         let frame = context.get_frame();
         // P4: no frame number is used twice, and waiting for a clock that restarted far behind could take hours.
@@ -352,11 +370,21 @@ impl Machine for Surfaces {
         if !is_recovered {
             return;
         }
+        self.timer.set_round_trip(context.get_clock().get_round_trip_ns());
         if frame <= self.get_last_used_frame() {
             return context.wake_in_frame(frame + 1, self.timer.get_timeout_ns(frame + 1));
         }
-        if context.wait_in_frame(frame, self.timer.get_timeout_ns(frame)) && self.wait_for_queue(frame, context) {
-            self.request_repair(frame, context);
+        if self.marked_through != marked_through {
+            // The channels would build on their votes for the missed frame, and this frame would need a repair too.
+            context.send_message(Process::CHANNELS, &self.create_status(context));
+        }
+        let last_applied = self.get_applied().map_or(Frame(0), |applied| applied.frame);
+        let offset_ns = context.get_clock().get_frame_time_ns() - frame.get_start_ns();
+        if self.timer.admits_round(frame, offset_ns, last_applied)
+            && context.wait_in_frame(frame, self.timer.get_timeout_ns(frame))
+            && self.wait_for_queue(frame, offset_ns, context)
+        {
+            self.request_repair(frame, offset_ns, context);
             context.wake_in_frame(frame, self.timer.get_timeout_ns(frame));
         }
         context.wake_in_frame(frame, FRAME_NS);

@@ -36,7 +36,7 @@ use crate::node::Lane;
 use crate::onboard::{Machine, RecentFrames};
 
 const CUTOFF_ROUND: u8 = 2;
-const FALLBACK_ROUND: u8 = 3;
+pub const FALLBACK_ROUND: u8 = 3;
 /// A message of the next frame starts that frame this early, since its sender's clock may be ahead.
 const EARLY_START_NS: i64 = 2 * MILLISECOND_NS;
 const CHECKPOINT_INTERVAL_FRAMES: u64 = 3000;
@@ -194,6 +194,7 @@ impl Channel {
         let record = self.parents.history.get_computed(digest)?.record.clone();
         let tuning = context.get_tuning();
         let is_for_both = tuning.vote_to_standby
+            || tuning.standby_delivers
             || record.inputs.command.is_some()
             || self.parents.status.needs_every_path(self.frame);
         let active = self.parents.status.get_active_controller();

@@ -67,7 +67,7 @@ pub fn choose_first_time(readings: &[Reading], round_trip_ns: i64, may_use_media
     Some(compute_midpoint_ns(&mut [*chosen], round_trip_ns))
 }
 
-fn compute_midpoint_ns(cluster: &mut [Reading], round_trip_ns: i64) -> i64 {
+pub fn compute_midpoint_ns(cluster: &mut [Reading], round_trip_ns: i64) -> i64 {
     let discarded_count = usize::from(cluster.len() >= 3);
     cluster.sort_by_key(|reading| -reading.lower_ns);
     let lower_ns = cluster[discarded_count].lower_ns;

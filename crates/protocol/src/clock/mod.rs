@@ -1,12 +1,16 @@
 //! The frame clock: an offset from the local monotonic clock, kept in step by rounds of probes.
 //!
 //! Rounds are rare while they find nothing. One starts at once when there is a hint of trouble: a wake-up far past
-//! its deadline, or a datagram from the future.
+//! its deadline, or a datagram from the future. An overloaded machine gives such hints all the time, and rounds add
+//! to its load, so hints that find nothing are followed less and less often.
+//!
+//! A sensor follows `surfaces`, which is on its machine, and asks the computers only if that gives no time. Two clocks
+//! that each follow the computers can differ by a whole round trip, and a sample would then precede its frame (P4).
 
 mod convergence;
 
 use convergence::{CLUSTER_RADIUS_NS, Reading, Readings};
-use gerrow_record::{Event, FRAME_NS, Frame, Note, Process};
+use gerrow_record::{Event, FRAME_NS, Frame, Note, Process, Role};
 
 use crate::MILLISECOND_NS;
 use crate::config::BootId;
@@ -14,6 +18,10 @@ use crate::node::Outbox;
 
 const MIN_INTERVAL_NS: i64 = 100 * MILLISECOND_NS;
 const MAX_INTERVAL_NS: i64 = 8000 * MILLISECOND_NS;
+const MIN_HINT_INTERVAL_NS: i64 = 2 * FRAME_NS;
+const MAX_HINT_INTERVAL_NS: i64 = 32 * FRAME_NS;
+/// The attempts of a round in which a sensor asks only `surfaces`.
+const SENSOR_ATTEMPTS: u32 = 2;
 const MAX_ROUND_TRIP_NS: i64 = 200 * MILLISECOND_NS;
 /// Scheduled rounds start this far into a frame, when its work is done.
 const ROUND_OFFSET_NS: i64 = FRAME_NS / 2;
@@ -72,6 +80,9 @@ pub struct FrameClock {
     offset_ns: i64,
     synchronized: bool,
     has_jumped: bool,
+    has_moved: bool,
+    /// The frame that had begun, or was about to, when the clock last jumped back by less than a few frames.
+    rewound_frame: Frame,
     /// After a discontinuity and until a round completes: the time that may not really have passed.
     unverified_ns: Option<i64>,
     expected_wakeup_ns: i64,
@@ -81,6 +92,7 @@ pub struct FrameClock {
     interval_ns: i64,
     /// Hints are ignored until then, since a liar can send them at will.
     next_hint_ns: i64,
+    hint_interval_ns: i64,
     round_trip_ns: i64,
     /// A probe's nonce is its send time under this mask, so a reply to an earlier boot decodes to no valid time.
     nonce_mask: u64,
@@ -94,12 +106,15 @@ impl FrameClock {
             offset_ns,
             synchronized: false,
             has_jumped: false,
+            has_moved: false,
+            rewound_frame: Frame(0),
             unverified_ns: None,
             expected_wakeup_ns: now_ns,
             round: None,
             timer_ns: now_ns,
             interval_ns: MIN_INTERVAL_NS,
             next_hint_ns: now_ns,
+            hint_interval_ns: MIN_HINT_INTERVAL_NS,
             round_trip_ns: 0,
             nonce_mask: u64::from_le_bytes(boot.0) ^ (1 << 62),
         }
@@ -137,6 +152,11 @@ impl FrameClock {
         self.synchronized && self.unverified_ns.is_none()
     }
 
+    /// Returns whether a jump back has made `frame` longer than 20 ms.
+    pub fn is_rewound(&self, frame: Frame) -> bool {
+        (frame..=frame + 1).contains(&self.rewound_frame)
+    }
+
     /// Returns the typical round trip to a computer.
     pub fn get_round_trip_ns(&self) -> i64 {
         self.round_trip_ns
@@ -149,7 +169,9 @@ impl FrameClock {
         if stepped_back || is_late {
             self.unverified_ns = Some(self.unverified_ns.unwrap_or(0) + self.get_now_ns() - previous_ns);
             self.round = None;
-            self.timer_ns = self.get_now_ns();
+            // Only sensors and actuators wait for the round.
+            let may_wait = self.process.is_computer() && self.synchronized && !stepped_back;
+            self.timer_ns = if may_wait && !self.accept_hint() { self.next_hint_ns } else { self.get_now_ns() };
         }
     }
 
@@ -171,11 +193,32 @@ impl FrameClock {
         if now_ns < self.next_hint_ns {
             return false;
         }
-        self.next_hint_ns = now_ns + 2 * FRAME_NS;
+        let is_frequent = now_ns < self.next_hint_ns + MAX_HINT_INTERVAL_NS;
+        let interval_ns = if is_frequent { self.hint_interval_ns } else { MIN_HINT_INTERVAL_NS };
+        (self.next_hint_ns, self.hint_interval_ns) =
+            (now_ns + interval_ns, (2 * interval_ns).min(MAX_HINT_INTERVAL_NS));
         if self.round.is_none() {
             self.timer_ns = now_ns;
         }
         true
+    }
+
+    /// Like [`Self::accept_hint`]. `surfaces` never lies, so a sensor starts again at each of its hints.
+    pub fn handle_hint(&mut self, sender: Process) {
+        if sender == Process::SURFACES && self.is_sensor() {
+            (self.round, self.timer_ns) = (None, self.get_now_ns());
+        } else {
+            self.accept_hint();
+        }
+    }
+
+    fn is_sensor(&self) -> bool {
+        matches!(self.process.get_role(), Role::Sensor(_))
+    }
+
+    /// Returns whether the clock has been set or corrected since the last call.
+    pub fn take_move(&mut self) -> bool {
+        std::mem::take(&mut self.has_moved)
     }
 
     /// Returns whether the clock has jumped since the last call.
@@ -193,9 +236,14 @@ impl FrameClock {
     /// A starting computer also asks the sensors and actuators, which keep the time if all computers restart.
     pub fn iter_witnesses(&self) -> impl Iterator<Item = Process> + use<> {
         let (process, synchronized) = (self.process, self.synchronized);
-        Process::iter_onboard().filter(move |&witness| {
-            witness != process
-                && (witness.is_computer() || process.is_computer() && (witness == Process::SURFACES || !synchronized))
+        let is_sensor = self.is_sensor();
+        let asks_computers =
+            !is_sensor || self.round.as_ref().is_some_and(|round| round.attempt_count > SENSOR_ATTEMPTS);
+        Process::iter_onboard().filter(move |&witness| match witness {
+            _ if witness == process => false,
+            _ if witness.is_computer() => asks_computers,
+            Process::SURFACES => process.is_computer() || is_sensor,
+            _ => process.is_computer() && !synchronized,
         })
     }
 
@@ -239,9 +287,15 @@ impl FrameClock {
     /// Returns the correction, once the round's readings suffice.
     fn evaluate_round(&mut self) -> Option<i64> {
         let (now_ns, witness_count) = (self.get_now_ns(), self.iter_witnesses().count());
+        let is_sensor = self.is_sensor();
         let round = self.round.as_mut()?;
         // A witness may have corrected its clock since an older reading.
         round.readings.retain(|(_, received_ns)| now_ns - *received_ns <= FRAME_NS);
+        let is_reference = |reading: &Reading| reading.witness == Process::SURFACES && reading.synchronized;
+        if is_sensor && let Some(reading) = round.readings.iter().map(|&(reading, _)| reading).find(is_reference) {
+            self.round_trip_ns = (reading.upper_ns - reading.lower_ns).min(FRAME_NS / 2);
+            return Some(convergence::compute_midpoint_ns(&mut [reading], self.round_trip_ns));
+        }
         round
             .evaluation_ns
             .take_if(|evaluation_ns| now_ns >= *evaluation_ns || round.readings.len() == witness_count)?;
@@ -269,10 +323,15 @@ impl FrameClock {
     }
 
     fn apply_correction(&mut self, correction_ns: i64, outbox: &mut Outbox) {
+        if self.synchronized && (-5 * FRAME_NS..-CLUSTER_RADIUS_NS).contains(&correction_ns) {
+            self.rewound_frame = Frame::from_time_ns(self.get_frame_time_ns() + 2 * MILLISECOND_NS);
+        }
         self.offset_ns += correction_ns;
+        self.has_moved |= correction_ns != 0 || !self.synchronized;
         outbox.record_event(Event::Clock { frame_time_ns: self.get_frame_time_ns() });
         if correction_ns.abs() > CLUSTER_RADIUS_NS && self.synchronized {
             self.has_jumped = true;
+            (self.next_hint_ns, self.hint_interval_ns) = (self.get_now_ns(), MIN_HINT_INTERVAL_NS);
             outbox.record_event(Event::Note { frame: self.get_frame(), note: Note::ClockJump });
         }
         // The interval settles where drift amounts to about the error of one reading.

@@ -7,7 +7,7 @@ mod commands;
 mod tally;
 
 use commands::CommandDispatcher;
-use gerrow_record::{Event, Frame, Process, Role};
+use gerrow_record::{Event, Frame, Note, Process, Role};
 pub use tally::MAX_VOTES_PER_FRAME;
 use tally::{Exclusions, Tally};
 
@@ -60,7 +60,12 @@ impl Controller {
     fn handle_status(&mut self, status: Status, context: &mut Context) {
         let get_applied_frame = |latest: &LatestStatus| latest.get_applied().map(|applied| applied.record.frame);
         let previous = get_applied_frame(&self.status);
+        let was_active = self.status.get_status().map(|_| self.is_active());
         self.status.update_status(status, context.get_frame());
+        let is_active = self.status.get_status().map(|_| self.is_active());
+        if context.get_tuning().standby_delivers && is_active != was_active {
+            context.record_note(if self.is_active() { Note::BecameActive } else { Note::BecameStandby });
+        }
         if let Some(frame) = get_applied_frame(&self.status).filter(|&frame| Some(frame) > previous) {
             context.record_event(Event::Confirmed { frame, id: None });
         }
@@ -71,7 +76,9 @@ impl Controller {
         let (frame, is_active) = (context.get_frame(), self.is_active());
         let tally = &mut self.tallies[frame.0 as usize % 3];
         let repair_round = self.status.get_repair_round(frame).max(tally.get_repair_round());
-        let may_deliver = !self.status.is_settled(frame) && (is_active || repair_round > 0);
+        let may_send_commands = is_active || repair_round > 0;
+        let may_deliver =
+            !self.status.is_settled(frame) && (may_send_commands || context.get_tuning().standby_delivers);
         for candidate in &mut tally.candidates {
             let proofs = self.exclusions.filter_proofs(candidate.proofs);
             let proof_count = proofs.iter().flatten().count();
@@ -84,7 +91,7 @@ impl Controller {
             // A proof can be valid here and invalid at `surfaces`, so a repair also forwards each further one.
             let is_due =
                 candidate.last_delivery.is_none_or(|last| repair_round > 0 && last != (repair_round, proof_count));
-            if may_deliver && is_due {
+            if may_deliver && is_due && (may_send_commands || candidate.record.inputs.command.is_none()) {
                 candidate.last_delivery = Some((repair_round, proof_count));
                 context.record_event(Event::Sent { frame, id: None });
                 let delivery =

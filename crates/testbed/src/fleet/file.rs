@@ -9,7 +9,7 @@ use anyhow::{Context, ensure};
 use gerrow_protocol::config::Tuning;
 use serde::Deserialize;
 
-use super::{DEFAULT_BASE_PORT, Fleet, GatewaySettings};
+use super::{DEFAULT_BASE_PORT, Fleet, GatewaySettings, add_multi_host_tuning};
 
 const VERSION: u32 = 1;
 const MAX_FILE_BYTES: u64 = 1 << 20;
@@ -50,7 +50,13 @@ impl Fleet {
 
     /// Relative paths in `text` start at `base_directory`.
     fn parse_toml(text: &str, base_directory: &Path) -> anyhow::Result<Self> {
-        let mut file: FleetFile = toml::from_str(text.trim_start_matches('\u{feff}'))?;
+        let text = text.trim_start_matches('\u{feff}');
+        let mut file: FleetFile = toml::from_str(text)?;
+        if file.hosts.len() > 1 {
+            let mut table = text.parse()?;
+            add_multi_host_tuning(&mut table);
+            file = table.try_into()?;
+        }
         let version = file.version.unwrap_or(VERSION);
         ensure!(version == VERSION, "version is {version}; this build reads version {VERSION}");
         if file.gateway.is_empty() {
@@ -95,6 +101,13 @@ mod tests {
         assert_eq!(fleet.gateways.iter().map(|gateway| gateway.host_index).collect::<Vec<_>>(), [1, 2]);
         assert_eq!(fleet.iter_processes(2).map(|id| id.aircraft).collect::<Vec<_>>(), [5, 6, 7, 8]);
         assert_eq!(parse_text(&format!("\u{feff}{}", TEXT.replace('\n', "\r\n"))).unwrap(), fleet);
+    }
+
+    #[test]
+    fn several_hosts_change_only_the_tuning_that_the_file_omits() {
+        let tuning = parse_text(&format!("{TEXT}[tuning]\nsample_receivers = 1")).unwrap().tuning;
+        assert_eq!((tuning.sample_receivers, tuning.standby_delivers), (1, true));
+        assert_eq!(parse_text("aircraft = 1\nhosts = [\"a\"]").unwrap().tuning, Tuning::default());
     }
 
     #[test]

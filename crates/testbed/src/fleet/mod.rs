@@ -26,8 +26,26 @@ pub const DEFAULT_BASE_PORT: u16 = 6000;
 /// Above the well-known UDP ports, MAVLink's included, which other programs bind on every address.
 const LOCAL_BASE_PORT: u16 = 16_384;
 
+/// A gateway receives about 1/70 of the datagrams that its aircraft send and receive. With this many hosts for each
+/// gateway, sharing one would add more to that host's load than giving it up adds to every other's.
+const MIN_HOSTS_PER_GATEWAY_HOST: usize = 10;
+
+/// About this many aircraft with the same placement share a phase, so that their datagrams between two machines share
+/// wake-ups and interrupts (journal/separate-machines.md).
+const PHASE_GROUP_SIZE: u32 = 8;
+
 /// An aircraft's units of placement: each of its five computers, and all of its other processes together.
 const UNIT_COUNT: usize = Process::COMPUTERS.len() + 1;
+
+/// Adds the defaults for several hosts to the `tuning` table of a parsed fleet or scenario `file`. Between machines a
+/// frame has time for one repair at most, so the first attempt must mask a slow machine.
+pub fn add_multi_host_tuning(file: &mut toml::Table) {
+    if let Some(tuning) = file.entry("tuning").or_insert(toml::Table::new().into()).as_table_mut() {
+        tuning.entry("sample_receivers").or_insert(3.into());
+        tuning.entry("standby_delivers").or_insert(true.into());
+        tuning.entry("duplicate_deliveries").or_insert(false.into());
+    }
+}
 
 /// One process as seen from one aircraft. A gateway has one for each of its aircraft.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -78,17 +96,24 @@ impl Fleet {
         Self { base_port: LOCAL_BASE_PORT, ..fleet }
     }
 
-    /// Returns a fleet whose gateways are spread over `hosts`, each with its API on a free loopback port.
+    /// Returns a fleet whose gateways have their API on a free loopback port. They get the last of `hosts` to
+    /// themselves if there are enough, and are otherwise spread over all.
     pub fn create_for_hosts(hosts: Vec<String>, aircraft_count: u32, gateway_count: u32) -> Self {
+        let has_gateway_hosts = hosts.len() >= MIN_HOSTS_PER_GATEWAY_HOST * gateway_count as usize;
+        let onboard_host_count = hosts.len() - if has_gateway_hosts { gateway_count as usize } else { 0 };
         let create_gateway = |index: u32| GatewaySettings {
-            host_index: index as usize * hosts.len() / gateway_count as usize,
+            host_index: if has_gateway_hosts {
+                onboard_host_count + index as usize
+            } else {
+                index as usize * hosts.len() / gateway_count as usize
+            },
             listen_address: (Ipv4Addr::LOCALHOST, 0).into(),
             token_file: None,
             mavlink_base_port: None,
             mavlink_signing_key_file: None,
         };
         let gateways = (0..gateway_count).map(create_gateway).collect();
-        let (onboard_host_count, tuning) = (hosts.len(), Tuning::default());
+        let tuning = Tuning::default();
         Self { aircraft_count, hosts, onboard_host_count, base_port: DEFAULT_BASE_PORT, gateways, tuning }
     }
 
@@ -130,6 +155,14 @@ impl Fleet {
         let unit = id.process.get_index().min(UNIT_COUNT - 1);
         let stride = (self.onboard_host_count / UNIT_COUNT).max(1);
         (id.aircraft as usize + unit * stride) % self.onboard_host_count
+    }
+
+    /// Returns the aircraft's phase in the frame, as an index and the number of phases.
+    pub fn get_phase(&self, aircraft: u32) -> (u32, u32) {
+        let host_count = self.onboard_host_count as u32;
+        let group_size = if host_count == 1 { 1 } else { PHASE_GROUP_SIZE };
+        let phase_count = (self.aircraft_count / host_count).div_ceil(group_size).max(1) * host_count;
+        (aircraft % phase_count, phase_count.min(self.aircraft_count))
     }
 
     /// Returns the value of `Manifest::placement`.
@@ -187,7 +220,7 @@ impl Fleet {
 
 #[cfg(test)]
 mod tests {
-    use std::collections::HashSet;
+    use std::collections::{HashMap, HashSet};
 
     use super::*;
 
@@ -206,10 +239,25 @@ mod tests {
                 assert_eq!(hosts[5..Process::ONBOARD_COUNT], [airframe_host; 7]);
                 assert!(host_count == 5 || !hosts[..5].contains(&airframe_host));
             }
+            let host_count = fleet.onboard_host_count;
             for host_index in 0..host_count {
                 let count = fleet.iter_processes(host_index).filter(|id| id.process != Process::GATEWAY).count();
                 assert!((13 * (400 / host_count)..=13 * 400usize.div_ceil(host_count)).contains(&count));
             }
+        }
+    }
+
+    #[test]
+    fn aircraft_share_a_phase_only_with_the_same_placement() {
+        assert_eq!(create_fleet(1, 400).get_phase(399), (399, 400));
+        for (host_count, aircraft_count) in [(6, 4), (6, 400), (50, 400), (500, 4000)] {
+            let fleet = create_fleet(host_count, aircraft_count);
+            let mut groups = HashMap::<_, Vec<_>>::new();
+            for (aircraft, hosts) in (0..).zip(fleet.list_placement()) {
+                groups.entry(fleet.get_phase(aircraft).0).or_default().push(hosts[0]);
+            }
+            assert_eq!(groups.len() as u32, fleet.get_phase(0).1);
+            assert!(groups.values().all(|hosts| hosts.len() <= 9 && hosts.iter().all(|&host| host == hosts[0])));
         }
     }
 

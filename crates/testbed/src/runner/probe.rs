@@ -33,7 +33,9 @@ impl StallProbe {
         let allowed_cores = list_allowed_cores()?;
         let mut aircraft_by_core: BTreeMap<usize, Vec<u32>> = BTreeMap::new();
         for id in supervisor.iter_processes().filter(|id| id.process == Process::SURFACES) {
-            for core in supervisor.get_core(id.aircraft).map_or_else(|| allowed_cores.clone(), |core| vec![core]) {
+            // Datagrams from other hosts arrive through interrupts on any core.
+            let own_core = supervisor.get_core(id.aircraft).filter(|_| supervisor.get_fleet().hosts.len() == 1);
+            for core in own_core.map_or_else(|| allowed_cores.clone(), |core| vec![core]) {
                 aircraft_by_core.entry(core).or_default().push(id.aircraft);
             }
         }

@@ -32,6 +32,8 @@ pub struct Overrides {
     pub duration_s: Option<f64>,
     /// `KEY=VALUE`, where `KEY` is a dotted TOML key such as `tuning.sign_votes`.
     pub assignments: Vec<String>,
+    /// Whether `[tuning]` has the defaults for several hosts.
+    pub has_several_hosts: bool,
 }
 
 impl Overrides {
@@ -64,6 +66,10 @@ impl Scenario {
         // Parsing the text by itself first gives its errors a line and a column.
         let mut scenario: Self = toml::from_str(text)?;
         let mut table: toml::Table = text.parse()?;
+        if overrides.has_several_hosts {
+            crate::fleet::add_multi_host_tuning(&mut table);
+            scenario = table.clone().try_into()?;
+        }
         for assignment in &overrides.assignments {
             let mut apply_assignment = || -> anyhow::Result<Self> {
                 merge_tables(&mut table, assignment.parse().context("expected KEY=VALUE with a TOML value")?);

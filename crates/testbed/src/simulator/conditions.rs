@@ -178,6 +178,7 @@ impl Drawing {
                 exchange_receivers: self.random.random_range(1..=2),
                 agree_before_computing: self.draw_bool(0.5),
                 vote_to_standby: self.draw_bool(0.5),
+                standby_delivers: self.draw_bool(0.5),
                 confirm_to_channels: self.draw_bool(0.5),
                 use_background_lane: self.draw_bool(0.5),
                 duplicate_deliveries: self.draw_bool(0.5),

@@ -29,11 +29,14 @@ impl Monitor {
     pub fn observe_event(&mut self, process: Process, now_ns: i64, event: &Event) {
         match (event, process.get_role()) {
             (&Event::Vote { digest, .. }, Role::Channel(index)) => self.last_votes[index] = Some(digest),
-            (&Event::Applied { frame, digest, controller, offset_us, .. }, _) => {
+            (&Event::Applied { frame, digest, offset_us, .. }, _) => {
                 self.frame_offset_ns = frame.get_start_ns() + i64::from(offset_us) * 1000 - now_ns;
-                self.active_controller = usize::from(controller);
                 self.last_recorded_frame = self.last_recorded_frame.max(Some(frame));
                 self.last_applied = Some(digest);
+            }
+            (Event::Started { .. }, Role::Surfaces) => self.active_controller = 0,
+            (&Event::Switchover { subject, .. }, _) => {
+                self.active_controller = usize::from(subject == Process::CONTROLLERS[1]);
             }
             (&Event::Missed { frame, count }, _) => {
                 self.last_recorded_frame = self.last_recorded_frame.max(Some(frame + count - 1));

@@ -18,7 +18,7 @@ use gerrow_runtime::{PAGE_BYTES, SharedMemory, bind_socket};
 use super::launch::{GatewayLaunch, Launch, Membership, Region};
 use super::{RuntimeOptions, SupervisorConfig, limits};
 use crate::airframe::LINK_WORD_COUNT;
-use crate::fleet::{AddressBook, ProcessId, read_hexadecimal_key};
+use crate::fleet::{AddressBook, Fleet, ProcessId, read_hexadecimal_key};
 
 /// At least 1.5 s of any onboard process's events, which are drained five times a second.
 const RING_BYTES: usize = 16 << 10;
@@ -92,7 +92,8 @@ impl Plan {
                 .into_iter()
                 .try_for_each(|address| bind_socket(address).map(drop))?;
         }
-        let cores = if options.pins_aircraft { assign_cores(rings.keys(), usable_cores) } else { BTreeMap::new() };
+        let cores =
+            if options.pins_aircraft { assign_cores(fleet, rings.keys(), usable_cores) } else { BTreeMap::new() };
 
         let size_bytes = size_bytes.max(PAGE_BYTES);
         let shared_file = SharedMemory::create_file("gerrow", size_bytes)?;
@@ -137,10 +138,11 @@ impl Plan {
         let (config, ProcessId { aircraft, process }) = (&self.config, id);
         let is_gateway = process == Process::GATEWAY;
         let create_membership = |aircraft| {
+            let (phase_index, phase_count) = config.fleet.get_phase(aircraft);
             Some(Membership {
                 keys: config.keys.get_ring(ProcessId { aircraft, process })?.clone(),
                 peers: self.addresses.get_peers(aircraft),
-                clock_offset_ns: guess_clock_offset_ns(self.wall_offset_ns, aircraft, config.fleet.aircraft_count),
+                clock_offset_ns: guess_clock_offset_ns(self.wall_offset_ns, phase_index, phase_count),
                 fault_mailbox: self.fault_mailboxes.get(&ProcessId { aircraft, process }).cloned(),
             })
         };
@@ -189,10 +191,15 @@ fn prepare_gateway(config: &SupervisorConfig, aircraft: u32) -> anyhow::Result<G
     })
 }
 
-/// Deals the aircraft to the cores in turn. Phases rise with the aircraft number, so each core's are evenly spread.
-fn assign_cores<'a>(processes: impl Iterator<Item = &'a ProcessId>, mut cores: Vec<usize>) -> BTreeMap<u32, usize> {
+/// Deals the aircraft to the cores in the order of their phases, so each core's are evenly spread.
+fn assign_cores<'a>(
+    fleet: &Fleet,
+    processes: impl Iterator<Item = &'a ProcessId>,
+    mut cores: Vec<usize>,
+) -> BTreeMap<u32, usize> {
     let mut aircraft: Vec<_> = processes.filter(|id| id.process != Process::GATEWAY).map(|id| id.aircraft).collect();
     aircraft.dedup();
+    aircraft.sort_by_key(|&aircraft| fleet.get_phase(aircraft));
     // Small fleets on one machine would otherwise all share its first cores.
     let first_index = rand::random_range(0..cores.len());
     cores.rotate_left(first_index);
