@@ -180,7 +180,9 @@ impl Node for OnboardNode {
             context.send_message(Process::iter_onboard(), &Message::ClockReply { nonce: 0, synchronized });
         }
         if context.endpoint.clock.take_move() && context.get_process() == Process::SURFACES {
-            context.send_message(Process::SENSORS, &Message::ClockReply { nonce: 0, synchronized });
+            // P4: nothing else would tell a sensor that it is ahead, so the hint must survive loss.
+            let receivers = [Process::SENSORS; 3].into_iter().flatten();
+            context.send_message(receivers, &Message::ClockReply { nonce: 0, synchronized });
         }
         if synchronized {
             self.machine.as_machine().poll(&mut context);

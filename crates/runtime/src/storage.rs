@@ -174,7 +174,7 @@ impl Writer {
                     (self.wake)();
                 }
                 Err(error) if !is_failing => {
-                    eprintln!("warning: cannot write to {}, retrying: {error}", self.directory.display());
+                    crate::print_warning!("warning: cannot write to {}, retrying: {error}", self.directory.display());
                 }
                 Err(_) => {}
             }

@@ -21,7 +21,7 @@ const MAX_INTERVAL_NS: i64 = 8000 * MILLISECOND_NS;
 const MIN_HINT_INTERVAL_NS: i64 = 2 * FRAME_NS;
 const MAX_HINT_INTERVAL_NS: i64 = 32 * FRAME_NS;
 /// The attempts of a round in which a sensor asks only `surfaces`.
-const SENSOR_ATTEMPTS: u32 = 2;
+const SENSOR_ATTEMPTS: u32 = 6;
 const MAX_ROUND_TRIP_NS: i64 = 200 * MILLISECOND_NS;
 /// Scheduled rounds start this far into a frame, when its work is done.
 const ROUND_OFFSET_NS: i64 = FRAME_NS / 2;
@@ -203,10 +203,12 @@ impl FrameClock {
         true
     }
 
-    /// Like [`Self::accept_hint`]. `surfaces` never lies, so a sensor starts again at each of its hints.
+    /// Like [`Self::accept_hint`]. `surfaces` never lies, so at each of its hints a sensor stops
+    /// sampling and starts a new round.
     pub fn handle_hint(&mut self, sender: Process) {
         if sender == Process::SURFACES && self.is_sensor() {
             (self.round, self.timer_ns) = (None, self.get_now_ns());
+            self.unverified_ns.get_or_insert(0);
         } else {
             self.accept_hint();
         }
@@ -292,9 +294,15 @@ impl FrameClock {
         // A witness may have corrected its clock since an older reading.
         round.readings.retain(|(_, received_ns)| now_ns - *received_ns <= FRAME_NS);
         let is_reference = |reading: &Reading| reading.witness == Process::SURFACES && reading.synchronized;
-        if is_sensor && let Some(reading) = round.readings.iter().map(|&(reading, _)| reading).find(is_reference) {
-            self.round_trip_ns = (reading.upper_ns - reading.lower_ns).min(FRAME_NS / 2);
-            return Some(convergence::compute_midpoint_ns(&mut [reading], self.round_trip_ns));
+        let reference = round.readings.iter().map(|&(reading, _)| reading).find(is_reference);
+        if is_sensor && let Some(reading) = reference {
+            let (width_ns, typical_ns) = (reading.upper_ns - reading.lower_ns, self.round_trip_ns);
+            self.round_trip_ns = width_ns.min((3 * typical_ns + width_ns) / 4).min(FRAME_NS / 2);
+            // A reading that a stall has widened could hide an error that P4 doesn't allow.
+            let is_precise = width_ns <= 2 * (MILLISECOND_NS + typical_ns) || round.attempt_count > SENSOR_ATTEMPTS;
+            round.readings.clear();
+            round.evaluation_ns = None;
+            return is_precise.then(|| convergence::compute_midpoint_ns(&mut [reading], self.round_trip_ns));
         }
         round
             .evaluation_ns

@@ -81,9 +81,10 @@ impl ExternalPhysics {
         let is_stale = self.latest_reply_time.elapsed() > MAX_QUANTITIES_AGE;
         match result {
             Err(error) if is_stale && !self.is_failure_reported => {
-                eprintln!(
+                gerrow_runtime::print_warning!(
                     "aircraft {}: no valid reply from the external physics at {}: {error:#}",
-                    self.aircraft, self.address
+                    self.aircraft,
+                    self.address
                 );
                 self.is_failure_reported = true;
             }

@@ -160,7 +160,10 @@ impl Shared {
                 Ok(report) => return self.observe_report(&report),
                 // A retry gets the same answer. The command is left without an outcome, which the checker reports.
                 Err(ureq::Error::StatusCode(status @ (400..=407 | 409..=428))) => {
-                    return eprintln!("warning: the gateway answered command {} with status {status}", order.id);
+                    return gerrow_runtime::print_warning!(
+                        "warning: the gateway answered command {} with status {status}",
+                        order.id
+                    );
                 }
                 Err(_) => thread::sleep(RETRY_INTERVAL),
             }

@@ -121,7 +121,7 @@ impl<'a> FaultDriver<'a> {
             // A controller may have killed itself at a trigger point since the last poll.
             self.poll_aircraft(id.aircraft, time_ns)?;
             if !self.killed.contains(&id) && self.supervisor.get_pid(id).is_none() {
-                eprintln!("warning: {id} ended without a fault ({status}); restarting it");
+                gerrow_runtime::print_warning!("warning: {id} ended without a fault ({status}); restarting it");
                 self.unexpected_exit_count += 1;
                 self.record_event(id.aircraft, Event::Counter { name: "unexpected_exits".to_owned(), increment: 1 });
                 self.supervisor.restart_process(id)?;

@@ -66,7 +66,7 @@ impl Flight<'_> {
         let mut driver = FaultDriver::new(scenario, supervisor, start_ns);
         let clients = self.load_schedule(&mut driver, schedule, manifest.host_index as usize, start_ns)?;
         if RuntimeOptions::read_environment()?.uses_realtime && set_realtime_priority(DRIVER_PRIORITY).is_err() {
-            eprintln!("note: real-time priority is not permitted, so other load can cost frames");
+            gerrow_runtime::print_warning!("note: real-time priority is not permitted, so other load can cost frames");
         }
 
         let measure_cpu_time = |driver: &FaultDriver| {
@@ -120,7 +120,7 @@ impl Flight<'_> {
                 (Some(_), Some(_)) => return Ok(start_up_ns),
                 (Some(start_ns), None) if now_ns >= start_ns - LEAD_NS => {
                     if self.launch_ns < start_ns {
-                        eprintln!(
+                        gerrow_runtime::print_warning!(
                             "warning: {} aircraft are not flying at --start-time; choose a later one",
                             grounded.len()
                         );

@@ -44,11 +44,15 @@ pub fn run_service(config: SupervisorConfig) -> anyhow::Result<()> {
     let mut supervisor = Supervisor::start(config)?;
     supervisor.describe_host(&mut manifest);
     if !thread::spawn(|| set_realtime_priority(1).is_ok()).join().unwrap_or(false) {
-        eprintln!("note: real-time priority is not permitted, so other load can cost frames; see docs/deployment.md");
+        gerrow_runtime::print_warning!(
+            "note: real-time priority is not permitted, so other load can cost frames; see docs/deployment.md"
+        );
     }
     let result = thread::scope(|scope| {
         // A slow or full disk must not delay a restart.
-        scope.spawn(|| manifest.write_file(&directory).unwrap_or_else(|error| eprintln!("warning: {error}")));
+        scope.spawn(|| {
+            manifest.write_file(&directory).unwrap_or_else(|error| gerrow_runtime::print_warning!("warning: {error}"))
+        });
         supervise_processes(&mut supervisor, start, &is_stopping)
     });
     manifest.dropped_block_count = Some(supervisor.stop()?);
@@ -68,14 +72,14 @@ fn supervise_processes(supervisor: &mut Supervisor, start: Instant, is_stopping:
             let has_failed = status.code().is_some_and(|code| code != 0);
             let is_starting = start.elapsed() < START_TIMEOUT && !(is_flying && starting_gateways.is_empty());
             ensure!(!(has_failed && is_starting), "{id} could not start ({status})");
-            eprintln!("{id} ended ({status}); restarting it");
+            gerrow_runtime::print_warning!("{id} ended ({status}); restarting it");
             let was_killed = status.signal() == Some(SIGKILL);
             due_restarts.insert(id, if was_killed || status.success() { now } else { now + RESTART_INTERVAL });
         }
         due_restarts.retain(|&id, due| {
             *due > now
                 || supervisor.restart_process(id).is_err_and(|error| {
-                    eprintln!("warning: {error:#}");
+                    gerrow_runtime::print_warning!("warning: {error:#}");
                     *due = now + RESTART_INTERVAL;
                     true
                 })
