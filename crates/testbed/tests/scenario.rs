@@ -47,7 +47,9 @@ fn collect_process_actions(scenario: &Scenario) -> Vec<(i64, FaultAction)> {
 
 #[test]
 fn every_bundled_scenario_is_valid() {
-    let paths: Vec<_> = fs::read_dir(get_scenario_directory()).unwrap().map(|entry| entry.unwrap().path()).collect();
+    let directories = [get_scenario_directory(), get_scenario_directory().join("simulated")];
+    let entries = directories.iter().flat_map(|directory| fs::read_dir(directory).unwrap());
+    let paths: Vec<_> = entries.map(|entry| entry.unwrap().path()).filter(|path| !directories.contains(path)).collect();
     assert!(paths.len() >= 10);
     for path in paths {
         Scenario::load_file(&path, &Overrides::default()).unwrap();
