@@ -15,6 +15,7 @@ pub trait Node {
     fn handle_datagram(&mut self, now_ns: i64, datagram: &[u8], outbox: &mut Outbox);
 
     /// Reports that the first `write_count` [`Action::Append`] and [`Action::Rewrite`] of this boot are durable.
+    /// Only a discrete actuator waits for a write, so a driver need not report to other nodes.
     fn handle_synced(&mut self, now_ns: i64, write_count: u64, outbox: &mut Outbox);
 
     /// Acts on the inputs so far and on expired timers.

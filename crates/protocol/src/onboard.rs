@@ -17,6 +17,8 @@ use crate::node::{Node, Outbox, Transducer, Wakeup};
 use crate::sensor::Sensor;
 use crate::wire::{Authenticated, Codec, Rejection};
 
+const STALE_FRAMES: u64 = 10;
+
 /// The part of a process that differs by role.
 pub(crate) trait Machine {
     /// `sender` is authenticated, but may lie if it is a computer or a sensor.
@@ -154,6 +156,14 @@ impl Node for OnboardNode {
                 self.challenge_nonce = nonce;
                 context.endpoint.is_heartbeat_due = true;
             }
+            // The backlog of a long pause is of no use, and would hold the core for several milliseconds.
+            Message::Sample(_)
+            | Message::Exchange(_)
+            | Message::Vote(_)
+            | Message::Delivery(_)
+            | Message::Status(_)
+                if context.get_frame() > Frame::from_time_ns(sent_ns) + STALE_FRAMES
+                    && !context.get_clock().is_verified() => {}
             message => {
                 let is_suspect = sender != Process::GATEWAY && context.get_clock().is_from_future(sent_ns);
                 if is_suspect && context.endpoint.clock.accept_hint() {

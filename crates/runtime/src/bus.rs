@@ -15,7 +15,7 @@ use crate::muting::RateLimiter;
 use crate::system::{ReceiveBatch, SendBatch};
 
 /// Holds the backlog of a pause or a babbler's first burst. The kernel caps it at `net.core.rmem_max`.
-const SOCKET_BUFFER_BYTES: usize = 2 << 20;
+const SOCKET_BUFFER_BYTES: usize = 512 << 10;
 
 /// Bounds the delay of a SIGTERM that arrives between the check of its flag and the start of the wait.
 const MAX_WAIT_NS: i64 = 999_999_999;

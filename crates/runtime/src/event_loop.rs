@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use gerrow_protocol::node::{Action, Actuation, Node, Outbox, Wakeup};
-use gerrow_record::{Event, Frame, Note};
+use gerrow_record::{Event, Frame, Note, Role};
 use signal_hook::consts::{SIGCONT, SIGTERM};
 
 use crate::clock::read_monotonic_ns;
@@ -49,7 +49,10 @@ impl EventLoop {
         signal_hook::flag::register(SIGTERM, Arc::clone(&is_terminated))?;
         // Without a handler, the kernel resumes a stopped `ppoll` with the timeout that was left before the pause.
         signal_hook::flag::register(SIGCONT, Arc::default())?;
-        let (storage, entries) = Storage::open_directory(data_directory, bus.create_waker()?)?;
+        let (mut storage, entries) = Storage::open_directory(data_directory, bus.create_waker()?)?;
+        if recorder.get_process().get_role() != Role::DiscreteActuator {
+            storage.defer_syncs();
+        }
         let outbox = Outbox { actions: Vec::with_capacity(16), bytes: Vec::with_capacity(4096) };
         Ok((Self { aircraft, bus, recorder, storage, reported_synced_count: 0, outbox, is_terminated }, entries))
     }

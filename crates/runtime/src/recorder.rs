@@ -160,6 +160,10 @@ impl Recorder {
         Self { ring, process, buffer: Vec::with_capacity(512), is_standby: false }
     }
 
+    pub fn get_process(&self) -> Process {
+        self.process
+    }
+
     pub fn get_ring(&self) -> &Ring {
         &self.ring
     }

@@ -22,6 +22,7 @@ use crate::system::{has_realtime_priority, set_realtime_priority};
 const FILE_NAME: &str = "entries";
 const MAGIC: &[u8] = b"gerrow entries\n";
 const VERSION: u8 = 1;
+const DEFERRED_SYNC: Duration = Duration::from_secs(1);
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 /// The promises' timing clauses assume a shorter fsync.
 const SLOW_SYNC: Duration = Duration::from_millis(20);
@@ -65,9 +66,19 @@ impl Storage {
             writes: receiver,
             completions: Arc::clone(&completions),
             wake: Box::new(wake),
+            defers_syncs: false,
+            unsynced_since: None,
             affinity: sched_getaffinity(None)?,
         };
         Ok((Self { completions, writes, unstarted_writer: Some(Box::new(writer)) }, entries))
+    }
+
+    /// For a process that never waits for a write: writes still reach the kernel at once, but are synced once a second
+    /// and not reported. Each sync delays those of the actuators on the same disk.
+    pub fn defer_syncs(&mut self) {
+        if let Some(writer) = &mut self.unstarted_writer {
+            writer.defers_syncs = true;
+        }
     }
 
     /// Returns how many writes of this boot are durable.
@@ -134,6 +145,8 @@ struct Writer {
     writes: mpsc::Receiver<Write>,
     completions: Arc<Completions>,
     wake: Box<dyn Fn() + Send>,
+    defers_syncs: bool,
+    unsynced_since: Option<Instant>,
     /// The process's mask from before it was pinned. On the pinned core this thread would wait for every frame.
     affinity: CpuSet,
 }
@@ -147,7 +160,9 @@ impl Writer {
         let (mut pending, mut write_count, mut oldest_queued_at) = (Vec::new(), 0, None);
         loop {
             let is_failing = oldest_queued_at.is_some();
-            let first = match self.writes.recv_timeout(if is_failing { RETRY_INTERVAL } else { Duration::MAX }) {
+            let sync_timeout =
+                self.unsynced_since.map_or(Duration::MAX, |since| DEFERRED_SYNC.saturating_sub(since.elapsed()));
+            let first = match self.writes.recv_timeout(if is_failing { RETRY_INTERVAL } else { sync_timeout }) {
                 Err(mpsc::RecvTimeoutError::Disconnected) => return,
                 result => result.ok(),
             };
@@ -165,6 +180,7 @@ impl Writer {
             let start = oldest_queued_at.unwrap_or_else(Instant::now);
             let result = if self.valid_bytes == 0 { self.replace_file(&pending) } else { self.append_bytes(&pending) };
             match &result {
+                Ok(()) if self.defers_syncs => pending.clear(),
                 Ok(()) => {
                     pending.clear();
                     if start.elapsed() >= SLOW_SYNC {
@@ -193,7 +209,10 @@ impl Writer {
             }
         };
         file.write_all_at(bytes, self.valid_bytes)?;
-        file.sync_data()?;
+        if !self.defers_syncs || self.unsynced_since.get_or_insert_with(Instant::now).elapsed() >= DEFERRED_SYNC {
+            self.unsynced_since = None;
+            file.sync_data()?;
+        }
         self.valid_bytes += bytes.len() as u64;
         self.file = Some(file);
         Ok(())

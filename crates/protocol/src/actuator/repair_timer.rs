@@ -23,7 +23,7 @@ const MAX_REDUNDANT_FRAMES: u64 = 256;
 const SLOW_ROUND_TRIP_NS: i64 = MILLISECOND_NS;
 const MAX_SLOW_FIRST_TIMEOUT_NS: i64 = 12 * MILLISECOND_NS;
 const MAX_SLOW_ROUND_NS: i64 = 4 * MILLISECOND_NS;
-/// After this many frames without an output on a slow path, only one frame in this many is repaired.
+/// After this many frames without an output, or twice as many on a fast path, only one in this many is repaired.
 const BACKOFF_FRAMES: u64 = 4;
 
 #[derive(Clone, Debug, Hash)]
@@ -85,8 +85,8 @@ impl RepairTimer {
 
     /// Returns whether a round that starts `offset_ns` into `frame` is worth its datagrams.
     pub fn admits_round(&self, frame: Frame, offset_ns: i64, last_applied: Frame) -> bool {
-        let is_backing_off = self.is_path_slow()
-            && frame > last_applied + BACKOFF_FRAMES
+        let is_backing_off = frame
+            > last_applied + if self.is_path_slow() { BACKOFF_FRAMES } else { 2 * BACKOFF_FRAMES }
             && (self.frame + 1..self.frame + BACKOFF_FRAMES).contains(&frame);
         !is_backing_off && offset_ns + self.get_round_delay_ns() < FRAME_NS
     }
@@ -168,8 +168,8 @@ mod tests {
     }
 
     #[test]
-    fn only_a_slow_path_backs_off_while_frames_are_missed() {
-        for (delay_us, expected_count) in [(300, 40), (9000, 13)] {
+    fn repairs_back_off_while_frames_are_missed() {
+        for (delay_us, expected_count) in [(300, 16), (9000, 13)] {
             let mut timer = create_timer(delay_us);
             let repaired = (200..240).filter(|&frame| !list_rounds(&mut timer, Frame(frame), Frame(199)).is_empty());
             assert_eq!(repaired.count(), expected_count);

@@ -17,6 +17,7 @@ use crate::onboard::{Machine, RecentFrames};
 use crate::{MILLISECOND_NS, SAFE_STATE_MISSED_FRAMES};
 
 const BUSY_LATENESS_NS: i64 = MILLISECOND_NS / 4;
+const OVERLOAD_LATENESS_NS: i64 = 3 * MILLISECOND_NS / 2;
 /// No round is postponed past this offset, so that several still fit the frame.
 const LAST_POSTPONEMENT_NS: i64 = 11 * MILLISECOND_NS;
 const RECOVERY_RETRY_NS: i64 = 5 * MILLISECOND_NS;
@@ -305,15 +306,17 @@ impl Surfaces {
     }
 
     /// A late timer means that the core is busy, and that the frame's other processes are waiting for it too. A repair
-    /// would only add to its queue, so each round first waits twice that lateness. Returns whether the wait is over.
+    /// would only add to its queue, so each round first waits twice that lateness. If frames are already being missed, the
+    /// repairs may be the cause, and this frame gets no more of them. Returns whether the wait is over.
     fn wait_for_queue(&mut self, frame: Frame, offset_ns: i64, context: &mut Context) -> bool {
         let lateness_ns = offset_ns - self.timer.get_timeout_ns(frame);
         let round = (frame, self.timer.get_round(frame));
         if self.postponed_round.0 != round {
-            let end_ns = if lateness_ns > BUSY_LATENESS_NS {
-                (offset_ns + 2 * lateness_ns).min(LAST_POSTPONEMENT_NS)
-            } else {
-                0
+            let has_missed = self.get_applied().is_none_or(|applied| applied.frame + 1 < frame);
+            let end_ns = match lateness_ns {
+                OVERLOAD_LATENESS_NS.. if has_missed => FRAME_NS,
+                BUSY_LATENESS_NS.. => (offset_ns + 2 * lateness_ns).min(LAST_POSTPONEMENT_NS),
+                _ => 0,
             };
             self.postponed_round = (round, end_ns);
         }

@@ -29,7 +29,7 @@ const ROUND_OFFSET_NS: i64 = FRAME_NS / 2;
 /// every process after each short stall of a machine would prolong the stall.
 const DISCONTINUITY_NS: i64 = 4 * FRAME_NS;
 /// The attempts for which a cold start waits for `surfaces`, before the computers settle the time alone.
-const COLD_START_ATTEMPTS: u32 = 6;
+const COLD_START_ATTEMPTS: u32 = 5;
 /// About 146 years. Bounding a peer's reading keeps all arithmetic on it from overflowing.
 const MAX_FRAME_TIME_NS: i64 = 1 << 62;
 
@@ -281,7 +281,7 @@ impl FrameClock {
         }
         let timeout_ns = self.get_timeout_ns();
         let round = self.round.get_or_insert_with(|| Round { started_ns: now_ns, ..Round::default() });
-        self.timer_ns = now_ns + (timeout_ns << round.attempt_count.min(8)).min(MAX_ROUND_TRIP_NS);
+        self.timer_ns = now_ns + ((2 * timeout_ns) << round.attempt_count.min(8)).min(MAX_ROUND_TRIP_NS);
         round.attempt_count = round.attempt_count.saturating_add(1);
         Some(now_ns as u64 ^ self.nonce_mask)
     }

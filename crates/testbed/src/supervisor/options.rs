@@ -6,8 +6,10 @@ use std::num::NonZeroUsize;
 use std::str::FromStr;
 
 use anyhow::anyhow;
-use gerrow_protocol::config::Tuning;
-use gerrow_record::{Process, Role};
+
+use gerrow_record::Process;
+
+const FRAME_PRIORITY: i32 = 11;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct RuntimeOptions {
@@ -33,15 +35,9 @@ impl RuntimeOptions {
         })
     }
 
-    /// One priority serves a core's aircraft in the order of their frames. The last voter runs after the output, since
-    /// that normally doesn't need it (journal/event-loop.md).
-    pub(super) fn get_priority(&self, process: Process, tuning: &Tuning) -> Option<i32> {
-        let priority = match process.get_role() {
-            Role::Gateway => return None,
-            Role::Channel(index) if tuning.votes_last(index) => 10,
-            _ => 11,
-        };
-        self.uses_realtime.then_some(priority)
+    /// One priority serves a core's aircraft in the order of their frames, and starves no stage (journal/overload.md).
+    pub(super) fn get_priority(&self, process: Process) -> Option<i32> {
+        (self.uses_realtime && process != Process::GATEWAY).then_some(FRAME_PRIORITY)
     }
 }
 

@@ -163,7 +163,7 @@ impl Plan {
                 .cloned(),
             external_airframe: config.external_airframe,
             core: self.cores.get(&aircraft).filter(|_| !is_gateway).copied(),
-            priority: self.options.get_priority(process, &config.fleet.tuning),
+            priority: self.options.get_priority(process),
             uses_plain_calls: self.options.uses_plain_calls,
             memberships: self.get_served_aircraft(id).filter_map(create_membership).collect(),
             gateway: self.gateways.get(&aircraft).filter(|_| is_gateway).cloned(),
