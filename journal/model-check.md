@@ -30,4 +30,9 @@ determine them, so that merging loses no behaviour. A test compares the counts o
    controller block every command, so this is a limit and not a fix. The invariant's exception was widened to exactly this
    case, which is counted apart. It needed a fault longer than the gateway's timeouts, which the first scenarios lacked.
 
-One counterexample was the model's own error: it expected a restoring command to be journaled before its `Signed` event.
+Two counterexamples were the model's own errors. It expected a restoring command to be journaled before its `Signed`
+event. It also took the queued row of a resubmission for a disk that holds the ID, when the disks with the first use were
+erased 1 ms after that resubmission.
+
+Three of 19 planted bugs survived the first small bounds. `recovery` scripts the restart that a forged confirmation
+needs, and `stalls` affords two deviations by having one command and few classes.

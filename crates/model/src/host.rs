@@ -181,6 +181,15 @@ impl Host {
         entries.any(|entry| entry.windows(id.len()).any(|window| window == id))
     }
 
+    /// Like [`Self::has_id_on_disk`], but a row of the gateway that is still unsigned may be the resubmission itself.
+    pub fn has_history_on_disk(&self, id: &CommandId) -> bool {
+        if self.process != Process::GATEWAY {
+            return self.has_id_on_disk(id);
+        }
+        let mut records = self.stored_entries.iter().map(|entry| decode_record(entry));
+        records.any(|record| record.order.id == *id && (record.signed.is_some() || record.state.is_final()))
+    }
+
     /// Calls the gateway's state machine, and makes it due for a poll.
     pub fn call_uplink<T>(&mut self, now_ns: i64, call: impl FnOnce(&mut Uplink) -> T) -> T {
         let Machine::Gateway(uplink) = Rc::make_mut(&mut self.machine) else {
@@ -232,10 +241,14 @@ impl Host {
     }
 }
 
+fn decode_record(entry: &[u8]) -> CommandRecord {
+    postcard::from_bytes(entry).expect("the gateway's entries are records")
+}
+
 fn summarize_journal(stored_entries: &[Rc<[u8]>]) -> JournalSummary {
     let mut records = Vec::<CommandRecord>::new();
     for entry in stored_entries {
-        let record: CommandRecord = postcard::from_bytes(entry).expect("the gateway's entries are records");
+        let record = decode_record(entry);
         match records.iter_mut().find(|stored| stored.order.id == record.order.id) {
             Some(stored) if record.supersedes(stored) => *stored = record,
             Some(_) => {}

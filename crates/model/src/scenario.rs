@@ -171,7 +171,7 @@ pub fn list_scenarios() -> Vec<Scenario> {
             script: vec![release_cargo.clone(), set_altitude.clone()],
             window: 0..2,
             classes: &[Class::CommandRestart],
-            goals: vec![(1, ResubmissionRecognized), (1, Reported(CommandState::Unknown)), (3, ResubmissionForgotten)],
+            goals: vec![(1, ResubmissionRecognized), (1, Reported(CommandState::Unknown))],
         },
         Scenario {
             name: "outages",
@@ -184,6 +184,7 @@ pub fn list_scenarios() -> Vec<Scenario> {
             goals: vec![
                 (1, ResubmissionRecognized),
                 (1, Reported(CommandState::Unknown)),
+                (3, ResubmissionForgotten),
                 (3, ResubmissionUnreachable),
             ],
         },

@@ -289,7 +289,7 @@ impl<'a> World<'a> {
         let is_unreachable =
             |host: &Host| host.process.is_computer() && host.is_isolated(self.now_ns + GATEWAY_TIMEOUT_NS);
         self.invariants.forget_ids(|id| {
-            let mut holders = healthy_hosts.clone().filter(|host| host.has_id_on_disk(id)).peekable();
+            let mut holders = healthy_hosts.clone().filter(|host| host.has_history_on_disk(id)).peekable();
             match holders.peek() {
                 None => Some(Goal::ResubmissionForgotten),
                 Some(_) => holders.all(is_unreachable).then_some(Goal::ResubmissionUnreachable),
