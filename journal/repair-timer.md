@@ -1,0 +1,40 @@
+# One timer, and a first attempt with no spare datagrams
+
+**Problem.** The starting design sends every message on every path in every frame: 9 samples, 6 exchanges, 6 votes, a
+delivery and 5 confirmations, with a channel waiting for a peer before it computes. The tag `baseline` (cd61403) does
+that. It flew the reference scenario for 180 s with no violation: 69 of 3,600,000 frames missed (19 per million; 37 of
+them in one run, in a flight in which one process ended without a fault, for a reason that was not captured), 1,467 of
+1,467 commands executed, 656 µs of CPU for an aircraft-frame, p50 0.53 ms. `udp-reference` took 314 and 331 µs on that
+machine.
+
+**Idea.** The 2-of-3 vote already masks most single losses, and only `surfaces` knows whether a loss mattered. So it
+holds the only timer, and everything that merely insures against loss moves from the first attempt into the repair.
+
+**Measured,** reference scenario, 400 aircraft, 10 s, one run each on a quiet 32-core machine:
+
+| First attempt | CPU µs | p50 / p99.9 ms |
+|---|---|---|
+| baseline | 680 | 0.54 / 8.7 |
+| compute at once; votes to the active only; confirm to the controllers only; background lane | 503 | 0.46 / 3.8 |
+| and the exchange as a ring (3 datagrams) | 458 | 0.41 / 3.1 |
+| ring, and sensor i to channels i and i+1 | 475 | 0.42 / 3.8 |
+| full exchange, and sensor i to channel i only | 502 | 0.44 / 5.4 |
+
+**Wrong guess.** The last two rows send fewer datagrams and cost more. No channel is complete when it first wakes, so one
+or two must wake again, and a wake-up costs four datagrams (`frame-cost.md`). The fix is to be asymmetric: all sensors
+send to channels 0 and 1, and channel 2 gets the samples, with the sensors' own tags, in channel 1's exchange. Every
+channel wakes once. Side by side on a busy machine: 492 µs with three receivers, 470 with two, and 472 with one, whose
+extra repairs eat the saving and double p99.
+
+**Retransmission or redundancy.** One datagram has no backup in the vote: the delivery. Sending it twice cut p99 from 1.27
+to 0.74 ms at equal CPU (446 µs both), because the 1% of repairs that it saves cost as much as the copy. Redundancy won
+there and only there.
+
+**Confirming to the channels.** Without it a channel assumes that its vote was applied. The simulator found the catch: a
+channel that guessed wrong once built on its own votes for ever, never excluded and silently useless. It now votes again
+as soon as it learns another parent.
+
+**A fault that lasts** would cost a repair in every frame. After two in a row `surfaces` switches first attempts to every
+path for a while, so p50 stays where it was.
+
+`frame-cost.md` has each switch's effect by itself on the final code.
