@@ -101,6 +101,24 @@ impl Adversary {
         }
     }
 
+    /// A standby controller receives no first votes, so it delivers a wrong successor of the last record that it has
+    /// seen, with the proofs of the last votes.
+    pub(super) fn deliver_without_votes(&mut self, episode: Episode, outbox: &mut Outbox) {
+        if !matches!(self.process.get_role(), Role::Controller(_)) {
+            return;
+        }
+        let mut record = self.forge_base_record(self.get_frame());
+        match episode.mode {
+            ByzantineMode::WrongOutput => self.distort_output(&mut record),
+            _ => record.state_digest.0[0] ^= 1,
+        }
+        let own_proof = self.transmitter.create_vote(record.clone(), 0).proof;
+        let votes = self.observations.votes.each_ref();
+        let proofs = votes.map(|vote| Some(vote.as_ref().map_or(own_proof, |vote| vote.proof)));
+        let delivery = Delivery { record, proofs, is_first_attempt: true };
+        self.send_message(&[Process::SURFACES], Message::Delivery(delivery), outbox);
+    }
+
     /// Returns a sensor's faulty reading, which is the same for every receiver.
     fn distort_values(&self, Episode { mode, variant, .. }: Episode, values: &Values) -> Values {
         let fields = &self.law.get_description().sensor_fields;

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use gerrow_law::Values;
-use gerrow_protocol::message::{Exchange, FrameRecord, LogEntry, Message, SealedRecord, SignedCommand, Vote};
+use gerrow_protocol::message::{Exchange, FrameRecord, LogEntry, Message, SealedRecord, SignedCommand, Status, Vote};
 use gerrow_record::{Frame, Process, Role};
 
 use super::Envelope;
@@ -22,7 +22,7 @@ pub struct Observations {
     pub echoed_frames: [Frame; 3],
     /// The latest vote of each channel.
     pub votes: [Option<Vote>; 3],
-    /// The latest record in any vote.
+    /// The latest record in any vote or confirmation.
     pub record: Option<FrameRecord>,
     /// The first confirmation seen, which gets older.
     pub oldest_seal: Option<SealedRecord>,
@@ -54,7 +54,12 @@ impl Observations {
                 self.first_values.get_or_insert_with(|| sample.values.clone());
             }
             Message::Vote(vote) => self.record = Some(vote.record.clone()),
-            Message::Status(status) if self.oldest_seal.is_none() => self.oldest_seal.clone_from(&status.applied),
+            Message::Status(Status { applied: Some(applied), .. }) => {
+                self.oldest_seal.get_or_insert_with(|| applied.clone());
+                if self.record.as_ref().is_none_or(|record| record.frame < applied.record.frame) {
+                    self.record = Some(applied.record.clone());
+                }
+            }
             Message::Binding(binding) => self.store_command(&binding.command),
             Message::Uplink { command, .. }
             | Message::Inquiry { command, .. }

@@ -24,6 +24,7 @@ impl Adversary {
             ByzantineMode::Forge => self.send_forgeries(outbox),
             ByzantineMode::Replay => self.replay_messages(outbox),
             ByzantineMode::Babble => self.send_burst(episode, outbox),
+            ByzantineMode::WrongOutput | ByzantineMode::CorruptState => self.deliver_without_votes(episode, outbox),
             _ => {}
         }
     }
