@@ -50,3 +50,8 @@ binding now waits up to 5 ms to share a transaction. Its gain by itself is not m
 
 The noise exceeds the gain. The one run with idle cores, before the changes, gave 36.5 ms at 200 a second. At 1,000 a
 second each of 40 aircraft uses half of its frames, and the wait for the binding alone has a p99 above 50 ms.
+
+**Blocked commands ask for heartbeats.** In one of eight runs with 200 aircraft, a command waited 0.8 s and the checker
+reported a P2 violation. The record was lost. The likely cause is that an actuator sends a heartbeat every 0.8 s and a
+command is refused after 1 s, so two lost heartbeats after a start cost a command; a test reproduces that. While a command
+is blocked, the gateway now asks the missing channels and actuators every 100 ms.

@@ -379,6 +379,11 @@ impl Node for Uplink {
         deadline_ns = deadline_ns.min(self.poll_catch_up(now_ns, outbox)).min(now_ns + IDLE_POLL_NS);
         self.restore_setpoints(now_ns, outbox);
         self.sign_queued(now_ns, outbox);
+        if self.open.iter().any(|open| open.record.state == CommandState::Queued && open.blocked_since_ns.is_some()) {
+            self.monitor.request_heartbeats(now_ns, |receiver, nonce| {
+                self.codec.send_message(0, [receiver], Lane::Prompt, &Message::Challenge { nonce }, outbox);
+            });
+        }
 
         for open in &mut self.open {
             open.check_closure_timeout(now_ns);

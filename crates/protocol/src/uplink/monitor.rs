@@ -40,6 +40,7 @@ struct Peer {
 pub struct Monitor {
     peers: [Peer; Process::ONBOARD_COUNT],
     last_nonce: u64,
+    next_heartbeat_request_ns: i64,
     /// When the gateway learned of the current safe state.
     safe_state_since_ns: Option<i64>,
 }
@@ -49,7 +50,7 @@ impl Monitor {
         let last_nonce = u64::from_le_bytes(boot.0) >> 1 | 1;
         let challenge = Some(Challenge { nonce: last_nonce, next_send_ns: now_ns, remaining_sends: 1 });
         let peers = std::array::from_fn(|_| Peer { challenge: challenge.clone(), ..Peer::default() });
-        Self { peers, last_nonce, safe_state_since_ns: None }
+        Self { peers, last_nonce, next_heartbeat_request_ns: now_ns, safe_state_since_ns: None }
     }
 
     pub fn handle_mismatch(&mut self, process: Process, part: &'static str) {
@@ -94,6 +95,21 @@ impl Monitor {
         deadline_ns
     }
 
+    /// Asks each channel and actuator that is not known to be synchronized for a heartbeat, since a blocked command
+    /// would be refused after the loss of two periodic ones.
+    pub fn request_heartbeats(&mut self, now_ns: i64, mut send: impl FnMut(Process, u64)) {
+        if now_ns < self.next_heartbeat_request_ns {
+            return;
+        }
+        self.next_heartbeat_request_ns = now_ns + CHALLENGE_INTERVAL_NS;
+        for process in Process::CHANNELS.into_iter().chain(Process::ACTUATORS) {
+            if self.get_boot(process, now_ns).is_none() {
+                let challenge = self.peers[process.get_index()].challenge.as_ref();
+                send(process, challenge.map_or(self.last_nonce, |challenge| challenge.nonce));
+            }
+        }
+    }
+
     /// Returns the latest heartbeat of `process`, unless three in a row are missing.
     fn get_recent(&self, process: Process, now_ns: i64) -> Option<&Heard> {
         let timeout_ns = get_heartbeat_interval_frames(process) as i64 * FRAME_NS * 7 / 2;
@@ -124,10 +140,10 @@ impl Monitor {
         heard.filter(|heard| Some(heard.received_ns) >= self.safe_state_since_ns).count() >= 2
     }
 
-    /// Returns the boot of a running actuator, unless there is a sign of another.
-    pub fn get_boot(&self, actuator: Process, now_ns: i64) -> Option<BootId> {
-        let is_challenged = self.peers[actuator.get_index()].challenge.is_some();
-        self.get_synchronized(actuator, now_ns).filter(|_| !is_challenged).map(|heard| heard.heartbeat.boot)
+    /// Returns the boot of a synchronized process, unless there is a sign of another.
+    pub fn get_boot(&self, process: Process, now_ns: i64) -> Option<BootId> {
+        let is_challenged = self.peers[process.get_index()].challenge.is_some();
+        self.get_synchronized(process, now_ns).filter(|_| !is_challenged).map(|heard| heard.heartbeat.boot)
     }
 
     fn get_report(&self, process: Process, now_ns: i64) -> Option<&RoleReport> {

@@ -214,6 +214,24 @@ fn p3_lost_receipt_is_requested_within_half_a_frame_of_the_binding() {
 }
 
 #[test]
+fn p2_two_lost_heartbeats_of_a_started_actuator_cost_no_command() {
+    let mut aircraft = Aircraft::start_flying();
+    aircraft.drop_packets(|packet| packet.receiver == Process::CARGO && packet.sender.is_computer());
+    aircraft.restart_process(Process::CARGO, Disk::Keep);
+    aircraft.run_frames(50);
+    aircraft.clear_filters();
+    let mut lost_count = 0;
+    aircraft.drop_packets(move |packet| {
+        let is_heartbeat = matches!(&packet.message, Message::Heartbeat(heartbeat) if heartbeat.synchronized);
+        let is_lost = packet.sender == Process::CARGO && is_heartbeat && lost_count < 2;
+        lost_count += u32::from(is_lost);
+        is_lost
+    });
+    aircraft.release_cargo("cargo");
+    wait_for_state(&mut aircraft, "cargo", CommandState::Executed, 25);
+}
+
+#[test]
 fn p3_receipt_that_only_one_channel_holds_releases_the_successor() {
     let mut aircraft = Aircraft::start_flying();
     aircraft.kill_process(CHANNEL_C);
