@@ -30,12 +30,14 @@ pub struct Context<'a> {
     /// The earliest time, on [`FrameClock::get_now_ns`], at which the role asked to be polled.
     pub deadline_ns: i64,
     pub wakes_on_background: bool,
+    /// How far the send time of the message that is being handled is ahead of this clock.
+    pub sender_lead_ns: i64,
 }
 
 impl<'a> Context<'a> {
     pub fn new(endpoint: &'a mut Endpoint, local_ns: i64, outbox: &'a mut Outbox) -> Self {
         endpoint.clock.advance_to(local_ns);
-        Self { endpoint, outbox, deadline_ns: i64::MAX, wakes_on_background: false }
+        Self { endpoint, outbox, deadline_ns: i64::MAX, wakes_on_background: false, sender_lead_ns: 0 }
     }
 
     pub fn get_clock(&self) -> &FrameClock {

@@ -169,6 +169,14 @@ impl Node for OnboardNode {
                 if is_suspect && context.endpoint.clock.accept_hint() {
                     context.send_message([sender], &Message::ClockReply { nonce: 0, synchronized });
                 }
+                // A computer whose clock is ahead has nothing to send, so nobody else would notice.
+                let lead_ns = sent_ns.saturating_sub(context.get_clock().get_frame_time_ns());
+                let is_repair = sender == Process::SURFACES
+                    && matches!(&message, Message::Status(status) if status.repair_round > 0 && !status.is_confirmation());
+                if is_repair && lead_ns < -FRAME_NS / 2 - context.get_clock().get_round_trip_ns() {
+                    context.endpoint.clock.accept_hint();
+                }
+                context.sender_lead_ns = lead_ns;
                 self.machine.as_machine().handle_message(sender, message, context);
             }
         }

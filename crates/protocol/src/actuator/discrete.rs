@@ -43,12 +43,11 @@ impl DiscreteActuator {
         let vote_count = Process::CHANNELS.into_iter().zip(tags).filter(is_valid).count();
         if vote_count >= 2 && !is_in_window(frame, context.get_frame()) {
             // The delivery is late, or this clock is wrong.
-            context.endpoint.clock.accept_hint();
+            context.endpoint.clock.request_verification();
         }
         if vote_count < 2
             || !self.ledger.verify_command(sender, &command, context)
             || !self.ledger.admit_delivery(&command, &[sender], context)
-            || !is_in_window(frame, context.get_frame())
         {
             return;
         }
@@ -93,6 +92,11 @@ impl Machine for DiscreteActuator {
                 return false;
             }
             let is_durable = intent.durable_at_write_count <= self.synced_write_count;
+            if intent.bound_frame == Some(context.get_frame() + 1) {
+                // The channels' clocks are slightly ahead.
+                context.wake_in_frame(context.get_frame() + 1, 0);
+                return true;
+            }
             let Some(bound_frame) = intent.bound_frame.take_if(|_| is_durable) else { return true };
             if !is_in_window(bound_frame, context.get_frame()) {
                 context.record_note(Note::IntentOverrun);

@@ -16,6 +16,9 @@ use crate::node::{Action, Actuation};
 use crate::onboard::{Machine, RecentFrames};
 use crate::{MILLISECOND_NS, SAFE_STATE_MISSED_FRAMES};
 
+const MAX_SENDER_LEAD_NS: i64 = 2 * MILLISECOND_NS;
+/// A channel that missed the news of a switchover votes to the standby until it gets such a confirmation.
+const CHANNEL_CONFIRMATION_FRAMES: u64 = 16;
 const BUSY_LATENESS_NS: i64 = MILLISECOND_NS / 4;
 const OVERLOAD_LATENESS_NS: i64 = 3 * MILLISECOND_NS / 2;
 /// No round is postponed past this offset, so that several still fit the frame.
@@ -144,7 +147,9 @@ impl Surfaces {
         if record.frame < frame || record.frame <= self.get_last_used_frame() || context.get_clock().is_rewound(frame) {
             return Err(Refusal::Late);
         }
-        if record.frame > frame {
+        // P4: if the controller's clock is right and this one is behind, the deadline may have passed.
+        if record.frame > frame || context.sender_lead_ns > context.get_clock().get_round_trip_ns() + MAX_SENDER_LEAD_NS
+        {
             return Err(Refusal::Early);
         }
         let is_signed = delivery.proofs.iter().any(|proof| matches!(proof, Some(Proof::Signature(_))));
@@ -263,7 +268,9 @@ impl Surfaces {
             context.record_event(Event::Switchover { frame, subject: Process::CONTROLLERS[usize::from(controller)] });
         }
         self.applied = Some((digest, sealed));
-        let tells_channels = !is_ordinary || context.get_tuning().confirm_to_channels;
+        let tells_channels = !is_ordinary
+            || context.get_tuning().confirm_to_channels
+            || frame.0.is_multiple_of(CHANNEL_CONFIRMATION_FRAMES);
         let receivers = if tells_channels { &Process::COMPUTERS[..] } else { &Process::CONTROLLERS[..] };
         context.send_on_lane(receivers.iter().copied(), context.get_background_lane(), &self.create_status(context));
     }

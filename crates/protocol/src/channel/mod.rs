@@ -39,6 +39,9 @@ const CUTOFF_ROUND: u8 = 2;
 pub const FALLBACK_ROUND: u8 = 3;
 /// A message of the next frame starts that frame this early, since its sender's clock may be ahead.
 const EARLY_START_NS: i64 = 2 * MILLISECOND_NS;
+/// From this round trip on, the four hops of a repair may not fit the frame.
+const SLOW_ROUND_TRIP_NS: i64 = 4 * MILLISECOND_NS;
+const OWN_CUTOFF_NS: i64 = 2 * MILLISECOND_NS;
 const CHECKPOINT_INTERVAL_FRAMES: u64 = 3000;
 
 /// One attempt to compute the current frame.
@@ -147,10 +150,25 @@ impl Channel {
         }
     }
 
-    fn cast_votes(&mut self, parent: Parent, repair_round: u8, context: &mut Context) {
+    /// On a slow path no repair round fits the frame. So while frames need repairs, the channel starts the cutoff and,
+    /// if a sample is disputed, the fallback by itself, as soon as the samples are overdue.
+    fn get_own_round(&self, context: &mut Context) -> u8 {
+        let (status, round_trip_ns) = (&self.parents.status, context.get_clock().get_round_trip_ns());
+        let is_troubled = || status.needs_every_path(self.frame) || status.follows_missed_frame(self.frame);
+        if round_trip_ns < SLOW_ROUND_TRIP_NS
+            || status.is_settled(self.frame)
+            || !is_troubled()
+            || !context.wait_in_frame(self.frame, round_trip_ns / 2 + OWN_CUTOFF_NS)
+        {
+            return 0;
+        }
+        if self.samples.get_disputed_mask() == 0 { CUTOFF_ROUND } else { FALLBACK_ROUND }
+    }
+
+    fn cast_votes(&mut self, parent: Parent, repair_round: u8, adds_fallbacks: bool, context: &mut Context) {
         let inputs = self.collect_inputs(parent);
         let mut fallbacks = Vec::new();
-        if repair_round >= FALLBACK_ROUND {
+        if adds_fallbacks {
             let plain = FrameInputs { command: None, ..inputs.clone() };
             for sensor in (0..3).filter(|sensor| self.samples.get_disputed_mask() & (1 << sensor) != 0) {
                 for mut fallback in [inputs.clone(), plain.clone()] {
@@ -313,11 +331,15 @@ impl Machine for Channel {
         let repair_round = self.parents.status.get_repair_round(self.frame);
         let held = self.samples.get_held_mask();
         let parent_samples = self.get_held_parent(parent).map(|parent| &parent.record.inputs.samples);
-        let missing = self.samples.get_expected_mask(parent_samples) & !held;
+        let mut missing = self.samples.get_expected_mask(parent_samples) & !held;
+        let own_round = self.get_own_round(context);
+        if own_round >= CUTOFF_ROUND {
+            missing = 0;
+        }
         self.send_exchange(parent, missing, repair_round, context);
 
         // Without a repair, only another parent is worth another vote: the next frame would build on the wrong one.
-        let is_ready = match repair_round {
+        let is_ready = match repair_round.max(own_round) {
             0 => {
                 !self.attempts.iter().any(|attempt| Some(attempt.parent) == parent)
                     && missing == 0
@@ -327,10 +349,10 @@ impl Machine for Channel {
             CUTOFF_ROUND.. => true,
         };
         if let Some(parent) = parent.filter(|_| is_ready && held != 0) {
-            self.cast_votes(parent, repair_round, context);
+            self.cast_votes(parent, repair_round, repair_round.max(own_round) >= FALLBACK_ROUND, context);
         }
         self.commands.bind_discrete_command(context);
-        context.wakes_on_background = repair_round > 0 || self.attempts.is_empty();
+        context.wakes_on_background = repair_round > 0 || own_round > 0 || self.attempts.is_empty();
         context.wake_in_frame(self.frame + 1, FRAME_NS / 2);
     }
 

@@ -214,6 +214,13 @@ impl FrameClock {
         }
     }
 
+    /// Like [`Self::accept_hint`], and the clock counts as unverified until the round is over.
+    pub fn request_verification(&mut self) {
+        if self.accept_hint() {
+            self.unverified_ns.get_or_insert(0);
+        }
+    }
+
     fn is_sensor(&self) -> bool {
         matches!(self.process.get_role(), Role::Sensor(_))
     }

@@ -10,6 +10,7 @@ pub const MAX_VOTES_PER_FRAME: usize = 12;
 
 /// An excluded channel is readmitted after this many frames in which its vote matched another's.
 const READMISSION_FRAMES: u8 = 10;
+const EVIDENCE_FRAMES: u64 = 40;
 
 /// A record with the proof of each channel that voted for it.
 #[derive(Clone, Debug, Hash)]
@@ -73,6 +74,7 @@ impl Tally {
 #[derive(Clone, Debug, Default, Hash)]
 pub struct Exclusions {
     remaining_frames: [u8; 3],
+    last_evidence: [Frame; 3],
     last_judged: Frame,
 }
 
@@ -96,6 +98,7 @@ impl Exclusions {
             let has_matched =
                 || tally.iter_votes(channel).any(|candidate| candidate.proofs.iter().flatten().count() >= 2);
             if tally.proves_wrong(channel) {
+                self.last_evidence[channel] = tally.frame;
                 self.set_remaining_frames(channel, READMISSION_FRAMES, tally.frame, outbox);
             } else if self.is_excluded(channel) && has_matched() {
                 self.set_remaining_frames(channel, self.remaining_frames[channel] - 1, tally.frame, outbox);
@@ -103,10 +106,16 @@ impl Exclusions {
         }
     }
 
-    /// A standby that gets no votes can't see a channel recover, so its evidence expires.
+    /// Evidence expires when a recovery could not show: a standby gets no votes, and a channel that alone holds a command
+    /// matches nobody.
     pub fn expire_evidence(&mut self, frame: Frame, outbox: &mut Outbox) {
-        if frame.0.abs_diff(self.last_judged.0) > u64::from(READMISSION_FRAMES) {
-            (0..3).for_each(|channel| self.set_remaining_frames(channel, 0, frame, outbox));
+        let is_idle = frame.0.abs_diff(self.last_judged.0) > u64::from(READMISSION_FRAMES);
+        for channel in 0..3 {
+            if self.is_excluded(channel)
+                && (is_idle || frame.0.abs_diff(self.last_evidence[channel].0) > EVIDENCE_FRAMES)
+            {
+                self.set_remaining_frames(channel, 0, frame, outbox);
+            }
         }
     }
 

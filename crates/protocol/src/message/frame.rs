@@ -191,6 +191,13 @@ impl LatestStatus {
             .map_or(0, |status| status.repair_round)
     }
 
+    /// Returns whether `frame` or the one before it follows a missed frame, as far as the status shows.
+    pub fn follows_missed_frame(&self, frame: Frame) -> bool {
+        let is_behind =
+            |status: &&Status| status.applied.as_ref().is_none_or(|applied| applied.record.frame + 1 < status.frame);
+        self.0.as_ref().filter(is_behind).is_some_and(|status| frame <= status.frame + 1)
+    }
+
     pub fn needs_every_path(&self, frame: Frame) -> bool {
         self.get_repair_round(frame) > 0 || self.0.as_ref().is_some_and(|status| frame <= status.redundant_through)
     }

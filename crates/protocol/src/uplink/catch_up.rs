@@ -28,6 +28,9 @@ struct Source {
     /// The entries above the journal's last are imported. The older ones follow, since an earlier boot of the gateway
     /// may have signed without ever reaching this source.
     has_newest: bool,
+    /// Whether the controllers have answered too, or have timed out since this source showed that the link is up.
+    is_confirmed: bool,
+    last_page_ns: i64,
 }
 
 #[derive(Clone, Debug, Hash)]
@@ -66,6 +69,8 @@ impl CatchUp {
                 cursor: cursor.clone(),
                 page_count: 0,
                 has_newest: false,
+                is_confirmed: false,
+                last_page_ns: now_ns,
             }),
             last_progress_ns: now_ns,
             is_ready: false,
@@ -79,12 +84,13 @@ impl CatchUp {
 
     /// Returns whether `actuator` has closed the forgotten commands, and their outcomes are imported.
     pub fn is_fenced(&self, actuator: Process) -> bool {
-        self.is_ready && self.sources.iter().any(|source| source.process == actuator && source.has_newest)
+        self.is_ready && self.sources.iter().any(|source| source.process == actuator && source.is_confirmed)
     }
 
     /// Returns whether every ID that `actuator` knows has been imported.
     pub fn has_log_of(&self, actuator: Process) -> bool {
-        self.is_ready && self.sources.iter().any(|source| source.process == actuator && source.cursor.is_complete)
+        self.is_fenced(actuator)
+            && self.sources.iter().any(|source| source.process == actuator && source.cursor.is_complete)
     }
 
     /// Returns the last frame in which a forgotten command could execute, unless every actuator has closed them.
@@ -105,6 +111,9 @@ impl CatchUp {
             return;
         }
         source.page_count += 1;
+        if !source.has_newest {
+            source.last_page_ns = now_ns;
+        }
         let is_burst_over = source.page_count.is_multiple_of(PAGES_PER_GATEWAY_REQUEST);
         source.cursor.next_request_ns = now_ns + if is_burst_over { 0 } else { RETRY_NS };
         for entry in *page.entries {
@@ -134,6 +143,11 @@ impl CatchUp {
                 send(*process, cursor.request);
             }
             deadline_ns = deadline_ns.min(cursor.next_request_ns);
+        }
+        let has_controllers = self.sources.iter().all(|source| source.has_newest || source.process.is_actuator());
+        for source in self.sources.iter_mut().filter(|source| source.has_newest) {
+            let waited_ns = now_ns - source.last_page_ns.max(self.last_progress_ns);
+            source.is_confirmed |= has_controllers || waited_ns > SOURCE_TIMEOUT_NS;
         }
         self.is_ready |=
             self.sources.iter().all(|source| source.has_newest) || now_ns - self.last_progress_ns > SOURCE_TIMEOUT_NS;

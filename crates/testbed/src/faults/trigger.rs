@@ -71,8 +71,8 @@ impl Trigger {
         }
         let Outbox { actions, bytes } = mem::take(&mut self.suspended);
         let elapsed_ns = local_ns - self.suspended_at_ns;
-        // An overdue delivery is identified by the event that announces it.
-        let describe_if_overdue = |action: &Action| {
+        // Returns the event that announces a delivery, and whether the delivery is overdue.
+        let describe_delivery = |action: &Action| {
             let Action::Send { datagram, .. } = action else { return None };
             let (header, message) = decode_unauthenticated(&bytes[datagram.clone()])?;
             let (frame, id, last_frame) = match message {
@@ -82,13 +82,17 @@ impl Trigger {
                 }
                 _ => return None,
             };
-            let is_overdue = Frame::from_time_ns(header.sent_ns.saturating_add(elapsed_ns)) > last_frame;
-            is_overdue.then_some(Event::Sent { frame, id })
+            Some((
+                Event::Sent { frame, id },
+                Frame::from_time_ns(header.sent_ns.saturating_add(elapsed_ns)) > last_frame,
+            ))
         };
-        let overdue_events: Vec<_> = actions.iter().filter_map(describe_if_overdue).collect();
-        for action in actions.into_iter().filter(|action| describe_if_overdue(action).is_none()) {
+        let deliveries: Vec<_> = actions.iter().filter_map(describe_delivery).collect();
+        for action in
+            actions.into_iter().filter(|action| !describe_delivery(action).is_some_and(|(_, is_overdue)| is_overdue))
+        {
             match action {
-                Action::Record(event) if overdue_events.contains(&event) => {}
+                Action::Record(event @ Event::Sent { .. }) if !deliveries.contains(&(event.clone(), false)) => {}
                 // The recorder stamps the event with the time of this call.
                 Action::Record(Event::Clock { frame_time_ns }) => {
                     outbox.record_event(Event::Clock { frame_time_ns: frame_time_ns.saturating_add(elapsed_ns) });
