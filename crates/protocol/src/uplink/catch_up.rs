@@ -28,7 +28,8 @@ struct Source {
     /// The entries above the journal's last are imported. The older ones follow, since an earlier boot of the gateway
     /// may have signed without ever reaching this source.
     has_newest: bool,
-    /// Whether the controllers have answered too, or have timed out since this source showed that the link is up.
+    /// Whether both controllers have answered too, or one has and the other has timed out
+    /// since this source showed that the link is up.
     is_confirmed: bool,
     last_page_ns: i64,
 }
@@ -144,10 +145,12 @@ impl CatchUp {
             }
             deadline_ns = deadline_ns.min(cursor.next_request_ns);
         }
-        let has_controllers = self.sources.iter().all(|source| source.has_newest || source.process.is_actuator());
+        // No command executes without a controller, so waiting for the first one's log costs nothing.
+        let controller_count =
+            self.sources.iter().filter(|source| source.has_newest && source.process.is_computer()).count();
         for source in self.sources.iter_mut().filter(|source| source.has_newest) {
             let waited_ns = now_ns - source.last_page_ns.max(self.last_progress_ns);
-            source.is_confirmed |= has_controllers || waited_ns > SOURCE_TIMEOUT_NS;
+            source.is_confirmed |= controller_count == 2 || controller_count == 1 && waited_ns > SOURCE_TIMEOUT_NS;
         }
         self.is_ready |=
             self.sources.iter().all(|source| source.has_newest) || now_ns - self.last_progress_ns > SOURCE_TIMEOUT_NS;

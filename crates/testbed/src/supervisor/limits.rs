@@ -6,8 +6,8 @@ use std::net::{SocketAddr, TcpListener};
 use anyhow::{Context, ensure};
 use rustix::process::{Resource, Rlimit, getrlimit, getuid, setrlimit};
 
-/// 64 aircraft. More would saturate the core, and at real-time priority starve the rest of the machine.
-const MAX_PROCESSES_PER_CORE: usize = 64 * 13;
+/// 40 aircraft. More would saturate the core, and at real-time priority starve the rest of the machine.
+const MAX_PROCESSES_PER_CORE: usize = 40 * 13;
 /// A lower bound, with the recorder ring and the kernel's share.
 const MEMORY_PER_PROCESS_KIB: u64 = 600;
 /// Besides the MAVLink sockets: the journal and the HTTP connections.
