@@ -10,6 +10,7 @@ import contextlib
 import json
 import os
 import re
+import shutil
 import subprocess
 import sys
 import tempfile
@@ -83,14 +84,29 @@ def time_command(command: list[str | Path]) -> float:
     return time.monotonic() - start
 
 
-def run_case(binary: Path, case: Case, arguments: list[str], reference: dict[str, Any] | None) -> str:
-    with tempfile.TemporaryDirectory() as directory, run_busy_processes(case.busy_process_count):
+def run_case(
+    binary: Path, case: Case, arguments: list[str], reference: dict[str, Any] | None, options: argparse.Namespace
+) -> str:
+    timeout_s = options.duration_s + options.timeout_margin_s
+    with (
+        tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as directory,
+        run_busy_processes(case.busy_process_count),
+    ):
         scenario = ROOT / f"scenarios/{case.scenario}.toml"
         command: list[str | Path] = [binary, "run", scenario, "--output-directory", directory, *arguments]
-        result = subprocess.run(command, env=os.environ | case.environment, capture_output=True, text=True, check=False)
+        environment = os.environ | case.environment
+        try:
+            result = subprocess.run(
+                command, env=environment, capture_output=True, text=True, check=False, timeout=timeout_s
+            )
+        except subprocess.TimeoutExpired:
+            return f"did not finish in {timeout_s} s"
         if result.returncode not in (0, 1):
             return f"exit {result.returncode}: {result.stderr[-300:]}"
         report = json.loads((Path(directory) / "report.json").read_text())
+        if options.report_directory:
+            options.report_directory.mkdir(parents=True, exist_ok=True)
+            shutil.copy(Path(directory) / "report.json", options.report_directory / f"{time.time_ns()}.json")
         parts = describe_report(report, reference)
         parts += re.findall(r"flying after [\d.]+ s|PSS \d+ KiB", result.stdout)
         if case.times_record_commands:
@@ -123,6 +139,8 @@ def main() -> None:
     parser.add_argument("--binary", action="append", type=Path, help="a gerrow binary to measure")
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--duration-s", type=int, default=180)
+    parser.add_argument("--timeout-margin-s", type=int, default=120, help="a run's timeout, beyond --duration-s")
+    parser.add_argument("--report-directory", type=Path, help="keep each run's report.json there")
     parser.add_argument("--first-seed", type=int, default=time.time_ns() % 1_000_000, help="default: a new one")
     parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="passed to `gerrow run`")
     parser.add_argument("--no-reference", action="store_true", help="leave out udp-reference and the ratios")
@@ -142,7 +160,8 @@ def main() -> None:
                     print(name, "udp-reference", json.dumps(reference), flush=True)
             for binary in binaries:
                 label = os.path.relpath(binary, ROOT).removesuffix("/release/gerrow")
-                print(name, f"seed {seed}", f"{label}:", run_case(binary, case, arguments, reference), flush=True)
+                summary = run_case(binary, case, arguments, reference, options)
+                print(name, f"seed {seed}", f"{label}:", summary, flush=True)
 
 
 if __name__ == "__main__":
