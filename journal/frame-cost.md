@@ -37,13 +37,13 @@ each wake-up's own work.
 | SipHash for MACs, no AVX-512 in BLAKE3, prefetching and no second receive in sensors, together | 583 → 557 | yes |
 | No second receive in sensors and `surfaces`, alone | 491 → 489 | yes |
 | Prefetching the stack; also one line of each heap page | 457 → 463; 492 → 466, within the noise | no |
-| Asking for huge pages for the code | 466 → 449, within the noise, and no sign that the kernel granted them | no |
+| Asking for huge pages for the code | 466 → 449, within the noise, and it was not verified that the kernel granted them | no |
 | A position-dependent executable | 454, 469 → 476, 466 | no |
 | `opt-level = "s"` | 449 → 477 | no |
 | No AVX-512 in the C library | 452 → 467 | no |
 | Thin in place of fat LTO | 446 → 479 | no |
 
-**The surprise** was address randomization. User code took 26 µs a wake-up against under 3 when warm, and prefetching data
+**The surprise** was address randomization. User code took 26 µs a wake-up against about 6 when warm, and prefetching data
 barely helped. The likely reason is that branch predictors and the decoded-instruction cache are indexed by virtual address,
 so 5,200 layouts make each wake-up run unknown code; the machine has no hardware counters to confirm it. `udp-reference`
 forks and so shares one layout. The price is no randomization in processes that parse only authenticated datagrams in safe
