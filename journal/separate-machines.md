@@ -1,0 +1,75 @@
+# The fleet on separate machines
+
+Goal: the reference scenario on 50 two-core machines with no violation, at most 300 missed frames per million, and at
+most 10 that no stall of the actuator's machine explains. **The goal was missed by a factor of 27 to 69**, and some runs
+overrun P3's bound from the first binding. docs/deployment.md has the final figures.
+
+All runs: virtual machines (AMD EPYC) joined by user-space tunnels, MTU 1500, about 1.2 ms a hop, a release build without
+LTO. Options were run once, for 10 to 20 s. Six runs of one build gave 11,300 to 35,900 missed per million, so only
+collapses and the latency of the whole fleet tell options apart.
+
+## The first run collapsed
+
+999,966 missed per million, at 98% CPU and 39,700 datagrams a second from each machine, where first attempts need 7,500.
+At 100 aircraft the same build missed 853. There were two feedback loops:
+
+- A late frame started a repair round every 2.5 ms, and each costs more than a first attempt. After a missed frame the
+  channels also built on their own votes, so the next first attempt was refused and needed a repair too.
+- A late wake-up or a datagram from the future started a clock round, as often as every 40 ms in every process.
+
+| Step, each on top of those kept | Missed per million | p50 / p99 ms |
+|---|---|---|
+| Start | 999,966 | |
+| Rounds 4 ms apart, backoff after 4 missed frames, a status after a missed frame; first round still at 7 ms | 849,600 | 16.4 / 19.9 |
+| No repair at all, both controllers deliver | 18,600 | 6.0 / 17.3 |
+| The same, 8 aircraft with one placement share a phase (kept) | 15,500 | 5.8 / 14.6 |
+| The same, all processes on one core to leave the other to the tunnel | 37,400 | 7.6 / 18.3 |
+| One repair at 13 ms, only the active controller delivers | 6,900 | 5.6 / 16.7 |
+| The same without real-time priority: pinned, unpinned, `SCHED_BATCH` | 949,000, 961,000, 953,000 | 15 to 16 / 19.9 |
+| Clock hints back off, cheaper wake-ups, one repair at 12 ms, samples to 2 channels | 8,800 | 5.1 / 16.0 |
+| The same, samples to 3 channels | 15,200 | 5.0 / 16.5 |
+| The same, both controllers deliver (kept): 1.4% of frames repaired, from 4.5% | 5,600 | 4.7 / 13.0 |
+| The same with the first round at 7 ms again | 680,600 | 13.9 / 19.9 |
+| The same at 12 ms, without real-time priority | 518,200 | 10.9 / 19.7 |
+| Final timer: staged priorities, equal priorities | 14,500, 10,400 | 4.5 / 13.3, 4.4 / 12.9 |
+
+Wrong guesses: that spacing the rounds would end the collapse (the first timeout decides it), and that normal priority
+would help by letting the tunnel deliver in batches. Samples go to three channels because with two, a stall of
+`channel:1` needs a repair; these runs don't show a gain for it by itself. The gateway got its own machine from a count
+(12,000 heartbeats a second, against 18,000 datagrams in and out of any other machine), not from a comparison.
+
+## Samples before their frame
+
+Each run had 8 to 350 violations of P4: a sample 5 to 15 ms before its frame began at the actuator. A clock moves only
+when a reading's interval excludes it, so a sensor and `surfaces` could stay a whole loaded round trip apart.
+
+| Change | Violations in a run |
+|---|---|
+| Sensors follow `surfaces`, on their own machine | 4 to 7, where examined when `surfaces` jumped back inside a frame |
+| `surfaces` refuses a frame that such a jump has prolonged | 0 in five runs of 400 aircraft, then 15 listed in a run with one very slow machine |
+| Its hint is sent three times, a sensor stops sampling until it has a new reading, and a wide reading is retried | 0 in ten runs |
+
+## Faults of machines
+
+A full disk stopped a whole host: its log was on that disk, and `eprintln!` panics when the write fails, first in a
+storage thread and then in the runner. Warnings now ignore that error, and the repeated test cost no frame.
+
+The record is not synced, so the first power loss of the gateway's machine also destroyed the evidence of what it had
+acknowledged. The repeated test kept the record on another disk.
+
+## What is left
+
+- In the first two final runs, two machines held the actuators of 83% and 72% of the missed frames. Such machines show 20
+  to 66% steal time, for minutes, and also at a quarter of the load. Measured from outside, the median machine uses 82% of
+  its two cores, against 56% seen inside.
+- On those machines most misses are consecutive, with first attempts arriving after the deadline. The probe, which wakes
+  every 15 ms and sees no delay of the network, attributes only 37 to 52% of all misses to a stall.
+- Pinned, real-time `udp-reference` missed fewer frames in its 10 s samples at 400 aircraft (1,900 to 8,300). It has no
+  injected loss or faults, two thirds of the CPU time, and no frame that depends on the one before.
+- One overrun of P3 was examined. The active controller was killed by the scenario, and the other sent the command 117 ms
+  after the bindings, while the aircraft entered the safe state. The checker excuses only stalls of the actuator's
+  machine, and it was left that strict.
+
+Not tried: withholding repairs while first attempts arrive late, and a relay on each machine that packs several
+aircraft's datagrams into one packet. The relay would add two local hops to each datagram to save part of the tunnel's
+29% of a core.
