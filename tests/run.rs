@@ -217,13 +217,20 @@ impl Cluster {
 fn hosts_with_offset_clocks_fly_one_fleet() {
     let _fleet = lock_fleet();
     let cluster = Cluster::new(&format!(
-        "aircraft = 2\nduration_s = 4\n{TRAFFIC}
-        fault = [{{kind = 'kill', target = 'controller:active', aircraft = 'all', at_s = 1, duration_ms = 500}}]"
+        "aircraft = 2\nduration_s = 7\n{TRAFFIC}
+        fault = [
+            {{kind = 'kill', target = 'controller:active', aircraft = 'all', at_s = 1, duration_ms = 500}},
+            {{kind = 'kill', target = 'controller:0', aircraft = 'all', at_s = 3, duration_ms = 500}},
+            {{kind = 'kill', target = 'controller:1', aircraft = 'all', at_s = 5, duration_ms = 500}},
+        ]"
     ));
     let report = cluster.complete_and_check(std::array::from_fn(|index| cluster.start_host(index)));
-    assert_eq!(get_count(&report, "/frames/total"), 2 * 4 * 50);
-    assert_eq!(get_count(&report, "/faults_injected"), 2);
-    assert!(get_count(&report, "/commands/executed") > 20);
+    assert_eq!(get_count(&report, "/frames/total"), 2 * 7 * 50);
+    // After a stall, a host may not recognize its controller as active and leave out the first kill. The named kills
+    // don't depend on timing: that of controller:0 leaves controller:1 active, so the last hits the active one.
+    let injected_counts = [0, 1, 2].map(|entry| get_count(&report, &format!("/faults/{entry}/injected")));
+    assert!(matches!(injected_counts, [0..=2, 2, 2]), "{injected_counts:?}");
+    assert!(get_count(&report, "/commands/executed") > 35);
 }
 
 #[test]
