@@ -18,16 +18,24 @@ pub(super) struct HeldDatagram {
     pub bytes: Vec<u8>,
 }
 
+struct Request {
+    order: Order,
+    ttl_ms: u32,
+    is_resubmission: bool,
+    /// Whether the gateway has restarted since the client recorded the request.
+    has_outlived_gateway: bool,
+}
+
 #[derive(Default)]
 pub(super) struct Ground {
     /// The journal's rows, uncommitted ones included, each with its index in the order of acceptance.
     rows: BTreeMap<CommandId, (usize, CommandRecord)>,
     pub held_datagrams: VecDeque<HeldDatagram>,
     ledger: ClientLedger,
-    /// The requests that the gateway has not read, with their `ttl_ms`.
-    unread_requests: VecDeque<(Order, u32)>,
+    /// The requests that the gateway has not read.
+    unread_requests: VecDeque<Request>,
     /// The requests that it has read and not answered. The client repeats them after a restart.
-    unanswered_requests: Vec<(Order, u32)>,
+    unanswered_requests: Vec<Request>,
     unread_cancellations: Vec<CommandId>,
     /// The submitted IDs for which the client has learned no outcome.
     pub unreported_ids: BTreeSet<CommandId>,
@@ -40,7 +48,7 @@ impl Ground {
         if !is_resubmission {
             self.unreported_ids.insert(order.id.clone());
         }
-        self.unread_requests.push_back((order, ttl_ms));
+        self.unread_requests.push_back(Request { order, ttl_ms, is_resubmission, has_outlived_gateway: false });
         event
     }
 
@@ -55,17 +63,24 @@ impl Ground {
     }
 
     /// Passes cancellations and requests with new IDs to `uplink`. While its queue is full, the client retries.
-    pub fn accept_requests(&mut self, uplink: &mut Uplink, local_ns: i64) {
+    ///
+    /// A resubmission that waited through a restart can reach a journal that has lost its ID. It is then accepted as
+    /// a new command, and the client's event for that retry is added to `client_events`.
+    pub fn accept_requests(&mut self, uplink: &mut Uplink, local_ns: i64, client_events: &mut Vec<Event>) {
         self.unread_cancellations.drain(..).for_each(|id| _ = uplink.cancel_command(&id));
-        while let Some((order, ttl_ms)) = self.unread_requests.pop_front() {
-            let is_unanswered = self.unanswered_requests.iter().any(|(other, _)| other.id == order.id);
+        while let Some(request) = self.unread_requests.pop_front() {
+            let order = &request.order;
+            let is_unanswered = self.unanswered_requests.iter().any(|other| other.order.id == order.id);
             if is_unanswered || self.rows.contains_key(&order.id) {
                 continue;
             }
-            if uplink.submit_order(local_ns, order.clone(), ttl_ms).is_err() {
-                return self.unread_requests.push_front((order, ttl_ms));
+            if uplink.submit_order(local_ns, order.clone(), request.ttl_ms).is_err() {
+                return self.unread_requests.push_front(request);
             }
-            self.unanswered_requests.push((order, ttl_ms));
+            if request.is_resubmission && request.has_outlived_gateway {
+                client_events.push(self.ledger.register_submission(order));
+            }
+            self.unanswered_requests.push(request);
         }
     }
 
@@ -83,7 +98,7 @@ impl Ground {
     /// Shows the client a durable record, and returns the client's event if the record holds a new outcome.
     pub fn publish_record(&mut self, record: &CommandRecord) -> Option<Event> {
         let id = &record.order.id;
-        self.unanswered_requests.retain(|(order, _)| order.id != *id);
+        self.unanswered_requests.retain(|request| request.order.id != *id);
         let event = self.ledger.observe_state(id, record.state, record.bound_frame, record.reason.as_deref())?;
         self.unreported_ids.remove(id);
         Some(event)
@@ -98,10 +113,11 @@ impl Ground {
         while let Some(request) = self.unanswered_requests.pop() {
             self.unread_requests.push_front(request);
         }
+        self.unread_requests.iter_mut().for_each(|request| request.has_outlived_gateway = true);
         for id in self.ledger.iter_open_ids().cloned().collect::<Vec<_>>() {
             if let Some((_, record)) = self.rows.get(&id).cloned() {
                 client_events.extend(self.publish_record(&record));
-            } else if self.unread_requests.iter().all(|(order, _)| order.id != id) {
+            } else if self.unread_requests.iter().all(|request| request.order.id != id) {
                 client_events.extend(self.ledger.observe_absence(&id));
                 self.unreported_ids.remove(&id);
             }

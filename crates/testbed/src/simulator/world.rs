@@ -220,11 +220,13 @@ impl<'a> World<'a> {
 
     /// Passes the waiting inputs to the node and polls it. Returns the trigger that fired, if any.
     fn poll_node(&mut self, process: Process, outbox: &mut Outbox) -> Option<CommandTrigger> {
-        let host = &mut self.hosts[process.get_index()];
         if process == Process::GATEWAY {
-            let (uplink, local_ns) = host.get_uplink(self.now_ns)?;
-            self.ground.accept_requests(uplink, local_ns);
+            let (uplink, local_ns) = self.hosts[process.get_index()].get_uplink(self.now_ns)?;
+            let mut client_events = Vec::new();
+            self.ground.accept_requests(uplink, local_ns, &mut client_events);
+            client_events.into_iter().for_each(|event| self.record_event(Process::CLIENT, event));
         }
+        let host = &mut self.hosts[process.get_index()];
         let host_ns = host.clock.read_monotonic_ns(self.now_ns);
         let node = host.node.as_mut()?;
         let drops = host.inbox.drain_datagrams(self.now_ns, |bytes| node.handle_datagram(host_ns, bytes, outbox));
