@@ -141,6 +141,7 @@ fn bad_input_exits_with_2_and_names_the_cause() {
     assert_refusal(&workspace.complete_run(&["--aircraft", "0"]), "`aircraft` is 0");
     assert_refusal(&workspace.complete_run(&["--set", "tuning.speed=1"]), "--set tuning.speed=1");
     assert_refusal(&workspace.complete_run(&["--hosts", "127.0.0.1,127.0.0.2"]), "--host-index");
+    assert_refusal(&workspace.complete_run(&["--set", "bus.loss=1"]), "bus.loss is 1");
 }
 
 #[test]

@@ -81,6 +81,8 @@ fn an_invalid_scenario_names_the_cause() {
         ("kind = 'pause', target = 'channel', at_s = 1, aircraft = [2]", "`aircraft` is 2"),
         ("kind = 'pause', target = 'channel', at_s = 1, duration_ms = -1", "`duration_ms` is -1"),
         ("kind = 'pause', target = ['channel:0', 'channel:0'], at_s = 1", "selects a process twice"),
+        ("kind = 'pause', target = ['channel', 'channel', 'channel', 'channel'], at_s = 1", "4 entries match only 3"),
+        ("kind = 'pause', target = ['controller:active', 'controller'], at_s = 1", "no other entry can select"),
         ("kind = 'kill', target = 'controller', at_s = 1, trigger = 'command'", "the scenario has none"),
         ("kind = 'byzantine', target = 'channel', at_s = 1", "needs the key `mode`"),
         ("kind = 'byzantine', target = 'channel', at_s = 1, mode = 'stuck'", "only to sensors"),

@@ -130,6 +130,8 @@ impl Effects<'_> {
     pub(super) fn record_client_events(&mut self, command: &Command, first_stage: usize) {
         let Some(position) = command.position.filter(|_| self.records_client_events) else { return };
         let id = command.id.clone();
+        // The API counts positions from 1, and the record from 0.
+        let position = position - 1;
         let submission = (first_stage == 0).then(|| Event::Submitted { order: command.get_order(), position });
         let outcome = match (command.state, command.bound_frame) {
             _ if first_stage == command.stages.len() || !command.has_outcome() => None,

@@ -76,6 +76,9 @@ pub struct Interrupted;
 /// Flies the scenario and leaves its record in the output directory. Every process has exited when this returns.
 pub fn run_scenario(config: &RunConfig, report_phase: &dyn Fn(Phase)) -> anyhow::Result<RunMeasurements> {
     let RunConfig { scenario, law, output_directory, share, .. } = config;
+    for (key, probability) in [("loss", scenario.bus.loss), ("corrupt", scenario.bus.corrupt)] {
+        ensure!(probability < 1.0, "bus.{key} is {probability}, so no aircraft can start; expected less than 1");
+    }
     let is_interrupted = Arc::new(AtomicBool::new(false));
     // Once the processes have stopped, a signal ends the program at once again.
     let is_finished = Arc::new(AtomicBool::new(false));

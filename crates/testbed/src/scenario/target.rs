@@ -2,7 +2,7 @@
 
 use std::str::FromStr;
 
-use anyhow::{Context, anyhow};
+use anyhow::{anyhow, ensure};
 use gerrow_record::Process;
 use rand::SeedableRng;
 use rand::seq::IndexedRandom;
@@ -73,11 +73,17 @@ impl Target {
 
 /// Checks that `targets` resolves to distinct processes, whichever controller is active.
 pub(super) fn validate_targets(targets: &[Target]) -> anyhow::Result<()> {
-    let resolved = resolve_targets(targets, 0, 0);
-    (resolved.len() == targets.len()).then_some(()).context(
-        "`target` selects a process twice, or combines `controller:active` or `controller:standby` with another \
-         way to select a controller",
-    )
+    let (target_count, process_count) = (targets.len(), resolve_targets(targets, 0, 0).len());
+    let hint = match targets.iter().any(Target::is_controller_role) {
+        true => "; beside `controller:active` or `controller:standby`, no other entry can select a controller",
+        false => "",
+    };
+    ensure!(
+        process_count == target_count,
+        "`target` selects a process twice: its {target_count} entries match only {process_count} of an aircraft's \
+         processes{hint}"
+    );
+    Ok(())
 }
 
 /// Returns a distinct process for each of `targets` that has one left.
