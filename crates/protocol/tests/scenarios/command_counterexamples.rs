@@ -5,10 +5,6 @@ use gerrow_record::{CommandAction, CommandState, Event, FRAME_NS, Note, Process}
 
 use crate::harness::*;
 
-fn wait_for_state(aircraft: &mut Aircraft, id: &str, expected: CommandState, timeout_frames: u64) {
-    aircraft.wait_until(timeout_frames, |aircraft| aircraft.history.get_state(id) == Some(expected));
-}
-
 fn is_command_delivery(packet: &Packet) -> bool {
     matches!(packet.message, Message::CommandDelivery(_))
 }
@@ -40,7 +36,7 @@ fn p2_refusal_by_channels_is_no_proof() {
             Message::Entry(LogEntry { command: command.clone(), receipt }),
         );
     }
-    wait_for_state(&mut aircraft, "cargo", CommandState::Executed, 10);
+    aircraft.wait_for_state("cargo", CommandState::Executed, 10);
 }
 
 #[test]
@@ -65,10 +61,10 @@ fn p3_successor_of_an_expired_command_waits_for_the_one_before() {
     aircraft.submit_order("c0", CommandAction::ReleaseCargo, None, 5000);
     aircraft.submit_order("c1", CommandAction::RestartEngine, None, 100);
     aircraft.submit_order("c2", CommandAction::CutFuelValve, None, 10_000);
-    wait_for_state(&mut aircraft, "c1", CommandState::Refused, 50);
+    aircraft.wait_for_state("c1", CommandState::Refused, 50);
     aircraft.run_frames(50);
     aircraft.clear_filters();
-    wait_for_state(&mut aircraft, "c2", CommandState::Executed, 300);
+    aircraft.wait_for_state("c2", CommandState::Executed, 300);
     assert_eq!(aircraft.history.list_executed_ids(), ["c0", "c2"]);
 }
 
@@ -87,7 +83,7 @@ fn p3_window_and_expiry_are_checked_again_after_a_slow_fsync() {
     let mut aircraft = Aircraft::start_flying();
     aircraft.get_host(Process::CARGO).fsync_ns = 500 * MILLISECOND_NS;
     aircraft.submit_order("short", CommandAction::ReleaseCargo, None, 200);
-    wait_for_state(&mut aircraft, "short", CommandState::Lost, 200);
+    aircraft.wait_for_state("short", CommandState::Lost, 200);
     aircraft.run_frames(100);
     // No later binding arrives during this fsync, so the window passes and the expiry does not.
     aircraft.release_cargo("long");
@@ -97,18 +93,18 @@ fn p3_window_and_expiry_are_checked_again_after_a_slow_fsync() {
     assert_eq!(aircraft.history.count_notes(Note::IntentOverrun), 1);
     assert_eq!(aircraft.history.discrete_actuation_count, 0);
     aircraft.clear_filters();
-    wait_for_state(&mut aircraft, "long", CommandState::Executed, 10);
+    aircraft.wait_for_state("long", CommandState::Executed, 10);
 }
 
 #[test]
 fn p2_id_resubmitted_to_a_gateway_that_restarted_empty_executes_once() {
     let mut aircraft = Aircraft::start_flying();
     aircraft.release_cargo("cargo");
-    wait_for_state(&mut aircraft, "cargo", CommandState::Executed, 10);
+    aircraft.wait_for_state("cargo", CommandState::Executed, 10);
     aircraft.restart_process(Process::GATEWAY, Disk::Empty);
     aircraft.release_cargo("cargo");
     aircraft.set_altitude("next", 3500.0);
-    wait_for_state(&mut aircraft, "next", CommandState::Executed, 200);
+    aircraft.wait_for_state("next", CommandState::Executed, 200);
     assert_eq!(aircraft.history.get_state("cargo"), Some(CommandState::Executed));
     assert_eq!(aircraft.history.discrete_actuation_count, 1);
 }
@@ -117,7 +113,7 @@ fn p2_id_resubmitted_to_a_gateway_that_restarted_empty_executes_once() {
 fn p2_actuator_recognizes_a_resubmitted_id_that_the_gateway_did_not_import() {
     let mut aircraft = Aircraft::start_flying();
     aircraft.release_cargo("cargo");
-    wait_for_state(&mut aircraft, "cargo", CommandState::Executed, 10);
+    aircraft.wait_for_state("cargo", CommandState::Executed, 10);
     // The gateway's import of the logs is the first defence, and would hide a missing second one.
     aircraft.rewrite_packets(|packet| {
         if let Message::LogPage(page) = &mut packet.message {
@@ -126,7 +122,7 @@ fn p2_actuator_recognizes_a_resubmitted_id_that_the_gateway_did_not_import() {
     });
     aircraft.restart_process(Process::GATEWAY, Disk::Empty);
     aircraft.release_cargo("cargo");
-    wait_for_state(&mut aircraft, "cargo", CommandState::Executed, 200);
+    aircraft.wait_for_state("cargo", CommandState::Executed, 200);
     assert_eq!(aircraft.history.count_events(|event| matches!(event, Event::Signed { .. })), 2);
     assert_eq!(aircraft.history.discrete_actuation_count, 1);
 }
@@ -136,7 +132,7 @@ fn p2_id_that_executed_with_another_value_is_refused() {
     for is_imported in [true, false] {
         let mut aircraft = Aircraft::start_flying();
         aircraft.set_altitude("climb", 3500.0);
-        wait_for_state(&mut aircraft, "climb", CommandState::Executed, 10);
+        aircraft.wait_for_state("climb", CommandState::Executed, 10);
         aircraft.rewrite_packets(move |packet| {
             if let Message::LogPage(page) = &mut packet.message {
                 page.entries.retain(|_| is_imported);
@@ -179,12 +175,12 @@ fn p2_two_boots_of_the_gateway_in_one_frame_have_different_fences() {
 fn p2_executed_id_is_not_refused_by_a_gateway_whose_earlier_boot_missed_its_log() {
     let mut aircraft = Aircraft::start_flying();
     aircraft.release_cargo("cargo");
-    wait_for_state(&mut aircraft, "cargo", CommandState::Executed, 10);
+    aircraft.wait_for_state("cargo", CommandState::Executed, 10);
     aircraft.drop_packets(|packet| packet.involves_process(Process::CARGO));
     Process::CONTROLLERS.into_iter().for_each(|controller| aircraft.restart_process(controller, Disk::Empty));
     aircraft.restart_process(Process::GATEWAY, Disk::Empty);
     aircraft.submit_order("climb", CommandAction::SetAltitude, Some(3500.0), 4000);
-    wait_for_state(&mut aircraft, "climb", CommandState::Refused, 400);
+    aircraft.wait_for_state("climb", CommandState::Refused, 400);
     assert!(aircraft.history.find_record("climb").unwrap().signed.is_some());
     aircraft.clear_filters();
     aircraft.restart_process(Process::GATEWAY, Disk::Keep);
@@ -193,7 +189,7 @@ fn p2_executed_id_is_not_refused_by_a_gateway_whose_earlier_boot_missed_its_log(
     aircraft.kill_process(CHANNEL_B);
     aircraft.run_frames(100);
     aircraft.release_cargo("cargo");
-    wait_for_state(&mut aircraft, "cargo", CommandState::Executed, 200);
+    aircraft.wait_for_state("cargo", CommandState::Executed, 200);
 }
 
 #[test]
@@ -228,7 +224,7 @@ fn p2_two_lost_heartbeats_of_a_started_actuator_cost_no_command() {
         is_lost
     });
     aircraft.release_cargo("cargo");
-    wait_for_state(&mut aircraft, "cargo", CommandState::Executed, 25);
+    aircraft.wait_for_state("cargo", CommandState::Executed, 25);
 }
 
 #[test]

@@ -70,11 +70,7 @@ fn f3_sample_and_uplinks_that_reach_only_two_channels_cost_nothing() {
 #[test]
 fn f3_loss_of_1_percent_costs_no_frame_and_no_command() {
     let mut aircraft = Aircraft::start_flying();
-    let mut packet_count = 0;
-    aircraft.drop_packets(move |_| {
-        packet_count += 1;
-        hash_integer(packet_count).is_multiple_of(100)
-    });
+    aircraft.drop_one_percent(0);
     for index in 0..100 {
         let action = CommandAction::ALL[index % 6];
         aircraft.run_for(index as i64 * FRAME_NS / 100);

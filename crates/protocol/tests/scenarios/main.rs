@@ -1,9 +1,13 @@
 //! Scripted scenarios on the real state machines. Every run also checks the safety clauses of P1 to P4.
 
 mod authenticated_input;
+mod clock_errors;
 mod clocks;
 mod command_counterexamples;
 mod common_failures;
 mod frame_counterexamples;
+mod gateway_restart;
 mod harness;
 mod limits;
+mod overload;
+mod rejoin;

@@ -11,7 +11,7 @@ use gerrow_protocol::message::{FrameRecord, Message, Status};
 use gerrow_protocol::node::{Action, Actuation, Lane, Outbox, Transducer, Wakeup};
 use gerrow_protocol::uplink::{AircraftStatus, Uplink};
 use gerrow_protocol::wire::{Codec, decode_unauthenticated};
-use gerrow_record::{CommandAction, Digest, Event, FRAME_NS, Frame, Order, Process, Sequence};
+use gerrow_record::{CommandAction, CommandState, Digest, Event, FRAME_NS, Frame, Order, Process, Sequence};
 
 use super::history::History;
 use super::host::{Disk, Host, Machine, NoisyTransducer};
@@ -29,8 +29,9 @@ pub struct Aircraft {
     pub traffic: Vec<Packet>,
     /// The least `last_sequence` that a starting gateway reads from its journal.
     pub first_sequence: Sequence,
+    /// The law of each process that starts from now on.
+    pub law: Arc<dyn Law>,
     hosts: [Host; Process::PEER_COUNT],
-    law: Arc<dyn Law>,
     now_ns: i64,
     /// Wall time minus virtual time.
     epoch_ns: i64,
@@ -156,6 +157,15 @@ impl Aircraft {
         });
     }
 
+    /// Drops each message with a probability of 1%, in a pattern that `seed` selects.
+    pub fn drop_one_percent(&mut self, seed: u64) {
+        let mut packet_index = seed << 32;
+        self.drop_packets(move |_| {
+            packet_index += 1;
+            hash_integer(packet_index).is_multiple_of(100)
+        });
+    }
+
     pub fn clear_filters(&mut self) {
         self.filters.clear();
     }
@@ -263,6 +273,11 @@ impl Aircraft {
         }
     }
 
+    #[track_caller]
+    pub fn wait_for_state(&mut self, id: &str, expected: CommandState, timeout_frames: u64) {
+        self.wait_until(timeout_frames, |aircraft| aircraft.history.get_state(id) == Some(expected));
+    }
+
     pub fn run_for(&mut self, duration_ns: i64) {
         let end_ns = self.now_ns + duration_ns;
         loop {
@@ -324,7 +339,8 @@ impl Aircraft {
                 self.history.check_event(sender, event);
             }
             Action::Actuate(Actuation::Discrete(_)) => self.history.discrete_actuation_count += 1,
-            Action::Actuate(Actuation::Surfaces { frame, offset_ns, .. }) => {
+            Action::Actuate(Actuation::Surfaces { frame, offset_ns, output }) => {
+                self.history.surfaces_output = output;
                 self.frame_offset_ns = frame.get_start_ns() + offset_ns - self.now_ns;
             }
             Action::Append(_) | Action::Rewrite(_) => {

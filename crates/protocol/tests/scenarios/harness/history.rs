@@ -20,6 +20,8 @@ pub struct History {
     pub journal: Vec<CommandRecord>,
     pub discrete_actuation_count: usize,
     pub last_applied_digest: Digest,
+    /// The position that `surfaces` holds.
+    pub surfaces_output: Values,
     voted_outputs: BTreeMap<Digest, Values>,
     expiries: BTreeMap<CommandId, Frame>,
     /// The IDs reported as refused or lost.
@@ -75,6 +77,10 @@ impl History {
         {
             return;
         }
+        assert!(
+            record.signed.is_none() || self.expiries.contains_key(id),
+            "P2: {id} journaled before its Signed event"
+        );
         let is_executed = self.executed_ids.contains(id);
         match record.state {
             CommandState::Executed => assert!(is_executed, "P3: {id} acknowledged and not executed"),
@@ -122,6 +128,13 @@ impl History {
 
     pub fn count_notes(&self, expected: Note) -> usize {
         self.count_events(|event| matches!(event, Event::Note { note, .. } if *note == expected))
+    }
+
+    /// Returns whether `channel` voted for the last applied record.
+    pub fn has_voted_for_applied(&self, channel: Process) -> bool {
+        self.events.iter().rev().any(|(process, event)| {
+            *process == channel && matches!(event, Event::Vote { digest, .. } if *digest == self.last_applied_digest)
+        })
     }
 
     pub fn is_excluded_ever(&self, channel: Process) -> bool {

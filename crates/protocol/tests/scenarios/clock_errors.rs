@@ -1,0 +1,120 @@
+//! Clock errors that the affected process can't detect by itself.
+
+use gerrow_protocol::message::Message;
+use gerrow_record::{CommandAction, CommandState, Event, FRAME_NS, Note, Process, Refusal};
+
+use crate::harness::*;
+
+/// Returns an aircraft whose next scheduled clock round is seconds away, just after the heartbeats of all processes.
+fn start_with_settled_clocks() -> Aircraft {
+    let mut aircraft = Aircraft::start_flying();
+    aircraft.run_frames(600);
+    aircraft.wait_until(40, |aircraft| aircraft.get_frame().0.is_multiple_of(40));
+    aircraft.history.events.clear();
+    aircraft
+}
+
+fn is_clock_reply(packet: &Packet, receiver: Process) -> bool {
+    packet.receiver == receiver && matches!(packet.message, Message::ClockReply { .. })
+}
+
+#[test]
+fn p3_idle_actuator_whose_clock_is_ahead_executes_within_5_frames() {
+    // By the actuator's clock, the first command has expired and the second has only passed its window.
+    for ttl_ms in [200, 10_000] {
+        let mut aircraft = start_with_settled_clocks();
+        aircraft.step_clock(Process::CARGO, 15 * FRAME_NS);
+        aircraft.submit_order("cargo", CommandAction::ReleaseCargo, None, ttl_ms);
+        aircraft.wait_for_state("cargo", CommandState::Executed, 5);
+    }
+}
+
+#[test]
+fn p3_actuator_whose_clock_is_slightly_behind_executes_in_the_bound_frame() {
+    let mut aircraft = Aircraft::new_stopped();
+    aircraft.rewrite_packets(|packet| {
+        packet.sent_ns -= if is_clock_reply(packet, Process::CARGO) { 3 * MILLISECOND_NS } else { 0 }
+    });
+    aircraft.start_all();
+    aircraft.run_for(MILLISECOND_NS);
+    aircraft.release_cargo("cargo");
+    aircraft.run_frames(5);
+    assert_eq!(aircraft.history.count_frames_to_execution("cargo"), Some(0));
+}
+
+#[test]
+fn p4_controllers_whose_clocks_are_both_ahead_cost_at_most_one_frame() {
+    let mut aircraft = start_with_settled_clocks();
+    Process::CONTROLLERS.into_iter().for_each(|controller| aircraft.step_clock(controller, 5 * FRAME_NS));
+    assert!(aircraft.run_frames(20) <= 1);
+    assert_eq!(aircraft.history.count_notes(Note::ClockJump), 2);
+}
+
+#[test]
+fn p4_surfaces_whose_clock_is_behind_applies_no_record_after_its_deadline() {
+    let mut aircraft = start_with_settled_clocks();
+    aircraft.drop_packets(|packet| is_clock_reply(packet, Process::SURFACES));
+    // Each record arrives 21 ms into its frame, which is 11 ms by the clock of `surfaces`.
+    aircraft.rewrite_packets(|packet| match packet.message {
+        Message::Vote(_) => packet.delay_ns = 15 * MILLISECOND_NS,
+        Message::Delivery(_) => packet.delay_ns = 6 * MILLISECOND_NS,
+        _ => {}
+    });
+    aircraft.step_clock(Process::SURFACES, -10 * MILLISECOND_NS);
+    aircraft.run_frames(4);
+    assert_eq!(aircraft.history.count_events(|event| matches!(event, Event::Applied { .. })), 0);
+    let is_refusal = |event: &Event| matches!(event, Event::RecordRefused { reason: Refusal::Early, .. });
+    assert!(aircraft.history.count_events(is_refusal) > 0);
+}
+
+#[test]
+fn p3_idle_actuator_follows_a_jump_of_the_computers_within_a_frame() {
+    let mut aircraft = start_with_settled_clocks();
+    let floor = aircraft.get_frame() + 1000;
+    for computer in Process::COMPUTERS {
+        aircraft.send_message(Process::SURFACES, computer, Message::ClockFloor(floor));
+    }
+    aircraft.run_for(FRAME_NS);
+    let has_jumped = |(process, event): &(Process, Event)| {
+        *process == Process::CARGO && matches!(event, Event::Note { note: Note::ClockJump, frame } if *frame > floor)
+    };
+    assert!(aircraft.history.events.iter().any(has_jumped));
+}
+
+#[test]
+fn p4_clock_is_not_set_from_readings_older_than_a_frame() {
+    let mut aircraft = start_with_settled_clocks();
+    // Two computers answer with a time that they then abandon, and the third reading comes 3 frames later.
+    aircraft.drop_packets(|packet| {
+        is_clock_reply(packet, Process::CARGO) && ![CHANNEL_A, CHANNEL_B].contains(&packet.sender)
+    });
+    aircraft.rewrite_packets(|packet| packet.sent_ns += HOUR_NS * i64::from(is_clock_reply(packet, Process::CARGO)));
+    aircraft.restart_process(Process::CARGO, Disk::Keep);
+    aircraft.run_for(MILLISECOND_NS);
+    aircraft.clear_filters();
+    aircraft.drop_packets(|packet| is_clock_reply(packet, Process::CARGO));
+    aircraft.run_frames(3);
+    aircraft.clear_filters();
+    aircraft.drop_packets(|packet| is_clock_reply(packet, Process::CARGO) && packet.sender != CHANNEL_C);
+    aircraft.run_frames(20);
+    let is_clock_set = |aircraft: &mut Aircraft| {
+        let mut events = aircraft.history.events.iter();
+        events.any(|(process, event)| *process == Process::CARGO && matches!(event, Event::Clock { .. }))
+    };
+    assert!(!is_clock_set(&mut aircraft));
+    aircraft.clear_filters();
+    aircraft.wait_until(20, is_clock_set);
+}
+
+#[test]
+fn p4_sensors_and_actuators_keep_the_time_across_a_restart_of_all_computers_and_surfaces() {
+    let mut aircraft = Aircraft::start_flying();
+    let expected_ns = aircraft.get_frame_time_ns() + 100 * FRAME_NS;
+    for (process, hour_count) in Process::COMPUTERS.into_iter().chain([Process::SURFACES]).zip(1..) {
+        aircraft.get_host(process).wall_clock_error_ns = hour_count * HOUR_NS;
+        aircraft.restart_process(process, Disk::Keep);
+    }
+    aircraft.run_for(100 * FRAME_NS);
+    assert!((aircraft.get_frame_time_ns() - expected_ns).abs() < MILLISECOND_NS);
+    assert_eq!(aircraft.run_frames(10), 0);
+}

@@ -1,0 +1,64 @@
+//! P2: what a gateway may conclude from a stale or empty journal.
+
+use gerrow_protocol::message::Message;
+use gerrow_protocol::uplink::CommandRecord;
+use gerrow_record::{CommandState, Process};
+
+use crate::harness::*;
+
+/// Returns an aircraft that has executed `cargo`, and whose cargo actuator has since lost its disk.
+fn execute_and_erase_actuator() -> Aircraft {
+    let mut aircraft = Aircraft::start_flying();
+    aircraft.release_cargo("cargo");
+    aircraft.wait_for_state("cargo", CommandState::Executed, 10);
+    aircraft.run_frames(5);
+    aircraft.restart_process(Process::CARGO, Disk::Empty);
+    aircraft
+}
+
+fn drop_log_pages(aircraft: &mut Aircraft, senders: &'static [Process]) {
+    aircraft.drop_packets(|packet| senders.contains(&packet.sender) && matches!(packet.message, Message::LogPage(_)));
+}
+
+#[test]
+fn p2_executed_command_that_a_stale_journal_shows_as_queued_is_not_refused() {
+    for (disk, expected) in [(Disk::Keep, CommandState::Executed), (Disk::Empty, CommandState::Unknown)] {
+        let mut aircraft = execute_and_erase_actuator();
+        Process::CONTROLLERS.into_iter().for_each(|controller| aircraft.restart_process(controller, disk));
+        aircraft.history.journal[0] = CommandRecord::new(aircraft.history.journal[0].order.clone(), Some(10_000));
+        aircraft.restart_process(Process::GATEWAY, Disk::Keep);
+        aircraft.run_frames(200);
+        assert_eq!(aircraft.history.get_state("cargo"), Some(expected));
+    }
+}
+
+#[test]
+fn p2_gateway_without_a_controller_log_does_not_sign_a_resubmitted_id() {
+    let mut aircraft = execute_and_erase_actuator();
+    drop_log_pages(&mut aircraft, &Process::CONTROLLERS);
+    aircraft.restart_process(Process::GATEWAY, Disk::Empty);
+    aircraft.release_cargo("cargo");
+    aircraft.run_frames(250);
+    aircraft.clear_filters();
+    aircraft.wait_for_state("cargo", CommandState::Executed, 50);
+    assert_eq!(aircraft.history.discrete_actuation_count, 1);
+}
+
+#[test]
+fn p2_timeout_for_the_second_controller_log_does_not_run_during_a_link_outage() {
+    let mut aircraft = execute_and_erase_actuator();
+    // Only the second controller's disk holds the ID.
+    aircraft
+        .drop_packets(|packet| packet.receiver == Process::CONTROLLERS[0] && packet.sender == Process::CONTROLLERS[1]);
+    aircraft.restart_process(Process::CONTROLLERS[0], Disk::Empty);
+    let outage_end_ns = aircraft.get_frame_time_ns() + 3000 * MILLISECOND_NS;
+    aircraft.drop_packets(move |packet| {
+        let extra_ns = if packet.sender == Process::CONTROLLERS[1] { 600 * MILLISECOND_NS } else { 0 };
+        matches!(packet.message, Message::LogPage(_)) && packet.sent_ns < outage_end_ns + extra_ns
+    });
+    aircraft.restart_process(Process::GATEWAY, Disk::Empty);
+    aircraft.run_frames(150);
+    aircraft.release_cargo("cargo");
+    aircraft.wait_for_state("cargo", CommandState::Executed, 50);
+    assert_eq!(aircraft.history.discrete_actuation_count, 1);
+}

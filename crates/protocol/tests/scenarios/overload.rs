@@ -1,0 +1,76 @@
+//! Busy cores, long queues and slow paths.
+
+use std::collections::BTreeSet;
+
+use gerrow_protocol::message::Message;
+use gerrow_record::{CommandState, Event, FRAME_NS, Note, Process};
+
+use crate::harness::*;
+
+#[test]
+fn p4_late_repair_timer_starts_no_repair_after_a_missed_frame() {
+    for (missed_count, expected_count) in [(0, 1), (1, 0)] {
+        let mut aircraft = Aircraft::start_flying();
+        aircraft.drop_packets(|packet| matches!(packet.message, Message::Delivery(_)));
+        aircraft.run_frames(missed_count);
+        aircraft.history.events.clear();
+        aircraft.pause_process(Process::SURFACES, 9 * MILLISECOND_NS);
+        aircraft.run_frames(1);
+        assert_eq!(aircraft.history.count_notes(Note::RepairRequested), expected_count, "missed_count {missed_count}");
+    }
+}
+
+#[test]
+fn p4_only_every_fourth_frame_is_repaired_after_8_missed_frames() {
+    let mut aircraft = Aircraft::start_flying();
+    aircraft.history.events.clear();
+    aircraft.drop_packets(|packet| matches!(packet.message, Message::Delivery(_)));
+    aircraft.run_frames(8 + 40);
+    assert_eq!(aircraft.history.count_notes(Note::RepairRequested), 8 + 10);
+    aircraft.clear_filters();
+    aircraft.wait_until(4, |aircraft| aircraft.is_flying());
+}
+
+#[test]
+fn f1_controller_discards_the_backlog_of_a_long_pause() {
+    let mut aircraft = Aircraft::start_flying();
+    let paused = aircraft.get_active_controller();
+    aircraft.pause_process(paused, 100 * FRAME_NS);
+    aircraft.history.events.clear();
+    assert_eq!(aircraft.run_frames(101), 0);
+    let is_confirmed =
+        |(process, event): &&(Process, Event)| *process == paused && matches!(event, Event::Confirmed { .. });
+    let confirmed_count = aircraft.history.events.iter().filter(is_confirmed).count();
+    assert!((1..=12).contains(&confirmed_count), "confirmed_count {confirmed_count}");
+}
+
+#[test]
+fn p3_gateway_sends_64_commands_at_a_time_and_loses_none_of_the_rest() {
+    let mut aircraft = Aircraft::start_flying();
+    aircraft.drop_packets(|packet| matches!(packet.message, Message::Uplink { .. }));
+    (0..100).for_each(|index| aircraft.set_altitude(&index.to_string(), 3000.0 + index as f32));
+    aircraft.run_frames(10);
+    let get_sequence = |packet: &Packet| match &packet.message {
+        Message::Uplink { command, .. } => Some(command.body.sequence),
+        _ => None,
+    };
+    assert_eq!(aircraft.traffic.iter().filter_map(get_sequence).collect::<BTreeSet<_>>().len(), 64);
+    aircraft.clear_filters();
+    aircraft.wait_for_state("99", CommandState::Executed, 200);
+    assert_eq!(aircraft.history.executed_ids, aircraft.history.submitted_ids);
+}
+
+#[test]
+fn p4_late_sensor_on_a_path_with_4_ms_hops_costs_only_the_first_frames() {
+    let mut aircraft = Aircraft::new_stopped();
+    aircraft.rewrite_packets(|packet| packet.delay_ns = 4 * MILLISECOND_NS);
+    aircraft.start_all();
+    aircraft.run_frames(100);
+    aircraft.rewrite_packets(|packet| {
+        if packet.sender == Process::SENSORS[2] && matches!(packet.message, Message::Sample(_)) {
+            packet.delay_ns += FRAME_NS;
+        }
+    });
+    let missed_count = aircraft.run_frames(100);
+    assert!(missed_count <= 10, "missed_count {missed_count}");
+}

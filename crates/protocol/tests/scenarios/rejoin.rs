@@ -1,0 +1,183 @@
+//! P5: a channel returns to the vote after a restart or a fault, and one channel alone controls nothing.
+
+use std::sync::Arc;
+
+use gerrow_law::{Law, LawDescription, LawError, MAX_LAW_STATE_BYTES, Samples, Setpoints, Step, Values};
+use gerrow_protocol::message::{Message, Sample};
+use gerrow_protocol::uplink::AircraftMode;
+use gerrow_record::{CommandState, Event, Note, Process};
+
+use crate::harness::*;
+
+/// Pads another law's state to 64 KiB.
+struct PaddedLaw(Arc<dyn Law>);
+
+impl Law for PaddedLaw {
+    fn get_description(&self) -> &LawDescription {
+        self.0.get_description()
+    }
+
+    fn initialize_state(&self, last_output: &Values, setpoints: &Setpoints) -> Result<Vec<u8>, LawError> {
+        Ok(pad_state(&self.0.initialize_state(last_output, setpoints)?))
+    }
+
+    fn compute_step(
+        &self,
+        state: &[u8],
+        samples: &Samples,
+        setpoints: &Setpoints,
+        next_state: &mut Vec<u8>,
+    ) -> Result<Step, LawError> {
+        let step = self.0.compute_step(&state[1..=usize::from(state[0])], samples, setpoints, next_state)?;
+        *next_state = pad_state(next_state);
+        Ok(step)
+    }
+}
+
+/// Returns the length of `state`, and then `state` repeated, so that every chunk changes in every frame.
+fn pad_state(state: &[u8]) -> Vec<u8> {
+    let mut padded = vec![u8::try_from(state.len()).unwrap()];
+    padded.extend(state.repeat(MAX_LAW_STATE_BYTES.div_ceil(state.len())));
+    padded.truncate(MAX_LAW_STATE_BYTES);
+    padded
+}
+
+/// Restarts each channel at each millisecond of a frame. It must vote for an applied record within `timeout_frames`.
+fn check_rejoins(mut aircraft: Aircraft, timeout_frames: u64) {
+    for (channel, delay_ms) in (0..20).flat_map(|delay_ms| Process::CHANNELS.map(|channel| (channel, delay_ms))) {
+        aircraft.run_for(delay_ms * MILLISECOND_NS);
+        aircraft.restart_process(channel, Disk::Empty);
+        aircraft.history.events.clear();
+        aircraft.wait_until(timeout_frames, |aircraft| aircraft.history.has_voted_for_applied(channel));
+        let context = format!("{channel}, delay_ms {delay_ms}");
+        assert!(aircraft.history.count_notes(Note::StateFetched) > 0, "{context}");
+        assert_eq!(aircraft.history.count_events(|event| matches!(event, Event::Missed { .. })), 0, "{context}");
+    }
+}
+
+/// Runs to the end of a frame that `surfaces` confirms to the channels. The next 15 have no such confirmation.
+fn wait_for_channel_confirmation(aircraft: &mut Aircraft) {
+    aircraft.wait_until(16, |aircraft| aircraft.get_frame().0.is_multiple_of(16));
+}
+
+/// Runs one frame in which `CHANNEL_C` votes for a wrong output.
+fn run_frame_with_wrong_vote(aircraft: &mut Aircraft) {
+    aircraft.rewrite_packets(|packet| {
+        if let (CHANNEL_C, Message::Vote(vote)) = (packet.sender, &mut packet.message) {
+            vote.record.output[0] += 1.0;
+        }
+    });
+    assert_eq!(aircraft.run_frames(1), 0);
+    aircraft.clear_filters();
+}
+
+#[test]
+fn p5_restarted_channel_rejoins_within_5_frames() {
+    check_rejoins(Aircraft::start_flying(), 5);
+}
+
+#[test]
+fn p5_restarted_channel_rejoins_within_10_frames_with_64_kib_of_state_at_1_percent_loss() {
+    let mut aircraft = Aircraft::new_stopped();
+    aircraft.law = Arc::new(PaddedLaw(aircraft.law.clone()));
+    aircraft.start_all();
+    aircraft.drop_one_percent(1);
+    check_rejoins(aircraft, 10);
+}
+
+#[test]
+fn p5_one_healthy_channel_holds_the_safe_state_after_5_missed_frames_and_refuses_uplinks() {
+    for survivor in Process::CHANNELS {
+        let mut aircraft = Aircraft::start_flying();
+        aircraft.set_altitude("climb", 3500.0);
+        aircraft.run_frames(50);
+        let (last_output, safe_output) =
+            (aircraft.get_applied_record().output, aircraft.law.get_description().safe_output.clone());
+        assert_ne!(last_output, safe_output);
+        for channel in Process::CHANNELS.into_iter().filter(|&channel| channel != survivor) {
+            aircraft.kill_process(channel);
+        }
+        assert_eq!(aircraft.run_frames(5), 5);
+        assert_eq!(aircraft.history.surfaces_output, last_output);
+        aircraft.run_for(2 * MILLISECOND_NS);
+        assert_eq!(aircraft.get_status().mode, AircraftMode::SafeState);
+        assert!(!aircraft.get_status().accepts_commands);
+
+        aircraft.release_cargo("cargo");
+        aircraft.set_altitude("descend", 2500.0);
+        for _ in 0..60 {
+            assert_eq!(aircraft.history.surfaces_output, safe_output);
+            assert_eq!(aircraft.run_frames(1), 1);
+        }
+        for id in ["cargo", "descend"] {
+            let record = aircraft.history.find_record(id).unwrap();
+            assert_eq!(record.state, CommandState::Refused);
+            assert_eq!(record.reason.as_deref(), Some("fewer than two channels are healthy"));
+        }
+        aircraft.start_all();
+        assert_eq!(aircraft.history.list_executed_ids(), ["climb"]);
+        assert_eq!(aircraft.get_applied_record().setpoints.altitude_m, 3500.0);
+    }
+}
+
+#[test]
+fn p5_channel_that_guessed_a_wrong_parent_votes_again_without_a_repair() {
+    let mut aircraft = Aircraft::start_flying();
+    wait_for_channel_confirmation(&mut aircraft);
+    aircraft.rewrite_packets(|packet| {
+        if let (CHANNEL_C, Message::Exchange(exchange)) = (packet.receiver, &mut packet.message) {
+            let values = exchange.samples[0].as_ref().unwrap().values.iter().map(|value| value + 0.01).collect();
+            exchange.samples[0] = Some(Sample::new(get_keys(Process::SENSORS[0]), exchange.frame, values));
+        }
+    });
+    aircraft.run_frames(1);
+    assert!(!aircraft.history.has_voted_for_applied(CHANNEL_C));
+    aircraft.clear_filters();
+    // The reply to its status request then precedes the frame's output, so it names the parent and confirms nothing.
+    aircraft.rewrite_packets(|packet| packet.delay_ns *= 1 + i64::from(matches!(packet.message, Message::Delivery(_))));
+    aircraft.history.events.clear();
+    aircraft.wait_until(2, |aircraft| aircraft.history.has_voted_for_applied(CHANNEL_C));
+    assert_eq!(aircraft.history.count_notes(Note::RepairRequested), 0);
+}
+
+#[test]
+fn f2_channel_that_missed_a_switchover_votes_to_the_active_controller_within_16_frames() {
+    let mut aircraft = Aircraft::start_flying();
+    wait_for_channel_confirmation(&mut aircraft);
+    let standby = aircraft.get_active_controller();
+    aircraft.drop_packets(|packet| packet.sender == Process::SURFACES && packet.receiver == CHANNEL_C);
+    aircraft.kill_process(standby);
+    aircraft.run_frames(2);
+    aircraft.clear_filters();
+    let get_vote_receiver = |aircraft: &mut Aircraft| {
+        aircraft.find_packet(|packet| packet.sender == CHANNEL_C && matches!(packet.message, Message::Vote(_))).receiver
+    };
+    assert_eq!(get_vote_receiver(&mut aircraft), standby);
+    aircraft.wait_until(16, |aircraft| get_vote_receiver(aircraft) != standby);
+}
+
+#[test]
+fn p5_exclusion_of_a_channel_with_other_inputs_ends_after_40_frames() {
+    let mut aircraft = Aircraft::start_flying();
+    run_frame_with_wrong_vote(&mut aircraft);
+    aircraft.rewrite_packets(|packet| {
+        if let (CHANNEL_C, Message::Vote(vote)) = (packet.sender, &mut packet.message) {
+            vote.record.inputs.samples[0] = None;
+        }
+    });
+    let is_readmission = |event: &Event| matches!(event, Event::Readmitted { subject: CHANNEL_C, .. });
+    assert_eq!(aircraft.wait_until(50, |aircraft| aircraft.history.count_events(is_readmission) > 0), 41);
+}
+
+#[test]
+fn f1_controller_excludes_no_channel_on_evidence_from_before_a_long_pause() {
+    for (pause_ms, expected) in [(30, true), (1000, false)] {
+        let mut aircraft = Aircraft::start_flying();
+        run_frame_with_wrong_vote(&mut aircraft);
+        // The controller reads the third vote in the next frame, and judges it in the one after.
+        aircraft.run_frames(1);
+        aircraft.pause_process(aircraft.get_active_controller(), pause_ms * MILLISECOND_NS);
+        aircraft.run_frames(60);
+        assert_eq!(aircraft.history.is_excluded_ever(CHANNEL_C), expected, "pause_ms {pause_ms}");
+    }
+}
