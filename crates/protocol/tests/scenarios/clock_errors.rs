@@ -30,7 +30,7 @@ fn p3_idle_actuator_whose_clock_is_ahead_executes_within_5_frames() {
 }
 
 #[test]
-fn p3_actuator_whose_clock_is_slightly_behind_executes_in_the_bound_frame() {
+fn p3_actuator_whose_clock_is_slightly_behind_executes_when_the_bound_frame_begins() {
     let mut aircraft = Aircraft::new_stopped();
     aircraft.rewrite_packets(|packet| {
         packet.sent_ns -= if is_clock_reply(packet, Process::CARGO) { 3 * MILLISECOND_NS } else { 0 }
@@ -38,7 +38,10 @@ fn p3_actuator_whose_clock_is_slightly_behind_executes_in_the_bound_frame() {
     aircraft.start_all();
     aircraft.run_for(MILLISECOND_NS);
     aircraft.release_cargo("cargo");
-    aircraft.run_frames(5);
+    aircraft.run_for(2 * MILLISECOND_NS);
+    assert_eq!(aircraft.history.discrete_actuation_count, 0);
+    // A repeated delivery would come later in the frame.
+    aircraft.run_for(2 * MILLISECOND_NS);
     assert_eq!(aircraft.history.count_frames_to_execution("cargo"), Some(0));
 }
 
@@ -117,4 +120,15 @@ fn p4_sensors_and_actuators_keep_the_time_across_a_restart_of_all_computers_and_
     aircraft.run_for(100 * FRAME_NS);
     assert!((aircraft.get_frame_time_ns() - expected_ns).abs() < MILLISECOND_NS);
     assert_eq!(aircraft.run_frames(10), 0);
+}
+
+/// The checker maps host time to frame time by these events, and a pause looks like a step of the host's clock.
+#[test]
+fn p4_clock_round_is_recorded_even_without_a_correction() {
+    let mut aircraft = start_with_settled_clocks();
+    aircraft.pause_process(CHANNEL_A, 10 * FRAME_NS);
+    aircraft.run_frames(12);
+    let is_reading =
+        |(process, event): &(Process, Event)| *process == CHANNEL_A && matches!(event, Event::Clock { .. });
+    assert!(aircraft.history.events.iter().any(is_reading));
 }
