@@ -14,7 +14,7 @@ aircraft-frame, over all processes.
 `ppoll` takes a timeout in nanoseconds and needs no further descriptor. The storage thread wakes it with an empty
 datagram. After SIGSTOP and SIGCONT the kernel restarts `ppoll` with the timeout that was left before the pause, which
 would add up to a frame to each pause, so SIGCONT has a handler that makes the call return. `epoll` and `io_uring` were not
-built.
+built; [frame-cost.md](frame-cost.md) later measured `io_uring` in a benchmark, and cut the wake-ups to 9.
 
 ## Batched or plain calls
 
@@ -41,6 +41,9 @@ The airframe first had the lowest priority, and that was wrong. In 1 of 7 cold s
 not flown after 6 s, and two other starts had taken 66 s and 83 s. The record of such an aircraft had a repair request in every frame and no
 sample. The explanation that fits: the airframe had not yet run, so there were no samples, so every frame went through
 every repair round, and those kept the core too busy for the airframe. It now has the sensors' priority.
+
+The choice of staged priorities was later reversed, because they starve the last stage on a slow core: all onboard
+processes now have one priority, and `GERROW_EQUAL_PRIORITIES` is gone ([overload.md](overload.md)).
 
 ## Babbling peers
 

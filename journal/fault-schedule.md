@@ -9,7 +9,7 @@ each fault hits, and at most 5% of any fault entry may be skipped.
 
 | Option | Result |
 |---|---|
-| Decide at strike time, from the faults in progress | Needs a coordinator, since no host sees the whole fleet. Not built. |
+| Decide at injection time, from the faults in progress | Needs a coordinator, since no host sees the whole fleet. Not built. |
 | Precompute, in time order | A `trigger = "command"` occurrence needs a command on a free aircraft. With `zipf = 1.1`, a fifth of the commands go to one aircraft, and random faults that came first take those few aircraft away. Not built. |
 | Precompute, the most constrained arrivals first | Chosen. |
 
@@ -22,7 +22,7 @@ and the set of exclusive starts in two ordered maps.
 
 ## What can't be precomputed
 
-- **Which controller is active.** It is resolved at strike time. The other random targets are drawn so that they don't
+- **Which controller is active.** It is resolved at injection time. The other random targets are drawn so that they don't
   depend on it, because a host without a controller of that aircraft can't know it.
 - **The moment of a triggered fault.** The trigger is armed in one controller when the command is submitted. Arming
   both would kill the standby too, since it takes over within the same frame, before anything can disarm it. The
@@ -36,7 +36,7 @@ aircraft.
 
 ## Hosts whose clocks differ
 
-The first version resolved `controller:active` on each host at strike time: a host took its controller for the active
+The first version resolved `controller:active` on each host at injection time: a host took its controller for the active
 one if it had sent the last three frames. With five hosts whose clocks were up to 80 ms apart, two scheduled kills gave
 three. The host that was ahead killed the active controller, the standby took over, and 80 ms later its host saw an
 active controller and killed it too.
@@ -45,7 +45,7 @@ active controller and killed it too.
 |---|---|
 | Require a streak longer than any skew | After a recent switchover neither host claims the fault, and it is lost. Not built. |
 | Keep the schedule on each aircraft's frame clock | The client's host has no such clock. Not built. |
-| Decide 200 ms before the strike, and keep the decision | Chosen. Only a switchover between the two hosts' decisions can still confuse them. |
+| Decide 200 ms before the injection, and keep the decision | Chosen. Only a switchover between the two hosts' decisions can still confuse them. |
 
 For the same reason a trigger is armed up to 200 ms before its command is submitted.
 

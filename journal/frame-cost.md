@@ -1,7 +1,7 @@
 # What a frame costs, and what is left
 
 **Problem.** The target is at most 0.8 times the CPU of `udp-reference`, which sends 28 datagrams and does nothing else.
-`baseline` took 2.1 times. docs/performance.md has the current figures; those here come from a 32-core virtual machine that
+The tag `baseline` took 2.1 times. docs/performance.md has the current figures; those here come from a 32-core virtual machine that
 was doing other work, where `udp-reference` took 340 to 400 µs, so only side-by-side pairs mean much.
 
 ## Roofline

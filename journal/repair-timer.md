@@ -32,9 +32,11 @@ there and only there.
 
 **Confirming to the channels.** Without it a channel assumes that its vote was applied. The simulator found the catch: a
 channel that guessed wrong once built on its own votes for ever, never excluded and silently useless. It now votes again
-as soon as it learns another parent.
+as soon as it learns another parent, and every 16th confirmation goes to the channels
+([simulator-findings.md](simulator-findings.md)).
 
 **A fault that lasts** would cost a repair in every frame. After two in a row `surfaces` switches first attempts to every
 path for a while, so p50 stays where it was.
 
-`frame-cost.md` has each switch's effect by itself on the final code.
+docs/performance.md has each switch's effect by itself on the final code. The repair rounds were later made to yield to
+load ([overload.md](overload.md)).

@@ -21,7 +21,8 @@ goal of 25 µs a frame that is 7 core-hours.
 Release build on a busy 32-core virtual machine, so the times are noisy: 72 µs for a fault-free frame with every
 redundant path on, and about 160 µs under drawn conditions, in which a quarter of the frames need repair. The goal is
 missed. The profile of the fault-free case: BLAKE3 48%, postcard about 15%, `memmove` 9%, the simulator's own loop
-about 8%, the checker 3%. What is left to gain is in the protocol's MAC and message sizes.
+about 8%, the checker 3%. What is left to gain is in the protocol's MAC and message sizes. The MAC later
+became SipHash, and the first attempt lost its redundant paths ([frame-cost.md](frame-cost.md)).
 
 ## What failed
 

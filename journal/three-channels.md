@@ -1,7 +1,7 @@
 # What three channels can tolerate
 
-**Problem.** The requirements ask three channels to agree on inputs while one lies, and in the same breath say that
-30 ms pauses and 1% loss are routine. These two don't fit together, and the design depends on knowing exactly why.
+**Problem.** Three channels must agree on inputs while one lies, and 30 ms pauses and 1% loss are routine. These two
+don't fit together, and the design depends on knowing exactly why.
 
 **Without signatures.** Agreement among n parties with one liar needs n ≥ 4 (Pease, Shostak and Lamport). With A and B
 healthy and C lying, C tells A "the sample is x" and B "the sample is y". When B relays y, A can't tell "C lied to us"
