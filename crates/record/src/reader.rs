@@ -111,7 +111,7 @@ impl Record {
             let host = self.hosts.get(&index);
             let directory = host.map(|host| SeriesDirectory::new(&host.directory, aircraft));
             let manifest = host.map_or(&self.manifest, |host| &host.manifest);
-            SeriesReader::open(directory, manifest, index, aircraft, selection_ns.clone())
+            SeriesReader::open_directory(directory, manifest, index, aircraft, selection_ns.clone())
         };
         let series: Vec<_> = indexes.into_iter().map(open_series).collect::<Result<_, _>>()?;
         Ok(AircraftReader { heads: vec![None; series.len()], series })

@@ -95,7 +95,7 @@ pub struct SeriesReader {
 
 impl SeriesReader {
     /// `manifest` is that of `host`. Without a `directory`, the host's record is lost and the stream is one gap.
-    pub fn open(
+    pub fn open_directory(
         directory: Option<SeriesDirectory>,
         manifest: &Manifest,
         host: u32,

@@ -83,7 +83,7 @@ impl RecordWriter {
         if entries.is_empty() {
             return;
         }
-        let open_series = || Series::open(SeriesDirectory::new(&self.directory, aircraft));
+        let open_series = || Series::start_session(SeriesDirectory::new(&self.directory, aircraft));
         let pending = &mut self.series.entry(aircraft).or_insert_with(open_series).pending;
         pending.add_chunk(process, entries);
         if let Some(start_ns) = pending.start_ns.filter(|_| pending.chunks.len() > MAX_BLOCK_BYTES / 4) {
@@ -135,13 +135,13 @@ impl RecordWriter {
         series.header.index += 1;
         series.header.dropped_count = if result.is_ok() { 0 } else { header.dropped_count + 1 };
         self.dropped_block_count += u64::from(result.is_err());
-        series.pending.clear();
+        series.pending.clear_entries();
     }
 }
 
 impl Series {
     /// Starts a session in a new segment, so that a torn tail of the previous session stays at the end of its file.
-    fn open(directory: SeriesDirectory) -> Self {
+    fn start_session(directory: SeriesDirectory) -> Self {
         // A directory that can't be listed can't be written either, and the failed writes are counted.
         let numbers = directory.list_segments().unwrap_or_default();
         let get_size = |number| fs::metadata(directory.get_segment_path(number)).map_or(0, |file| file.len());
@@ -218,7 +218,7 @@ impl Pending {
         }
     }
 
-    fn clear(&mut self) {
+    fn clear_entries(&mut self) {
         self.chunks.clear();
         self.index_entries.clear();
         self.frame_offsets_ns.clear();

@@ -110,7 +110,7 @@ impl Bus {
 
     /// Receives one batch, background lane first. Returns whether more datagrams may be waiting.
     pub(crate) fn receive_batch(&mut self, reads_prompt: bool) -> bool {
-        self.batch.clear();
+        self.batch.clear_datagrams();
         if self.reads_background {
             self.batch.receive_from(&self.background, self.uses_plain_calls);
         }

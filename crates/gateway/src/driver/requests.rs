@@ -3,10 +3,9 @@
 //! A request is answered from the journal only. One that causes a write is parked with that write's batch and
 //! handled again after the commit, when it finds its own row as any resubmission would.
 
-use std::io::Write as _;
-
 use gerrow_record::{CommandId, CommandState, Event, Frame, Order, Process};
 use gerrow_runtime::clock::read_monotonic_ns;
+use gerrow_runtime::print_warning;
 
 use super::commit::CommitResult;
 use super::inbox::{Operation, Request};
@@ -73,7 +72,7 @@ impl<N: UplinkNode> Driver<'_, N> {
             Err(error) => return self.handle_commit_failure(result.writes, format!("{error}")),
         };
         if self.effects.committer.get_failure().is_some() {
-            log_message("the journal can be written again");
+            print_warning!("gateway: the journal can be written again");
         }
         let batch = self.effects.committer.finish_commit();
         for Committed { command, first_new_stage } in &committed {
@@ -97,7 +96,7 @@ impl<N: UplinkNode> Driver<'_, N> {
 
     fn handle_commit_failure(&mut self, writes: Vec<Write>, cause: String) {
         if self.effects.committer.get_failure().is_none() {
-            log_message(&format!("cannot write the journal ({cause}); new commands are refused until it can"));
+            print_warning!("gateway: cannot write the journal ({cause}); new commands are refused until it can");
         }
         for request in self.effects.committer.abort_commit(writes, cause.clone()) {
             let consequence = match request.operation {
@@ -142,11 +141,6 @@ impl Effects<'_> {
             self.record_event(command.aircraft, Process::CLIENT, read_monotonic_ns(), event);
         }
     }
-}
-
-/// Unlike `eprintln!`, this does not panic when standard error is a file on the same full disk.
-fn log_message(message: &str) {
-    let _ = writeln!(std::io::stderr(), "gateway: {message}");
 }
 
 fn check_resubmission(stored: &Command, aircraft: u32, order: &Order, ttl_ms: u32) -> Result<(), ApiError> {

@@ -56,7 +56,7 @@ async fn accept_connections(listener: TcpListener, router: Router) {
     let mut peers = HashMap::<IpAddr, Arc<()>>::new();
     loop {
         let Ok((stream, address)) = listener.accept().await else {
-            // Most likely out of file descriptors, which only time cures.
+            // Most likely out of file descriptors, so wait for connections to close.
             tokio::time::sleep(Duration::from_millis(10)).await;
             continue;
         };

@@ -42,7 +42,7 @@ pub struct AttemptFile {
 }
 
 impl AttemptFile {
-    pub fn open(data_directory: &Path, aircraft: u32) -> Result<Self> {
+    pub fn load_file(data_directory: &Path, aircraft: u32) -> Result<Self> {
         let path = data_directory.join(format!("mavlink-{aircraft}.json"));
         let read_contents = || {
             let contents: Contents = match fs::read(&path) {

@@ -40,7 +40,7 @@ pub fn start_adapter(
             format!("cannot bind the MAVLink port {address} of aircraft {aircraft}; choose another base port")
         })?;
         socket.set_nonblocking(true)?;
-        let attempts = AttemptFile::open(data_directory, aircraft)?;
+        let attempts = AttemptFile::load_file(data_directory, aircraft)?;
         let signing = signing_key.map(|key| Signing::new(&key, aircraft, attempts.get_signature_timestamp()));
         let port = Port::new(gateway.clone(), aircraft, socket.try_into()?, Codec::new(signing), attempts);
         tokio::spawn(port.serve_clients());

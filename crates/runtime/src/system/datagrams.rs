@@ -53,7 +53,7 @@ impl ReceiveBatch {
         }
     }
 
-    pub fn clear(&mut self) {
+    pub fn clear_datagrams(&mut self) {
         self.datagram_count = 0;
     }
 

@@ -1,5 +1,5 @@
-//! The shared page between an aircraft's actuators, airframe process and sensors. It stands for rods and air, so it
-//! costs no system call, and no process may be able to block another through it.
+//! The shared page between an aircraft's actuators, airframe process and sensors. It models a physical connection,
+//! so it costs no system call, and no process may be able to block another through it.
 //!
 //! A plain sequence lock fails that: a writer that is stopped or killed mid-write leaves it locked. A [`Mailbox`] has
 //! two slots instead. The writer fills the unpublished one and then increments the version, so an interrupted write

@@ -64,10 +64,6 @@ impl<N: Node> FaultyNode<N> {
         Self { adversary: Some(Box::new(adversary)), ..Self::new(build_node(config, law), process, seed) }
     }
 
-    pub fn get_fault_state(&self) -> &FaultState {
-        &self.state
-    }
-
     /// Replaces the faults. A clock fault moves the node's deadline, so poll it afterwards.
     pub fn set_fault_state(&mut self, host_ns: i64, state: FaultState) {
         let previous = mem::replace(&mut self.state, state);
@@ -138,7 +134,7 @@ impl<N: Node> FaultyNode<N> {
 impl<N: Node> Node for FaultyNode<N> {
     fn handle_datagram(&mut self, host_ns: i64, datagram: &[u8], outbox: &mut Outbox) {
         let blocked = self.state.blocked_senders;
-        if !blocked.is_empty() && peek_header(datagram).is_some_and(|header| blocked.contains(header.sender)) {
+        if !blocked.is_empty() && peek_header(datagram).is_some_and(|header| blocked.contains_process(header.sender)) {
             self.counters.dropped_datagrams += 1;
             return;
         }

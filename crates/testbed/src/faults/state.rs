@@ -27,9 +27,9 @@ impl FaultState {
     /// Cuts the process off from `peers`. Their own states need no change.
     pub fn add_partition(&mut self, peers: impl IntoIterator<Item = Process>, one_way: bool) {
         for peer in peers {
-            self.blocked_receivers.insert(peer);
+            self.blocked_receivers.insert_process(peer);
             if !one_way {
-                self.blocked_senders.insert(peer);
+                self.blocked_senders.insert_process(peer);
             }
         }
     }
@@ -39,11 +39,11 @@ impl FaultState {
 pub struct ProcessSet(u32);
 
 impl ProcessSet {
-    pub fn insert(&mut self, process: Process) {
+    pub fn insert_process(&mut self, process: Process) {
         self.0 |= 1 << process.get_index();
     }
 
-    pub fn contains(self, process: Process) -> bool {
+    pub fn contains_process(self, process: Process) -> bool {
         self.0 & (1 << process.get_index()) != 0
     }
 

@@ -17,10 +17,11 @@ pub struct RuntimeOptions {
     pub uses_realtime: bool,
     /// `GERROW_PIN`: keep an aircraft's processes on one core, where a wake-up needs no inter-processor interrupt.
     pub pins_aircraft: bool,
-    /// `GERROW_CORES`: pin to only this many cores of the affinity mask.
+    /// `GERROW_CORES`: pin to only this many cores of the affinity mask. Packing saved no CPU and cost frames, so it
+    /// is off; set it to keep the other cores free for other work (journal/overload.md).
     pub core_count: Option<NonZeroUsize>,
-    /// `GERROW_PLAIN_CALLS`: one system call for each datagram. It gains nothing, so it is off; turn it on to measure
-    /// what `recvmmsg` and `sendmmsg` save (journal/event-loop.md).
+    /// `GERROW_PLAIN_CALLS`: one system call for each datagram. It costs about 2% more CPU, so it is off; turn it on to
+    /// measure what `recvmmsg` and `sendmmsg` save (journal/event-loop.md).
     pub uses_plain_calls: bool,
 }
 
@@ -28,7 +29,6 @@ impl RuntimeOptions {
     pub fn read_environment() -> anyhow::Result<Self> {
         Ok(Self {
             uses_realtime: read_variable("GERROW_REALTIME")?.unwrap_or(true),
-
             pins_aircraft: read_variable("GERROW_PIN")?.unwrap_or(true),
             core_count: read_variable("GERROW_CORES")?,
             uses_plain_calls: read_variable("GERROW_PLAIN_CALLS")?.unwrap_or(false),

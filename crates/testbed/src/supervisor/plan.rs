@@ -191,7 +191,7 @@ fn prepare_gateway(config: &SupervisorConfig, aircraft: u32) -> anyhow::Result<G
     })
 }
 
-/// Deals the aircraft to the cores in the order of their phases, so each core's are evenly spread.
+/// Assigns the aircraft to the cores in the order of their phases, so each core's are evenly spread.
 fn assign_cores<'a>(
     fleet: &Fleet,
     processes: impl Iterator<Item = &'a ProcessId>,

@@ -22,7 +22,7 @@ const RESTART_INTERVAL: Duration = Duration::from_secs(1);
 /// A host whose aircraft wait for other hosts counts as started after this long.
 const START_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// Fails if a process reports an error before the host is ready, since restarting would not cure it.
+/// Fails if a process reports an error before the host is ready, since restarting would not fix it.
 pub fn run_service(config: SupervisorConfig) -> anyhow::Result<()> {
     let is_stopping = Arc::new(AtomicBool::new(false));
     for signal in [SIGINT, SIGTERM] {
