@@ -60,7 +60,7 @@ pub struct Datagram {
 #[derive(Hash)]
 enum Machine {
     Onboard(OnboardNode),
-    Gateway(Uplink),
+    Gateway(Box<Uplink>),
     Sensor(ScriptedSensor),
 }
 
@@ -117,7 +117,9 @@ impl Host {
             last_recorded_frame,
         };
         let machine = match process.get_role() {
-            Role::Gateway => Machine::Gateway(Uplink::new(config, summarize_journal(&stored_entries), now_ns)),
+            Role::Gateway => {
+                Machine::Gateway(Box::new(Uplink::new(config, summarize_journal(&stored_entries), now_ns)))
+            }
             Role::Sensor(index) => Machine::Sensor(ScriptedSensor::new(index)),
             _ => Machine::Onboard(OnboardNode::new(config, LAW.clone(), None, now_ns)),
         };
@@ -207,7 +209,7 @@ impl Host {
         let has_synced = self.complete_writes(now_ns);
         let node: &mut dyn Node = match Rc::make_mut(&mut self.machine) {
             Machine::Onboard(node) => node,
-            Machine::Gateway(uplink) => uplink,
+            Machine::Gateway(uplink) => uplink.as_mut(),
             Machine::Sensor(sensor) => sensor,
         };
         let mut outbox = Outbox::default();
