@@ -59,7 +59,7 @@ pub struct Datagram {
 
 #[derive(Hash)]
 enum Machine {
-    Onboard(OnboardNode),
+    Onboard(Box<OnboardNode>),
     Gateway(Box<Uplink>),
     Sensor(ScriptedSensor),
 }
@@ -67,7 +67,9 @@ enum Machine {
 impl Clone for Machine {
     fn clone(&self) -> Self {
         match self {
-            Self::Onboard(node) => Self::Onboard(node.try_clone().expect("no onboard node of the model is a sensor")),
+            Self::Onboard(node) => {
+                Self::Onboard(Box::new(node.try_clone().expect("no onboard node of the model is a sensor")))
+            }
             Self::Gateway(uplink) => Self::Gateway(uplink.clone()),
             Self::Sensor(sensor) => Self::Sensor(sensor.clone()),
         }
@@ -121,7 +123,7 @@ impl Host {
                 Machine::Gateway(Box::new(Uplink::new(config, summarize_journal(&stored_entries), now_ns)))
             }
             Role::Sensor(index) => Machine::Sensor(ScriptedSensor::new(index)),
-            _ => Machine::Onboard(OnboardNode::new(config, LAW.clone(), None, now_ns)),
+            _ => Machine::Onboard(Box::new(OnboardNode::new(config, LAW.clone(), None, now_ns))),
         };
         Self {
             process,
@@ -208,7 +210,7 @@ impl Host {
         }
         let has_synced = self.complete_writes(now_ns);
         let node: &mut dyn Node = match Rc::make_mut(&mut self.machine) {
-            Machine::Onboard(node) => node,
+            Machine::Onboard(node) => node.as_mut(),
             Machine::Gateway(uplink) => uplink.as_mut(),
             Machine::Sensor(sensor) => sensor,
         };
