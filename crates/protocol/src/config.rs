@@ -46,21 +46,25 @@ pub struct Tuning {
     pub sample_receivers: u8,
     /// How many peers each channel sends its exchange to, 1 or 2.
     pub exchange_receivers: u8,
-    /// Vote only after a peer has reported the same inputs.
+    /// Vote only after a peer has reported the same inputs. It avoids votes that match nobody, but adds a hop and a
+    /// wake-up, so it is off; turn it on for a law that is costly to compute twice (journal/repair-timer.md).
     pub agree_before_computing: bool,
-    /// Send first votes to the standby controller too.
+    /// Send first votes to the standby controller too. It can then deliver as soon as a repair starts. That costs three
+    /// datagrams a frame, so it is off; turn it on if switchovers are frequent (journal/repair-timer.md).
     pub vote_to_standby: bool,
     /// The standby controller delivers first attempts too, unless they hold a command. It gets the votes for that.
     /// Where there is time for one repair at most, this masks a lost delivery and a stall of a controller's machine. It
     /// costs four datagrams and a wake-up, so it is the default only with several hosts (journal/separate-machines.md).
     pub standby_delivers: bool,
-    /// Confirm every frame to the channels, not only a repaired one.
+    /// Confirm every frame to the channels, not only a repaired one and every 16th. A channel then never guesses its
+    /// parent. That costs three datagrams a frame, so it is off; turn it on at high loss (journal/repair-timer.md).
     pub confirm_to_channels: bool,
     /// Send what normally can't change the outcome on the background lane.
     pub use_background_lane: bool,
     /// Send each delivery twice.
     pub duplicate_deliveries: bool,
-    /// Authenticate votes with Ed25519 signatures in place of MACs.
+    /// Authenticate votes with Ed25519 signatures in place of MACs. A third party could then verify a vote. A signature
+    /// and its check take about 70 µs, so it is off; turn it on to measure that cost (journal/disputed-samples.md).
     pub sign_votes: bool,
 }
 

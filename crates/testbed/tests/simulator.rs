@@ -170,6 +170,21 @@ fn p4_every_frame_is_marked_missed_on_a_bus_that_loses_everything() {
     assert_eq!((report.frames.applied, report.frames.missed), (0, 200));
 }
 
+#[test]
+fn p2_no_command_expires_while_an_empty_gateway_copies_long_logs() {
+    let report = check_scenario(
+        r#"
+        aircraft = 1
+        duration_s = 40
+        ground_link = {loss = 0.01, jitter_ms = 1}
+        uplinks = {per_hour = 216000, non_repeatable = 0.5}
+        fault = [{kind = "kill", target = "gateway", at_s = 30, duration_ms = 100, disk = "empty"}]
+        "#,
+    );
+    assert!(report.commands.counts.submitted > 2000);
+    assert_eq!(report.commands.counts.refused, 0);
+}
+
 /// The reference law, except that every step panics or fails.
 struct BrokenLaw {
     reference: Arc<dyn Law>,

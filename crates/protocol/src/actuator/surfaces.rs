@@ -185,6 +185,10 @@ impl Surfaces {
     fn handle_delivery(&mut self, controller: usize, delivery: Delivery, context: &mut Context) {
         let frame = context.get_frame();
         let offset_ns = context.get_clock().get_frame_time_ns() - frame.get_start_ns();
+        // A delivery normally arrives a hop after its send time, so on a slow path this is the first sign of a late clock.
+        if context.sender_lead_ns > context.get_clock().get_round_trip_ns() / 4 + MILLISECOND_NS {
+            context.endpoint.clock.accept_hint();
+        }
         let is_active = controller == usize::from(self.active_controller);
         if delivery.is_first_attempt
             && delivery.record.frame == frame

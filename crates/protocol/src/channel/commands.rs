@@ -13,6 +13,7 @@ use crate::uplink::MAX_OPEN_COMMANDS;
 
 /// Covers the clock error between a channel and an earlier command's actuator.
 const EXPIRY_GUARD_FRAMES: u64 = 1;
+const RELAYED_RECEIPTS: usize = 4;
 
 #[derive(Clone, Debug, Default, Hash)]
 pub struct CommandQueue {
@@ -57,11 +58,25 @@ impl CommandQueue {
         }
     }
 
-    /// Returns the execution receipt of the command's predecessor, if it is from `frame` or earlier.
-    fn get_predecessor_receipt(&self, command: &SignedCommand, frame: Frame) -> Option<&LogEntry> {
-        let entry = self.entries.get(&command.body.predecessor?)?;
-        matches!(entry.get_outcome()?, Outcome::Executed { executed_frame, .. } if executed_frame <= frame)
-            .then_some(entry)
+    /// Returns the receipts of the command's predecessors, nearest first, as far as each has one.
+    fn iter_predecessor_receipts(&self, command: &SignedCommand) -> impl Iterator<Item = &LogEntry> {
+        let get_predecessor = |command: &SignedCommand| {
+            self.entries.get(&command.body.predecessor?).filter(|entry| entry.receipt.is_some())
+        };
+        std::iter::successors(get_predecessor(command), move |entry| get_predecessor(&entry.command))
+    }
+
+    /// Returns whether no command before `command` can execute in `frame` or later. An execution proves that for all
+    /// its predecessors. Any other receipt settles only its own command, so the search continues behind it.
+    fn is_released(&self, command: &SignedCommand, frame: Frame) -> bool {
+        let is_first = |command: &SignedCommand| {
+            command.body.sequence == self.settled_below || frame > command.body.earlier_expiry + EXPIRY_GUARD_FRAMES
+        };
+        is_first(command)
+            || self.iter_predecessor_receipts(command).any(|entry| match entry.get_outcome() {
+                Some(Outcome::Executed { executed_frame, .. }) => executed_frame <= frame,
+                _ => is_first(&entry.command),
+            })
     }
 
     fn iter_open(&self, frame: Frame) -> impl DoubleEndedIterator<Item = &SignedCommand> {
@@ -71,11 +86,7 @@ impl CommandQueue {
 
     /// Returns the highest command that may be bound to `frame`.
     pub fn find_eligible(&self, frame: Frame) -> Option<&SignedCommand> {
-        self.iter_open(frame).rfind(|command| {
-            command.body.sequence == self.settled_below
-                || frame > command.body.earlier_expiry + EXPIRY_GUARD_FRAMES
-                || self.get_predecessor_receipt(command, frame).is_some()
-        })
+        self.iter_open(frame).rfind(|command| self.is_released(command, frame))
     }
 
     /// Binds the eligible command if it is non-repeatable. That needs no sample, no law and no `surfaces`, so none of
@@ -105,11 +116,11 @@ impl CommandQueue {
         self.relay_eligible(frame, context);
     }
 
-    /// F3: sends the peers the eligible command and the receipt that made it eligible.
+    /// F3: sends the peers the eligible command and the receipts that made it eligible.
     pub fn relay_eligible(&self, frame: Frame, context: &mut Context) {
         let Some(command) = self.find_eligible(frame) else { return };
         let entry = LogEntry { command: command.clone(), receipt: None };
-        for entry in self.get_predecessor_receipt(command, frame).cloned().into_iter().chain([entry]) {
+        for entry in self.iter_predecessor_receipts(command).take(RELAYED_RECEIPTS).cloned().chain([entry]) {
             context.send_message(Process::CHANNELS, &Message::Entry(entry));
         }
     }

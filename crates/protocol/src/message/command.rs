@@ -16,7 +16,7 @@ pub struct Command {
     pub sequence: Sequence,
     /// The last frame in which it may execute.
     pub expiry: Frame,
-    /// The previous command, whose execution receipt releases this one; `None` if no receipt can.
+    /// The previous command, whose receipt can release this one; `None` if no receipt can.
     pub predecessor: Option<Sequence>,
     /// The latest expiry of all earlier commands that could still execute when this one was signed.
     pub earlier_expiry: Frame,

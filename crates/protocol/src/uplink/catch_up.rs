@@ -25,6 +25,8 @@ struct Source {
     process: Process,
     cursor: LogCursor,
     page_count: u32,
+    /// Pages that overtook the next one, by the sequence number that they follow.
+    early_pages: BTreeMap<Sequence, LogPage>,
     /// The entries above the journal's last are imported. The older ones follow, since an earlier boot of the gateway
     /// may have signed without ever reaching this source.
     has_newest: bool,
@@ -69,6 +71,7 @@ impl CatchUp {
                 process,
                 cursor: cursor.clone(),
                 page_count: 0,
+                early_pages: BTreeMap::new(),
                 has_newest: false,
                 is_confirmed: false,
                 last_page_ns: now_ns,
@@ -86,6 +89,10 @@ impl CatchUp {
     /// Returns whether `actuator` has closed the forgotten commands, and their outcomes are imported.
     pub fn is_fenced(&self, actuator: Process) -> bool {
         self.is_ready && self.sources.iter().any(|source| source.process == actuator && source.is_confirmed)
+    }
+
+    fn count_controller_logs(&self) -> usize {
+        self.sources.iter().filter(|source| source.has_newest && source.process.is_computer()).count()
     }
 
     /// Returns whether every ID that `actuator` knows has been imported.
@@ -108,21 +115,29 @@ impl CatchUp {
         mut verify: impl FnMut(&LogEntry) -> bool,
     ) {
         let Some(source) = self.sources.iter_mut().find(|source| source.process == sender) else { return };
-        if !source.cursor.accept_page(&page) {
-            return;
+        if page.nonce == source.cursor.request.nonce && !source.cursor.is_complete {
+            source.early_pages.insert(page.after, page);
+            source.early_pages = source.early_pages.split_off(&source.cursor.request.after);
+            if source.early_pages.len() > PAGES_PER_GATEWAY_REQUEST as usize {
+                source.early_pages.pop_last();
+            }
         }
-        source.page_count += 1;
-        if !source.has_newest {
-            source.last_page_ns = now_ns;
-        }
-        let is_burst_over = source.page_count.is_multiple_of(PAGES_PER_GATEWAY_REQUEST);
-        source.cursor.next_request_ns = now_ns + if is_burst_over { 0 } else { RETRY_NS };
-        for entry in *page.entries {
-            let is_own = self.is_ready && entry.get_sequence() >= self.fence;
-            let is_new = self.entries.get(&entry.get_sequence()).is_none_or(|known| entry.supersedes(known));
-            if is_new && !is_own && verify(&entry) {
-                self.entries.insert(entry.get_sequence(), entry);
-                self.last_progress_ns = if source.has_newest { self.last_progress_ns } else { now_ns };
+        while let Some(page) = source.early_pages.remove(&source.cursor.request.after)
+            && source.cursor.accept_page(&page)
+        {
+            source.page_count += 1;
+            if !source.has_newest {
+                source.last_page_ns = now_ns;
+            }
+            let is_burst_over = source.page_count.is_multiple_of(PAGES_PER_GATEWAY_REQUEST);
+            source.cursor.next_request_ns = now_ns + if is_burst_over { 0 } else { RETRY_NS };
+            for entry in *page.entries {
+                let is_own = self.is_ready && entry.get_sequence() >= self.fence;
+                let is_new = self.entries.get(&entry.get_sequence()).is_none_or(|known| entry.supersedes(known));
+                if is_new && !is_own && verify(&entry) {
+                    self.entries.insert(entry.get_sequence(), entry);
+                    self.last_progress_ns = if source.has_newest { self.last_progress_ns } else { now_ns };
+                }
             }
         }
         if source.cursor.is_complete
@@ -130,6 +145,7 @@ impl CatchUp {
             && sender.is_actuator()
             && !self.is_journal_empty
         {
+            source.early_pages.clear();
             (source.cursor, source.page_count) =
                 (LogCursor::new(LogRequest { after: Sequence(0), ..source.cursor.request }), 0);
         }
@@ -138,16 +154,17 @@ impl CatchUp {
     /// Calls `send` for each request that is due, and returns when the next one is.
     pub fn poll_requests(&mut self, now_ns: i64, mut send: impl FnMut(Process, LogRequest)) -> i64 {
         let mut deadline_ns = i64::MAX;
-        for Source { process, cursor, .. } in self.sources.iter_mut().filter(|source| !source.cursor.is_complete) {
+        for Source { process, cursor, page_count, .. } in
+            self.sources.iter_mut().filter(|source| !source.cursor.is_complete)
+        {
             if now_ns >= cursor.next_request_ns {
-                cursor.next_request_ns = now_ns + RETRY_NS;
+                (cursor.next_request_ns, *page_count) = (now_ns + RETRY_NS, 0);
                 send(*process, cursor.request);
             }
             deadline_ns = deadline_ns.min(cursor.next_request_ns);
         }
         // No command executes without a controller, so waiting for the first one's log costs nothing.
-        let controller_count =
-            self.sources.iter().filter(|source| source.has_newest && source.process.is_computer()).count();
+        let controller_count = self.count_controller_logs();
         for source in self.sources.iter_mut().filter(|source| source.has_newest) {
             let waited_ns = now_ns - source.last_page_ns.max(self.last_progress_ns);
             source.is_confirmed |= controller_count == 2 || controller_count == 1 && waited_ns > SOURCE_TIMEOUT_NS;
@@ -157,8 +174,13 @@ impl CatchUp {
         deadline_ns
     }
 
-    /// Returns the entries to import, once the catch-up is ready.
+    /// Returns the entries to import, once the catch-up is ready and has a controller's log. The next boot asks the
+    /// controllers only for entries above the journal's last.
     pub fn take_entries(&mut self) -> BTreeMap<Sequence, LogEntry> {
-        if self.is_ready { std::mem::take(&mut self.entries) } else { BTreeMap::new() }
+        if self.is_ready && self.count_controller_logs() > 0 {
+            std::mem::take(&mut self.entries)
+        } else {
+            BTreeMap::new()
+        }
     }
 }

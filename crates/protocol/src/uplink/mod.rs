@@ -136,7 +136,7 @@ impl Uplink {
                 *latest = Some(open.record.clone());
             }
         } else if could_execute && !open.may_execute() {
-            // Only an execution receipt releases a successor, so the channels need the gateway's word.
+            // The channels may lack a receipt in the chain that releases the successor.
             if let Some(successor) = self.open.iter_mut().find(|open| open.may_execute()) {
                 successor.next_send_ns = i64::MIN;
             }
@@ -244,12 +244,12 @@ impl Uplink {
             if open.record.signed.is_some() || open.record.state.is_final() {
                 continue;
             }
-            let has_log = self
-                .catch_up
-                .as_ref()
-                .is_some_and(|catch_up| catch_up.has_log_of(open.record.order.action.get_actuator()));
+            let (catch_up, actuator) = (self.catch_up.as_ref(), open.record.order.action.get_actuator());
+            let has_log = catch_up.is_some_and(|catch_up| catch_up.has_log_of(actuator));
             let prepared = self.prepare_command(open, now_ns);
-            let is_blocked = prepared.is_err() && is_ready && self.monitor.is_link_up(now_ns);
+            // A catch-up that is still running is no fault of the command's path, so it doesn't lead to an early refusal.
+            let has_path = self.monitor.has_two_channels(now_ns) && self.monitor.get_boot(actuator, now_ns).is_some();
+            let is_blocked = !has_path && is_ready && self.monitor.is_link_up(now_ns);
             let open = &mut self.open[index];
             open.blocked_since_ns = is_blocked.then(|| open.blocked_since_ns.unwrap_or(now_ns));
             let has_waited = open.blocked_since_ns.is_some_and(|since_ns| now_ns - since_ns >= REFUSAL_DELAY_NS);

@@ -62,3 +62,34 @@ fn p2_timeout_for_the_second_controller_log_does_not_run_during_a_link_outage() 
     aircraft.wait_for_state("cargo", CommandState::Executed, 50);
     assert_eq!(aircraft.history.discrete_actuation_count, 1);
 }
+
+#[test]
+fn p2_import_without_a_controller_log_does_not_hide_that_log_from_the_next_boot() {
+    let mut aircraft = execute_and_erase_actuator();
+    // `surfaces` holds a sequence number above that of `cargo`.
+    aircraft.set_altitude("climb", 3500.0);
+    aircraft.wait_for_state("climb", CommandState::Executed, 50);
+    drop_log_pages(&mut aircraft, &Process::CONTROLLERS);
+    aircraft.restart_process(Process::GATEWAY, Disk::Empty);
+    aircraft.run_frames(150);
+    aircraft.clear_filters();
+    aircraft.restart_process(Process::GATEWAY, Disk::Keep);
+    aircraft.run_frames(50);
+    aircraft.release_cargo("cargo");
+    aircraft.wait_for_state("cargo", CommandState::Executed, 50);
+    assert_eq!(aircraft.history.discrete_actuation_count, 1);
+}
+
+#[test]
+fn p2_command_is_not_refused_while_the_gateway_waits_for_a_dead_controller() {
+    let mut aircraft = Aircraft::start_flying();
+    aircraft.kill_process(Process::CONTROLLERS[1]);
+    aircraft.kill_process(Process::CARGO);
+    aircraft.restart_process(Process::GATEWAY, Disk::Keep);
+    aircraft.run_frames(200);
+    aircraft.restart_process(Process::CARGO, Disk::Keep);
+    aircraft.run_frames(25);
+    aircraft.release_cargo("cargo");
+    aircraft.run_frames(200);
+    assert_eq!(aircraft.history.get_state("cargo"), Some(CommandState::Executed));
+}
