@@ -15,8 +15,9 @@ use crate::scenario::Scenario;
 use crate::trace::{describe_action, describe_step};
 use crate::{HOP_NS, compute_hash, get_codec};
 
-/// Frame 0 of every scenario. Periodic heartbeats were sent in the frame before.
-const FIRST_FRAME: Frame = Frame(90_000_000_001);
+/// Frame 0 of every scenario. Periodic heartbeats were sent in the frame before. That frame is not one of the
+/// 1 in 16 that `surfaces` confirms to the channels, which would spare them the reset after a long outage.
+const FIRST_FRAME: Frame = Frame(90_000_000_041);
 /// From the cold start to frame 0: long enough for the timers to converge, and for clock rounds to become rare.
 const WARM_UP_FRAMES: u64 = 200;
 /// The most frames that a schedule continues after its window and any outage.
