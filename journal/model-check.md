@@ -36,3 +36,9 @@ erased 1 ms after that resubmission.
 
 Three of 19 planted bugs survived the first small bounds. `recovery` scripts the restart that a forged confirmation
 needs, and `stalls` affords two deviations by having one command and few classes.
+
+A protocol change made the goal `ResetVote` unreachable in `lying-channel` and `lying-controller`. Its schedule isolates
+`surfaces` for 6 frames and restarts it, by when the channels have pruned the applied state. A first guess, that the reset
+had moved past the end of the schedule, was wrong: 20 frames in place of 10 changed nothing. `surfaces` had begun to
+confirm every 16th frame to the channels, which keeps that state, and the frame before the window was such a frame. The
+scenarios now start 40 frames later, in the same phase of the heartbeats, and reach the goal again.

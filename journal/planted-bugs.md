@@ -21,32 +21,37 @@ An intent that overruns its window is still rare: 5 times in 250 seeds.
 
 ## Result
 
-All 25 are caught within 90 seeds. The seeds change with any change of the protocol or the conditions.
+All 25 were caught within 90 seeds, and within 168 after later fixes to the protocol. The seeds change with any change of
+the protocol or the conditions.
 
-| Mutation | First seed |
-|---|---|
-| one-vote-accepted | 0 |
-| votes-not-verified | 1 |
-| no-parent-check | 1 |
-| late-output-applied | 1 |
-| missed-frames-unmarked | 2 |
-| late-safe-state | 0 |
-| seal-not-verified | 12 |
-| relayed-sample-not-verified | 1 |
-| reset-forgets-setpoints | 0 |
-| no-state-transfer | 1 |
-| no-readmission | 1 |
-| no-deduplication | 1 |
-| deduplication-by-sequence-only | 41 |
-| no-boot-check | 23 |
-| one-binding-accepted | 0 |
-| acknowledgement-on-binding | 0 |
-| window-not-checked-after-fsync | 52 |
-| expiry-ignored | 46 |
-| predecessor-ignored | 0 |
-| signature-not-verified | 1 |
-| standby-always-sends | 16 |
-| confirmed-command-resent | 0 |
-| refusal-without-proof | 32 |
-| uplink-with-one-channel | 89 |
-| exclusion-for-other-inputs | 0 |
+One of those fixes made the evidence against a channel expire after 40 frames, and `no-readmission` then survived 400
+seeds. The conditions were not at fault: its edit disabled only the readmission after 10 matching frames, so the channel
+still came back. It now disables both. No promise separates 10 frames from 40, so the first edit alone is not caught.
+
+| Mutation | First seed | After later protocol fixes |
+|---|---|---|
+| one-vote-accepted | 0 | 0 |
+| votes-not-verified | 1 | 1 |
+| no-parent-check | 1 | 1 |
+| late-output-applied | 1 | 1 |
+| missed-frames-unmarked | 2 | 1 |
+| late-safe-state | 0 | 0 |
+| seal-not-verified | 12 | 5 |
+| relayed-sample-not-verified | 1 | 1 |
+| reset-forgets-setpoints | 0 | 0 |
+| no-state-transfer | 1 | 1 |
+| no-readmission | 1 | 3 |
+| no-deduplication | 1 | 1 |
+| deduplication-by-sequence-only | 41 | 2 |
+| no-boot-check | 23 | 2 |
+| one-binding-accepted | 0 | 6 |
+| acknowledgement-on-binding | 0 | 0 |
+| window-not-checked-after-fsync | 52 | 37 |
+| expiry-ignored | 46 | 79 |
+| predecessor-ignored | 0 | 0 |
+| signature-not-verified | 1 | 1 |
+| standby-always-sends | 16 | 16 |
+| confirmed-command-resent | 0 | 0 |
+| refusal-without-proof | 32 | 84 |
+| uplink-with-one-channel | 89 | 167 |
+| exclusion-for-other-inputs | 0 | 0 |
