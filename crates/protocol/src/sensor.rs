@@ -4,21 +4,25 @@ use std::hash::{Hash, Hasher};
 
 use gerrow_record::{Event, Frame, Process};
 
+use crate::MILLISECOND_NS;
 use crate::context::Context;
 use crate::message::{LatestStatus, Message, RoleReport, Sample};
 use crate::node::Transducer;
 use crate::onboard::Machine;
 
+const MAX_STATUS_AGE_NS: i64 = 4 * MILLISECOND_NS;
+
 pub struct Sensor {
     transducer: Box<dyn Transducer>,
     sample: Option<Sample>,
+    sampled_ns: i64,
     status: LatestStatus,
     answered_round: u8,
 }
 
 impl Sensor {
     pub fn new(transducer: Box<dyn Transducer>) -> Self {
-        Self { transducer, sample: None, status: LatestStatus::default(), answered_round: 0 }
+        Self { transducer, sample: None, sampled_ns: 0, status: LatestStatus::default(), answered_round: 0 }
     }
 }
 
@@ -31,6 +35,10 @@ impl Hash for Sensor {
 impl Machine for Sensor {
     fn handle_message(&mut self, sender: Process, message: Message, context: &mut Context) {
         if let (Process::SURFACES, Message::Status(status)) = (sender, message) {
+            // An old status may mean that this clock is ahead, and then the sample must not be sent again.
+            if context.sender_lead_ns < -MAX_STATUS_AGE_NS - context.get_clock().get_round_trip_ns() {
+                context.endpoint.clock.handle_hint(sender);
+            }
             self.status.update_status(status, context.get_frame());
         }
     }
@@ -43,8 +51,11 @@ impl Machine for Sensor {
             return;
         }
         let repair_round = self.status.get_repair_round(frame);
-        if self.sample.as_ref().is_none_or(|sample| sample.frame != frame) {
+        // P4: a correction of the clock can show that the sample preceded its frame.
+        let is_early = self.sampled_ns + MILLISECOND_NS < context.get_clock().convert_frame_time(frame.get_start_ns());
+        if is_early || self.sample.as_ref().is_none_or(|sample| sample.frame != frame) {
             let Some(values) = self.transducer.read_values(frame) else { return };
+            self.sampled_ns = context.get_now_ns();
             context.record_event(Event::Sample { frame, values: values.clone() });
             self.sample = Some(Sample::new(context.get_keys(), frame, values));
         } else if repair_round <= self.answered_round {

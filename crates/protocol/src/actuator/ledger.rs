@@ -16,11 +16,12 @@ pub struct Ledger {
     pub log: CommandLog,
     /// Every command below this is closed: by a later one's execution, or by a restarted gateway's fence.
     closed_below: Sequence,
+    fence: Sequence,
 }
 
 impl Ledger {
     pub fn new(config: &NodeConfig) -> Self {
-        Self { log: CommandLog::load_entries(&config.stored_entries), closed_below: Sequence(0) }
+        Self { log: CommandLog::load_entries(&config.stored_entries), closed_below: Sequence(0), fence: Sequence(0) }
     }
 
     /// Returns whether `command` is the gateway's and is meant for this actuator.
@@ -129,8 +130,12 @@ impl Ledger {
                     context.send_message([sender], &reply);
                 }
             }
+            Message::LogRequest(request) if is_gateway && request.fence.is_some_and(|fence| fence < self.fence) => {
+                context.send_message([sender], &Message::HigherFence { nonce: request.nonce, fence: self.fence });
+            }
             Message::LogRequest(request) if is_gateway => {
-                self.closed_below = self.closed_below.max(request.fence.unwrap_or_default());
+                self.fence = self.fence.max(request.fence.unwrap_or_default());
+                self.closed_below = self.closed_below.max(self.fence);
                 self.log.send_pages(sender, request, context);
             }
             _ => {}

@@ -126,7 +126,8 @@ impl RepairTimer {
     /// Repairs in consecutive frames point to a fault and not to loss, so first attempts then use every path, for
     /// twice as long each time that the fault is still there afterwards.
     fn adjust_redundancy(&mut self, frame: Frame) {
-        if frame > self.frame.max(self.redundant_through) + 1 || frame < self.frame {
+        let gap_frames = if self.is_path_slow() { BACKOFF_FRAMES } else { 1 };
+        if frame > self.frame.max(self.redundant_through) + gap_frames || frame < self.frame {
             (self.redundant_frame_count, self.redundant_through) = (0, Frame(0));
         } else if frame > self.redundant_through {
             self.redundant_frame_count = (2 * self.redundant_frame_count).clamp(8, MAX_REDUNDANT_FRAMES);

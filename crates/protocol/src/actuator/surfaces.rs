@@ -390,7 +390,7 @@ impl Machine for Surfaces {
         }
         if self.marked_through != marked_through {
             // The channels would build on their votes for the missed frame, and this frame would need a repair too.
-            context.send_message(Process::CHANNELS, &self.create_status(context));
+            context.send_message(Process::COMPUTERS, &self.create_status(context));
         }
         let last_applied = self.get_applied().map_or(Frame(0), |applied| applied.frame);
         let offset_ns = context.get_clock().get_frame_time_ns() - frame.get_start_ns();

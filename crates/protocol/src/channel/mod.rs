@@ -136,13 +136,22 @@ impl Channel {
 
     fn collect_inputs(&self, parent: Parent) -> FrameInputs {
         // The parent shows that a setpoint has executed even if its receipt was lost.
-        let command = self.commands.find_eligible(self.frame).filter(|command| {
-            let index = command.body.order.action.get_setpoint_index();
-            let parent = self.get_held_parent(Some(parent));
-            index
-                .zip(parent)
-                .is_some_and(|(index, parent)| parent.record.setpoint_sequences[index] < command.body.sequence)
-        });
+        let command = self
+            .commands
+            .find_eligible(self.frame)
+            .filter(|&command| {
+                // If `surfaces` has closed a whole queue, trying each command in turn would use up the frame.
+                let is_other =
+                    |attempt: &Attempt| attempt.inputs.command.as_deref().is_some_and(|tried| tried != command);
+                !self.attempts.iter().any(is_other)
+            })
+            .filter(|command| {
+                let index = command.body.order.action.get_setpoint_index();
+                let parent = self.get_held_parent(Some(parent));
+                index
+                    .zip(parent)
+                    .is_some_and(|(index, parent)| parent.record.setpoint_sequences[index] < command.body.sequence)
+            });
         FrameInputs {
             samples: self.samples.get_values(),
             command: command.cloned().map(Box::new),
@@ -213,6 +222,7 @@ impl Channel {
         let tuning = context.get_tuning();
         let is_for_both = tuning.vote_to_standby
             || tuning.standby_delivers
+            || self.parents.status.follows_missed_frame(self.frame)
             || record.inputs.command.is_some()
             || self.parents.status.needs_every_path(self.frame);
         let active = self.parents.status.get_active_controller();

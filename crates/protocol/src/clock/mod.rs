@@ -304,9 +304,10 @@ impl FrameClock {
         let reference = round.readings.iter().map(|&(reading, _)| reading).find(is_reference);
         if is_sensor && let Some(reading) = reference {
             let (width_ns, typical_ns) = (reading.upper_ns - reading.lower_ns, self.round_trip_ns);
-            self.round_trip_ns = width_ns.min((3 * typical_ns + width_ns) / 4).min(FRAME_NS / 2);
+            self.round_trip_ns = width_ns.min(typical_ns + MILLISECOND_NS).min(FRAME_NS / 2);
             // A reading that a stall has widened could hide an error that P4 doesn't allow.
-            let is_precise = width_ns <= 2 * (MILLISECOND_NS + typical_ns) || round.attempt_count > SENSOR_ATTEMPTS;
+            let is_precise = width_ns <= 2 * (MILLISECOND_NS + typical_ns);
+            self.timer_ns = self.timer_ns.min(now_ns + MILLISECOND_NS);
             round.readings.clear();
             round.evaluation_ns = None;
             return is_precise.then(|| convergence::compute_midpoint_ns(&mut [reading], self.round_trip_ns));

@@ -76,7 +76,8 @@ impl Controller {
         let (frame, is_active) = (context.get_frame(), self.is_active());
         let tally = &mut self.tallies[frame.0 as usize % 3];
         let repair_round = self.status.get_repair_round(frame).max(tally.get_repair_round());
-        let may_send_commands = is_active || repair_round > 0;
+        // On a slow path a repair comes too late to replace a dead active controller.
+        let may_send_commands = is_active || repair_round > 0 || self.status.follows_missed_frame(frame);
         let may_deliver =
             !self.status.is_settled(frame) && (may_send_commands || context.get_tuning().standby_delivers);
         for candidate in &mut tally.candidates {

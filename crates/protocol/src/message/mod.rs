@@ -83,4 +83,9 @@ pub enum Message {
     },
     /// `surfaces` to computer: it has already used this frame, so the aircraft's time must move past it.
     ClockFloor(Frame),
+    /// Actuator to gateway, in place of log pages: an earlier boot of the gateway has set this higher fence.
+    HigherFence {
+        nonce: u64,
+        fence: Sequence,
+    },
 }

@@ -51,9 +51,13 @@ pub struct CatchUp {
 
 impl CatchUp {
     /// `frame` must come from heartbeats that were sent after this gateway started.
-    pub fn new(nonce: u64, last_sequence: Sequence, frame: Frame, now_ns: i64) -> Self {
-        let fence =
-            Sequence((frame + 1).0.saturating_mul(SEQUENCES_PER_FRAME).max(last_sequence.0 + SEQUENCES_PER_FRAME));
+    pub fn new(nonce: u64, last_sequence: Sequence, highest_fence: Sequence, frame: Frame, now_ns: i64) -> Self {
+        let fence = Sequence(
+            (frame + 1)
+                .0
+                .saturating_mul(SEQUENCES_PER_FRAME)
+                .max(last_sequence.max(highest_fence).0 + SEQUENCES_PER_FRAME),
+        );
         let cursor = LogCursor::new(LogRequest { nonce, after: last_sequence, fence: Some(fence) });
         let processes = [
             Process::SURFACES,
@@ -80,6 +84,10 @@ impl CatchUp {
             is_ready: false,
             entries: BTreeMap::new(),
         }
+    }
+
+    pub fn get_nonce(&self) -> u64 {
+        self.sources[0].cursor.request.nonce
     }
 
     pub fn is_ready(&self) -> bool {

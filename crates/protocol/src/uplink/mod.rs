@@ -20,7 +20,7 @@ pub use records::{
 use crate::MILLISECOND_NS;
 use crate::clock::MonotonicTime;
 use crate::config::{BootId, NodeConfig};
-use crate::message::{Command, LogEntry, Message, SignedCommand};
+use crate::message::{Command, LogEntry, Message, Outcome, SignedCommand};
 use crate::node::{Action, Lane, Node, Outbox, Wakeup};
 use crate::onboard::record_refusal;
 use crate::wire::{Authenticated, Codec, Rejection};
@@ -49,6 +49,8 @@ pub struct Uplink {
     /// In the order of acceptance.
     open: Vec<OpenCommand>,
     last_sequence: Sequence,
+    /// The highest fence of an earlier boot that an actuator has reported.
+    highest_fence: Sequence,
     /// The last command that this boot signed.
     predecessor: Option<Sequence>,
     executed_setpoints: [Option<CommandRecord>; 3],
@@ -74,6 +76,7 @@ impl Uplink {
             catch_up: None,
             open: journal.open.into_iter().map(resume).collect(),
             last_sequence: journal.last_sequence,
+            highest_fence: Sequence(0),
             predecessor: None,
             executed_setpoints: journal.executed_setpoints,
             next_restore_ns: now_ns,
@@ -126,7 +129,17 @@ impl Uplink {
         self.open.push(OpenCommand::new(record, self.time.get_now_ns() + ttl_ns, false));
     }
 
+    fn is_of_this_boot(&self, sequence: Option<Sequence>) -> bool {
+        self.catch_up.as_ref().is_some_and(|catch_up| sequence >= Some(catch_up.fence))
+    }
+
     fn apply_entry(&mut self, index: usize, entry: &LogEntry) {
+        // A forgotten boot may have signed this ID again, so its closure is no proof before the logs are in.
+        let has_log = self.catch_up.as_ref().is_some_and(|catch_up| catch_up.has_log_of(entry.command.get_actuator()));
+        if entry.get_outcome() == Some(Outcome::Closed) && !has_log && !self.is_of_this_boot(Some(entry.get_sequence()))
+        {
+            return;
+        }
         let open = &mut self.open[index];
         let could_execute = open.may_execute();
         if open.handle_entry(entry) {
@@ -159,7 +172,9 @@ impl Uplink {
             open.deadline_ns = self.time.get_now_ns();
             open.set_state(CommandState::Sent, None);
         }
-        if open.record.signed.as_ref() == Some(&entry.command) {
+        let (is_same, sequence) = (open.record.signed.as_ref() == Some(&entry.command), open.record.get_sequence());
+        let is_resubmission = open.record.order == *order && is_execution(entry);
+        if is_same || is_resubmission && !self.is_of_this_boot(sequence) {
             self.apply_entry(index, entry);
         }
         // A log has thousands of entries, which must not pile up among the open commands.
@@ -179,15 +194,16 @@ impl Uplink {
                 self.first_frame = Some(frame);
                 return now_ns + (frame + 1).get_start_ns().saturating_sub(frame_time_ns).max(1);
             }
-            let nonce = u64::from_le_bytes(self.boot.0) ^ self.last_sequence.0;
-            self.catch_up = Some(CatchUp::new(nonce, self.last_sequence, frame, now_ns));
+            let nonce = u64::from_le_bytes(self.boot.0) ^ self.last_sequence.0.wrapping_add(self.highest_fence.0);
+            self.catch_up = Some(CatchUp::new(nonce, self.last_sequence, self.highest_fence, frame, now_ns));
         }
         let Some(catch_up) = &mut self.catch_up else { return i64::MAX };
         let deadline_ns = catch_up.poll_requests(now_ns, |receiver, request| {
             self.codec.send_message(0, [receiver], Lane::Prompt, &Message::LogRequest(request), outbox);
         });
         let (entries, fence) = (catch_up.take_entries(), catch_up.fence);
-        entries.values().for_each(|entry| self.import_entry(entry, outbox));
+        let (executed, others): (Vec<_>, Vec<_>) = entries.values().partition(|entry| is_execution(entry));
+        executed.into_iter().chain(others).for_each(|entry| self.import_entry(entry, outbox));
         if self.predecessor.is_none() && self.last_sequence >= fence {
             // The aircraft's frame numbers have gone back, so the fence was too low.
             self.catch_up = None;
@@ -312,6 +328,10 @@ impl Uplink {
     }
 }
 
+fn is_execution(entry: &LogEntry) -> bool {
+    matches!(entry.get_outcome(), Some(Outcome::Executed { .. }))
+}
+
 fn find_signed(open: &[OpenCommand], command: &SignedCommand) -> Option<usize> {
     open.iter().position(|open| open.record.signed.as_ref() == Some(command))
 }
@@ -357,6 +377,12 @@ impl Node for Uplink {
                 if let Some(index) = find_signed(&self.open, &entry.command).filter(|_| verify(&entry)) {
                     self.apply_entry(index, &entry);
                 }
+            }
+            // The aircraft's frame numbers have gone back since that boot, and the actuator would close every new command.
+            (Role::Surfaces | Role::DiscreteActuator, Message::HigherFence { nonce, fence })
+                if self.catch_up.as_ref().is_some_and(|catch_up| catch_up.get_nonce() == nonce) =>
+            {
+                (self.highest_fence, self.catch_up, self.predecessor) = (fence, None, None);
             }
             (_, Message::LogPage(page)) => {
                 if let Some(catch_up) = &mut self.catch_up {

@@ -53,7 +53,10 @@ impl Trigger {
     }
 
     fn suspend_actions(&mut self, first_index: usize, outbox: &mut Outbox) {
-        for action in outbox.actions.drain(first_index..) {
+        // A verdict on a channel concerns the frame in which it is reached, and can't wait for the end of a pause.
+        let is_verdict =
+            |action: &Action| matches!(action, Action::Record(Event::Excluded { .. } | Event::Readmitted { .. }));
+        for action in outbox.actions.extract_if(first_index.., |action| !is_verdict(action)) {
             match action {
                 Action::Send { receiver, lane, datagram } => {
                     self.suspended.send_datagram(receiver, lane, &outbox.bytes[datagram]);
