@@ -28,7 +28,7 @@ fn wait_for_altitude(gateway: &str, min_altitude_m: f32) -> (u64, f32) {
 #[test]
 fn aircraft_climbs_and_settles_while_a_channel_is_killed() {
     let directory = tempdir().unwrap();
-    let service = Service::start(directory.path(), "up --listen 127.0.0.1:0 --data-directory data");
+    let service = Service::start_process(directory.path(), "up --listen 127.0.0.1:0 --data-directory data");
     let pid = find_pid(&service.wait_until_healthy(None), "channel:1");
     let gateway = format!("http://{}", service.wait_for_output("http://"));
     run_gerrow(directory.path(), &format!("uplink 0 set-altitude {TARGET_ALTITUDE_M} --gateway {gateway}"), 0);
@@ -40,7 +40,7 @@ fn aircraft_climbs_and_settles_while_a_channel_is_killed() {
 
     let (arrival_frame, _) = wait_for_altitude(&gateway, TARGET_ALTITUDE_M - TOLERANCE_M / 2.0);
     service.wait_for_aircraft(|aircraft| aircraft["frame"].as_u64() > Some(arrival_frame + SETTLED_FRAME_COUNT));
-    service.stop();
+    service.stop_process();
     run_gerrow(directory.path(), "check data", 0);
 
     let mut samples = export_events(directory.path(), "data", "sample");

@@ -39,7 +39,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     // A torn tail.
     segment.extend_from_slice(input);
     fs::write(get_record_directory(DIRECTORY.path()).join("aircraft-0/00000000.segment"), segment).unwrap();
-    let record = Record::open(&[DIRECTORY.path()]).unwrap();
+    let record = Record::open_directories(&[DIRECTORY.path()]).unwrap();
     for reader in [record.read_aircraft(0), record.read_frames(0, Frame(1)..=Frame(9))].into_iter().flatten() {
         // Each event takes input bytes, and each block adds at most two gap markers for each process.
         let max_event_count = 100 * (input.len() + 1);

@@ -28,7 +28,7 @@ pub struct RecordArguments {
 
 impl RecordArguments {
     pub fn open_record(&self) -> anyhow::Result<Record> {
-        Record::open(&self.directories).context("cannot open the flight record")
+        Record::open_directories(&self.directories).context("cannot open the flight record")
     }
 }
 

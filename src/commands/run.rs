@@ -101,7 +101,7 @@ pub fn run_command(arguments: Arguments, law: &Arc<dyn Law>) -> anyhow::Result<E
         ))?;
         return Ok(ExitCode::SUCCESS);
     }
-    let report = check_record(&Record::open(&[directory])?, law)?;
+    let report = check_record(&Record::open_directories(&[directory])?, law)?;
     write_report(&report, directory)?;
     let location = format!("The report is in {}\n", directory.join("report.html").display());
     print_text(&(format_summary(&report) + &format_measurements(measurements) + &location))?;

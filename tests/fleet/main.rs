@@ -36,7 +36,7 @@ fn format_host_command(fleet_file: &str, host: &str) -> String {
 #[test]
 fn command_executes_once_while_any_computer_is_killed_or_stopped() {
     let directory = tempdir().unwrap();
-    let service = Service::start(directory.path(), UP);
+    let service = Service::start_process(directory.path(), UP);
     let (mut expected_ids, mut killed_pid) = (Vec::new(), None);
     for signal in [Signal::KILL, Signal::STOP] {
         for name in ["channel:0", "channel:1", "channel:2", "controller:0", "controller:1"] {
@@ -52,7 +52,7 @@ fn command_executes_once_while_any_computer_is_killed_or_stopped() {
             }
         }
     }
-    service.stop();
+    service.stop_process();
     assert_eq!(list_executed_ids(directory.path(), "data"), expected_ids);
     println!("{}", run_gerrow(directory.path(), "check data", 0));
 }
@@ -61,7 +61,7 @@ fn command_executes_once_while_any_computer_is_killed_or_stopped() {
 #[test]
 fn two_stopped_channels_give_the_safe_state_until_one_returns() {
     let directory = tempdir().unwrap();
-    let service = Service::start(directory.path(), UP);
+    let service = Service::start_process(directory.path(), UP);
     let aircraft = service.wait_until_healthy(None);
     let pids = ["channel:0", "channel:2"].map(|name| find_pid(&aircraft, name));
     pids.into_iter().for_each(|pid| send_signal(pid, Signal::STOP));
@@ -71,7 +71,7 @@ fn two_stopped_channels_give_the_safe_state_until_one_returns() {
     send_signal(pids[1], Signal::CONT);
     service.wait_for_aircraft(|aircraft| aircraft["mode"] == "flying" && aircraft["accepts_commands"] == true);
     assert_eq!(service.release_cargo("after"), "executed");
-    service.stop();
+    service.stop_process();
     assert_eq!(list_executed_ids(directory.path(), "data"), ["after"]);
     run_gerrow(directory.path(), "check data", 0);
 }
@@ -81,11 +81,11 @@ fn two_stopped_channels_give_the_safe_state_until_one_returns() {
 fn second_start_continues_the_data_directory() {
     let directory = tempdir().unwrap();
     for ids in [&["first"][..], &["first", "second"]] {
-        let service = Service::start(directory.path(), UP);
+        let service = Service::start_process(directory.path(), UP);
         service.wait_until_healthy(None);
         assert!(run_gerrow(directory.path(), UP, 2).contains("another fleet is running"));
         ids.iter().for_each(|id| assert_eq!(service.release_cargo(id), "executed"));
-        service.stop();
+        service.stop_process();
     }
     assert_eq!(list_executed_ids(directory.path(), "data"), ["first", "second"]);
     run_gerrow(directory.path(), "check data", 0);
@@ -94,7 +94,7 @@ fn second_start_continues_the_data_directory() {
 #[test]
 fn no_process_outlives_a_killed_supervisor() {
     let directory = tempdir().unwrap();
-    let mut service = Service::start(directory.path(), UP);
+    let mut service = Service::start_process(directory.path(), UP);
     send_signal(find_pid(&service.wait_until_healthy(None), "active"), Signal::STOP);
     // The fields after the name start with the state and the parent's pid.
     let read_fields = |path: &Path| {
@@ -121,16 +121,16 @@ fn fleet_flies_across_hosts_and_through_a_host_restart() {
     let start_host = |index: usize| {
         let offset_ms = 15 * index as i32 - 40;
         let arguments = format!("{} --clock-offset-ms {offset_ms}", format_host_command("fleet.toml", &hosts[index]));
-        Service::start(directory.path(), &arguments)
+        Service::start_process(directory.path(), &arguments)
     };
     let mut services: Vec<_> = (0..6).map(start_host).collect();
     let old_pid = find_pid(&services[0].wait_until_healthy(None), "controller:0");
-    services.remove(3).stop();
+    services.remove(3).stop_process();
     assert_eq!(services[0].release_cargo("without"), "executed");
     services.insert(3, start_host(3));
     services[0].wait_until_healthy(Some(old_pid));
     assert_eq!(services[0].release_cargo("with"), "executed");
-    services.into_iter().rev().for_each(Service::stop);
+    services.into_iter().rev().for_each(Service::stop_process);
     assert_eq!(list_executed_ids(directory.path(), &hosts.join(" ")), ["without", "with"]);
     run_gerrow(directory.path(), &format!("check {}", hosts.join(" ")), 0);
 }
@@ -144,7 +144,7 @@ fn mismatched_configuration_is_refused_with_its_reason() {
     fs::write(directory.path().join("other.toml"), format!("{text}[tuning]\nconfirm_to_channels = {changed_value}\n"))
         .unwrap();
     let services = [("fleet.toml", &hosts[0]), ("other.toml", &hosts[1])]
-        .map(|(fleet_file, host)| Service::start(directory.path(), &format_host_command(fleet_file, host)));
+        .map(|(fleet_file, host)| Service::start_process(directory.path(), &format_host_command(fleet_file, host)));
     for service in &services {
         assert!(service.wait_for_output(" refuses ").contains("different configuration"));
     }

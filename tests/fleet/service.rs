@@ -55,7 +55,7 @@ pub struct Service {
 }
 
 impl Service {
-    pub fn start(directory: &Path, arguments: &str) -> Self {
+    pub fn start_process(directory: &Path, arguments: &str) -> Self {
         let (log, log_path): (File, _) = tempfile::NamedTempFile::new_in(directory).unwrap().keep().unwrap();
         let mut command = create_command(directory, arguments);
         Self { supervisor: command.stdout(log.try_clone().unwrap()).stderr(log).spawn().unwrap(), log_path }
@@ -102,7 +102,7 @@ impl Service {
         self.wait_for_json(&format!("/v1/commands/{id}"), is_final)["state"].take()
     }
 
-    pub fn stop(mut self) {
+    pub fn stop_process(mut self) {
         send_signal(self.supervisor.id(), Signal::TERM);
         assert!(self.supervisor.wait().unwrap().success());
     }

@@ -9,7 +9,7 @@ use crate::fleet::{Fleet, TIMEOUT, create_request, format_output, get_http_statu
 
 #[test]
 fn page_from_another_site_cannot_submit_on_loopback() {
-    let fleet = Fleet::start(1);
+    let fleet = Fleet::start_processes(1);
     let body = r#"{"id": "a", "action": "release-cargo"}"#;
     let submit_with = |headers: &str| fleet.send_request("POST /v1/aircraft/0/commands", headers, body).0;
     for headers in [
@@ -28,7 +28,7 @@ fn page_from_another_site_cannot_submit_on_loopback() {
 
 #[test]
 fn tokens_limit_actions_and_name_the_sender() {
-    let fleet = Fleet::start(1);
+    let fleet = Fleet::start_processes(1);
     let path = fleet.directory.path().join("tokens.json");
     let run_token = |arguments: &[&str]| {
         let output = fleet.run_client(&[&["token"], arguments, &["--token-file", path.to_str().unwrap()]].concat());

@@ -8,7 +8,7 @@ use crate::fleet::{Fleet, GERROW, Pause, format_output};
 
 #[test]
 fn non_repeatable_action_needs_a_confirmation_that_names_the_aircraft() {
-    let fleet = Fleet::start(2);
+    let fleet = Fleet::start_processes(2);
     let output = fleet.run_client(&["uplink", "1", "release-cargo"]);
     assert_eq!(output.status.code(), Some(2));
     assert!(format_output(&output).contains("add --yes"));
@@ -32,7 +32,7 @@ fn non_repeatable_action_needs_a_confirmation_that_names_the_aircraft() {
 /// P2
 #[test]
 fn timeout_is_unknown_and_a_retry_with_the_printed_id_executes_once() {
-    let fleet = Fleet::start(1);
+    let fleet = Fleet::start_processes(1);
     let pause = Pause::new(vec![fleet.get_gateway_pid()]);
     let output = fleet.run_client(&["uplink", "0", "release-cargo", "--yes", "--json", "--timeout-ms", "100"]);
     drop(pause);
@@ -49,7 +49,7 @@ fn timeout_is_unknown_and_a_retry_with_the_printed_id_executes_once() {
 
 #[test]
 fn exit_codes_tell_outcomes_from_bad_input() {
-    let fleet = Fleet::start(1);
+    let fleet = Fleet::start_processes(1);
     let status: api::Fleet = serde_json::from_slice(&fleet.run_client(&["status", "--json"]).stdout).unwrap();
     let pid = status.aircraft[0].processes[0].pid.unwrap();
     assert!(format_output(&fleet.run_client(&["status"])).contains(&format!("healthy   pid {pid}\n")));

@@ -12,7 +12,7 @@ use crate::fleet::{Fleet, TIMEOUT, create_request, get_http_status, wait_until};
 /// P2
 #[test]
 fn one_id_executes_once_across_retries_and_gateway_restarts() {
-    let fleet = Fleet::start(2);
+    let fleet = Fleet::start_processes(2);
     let id = "flight/7?<b>ü %2F";
     let commands: Vec<_> = thread::scope(|scope| {
         let threads = [(); 8].map(|()| scope.spawn(|| fleet.run_uplink(0, id, "release-cargo", None)));
@@ -44,7 +44,7 @@ fn one_id_executes_once_across_retries_and_gateway_restarts() {
 /// P3
 #[test]
 fn opposite_commands_of_two_operators_get_their_own_outcomes_in_order() {
-    let fleet = &Fleet::start(1);
+    let fleet = &Fleet::start_processes(1);
     let send_commands = |name: &str, altitude_m| -> Vec<_> {
         (0..10).map(|index| fleet.run_uplink(0, &format!("{name}-{index}"), "set-altitude", Some(altitude_m))).collect()
     };
@@ -72,7 +72,7 @@ fn opposite_commands_of_two_operators_get_their_own_outcomes_in_order() {
 
 #[test]
 fn invalid_input_is_refused_with_its_cause_and_stores_nothing() {
-    let fleet = Fleet::start(1);
+    let fleet = Fleet::start_processes(1);
     let long_id = format!(r#"{{"id": "{}", "action": "release-cargo"}}"#, "x".repeat(65));
     for (aircraft, body, cause) in [
         ("0", r#"{"id": "", "action": "release-cargo"}"#, "0 bytes"),
@@ -100,7 +100,7 @@ fn invalid_input_is_refused_with_its_cause_and_stores_nothing() {
 /// P2: a cancelled command never executes.
 #[test]
 fn cancellation_stops_only_a_command_that_has_not_executed() {
-    let fleet = Fleet::start(1);
+    let fleet = Fleet::start_processes(1);
     let executed = fleet.run_uplink(0, "executed", "set-heading", Some(10.0));
     assert_eq!(get_http_status(fleet.client.cancel_command(&executed.id)), 409);
 
@@ -118,7 +118,7 @@ fn cancellation_stops_only_a_command_that_has_not_executed() {
 /// P2: no command leaves the gateway before it is durable.
 #[test]
 fn full_disk_refuses_commands_and_loses_none() {
-    let fleet = Fleet::start(1);
+    let fleet = Fleet::start_processes(1);
     let before = fleet.run_uplink(0, "before", "release-cargo", None);
     let limit_file_size = |current| {
         prlimit(Some(fleet.get_gateway_pid()), Resource::Fsize, Rlimit { current, maximum: None }).unwrap();
@@ -142,7 +142,7 @@ fn full_disk_refuses_commands_and_loses_none() {
 /// F1, P5
 #[test]
 fn lost_redundancy_raises_an_alert_and_a_short_pause_does_not() {
-    let fleet = Fleet::start(1);
+    let fleet = Fleet::start_processes(1);
     for index in 0..30 {
         let pause = (index % 10 == 0).then(|| fleet.pause_processes(0, &[Process::COMPUTERS[index / 6]]));
         thread::sleep(Duration::from_millis(30));

@@ -22,7 +22,7 @@ fn remove_directory(directory: &Path) {
 /// P2: the paused actuator delays the import, so the requests arrive before it.
 #[test]
 fn forgotten_id_with_another_body_or_aircraft_is_a_conflict() {
-    let fleet = &Fleet::start(2);
+    let fleet = &Fleet::start_processes(2);
     let executed = fleet.run_uplink(0, "drop", "release-cargo", None);
     let pause = fleet.pause_processes(0, &[Process::ENGINE]);
     fleet.replace_gateway(remove_directory);
@@ -45,7 +45,7 @@ fn forgotten_id_with_another_body_or_aircraft_is_a_conflict() {
 /// P2: the aircraft is unreachable for the whole hold, so the gateway accepts the ID.
 #[test]
 fn accepted_order_is_refused_when_a_late_import_shows_its_id_with_another_body() {
-    let fleet = Fleet::start(1);
+    let fleet = Fleet::start_processes(1);
     fleet.run_uplink(0, "drop", "release-cargo", None);
     let pause = fleet.pause_processes(0, &Process::iter_onboard().collect::<Vec<_>>());
     fleet.replace_gateway(remove_directory);
@@ -63,7 +63,7 @@ fn accepted_order_is_refused_when_a_late_import_shows_its_id_with_another_body()
 /// P2, P3
 #[test]
 fn stale_journal_learns_the_outcomes_that_it_lacks_and_repeats_nothing() {
-    let fleet = Fleet::start(1);
+    let fleet = Fleet::start_processes(1);
     let backup_directory = fleet.directory.path().join("backup");
     let kept = fleet.run_uplink(0, "kept", "release-cargo", None);
     let pause = fleet.pause_processes(0, &Process::CONTROLLERS);

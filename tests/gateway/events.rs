@@ -10,7 +10,7 @@ fn is_execution(event: &ServerEvent) -> bool {
 
 #[test]
 fn stream_resumes_after_a_disconnect_and_gateway_restarts() {
-    let fleet = Fleet::start(2);
+    let fleet = Fleet::start_processes(2);
     fleet.run_uplink(0, "before", "set-heading", Some(1.0));
     let mut events = fleet.open_events("");
     assert_eq!(events.by_ref().take(3).map(|event| event.name).collect::<Vec<_>>(), ["aircraft", "aircraft", "ready"]);
@@ -41,7 +41,7 @@ fn stream_resumes_after_a_disconnect_and_gateway_restarts() {
 
 #[test]
 fn stream_reports_a_restarted_channel() {
-    let fleet = Fleet::start(1);
+    let fleet = Fleet::start_processes(1);
     let mut events = fleet.open_events("");
     events.find(|event| event.name == "ready").unwrap();
     let pid = fleet.get_pid(0, Process::CHANNELS[0]);
@@ -51,7 +51,7 @@ fn stream_reports_a_restarted_channel() {
 
 #[test]
 fn stream_reports_a_restored_setpoint() {
-    let fleet = Fleet::start(1);
+    let fleet = Fleet::start_processes(1);
     fleet.run_uplink(0, "original", "set-heading", Some(123.0));
     let mut events = fleet.open_events("");
     events.find(|event| event.name == "ready").unwrap();
@@ -69,7 +69,7 @@ fn stream_reports_a_restored_setpoint() {
 
 #[test]
 fn every_described_path_is_served_and_every_alert_names_a_metric() {
-    let fleet = Fleet::start(1);
+    let fleet = Fleet::start_processes(1);
     fleet.run_uplink(0, "command-id-7", "set-heading", Some(1.0));
     let description: Value = fleet.client.fetch_json("/openapi.json").unwrap();
     for (path, item) in description["paths"].as_object().unwrap() {

@@ -28,7 +28,7 @@ pub struct Fleet {
 
 impl Fleet {
     /// Returns once every aircraft is flying.
-    pub fn start(aircraft_count: u32) -> Self {
+    pub fn start_processes(aircraft_count: u32) -> Self {
         let directory = tempfile::tempdir().unwrap();
         let log_path = directory.path().join("up.log");
         // With SIGXFSZ ignored, a file size limit fails writes as a full disk does.

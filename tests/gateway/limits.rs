@@ -24,7 +24,7 @@ fn wait_for_close(mut stream: TcpStream) {
 
 #[test]
 fn flood_is_refused_and_does_not_hold_up_another_aircraft() {
-    let fleet = Fleet::start(2);
+    let fleet = Fleet::start_processes(2);
     let (is_finished, sent_count, refused_count) = (AtomicBool::new(false), AtomicU32::new(0), AtomicU32::new(0));
     let deadline = Instant::now() + TIMEOUT;
     let send_flood = || {
@@ -50,7 +50,7 @@ fn flood_is_refused_and_does_not_hold_up_another_aircraft() {
 
 #[test]
 fn oversized_and_slow_clients_are_disconnected() {
-    let fleet = Fleet::start(1);
+    let fleet = Fleet::start_processes(1);
     let stalled_reader = fleet.open_request("GET /v1/events", "", "");
     let slow_body = fleet.open_request("POST /v1/aircraft/0/commands", "Content-Length: 100\r\n", "{");
     let mut slow_headers = TcpStream::connect(&fleet.address).unwrap();

@@ -39,6 +39,8 @@ pub struct AircraftChecker {
     ledger: Ledger,
     delayed: VecDeque<RecordedEvent>,
     last_times_ns: [i64; Process::COUNT],
+    /// Aligned time minus frame time, as of the latest applied output.
+    frame_offset_ns: i64,
 }
 
 impl AircraftChecker {
@@ -56,6 +58,7 @@ impl AircraftChecker {
             ledger: <_>::default(),
             delayed: VecDeque::new(),
             last_times_ns: [i64::MIN; Process::COUNT],
+            frame_offset_ns: 0,
         }
     }
 
@@ -72,6 +75,9 @@ impl AircraftChecker {
             self.judge_oldest();
         }
         let (process, aligned_ns) = (event.timed.process, event.aligned_ns);
+        if let Event::Applied { frame, .. } = event.timed.event {
+            self.frame_offset_ns = aligned_ns.saturating_sub(frame.get_start_ns());
+        }
         let previous_ns = std::mem::replace(&mut self.last_times_ns[process.get_index()], aligned_ns);
         if let (Event::Sample { frame, .. }, Role::Sensor(_)) = (&event.timed.event, process.get_role())
             && self.sensor_clocks.is_early(&event, *frame)
@@ -103,14 +109,14 @@ impl AircraftChecker {
         self.frames.set_window(&mut self.context, first_frame..first_frame + frame_count);
     }
 
-    pub fn finish(mut self) -> Report {
+    pub fn finish_report(mut self) -> Report {
         while !self.delayed.is_empty() {
             self.judge_oldest();
         }
         let (context, last_frame) = (&mut self.context, self.frames.get_last_frame());
-        self.frames.finish(context);
-        self.rejoins.finish(context, last_frame);
-        self.ledger.finish(context, last_frame, self.last_times_ns[Process::CLIENT.get_index()]);
+        self.frames.judge_remainder(context);
+        self.rejoins.judge_remainder(context, last_frame);
+        self.ledger.judge_remainder(context, last_frame, self.last_times_ns[Process::CLIENT.get_index()]);
         let mut report = self.context.report;
         let count_notes = |note| report.notes.get(&note).copied().unwrap_or(0);
         report.failures.f1 = count_notes(Note::FrameSkew);
@@ -271,7 +277,11 @@ impl AircraftChecker {
                 report.totals.switchovers += 1;
                 self.controllers.mark_disturbance(time_ns);
             }
-            Event::Excluded { subject, .. } => {
+            Event::Excluded { subject, frame } => {
+                // A paused controller judges the frame's votes when it resumes, which can be long after the fault.
+                let was_paused = impairments.find_affected(&[Kind::Pause], time_ns..=time_ns).has_any(process);
+                let time_ns =
+                    if was_paused { (*frame + 1).get_start_ns().saturating_add(self.frame_offset_ns) } else { time_ns };
                 let is_healthy = !impairments.find_affected(&[Kind::Byzantine], time_ns..=time_ns).has_any(*subject);
                 report.totals.exclusions += 1;
                 report.totals.healthy_channels_excluded += u64::from(is_healthy);

@@ -33,7 +33,7 @@ fn check_aircraft(record: &Record, law: &Arc<dyn Law>, aircraft: u32) -> Result<
     for event in record.read_aircraft(aircraft)? {
         checker.observe_recorded(event?);
     }
-    Ok(checker.finish())
+    Ok(checker.finish_report())
 }
 
 /// Writes `report.json` and `report.html` into `directory`.

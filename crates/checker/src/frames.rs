@@ -118,7 +118,7 @@ impl Frames {
         }
     }
 
-    pub fn finish(&mut self, context: &mut Context) {
+    pub fn judge_remainder(&mut self, context: &mut Context) {
         let next = self.next.unwrap_or_default();
         // The frame after the last recorded one may not have begun.
         self.judge_outage_length(context, next - 1);

@@ -74,7 +74,7 @@ impl Rejoins {
         }
     }
 
-    pub fn finish(&self, context: &mut Context, last_frame: Frame) {
+    pub fn judge_remainder(&self, context: &mut Context, last_frame: Frame) {
         for (channel, pending) in Process::CHANNELS.into_iter().zip(self.pending) {
             let frame_count = pending.map_or(0, |pending| pending.healthy_frame_count);
             if frame_count > NEVER_REJOINED_FRAMES && context.are_faults_recorded() {

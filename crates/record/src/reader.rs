@@ -40,7 +40,7 @@ pub struct Record {
 
 impl Record {
     /// Reads the manifests of the output or data directories `directories`, and checks that they are of one flight.
-    pub fn open(directories: &[impl AsRef<Path>]) -> Result<Self, RecordError> {
+    pub fn open_directories(directories: &[impl AsRef<Path>]) -> Result<Self, RecordError> {
         let first_directory = directories.first().map_or(Path::new("."), AsRef::as_ref);
         let first = Manifest::read_file(first_directory)?;
         let mut hosts = BTreeMap::new();

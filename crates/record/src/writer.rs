@@ -64,7 +64,7 @@ pub struct RecordWriter {
 impl RecordWriter {
     /// Continues the record in the output or data directory `directory`, or starts one. Each of this host's
     /// `aircraft_count` aircraft gets an equal share of `max_bytes`.
-    pub fn open(directory: &Path, aircraft_count: u32, max_bytes: u64) -> Result<Self, RecordError> {
+    pub fn open_directory(directory: &Path, aircraft_count: u32, max_bytes: u64) -> Result<Self, RecordError> {
         let path = get_record_directory(directory);
         fs::create_dir_all(&path).map_err(RecordError::from_io(&path))?;
         Ok(Self {
@@ -113,7 +113,7 @@ impl RecordWriter {
     }
 
     /// Writes each aircraft's last block. Returns the value for `Manifest::dropped_block_count`.
-    pub fn finish(mut self, now_ns: i64) -> u64 {
+    pub fn finish_record(mut self, now_ns: i64) -> u64 {
         self.list_aircraft().into_iter().for_each(|aircraft| self.store_pending(aircraft, now_ns, true));
         self.dropped_block_count
     }

@@ -30,20 +30,20 @@ fn write_samples(writer: &mut RecordWriter, blocks: std::ops::Range<u64>, origin
 }
 
 fn finish_record(directory: &Path, writer: RecordWriter) {
-    let dropped_block_count = Some(writer.finish(1000 * BLOCK_NS));
+    let dropped_block_count = Some(writer.finish_record(1000 * BLOCK_NS));
     Manifest { dropped_block_count, ..create_manifest() }.write_file(directory).unwrap();
 }
 
 fn create_record(block_count: u64, max_bytes: u64) -> TempDir {
     let directory = tempdir().unwrap();
-    let mut writer = RecordWriter::open(directory.path(), 1, max_bytes).unwrap();
+    let mut writer = RecordWriter::open_directory(directory.path(), 1, max_bytes).unwrap();
     write_samples(&mut writer, 0..block_count, 0);
     finish_record(directory.path(), writer);
     directory
 }
 
 fn read_events(directories: &[&Path]) -> Vec<RecordedEvent> {
-    Record::open(directories).unwrap().read_aircraft(0).unwrap().map(Result::unwrap).collect()
+    Record::open_directories(directories).unwrap().read_aircraft(0).unwrap().map(Result::unwrap).collect()
 }
 
 /// Returns the frames of the samples, and the cause of each of the sensor's gaps.
@@ -74,7 +74,7 @@ fn whole_record_has_every_event_and_no_gap() {
 #[test]
 fn cause_drained_after_its_effect_is_read_before_it() {
     let directory = tempdir().unwrap();
-    let mut writer = RecordWriter::open(directory.path(), 1, 1 << 30).unwrap();
+    let mut writer = RecordWriter::open_directory(directory.path(), 1, 1 << 30).unwrap();
     let effect = TimedEvent { process: Process::SURFACES, time_ns: 102, event: Event::Started { pid: 1 } };
     writer.append_event(0, &effect);
     writer.write_blocks(100);
@@ -106,7 +106,7 @@ fn deleted_segment_is_damage() {
 #[test]
 fn failed_writes_are_marked_and_writing_resumes() {
     let directory = tempdir().unwrap();
-    let mut writer = RecordWriter::open(directory.path(), 1, 1 << 30).unwrap();
+    let mut writer = RecordWriter::open_directory(directory.path(), 1, 1 << 30).unwrap();
     write_samples(&mut writer, 0..2, 0);
     let (segment, moved) = (list_segments(directory.path()).remove(0), directory.path().join("moved"));
     fs::rename(&segment, &moved).unwrap();
@@ -122,10 +122,10 @@ fn failed_writes_are_marked_and_writing_resumes() {
 #[test]
 fn host_restart_after_a_torn_tail_continues_on_a_new_clock() {
     let directory = tempdir().unwrap();
-    write_samples(&mut RecordWriter::open(directory.path(), 1, 1 << 30).unwrap(), 0..3, 0);
+    write_samples(&mut RecordWriter::open_directory(directory.path(), 1, 1 << 30).unwrap(), 0..3, 0);
     let segment = fs::File::options().write(true).open(&list_segments(directory.path())[0]).unwrap();
     segment.set_len(segment.metadata().unwrap().len() - 5).unwrap();
-    let mut writer = RecordWriter::open(directory.path(), 1, 1 << 30).unwrap();
+    let mut writer = RecordWriter::open_directory(directory.path(), 1, 1 << 30).unwrap();
     write_samples(&mut writer, 10..12, 100);
     finish_record(directory.path(), writer);
     assert_eq!(read_samples(directory.path()), ((0..20).chain(100..120).collect(), vec![GapCause::HostDown]));
@@ -137,7 +137,7 @@ fn host_restart_after_a_torn_tail_continues_on_a_new_clock() {
 #[test]
 fn seeking_skips_the_blocks_of_other_frames() {
     let directory = create_record(20, 1 << 30);
-    let events = Record::open(&[directory.path()]).unwrap().read_frames(0, Frame(55)..=Frame(62)).unwrap();
+    let events = Record::open_directories(&[directory.path()]).unwrap().read_frames(0, Frame(55)..=Frame(62)).unwrap();
     let times_ns: Vec<_> = events.map(|event| event.unwrap().timed.time_ns / FRAME_NS).collect();
     assert_eq!(times_ns, (50..70).collect::<Vec<_>>());
 }
@@ -145,7 +145,7 @@ fn seeking_skips_the_blocks_of_other_frames() {
 #[test]
 fn other_version_other_flight_and_repeated_host_are_refused() {
     let (first, second) = (create_record(1, 1 << 30), create_record(1, 1 << 30));
-    let get_error = || Record::open(&[first.path(), second.path()]).err().unwrap().to_string();
+    let get_error = || Record::open_directories(&[first.path(), second.path()]).err().unwrap().to_string();
     assert!(get_error().contains("host_index 0 is also that of"));
     Manifest { seed: Some(9), ..create_manifest() }.write_file(second.path()).unwrap();
     assert!(get_error().contains("seed differs"));

@@ -10,7 +10,7 @@ use crate::impairments::{Kind, ProcessSet, SECOND_NS};
 
 impl Ledger {
     /// `last_frame` locates a violation that has no frame; `client_end_ns` is the time of the client's last event.
-    pub fn finish(&self, context: &mut Context, last_frame: Frame, client_end_ns: i64) {
+    pub fn judge_remainder(&self, context: &mut Context, last_frame: Frame, client_end_ns: i64) {
         let mut commands: Vec<_> = self.commands.iter().collect();
         commands.sort_unstable_by_key(|&(id, command)| (command.accepted.as_ref().map(|(_, rank)| *rank), id));
         let mut latest: Option<(&CommandId, &Execution)> = None;

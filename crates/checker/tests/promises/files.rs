@@ -14,7 +14,7 @@ fn write_flight(flight: &Flight, host_count: u32) -> Vec<TempDir> {
     let write_host = |host_index| {
         let (directory, skew_ns) = (tempdir().unwrap(), i64::from(host_index) * 3_600_000_000_000);
         let mut manifest = Manifest { host_index, host_count, placement: placement.clone(), ..flight.manifest.clone() };
-        let mut writer = RecordWriter::open(directory.path(), 1, DEFAULT_MAX_RECORD_BYTES).unwrap();
+        let mut writer = RecordWriter::open_directory(directory.path(), 1, DEFAULT_MAX_RECORD_BYTES).unwrap();
         let events = flight.sort_events().into_iter().filter(|event| manifest.get_host(0, event.process) == host_index);
         for (index, event) in events.enumerate() {
             let time_ns = event.time_ns + skew_ns;
@@ -23,7 +23,7 @@ fn write_flight(flight: &Flight, host_count: u32) -> Vec<TempDir> {
                 writer.write_blocks(time_ns);
             }
         }
-        manifest.dropped_block_count = Some(writer.finish(get_time_ns(FRAMES.end, 0) + skew_ns));
+        manifest.dropped_block_count = Some(writer.finish_record(get_time_ns(FRAMES.end, 0) + skew_ns));
         manifest.write_file(directory.path()).unwrap();
         directory
     };
@@ -31,7 +31,7 @@ fn write_flight(flight: &Flight, host_count: u32) -> Vec<TempDir> {
 }
 
 fn check_directories(directories: &[TempDir]) -> Report {
-    check_record(&Record::open(directories).unwrap(), &create_reference_law()).unwrap()
+    check_record(&Record::open_directories(directories).unwrap(), &create_reference_law()).unwrap()
 }
 
 #[test]
@@ -72,7 +72,7 @@ fn export_has_the_public_fields_and_one_line_for_each_missed_frame() {
     let reported = Event::Reported { id: create_id("\"x\n"), state: CommandState::Lost, reason: "closed".to_owned() };
     flight.add_event(Process::CLIENT, 2004, 0, reported);
     let (directories, mut jsonl, mut mcap) = (write_flight(&flight, 1), Vec::new(), Vec::new());
-    let record = Record::open(&directories).unwrap();
+    let record = Record::open_directories(&directories).unwrap();
     export_jsonl(&record, 0..1, &mut jsonl).unwrap();
     let lines: Vec<Value> = str::from_utf8(&jsonl).unwrap().lines().map(|line| line.parse().unwrap()).collect();
     let list_field = |name: &str, field: &str| {
@@ -99,7 +99,7 @@ fn explain_tells_a_commands_story_with_the_faults_that_it_met() {
     flight.add_fault("kill", Process::CONTROLLERS[1], 1400..1600);
     flight.add_fault("pause", Process::CHANNELS[0], 1300..1302);
     let directories = write_flight(&flight, 1);
-    let record = Record::open(&directories).unwrap();
+    let record = Record::open_directories(&directories).unwrap();
     let text = explain_command(&record, &create_id("drop")).unwrap();
     assert!(text.contains("executed by actuator:cargo in frame 1500; acknowledged"), "{text}");
     assert!(text.contains("kind=kill") && !text.contains("kind=pause"), "{text}");
@@ -114,7 +114,7 @@ fn explain_names_the_field_for_which_a_channel_was_excluded() {
     (*digest, output[0]) = (create_digest(1), 0.75);
     flight.add_event(Process::CONTROLLERS[0], 1200, 350, Event::Excluded { frame: Frame(1200), subject });
     let directories = write_flight(&flight, 1);
-    let text = explain_frame(&Record::open(&directories).unwrap(), 0, Frame(1230)).unwrap();
+    let text = explain_frame(&Record::open_directories(&directories).unwrap(), 0, Frame(1230)).unwrap();
     let field = &flight.manifest.law.output_fields[0].name;
     assert!(
         text.contains("excluded channel:1 in frame 1200") && text.contains(&format!("`{field}` was 0.75")),

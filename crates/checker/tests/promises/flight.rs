@@ -173,7 +173,7 @@ impl Flight {
     pub fn check_events(&self) -> Report {
         let mut checker = AircraftChecker::new(0, create_reference_law(), &self.manifest);
         self.sort_events().into_iter().for_each(|event| checker.observe_event(event));
-        checker.finish()
+        checker.finish_report()
     }
 
     #[track_caller]

@@ -51,7 +51,7 @@ pub struct Client(Arc<Shared>);
 
 impl Client {
     /// `start_ns` is the monotonic time at which the measured interval starts.
-    pub fn start(
+    pub fn start_workers(
         address: SocketAddr,
         plans: BTreeMap<u32, ClientPlan>,
         ttl_ms: u32,

@@ -56,13 +56,14 @@ pub fn prepare_output_directory(directory: &Path, manifest: &Manifest) -> anyhow
 /// A reader reports the time between two sessions of a record as a host failure, so this writes a session that holds
 /// only a clock reading, at the monotonic time `time_ns`, which must precede the launch of every host.
 pub fn mark_lost_history(config: &SupervisorConfig, time_ns: i64) -> anyhow::Result<()> {
-    let mut writer = RecordWriter::open(&config.directory, config.fleet.aircraft_count, config.max_record_bytes)?;
+    let mut writer =
+        RecordWriter::open_directory(&config.directory, config.fleet.aircraft_count, config.max_record_bytes)?;
     let event = Event::Clock { frame_time_ns: time_ns + measure_wall_offset_ns() };
     let reading = TimedEvent { process: Process::RUNNER, time_ns, event };
     for aircraft in list_local_aircraft(&config.fleet, config.host_index) {
         writer.append_event(aircraft, &reading);
     }
-    ensure!(writer.finish(time_ns) == 0, "cannot write the record in {}", config.directory.display());
+    ensure!(writer.finish_record(time_ns) == 0, "cannot write the record in {}", config.directory.display());
     Ok(())
 }
 

@@ -59,7 +59,7 @@ impl Flight<'_> {
         manifest: &mut Manifest,
     ) -> anyhow::Result<RunMeasurements> {
         let scenario = &self.config.scenario;
-        let probe = StallProbe::start(supervisor)?;
+        let probe = StallProbe::start_process(supervisor)?;
         manifest.process_count += 1;
         let start_up_ns = self.wait_until_flying(supervisor)?;
         let start_ns = self.start_ns.unwrap_or_else(|| read_monotonic_ns() + LEAD_NS);
@@ -159,7 +159,7 @@ impl Flight<'_> {
         let local_aircraft = list_local_aircraft(driver.get_supervisor().get_fleet(), host_index);
         let mut histories = BTreeMap::new();
         if self.is_resumed {
-            let record = Record::open(&[output_directory])?;
+            let record = Record::open_directories(&[output_directory])?;
             let read_entry = |&aircraft: &u32| Ok((aircraft, read_history(&record, aircraft)?));
             histories = local_aircraft.par_iter().map(read_entry).collect::<anyhow::Result<_>>()?;
         }
@@ -195,7 +195,7 @@ impl Flight<'_> {
         }
         let events = driver.get_supervisor().get_event_sender();
         let start_client =
-            |(address, plans)| Client::start(address, plans, scenario.uplinks.ttl_ms, start_ns, events.clone());
+            |(address, plans)| Client::start_workers(address, plans, scenario.uplinks.ttl_ms, start_ns, events.clone());
         Ok(plans.into_iter().map(start_client).collect())
     }
 

@@ -104,12 +104,12 @@ pub fn run_scenario(config: &RunConfig, report_phase: &dyn Fn(Phase)) -> anyhow:
     if let Some(start_ns) = start_ns.filter(|&start_ns| start_ns < launch_ns && !is_resumed) {
         directory::mark_lost_history(&supervisor_config, start_ns - convert_seconds_to_ns(MAX_START_DELAY_S))?;
     }
-    let mut supervisor = Supervisor::start(supervisor_config)?;
+    let mut supervisor = Supervisor::start_processes(supervisor_config)?;
     supervisor.describe_host(&mut manifest);
     manifest.write_file(output_directory)?;
     let flight = Flight { config, is_interrupted: &is_interrupted, report_phase, launch_ns, start_ns, is_resumed };
     let result = flight.fly_schedule(&mut supervisor, schedule, &mut manifest);
-    manifest.dropped_block_count = Some(supervisor.stop()?);
+    manifest.dropped_block_count = Some(supervisor.finish_record()?);
     manifest.write_file(output_directory)?;
     is_finished.store(true, Ordering::Relaxed);
     result

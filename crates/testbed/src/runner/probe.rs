@@ -29,7 +29,7 @@ pub struct StallProbe(Child);
 
 impl StallProbe {
     /// Starts the probe on the cores of this host's `actuator:surfaces` processes, and records its stalls for them.
-    pub fn start(supervisor: &Supervisor) -> anyhow::Result<Self> {
+    pub fn start_process(supervisor: &Supervisor) -> anyhow::Result<Self> {
         let allowed_cores = list_allowed_cores()?;
         let mut aircraft_by_core: BTreeMap<usize, Vec<u32>> = BTreeMap::new();
         for id in supervisor.iter_processes().filter(|id| id.process == Process::SURFACES) {

@@ -83,7 +83,8 @@ impl Simulation {
         remove_simulated_record(directory)?;
         self.manifest.write_file(directory)?;
         let record_aircraft = |aircraft| -> anyhow::Result<_> {
-            let mut writer = RecordWriter::open(directory, self.scenario.aircraft_count, DEFAULT_MAX_RECORD_BYTES)?;
+            let mut writer =
+                RecordWriter::open_directory(directory, self.scenario.aircraft_count, DEFAULT_MAX_RECORD_BYTES)?;
             let (mut block_start_ns, mut last_ns) = (0, 0);
             let flown = self.check_aircraft(aircraft, |event| {
                 if event.time_ns >= block_start_ns + BLOCK_INTERVAL_NS {
@@ -93,7 +94,7 @@ impl Simulation {
                 writer.append_event(aircraft, event);
                 last_ns = event.time_ns;
             });
-            ensure!(writer.finish(last_ns) == 0, "cannot write the record into {}", directory.display());
+            ensure!(writer.finish_record(last_ns) == 0, "cannot write the record into {}", directory.display());
             Ok(flown)
         };
         let aircraft = (0..self.scenario.aircraft_count).into_par_iter();
@@ -123,7 +124,7 @@ impl Simulation {
         }));
         let (frame, process) = (world.monitor.get_frame(world.now_ns), world.running_process);
         let (mut report, failure) = match result {
-            Ok(result) => (checker.finish(), result.err()),
+            Ok(result) => (checker.finish_report(), result.err()),
             // The record stops in mid-flight, so the checker's verdict on its end would only add noise.
             Err(payload) => {
                 let message = payload.downcast_ref::<String>().map(String::as_str);

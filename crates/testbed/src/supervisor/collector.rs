@@ -152,5 +152,5 @@ fn write_batches(
         batch.bytes.clear();
         let _ = empty.send(batch);
     }
-    writer.finish(read_monotonic_ns())
+    writer.finish_record(read_monotonic_ns())
 }

@@ -118,7 +118,7 @@ pub struct Supervisor {
 
 impl Supervisor {
     /// Checks the machine and starts all of the host's processes.
-    pub fn start(config: SupervisorConfig) -> anyhow::Result<Self> {
+    pub fn start_processes(config: SupervisorConfig) -> anyhow::Result<Self> {
         let directory_lock = lock_directory(&config.directory)?;
         let plan = Plan::new(config)?;
         let (mut children, mut sources) = (BTreeMap::new(), Vec::new());
@@ -133,7 +133,7 @@ impl Supervisor {
         }
         let mut local_aircraft: Vec<_> = fleet.iter_processes(*host_index).map(|id| id.aircraft).collect();
         local_aircraft.dedup();
-        let writer = RecordWriter::open(directory, local_aircraft.len() as u32, *max_record_bytes)?;
+        let writer = RecordWriter::open_directory(directory, local_aircraft.len() as u32, *max_record_bytes)?;
         let mut supervisor = Self {
             collector: Some(Collector::start_threads(sources, writer, fleet.aircraft_count)?),
             plan,
@@ -261,7 +261,7 @@ impl Supervisor {
     }
 
     /// Stops all processes and completes the record. Returns the value for `Manifest::dropped_block_count`.
-    pub fn stop(mut self) -> anyhow::Result<u64> {
+    pub fn finish_record(mut self) -> anyhow::Result<u64> {
         self.stop_processes();
         self.collector.take().map_or(Ok(0), Collector::finish_record)
     }

@@ -41,7 +41,7 @@ pub fn run_service(config: SupervisorConfig) -> anyhow::Result<()> {
         );
     }
     let start = Instant::now();
-    let mut supervisor = Supervisor::start(config)?;
+    let mut supervisor = Supervisor::start_processes(config)?;
     supervisor.describe_host(&mut manifest);
     if !thread::spawn(|| set_realtime_priority(1).is_ok()).join().unwrap_or(false) {
         gerrow_runtime::print_warning!(
@@ -55,7 +55,7 @@ pub fn run_service(config: SupervisorConfig) -> anyhow::Result<()> {
         });
         supervise_processes(&mut supervisor, start, &is_stopping)
     });
-    manifest.dropped_block_count = Some(supervisor.stop()?);
+    manifest.dropped_block_count = Some(supervisor.finish_record()?);
     manifest.write_file(&directory)?;
     result
 }
