@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use gerrow_record::{Event, Frame, Note, Process, Sequence};
+use gerrow_record::{Event, Frame, Note, Process, Role, Sequence};
 
 use crate::context::Context;
 use crate::message::{Binding, LogEntry, Message, Outcome, SignedCommand};
@@ -13,7 +13,7 @@ use crate::uplink::MAX_OPEN_COMMANDS;
 
 /// Covers the clock error between a channel and an earlier command's actuator.
 const EXPIRY_GUARD_FRAMES: u64 = 1;
-const RELAYED_RECEIPTS: usize = 4;
+const RELAYED_RECEIPTS: usize = 8;
 
 #[derive(Clone, Debug, Default, Hash)]
 pub struct CommandQueue {
@@ -22,6 +22,8 @@ pub struct CommandQueue {
     /// No command below this can execute any more.
     settled_below: Sequence,
     last_binding: Option<(Frame, Sequence)>,
+    /// The command that each peer last relayed, which it does while that command is eligible.
+    peer_commands: [Sequence; 3],
 }
 
 impl CommandQueue {
@@ -32,6 +34,9 @@ impl CommandQueue {
 
     pub fn handle_entry(&mut self, sender: Process, entry: LogEntry, context: &mut Context) {
         let (sequence, body) = (entry.get_sequence(), &entry.command.body);
+        if let (Role::Channel(peer), None) = (sender.get_role(), entry.receipt) {
+            self.peer_commands[peer] = sequence;
+        }
         let is_new =
             sequence >= self.settled_below && self.entries.get(&sequence).is_none_or(|known| entry.supersedes(known));
         if !is_new || body.order.validate_value().is_err() || !context.verify_entry(sender, &entry) {
@@ -87,6 +92,11 @@ impl CommandQueue {
     /// Returns the highest command that may be bound to `frame`.
     pub fn find_eligible(&self, frame: Frame) -> Option<&SignedCommand> {
         self.iter_open(frame).rfind(|command| self.is_released(command, frame))
+    }
+
+    /// Returns whether both peers, and so a healthy one, hold `command` as eligible.
+    pub fn is_agreed(&self, command: &SignedCommand) -> bool {
+        self.peer_commands.iter().filter(|&&sequence| sequence == command.body.sequence).count() >= 2
     }
 
     /// Binds the eligible command if it is non-repeatable. That needs no sample, no law and no `surfaces`, so none of

@@ -178,14 +178,18 @@ impl Channel {
         let inputs = self.collect_inputs(parent);
         let mut fallbacks = Vec::new();
         if adds_fallbacks {
-            let plain = FrameInputs { command: None, ..inputs.clone() };
-            for sensor in (0..3).filter(|sensor| self.samples.get_disputed_mask() & (1 << sensor) != 0) {
-                for mut fallback in [inputs.clone(), plain.clone()] {
+            // A record without the command competes with the one that has it, so it comes last, and only in a real repair.
+            let is_in_doubt = inputs.command.as_ref().is_some_and(|command| !self.commands.is_agreed(command));
+            let plain = (is_in_doubt && repair_round >= FALLBACK_ROUND)
+                .then(|| FrameInputs { command: None, ..inputs.clone() });
+            for variant in [inputs.clone()].into_iter().chain(plain) {
+                for sensor in (0..3).filter(|sensor| self.samples.get_disputed_mask() & (1 << sensor) != 0) {
+                    let mut fallback = variant.clone();
                     fallback.samples[sensor] = None;
                     fallbacks.push(fallback);
                 }
+                fallbacks.push(variant);
             }
-            fallbacks.push(plain);
         }
         if let Some(digest) = self.cast_vote(parent, inputs, repair_round, Note::RepairVote, context) {
             self.parents.remember_vote(self.frame, digest);
@@ -353,7 +357,9 @@ impl Machine for Channel {
             0 => {
                 !self.attempts.iter().any(|attempt| Some(attempt.parent) == parent)
                     && missing == 0
-                    && (!context.get_tuning().agree_before_computing || self.samples.has_matching_peer())
+                    && (!context.get_tuning().agree_before_computing
+                        || self.samples.has_matching_peer()
+                        || context.wait_in_frame(self.frame, FRAME_NS / 2))
             }
             1 => missing == 0,
             CUTOFF_ROUND.. => true,
