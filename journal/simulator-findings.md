@@ -16,6 +16,16 @@ violation. These were still wrong. Each row is a decision about where to fix it.
 | simulator | Clocks that were *ahead* (an idle actuator's, both controllers') were never noticed: only datagrams from the future were a hint | a delivery outside its window and an old repair request are hints too |
 | simulator | `surfaces`, with its clock behind after a partition, applied records from its own future | it refuses a delivery that was sent more than 2 ms ahead |
 | simulator | With 4 ms hops and a late sensor no repair fitted the frame | on such a path the channels time the cutoff themselves |
+| simulator | A closure under an old sequence number hid the execution of the same ID under a new one | executions are imported first; an inherited closure waits for the logs |
+| simulator | After the aircraft's time went back, an actuator kept an older boot's higher fence and closed every command | it reports that fence, and the gateway starts above it |
+| simulator | Each cancellation stalled the queue for a ground round trip | a channel follows closures back to the last execution |
+| simulator | Reordered log pages stretched a catch-up to 139 s | early pages are kept |
+| simulator | A sensor set its clock from a reading that a pause had widened, and resent a sample that preceded its frame | it needs a narrow reading, and samples again after a correction |
+| simulator | On a slow path, the fallback record without a setpoint beat the one with it for six frames | that fallback needs a real repair and a peer that lacks the command |
+
+Failing seeds, as the fixes went in: 6 of 1,200; 12 of 6,000; 9 of 8,000; 12 of 102,400; 6 of 100,800 (one more machine's 1,600
+did not finish). Several were caused by the fix before: following closures let a closed queue use up a frame's votes, and the
+channels' own cutoff started the race of the last row. Three were false alarms of the harness or the checker.
 
 **Pattern.** None was in the 2-of-3 vote. The wrong answers were all in what a restarted gateway believes, and the losses
 of redundancy all came from messages that the lean first attempt no longer sends: a process that hears nothing can't learn
