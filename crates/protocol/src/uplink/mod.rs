@@ -225,7 +225,8 @@ impl Uplink {
         self.iter_unsettled().map(|body| body.sequence).min().filter(|_| is_fenced).unwrap_or_default()
     }
 
-    /// Returns the command to sign for an open order, or why it can't be signed now.
+    /// Returns the command to sign for an open order, or why it can't be signed now. Its `earlier_expiry` covers only the
+    /// forgotten commands, since scanning the open ones for each waiting order would take quadratic time.
     fn prepare_command(&self, open: &OpenCommand, now_ns: i64) -> Result<Command, &'static str> {
         let (order, unreachable) = (&open.record.order, "the aircraft is unreachable");
         let actuator = order.action.get_actuator();
@@ -240,13 +241,13 @@ impl Uplink {
         let catch_up = self.catch_up.as_ref().filter(|catch_up| catch_up.is_fenced(actuator));
         let (catch_up, actuator_boot) =
             catch_up.zip(self.monitor.get_boot(actuator, now_ns)).ok_or("its actuator is not running")?;
-        let earlier_expiries = self.iter_unsettled().map(|body| body.expiry).chain(catch_up.get_forgotten_expiry());
+
         Ok(Command {
             order: order.clone(),
             sequence: catch_up.fence.max(Sequence(self.last_sequence.0 + 1)),
             expiry: Frame::from_time_ns(frame_time_ns.saturating_add(open.deadline_ns - now_ns)) - 1,
             predecessor: self.predecessor,
-            earlier_expiry: earlier_expiries.max().unwrap_or_default(),
+            earlier_expiry: catch_up.get_forgotten_expiry().unwrap_or_default(),
             actuator_boot,
         })
     }
@@ -279,7 +280,10 @@ impl Uplink {
                     prepared.err().unwrap_or("it expired in the queue")
                 };
                 open.give_up_signing(has_log, reason);
-            } else if let Some(body) = prepared.ok().filter(|_| !is_behind_another) {
+            } else if let Some(mut body) = prepared.ok().filter(|_| !is_behind_another) {
+                body.earlier_expiry =
+                    self.iter_unsettled().map(|body| body.expiry).fold(body.earlier_expiry, Frame::max);
+                let open = &mut self.open[index];
                 (self.last_sequence, self.predecessor) = (body.sequence, Some(body.sequence));
                 outbox.record_event(Event::Signed {
                     order: body.order.clone(),
