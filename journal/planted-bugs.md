@@ -55,3 +55,5 @@ still came back. It now disables both. No promise separates 10 frames from 40, s
 | refusal-without-proof | 32 | 84 |
 | uplink-with-one-channel | 89 | 167 |
 | exclusion-for-other-inputs | 0 | 0 |
+
+The readmission after 10 matching frames has a unit test in `controller/tally.rs`, since the simulator doesn't catch its loss.

@@ -24,7 +24,7 @@ violation. These were still wrong. Each row is a decision about where to fix it.
 | simulator | On a slow path, the fallback record without a setpoint beat the one with it for six frames | that fallback needs a real repair and a peer that lacks the command |
 
 Failing seeds, as the fixes went in: 6 of 1,200; 12 of 6,000; 9 of 8,000; 12 of 102,400; 6 of 100,800 (one more machine's 1,600
-did not finish). Several were caused by the fix before: following closures let a closed queue use up a frame's votes, and the
+did not finish, because the gateway's poll was quadratic in its open commands); 0 of 102,400. Several were caused by the fix before: following closures let a closed queue use up a frame's votes, and the
 channels' own cutoff started the race of the last row. Three were false alarms of the harness or the checker.
 
 **Pattern.** None was in the 2-of-3 vote. The wrong answers were all in what a restarted gateway believes, and the losses

@@ -1,8 +1,7 @@
 """Flies two JSBSim transports through the same climb and turn on real processes, one of them under faults.
 
 Exits with 0 if no promise is violated, both aircraft fly the maneuver, and the faulty flight stays within
-DEVIATION_BOUNDS of the fault-free one. A run in which the host stalled is repeated before any comparison;
-the last run is compared in any case.
+DEVIATION_BOUNDS of the fault-free one.
 """
 
 import argparse
@@ -28,11 +27,6 @@ BYZANTINE_MODES = ["wrong_output", "corrupt_state", "equivocate"]
 DEVIATION_BOUNDS = {"altitude_m": 2.0, "heading_deg": 0.5, "airspeed_m_s": 0.5}
 FINAL_ERROR_BOUNDS = {"altitude_m": 15.0, "heading_deg": 3.0, "airspeed_m_s": 3.0}
 AXIS_LABELS = {"altitude_m": "altitude (m)", "heading_deg": "heading (°)", "airspeed_m_s": "airspeed (m/s)"}
-
-# A stall of the host delays a command or brings the safe state, on either aircraft, so that the injected faults are no
-# longer the only difference between the flights. The limit is the number of missed frames that brings the safe state.
-STALLED_FRAME_LIMIT = 5
-MAX_RUN_COUNT = 3
 
 Flight = list[dict[str, float]]
 
@@ -170,20 +164,14 @@ def main() -> int:
     maneuver = SHORT_MANEUVER if arguments.short else FULL_MANEUVER
 
     with tempfile.TemporaryDirectory() as directory_name:
-        for run_number in range(1, MAX_RUN_COUNT + 1):
-            directory = Path(directory_name, str(run_number))
-            directory.mkdir()
-            try:
-                exit_code = fly_scenario(arguments.gerrow, arguments.model, maneuver, directory)
-            except OSError as error:
-                parser.error(str(error))
-            if exit_code != 0:
-                return exit_code
-            report = json.loads((directory / "run" / "report.json").read_text())
-            stalled_frame_count = report["frames"]["missed_host_stall"]
-            if stalled_frame_count < STALLED_FRAME_LIMIT:
-                break
-            print(f"Run {run_number} of {MAX_RUN_COUNT} lost {stalled_frame_count} frames to host stalls", flush=True)
+        directory = Path(directory_name)
+        try:
+            exit_code = fly_scenario(arguments.gerrow, arguments.model, maneuver, directory)
+        except OSError as error:
+            parser.error(str(error))
+        if exit_code != 0:
+            return exit_code
+        report = json.loads((directory / "run" / "report.json").read_text())
         logs = [read_flight(directory / "physics.csv", number) for number in (FAULT_FREE_AIRCRAFT, FAULTY_AIRCRAFT)]
 
     frames = [frame for frame in range(int(maneuver.duration_s / FRAME_S)) if all(frame in log for log in logs)]

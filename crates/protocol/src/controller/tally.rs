@@ -129,3 +129,42 @@ impl Exclusions {
         self.remaining_frames[channel] = frame_count;
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use gerrow_law::Setpoints;
+    use gerrow_record::Digest;
+
+    use super::*;
+    use crate::keys::Tag;
+
+    /// Returns a frame in which each channel computed its entry of `outputs` from the same parent and inputs.
+    fn create_tally(frame: u64, outputs: [f32; 3]) -> Tally {
+        let mut tally = Tally { frame: Frame(frame), ..Tally::default() };
+        for (channel, output) in outputs.into_iter().enumerate() {
+            let record = FrameRecord {
+                frame: Frame(frame),
+                parent: Digest::GENESIS,
+                inputs: Default::default(),
+                state_digest: Digest::GENESIS,
+                setpoints: Setpoints { altitude_m: 0.0, heading_deg: 0.0, airspeed_m_s: 0.0 },
+                setpoint_sequences: Default::default(),
+                output: [output].into_iter().collect(),
+                sensor_flags: Default::default(),
+            };
+            tally.add_vote(channel, Vote { record, proof: Proof::Tag(Tag::default()), repair_round: 0 });
+        }
+        tally
+    }
+
+    #[test]
+    fn excluded_channel_is_readmitted_after_exactly_10_matching_frames() {
+        let (mut exclusions, mut outbox) = (Exclusions::default(), Outbox::default());
+        exclusions.judge_frame(&create_tally(0, [0.0, 0.0, 1.0]), &mut outbox);
+        for frame in 1..=10 {
+            assert!(exclusions.is_excluded(2), "readmitted before frame {frame}");
+            exclusions.judge_frame(&create_tally(frame, [0.0; 3]), &mut outbox);
+        }
+        assert!(!exclusions.is_excluded(2));
+    }
+}
