@@ -40,7 +40,7 @@ pub const FALLBACK_ROUND: u8 = 3;
 /// A message of the next frame starts that frame this early, since its sender's clock may be ahead.
 const EARLY_START_NS: i64 = 2 * MILLISECOND_NS;
 /// From this round trip on, the four hops of a repair may not fit the frame.
-const SLOW_ROUND_TRIP_NS: i64 = 4 * MILLISECOND_NS;
+const OWN_ROUNDS_MIN_ROUND_TRIP_NS: i64 = 4 * MILLISECOND_NS;
 const OWN_CUTOFF_NS: i64 = 2 * MILLISECOND_NS;
 const CHECKPOINT_INTERVAL_FRAMES: u64 = 3000;
 
@@ -164,7 +164,7 @@ impl Channel {
     fn get_own_round(&self, context: &mut Context) -> u8 {
         let (status, round_trip_ns) = (&self.parents.status, context.get_clock().get_round_trip_ns());
         let is_troubled = || status.needs_every_path(self.frame) || status.follows_missed_frame(self.frame);
-        if round_trip_ns < SLOW_ROUND_TRIP_NS
+        if round_trip_ns < OWN_ROUNDS_MIN_ROUND_TRIP_NS
             || status.is_settled(self.frame)
             || !is_troubled()
             || !context.wait_in_frame(self.frame, round_trip_ns / 2 + OWN_CUTOFF_NS)
