@@ -133,6 +133,9 @@ impl AircraftChecker {
             Event::Window { first_frame, frame_count } => self.set_window(*first_frame, *frame_count),
             Event::Fault(fault) => context.impairments.observe_fault(fault, time_ns),
             Event::Stall { duration_us } => context.impairments.add_stall(get_span(*duration_us)),
+            Event::PeerStall { subject, duration_us } => {
+                context.impairments.add_peer_stall(*subject, get_span(*duration_us));
+            }
             Event::SlowSync { duration_us } => {
                 context.impairments.add_interval(process, Kind::SlowSync, get_span(*duration_us));
             }

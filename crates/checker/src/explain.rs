@@ -120,8 +120,10 @@ fn is_ended_by(start: &RecordedEvent, end: &RecordedEvent) -> bool {
 
 fn is_circumstance(event: &Event) -> bool {
     use Event::*;
-    let is_failure = matches!(event, Fault(_) | Stall { .. } | SlowSync { .. } | Gap { .. } | Unrecorded { .. });
-    is_failure || matches!(event, Started { .. } | Switchover { .. } | SafeState { .. } | PeerRefused { .. })
+    let is_failure = matches!(event, Fault(_) | SlowSync { .. } | Gap { .. } | Unrecorded { .. });
+    is_failure
+        || matches!(event, Stall { .. } | PeerStall { .. })
+        || matches!(event, Started { .. } | Switchover { .. } | SafeState { .. } | PeerRefused { .. })
 }
 
 fn get_id(event: &Event) -> Option<&CommandId> {

@@ -142,7 +142,10 @@ pub fn has_overlap(first: &Span, second: &Span) -> bool {
 #[derive(Default)]
 pub struct Impairments {
     intervals: Vec<Interval>,
+    /// Of the host of the sensors and actuators.
     stalls: VecDeque<Span>,
+    /// Of other hosts, for each computer there.
+    peer_stalls: VecDeque<(Process, Span)>,
     disk_losses: Vec<(Process, i64)>,
 }
 
@@ -178,6 +181,12 @@ impl Impairments {
         self.stalls.push_back(span);
     }
 
+    pub fn add_peer_stall(&mut self, process: Process, span: Span) {
+        let oldest_ns = span.start().saturating_sub(RETENTION_NS);
+        while self.peer_stalls.pop_front_if(|(_, stall)| *stall.end() < oldest_ns).is_some() {}
+        self.peer_stalls.push_back((process, span));
+    }
+
     pub fn add_disk_loss(&mut self, process: Process, time_ns: i64) {
         self.disk_losses.push((process, time_ns));
     }
@@ -198,6 +207,25 @@ impl Impairments {
     /// Returns how long the host was stalled, in the stalls that overlap `span`.
     pub fn sum_stalls_ns(&self, span: Span) -> i64 {
         self.iter_stalls(span).map(|stall| stall.end() - stall.start()).fold(0, i64::saturating_add)
+    }
+
+    /// Returns [`Self::sum_stalls_ns`], plus the time of `span` in which computers on other hosts were stalled and
+    /// `is_enough` refuses the stalled and the impaired processes.
+    pub fn sum_outages_ns(&self, span: Span, is_enough: impl Fn(ProcessSet, ProcessSet) -> bool) -> i64 {
+        let stalls: Vec<_> = self.peer_stalls.iter().filter(|(_, stall)| has_overlap(stall, &span)).collect();
+        let faults = self.iter_intervals(span.clone()).map(Interval::get_affected_span);
+        let spans = stalls.iter().map(|(_, stall)| stall.clone()).chain(faults);
+        let mut edges_ns: Vec<_> = spans.flat_map(|other| [*other.start(), *other.end()]).collect();
+        edges_ns.iter_mut().for_each(|edge_ns| *edge_ns = (*edge_ns).max(*span.start()).min(*span.end()));
+        edges_ns.sort_unstable();
+        let outages = edges_ns.array_windows().filter(|&&[start_ns, end_ns]| {
+            let time_ns = start_ns.midpoint(end_ns);
+            let current = stalls.iter().filter(|(_, stall)| stall.contains(&time_ns));
+            let stalled: ProcessSet = current.map(|(process, _)| *process).collect();
+            !stalled.is_empty() && !is_enough(stalled, self.find_impaired(time_ns..=time_ns))
+        });
+        let durations_ns = outages.map(|[start_ns, end_ns]| end_ns.saturating_sub(*start_ns));
+        durations_ns.fold(self.sum_stalls_ns(span), i64::saturating_add)
     }
 
     /// Returns the processes that any interval affects in `span`.

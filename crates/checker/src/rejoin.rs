@@ -57,7 +57,10 @@ impl Rejoins {
             pending.frame_count += 1;
             pending.healthy_frame_count = if is_healthy { pending.healthy_frame_count + 1 } else { 0 };
             if pending.frame_count == MAX_REJOIN_FRAMES + 1 {
-                let is_stalled = context.impairments.sum_stalls_ns(start_ns..=time_ns) >= 5 * FRAME_NS;
+                let outage_ns = context.impairments.sum_outages_ns(start_ns..=time_ns, |stalled, impaired| {
+                    !stalled.has_any(channel) && ((stalled | impaired) & !ProcessSet::from(channel)).leaves_quorum()
+                });
+                let is_stalled = outage_ns >= 5 * FRAME_NS;
                 let has_peers = context.impairments.is_always_enough(start_ns..=time_ns, |impaired| {
                     (impaired & !ProcessSet::from(channel)).leaves_frame_path()
                 });

@@ -232,6 +232,8 @@ pub enum Event {
     SlowSync { duration_us: u64 },
     /// The simulator's client, when it asks the gateway to cancel a command.
     Cancelled { id: CommandId },
+    /// The stall probe: like `Stall`, for a computer on another host than `actuator:surfaces`.
+    PeerStall { subject: Process, duration_us: u64 },
 }
 
 /// An event with its author and its host's monotonic time.

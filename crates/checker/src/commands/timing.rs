@@ -112,7 +112,7 @@ impl Ledger {
         let failed_count = self.law_failures_ns.iter().filter(|&&failed_ns| failed_ns >= Some(start_ns)).count();
         context.is_ground_link_timely()
             && !(actuators.has_any(Process::SURFACES) && failed_count >= 2)
-            && context.impairments.sum_stalls_ns(span.clone()) < MIN_HARMFUL_STALL_NS
+            && sum_quorum_outages_ns(context, span.clone()) < MIN_HARMFUL_STALL_NS
             && were_processes_up(context, actuators | Process::GATEWAY, span)
     }
 }
@@ -145,7 +145,7 @@ impl Command {
             return;
         }
         let span = first.aligned_ns..=execution.moment.aligned_ns;
-        let has_stall = context.impairments.sum_stalls_ns(span.clone()) > 0;
+        let has_stall = sum_quorum_outages_ns(context, span.clone()) > 0;
         if !has_stall && !self.is_signed_twice() && were_processes_up(context, execution.actuator.into(), span) {
             let detail = format!("command `{id}` executed {delay_frames} frames after its first binding; expected 5");
             context.add_violation(Promise::P3, execution.frame, detail);
@@ -157,6 +157,11 @@ impl Command {
 
 fn get_view_age_ns(context: &Context) -> i64 {
     HEARTBEAT_AGE_NS + 2 * get_max_delay_ns(&context.conditions.ground_link)
+}
+
+/// Returns how long stalls stopped the actuators, or left no two channels and a controller.
+fn sum_quorum_outages_ns(context: &Context, span: Span) -> i64 {
+    context.impairments.sum_outages_ns(span, |stalled, impaired| (stalled | impaired).leaves_quorum())
 }
 
 /// Returns whether the timing conditions held for two channels, a controller and `needed` throughout `span`. A

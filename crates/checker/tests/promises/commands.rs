@@ -94,6 +94,22 @@ fn p2_nothing_is_lost_while_what_it_needs_is_up() {
 }
 
 #[test]
+fn p2_stalls_of_computers_excuse_a_loss_only_after_100_ms_without_a_quorum() {
+    let mut flight = create_failure(CommandState::Lost);
+    for (process, frames) in [
+        (Process::CHANNELS[0], 1700..1750),
+        (CONTROLLERS[0], 1700..1704),
+        (CONTROLLERS[1], 1700..1704),
+        (CONTROLLERS[1], 1720..1740),
+    ] {
+        flight.add_peer_stall(process, frames);
+        flight.assert_violation(P2, "while all that it needed was up");
+    }
+    flight.add_peer_stall(CONTROLLERS[0], 1730..1731);
+    assert_eq!(flight.assert_clean().overruns.lost_or_refused, 1);
+}
+
+#[test]
 fn p2_loss_clause_needs_low_loss_fast_disks_and_recorded_faults() {
     let edits: [fn(&mut Manifest); 5] = [
         |manifest| manifest.conditions.ttl_ms = Some(100),
@@ -211,6 +227,20 @@ fn p3_first_binding_bound_holds_under_its_conditions() {
     flight.add_fault("pause", Process::CARGO, number..DROP_FRAME);
     let report = flight.assert_clean();
     assert_eq!((report.overruns.first_binding, report.commands.counts.first_binding_to_execution_frames_max), (1, 6));
+}
+
+#[test]
+fn p3_stalled_computer_excuses_the_first_binding_only_if_it_was_needed() {
+    let (mut flight, number) = (Flight::new(), DROP_FRAME - 6);
+    for channel in Process::CHANNELS {
+        flight.add_event(channel, number, 210, Event::Bound { id: create_id("drop"), frame: Frame(number) });
+    }
+    flight.add_peer_stall(Process::CHANNELS[0], number..DROP_FRAME);
+    flight.add_peer_stall(CONTROLLERS[1], number..DROP_FRAME);
+    flight.add_peer_stall(CONTROLLERS[0], number - 10..number - 5);
+    flight.assert_violation(P3, "6 frames after its first binding");
+    flight.add_fault("kill", CONTROLLERS[0], number..DROP_FRAME + 20);
+    assert_eq!(flight.assert_clean().overruns.first_binding, 1);
 }
 
 #[test]

@@ -152,6 +152,12 @@ impl Flight {
         }
     }
 
+    /// Adds a stall of the host of `subject`, which is not that of the actuators.
+    pub fn add_peer_stall(&mut self, subject: Process, frames: Range<u64>) {
+        let duration_us = (frames.end - frames.start) * FRAME_NS as u64 / 1000;
+        self.add_event(Process::PROBE, frames.end, 0, Event::PeerStall { subject, duration_us });
+    }
+
     /// Removes the events that `processes` recorded in `frames`.
     pub fn remove_events(&mut self, processes: &[Process], frames: Range<u64>) {
         let times_ns = get_time_ns(frames.start, 0)..get_time_ns(frames.end, 0);

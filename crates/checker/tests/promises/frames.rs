@@ -192,6 +192,16 @@ fn p5_rejoin_bound_is_50_frames_under_its_conditions() {
 }
 
 #[test]
+fn p5_rejoin_is_excused_by_stalls_of_its_own_host_and_not_by_those_of_one_peer() {
+    let mut flight = create_restart(1260);
+    flight.add_peer_stall(CHANNELS[0], 1215..1250);
+    flight.add_peer_stall(CHANNELS[2], 1212..1214);
+    flight.assert_violation(P5, "did not rejoin within 50");
+    flight.add_peer_stall(CHANNELS[2], 1252..1255);
+    assert_eq!(flight.assert_clean().overruns.rejoin, 1);
+}
+
+#[test]
 fn p5_never_rejoining_is_a_violation_at_any_loss() {
     let mut flight = create_restart(FRAMES.end);
     flight.manifest.conditions.bus.loss = 0.05;
@@ -217,6 +227,7 @@ fn missed_frames_get_their_causes() {
     flight.add_fault("pause", CHANNELS[0], 1202..1210);
     flight.add_fault("pause", CHANNELS[1], 1204..1206);
     flight.add_event(Process::PROBE, 1216, 9000, Event::Stall { duration_us: 5000 });
+    flight.add_peer_stall(CHANNELS[2], 1200..1220);
     let frames = flight.assert_clean().frames;
     let causes = (frames.missed_unavoidable, frames.missed_host_stall, frames.missed_during_fault, frames.missed_other);
     assert_eq!(causes, (3, 1, 9, 7));

@@ -16,6 +16,7 @@ use gerrow_record::{Event, FRAME_NS, Process, TimedEvent};
 use gerrow_runtime::clock::read_monotonic_ns;
 use gerrow_runtime::process::{enter_frame_scheduling, list_allowed_cores};
 
+use crate::fleet::ProcessId;
 use crate::supervisor::{EventSender, Supervisor};
 
 /// A stall that costs a frame lasts most of a frame, and this finds each of 17 ms or more. A shorter period would add
@@ -28,24 +29,28 @@ const TOP_PRIORITY: i32 = 99;
 pub struct StallProbe(Child);
 
 impl StallProbe {
-    /// Starts the probe on the cores of this host's `actuator:surfaces` processes, and records its stalls for them.
+    /// Starts the probe, and records its stalls for each `actuator:surfaces` and each computer that is apart from its own.
     pub fn start_process(supervisor: &Supervisor) -> anyhow::Result<Self> {
-        let allowed_cores = list_allowed_cores()?;
-        let mut aircraft_by_core: BTreeMap<usize, Vec<u32>> = BTreeMap::new();
-        for id in supervisor.iter_processes().filter(|id| id.process == Process::SURFACES) {
+        let (allowed_cores, fleet) = (list_allowed_cores()?, supervisor.get_fleet());
+        let is_watched = |&id: &ProcessId| {
+            let is_apart = fleet.get_host(id) != fleet.get_host(ProcessId { process: Process::SURFACES, ..id });
+            id.process == Process::SURFACES || id.process.is_computer() && is_apart
+        };
+        let mut processes_by_core: BTreeMap<usize, Vec<ProcessId>> = BTreeMap::new();
+        for id in supervisor.iter_processes().filter(is_watched) {
             // Datagrams from other hosts arrive through interrupts on any core.
-            let own_core = supervisor.get_core(id.aircraft).filter(|_| supervisor.get_fleet().hosts.len() == 1);
+            let own_core = supervisor.get_core(id.aircraft).filter(|_| fleet.hosts.len() == 1);
             for core in own_core.map_or_else(|| allowed_cores.clone(), |core| vec![core]) {
-                aircraft_by_core.entry(core).or_default().push(id.aircraft);
+                processes_by_core.entry(core).or_default().push(id);
             }
         }
         let mut command = Command::new("/proc/self/exe");
-        command.arg0("gerrow").args(["run", "--stall-probe"]).args(aircraft_by_core.keys().map(usize::to_string));
+        command.arg0("gerrow").args(["run", "--stall-probe"]).args(processes_by_core.keys().map(usize::to_string));
         let mut child =
             command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().context("cannot start the stall probe")?;
         let (output, events) =
             (child.stdout.take().context("the stall probe has no output pipe")?, supervisor.get_event_sender());
-        thread::spawn(move || record_stalls(output, &aircraft_by_core, &events));
+        thread::spawn(move || record_stalls(output, &processes_by_core, &events));
         Ok(Self(child))
     }
 
@@ -61,19 +66,23 @@ impl Drop for StallProbe {
     }
 }
 
-fn record_stalls(output: ChildStdout, aircraft_by_core: &BTreeMap<usize, Vec<u32>>, events: &EventSender) {
-    // An aircraft that is not pinned is on every core, and a stall of the whole machine must count once.
+fn record_stalls(output: ChildStdout, processes_by_core: &BTreeMap<usize, Vec<ProcessId>>, events: &EventSender) {
+    // A process that is not pinned is on every core, and a stall of the whole machine must count once.
     let mut last_ends_ns = HashMap::new();
     for line in BufReader::new(output).lines().map_while(Result::ok) {
         let Ok((core, start_ns, end_ns)) = serde_json::from_str::<(usize, i64, i64)>(&line) else { continue };
-        for &aircraft in aircraft_by_core.get(&core).into_iter().flatten() {
-            let last_end_ns = last_ends_ns.entry(aircraft).or_insert(start_ns);
+        for &id in processes_by_core.get(&core).into_iter().flatten() {
+            let last_end_ns = last_ends_ns.entry(id).or_insert(start_ns);
             let duration_ns = end_ns - start_ns.max(*last_end_ns);
             if duration_ns >= MIN_STALL_NS {
                 *last_end_ns = end_ns;
-                let event = Event::Stall { duration_us: duration_ns as u64 / 1000 };
+                let duration_us = duration_ns as u64 / 1000;
+                let event = match id.process {
+                    Process::SURFACES => Event::Stall { duration_us },
+                    subject => Event::PeerStall { subject, duration_us },
+                };
                 // The receiver is gone only after the run.
-                let _ = events.send((aircraft, TimedEvent { process: Process::PROBE, time_ns: end_ns, event }));
+                let _ = events.send((id.aircraft, TimedEvent { process: Process::PROBE, time_ns: end_ns, event }));
             }
         }
     }
