@@ -3,12 +3,15 @@
 #[expect(dead_code, reason = "this file uses a part of the fleet tests' support code")]
 #[path = "fleet/service.rs"]
 mod service;
+#[path = "support/wait.rs"]
+mod wait;
 
 use gerrow::{AutopilotSensors, Fields};
 use rustix::process::Signal;
 use serde_json::Value;
-use service::{Service, export_events, find_pid, run_gerrow, send_signal, wait_until};
+use service::{Service, export_events, find_pid, run_gerrow, send_signal};
 use tempfile::tempdir;
+use wait::wait_until;
 
 const START_ALTITUDE_M: f32 = 3000.0;
 const TARGET_ALTITUDE_M: f32 = 3015.0;

@@ -1,14 +1,17 @@
 //! `gerrow up`, `keygen` and `host` on real processes, with faults from outside.
 
 mod service;
+#[path = "../support/wait.rs"]
+mod wait;
 
 use std::fs;
 use std::net::{Ipv4Addr, TcpListener, UdpSocket};
 use std::path::Path;
 
 use rustix::process::Signal;
-use service::{Service, export_events, find_pid, run_gerrow, send_signal, wait_until};
+use service::{Service, export_events, find_pid, run_gerrow, send_signal};
 use tempfile::tempdir;
+use wait::wait_until;
 
 const UP: &str = "up --listen 127.0.0.1:0 --data-directory data";
 

@@ -4,12 +4,11 @@ use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Output};
 use std::thread;
-use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 
-const TIMEOUT: Duration = Duration::from_secs(60);
+use crate::wait::wait_until;
 
 pub fn create_command(directory: &Path, arguments: &str) -> Command {
     let mut command = Command::new(env!("CARGO_BIN_EXE_gerrow"));
@@ -30,18 +29,6 @@ pub fn export_events(directory: &Path, records: &str, name: &str) -> Vec<Value> 
     let text = run_gerrow(directory, &format!("export {records}"), 0);
     let events = text.lines().filter_map(|line| serde_json::from_str::<Value>(line).ok());
     events.filter(|event| event["event"] == name).collect()
-}
-
-#[track_caller]
-pub fn wait_until<T>(description: &str, mut probe: impl FnMut() -> Option<T>) -> T {
-    let deadline = Instant::now() + TIMEOUT;
-    loop {
-        if let Some(value) = probe() {
-            return value;
-        }
-        assert!(Instant::now() < deadline, "timeout while waiting for {description}");
-        thread::sleep(Duration::from_millis(10));
-    }
 }
 
 pub fn send_signal(pid: u32, signal: Signal) {

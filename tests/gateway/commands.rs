@@ -7,7 +7,8 @@ use gerrow_record::{CommandState, Process};
 use rustix::process::{Resource, Rlimit, prlimit};
 use serde_json::Value;
 
-use crate::fleet::{Fleet, TIMEOUT, create_request, get_http_status, wait_until};
+use crate::fleet::{Fleet, TIMEOUT, create_request, get_http_status};
+use crate::wait::wait_until;
 
 /// P2
 #[test]

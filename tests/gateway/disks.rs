@@ -6,7 +6,8 @@ use std::thread;
 
 use gerrow_record::{CommandState, Process};
 
-use crate::fleet::{Fleet, TIMEOUT, create_request, get_http_status, wait_until};
+use crate::fleet::{Fleet, TIMEOUT, create_request, get_http_status};
+use crate::wait::wait_until;
 
 fn copy_directory(source: &Path, destination: &Path) {
     fs::create_dir(destination).unwrap();

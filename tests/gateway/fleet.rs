@@ -14,6 +14,8 @@ use gerrow_record::Process;
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 
+use crate::wait::wait_until;
+
 pub const GERROW: &str = env!("CARGO_BIN_EXE_gerrow");
 /// Long enough for a busy machine; a passing test never waits for it.
 pub const TIMEOUT: Duration = Duration::from_secs(30);
@@ -214,15 +216,4 @@ pub fn get_http_status<T>(result: Result<T, ClientError>) -> u16 {
 
 pub fn format_output(output: &Output) -> String {
     String::from_utf8_lossy(&[&output.stdout[..], &output.stderr].concat()).into_owned()
-}
-
-pub fn wait_until<T>(description: &str, mut probe: impl FnMut() -> Option<T>) -> T {
-    let deadline = Instant::now() + TIMEOUT;
-    loop {
-        if let Some(value) = probe() {
-            return value;
-        }
-        assert!(Instant::now() < deadline, "timeout while waiting for {description}");
-        std::thread::sleep(Duration::from_millis(20));
-    }
 }

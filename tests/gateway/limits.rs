@@ -6,7 +6,8 @@ use std::time::{Duration, Instant};
 
 use gerrow_record::CommandState;
 
-use crate::fleet::{Fleet, TIMEOUT, create_request, get_http_status, wait_until};
+use crate::fleet::{Fleet, TIMEOUT, create_request, get_http_status};
+use crate::wait::wait_until;
 
 /// Reads until the gateway closes the connection, and fails if it keeps it open.
 fn wait_for_close(mut stream: TcpStream) {

@@ -7,3 +7,5 @@ mod disks;
 mod events;
 mod fleet;
 mod limits;
+#[path = "../support/wait.rs"]
+mod wait;

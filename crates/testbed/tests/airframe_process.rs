@@ -1,10 +1,13 @@
 //! The airframe's loop in real time, over the link, with built-in and with external physics.
 
+#[path = "../../../tests/support/wait.rs"]
+mod wait;
+
 use std::net::{SocketAddr, UdpSocket};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::thread::{self, JoinHandle};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use gerrow_law::{Fields, create_reference_law};
 use gerrow_protocol::node::{Actuation, Transducer};
@@ -12,6 +15,7 @@ use gerrow_record::{CommandAction, Frame};
 use gerrow_runtime::clock::read_monotonic_ns;
 use gerrow_testbed::airframe::{AirframeConfig, AirframeLink, LINK_WORD_COUNT, Quantities, run_airframe};
 use serde_json::{Value, json};
+use wait::wait_until;
 
 const TIMEOUT: Duration = Duration::from_secs(20);
 
@@ -44,15 +48,6 @@ fn apply_output(link: &Link, output: [f32; 3]) {
     link.perform_actuation(&actuation, read_monotonic_ns());
 }
 
-#[track_caller]
-fn wait_until(mut condition: impl FnMut() -> bool) {
-    let deadline = Instant::now() + TIMEOUT;
-    while !condition() {
-        assert!(Instant::now() < deadline, "timeout");
-        thread::sleep(Duration::from_millis(2));
-    }
-}
-
 #[test]
 fn airframe_keeps_flying_after_one_output_and_resumes_after_a_restart() {
     let link = create_link();
@@ -60,7 +55,7 @@ fn airframe_keeps_flying_after_one_output_and_resumes_after_a_restart() {
     assert_eq!(transducer.read_values(Frame(0)), None);
 
     let airframe = start_airframe(&link, None);
-    wait_until(|| transducer.read_values(Frame(0)).is_some());
+    wait_until("the first sample", || transducer.read_values(Frame(0)));
     assert_eq!(link.read_quantities(Frame(0)).unwrap().east_m, 0.0);
     assert_ne!(transducer.read_values(Frame(0)), transducer.read_values(Frame(2)), "a held aircraft still has noise");
 
@@ -68,12 +63,14 @@ fn airframe_keeps_flying_after_one_output_and_resumes_after_a_restart() {
     for action in [CommandAction::ReleaseCargo, CommandAction::ReleaseCargo, CommandAction::CutFuelValve] {
         link.perform_actuation(&Actuation::Discrete(action), 0);
     }
-    wait_until(|| link.read_quantities(Frame(0)).is_some_and(|last| last.roll_deg > 3.0 && last.mass_kg == 58_000.0));
+    wait_until("the roll and the release", || {
+        link.read_quantities(Frame(0)).filter(|last| last.roll_deg > 3.0 && last.mass_kg == 58_000.0)
+    });
     drop(airframe);
 
     let before_restart = link.read_quantities(Frame(0)).unwrap();
     let _airframe = start_airframe(&link, None);
-    wait_until(|| link.read_quantities(Frame(0)) != Some(before_restart));
+    wait_until("a step after the restart", || (link.read_quantities(Frame(0)) != Some(before_restart)).then_some(()));
     let after_restart = link.read_quantities(Frame(0)).unwrap();
     assert!(after_restart.east_m > before_restart.east_m, "{after_restart:?} {before_restart:?}");
     assert_eq!((after_restart.mass_kg, after_restart.running_engine_count), (58_000.0, 1.0));
@@ -105,7 +102,7 @@ fn external_physics_replace_the_model_until_their_replies_are_invalid() {
 
     link.perform_actuation(&Actuation::Discrete(CommandAction::ReleaseCargo), 0);
     apply_output(&link, [0.25, -0.5, 1.0]);
-    wait_until(|| serve_request(&socket, |_| {})["step"].as_u64() > Some(3));
+    wait_until("step 4", || serve_request(&socket, |_| {})["step"].as_u64().filter(|&step| step > 3));
     let request = serve_request(&socket, |_| {});
     assert_eq!(request["controls"], json!({"elevator": 0.25, "aileron": -0.5, "rudder": 0.0, "throttle": 1.0}));
     assert_eq!((&request["release_count"], &request["is_fuel_cut"]), (&json!(1), &json!(false)));
@@ -116,13 +113,13 @@ fn external_physics_replace_the_model_until_their_replies_are_invalid() {
         |reply| reply["quantities"]["pitch_deg"] = json!(91.0),
     ];
     for fault in faults {
-        wait_until(|| {
+        wait_until("the external quantities", || {
             serve_request(&socket, |_| {});
-            link.read_quantities(Frame(0)).is_some_and(|quantities| quantities.altitude_m == 2.0)
+            link.read_quantities(Frame(0)).filter(|quantities| quantities.altitude_m == 2.0)
         });
-        wait_until(|| {
+        wait_until("the quantities to expire", || {
             serve_request(&socket, fault);
-            link.read_quantities(Frame(0)).is_none()
+            link.read_quantities(Frame(0)).is_none().then_some(())
         });
     }
 }
