@@ -154,8 +154,9 @@ impl Shared {
     }
 
     fn submit_until_accepted(&self, aircraft: u32, order: &Order) {
-        self.update_ledger(aircraft, |ledger| Some(ledger.register_submission(order)));
         while self.is_running() {
+            // A retry can reach a gateway that has since lost the ID with its disk. The checker must see that resubmission.
+            self.update_ledger(aircraft, |ledger| Some(ledger.register_submission(order)));
             match self.api.submit_order(aircraft, order, self.ttl_ms) {
                 Ok(report) => return self.observe_report(&report),
                 // A retry gets the same answer. The command is left without an outcome, which the checker reports.
