@@ -45,9 +45,30 @@ active controller and killed it too.
 |---|---|
 | Require a streak longer than any skew | After a recent switchover neither host claims the fault, and it is lost. Not built. |
 | Keep the schedule on each aircraft's frame clock | The client's host has no such clock. Not built. |
-| Decide 200 ms before the injection, and keep the decision | Chosen. Only a switchover between the two hosts' decisions can still confuse them. |
+| Each host decides 200 ms before the injection, and keeps the decision | Built, and wrong: a stall broke the streak, neither host claimed the fault, and nothing counted it. `hosts_with_offset_clocks_fly_one_fleet` failed 1 of 12 runs. |
+| Report the scheduled count minus the injected one as skipped | Corrects the sum, but still loses the fault, and hides a double hit. Not built. |
+| One host decides and announces | Chosen. |
 
-For the same reason a trigger is armed up to 200 ms before its command is submitted.
+Two observers of a changing value can't be made to agree without a message, so the host of `controller:0` is the only
+observer. It samples whether its controller sent a recent frame, and takes the majority of the recent samples, which a stall
+changes by one at most. The announcement is resent until it is acknowledged. It can be late, but every host acts on the same
+answer, and only a target's host counts. The cost is one UDP port on each host, and that an aircraft gets no such fault
+while the observer is down.
+
+A trigger is armed 200 ms before its command is submitted, because the client's clock may be ahead. It stays in the announced
+controller, whose host announces that it has fired. Before, other hosts struck when the command should have gone out, even if
+it never did.
+
+Five hosts on one machine, with clocks up to 80 ms apart, flew 16 aircraft for 60 s under the entries of `reference.toml` and
+two more for `controller:active` and `controller:standby`. Each entry's counts equalled the simulator's: 245 injected, and 3
+skipped by the schedule. By the recorded switchovers, all 186 faults that named a role hit the controller that had it.
+
+## Retries of the client
+
+The runner's client recorded a submission once, before its retry loop. When a paused gateway held a resubmission and every
+disk was then lost, the retry executed again, as P2 allows. The checker saw no submission after the loss, and reported 2 of
+73 commands as executed twice. The client now records each attempt. That includes the retries of a first submission, since
+the gateway may have accepted an attempt whose reply was lost.
 
 ## A host that rejoins with an empty disk
 

@@ -1,15 +1,19 @@
 //! `gerrow run` on real processes.
 
+#[path = "support/wait.rs"]
+mod wait;
+
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Output, Stdio};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::thread::sleep;
-use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use tempfile::TempDir;
+use wait::wait_until;
 
 const TRAFFIC: &str = "
     bus.loss = 0.01
@@ -74,19 +78,16 @@ fn get_count(report: &Value, pointer: &str) -> u64 {
     report.pointer(pointer).and_then(Value::as_u64).unwrap_or_else(|| panic!("no count at {pointer}"))
 }
 
+/// Returns the injected and the skipped count of each fault entry.
+fn list_fault_counts(report: &Value) -> Vec<[u64; 2]> {
+    let entries = report["faults"].as_array().unwrap().iter();
+    entries.map(|entry| ["/injected", "/skipped"].map(|pointer| get_count(entry, pointer))).collect()
+}
+
 /// Returns the processes whose working directory is `directory`, which a run's children inherit.
 fn list_processes_in(directory: &Path) -> Vec<PathBuf> {
     let paths = fs::read_dir("/proc").unwrap().flatten().map(|entry| entry.path());
     paths.filter(|path| fs::read_link(path.join("cwd")).is_ok_and(|current| current == directory)).collect()
-}
-
-#[track_caller]
-fn wait_until(mut condition: impl FnMut() -> bool) {
-    let deadline = Instant::now() + Duration::from_secs(30);
-    while !condition() {
-        assert!(Instant::now() < deadline, "timeout");
-        sleep(Duration::from_millis(50));
-    }
 }
 
 #[test]
@@ -132,6 +133,24 @@ fn restarts_of_the_gateway_and_the_actuators_execute_nothing_twice() {
 }
 
 #[test]
+fn resubmission_retried_across_the_loss_of_every_disk_is_counted_apart() {
+    let _fleet = lock_fleet();
+    // The pause holds one request of each aircraft, so its first attempt precedes the loss and its retry follows it.
+    let workspace = Workspace::new(
+        "aircraft = 4\nduration_s = 4
+        uplinks = {per_hour = 72000, non_repeatable = 1, resubmit = 1, ttl_ms = 3000}
+        fault = [
+            {kind = 'pause', target = 'gateway', aircraft = [0], at_s = 2, duration_ms = 800, overlap = true},
+            {kind = 'kill', target = ['gateway', 'controller:0', 'controller:1', 'actuator:cargo', 'actuator:engine', 'actuator:fuel'], disk = 'empty', aircraft = 'all', at_s = 2.7, duration_ms = 300, overlap = true},
+        ]",
+    );
+    assert_exit_code(&workspace.complete_run(&[]), 0);
+    let report = workspace.read_report("out");
+    assert_eq!(get_count(&report, "/commands/executed_twice"), 0, "P2");
+    assert!(get_count(&report, "/commands/resubmitted_after_disk_loss") > 0);
+}
+
+#[test]
 fn bad_input_exits_with_2_and_names_the_cause() {
     let workspace = Workspace::new("aircraft = 1\nduration_s = 1\nbus.los = 0.1");
     assert_refusal(&workspace.complete_run(&[]), "unknown field `los`");
@@ -171,10 +190,10 @@ fn an_interrupted_or_killed_runner_leaves_no_process() {
         let directory = workspace.0.path().canonicalize().unwrap();
         let mut runner = workspace.start_run("out", &[]);
         let is_stopped = |path: &PathBuf| fs::read_to_string(path.join("stat")).is_ok_and(|stat| stat.contains(") T "));
-        wait_until(|| list_processes_in(&directory).iter().any(is_stopped));
+        wait_until("a paused process", || list_processes_in(&directory).into_iter().find(is_stopped));
         kill_process(Pid::from_child(&runner), signal).unwrap();
         assert_eq!(runner.wait().unwrap().code(), expected_code);
-        wait_until(|| list_processes_in(&directory).is_empty());
+        wait_until("every process to exit", || list_processes_in(&directory).is_empty().then_some(()));
     }
 }
 
@@ -227,11 +246,33 @@ fn hosts_with_offset_clocks_fly_one_fleet() {
     ));
     let report = cluster.complete_and_check(std::array::from_fn(|index| cluster.start_host(index)));
     assert_eq!(get_count(&report, "/frames/total"), 2 * 7 * 50);
-    // After a stall, a host may not recognize its controller as active and leave out the first kill. The named kills
-    // don't depend on timing: that of controller:0 leaves controller:1 active, so the last hits the active one.
-    let injected_counts = [0, 1, 2].map(|entry| get_count(&report, &format!("/faults/{entry}/injected")));
-    assert!(matches!(injected_counts, [0..=2, 2, 2]), "{injected_counts:?}");
+    assert_eq!(list_fault_counts(&report), [[2, 0]; 3]);
+    assert_eq!(get_count(&report, "/faults_injected"), 6);
     assert!(get_count(&report, "/commands/executed") > 35);
+}
+
+#[test]
+fn hosts_inject_or_skip_each_triggered_fault_once() {
+    let _fleet = lock_fleet();
+    // The last entry's command never goes out, since both controllers are down.
+    let cluster = Cluster::new(
+        "aircraft = 4\nduration_s = 4\nuplinks.ttl_ms = 1000
+        command = [
+            {aircraft = 0, at_s = 1, action = 'release-cargo'},
+            {aircraft = 1, at_s = 1, action = 'release-cargo'},
+            {aircraft = 2, at_s = 1, action = 'release-cargo'},
+            {aircraft = 3, at_s = 1, action = 'release-cargo'},
+        ]
+        fault = [
+            {kind = 'kill', target = 'controller:active', trigger = 'command', aircraft = [1], at_s = 1, duration_ms = 500},
+            {kind = 'kill', target = 'controller:standby', trigger = 'command', aircraft = [0], at_s = 1, duration_ms = 500},
+            {kind = 'kill', target = 'channel', trigger = 'command', aircraft = [2], at_s = 1, duration_ms = 500},
+            {kind = 'pause', target = ['controller:0', 'controller:1'], aircraft = [3], at_s = 0.5, duration_ms = 2000, overlap = true},
+            {kind = 'kill', target = 'channel', trigger = 'command', aircraft = [3], at_s = 1, overlap = true},
+        ]",
+    );
+    let report = cluster.complete_and_check(std::array::from_fn(|index| cluster.start_host(index)));
+    assert_eq!(list_fault_counts(&report), [[1, 0], [1, 0], [1, 0], [1, 0], [0, 1]]);
 }
 
 #[test]
@@ -241,7 +282,7 @@ fn hosts_restarted_on_kept_and_empty_disks_rejoin() {
     let mut hosts = std::array::from_fn(|index| cluster.start_host(index));
     // Host 0 has the gateway and the client; host 3 has only computers.
     for (index, at_s, is_disk_lost) in [(0, 2, false), (3, 5, true)] {
-        wait_until(|| SystemTime::now() >= cluster.start_time + Duration::from_secs(at_s));
+        wait_until("the time of the kill", || (cluster.start_time + Duration::from_secs(at_s)).elapsed().ok());
         let directory = cluster.workspace.get_path(&format!("host-{index}"));
         hosts[index].kill().unwrap();
         hosts[index].wait().unwrap();

@@ -1,10 +1,11 @@
 //! Performs the fault injectors' actions on this host's processes, on time.
 
-use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use gerrow_record::{Event, FRAME_NS, Frame, Process, TimedEvent};
 use gerrow_runtime::clock::{measure_wall_offset_ns, read_monotonic_ns};
 
+use super::announcer::{Announcement, Announcer, Finding};
 use super::disks::{apply_disk_fate, take_snapshot};
 use super::observer::{ControllerTracker, estimate_frame};
 use crate::fleet::ProcessId;
@@ -18,7 +19,12 @@ const STALE_AGE_NS: i64 = 100 * FRAME_NS;
 /// How long the controllers are watched to find the active one, and after a trigger is removed.
 const WATCH_NS: i64 = 5 * FRAME_NS;
 const WATCH_INTERVAL_NS: i64 = FRAME_NS / 4;
-const ARMED_INTERVAL_NS: i64 = 1_000_000;
+/// The interval of polls for a trigger or an announcement.
+const WAIT_INTERVAL_NS: i64 = 1_000_000;
+/// An occurrence whose announcement is later than this is skipped, since it could overlap the aircraft's next one.
+const ANNOUNCEMENT_TIMEOUT_NS: i64 = 4 * MAX_HOST_SKEW_NS;
+/// The process whose host announces which controller is active.
+const OBSERVED_CONTROLLER: Process = Process::CONTROLLERS[0];
 
 /// Work that precedes an occurrence.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -30,9 +36,36 @@ enum Preparation {
 struct AircraftFaults<'a> {
     injector: FaultInjector<'a>,
     controllers: ControllerTracker,
+    /// With several hosts, the occurrences that depend on the active controller and have not started, sorted by start.
+    undecided: Vec<Occurrence>,
+    /// The announced active controllers and fired triggers, by occurrence seed.
+    active_controllers: HashMap<u64, usize>,
+    fired_triggers: BTreeSet<u64>,
     watch_end_ns: i64,
     /// The aircraft's entry in `FaultDriver::due_aircraft`.
     deadline_ns: Option<i64>,
+}
+
+impl AircraftFaults<'_> {
+    /// Starts each due occurrence whose active controller is known, and strikes for the triggers of other hosts.
+    fn apply_findings(&mut self, observation: Observation) -> Vec<FaultAction> {
+        let mut actions = Vec::new();
+        let due_count = self.undecided.partition_point(|next| next.start_ns <= observation.time_ns);
+        let is_decided = |occurrence: &mut Occurrence| self.active_controllers.contains_key(&occurrence.seed);
+        for occurrence in self.undecided.extract_if(..due_count, is_decided) {
+            let agreed = Observation { active_controller: self.active_controllers[&occurrence.seed], ..observation };
+            match observation.time_ns < occurrence.start_ns + ANNOUNCEMENT_TIMEOUT_NS {
+                true => actions.extend(self.injector.start_occurrence(occurrence, agreed)),
+                false => actions.push(self.injector.skip_occurrence(occurrence, agreed)),
+            }
+        }
+        // A host whose clock is behind can hear of a trigger before it has armed the occurrence.
+        let is_undecided = |&seed: &u64| self.undecided.iter().any(|occurrence| occurrence.seed == seed);
+        for seed in self.fired_triggers.extract_if(.., |seed| !is_undecided(seed)) {
+            actions.extend(self.injector.handle_trigger(seed, observation));
+        }
+        actions
+    }
 }
 
 /// Times count from the start of the measured interval.
@@ -40,6 +73,7 @@ pub struct FaultDriver<'a> {
     scenario: &'a Scenario,
     supervisor: &'a mut Supervisor,
     events: EventSender,
+    announcer: Option<Announcer>,
     /// The monotonic time of the start of the measured interval.
     start_ns: i64,
     aircraft: BTreeMap<u32, AircraftFaults<'a>>,
@@ -50,11 +84,17 @@ pub struct FaultDriver<'a> {
 }
 
 impl<'a> FaultDriver<'a> {
-    pub fn new(scenario: &'a Scenario, supervisor: &'a mut Supervisor, start_ns: i64) -> Self {
+    pub fn new(
+        scenario: &'a Scenario,
+        supervisor: &'a mut Supervisor,
+        announcer: Option<Announcer>,
+        start_ns: i64,
+    ) -> Self {
         Self {
             scenario,
             events: supervisor.get_event_sender(),
             supervisor,
+            announcer,
             start_ns,
             aircraft: BTreeMap::new(),
             due_aircraft: BTreeSet::new(),
@@ -78,26 +118,42 @@ impl<'a> FaultDriver<'a> {
                 }
             }
             if fault.depends_on_active_controller() {
-                self.preparations.insert((
-                    occurrence.start_ns - MAX_HOST_SKEW_NS - WATCH_NS,
-                    Preparation::WatchControllers { aircraft },
-                ));
+                self.preparations.insert((occurrence.start_ns - WATCH_NS, Preparation::WatchControllers { aircraft }));
             }
         }
-        let injector = FaultInjector::new(self.scenario, occurrences);
-        let faults =
-            AircraftFaults { injector, controllers: <_>::default(), watch_end_ns: i64::MIN, deadline_ns: None };
+        let (undecided, decided) = occurrences.into_iter().partition(|occurrence| {
+            let fault = &self.scenario.faults[occurrence.entry as usize];
+            self.announcer.is_some() && !occurrence.is_collateral && fault.depends_on_active_controller()
+        });
+        let faults = AircraftFaults {
+            injector: FaultInjector::new(self.scenario, decided),
+            controllers: ControllerTracker::default(),
+            undecided,
+            active_controllers: HashMap::new(),
+            fired_triggers: BTreeSet::new(),
+            watch_end_ns: i64::MIN,
+            deadline_ns: None,
+        };
         self.aircraft.insert(aircraft, faults);
-        self.schedule_aircraft(aircraft, 0);
+        self.schedule_aircraft(aircraft, i64::MIN);
     }
 
     pub fn get_deadline_ns(&self) -> Option<i64> {
         let deadlines_ns = [self.due_aircraft.first().map(|due| due.0), self.preparations.first().map(|due| due.0)];
-        deadlines_ns.into_iter().flatten().min()
+        deadlines_ns.into_iter().flatten().chain(self.announcer.as_ref().and_then(Announcer::get_deadline_ns)).min()
     }
 
     /// Does what is due at `time_ns`, and restarts each process that exited without a fault.
     pub fn perform_due_work(&mut self, time_ns: i64) -> anyhow::Result<()> {
+        let announcements = self.announcer.as_mut().map(|announcer| announcer.exchange_announcements(time_ns));
+        for Announcement { aircraft, occurrence, finding } in announcements.into_iter().flatten() {
+            let Some(faults) = self.aircraft.get_mut(&aircraft) else { continue };
+            match finding {
+                Finding::ActiveController(index) => _ = faults.active_controllers.insert(occurrence, index),
+                Finding::TriggerFired => _ = faults.fired_triggers.insert(occurrence),
+            }
+            self.poll_aircraft(aircraft, time_ns)?;
+        }
         while let Some(&(_, preparation)) = self.preparations.first().filter(|due| due.0 <= time_ns) {
             self.preparations.pop_first();
             match preparation {
@@ -106,10 +162,7 @@ impl<'a> FaultDriver<'a> {
                 }
                 Preparation::Snapshot(_) => {}
                 Preparation::WatchControllers { aircraft } => {
-                    self.aircraft.entry(aircraft).and_modify(|faults| {
-                        faults.controllers.set_decision_time(time_ns + WATCH_NS);
-                        faults.watch_end_ns = time_ns + WATCH_NS + MAX_HOST_SKEW_NS;
-                    });
+                    self.aircraft.entry(aircraft).and_modify(|faults| faults.watch_end_ns = time_ns + WATCH_NS);
                     self.poll_aircraft(aircraft, time_ns)?;
                 }
             }
@@ -137,30 +190,35 @@ impl<'a> FaultDriver<'a> {
     }
 
     fn poll_aircraft(&mut self, aircraft: u32, time_ns: i64) -> anyhow::Result<()> {
+        let is_observer = self.is_local(ProcessId { aircraft, process: OBSERVED_CONTROLLER });
         let Some(faults) = self.aircraft.get_mut(&aircraft) else { return Ok(()) };
         let now_ns = self.start_ns + time_ns;
         let frame = estimate_frame(self.supervisor, aircraft, now_ns)
             .unwrap_or_else(|| Frame::from_time_ns(now_ns + measure_wall_offset_ns()));
-        let active_controller = faults.controllers.find_active_controller(self.supervisor, aircraft, time_ns, frame);
+        let active_controller = faults.controllers.find_active_controller(self.supervisor, aircraft, frame);
         let observation = Observation { time_ns, frame, active_controller };
 
-        let mut actions = Vec::new();
+        let mut announce_finding = |occurrence, finding| {
+            if let Some(announcer) = &mut self.announcer {
+                announcer.send_announcement(Announcement { aircraft, occurrence, finding }, time_ns);
+            }
+        };
+
+        for occurrence in faults.undecided.iter().take_while(|next| is_observer && next.start_ns <= time_ns) {
+            faults.active_controllers.insert(occurrence.seed, active_controller);
+            announce_finding(occurrence.seed, Finding::ActiveController(active_controller));
+        }
+        let mut actions = faults.apply_findings(observation);
         for process in Process::CONTROLLERS {
             if let Some(trigger) = self.supervisor.take_fired_trigger(ProcessId { aircraft, process }) {
                 let strike = faults.injector.handle_trigger(trigger.occurrence, observation);
-                // The trigger fired while it was being removed, so nothing else would end the pause.
-                actions.extend(strike.is_empty().then_some(FaultAction::Resume(process)));
+                match strike.is_empty() {
+                    // The trigger fired while it was being removed, so nothing else would end the pause.
+                    true => actions.push(FaultAction::Resume(process)),
+                    false => announce_finding(trigger.occurrence, Finding::TriggerFired),
+                }
                 actions.extend(strike);
             }
-        }
-        // A trigger on another host can't be seen, so this host's targets are hit when the command should go out.
-        let is_remote = |process| self.supervisor.get_progress(ProcessId { aircraft, process }).is_none();
-        let is_expected =
-            |occurrence: &Occurrence| occurrence.trigger.as_ref().is_some_and(|trigger| trigger.expected_ns <= time_ns);
-        let armed = faults.injector.iter_armed_triggers();
-        let assumed = armed.filter(|&(witness, _, occurrence)| is_remote(witness) && is_expected(occurrence));
-        for occurrence in assumed.map(|(_, trigger, _)| trigger.occurrence).collect::<Vec<_>>() {
-            actions.extend(faults.injector.handle_trigger(occurrence, observation));
         }
         actions.extend(faults.injector.poll(observation));
         self.schedule_aircraft(aircraft, time_ns);
@@ -169,13 +227,16 @@ impl<'a> FaultDriver<'a> {
 
     fn schedule_aircraft(&mut self, aircraft: u32, time_ns: i64) {
         let Some(faults) = self.aircraft.get_mut(&aircraft) else { return };
-        let watch_deadline_ns = if faults.injector.iter_armed_triggers().next().is_some() {
+        let watch_deadline_ns = if faults.injector.has_armed_trigger() {
             faults.watch_end_ns = time_ns + WATCH_NS;
-            Some(time_ns + ARMED_INTERVAL_NS)
+            Some(time_ns + WAIT_INTERVAL_NS)
         } else {
             (time_ns < faults.watch_end_ns).then_some(time_ns + WATCH_INTERVAL_NS)
         };
-        let deadline_ns = faults.injector.get_deadline_ns().into_iter().chain(watch_deadline_ns).min();
+        let next_undecided = faults.undecided.iter().find(|next| time_ns < next.start_ns + ANNOUNCEMENT_TIMEOUT_NS);
+        let decision_deadline_ns = next_undecided.map(|next| next.start_ns.max(time_ns + WAIT_INTERVAL_NS));
+        let deadline_ns =
+            [faults.injector.get_deadline_ns(), watch_deadline_ns, decision_deadline_ns].into_iter().flatten().min();
         if let Some(previous_ns) = std::mem::replace(&mut faults.deadline_ns, deadline_ns) {
             self.due_aircraft.remove(&(previous_ns, aircraft));
         }

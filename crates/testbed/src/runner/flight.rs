@@ -11,6 +11,7 @@ use gerrow_runtime::clock::read_monotonic_ns;
 use gerrow_runtime::process::{read_cpu_time_ns, set_realtime_priority};
 use rayon::prelude::*;
 
+use super::announcer::Announcer;
 use super::api::GatewayApi;
 use super::client::{Client, ClientPlan};
 use super::directory::{History, read_history};
@@ -55,6 +56,7 @@ impl Flight<'_> {
     pub fn fly_schedule(
         &self,
         supervisor: &mut Supervisor,
+        announcer: Option<Announcer>,
         schedule: Schedule,
         manifest: &mut Manifest,
     ) -> anyhow::Result<RunMeasurements> {
@@ -63,7 +65,7 @@ impl Flight<'_> {
         manifest.process_count += 1;
         let start_up_ns = self.wait_until_flying(supervisor)?;
         let start_ns = self.start_ns.unwrap_or_else(|| read_monotonic_ns() + LEAD_NS);
-        let mut driver = FaultDriver::new(scenario, supervisor, start_ns);
+        let mut driver = FaultDriver::new(scenario, supervisor, announcer, start_ns);
         let clients = self.load_schedule(&mut driver, schedule, manifest.host_index as usize, start_ns)?;
         if RuntimeOptions::read_environment()?.uses_realtime && set_realtime_priority(DRIVER_PRIORITY).is_err() {
             gerrow_runtime::print_warning!("note: real-time priority is not permitted, so other load can cost frames");

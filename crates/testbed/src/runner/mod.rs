@@ -1,8 +1,9 @@
 //! `gerrow run`: flies one host's share of a scenario on real processes, and records it.
 //!
-//! Hosts never talk to each other about the run. Each computes the same schedule, converts the common start time to
-//! its monotonic clock once, and acts on its own processes.
+//! Each host computes the same schedule, converts the common start time to its monotonic clock once, and acts on its
+//! own processes. Hosts tell each other only what the schedule can't hold: see `announcer`.
 
+mod announcer;
 mod api;
 mod client;
 mod directory;
@@ -23,6 +24,7 @@ use gerrow_record::FlightKind;
 use gerrow_runtime::clock::{measure_wall_offset_ns, read_monotonic_ns};
 use signal_hook::consts::{SIGINT, SIGTERM};
 
+use self::announcer::Announcer;
 use self::flight::Flight;
 pub use self::probe::run_stall_probe;
 use crate::fleet::{Fleet, HostKeys};
@@ -87,8 +89,16 @@ pub fn run_scenario(config: &RunConfig, report_phase: &dyn Fn(Phase)) -> anyhow:
         signal_hook::flag::register_conditional_default(signal, Arc::clone(&is_finished))?;
     }
     let start_ns = share.as_ref().map(|share| convert_start_time(share, scenario)).transpose()?;
-    let supervisor_config = create_supervisor_config(config)?;
-    let schedule = Schedule::new(scenario, &law.initial_setpoints);
+    let secret = match share {
+        // Each run has its own keys, so that processes left from another run on these ports are not heard.
+        Some(share) => [share.secret.as_slice(), &share.start_time_unix_s.to_le_bytes()].concat(),
+        None => rand::random::<[u8; 32]>().to_vec(),
+    };
+    let supervisor_config = create_supervisor_config(config, &secret)?;
+    let mut schedule = Schedule::new(scenario, &law.initial_setpoints);
+    if supervisor_config.fleet.hosts.len() > 1 {
+        schedule.advance_triggers();
+    }
 
     let mut manifest = scenario.create_manifest(FlightKind::Run, law.clone(), &schedule);
     manifest.start_time_unix_s = share.as_ref().map(|share| share.start_time_unix_s);
@@ -105,10 +115,11 @@ pub fn run_scenario(config: &RunConfig, report_phase: &dyn Fn(Phase)) -> anyhow:
         directory::mark_lost_history(&supervisor_config, start_ns - convert_seconds_to_ns(MAX_START_DELAY_S))?;
     }
     let mut supervisor = Supervisor::start_processes(supervisor_config)?;
+    let announcer = Announcer::bind_socket(supervisor.get_fleet(), manifest.host_index as usize, &secret)?;
     supervisor.describe_host(&mut manifest);
     manifest.write_file(output_directory)?;
     let flight = Flight { config, is_interrupted: &is_interrupted, report_phase, launch_ns, start_ns, is_resumed };
-    let result = flight.fly_schedule(&mut supervisor, schedule, &mut manifest);
+    let result = flight.fly_schedule(&mut supervisor, announcer, schedule, &mut manifest);
     manifest.dropped_block_count = Some(supervisor.finish_record()?);
     manifest.write_file(output_directory)?;
     is_finished.store(true, Ordering::Relaxed);
@@ -133,19 +144,15 @@ fn convert_start_time(share: &HostShare, scenario: &Scenario) -> anyhow::Result<
     Ok(now_ns + convert_seconds_to_ns(delay_s))
 }
 
-fn create_supervisor_config(config: &RunConfig) -> anyhow::Result<SupervisorConfig> {
+fn create_supervisor_config(config: &RunConfig, secret: &[u8]) -> anyhow::Result<SupervisorConfig> {
     let RunConfig { scenario, law, output_directory, share, base_port } = config;
     let Scenario { aircraft_count, gateway_count, .. } = *scenario;
-    let (mut fleet, host_index, secret) = match share {
-        Some(HostShare { hosts, host_index, secret, start_time_unix_s, .. }) => {
-            // Each run has its own keys, so that processes left from another run on these ports are not heard.
-            let secret = [secret.as_slice(), &start_time_unix_s.to_le_bytes()].concat();
-            (Fleet::create_for_hosts(hosts.clone(), aircraft_count, gateway_count), *host_index, secret)
-        }
-        None => (Fleet::create_local(aircraft_count, gateway_count), 0, rand::random::<[u8; 32]>().to_vec()),
+    let (mut fleet, host_index) = match share {
+        Some(share) => (Fleet::create_for_hosts(share.hosts.clone(), aircraft_count, gateway_count), share.host_index),
+        None => (Fleet::create_local(aircraft_count, gateway_count), 0),
     };
     (fleet.tuning, fleet.base_port) = (scenario.tuning, base_port.unwrap_or(fleet.base_port));
-    let keys = HostKeys::derive_for_host(&fleet, host_index, &secret).context("invalid fleet")?;
+    let keys = HostKeys::derive_for_host(&fleet, host_index, secret).context("invalid fleet")?;
     Ok(SupervisorConfig {
         seed: scenario.seed,
         fault_state: Some(scenario.get_link_state()),

@@ -5,9 +5,11 @@ use gerrow_record::{Frame, Process};
 use crate::fleet::ProcessId;
 use crate::supervisor::Supervisor;
 
-/// Both controllers send in the frame of a switchover, and a standby sends single frames under loss. With this many
-/// frames in a row required, the hosts of the two controllers never both take theirs for the active one.
+/// Both controllers send in the frame of a switchover, and a standby sends single frames under loss, so it takes this
+/// many frames in a row to count as active.
 const ACTIVE_STREAK_FRAMES: u64 = 3;
+/// More than the samples in which a single frame counts as recent, and at most half of those that precede a fault.
+const MAX_SAMPLE_BALANCE: i32 = 10;
 
 /// Returns the aircraft's frame at the monotonic time `now_ns`, if one of its processes on this host has a clock.
 /// The median leaves out a process with a clock fault.
@@ -29,26 +31,14 @@ struct Streak {
 pub struct ControllerTracker {
     /// `None` for a controller on another host.
     streaks: [Option<Streak>; 2],
-    active_index: usize,
-    decision_time_ns: i64,
+    /// The samples in which `controller:0` had sent a recent frame, minus the others.
+    sample_balance: i32,
 }
 
 impl ControllerTracker {
-    /// If the controllers are on two hosts, the answer stays fixed after `time_ns`. Otherwise the host whose clock is
-    /// behind would see the switchover that the other host's fault caused, and hit the second controller too.
-    pub fn set_decision_time(&mut self, time_ns: i64) {
-        self.decision_time_ns = time_ns;
-    }
-
-    /// Returns the index of the active controller. If only one is on this host, the answer needs a call in each of
-    /// the last few frames before the decision time.
-    pub fn find_active_controller(
-        &mut self,
-        supervisor: &Supervisor,
-        aircraft: u32,
-        time_ns: i64,
-        frame: Frame,
-    ) -> usize {
+    /// Takes a sample, and returns the index of the active controller. The answer needs `controller:0` on this host,
+    /// and without `controller:1` also four samples in each of the last five frames.
+    pub fn find_active_controller(&mut self, supervisor: &Supervisor, aircraft: u32, frame: Frame) -> usize {
         for (streak, process) in self.streaks.iter_mut().zip(Process::CONTROLLERS) {
             let Some(progress) = supervisor.get_progress(ProcessId { aircraft, process }) else { continue };
             let (streak, last_frame) = (streak.get_or_insert_default(), progress.last_sent_frame.unwrap_or_default());
@@ -57,14 +47,17 @@ impl ControllerTracker {
                 *streak = Streak { last_frame, frame_count };
             }
         }
-        let is_active = |streak: Streak| streak.frame_count >= ACTIVE_STREAK_FRAMES && streak.last_frame + 1 >= frame;
+        let is_recent = |streak: Streak| streak.last_frame + 1 >= frame;
+        let is_active = |streak: Streak| streak.frame_count >= ACTIVE_STREAK_FRAMES && is_recent(streak);
         let get_rank = |streak: Streak| (is_active(streak), streak.last_frame, streak.frame_count);
-        self.active_index = usize::from(match self.streaks {
+        usize::from(match self.streaks {
             [Some(first), Some(second)] => get_rank(second) > get_rank(first),
-            _ if time_ns > self.decision_time_ns => return self.active_index,
-            [Some(first), None] => !is_active(first),
-            [None, second] => second.is_some_and(is_active),
-        });
-        self.active_index
+            // A stall of this host breaks a streak, and changes the balance by one sample at most.
+            [first, _] => {
+                let balance = self.sample_balance + if first.is_some_and(is_recent) { 1 } else { -1 };
+                self.sample_balance = balance.clamp(-MAX_SAMPLE_BALANCE, MAX_SAMPLE_BALANCE);
+                self.sample_balance < 0
+            }
+        })
     }
 }

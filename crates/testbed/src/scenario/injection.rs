@@ -70,6 +70,8 @@ struct Injection {
     peers: Vec<Process>,
     /// The controller that holds the trigger, and the trigger.
     witness: Option<(Process, CommandTrigger)>,
+    /// Whether an armed trigger moves to the other controller at a switchover.
+    follows_switchover: bool,
     has_struck: bool,
     /// The end of the fault, or of the wait for the trigger.
     deadline_ns: i64,
@@ -99,12 +101,8 @@ impl<'a> FaultInjector<'a> {
         ends.chain(self.pending.front().map(|occurrence| occurrence.start_ns)).chain(links_end).min()
     }
 
-    /// Returns each armed trigger with the controller that holds it, and the occurrence.
-    pub fn iter_armed_triggers(&self) -> impl Iterator<Item = (Process, CommandTrigger, &Occurrence)> {
-        let armed = self.injections.iter().filter(|injection| !injection.has_struck);
-        armed.filter_map(|injection| {
-            injection.witness.map(|(process, trigger)| (process, trigger, &injection.occurrence))
-        })
+    pub fn has_armed_trigger(&self) -> bool {
+        self.injections.iter().any(|injection| !injection.has_struck)
     }
 
     /// Starts, arms and ends what is due. An extra call moves an armed trigger after a switchover.
@@ -119,20 +117,33 @@ impl<'a> FaultInjector<'a> {
             self.record_end(&injection, observation, &mut actions);
         }
         for index in 0..self.injections.len() {
-            if !self.injections[index].has_struck {
+            if !self.injections[index].has_struck && self.injections[index].follows_switchover {
                 self.injections[index] = self.create_injection(self.injections[index].occurrence.clone(), observation);
             }
         }
         while let Some(occurrence) = self.pending.pop_front_if(|next| next.start_ns <= observation.time_ns) {
-            let is_immediate = occurrence.trigger.is_none();
-            self.injections.push(self.create_injection(occurrence, observation));
-            if is_immediate {
-                self.strike_targets(self.injections.len() - 1, observation, &mut actions);
-            }
+            self.add_injection(self.create_injection(occurrence, observation), observation, &mut actions);
         }
         self.are_links_faulty &= observation.time_ns < self.scenario.get_duration_ns();
         self.emit_changes(&mut actions);
         actions
+    }
+
+    /// Starts or arms an occurrence that [`Self::new`] did not get. Its targets and its trigger stay with the active
+    /// controller of `observation`, on which the hosts have agreed.
+    #[must_use]
+    pub fn start_occurrence(&mut self, occurrence: Occurrence, observation: Observation) -> Vec<FaultAction> {
+        let mut actions = Vec::new();
+        let injection = Injection { follows_switchover: false, ..self.create_injection(occurrence, observation) };
+        self.add_injection(injection, observation, &mut actions);
+        self.emit_changes(&mut actions);
+        actions
+    }
+
+    /// Returns the count of an occurrence for which it is too late to call [`Self::start_occurrence`].
+    #[must_use]
+    pub fn skip_occurrence(&self, occurrence: Occurrence, observation: Observation) -> FaultAction {
+        self.create_injection(occurrence, observation).create_count()
     }
 
     /// Starts the fault whose trigger, numbered `occurrence`, has fired.
@@ -177,7 +188,15 @@ impl<'a> FaultInjector<'a> {
             (witness, CommandTrigger { occurrence: occurrence.seed, point, signal })
         });
         let deadline_ns = occurrence.start_ns + occurrence.trigger.as_ref().map_or(0, |trigger| trigger.timeout_ns);
-        Injection { occurrence, targets, peers, witness, has_struck: false, deadline_ns }
+        Injection { occurrence, targets, peers, witness, follows_switchover: true, has_struck: false, deadline_ns }
+    }
+
+    fn add_injection(&mut self, injection: Injection, observation: Observation, actions: &mut Vec<FaultAction>) {
+        let is_immediate = injection.witness.is_none();
+        self.injections.push(injection);
+        if is_immediate {
+            self.strike_targets(self.injections.len() - 1, observation, actions);
+        }
     }
 
     fn strike_targets(&mut self, index: usize, observation: Observation, actions: &mut Vec<FaultAction>) {
@@ -279,7 +298,9 @@ impl<'a> FaultInjector<'a> {
 
 impl Injection {
     fn create_count(&self) -> FaultAction {
-        let process = self.witness.map_or(self.targets[0], |(witness, _)| witness);
+        // Only a target's host knows whether the target was hit.
+        let witness = self.witness.map(|(witness, _)| witness).filter(|witness| self.targets.contains(witness));
+        let process = witness.unwrap_or(self.targets[0]);
         FaultAction::Count { process, entry: self.occurrence.entry as usize, is_injected: self.has_struck }
     }
 }

@@ -190,12 +190,13 @@ impl Placement<'_> {
             let trigger = Trigger {
                 id: self.fleet[aircraft as usize].submissions[index].order.id.clone(),
                 point: *TriggerPoint::ALL.choose(random)?,
-                expected_ns: command_ns + convert_milliseconds_to_ns(self.scenario.ground_link.delay_ms) + FRAME_NS,
+                command_ns,
                 timeout_ns: self.trigger_timeout_ns,
             };
+            let expected_ns = command_ns + convert_milliseconds_to_ns(self.scenario.ground_link.delay_ms) + FRAME_NS;
             match arrival.fault.stops_gateway() {
                 // The gateway's other aircraft can't see the trigger, so all are hit when the command should go out.
-                true => (aircraft, trigger.expected_ns, None),
+                true => (aircraft, expected_ns, None),
                 false => (aircraft, arrival.get_arming_time_ns(command_ns), Some(trigger)),
             }
         } else {

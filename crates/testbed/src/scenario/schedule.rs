@@ -10,9 +10,9 @@ use gerrow_record::{CommandId, Order};
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
-use super::Scenario;
 use super::placement::place_faults;
 use super::traffic::draw_submissions;
+use super::{MAX_HOST_SKEW_NS, Scenario};
 use crate::faults::TriggerPoint;
 
 #[derive(Clone, Debug, PartialEq)]
@@ -59,8 +59,8 @@ pub struct Occurrence {
 pub struct Trigger {
     pub id: CommandId,
     pub point: TriggerPoint,
-    /// When the command should go out.
-    pub expected_ns: i64,
+    /// When the client submits the command.
+    pub command_ns: i64,
     /// Counts from the occurrence's start. If the command has not gone out by then,
     /// the occurrence is skipped, since it could overlap a later one.
     pub timeout_ns: i64,
@@ -74,6 +74,20 @@ impl Schedule {
             draw_submissions(scenario, initial_setpoints).into_iter().map(create_aircraft_schedule).collect();
         let skipped_counts = place_faults(scenario, &mut aircraft);
         Self { aircraft, skipped_counts }
+    }
+
+    /// Arms each trigger `MAX_HOST_SKEW_NS` before its command, even if the occurrence arrives later than that. A host
+    /// whose clock is behind the client's would otherwise arm it after the command has gone out.
+    pub fn advance_triggers(&mut self) {
+        for AircraftSchedule { occurrences, .. } in &mut self.aircraft {
+            for Occurrence { start_ns, trigger, .. } in &mut *occurrences {
+                let Some(trigger) = trigger else { continue };
+                let advance_ns = *start_ns - (trigger.command_ns - MAX_HOST_SKEW_NS).max(0);
+                *start_ns -= advance_ns;
+                trigger.timeout_ns += advance_ns;
+            }
+            occurrences.sort_by_key(|occurrence| occurrence.start_ns);
+        }
     }
 }
 
