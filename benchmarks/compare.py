@@ -1,12 +1,14 @@
 #!/usr/bin/env python3
 """Measures the figures of docs/performance.md, and prints one line for each run.
 
-Each round runs udp-reference and then each build, so a change of the machine's speed affects all alike. Without
---binary, it builds the tag `baseline` and the working tree.
+Each round runs udp-reference and then each build in each variant, so a change of the machine's speed affects all
+alike. Without --binary, it builds the working tree and, unless there is a --variant, the tag `baseline`.
 """
 
 import argparse
+import collections
 import contextlib
+import itertools
 import json
 import os
 import re
@@ -16,12 +18,17 @@ import sys
 import tempfile
 import time
 from collections.abc import Iterator
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import Any
 
 ROOT = Path(__file__).resolve().parent.parent
 CORE_COUNT = len(os.sched_getaffinity(0))
+EXPLAINED_AIRCRAFT_COUNT = 4
+# The peak memory that wait4 reports includes the parent's at the fork, and GNU time is a much smaller parent.
+GNU_TIME = Path("/usr/bin/time")
+
+Report = dict[str, Any]
 
 
 @dataclass(frozen=True)
@@ -30,7 +37,15 @@ class Case:
     aircraft_per_32_cores: int | None = 400
     busy_process_count: int = 0
     environment: dict[str, str] = field(default_factory=dict)
+    settings: tuple[str, ...] = ()
     times_record_commands: bool = False
+
+    def apply_variant(self, variant: str) -> "Case":
+        """Adds the space-separated KEY=VALUE pairs of `variant`. An upper-case KEY is an environment variable."""
+        pairs = [assignment.partition("=") for assignment in variant.split()]
+        environment = {key: value for key, _, value in pairs if key.isupper()}
+        settings = tuple("".join(pair) for pair in pairs if pair[0] not in environment)
+        return replace(self, environment=self.environment | environment, settings=self.settings + settings)
 
 
 CASES = {
@@ -78,15 +93,54 @@ def run_reference(aircraft: int) -> dict[str, Any]:
     return figures
 
 
-def time_command(command: list[str | Path]) -> float:
-    start = time.monotonic()
-    subprocess.run(command, stdout=subprocess.DEVNULL, check=False)
-    return time.monotonic() - start
+def measure_record_command(binary: Path, name: str, directory: str) -> str:
+    command: list[str | Path] = [GNU_TIME, "--format=%e %M", binary, name, directory]
+    result = subprocess.run(command, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True, check=False)
+    if result.returncode not in (0, 1):
+        return f"{name} exit {result.returncode}: {result.stderr[-300:]!r}"
+    elapsed_s, peak_rss_kib = result.stderr.split()[-2:]
+    return f"{name} {elapsed_s} s, peak RSS {int(peak_rss_kib) / 1024:.1f} MiB"
+
+
+def select_evidence_frames(report: Report) -> dict[tuple[int, int], str]:
+    """Returns the aircraft and frames to explain, with a label each: the first missed frame and the first violation
+    of the first affected aircraft, and the start of the longest run of missed frames."""
+    runs = report["missed_runs"]
+    selected = []
+    for findings in (runs, report["violations"]):
+        first_by_aircraft: dict[int, dict[str, Any]] = {}
+        for finding in findings:
+            first_by_aircraft.setdefault(finding["aircraft"], finding)
+        selected += list(first_by_aircraft.values())[:EXPLAINED_AIRCRAFT_COUNT]
+    selected += sorted(runs, key=lambda run: -run["count"])[:1]
+    labels: dict[tuple[int, int], str] = {}
+    for finding in selected:
+        label = finding.get("promise") or f"{finding['count']} missed, {finding['cause']}"
+        labels.setdefault((finding["aircraft"], finding["frame"]), label)
+    return labels
+
+
+def save_evidence(binary: Path, directory: str, report: Report, report_directory: Path) -> list[str]:
+    """Keeps report.json and, after a missed frame or a violation, the output of `explain`. Returns its digest."""
+    report_directory.mkdir(parents=True, exist_ok=True)
+    report_path = report_directory / f"{time.time_ns()}.json"
+    shutil.copy(Path(directory) / "report.json", report_path)
+    if not (frames := select_evidence_frames(report)):
+        return []
+    evidence_path = report_path.with_suffix(".txt")
+    with evidence_path.open("w") as file:
+        for aircraft, frame in frames:
+            command: list[str | Path] = [binary, "explain", directory, f"--aircraft={aircraft}", f"--frame={frame}"]
+            subprocess.run(command, stdout=file, stderr=file, check=False)
+            print(file=file, flush=True)
+    findings = (f"aircraft {aircraft} frame {frame} ({label})" for (aircraft, frame), label in frames.items())
+    return [f"evidence in {evidence_path}: {', '.join(findings)}"]
 
 
 def run_case(
     binary: Path, case: Case, arguments: list[str], reference: dict[str, Any] | None, options: argparse.Namespace
-) -> str:
+) -> tuple[str, Report | None]:
+    """Returns the run's summary, and its report if it finished."""
     timeout_s = options.duration_s + options.timeout_margin_s
     with (
         tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as directory,
@@ -94,27 +148,26 @@ def run_case(
     ):
         scenario = ROOT / f"scenarios/{case.scenario}.toml"
         command: list[str | Path] = [binary, "run", scenario, "--output-directory", directory, *arguments]
+        command += [f"--set={setting}" for setting in (*options.set, *case.settings)]
         environment = os.environ | case.environment
         try:
             result = subprocess.run(
                 command, env=environment, capture_output=True, text=True, check=False, timeout=timeout_s
             )
         except subprocess.TimeoutExpired:
-            return f"did not finish in {timeout_s} s"
+            return f"did not finish in {timeout_s} s", None
         if result.returncode not in (0, 1):
-            return f"exit {result.returncode}: {result.stderr[-300:]}"
+            return f"exit {result.returncode}: {result.stderr[-300:]}", None
         report = json.loads((Path(directory) / "report.json").read_text())
-        if options.report_directory:
-            options.report_directory.mkdir(parents=True, exist_ok=True)
-            shutil.copy(Path(directory) / "report.json", options.report_directory / f"{time.time_ns()}.json")
+        digest = save_evidence(binary, directory, report, options.report_directory) if options.report_directory else []
         parts = describe_report(report, reference)
         parts += re.findall(r"flying after [\d.]+ s|PSS \d+ KiB", result.stdout)
         if case.times_record_commands:
-            parts += [f"{name} {time_command([binary, name, directory]):.1f} s" for name in ("check", "export")]
-        return "; ".join(parts + result.stderr.splitlines()[:3])
+            parts += [measure_record_command(binary, name, directory) for name in ("check", "export")]
+        return "\n  ".join(["; ".join(parts + result.stderr.splitlines()[:3]), *digest]), report
 
 
-def describe_report(report: dict[str, Any], reference: dict[str, Any] | None) -> list[str]:
+def describe_report(report: Report, reference: dict[str, Any] | None) -> list[str]:
     def compare_value(value: float, reference_key: str) -> str:
         return f"{value:.0f}" + (f" ({value / reference[reference_key]:.2f}x)" if reference else "")
 
@@ -133,24 +186,58 @@ def describe_report(report: dict[str, Any], reference: dict[str, Any] | None) ->
     ]
 
 
-def main() -> None:
+def print_table(reports_by_label: dict[str, list[Report | None]]) -> None:
+    """Prints a Markdown table with each round's value in each cell, or `failed` for a run without a report."""
+    columns = {
+        "CPU per aircraft-frame, µs": ("cpu_us_per_aircraft_frame", "total"),
+        "p50, µs": ("frame_latency_us", "p50"),
+        "p99.9, µs": ("frame_latency_us", "p999"),
+        "Missed frames": ("frames", "missed"),
+    }
+    print(f"\n| Setting | {' | '.join(columns)} |\n{'|---' * (1 + len(columns))}|")
+    for label, reports in reports_by_label.items():
+        cells = (
+            ", ".join(f"{report[section][key]:,.0f}" if report else "failed" for report in reports)
+            for section, key in columns.values()
+        )
+        print(f"| {label} | {' | '.join(cells)} |")
+
+
+def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--case", action="append", choices=CASES, help="default: all")
     parser.add_argument("--binary", action="append", type=Path, help="a gerrow binary to measure")
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--duration-s", type=int, default=180)
     parser.add_argument("--timeout-margin-s", type=int, default=120, help="a run's timeout, beyond --duration-s")
-    parser.add_argument("--report-directory", type=Path, help="keep each run's report.json there")
+    parser.add_argument("--report-directory", type=Path, help="keep each report.json, and `explain` of failed frames")
     parser.add_argument("--first-seed", type=int, default=time.time_ns() % 1_000_000, help="default: a new one")
     parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="passed to `gerrow run`")
+    parser.add_argument(
+        "--variant",
+        action="append",
+        default=[],
+        metavar="KEY=VALUE",
+        help="also run each round with these space-separated settings or GERROW_* variables, and print a table",
+    )
     parser.add_argument("--no-reference", action="store_true", help="leave out udp-reference and the ratios")
     options = parser.parse_args()
-    binaries = options.binary or [build_baseline(), build_package(ROOT, "gerrow")]
+    for variant in options.variant:
+        if not re.fullmatch(r"[\w.]+=\S+( +[\w.]+=\S+)*", variant):
+            parser.error(f"--variant is {variant!r}; expected space-separated KEY=VALUE pairs")
+    if not GNU_TIME.exists():
+        parser.error(f"{GNU_TIME} is missing; install GNU time, which measures the peak memory")
+    return options
+
+
+def main() -> None:
+    options = parse_options()
+    binaries = options.binary or [*([] if options.variant else [build_baseline()]), build_package(ROOT, "gerrow")]
     for name in options.case or CASES:
         case = CASES[name]
+        reports_by_label: dict[str, list[Report | None]] = collections.defaultdict(list)
         for seed in range(options.first_seed, options.first_seed + options.rounds):
             arguments = [f"--seed={seed}", f"--duration-s={options.duration_s}"]
-            arguments += [f"--set={setting}" for setting in options.set]
             reference = None
             if case.aircraft_per_32_cores:
                 aircraft = case.aircraft_per_32_cores * CORE_COUNT // 32
@@ -158,10 +245,14 @@ def main() -> None:
                 if not options.no_reference:
                     reference = run_reference(aircraft)
                     print(name, "udp-reference", json.dumps(reference), flush=True)
-            for binary in binaries:
-                label = os.path.relpath(binary, ROOT).removesuffix("/release/gerrow")
-                summary = run_case(binary, case, arguments, reference, options)
-                print(name, f"seed {seed}", f"{label}:", summary, flush=True)
+            for binary, variant in itertools.product(binaries, ["", *options.variant]):
+                build = os.path.relpath(binary, ROOT).removesuffix("/release/gerrow")
+                summary, report = run_case(binary, case.apply_variant(variant), arguments, reference, options)
+                print(name, f"seed {seed}", f"{build} {variant}".rstrip() + ":", summary, flush=True)
+                label = f"`{variant}`" if variant else "defaults"
+                reports_by_label[f"{build}, {label}" if len(binaries) > 1 else label].append(report)
+        if options.variant:
+            print_table(reports_by_label)
 
 
 if __name__ == "__main__":
