@@ -27,6 +27,11 @@ Failing seeds, as the fixes went in: 6 of 1,200; 12 of 6,000; 9 of 8,000; 12 of 
 did not finish, because the gateway's poll was quadratic in its open commands); 0 of 102,400. Several were caused by the fix before: following closures let a closed queue use up a frame's votes, and the
 channels' own cutoff started the race of the last row. Three were false alarms of the harness or the checker.
 
+The last six rows had no scenario test at first. Each part of those fixes, and of the smaller ones that went in with them,
+was reverted by itself, 20 reversions in all, and each now fails a test in `crates/protocol/tests/scenarios`. Seven passed the
+first version of their test, mostly because a healthy network hides the race. The closure has to overtake the log pages, a
+closed queue uses up a frame's votes only with hops of 10 µs, and a wide reading does harm only to a clock that is already ahead.
+
 **Pattern.** None was in the 2-of-3 vote. The wrong answers were all in what a restarted gateway believes, and the losses
 of redundancy all came from messages that the lean first attempt no longer sends: a process that hears nothing can't learn
 that it is wrong. Each saving needs a slow path that tells it.

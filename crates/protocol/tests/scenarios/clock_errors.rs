@@ -1,9 +1,11 @@
 //! Clock errors that the affected process can't detect by itself.
 
 use gerrow_protocol::message::Message;
-use gerrow_record::{CommandAction, CommandState, Event, FRAME_NS, Note, Process, Refusal};
+use gerrow_record::{CommandAction, CommandState, Event, FRAME_NS, Frame, Note, Process, Refusal};
 
 use crate::harness::*;
+
+const SENSOR: Process = Process::SENSORS[2];
 
 /// Returns an aircraft whose next scheduled clock round is seconds away, just after the heartbeats of all processes.
 fn start_with_settled_clocks() -> Aircraft {
@@ -16,6 +18,13 @@ fn start_with_settled_clocks() -> Aircraft {
 
 fn is_clock_reply(packet: &Packet, receiver: Process) -> bool {
     packet.receiver == receiver && matches!(packet.message, Message::ClockReply { .. })
+}
+
+fn find_last_sample(aircraft: &Aircraft) -> Option<Frame> {
+    aircraft.history.events.iter().rev().find_map(|(process, event)| match event {
+        Event::Sample { frame, .. } if *process == SENSOR => Some(*frame),
+        _ => None,
+    })
 }
 
 #[test]
@@ -131,4 +140,40 @@ fn p4_clock_round_is_recorded_even_without_a_correction() {
     let is_reading =
         |(process, event): &(Process, Event)| *process == CHANNEL_A && matches!(event, Event::Clock { .. });
     assert!(aircraft.history.events.iter().any(is_reading));
+}
+
+#[test]
+fn p4_sensor_does_not_set_its_clock_from_a_reading_that_a_pause_has_widened() {
+    let mut aircraft = start_with_settled_clocks();
+    // The first pause outlasts the attempts in which the sensor asks only `surfaces`, and no computer answers the later ones.
+    aircraft.drop_packets(|packet| is_clock_reply(packet, SENSOR) && packet.sender != Process::SURFACES);
+    aircraft.get_host(SENSOR).wall_clock_error_ns = 10 * MILLISECOND_NS;
+    aircraft.restart_process(SENSOR, Disk::Keep);
+    // The first wide reading must not make the second look typical.
+    for pause_ns in [15 * FRAME_NS, 18 * MILLISECOND_NS] {
+        aircraft.pause_process(Process::SURFACES, pause_ns);
+        aircraft.run_for(pause_ns + 2 * HOP_NS);
+    }
+    for _ in 0..5 {
+        aircraft.run_frames(1);
+        assert_eq!(find_last_sample(&aircraft), Some(aircraft.get_frame()));
+    }
+}
+
+#[test]
+fn p4_sensor_whose_clock_is_ahead_does_not_resend_a_sample_that_preceded_its_frame() {
+    let mut aircraft = start_with_settled_clocks();
+    // Only the age of the repair request can tell the sensor about its error.
+    aircraft.drop_packets(|packet| match &packet.message {
+        Message::Delivery(delivery) => delivery.is_first_attempt,
+        _ => is_clock_reply(packet, SENSOR) && packet.sender != Process::SURFACES,
+    });
+    aircraft.run_for(FRAME_NS / 2);
+    aircraft.step_clock(SENSOR, 8 * MILLISECOND_NS);
+    aircraft.run_for(FRAME_NS / 2);
+    let next_frame = aircraft.get_frame() + 1;
+    assert_eq!(find_last_sample(&aircraft), Some(next_frame));
+    aircraft.history.events.clear();
+    aircraft.run_for(FRAME_NS / 2);
+    assert_eq!(find_last_sample(&aircraft), Some(next_frame), "the sensor has not sampled again");
 }

@@ -252,3 +252,23 @@ fn p3_command_that_the_active_controller_withholds_executes_within_5_frames() {
     assert!(matches!(aircraft.history.count_frames_to_execution("cargo"), Some(0..=5)));
     assert_eq!(aircraft.get_active_controller(), active);
 }
+
+#[test]
+fn p3_closures_that_only_one_channel_holds_release_the_successor_without_the_gateway() {
+    let mut aircraft = Aircraft::start_flying();
+    aircraft.kill_process(CHANNEL_C);
+    aircraft.drop_packets(|packet| match &packet.message {
+        Message::Binding(binding) => binding.command.body.order.id.as_str() != "last",
+        Message::Entry(_) => packet.receiver == CHANNEL_B && packet.sender != CHANNEL_A,
+        _ => false,
+    });
+    let cancelled_ids = ["0", "1", "2", "3", "4", "5"];
+    cancelled_ids.into_iter().chain(["last"]).for_each(|id| aircraft.release_cargo(id));
+    aircraft.run_frames(1);
+    aircraft.drop_packets(|packet| matches!(packet.message, Message::Uplink { .. }));
+    for id in cancelled_ids {
+        assert!(aircraft.call_gateway(|uplink, _| uplink.cancel_command(&id.parse().unwrap())));
+    }
+    aircraft.wait_for_state("last", CommandState::Executed, 5);
+    assert_eq!(aircraft.history.list_executed_ids(), ["last"]);
+}

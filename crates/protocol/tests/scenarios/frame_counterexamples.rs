@@ -2,7 +2,7 @@
 
 use gerrow_protocol::keys::{Purpose, Tag};
 use gerrow_protocol::message::{Delivery, FrameRecord, Message, Proof, Sample, SealedRecord, Vote};
-use gerrow_record::{CommandAction, CommandState, Digest, Event, Note, Process, Refusal};
+use gerrow_record::{CommandAction, CommandState, Digest, Event, FRAME_NS, Note, Process, Refusal};
 
 use crate::harness::*;
 
@@ -10,6 +10,18 @@ const SENSOR: Process = Process::SENSORS[2];
 
 fn withhold_votes(aircraft: &mut Aircraft, channel: Process) {
     aircraft.drop_packets(move |packet| packet.sender == channel && matches!(packet.message, Message::Vote(_)));
+}
+
+/// Makes `SENSOR` send each channel another value, with a tag that is valid only for that channel.
+fn send_three_sample_values(aircraft: &mut Aircraft) {
+    aircraft.rewrite_packets(|packet| {
+        if let (SENSOR, Message::Sample(sample)) = (packet.sender, &mut packet.message) {
+            let index = packet.receiver.get_index();
+            let values = sample.values.iter().map(|value| value + 0.01 * index as f32).collect();
+            *sample = Sample::new(get_keys(SENSOR), sample.frame, values);
+            sample.tags = std::array::from_fn(|other| if other == index { sample.tags[index] } else { Tag::default() });
+        }
+    });
 }
 
 fn start_at_altitude(altitude_m: f32) -> Aircraft {
@@ -41,15 +53,7 @@ fn p1_sensor_with_three_values_that_cannot_be_relayed_costs_no_frame() {
     for dead_channel in [None, Some(CHANNEL_C)] {
         let mut aircraft = Aircraft::start_flying();
         dead_channel.into_iter().for_each(|channel| aircraft.kill_process(channel));
-        aircraft.rewrite_packets(|packet| {
-            if let (SENSOR, Message::Sample(sample)) = (packet.sender, &mut packet.message) {
-                let index = packet.receiver.get_index();
-                let values = sample.values.iter().map(|value| value + 0.01 * index as f32).collect();
-                *sample = Sample::new(get_keys(SENSOR), sample.frame, values);
-                sample.tags =
-                    std::array::from_fn(|other| if other == index { sample.tags[index] } else { Tag::default() });
-            }
-        });
+        send_three_sample_values(&mut aircraft);
         assert_eq!(aircraft.run_frames(100), 0);
         assert_eq!(aircraft.get_applied_record().inputs.samples[2], None);
         assert!(!Process::CHANNELS.into_iter().any(|channel| aircraft.history.is_excluded_ever(channel)));
@@ -246,5 +250,54 @@ fn p1_invalid_number_that_reaches_all_three_channels_stops_none() {
         assert_eq!(aircraft.history.list_executed_ids(), ["valid"]);
         assert_eq!(aircraft.history.get_state("invalid"), Some(CommandState::Refused));
         assert_eq!(aircraft.get_applied_record().sensor_flags.invalid, 0b100);
+    }
+}
+
+#[test]
+fn p3_fallback_without_a_setpoint_does_not_beat_the_record_with_it() {
+    // With all channels up, the peers are known to hold the command. On the slow path, no real repair has begun.
+    for (hop_ns, dead_channel) in [(HOP_NS, None), (SLOW_HOP_NS, Some(CHANNEL_C))] {
+        let mut aircraft = Aircraft::start_with_hop(hop_ns);
+        dead_channel.into_iter().for_each(|channel| aircraft.kill_process(channel));
+        send_three_sample_values(&mut aircraft);
+        aircraft.rewrite_packets(|packet| {
+            if matches!(&packet.message, Message::Vote(vote) if vote.record.inputs.command.is_some()) {
+                packet.delay_ns += HOP_NS;
+            }
+        });
+        aircraft.run_frames(20);
+        aircraft.set_altitude("climb", 3500.0);
+        aircraft.wait_for_state("climb", CommandState::Executed, 20);
+        let frame_count = aircraft.history.count_frames_to_execution("climb").unwrap();
+        assert!(frame_count <= 5, "frame_count {frame_count} with hop_ns {hop_ns}");
+    }
+}
+
+#[test]
+fn p4_queue_of_setpoints_that_surfaces_has_closed_costs_no_frame() {
+    // With hops this short, the channels could try every setpoint before the fallback round.
+    let mut aircraft = Aircraft::start_with_hop(HOP_NS / 10);
+    // The first setpoint releases the others only after the next boot of the gateway has fenced them all.
+    aircraft.rewrite_packets(|packet| {
+        if matches!(&packet.message, Message::Uplink { command, .. } if command.body.order.id.as_str() == "0") {
+            packet.delay_ns = 50 * FRAME_NS;
+        }
+    });
+    (0..20).for_each(|index| aircraft.set_altitude(&index.to_string(), 3000.0 + index as f32));
+    aircraft.restart_process(Process::GATEWAY, Disk::Empty);
+    assert_eq!(aircraft.run_frames(100), 0);
+    assert_eq!(aircraft.history.count_notes(Note::CommandClosed), 20);
+}
+
+#[test]
+fn p5_channel_that_waits_for_agreement_votes_without_a_matching_peer() {
+    let mut aircraft = Aircraft::new_stopped();
+    aircraft.tuning.agree_before_computing = true;
+    aircraft.start_all();
+    // The other two fly the aircraft, so no repair asks A for its vote.
+    aircraft.drop_packets(|packet| packet.receiver == CHANNEL_A && matches!(packet.message, Message::Exchange(_)));
+    for _ in 0..20 {
+        assert_eq!(aircraft.run_frames(1), 0);
+        assert!(aircraft.history.has_voted_for_applied(CHANNEL_A));
     }
 }

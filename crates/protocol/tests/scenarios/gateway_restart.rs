@@ -2,7 +2,7 @@
 
 use gerrow_protocol::message::Message;
 use gerrow_protocol::uplink::CommandRecord;
-use gerrow_record::{CommandState, Process};
+use gerrow_record::{CommandAction, CommandState, FRAME_NS, Note, Process, Sequence};
 
 use crate::harness::*;
 
@@ -92,4 +92,72 @@ fn p2_command_is_not_refused_while_the_gateway_waits_for_a_dead_controller() {
     aircraft.release_cargo("cargo");
     aircraft.run_frames(200);
     assert_eq!(aircraft.history.get_state("cargo"), Some(CommandState::Executed));
+}
+
+#[test]
+fn p2_higher_fence_of_an_earlier_boot_does_not_close_new_commands() {
+    let mut aircraft = Aircraft::start_flying();
+    // The first boot numbers from a higher frame than the second, as when the aircraft's time has gone back.
+    for first_sequence in [Sequence(1 << 60), Sequence(0)] {
+        aircraft.first_sequence = first_sequence;
+        aircraft.restart_process(Process::GATEWAY, Disk::Empty);
+        aircraft.run_frames(50);
+    }
+    aircraft.release_cargo("cargo");
+    aircraft.wait_for_state("cargo", CommandState::Executed, 10);
+}
+
+#[test]
+fn p2_closure_under_an_old_sequence_number_does_not_hide_the_execution_under_a_new_one() {
+    const CLOSURE_HOLDER: Process = Process::CONTROLLERS[1];
+    for is_journal_empty in [false, true] {
+        let mut aircraft = Aircraft::start_flying();
+        aircraft.drop_packets(|packet| match packet.message {
+            Message::Uplink { .. } => true,
+            Message::Entry(_) | Message::LogPage(_) => packet.receiver != CLOSURE_HOLDER,
+            _ => false,
+        });
+        aircraft.submit_order("cargo", CommandAction::ReleaseCargo, None, 200);
+        aircraft.run_frames(20);
+        assert_eq!(aircraft.history.count_notes(Note::CommandClosed), 1);
+        let stale_journal = aircraft.history.journal.clone();
+
+        // While the only disk with the closure is away, the ID is signed again and executes.
+        aircraft.kill_process(CLOSURE_HOLDER);
+        aircraft.clear_filters();
+        aircraft.restart_process(Process::CARGO, Disk::Empty);
+        aircraft.restart_process(Process::GATEWAY, Disk::Empty);
+        aircraft.release_cargo("cargo");
+        aircraft.wait_for_state("cargo", CommandState::Executed, 200);
+
+        aircraft.kill_process(Process::GATEWAY);
+        aircraft.restart_process(CLOSURE_HOLDER, Disk::Keep);
+        aircraft.restart_process(Process::CARGO, Disk::Empty);
+        aircraft.run_frames(20);
+        // The answer to the gateway's inquiry, which is the closure, overtakes the logs.
+        aircraft.rewrite_packets(|packet| {
+            packet.delay_ns += if matches!(packet.message, Message::LogPage(_)) { 5 * FRAME_NS } else { 0 }
+        });
+        aircraft.history.journal = if is_journal_empty { Vec::new() } else { stale_journal };
+        aircraft.restart_process(Process::GATEWAY, Disk::Keep);
+        aircraft.wait_for_state("cargo", CommandState::Executed, 200);
+    }
+}
+
+#[test]
+fn p2_reordered_log_pages_do_not_delay_the_catch_up() {
+    let count_catch_up_frames = |max_jitter_ns: u64| {
+        let mut aircraft = Aircraft::start_flying();
+        (0..100).for_each(|index| aircraft.set_altitude(&index.to_string(), 3000.0 + index as f32));
+        aircraft.wait_for_state("99", CommandState::Executed, 200);
+        aircraft.rewrite_packets(move |packet| {
+            if let Message::LogPage(page) = &packet.message {
+                packet.delay_ns += (hash_integer(page.after.0) % (max_jitter_ns + 1)) as i64;
+            }
+        });
+        aircraft.restart_process(Process::GATEWAY, Disk::Empty);
+        aircraft.wait_until(1000, |aircraft| aircraft.history.journal.len() == 100)
+    };
+    let [ordered_count, reordered_count] = [0, HOP_NS as u64].map(count_catch_up_frames);
+    assert!(reordered_count <= ordered_count + 1, "{reordered_count} frames; {ordered_count} in order");
 }

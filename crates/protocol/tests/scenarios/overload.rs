@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use gerrow_protocol::message::Message;
+use gerrow_protocol::message::{Message, Status};
 use gerrow_record::{CommandState, Event, FRAME_NS, Note, Process};
 
 use crate::harness::*;
@@ -62,10 +62,7 @@ fn p3_gateway_sends_64_commands_at_a_time_and_loses_none_of_the_rest() {
 
 #[test]
 fn p4_late_sensor_on_a_path_with_4_ms_hops_costs_only_the_first_frames() {
-    let mut aircraft = Aircraft::new_stopped();
-    aircraft.rewrite_packets(|packet| packet.delay_ns = 4 * MILLISECOND_NS);
-    aircraft.start_all();
-    aircraft.run_frames(100);
+    let mut aircraft = Aircraft::start_with_hop(SLOW_HOP_NS);
     aircraft.rewrite_packets(|packet| {
         if packet.sender == Process::SENSORS[2] && matches!(packet.message, Message::Sample(_)) {
             packet.delay_ns += FRAME_NS;
@@ -73,4 +70,23 @@ fn p4_late_sensor_on_a_path_with_4_ms_hops_costs_only_the_first_frames() {
     });
     let missed_count = aircraft.run_frames(100);
     assert!(missed_count <= 10, "missed_count {missed_count}");
+}
+
+#[test]
+fn f2_dead_active_controller_on_a_path_with_4_ms_hops_costs_at_most_one_frame() {
+    let mut aircraft = Aircraft::start_with_hop(SLOW_HOP_NS);
+    let dead = aircraft.get_active_controller();
+    aircraft.kill_process(dead);
+    let missed_count = aircraft.run_frames(100);
+    assert!(missed_count <= 1, "missed_count {missed_count}");
+    assert_ne!(aircraft.get_active_controller(), dead);
+}
+
+#[test]
+fn p4_first_attempts_on_a_slow_path_keep_every_path_while_repairs_back_off() {
+    let mut aircraft = Aircraft::start_with_hop(SLOW_HOP_NS);
+    aircraft.drop_packets(|packet| matches!(packet.message, Message::Delivery(_)));
+    aircraft.run_frames(100);
+    let Status { frame, redundant_through, .. } = aircraft.get_surfaces_status();
+    assert!(redundant_through >= frame, "redundant_through {redundant_through} in frame {frame}");
 }

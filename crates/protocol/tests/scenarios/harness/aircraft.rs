@@ -31,6 +31,8 @@ pub struct Aircraft {
     pub first_sequence: Sequence,
     /// The law of each process that starts from now on.
     pub law: Arc<dyn Law>,
+    /// The tuning of each process that starts from now on.
+    pub tuning: Tuning,
     hosts: [Host; Process::PEER_COUNT],
     now_ns: i64,
     /// Wall time minus virtual time.
@@ -52,6 +54,7 @@ impl Aircraft {
             first_sequence: Sequence(0),
             hosts: Default::default(),
             law: create_reference_law(),
+            tuning: Tuning::default(),
             now_ns: 0,
             epoch_ns: first_frame.get_start_ns(),
             frame_offset_ns: first_frame.get_start_ns(),
@@ -70,6 +73,15 @@ impl Aircraft {
     pub fn start_flying() -> Self {
         let mut aircraft = Self::new_stopped();
         aircraft.start_all();
+        aircraft
+    }
+
+    /// Like [`Self::start_flying`], on a network where every message takes `hop_ns`.
+    pub fn start_with_hop(hop_ns: i64) -> Self {
+        let mut aircraft = Self::new_stopped();
+        aircraft.rewrite_packets(move |packet| packet.delay_ns = hop_ns);
+        aircraft.start_all();
+        aircraft.run_frames(100);
         aircraft
     }
 
@@ -113,7 +125,7 @@ impl Aircraft {
         let config = NodeConfig {
             keys: get_keys(process).clone(),
             fingerprint: Fingerprint::default(),
-            tuning: Tuning::default(),
+            tuning: self.tuning,
             boot: BootId(hash_integer(self.boot_count).to_le_bytes()),
             pid: self.boot_count as u32,
             clock_offset_ns: self.epoch_ns + self.now_ns + host.wall_clock_error_ns - local_ns,

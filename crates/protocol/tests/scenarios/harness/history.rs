@@ -71,10 +71,13 @@ impl History {
 
     pub fn store_record(&mut self, record: CommandRecord) {
         let id = &record.order.id;
-        if self
-            .find_record(id.as_str())
-            .is_some_and(|stored| stored.order != record.order && !record.supersedes(stored))
-        {
+        // The journal drops the records of another order with this ID, and of another signing of an executed order.
+        let is_foreign = |stored: &CommandRecord| {
+            let is_other_signing =
+                stored.get_sequence().zip(record.get_sequence()).is_some_and(|(own, other)| own != other);
+            stored.order != record.order || stored.state == CommandState::Executed && is_other_signing
+        };
+        if self.find_record(id.as_str()).is_some_and(is_foreign) {
             return;
         }
         assert!(

@@ -19,7 +19,9 @@ pub use host::Disk;
 
 pub const MILLISECOND_NS: i64 = 1_000_000;
 pub const HOUR_NS: i64 = 3_600_000 * MILLISECOND_NS;
-const HOP_NS: i64 = 100_000;
+pub const HOP_NS: i64 = 100_000;
+/// With hops this long, no repair fits the frame.
+pub const SLOW_HOP_NS: i64 = 4 * MILLISECOND_NS;
 
 pub const CHANNEL_A: Process = Process::CHANNELS[0];
 pub const CHANNEL_B: Process = Process::CHANNELS[1];
