@@ -134,7 +134,13 @@ impl<'a> FaultInjector<'a> {
     #[must_use]
     pub fn start_occurrence(&mut self, occurrence: Occurrence, observation: Observation) -> Vec<FaultAction> {
         let mut actions = Vec::new();
-        let injection = Injection { follows_switchover: false, ..self.create_injection(occurrence, observation) };
+        let mut injection = Injection { follows_switchover: false, ..self.create_injection(occurrence, observation) };
+        if let Some((_, trigger)) =
+            injection.witness.as_mut().filter(|(witness, _)| !injection.targets.contains(witness))
+        {
+            // The witness only tells the time. After a switchover it still logs the command, but doesn't send it.
+            trigger.point = TriggerPoint::BeforeLogging;
+        }
         self.add_injection(injection, observation, &mut actions);
         self.emit_changes(&mut actions);
         actions
@@ -315,4 +321,35 @@ fn resolve_peers(peers: &[Target], active_controller: usize) -> Vec<Process> {
         false => peer.get_candidates().contains(&process),
     };
     iter_peers().filter(|&process| peers.is_empty() || peers.iter().any(|peer| is_selected(process, peer))).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::scenario::{Overrides, Trigger};
+
+    #[test]
+    fn agreed_trigger_of_a_channel_fault_needs_no_sending_controller() {
+        for (target, expected_point) in
+            [("channel", TriggerPoint::BeforeLogging), ("controller:active", TriggerPoint::BeforeSending)]
+        {
+            let text = format!(
+                "aircraft = 1\nduration_s = 9\ncommand = [{{aircraft = 0, at_s = 1, action = 'release-cargo'}}]
+                fault = [{{kind = 'kill', target = '{target}', trigger = 'command', at_s = 0}}]"
+            );
+            let scenario = Scenario::parse_text(&text, &Overrides::default()).unwrap();
+            let trigger = Some(Trigger {
+                id: "id".parse().unwrap(),
+                point: TriggerPoint::BeforeSending,
+                command_ns: 0,
+                timeout_ns: 1,
+            });
+            let occurrence =
+                Occurrence { entry: 0, start_ns: 0, duration_ns: 1, trigger, seed: 0, is_collateral: false };
+            let observation = Observation { time_ns: 0, frame: Frame(0), active_controller: 1 };
+            let actions = FaultInjector::new(&scenario, Vec::new()).start_occurrence(occurrence, observation);
+            let [FaultAction::SetState(witness, state)] = &actions[..] else { panic!("{actions:?}") };
+            assert_eq!((*witness, state.trigger.unwrap().point), (Process::CONTROLLERS[1], expected_point));
+        }
+    }
 }
