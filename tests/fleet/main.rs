@@ -9,7 +9,7 @@ use std::net::{Ipv4Addr, TcpListener, UdpSocket};
 use std::path::Path;
 
 use rustix::process::Signal;
-use service::{Service, export_events, find_pid, run_gerrow, send_signal};
+use service::{Service, export_events, find_pid, read_process_fields, run_gerrow, send_signal};
 use tempfile::tempdir;
 use wait::wait_until;
 
@@ -99,20 +99,12 @@ fn no_process_outlives_a_killed_supervisor() {
     let directory = tempdir().unwrap();
     let mut service = Service::start_process(directory.path(), UP);
     send_signal(find_pid(&service.wait_until_healthy(None), "active"), Signal::STOP);
-    // The fields after the name start with the state and the parent's pid.
-    let read_fields = |path: &Path| {
-        let text = fs::read_to_string(path.join("stat")).ok()?;
-        Some(text.rsplit_once(") ")?.1.split(' ').map(str::to_owned).collect::<Vec<_>>())
-    };
-    let paths = fs::read_dir("/proc").unwrap().map(|entry| entry.unwrap().path());
-    let parent_pid = service.supervisor.id().to_string();
-    let children: Vec<_> =
-        paths.filter(|path| read_fields(path).is_some_and(|fields| fields[1] == parent_pid)).collect();
+    let children = service.list_children();
     assert_eq!(children.len(), 14);
 
     service.supervisor.kill().unwrap();
-    for path in children {
-        wait_until("a child to exit", || read_fields(&path).is_none_or(|fields| fields[0] == "Z").then_some(()));
+    for pid in children {
+        wait_until("a child to exit", || read_process_fields(pid).is_none_or(|fields| fields[0] == "Z").then_some(()));
     }
 }
 
@@ -127,7 +119,7 @@ fn fleet_flies_across_hosts_and_through_a_host_restart() {
         Service::start_process(directory.path(), &arguments)
     };
     let mut services: Vec<_> = (0..6).map(start_host).collect();
-    let old_pid = find_pid(&services[0].wait_until_healthy(None), "controller:0");
+    let old_pid = find_pid(&services[0].wait_until_healthy(None), "controller:1");
     services.remove(3).stop_process();
     assert_eq!(services[0].release_cargo("without"), "executed");
     services.insert(3, start_host(3));
@@ -135,6 +127,38 @@ fn fleet_flies_across_hosts_and_through_a_host_restart() {
     assert_eq!(services[0].release_cargo("with"), "executed");
     services.into_iter().rev().for_each(Service::stop_process);
     assert_eq!(list_executed_ids(directory.path(), &hosts.join(" ")), ["without", "with"]);
+    run_gerrow(directory.path(), &format!("check {}", hosts.join(" ")), 0);
+}
+
+/// P2, P4: a relay's failure is that of its host at most. Host 1 runs `channel:1` of aircraft 0.
+#[test]
+fn fleet_flies_through_stopped_and_killed_relays() {
+    let directory = tempdir().unwrap();
+    let hosts = prepare_fleet(directory.path(), 3, 5);
+    let start_host = |host: &String| Service::start_process(directory.path(), &format_host_command("fleet.toml", host));
+    let services: Vec<_> = hosts.iter().map(start_host).collect();
+    let list_relays = |service: &Service| {
+        let is_relay =
+            |pid: &u32| fs::read(format!("/proc/{pid}/cmdline")).is_ok_and(|line| line.ends_with(b"relay\0"));
+        service.list_children().into_iter().filter(is_relay).collect::<Vec<_>>()
+    };
+    // The ground link takes no relay, so the channel's heartbeats still tell whether it votes.
+    let wait_for_votes = |pattern: &str| {
+        let has_pattern = |frames: &str| frames.contains(&pattern.repeat(33));
+        services[0].wait_for_json("/v1/aircraft/0", |aircraft| {
+            aircraft["recent_frames"][1]["frames"].as_str().is_some_and(has_pattern)
+        })
+    };
+    wait_for_votes("1");
+    list_relays(&services[1]).into_iter().for_each(|pid| send_signal(pid, Signal::STOP));
+    wait_for_votes("0");
+    assert_eq!(services[0].release_cargo("stopped"), "executed");
+
+    services.iter().flat_map(list_relays).for_each(|pid| send_signal(pid, Signal::KILL));
+    wait_for_votes("1");
+    assert_eq!(services[0].release_cargo("restarted"), "executed");
+    services.into_iter().rev().for_each(Service::stop_process);
+    assert_eq!(list_executed_ids(directory.path(), &hosts.join(" ")), ["stopped", "restarted"]);
     run_gerrow(directory.path(), &format!("check {}", hosts.join(" ")), 0);
 }
 

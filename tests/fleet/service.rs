@@ -35,6 +35,12 @@ pub fn send_signal(pid: u32, signal: Signal) {
     kill_process(Pid::from_raw(pid as i32).unwrap(), signal).unwrap();
 }
 
+/// Returns the fields of `/proc/PID/stat` after the name, which start with the state and the parent's pid.
+pub fn read_process_fields(pid: u32) -> Option<Vec<String>> {
+    let text = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
+    Some(text.rsplit_once(") ")?.1.split(' ').map(str::to_owned).collect())
+}
+
 /// Dropping it kills the supervisor, and with it the fleet.
 pub struct Service {
     pub supervisor: Child,
@@ -48,6 +54,12 @@ impl Service {
         Self { supervisor: command.stdout(log.try_clone().unwrap()).stderr(log).spawn().unwrap(), log_path }
     }
 
+    pub fn list_children(&self) -> Vec<u32> {
+        let pids = fs::read_dir("/proc").unwrap().filter_map(|entry| entry.ok()?.file_name().to_str()?.parse().ok());
+        let parent_pid = self.supervisor.id().to_string();
+        pids.filter(|&pid| read_process_fields(pid).is_some_and(|fields| fields[1] == parent_pid)).collect()
+    }
+
     /// Waits for a complete line of output that contains `text`, and returns the rest of that line.
     pub fn wait_for_output(&self, text: &str) -> String {
         wait_until(&format!("the output {text:?}"), || {
@@ -58,7 +70,7 @@ impl Service {
 
     /// Waits until `is_expected` holds for the JSON at `path`, and returns it.
     #[track_caller]
-    fn wait_for_json(&self, path: &str, is_expected: impl Fn(&Value) -> bool) -> Value {
+    pub fn wait_for_json(&self, path: &str, is_expected: impl Fn(&Value) -> bool) -> Value {
         let url = format!("http://{}{path}", self.wait_for_output("http://"));
         wait_until(&url, || ureq::get(&url).call().ok()?.body_mut().read_json().ok().filter(&is_expected))
     }

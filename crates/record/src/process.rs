@@ -5,7 +5,7 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
-const NAMES: [&str; 17] = [
+const NAMES: [&str; 18] = [
     "channel:0",
     "channel:1",
     "channel:2",
@@ -23,6 +23,7 @@ const NAMES: [&str; 17] = [
     "client",
     "runner",
     "probe",
+    "relay",
 ];
 
 /// One process, as seen from one aircraft. Text formats hold its name and binary formats its index.
@@ -39,7 +40,7 @@ pub enum Role {
     /// `cargo`, `engine` or `fuel`.
     DiscreteActuator,
     Gateway,
-    /// The airframe, the client, the runner or the stall probe.
+    /// The airframe, the client, the runner, the stall probe or the relay.
     OffBus,
 }
 
@@ -58,6 +59,7 @@ impl Process {
     pub const CLIENT: Self = Self(14);
     pub const RUNNER: Self = Self(15);
     pub const PROBE: Self = Self(16);
+    pub const RELAY: Self = Self(17);
 
     /// The processes on an aircraft's bus have the indexes below this.
     pub const ONBOARD_COUNT: usize = 12;

@@ -7,6 +7,7 @@ mod mailbox;
 mod muting;
 pub mod process;
 pub mod recorder;
+pub mod relay;
 mod storage;
 mod system;
 

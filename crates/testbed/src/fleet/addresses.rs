@@ -1,9 +1,11 @@
 //! The UDP address of each process.
 
+use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4, ToSocketAddrs};
 
 use anyhow::{Context, bail, ensure};
 use gerrow_record::Process;
+use gerrow_runtime::relay::{RELAY_PORT_COUNT, RelayConfig, Route, get_proxy};
 use gerrow_runtime::{Endpoint, Peers};
 
 use super::{Fleet, ProcessId};
@@ -48,11 +50,41 @@ impl AddressBook {
         Endpoint { prompt, background }
     }
 
-    pub fn get_peers(&self, aircraft: u32) -> Peers {
-        std::array::from_fn(|index| {
-            self.get_endpoint(ProcessId { aircraft, process: Process::from_index(index).expect("a peer's index") })
+    /// Returns where the process reaches each peer. The ground link has few datagrams, and takes no relay.
+    pub fn get_peers(&self, id: ProcessId) -> Peers {
+        list_peers(id.aircraft).map(|peer| {
+            let is_relayed = self.fleet.uses_relays
+                && self.fleet.get_host(peer) != self.fleet.get_host(id)
+                && ![id.process, peer.process].contains(&Process::GATEWAY);
+            if is_relayed { get_proxy(self.get_trunk(id), peer.process) } else { self.get_endpoint(peer) }
         })
     }
+
+    /// Returns the configuration of each relay of the host that has a process to serve.
+    pub fn list_relays(&self, host_index: usize) -> Vec<RelayConfig> {
+        let (fleet, mut relays) = (&self.fleet, BTreeMap::new());
+        for id in fleet.iter_processes(host_index).filter(|id| fleet.uses_relays && id.process != Process::GATEWAY) {
+            let trunk = self.get_trunk(id);
+            let get_route = |peer| match self.get_trunk(peer) {
+                other if other == trunk => Route::Local(self.get_endpoint(peer)),
+                other => Route::Remote(other),
+            };
+            let relay = relays.entry(trunk).or_insert_with(|| RelayConfig { trunk, routes: BTreeMap::new() });
+            relay.routes.entry(id.aircraft).or_insert_with(|| list_peers(id.aircraft).map(get_route));
+        }
+        relays.into_values().collect()
+    }
+
+    /// Returns the trunk address of the relay that serves the onboard process.
+    fn get_trunk(&self, id: ProcessId) -> SocketAddrV4 {
+        let offset = self.fleet.count_bus_ports() + self.fleet.get_relay_index(id) * RELAY_PORT_COUNT;
+        SocketAddrV4::new(self.host_addresses[self.fleet.get_host(id)], self.fleet.base_port + offset as u16)
+    }
+}
+
+/// Returns the aircraft's first `COUNT` processes.
+fn list_peers<const COUNT: usize>(aircraft: u32) -> [ProcessId; COUNT] {
+    std::array::from_fn(|index| ProcessId { aircraft, process: Process::from_index(index).expect("a peer's index") })
 }
 
 fn resolve_host(host: &str) -> anyhow::Result<Ipv4Addr> {
@@ -75,11 +107,13 @@ mod tests {
 
     #[test]
     fn addresses_are_distinct_and_ports_stay_low() {
-        for (host_count, aircraft_count) in [(1, 400), (3, 7), (5, 400), (10, 4000), (49, 4000), (200, 4000)] {
+        for (host_count, aircraft_count) in [(1, 400), (3, 7), (5, 400), (12, 4000), (49, 4000), (200, 4000)] {
             let book = AddressBook::resolve_hosts(create_fleet(host_count, aircraft_count)).unwrap();
             let mut owners = HashMap::new();
             for aircraft in 0..aircraft_count {
-                for (index, endpoint) in book.get_peers(aircraft).iter().enumerate() {
+                for (index, endpoint) in
+                    book.get_peers(ProcessId { aircraft, process: Process::GATEWAY }).iter().enumerate()
+                {
                     let is_gateway = index == Process::GATEWAY.get_index();
                     let owner =
                         (index, if is_gateway { book.fleet.get_gateway_aircraft(aircraft).start } else { aircraft });
@@ -90,6 +124,11 @@ mod tests {
                 }
             }
             assert_eq!(owners.len(), 24 * aircraft_count as usize + 2);
+            for relay in (0..host_count).flat_map(|host_index| book.list_relays(host_index)) {
+                for address in relay.iter_addresses() {
+                    assert!(address.port() < 16_384 && owners.insert(address, (0, 0)).is_none());
+                }
+            }
         }
     }
 }

@@ -20,7 +20,11 @@ struct FleetFile {
     version: Option<u32>,
     aircraft: u32,
     hosts: Vec<String>,
+    /// Further machines, which run only gateways.
+    #[serde(default)]
+    gateway_hosts: Vec<String>,
     base_port: Option<u16>,
+    relays: Option<bool>,
     #[serde(default)]
     gateway: Vec<GatewayTable>,
     #[serde(default)]
@@ -64,13 +68,14 @@ impl Fleet {
         }
         let mut fleet = Self::create_for_hosts(file.hosts, file.aircraft, 0);
         (fleet.base_port, fleet.tuning) = (file.base_port.unwrap_or(DEFAULT_BASE_PORT), file.tuning);
+        fleet.uses_relays &= file.relays.unwrap_or(true);
+        fleet.hosts.extend(file.gateway_hosts);
         for table in file.gateway {
-            let host_index = table.host.map_or(0, |host| {
-                fleet.find_host(&host).unwrap_or_else(|| {
-                    fleet.hosts.push(host);
-                    fleet.hosts.len() - 1
+            let host_index = table.host.map_or(Ok(0), |host| {
+                fleet.find_host(&host).with_context(|| {
+                    format!("a gateway's host is {host:?}, which is in neither `hosts` nor `gateway_hosts`")
                 })
-            });
+            })?;
             fleet.gateways.push(GatewaySettings {
                 host_index,
                 listen_address: table.listen.unwrap_or((Ipv4Addr::LOCALHOST, 8080).into()),
@@ -80,6 +85,10 @@ impl Fleet {
             });
         }
         fleet.validate_ranges()?;
+        for (index, host) in fleet.hosts.iter().enumerate().skip(fleet.onboard_host_count) {
+            let has_gateway = fleet.gateways.iter().any(|gateway| gateway.host_index == index);
+            ensure!(has_gateway, "`gateway_hosts` lists {host}, which is no gateway's host");
+        }
         Ok(fleet)
     }
 }
@@ -88,8 +97,8 @@ impl Fleet {
 mod tests {
     use super::*;
 
-    const TEXT: &str =
-        "aircraft = 9\nhosts = [\"a\", \"b\"]\n[[gateway]]\nhost = \"B\"\n[[gateway]]\nhost = \"ground\"\n";
+    const TEXT: &str = "aircraft = 9\nhosts = [\"a\", \"b\"]\ngateway_hosts = [\"ground\"]\n\
+        [[gateway]]\nhost = \"B\"\n[[gateway]]\nhost = \"ground\"\n";
 
     fn parse_text(text: &str) -> anyhow::Result<Fleet> {
         Fleet::parse_toml(text, Path::new(""))
@@ -101,6 +110,14 @@ mod tests {
         assert_eq!(fleet.gateways.iter().map(|gateway| gateway.host_index).collect::<Vec<_>>(), [1, 2]);
         assert_eq!(fleet.iter_processes(2).map(|id| id.aircraft).collect::<Vec<_>>(), [5, 6, 7, 8]);
         assert_eq!(parse_text(&format!("\u{feff}{}", TEXT.replace('\n', "\r\n"))).unwrap(), fleet);
+    }
+
+    #[test]
+    fn gateway_host_must_be_listed_and_used() {
+        for (host, expected) in [("grund", "\"grund\", which is in neither"), ("a", "lists ground, which is no")] {
+            let error = parse_text(&TEXT.replace("host = \"ground", &format!("host = \"{host}"))).unwrap_err();
+            assert!(error.to_string().contains(expected), "{error}");
+        }
     }
 
     #[test]

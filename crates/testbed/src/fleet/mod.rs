@@ -16,12 +16,13 @@ use anyhow::{Context, ensure};
 use gerrow_law::LawDescription;
 use gerrow_protocol::config::{Fingerprint, Tuning};
 use gerrow_record::Process;
+use gerrow_runtime::relay::RELAY_PORT_COUNT;
 
 pub use addresses::AddressBook;
 pub use keys::{HostKeys, read_hexadecimal_key, read_or_create_secret};
 
 pub const MAX_AIRCRAFT_COUNT: u32 = 100_000;
-/// With 10 hosts or more, 4,000 aircraft then stay below port 16384.
+/// With 12 hosts or more, 4,000 aircraft then stay below port 16384.
 pub const DEFAULT_BASE_PORT: u16 = 6000;
 /// Above the well-known UDP ports, MAVLink's included, which other programs bind on every address.
 const LOCAL_BASE_PORT: u16 = 16_384;
@@ -31,17 +32,20 @@ const LOCAL_BASE_PORT: u16 = 16_384;
 const MIN_HOSTS_PER_GATEWAY_HOST: usize = 10;
 
 /// About this many aircraft with the same placement share a phase, so that their datagrams between two machines share
-/// wake-ups and interrupts (journal/separate-machines.md).
+/// packets and wake-ups (journal/packet-sharing.md).
 const PHASE_GROUP_SIZE: u32 = 8;
 
-/// An aircraft's units of placement: each of its five computers, and all of its other processes together.
-const UNIT_COUNT: usize = Process::COMPUTERS.len() + 1;
+/// An aircraft's computers that each have a machine to themselves. `controller:0` is with the sensors and actuators: the
+/// aircraft can't fly without that machine anyway, and a frame then crosses the network twice instead of three times.
+const REMOTE_COMPUTERS: [Process; 4] =
+    [Process::CHANNELS[0], Process::CHANNELS[1], Process::CHANNELS[2], Process::CONTROLLERS[1]];
 
 /// Adds the defaults for several hosts to the `tuning` table of a parsed fleet or scenario `file`. Between machines a
-/// frame has time for one repair at most, so the first attempt must mask a slow machine.
+/// frame has time for one repair at most, so the first attempt must mask a slow or dead machine and a loss.
 pub fn add_multi_host_tuning(file: &mut toml::Table) {
     if let Some(tuning) = file.entry("tuning").or_insert(toml::Table::new().into()).as_table_mut() {
         tuning.entry("sample_receivers").or_insert(3.into());
+        tuning.entry("exchange_receivers").or_insert(2.into());
         tuning.entry("standby_delivers").or_insert(true.into());
         tuning.entry("duplicate_deliveries").or_insert(false.into());
     }
@@ -84,6 +88,10 @@ pub struct Fleet {
     /// They own consecutive, equal ranges of aircraft.
     pub gateways: Vec<GatewaySettings>,
     pub tuning: Tuning,
+    /// Whether datagrams between hosts share packets, which is the default with several hosts. Without relays the
+    /// fleet's own processes use a fifth less CPU, but between virtual machines miss ten times the frames; turn them off
+    /// on a network whose packets are as cheap as those on loopback (journal/packet-sharing.md).
+    pub uses_relays: bool,
 }
 
 impl Fleet {
@@ -113,8 +121,8 @@ impl Fleet {
             mavlink_signing_key_file: None,
         };
         let gateways = (0..gateway_count).map(create_gateway).collect();
-        let tuning = Tuning::default();
-        Self { aircraft_count, hosts, onboard_host_count, base_port: DEFAULT_BASE_PORT, gateways, tuning }
+        let (tuning, uses_relays) = (Tuning::default(), onboard_host_count > 1);
+        Self { aircraft_count, hosts, onboard_host_count, base_port: DEFAULT_BASE_PORT, gateways, tuning, uses_relays }
     }
 
     /// The other methods may panic unless this succeeds.
@@ -150,19 +158,41 @@ impl Fleet {
         if id.process == Process::GATEWAY {
             return self.gateways[self.get_gateway_index(id.aircraft)].host_index;
         }
-        // Consecutive aircraft start on consecutive hosts, so each host gets an equal number of each unit, with
+        // Consecutive aircraft start on consecutive hosts, so each host gets an equal number of each process, with
         // phases from all over the frame. The stride keeps a fleet with fewer aircraft than hosts spread out.
-        let unit = id.process.get_index().min(UNIT_COUNT - 1);
-        let stride = (self.onboard_host_count / UNIT_COUNT).max(1);
+        let unit = REMOTE_COMPUTERS.iter().position(|&remote| remote == id.process).unwrap_or(REMOTE_COMPUTERS.len());
+        let stride = (self.onboard_host_count / (REMOTE_COMPUTERS.len() + 1)).max(1);
         (id.aircraft as usize + unit * stride) % self.onboard_host_count
     }
 
     /// Returns the aircraft's phase in the frame, as an index and the number of phases.
     pub fn get_phase(&self, aircraft: u32) -> (u32, u32) {
+        let phase_count = self.count_groups_per_host() * self.onboard_host_count as u32;
+        (aircraft % phase_count, phase_count.min(self.aircraft_count))
+    }
+
+    /// Returns into how many phase groups the aircraft with one placement are divided.
+    fn count_groups_per_host(&self) -> u32 {
         let host_count = self.onboard_host_count as u32;
         let group_size = if host_count == 1 { 1 } else { PHASE_GROUP_SIZE };
-        let phase_count = (self.aircraft_count / host_count).div_ceil(group_size).max(1) * host_count;
-        (aircraft % phase_count, phase_count.min(self.aircraft_count))
+        (self.aircraft_count / host_count).div_ceil(group_size).max(1)
+    }
+
+    /// Returns whether the process is on the host of its aircraft's sensors and actuators.
+    pub fn is_with_actuators(&self, id: ProcessId) -> bool {
+        self.get_host(id) == self.get_host(ProcessId { process: Process::SURFACES, ..id })
+    }
+
+    /// Returns which of its host's relays serves the onboard process. A relay shares a core with its processes, and the
+    /// actuators' side of a phase group has about as much work as the computers of four other groups.
+    pub fn get_relay_index(&self, id: ProcessId) -> usize {
+        let group = self.get_phase(id.aircraft).0 as usize / self.onboard_host_count;
+        2 * group + usize::from(!self.is_with_actuators(id))
+    }
+
+    /// Returns the most relays that a host has.
+    pub fn count_relays(&self) -> usize {
+        if self.uses_relays { 2 * self.count_groups_per_host() as usize } else { 0 }
     }
 
     /// Returns the value of `Manifest::placement`.
@@ -200,6 +230,11 @@ impl Fleet {
 
     /// Returns how many UDP ports from `base_port` on a host may use.
     pub fn count_ports(&self) -> usize {
+        self.count_bus_ports() + self.count_relays() * RELAY_PORT_COUNT
+    }
+
+    /// The relays' ports follow these.
+    fn count_bus_ports(&self) -> usize {
         let row_count = (self.aircraft_count as usize).div_ceil(self.onboard_host_count);
         self.gateways.len() + row_count * 2 * Process::ONBOARD_COUNT
     }
@@ -209,7 +244,8 @@ impl Fleet {
         let truncate_hash = |hash: blake3::Hash| std::array::from_fn(|index| hash.as_bytes()[index]);
         let executable = std::fs::File::open("/proc/self/exe").context("cannot read this executable")?;
         let gateway_hosts: Vec<_> = self.gateways.iter().map(|gateway| gateway.host_index).collect();
-        let configuration = (self.aircraft_count, self.onboard_host_count, self.base_port, gateway_hosts, self.tuning);
+        let Self { aircraft_count, onboard_host_count, base_port, tuning, uses_relays, .. } = *self;
+        let configuration = (aircraft_count, onboard_host_count, base_port, gateway_hosts, tuning, uses_relays);
         Ok(Fingerprint {
             build: truncate_hash(blake3::Hasher::new().update_reader(executable)?.finalize()),
             law: truncate_hash(blake3::hash(&postcard::to_stdvec(law)?)),
@@ -237,7 +273,7 @@ mod tests {
                 assert_eq!(hosts[..5].iter().collect::<HashSet<_>>().len(), 5);
                 let airframe_host = fleet.get_host(ProcessId { aircraft, process: Process::AIRFRAME }) as u32;
                 assert_eq!(hosts[5..Process::ONBOARD_COUNT], [airframe_host; 7]);
-                assert!(host_count == 5 || !hosts[..5].contains(&airframe_host));
+                assert_eq!(hosts[Process::CONTROLLERS[0].get_index()], airframe_host);
             }
             let host_count = fleet.onboard_host_count;
             for host_index in 0..host_count {

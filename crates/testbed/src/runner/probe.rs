@@ -33,8 +33,7 @@ impl StallProbe {
     pub fn start_process(supervisor: &Supervisor) -> anyhow::Result<Self> {
         let (allowed_cores, fleet) = (list_allowed_cores()?, supervisor.get_fleet());
         let is_watched = |&id: &ProcessId| {
-            let is_apart = fleet.get_host(id) != fleet.get_host(ProcessId { process: Process::SURFACES, ..id });
-            id.process == Process::SURFACES || id.process.is_computer() && is_apart
+            id.process == Process::SURFACES || id.process.is_computer() && !fleet.is_with_actuators(id)
         };
         let mut processes_by_core: BTreeMap<usize, Vec<ProcessId>> = BTreeMap::new();
         for id in supervisor.iter_processes().filter(is_watched) {

@@ -15,6 +15,7 @@ use gerrow_record::{Event, Process, Role, TimedEvent};
 use gerrow_runtime::clock::read_monotonic_ns;
 use gerrow_runtime::process::{bind_lifetime_to_parent, enter_frame_scheduling, take_inherited_files};
 use gerrow_runtime::recorder::{Recorder, Ring};
+use gerrow_runtime::relay::Relay;
 use gerrow_runtime::{Bus, EventLoop, Hooks, Mailbox, SharedMemory};
 use rustix::process::{Signal, getpid, kill_process};
 
@@ -36,6 +37,13 @@ pub fn run_child(law: &Arc<dyn Law>) -> anyhow::Result<()> {
         return run_gateway_process(&launch, gateway, shared_file, recorder, law);
     }
     recorder.record_event(launch.aircraft, start_ns, &Event::Started { pid: std::process::id() });
+    if let Some(config) = &launch.relay {
+        let (relay, is_stopping) = (Relay::bind_sockets(config.clone())?, register_termination()?);
+        drop(shared_file);
+        enter_frame_scheduling(launch.core, launch.priority);
+        relay.forward_until(&is_stopping);
+        return Ok(());
+    }
     let link_memory = launch.airframe_link.clone().map(|region| SharedMemory::map_file(&shared_file, region));
     let link = link_memory.transpose()?.map(|memory| AirframeLink::new(memory, law.get_description())).transpose()?;
     drop(shared_file);

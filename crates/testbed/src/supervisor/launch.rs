@@ -18,6 +18,7 @@ use gerrow_protocol::keys::KeyRing;
 use gerrow_record::Process;
 use gerrow_runtime::Peers;
 use gerrow_runtime::process::spawn_with_fixed_layout;
+use gerrow_runtime::relay::RelayConfig;
 use rustix::fs::{MemfdFlags, memfd_create};
 use serde::{Deserialize, Serialize};
 
@@ -42,9 +43,10 @@ pub struct Launch {
     pub core: Option<usize>,
     pub priority: Option<i32>,
     pub uses_plain_calls: bool,
-    /// One for an onboard process, none for the airframe, and one for each aircraft of a gateway.
+    /// One for an onboard process, none for the airframe or a relay, and one for each aircraft of a gateway.
     pub memberships: Vec<Membership>,
     pub gateway: Option<GatewayLaunch>,
+    pub relay: Option<RelayConfig>,
 }
 
 /// A process's part in one aircraft's bus.

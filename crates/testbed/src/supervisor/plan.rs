@@ -13,6 +13,7 @@ use gerrow_record::{Process, Role};
 use gerrow_runtime::clock::measure_wall_offset_ns;
 use gerrow_runtime::process::list_allowed_cores;
 use gerrow_runtime::recorder::Ring;
+use gerrow_runtime::relay::RelayConfig;
 use gerrow_runtime::{PAGE_BYTES, SharedMemory, bind_socket};
 
 use super::launch::{GatewayLaunch, Launch, Membership, Region};
@@ -28,7 +29,7 @@ const GATEWAY_MAILBOX_BYTES: usize = 2048;
 
 pub struct Plan {
     pub config: SupervisorConfig,
-    /// The ring of each operating-system process. A gateway is listed under its first aircraft.
+    /// The ring of each operating-system process. A gateway or a relay is listed under its first aircraft.
     pub rings: BTreeMap<ProcessId, Region>,
     pub shared_file: File,
     /// The core of each aircraft that has a pinned process on this host.
@@ -39,6 +40,8 @@ pub struct Plan {
     pub fault_mailboxes: BTreeMap<ProcessId, Region>,
     memory: SharedMemory,
     airframe_links: BTreeMap<u32, Region>,
+    /// By first aircraft.
+    relays: BTreeMap<u32, RelayConfig>,
     addresses: AddressBook,
     options: RuntimeOptions,
     fingerprint: Fingerprint,
@@ -79,6 +82,13 @@ impl Plan {
                 fault_mailboxes.insert(id, region);
             }
         }
+        let mut relays = BTreeMap::new();
+        for relay in addresses.list_relays(config.host_index) {
+            let aircraft = *relay.routes.keys().next().expect("a relay serves an aircraft");
+            let ring = allocate_region(Ring::compute_size_bytes(get_ring_bytes(Process::RELAY)), PAGE_BYTES);
+            rings.insert(ProcessId { aircraft, process: Process::RELAY }, ring);
+            relays.insert(aircraft, relay);
+        }
 
         let mut usable_cores = list_allowed_cores()?;
         usable_cores.truncate(options.core_count.map_or(usize::MAX, usize::from));
@@ -86,12 +96,11 @@ impl Plan {
         let mavlink_socket_count = mavlink_gateways.map(|(&first, _)| fleet.get_gateway_aircraft(first).len()).max();
         limits::prepare_machine(rings.len(), usable_cores.len(), mavlink_socket_count.unwrap_or(0) as u64)?;
         // Binding here gives one message for a port in use instead of one from each process.
-        for &id in rings.keys().filter(|id| id.process != Process::AIRFRAME) {
-            let endpoint = addresses.get_endpoint(id);
-            [endpoint.prompt, endpoint.background]
-                .into_iter()
-                .try_for_each(|address| bind_socket(address).map(drop))?;
-        }
+        let bus_processes = rings.keys().filter(|id| id.process.get_role() != Role::OffBus);
+        let endpoints = bus_processes.map(|&id| addresses.get_endpoint(id));
+        (endpoints.flat_map(|endpoint| [endpoint.prompt, endpoint.background]))
+            .chain(relays.values().flat_map(RelayConfig::iter_addresses))
+            .try_for_each(|address| bind_socket(address).map(drop))?;
         let cores =
             if options.pins_aircraft { assign_cores(fleet, rings.keys(), usable_cores) } else { BTreeMap::new() };
 
@@ -109,6 +118,7 @@ impl Plan {
             fault_mailboxes,
             memory,
             airframe_links,
+            relays,
             addresses,
             options,
         })
@@ -141,7 +151,7 @@ impl Plan {
             let (phase_index, phase_count) = config.fleet.get_phase(aircraft);
             Some(Membership {
                 keys: config.keys.get_ring(ProcessId { aircraft, process })?.clone(),
-                peers: self.addresses.get_peers(aircraft),
+                peers: self.addresses.get_peers(ProcessId { aircraft, process }),
                 clock_offset_ns: guess_clock_offset_ns(self.wall_offset_ns, phase_index, phase_count),
                 fault_mailbox: self.fault_mailboxes.get(&ProcessId { aircraft, process }).cloned(),
             })
@@ -166,6 +176,7 @@ impl Plan {
             priority: self.options.get_priority(process),
             uses_plain_calls: self.options.uses_plain_calls,
             memberships: self.get_served_aircraft(id).filter_map(create_membership).collect(),
+            relay: self.relays.get(&aircraft).filter(|_| process == Process::RELAY).cloned(),
             gateway: self.gateways.get(&aircraft).filter(|_| is_gateway).cloned(),
         }
     }
@@ -191,17 +202,19 @@ fn prepare_gateway(config: &SupervisorConfig, aircraft: u32) -> anyhow::Result<G
     })
 }
 
-/// Assigns the aircraft to the cores in the order of their phases, so each core's are evenly spread.
+/// Assigns the aircraft to the cores in the order of their phases, so each core's are evenly spread. Those of one relay
+/// share a core, so that it finds all of their datagrams at once.
 fn assign_cores<'a>(
     fleet: &Fleet,
     processes: impl Iterator<Item = &'a ProcessId>,
     mut cores: Vec<usize>,
 ) -> BTreeMap<u32, usize> {
-    let mut aircraft: Vec<_> = processes.filter(|id| id.process != Process::GATEWAY).map(|id| id.aircraft).collect();
-    aircraft.dedup();
-    aircraft.sort_by_key(|&aircraft| fleet.get_phase(aircraft));
+    let mut ids: Vec<_> = processes.filter(|id| id.process.get_index() < Process::ONBOARD_COUNT).collect();
+    ids.dedup_by_key(|id| id.aircraft);
+    ids.sort_by_key(|id| fleet.get_phase(id.aircraft));
     // Small fleets on one machine would otherwise all share its first cores.
     let first_index = rand::random_range(0..cores.len());
     cores.rotate_left(first_index);
-    aircraft.into_iter().zip(cores.into_iter().cycle()).collect()
+    let get_index = |position, id| if fleet.uses_relays { fleet.get_relay_index(id) } else { position };
+    (0..).zip(ids).map(|(position, &id)| (id.aircraft, cores[get_index(position, id) % cores.len()])).collect()
 }
