@@ -63,6 +63,13 @@ Five hosts on one machine, with clocks up to 80 ms apart, flew 16 aircraft for 6
 two more for `controller:active` and `controller:standby`. Each entry's counts equalled the simulator's: 245 injected, and 3
 skipped by the schedule. By the recorded switchovers, all 186 faults that named a role hit the controller that had it.
 
+A trigger that stays in one controller was a wrong guess in one respect. On four cores shared with other fleets and a compiler,
+3 of 432 triggered kills of a channel were skipped, and `hosts_inject_or_skip_each_triggered_fault_once` failed 1 of 30 runs. In
+each of the three, a stall had caused a switchover 70 to 135 ms before the command, and the trigger waited for a standby to send.
+A controller that is no target now signals before logging, which both do: 0 of 432 were skipped, and 30 of 30 runs passed. A
+trigger that waits for `controller:active` to send is still skipped after such a switchover. Handing it to the other host would
+only shorten the interval in which that happens, so it was not built.
+
 ## Retries of the client
 
 The runner's client recorded a submission once, before its retry loop. When a paused gateway held a resubmission and every

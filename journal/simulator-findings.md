@@ -30,7 +30,8 @@ channels' own cutoff started the race of the last row. Three were false alarms o
 The last six rows had no scenario test at first. Each part of those fixes, and of the smaller ones that went in with them,
 was reverted by itself, 20 reversions in all, and each now fails a test in `crates/protocol/tests/scenarios`. Seven passed the
 first version of their test, mostly because a healthy network hides the race. The closure has to overtake the log pages, a
-closed queue uses up a frame's votes only with hops of 10 µs, and a wide reading does harm only to a clock that is already ahead.
+closed queue uses up a frame's votes with hops of 10 µs but not of 100 µs, and a wide reading does harm only to a clock that is
+already ahead.
 
 **Pattern.** None was in the 2-of-3 vote. The wrong answers were all in what a restarted gateway believes, and the losses
 of redundancy all came from messages that the lean first attempt no longer sends: a process that hears nothing can't learn
