@@ -15,9 +15,10 @@ cd turbulence-law
 # A new release of a dependency must not change the result.
 cp "$repository/Cargo.lock" .
 cargo add --quiet gerrow --git "file://$repository" --rev "$(git -C "$repository" rev-parse HEAD)"
+cargo add --quiet --build gerrow-link --git "file://$repository" --rev "$(git -C "$repository" rev-parse HEAD)"
 cargo add --quiet serde --features derive
 cp "$example_directory/src/main.rs" src/
-cp "$example_directory/faults.toml" "$repository/crates/law/clippy.toml" .
+cp "$example_directory/build.rs" "$example_directory/faults.toml" "$repository/crates/law/clippy.toml" .
 
 cargo clippy --release --quiet -- -D warnings
 cargo run --release --quiet -- determinism

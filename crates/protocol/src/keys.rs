@@ -58,9 +58,10 @@ pub struct KeyRing {
     process: Process,
     /// The key shared with each peer. The process's own slot holds a key that nobody else has.
     mac_keys: [[u8; 16]; Process::PEER_COUNT],
-    signing_key: Option<SigningKey>,
+    /// Boxed like `verifying_keys`, since a frame needs neither.
+    signing_key: Option<Box<SigningKey>>,
     /// Compressed, since decompressing all of them would slow down each start.
-    verifying_keys: [Option<[u8; 32]>; Process::PEER_COUNT],
+    verifying_keys: Box<[Option<[u8; 32]>; Process::PEER_COUNT]>,
 }
 
 impl KeyRing {
@@ -133,7 +134,10 @@ pub fn derive_key_rings(fleet_secret: &[u8], aircraft: u32) -> [KeyRing; Process
         mac_keys: std::array::from_fn(|peer| {
             *derive_key(1, index.min(peer), index.max(peer)).first_chunk().expect("a key has 32 bytes")
         }),
-        signing_key: signing_keys[index].clone(),
-        verifying_keys: signing_keys.each_ref().map(|key| key.as_ref().map(|key| key.verifying_key().to_bytes())),
+        signing_key: signing_keys[index].clone().map(Box::new),
+        verifying_keys: signing_keys
+            .each_ref()
+            .map(|key| key.as_ref().map(|key| key.verifying_key().to_bytes()))
+            .into(),
     })
 }

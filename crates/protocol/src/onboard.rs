@@ -233,6 +233,10 @@ impl Node for OnboardNode {
     fn shut_down(&mut self, now_ns: i64, outbox: &mut Outbox) {
         self.machine.as_machine().shut_down(&mut Context::new(&mut self.endpoint, now_ns, outbox));
     }
+
+    fn is_deferrable(&self) -> bool {
+        matches!(&self.machine, AnyMachine::Channel(channel) if channel.is_next_vote_redundant(self.endpoint.tuning))
+    }
 }
 
 /// Records, once for each peer, that it runs another build, law or configuration.

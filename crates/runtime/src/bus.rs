@@ -2,11 +2,16 @@
 
 use std::net::{SocketAddrV4, UdpSocket};
 
+use std::time::Duration;
+
 use anyhow::{Context, anyhow};
 use gerrow_protocol::node::{Action, Lane, Outbox, Wakeup};
-use gerrow_record::Process;
+use gerrow_record::{FRAME_NS, Process};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
+
+use rustix::net::{SendFlags, sendto};
+use rustix::time::{ClockId, clock_getres};
 use serde::{Deserialize, Serialize};
 use socket2::SockRef;
 
@@ -19,6 +24,20 @@ const SOCKET_BUFFER_BYTES: usize = 512 << 10;
 
 /// Bounds the delay of a SIGTERM that arrives between the check of its flag and the start of the wait.
 const MAX_WAIT_NS: i64 = 999_999_999;
+
+/// The timeout of a blocking receive, which a datagram in each frame keeps from expiring.
+const RECEIVE_TIMEOUT_NS: i64 = FRAME_NS + FRAME_NS / 20;
+
+/// What the last wait found out about the prompt lane.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum PromptState {
+    Empty,
+    Unknown,
+    /// The batch holds its datagrams.
+    Received {
+        has_more: bool,
+    },
+}
 
 /// Where a process receives each lane. It sends from `prompt`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -70,14 +89,29 @@ pub struct Bus {
     /// The muted sources that the attached filter drops; with none there is no filter.
     filtered_sources: u16,
     batch: ReceiveBatch,
+    prompt_state: PromptState,
+    /// Whether the last batch may have left datagrams in the queues.
+    may_have_more: bool,
+    /// When the last wait began, unless it found the prompt lane empty.
+    answered_wait_ns: Option<i64>,
+    /// The kernel rounds [`RECEIVE_TIMEOUT_NS`] up to ticks, and adds up to one.
+    max_receive_ns: i64,
 }
 
 impl Bus {
     /// Binds the endpoint of `process`. With `uses_plain_calls`, each datagram takes its own system call.
     pub fn bind_endpoint(process: Process, peers: Peers, uses_plain_calls: bool) -> anyhow::Result<Self> {
         let endpoint = peers.get(process.get_index()).with_context(|| format!("{process} is not on the bus"))?;
+        let prompt = bind_socket(endpoint.prompt)?;
+        prompt.set_nonblocking(false)?;
+        prompt.set_read_timeout(Some(Duration::from_nanos(RECEIVE_TIMEOUT_NS as u64)))?;
+        let tick_ns = clock_getres(ClockId::MonotonicCoarse).tv_nsec.max(1);
         Ok(Self {
-            prompt: bind_socket(endpoint.prompt)?,
+            prompt,
+            prompt_state: PromptState::Unknown,
+            may_have_more: false,
+            answered_wait_ns: None,
+            max_receive_ns: ((RECEIVE_TIMEOUT_NS - 1) / tick_ns + 2) * tick_ns,
             background: bind_socket(endpoint.background)?,
             peers,
             own_address: endpoint.prompt,
@@ -93,31 +127,50 @@ impl Bus {
     /// the wait needs no further descriptor; a full queue drops it, but then the wait ends anyway.
     pub(crate) fn create_waker(&self) -> anyhow::Result<impl Fn() + Send + 'static> {
         let (socket, address) = (self.prompt.try_clone()?, self.own_address);
-        Ok(move || drop(socket.send_to(&[], address)))
+        Ok(move || _ = sendto(&socket, &[], SendFlags::DONTWAIT, &address))
     }
 
-    /// Sleeps until a datagram, a handled signal or the deadline. Returns whether a prompt datagram may be waiting.
-    pub(crate) fn wait_for_input(&self, wakeup: Wakeup) -> bool {
-        let deadline_ns = wakeup.deadline_ns.min(self.limiter.get_deadline_ns());
-        let timeout =
-            Timespec { tv_sec: 0, tv_nsec: deadline_ns.saturating_sub(read_monotonic_ns()).clamp(0, MAX_WAIT_NS) };
-        let mut sockets = [&self.prompt, &self.background].map(|socket| PollFd::new(socket, PollFlags::IN));
-        // The kernel checks the sockets once more after a timeout, so an empty result is current.
-        let result =
-            poll(&mut sockets[..1 + usize::from(wakeup.on_background && self.reads_background)], Some(&timeout));
-        result.is_err() || !sockets[0].revents().is_empty()
+    /// Sleeps until a datagram, a handled signal or the deadline.
+    ///
+    /// A process that gets a datagram in each frame blocks in the receive call, which saves a call and a precise timer.
+    pub(crate) fn wait_for_input(&mut self, wakeup: Wakeup) {
+        let now_ns = read_monotonic_ns();
+        let timeout_ns = wakeup.deadline_ns.min(self.limiter.get_deadline_ns()).saturating_sub(now_ns);
+        let waits_on_background = wakeup.on_background && self.reads_background;
+        let is_periodic = self.answered_wait_ns.is_some_and(|start_ns| now_ns - start_ns < RECEIVE_TIMEOUT_NS);
+        self.prompt_state = if is_periodic
+            && timeout_ns >= self.max_receive_ns
+            && !waits_on_background
+            && !self.uses_plain_calls
+        {
+            match self.batch.wait_on(&self.prompt) {
+                0 => PromptState::Unknown,
+                count => PromptState::Received { has_more: count == ReceiveBatch::MAX_AWAITED_COUNT },
+            }
+        } else {
+            let timeout = Timespec { tv_sec: 0, tv_nsec: timeout_ns.clamp(0, MAX_WAIT_NS) };
+            let mut sockets = [&self.prompt, &self.background].map(|socket| PollFd::new(socket, PollFlags::IN));
+            // The kernel checks the sockets once more after a timeout, so an empty result is current.
+            let result = poll(&mut sockets[..1 + usize::from(waits_on_background)], Some(&timeout));
+            if result.is_ok() && sockets[0].revents().is_empty() { PromptState::Empty } else { PromptState::Unknown }
+        };
+        self.answered_wait_ns = (self.prompt_state != PromptState::Empty).then_some(now_ns);
     }
 
     /// Receives one batch, background lane first. Returns whether more datagrams may be waiting.
-    pub(crate) fn receive_batch(&mut self, reads_prompt: bool) -> bool {
-        self.batch.clear_datagrams();
+    pub(crate) fn receive_batch(&mut self) -> bool {
+        let state = std::mem::replace(&mut self.prompt_state, PromptState::Unknown);
+        if !matches!(state, PromptState::Received { .. }) {
+            self.batch.clear_datagrams();
+        }
         if self.reads_background {
             self.batch.receive_from(&self.background, self.uses_plain_calls);
         }
-        if reads_prompt {
+        if state == PromptState::Unknown {
             self.batch.receive_from(&self.prompt, self.uses_plain_calls);
         }
-        self.batch.is_full()
+        self.may_have_more = self.batch.is_full() || state == PromptState::Received { has_more: true };
+        self.may_have_more
     }
 
     /// Passes the batch's datagrams from unmuted sources to `handle`. Returns how many sources became muted.
@@ -127,7 +180,7 @@ impl Bus {
                 handle(datagram);
             }
         }
-        if !self.batch.is_full() {
+        if !self.may_have_more {
             self.limiter.finish_drain(now_ns);
         }
         if self.limiter.get_muted_sources() == self.filtered_sources { 0 } else { self.replace_filter() }
@@ -153,7 +206,7 @@ impl Bus {
             let Some(peer) = self.peers.get(receiver.get_index()) else { continue };
             let (address, datagram) = (peer.get_address(*lane), &outbox.bytes[datagram.clone()]);
             if self.uses_plain_calls {
-                let _ = self.prompt.send_to(datagram, address);
+                let _ = sendto(&self.prompt, datagram, SendFlags::DONTWAIT, &address);
             } else {
                 batch.push_datagram(address, datagram);
             }
@@ -187,7 +240,7 @@ mod tests {
     fn receive_all(bus: &mut Bus) -> Vec<u8> {
         let mut values = Vec::new();
         loop {
-            let has_more = bus.receive_batch(true);
+            let has_more = bus.receive_batch();
             bus.deliver_batch(read_monotonic_ns(), |datagram| values.extend_from_slice(datagram));
             if !has_more {
                 return values;
@@ -201,12 +254,25 @@ mod tests {
             let [mut receiver, sender, _] = bind_channels(0, uses_plain_calls);
             send_to_first(&sender, Lane::Background, 0..5);
             let deadline_ns = read_monotonic_ns() + 5_000_000;
-            assert!(!receiver.wait_for_input(Wakeup { deadline_ns, on_background: false }));
+            receiver.wait_for_input(Wakeup { deadline_ns, on_background: false });
             assert!(read_monotonic_ns() >= deadline_ns);
             send_to_first(&sender, Lane::Prompt, 20..60);
             send_to_first(&sender, Lane::Background, 5..20);
-            assert!(receiver.wait_for_input(Wakeup { deadline_ns: i64::MAX, on_background: false }));
+            receiver.wait_for_input(Wakeup { deadline_ns: i64::MAX, on_background: false });
             assert_eq!(receive_all(&mut receiver), (0..60).collect::<Vec<_>>());
+        }
+    }
+
+    #[test]
+    fn blocking_receive_keeps_the_order_of_lanes_and_ends_without_a_datagram() {
+        let [mut receiver, sender, _] = bind_channels(3, false);
+        for (background_count, total_count) in [(0, 0), (2, 3), (5, 60)] {
+            send_to_first(&sender, Lane::Prompt, background_count..total_count);
+            send_to_first(&sender, Lane::Background, 0..background_count);
+            receiver.answered_wait_ns = Some(i64::MAX);
+            receiver.wait_for_input(Wakeup { deadline_ns: i64::MAX, on_background: false });
+            assert_eq!(matches!(receiver.prompt_state, PromptState::Received { .. }), total_count > 0);
+            assert_eq!(receive_all(&mut receiver), (0..total_count).collect::<Vec<_>>());
         }
     }
 
@@ -228,17 +294,17 @@ mod tests {
         let now_ns = read_monotonic_ns();
         while receiver.filtered_sources == 0 {
             send_to_first(&babbler, Lane::Prompt, [0; 16]);
-            receiver.receive_batch(true);
+            receiver.receive_batch();
             receiver.deliver_batch(now_ns, |_| {});
         }
         send_to_first(&babbler, Lane::Prompt, [0; 20_000]);
         send_to_first(&healthy, Lane::Prompt, [7]);
-        receiver.receive_batch(true);
+        receiver.receive_batch();
         assert_eq!(receiver.batch.iter_datagrams().map(|(_, bytes)| bytes[0]).collect::<Vec<_>>(), [7]);
 
         receiver.deliver_batch(now_ns + 1_000_000_000, |_| {});
         send_to_first(&babbler, Lane::Prompt, [8]);
-        receiver.receive_batch(true);
+        receiver.receive_batch();
         assert_eq!(receiver.batch.iter_datagrams().count(), 1);
     }
 }

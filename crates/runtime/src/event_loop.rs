@@ -13,7 +13,7 @@ use signal_hook::consts::{SIGCONT, SIGTERM};
 
 use crate::clock::read_monotonic_ns;
 use crate::recorder::Recorder;
-use crate::system::prefetch_value;
+use crate::system::{has_realtime_priority, prefetch_value};
 use crate::{Bus, Storage};
 
 /// The most batches between two polls, so that a flood can't starve the node's timers. It exceeds the queues' size.
@@ -59,12 +59,16 @@ impl EventLoop {
 
     /// Drives `node` until SIGTERM, and then shuts it down.
     pub fn run_node<N: Node>(mut self, node: &mut N, hooks: &mut impl Hooks<N>) -> anyhow::Result<()> {
-        let mut has_prompt_input = true;
+        // At normal priority, yielding would give the core to unrelated work.
+        let may_yield = has_realtime_priority();
         while !self.is_terminated.load(Ordering::Relaxed) {
-            let wakeup = self.handle_wakeup(has_prompt_input, node, hooks)?;
+            let wakeup = self.handle_wakeup(node, hooks)?;
             let ring_words = self.recorder.get_ring().get_hot_words();
-            has_prompt_input = self.bus.wait_for_input(wakeup);
-            // These loads complete while the kernel copies the datagrams.
+            let yields = may_yield && node.is_deferrable();
+            self.bus.wait_for_input(wakeup);
+            if yields {
+                std::thread::yield_now();
+            }
             ring_words.into_iter().for_each(prefetch_value);
             prefetch_value(&self);
             prefetch_value(node);
@@ -74,15 +78,10 @@ impl EventLoop {
         self.perform_actions(now_ns, node, hooks)
     }
 
-    fn handle_wakeup<N: Node>(
-        &mut self,
-        has_prompt_input: bool,
-        node: &mut N,
-        hooks: &mut impl Hooks<N>,
-    ) -> anyhow::Result<Wakeup> {
+    fn handle_wakeup<N: Node>(&mut self, node: &mut N, hooks: &mut impl Hooks<N>) -> anyhow::Result<Wakeup> {
         let mut batch_count = 0;
         loop {
-            let has_more = self.bus.receive_batch(has_prompt_input || batch_count > 0);
+            let has_more = self.bus.receive_batch();
             batch_count += 1;
             // Read after receiving, so that no datagram seems to have arrived before it was sent.
             let now_ns = read_monotonic_ns();

@@ -8,7 +8,10 @@ use std::os::fd::AsFd;
 use rustix::process::{Pid, Signal, getpid, getppid, set_parent_process_death_signal};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity, set_current_timer_slack};
 
-pub use crate::system::{ChildExit, read_cpu_time_ns, reap_child, set_realtime_priority, spawn_with_fixed_layout};
+pub use crate::system::{
+    ChildExit, Executable, lower_realtime_priority, read_cpu_time_ns, reap_child, set_realtime_priority,
+    spawn_with_fixed_layout,
+};
 
 /// Returns the cores of the process's affinity mask.
 pub fn list_allowed_cores() -> io::Result<Vec<usize>> {

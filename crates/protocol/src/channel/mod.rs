@@ -29,6 +29,7 @@ use parent::{Parent, ParentTracker};
 use samples::{SampleSet, SensorMask};
 
 use crate::MILLISECOND_NS;
+use crate::config::Tuning;
 use crate::context::Context;
 use crate::controller::MAX_VOTES_PER_FRAME;
 use crate::message::{Exchange, FrameInputs, Message, Proof, RoleReport, Vote};
@@ -83,6 +84,11 @@ impl Channel {
             recent_votes: RecentFrames::default(),
             law_failed: false,
         }
+    }
+
+    /// Returns whether the other two channels normally certify the next frame before this one has its samples.
+    pub fn is_next_vote_redundant(&self, tuning: Tuning) -> bool {
+        tuning.votes_last(self.index) && !self.parents.status.needs_every_path(self.frame + 1)
     }
 
     /// Moves to the clock's frame, or to `message_frame` if that is about to begin.

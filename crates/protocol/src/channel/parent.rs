@@ -32,7 +32,7 @@ pub struct ParentTracker {
     own_votes: [Option<(Frame, Digest)>; 2],
     /// The frame of each peer's latest exchange and the parent that it named; `None` if that could not be recomputed.
     peer_parents: [Option<(Frame, Option<Digest>)>; 3],
-    transfer: Option<Transfer>,
+    transfer: Option<Box<Transfer>>,
     /// The frame of the latest status request, and whether it was sent in that frame's second half.
     last_request: Option<(Frame, bool)>,
 }
@@ -150,6 +150,8 @@ impl ParentTracker {
             transfer.record != *missing
                 && !(transfer.record.frame..transfer.record.frame + TRANSFER_TIMEOUT_FRAMES).contains(&frame)
         });
-        self.transfer.get_or_insert_with(|| Transfer::new(missing.clone(), frame)).request_chunks(own_index, context);
+        self.transfer
+            .get_or_insert_with(|| Box::new(Transfer::new(missing.clone(), frame)))
+            .request_chunks(own_index, context);
     }
 }

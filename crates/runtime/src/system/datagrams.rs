@@ -13,12 +13,12 @@ const BATCH_DATAGRAMS: usize = 16;
 /// Longer than any valid datagram, so a truncated one is recognized by its length.
 const SLOT_BYTES: usize = (MAX_DATAGRAM_BYTES + 1).next_multiple_of(64);
 
-/// The memory that a header points to, kept together so that a datagram touches few cache lines.
+/// The memory that the headers point to. The small parts are together, so that a batch touches few cache lines.
 #[repr(C)]
-struct Slot {
-    address: sockaddr_in,
-    vector: iovec,
-    bytes: [u8; SLOT_BYTES],
+struct Slots {
+    headers: [mmsghdr; BATCH_DATAGRAMS],
+    parts: [(sockaddr_in, iovec); BATCH_DATAGRAMS],
+    bytes: [[u8; SLOT_BYTES]; BATCH_DATAGRAMS],
 }
 
 fn create_header(address: *mut sockaddr_in, vector: *mut iovec) -> mmsghdr {
@@ -31,68 +31,82 @@ fn create_header(address: *mut sockaddr_in, vector: *mut iovec) -> mmsghdr {
     header
 }
 
-/// The datagrams received since the last [`Self::clear`]. The headers are built once and reused.
+/// The datagrams received since the last [`Self::clear_datagrams`]. The headers are built once and reused.
 pub struct ReceiveBatch {
-    headers: [mmsghdr; BATCH_DATAGRAMS],
     /// An owned allocation. A raw pointer, because the headers point into it too.
-    slots: *mut [Slot; BATCH_DATAGRAMS],
+    slots: *mut Slots,
     datagram_count: usize,
+    /// The first this many were received by [`Self::wait_on`].
+    awaited_count: usize,
 }
 
 impl ReceiveBatch {
+    /// Leaves slots for another socket.
+    pub const MAX_AWAITED_COUNT: usize = BATCH_DATAGRAMS / 2;
+
     pub fn new() -> Self {
-        // SAFETY: zero is a valid `Slot`, and every pointer is derived from `slots` and stays inside it.
+        // SAFETY: zero is a valid `Slots`, and every pointer is derived from `slots` and stays inside it.
         unsafe {
-            let slots = Box::into_raw(Box::<[Slot; BATCH_DATAGRAMS]>::new_zeroed().assume_init());
-            let headers = std::array::from_fn(|index| {
-                let slot = &raw mut (*slots)[index];
-                (*slot).vector = iovec { iov_base: (&raw mut (*slot).bytes).cast(), iov_len: SLOT_BYTES };
-                create_header(&raw mut (*slot).address, &raw mut (*slot).vector)
-            });
-            Self { headers, slots, datagram_count: 0 }
+            let slots = Box::into_raw(Box::<Slots>::new_zeroed().assume_init());
+            for index in 0..BATCH_DATAGRAMS {
+                let part = &raw mut (*slots).parts[index];
+                (*part).1 = iovec { iov_base: (&raw mut (*slots).bytes[index]).cast(), iov_len: SLOT_BYTES };
+                (*slots).headers[index] = create_header(&raw mut (*part).0, &raw mut (*part).1);
+            }
+            Self { slots, datagram_count: 0, awaited_count: 0 }
         }
     }
 
+    fn get_slots(&self) -> &Slots {
+        // SAFETY: the kernel writes to the slots only during `&mut self`.
+        unsafe { &*self.slots }
+    }
+
     pub fn clear_datagrams(&mut self) {
-        self.datagram_count = 0;
+        (self.datagram_count, self.awaited_count) = (0, 0);
     }
 
     pub fn is_full(&self) -> bool {
         self.datagram_count == BATCH_DATAGRAMS
     }
 
+    /// Replaces the batch with up to [`Self::MAX_AWAITED_COUNT`] datagrams of the blocking IPv4 `socket`. Returns their
+    /// number, which is 0 after a signal or the socket's timeout.
+    pub fn wait_on(&mut self, socket: &UdpSocket) -> usize {
+        self.clear_datagrams();
+        self.awaited_count = self.receive_many(socket, Self::MAX_AWAITED_COUNT, libc::MSG_WAITFORONE);
+        self.awaited_count
+    }
+
     /// Adds the datagrams that wait on the IPv4 `socket` until the batch is full, with a system call for each if
     /// `is_plain`.
     pub fn receive_from(&mut self, socket: &UdpSocket, is_plain: bool) {
-        while !self.is_full() {
-            let (descriptor, headers) = (socket.as_raw_fd(), &mut self.headers[self.datagram_count..]);
-            // SAFETY: each header points into its own slot, to which no reference exists during `&mut self`.
-            let count = unsafe {
-                if is_plain {
-                    let byte_count = libc::recvmsg(descriptor, &mut headers[0].msg_hdr, libc::MSG_DONTWAIT);
-                    headers[0].msg_len = byte_count.max(0) as u32;
-                    i32::from(byte_count >= 0)
-                } else {
-                    let timeout = std::ptr::null_mut();
-                    libc::recvmmsg(descriptor, headers.as_mut_ptr(), headers.len() as u32, libc::MSG_DONTWAIT, timeout)
-                }
-            };
-            self.datagram_count += count.max(0) as usize;
-            if !is_plain || count == 0 {
-                return;
-            }
-        }
+        let max_count = if is_plain { 1 } else { BATCH_DATAGRAMS };
+        while !self.is_full() && self.receive_many(socket, max_count, libc::MSG_DONTWAIT) == max_count {}
     }
 
-    /// Returns each datagram with its source address.
+    fn receive_many(&mut self, socket: &UdpSocket, max_count: usize, flags: i32) -> usize {
+        let max_count = max_count.min(BATCH_DATAGRAMS - self.datagram_count);
+        // SAFETY: `max_count` headers follow `first`. Each points into the slots, to which no reference exists during
+        // `&mut self`.
+        let count = unsafe {
+            let first = (&raw mut (*self.slots).headers).cast::<mmsghdr>().add(self.datagram_count);
+            libc::recvmmsg(socket.as_raw_fd(), first, max_count as u32, flags, std::ptr::null_mut()).max(0) as usize
+        };
+        self.datagram_count += count;
+        count
+    }
+
+    fn get_datagram(&self, index: usize) -> (SocketAddrV4, &[u8]) {
+        let Slots { headers, parts, bytes } = self.get_slots();
+        let address = &parts[index].0;
+        let source = SocketAddrV4::new(u32::from_be(address.sin_addr.s_addr).into(), u16::from_be(address.sin_port));
+        (source, &bytes[index][..headers[index].msg_len as usize])
+    }
+
+    /// Returns each datagram with its source address. Those of [`Self::wait_on`] come last.
     pub fn iter_datagrams(&self) -> impl Iterator<Item = (SocketAddrV4, &[u8])> {
-        // SAFETY: the kernel writes to the slots only during `&mut self`.
-        let slots = unsafe { &*self.slots };
-        self.headers[..self.datagram_count].iter().zip(slots).map(|(header, Slot { address, bytes, .. })| {
-            let source =
-                SocketAddrV4::new(u32::from_be(address.sin_addr.s_addr).into(), u16::from_be(address.sin_port));
-            (source, &bytes[..header.msg_len as usize])
-        })
+        (self.awaited_count..self.datagram_count).chain(0..self.awaited_count).map(|index| self.get_datagram(index))
     }
 }
 

@@ -1,4 +1,4 @@
-//! Hints that shorten a wake-up with cold caches. They never change what a program computes.
+//! A hint that shortens a wake-up with cold caches. It never changes what a program computes.
 
 const CACHE_LINE_BYTES: usize = 64;
 
@@ -11,17 +11,4 @@ pub fn prefetch_value<T: ?Sized>(value: &T) {
         // SAFETY: a prefetch has no visible effect and never faults.
         unsafe { _mm_prefetch::<_MM_HINT_T0>(std::ptr::from_ref(value).cast::<i8>().wrapping_add(offset)) };
     }
-}
-
-/// Calls `spawn`, whose child processes then all get the same addresses, if the kernel permits.
-///
-/// The branch predictors and the decoded-instruction cache are indexed by virtual address, so processes with the same
-/// layout keep them warm for each other.
-pub fn spawn_with_fixed_layout<T>(spawn: impl FnOnce() -> T) -> T {
-    // SAFETY: the calls have no pointer arguments. They affect only what this thread executes in between.
-    let previous = unsafe { libc::personality(0xffff_ffff) };
-    unsafe { libc::personality((previous | libc::ADDR_NO_RANDOMIZE) as libc::c_ulong) };
-    let result = spawn();
-    unsafe { libc::personality(previous as libc::c_ulong) };
-    result
 }

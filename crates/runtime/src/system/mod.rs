@@ -3,11 +3,15 @@
 #![allow(unsafe_code)]
 
 mod datagrams;
+mod executable;
 mod memory;
 mod processes;
 mod shared_memory;
 
 pub use datagrams::{ReceiveBatch, SendBatch};
-pub use memory::{prefetch_value, spawn_with_fixed_layout};
-pub use processes::{ChildExit, has_realtime_priority, read_cpu_time_ns, reap_child, set_realtime_priority};
+pub use executable::{Executable, spawn_with_fixed_layout};
+pub use memory::prefetch_value;
+pub use processes::{
+    ChildExit, has_realtime_priority, lower_realtime_priority, read_cpu_time_ns, reap_child, set_realtime_priority,
+};
 pub use shared_memory::{PAGE_BYTES, SharedMemory, load_bytes, store_bytes};

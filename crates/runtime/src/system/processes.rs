@@ -15,6 +15,15 @@ pub fn set_realtime_priority(priority: i32) -> io::Result<()> {
     }
 }
 
+/// Lowers the calling thread's real-time priority by one, if it has one.
+pub fn lower_realtime_priority() {
+    let mut parameter = libc::sched_param { sched_priority: 0 };
+    // SAFETY: the call writes only to `parameter`.
+    if unsafe { libc::sched_getparam(0, &mut parameter) } == 0 && parameter.sched_priority > 1 {
+        let _ = set_realtime_priority(parameter.sched_priority - 1);
+    }
+}
+
 pub fn has_realtime_priority() -> bool {
     // SAFETY: the call has no pointer arguments.
     unsafe { libc::sched_getscheduler(0) & !libc::SCHED_RESET_ON_FORK == libc::SCHED_FIFO }

@@ -11,6 +11,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use gerrow_law::LawDescription;
 use gerrow_record::{FRAME_NS, Frame};
 use gerrow_runtime::clock::read_monotonic_ns;
+use gerrow_runtime::process::lower_realtime_priority;
 use rustix::thread::clock_nanosleep_absolute;
 use rustix::time::{ClockId, Timespec};
 
@@ -73,6 +74,7 @@ pub fn run_airframe<R: Deref<Target = [AtomicU64]>>(
         }
     };
     let mut published_frame = None;
+
     while !is_stopping.load(Ordering::Relaxed) {
         let now_ns = read_monotonic_ns();
         let Some(output) = link.read_output() else {
@@ -87,7 +89,10 @@ pub fn run_airframe<R: Deref<Target = [AtomicU64]>>(
         let step_count = published_frame.map_or(1, |frame| next_frame.count_since(frame).min(MAX_STEP_COUNT));
         let quantities = physics.advance_frames(step_count, &output.controls, link.read_discretes());
         link.write_quantities(next_frame, quantities.as_ref());
-        published_frame = Some(next_frame);
+        if published_frame.replace(next_frame).is_none() {
+            // Nothing waits for a step from now on, so the frame's own processes run first.
+            lower_realtime_priority();
+        }
         sleep_until(output.boundary_ns.min(now_ns) + next_index * FRAME_NS);
     }
     Ok(())

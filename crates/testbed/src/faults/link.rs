@@ -69,13 +69,13 @@ struct Observation {
 pub struct Links {
     sender: Process,
     generator: Generator,
-    observations: [Option<Observation>; Process::COUNT],
+    observations: Box<[Option<Observation>; Process::COUNT]>,
     pub delayed: DelayQueue,
 }
 
 impl Links {
     pub fn new(sender: Process, generator: Generator) -> Self {
-        let observations = [None; Process::COUNT];
+        let observations = Box::new([None; Process::COUNT]);
         Self { sender, generator, observations, delayed: DelayQueue::default() }
     }
 

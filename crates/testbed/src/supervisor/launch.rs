@@ -10,14 +10,13 @@ use std::net::SocketAddr;
 use std::ops::Range;
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
-use std::process::Command;
 
 use anyhow::{Context, anyhow};
 use gerrow_protocol::config::{BootId, Fingerprint, NodeConfig, Tuning};
 use gerrow_protocol::keys::KeyRing;
 use gerrow_record::Process;
 use gerrow_runtime::Peers;
-use gerrow_runtime::process::spawn_with_fixed_layout;
+use gerrow_runtime::process::{Executable, spawn_with_fixed_layout};
 use gerrow_runtime::relay::RelayConfig;
 use rustix::fs::{MemfdFlags, memfd_create};
 use serde::{Deserialize, Serialize};
@@ -69,17 +68,16 @@ pub struct GatewayLaunch {
 
 impl Launch {
     /// Starts `gerrow node` and returns its pid. The child is killed when the calling thread exits.
-    pub fn spawn_process(&self, shared_file: &File) -> anyhow::Result<u32> {
+    pub fn spawn_process(&self, executable: &Executable, shared_file: &File) -> anyhow::Result<u32> {
         let mut launch_file = File::from(memfd_create("gerrow-launch", MemfdFlags::CLOEXEC)?);
         launch_file.write_all(&postcard::to_stdvec(self)?)?;
         launch_file.rewind()?;
-        // This path stays the running build even if the file is replaced. A process group of its own keeps Ctrl-C
-        // from the child, so that the supervisor decides the order of stopping.
-        let mut command = Command::new("/proc/self/exe");
+        // A process group of its own keeps Ctrl-C from the child, so that the supervisor decides the order of stopping.
+        let mut command = executable.create_command();
         command.arg0("gerrow").args(["node", &self.aircraft.to_string(), self.process.get_name()]).process_group(0);
         command.stdin(launch_file).stdout(shared_file.try_clone()?);
-        // The gateway faces operators' networks and contains C code, so its addresses stay random.
-        let result = if self.gateway.is_none() { spawn_with_fixed_layout(|| command.spawn()) } else { command.spawn() };
+        // The gateway faces operators' networks and contains C code, so its stack and heap addresses stay random.
+        let result = if self.gateway.is_none() { spawn_with_fixed_layout(&mut command) } else { command.spawn() };
         let child = result.map_err(|error| match error.kind() {
             ErrorKind::WouldBlock => {
                 anyhow!(

@@ -25,7 +25,7 @@ use anyhow::{Context, ensure};
 use gerrow_law::LawDescription;
 use gerrow_record::{DEFAULT_MAX_RECORD_BYTES, Manifest, Process, RecordWriter};
 use gerrow_runtime::Mailbox;
-use gerrow_runtime::process::{ChildExit, read_cpu_time_ns, reap_child};
+use gerrow_runtime::process::{ChildExit, Executable, read_cpu_time_ns, reap_child};
 use gerrow_runtime::recorder::{Progress, Ring};
 use rayon::prelude::*;
 use rustix::process::{Pid, Signal, kill_process};
@@ -106,6 +106,7 @@ struct Child {
 /// may be named by any of its aircraft.
 pub struct Supervisor {
     plan: Plan,
+    executable: Executable,
     children: BTreeMap<ProcessId, Child>,
     owners: BTreeMap<u32, ProcessId>,
     /// A child dies with the thread that started it, so these threads live as long as the supervisor.
@@ -121,6 +122,7 @@ impl Supervisor {
     pub fn start_processes(config: SupervisorConfig) -> anyhow::Result<Self> {
         let directory_lock = lock_directory(&config.directory)?;
         let plan = Plan::new(config)?;
+        let executable = Executable::copy_to_memory().context("cannot copy this executable to a memory file")?;
         let (mut children, mut sources) = (BTreeMap::new(), Vec::new());
         for (&id, region) in &plan.rings {
             let ring = Ring::new(plan.get_memory(region));
@@ -137,6 +139,7 @@ impl Supervisor {
         let mut supervisor = Self {
             collector: Some(Collector::start_threads(sources, writer, fleet.aircraft_count)?),
             plan,
+            executable,
             children,
             owners: BTreeMap::new(),
             spawners: rayon::ThreadPoolBuilder::new().num_threads(SPAWNER_THREAD_COUNT).build()?,
@@ -303,7 +306,7 @@ impl Supervisor {
     fn spawn_processes(&mut self, ids: &[ProcessId]) -> anyhow::Result<()> {
         let spawn_process = |&id: &ProcessId| {
             let launch = self.plan.create_launch(id, self.children[&id].start_count);
-            launch.spawn_process(&self.plan.shared_file).with_context(|| format!("cannot start {id}"))
+            launch.spawn_process(&self.executable, &self.plan.shared_file).with_context(|| format!("cannot start {id}"))
         };
         let results: Vec<_> = self.spawners.install(|| ids.par_iter().map(spawn_process).collect());
         for (&id, result) in ids.iter().zip(&results) {

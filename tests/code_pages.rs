@@ -1,0 +1,32 @@
+//! The kernel must not be able to reclaim the frame path's code (journal/code-pages.md).
+
+#[path = "support/wait.rs"]
+mod wait;
+
+use std::fs;
+use std::process::{Command, Stdio};
+
+#[test]
+fn supervised_processes_map_no_file_on_disk() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut command = Command::new(env!("CARGO_BIN_EXE_gerrow"));
+    command.current_dir(&directory).args(["up", "--listen", "127.0.0.1:0"]).stdout(Stdio::null());
+    let mut supervisor = command.spawn().unwrap();
+    let memory_maps = wait::wait_until("13 aircraft processes", || {
+        let threads = fs::read_dir(format!("/proc/{}/task", supervisor.id())).ok()?.flatten();
+        let pids: String =
+            threads.filter_map(|thread| fs::read_to_string(thread.path().join("children")).ok()).collect();
+        let read_file = |pid: &str, name: &str| fs::read_to_string(format!("/proc/{pid}/{name}")).unwrap_or_default();
+        let is_started =
+            |pid: &&str| read_file(pid, "comm") == "gerrow\n" && read_file(pid, "cmdline").contains("node");
+        let pids =
+            pids.split_whitespace().filter(is_started).filter(|pid| !read_file(pid, "cmdline").contains("gateway"));
+        Some(pids.map(|pid| read_file(pid, "maps")).collect::<Vec<_>>()).filter(|maps| maps.len() == 13)
+    });
+    supervisor.kill().unwrap();
+    supervisor.wait().unwrap();
+    for memory_map in memory_maps {
+        assert!(memory_map.contains("/memfd:gerrow"), "{memory_map}");
+        assert!(memory_map.lines().all(|line| !line.contains(" /") || line.contains(" /memfd:")), "{memory_map}");
+    }
+}
