@@ -5,7 +5,8 @@
 //!
 //! Between machines, a late frame usually means a busy machine, and a round costs more datagrams than a first attempt.
 //! Early repairs then make every frame late for good. So on a slow path the timeout grows with the delay, a round that
-//! can't finish is left out, and repairs that don't help become rare (journal/separate-machines.md).
+//! can't finish is left out, and repairs become rare if they don't help or if first attempts are often late
+//! (journal/separate-machines.md).
 
 use gerrow_record::{FRAME_NS, Frame};
 
@@ -25,12 +26,18 @@ const MAX_SLOW_FIRST_TIMEOUT_NS: i64 = 12 * MILLISECOND_NS;
 const MAX_SLOW_ROUND_NS: i64 = 4 * MILLISECOND_NS;
 /// After this many frames without an output, or twice as many on a fast path, only one in this many is repaired.
 const BACKOFF_FRAMES: u64 = 4;
+/// On a congested path that still gives outputs, only one frame in this many is repaired, which serves a rare loss.
+const CONGESTION_BACKOFF_FRAMES: u64 = 64;
+/// In each frame, so that a path that has become longer counts as congested for only about 10 s.
+const MIN_DELAY_RISE_NS: i64 = 10_000;
 
 #[derive(Clone, Debug, Hash)]
 pub struct RepairTimer {
     /// The smoothed delay of first attempts and its mean deviation, as in TCP's retransmission timer.
     mean_delay_ns: i64,
     deviation_ns: i64,
+    /// The shortest delay lately, which is that of empty queues.
+    min_delay_ns: i64,
     observed_frame: Frame,
     /// Of clock probes. Unlike the delay of first attempts, it is known while no frame succeeds.
     round_trip_ns: i64,
@@ -47,6 +54,7 @@ impl RepairTimer {
         Self {
             mean_delay_ns: MILLISECOND_NS,
             deviation_ns: MILLISECOND_NS / 2,
+            min_delay_ns: FRAME_NS,
             observed_frame: Frame(0),
             round_trip_ns: 0,
             frame: Frame(0),
@@ -62,6 +70,7 @@ impl RepairTimer {
             return;
         }
         let error_ns = delay_ns.min(self.get_max_timeout_ns()) - self.mean_delay_ns;
+        self.min_delay_ns = delay_ns.min(self.min_delay_ns + MIN_DELAY_RISE_NS);
         self.mean_delay_ns += error_ns / 16;
         self.deviation_ns += (error_ns.abs() - self.deviation_ns) / 16;
     }
@@ -72,6 +81,16 @@ impl RepairTimer {
 
     fn is_path_slow(&self) -> bool {
         self.round_trip_ns > SLOW_ROUND_TRIP_NS
+    }
+
+    /// Returns the delay that few first attempts exceed.
+    fn estimate_max_delay_ns(&self) -> i64 {
+        self.mean_delay_ns + (4 * self.deviation_ns).max(MIN_MARGIN_NS)
+    }
+
+    /// Returns whether queues, and not the path's length, often delay first attempts beyond the latest timeout.
+    fn is_congested(&self) -> bool {
+        self.is_path_slow() && self.estimate_max_delay_ns() > MAX_SLOW_FIRST_TIMEOUT_NS.max(2 * self.min_delay_ns)
     }
 
     fn get_max_timeout_ns(&self) -> i64 {
@@ -85,9 +104,13 @@ impl RepairTimer {
 
     /// Returns whether a round that starts `offset_ns` into `frame` is worth its datagrams.
     pub fn admits_round(&self, frame: Frame, offset_ns: i64, last_applied: Frame) -> bool {
-        let is_backing_off = frame
-            > last_applied + if self.is_path_slow() { BACKOFF_FRAMES } else { 2 * BACKOFF_FRAMES }
-            && (self.frame + 1..self.frame + BACKOFF_FRAMES).contains(&frame);
+        let is_failing = frame > last_applied + if self.is_path_slow() { BACKOFF_FRAMES } else { 2 * BACKOFF_FRAMES };
+        let gap_frames = match (is_failing, self.is_congested()) {
+            (true, _) => BACKOFF_FRAMES,
+            (false, true) => CONGESTION_BACKOFF_FRAMES,
+            (false, false) => 0,
+        };
+        let is_backing_off = (self.frame + 1..self.frame + gap_frames).contains(&frame);
         !is_backing_off && offset_ns + self.get_round_delay_ns() < FRAME_NS
     }
 
@@ -104,8 +127,7 @@ impl RepairTimer {
         if self.frame == frame {
             return self.next_offset_ns;
         }
-        let timeout_ns = self.mean_delay_ns + (4 * self.deviation_ns).max(MIN_MARGIN_NS);
-        timeout_ns.max(3 * self.get_round_delay_ns()).min(self.get_max_timeout_ns())
+        self.estimate_max_delay_ns().max(3 * self.get_round_delay_ns()).min(self.get_max_timeout_ns())
     }
 
     pub fn start_round(&mut self, frame: Frame, offset_ns: i64) {
@@ -166,6 +188,20 @@ mod tests {
         assert_eq!(fast[..3], [(0, 1), (1, 2), (3, 3)]);
         assert_eq!(slow, [(8, 1), (11, 2), (14, 3)]);
         assert_eq!(overloaded, [(12, FALLBACK_ROUND)]);
+    }
+
+    #[test]
+    fn repairs_back_off_while_first_attempts_are_often_late() {
+        let mut timer = create_timer(4000);
+        let mut count_repairs = |frames: std::ops::Range<u64>, delays_ms: [i64; 2]| {
+            let is_repaired = |&frame: &u64| {
+                timer.observe_first_attempt(Frame(frame), delays_ms[frame as usize % 2] * MILLISECOND_NS);
+                !list_rounds(&mut timer, Frame(frame), Frame(frame - 1)).is_empty()
+            };
+            frames.filter(is_repaired).skip_while(|frame| frame % 100 < 36).count()
+        };
+        assert_eq!(count_repairs(200..300, [4, 11]), 1);
+        assert_eq!(count_repairs(300..400, [4, 4]), 64);
     }
 
     #[test]
