@@ -5,8 +5,8 @@
 //! of every aircraft if it is on another machine. The sender's address tells the aircraft. The receiving relay sends
 //! the datagram on from its proxy of the sender, so a process sees one address for each peer, as without a relay.
 //!
-//! The relay has no timer. It queues for the core behind the processes that woke before it, and then packs whatever
-//! they have sent. It has no keys and no state, and its failure equals a partition of its machine.
+//! Packing needs no timer: the relay queues for the core behind the processes that woke before it, and then finds all
+//! that they have sent. It has no keys and no state, and its failure equals a partition of its machine.
 
 mod packet;
 mod senders;
@@ -17,6 +17,7 @@ use std::net::{SocketAddrV4, UdpSocket};
 use std::ops::Range;
 use std::os::fd::OwnedFd;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use gerrow_protocol::wire::MAX_DATAGRAM_BYTES;
 use gerrow_record::Process;
@@ -34,6 +35,9 @@ use crate::{Endpoint, bind_socket};
 pub const RELAY_PORT_COUNT: usize = 1 + 2 * Process::ONBOARD_COUNT;
 /// The most batches from one socket between two sends, so that a flood can't hold up the other sockets.
 const MAX_BATCH_COUNT: usize = 32;
+/// How long a packet that finds the relay idle waits for more. A group's samples or votes arrive in several packets, and
+/// each would otherwise wake the same processes again (journal/packet-sharing.md).
+const ARRIVAL_WINDOW: Duration = Duration::from_micros(250);
 /// Bounds the delay of a SIGTERM that arrives between the check of its flag and the start of the wait.
 const MAX_WAIT_NS: i64 = 999_999_999;
 
@@ -124,6 +128,9 @@ impl Relay {
         else {
             return;
         };
+        if matches!(events, [event] if event.data.u64() == 0) {
+            std::thread::sleep(ARRIVAL_WINDOW);
+        }
         let mut is_drained = true;
         for event in events {
             let index = event.data.u64() as usize;

@@ -1,7 +1,6 @@
 //! Two machines on loopback addresses. The first has the sensors of two aircraft, and the second has the rest.
 
 use std::net::Ipv4Addr;
-use std::time::Duration;
 
 use super::*;
 
