@@ -210,7 +210,8 @@ impl Node for OnboardNode {
         // late, so a process that works in every frame never wakes for it.
         let frame = context.get_frame();
         let interval_frames = get_heartbeat_interval_frames(context.get_process());
-        let stagger_frames = u64::from(context.get_keys().get_aircraft());
+        // Hashed, because the numbers of the aircraft on one core are multiples of the core count apart.
+        let stagger_frames = u64::from(context.get_keys().get_aircraft().wrapping_mul(0x9e37_79b9) >> 24);
         let period = (frame.0 + stagger_frames) / interval_frames;
         context.wake_in_frame(Frame((period + 1) * interval_frames - stagger_frames), FRAME_NS / 2);
         let is_requested = std::mem::take(&mut context.endpoint.is_heartbeat_due) || synchronized != was_synchronized;

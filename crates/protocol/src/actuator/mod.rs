@@ -3,6 +3,7 @@
 
 mod discrete;
 mod ledger;
+mod postponement;
 mod repair_timer;
 mod surfaces;
 

@@ -7,6 +7,7 @@ use gerrow_law::Values;
 use gerrow_record::{Digest, Event, FRAME_NS, Frame, Note, Process, Refusal, Role};
 
 use super::ledger::Ledger;
+use super::postponement::Postponement;
 use super::repair_timer::RepairTimer;
 use crate::config::NodeConfig;
 use crate::context::Context;
@@ -19,10 +20,6 @@ use crate::{MILLISECOND_NS, SAFE_STATE_MISSED_FRAMES};
 const MAX_SENDER_LEAD_NS: i64 = 2 * MILLISECOND_NS;
 /// A channel that missed the news of a switchover votes to the standby until it gets such a confirmation.
 const CHANNEL_CONFIRMATION_FRAMES: u64 = 16;
-const BUSY_LATENESS_NS: i64 = MILLISECOND_NS / 4;
-const OVERLOAD_LATENESS_NS: i64 = 3 * MILLISECOND_NS / 2;
-/// No round is postponed past this offset, so that several still fit the frame.
-const LAST_POSTPONEMENT_NS: i64 = 11 * MILLISECOND_NS;
 const RECOVERY_RETRY_NS: i64 = 5 * MILLISECOND_NS;
 /// When both controllers deliver, the active one is replaced after this many frames without a delivery.
 const ACTIVE_TIMEOUT_FRAMES: u64 = 2;
@@ -46,8 +43,7 @@ pub struct Surfaces {
     /// Every frame up to this one is applied or marked missed.
     marked_through: Option<Frame>,
     floor_sent_in: Frame,
-    /// A frame and round, with the offset until which it waits for a busy core.
-    postponed_round: ((Frame, u8), i64),
+    postponement: Postponement,
     safe_state: bool,
     active_controller: u8,
     /// The latest frame whose applied record the active controller delivered, first or second.
@@ -69,7 +65,7 @@ impl Surfaces {
             applied: None,
             marked_through: config.last_recorded_frame,
             floor_sent_in: Frame(0),
-            postponed_round: Default::default(),
+            postponement: Postponement::default(),
             safe_state: true,
             active_controller: 0,
             active_delivered_in: Frame(0),
@@ -316,22 +312,11 @@ impl Surfaces {
         })
     }
 
-    /// A late timer means that the core is busy, and that the frame's other processes are waiting for it too. A repair
-    /// would only add to its queue, so each round first waits twice that lateness. If frames are already being missed, the
-    /// repairs may be the cause, and this frame gets no more of them. Returns whether the wait is over.
+    /// Returns whether the round that is due may start.
     fn wait_for_queue(&mut self, frame: Frame, offset_ns: i64, context: &mut Context) -> bool {
-        let lateness_ns = offset_ns - self.timer.get_timeout_ns(frame);
-        let round = (frame, self.timer.get_round(frame));
-        if self.postponed_round.0 != round {
-            let has_missed = self.get_applied().is_none_or(|applied| applied.frame + 1 < frame);
-            let end_ns = match lateness_ns {
-                OVERLOAD_LATENESS_NS.. if has_missed => FRAME_NS,
-                BUSY_LATENESS_NS.. => (offset_ns + 2 * lateness_ns).min(LAST_POSTPONEMENT_NS),
-                _ => 0,
-            };
-            self.postponed_round = (round, end_ns);
-        }
-        context.wait_in_frame(frame, self.postponed_round.1)
+        let follows_miss = self.get_applied().is_none_or(|applied| applied.frame + 1 < frame);
+        let end_ns = self.postponement.compute_end_ns(frame, self.timer.get_timeout_ns(frame), offset_ns, follows_miss);
+        end_ns.is_none_or(|end_ns| context.wait_in_frame(frame, end_ns))
     }
 
     fn request_repair(&mut self, frame: Frame, offset_ns: i64, context: &mut Context) {

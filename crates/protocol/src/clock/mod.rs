@@ -355,7 +355,9 @@ impl FrameClock {
         self.interval_ns =
             if is_large { self.interval_ns / 4 } else { self.interval_ns * if correction_ns == 0 { 4 } else { 2 } };
         self.interval_ns = self.interval_ns.clamp(MIN_INTERVAL_NS, MAX_INTERVAL_NS);
-        let next_frame = Frame::from_time_ns(self.get_frame_time_ns() + self.interval_ns);
+        // Processes that start together would otherwise have all their rounds in one frame, for milliseconds of CPU time.
+        let jitter_ns = (self.nonce_mask % (self.interval_ns as u64 / 8)) as i64;
+        let next_frame = Frame::from_time_ns(self.get_frame_time_ns() + self.interval_ns - jitter_ns);
         self.timer_ns = self.convert_frame_time(next_frame.get_start_ns() + ROUND_OFFSET_NS);
         (self.synchronized, self.unverified_ns, self.round) = (true, None, None);
     }
