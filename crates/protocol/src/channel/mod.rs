@@ -229,22 +229,27 @@ impl Channel {
             }
         }?;
         let record = self.parents.history.get_computed(digest)?.record.clone();
-        let tuning = context.get_tuning();
-        let is_for_both = tuning.vote_to_standby
-            || tuning.standby_delivers
-            || self.parents.status.follows_missed_frame(self.frame)
-            || record.inputs.command.is_some()
-            || self.parents.status.needs_every_path(self.frame);
-        let active = self.parents.status.get_active_controller();
-        let receivers = [Process::CONTROLLERS[active], Process::CONTROLLERS[1 - active]]
-            .into_iter()
-            .take(1 + usize::from(is_for_both));
-        let proof = Proof::new(context.get_keys(), digest, tuning.sign_votes);
-        // The other two votes normally make the certificate, and this one only has to be judged.
-        let lane =
-            if tuning.votes_last(self.index) && !is_for_both { context.get_background_lane() } else { Lane::Prompt };
-        context.send_on_lane(receivers, lane, &Message::Vote(Vote { record, proof, repair_round }));
+        let proof = Proof::new(context.get_keys(), digest, context.get_tuning().sign_votes);
+        self.send_vote(Vote { record, proof, repair_round }, context);
         Some(digest)
+    }
+
+    fn send_vote(&self, vote: Vote, context: &mut Context) {
+        let (tuning, status) = (context.get_tuning(), &self.parents.status);
+        let may_standby_deliver = tuning.standby_delivers
+            || vote.repair_round > 0
+            || vote.record.inputs.command.is_some()
+            || status.follows_missed_frame(self.frame);
+        let is_for_both = may_standby_deliver || tuning.vote_to_standby || status.needs_every_path(self.frame);
+        let select_lane = |is_prompt: bool| if is_prompt { Lane::Prompt } else { context.get_background_lane() };
+        // The other two votes normally make the certificate, and the last one only has to be judged.
+        let active_lane = select_lane(is_for_both || !tuning.votes_last(self.index));
+        let standby_lane = select_lane(may_standby_deliver);
+        let (active, message) = (status.get_active_controller(), Message::Vote(vote));
+        context.send_on_lane([Process::CONTROLLERS[active]], active_lane, &message);
+        if is_for_both {
+            context.send_on_lane([Process::CONTROLLERS[1 - active]], standby_lane, &message);
+        }
     }
 
     /// Runs the law, records the vote and returns its digest. `note` is recorded if it is not the frame's first.
