@@ -51,6 +51,38 @@ Rust. The gateway keeps it.
 
 SipHash also mattered to the simulator, where BLAKE3 was 45% of the time.
 
+## A method that resolves 1%
+
+The host's speed drifts by 20% within minutes and differs between virtual cores, so neither alternating runs nor runs side
+by side on separate cores resolved the changes above to better than 4%. The next ones were measured inside one fleet: a
+temporary patch gave each core's 12 aircraft different executables or settings, and each group's median CPU time was read
+from `schedstat` over the same 4 s. Two identical groups differed by 1.6%, and most comparisons were run once.
+
+| Change by itself | CPU | Kept |
+|---|---|---|
+| Code in huge pages; static; at a fixed address ([code-pages.md](code-pages.md)) | −8%; −3%; −4% | yes |
+| A blocking receive in place of `ppoll`, in channels and the active controller | −1.5% | yes |
+| `channel:2` yields once, so that `surfaces` runs first | +1.2%, and p50 about −40 µs | yes |
+| The airframe at a lower priority, after its first step | +1.3%, and p50 about −10 µs | yes |
+| Each node lists its working set, heap included, for the prefetch | −1.2% against no prefetch at all | no |
+| Prefetching the outbox; 4 KiB of stack | −0.5%; −0.5% | no |
+| No `rseq` and no AVX in the C library | −0.7%, where runs on separate cores had shown −8% | no |
+| The don't-fragment flag, which saves the shared IP identifier | +0.4% | no |
+
+**Wrong guess:** that user code is slow because its data is cold. Every prefetch only moved the wait. In the simulator, where
+everything is warm, `callgrind` counts about 200,000 instructions of protocol in a frame, or 30 µs:
+
+| Instructions | Where |
+|---|---|
+| 42,000 | MACs over 9 KB |
+| 38,000; 22,000 | decoding; encoding |
+| 23,000 | copying messages of up to 752 bytes |
+| 11,000 | digests |
+
+Each remaining idea was estimated from those counts at 1 to 1.6% of the total, and none was built: a digest in place of the parent
+record in two of the three exchanges, not decoding the second copy of a delivery, reading tags as words, and fewer moves.
+Together they would not reach the target, and each makes the protocol or the stored formats harder to read.
+
 ## What is left
 
 A profile of the onboard processes after these changes, as a share of their CPU:

@@ -26,3 +26,23 @@ would explain that; it was not confirmed.
 
 **Rejected: packing onto fewer cores.** It was meant to keep caches warm. `udp-reference` took 299, 296 and 288 µs on 20,
 10 and 8 cores; gerrow took 467 on 20 and 486 on 10, with 4,150 missed per million.
+
+## The second look
+
+560 aircraft on 20 cores (62% busy) missed 7,100 and 8,500 frames per million, in episodes in which one core lost nearly all its
+frames for 0.1 to 1.5 s. Counting that core's events in steps of 10 ms showed how a slow virtual core turned into an episode:
+
+- The timer was postponed once, by a guess, and the repair then started although the first attempt was still in the queue.
+- Its status arrived over 4 ms old, which sensors and computers take as a sign of a wrong clock. Up to 29 clock rounds ran in 10 ms.
+- The heartbeats were staggered by aircraft number, but a core's aircraft are the core count apart, so they shared few frames.
+  All 12 processes of an aircraft also had their scheduled clock round in the same frame.
+
+Now the timer is set again until it fires on time or has passed through the queue four times, and a round starts only if four
+hops at the latest lateness fit the frame. The stagger is hashed and the clock interval has jitter. Together that gave 2,550 and
+881 per million, with at most 6 in a row instead of 19. Six of the second run's eight episodes had a Byzantine computer on the
+core. A babbler costs about 3.5 ms a frame, 71% of it in the kernel, so cheaper checks in its victims would gain little.
+
+**Rejected: later stages at a higher priority,** so that each frame runs to completion and the queue forms only before the
+sensors. The first sensor's datagram would then preempt the other two, and each channel would wake three times.
+
+Votes to the standby now use the background lane unless it may deliver, which saves a wake-up in each frame with a dead channel.
