@@ -344,6 +344,9 @@ impl Invariants {
             Actuation::Discrete(action) => {
                 require!(self.pending_effect.take() == Some(action), "P2: {action} was actuated without an execution");
             }
+            Actuation::SafeOutput(output) => {
+                require!(output == LAW.get_description().safe_output, "P1: actuated {output:?} as the safe output");
+            }
             Actuation::Surfaces { frame, output, .. } => {
                 let is_applied = self.last_applied_frame == Some(frame) && output == self.get_last_applied().output;
                 require!(

@@ -59,6 +59,8 @@ pub enum Actuation {
         output: Values,
     },
     Discrete(CommandAction),
+    /// Move the control surfaces to the safe output, while the frame time is unknown.
+    SafeOutput(Values),
 }
 
 #[derive(Clone, Debug, PartialEq)]

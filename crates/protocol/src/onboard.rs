@@ -29,6 +29,8 @@ pub(crate) trait Machine {
     /// Called only while the clock is synchronized.
     fn poll(&mut self, context: &mut Context);
 
+    fn poll_unsynchronized(&mut self, _context: &mut Context) {}
+
     fn shut_down(&mut self, _context: &mut Context) {}
 
     fn create_report(&self, frame: Frame) -> RoleReport;
@@ -204,6 +206,8 @@ impl Node for OnboardNode {
         }
         if synchronized {
             self.machine.as_machine().poll(&mut context);
+        } else {
+            self.machine.as_machine().poll_unsynchronized(&mut context);
         }
 
         // An aircraft's heartbeats share a frame, so the gateway reads them in one wake-up. The timer is half a frame

@@ -31,6 +31,8 @@ struct Recovery {
     boot_frame: Option<Frame>,
     has_answered: [bool; 5],
     next_request_ns: Option<i64>,
+    /// When a boot that is still unsynchronized commands the safe output; `i64::MAX` once it has.
+    safe_output_ns: Option<i64>,
 }
 
 #[derive(Clone, Debug, Hash)]
@@ -387,6 +389,18 @@ impl Machine for Surfaces {
             context.wake_in_frame(frame, self.timer.get_timeout_ns(frame));
         }
         context.wake_in_frame(frame, FRAME_NS);
+    }
+
+    /// P5: without three computers there is no frame time, and the last boot's output must not be held for ever.
+    fn poll_unsynchronized(&mut self, context: &mut Context) {
+        let Some(recovery) = &mut self.recovery else { return };
+        let timeout_ns = SAFE_STATE_MISSED_FRAMES as i64 * FRAME_NS;
+        let deadline_ns = recovery.safe_output_ns.get_or_insert(context.get_now_ns() + timeout_ns);
+        if context.get_now_ns() >= *deadline_ns {
+            *deadline_ns = i64::MAX;
+            context.outbox.actions.push(Action::Actuate(Actuation::SafeOutput(self.safe_output.clone())));
+        }
+        context.wake_at(*deadline_ns);
     }
 
     fn shut_down(&mut self, context: &mut Context) {

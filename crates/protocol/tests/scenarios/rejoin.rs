@@ -181,3 +181,16 @@ fn f1_controller_excludes_no_channel_on_evidence_from_before_a_long_pause() {
         assert_eq!(aircraft.history.is_excluded_ever(CHANNEL_C), expected, "pause_ms {pause_ms}");
     }
 }
+
+#[test]
+fn p5_surfaces_that_restarts_without_a_majority_commands_the_safe_output() {
+    let mut aircraft = Aircraft::start_flying();
+    let safe_output = gerrow_law::create_reference_law().get_description().safe_output.clone();
+    aircraft.run_frames(10);
+    [CHANNEL_A, CHANNEL_B, Process::CONTROLLERS[0]].into_iter().for_each(|process| aircraft.kill_process(process));
+    aircraft.restart_process(Process::SURFACES, Disk::Empty);
+    aircraft.run_frames(4);
+    assert_ne!(aircraft.history.surfaces_output, safe_output);
+    aircraft.run_frames(2);
+    assert_eq!(aircraft.history.surfaces_output, safe_output);
+}

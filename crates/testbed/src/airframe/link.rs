@@ -98,10 +98,14 @@ impl<R: Deref<Target = [AtomicU64]>> AirframeLink<R> {
     /// `host_now_ns` is the host's monotonic time at the `now_ns` of the call that produced `actuation`.
     pub fn perform_actuation(&self, actuation: &Actuation, host_now_ns: i64) {
         match actuation {
+            Actuation::SafeOutput(output) => {
+                // Before the first output the aircraft is held, and the airframe has no frame time either.
+                if let Some(last) = self.read_output() {
+                    self.write_output(last.frame, last.boundary_ns, output);
+                }
+            }
             Actuation::Surfaces { frame, offset_ns, output } => {
-                let header = [frame.0, host_now_ns.saturating_sub(*offset_ns) as u64];
-                let controls = self.mapping.convert_output(output);
-                self.get_output_mailbox().write_words(header.into_iter().chain(encode_fields(&controls)));
+                self.write_output(*frame, host_now_ns.saturating_sub(*offset_ns), output);
             }
             Actuation::Discrete(CommandAction::ReleaseCargo) => {
                 self.region[RELEASE_COUNT_INDEX].fetch_add(1, Ordering::Relaxed);
@@ -113,6 +117,12 @@ impl<R: Deref<Target = [AtomicU64]>> AirframeLink<R> {
             }
             Actuation::Discrete(_) => {}
         }
+    }
+
+    fn write_output(&self, frame: Frame, boundary_ns: i64, output: &Values) {
+        let controls = self.mapping.convert_output(output);
+        self.get_output_mailbox()
+            .write_words([frame.0, boundary_ns as u64].into_iter().chain(encode_fields(&controls)));
     }
 
     /// Returns the connection of `sensor:sensor_index`.

@@ -78,6 +78,7 @@ impl SimulatedAirframe {
                     inputs.discretes.pop_front();
                 }
             }
+            Actuation::SafeOutput(output) => inputs.controls = self.mapping.convert_output(output),
             Actuation::Discrete(action) => {
                 let (last_start, mut discretes) = inputs.discretes.back().copied().unwrap_or_default();
                 discretes.apply_action(*action);

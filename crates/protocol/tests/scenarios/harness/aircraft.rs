@@ -355,6 +355,7 @@ impl Aircraft {
                 self.history.surfaces_output = output;
                 self.frame_offset_ns = frame.get_start_ns() + offset_ns - self.now_ns;
             }
+            Action::Actuate(Actuation::SafeOutput(output)) => self.history.surfaces_output = output,
             Action::Append(_) | Action::Rewrite(_) => {
                 let host = &mut self.hosts[sender.get_index()];
                 host.pending_writes.push_back((self.now_ns + host.fsync_ns, action));
