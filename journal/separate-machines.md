@@ -1,8 +1,8 @@
 # The fleet on separate machines
 
 Goal: the reference scenario on 50 two-core machines with no violation, at most 300 missed frames per million, and at
-most 10 that no stall of the actuator's machine explains. **The goal was missed by a factor of 27 to 69**, and some runs
-overrun P3's bound from the first binding. docs/deployment.md has the final figures.
+most 10 that no stall of the actuator's machine explains. **The goal is missed**: at any time one to three of the
+machines are slow, and their aircraft miss more than the whole fleet may. docs/deployment.md has the current figures.
 
 All runs: virtual machines (AMD EPYC) joined by user-space tunnels, MTU 1500, about 1.2 ms a hop, a release build without
 LTO. Options were run once, for 10 to 20 s. Six runs of one build gave 11,300 to 35,900 missed per million, so only
@@ -57,7 +57,7 @@ storage thread and then in the runner. Warnings now ignore that error, and the r
 The record is not synced, so the first power loss of the gateway's machine also destroyed the evidence of what it had
 acknowledged. The repeated test kept the record on another disk.
 
-## What is left
+## Where the first design ended
 
 - In the first two final runs, two machines held the actuators of 83% and 72% of the missed frames. Such machines show 20
   to 66% steal time, for minutes, and also at a quarter of the load. Measured from outside, the median machine uses 82% of
@@ -70,6 +70,55 @@ acknowledged. The repeated test kept the record on another disk.
   after the bindings, while the aircraft entered the safe state. The checker excuses only stalls of the actuator's
   machine, and it was left that strict.
 
-Not tried: withholding repairs while first attempts arrive late, and a relay on each machine that packs several
-aircraft's datagrams into one packet. The relay would add two local hops to each datagram to save part of the tunnel's
-29% of a core.
+## Stalls on every machine
+
+The timing clauses hold while the needed processes run, so the probe now records the computers' machines too. The first
+rule counted a whole stall once it came within a frame of a loss of the quorum. Its own test showed that one channel's long
+stall then excused a lost command, so only the time without a quorum counts.
+
+At 8 aircraft a machine no later run had a violation. At 10 to 12, before the backoff below, runs collapsed and had up to
+four. The two that were examined were setpoints that two or three channels bound in most frames while `surfaces` missed
+each deadline. Only channel 2's machine stalled, for at most 5.5 ms. Such overload stays a violation.
+
+## Why a slow machine misses frames
+
+The kernel dropped nothing (`RcvbufErrors` and the link's counters stayed 0). On the 50 machines, 79 to 88% of each 20 s run's
+misses were on one machine with 26 to 34% steal time, and which machine that is changes within minutes. Of all misses
+in three runs, 52% overlapped a stall of the actuator's machine and 16% came in the frame after one. In a sample of
+the rest from another run, the typical frame had its votes cast in time and `controller:1` delivering, while `controller:0`
+beside the actuator never got them: the path into that machine had stopped while its cores ran, which no probe of a core
+sees. The tunnel has normal priority and waited for a core as long as it ran, 17% of the time.
+
+Wrong guess: that an idle-priority spinner on each core would hide the host's wake-up latency. With two, every machine had
+11% steal time and the fleet missed 17 to 28% of its frames. The limit is a quota that the host's work for the machine
+shares, so only less work helps.
+
+| Change, by itself | Load, aircraft a machine | Before | After |
+|---|---|---|---|
+| `controller:0` on the actuators' machine: two hops between machines instead of three | 12 | 797,958, 817,674 | 268,681, 49,153 |
+| One repair in 16 frames while first attempts are often late | 10 | 73,350, 58,067, 201,100 | 8,167, 12,033, 5,467 |
+| One in 64 (kept) instead of 16, with relays | 10 | 4,450, 3,383, 7,833 | 700, 7,600, 700 |
+| Channels start no rounds of their own (not kept) | 10 | 4,450, 3,383, 7,833 | 3,650, 1,867, 3,617 |
+| Only the active controller delivers, twice (not kept) | 12 | 268,681, 49,153 | 190,375, 331,213 |
+| Relays | | [packet-sharing.md](packet-sharing.md) | |
+
+The first three raise the load at which a machine collapses. At 8 aircraft a machine their gain is smaller than the
+difference between runs. The first form of the backoff looked only at the delay, and broke three tests on a path with a
+constant 4 ms a hop, which needs its repairs. A path now counts as congested only if late first attempts also take twice
+its shortest recent delay. After 4 missed frames in a row the older backoff applies, so a dead sensor is still left out soon.
+
+## Why a dead computer cost frames
+
+The exchange was a ring. With one channel dead, its successor had no second source for a lost sample, both remaining votes
+were needed, and 3% of frames took a repair, which on a busy machine fails or makes others late. With one computer of every
+aircraft dead, the simulator repaired 2.3% of the frames, and 0.5% with the exchange sent to both peers. On the machines it
+was 8.3% (with a slow machine) and 0.9%. That is now the default on several hosts, for three more datagrams a frame. The 33
+aircraft with a computer on a machine that lost power then missed 8 frames in 8 s, and 6 in the 8 s before; 41 had missed
+2,135 and 137. The price shows under overload: at 12 aircraft a machine, before the backoff, the full exchange missed 477,736
+and 357,028 per million against the ring's 218,944 and 128,486.
+
+## Where it stands
+
+One run of 180 s missed 9,615 per million, as many as before these changes, and `udp-reference` 14,350 just before it. Four
+machines held the actuators of 95% of those frames, and the others missed about 540 per million. There was no violation; five
+commands overran the bound from the first binding outside the timing conditions, and were not examined one by one.

@@ -89,8 +89,8 @@ pub struct Fleet {
     pub gateways: Vec<GatewaySettings>,
     pub tuning: Tuning,
     /// Whether datagrams between hosts share packets, which is the default with several hosts. Without relays the
-    /// fleet's own processes use a fifth less CPU, but between virtual machines miss ten times the frames; turn them off
-    /// on a network whose packets are as cheap as those on loopback (journal/packet-sharing.md).
+    /// fleet's processes use 30% less CPU and a frame is 1.4 ms faster, but between virtual machines outages are longer;
+    /// turn them off where the network costs the machines little CPU (journal/packet-sharing.md).
     pub uses_relays: bool,
 }
 

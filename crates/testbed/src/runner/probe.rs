@@ -23,6 +23,8 @@ use crate::supervisor::{EventSender, Supervisor};
 /// to the CPU time, in which the probe counts too.
 const PERIOD_NS: i64 = FRAME_NS * 3 / 4;
 const MIN_STALL_NS: i64 = 2_000_000;
+/// Stalls come in bursts, so for this long after one the period is `MIN_STALL_NS`.
+const BURST_NS: i64 = 10 * FRAME_NS;
 const TOP_PRIORITY: i32 = 99;
 
 /// The probe's process. Dropping this stops it.
@@ -97,11 +99,15 @@ pub fn run_stall_probe(cores: &[usize]) -> io::Result<()> {
 
 fn watch_core(core: usize) -> io::Result<()> {
     enter_frame_scheduling(Some(core), Some(TOP_PRIORITY));
+    let mut burst_end_ns = i64::MIN;
     loop {
-        let deadline_ns = read_monotonic_ns() + PERIOD_NS;
-        thread::sleep(Duration::from_nanos(PERIOD_NS as u64));
+        let start_ns = read_monotonic_ns();
+        let period_ns = if start_ns < burst_end_ns { MIN_STALL_NS } else { PERIOD_NS };
+        let deadline_ns = start_ns + period_ns;
+        thread::sleep(Duration::from_nanos(period_ns as u64));
         let now_ns = read_monotonic_ns();
         if now_ns - deadline_ns >= MIN_STALL_NS {
+            burst_end_ns = now_ns + BURST_NS;
             writeln!(io::stdout(), "[{core},{deadline_ns},{now_ns}]")?;
         }
     }
