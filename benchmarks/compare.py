@@ -24,6 +24,7 @@ from typing import Any
 
 ROOT = Path(__file__).resolve().parent.parent
 CORE_COUNT = len(os.sched_getaffinity(0))
+FRAME_NS = 20_000_000
 EXPLAINED_AIRCRAFT_COUNT = 4
 # Missed frames that are further apart are separate incidents.
 INCIDENT_GAP_FRAMES = 10
@@ -167,6 +168,32 @@ def explain_frame(binary: Path, directory: str, aircraft: int, frame: int) -> st
     ).stdout
 
 
+def list_stalls_ms(binary: Path, directory: str, run: dict[str, Any]) -> list[int]:
+    """Returns the durations of the stalls on the aircraft's core around a run of missed frames."""
+    export = subprocess.check_output(
+        [binary, "export", directory, f"--aircraft={run['aircraft']}"], text=True
+    )
+    events = [
+        json.loads(line)
+        for line in export.splitlines()
+        if re.search(r'"event":"(missed|stall)"', line)
+    ]
+    # A frame in which `actuator:surfaces` was down has no `missed` event.
+    missed_ns = next(
+        (event["time_ns"] for event in events if event.get("frame") == run["frame"]),
+        None,
+    )
+    if missed_ns is None:
+        return []
+    margin_ns = (run["count"] + INCIDENT_GAP_FRAMES) * FRAME_NS
+    stalls = (
+        event
+        for event in events
+        if event["event"] == "stall" and abs(event["time_ns"] - missed_ns) < margin_ns
+    )
+    return [stall["duration_us"] // 1000 for stall in stalls]
+
+
 def describe_incidents(binary: Path, directory: str, report: Report) -> list[str]:
     """Groups the missed frames of all aircraft by time, and describes the largest groups."""
     incidents: list[list[dict[str, Any]]] = []
@@ -185,13 +212,7 @@ def describe_incidents(binary: Path, directory: str, report: Report) -> list[str
         aircraft = sorted({run["aircraft"] for run in runs})
         # On one machine, aircraft are assigned to the cores round-robin.
         core_count = len({number % CORE_COUNT for number in aircraft})
-        timeline = explain_frame(
-            binary, directory, runs[0]["aircraft"], runs[0]["frame"]
-        )
-        stalls_ms = [
-            int(duration_us) // 1000
-            for duration_us in re.findall(r"stall +duration_us=(\d+)", timeline)
-        ]
+        stalls_ms = list_stalls_ms(binary, directory, runs[0])
         lines.append(
             f"1 of {len(incidents)} incidents, frame {runs[0]['frame']}: {dict(counts_by_cause)},"
             f" {len(aircraft)} aircraft {aircraft[:EXPLAINED_AIRCRAFT_COUNT]} on {core_count} cores,"
