@@ -4,7 +4,7 @@
 ([separate-machines.md](separate-machines.md)). Each datagram was a packet through a user-space tunnel, which took 28% of a
 core, and 8 aircraft with one phase sent to the same machine at the same moment.
 
-**Result.** Relays are the default, by a small margin. They take a third off the tunnel's work and shorten the longest
+**Result.** Relays are built, and off by default. They take a third off the tunnel's work and may shorten the longest
 outages, and they cost the fleet's own processes 40% more CPU and 1.4 ms of latency. They don't rescue a slow machine.
 
 ## Design
@@ -70,3 +70,7 @@ relays (the last three at 120 aircraft, and both comparisons at 400), relays mis
 longest run in eight. The wait was chosen on the first three pairs, which favours relays. Those two figures rank above CPU. The machines were equally busy either way (46%), since the
 tunnel saves what the relays spend. A second wrong guess was that a babbler saturates its machine's link without a relay: at 8
 aircraft a machine it cost nothing visible.
+
+They were first made the default on those pairs, and that was reversed. Of the six pairs that didn't serve for tuning they won
+four, which chance gives one time in three. Against that stand a certain 40% of CPU time, and a new process whose failure cuts 8
+aircraft's actuators off from their channels.

@@ -135,6 +135,8 @@ fn fleet_flies_across_hosts_and_through_a_host_restart() {
 fn fleet_flies_through_stopped_and_killed_relays() {
     let directory = tempdir().unwrap();
     let hosts = prepare_fleet(directory.path(), 3, 5);
+    let path = directory.path().join("fleet.toml");
+    fs::write(&path, format!("relays = true\n{}", fs::read_to_string(&path).unwrap())).unwrap();
     let start_host = |host: &String| Service::start_process(directory.path(), &format_host_command("fleet.toml", host));
     let services: Vec<_> = hosts.iter().map(start_host).collect();
     let list_relays = |service: &Service| {

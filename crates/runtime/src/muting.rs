@@ -12,19 +12,31 @@ use socket2::SockFilter;
 /// 5,000 datagrams a second, or 100 a frame. A state transfer has 64.
 const DATAGRAM_COST_NS: i64 = 200_000;
 const BURST_NS: i64 = 256 * DATAGRAM_COST_NS;
-const MUTE_NS: i64 = 200_000_000;
+pub(crate) const MUTE_NS: i64 = 200_000_000;
 
 /// The peers by process index, and then all unknown addresses as one source.
 const SOURCE_COUNT: usize = Process::PEER_COUNT + 1;
 const UNKNOWN_SOURCE: usize = Process::PEER_COUNT;
 
+/// A token bucket: the time by which a source's datagrams so far are within its rate.
+#[derive(Clone, Copy)]
+pub(crate) struct Bucket(i64);
+
+impl Bucket {
+    pub const FULL: Self = Self(i64::MIN);
+
+    /// Returns whether one more datagram is within the rate. Those that wait are charged from `drained_ns`, when the
+    /// queues were last empty, so a backlog after a pause of the receiver is no burst.
+    pub fn charge_datagram(&mut self, drained_ns: i64, now_ns: i64) -> bool {
+        self.0 = self.0.max(drained_ns - BURST_NS) + DATAGRAM_COST_NS;
+        self.0 <= now_ns
+    }
+}
+
 /// A token bucket for each source.
 pub struct RateLimiter {
     addresses: [SocketAddrV4; Process::PEER_COUNT],
-    /// The time by which each source's datagrams so far are within its rate.
-    paid_until_ns: [i64; SOURCE_COUNT],
-    /// When the queues were last empty. The waiting datagrams are charged from then on, so a backlog after a pause of
-    /// this process is no burst.
+    buckets: [Bucket; SOURCE_COUNT],
     drained_ns: i64,
     /// Bit N is set while source N is muted.
     muted_sources: u16,
@@ -33,8 +45,8 @@ pub struct RateLimiter {
 
 impl RateLimiter {
     pub fn new(addresses: [SocketAddrV4; Process::PEER_COUNT], now_ns: i64) -> Self {
-        let paid_until_ns = [i64::MIN; SOURCE_COUNT];
-        Self { addresses, paid_until_ns, drained_ns: now_ns, muted_sources: 0, unmute_ns: i64::MAX }
+        let buckets = [Bucket::FULL; SOURCE_COUNT];
+        Self { addresses, buckets, drained_ns: now_ns, muted_sources: 0, unmute_ns: i64::MAX }
     }
 
     /// Charges a datagram to its source, and returns whether to pass it on.
@@ -43,13 +55,12 @@ impl RateLimiter {
         if self.muted_sources & 1 << source != 0 {
             return false;
         }
-        let paid_until_ns = self.paid_until_ns[source].max(self.drained_ns - BURST_NS) + DATAGRAM_COST_NS;
-        self.paid_until_ns[source] = paid_until_ns;
-        if paid_until_ns > now_ns {
+        let is_admitted = self.buckets[source].charge_datagram(self.drained_ns, now_ns);
+        if !is_admitted {
             self.muted_sources |= 1 << source;
             self.unmute_ns = self.unmute_ns.min(now_ns + MUTE_NS);
         }
-        paid_until_ns <= now_ns
+        is_admitted
     }
 
     /// Notes that the queues are empty, and unmutes all sources if that is due.

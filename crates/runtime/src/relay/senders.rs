@@ -8,24 +8,19 @@ use std::net::{Ipv4Addr, SocketAddrV4};
 use gerrow_record::Process;
 use socket2::SockFilter;
 
-/// 5,000 datagrams a second, or 100 a frame. State transfers to both peers have 128, and take one frame.
-const DATAGRAM_COST_NS: i64 = 200_000;
-const BURST_NS: i64 = 256 * DATAGRAM_COST_NS;
-const MUTE_NS: i64 = 200_000_000;
+use crate::muting::{Bucket, MUTE_NS};
 
 struct Sender {
     port: u16,
     aircraft: u32,
     process: Process,
-    /// The time by which its datagrams so far are within its rate.
-    paid_until_ns: i64,
+    bucket: Bucket,
 }
 
 pub struct Senders {
     ip: Ipv4Addr,
     /// Sorted by port.
     senders: Vec<Sender>,
-    /// When the queues were last empty. A backlog after a pause of the relay is charged from then on, so it is no burst.
     drained_ns: i64,
     muted_ports: Vec<u16>,
     unmute_ns: i64,
@@ -35,7 +30,7 @@ pub struct Senders {
 impl Senders {
     /// `processes` holds each sender's port on `ip`, its aircraft and its name.
     pub fn new(ip: Ipv4Addr, processes: impl Iterator<Item = (u16, u32, Process)>, now_ns: i64) -> Self {
-        let create_sender = |(port, aircraft, process)| Sender { port, aircraft, process, paid_until_ns: i64::MIN };
+        let create_sender = |(port, aircraft, process)| Sender { port, aircraft, process, bucket: Bucket::FULL };
         let mut senders: Vec<_> = processes.map(create_sender).collect();
         senders.sort_by_key(|sender| sender.port);
         Self { ip, senders, drained_ns: now_ns, muted_ports: Vec::new(), unmute_ns: i64::MAX, is_filter_stale: true }
@@ -48,8 +43,7 @@ impl Senders {
         }
         let index = self.senders.binary_search_by_key(&source.port(), |sender| sender.port).ok()?;
         let sender = &mut self.senders[index];
-        sender.paid_until_ns = sender.paid_until_ns.max(self.drained_ns - BURST_NS) + DATAGRAM_COST_NS;
-        if sender.paid_until_ns > now_ns {
+        if !sender.bucket.charge_datagram(self.drained_ns, now_ns) {
             self.muted_ports.push(sender.port);
             (self.unmute_ns, self.is_filter_stale) = (self.unmute_ns.min(now_ns + MUTE_NS), true);
             return None;

@@ -48,13 +48,13 @@ pub struct ChildExit {
     pub cpu_time_ns: u64,
 }
 
-/// Reaps the child `pid`, or any child, if it has exited. It never blocks.
-pub fn reap_child(pid: Option<u32>) -> Option<ChildExit> {
+/// Reaps the child `pid` if it has exited. It never blocks.
+pub fn reap_child(pid: u32) -> Option<ChildExit> {
     let mut status = 0;
     // SAFETY: zero is a valid `rusage`, and the call writes only to `status` and `usage`.
     let (reaped_pid, usage) = unsafe {
         let mut usage = zeroed::<libc::rusage>();
-        (libc::wait4(pid.map_or(-1, |pid| pid as i32), &mut status, libc::WNOHANG, &mut usage), usage)
+        (libc::wait4(pid as i32, &mut status, libc::WNOHANG, &mut usage), usage)
     };
     let times_ns = [usage.ru_utime, usage.ru_stime].map(|time| (time.tv_sec * 1_000_000 + time.tv_usec) as u64 * 1000);
     (reaped_pid > 0).then(|| ChildExit {

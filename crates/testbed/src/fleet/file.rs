@@ -24,7 +24,8 @@ struct FleetFile {
     #[serde(default)]
     gateway_hosts: Vec<String>,
     base_port: Option<u16>,
-    relays: Option<bool>,
+    #[serde(default)]
+    relays: bool,
     #[serde(default)]
     gateway: Vec<GatewayTable>,
     #[serde(default)]
@@ -68,7 +69,7 @@ impl Fleet {
         }
         let mut fleet = Self::create_for_hosts(file.hosts, file.aircraft, 0);
         (fleet.base_port, fleet.tuning) = (file.base_port.unwrap_or(DEFAULT_BASE_PORT), file.tuning);
-        fleet.uses_relays &= file.relays.unwrap_or(true);
+        fleet.uses_relays = file.relays && fleet.onboard_host_count > 1;
         fleet.hosts.extend(file.gateway_hosts);
         for table in file.gateway {
             let host_index = table.host.map_or(Ok(0), |host| {

@@ -88,9 +88,9 @@ pub struct Fleet {
     /// They own consecutive, equal ranges of aircraft.
     pub gateways: Vec<GatewaySettings>,
     pub tuning: Tuning,
-    /// Whether datagrams between hosts share packets, which is the default with several hosts. Without relays the
-    /// fleet's processes use 30% less CPU and a frame is 1.4 ms faster, but between virtual machines outages are longer;
-    /// turn them off where the network costs the machines little CPU (journal/packet-sharing.md).
+    /// Whether datagrams between hosts share packets. That saves a third of the network's work, but costs the processes
+    /// 40% more CPU time, adds a process whose failure cuts 8 aircraft off, and did not measurably reduce missed frames.
+    /// So it is off; turn it on where packets are the limit (journal/packet-sharing.md).
     pub uses_relays: bool,
 }
 
@@ -121,7 +121,7 @@ impl Fleet {
             mavlink_signing_key_file: None,
         };
         let gateways = (0..gateway_count).map(create_gateway).collect();
-        let (tuning, uses_relays) = (Tuning::default(), onboard_host_count > 1);
+        let (tuning, uses_relays) = (Tuning::default(), false);
         Self { aircraft_count, hosts, onboard_host_count, base_port: DEFAULT_BASE_PORT, gateways, tuning, uses_relays }
     }
 

@@ -21,6 +21,8 @@ const WATCH_NS: i64 = 5 * FRAME_NS;
 const WATCH_INTERVAL_NS: i64 = FRAME_NS / 4;
 /// The interval of polls for a trigger or an announcement.
 const WAIT_INTERVAL_NS: i64 = 1_000_000;
+/// Every injected pause signals the runner, and a search for exits takes milliseconds in a large fleet.
+const REAP_INTERVAL_NS: i64 = 25 * FRAME_NS;
 /// An occurrence whose announcement is later than this is skipped, since it could overlap the aircraft's next one.
 const ANNOUNCEMENT_TIMEOUT_NS: i64 = 4 * MAX_HOST_SKEW_NS;
 /// The process whose host announces which controller is active.
@@ -81,6 +83,7 @@ pub struct FaultDriver<'a> {
     preparations: BTreeSet<(i64, Preparation)>,
     killed: HashSet<ProcessId>,
     pub unexpected_exit_count: u64,
+    next_reap_ns: i64,
 }
 
 impl<'a> FaultDriver<'a> {
@@ -101,6 +104,7 @@ impl<'a> FaultDriver<'a> {
             preparations: BTreeSet::new(),
             killed: HashSet::new(),
             unexpected_exit_count: 0,
+            next_reap_ns: i64::MIN,
         }
     }
 
@@ -170,6 +174,10 @@ impl<'a> FaultDriver<'a> {
         while let Some(&(_, aircraft)) = self.due_aircraft.first().filter(|due| due.0 <= time_ns) {
             self.poll_aircraft(aircraft, time_ns)?;
         }
+        if time_ns < self.next_reap_ns {
+            return Ok(());
+        }
+        self.next_reap_ns = time_ns + REAP_INTERVAL_NS;
         for (id, status) in self.supervisor.reap_exited() {
             // A controller may have killed itself at a trigger point since the last poll.
             self.poll_aircraft(id.aircraft, time_ns)?;

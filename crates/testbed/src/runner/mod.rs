@@ -152,6 +152,7 @@ fn create_supervisor_config(config: &RunConfig, secret: &[u8]) -> anyhow::Result
         None => (Fleet::create_local(aircraft_count, gateway_count), 0),
     };
     (fleet.tuning, fleet.base_port) = (scenario.tuning, base_port.unwrap_or(fleet.base_port));
+    fleet.uses_relays = scenario.uses_relays && fleet.onboard_host_count > 1;
     let keys = HostKeys::derive_for_host(&fleet, host_index, secret).context("invalid fleet")?;
     Ok(SupervisorConfig {
         seed: scenario.seed,

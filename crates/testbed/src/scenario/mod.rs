@@ -40,6 +40,9 @@ pub struct Scenario {
     pub duration_s: f64,
     #[serde(rename = "gateways", default = "get_default_gateway_count")]
     pub gateway_count: u32,
+    /// See [`crate::fleet::Fleet::uses_relays`].
+    #[serde(rename = "relays", default)]
+    pub uses_relays: bool,
     #[serde(default)]
     pub bus: LinkConditions,
     #[serde(default)]
@@ -130,6 +133,7 @@ impl Scenario {
             aircraft_count,
             duration_s,
             gateway_count: get_default_gateway_count(),
+            uses_relays: false,
             bus: LinkConditions::default(),
             ground_link: LinkConditions::default(),
             uplinks: UplinkTraffic::default(),

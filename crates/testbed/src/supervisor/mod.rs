@@ -1,7 +1,7 @@
 //! Starts, signals and accounts for one host's processes, and stores their flight record.
 //!
 //! Nothing in the frame path waits for the supervisor. The kernel kills every child when the supervisor exits, for
-//! whatever reason. A program may have one supervisor at a time, and it reaps all of the program's children.
+//! whatever reason.
 
 mod child;
 mod collector;
@@ -235,15 +235,15 @@ impl Supervisor {
         if self.children.contains_key(&id) { self.spawn_processes(&[id]) } else { Ok(()) }
     }
 
-    /// Reaps and returns the processes that have exited, killed ones too. If none has, it makes no system call.
+    /// Reaps and returns the processes that have exited, killed ones too. Unless a child has exited, stopped or
+    /// continued, it makes no system call, and otherwise one for each process.
     pub fn reap_exited(&mut self) -> Vec<(ProcessId, ExitStatus)> {
-        let mut exits = Vec::new();
-        if self.has_child_signal.swap(false, Ordering::AcqRel) {
-            while let Some(exit) = reap_child(None) {
-                exits.extend(self.account_exit(exit).map(|id| (id, exit.status)));
-            }
+        if !self.has_child_signal.swap(false, Ordering::AcqRel) {
+            return Vec::new();
         }
-        exits
+        // One call for any child would scan them all without being preemptible, and hold up a core's frames.
+        let exits: Vec<_> = self.owners.keys().filter_map(|&pid| reap_child(pid)).collect();
+        exits.into_iter().filter_map(|exit| Some((self.account_exit(exit)?, exit.status))).collect()
     }
 
     pub fn measure_cpu_time(&self) -> CpuTime {
@@ -285,7 +285,7 @@ impl Supervisor {
     fn reap_before(&mut self, id: ProcessId, deadline: Instant) {
         let Some(pid) = self.get_pid(id) else { return };
         let exit = loop {
-            if let Some(exit) = reap_child(Some(pid)) {
+            if let Some(exit) = reap_child(pid) {
                 break exit;
             }
             if Instant::now() >= deadline {
