@@ -46,3 +46,14 @@ core. A babbler costs about 3.5 ms a frame, 71% of it in the kernel, so cheaper 
 sensors. The first sensor's datagram would then preempt the other two, and each channel would wake three times.
 
 Votes to the standby now use the background lane unless it may deliver, which saves a wake-up in each frame with a dead channel.
+
+The jitter also showed that an equivocating standby lied almost only in clock replies: its count of lies fell from 61 to 46, below
+the test's 50. The adversary was strengthened, and the test left as it was.
+
+## The supervisor stalled the cores
+
+At 1,000 aircraft the probe reported 8 to 14 stalls in 15 s, each on one core, while the host stole almost nothing. Each injected
+pause raised SIGCHLD, and the runner then called `wait4` for any child. That call walks all children and can't be preempted:
+`strace -T` showed 31 calls a second of 1.5 ms at 400 aircraft, and 77 of 3.2 ms, up to 11 ms, at 800. The supervisor now asks for
+each pid by itself, which can be preempted, and the runner does so twice a second. A descriptor for each child would be exact, but
+every spawn would copy 5,200 descriptors.

@@ -24,7 +24,9 @@ impl Adversary {
             ByzantineMode::Forge => self.send_forgeries(outbox),
             ByzantineMode::Replay => self.replay_messages(outbox),
             ByzantineMode::Babble => self.send_burst(episode, outbox),
-            ByzantineMode::WrongOutput | ByzantineMode::CorruptState => self.deliver_without_votes(episode, outbox),
+            ByzantineMode::WrongOutput | ByzantineMode::CorruptState | ByzantineMode::Equivocate => {
+                self.deliver_without_votes(episode, outbox)
+            }
             _ => {}
         }
     }
