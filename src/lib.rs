@@ -10,5 +10,6 @@ pub use gerrow_law::*;
 
 /// Runs the subcommand that the process's arguments name, with `law` in every channel.
 pub fn run_command_line(law: impl ControlLaw) -> ExitCode {
+    gerrow_runtime::process::restrict_name_lookup();
     commands::run_subcommand(&create_law(law))
 }

@@ -9,8 +9,8 @@ use rustix::process::{Pid, Signal, getpid, getppid, set_parent_process_death_sig
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity, set_current_timer_slack};
 
 pub use crate::system::{
-    ChildExit, Executable, lower_realtime_priority, read_cpu_time_ns, reap_child, set_realtime_priority,
-    spawn_with_fixed_layout,
+    ChildExit, Executable, lower_realtime_priority, read_cpu_time_ns, reap_child, restrict_name_lookup,
+    set_realtime_priority, spawn_with_fixed_layout,
 };
 
 /// Returns the cores of the process's affinity mask.

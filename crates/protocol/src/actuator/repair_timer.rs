@@ -88,9 +88,12 @@ impl RepairTimer {
         self.mean_delay_ns + (4 * self.deviation_ns).max(MIN_MARGIN_NS)
     }
 
-    /// Returns whether queues, and not the path's length, often delay first attempts beyond the latest timeout.
-    fn is_congested(&self) -> bool {
-        self.is_path_slow() && self.estimate_max_delay_ns() > MAX_SLOW_FIRST_TIMEOUT_NS.max(2 * self.min_delay_ns)
+    /// Returns whether queues, and not the path's length, often delay first attempts beyond the latest timeout. If the
+    /// previous frame's never arrived, the cause may be a fault, which only repairs can mask.
+    fn is_congested(&self, frame: Frame) -> bool {
+        self.is_path_slow()
+            && frame <= self.observed_frame + 1
+            && self.estimate_max_delay_ns() > MAX_SLOW_FIRST_TIMEOUT_NS.max(2 * self.min_delay_ns)
     }
 
     fn get_max_timeout_ns(&self) -> i64 {
@@ -105,7 +108,7 @@ impl RepairTimer {
     /// Returns whether a round that starts `offset_ns` into `frame` is worth its datagrams.
     pub fn admits_round(&self, frame: Frame, offset_ns: i64, last_applied: Frame) -> bool {
         let is_failing = frame > last_applied + if self.is_path_slow() { BACKOFF_FRAMES } else { 2 * BACKOFF_FRAMES };
-        let gap_frames = match (is_failing, self.is_congested()) {
+        let gap_frames = match (is_failing, self.is_congested(frame)) {
             (true, _) => BACKOFF_FRAMES,
             (false, true) => CONGESTION_BACKOFF_FRAMES,
             (false, false) => 0,
@@ -202,6 +205,17 @@ mod tests {
         };
         assert_eq!(count_repairs(200..300, [4, 11]), 1);
         assert_eq!(count_repairs(300..400, [4, 4]), 64);
+    }
+
+    #[test]
+    fn fault_on_a_congested_path_is_repaired_from_its_second_frame() {
+        let mut timer = create_timer(4000);
+        for frame in (200..240).map(Frame) {
+            timer.observe_first_attempt(frame, [4, 11][frame.0 as usize % 2] * MILLISECOND_NS);
+            list_rounds(&mut timer, frame, frame - 1);
+        }
+        let is_repaired = [240, 241, 242].map(|frame| !list_rounds(&mut timer, Frame(frame), Frame(239)).is_empty());
+        assert_eq!(is_repaired, [false, true, true]);
     }
 
     #[test]

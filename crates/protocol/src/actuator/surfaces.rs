@@ -141,8 +141,9 @@ impl Surfaces {
         if self.recovery.is_some() {
             return Err(Refusal::Starting);
         }
-        // P4: a frame that a correction of the clock has prolonged has passed its deadline.
-        if record.frame < frame || record.frame <= self.get_last_used_frame() || context.get_clock().is_rewound(frame) {
+        // P4: a frame that a step or a correction of the clock has prolonged may have passed its deadline.
+        let is_prolonged = context.get_clock().is_rewound(frame) || context.get_clock().has_stepped_back();
+        if record.frame < frame || record.frame <= self.get_last_used_frame() || is_prolonged {
             return Err(Refusal::Late);
         }
         // P4: if the controller's clock is right and this one is behind, the deadline may have passed.

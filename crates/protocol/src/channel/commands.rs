@@ -36,6 +36,10 @@ impl CommandQueue {
         let (sequence, body) = (entry.get_sequence(), &entry.command.body);
         if let (Role::Channel(peer), None) = (sender.get_role(), entry.receipt) {
             self.peer_commands[peer] = sequence;
+            // P5: a peer that restarted may have got a settled command from a liar, and its votes would match nobody's.
+            if let Some(proof) = self.find_settling_entry(sequence) {
+                context.send_message([sender], &Message::Entry(proof.clone()));
+            }
         }
         let is_new =
             sequence >= self.settled_below && self.entries.get(&sequence).is_none_or(|known| entry.supersedes(known));
@@ -54,6 +58,14 @@ impl CommandQueue {
         if self.entries.len() > 2 * MAX_OPEN_COMMANDS {
             self.entries.pop_first();
         }
+    }
+
+    /// Returns the receipt of the command `sequence`, or that of a later execution, which settles it too.
+    fn find_settling_entry(&self, sequence: Sequence) -> Option<&LogEntry> {
+        self.entries.range(sequence..).map(|(_, entry)| entry).find(|entry| match entry.get_outcome() {
+            Some(Outcome::Executed { .. }) => true,
+            outcome => outcome.is_some() && entry.get_sequence() == sequence,
+        })
     }
 
     fn settle_below(&mut self, sequence: Sequence) {

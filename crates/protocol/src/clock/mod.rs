@@ -85,6 +85,8 @@ pub struct FrameClock {
     rewound_frame: Frame,
     /// After a discontinuity and until a round completes: the time that may not really have passed.
     unverified_ns: Option<i64>,
+    /// From a backward step of the local clock until a round completes.
+    has_stepped_back: bool,
     expected_wakeup_ns: i64,
     round: Option<Round>,
     /// When the next round starts, or the current attempt times out.
@@ -109,6 +111,7 @@ impl FrameClock {
             has_moved: false,
             rewound_frame: Frame(0),
             unverified_ns: None,
+            has_stepped_back: false,
             expected_wakeup_ns: now_ns,
             round: None,
             timer_ns: now_ns,
@@ -152,6 +155,11 @@ impl FrameClock {
         self.synchronized && self.unverified_ns.is_none()
     }
 
+    /// Returns whether any amount of time may have passed unnoticed, since a backward step can hide a pause.
+    pub fn has_stepped_back(&self) -> bool {
+        self.has_stepped_back
+    }
+
     /// Returns whether a jump back has made `frame` longer than 20 ms.
     pub fn is_rewound(&self, frame: Frame) -> bool {
         (frame..=frame + 1).contains(&self.rewound_frame)
@@ -166,6 +174,7 @@ impl FrameClock {
         let previous_ns = self.get_now_ns();
         let stepped_back = self.time.advance_to(local_ns);
         let is_late = self.get_now_ns() - self.expected_wakeup_ns.max(previous_ns) > DISCONTINUITY_NS;
+        self.has_stepped_back |= stepped_back;
         if stepped_back || is_late {
             self.unverified_ns = Some(self.unverified_ns.unwrap_or(0) + self.get_now_ns() - previous_ns);
             self.round = None;
@@ -359,6 +368,6 @@ impl FrameClock {
         let jitter_ns = (self.nonce_mask % (self.interval_ns as u64 / 8)) as i64;
         let next_frame = Frame::from_time_ns(self.get_frame_time_ns() + self.interval_ns - jitter_ns);
         self.timer_ns = self.convert_frame_time(next_frame.get_start_ns() + ROUND_OFFSET_NS);
-        (self.synchronized, self.unverified_ns, self.round) = (true, None, None);
+        (self.synchronized, self.unverified_ns, self.has_stepped_back, self.round) = (true, None, false, None);
     }
 }

@@ -49,7 +49,7 @@ impl Controller {
             let tally = &mut self.tallies[frame.0 as usize % 3];
             if tally.frame != frame {
                 // After a long pause, the evidence is about a fault that may be over.
-                if frame <= tally.frame + 6 {
+                if frame <= tally.frame + 6 && !context.get_clock().has_stepped_back() {
                     self.exclusions.judge_frame(tally, context.outbox);
                 }
                 tally.start_frame(frame);

@@ -177,3 +177,25 @@ fn p4_sensor_whose_clock_is_ahead_does_not_resend_a_sample_that_preceded_its_fra
     aircraft.run_for(FRAME_NS / 2);
     assert_eq!(find_last_sample(&aircraft), Some(next_frame), "the sensor has not sampled again");
 }
+
+#[test]
+fn p4_surfaces_applies_no_old_record_after_a_pause_that_a_backward_step_hides() {
+    let mut aircraft = start_with_settled_clocks();
+    aircraft.wait_until(2, |aircraft| aircraft.get_applied_record().frame == aircraft.get_frame());
+    // Its clock then reads the start of a frame whose delivery is in its queue.
+    aircraft.drop_packets(|packet| matches!(packet.message, Message::Delivery(_)));
+    aircraft.run_for(FRAME_NS - aircraft.get_frame_time_ns() % FRAME_NS + 2 * MILLISECOND_NS);
+    aircraft.clear_filters();
+    let (frame, delivery) = (aircraft.get_frame(), find_last_delivery(&aircraft));
+    aircraft.pause_process(Process::SURFACES, 50 * FRAME_NS);
+    aircraft.send_packet(delivery);
+    aircraft.step_clock(Process::SURFACES, -100 * FRAME_NS);
+    aircraft.run_frames(100);
+    let is_late_output = |event: &Event| matches!(event, Event::Applied { frame: applied, .. } if *applied == frame);
+    assert_eq!(aircraft.history.count_events(is_late_output), 0);
+    assert!(aircraft.is_flying());
+}
+
+fn find_last_delivery(aircraft: &Aircraft) -> Packet {
+    aircraft.traffic.iter().rfind(|packet| matches!(packet.message, Message::Delivery(_))).unwrap().clone()
+}

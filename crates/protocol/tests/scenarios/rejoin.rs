@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use gerrow_law::{Law, LawDescription, LawError, MAX_LAW_STATE_BYTES, Samples, Setpoints, Step, Values};
-use gerrow_protocol::message::{Message, Sample};
+use gerrow_protocol::message::{LogEntry, Message, Sample};
 use gerrow_protocol::uplink::AircraftMode;
 use gerrow_record::{CommandState, Event, Note, Process};
 
@@ -193,4 +193,25 @@ fn p5_surfaces_that_restarts_without_a_majority_commands_the_safe_output() {
     assert_ne!(aircraft.history.surfaces_output, safe_output);
     aircraft.run_frames(2);
     assert_eq!(aircraft.history.surfaces_output, safe_output);
+}
+
+#[test]
+fn p5_restarted_channel_that_gets_a_cancelled_setpoint_from_a_liar_rejoins() {
+    let mut aircraft = Aircraft::start_flying();
+    aircraft.drop_packets(|packet| matches!(packet.message, Message::Uplink { .. }));
+    aircraft.set_altitude("cancelled", 2500.0);
+    aircraft.run_frames(2);
+    let uplink = aircraft.find_packet(|packet| matches!(packet.message, Message::Uplink { .. }));
+    let Message::Uplink { command, .. } = uplink.message else { unreachable!() };
+    aircraft.call_gateway(|uplink, _| uplink.cancel_command(&"cancelled".parse().unwrap()));
+    aircraft.wait_for_state("cancelled", CommandState::Refused, 50);
+    aircraft.drop_packets(|packet| {
+        packet.sender == CHANNEL_C && matches!(&packet.message, Message::Entry(entry) if entry.receipt.is_some())
+    });
+    aircraft.restart_process(CHANNEL_A, Disk::Empty);
+    aircraft.run_frames(5);
+    aircraft.send_message(CHANNEL_C, CHANNEL_A, Message::Entry(LogEntry { command, receipt: None }));
+    aircraft.run_frames(5);
+    assert!(aircraft.history.count_events(|event| matches!(event, Event::Bound { .. })) > 0);
+    assert!(aircraft.history.has_voted_for_applied(CHANNEL_A));
 }

@@ -7,6 +7,7 @@
 use std::fs::File;
 use std::io;
 use std::os::fd::AsRawFd;
+use std::os::unix::fs::MetadataExt;
 use std::process::{Child, Command};
 
 use memmap2::MmapOptions;
@@ -15,25 +16,36 @@ use rustix::mm::{MapFlags, ProtFlags, mmap};
 
 const HUGE_PAGE_BYTES: usize = 2 << 20;
 
-/// An immutable copy of the running executable.
+/// The running build, which stays the same even if its file is replaced.
 pub struct Executable(File);
 
 impl Executable {
-    pub fn copy_to_memory() -> io::Result<Self> {
-        let mut file = File::from(memfd_create("gerrow", MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING)?);
-        let byte_count = io::copy(&mut File::open("/proc/self/exe")?, &mut file)? as usize;
-        let byte_count = byte_count.next_multiple_of(HUGE_PAGE_BYTES);
-        file.set_len(byte_count as u64)?;
-        if let Err(error) = collapse_to_huge_pages(&file, byte_count) {
-            crate::print_warning!("warning: no huge pages for the code, so a large fleet can miss frames: {error}");
-        }
-        fcntl_add_seals(&file, SealFlags::SHRINK | SealFlags::GROW | SealFlags::WRITE | SealFlags::SEAL)?;
-        Ok(Self(file))
+    /// Uses the file itself, with a warning, where the kernel forbids an executable copy.
+    pub fn open_own() -> io::Result<Self> {
+        let mut file = File::open("/proc/self/exe")?;
+        let copy = copy_to_memory(&mut file).inspect_err(|error| {
+            crate::print_warning!("warning: the code stays on disk, so a large fleet can miss frames: {error}");
+        });
+        Ok(Self(copy.unwrap_or(file)))
     }
 
     pub fn create_command(&self) -> Command {
         Command::new(format!("/proc/self/fd/{}", self.0.as_raw_fd()))
     }
+}
+
+fn copy_to_memory(source: &mut File) -> io::Result<File> {
+    let mut file = File::from(memfd_create("gerrow", MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING)?);
+    if file.metadata()?.mode() & 0o100 == 0 {
+        return Err(io::Error::other("vm.memfd_noexec is set"));
+    }
+    let byte_count = (io::copy(source, &mut file)? as usize).next_multiple_of(HUGE_PAGE_BYTES);
+    file.set_len(byte_count as u64)?;
+    if let Err(error) = collapse_to_huge_pages(&file, byte_count) {
+        crate::print_warning!("warning: no huge pages for the code, so a large fleet can miss frames: {error}");
+    }
+    fcntl_add_seals(&file, SealFlags::SHRINK | SealFlags::GROW | SealFlags::WRITE | SealFlags::SEAL)?;
+    Ok(file)
 }
 
 /// Needs Linux 6.1, and works whatever `shmem_enabled` is, except `deny`.
@@ -63,4 +75,17 @@ pub fn spawn_with_fixed_layout(command: &mut Command) -> io::Result<Child> {
     let result = command.spawn();
     unsafe { libc::personality(previous as libc::c_ulong) };
     result
+}
+
+/// Resolves host names through `/etc/hosts` and DNS alone. The other modules of `nsswitch.conf` are shared libraries,
+/// and some crash a static executable. Call it before starting a thread.
+pub fn restrict_name_lookup() {
+    #[cfg(target_env = "gnu")]
+    {
+        unsafe extern "C" {
+            fn __nss_configure_lookup(database: *const libc::c_char, services: *const libc::c_char) -> libc::c_int;
+        }
+        // SAFETY: both arguments are C strings that live for ever, as <nss.h> requires.
+        unsafe { __nss_configure_lookup(c"hosts".as_ptr(), c"files dns".as_ptr()) };
+    }
 }

@@ -9,7 +9,7 @@ mod processes;
 mod shared_memory;
 
 pub use datagrams::{ReceiveBatch, SendBatch};
-pub use executable::{Executable, spawn_with_fixed_layout};
+pub use executable::{Executable, restrict_name_lookup, spawn_with_fixed_layout};
 pub use memory::prefetch_value;
 pub use processes::{
     ChildExit, has_realtime_priority, lower_realtime_priority, read_cpu_time_ns, reap_child, set_realtime_priority,

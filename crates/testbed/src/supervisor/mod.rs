@@ -122,7 +122,7 @@ impl Supervisor {
     pub fn start_processes(config: SupervisorConfig) -> anyhow::Result<Self> {
         let directory_lock = lock_directory(&config.directory)?;
         let plan = Plan::new(config)?;
-        let executable = Executable::copy_to_memory().context("cannot copy this executable to a memory file")?;
+        let executable = Executable::open_own().context("cannot read this executable")?;
         let (mut children, mut sources) = (BTreeMap::new(), Vec::new());
         for (&id, region) in &plan.rings {
             let ring = Ring::new(plan.get_memory(region));

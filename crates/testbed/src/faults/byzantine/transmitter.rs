@@ -57,6 +57,12 @@ impl Transmitter {
         if let Some(event) = self.mark_recorded(message).then(|| describe_message(message)).flatten() {
             outbox.record_event(event);
         }
+        // Channels ignore a sensor's exchange, but a lying channel can replay it with the sensor's valid tags.
+        if let (Role::Sensor(_), Message::Exchange(exchange)) = (self.get_keys().get_process().get_role(), message) {
+            let events =
+                exchange.samples.iter().flatten().flat_map(|sample| describe_message(&Message::Sample(sample.clone())));
+            events.for_each(|event| outbox.record_event(event));
+        }
         self.codec.send_message(*sent_ns, [*receiver], Lane::Prompt, message, outbox);
     }
 }
