@@ -33,6 +33,19 @@ first version of their test, mostly because a healthy network hides the race. Th
 closed queue uses up a frame's votes with hops of 10 µs but not of 100 µs, and a wide reading does harm only to a clock that is
 already ahead.
 
+## After the tuning
+
+The campaign on the tuned code (8f694df) failed on 6 of 102,400 seeds. Only the first cause was new; small changes of timing had
+moved the seeds onto the others.
+
+| Seeds | What happened | Fix |
+|---|---|---|
+| 17047, 88212 | On a path with jitter and a dead channel, the backoff for congestion left out four repairs in five, and a setpoint executed 10 to 15 frames late | the backoff applies only while first attempts arrive |
+| 17530 | The clock of `surfaces` stepped back during a pause of 12 s, so no time seemed to have passed, and it applied the record in its queue | after a backward step it applies nothing until a round completes |
+| 94847 | The same in a controller, which excluded a channel on 12 s old evidence | it judges nothing until then; this has no scenario test |
+| 54412 | A liar gave a restarted channel a cancelled setpoint, and its votes matched nobody's until the expiry | a peer that holds the receipt answers with it |
+| 93252 | False alarm: a lying channel replayed a lying sensor's exchange, whose samples the adversary had not recorded | it records them |
+
 **Pattern.** None was in the 2-of-3 vote. The wrong answers were all in what a restarted gateway believes, and the losses
 of redundancy all came from messages that the lean first attempt no longer sends: a process that hears nothing can't learn
 that it is wrong. Each saving needs a slow path that tells it.
