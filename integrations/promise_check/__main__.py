@@ -28,16 +28,20 @@ def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="promise_check", description="Checks gerrow's promises from outside.")
     parser.add_argument("binary", help="the gerrow executable")
     parser.add_argument("--strict-timing", action="store_true", help="also fail on what a host stall can cause")
+    parser.set_defaults(short=False)
     modes = parser.add_subparsers(dest="mode", required=True)
-    all_parser = modes.add_parser("all", help="`live`, then `scenarios`")
-    all_parser.set_defaults(short=False, files=[])
+    all_parser = modes.add_parser("all", help="`live`, `hosts`, `relays`, then `scenarios`")
+    all_parser.set_defaults(files=[])
     live_parser = modes.add_parser("live", help="fail the processes of `gerrow up` under load")
     live_parser.add_argument("--short", action="store_true", help="2 aircraft and 12 faults")
-    for mode_parser in (all_parser, live_parser):
+    hosts_parser = modes.add_parser("hosts", help="as `live`, on six `gerrow host` with external physics")
+    relays_parser = modes.add_parser("relays", help="as `hosts`, with relays")
+    live_parsers = (all_parser, live_parser, hosts_parser, relays_parser)
+    for mode_parser in live_parsers:
         mode_parser.add_argument("--seed", type=int, default=0, help="selects the load and the order of the faults")
     scenarios_parser = modes.add_parser("scenarios", help="fly scenario files with `gerrow run`")
     scenarios_parser.add_argument("files", nargs="*", type=Path, help="by default, the fault scenarios")
-    for mode_parser in (all_parser, live_parser, scenarios_parser):
+    for mode_parser in (*live_parsers, scenarios_parser):
         mode_parser.add_argument("--output-directory", type=Path, required=True, help="must not exist")
     modes.add_parser("check", help="check stored flights").add_argument("directories", nargs="+", type=Path)
     return parser.parse_args()
@@ -77,10 +81,12 @@ def generate_checks(arguments: argparse.Namespace) -> Iterator[tuple[Path, Itera
             yield directory, check_directory(binary, directory)
         return
     arguments.output_directory.mkdir(parents=True)
-    if arguments.mode in ("all", "live"):
-        directory = arguments.output_directory / "live"
-        live.fly_fleet(binary, directory, live.SHORT_PLAN if arguments.short else live.FULL_PLAN, arguments.seed)
-        yield directory, check_directory(binary, directory)
+    live_plan = live.SHORT_PLAN if arguments.short else live.FULL_PLAN
+    for mode, plan in (("live", live_plan), ("hosts", live.HOSTS_PLAN), ("relays", live.RELAYS_PLAN)):
+        if arguments.mode in ("all", mode):
+            directory = arguments.output_directory / mode
+            live.fly_fleet(binary, directory, plan, arguments.seed)
+            yield directory, check_directory(binary, directory)
     if arguments.mode in ("all", "scenarios"):
         for file in arguments.files or list_default_scenarios():
             directory = arguments.output_directory / file.stem

@@ -22,6 +22,7 @@ CONTROLLERS = ("controller:0", "controller:1")
 SENSORS = ("sensor:0", "sensor:1", "sensor:2")
 SURFACES = "actuator:surfaces"
 GATEWAY = "gateway"
+RELAY = "relay"
 ACTUATOR_OF_ACTION = {
     "set-altitude": SURFACES,
     "set-heading": SURFACES,
@@ -56,8 +57,12 @@ class Fault:
     end_ns: int
 
 
+def list_host_directories(directory: Path) -> list[str]:
+    return [str(path) for path in sorted(directory.glob("host-*")) or [directory]]
+
+
 def export_events(binary: str, directory: Path, aircraft: int) -> list[Json]:
-    command = [binary, "export", str(directory), "--aircraft", str(aircraft)]
+    command = [binary, "export", *list_host_directories(directory), "--aircraft", str(aircraft)]
     return [
         json.loads(line) for line in subprocess.run(command, check=True, stdout=subprocess.PIPE).stdout.splitlines()
     ]

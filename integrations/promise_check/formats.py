@@ -12,7 +12,7 @@ NUMBER = int | float
 STATES = ("queued", "sent", "bound", "executed", "refused", "lost", "unknown")
 MODES = ("starting", "flying", "safe_state", "unreachable")
 
-COMMON_FIELDS: Fields = {"event": str, "aircraft": int, "process": str, "time_ns": int}
+COMMON_FIELDS: Fields = {"event": str, "aircraft": int, "process": str, "host": int, "time_ns": int}
 FRAME: Fields = {"frame": int}
 RECORD: Fields = FRAME | {"digest": str, "parent": str, "output": list}
 OUTCOME: Fields = {"id": str, "reason": str}
@@ -65,7 +65,7 @@ def list_invalid_fields(value: Json, fields: Fields) -> list[str]:
 
 
 def check_event_formats(flight: Flight) -> Iterator[Violation]:
-    latest_time_ns: dict[str, int] = {}
+    latest_time_ns: dict[tuple[int, str], int] = {}
     for event in flight.events:
         writer, fields = EVENT_FORMATS.get(event["event"], ("", {}))
         if invalid_fields := list_invalid_fields(event, COMMON_FIELDS | fields):
@@ -74,10 +74,10 @@ def check_event_formats(flight: Flight) -> Iterator[Violation]:
             yield flight.report_violation("format.event", f"wrong process or aircraft in {event}")
         elif "digest" in fields and not re.fullmatch("[0-9a-f]+", event["digest"] + event["parent"]):
             yield flight.report_violation("format.event", f"digest or parent is not hexadecimal in {event}")
-        elif event["time_ns"] < latest_time_ns.get(event["process"], 0):
+        elif event["time_ns"] < latest_time_ns.get((event["host"], event["process"]), 0):
             yield flight.report_violation("format.event", f"time_ns decreases at {event}")
         else:
-            latest_time_ns[event["process"]] = event["time_ns"]
+            latest_time_ns[event["host"], event["process"]] = event["time_ns"]
     if silent_processes := set(PROCESSES) - {event["process"] for event in flight.by_name["started"]}:
         yield flight.report_violation("format.event", f"no `started` event from {sorted(silent_processes)}")
     for event in flight.by_name["gap"]:

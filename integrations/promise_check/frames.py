@@ -7,6 +7,7 @@ from collections.abc import Iterator
 
 from promise_check.flight import (
     CHANNELS,
+    CONTROLLERS,
     END_OF_TIME_NS,
     FRAME_NS,
     MILLISECOND_NS,
@@ -106,6 +107,13 @@ def check_frame_accounting(flight: Flight) -> Iterator[Violation]:
             yield flight.report_violation("P4.order", f"frame {later} was applied after frame {earlier}")
 
 
+def has_adopted_wall_clock(flight: Flight, start_ns: int, end_ns: int) -> bool:
+    """Returns whether every holder of the frame time restarted in the interval, on hosts with separate wall clocks."""
+    starts = [event for event in flight.by_name["started"] if start_ns < event["time_ns"] < end_ns]
+    has_cold_start = {*CHANNELS, *CONTROLLERS, SURFACES} <= {event["process"] for event in starts}
+    return has_cold_start and len({event["host"] for event in starts}) > 1
+
+
 def check_deadlines(flight: Flight) -> Iterator[Violation]:
     def has_clock_fault(event: Json) -> bool:
         return any(flight.has_fault(name, "clock", event["time_ns"]) for name in (SURFACES, event["process"]))
@@ -114,7 +122,9 @@ def check_deadlines(flight: Flight) -> Iterator[Violation]:
         return has_clock_fault(event) or flight.has_fault(event["process"], "byzantine", event["time_ns"])
 
     reference = flight.applied[0]
-    for applied in flight.applied:
+    for previous, applied in itertools.pairwise([reference, *flight.applied]):
+        if has_adopted_wall_clock(flight, previous["time_ns"], applied["time_ns"]):
+            reference = applied
         if not 0 <= applied["offset_us"] * 1000 < FRAME_NS:
             yield flight.report_violation("P4.deadline", f"offset_us is outside the frame: {applied}")
         elapsed_ns = flight.get_frame_start_ns(applied["frame"]) - flight.get_frame_start_ns(reference["frame"])

@@ -8,7 +8,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from promise_check.commands import Command, check_commands, check_idle_standby, read_client_events
-from promise_check.flight import MILLISECOND_NS, Flight, Json, Violation, export_events
+from promise_check.flight import MILLISECOND_NS, Flight, Json, Violation, export_events, list_host_directories
 from promise_check.formats import check_event_formats, check_report_format
 from promise_check.frames import check_frames
 
@@ -58,7 +58,7 @@ def check_report(report: Json, counts: Counter[str], lost_ids: set[str]) -> Iter
 def check_product_verdicts(binary: str, directory: Path) -> Iterator[Violation]:
     """`replay` is the only public way to recompute the law. `check` is a second opinion on everything else."""
     for subcommand, clause in (("replay", "P1.law"), ("check", "report.verdict")):
-        result = subprocess.run([binary, subcommand, str(directory)], capture_output=True, text=True)
+        result = subprocess.run([binary, subcommand, *list_host_directories(directory)], capture_output=True, text=True)
         if result.returncode != 0:
             detail = f"`gerrow {subcommand}` exited with {result.returncode}: {result.stdout}{result.stderr}"
             yield Violation(clause, None, detail)

@@ -1,5 +1,6 @@
 """Runs the short promise check, then corrupts its history and its export to show that each clause can fail."""
 
+import itertools
 import json
 import os
 import pickle
@@ -9,7 +10,10 @@ from dataclasses import replace
 import pytest
 
 from promise_check import live, runs
+from promise_check.airframe import SAFE_OUTPUT, check_airframe
+from promise_check.fleet import check_placement
 from promise_check.flight import CHANNELS, FRAME_NS, SECOND_NS, SURFACES, Fault, Flight, export_events
+from promise_check.injector import RELAY_STEPS, SAFE_OUTPUT_STEPS
 
 BINARY = os.environ["GERROW_BINARY"]
 
@@ -278,6 +282,55 @@ def test_corruption_violates_its_clause(pickled_evidence, clause, corrupt):
     evidence = pickle.loads(pickled_evidence)
     corrupt(evidence)
     assert clause in evidence.list_violated_clauses()
+
+
+@pytest.fixture(scope="module")
+def relays_directory(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("promise-check") / "relays"
+    plan = live.Plan(1, SAFE_OUTPUT_STEPS[:1], [], [], host_steps=RELAY_STEPS[1:], uses_relays=True)
+    live.fly_fleet(BINARY, directory, plan, seed=0)
+    return directory
+
+
+def test_p1_to_p5_hold_on_several_hosts_while_relays_fail(relays_directory):
+    assert list_failures(live.check_live_directory(BINARY, relays_directory)) == []
+
+
+def invent_controls(events, effects):
+    effects[-1].controls[0] = 0.123
+
+
+def hold_last_output(events, effects):
+    for previous, effect in itertools.pairwise(effects):
+        if effect.controls == pytest.approx(SAFE_OUTPUT):
+            effect.controls[:] = previous.controls
+
+
+def repeat_release(events, effects):
+    effects.append(replace(effects[-1], release_count=effects[-1].release_count + 1))
+
+
+def share_host(events, effects):
+    for event in events:
+        if event["process"] in CHANNELS:
+            event["host"] = 0
+
+
+@pytest.mark.parametrize(
+    ("clause", "corrupt"),
+    [
+        ("P1.controls", invent_controls),
+        ("P5.safe_output", hold_last_output),
+        ("P2.effect", repeat_release),
+        ("hosts.placement", share_host),
+    ],
+)
+def test_corruption_on_several_hosts_violates_its_clause(relays_directory, clause, corrupt):
+    events, history = export_events(BINARY, relays_directory, 0), live.read_history(relays_directory)
+    corrupt(events, history.effects)
+    flight = Flight(0, events, history.faults, has_good_links=True)
+    violations = [*check_airframe(flight, history.effects), *check_placement(flight)]
+    assert {violation.clause for violation in list_failures(violations)} == {clause}
 
 
 def test_run_directory_holds_until_its_report_is_changed(tmp_path):
