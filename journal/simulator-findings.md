@@ -46,6 +46,18 @@ moved the seeds onto the others.
 | 54412 | A liar gave a restarted channel a cancelled setpoint, and its votes matched nobody's until the expiry | a peer that holds the receipt answers with it |
 | 93252 | False alarm: a lying channel replayed a lying sensor's exchange, whose samples the adversary had not recorded | it records them |
 
+The next campaign (90424c9) failed on one seed, 57305. `surfaces` and both controllers were killed 0.15 ms after a setpoint executed,
+before any had written it, and the gateway lost its disk. No surviving disk had ever held the ID, so its second execution is one that
+P2 counts apart; the checker had assumed that an actuator's disk holds whatever it executed. Syncing first would put a disk into the
+frame path.
+
+The promise check, extended to several hosts, then found two more:
+
+| What happened | Fix |
+|---|---|
+| `check` aligned a gateway's own host by its wall clock, and reported false P2 and P3 violations | the gateway records its estimate of the frame time once a second |
+| A `surfaces` that started while all computers were paused set its clock 5 ms ahead, and two samples preceded their frames | wide first readings are taken again |
+
 **Pattern.** None was in the 2-of-3 vote. The wrong answers were all in what a restarted gateway believes, and the losses
 of redundancy all came from messages that the lean first attempt no longer sends: a process that hears nothing can't learn
 that it is wrong. Each saving needs a slow path that tells it.

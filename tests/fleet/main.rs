@@ -197,3 +197,32 @@ fn start_errors_say_what_to_change() {
         assert!(output.contains(expected), "{output}");
     }
 }
+
+/// A gateway on its own host, whose wall clock is 5 s ahead, must not make the merged record put effects before causes.
+#[test]
+fn gateway_host_is_aligned_by_frame_time() {
+    let directory = tempdir().unwrap();
+    let hosts = prepare_fleet(directory.path(), 3, 7).split_off(5);
+    let [onboard, ground] = &hosts[..] else { unreachable!() };
+    let text = format!(
+        "aircraft = 1\nhosts = ['{onboard}']\ngateway_hosts = ['{ground}']\n\
+         [[gateway]]\nhost = '{ground}'\nlisten = '127.0.0.1:0'\n"
+    );
+    fs::write(directory.path().join("fleet.toml"), text).unwrap();
+    fs::remove_dir_all(directory.path().join("keys")).unwrap();
+    run_gerrow(directory.path(), "keygen fleet.toml --output-directory keys", 0);
+    let services = [(ground, 0), (onboard, -5000)].map(|(host, offset_ms)| {
+        let arguments = format!("{} --clock-offset-ms={offset_ms}", format_host_command("fleet.toml", host));
+        Service::start_process(directory.path(), &arguments)
+    });
+    services[0].wait_until_healthy(None);
+    assert_eq!(services[0].release_cargo("cargo"), "executed");
+    services.into_iter().for_each(Service::stop_process);
+    let timeline = run_gerrow(directory.path(), &format!("explain {} --command cargo", hosts.join(" ")), 0);
+    let find_time_ms = |event: &str| -> f64 {
+        let line = timeline.lines().find(|line| line.split_whitespace().nth(2) == Some(event)).unwrap();
+        line.split_whitespace().next().unwrap().parse().unwrap()
+    };
+    let delay_ms = find_time_ms("executed") - find_time_ms("signed");
+    assert!(delay_ms > -100.0, "{timeline}");
+}

@@ -8,10 +8,12 @@ mod timing;
 
 use std::collections::{HashMap, VecDeque};
 
-use gerrow_record::{ClockId, CommandId, CommandState, Event, Frame, Order, Process, RecordedEvent, Sequence};
+use gerrow_record::{
+    ClockId, CommandId, CommandState, Event, FRAME_NS, Frame, Order, Process, RecordedEvent, Sequence,
+};
 
 use crate::context::Context;
-use crate::impairments::ProcessSet;
+use crate::impairments::{Kind, ProcessSet};
 
 pub const MAX_EXECUTION_FRAMES: u64 = 5;
 
@@ -193,8 +195,14 @@ impl Command {
                 || impairments.has_lost_disk(controller, span.clone())
                 || impairments.find_impaired(span.clone()).has_any(controller)
         };
+        // A frame waits for no disk, so `surfaces` writes a setpoint only after executing it.
+        let write_span = execution.moment.aligned_ns..=execution.moment.aligned_ns.saturating_add(FRAME_NS);
+        let was_never_written = execution.actuator == Process::SURFACES
+            && impairments.iter_intervals(write_span.clone()).any(|fault| {
+                (fault.process, fault.kind) == (Process::SURFACES, Kind::Kill) && write_span.contains(&fault.start_ns)
+            });
         self.is_resubmitted_after_disk_loss(context, time_ns)
-            && impairments.has_lost_disk(execution.actuator, span.clone())
+            && (impairments.has_lost_disk(execution.actuator, span.clone()) || was_never_written)
             && Process::CONTROLLERS.into_iter().all(has_forgotten)
     }
 }

@@ -22,6 +22,7 @@ const MIN_HINT_INTERVAL_NS: i64 = 2 * FRAME_NS;
 const MAX_HINT_INTERVAL_NS: i64 = 32 * FRAME_NS;
 /// The attempts of a round in which a sensor asks only `surfaces`.
 const SENSOR_ATTEMPTS: u32 = 6;
+const WIDE_READING_NS: i64 = 2 * MILLISECOND_NS;
 const MAX_ROUND_TRIP_NS: i64 = 200 * MILLISECOND_NS;
 /// Scheduled rounds start this far into a frame, when its work is done.
 const ROUND_OFFSET_NS: i64 = FRAME_NS / 2;
@@ -71,6 +72,8 @@ struct Round {
     readings: Vec<(Reading, i64)>,
     /// When to try the readings, if not all witnesses answer.
     evaluation_ns: Option<i64>,
+    /// Whether it replaces a round whose readings were wide.
+    is_retry: bool,
 }
 
 #[derive(Clone, Debug, Hash)]
@@ -334,6 +337,12 @@ impl FrameClock {
         self.round_trip_ns = sample_ns.min(smoothed_ns);
 
         if !self.process.is_computer() {
+            // P4: a pause of the computers widens the readings at one end, and would set a new clock ahead.
+            if !self.synchronized && !round.is_retry && sample_ns > WIDE_READING_NS {
+                *round = Round { started_ns: now_ns, is_retry: true, attempt_count, ..Round::default() };
+                self.timer_ns = now_ns;
+                return None;
+            }
             return convergence::follow_majority(&readings, 2, self.round_trip_ns).filter(|_| readings.len() >= 3);
         }
         readings.push(Reading { witness: self.process, lower_ns: 0, upper_ns: 0, synchronized: self.synchronized });

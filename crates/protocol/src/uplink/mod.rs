@@ -34,6 +34,7 @@ const RESTORE_INTERVAL_NS: i64 = 2000 * MILLISECOND_NS;
 const MAX_IN_FLIGHT_COMMANDS: usize = 64;
 const DISTRUST_NS: i64 = 1000 * MILLISECOND_NS;
 const QUEUE_POLL_NS: i64 = 20 * MILLISECOND_NS;
+const CLOCK_RECORD_INTERVAL_NS: i64 = 1000 * MILLISECOND_NS;
 const IDLE_POLL_NS: i64 = 5000 * MILLISECOND_NS;
 
 #[derive(Clone, Debug)]
@@ -42,6 +43,7 @@ pub struct Uplink {
     boot: BootId,
     time: MonotonicTime,
     started_ns: i64,
+    next_clock_record_ns: i64,
     monitor: Monitor,
     /// This boot's lowest estimate of the aircraft's frame. No earlier boot had a higher one.
     first_frame: Option<Frame>,
@@ -71,6 +73,7 @@ impl Uplink {
             boot: config.boot,
             time: MonotonicTime::new(now_ns),
             started_ns: now_ns,
+            next_clock_record_ns: now_ns,
             monitor: Monitor::new(config.boot, now_ns),
             first_frame: None,
             catch_up: None,
@@ -218,6 +221,16 @@ impl Uplink {
         signed
             .map(|command| &command.body)
             .filter(|body| self.catch_up.as_ref().is_some_and(|catch_up| body.sequence >= catch_up.fence))
+    }
+
+    /// A reader merges the hosts' records by frame time, and on a gateway's own host nothing else shows it.
+    fn record_frame_time(&mut self, now_ns: i64, outbox: &mut Outbox) {
+        if now_ns >= self.next_clock_record_ns
+            && let Some(frame_time_ns) = self.monitor.estimate_frame_time_ns(now_ns)
+        {
+            self.next_clock_record_ns = now_ns + CLOCK_RECORD_INTERVAL_NS;
+            outbox.record_event(Event::Clock { frame_time_ns });
+        }
     }
 
     fn get_settled_below(&self) -> Sequence {
@@ -407,6 +420,7 @@ impl Node for Uplink {
             self.codec.send_message(0, [receiver], Lane::Prompt, &Message::Challenge { nonce }, outbox);
         });
         deadline_ns = deadline_ns.min(self.poll_catch_up(now_ns, outbox)).min(now_ns + IDLE_POLL_NS);
+        self.record_frame_time(now_ns, outbox);
         self.restore_setpoints(now_ns, outbox);
         self.sign_queued(now_ns, outbox);
         if self.open.iter().any(|open| open.record.state == CommandState::Queued && open.blocked_since_ns.is_some()) {

@@ -199,3 +199,20 @@ fn p4_surfaces_applies_no_old_record_after_a_pause_that_a_backward_step_hides() 
 fn find_last_delivery(aircraft: &Aircraft) -> Packet {
     aircraft.traffic.iter().rfind(|packet| matches!(packet.message, Message::Delivery(_))).unwrap().clone()
 }
+
+#[test]
+fn p4_surfaces_that_starts_while_the_computers_are_paused_gets_their_time() {
+    let mut aircraft = start_with_settled_clocks();
+    let resume_ns = aircraft.get_frame_time_ns() + 50 * FRAME_NS;
+    Process::COMPUTERS.into_iter().for_each(|computer| aircraft.pause_process(computer, 50 * FRAME_NS));
+    aircraft.get_host(Process::SURFACES).wall_clock_error_ns = -30 * MILLISECOND_NS;
+    aircraft.restart_process(Process::SURFACES, Disk::Empty);
+
+    aircraft.run_for(50 * FRAME_NS + 2 * MILLISECOND_NS);
+    let first_reading_ns = aircraft.history.events.iter().find_map(|(process, event)| match event {
+        Event::Clock { frame_time_ns } if *process == Process::SURFACES => Some(*frame_time_ns),
+        _ => None,
+    });
+    let error_ns = first_reading_ns.unwrap() - resume_ns;
+    assert!((0..2 * MILLISECOND_NS).contains(&error_ns), "error_ns {error_ns}");
+}
