@@ -85,16 +85,25 @@ Together they would not reach the target, and each makes the protocol or the sto
 
 ## What is left
 
-A profile of the onboard processes after these changes, as a share of their CPU:
+A profile of 250 aircraft on 20 cores, with the code in huge pages and before the fixed address. `udp-reference` took about 430 µs there.
 
-| Share | Where |
+| µs per aircraft-frame | Where |
 |---|---|
-| 17% | context switches, wake-ups and timers (`finish_task_switch`, interrupts held off) |
-| about 43% | the rest of the kernel: UDP send, receive and `ppoll` |
-| 10% | the first instructions after the wait, and the prefetch |
-| 3% | `memmove` |
-| 3% | MACs and digests |
-| about 24% | the protocol, postcard, the law and the recorder, spread over 70 pages of code with no function above 1.4% |
+| 72 | context switches, wake-ups and timers |
+| about 195 | the rest of the kernel: UDP send and receive, and the waits |
+| about 55 | the first instructions after each wait, and the prefetch |
+| about 130 | the protocol, postcard, MACs, the law and the recorder; `memmove` has 12, and no other function over 6 |
+| 21 | leaving the idle state, which the profile doesn't sample and the first process is charged |
 
-The kernel's part alone is about 0.7 of the reference. Reaching 0.8 would need the user part four times smaller, which means
-a frame path of a few pages with a fixed-layout wire format, written beside the general one. That was not tried.
+By process: the sensors 130, the channels about 190, the controllers 64, `surfaces` 48, the airframe 13, and the gateway, the runner,
+the probe and the discrete actuators 20.
+
+- **CPU.** The kernel's part and the returns from it are 0.8 of the reference by themselves, so the target leaves nothing for the protocol.
+- **p50.** An aircraft's processes share a core, so the latency is the CPU time up to `surfaces`, about four fifths of the total.
+- **p50 with a dead channel.** First attempts then use every path, which puts 7 more datagrams before the output. In a healthy frame
+  `channel:2` runs after it, so the 40 µs gained there shows here as a difference.
+- **p99.9** is a repaired frame: the timeout of about 0.8 ms, and a round.
+- **Missed frames** at 400 aircraft are stalls of one virtual core, and the frame after them. One stall of 20 ms costs 12 frames, or
+  1.1 per million in three runs, and nothing can stand in for the core of `surfaces`.
+- **The largest fleet.** At 1,200 aircraft a core is about 70% busy, a babbler adds 18%, and the host's speed varies by 20%
+  ([overload.md](overload.md)).

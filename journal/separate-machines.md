@@ -122,3 +122,9 @@ and 357,028 per million against the ring's 218,944 and 128,486.
 One run of 180 s missed 9,615 per million, as many as before these changes, and `udp-reference` 14,350 just before it. Four
 machines held the actuators of 95% of those frames, and the others missed about 540 per million. There was no violation; five
 commands overran the bound from the first binding outside the timing conditions, and were not examined one by one.
+
+Three runs of the final defaults, without relays, on 50 other machines missed 12,504, 18,096 and 17,179 per million, with no violation,
+against 16,027, 40,343 and 20,717 for `udp-reference`. The first round of work had missed 8,148 to 20,577 where the reference missed 1,895
+to 8,310, so the totals are alike on worse machines. The misses outside a stall of the actuator's machine fell from 4,759 to 12,966 per
+million to 1,406 to 1,651, partly because the probe now samples faster after a stall. One machine with 50% steal time held most of the
+rest. No protocol can mask the actuator's own machine, so 300 per million needs machines that are not shared.
