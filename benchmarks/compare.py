@@ -64,9 +64,7 @@ CASES = {
     "fleet-1000": Case(aircraft_per_32_cores=1000),
     "fleet-1200": Case(aircraft_per_32_cores=1200),
     "busy": Case(busy_process_count=2 * CORE_COUNT),
-    "busy-no-realtime": Case(
-        busy_process_count=2 * CORE_COUNT, environment={"GERROW_REALTIME": "false"}
-    ),
+    "busy-no-realtime": Case(busy_process_count=2 * CORE_COUNT, environment={"GERROW_REALTIME": "false"}),
     "uplinks-one-aircraft": Case("uplinks-one-aircraft", aircraft_per_32_cores=None),
     "uplinks-one-gateway": Case("uplinks-one-gateway"),
 }
@@ -84,19 +82,14 @@ def build_package(directory: Path, name: str) -> Path:
 def build_baseline() -> Path:
     directory = ROOT / "target/baseline"
     directory.mkdir(parents=True, exist_ok=True)
-    archive = subprocess.run(
-        ["git", "archive", "baseline"], cwd=ROOT, check=True, stdout=subprocess.PIPE
-    ).stdout
+    archive = subprocess.run(["git", "archive", "baseline"], cwd=ROOT, check=True, stdout=subprocess.PIPE).stdout
     subprocess.run(["tar", "--extract"], cwd=directory, check=True, input=archive)
     return build_package(directory, "gerrow")
 
 
 @contextlib.contextmanager
 def run_busy_processes(count: int) -> Iterator[None]:
-    processes = [
-        subprocess.Popen([sys.executable, "-c", "while True: pass"])
-        for _ in range(count)
-    ]
+    processes = [subprocess.Popen([sys.executable, "-c", "while True: pass"]) for _ in range(count)]
     try:
         yield
     finally:
@@ -146,9 +139,7 @@ def select_evidence_frames(report: Report) -> list[tuple[int, int]]:
             first_by_aircraft.setdefault(finding["aircraft"], finding)
         selected += list(first_by_aircraft.values())[:EXPLAINED_AIRCRAFT_COUNT]
     selected += sorted(runs, key=lambda run: -run["count"])[:1]
-    return list(
-        dict.fromkeys((finding["aircraft"], finding["frame"]) for finding in selected)
-    )
+    return list(dict.fromkeys((finding["aircraft"], finding["frame"]) for finding in selected))
 
 
 def explain_frame(binary: Path, directory: str, aircraft: int, frame: int) -> str:
@@ -170,14 +161,8 @@ def explain_frame(binary: Path, directory: str, aircraft: int, frame: int) -> st
 
 def list_stalls_ms(binary: Path, directory: str, run: dict[str, Any]) -> list[int]:
     """Returns the durations of the stalls on the aircraft's core around a run of missed frames."""
-    export = subprocess.check_output(
-        [binary, "export", directory, f"--aircraft={run['aircraft']}"], text=True
-    )
-    events = [
-        json.loads(line)
-        for line in export.splitlines()
-        if re.search(r'"event":"(missed|stall)"', line)
-    ]
+    export = subprocess.check_output([binary, "export", directory, f"--aircraft={run['aircraft']}"], text=True)
+    events = [json.loads(line) for line in export.splitlines() if re.search(r'"event":"(missed|stall)"', line)]
     # A frame in which `actuator:surfaces` was down has no `missed` event.
     missed_ns = next(
         (event["time_ns"] for event in events if event.get("frame") == run["frame"]),
@@ -186,11 +171,7 @@ def list_stalls_ms(binary: Path, directory: str, run: dict[str, Any]) -> list[in
     if missed_ns is None:
         return []
     margin_ns = (run["count"] + INCIDENT_GAP_FRAMES) * FRAME_NS
-    stalls = (
-        event
-        for event in events
-        if event["event"] == "stall" and abs(event["time_ns"] - missed_ns) < margin_ns
-    )
+    stalls = (event for event in events if event["event"] == "stall" and abs(event["time_ns"] - missed_ns) < margin_ns)
     return [stall["duration_us"] // 1000 for stall in stalls]
 
 
@@ -221,9 +202,7 @@ def describe_incidents(binary: Path, directory: str, report: Report) -> list[str
     return lines
 
 
-def save_evidence(
-    binary: Path, directory: str, report: Report, report_directory: Path
-) -> list[str]:
+def save_evidence(binary: Path, directory: str, report: Report, report_directory: Path) -> list[str]:
     """Keeps report.json and, after a missed frame or a violation, the output of `explain`. Returns its digest."""
     report_directory.mkdir(parents=True, exist_ok=True)
     report_path = report_directory / f"{time.time_ns()}.json"
@@ -231,9 +210,7 @@ def save_evidence(
     if not (frames := select_evidence_frames(report)):
         return []
     evidence_path = report_path.with_suffix(".txt")
-    evidence_path.write_text(
-        "\n".join(explain_frame(binary, directory, *key) for key in frames)
-    )
+    evidence_path.write_text("\n".join(explain_frame(binary, directory, *key) for key in frames))
     return [
         f"evidence in {evidence_path}",
         *describe_incidents(binary, directory, report),
@@ -244,9 +221,7 @@ def describe_partial_record(binary: Path, directory: str, timeout_s: int) -> str
     """Returns how far a killed run got, from `gerrow check` on the record that it left."""
     with contextlib.suppress(subprocess.TimeoutExpired):
         command: list[str | Path] = [binary, "check", directory]
-        if subprocess.run(
-            command, capture_output=True, check=False, timeout=timeout_s
-        ).returncode in (0, 1):
+        if subprocess.run(command, capture_output=True, check=False, timeout=timeout_s).returncode in (0, 1):
             frames = json.loads((Path(directory) / "report.json").read_text())["frames"]
             return f"of {frames['total']} frames, its record has {frames['applied']} applied, {frames['missed']} missed"
     return "its record could not be checked"
@@ -293,30 +268,17 @@ def run_case(
         if result.returncode not in (0, 1):
             return f"exit {result.returncode}: {result.stderr[-300:]}", None
         report = json.loads((Path(directory) / "report.json").read_text())
-        digest = (
-            save_evidence(binary, directory, report, options.report_directory)
-            if options.report_directory
-            else []
-        )
+        digest = save_evidence(binary, directory, report, options.report_directory) if options.report_directory else []
         parts = describe_report(report, reference)
-        parts += re.findall(
-            r"flying after [\d.]+ s|PSS \d+ KiB|without a fault: \d+", result.stdout
-        )
+        parts += re.findall(r"flying after [\d.]+ s|PSS \d+ KiB|without a fault: \d+", result.stdout)
         if case.times_record_commands:
-            parts += [
-                measure_record_command(binary, name, directory)
-                for name in ("check", "export")
-            ]
-        return "\n  ".join(
-            ["; ".join(parts + result.stderr.splitlines()[:3]), *digest]
-        ), report
+            parts += [measure_record_command(binary, name, directory) for name in ("check", "export")]
+        return "\n  ".join(["; ".join(parts + result.stderr.splitlines()[:3]), *digest]), report
 
 
 def describe_report(report: Report, reference: dict[str, Any] | None) -> list[str]:
     def compare_value(value: float, reference_key: str) -> str:
-        return f"{value:.0f}" + (
-            f" ({value / reference[reference_key]:.2f}x)" if reference else ""
-        )
+        return f"{value:.0f}" + (f" ({value / reference[reference_key]:.2f}x)" if reference else "")
 
     frames, latency, commands = (
         report["frames"],
@@ -350,10 +312,7 @@ def print_table(reports_by_label: dict[str, list[Report | None]]) -> None:
     print(f"\n| Setting | {' | '.join(columns)} |\n{'|---' * (1 + len(columns))}|")
     for label, reports in reports_by_label.items():
         cells = (
-            ", ".join(
-                f"{report[section][key]:,.0f}" if report else "failed"
-                for report in reports
-            )
+            ", ".join(f"{report[section][key]:,.0f}" if report else "failed" for report in reports)
             for section, key in columns.values()
         )
         print(f"| {label} | {' | '.join(cells)} |")
@@ -362,9 +321,7 @@ def print_table(reports_by_label: dict[str, list[Report | None]]) -> None:
 def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--case", action="append", choices=CASES, help="default: all")
-    parser.add_argument(
-        "--binary", action="append", type=Path, help="a gerrow binary to measure"
-    )
+    parser.add_argument("--binary", action="append", type=Path, help="a gerrow binary to measure")
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--duration-s", type=int, default=180)
     parser.add_argument(
@@ -406,13 +363,9 @@ def parse_options() -> argparse.Namespace:
     options = parser.parse_args()
     for variant in options.variant:
         if not re.fullmatch(r"[\w.]+=\S+( +[\w.]+=\S+)*", variant):
-            parser.error(
-                f"--variant is {variant!r}; expected space-separated KEY=VALUE pairs"
-            )
+            parser.error(f"--variant is {variant!r}; expected space-separated KEY=VALUE pairs")
     if not GNU_TIME.exists():
-        parser.error(
-            f"{GNU_TIME} is missing; install GNU time, which measures the peak memory"
-        )
+        parser.error(f"{GNU_TIME} is missing; install GNU time, which measures the peak memory")
     return options
 
 
@@ -436,9 +389,7 @@ def main() -> None:
                     print(name, "udp-reference", json.dumps(reference), flush=True)
             for binary, variant in itertools.product(binaries, ["", *options.variant]):
                 build = os.path.relpath(binary, ROOT).removesuffix("/release/gerrow")
-                summary, report = run_case(
-                    binary, case.apply_variant(variant), arguments, reference, options
-                )
+                summary, report = run_case(binary, case.apply_variant(variant), arguments, reference, options)
                 print(
                     name,
                     f"seed {seed}",
@@ -447,9 +398,7 @@ def main() -> None:
                     flush=True,
                 )
                 label = f"`{variant}`" if variant else "defaults"
-                reports_by_label[
-                    f"{build}, {label}" if len(binaries) > 1 else label
-                ].append(report)
+                reports_by_label[f"{build}, {label}" if len(binaries) > 1 else label].append(report)
         if options.variant:
             print_table(reports_by_label)
 
