@@ -343,7 +343,10 @@ impl FrameClock {
                 self.timer_ns = now_ns;
                 return None;
             }
-            return convergence::follow_majority(&readings, 2, self.round_trip_ns).filter(|_| readings.len() >= 3);
+            // P4: after a cold start two computers can share a wrong time, and a sensor would then sample early.
+            let min_size = if is_sensor { 3 } else { 2 };
+            return convergence::follow_majority(&readings, min_size, self.round_trip_ns)
+                .filter(|_| readings.len() >= 3);
         }
         readings.push(Reading { witness: self.process, lower_ns: 0, upper_ns: 0, synchronized: self.synchronized });
         // A liar that echoes each prober's time makes a pair with every clock, so a pair counts only as a majority.

@@ -216,3 +216,22 @@ fn p4_surfaces_that_starts_while_the_computers_are_paused_gets_their_time() {
     let error_ns = first_reading_ns.unwrap() - resume_ns;
     assert!((0..2 * MILLISECOND_NS).contains(&error_ns), "error_ns {error_ns}");
 }
+
+#[test]
+fn p4_sensor_that_cannot_reach_surfaces_does_not_follow_two_wrong_computers() {
+    let mut aircraft = start_with_settled_clocks();
+    aircraft.drop_packets(|packet| {
+        is_clock_reply(packet, SENSOR)
+            && (packet.sender == Process::SURFACES || [CHANNEL_A, CHANNEL_B].contains(&packet.sender))
+    });
+    aircraft.rewrite_packets(|packet| {
+        if is_clock_reply(packet, SENSOR) && Process::CONTROLLERS.contains(&packet.sender) {
+            packet.sent_ns += 14 * MILLISECOND_NS;
+        }
+    });
+    aircraft.restart_process(SENSOR, Disk::Empty);
+    aircraft.run_frames(100);
+    assert_eq!(find_last_sample(&aircraft), None);
+    aircraft.clear_filters();
+    aircraft.wait_until(20, |aircraft| find_last_sample(aircraft).is_some());
+}
