@@ -1,5 +1,6 @@
 """The promises about frames, judged from one aircraft's exported events: P1, P4, P5 and F1."""
 
+import bisect
 import itertools
 import json
 from collections import Counter
@@ -121,6 +122,11 @@ def check_deadlines(flight: Flight) -> Iterator[Violation]:
     def is_exempt(event: Json) -> bool:
         return has_clock_fault(event) or flight.has_fault(event["process"], "byzantine", event["time_ns"])
 
+    def has_reference(sample: Json) -> bool:
+        """Returns whether an output has shown the frame time in which `sample` was taken."""
+        count = bisect.bisect_right(flight.applied_frames, sample["frame"])
+        return count > 0 and not has_adopted_wall_clock(flight, flight.applied[count - 1]["time_ns"], sample["time_ns"])
+
     reference = flight.applied[0]
     for previous, applied in itertools.pairwise([reference, *flight.applied]):
         if has_adopted_wall_clock(flight, previous["time_ns"], applied["time_ns"]):
@@ -140,7 +146,7 @@ def check_deadlines(flight: Flight) -> Iterator[Violation]:
             yield flight.report_violation("P4.deadline", f"sent {late_ns} ns after the deadline: {sent}")
     for sample in flight.by_name["sample"]:
         early_ns = flight.get_frame_start_ns(sample["frame"]) - sample["time_ns"]
-        if early_ns > CLOCK_ERROR_NS and sample["frame"] >= flight.applied_frames[0] and not is_exempt(sample):
+        if early_ns > CLOCK_ERROR_NS and has_reference(sample) and not is_exempt(sample):
             yield flight.report_violation("P4.clock", f"sampled {early_ns} ns before its frame: {sample}")
 
 
