@@ -57,3 +57,6 @@ pause raised SIGCHLD, and the runner then called `wait4` for any child. That cal
 `strace -T` showed 31 calls a second of 1.5 ms at 400 aircraft, and 77 of 3.2 ms, up to 11 ms, at 800. The supervisor now asks for
 each pid by itself, which can be preempted, and the runner does so twice a second. A descriptor for each child would be exact, but
 every spawn would copy 5,200 descriptors.
+
+**That was not the whole cause.** With the fix, 1,000 aircraft still had 13 incidents in 15 s, each on one core, with stalls of up to
+13 ms. What else holds a core for so long is unknown; the start and the exit of a process are the next things to trace.

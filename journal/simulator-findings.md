@@ -58,6 +58,10 @@ The promise check, extended to several hosts, then found two more:
 | `check` aligned a gateway's own host by its wall clock, and reported false P2 and P3 violations | the gateway records its estimate of the frame time once a second |
 | A `surfaces` that started while all computers were paused set its clock 5 ms ahead, and two samples preceded their frames | wide first readings are taken again |
 
+On ce6311d, 2 of 58,600 seeds failed. In 6596, a cold start under 25% burst loss left two computers 14 ms ahead, and a sensor that
+couldn't reach `surfaces` followed them; it now needs three. In 2359 the aircraft's time fell 44 s behind, and the simulator waits only 38 s
+for the last frame. That looks like a limit of the harness, and is not yet changed.
+
 **Pattern.** None was in the 2-of-3 vote. The wrong answers were all in what a restarted gateway believes, and the losses
 of redundancy all came from messages that the lean first attempt no longer sends: a process that hears nothing can't learn
 that it is wrong. Each saving needs a slow path that tells it.
