@@ -181,7 +181,9 @@ impl Command {
 
     /// Returns whether the client submitted the ID again, by `time_ns`, to a gateway that had lost its disk.
     fn is_resubmitted_after_disk_loss(&self, context: &Context, time_ns: i64) -> bool {
-        let last = self.submissions.iter().rfind(|submission| submission.aligned_ns <= time_ns);
+        // The client may be on another host, and hosts' records are aligned only to about a frame.
+        let latest_ns = time_ns.saturating_add(2 * FRAME_NS);
+        let last = self.submissions.iter().rfind(|submission| submission.aligned_ns <= latest_ns);
         self.submissions.first().zip(last).is_some_and(|(first, last)| {
             context.impairments.has_lost_disk(Process::GATEWAY, first.aligned_ns..=last.aligned_ns)
         })

@@ -107,8 +107,11 @@ mod tests {
 
     #[test]
     fn addresses_are_distinct_and_ports_stay_low() {
-        for (host_count, aircraft_count) in [(1, 400), (3, 7), (5, 400), (12, 4000), (49, 4000), (200, 4000)] {
-            let fleet = Fleet { uses_relays: host_count > 1, ..create_fleet(host_count, aircraft_count) };
+        for (host_count, aircraft_count) in
+            [(1, 400), (3, 7), (5, 400), (10, 4000), (12, 4000), (49, 4000), (200, 4000)]
+        {
+            let fleet =
+                Fleet { uses_relays: ![1, 10].contains(&host_count), ..create_fleet(host_count, aircraft_count) };
             let book = AddressBook::resolve_hosts(fleet).unwrap();
             let mut owners = HashMap::new();
             for aircraft in 0..aircraft_count {
