@@ -62,6 +62,9 @@ On ce6311d, 2 of 58,600 seeds failed. In 6596, a cold start under 25% burst loss
 couldn't reach `surfaces` followed them; it now needs three. In 2359 the aircraft's time fell 44 s behind, and the simulator waits only 38 s
 for the last frame. That looks like a limit of the harness, and is not yet changed.
 
+On a starved machine, `check` still reported false repeats, because hosts are aligned only to about a frame. It now allows two frames
+when it matches a resubmission to its execution.
+
 **Pattern.** None was in the 2-of-3 vote. The wrong answers were all in what a restarted gateway believes, and the losses
 of redundancy all came from messages that the lean first attempt no longer sends: a process that hears nothing can't learn
 that it is wrong. Each saving needs a slow path that tells it.

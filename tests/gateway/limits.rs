@@ -71,8 +71,10 @@ fn oversized_and_slow_clients_are_disconnected() {
     wait_for_close(slow_body);
     wait_for_close(slow_headers);
     let port = format!(":{:04X} 01 ", stalled_reader.local_addr().unwrap().port());
+    let start = std::time::Instant::now();
     wait_until("the gateway to drop the stalled reader", || {
         (!std::fs::read_to_string("/proc/net/tcp").unwrap().contains(&format!("0100007F{port}"))).then_some(())
     });
+    assert!(start.elapsed().as_secs() < 30, "the stalled reader was dropped after {:?}", start.elapsed());
     wait_for_close(stalled_reader);
 }
