@@ -180,9 +180,7 @@ impl Bus {
                 handle(datagram);
             }
         }
-        if !self.may_have_more {
-            self.limiter.finish_drain(now_ns);
-        }
+        self.limiter.finish_batch(now_ns, !self.may_have_more);
         if self.limiter.get_muted_sources() == self.filtered_sources { 0 } else { self.replace_filter() }
     }
 

@@ -38,6 +38,8 @@ pub struct RateLimiter {
     addresses: [SocketAddrV4; Process::PEER_COUNT],
     buckets: [Bucket; SOURCE_COUNT],
     drained_ns: i64,
+    /// The time of the last [`Self::finish_batch`].
+    last_batch_ns: i64,
     /// Bit N is set while source N is muted.
     muted_sources: u16,
     unmute_ns: i64,
@@ -46,7 +48,7 @@ pub struct RateLimiter {
 impl RateLimiter {
     pub fn new(addresses: [SocketAddrV4; Process::PEER_COUNT], now_ns: i64) -> Self {
         let buckets = [Bucket::FULL; SOURCE_COUNT];
-        Self { addresses, buckets, drained_ns: now_ns, muted_sources: 0, unmute_ns: i64::MAX }
+        Self { addresses, buckets, drained_ns: now_ns, last_batch_ns: now_ns, muted_sources: 0, unmute_ns: i64::MAX }
     }
 
     /// Charges a datagram to its source, and returns whether to pass it on.
@@ -68,6 +70,17 @@ impl RateLimiter {
         self.drained_ns = now_ns;
         if now_ns >= self.unmute_ns {
             (self.muted_sources, self.unmute_ns) = (0, i64::MAX);
+        }
+    }
+
+    /// As [`Self::finish_drain`] if `is_drained`, for a caller that reads `now_ns` after it receives each batch. A pause
+    /// between the two leaves a backlog at `now_ns`, so the queues are known to have been empty only after the
+    /// previous reading.
+    pub(crate) fn finish_batch(&mut self, now_ns: i64, is_drained: bool) {
+        let previous_ns = std::mem::replace(&mut self.last_batch_ns, now_ns);
+        if is_drained {
+            self.finish_drain(now_ns);
+            self.drained_ns = previous_ns;
         }
     }
 
@@ -108,7 +121,7 @@ mod tests {
     fn count_admitted(limiter: &mut RateLimiter, now_ms: i64, source: usize, count: usize) -> usize {
         let now_ns = now_ms * 1_000_000;
         let admitted_count = (0..count).filter(|_| limiter.admit_datagram(now_ns, get_address(source))).count();
-        limiter.finish_drain(now_ns);
+        limiter.finish_batch(now_ns, true);
         admitted_count
     }
 
@@ -119,6 +132,15 @@ mod tests {
             assert_eq!(count_admitted(&mut limiter, frame * 20, 1, 64 + 16), 80);
         }
         assert_eq!(count_admitted(&mut limiter, 12_000, 1, 4000), 4000);
+    }
+
+    #[test]
+    fn backlog_of_a_pause_between_a_receive_call_and_its_clock_reading_is_admitted() {
+        let mut limiter = RateLimiter::new(std::array::from_fn(get_address), 0);
+        assert_eq!(count_admitted(&mut limiter, 10_000, 1, 1), 1);
+        assert_eq!(count_admitted(&mut limiter, 10_000, 1, 500), 500);
+        // The allowance for the pause ends with its backlog.
+        assert_eq!(count_admitted(&mut limiter, 10_000, 1, 1000), 256);
     }
 
     #[test]
