@@ -20,7 +20,7 @@ use crate::controllers::Controllers;
 use crate::evidence::{Applied, Evidence, Sample, Vote};
 use crate::frames::Frames;
 use crate::history::{History, Snapshot};
-use crate::impairments::{Kind, SECOND_NS};
+use crate::impairments::{Kind, SECOND_NS, create_span_before};
 use crate::rejoin::Rejoins;
 use crate::{Promise, Report};
 
@@ -128,7 +128,7 @@ impl AircraftChecker {
     /// `previous_ns` is the time of the process's previous event.
     fn store_evidence(&mut self, event: &RecordedEvent, previous_ns: i64) {
         let (process, time_ns, context) = (event.timed.process, event.aligned_ns, &mut self.context);
-        let get_span = |duration_us: u64| time_ns.saturating_sub_unsigned(duration_us.saturating_mul(1000))..=time_ns;
+        let get_span = |duration_us| create_span_before(time_ns, duration_us);
         match &event.timed.event {
             Event::Window { first_frame, frame_count } => self.set_window(*first_frame, *frame_count),
             Event::Fault(fault) => context.impairments.observe_fault(fault, time_ns),

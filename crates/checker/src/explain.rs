@@ -2,10 +2,11 @@
 
 use anyhow::{Result, bail, ensure};
 use gerrow_law::{Field, Values};
-use gerrow_record::{CommandId, Event, FaultPhase, Frame, Process, Record, RecordedEvent};
+use gerrow_record::{CommandId, Event, FRAME_NS, FaultPhase, Frame, Process, Record, RecordedEvent};
 use rayon::prelude::*;
 
 use crate::export::format_fields;
+use crate::impairments::{Span, create_span_before, has_overlap};
 use crate::summary::escape_controls;
 
 /// How far before a frame its faults and exclusions are searched for: five minutes.
@@ -70,8 +71,8 @@ pub fn explain_frame(record: &Record, aircraft: u32, frame: Frame) -> Result<Str
     format_timeline(&headings, &events, origin_ns)
 }
 
-/// Returns the events that `is_subject` accepts, the faults and exclusions in force at the first of them, and the
-/// circumstances between the first and the last.
+/// Returns the events that `is_subject` accepts, the faults and exclusions in force at the first of them, the
+/// circumstances between the first and the last, and the stalls within a frame of that interval.
 fn select_events<E: std::error::Error + Send + Sync + 'static>(
     events: impl Iterator<Item = Result<RecordedEvent, E>>,
     is_subject: impl Fn(&Event) -> bool,
@@ -82,6 +83,8 @@ fn select_events<E: std::error::Error + Send + Sync + 'static>(
         if is_subject(&event.timed.event) {
             selected.push(event);
             length = selected.len();
+        } else if get_stall_span(&event).is_some() {
+            selected.push(event);
         } else if length > 0 {
             selected.extend(is_circumstance(&event.timed.event).then_some(event));
         } else if let Some(index) = selected.iter().position(|start| is_ended_by(start, &event)) {
@@ -90,8 +93,23 @@ fn select_events<E: std::error::Error + Send + Sync + 'static>(
             selected.push(event);
         }
     }
-    selected.truncate(length);
-    Ok(selected)
+    let Some(first) = selected.iter().find(|event| is_subject(&event.timed.event)) else { return Ok(Vec::new()) };
+    // A stall is recorded at its end, which can precede all the events that it delayed, or follow them on another core.
+    let span = first.aligned_ns.saturating_sub(FRAME_NS)..=selected[length - 1].aligned_ns.saturating_add(FRAME_NS);
+    let is_relevant = |(index, event): &(usize, RecordedEvent)| {
+        get_stall_span(event).map_or(*index < length, |stall| has_overlap(&stall, &span))
+    };
+    Ok(selected.into_iter().enumerate().filter(is_relevant).map(|(_, event)| event).collect())
+}
+
+/// Returns the interval of a stall of a machine or a disk.
+fn get_stall_span(event: &RecordedEvent) -> Option<Span> {
+    match event.timed.event {
+        Event::Stall { duration_us } | Event::PeerStall { duration_us, .. } | Event::SlowSync { duration_us } => {
+            Some(create_span_before(event.aligned_ns, duration_us))
+        }
+        _ => None,
+    }
 }
 
 fn is_lasting(event: &Event) -> bool {
@@ -120,9 +138,7 @@ fn is_ended_by(start: &RecordedEvent, end: &RecordedEvent) -> bool {
 
 fn is_circumstance(event: &Event) -> bool {
     use Event::*;
-    let is_failure = matches!(event, Fault(_) | SlowSync { .. } | Gap { .. } | Unrecorded { .. });
-    is_failure
-        || matches!(event, Stall { .. } | PeerStall { .. })
+    matches!(event, Fault(_) | Gap { .. } | Unrecorded { .. })
         || matches!(event, Started { .. } | Switchover { .. } | SafeState { .. } | PeerRefused { .. })
 }
 

@@ -135,6 +135,10 @@ impl Interval {
     }
 }
 
+pub fn create_span_before(end_ns: i64, duration_us: u64) -> Span {
+    end_ns.saturating_sub_unsigned(duration_us.saturating_mul(1000))..=end_ns
+}
+
 pub fn has_overlap(first: &Span, second: &Span) -> bool {
     first.start() <= second.end() && second.start() <= first.end()
 }

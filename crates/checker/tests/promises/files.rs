@@ -108,6 +108,23 @@ fn explain_tells_a_commands_story_with_the_faults_that_it_met() {
 }
 
 #[test]
+fn explain_shows_the_stalls_that_overlap_a_frame_whenever_they_were_recorded() {
+    // The only event of frame 1200 is `missed`, at the start of frame 1201.
+    let cases =
+        [(1204, 0, 70_000, true), (1200, 19_900, 19_000, true), (1204, 0, 3000, false), (1198, 0, 70_000, false)];
+    for (end_frame, offset_us, duration_us, expected) in cases {
+        let mut flight = Flight::with_missed(1200..1201, false);
+        let subject = Process::CHANNELS[0];
+        flight.add_event(Process::PROBE, end_frame, offset_us, Event::Stall { duration_us });
+        flight.add_event(Process::PROBE, end_frame, offset_us, Event::PeerStall { subject, duration_us });
+        flight.add_event(Process::CARGO, end_frame, offset_us, Event::SlowSync { duration_us });
+        let directories = write_flight(&flight, 1);
+        let text = explain_frame(&Record::open_directories(&directories).unwrap(), 0, Frame(1200)).unwrap();
+        assert_eq!([" stall ", " peer_stall ", " slow_sync "].map(|name| text.contains(name)), [expected; 3], "{text}");
+    }
+}
+
+#[test]
 fn explain_names_the_field_for_which_a_channel_was_excluded() {
     let (mut flight, subject) = (Flight::new(), Process::CHANNELS[1]);
     let Event::Vote { digest, output, .. } = &mut flight.get_event(subject, 1200, 200).event else { panic!() };
