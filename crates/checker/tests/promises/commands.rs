@@ -32,6 +32,41 @@ fn p2_second_effect_is_counted_apart_only_after_every_disk_was_lost() {
 }
 
 #[test]
+fn p2_second_effect_is_counted_apart_only_for_a_setpoint_whose_write_a_kill_prevented() {
+    let climb = Order { id: create_id("climb"), action: CommandAction::SetAltitude, value: Some(4000.0) };
+    let repeat_after_kill = |order: &Order, position, kill_frame| {
+        let mut flight = Flight::new();
+        flight.add_command(order, position, 1900);
+        flight.add_fault("kill:keep", order.action.get_actuator(), kill_frame..kill_frame + 1);
+        for process in [Process::GATEWAY, CONTROLLERS[0]] {
+            flight.add_fault("kill:empty", process, 1600..1610);
+        }
+        flight
+    };
+    let counts = repeat_after_kill(&climb, 0, CLIMB_FRAME + 1).assert_clean().commands.counts;
+    assert_eq!(counts.resubmitted_after_disk_loss, 1);
+    for kill_frame in [CLIMB_FRAME, CLIMB_FRAME + 2] {
+        repeat_after_kill(&climb, 0, kill_frame).assert_violation(P2, "executed again");
+    }
+    repeat_after_kill(&create_release("drop"), 1, DROP_FRAME + 1).assert_violation(P2, "executed again");
+}
+
+#[test]
+fn p2_resubmission_may_be_recorded_up_to_two_frames_after_its_execution() {
+    let record_resubmission_in = |frame| {
+        let mut flight = Flight::new();
+        flight.add_command(&create_release("drop"), 1, 1900);
+        flight.get_event(Process::CLIENT, 1899, 0).time_ns = get_time_ns(frame, 0);
+        for process in [Process::GATEWAY, Process::CARGO, CONTROLLERS[0]] {
+            flight.add_fault("kill:empty", process, 1600..1610);
+        }
+        flight
+    };
+    assert_eq!(record_resubmission_in(1902).assert_clean().commands.counts.resubmitted_after_disk_loss, 1);
+    record_resubmission_in(1903).assert_violation(P2, "executed again");
+}
+
+#[test]
 fn p2_controller_never_sends_what_it_saw_confirmed() {
     for id in [None, Some(create_id("drop"))] {
         let mut flight = Flight::new();

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use gerrow_law::{Law, LawDescription, LawError, MAX_LAW_STATE_BYTES, Samples, Setpoints, Step, Values};
 use gerrow_protocol::message::{LogEntry, Message, Sample};
 use gerrow_protocol::uplink::AircraftMode;
-use gerrow_record::{CommandState, Event, Note, Process};
+use gerrow_record::{CommandState, Event, FRAME_NS, Note, Process};
 
 use crate::harness::*;
 
@@ -180,6 +180,22 @@ fn f1_controller_excludes_no_channel_on_evidence_from_before_a_long_pause() {
         aircraft.run_frames(60);
         assert_eq!(aircraft.history.is_excluded_ever(CHANNEL_C), expected, "pause_ms {pause_ms}");
     }
+}
+
+#[test]
+fn f1_controller_excludes_no_channel_on_evidence_from_before_a_pause_that_a_backward_step_hides() {
+    let mut aircraft = Aircraft::start_flying();
+    run_frame_with_wrong_vote(&mut aircraft);
+    aircraft.run_frames(1);
+    let controller = aircraft.get_active_controller();
+    // Without a clock round, its frames continue from the one in which it was paused.
+    aircraft.drop_packets(move |packet| {
+        packet.receiver == controller && matches!(packet.message, Message::ClockReply { .. })
+    });
+    aircraft.pause_process(controller, 50 * FRAME_NS);
+    aircraft.step_clock(controller, -100 * FRAME_NS);
+    aircraft.run_frames(60);
+    assert!(!aircraft.history.is_excluded_ever(CHANNEL_C));
 }
 
 #[test]
