@@ -40,8 +40,39 @@ impl Reading {
     }
 }
 
-/// Returns the correction toward the largest cluster of synchronized witnesses, if it has `min_size` of them.
-pub fn follow_majority(readings: &[Reading], min_size: usize, round_trip_ns: i64) -> Option<i64> {
+/// Bounds on how far the aircraft's time is ahead of this process's. They cross if the witnesses disagree.
+#[derive(Clone, Copy, Debug)]
+pub struct Bounds {
+    pub lower_ns: i64,
+    pub upper_ns: i64,
+}
+
+impl Bounds {
+    /// Discards the highest lower bound and the lowest upper bound, if `cluster` can spare them.
+    pub fn from_cluster(cluster: &mut [Reading]) -> Self {
+        let discarded_count = usize::from(cluster.len() >= 3);
+        cluster.sort_by_key(|reading| -reading.lower_ns);
+        let lower_ns = cluster[discarded_count].lower_ns;
+        cluster.sort_by_key(|reading| reading.upper_ns);
+        Self { lower_ns, upper_ns: cluster[discarded_count].upper_ns }
+    }
+
+    pub fn compute_correction_ns(self, round_trip_ns: i64) -> i64 {
+        let Self { lower_ns, upper_ns } = self;
+        if lower_ns > upper_ns {
+            return lower_ns.midpoint(upper_ns);
+        }
+        // The intervals overlap. A pause can make the overlap wide, so the clock goes just inside its nearer edge.
+        match (lower_ns > 0, upper_ns < 0) {
+            (true, _) => lower_ns.midpoint(upper_ns.min(lower_ns + round_trip_ns)),
+            (_, true) => upper_ns.midpoint(lower_ns.max(upper_ns - round_trip_ns)),
+            _ => 0,
+        }
+    }
+}
+
+/// Returns the bounds of the largest cluster of synchronized witnesses, if it has `min_size` of them.
+pub fn follow_majority(readings: &[Reading], min_size: usize) -> Option<Bounds> {
     let witnesses = || readings.iter().filter(|reading| reading.synchronized);
     let get_cluster = |center_ns: i64| witnesses().filter(move |reading| reading.is_near(center_ns));
     // Between equal clusters, which a liar can keep apart, the one with `surfaces` wins: it never lies.
@@ -54,34 +85,17 @@ pub fn follow_majority(readings: &[Reading], min_size: usize, round_trip_ns: i64
         // `surfaces` follows the computers, so it would only damp them.
         cluster.retain(|reading| reading.witness != Process::SURFACES);
     }
-    (cluster.len() >= min_size).then(|| compute_midpoint_ns(&mut cluster, round_trip_ns))
+    (cluster.len() >= min_size).then(|| Bounds::from_cluster(&mut cluster))
 }
 
-/// Returns the correction when no cluster exists, as at a cold start: toward `surfaces`, which never lies, or
-/// else toward the median computer.
-pub fn choose_first_time(readings: &[Reading], round_trip_ns: i64, may_use_median: bool) -> Option<i64> {
+/// Returns the bounds when no cluster exists, as at a cold start: those of `surfaces`, which never lies, or else
+/// those of the median computer.
+pub fn choose_first_time(readings: &[Reading], may_use_median: bool) -> Option<Bounds> {
     let mut sorted: Readings = readings.iter().copied().filter(Reading::is_authority).collect();
     sorted.sort_by_key(Reading::get_midpoint_ns);
     let median = (may_use_median && sorted.len() >= 3).then(|| &sorted[sorted.len() / 2]);
     let chosen = readings.iter().find(|reading| reading.witness == Process::SURFACES).or(median)?;
-    Some(compute_midpoint_ns(&mut [*chosen], round_trip_ns))
-}
-
-pub fn compute_midpoint_ns(cluster: &mut [Reading], round_trip_ns: i64) -> i64 {
-    let discarded_count = usize::from(cluster.len() >= 3);
-    cluster.sort_by_key(|reading| -reading.lower_ns);
-    let lower_ns = cluster[discarded_count].lower_ns;
-    cluster.sort_by_key(|reading| reading.upper_ns);
-    let upper_ns = cluster[discarded_count].upper_ns;
-    if lower_ns > upper_ns {
-        return lower_ns.midpoint(upper_ns);
-    }
-    // The intervals overlap. A pause can make the overlap wide, so the clock goes just inside its nearer edge.
-    match (lower_ns > 0, upper_ns < 0) {
-        (true, _) => lower_ns.midpoint(upper_ns.min(lower_ns + round_trip_ns)),
-        (_, true) => upper_ns.midpoint(lower_ns.max(upper_ns - round_trip_ns)),
-        _ => 0,
-    }
+    Some(Bounds::from_cluster(&mut [*chosen]))
 }
 
 #[cfg(test)]
@@ -104,14 +118,14 @@ mod tests {
     #[test]
     fn a_pause_does_not_move_the_clock() {
         let readings = create_readings(&[-15 * MILLISECOND_NS; 5], 15 * MILLISECOND_NS + 50_000);
-        assert_eq!(follow_majority(&readings, 3, 100_000), Some(0));
+        assert_eq!(follow_majority(&readings, 3).unwrap().compute_correction_ns(100_000), 0);
     }
 
     #[test]
     fn a_far_off_clock_jumps_to_the_majority() {
         let hour_ns = 3_600_000 * MILLISECOND_NS;
         let readings = create_readings(&[0, hour_ns, hour_ns, hour_ns, -hour_ns], 50_000);
-        assert_eq!(follow_majority(&readings, 3, 100_000), Some(hour_ns));
+        assert_eq!(follow_majority(&readings, 3).unwrap().compute_correction_ns(100_000), hour_ns);
     }
 
     proptest! {
@@ -123,7 +137,7 @@ mod tests {
             lie in prop_oneof![-20 * MILLISECOND_NS..20 * MILLISECOND_NS, -1_i64 << 60..1 << 60],
         ) {
             let offsets = [0, healthy[0], healthy[1], healthy[2], lie];
-            let correction = follow_majority(&create_readings(&offsets, 0), 3, 0).unwrap();
+            let correction = follow_majority(&create_readings(&offsets, 0), 3).unwrap().compute_correction_ns(0);
             prop_assert!(offsets[..4].iter().any(|&offset| offset <= correction));
             prop_assert!(offsets[..4].iter().any(|&offset| offset >= correction));
         }

@@ -9,7 +9,7 @@
 
 mod convergence;
 
-use convergence::{CLUSTER_RADIUS_NS, Reading, Readings};
+use convergence::{Bounds, CLUSTER_RADIUS_NS, Reading, Readings};
 use gerrow_record::{Event, FRAME_NS, Frame, Note, Process, Role};
 
 use crate::MILLISECOND_NS;
@@ -23,6 +23,8 @@ const MAX_HINT_INTERVAL_NS: i64 = 32 * FRAME_NS;
 /// The attempts of a round in which a sensor asks only `surfaces`.
 const SENSOR_ATTEMPTS: u32 = 6;
 const WIDE_READING_NS: i64 = 2 * MILLISECOND_NS;
+/// P4: how far a sensor may be ahead of the time that it follows, however wide its readings are.
+const MAX_SENSOR_LEAD_NS: i64 = 3 * MILLISECOND_NS;
 const MAX_ROUND_TRIP_NS: i64 = 200 * MILLISECOND_NS;
 /// Scheduled rounds start this far into a frame, when its work is done.
 const ROUND_OFFSET_NS: i64 = FRAME_NS / 2;
@@ -291,9 +293,10 @@ impl FrameClock {
     pub fn poll_round(&mut self, outbox: &mut Outbox) -> Option<u64> {
         let now_ns = self.get_now_ns();
         if self.round.is_some()
-            && let Some(correction_ns) = self.evaluate_round()
+            && let Some(bounds) = self.evaluate_round()
         {
-            self.apply_correction(correction_ns, outbox);
+            let max_ns = if self.is_sensor() { bounds.lower_ns + MAX_SENSOR_LEAD_NS } else { i64::MAX };
+            self.apply_correction(bounds.compute_correction_ns(self.round_trip_ns).min(max_ns), outbox);
         }
         if now_ns < self.timer_ns {
             return None;
@@ -305,8 +308,8 @@ impl FrameClock {
         Some(now_ns as u64 ^ self.nonce_mask)
     }
 
-    /// Returns the correction, once the round's readings suffice.
-    fn evaluate_round(&mut self) -> Option<i64> {
+    /// Returns the bounds on the correction, once the round's readings suffice.
+    fn evaluate_round(&mut self) -> Option<Bounds> {
         let (now_ns, witness_count) = (self.get_now_ns(), self.iter_witnesses().count());
         let is_sensor = self.is_sensor();
         let round = self.round.as_mut()?;
@@ -317,12 +320,12 @@ impl FrameClock {
         if is_sensor && let Some(reading) = reference {
             let (width_ns, typical_ns) = (reading.upper_ns - reading.lower_ns, self.round_trip_ns);
             self.round_trip_ns = width_ns.min(typical_ns + MILLISECOND_NS).min(FRAME_NS / 2);
-            // A reading that a stall has widened could hide an error that P4 doesn't allow.
+            // A reading that a stall has widened could set the clock late by the whole stall.
             let is_precise = width_ns <= 2 * (MILLISECOND_NS + typical_ns);
             self.timer_ns = self.timer_ns.min(now_ns + MILLISECOND_NS);
             round.readings.clear();
             round.evaluation_ns = None;
-            return is_precise.then(|| convergence::compute_midpoint_ns(&mut [reading], self.round_trip_ns));
+            return is_precise.then(|| Bounds::from_cluster(&mut [reading]));
         }
         round
             .evaluation_ns
@@ -337,25 +340,24 @@ impl FrameClock {
         self.round_trip_ns = sample_ns.min(smoothed_ns);
 
         if !self.process.is_computer() {
-            // P4: a pause of the computers widens the readings at one end, and would set a new clock ahead.
-            if !self.synchronized && !round.is_retry && sample_ns > WIDE_READING_NS {
+            // A pause widens the readings at one end. That would set a new clock ahead (P4), and a sensor's late.
+            if (is_sensor || !self.synchronized) && !round.is_retry && sample_ns > WIDE_READING_NS {
                 *round = Round { started_ns: now_ns, is_retry: true, attempt_count, ..Round::default() };
                 self.timer_ns = now_ns;
                 return None;
             }
             // P4: after a cold start two computers can share a wrong time, and a sensor would then sample early.
             let min_size = if is_sensor { 3 } else { 2 };
-            return convergence::follow_majority(&readings, min_size, self.round_trip_ns)
-                .filter(|_| readings.len() >= 3);
+            return convergence::follow_majority(&readings, min_size).filter(|_| readings.len() >= 3);
         }
         readings.push(Reading { witness: self.process, lower_ns: 0, upper_ns: 0, synchronized: self.synchronized });
         // A liar that echoes each prober's time makes a pair with every clock, so a pair counts only as a majority.
         let min_size = if readings.iter().filter(|reading| reading.is_authority()).count() > 3 { 3 } else { 2 };
-        convergence::follow_majority(&readings, min_size, self.round_trip_ns).or_else(|| {
+        convergence::follow_majority(&readings, min_size).or_else(|| {
             // One attempt can miss the majority through loss alone.
             let may_leave_own_time = attempt_count >= if self.synchronized { COLD_START_ATTEMPTS } else { 2 };
             let may_use_median = attempt_count >= COLD_START_ATTEMPTS;
-            convergence::choose_first_time(&readings, self.round_trip_ns, may_use_median).filter(|_| may_leave_own_time)
+            convergence::choose_first_time(&readings, may_use_median).filter(|_| may_leave_own_time)
         })
     }
 

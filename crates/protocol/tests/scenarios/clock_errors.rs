@@ -235,3 +235,27 @@ fn p4_sensor_that_cannot_reach_surfaces_does_not_follow_two_wrong_computers() {
     aircraft.clear_filters();
     aircraft.wait_until(20, |aircraft| find_last_sample(aircraft).is_some());
 }
+
+#[test]
+fn p4_sensor_is_at_most_3_ms_ahead_even_if_every_reading_is_wide() {
+    for is_surfaces_running in [true, false] {
+        let mut aircraft = start_with_settled_clocks();
+        if !is_surfaces_running {
+            aircraft.kill_process(Process::SURFACES);
+        }
+        aircraft.rewrite_packets(|packet| {
+            if packet.sender == SENSOR && matches!(packet.message, Message::ClockProbe { .. }) {
+                packet.delay_ns += 12 * MILLISECOND_NS;
+            }
+        });
+        aircraft.get_host(SENSOR).wall_clock_error_ns = 10 * MILLISECOND_NS;
+        aircraft.restart_process(SENSOR, Disk::Keep);
+        aircraft.wait_until(100, |aircraft| find_last_sample(aircraft).is_some());
+
+        for _ in 0..1000 {
+            aircraft.run_for(HOP_NS);
+            let lead_ns = find_last_sample(&aircraft).unwrap().get_start_ns() - aircraft.get_frame_time_ns();
+            assert!(lead_ns <= 3 * MILLISECOND_NS, "lead_ns {lead_ns}, is_surfaces_running {is_surfaces_running}");
+        }
+    }
+}
