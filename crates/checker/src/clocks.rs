@@ -1,11 +1,11 @@
 //! P4: frame times agree with the host's own clock, nothing is applied late, and no sample precedes its frame.
 
-use gerrow_record::{ClockId, FRAME_NS, Frame, Process, RecordedEvent};
+use gerrow_record::{ClockId, FRAME_NS, Frame, Process, ProcessSet, RecordedEvent};
 
 use crate::Promise;
 use crate::context::{Context, get_max_delay_ns};
 use crate::evidence::Sample;
-use crate::impairments::{Kind, ProcessSet, SECOND_NS};
+use crate::impairments::{Kind, SECOND_NS};
 
 /// Between a process's frame clock and that clock as its `Clock` events show it.
 const OWN_CLOCK_TOLERANCE_NS: i64 = 1_000_000;

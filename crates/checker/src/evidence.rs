@@ -3,12 +3,12 @@
 use std::collections::VecDeque;
 
 use gerrow_law::Values;
-use gerrow_record::{ClockId, Digest, Frame, Inputs, Process};
+use gerrow_record::{ClockId, Digest, Frame, Inputs, Process, ProcessSet};
 
 use crate::Promise;
 use crate::clocks::SYNC_TOLERANCE_NS;
 use crate::context::Context;
-use crate::impairments::{Kind, ProcessSet, SECOND_NS};
+use crate::impairments::{Kind, SECOND_NS};
 
 /// Bounds how long an entry of a far-off frame is kept.
 const MAX_LEAD_NS: i64 = 5 * SECOND_NS;

@@ -3,10 +3,10 @@
 
 use std::ops::Range;
 
-use gerrow_record::{FRAME_NS, Frame, Process};
+use gerrow_record::{FRAME_NS, Frame, Process, ProcessSet};
 
 use crate::context::Context;
-use crate::impairments::{Interval, Kind, ProcessSet, Span, has_overlap};
+use crate::impairments::{Interval, Kind, Span, has_overlap};
 use crate::report::{MAX_LIST_LENGTH, MissedRun};
 use crate::{MissCause, Promise};
 

@@ -1,9 +1,9 @@
 //! When each process was faulty, stalled or unrecorded. Times are on the record's aligned axis.
 
 use std::collections::VecDeque;
-use std::ops::{BitAnd, BitOr, Not, RangeInclusive};
+use std::ops::RangeInclusive;
 
-use gerrow_record::{FRAME_NS, FaultEvent, FaultPhase, Process};
+use gerrow_record::{FRAME_NS, FaultEvent, FaultPhase, Process, ProcessSet};
 
 pub const SECOND_NS: i64 = 1_000_000_000;
 
@@ -11,75 +11,6 @@ pub const SECOND_NS: i64 = 1_000_000_000;
 const RETENTION_NS: i64 = 300 * SECOND_NS;
 
 pub type Span = RangeInclusive<i64>;
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct ProcessSet(u32);
-
-impl ProcessSet {
-    pub const CHANNELS: Self = Self(0b111);
-    pub const CONTROLLERS: Self = Self(0b11 << 3);
-    pub const COMPUTERS: Self = Self(0b11111);
-    pub const SENSORS: Self = Self(0b111 << 5);
-    pub const ACTUATORS: Self = Self(0b1111 << 8);
-
-    pub fn count_members(self) -> u32 {
-        self.0.count_ones()
-    }
-
-    pub fn is_empty(self) -> bool {
-        self.0 == 0
-    }
-
-    pub fn has_any(self, other: impl Into<Self>) -> bool {
-        !(self & other).is_empty()
-    }
-
-    /// Returns whether the other processes include two channels and a controller.
-    pub fn leaves_quorum(self) -> bool {
-        (self & Self::CHANNELS).count_members() <= 1 && (self & Self::CONTROLLERS).count_members() <= 1
-    }
-
-    /// Returns whether the other processes can apply a frame.
-    pub fn leaves_frame_path(self) -> bool {
-        self.leaves_quorum() && (!self).has_any(Self::SENSORS) && !self.has_any(Process::SURFACES)
-    }
-}
-
-impl From<Process> for ProcessSet {
-    fn from(process: Process) -> Self {
-        Self(1 << process.get_index())
-    }
-}
-
-impl FromIterator<Process> for ProcessSet {
-    fn from_iter<I: IntoIterator<Item = Process>>(processes: I) -> Self {
-        processes.into_iter().fold(Self::default(), BitOr::bitor)
-    }
-}
-
-impl<T: Into<ProcessSet>> BitOr<T> for ProcessSet {
-    type Output = Self;
-
-    fn bitor(self, other: T) -> Self {
-        Self(self.0 | other.into().0)
-    }
-}
-
-impl<T: Into<ProcessSet>> BitAnd<T> for ProcessSet {
-    type Output = Self;
-
-    fn bitand(self, other: T) -> Self {
-        Self(self.0 & other.into().0)
-    }
-}
-
-impl Not for ProcessSet {
-    type Output = Self;
-
-    fn not(self) -> Self {
-        Self(!self.0)
-    }
-}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {

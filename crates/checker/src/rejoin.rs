@@ -2,11 +2,11 @@
 //!
 //! A frame is applied exactly when a majority exists, so the count is that of the applied frames.
 
-use gerrow_record::{FRAME_NS, Frame, Process, Role};
+use gerrow_record::{FRAME_NS, Frame, Process, ProcessSet, Role};
 
 use crate::Promise;
 use crate::context::Context;
-use crate::impairments::{Kind, ProcessSet};
+use crate::impairments::Kind;
 
 const MAX_REJOIN_FRAMES: u64 = 50;
 /// A channel that has not rejoined at the end of the record, after this many frames free of faults, never does.

@@ -9,11 +9,11 @@ mod timing;
 use std::collections::{HashMap, VecDeque};
 
 use gerrow_record::{
-    ClockId, CommandId, CommandState, Event, FRAME_NS, Frame, Order, Process, RecordedEvent, Sequence,
+    ClockId, CommandId, CommandState, Event, FRAME_NS, Frame, Order, Process, ProcessSet, RecordedEvent, Sequence,
 };
 
 use crate::context::Context;
-use crate::impairments::{Kind, ProcessSet};
+use crate::impairments::Kind;
 
 pub const MAX_EXECUTION_FRAMES: u64 = 5;
 

@@ -1,12 +1,12 @@
 //! The clauses about a command that need its whole story.
 
-use gerrow_record::{CommandId, CommandState, Frame, Process};
+use gerrow_record::{CommandId, CommandState, Frame, Process, ProcessSet};
 
 use super::timing::MAX_TTL_NS;
 use super::{Command, Execution, Ledger, MAX_EXECUTION_FRAMES};
 use crate::Promise;
 use crate::context::Context;
-use crate::impairments::{Kind, ProcessSet, SECOND_NS};
+use crate::impairments::{Kind, SECOND_NS};
 
 impl Ledger {
     /// `last_frame` locates a violation that has no frame; `client_end_ns` is the time of the client's last event.

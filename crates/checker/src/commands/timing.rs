@@ -1,11 +1,11 @@
 //! The clauses about a command that depend on which processes were healthy at the time.
 
-use gerrow_record::{CommandId, CommandState, FRAME_NS, Frame, Process, RecordedEvent};
+use gerrow_record::{CommandId, CommandState, FRAME_NS, Frame, Process, ProcessSet, RecordedEvent};
 
 use super::{Command, Execution, Ledger, MAX_EXECUTION_FRAMES, Moment, Outcome};
 use crate::Promise;
 use crate::context::{Context, get_max_delay_ns};
-use crate::impairments::{Kind, ProcessSet, SECOND_NS, Span};
+use crate::impairments::{Kind, SECOND_NS, Span};
 
 /// How old the gateway's view of an aircraft's health can be, on top of the ground link's delay.
 const HEARTBEAT_AGE_NS: i64 = 3 * SECOND_NS;

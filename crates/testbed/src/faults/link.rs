@@ -97,7 +97,7 @@ impl Links {
             let is_ground_link = self.sender == Process::GATEWAY || receiver == Process::GATEWAY;
             let conditions = if is_ground_link { &state.ground_link } else { &state.bus };
             counters.sent_datagrams += 1;
-            if state.blocked_receivers.contains_process(receiver) || self.draw_loss(host_ns, receiver, conditions) {
+            if state.blocked_receivers.has_any(receiver) || self.draw_loss(host_ns, receiver, conditions) {
                 counters.dropped_datagrams += 1;
                 return true;
             }

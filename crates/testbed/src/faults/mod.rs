@@ -15,9 +15,7 @@ mod trigger;
 
 pub use link::DelayedDatagram;
 pub use node::FaultyNode;
-pub use state::{
-    ByzantineMode, ClockFault, CommandTrigger, FaultState, LinkConditions, ProcessSet, TriggerPoint, TriggerSignal,
-};
+pub use state::{ByzantineMode, ClockFault, CommandTrigger, FaultState, LinkConditions, TriggerPoint, TriggerSignal};
 
 type Generator = rand_xoshiro::Xoshiro256PlusPlus;
 

@@ -134,7 +134,7 @@ impl<N: Node> FaultyNode<N> {
 impl<N: Node> Node for FaultyNode<N> {
     fn handle_datagram(&mut self, host_ns: i64, datagram: &[u8], outbox: &mut Outbox) {
         let blocked = self.state.blocked_senders;
-        if !blocked.is_empty() && peek_header(datagram).is_some_and(|header| blocked.contains_process(header.sender)) {
+        if !blocked.is_empty() && peek_header(datagram).is_some_and(|header| blocked.has_any(header.sender)) {
             self.counters.dropped_datagrams += 1;
             return;
         }

@@ -1,6 +1,6 @@
 //! The description of the faults that currently apply to one process.
 
-use gerrow_record::{Process, Role};
+use gerrow_record::{Process, ProcessSet, Role};
 use serde::{Deserialize, Serialize};
 
 /// The largest `delay_ms`, `jitter_ms` and `loss_burst_ms`.
@@ -26,29 +26,11 @@ pub struct FaultState {
 impl FaultState {
     /// Cuts the process off from `peers`. Their own states need no change.
     pub fn add_partition(&mut self, peers: impl IntoIterator<Item = Process>, one_way: bool) {
-        for peer in peers {
-            self.blocked_receivers.insert_process(peer);
-            if !one_way {
-                self.blocked_senders.insert_process(peer);
-            }
+        let peers: ProcessSet = peers.into_iter().collect();
+        self.blocked_receivers = self.blocked_receivers | peers;
+        if !one_way {
+            self.blocked_senders = self.blocked_senders | peers;
         }
-    }
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ProcessSet(u32);
-
-impl ProcessSet {
-    pub fn insert_process(&mut self, process: Process) {
-        self.0 |= 1 << process.get_index();
-    }
-
-    pub fn contains_process(self, process: Process) -> bool {
-        self.0 & (1 << process.get_index()) != 0
-    }
-
-    pub fn is_empty(self) -> bool {
-        self.0 == 0
     }
 }
 
