@@ -94,6 +94,18 @@ fn second_start_continues_the_data_directory() {
     run_gerrow(directory.path(), "check data", 0);
 }
 
+/// Which of the two cases runs depends on the user's privileges.
+#[test]
+fn processes_have_realtime_priority_or_the_supervisor_warns_once() {
+    const POLICY_FIELD_INDEX: usize = 38;
+    const SCHED_FIFO: &str = "1";
+    let directory = tempdir().unwrap();
+    let service = Service::start_process(directory.path(), UP);
+    let pid = find_pid(&service.wait_until_healthy(None), "channel:0");
+    let is_realtime = read_process_fields(pid).unwrap()[POLICY_FIELD_INDEX] == SCHED_FIFO;
+    assert_eq!(service.read_output().matches("real-time priority").count(), usize::from(!is_realtime));
+}
+
 #[test]
 fn no_process_outlives_a_killed_supervisor() {
     let directory = tempdir().unwrap();

@@ -60,11 +60,14 @@ impl Service {
         pids.filter(|&pid| read_process_fields(pid).is_some_and(|fields| fields[1] == parent_pid)).collect()
     }
 
+    pub fn read_output(&self) -> String {
+        fs::read_to_string(&self.log_path).unwrap()
+    }
+
     /// Waits for a complete line of output that contains `text`, and returns the rest of that line.
     pub fn wait_for_output(&self, text: &str) -> String {
         wait_until(&format!("the output {text:?}"), || {
-            let log = fs::read_to_string(&self.log_path).unwrap();
-            Some(log.split_once(text)?.1.split_once('\n')?.0.to_owned())
+            Some(self.read_output().split_once(text)?.1.split_once('\n')?.0.to_owned())
         })
     }
 

@@ -6,12 +6,17 @@ use std::num::NonZeroU64;
 use std::os::fd::AsFd;
 
 use rustix::process::{Pid, Signal, getpid, getppid, set_parent_process_death_signal};
-use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity, set_current_timer_slack};
+use rustix::thread::{
+    CapabilitySet, CapabilitySets, CpuSet, capabilities, configure_capability_in_ambient_set, sched_getaffinity,
+    sched_setaffinity, set_capabilities, set_current_timer_slack,
+};
 
 pub use crate::system::{
     ChildExit, Executable, lower_realtime_priority, read_cpu_time_ns, reap_child, restrict_name_lookup,
     set_realtime_priority, spawn_with_fixed_layout,
 };
+
+const MAX_REALTIME_PRIORITY: i32 = 99;
 
 /// Returns the cores of the process's affinity mask.
 pub fn list_allowed_cores() -> io::Result<Vec<usize>> {
@@ -32,6 +37,21 @@ pub fn enter_frame_scheduling(core: Option<usize>, priority: Option<i32>) {
         mask.set(core);
         let _ = sched_setaffinity(None, &mask);
     }
+}
+
+/// Returns the highest `SCHED_FIFO` priority that this process may take. It tries them on a temporary thread, since the
+/// answer depends on capabilities, the resource limit and the control group.
+pub fn find_max_realtime_priority() -> Option<i32> {
+    let find_priority = || (1..=MAX_REALTIME_PRIORITY).rfind(|&priority| set_realtime_priority(priority).is_ok());
+    std::thread::spawn(find_priority).join().ok()?
+}
+
+/// Sets whether the processes that the calling thread starts inherit its `CAP_SYS_NICE`. It fails without that
+/// capability. One from `setcap` belongs to the file, so an [`Executable`] in memory would lose it.
+pub fn set_priority_capability_inherited(is_inherited: bool) -> io::Result<()> {
+    let sets = capabilities(None)?;
+    set_capabilities(None, CapabilitySets { inheritable: sets.inheritable | CapabilitySet::SYS_NICE, ..sets })?;
+    Ok(configure_capability_in_ambient_set(CapabilitySet::SYS_NICE, is_inherited)?)
 }
 
 /// Has the kernel send SIGKILL, which also ends a stopped process, when the thread that started this process exits.

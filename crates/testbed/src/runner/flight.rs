@@ -67,8 +67,9 @@ impl Flight<'_> {
         let start_ns = self.start_ns.unwrap_or_else(|| read_monotonic_ns() + LEAD_NS);
         let mut driver = FaultDriver::new(scenario, supervisor, announcer, start_ns);
         let clients = self.load_schedule(&mut driver, schedule, manifest.host_index as usize, start_ns)?;
-        if RuntimeOptions::read_environment()?.uses_realtime && set_realtime_priority(DRIVER_PRIORITY).is_err() {
-            gerrow_runtime::print_warning!("note: real-time priority is not permitted, so other load can cost frames");
+        if RuntimeOptions::read_environment()?.uses_realtime {
+            // The supervisor has warned if it is not permitted.
+            let _ = set_realtime_priority(DRIVER_PRIORITY);
         }
 
         let measure_cpu_time = |driver: &FaultDriver| {

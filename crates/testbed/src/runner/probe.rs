@@ -1,8 +1,8 @@
 //! The stall probe: a process that tells a stalled machine from a slow protocol.
 //!
-//! One thread on each core sleeps to a deadline at the highest real-time priority, so nothing of the fleet can delay
-//! it. If it wakes late, the core itself did not run. Only the lateness is reported, which understates a stall by up
-//! to one period and so never excuses a frame that the stall did not overlap.
+//! One thread on each core sleeps to a deadline at the highest permitted real-time priority. If that is above the
+//! fleet's and the thread wakes late, the core itself did not run. Only the lateness is reported, which understates a
+//! stall by up to one period and so never excuses a frame that the stall did not overlap.
 
 use std::collections::{BTreeMap, HashMap};
 use std::io::{self, BufRead, BufReader, Write};
@@ -14,7 +14,7 @@ use std::time::Duration;
 use anyhow::Context;
 use gerrow_record::{Event, FRAME_NS, Process, TimedEvent};
 use gerrow_runtime::clock::read_monotonic_ns;
-use gerrow_runtime::process::{enter_frame_scheduling, list_allowed_cores};
+use gerrow_runtime::process::{enter_frame_scheduling, find_max_realtime_priority, list_allowed_cores};
 
 use crate::fleet::ProcessId;
 use crate::supervisor::{EventSender, Supervisor};
@@ -25,7 +25,6 @@ const PERIOD_NS: i64 = FRAME_NS * 3 / 4;
 const MIN_STALL_NS: i64 = 2_000_000;
 /// Stalls come in bursts, so for this long after one the period is `MIN_STALL_NS`.
 const BURST_NS: i64 = 10 * FRAME_NS;
-const TOP_PRIORITY: i32 = 99;
 
 /// The probe's process. Dropping this stops it.
 pub struct StallProbe(Child);
@@ -91,14 +90,15 @@ fn record_stalls(output: ChildStdout, processes_by_core: &BTreeMap<usize, Vec<Pr
 
 /// The probe's main function. It returns when standard input closes, which a crash of the runner causes too.
 pub fn run_stall_probe(cores: &[usize]) -> io::Result<()> {
+    let priority = find_max_realtime_priority();
     for &core in cores {
-        thread::spawn(move || watch_core(core));
+        thread::spawn(move || watch_core(core, priority));
     }
     io::copy(&mut io::stdin(), &mut io::sink()).map(drop)
 }
 
-fn watch_core(core: usize) -> io::Result<()> {
-    enter_frame_scheduling(Some(core), Some(TOP_PRIORITY));
+fn watch_core(core: usize, priority: Option<i32>) -> io::Result<()> {
+    enter_frame_scheduling(Some(core), priority);
     let mut burst_end_ns = i64::MIN;
     loop {
         let start_ns = read_monotonic_ns();

@@ -16,7 +16,7 @@ use gerrow_protocol::config::{BootId, Fingerprint, NodeConfig, Tuning};
 use gerrow_protocol::keys::KeyRing;
 use gerrow_record::Process;
 use gerrow_runtime::Peers;
-use gerrow_runtime::process::{Executable, spawn_with_fixed_layout};
+use gerrow_runtime::process::{Executable, set_priority_capability_inherited, spawn_with_fixed_layout};
 use gerrow_runtime::relay::RelayConfig;
 use rustix::fs::{MemfdFlags, memfd_create};
 use serde::{Deserialize, Serialize};
@@ -76,6 +76,8 @@ impl Launch {
         let mut command = executable.create_command();
         command.arg0("gerrow").args(["node", &self.aircraft.to_string(), self.process.get_name()]).process_group(0);
         command.stdin(launch_file).stdout(shared_file.try_clone()?);
+        // Without the capability, the resource limit may still permit the priority.
+        let _ = set_priority_capability_inherited(self.priority.is_some());
         // The gateway faces operators' networks and contains C code, so its stack and heap addresses stay random.
         let result = if self.gateway.is_none() { spawn_with_fixed_layout(&mut command) } else { command.spawn() };
         let child = result.map_err(|error| match error.kind() {

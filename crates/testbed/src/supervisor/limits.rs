@@ -4,6 +4,7 @@ use std::fs;
 use std::net::{SocketAddr, TcpListener};
 
 use anyhow::{Context, ensure};
+use gerrow_runtime::process::find_max_realtime_priority;
 use rustix::process::{Resource, Rlimit, getrlimit, getuid, setrlimit};
 
 /// 40 aircraft. More would saturate the core, and at real-time priority starve the rest of the machine.
@@ -51,6 +52,16 @@ pub fn prepare_machine(process_count: usize, core_count: usize, mavlink_socket_c
     );
     raise_limit(Resource::Rtprio);
     Ok(())
+}
+
+/// Call it after [`prepare_machine`], which raises the limit.
+pub fn warn_unless_priority_permitted(priority: i32) {
+    if find_max_realtime_priority() < Some(priority) {
+        gerrow_runtime::print_warning!(
+            "warning: real-time priority {priority} is not permitted, so other load can cost frames; raise `ulimit -Hr` \
+             (LimitRTPRIO= under systemd), or run `setcap cap_sys_nice+ep` on the executable"
+        );
+    }
 }
 
 /// Returns `address` with a free port in place of port 0, or an error if it can't be bound.

@@ -101,6 +101,9 @@ impl Plan {
         (endpoints.flat_map(|endpoint| [endpoint.prompt, endpoint.background]))
             .chain(relays.values().flat_map(RelayConfig::iter_addresses))
             .try_for_each(|address| bind_socket(address).map(drop))?;
+        if let Some(priority) = rings.keys().find_map(|id| options.get_priority(id.process)) {
+            limits::warn_unless_priority_permitted(priority);
+        }
         let cores =
             if options.pins_aircraft { assign_cores(fleet, rings.keys(), usable_cores) } else { BTreeMap::new() };
 

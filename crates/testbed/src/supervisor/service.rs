@@ -10,7 +10,6 @@ use std::time::{Duration, Instant};
 
 use anyhow::ensure;
 use gerrow_record::{FlightKind, Manifest, Process};
-use gerrow_runtime::process::set_realtime_priority;
 use signal_hook::consts::{SIGINT, SIGKILL, SIGTERM};
 
 use super::{Supervisor, SupervisorConfig};
@@ -43,11 +42,6 @@ pub fn run_service(config: SupervisorConfig) -> anyhow::Result<()> {
     let start = Instant::now();
     let mut supervisor = Supervisor::start_processes(config)?;
     supervisor.describe_host(&mut manifest);
-    if !thread::spawn(|| set_realtime_priority(1).is_ok()).join().unwrap_or(false) {
-        gerrow_runtime::print_warning!(
-            "note: real-time priority is not permitted, so other load can cost frames; see docs/deployment.md"
-        );
-    }
     let result = thread::scope(|scope| {
         // A slow or full disk must not delay a restart.
         scope.spawn(|| {
