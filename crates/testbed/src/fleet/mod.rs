@@ -255,12 +255,12 @@ impl Fleet {
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use std::collections::{HashMap, HashSet};
 
     use super::*;
 
-    pub(super) fn create_fleet(host_count: usize, aircraft_count: u32) -> Fleet {
+    pub(crate) fn create_fleet(host_count: usize, aircraft_count: u32) -> Fleet {
         let hosts = (0..host_count).map(|index| format!("127.0.1.{}", index + 1)).collect();
         Fleet::create_for_hosts(hosts, aircraft_count, 2)
     }

@@ -7,6 +7,8 @@ use anyhow::{Context, ensure};
 use gerrow_runtime::process::find_max_realtime_priority;
 use rustix::process::{Resource, Rlimit, getrlimit, getuid, setrlimit};
 
+use super::scheduling::MIN_FRAME_PRIORITY;
+
 /// 40 aircraft. More would saturate the core, and at real-time priority starve the rest of the machine.
 const MAX_PROCESSES_PER_CORE: usize = 40 * 13;
 /// A lower bound, with the recorder ring and the kernel's share.
@@ -54,14 +56,17 @@ pub fn prepare_machine(process_count: usize, core_count: usize, mavlink_socket_c
     Ok(())
 }
 
-/// Call it after [`prepare_machine`], which raises the limit.
-pub fn warn_unless_priority_permitted(priority: i32) {
-    if find_max_realtime_priority() < Some(priority) {
+/// Returns the highest permitted real-time priority, or 0, and warns if that is too low. Call it after
+/// [`prepare_machine`], which raises the limit.
+pub fn check_permitted_priority() -> i32 {
+    let priority = find_max_realtime_priority().unwrap_or(0);
+    if priority < MIN_FRAME_PRIORITY {
         gerrow_runtime::print_warning!(
-            "warning: real-time priority {priority} is not permitted, so other load can cost frames; raise `ulimit -Hr` \
-             (LimitRTPRIO= under systemd), or run `setcap cap_sys_nice+ep` on the executable"
+            "warning: real-time priority {MIN_FRAME_PRIORITY} is not permitted, so other load can cost frames; raise \
+             `ulimit -Hr` to 50 (LimitRTPRIO= under systemd), or run `setcap cap_sys_nice+ep` on the executable"
         );
     }
+    priority
 }
 
 /// Returns `address` with a free port in place of port 0, or an error if it can't be bound.

@@ -9,6 +9,7 @@ mod launch;
 mod limits;
 mod options;
 mod plan;
+mod scheduling;
 mod service;
 
 use std::collections::BTreeMap;
@@ -177,7 +178,7 @@ impl Supervisor {
 
     /// Returns the core to which the aircraft's processes on this host are pinned.
     pub fn get_core(&self, aircraft: u32) -> Option<usize> {
-        self.plan.cores.get(&aircraft).copied()
+        self.plan.assignments.get(&aircraft).map(|assignment| assignment.core)
     }
 
     pub fn get_data_directory(&self, id: ProcessId) -> PathBuf {

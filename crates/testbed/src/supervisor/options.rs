@@ -7,10 +7,6 @@ use std::str::FromStr;
 
 use anyhow::anyhow;
 
-use gerrow_record::Process;
-
-const FRAME_PRIORITY: i32 = 11;
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct RuntimeOptions {
     /// `GERROW_REALTIME`: take `SCHED_FIFO` where permitted.
@@ -33,11 +29,6 @@ impl RuntimeOptions {
             core_count: read_variable("GERROW_CORES")?,
             uses_plain_calls: read_variable("GERROW_PLAIN_CALLS")?.unwrap_or(false),
         })
-    }
-
-    /// One priority serves a core's aircraft in the order of their frames, and starves no stage (journal/overload.md).
-    pub(super) fn get_priority(&self, process: Process) -> Option<i32> {
-        (self.uses_realtime && process != Process::GATEWAY).then_some(FRAME_PRIORITY)
     }
 }
 

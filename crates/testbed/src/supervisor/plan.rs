@@ -17,9 +17,10 @@ use gerrow_runtime::relay::RelayConfig;
 use gerrow_runtime::{PAGE_BYTES, SharedMemory, bind_socket};
 
 use super::launch::{GatewayLaunch, Launch, Membership, Region};
+use super::scheduling::{Assignment, MIN_FRAME_PRIORITY, assign_aircraft};
 use super::{RuntimeOptions, SupervisorConfig, limits};
 use crate::airframe::LINK_WORD_COUNT;
-use crate::fleet::{AddressBook, Fleet, ProcessId, read_hexadecimal_key};
+use crate::fleet::{AddressBook, ProcessId, read_hexadecimal_key};
 
 /// At least 1.5 s of any onboard process's events, which are drained five times a second.
 const RING_BYTES: usize = 16 << 10;
@@ -32,8 +33,8 @@ pub struct Plan {
     /// The ring of each operating-system process. A gateway or a relay is listed under its first aircraft.
     pub rings: BTreeMap<ProcessId, Region>,
     pub shared_file: File,
-    /// The core of each aircraft that has a pinned process on this host.
-    pub cores: BTreeMap<u32, usize>,
+    /// For each aircraft that has a pinned process on this host.
+    pub assignments: BTreeMap<u32, Assignment>,
     /// By first aircraft.
     pub gateways: BTreeMap<u32, GatewayLaunch>,
     /// Empty outside scenarios.
@@ -101,11 +102,19 @@ impl Plan {
         (endpoints.flat_map(|endpoint| [endpoint.prompt, endpoint.background]))
             .chain(relays.values().flat_map(RelayConfig::iter_addresses))
             .try_for_each(|address| bind_socket(address).map(drop))?;
-        if let Some(priority) = rings.keys().find_map(|id| options.get_priority(id.process)) {
-            limits::warn_unless_priority_permitted(priority);
-        }
-        let cores =
-            if options.pins_aircraft { assign_cores(fleet, rings.keys(), usable_cores) } else { BTreeMap::new() };
+        let mut ids: Vec<_> =
+            rings.keys().copied().filter(|id| id.process.get_index() < Process::ONBOARD_COUNT).collect();
+        ids.dedup_by_key(|id| id.aircraft);
+        let needs_priority = options.uses_realtime && !ids.is_empty();
+        let permitted_priority = if needs_priority { limits::check_permitted_priority() } else { 0 };
+        // Small fleets on one machine would otherwise all share its first cores.
+        let first_index = rand::random_range(0..usable_cores.len());
+        usable_cores.rotate_left(first_index);
+        let assignments = if options.pins_aircraft {
+            assign_aircraft(fleet, ids, &usable_cores, permitted_priority)
+        } else {
+            BTreeMap::new()
+        };
 
         let size_bytes = size_bytes.max(PAGE_BYTES);
         let shared_file = SharedMemory::create_file("gerrow", size_bytes)?;
@@ -116,7 +125,7 @@ impl Plan {
             config,
             rings,
             shared_file,
-            cores,
+            assignments,
             gateways,
             fault_mailboxes,
             memory,
@@ -150,6 +159,8 @@ impl Plan {
     pub fn create_launch(&self, id: ProcessId, start_count: u64) -> Launch {
         let (config, ProcessId { aircraft, process }) = (&self.config, id);
         let is_gateway = process == Process::GATEWAY;
+        let assignment = self.assignments.get(&aircraft).filter(|_| !is_gateway);
+        let priority = assignment.map_or(MIN_FRAME_PRIORITY, |assignment| assignment.priority);
         let create_membership = |aircraft| {
             let (phase_index, phase_count) = config.fleet.get_phase(aircraft);
             Some(Membership {
@@ -175,8 +186,8 @@ impl Plan {
                 .filter(|_| !is_gateway && !process.is_computer())
                 .cloned(),
             external_airframe: config.external_airframe,
-            core: self.cores.get(&aircraft).filter(|_| !is_gateway).copied(),
-            priority: self.options.get_priority(process),
+            core: assignment.map(|assignment| assignment.core),
+            priority: (self.options.uses_realtime && !is_gateway).then_some(priority),
             uses_plain_calls: self.options.uses_plain_calls,
             memberships: self.get_served_aircraft(id).filter_map(create_membership).collect(),
             relay: self.relays.get(&aircraft).filter(|_| process == Process::RELAY).cloned(),
@@ -203,21 +214,4 @@ fn prepare_gateway(config: &SupervisorConfig, aircraft: u32) -> anyhow::Result<G
         mavlink_base_port: settings.mavlink_base_port,
         mavlink_signing_key: settings.mavlink_signing_key_file.as_deref().map(read_hexadecimal_key).transpose()?,
     })
-}
-
-/// Assigns the aircraft to the cores in the order of their phases, so each core's are evenly spread. Those of one relay
-/// share a core, so that it finds all of their datagrams at once.
-fn assign_cores<'a>(
-    fleet: &Fleet,
-    processes: impl Iterator<Item = &'a ProcessId>,
-    mut cores: Vec<usize>,
-) -> BTreeMap<u32, usize> {
-    let mut ids: Vec<_> = processes.filter(|id| id.process.get_index() < Process::ONBOARD_COUNT).collect();
-    ids.dedup_by_key(|id| id.aircraft);
-    ids.sort_by_key(|id| fleet.get_phase(id.aircraft));
-    // Small fleets on one machine would otherwise all share its first cores.
-    let first_index = rand::random_range(0..cores.len());
-    cores.rotate_left(first_index);
-    let get_index = |position, id| if fleet.uses_relays { fleet.get_relay_index(id) } else { position };
-    (0..).zip(ids).map(|(position, &id)| (id.aircraft, cores[get_index(position, id) % cores.len()])).collect()
 }

@@ -1,0 +1,72 @@
+//! Which core and which real-time priority each aircraft's processes get.
+//!
+//! At one priority, a frame waits in its core's queue at each of its four hops. Once the queue is 5 ms long every frame
+//! is late, and the work for missed frames keeps it that long. So on one host a core's aircraft get falling priorities in
+//! the order of their phases. Each frame then runs to completion, and overload costs only the frames that don't fit
+//! (journal/overload.md).
+
+use std::collections::BTreeMap;
+
+use crate::fleet::{Fleet, ProcessId};
+
+pub const MIN_FRAME_PRIORITY: i32 = 11;
+/// Below the kernel's interrupt threads.
+const MAX_FRAME_PRIORITY: i32 = 49;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Assignment {
+    pub core: usize,
+    pub priority: i32,
+}
+
+/// Assigns the aircraft to `cores` in the order of their phases, so each core's are evenly spread. Those of one relay
+/// share a core, so that it finds all of their datagrams at once. `ids` has one process of each aircraft.
+pub fn assign_aircraft(
+    fleet: &Fleet,
+    mut ids: Vec<ProcessId>,
+    cores: &[usize],
+    permitted_priority: i32,
+) -> BTreeMap<u32, Assignment> {
+    ids.sort_by_key(|id| fleet.get_phase(id.aircraft));
+    let mut aircraft_by_core: BTreeMap<usize, Vec<u32>> = BTreeMap::new();
+    for (position, id) in ids.into_iter().enumerate() {
+        let index = if fleet.uses_relays { fleet.get_relay_index(id) } else { position };
+        aircraft_by_core.entry(cores[index % cores.len()]).or_default().push(id.aircraft);
+    }
+    // The highest permitted priority is the stall probe's. Between hosts, datagrams don't arrive in the order of phases.
+    let max_priority = if fleet.onboard_host_count > 1 { 0 } else { MAX_FRAME_PRIORITY.min(permitted_priority - 1) };
+    let level_count = (max_priority - MIN_FRAME_PRIORITY).max(0) + 1;
+    let mut assignments = BTreeMap::new();
+    for (core, aircraft_numbers) in aircraft_by_core {
+        let aircraft_count = aircraft_numbers.len() as i32;
+        for (rank, aircraft) in (0..).zip(aircraft_numbers.into_iter().rev()) {
+            let priority = MIN_FRAME_PRIORITY + rank * level_count.min(aircraft_count) / aircraft_count;
+            assignments.insert(aircraft, Assignment { core, priority });
+        }
+    }
+    assignments
+}
+
+#[cfg(test)]
+mod tests {
+    use gerrow_record::Process;
+
+    use super::*;
+    use crate::fleet::tests::create_fleet;
+
+    /// Returns the priorities on the first of two cores, in the order of the phases.
+    fn list_priorities(host_count: usize, aircraft_count: u32, permitted_priority: i32) -> Vec<i32> {
+        let ids = (0..aircraft_count).map(|aircraft| ProcessId { aircraft, process: Process::SURFACES }).collect();
+        let assignments = assign_aircraft(&create_fleet(host_count, aircraft_count), ids, &[0, 1], permitted_priority);
+        assignments.values().filter(|assignment| assignment.core == 0).map(|assignment| assignment.priority).collect()
+    }
+
+    #[test]
+    fn earlier_phase_outranks_a_later_one_within_the_permitted_range() {
+        assert_eq!(list_priorities(1, 8, 99), [14, 13, 12, 11]);
+        assert_eq!(list_priorities(1, 8, 13), [12, 12, 11, 11]);
+        assert_eq!(list_priorities(1, 8, 11), [11; 4]);
+        assert_eq!(list_priorities(1, 80, 99)[0], MAX_FRAME_PRIORITY);
+        assert_eq!(list_priorities(5, 8, 99), [11; 4]);
+    }
+}
