@@ -33,6 +33,10 @@ PRINTED_INCIDENT_COUNT = 3
 GNU_TIME = Path("/usr/bin/time")
 
 Report = dict[str, Any]
+# An element of a report's `missed_runs`.
+MissedRun = dict[str, Any]
+# The output of udp-reference.
+Reference = dict[str, Any]
 
 
 @dataclass(frozen=True)
@@ -42,22 +46,18 @@ class Case:
     busy_process_count: int = 0
     environment: dict[str, str] = field(default_factory=dict)
     settings: tuple[str, ...] = ()
-    times_record_commands: bool = False
+    measures_record_commands: bool = False
 
     def apply_variant(self, variant: str) -> "Case":
         """Adds the space-separated KEY=VALUE pairs of `variant`. An upper-case KEY is an environment variable."""
         pairs = [assignment.partition("=") for assignment in variant.split()]
         environment = {key: value for key, _, value in pairs if key.isupper()}
         settings = tuple("".join(pair) for pair in pairs if pair[0] not in environment)
-        return replace(
-            self,
-            environment=self.environment | environment,
-            settings=self.settings + settings,
-        )
+        return replace(self, environment=self.environment | environment, settings=self.settings + settings)
 
 
 CASES = {
-    "reference": Case(times_record_commands=True),
+    "reference": Case(measures_record_commands=True),
     "channel-dead": Case("channel-dead"),
     "sensor-dead": Case("sensor-dead"),
     "fleet-800": Case(aircraft_per_32_cores=800),
@@ -71,11 +71,7 @@ CASES = {
 
 
 def build_package(directory: Path, name: str) -> Path:
-    subprocess.run(
-        ["cargo", "build", "--release", "--quiet", "--target-dir", "target"],
-        cwd=directory,
-        check=True,
-    )
+    subprocess.run(["cargo", "build", "--release", "--quiet", "--target-dir", "target"], cwd=directory, check=True)
     return directory / "target/release" / name
 
 
@@ -98,30 +94,21 @@ def run_busy_processes(count: int) -> Iterator[None]:
             process.wait()
 
 
-def run_reference(aircraft: int) -> dict[str, Any]:
+def run_reference(aircraft_count: int) -> Reference:
     binary = build_package(ROOT / "benchmarks/udp-reference", "udp-reference")
-    arguments = [
-        "--aircraft",
-        str(aircraft),
-        "--duration-s",
-        "10",
-        "--pin-cores",
-        str(CORE_COUNT),
-        "--fifo",
-    ]
-    figures: dict[str, Any] = json.loads(subprocess.check_output([binary, *arguments]))
-    return figures
+    arguments = ["--aircraft", str(aircraft_count), "--duration-s", "10", "--pin-cores", str(CORE_COUNT), "--fifo"]
+    reference: Reference = json.loads(subprocess.check_output([binary, *arguments]))
+    return reference
+
+
+def read_report(directory: str) -> Report:
+    report: Report = json.loads(Path(directory, "report.json").read_text())
+    return report
 
 
 def measure_record_command(binary: Path, name: str, directory: str) -> str:
     command: list[str | Path] = [GNU_TIME, "--format=%e %M", binary, name, directory]
-    result = subprocess.run(
-        command,
-        stdout=subprocess.DEVNULL,
-        stderr=subprocess.PIPE,
-        text=True,
-        check=False,
-    )
+    result = subprocess.run(command, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True, check=False)
     if result.returncode not in (0, 1):
         return f"{name} exit {result.returncode}: {result.stderr[-300:]!r}"
     elapsed_s, peak_rss_kib = result.stderr.split()[-2:]
@@ -143,31 +130,16 @@ def select_evidence_frames(report: Report) -> list[tuple[int, int]]:
 
 
 def explain_frame(binary: Path, directory: str, aircraft: int, frame: int) -> str:
-    command: list[str | Path] = [
-        binary,
-        "explain",
-        directory,
-        f"--aircraft={aircraft}",
-        f"--frame={frame}",
-    ]
-    return subprocess.run(
-        command,
-        stdout=subprocess.PIPE,
-        stderr=subprocess.STDOUT,
-        text=True,
-        check=False,
-    ).stdout
+    command: list[str | Path] = [binary, "explain", directory, f"--aircraft={aircraft}", f"--frame={frame}"]
+    return subprocess.run(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, check=False).stdout
 
 
-def list_stalls_ms(binary: Path, directory: str, run: dict[str, Any]) -> list[int]:
+def list_stalls_ms(binary: Path, directory: str, run: MissedRun) -> list[int]:
     """Returns the durations of the stalls on the aircraft's core around a run of missed frames."""
     export = subprocess.check_output([binary, "export", directory, f"--aircraft={run['aircraft']}"], text=True)
     events = [json.loads(line) for line in export.splitlines() if re.search(r'"event":"(missed|stall)"', line)]
     # A frame in which `actuator:surfaces` was down has no `missed` event.
-    missed_ns = next(
-        (event["time_ns"] for event in events if event.get("frame") == run["frame"]),
-        None,
-    )
+    missed_ns = next((event["time_ns"] for event in events if event.get("frame") == run["frame"]), None)
     if missed_ns is None:
         return []
     margin_ns = (run["count"] + INCIDENT_GAP_FRAMES) * FRAME_NS
@@ -177,7 +149,7 @@ def list_stalls_ms(binary: Path, directory: str, run: dict[str, Any]) -> list[in
 
 def describe_incidents(binary: Path, directory: str, report: Report) -> list[str]:
     """Groups the missed frames of all aircraft by time, and describes the largest groups."""
-    incidents: list[list[dict[str, Any]]] = []
+    incidents: list[list[MissedRun]] = []
     end_frame = -sys.maxsize
     for run in sorted(report["missed_runs"], key=lambda run: run["frame"]):
         if run["frame"] > end_frame + INCIDENT_GAP_FRAMES:
@@ -203,7 +175,7 @@ def describe_incidents(binary: Path, directory: str, report: Report) -> list[str
 
 
 def save_evidence(binary: Path, directory: str, report: Report, report_directory: Path) -> list[str]:
-    """Keeps report.json and, after a missed frame or a violation, the output of `explain`. Returns its digest."""
+    """Saves report.json and, after a missed frame or a violation, the output of `explain`. Returns summary lines."""
     report_directory.mkdir(parents=True, exist_ok=True)
     report_path = report_directory / f"{time.time_ns()}.json"
     shutil.copy(Path(directory) / "report.json", report_path)
@@ -211,10 +183,7 @@ def save_evidence(binary: Path, directory: str, report: Report, report_directory
         return []
     evidence_path = report_path.with_suffix(".txt")
     evidence_path.write_text("\n".join(explain_frame(binary, directory, *key) for key in frames))
-    return [
-        f"evidence in {evidence_path}",
-        *describe_incidents(binary, directory, report),
-    ]
+    return [f"evidence in {evidence_path}", *describe_incidents(binary, directory, report)]
 
 
 def describe_partial_record(binary: Path, directory: str, timeout_s: int) -> str:
@@ -222,17 +191,13 @@ def describe_partial_record(binary: Path, directory: str, timeout_s: int) -> str
     with contextlib.suppress(subprocess.TimeoutExpired):
         command: list[str | Path] = [binary, "check", directory]
         if subprocess.run(command, capture_output=True, check=False, timeout=timeout_s).returncode in (0, 1):
-            frames = json.loads((Path(directory) / "report.json").read_text())["frames"]
+            frames = read_report(directory)["frames"]
             return f"of {frames['total']} frames, its record has {frames['applied']} applied, {frames['missed']} missed"
     return "its record could not be checked"
 
 
 def run_case(
-    binary: Path,
-    case: Case,
-    arguments: list[str],
-    reference: dict[str, Any] | None,
-    options: argparse.Namespace,
+    binary: Path, case: Case, arguments: list[str], reference: Reference | None, options: argparse.Namespace
 ) -> tuple[str, Report | None]:
     """Returns the run's summary, and its report if it finished."""
     timeout_s = options.duration_s + options.timeout_margin_s
@@ -241,50 +206,32 @@ def run_case(
         run_busy_processes(case.busy_process_count),
     ):
         scenario = ROOT / f"scenarios/{case.scenario}.toml"
-        command: list[str | Path] = [
-            binary,
-            "run",
-            scenario,
-            "--output-directory",
-            directory,
-            *arguments,
-        ]
+        command: list[str | Path] = [binary, "run", scenario, "--output-directory", directory, *arguments]
         command += [f"--set={setting}" for setting in (*options.set, *case.settings)]
         environment = os.environ | case.environment
         try:
             result = subprocess.run(
-                command,
-                env=environment,
-                capture_output=True,
-                text=True,
-                check=False,
-                timeout=timeout_s,
+                command, env=environment, capture_output=True, text=True, check=False, timeout=timeout_s
             )
         except subprocess.TimeoutExpired:
-            return (
-                f"did not finish in {timeout_s} s; {describe_partial_record(binary, directory, timeout_s)}",
-                None,
-            )
+            return (f"did not finish in {timeout_s} s; {describe_partial_record(binary, directory, timeout_s)}", None)
         if result.returncode not in (0, 1):
             return f"exit {result.returncode}: {result.stderr[-300:]}", None
-        report = json.loads((Path(directory) / "report.json").read_text())
-        digest = save_evidence(binary, directory, report, options.report_directory) if options.report_directory else []
+        report = read_report(directory)
+        report_directory = options.report_directory
+        evidence_lines = save_evidence(binary, directory, report, report_directory) if report_directory else []
         parts = describe_report(report, reference)
         parts += re.findall(r"flying after [\d.]+ s|PSS \d+ KiB|without a fault: \d+", result.stdout)
-        if case.times_record_commands:
+        if case.measures_record_commands:
             parts += [measure_record_command(binary, name, directory) for name in ("check", "export")]
-        return "\n  ".join(["; ".join(parts + result.stderr.splitlines()[:3]), *digest]), report
+        return "\n  ".join(["; ".join(parts + result.stderr.splitlines()[:3]), *evidence_lines]), report
 
 
-def describe_report(report: Report, reference: dict[str, Any] | None) -> list[str]:
-    def compare_value(value: float, reference_key: str) -> str:
+def describe_report(report: Report, reference: Reference | None) -> list[str]:
+    def format_with_ratio(value: float, reference_key: str) -> str:
         return f"{value:.0f}" + (f" ({value / reference[reference_key]:.2f}x)" if reference else "")
 
-    frames, latency, commands = (
-        report["frames"],
-        report["frame_latency_us"],
-        report["commands"],
-    )
+    frames, latency, commands = (report["frames"], report["frame_latency_us"], report["commands"])
     uplink = report["uplink_latency_us"]
     return [
         f"violations {len(report['violations'])}",
@@ -292,8 +239,8 @@ def describe_report(report: Report, reference: dict[str, Any] | None) -> list[st
             f"missed {frames['missed']}/{frames['total']} (stall {frames['missed_host_stall']},"
             f" fault {frames['missed_during_fault']}, run {frames['longest_missed_run']})"
         ),
-        f"cpu {compare_value(report['cpu_us_per_aircraft_frame']['total'], 'cpu_us_total')}",
-        f"p50 {compare_value(latency['p50'], 'p50_us')} p99.9 {compare_value(latency['p999'], 'p999_us')}",
+        f"cpu {format_with_ratio(report['cpu_us_per_aircraft_frame']['total'], 'cpu_us_total')}",
+        f"p50 {format_with_ratio(latency['p50'], 'p50_us')} p99.9 {format_with_ratio(latency['p999'], 'p999_us')}",
         f"executed {commands['executed']}/{commands['submitted']}",
         f"uplink p50 {uplink['p50'] / 1000:.1f} p99 {uplink['p99'] / 1000:.1f} ms",
         f"rejoin {report['rejoin_frames']['max']}",
@@ -324,30 +271,10 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--binary", action="append", type=Path, help="a gerrow binary to measure")
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--duration-s", type=int, default=180)
-    parser.add_argument(
-        "--timeout-margin-s",
-        type=int,
-        default=120,
-        help="a run's timeout, beyond --duration-s",
-    )
-    parser.add_argument(
-        "--report-directory",
-        type=Path,
-        help="keep each report.json, and `explain` of failed frames",
-    )
-    parser.add_argument(
-        "--first-seed",
-        type=int,
-        default=time.time_ns() % 1_000_000,
-        help="default: a new one",
-    )
-    parser.add_argument(
-        "--set",
-        action="append",
-        default=[],
-        metavar="KEY=VALUE",
-        help="passed to `gerrow run`",
-    )
+    parser.add_argument("--timeout-margin-s", type=int, default=120, help="a run's timeout, beyond --duration-s")
+    parser.add_argument("--report-directory", type=Path, help="keep each report.json, and `explain` of failed frames")
+    parser.add_argument("--first-seed", type=int, default=time.time_ns() % 1_000_000, help="default: a new one")
+    parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="passed to `gerrow run`")
     parser.add_argument(
         "--variant",
         action="append",
@@ -355,11 +282,7 @@ def parse_options() -> argparse.Namespace:
         metavar="KEY=VALUE",
         help="also run each round with these space-separated settings or GERROW_* variables, and print a table",
     )
-    parser.add_argument(
-        "--no-reference",
-        action="store_true",
-        help="leave out udp-reference and the ratios",
-    )
+    parser.add_argument("--no-reference", action="store_true", help="leave out udp-reference and the ratios")
     options = parser.parse_args()
     for variant in options.variant:
         if not re.fullmatch(r"[\w.]+=\S+( +[\w.]+=\S+)*", variant):
@@ -371,10 +294,7 @@ def parse_options() -> argparse.Namespace:
 
 def main() -> None:
     options = parse_options()
-    binaries = options.binary or [
-        *([] if options.variant else [build_baseline()]),
-        build_package(ROOT, "gerrow"),
-    ]
+    binaries = options.binary or [*([] if options.variant else [build_baseline()]), build_package(ROOT, "gerrow")]
     for name in options.case or CASES:
         case = CASES[name]
         reports_by_label: dict[str, list[Report | None]] = collections.defaultdict(list)
@@ -382,21 +302,15 @@ def main() -> None:
             arguments = [f"--seed={seed}", f"--duration-s={options.duration_s}"]
             reference = None
             if case.aircraft_per_32_cores:
-                aircraft = case.aircraft_per_32_cores * CORE_COUNT // 32
-                arguments += [f"--aircraft={aircraft}", "--scale-rates"]
+                aircraft_count = case.aircraft_per_32_cores * CORE_COUNT // 32
+                arguments += [f"--aircraft={aircraft_count}", "--scale-rates"]
                 if not options.no_reference:
-                    reference = run_reference(aircraft)
+                    reference = run_reference(aircraft_count)
                     print(name, "udp-reference", json.dumps(reference), flush=True)
             for binary, variant in itertools.product(binaries, ["", *options.variant]):
                 build = os.path.relpath(binary, ROOT).removesuffix("/release/gerrow")
                 summary, report = run_case(binary, case.apply_variant(variant), arguments, reference, options)
-                print(
-                    name,
-                    f"seed {seed}",
-                    f"{build} {variant}".rstrip() + ":",
-                    summary,
-                    flush=True,
-                )
+                print(name, f"seed {seed}", f"{build} {variant}".rstrip() + ":", summary, flush=True)
                 label = f"`{variant}`" if variant else "defaults"
                 reports_by_label[f"{build}, {label}" if len(binaries) > 1 else label].append(report)
         if options.variant:

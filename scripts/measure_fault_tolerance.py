@@ -69,6 +69,11 @@ def simulate_case(case: Case, binary: Path, seeds: str, assignments: list[str]) 
     }
 
 
+def combine_counts(rows: list[dict[str, int]]) -> dict[str, int]:
+    totals = {key: sum(row[key] for row in rows) for key in rows[0]}
+    return totals | {"longest_missed_run": max(row["longest_missed_run"] for row in rows)}
+
+
 def print_row(name: str, counts: dict[str, int]) -> None:
     cells = [counts[key] for key in ("total", "missed", "missed_unavoidable", "longest_missed_run", "unacknowledged")]
     per_million = counts["missed"] * 1e6 / max(1, counts["total"])
@@ -90,19 +95,19 @@ def main() -> int:
 
     print("| Case | Missed per million | Frames | Missed | Unavoidable | Longest run | Unacknowledged commands |")
     print("|---|---|---|---|---|---|---|")
-    single_faults: dict[str, int] = {}
+    single_fault_counts = []
     violation_count = 0
     for case in cases:
         counts = simulate_case(case, arguments.binary, arguments.seeds, arguments.set)
         print_row(case.name, counts)
         violation_count += counts["violations"]
-        for key, count in counts.items() if case.is_single_fault else ():
-            previous = single_faults.get(key, 0)
-            single_faults[key] = max(previous, count) if key == "longest_missed_run" else previous + count
-    if not single_faults:
+        if case.is_single_fault:
+            single_fault_counts.append(counts)
+    if not single_fault_counts:
         return int(violation_count > 0)
-    print_row("all single faults", single_faults)
-    is_over_limit = single_faults["missed"] * 1e6 >= single_faults["total"] or single_faults["longest_missed_run"] > 1
+    totals = combine_counts(single_fault_counts)
+    print_row("all single faults", totals)
+    is_over_limit = totals["missed"] * 1e6 >= totals["total"] or totals["longest_missed_run"] > 1
     return int(violation_count > 0 or is_over_limit)
 
 
