@@ -1,7 +1,5 @@
 //! `gerrow run`.
 
-use std::fs::File;
-use std::io::Read;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::Arc;
@@ -10,6 +8,7 @@ use anyhow::{Context, ensure};
 use gerrow_checker::{check_record, format_summary, write_report};
 use gerrow_law::Law;
 use gerrow_record::Record;
+use gerrow_testbed::fleet::read_bounded_file;
 use gerrow_testbed::runner::{
     HostShare, Interrupted, Phase, RunConfig, RunMeasurements, run_scenario, run_stall_probe,
 };
@@ -127,11 +126,9 @@ fn create_config(arguments: Arguments, law: &Arc<dyn Law>) -> anyhow::Result<Run
     })
 }
 
-/// Any bytes will do. An editor's byte-order mark and line ending are not part of the secret.
+/// The secret may be any bytes. An editor's byte-order mark and line ending are not part of the secret.
 fn read_secret(path: &Path) -> anyhow::Result<Vec<u8>> {
-    let mut bytes = Vec::new();
-    File::open(path)?.take(MAX_SECRET_BYTES + 1).read_to_end(&mut bytes)?;
-    ensure!(bytes.len() as u64 <= MAX_SECRET_BYTES, "the file is larger than {MAX_SECRET_BYTES} bytes");
+    let bytes = read_bounded_file(path, MAX_SECRET_BYTES)?;
     let secret = bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&bytes).trim_ascii();
     ensure!(!secret.is_empty(), "the file is empty; create it with `head -c 32 /dev/urandom`");
     Ok(secret.to_vec())

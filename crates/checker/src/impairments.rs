@@ -127,7 +127,7 @@ impl Impairments {
     }
 
     pub fn has_lost_disk(&self, process: Process, span: Span) -> bool {
-        self.disk_losses.iter().any(|(victim, time_ns)| *victim == process && span.contains(time_ns))
+        self.disk_losses.iter().any(|(owner, time_ns)| *owner == process && span.contains(time_ns))
     }
 
     /// Returns the intervals that affect any part of `span`.

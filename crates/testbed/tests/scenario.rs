@@ -191,7 +191,7 @@ fn killing_a_gateway_hits_all_of_its_aircraft_and_no_others() {
     let collateral_flags: Vec<_> = schedule
         .aircraft
         .iter()
-        .map(|aircraft| aircraft.occurrences.first().map(|first| first.is_collateral))
+        .map(|aircraft| aircraft.occurrences.first().map(|first| first.is_gateway_only))
         .collect();
     assert_eq!(collateral_flags, [None, None, None, Some(true), Some(false), Some(true)]);
 }

@@ -76,16 +76,3 @@ pub fn spawn_with_fixed_layout(command: &mut Command) -> io::Result<Child> {
     unsafe { libc::personality(previous as libc::c_ulong) };
     result
 }
-
-/// Resolves host names through `/etc/hosts` and DNS alone. The other modules of `nsswitch.conf` are shared libraries,
-/// and some crash a static executable. Call it before starting a thread.
-pub fn restrict_name_lookup() {
-    #[cfg(target_env = "gnu")]
-    {
-        unsafe extern "C" {
-            fn __nss_configure_lookup(database: *const libc::c_char, services: *const libc::c_char) -> libc::c_int;
-        }
-        // SAFETY: both arguments are C strings that live for ever, as <nss.h> requires.
-        unsafe { __nss_configure_lookup(c"hosts".as_ptr(), c"files dns".as_ptr()) };
-    }
-}

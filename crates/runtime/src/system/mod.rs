@@ -5,12 +5,14 @@
 mod datagrams;
 mod executable;
 mod memory;
+mod name_lookup;
 mod processes;
 mod shared_memory;
 
 pub use datagrams::{ReceiveBatch, SendBatch};
-pub use executable::{Executable, restrict_name_lookup, spawn_with_fixed_layout};
+pub use executable::{Executable, spawn_with_fixed_layout};
 pub use memory::prefetch_value;
+pub use name_lookup::restrict_name_lookup;
 pub use processes::{
     ChildExit, has_realtime_priority, lower_realtime_priority, read_cpu_time_ns, reap_child, set_realtime_priority,
 };

@@ -42,12 +42,18 @@ struct GatewayTable {
     mavlink_signing_key_file: Option<PathBuf>,
 }
 
+/// Returns the contents of `path`. It stops reading beyond `max_byte_count`, so a device such as `/dev/zero` fails too.
+pub fn read_bounded_file(path: &Path, max_byte_count: u64) -> anyhow::Result<Vec<u8>> {
+    let mut bytes = Vec::new();
+    File::open(path)?.take(max_byte_count + 1).read_to_end(&mut bytes)?;
+    ensure!(bytes.len() as u64 <= max_byte_count, "the file is larger than {max_byte_count} bytes");
+    Ok(bytes)
+}
+
 impl Fleet {
     pub fn read_file(path: &Path) -> anyhow::Result<Self> {
         let read_fleet = || {
-            let mut text = String::new();
-            File::open(path)?.take(MAX_FILE_BYTES + 1).read_to_string(&mut text)?;
-            ensure!(text.len() as u64 <= MAX_FILE_BYTES, "it has more than {MAX_FILE_BYTES} bytes");
+            let text = String::from_utf8(read_bounded_file(path, MAX_FILE_BYTES)?)?;
             Self::parse_toml(&text, path.parent().unwrap_or(path))
         };
         read_fleet().with_context(|| format!("cannot read the fleet file {}", path.display()))
@@ -69,7 +75,7 @@ impl Fleet {
         }
         let mut fleet = Self::create_for_hosts(file.hosts, file.aircraft, 0);
         (fleet.base_port, fleet.tuning) = (file.base_port.unwrap_or(DEFAULT_BASE_PORT), file.tuning);
-        fleet.uses_relays = file.relays && fleet.onboard_host_count > 1;
+        fleet.request_relays(file.relays);
         fleet.hosts.extend(file.gateway_hosts);
         for table in file.gateway {
             let host_index = table.host.map_or(Ok(0), |host| {

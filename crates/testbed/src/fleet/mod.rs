@@ -7,6 +7,7 @@ mod addresses;
 mod file;
 mod keys;
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::ops::Range;
@@ -19,6 +20,7 @@ use gerrow_record::Process;
 use gerrow_runtime::relay::RELAY_PORT_COUNT;
 
 pub use addresses::AddressBook;
+pub use file::read_bounded_file;
 pub use keys::{HostKeys, read_hexadecimal_key, read_or_create_secret};
 
 pub const MAX_AIRCRAFT_COUNT: u32 = 100_000;
@@ -49,6 +51,13 @@ pub fn add_multi_host_tuning(file: &mut toml::Table) {
         tuning.entry("standby_delivers").or_insert(true.into());
         tuning.entry("duplicate_deliveries").or_insert(false.into());
     }
+}
+
+/// Returns the aircraft that share a gateway with `aircraft`.
+pub fn compute_gateway_aircraft(aircraft: u32, aircraft_count: u32, gateway_count: u32) -> Range<u32> {
+    let range_length = aircraft_count.div_ceil(gateway_count);
+    let first = aircraft / range_length * range_length;
+    first..aircraft_count.min(first + range_length)
 }
 
 /// One process as seen from one aircraft. A gateway has one for each of its aircraft.
@@ -149,6 +158,11 @@ impl Fleet {
         self.tuning.validate_ranges().map_err(anyhow::Error::msg)
     }
 
+    /// Sets `uses_relays`, unless the onboard processes share one host.
+    pub fn request_relays(&mut self, is_requested: bool) {
+        self.uses_relays = is_requested && self.onboard_host_count > 1;
+    }
+
     pub fn find_host(&self, name: &str) -> Option<usize> {
         self.hosts.iter().position(|host| host.eq_ignore_ascii_case(name))
     }
@@ -213,19 +227,18 @@ impl Fleet {
             .filter(move |&id| self.get_host(id) == host_index)
     }
 
+    /// Returns the aircraft that have a process on the host.
+    pub fn list_aircraft(&self, host_index: usize) -> BTreeSet<u32> {
+        self.iter_processes(host_index).map(|id| id.aircraft).collect()
+    }
+
     pub fn get_gateway_index(&self, aircraft: u32) -> usize {
-        (aircraft / self.get_gateway_share()) as usize
+        aircraft as usize / self.get_gateway_aircraft(0).len()
     }
 
     /// Returns the aircraft that share a gateway with `aircraft`.
     pub fn get_gateway_aircraft(&self, aircraft: u32) -> Range<u32> {
-        let share = self.get_gateway_share();
-        let first = aircraft / share * share;
-        first..self.aircraft_count.min(first + share)
-    }
-
-    fn get_gateway_share(&self) -> u32 {
-        self.aircraft_count.div_ceil(self.gateways.len() as u32)
+        compute_gateway_aircraft(aircraft, self.aircraft_count, self.gateways.len() as u32)
     }
 
     /// Returns how many UDP ports from `base_port` on a host may use.

@@ -4,8 +4,8 @@
 //! neither. So one host observes and announces. An announcement is resent until it is acknowledged: it may be late,
 //! but the hosts never act on different answers (journal/fault-schedule.md).
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::net::{Ipv4Addr, UdpSocket};
+use std::collections::BTreeMap;
+use std::net::{Ipv4Addr, SocketAddrV4, UdpSocket};
 
 use anyhow::Context;
 use gerrow_record::Process;
@@ -29,8 +29,7 @@ pub enum Finding {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Announcement {
     pub aircraft: u32,
-    /// The occurrence's seed.
-    pub occurrence: u64,
+    pub occurrence_seed: u64,
     pub finding: Finding,
 }
 
@@ -42,19 +41,49 @@ struct Message {
     announcement: Announcement,
 }
 
-struct ResendTimer {
+struct Transport {
+    socket: UdpSocket,
+    /// Every host has the same port.
+    own_address: SocketAddrV4,
+    key: [u8; 32],
+}
+
+impl Transport {
+    fn send_message(&self, receiver: Ipv4Addr, announcement: Announcement, is_acknowledgement: bool) {
+        let message = Message { sender: *self.own_address.ip(), is_acknowledgement, announcement };
+        let bytes = postcard::to_stdvec(&message).expect("a message is serializable");
+        let datagram = [blake3::keyed_hash(&self.key, &bytes).as_slice(), &bytes].concat();
+        // A failed send is a lost datagram.
+        let _ = self.socket.send_to(&datagram, (receiver, self.own_address.port()));
+    }
+
+    /// Returns the authentic messages among the queued datagrams.
+    fn receive_messages(&self) -> impl Iterator<Item = Message> {
+        let mut buffer = [0; MAX_DATAGRAM_BYTES];
+        let receive_message = move |_| {
+            let byte_count = self.socket.recv(&mut buffer).ok()?;
+            Some(self.verify_datagram(&buffer[..byte_count]))
+        };
+        (0..MAX_DATAGRAMS_PER_POLL).map_while(receive_message).flatten()
+    }
+
+    fn verify_datagram(&self, datagram: &[u8]) -> Option<Message> {
+        let (tag, bytes) = datagram.split_first_chunk::<{ blake3::OUT_LEN }>()?;
+        (blake3::keyed_hash(&self.key, bytes) == *tag).then(|| postcard::from_bytes(bytes).ok())?
+    }
+}
+
+struct SendTimer {
     deadline_ns: i64,
+    /// From the next send to the one after it.
     interval_ns: i64,
 }
 
 pub struct Announcer {
     addresses: AddressBook,
-    own_address: Ipv4Addr,
-    /// The same on every host.
-    port: u16,
-    socket: UdpSocket,
-    key: [u8; 32],
-    unacknowledged: BTreeMap<(Ipv4Addr, Announcement), ResendTimer>,
+    transport: Transport,
+    /// By receiver and announcement.
+    unacknowledged: BTreeMap<(Ipv4Addr, Announcement), SendTimer>,
 }
 
 impl Announcer {
@@ -63,28 +92,26 @@ impl Announcer {
         let first_process = fleet.iter_processes(host_index).next().filter(|_| fleet.hosts.len() > 1);
         let Some(own_process) = first_process else { return Ok(None) };
         let addresses = AddressBook::resolve_hosts(fleet.clone())?;
-        let own_address = *addresses.get_endpoint(own_process).prompt.ip();
         let port = u16::try_from(usize::from(fleet.base_port) + fleet.count_ports())
             .with_context(|| format!("--base-port is {}, which leaves no port for the runner", fleet.base_port))?;
-        let socket = UdpSocket::bind((own_address, port))
-            .with_context(|| format!("cannot bind the runner's UDP address {own_address}:{port}"))?;
+        let own_address = SocketAddrV4::new(*addresses.get_endpoint(own_process).prompt.ip(), port);
+        let socket = UdpSocket::bind(own_address)
+            .with_context(|| format!("cannot bind the runner's UDP address {own_address}"))?;
         socket.set_nonblocking(true)?;
         let key = blake3::derive_key("gerrow runner announcements, version 1", secret);
-        Ok(Some(Self { addresses, own_address, port, socket, key, unacknowledged: BTreeMap::new() }))
+        Ok(Some(Self { addresses, transport: Transport { socket, own_address, key }, unacknowledged: BTreeMap::new() }))
     }
 
     /// Sends `announcement` to every other host that runs one of the aircraft's processes or its gateway.
     pub fn send_announcement(&mut self, announcement: Announcement, time_ns: i64) {
         let processes = Process::iter_onboard().chain([Process::GATEWAY]);
         let ids = processes.map(|process| ProcessId { aircraft: announcement.aircraft, process });
-        let mut receivers: BTreeSet<_> = ids.map(|id| *self.addresses.get_endpoint(id).prompt.ip()).collect();
-        receivers.remove(&self.own_address);
-        for receiver in receivers {
-            self.send_message(receiver, announcement, false);
-            let timer =
-                ResendTimer { deadline_ns: time_ns + MIN_RESEND_INTERVAL_NS, interval_ns: MIN_RESEND_INTERVAL_NS };
+        let receivers = ids.map(|id| *self.addresses.get_endpoint(id).prompt.ip());
+        for receiver in receivers.filter(|receiver| receiver != self.transport.own_address.ip()) {
+            let timer = SendTimer { deadline_ns: time_ns, interval_ns: MIN_RESEND_INTERVAL_NS };
             self.unacknowledged.insert((receiver, announcement), timer);
         }
+        self.send_due_announcements(time_ns);
     }
 
     pub fn get_deadline_ns(&self) -> Option<i64> {
@@ -93,43 +120,27 @@ impl Announcer {
 
     /// Resends what is due, and returns the announcements that have arrived. One may arrive more than once.
     pub fn exchange_announcements(&mut self, time_ns: i64) -> Vec<Announcement> {
-        let (mut received, mut buffer) = (Vec::new(), [0; MAX_DATAGRAM_BYTES]);
-        for _ in 0..MAX_DATAGRAMS_PER_POLL {
-            let Ok(byte_count) = self.socket.recv(&mut buffer) else { break };
-            let Some(Message { sender, is_acknowledgement, announcement }) = self.open_datagram(&buffer[..byte_count])
-            else {
-                continue;
-            };
+        let mut received = Vec::new();
+        for Message { sender, is_acknowledgement, announcement } in self.transport.receive_messages() {
             if is_acknowledgement {
                 self.unacknowledged.remove(&(sender, announcement));
             } else {
-                self.send_message(sender, announcement, true);
+                self.transport.send_message(sender, announcement, true);
                 received.push(announcement);
             }
         }
-        let mut unacknowledged = std::mem::take(&mut self.unacknowledged);
-        for (&(receiver, announcement), timer) in &mut unacknowledged {
-            if timer.deadline_ns <= time_ns {
-                self.send_message(receiver, announcement, false);
-                timer.interval_ns = MAX_RESEND_INTERVAL_NS.min(2 * timer.interval_ns);
-                timer.deadline_ns = time_ns + timer.interval_ns;
-            }
-        }
-        self.unacknowledged = unacknowledged;
+        self.send_due_announcements(time_ns);
         received
     }
 
-    fn open_datagram(&self, datagram: &[u8]) -> Option<Message> {
-        let (tag, bytes) = datagram.split_first_chunk::<{ blake3::OUT_LEN }>()?;
-        (blake3::keyed_hash(&self.key, bytes) == *tag).then(|| postcard::from_bytes(bytes).ok())?
-    }
-
-    fn send_message(&self, receiver: Ipv4Addr, announcement: Announcement, is_acknowledgement: bool) {
-        let message = Message { sender: self.own_address, is_acknowledgement, announcement };
-        let bytes = postcard::to_stdvec(&message).expect("a message is serializable");
-        let datagram = [blake3::keyed_hash(&self.key, &bytes).as_slice(), &bytes].concat();
-        // A failed send is a lost datagram.
-        let _ = self.socket.send_to(&datagram, (receiver, self.port));
+    fn send_due_announcements(&mut self, time_ns: i64) {
+        for (&(receiver, announcement), timer) in &mut self.unacknowledged {
+            if timer.deadline_ns <= time_ns {
+                self.transport.send_message(receiver, announcement, false);
+                timer.deadline_ns = time_ns + timer.interval_ns;
+                timer.interval_ns = MAX_RESEND_INTERVAL_NS.min(2 * timer.interval_ns);
+            }
+        }
     }
 }
 
@@ -140,14 +151,15 @@ mod tests {
     use super::*;
 
     const ANNOUNCEMENT: Announcement =
-        Announcement { aircraft: 0, occurrence: u64::MAX, finding: Finding::ActiveController(1) };
+        Announcement { aircraft: 0, occurrence_seed: u64::MAX, finding: Finding::ActiveController(1) };
 
     /// Calls `exchange_announcements` once a datagram has arrived.
     fn receive_announcements(announcer: &mut Announcer) -> Vec<Announcement> {
-        announcer.socket.set_read_timeout(Some(Duration::from_secs(30))).unwrap();
-        announcer.socket.set_nonblocking(false).unwrap();
-        announcer.socket.peek(&mut [0; MAX_DATAGRAM_BYTES]).unwrap();
-        announcer.socket.set_nonblocking(true).unwrap();
+        let socket = &announcer.transport.socket;
+        socket.set_read_timeout(Some(Duration::from_secs(30))).unwrap();
+        socket.set_nonblocking(false).unwrap();
+        socket.peek(&mut [0; MAX_DATAGRAM_BYTES]).unwrap();
+        socket.set_nonblocking(true).unwrap();
         announcer.exchange_announcements(0)
     }
 

@@ -13,10 +13,11 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::thread;
 use std::time::Duration;
 
-use gerrow_record::{CommandId, Event, Order, Process, TimedEvent};
+use gerrow_record::{CommandId, Event, Order, Process};
 use gerrow_runtime::clock::read_monotonic_ns;
 
 use super::api::{CommandReport, GatewayApi};
+use super::sleep_until;
 use crate::scenario::{ClientLedger, Submission};
 use crate::supervisor::EventSender;
 
@@ -38,7 +39,7 @@ struct AircraftQueue {
     unaccepted_count: usize,
 }
 
-struct Shared {
+struct ClientState {
     api: GatewayApi,
     ttl_ms: u32,
     queues: BTreeMap<u32, Mutex<AircraftQueue>>,
@@ -47,7 +48,7 @@ struct Shared {
 }
 
 /// The client's threads end after this is dropped, each when its request returns.
-pub struct Client(Arc<Shared>);
+pub struct Client(Arc<ClientState>);
 
 impl Client {
     /// `start_ns` is the monotonic time at which the measured interval starts.
@@ -70,17 +71,17 @@ impl Client {
         }
         timeline.sort_by_key(|&(time_ns, ..)| time_ns);
         let api = GatewayApi::new(address, worker_count + 1);
-        let shared = Arc::new(Shared { api, ttl_ms, queues, events, is_stopped: AtomicBool::new(false) });
+        let state = Arc::new(ClientState { api, ttl_ms, queues, events, is_stopped: AtomicBool::new(false) });
         let (ready_sender, ready_receiver) = mpsc::channel();
         let ready_receiver = Arc::new(Mutex::new(ready_receiver));
         for _ in 0..worker_count {
             let ready_receiver = Arc::clone(&ready_receiver);
-            spawn_task(&shared, move |shared| shared.serve_ready_aircraft(&ready_receiver));
+            spawn_task(&state, move |state| state.serve_ready_aircraft(&ready_receiver));
         }
-        spawn_task(&shared, move |shared| shared.dispatch_submissions(timeline, &ready_sender));
-        spawn_task(&shared, Shared::follow_event_stream);
-        spawn_task(&shared, Shared::poll_open_commands);
-        Self(shared)
+        spawn_task(&state, move |state| state.dispatch_submissions(timeline, &ready_sender));
+        spawn_task(&state, ClientState::follow_event_stream);
+        spawn_task(&state, ClientState::poll_open_commands);
+        Self(state)
     }
 
     /// Returns whether every submission was accepted and has a final state.
@@ -98,16 +99,16 @@ impl Drop for Client {
     }
 }
 
-fn spawn_task(shared: &Arc<Shared>, task: impl FnOnce(&Shared) + Send + 'static) {
-    let shared = Arc::clone(shared);
-    thread::spawn(move || task(&shared));
+fn spawn_task(state: &Arc<ClientState>, task: impl FnOnce(&ClientState) + Send + 'static) {
+    let state = Arc::clone(state);
+    thread::spawn(move || task(&state));
 }
 
 fn lock_mutex<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
-impl Shared {
+impl ClientState {
     fn is_running(&self) -> bool {
         !self.is_stopped.load(Relaxed)
     }
@@ -116,10 +117,7 @@ impl Shared {
     fn update_ledger(&self, aircraft: u32, update: impl FnOnce(&mut ClientLedger) -> Option<Event>) {
         let Some(mut queue) = self.queues.get(&aircraft).map(lock_mutex) else { return };
         if let Some(event) = update(&mut queue.ledger) {
-            // The receiver is gone only after the run.
-            let _ = self
-                .events
-                .send((aircraft, TimedEvent { process: Process::CLIENT, time_ns: read_monotonic_ns(), event }));
+            self.events.record_event(aircraft, Process::CLIENT, read_monotonic_ns(), event);
         }
     }
 
@@ -130,7 +128,7 @@ impl Shared {
 
     fn dispatch_submissions(&self, timeline: Vec<(i64, u32, Order)>, ready_sender: &Sender<u32>) {
         for (time_ns, aircraft, order) in timeline.into_iter().take_while(|_| self.is_running()) {
-            thread::sleep(Duration::from_nanos((time_ns - read_monotonic_ns()).max(0) as u64));
+            sleep_until(time_ns);
             let mut queue = lock_mutex(&self.queues[&aircraft]);
             queue.due_orders.push_back(order);
             if queue.due_orders.len() == 1 && ready_sender.send(aircraft).is_err() {
@@ -179,7 +177,7 @@ impl Shared {
         }
     }
 
-    /// Asks for the commands that stayed open for a whole interval.
+    /// Fetches the commands that stayed open for a whole interval.
     fn poll_open_commands(&self) {
         let mut previously_open = HashSet::new();
         while self.is_running() {

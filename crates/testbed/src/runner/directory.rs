@@ -1,6 +1,6 @@
 //! The output directory: replacing an earlier run, and continuing this one after the host was restarted.
 
-use std::fs::{self, File, TryLockError};
+use std::fs;
 use std::path::Path;
 
 use anyhow::{Context, ensure};
@@ -11,19 +11,12 @@ use gerrow_record::{
 use gerrow_runtime::clock::measure_wall_offset_ns;
 
 use super::disks::remove_directory;
-use super::list_local_aircraft;
-use crate::supervisor::SupervisorConfig;
+use crate::supervisor::{SupervisorConfig, lock_directory};
 
 /// Returns whether `directory` holds this host's record of the same flight, which is then continued. Otherwise an
 /// earlier run's files are removed. Files that no run wrote are never touched.
 pub fn prepare_output_directory(directory: &Path, manifest: &Manifest) -> anyhow::Result<bool> {
-    let open_directory = || fs::create_dir_all(directory).and_then(|()| File::open(directory));
-    let lock = open_directory().with_context(|| format!("cannot create --output-directory {}", directory.display()))?;
-    ensure!(
-        !matches!(lock.try_lock(), Err(TryLockError::WouldBlock)),
-        "another fleet is running in {}; stop it or choose another --output-directory",
-        directory.display()
-    );
+    let _lock = lock_directory(directory)?;
     let previous = Manifest::read_file(directory).ok().filter(|previous| previous.kind != FlightKind::Up);
     let get_identity = |flight: &Manifest| (flight.start_time_unix_s, flight.host_index, flight.scenario.clone());
     if manifest.start_time_unix_s.is_some() && previous.as_ref().map(get_identity) == Some(get_identity(manifest)) {
@@ -60,7 +53,7 @@ pub fn mark_lost_history(config: &SupervisorConfig, time_ns: i64) -> anyhow::Res
         RecordWriter::open_directory(&config.directory, config.fleet.aircraft_count, config.max_record_bytes)?;
     let event = Event::Clock { frame_time_ns: time_ns + measure_wall_offset_ns() };
     let reading = TimedEvent { process: Process::RUNNER, time_ns, event };
-    for aircraft in list_local_aircraft(&config.fleet, config.host_index) {
+    for aircraft in config.fleet.list_aircraft(config.host_index) {
         writer.append_event(aircraft, &reading);
     }
     ensure!(writer.finish_record(time_ns) == 0, "cannot write the record in {}", config.directory.display());

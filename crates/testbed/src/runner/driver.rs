@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
-use gerrow_record::{Event, FRAME_NS, Frame, Process, TimedEvent};
+use gerrow_record::{Event, FRAME_NS, Frame, Process};
 use gerrow_runtime::clock::{measure_wall_offset_ns, read_monotonic_ns};
 
 use super::announcer::{Announcement, Announcer, Finding};
@@ -49,7 +49,8 @@ struct AircraftFaults<'a> {
 }
 
 impl AircraftFaults<'_> {
-    /// Starts each due occurrence whose active controller is known, and strikes for the triggers of other hosts.
+    /// Starts each due occurrence whose active controller is known, and each whose trigger has fired on
+    /// another host.
     fn apply_findings(&mut self, observation: Observation) -> Vec<FaultAction> {
         let mut actions = Vec::new();
         let due_count = self.undecided.partition_point(|next| next.start_ns <= observation.time_ns);
@@ -61,7 +62,7 @@ impl AircraftFaults<'_> {
                 false => actions.push(self.injector.skip_occurrence(occurrence, agreed)),
             }
         }
-        // A host whose clock is behind can hear of a trigger before it has armed the occurrence.
+        // A host whose clock is behind can receive a fired trigger before it has armed the occurrence.
         let is_undecided = |&seed: &u64| self.undecided.iter().any(|occurrence| occurrence.seed == seed);
         for seed in self.fired_triggers.extract_if(.., |seed| !is_undecided(seed)) {
             actions.extend(self.injector.handle_trigger(seed, observation));
@@ -113,11 +114,11 @@ impl<'a> FaultDriver<'a> {
     }
 
     pub fn add_aircraft(&mut self, aircraft: u32, occurrences: Vec<Occurrence>) {
-        for occurrence in occurrences.iter().filter(|occurrence| !occurrence.is_collateral) {
+        for occurrence in occurrences.iter().filter(|occurrence| !occurrence.is_gateway_only) {
             let fault = &self.scenario.faults[occurrence.entry as usize];
             if fault.kind == (FaultKind::Kill { disk: DiskFate::Stale }) {
                 for &process in fault.targets.iter().flat_map(Target::get_candidates) {
-                    let snapshot = Preparation::Snapshot(self.get_owner(aircraft, process));
+                    let snapshot = Preparation::Snapshot(self.supervisor.normalize_id(ProcessId { aircraft, process }));
                     self.preparations.insert((occurrence.start_ns - STALE_AGE_NS, snapshot));
                 }
             }
@@ -127,7 +128,7 @@ impl<'a> FaultDriver<'a> {
         }
         let (undecided, decided) = occurrences.into_iter().partition(|occurrence| {
             let fault = &self.scenario.faults[occurrence.entry as usize];
-            self.announcer.is_some() && !occurrence.is_collateral && fault.depends_on_active_controller()
+            self.announcer.is_some() && !occurrence.is_gateway_only && fault.depends_on_active_controller()
         });
         let faults = AircraftFaults {
             injector: FaultInjector::new(self.scenario, decided),
@@ -150,18 +151,18 @@ impl<'a> FaultDriver<'a> {
     /// Does what is due at `time_ns`, and restarts each process that exited without a fault.
     pub fn perform_due_work(&mut self, time_ns: i64) -> anyhow::Result<()> {
         let announcements = self.announcer.as_mut().map(|announcer| announcer.exchange_announcements(time_ns));
-        for Announcement { aircraft, occurrence, finding } in announcements.into_iter().flatten() {
+        for Announcement { aircraft, occurrence_seed, finding } in announcements.into_iter().flatten() {
             let Some(faults) = self.aircraft.get_mut(&aircraft) else { continue };
             match finding {
-                Finding::ActiveController(index) => _ = faults.active_controllers.insert(occurrence, index),
-                Finding::TriggerFired => _ = faults.fired_triggers.insert(occurrence),
+                Finding::ActiveController(index) => _ = faults.active_controllers.insert(occurrence_seed, index),
+                Finding::TriggerFired => _ = faults.fired_triggers.insert(occurrence_seed),
             }
             self.poll_aircraft(aircraft, time_ns)?;
         }
         while let Some(&(_, preparation)) = self.preparations.first().filter(|due| due.0 <= time_ns) {
             self.preparations.pop_first();
             match preparation {
-                Preparation::Snapshot(id) if self.is_local(id) => {
+                Preparation::Snapshot(id) if self.supervisor.is_local(id) => {
                     take_snapshot(&self.supervisor.get_data_directory(id))?
                 }
                 Preparation::Snapshot(_) => {}
@@ -174,9 +175,10 @@ impl<'a> FaultDriver<'a> {
         while let Some(&(_, aircraft)) = self.due_aircraft.first().filter(|due| due.0 <= time_ns) {
             self.poll_aircraft(aircraft, time_ns)?;
         }
-        if time_ns < self.next_reap_ns {
-            return Ok(());
-        }
+        if time_ns >= self.next_reap_ns { self.restart_exited_processes(time_ns) } else { Ok(()) }
+    }
+
+    fn restart_exited_processes(&mut self, time_ns: i64) -> anyhow::Result<()> {
         self.next_reap_ns = time_ns + REAP_INTERVAL_NS;
         for (id, status) in self.supervisor.reap_exited() {
             // A controller may have killed itself at a trigger point since the last poll.
@@ -192,13 +194,11 @@ impl<'a> FaultDriver<'a> {
     }
 
     pub fn record_event(&self, aircraft: u32, event: Event) {
-        // The receiver lives as long as the supervisor.
-        let _ =
-            self.events.send((aircraft, TimedEvent { process: Process::RUNNER, time_ns: read_monotonic_ns(), event }));
+        self.events.record_event(aircraft, Process::RUNNER, read_monotonic_ns(), event);
     }
 
     fn poll_aircraft(&mut self, aircraft: u32, time_ns: i64) -> anyhow::Result<()> {
-        let is_observer = self.is_local(ProcessId { aircraft, process: OBSERVED_CONTROLLER });
+        let is_observer = self.supervisor.is_local(ProcessId { aircraft, process: OBSERVED_CONTROLLER });
         let Some(faults) = self.aircraft.get_mut(&aircraft) else { return Ok(()) };
         let now_ns = self.start_ns + time_ns;
         let frame = estimate_frame(self.supervisor, aircraft, now_ns)
@@ -206,12 +206,11 @@ impl<'a> FaultDriver<'a> {
         let active_controller = faults.controllers.find_active_controller(self.supervisor, aircraft, frame);
         let observation = Observation { time_ns, frame, active_controller };
 
-        let mut announce_finding = |occurrence, finding| {
+        let mut announce_finding = |occurrence_seed, finding| {
             if let Some(announcer) = &mut self.announcer {
-                announcer.send_announcement(Announcement { aircraft, occurrence, finding }, time_ns);
+                announcer.send_announcement(Announcement { aircraft, occurrence_seed, finding }, time_ns);
             }
         };
-
         for occurrence in faults.undecided.iter().take_while(|next| is_observer && next.start_ns <= time_ns) {
             faults.active_controllers.insert(occurrence.seed, active_controller);
             announce_finding(occurrence.seed, Finding::ActiveController(active_controller));
@@ -219,13 +218,13 @@ impl<'a> FaultDriver<'a> {
         let mut actions = faults.apply_findings(observation);
         for process in Process::CONTROLLERS {
             if let Some(trigger) = self.supervisor.take_fired_trigger(ProcessId { aircraft, process }) {
-                let strike = faults.injector.handle_trigger(trigger.occurrence, observation);
-                match strike.is_empty() {
+                let start_actions = faults.injector.handle_trigger(trigger.occurrence, observation);
+                match start_actions.is_empty() {
                     // The trigger fired while it was being removed, so nothing else would end the pause.
                     true => actions.push(FaultAction::Resume(process)),
                     false => announce_finding(trigger.occurrence, Finding::TriggerFired),
                 }
-                actions.extend(strike);
+                actions.extend(start_actions);
             }
         }
         actions.extend(faults.injector.poll(observation));
@@ -254,8 +253,8 @@ impl<'a> FaultDriver<'a> {
     /// Each aircraft of a gateway reports the gateway's faults, so every action may be repeated.
     fn perform_action(&mut self, aircraft: u32, action: FaultAction) -> anyhow::Result<()> {
         let process = action.get_process();
-        let id = self.get_owner(aircraft, process);
-        if !self.is_local(id) {
+        let id = self.supervisor.normalize_id(ProcessId { aircraft, process });
+        if !self.supervisor.is_local(id) {
             return Ok(());
         }
         match action {
@@ -282,15 +281,5 @@ impl<'a> FaultDriver<'a> {
             }
         }
         Ok(())
-    }
-
-    /// Returns the supervisor's name for the operating-system process: a gateway goes by its first aircraft.
-    fn get_owner(&self, aircraft: u32, process: Process) -> ProcessId {
-        let first_aircraft = self.scenario.get_gateway_aircraft(aircraft).start;
-        ProcessId { aircraft: if process == Process::GATEWAY { first_aircraft } else { aircraft }, process }
-    }
-
-    fn is_local(&self, id: ProcessId) -> bool {
-        self.supervisor.get_progress(id).is_some()
     }
 }

@@ -2,8 +2,6 @@
 
 use std::collections::{BTreeMap, HashSet};
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::thread;
-use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use gerrow_record::{Event, FRAME_NS, FaultEvent, FaultPhase, Frame, Manifest, Process, Record};
@@ -18,8 +16,7 @@ use super::directory::{History, read_history};
 use super::driver::FaultDriver;
 use super::observer::estimate_frame;
 use super::probe::StallProbe;
-use super::{Interrupted, Phase, RunConfig, RunMeasurements, list_local_aircraft};
-use crate::fleet::ProcessId;
+use super::{Interrupted, Phase, RunConfig, RunMeasurements, sleep_until};
 use crate::scenario::{
     AircraftSchedule, ClientLedger, Schedule, Submission, convert_milliseconds_to_ns, convert_seconds_to_ns,
 };
@@ -29,13 +26,13 @@ const SECOND_NS: i64 = 1_000_000_000;
 /// The longest sleep, which bounds the reaction to a signal or to an unexpected exit.
 const TICK_NS: i64 = 100_000_000;
 const START_TIMEOUT_NS: i64 = 60 * SECOND_NS;
-/// How long aircraft that fly wait for a gateway to hear them; a scenario's ground link may prevent it for good.
+/// How long aircraft that fly wait for a gateway to receive their heartbeats, which a ground link may never deliver.
 const CONTACT_TIMEOUT_NS: i64 = 5 * SECOND_NS;
 /// The time from the end of the start-up to the measured interval, in which the client connects.
 const LEAD_NS: i64 = 5 * FRAME_NS;
 /// A channel restarted at the end of the measured interval gets more than the 50 frames of P5.
 const MIN_SETTLING_NS: i64 = 75 * FRAME_NS;
-/// Added to the life of the last command, for a gateway's restart and the closure of what expired.
+/// Added to the time to live of the last command, for a gateway's restart and the closure of what expired.
 const SETTLING_MARGIN_NS: i64 = 5 * SECOND_NS;
 /// Above competing load, so that faults end on time, and below every process of the frame path.
 const DRIVER_PRIORITY: i32 = 1;
@@ -88,13 +85,13 @@ impl Flight<'_> {
         let is_settled = |supervisor: &Supervisor| {
             self.start_ns.is_none()
                 && clients.iter().all(Client::is_settled)
-                && list_grounded_aircraft(supervisor).is_empty()
+                && supervisor.list_inactive_aircraft().is_empty()
         };
         let link = &scenario.ground_link;
-        let command_life_ns =
+        let command_timeout_ns =
             convert_milliseconds_to_ns(f64::from(scenario.uplinks.ttl_ms) + 2.0 * (link.delay_ms + link.jitter_ms));
         self.drive_faults(&mut driver, start_ns, duration_ns + MIN_SETTLING_NS, |_| false)?;
-        self.drive_faults(&mut driver, start_ns, duration_ns + command_life_ns + SETTLING_MARGIN_NS, is_settled)?;
+        self.drive_faults(&mut driver, start_ns, duration_ns + command_timeout_ns + SETTLING_MARGIN_NS, is_settled)?;
         Ok(RunMeasurements {
             start_up_s: start_up_ns.map(|time_ns| time_ns as f64 / 1e9),
             mean_pss_kib: driver.get_supervisor().measure_mean_pss_kib(),
@@ -116,16 +113,16 @@ impl Flight<'_> {
             if let Some((id, status)) = supervisor.reap_exited().pop() {
                 bail!("{id} could not start ({status})");
             }
-            let (now_ns, grounded) = (read_monotonic_ns(), list_grounded_aircraft(supervisor));
+            let (now_ns, inactive) = (read_monotonic_ns(), supervisor.list_inactive_aircraft());
             let elapsed_ns = now_ns - self.launch_ns;
-            start_up_ns = start_up_ns.or(grounded.is_empty().then_some(elapsed_ns));
+            start_up_ns = start_up_ns.or(inactive.is_empty().then_some(elapsed_ns));
             match (self.start_ns, start_up_ns) {
                 (Some(_), Some(_)) => return Ok(start_up_ns),
                 (Some(start_ns), None) if now_ns >= start_ns - LEAD_NS => {
                     if self.launch_ns < start_ns {
                         gerrow_runtime::print_warning!(
                             "warning: {} aircraft are not flying at --start-time; choose a later one",
-                            grounded.len()
+                            inactive.len()
                         );
                     }
                     return Ok(None);
@@ -139,13 +136,13 @@ impl Flight<'_> {
                     elapsed_ns < START_TIMEOUT_NS,
                     "{} aircraft, such as aircraft {}, are not flying after {} s; use fewer aircraft, more cores or \
                      a [bus] with less loss and delay",
-                    grounded.len(),
-                    grounded[0],
+                    inactive.len(),
+                    inactive[0],
                     START_TIMEOUT_NS / SECOND_NS
                 ),
                 _ => {}
             }
-            self.sleep_until(now_ns + 2 * FRAME_NS)?;
+            self.sleep_unless_interrupted(now_ns + 2 * FRAME_NS)?;
         }
     }
 
@@ -159,7 +156,7 @@ impl Flight<'_> {
         start_ns: i64,
     ) -> anyhow::Result<Vec<Client>> {
         let RunConfig { scenario, output_directory, share, .. } = self.config;
-        let local_aircraft = list_local_aircraft(driver.get_supervisor().get_fleet(), host_index);
+        let local_aircraft = driver.get_supervisor().get_fleet().list_aircraft(host_index);
         let mut histories = BTreeMap::new();
         if self.is_resumed {
             let record = Record::open_directories(&[output_directory])?;
@@ -221,22 +218,16 @@ impl Flight<'_> {
                 elapsed_ns if elapsed_ns < self.config.scenario.get_duration_ns() => Phase::Flying { elapsed_ns },
                 _ => Phase::Settling,
             });
-            self.sleep_until(start_ns + driver.get_deadline_ns().unwrap_or(end_ns).min(end_ns).min(time_ns + TICK_NS))?;
+            self.sleep_unless_interrupted(
+                start_ns + driver.get_deadline_ns().unwrap_or(end_ns).min(end_ns).min(time_ns + TICK_NS),
+            )?;
         }
     }
 
-    fn sleep_until(&self, deadline_ns: i64) -> Result<(), Interrupted> {
-        thread::sleep(Duration::from_nanos((deadline_ns - read_monotonic_ns()).max(0) as u64));
+    fn sleep_unless_interrupted(&self, deadline_ns: i64) -> Result<(), Interrupted> {
+        sleep_until(deadline_ns);
         if self.is_interrupted.load(Ordering::Relaxed) { Err(Interrupted) } else { Ok(()) }
     }
-}
-
-/// Returns the aircraft whose `actuator:surfaces` is on this host and is not applying outputs.
-fn list_grounded_aircraft(supervisor: &Supervisor) -> Vec<u32> {
-    let is_grounded = |&id: &ProcessId| {
-        id.process == Process::SURFACES && supervisor.get_progress(id).is_some_and(|progress| !progress.is_flying)
-    };
-    supervisor.iter_processes().filter(is_grounded).map(|id| id.aircraft).collect()
 }
 
 fn create_client_plan(mut submissions: Vec<Submission>, earlier_events: Vec<Event>, join_ns: i64) -> ClientPlan {

@@ -13,10 +13,11 @@ mod flight;
 mod observer;
 mod probe;
 
-use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread;
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use gerrow_law::LawDescription;
@@ -29,7 +30,7 @@ use self::flight::Flight;
 pub use self::probe::run_stall_probe;
 use crate::fleet::{Fleet, HostKeys};
 use crate::scenario::{Scenario, Schedule, convert_milliseconds_to_ns, convert_seconds_to_ns};
-use crate::supervisor::{Supervisor, SupervisorConfig};
+use crate::supervisor::{Supervisor, SupervisorConfig, create_signal_flag};
 
 /// A later start time is taken for a mistake, such as milliseconds in place of seconds.
 const MAX_START_DELAY_S: f64 = 3600.0;
@@ -81,16 +82,15 @@ pub fn run_scenario(config: &RunConfig, report_phase: &dyn Fn(Phase)) -> anyhow:
     for (key, probability) in [("loss", scenario.bus.loss), ("corrupt", scenario.bus.corrupt)] {
         ensure!(probability < 1.0, "bus.{key} is {probability}, so no aircraft can start; expected less than 1");
     }
-    let is_interrupted = Arc::new(AtomicBool::new(false));
+    let is_interrupted = create_signal_flag(&[SIGINT, SIGTERM])?;
     // Once the processes have stopped, a signal ends the program at once again.
     let is_finished = Arc::new(AtomicBool::new(false));
     for signal in [SIGINT, SIGTERM] {
-        signal_hook::flag::register(signal, Arc::clone(&is_interrupted))?;
         signal_hook::flag::register_conditional_default(signal, Arc::clone(&is_finished))?;
     }
     let start_ns = share.as_ref().map(|share| convert_start_time(share, scenario)).transpose()?;
     let secret = match share {
-        // Each run has its own keys, so that processes left from another run on these ports are not heard.
+        // Each run has its own keys, so that processes left from another run on these ports fail authentication.
         Some(share) => [share.secret.as_slice(), &share.start_time_unix_s.to_le_bytes()].concat(),
         None => rand::random::<[u8; 32]>().to_vec(),
     };
@@ -126,9 +126,9 @@ pub fn run_scenario(config: &RunConfig, report_phase: &dyn Fn(Phase)) -> anyhow:
     result
 }
 
-/// Returns the aircraft that have a process on the host.
-fn list_local_aircraft(fleet: &Fleet, host_index: usize) -> BTreeSet<u32> {
-    fleet.iter_processes(host_index).map(|id| id.aircraft).collect()
+/// `deadline_ns` is a monotonic time.
+fn sleep_until(deadline_ns: i64) {
+    thread::sleep(Duration::from_nanos((deadline_ns - read_monotonic_ns()).max(0) as u64));
 }
 
 /// Returns the start of the measured interval on the monotonic clock, which no later step of the wall clock moves.
@@ -152,7 +152,7 @@ fn create_supervisor_config(config: &RunConfig, secret: &[u8]) -> anyhow::Result
         None => (Fleet::create_local(aircraft_count, gateway_count), 0),
     };
     (fleet.tuning, fleet.base_port) = (scenario.tuning, base_port.unwrap_or(fleet.base_port));
-    fleet.uses_relays = scenario.uses_relays && fleet.onboard_host_count > 1;
+    fleet.request_relays(scenario.uses_relays);
     let keys = HostKeys::derive_for_host(&fleet, host_index, secret).context("invalid fleet")?;
     Ok(SupervisorConfig {
         seed: scenario.seed,

@@ -12,7 +12,7 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::Context;
-use gerrow_record::{Event, FRAME_NS, Process, TimedEvent};
+use gerrow_record::{Event, FRAME_NS, Process};
 use gerrow_runtime::clock::read_monotonic_ns;
 use gerrow_runtime::process::{enter_frame_scheduling, find_max_realtime_priority, list_allowed_cores};
 
@@ -30,7 +30,8 @@ const BURST_NS: i64 = 10 * FRAME_NS;
 pub struct StallProbe(Child);
 
 impl StallProbe {
-    /// Starts the probe, and records its stalls for each `actuator:surfaces` and each computer that is apart from its own.
+    /// Starts the probe, and records its stalls for each `actuator:surfaces`, and for each computer that is not on
+    /// the host of its aircraft's actuators.
     pub fn start_process(supervisor: &Supervisor) -> anyhow::Result<Self> {
         let (allowed_cores, fleet) = (list_allowed_cores()?, supervisor.get_fleet());
         let is_watched = |&id: &ProcessId| {
@@ -81,8 +82,7 @@ fn record_stalls(output: ChildStdout, processes_by_core: &BTreeMap<usize, Vec<Pr
                     Process::SURFACES => Event::Stall { duration_us },
                     subject => Event::PeerStall { subject, duration_us },
                 };
-                // The receiver is gone only after the run.
-                let _ = events.send((id.aircraft, TimedEvent { process: Process::PROBE, time_ns: end_ns, event }));
+                events.record_event(id.aircraft, Process::PROBE, end_ns, event);
             }
         }
     }

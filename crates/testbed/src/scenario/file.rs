@@ -2,8 +2,6 @@
 
 use std::collections::HashSet;
 use std::fmt::Display;
-use std::fs::File;
-use std::io::Read;
 use std::ops::RangeInclusive;
 use std::path::Path;
 
@@ -12,6 +10,7 @@ use gerrow_protocol::uplink::{MAX_OPEN_COMMANDS, MAX_TTL_MS};
 use gerrow_record::Order;
 
 use super::{AircraftChoice, Fault, Scenario, ScriptedCommand, Timing};
+use crate::fleet::{add_multi_host_tuning, read_bounded_file};
 
 const MAX_FILE_BYTES: u64 = 1 << 20;
 const MAX_AIRCRAFT_COUNT: u32 = 20_000;
@@ -53,9 +52,7 @@ impl Scenario {
     /// Reads and validates the file at `path`.
     pub fn load_file(path: &Path, overrides: &Overrides) -> anyhow::Result<Self> {
         let read_scenario = || {
-            let mut text = String::new();
-            File::open(path)?.take(MAX_FILE_BYTES + 1).read_to_string(&mut text)?;
-            ensure!(text.len() as u64 <= MAX_FILE_BYTES, "the file is larger than {MAX_FILE_BYTES} bytes");
+            let text = String::from_utf8(read_bounded_file(path, MAX_FILE_BYTES)?)?;
             Self::parse_text(&text, overrides)
         };
         read_scenario().with_context(|| format!("scenario {}", path.display()))
@@ -67,7 +64,7 @@ impl Scenario {
         let mut scenario: Self = toml::from_str(text)?;
         let mut table: toml::Table = text.parse()?;
         if overrides.has_several_hosts {
-            crate::fleet::add_multi_host_tuning(&mut table);
+            add_multi_host_tuning(&mut table);
             scenario = table.clone().try_into()?;
         }
         for assignment in &overrides.assignments {

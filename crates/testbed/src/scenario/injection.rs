@@ -22,7 +22,7 @@ pub enum FaultAction {
     Restart(Process, DiskFate),
     /// Record an `Event::Fault` as the runner's. With several hosts, only the one that runs the process records it.
     Record(Process, Box<FaultEvent>),
-    /// Add one to the manifest's injected or skipped count of `entry`. With several hosts, only the one that runs
+    /// Add one to the report's injected or skipped count of `entry`. With several hosts, only the one that runs
     /// `process` counts.
     Count {
         process: Process,
@@ -68,11 +68,11 @@ struct Injection {
     occurrence: Occurrence,
     targets: Vec<Process>,
     peers: Vec<Process>,
-    /// The controller that holds the trigger, and the trigger.
-    witness: Option<(Process, CommandTrigger)>,
+    /// The trigger, with the controller in which it is armed.
+    trigger: Option<(Process, CommandTrigger)>,
     /// Whether an armed trigger moves to the other controller at a switchover.
     follows_switchover: bool,
-    has_struck: bool,
+    has_started: bool,
     /// The end of the fault, or of the wait for the trigger.
     deadline_ns: i64,
 }
@@ -102,7 +102,7 @@ impl<'a> FaultInjector<'a> {
     }
 
     pub fn has_armed_trigger(&self) -> bool {
-        self.injections.iter().any(|injection| !injection.has_struck)
+        self.injections.iter().any(|injection| !injection.has_started)
     }
 
     /// Starts, arms and ends what is due. An extra call moves an armed trigger after a switchover.
@@ -117,7 +117,7 @@ impl<'a> FaultInjector<'a> {
             self.record_end(&injection, observation, &mut actions);
         }
         for index in 0..self.injections.len() {
-            if !self.injections[index].has_struck && self.injections[index].follows_switchover {
+            if !self.injections[index].has_started && self.injections[index].follows_switchover {
                 self.injections[index] = self.create_injection(self.injections[index].occurrence.clone(), observation);
             }
         }
@@ -136,9 +136,9 @@ impl<'a> FaultInjector<'a> {
         let mut actions = Vec::new();
         let mut injection = Injection { follows_switchover: false, ..self.create_injection(occurrence, observation) };
         if let Some((_, trigger)) =
-            injection.witness.as_mut().filter(|(witness, _)| !injection.targets.contains(witness))
+            injection.trigger.as_mut().filter(|(controller, _)| !injection.targets.contains(controller))
         {
-            // The witness only tells the time. After a switchover it still logs the command, but doesn't send it.
+            // This controller only detects the command, which after a switchover it still logs but doesn't send.
             trigger.point = TriggerPoint::BeforeLogging;
         }
         self.add_injection(injection, observation, &mut actions);
@@ -156,9 +156,9 @@ impl<'a> FaultInjector<'a> {
     #[must_use]
     pub fn handle_trigger(&mut self, occurrence: u64, observation: Observation) -> Vec<FaultAction> {
         let mut actions = Vec::new();
-        let is_armed = |injection: &Injection| !injection.has_struck && injection.occurrence.seed == occurrence;
+        let is_armed = |injection: &Injection| !injection.has_started && injection.occurrence.seed == occurrence;
         if let Some(index) = self.injections.iter().position(is_armed) {
-            self.strike_targets(index, observation, &mut actions);
+            self.start_fault(index, observation, &mut actions);
             self.emit_changes(&mut actions);
         }
         actions
@@ -171,7 +171,7 @@ impl<'a> FaultInjector<'a> {
     fn create_injection(&self, occurrence: Occurrence, observation: Observation) -> Injection {
         let fault = self.get_fault(&occurrence);
         let active_index = observation.active_controller;
-        let targets = match occurrence.is_collateral {
+        let targets = match occurrence.is_gateway_only {
             true => vec![Process::GATEWAY],
             false => resolve_targets(&fault.targets, occurrence.seed, active_index),
         };
@@ -179,35 +179,35 @@ impl<'a> FaultInjector<'a> {
             FaultKind::Partition { peers, .. } => resolve_peers(peers, active_index),
             _ => Vec::new(),
         };
-        let witness = occurrence.trigger.as_ref().map(|trigger| {
+        let trigger = occurrence.trigger.as_ref().map(|trigger| {
             let [active, standby] = [active_index, 1 - active_index].map(|index| Process::CONTROLLERS[index]);
             // A standby logs a command but normally doesn't send it.
-            let (witness, point) = match targets.contains(&standby) && !targets.contains(&active) {
+            let (controller, point) = match targets.contains(&standby) && !targets.contains(&active) {
                 true => (standby, TriggerPoint::BeforeLogging),
                 false => (active, trigger.point),
             };
             let signal = match fault.kind {
-                FaultKind::Kill { .. } if targets.contains(&witness) => TriggerSignal::Kill,
-                FaultKind::Pause if targets.contains(&witness) => TriggerSignal::Stop,
+                FaultKind::Kill { .. } if targets.contains(&controller) => TriggerSignal::Kill,
+                FaultKind::Pause if targets.contains(&controller) => TriggerSignal::Stop,
                 _ => TriggerSignal::Continue,
             };
-            (witness, CommandTrigger { occurrence: occurrence.seed, point, signal })
+            (controller, CommandTrigger { occurrence: occurrence.seed, point, signal })
         });
         let deadline_ns = occurrence.start_ns + occurrence.trigger.as_ref().map_or(0, |trigger| trigger.timeout_ns);
-        Injection { occurrence, targets, peers, witness, follows_switchover: true, has_struck: false, deadline_ns }
+        Injection { occurrence, targets, peers, trigger, follows_switchover: true, has_started: false, deadline_ns }
     }
 
     fn add_injection(&mut self, injection: Injection, observation: Observation, actions: &mut Vec<FaultAction>) {
-        let is_immediate = injection.witness.is_none();
+        let is_immediate = injection.trigger.is_none();
         self.injections.push(injection);
         if is_immediate {
-            self.strike_targets(self.injections.len() - 1, observation, actions);
+            self.start_fault(self.injections.len() - 1, observation, actions);
         }
     }
 
-    fn strike_targets(&mut self, index: usize, observation: Observation, actions: &mut Vec<FaultAction>) {
+    fn start_fault(&mut self, index: usize, observation: Observation, actions: &mut Vec<FaultAction>) {
         let injection = &mut self.injections[index];
-        injection.has_struck = true;
+        injection.has_started = true;
         injection.deadline_ns =
             (observation.time_ns + injection.occurrence.duration_ns).min(self.scenario.get_duration_ns());
         let injection = &self.injections[index];
@@ -216,7 +216,7 @@ impl<'a> FaultInjector<'a> {
     }
 
     fn record_end(&self, injection: &Injection, observation: Observation, actions: &mut Vec<FaultAction>) {
-        if injection.has_struck {
+        if injection.has_started {
             self.record_phase(injection, FaultPhase::End, observation, actions);
         } else {
             actions.push(injection.create_count());
@@ -232,7 +232,6 @@ impl<'a> FaultInjector<'a> {
     ) {
         let kind = &self.get_fault(&injection.occurrence).kind;
         for &target in &injection.targets {
-            let witness = injection.witness.filter(|&(witness, _)| witness == target);
             let event = FaultEvent {
                 kind: kind.get_name().to_owned(),
                 mode: kind.get_mode_name().map(str::to_owned),
@@ -240,7 +239,7 @@ impl<'a> FaultInjector<'a> {
                 phase,
                 entry: injection.occurrence.entry,
                 frame: observation.frame,
-                trigger_point: witness.map(|(_, trigger)| trigger.point.get_name().to_owned()),
+                trigger_point: injection.get_trigger(target).map(|trigger| trigger.point.get_name().to_owned()),
                 peers: injection.peers.iter().copied().filter(|&peer| peer != target).collect(),
                 one_way: matches!(kind, FaultKind::Partition { one_way: true, .. }),
             };
@@ -276,9 +275,8 @@ impl<'a> FaultInjector<'a> {
         let mut state = if self.are_links_faulty { self.scenario.get_link_state() } else { FaultState::default() };
         let (mut is_paused, mut worst_disk) = (false, None);
         for injection in &self.injections {
-            if !injection.has_struck {
-                let trigger = injection.witness.filter(|&(witness, _)| witness == process).map(|(_, trigger)| trigger);
-                state.trigger = state.trigger.or(trigger);
+            if !injection.has_started {
+                state.trigger = state.trigger.or(injection.get_trigger(process));
             } else if injection.targets.contains(&process) {
                 match self.get_fault(&injection.occurrence).kind {
                     FaultKind::Pause => is_paused = true,
@@ -303,11 +301,17 @@ impl<'a> FaultInjector<'a> {
 }
 
 impl Injection {
+    /// Returns the trigger, if it is armed in `process`.
+    fn get_trigger(&self, process: Process) -> Option<CommandTrigger> {
+        self.trigger.filter(|&(controller, _)| controller == process).map(|(_, trigger)| trigger)
+    }
+
     fn create_count(&self) -> FaultAction {
         // Only a target's host knows whether the target was hit.
-        let witness = self.witness.map(|(witness, _)| witness).filter(|witness| self.targets.contains(witness));
-        let process = witness.unwrap_or(self.targets[0]);
-        FaultAction::Count { process, entry: self.occurrence.entry as usize, is_injected: self.has_struck }
+        let controller =
+            self.trigger.map(|(controller, _)| controller).filter(|controller| self.targets.contains(controller));
+        let process = controller.unwrap_or(self.targets[0]);
+        FaultAction::Count { process, entry: self.occurrence.entry as usize, is_injected: self.has_started }
     }
 }
 
@@ -345,11 +349,11 @@ mod tests {
                 timeout_ns: 1,
             });
             let occurrence =
-                Occurrence { entry: 0, start_ns: 0, duration_ns: 1, trigger, seed: 0, is_collateral: false };
+                Occurrence { entry: 0, start_ns: 0, duration_ns: 1, trigger, seed: 0, is_gateway_only: false };
             let observation = Observation { time_ns: 0, frame: Frame(0), active_controller: 1 };
             let actions = FaultInjector::new(&scenario, Vec::new()).start_occurrence(occurrence, observation);
-            let [FaultAction::SetState(witness, state)] = &actions[..] else { panic!("{actions:?}") };
-            assert_eq!((*witness, state.trigger.unwrap().point), (Process::CONTROLLERS[1], expected_point));
+            let [FaultAction::SetState(controller, state)] = &actions[..] else { panic!("{actions:?}") };
+            assert_eq!((*controller, state.trigger.unwrap().point), (Process::CONTROLLERS[1], expected_point));
         }
     }
 }

@@ -7,8 +7,8 @@ use super::{Fault, Scenario, Schedule, Target};
 use crate::faults::LinkConditions;
 
 impl Scenario {
-    /// Returns the manifest of a flight that has not started. It counts the occurrences that `schedule` skips; the
-    /// driver adds each [`super::FaultAction::Count`].
+    /// Returns the manifest of a flight that has not started. It counts the occurrences that `schedule` skips; each
+    /// [`super::FaultAction::Count`] adds to those in the report.
     pub fn create_manifest(&self, kind: FlightKind, law: LawDescription, schedule: &Schedule) -> Manifest {
         let disk = &self.disk;
         let max_fsync_ms = match kind {

@@ -25,6 +25,7 @@ pub use self::injection::{FaultAction, FaultInjector, Observation};
 pub use self::schedule::{AircraftSchedule, Occurrence, Schedule, Submission, Trigger};
 pub use self::target::Target;
 use crate::faults::{FaultState, LinkConditions};
+use crate::fleet::compute_gateway_aircraft;
 
 /// How far apart the wall clocks of a run's hosts may be for faults to hit as scheduled.
 pub const MAX_HOST_SKEW_NS: i64 = 10 * FRAME_NS;
@@ -162,9 +163,7 @@ impl Scenario {
 
     /// Returns the aircraft that share a gateway with `aircraft`.
     pub fn get_gateway_aircraft(&self, aircraft: u32) -> Range<u32> {
-        let share = self.aircraft_count.div_ceil(self.gateway_count);
-        let first = aircraft / share * share;
-        first..self.aircraft_count.min(first + share)
+        compute_gateway_aircraft(aircraft, self.aircraft_count, self.gateway_count)
     }
 }
 

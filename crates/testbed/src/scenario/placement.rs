@@ -114,7 +114,7 @@ pub(super) fn place_faults(scenario: &Scenario, fleet: &mut [AircraftSchedule]) 
             }
         }
         if arrival.fault.stops_gateway() {
-            add_collateral_occurrences(scenario, &mut placed);
+            add_gateway_only_occurrences(scenario, &mut placed);
         }
         for (aircraft, occurrence) in placed {
             placement.fleet[aircraft as usize].occurrences.push(occurrence);
@@ -164,14 +164,14 @@ fn list_trigger_commands(fleet: &[AircraftSchedule], end_ns: i64) -> BTreeSet<Fr
 
 /// Copies an arrival's occurrence to the other aircraft of each gateway that it stops. The copies reserve nothing:
 /// a gateway is outside the frame path, and a fleet is never free of faults all at once.
-fn add_collateral_occurrences(scenario: &Scenario, placed: &mut BTreeMap<u32, Occurrence>) {
+fn add_gateway_only_occurrences(scenario: &Scenario, placed: &mut BTreeMap<u32, Occurrence>) {
     let mut covered_end = 0;
     for (aircraft, occurrence) in placed.clone() {
         if aircraft >= covered_end {
-            let neighbors = scenario.get_gateway_aircraft(aircraft);
-            covered_end = neighbors.end;
-            for neighbor in neighbors {
-                placed.entry(neighbor).or_insert_with(|| Occurrence { is_collateral: true, ..occurrence.clone() });
+            let gateway_aircraft = scenario.get_gateway_aircraft(aircraft);
+            covered_end = gateway_aircraft.end;
+            for other in gateway_aircraft {
+                placed.entry(other).or_insert_with(|| Occurrence { is_gateway_only: true, ..occurrence.clone() });
             }
         }
     }
@@ -212,7 +212,7 @@ impl Placement<'_> {
         let seed = random.random();
         Some((
             aircraft,
-            Occurrence { entry: arrival.entry, start_ns, duration_ns, trigger, seed, is_collateral: false },
+            Occurrence { entry: arrival.entry, start_ns, duration_ns, trigger, seed, is_gateway_only: false },
         ))
     }
 

@@ -45,13 +45,13 @@ pub struct Occurrence {
     pub entry: u32,
     /// With a trigger, this is when the fault is armed, shortly before the command is submitted.
     pub start_ns: i64,
-    /// Counts from the strike. Every fault ends with the measured interval at the latest.
+    /// Counts from the fault's start. Every fault ends with the measured interval at the latest.
     pub duration_ns: i64,
     pub trigger: Option<Trigger>,
     /// Selects the random targets, and identifies the occurrence in a `FaultState`.
     pub seed: u64,
     /// The occurrence stops this aircraft's gateway and was drawn for another aircraft, so it hits only the gateway.
-    pub is_collateral: bool,
+    pub is_gateway_only: bool,
 }
 
 /// The command for which an occurrence waits.

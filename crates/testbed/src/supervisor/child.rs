@@ -3,7 +3,6 @@
 use std::borrow::{Borrow, BorrowMut};
 use std::fs::File;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 
 use anyhow::Context;
 use gerrow_gateway::{AircraftLink, GatewayConfig, UplinkNode, run_gateway};
@@ -18,7 +17,9 @@ use gerrow_runtime::recorder::{Recorder, Ring};
 use gerrow_runtime::relay::Relay;
 use gerrow_runtime::{Bus, EventLoop, Hooks, Mailbox, SharedMemory};
 use rustix::process::{Signal, getpid, kill_process};
+use signal_hook::consts::SIGTERM;
 
+use super::create_signal_flag;
 use super::launch::{GatewayLaunch, Launch, Membership};
 use crate::airframe::{AirframeConfig, AirframeLink, run_airframe};
 use crate::faults::{FaultyNode, TriggerSignal};
@@ -29,7 +30,7 @@ pub fn run_child(law: &Arc<dyn Law>) -> anyhow::Result<()> {
     let [launch_file, shared_file] = take_inherited_files()?;
     let launch = Launch::read_file(launch_file)?;
     bind_lifetime_to_parent(launch.supervisor_pid)?;
-    // The kernel names the process after `/proc/self/exe`.
+    // The kernel names the process after the executable's file descriptor.
     rustix::thread::set_name(c"gerrow")?;
     let ring = Ring::new(SharedMemory::map_file(&shared_file, launch.ring.clone())?);
     let mut recorder = Recorder::new(ring, launch.process);
@@ -38,7 +39,7 @@ pub fn run_child(law: &Arc<dyn Law>) -> anyhow::Result<()> {
     }
     recorder.record_event(launch.aircraft, start_ns, &Event::Started { pid: std::process::id() });
     if let Some(config) = &launch.relay {
-        let (relay, is_stopping) = (Relay::bind_sockets(config.clone())?, register_termination()?);
+        let (relay, is_stopping) = (Relay::bind_sockets(config.clone())?, create_signal_flag(&[SIGTERM])?);
         drop(shared_file);
         enter_frame_scheduling(launch.core, launch.priority);
         relay.forward_until(&is_stopping);
@@ -51,15 +52,9 @@ pub fn run_child(law: &Arc<dyn Law>) -> anyhow::Result<()> {
         return run_onboard_process(&launch, membership, link, recorder, law);
     }
     let config = AirframeConfig { seed: launch.seed, aircraft: launch.aircraft, external: launch.external_airframe };
-    let is_stopping = register_termination()?;
+    let is_stopping = create_signal_flag(&[SIGTERM])?;
     enter_frame_scheduling(launch.core, launch.priority);
     run_airframe(&link.context("the airframe has no link")?, law.get_description(), &config, &is_stopping)
-}
-
-fn register_termination() -> anyhow::Result<Arc<AtomicBool>> {
-    let is_stopping = Arc::default();
-    signal_hook::flag::register(signal_hook::consts::SIGTERM, Arc::clone(&is_stopping))?;
-    Ok(is_stopping)
 }
 
 fn run_onboard_process(
@@ -124,7 +119,7 @@ fn run_gateway_process(
         mavlink_base_port: gateway.mavlink_base_port,
         mavlink_signing_key: gateway.mavlink_signing_key,
         record_client_events: mailboxes.is_empty(),
-        stop_requested: register_termination()?,
+        stop_requested: create_signal_flag(&[SIGTERM])?,
     };
     let record_event =
         |aircraft, timed: TimedEvent| recorder.record_event_as(aircraft, timed.process, timed.time_ns, &timed.event);

@@ -16,13 +16,21 @@ use gerrow_runtime::clock::read_monotonic_ns;
 use gerrow_runtime::recorder::{ALL_AIRCRAFT, Entry, Recorder, Ring};
 
 const DRAIN_INTERVAL: Duration = Duration::from_millis(200);
-/// An aircraft's block covers this many drains. The aircraft take turns, which spreads the work.
+/// An aircraft's block covers this many drains. The aircraft's blocks are staggered, which spreads the work.
 const DRAINS_PER_BLOCK: u32 = 5;
 /// With the rings' own capacity, the disk may stall for about 8 s.
 const MAX_QUEUED_BATCH_COUNT: usize = 32;
 
-/// Takes an aircraft number and an event of the supervising process, such as the runner's or the client's.
-pub type EventSender = Sender<(u32, TimedEvent)>;
+/// Records the events of the supervising process, such as the runner's or the client's.
+#[derive(Clone)]
+pub struct EventSender(Sender<(u32, TimedEvent)>);
+
+impl EventSender {
+    pub fn record_event(&self, aircraft: u32, process: Process, time_ns: i64, event: Event) {
+        // It fails only once the record is complete.
+        let _ = self.0.send((aircraft, TimedEvent { process, time_ns, event }));
+    }
+}
 
 /// A ring with its writer and the aircraft that it serves.
 pub struct Source {
@@ -69,7 +77,8 @@ impl Collector {
         let drain = move || drainer.run_drains(&stop_receiver, &empty_batches, &full_sender);
         thread::Builder::new().name("drain".into()).spawn(drain)?;
         let write = move || write_batches(writer, aircraft_count, full_batches, &empty_sender);
-        Ok(Self { events, stop_signal, writer_thread: thread::Builder::new().name("record".into()).spawn(write)? })
+        let writer_thread = thread::Builder::new().name("record".into()).spawn(write)?;
+        Ok(Self { events: EventSender(events), stop_signal, writer_thread })
     }
 
     /// Writes the rest, after all processes have exited. Returns the value for `Manifest::dropped_block_count`.
@@ -112,8 +121,8 @@ impl Drainer {
         for source in &self.sources {
             source.ring.drain_entries(&mut buffer, |entry| {
                 let Entry { aircraft, process, bytes } = entry;
-                let concerned = if aircraft == ALL_AIRCRAFT { source.aircraft.clone() } else { aircraft..aircraft + 1 };
-                concerned.for_each(|aircraft| batch.add_entry(aircraft, process, bytes));
+                let served = if aircraft == ALL_AIRCRAFT { source.aircraft.clone() } else { aircraft..aircraft + 1 };
+                served.for_each(|aircraft| batch.add_entry(aircraft, process, bytes));
                 if postcard::from_bytes::<(i64, u8)>(bytes).is_ok_and(|(_, variant)| variant == self.refusal_variant) {
                     print_refusal(entry, &mut self.printed_refusals);
                 }
@@ -140,17 +149,17 @@ fn write_batches(
     mut writer: RecordWriter,
     aircraft_count: u32,
     batches: Receiver<Batch>,
-    empty: &Sender<Batch>,
+    empty_batches: &Sender<Batch>,
 ) -> u64 {
-    for (turn, mut batch) in (0..DRAINS_PER_BLOCK).cycle().zip(batches) {
+    for (drain_index, mut batch) in (0..DRAINS_PER_BLOCK).cycle().zip(batches) {
         for (aircraft, process, range) in batch.chunks.drain(..) {
             writer.append_entries(aircraft, process, &batch.bytes[range]);
         }
-        for aircraft in (turn..aircraft_count).step_by(DRAINS_PER_BLOCK as usize) {
+        for aircraft in (drain_index..aircraft_count).step_by(DRAINS_PER_BLOCK as usize) {
             writer.write_block(aircraft, batch.start_ns);
         }
         batch.bytes.clear();
-        let _ = empty.send(batch);
+        let _ = empty_batches.send(batch);
     }
     writer.finish_record(read_monotonic_ns())
 }

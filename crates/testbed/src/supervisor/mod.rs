@@ -30,6 +30,7 @@ use gerrow_runtime::process::{ChildExit, Executable, read_cpu_time_ns, reap_chil
 use gerrow_runtime::recorder::{Progress, Ring};
 use rayon::prelude::*;
 use rustix::process::{Pid, Signal, kill_process};
+use signal_hook::consts::SIGCHLD;
 
 pub use self::child::run_child;
 pub use self::collector::EventSender;
@@ -134,9 +135,8 @@ impl Supervisor {
         for region in plan.fault_mailboxes.values() {
             Mailbox::new(plan.get_memory(region)).post_message(&fault_state.clone().unwrap_or_default())?;
         }
-        let mut local_aircraft: Vec<_> = fleet.iter_processes(*host_index).map(|id| id.aircraft).collect();
-        local_aircraft.dedup();
-        let writer = RecordWriter::open_directory(directory, local_aircraft.len() as u32, *max_record_bytes)?;
+        let aircraft_count = fleet.list_aircraft(*host_index).len() as u32;
+        let writer = RecordWriter::open_directory(directory, aircraft_count, *max_record_bytes)?;
         let mut supervisor = Self {
             collector: Some(Collector::start_threads(sources, writer, fleet.aircraft_count)?),
             plan,
@@ -144,11 +144,10 @@ impl Supervisor {
             children,
             owners: BTreeMap::new(),
             spawners: rayon::ThreadPoolBuilder::new().num_threads(SPAWNER_THREAD_COUNT).build()?,
-            has_child_signal: Arc::default(),
+            has_child_signal: create_signal_flag(&[SIGCHLD])?,
             reaped_cpu_time: CpuTime::default(),
             _directory_lock: directory_lock,
         };
-        signal_hook::flag::register(signal_hook::consts::SIGCHLD, Arc::clone(&supervisor.has_child_signal))?;
         supervisor.spawn_processes(&supervisor.iter_processes().collect::<Vec<_>>())?;
         Ok(supervisor)
     }
@@ -185,6 +184,16 @@ impl Supervisor {
         self.plan.get_data_directory(id)
     }
 
+    /// Returns the ID of the operating-system process: a gateway's has its first aircraft.
+    pub fn normalize_id(&self, id: ProcessId) -> ProcessId {
+        ProcessId { aircraft: self.plan.get_served_aircraft(id).start, ..id }
+    }
+
+    /// Returns whether this host runs the process.
+    pub fn is_local(&self, id: ProcessId) -> bool {
+        self.children.contains_key(&self.normalize_id(id))
+    }
+
     pub fn get_pid(&self, id: ProcessId) -> Option<u32> {
         self.children.get(&self.normalize_id(id))?.pid
     }
@@ -193,8 +202,14 @@ impl Supervisor {
         Some(self.children.get(&self.normalize_id(id))?.ring.get_progress())
     }
 
+    /// Returns the aircraft whose `actuator:surfaces` is on this host and is not applying outputs.
+    pub fn list_inactive_aircraft(&self) -> Vec<u32> {
+        let surfaces = self.children.iter().filter(|(id, _)| id.process == Process::SURFACES);
+        surfaces.filter(|(_, child)| !child.ring.get_progress().is_flying).map(|(id, _)| id.aircraft).collect()
+    }
+
     pub fn get_event_sender(&self) -> EventSender {
-        self.collector.as_ref().expect("only `stop` removes the collector").events.clone()
+        self.collector.as_ref().expect("only `finish_record` removes the collector").events.clone()
     }
 
     /// Gives the process `state` from its next wake-up on, and at every later start. A gateway has a state for each
@@ -325,10 +340,6 @@ impl Supervisor {
             let _ = kill_process(pid, signal);
         }
     }
-
-    fn normalize_id(&self, id: ProcessId) -> ProcessId {
-        ProcessId { aircraft: self.plan.get_served_aircraft(id).start, ..id }
-    }
 }
 
 impl Drop for Supervisor {
@@ -338,8 +349,17 @@ impl Drop for Supervisor {
     }
 }
 
+/// Returns a flag that each of `signals` sets.
+pub(crate) fn create_signal_flag(signals: &[i32]) -> anyhow::Result<Arc<AtomicBool>> {
+    let flag = Arc::default();
+    for &signal in signals {
+        signal_hook::flag::register(signal, Arc::clone(&flag))?;
+    }
+    Ok(flag)
+}
+
 /// Creates `directory`, and keeps other supervisors out of it until the result is dropped.
-fn lock_directory(directory: &Path) -> anyhow::Result<File> {
+pub(crate) fn lock_directory(directory: &Path) -> anyhow::Result<File> {
     let open_directory = || fs::create_dir_all(directory).and_then(|()| File::open(directory));
     let file = open_directory().with_context(|| format!("cannot create the directory {}", directory.display()))?;
     let is_locked = matches!(file.try_lock(), Err(fs::TryLockError::WouldBlock));

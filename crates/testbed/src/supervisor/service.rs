@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::net::TcpStream;
 use std::os::unix::process::ExitStatusExt;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -12,7 +11,7 @@ use anyhow::ensure;
 use gerrow_record::{FlightKind, Manifest, Process};
 use signal_hook::consts::{SIGINT, SIGKILL, SIGTERM};
 
-use super::{Supervisor, SupervisorConfig};
+use super::{Supervisor, SupervisorConfig, create_signal_flag};
 use crate::fleet::ProcessId;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -23,10 +22,7 @@ const START_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Fails if a process reports an error before the host is ready, since restarting would not fix it.
 pub fn run_service(config: SupervisorConfig) -> anyhow::Result<()> {
-    let is_stopping = Arc::new(AtomicBool::new(false));
-    for signal in [SIGINT, SIGTERM] {
-        signal_hook::flag::register(signal, Arc::clone(&is_stopping))?;
-    }
+    let is_stopping = create_signal_flag(&[SIGINT, SIGTERM])?;
     let directory = config.directory.clone();
     let mut manifest = Manifest::new(FlightKind::Up, config.law.clone(), config.fleet.aircraft_count);
     if let Ok(previous) = Manifest::read_file(&directory) {
@@ -79,11 +75,11 @@ fn supervise_processes(supervisor: &mut Supervisor, start: Instant, is_stopping:
                 })
         });
         starting_gateways.retain(|id| !announce_gateway(supervisor, id.aircraft));
-        if !is_flying {
-            let surfaces: Vec<_> = supervisor.iter_processes().filter(|id| id.process == Process::SURFACES).collect();
-            is_flying = surfaces.iter().all(|&id| supervisor.get_progress(id).is_some_and(|state| state.is_flying));
-            if is_flying && !surfaces.is_empty() {
-                println!("{} aircraft flying after {:.1} s.", surfaces.len(), start.elapsed().as_secs_f64());
+        if !is_flying && supervisor.list_inactive_aircraft().is_empty() {
+            is_flying = true;
+            let aircraft_count = supervisor.iter_processes().filter(|id| id.process == Process::SURFACES).count();
+            if aircraft_count > 0 {
+                println!("{aircraft_count} aircraft flying after {:.1} s.", start.elapsed().as_secs_f64());
             }
         }
         thread::sleep(POLL_INTERVAL);
