@@ -1,8 +1,8 @@
 //! A scripted sensor. The real one owns a transducer and so can't be copied.
 
 use gerrow_law::Values;
-use gerrow_protocol::config::Tuning;
-use gerrow_protocol::message::{Message, Sample};
+
+use gerrow_protocol::message::{Message, Sample, Status};
 use gerrow_protocol::node::{Lane, Node, Outbox, Wakeup};
 use gerrow_record::{Frame, Process};
 
@@ -21,11 +21,18 @@ pub struct ScriptedSensor {
     sampled_frame: Frame,
     is_repair_requested: bool,
     redundant_through: Frame,
+    reserve_channel: u8,
 }
 
 impl ScriptedSensor {
     pub fn new(index: usize) -> Self {
-        Self { index, sampled_frame: Frame(0), is_repair_requested: false, redundant_through: Frame(0) }
+        Self {
+            index,
+            sampled_frame: Frame(0),
+            is_repair_requested: false,
+            redundant_through: Frame(0),
+            reserve_channel: Status::INITIAL_RESERVE_CHANNEL,
+        }
     }
 }
 
@@ -34,7 +41,7 @@ impl Node for ScriptedSensor {
         let opened = get_codec(Process::SENSORS[self.index]).open_datagram(datagram);
         if let Ok(Message::Status(status)) = opened.map(|authenticated| authenticated.message) {
             self.is_repair_requested |= status.frame == Frame::from_time_ns(now_ns);
-            self.redundant_through = status.redundant_through;
+            (self.redundant_through, self.reserve_channel) = (status.redundant_through, status.reserve_channel);
         }
     }
 
@@ -47,7 +54,7 @@ impl Node for ScriptedSensor {
             let uses_every_path = is_repair || frame <= self.redundant_through;
             let receivers = Process::CHANNELS
                 .into_iter()
-                .filter(|channel| uses_every_path || Tuning::default().gets_first_samples(channel.get_index()));
+                .filter(|channel| uses_every_path || channel.get_index() != usize::from(self.reserve_channel));
             let sample = Sample::new(&codec.keys, frame, compute_sample_values(self.index, frame));
             codec.send_message(now_ns, receivers, Lane::Prompt, &Message::Sample(sample), outbox);
         }

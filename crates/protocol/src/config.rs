@@ -42,7 +42,7 @@ pub fn guess_clock_offset_ns(wall_minus_local_ns: i64, aircraft: u32, aircraft_c
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Tuning {
-    /// How many channels each sensor sends to, 1 to 3. The others get the sample in the exchange.
+    /// How many channels each sensor sends to, 1 to 3. The others, the reserve first, get the sample in the exchange.
     pub sample_receivers: u8,
     /// How many peers each channel sends its exchange to, 1 or 2.
     pub exchange_receivers: u8,
@@ -85,16 +85,6 @@ impl Default for Tuning {
 }
 
 impl Tuning {
-    /// Returns whether `channel` is one hop behind the other two in a first attempt.
-    pub fn votes_last(&self, channel: usize) -> bool {
-        channel == 2 && !self.gets_first_samples(channel)
-    }
-
-    /// Returns whether the sensors send their first attempt to `channel`.
-    pub fn gets_first_samples(&self, channel: usize) -> bool {
-        channel < usize::from(self.sample_receivers)
-    }
-
     pub fn validate_ranges(&self) -> Result<(), String> {
         let Self { sample_receivers, exchange_receivers, .. } = *self;
         match (sample_receivers, exchange_receivers) {

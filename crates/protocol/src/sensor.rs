@@ -62,9 +62,7 @@ impl Machine for Sensor {
             return;
         }
         self.answered_round = repair_round;
-        let receiver_count =
-            if self.status.needs_every_path(frame) { 3 } else { context.get_tuning().sample_receivers };
-        let receivers = Process::CHANNELS.into_iter().take(receiver_count.into());
+        let receivers = self.status.iter_sample_receivers(frame, context.get_tuning());
         if let Some(sample) = self.sample.clone() {
             context.send_message(receivers, &Message::Sample(sample));
         }

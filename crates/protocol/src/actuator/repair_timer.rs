@@ -12,6 +12,7 @@ use gerrow_record::{FRAME_NS, Frame};
 
 use crate::MILLISECOND_NS;
 use crate::channel::FALLBACK_ROUND;
+use crate::message::Status;
 
 const MIN_MARGIN_NS: i64 = MILLISECOND_NS / 2;
 /// Leaves time for a repair even if a lying controller inflates the measured delay.
@@ -47,6 +48,9 @@ pub struct RepairTimer {
     next_offset_ns: i64,
     redundant_through: Frame,
     redundant_frame_count: u64,
+    /// The latest channel that an applied certificate lacked.
+    absent_channel: u8,
+    reserve_channel: u8,
 }
 
 impl RepairTimer {
@@ -62,6 +66,8 @@ impl RepairTimer {
             next_offset_ns: 0,
             redundant_through: Frame(0),
             redundant_frame_count: 0,
+            absent_channel: Status::INITIAL_RESERVE_CHANNEL,
+            reserve_channel: Status::INITIAL_RESERVE_CHANNEL,
         }
     }
 
@@ -73,6 +79,10 @@ impl RepairTimer {
         self.min_delay_ns = delay_ns.min(self.min_delay_ns + MIN_DELAY_RISE_NS);
         self.mean_delay_ns += error_ns / 16;
         self.deviation_ns += (error_ns.abs() - self.deviation_ns) / 16;
+    }
+
+    pub fn observe_certificate(&mut self, absent_channel: Option<usize>) {
+        self.absent_channel = absent_channel.map_or(self.absent_channel, |channel| channel as u8);
     }
 
     pub fn set_round_trip(&mut self, round_trip_ns: i64) {
@@ -125,6 +135,10 @@ impl RepairTimer {
         self.redundant_through
     }
 
+    pub fn get_reserve_channel(&self) -> u8 {
+        self.reserve_channel
+    }
+
     /// Returns the offset into `frame` at which its next round starts.
     pub fn get_timeout_ns(&self, frame: Frame) -> i64 {
         if self.frame == frame {
@@ -149,7 +163,8 @@ impl RepairTimer {
     }
 
     /// Repairs in consecutive frames point to a fault and not to loss, so first attempts then use every path, for
-    /// twice as long each time that the fault is still there afterwards.
+    /// twice as long each time that the fault is still there afterwards. The channel that the last repair did without
+    /// becomes the reserve, so if that one is at fault, the ordinary paths suffice afterwards.
     fn adjust_redundancy(&mut self, frame: Frame) {
         let gap_frames = if self.is_path_slow() { BACKOFF_FRAMES } else { 1 };
         if frame > self.frame.max(self.redundant_through) + gap_frames || frame < self.frame {
@@ -157,6 +172,7 @@ impl RepairTimer {
         } else if frame > self.redundant_through {
             self.redundant_frame_count = (2 * self.redundant_frame_count).clamp(8, MAX_REDUNDANT_FRAMES);
             self.redundant_through = frame + self.redundant_frame_count;
+            self.reserve_channel = self.absent_channel;
         }
     }
 }

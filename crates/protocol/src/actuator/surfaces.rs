@@ -196,7 +196,10 @@ impl Surfaces {
             self.timer.observe_first_attempt(frame, offset_ns);
         }
         match self.check_delivery(Process::CONTROLLERS[controller], &delivery, context) {
-            Ok(digest) => self.apply_record(delivery.record, digest, controller as u8, offset_ns, context),
+            Ok(digest) => {
+                self.timer.observe_certificate(delivery.proofs.iter().position(Option::is_none));
+                self.apply_record(delivery.record, digest, controller as u8, offset_ns, context);
+            }
             // A second certificate of an applied frame is the normal end of a repair.
             Err(Refusal::Late) if self.get_applied().is_some_and(|applied| applied.frame == delivery.record.frame) => {
                 if is_active && self.get_applied() == Some(&delivery.record) {
@@ -312,6 +315,7 @@ impl Surfaces {
             active_controller: self.active_controller,
             safe_state: self.safe_state,
             redundant_through: self.timer.get_redundant_through(),
+            reserve_channel: self.timer.get_reserve_channel(),
         })
     }
 

@@ -88,7 +88,8 @@ impl Channel {
 
     /// Returns whether the other two channels normally certify the next frame before this one has its samples.
     pub fn is_next_vote_redundant(&self, tuning: Tuning) -> bool {
-        tuning.votes_last(self.index) && !self.parents.status.needs_every_path(self.frame + 1)
+        let status = &self.parents.status;
+        status.votes_last(self.index, tuning) && !status.needs_every_path(self.frame + 1)
     }
 
     /// Moves to the clock's frame, or to `message_frame` if that is about to begin.
@@ -98,7 +99,9 @@ impl Channel {
         if frame == self.frame {
             return;
         }
-        if self.samples.get_relayed_mask() != 0 && context.get_tuning().gets_first_samples(self.index) {
+        if self.samples.get_relayed_mask() != 0
+            && self.parents.status.gets_first_samples(self.index, context.get_tuning())
+        {
             context.record_event(Event::Note { frame: self.frame, note: Note::SampleMissed });
         }
         if frame > self.frame + 1 && !self.attempts.is_empty() {
@@ -132,7 +135,8 @@ impl Channel {
         let message = Message::Exchange(exchange);
         for peer in peers {
             // A peer that has the samples from the sensors normally needs nothing from the exchange.
-            let lane = if tuning.gets_first_samples(peer) { context.get_background_lane() } else { Lane::Prompt };
+            let has_samples = self.parents.status.gets_first_samples(peer, tuning);
+            let lane = if has_samples { context.get_background_lane() } else { Lane::Prompt };
             context.send_on_lane([Process::CHANNELS[peer]], lane, &message);
         }
         if repair_round > 0 {
@@ -243,7 +247,7 @@ impl Channel {
         let is_for_both = may_standby_deliver || tuning.vote_to_standby || status.needs_every_path(self.frame);
         let select_lane = |is_prompt: bool| if is_prompt { Lane::Prompt } else { context.get_background_lane() };
         // The other two votes normally make the certificate, and the last one only has to be judged.
-        let active_lane = select_lane(is_for_both || !tuning.votes_last(self.index));
+        let active_lane = select_lane(is_for_both || !status.votes_last(self.index, tuning));
         let standby_lane = select_lane(may_standby_deliver);
         let (active, message) = (status.get_active_controller(), Message::Vote(vote));
         context.send_on_lane([Process::CONTROLLERS[active]], active_lane, &message);

@@ -5,7 +5,7 @@ use gerrow_record::{Digest, Frame, Process, Sequence};
 use serde::{Deserialize, Serialize};
 
 use super::SignedCommand;
-use crate::config::BootId;
+use crate::config::{BootId, Tuning};
 use crate::keys::{KeyRing, Purpose, SignatureBytes, Tag, hash_value};
 
 /// With 64 chunks this covers the largest law state.
@@ -133,9 +133,13 @@ pub struct Status {
     pub safe_state: bool,
     /// Repairs are frequent, so first attempts up to this frame use every path.
     pub redundant_through: Frame,
+    /// The channel without which a first attempt normally succeeds.
+    pub reserve_channel: u8,
 }
 
 impl Status {
+    pub const INITIAL_RESERVE_CHANNEL: u8 = 2;
+
     /// Returns whether `frame` has its output.
     pub fn is_confirmation(&self) -> bool {
         self.applied.as_ref().is_some_and(|applied| applied.record.frame == self.frame)
@@ -196,6 +200,32 @@ impl LatestStatus {
         let is_behind =
             |status: &&Status| status.applied.as_ref().is_none_or(|applied| applied.record.frame + 1 < status.frame);
         self.0.as_ref().filter(is_behind).is_some_and(|status| frame <= status.frame + 1)
+    }
+
+    /// Returns the position of `channel` in the ring of exchanges, which ends with the reserve channel.
+    fn get_position(&self, channel: usize) -> usize {
+        let reserve = self.0.as_ref().map_or(Status::INITIAL_RESERVE_CHANNEL, |status| status.reserve_channel);
+        (channel + 2 - usize::from(reserve % 3)) % 3
+    }
+
+    /// Returns whether the sensors send their first attempt to `channel`.
+    pub fn gets_first_samples(&self, channel: usize, tuning: Tuning) -> bool {
+        self.get_position(channel) < usize::from(tuning.sample_receivers)
+    }
+
+    pub fn iter_sample_receivers(&self, frame: Frame, tuning: Tuning) -> impl Iterator<Item = Process> {
+        let needs_every_path = self.needs_every_path(frame);
+        let is_receiver =
+            move |channel: &Process| needs_every_path || self.gets_first_samples(channel.get_index(), tuning);
+        // In the order of the ring, so that a channel finds its predecessor's exchange waiting.
+        let mut channels = Process::CHANNELS;
+        channels.rotate_right(self.get_position(0));
+        channels.into_iter().filter(is_receiver)
+    }
+
+    /// Returns whether `channel` is one hop behind the other two in a first attempt.
+    pub fn votes_last(&self, channel: usize, tuning: Tuning) -> bool {
+        self.get_position(channel) == 2 && !self.gets_first_samples(channel, tuning)
     }
 
     pub fn needs_every_path(&self, frame: Frame) -> bool {

@@ -90,3 +90,22 @@ fn p4_first_attempts_on_a_slow_path_keep_every_path_while_repairs_back_off() {
     let Status { frame, redundant_through, .. } = aircraft.get_surfaces_status();
     assert!(redundant_through >= frame, "redundant_through {redundant_through} in frame {frame}");
 }
+
+#[test]
+fn p1_dead_channel_costs_no_frame_and_soon_no_repair_and_no_further_sample() {
+    let mut aircraft = Aircraft::start_flying();
+    for dead in [CHANNEL_B, Process::CHANNELS[2], CHANNEL_A, CHANNEL_B] {
+        aircraft.kill_process(dead);
+        assert_eq!(aircraft.run_frames(20), 0, "{dead}");
+        aircraft.history.events.clear();
+        aircraft.traffic.clear();
+        assert_eq!(aircraft.run_frames(300), 0, "{dead}");
+
+        assert_eq!(aircraft.history.count_notes(Note::RepairRequested), 0, "{dead}");
+        let sample_count =
+            aircraft.traffic.iter().filter(|packet| matches!(packet.message, Message::Sample(_))).count();
+        assert_eq!(sample_count, 300 * 6, "{dead}");
+        aircraft.restart_process(dead, Disk::Empty);
+        aircraft.run_frames(20);
+    }
+}

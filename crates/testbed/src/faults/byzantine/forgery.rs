@@ -103,6 +103,7 @@ impl Adversary {
                     active_controller: self.generator.random(),
                     safe_state: self.draw_boolean(),
                     redundant_through: Frame(u64::MAX),
+                    reserve_channel: u8::MAX,
                 };
                 (&Process::COMPUTERS, Message::Status(status))
             }
