@@ -15,7 +15,7 @@ use rustix::time::{ClockId, clock_getres};
 use serde::{Deserialize, Serialize};
 use socket2::SockRef;
 
-use crate::clock::read_monotonic_ns;
+use crate::clock::{WAKEUP_LATENCY_NS, read_monotonic_ns};
 use crate::muting::RateLimiter;
 use crate::system::{ReceiveBatch, SendBatch};
 
@@ -130,12 +130,13 @@ impl Bus {
         Ok(move || _ = sendto(&socket, &[], SendFlags::DONTWAIT, &address))
     }
 
-    /// Sleeps until a datagram, a handled signal or the deadline.
+    /// Sleeps until a datagram, a handled signal or [`WAKEUP_LATENCY_NS`] before the deadline.
     ///
     /// A process that gets a datagram in each frame blocks in the receive call, which saves a call and a precise timer.
     pub(crate) fn wait_for_input(&mut self, wakeup: Wakeup) {
         let now_ns = read_monotonic_ns();
-        let timeout_ns = wakeup.deadline_ns.min(self.limiter.get_deadline_ns()).saturating_sub(now_ns);
+        let timeout_ns =
+            wakeup.deadline_ns.min(self.limiter.get_deadline_ns()).saturating_sub(now_ns + WAKEUP_LATENCY_NS);
         let waits_on_background = wakeup.on_background && self.reads_background;
         let is_periodic = self.answered_wait_ns.is_some_and(|start_ns| now_ns - start_ns < RECEIVE_TIMEOUT_NS);
         self.prompt_state = if is_periodic
@@ -253,7 +254,7 @@ mod tests {
             send_to_first(&sender, Lane::Background, 0..5);
             let deadline_ns = read_monotonic_ns() + 5_000_000;
             receiver.wait_for_input(Wakeup { deadline_ns, on_background: false });
-            assert!(read_monotonic_ns() >= deadline_ns);
+            assert!(read_monotonic_ns() >= deadline_ns - WAKEUP_LATENCY_NS);
             send_to_first(&sender, Lane::Prompt, 20..60);
             send_to_first(&sender, Lane::Background, 5..20);
             receiver.wait_for_input(Wakeup { deadline_ns: i64::MAX, on_background: false });

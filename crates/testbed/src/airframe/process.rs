@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use gerrow_law::LawDescription;
 use gerrow_record::{FRAME_NS, Frame};
-use gerrow_runtime::clock::read_monotonic_ns;
+use gerrow_runtime::clock::{WAKEUP_LATENCY_NS, read_monotonic_ns};
 use gerrow_runtime::process::lower_realtime_priority;
 use rustix::thread::clock_nanosleep_absolute;
 use rustix::time::{ClockId, Timespec};
@@ -93,7 +93,7 @@ pub fn run_airframe<R: Deref<Target = [AtomicU64]>>(
             // Nothing waits for a step from now on, so the frame's own processes run first.
             lower_realtime_priority();
         }
-        sleep_until(output.boundary_ns.min(now_ns) + next_index * FRAME_NS);
+        sleep_until(output.boundary_ns.min(now_ns) + next_index * FRAME_NS - WAKEUP_LATENCY_NS);
     }
     Ok(())
 }
