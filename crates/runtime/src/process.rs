@@ -11,6 +11,7 @@ use rustix::thread::{
     sched_setaffinity, set_capabilities, set_current_timer_slack,
 };
 
+use crate::system::prefault_executable;
 pub use crate::system::{
     ChildExit, Executable, lower_realtime_priority, read_cpu_time_ns, reap_child, restrict_name_lookup,
     set_realtime_priority, spawn_with_fixed_layout,
@@ -24,8 +25,10 @@ pub fn list_allowed_cores() -> io::Result<Vec<usize>> {
     Ok((0..CpuSet::MAX_CPU).filter(|&core| mask.is_set(core)).collect())
 }
 
-/// Pins the calling thread to `core` and gives it the `SCHED_FIFO` priority `priority`, each where permitted.
+/// Maps the code, pins the calling thread to `core` and gives it the `SCHED_FIFO` priority `priority`, each where permitted.
 pub fn enter_frame_scheduling(core: Option<usize>, priority: Option<i32>) {
+    // Before Linux 5.14 the pages are mapped on demand.
+    let _ = prefault_executable();
     // Without real-time priority, the default slack would delay each timer by 50 µs.
     let _ = set_current_timer_slack(Some(NonZeroU64::MIN));
     // The priority comes first: at normal priority the thread would queue behind all other work of its new core.

@@ -4,7 +4,7 @@
 //! page that stops them for several frames, and a reclaimed page also waits for the disk. So they run a copy of the
 //! executable in huge pages of shared memory, which the kernel does neither to (journal/code-pages.md).
 
-use std::fs::File;
+use std::fs::{self, File};
 use std::io;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
@@ -12,7 +12,7 @@ use std::process::{Child, Command};
 
 use memmap2::MmapOptions;
 use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, memfd_create};
-use rustix::mm::{MapFlags, ProtFlags, mmap};
+use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap};
 
 const HUGE_PAGE_BYTES: usize = 2 << 20;
 
@@ -62,6 +62,25 @@ fn collapse_to_huge_pages(file: &File, byte_count: usize) -> io::Result<()> {
             .then_some(())
             .ok_or_else(io::Error::last_os_error)
     }
+}
+
+/// Maps every page of the running executable now.
+///
+/// A page fault locks the page, which all processes of the fleet share, and a preempted holder of that lock has delayed
+/// them by 100 ms. Otherwise each rare path, such as the first command, would risk that in flight.
+pub fn prefault_executable() -> io::Result<()> {
+    for mapping in fs::read_to_string("/proc/self/maps")?.lines().filter(|mapping| mapping.contains('/')) {
+        let mut fields = mapping.split(['-', ' ']).map(|field| usize::from_str_radix(field, 16));
+        let (Some(Ok(start)), Some(Ok(end))) = (fields.next(), fields.next()) else { continue };
+        let advice = match mapping.split(' ').nth(1) {
+            Some("r-xp" | "r--p") => Advice::LinuxPopulateRead,
+            Some("rw-p") => Advice::LinuxPopulateWrite,
+            _ => continue,
+        };
+        // SAFETY: populating changes no contents.
+        unsafe { madvise(std::ptr::without_provenance_mut(start), end - start, advice) }?;
+    }
+    Ok(())
 }
 
 /// Spawns `command` so that all such processes get the same addresses, if the kernel permits.

@@ -10,7 +10,7 @@ mod processes;
 mod shared_memory;
 
 pub use datagrams::{ReceiveBatch, SendBatch};
-pub use executable::{Executable, spawn_with_fixed_layout};
+pub use executable::{Executable, prefault_executable, spawn_with_fixed_layout};
 pub use memory::prefetch_value;
 pub use name_lookup::restrict_name_lookup;
 pub use processes::{
