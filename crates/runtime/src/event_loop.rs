@@ -59,6 +59,10 @@ impl EventLoop {
 
     /// Drives `node` until SIGTERM, and then shuts it down.
     pub fn run_node<N: Node>(mut self, node: &mut N, hooks: &mut impl Hooks<N>) -> anyhow::Result<()> {
+        // Starting a thread takes up to a millisecond and kernel-wide locks, so no frame should have to.
+        if !matches!(self.recorder.get_process().get_role(), Role::Channel(_) | Role::Sensor(_)) {
+            self.storage.start_writer()?;
+        }
         // At normal priority, yielding would give the core to unrelated work.
         let may_yield = has_realtime_priority();
         while !self.is_terminated.load(Ordering::Relaxed) {

@@ -2,8 +2,7 @@
 //!
 //! The file is the magic, a version byte, and for each entry its length, a checksum and its bytes. A crash can tear
 //! the tail, so reading stops at the first invalid entry and the next write starts there. A replacement is renamed
-//! into place. The thread starts at the first write, since most processes never write. A command waits for it, so it
-//! runs below the frame path and above all other work.
+//! into place. A command waits for the thread, so it runs below the frame path and above all other work.
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
@@ -102,6 +101,11 @@ impl Storage {
     #[cold]
     fn queue_write(&mut self, write: Write) -> anyhow::Result<()> {
         self.writes.send(write).ok().context("the storage thread has exited")?;
+        self.start_writer()
+    }
+
+    /// Starts the thread, which otherwise the first write does.
+    pub fn start_writer(&mut self) -> anyhow::Result<()> {
         if let Some(writer) = self.unstarted_writer.take() {
             let builder = thread::Builder::new().name("storage".into());
             let is_realtime = has_realtime_priority();
