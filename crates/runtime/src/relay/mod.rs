@@ -121,7 +121,8 @@ impl Relay {
 
     /// Waits for datagrams and packets, and sends on all that are there.
     fn forward_datagrams(&mut self, read_time_ns: impl Fn() -> i64) {
-        let timeout_ns = self.senders.get_deadline_ns().saturating_sub(read_time_ns()).clamp(0, MAX_WAIT_NS);
+        let start_ns = read_time_ns();
+        let timeout_ns = self.senders.get_deadline_ns().saturating_sub(start_ns).clamp(0, MAX_WAIT_NS);
         let mut buffer = [MaybeUninit::uninit(); RELAY_PORT_COUNT];
         // Only a signal makes the wait fail.
         let Ok((events, _)) = epoll::wait(&self.epoll, &mut buffer, Some(&Timespec { tv_sec: 0, tv_nsec: timeout_ns }))
@@ -147,7 +148,8 @@ impl Relay {
         }
         self.send_queues();
         if is_drained {
-            self.senders.finish_drain(read_time_ns());
+            // A pause since then has left a backlog, which must not count as a burst.
+            self.senders.finish_drain(start_ns);
         }
         if let Some(filter) = self.senders.take_filter() {
             // If the kernel refuses the filter, the datagrams are still dropped after they are received.

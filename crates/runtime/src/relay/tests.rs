@@ -114,3 +114,14 @@ fn babbler_is_muted_in_the_kernel_and_only_for_a_while() {
     let babbled_count = (0..).take_while(|_| machines.receive_sample(0) != [8]).count();
     assert!(babbled_count <= 256, "{babbled_count}");
 }
+
+#[test]
+fn backlog_of_a_pause_after_receiving_mutes_nobody() {
+    let (start_ns, mut machines) = (read_monotonic_ns(), Machines::new(3));
+    let (now_ns, resumed_ns) = (std::cell::Cell::new(start_ns), start_ns + 10_000_000_000);
+    machines.send_sample(0, &[0]);
+    machines.relays[0].forward_datagrams(|| now_ns.replace(resumed_ns));
+    (0..300).for_each(|_| machines.send_sample(0, &[0]));
+    machines.relays[0].forward_datagrams(|| resumed_ns);
+    assert_eq!(machines.relays[0].senders.get_deadline_ns(), i64::MAX);
+}
