@@ -76,6 +76,11 @@ impl Process {
         (0..Self::ONBOARD_COUNT as u8).map(Self)
     }
 
+    /// Returns the onboard processes and the gateway.
+    pub fn iter_peers() -> impl Iterator<Item = Self> + Clone {
+        (0..Self::PEER_COUNT as u8).map(Self)
+    }
+
     pub fn get_index(self) -> usize {
         usize::from(self.0)
     }

@@ -218,6 +218,15 @@ fn a_triggered_fault_strikes_when_it_fires_and_is_skipped_otherwise() {
     assert_eq!(actions.last(), Some(&FaultAction::Kill(controller)));
     assert_eq!(injector.get_deadline_ns(), Some(2130 * MILLISECOND_NS));
 
+    // The controller reports the trigger only after the switchover that it caused.
+    let (mut injector, trigger) = arm_injector();
+    let switched = Observation { active_controller: 0, ..create_observation(2030 * MILLISECOND_NS) };
+    assert_eq!(injector.poll(switched).len(), 2);
+    injector.restore_trigger(trigger.occurrence, controller, switched);
+    let actions = injector.handle_trigger(trigger.occurrence, switched);
+    let kills: Vec<_> = actions.iter().filter(|action| matches!(action, FaultAction::Kill(_))).collect();
+    assert_eq!(kills, [&FaultAction::Kill(controller)]);
+
     let (mut injector, _) = arm_injector();
     let actions = injector.poll(create_observation(injector.get_deadline_ns().unwrap()));
     let skipped = FaultAction::Count { process: controller, entry: 0, is_injected: false };

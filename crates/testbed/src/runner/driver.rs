@@ -218,6 +218,7 @@ impl<'a> FaultDriver<'a> {
         let mut actions = faults.apply_findings(observation);
         for process in Process::CONTROLLERS {
             if let Some(trigger) = self.supervisor.take_fired_trigger(ProcessId { aircraft, process }) {
+                faults.injector.restore_trigger(trigger.occurrence, process, observation);
                 let start_actions = faults.injector.handle_trigger(trigger.occurrence, observation);
                 match start_actions.is_empty() {
                     // The trigger fired while it was being removed, so nothing else would end the pause.

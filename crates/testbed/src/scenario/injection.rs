@@ -152,16 +152,37 @@ impl<'a> FaultInjector<'a> {
         self.create_injection(occurrence, observation).create_count()
     }
 
+    /// Moves the trigger numbered `occurrence` back to `controller`, which had fired it but reported that only after the
+    /// switchover. Otherwise the fault would hit both controllers.
+    pub fn restore_trigger(&mut self, occurrence: u64, controller: Process, observation: Observation) {
+        let Some(index) = self.find_armed_injection(occurrence) else { return };
+        let create_injection = |active_controller| {
+            self.create_injection(
+                self.injections[index].occurrence.clone(),
+                Observation { active_controller, ..observation },
+            )
+        };
+        let is_armed_there = |injection: &Injection| injection.get_trigger(controller).is_some();
+        if !is_armed_there(&self.injections[index])
+            && let Some(injection) = (0..2).map(create_injection).find(is_armed_there)
+        {
+            self.injections[index] = injection;
+        }
+    }
+
     /// Starts the fault whose trigger, numbered `occurrence`, has fired.
     #[must_use]
     pub fn handle_trigger(&mut self, occurrence: u64, observation: Observation) -> Vec<FaultAction> {
         let mut actions = Vec::new();
-        let is_armed = |injection: &Injection| !injection.has_started && injection.occurrence.seed == occurrence;
-        if let Some(index) = self.injections.iter().position(is_armed) {
+        if let Some(index) = self.find_armed_injection(occurrence) {
             self.start_fault(index, observation, &mut actions);
             self.emit_changes(&mut actions);
         }
         actions
+    }
+
+    fn find_armed_injection(&self, occurrence: u64) -> Option<usize> {
+        self.injections.iter().position(|injection| !injection.has_started && injection.occurrence.seed == occurrence)
     }
 
     fn get_fault(&self, occurrence: &Occurrence) -> &'a Fault {
@@ -248,7 +269,7 @@ impl<'a> FaultInjector<'a> {
     }
 
     fn emit_changes(&mut self, actions: &mut Vec<FaultAction>) {
-        for process in iter_peers() {
+        for process in Process::iter_peers() {
             let (run_state, fault_state) = self.derive_condition(process);
             let (previous_run_state, previous_fault_state) = &mut self.conditions[process.get_index()];
             if *previous_fault_state != fault_state {
@@ -315,16 +336,14 @@ impl Injection {
     }
 }
 
-fn iter_peers() -> impl Iterator<Item = Process> {
-    Process::iter_onboard().chain([Process::GATEWAY])
-}
-
 fn resolve_peers(peers: &[Target], active_controller: usize) -> Vec<Process> {
     let is_selected = |process: Process, peer: &Target| match peer.is_controller_role() {
         true => resolve_targets(&[*peer], 0, active_controller) == [process],
         false => peer.get_candidates().contains(&process),
     };
-    iter_peers().filter(|&process| peers.is_empty() || peers.iter().any(|peer| is_selected(process, peer))).collect()
+    Process::iter_peers()
+        .filter(|&process| peers.is_empty() || peers.iter().any(|peer| is_selected(process, peer)))
+        .collect()
 }
 
 #[cfg(test)]
