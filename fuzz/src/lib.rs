@@ -18,5 +18,5 @@ pub fn measure_heaps(mut aircraft: harness::Aircraft) -> Vec<(Process, usize)> {
         aircraft.get_host(process).machine = None;
         (process, allocated_bytes - ALLOCATOR.allocated())
     };
-    Process::iter_onboard().chain([Process::GATEWAY]).map(measure_heap).collect()
+    Process::iter_peers().map(measure_heap).collect()
 }

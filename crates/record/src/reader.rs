@@ -101,7 +101,7 @@ impl Record {
     }
 
     fn read_selection(&self, aircraft: u32, selection_ns: RangeInclusive<i64>) -> Result<AircraftReader, RecordError> {
-        let peers = Process::iter_onboard().chain([Process::GATEWAY]);
+        let peers = Process::iter_peers();
         let mut indexes: Vec<u32> = peers.map(|process| self.manifest.get_host(aircraft, process)).collect();
         let has_series = |host: &Host| SeriesDirectory::new(&host.directory, aircraft).0.is_dir();
         indexes.extend(self.hosts.iter().filter(|(_, host)| has_series(host)).map(|(&index, _)| index));

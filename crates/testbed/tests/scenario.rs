@@ -8,7 +8,7 @@ use gerrow_law::Setpoints;
 use gerrow_record::{CommandState, Event, FaultPhase, Frame, Order, Process};
 use gerrow_testbed::faults::TriggerSignal;
 use gerrow_testbed::scenario::{
-    ClientLedger, DiskFate, FaultAction, FaultInjector, MAX_HOST_SKEW_NS, Observation, Overrides, Scenario, Schedule,
+    ClientLedger, FaultAction, FaultInjector, MAX_HOST_SKEW_NS, Observation, Overrides, RestartDisk, Scenario, Schedule,
 };
 
 const SETPOINTS: Setpoints = Setpoints { altitude_m: 3000.0, heading_deg: 10.0, airspeed_m_s: 120.0 };
@@ -174,7 +174,7 @@ fn a_busy_aircraft_is_skipped_unless_overlap_is_set() {
     let (channel, standby) = (Process::CHANNELS[0], Process::CONTROLLERS[0]);
     let expected = [
         (1000, FaultAction::Kill(channel)),
-        (2000, FaultAction::Restart(channel, DiskFate::Stale)),
+        (2000, FaultAction::Restart(channel, RestartDisk::Stale)),
         (2000, FaultAction::Pause(channel)),
         (2500, FaultAction::Resume(channel)),
         (3500, FaultAction::Pause(standby)),
@@ -197,7 +197,7 @@ fn killing_a_gateway_hits_all_of_its_aircraft_and_no_others() {
 }
 
 #[test]
-fn a_triggered_fault_strikes_when_it_fires_and_is_skipped_otherwise() {
+fn a_triggered_fault_starts_when_it_fires_and_is_skipped_otherwise() {
     let body = "command = [{at_s = 2, aircraft = 0, action = 'release-cargo'}]
         fault = [{kind = 'kill', target = 'controller:active', trigger = 'command', at_s = 1, duration_ms = 100}]";
     let scenario = parse_body(body).unwrap();

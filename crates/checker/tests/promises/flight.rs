@@ -45,7 +45,7 @@ impl Flight {
         let law = create_reference_law();
         let description = law.get_description();
         let mut flight = Self { manifest: Manifest::new(FlightKind::Run, description.clone(), 1), events: Vec::new() };
-        for process in Process::iter_onboard().chain([Process::GATEWAY]) {
+        for process in Process::iter_peers() {
             flight.add_event(process, 900, 0, Event::Started { pid: 1 });
             flight.add_event(process, 900, 1, Event::Clock { frame_time_ns: get_time_ns(900, 1) });
         }

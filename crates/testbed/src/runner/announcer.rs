@@ -104,7 +104,7 @@ impl Announcer {
 
     /// Sends `announcement` to every other host that runs one of the aircraft's processes or its gateway.
     pub fn send_announcement(&mut self, announcement: Announcement, time_ns: i64) {
-        let processes = Process::iter_onboard().chain([Process::GATEWAY]);
+        let processes = Process::iter_peers();
         let ids = processes.map(|process| ProcessId { aircraft: announcement.aircraft, process });
         let receivers = ids.map(|id| *self.addresses.get_endpoint(id).prompt.ip());
         for receiver in receivers.filter(|receiver| receiver != self.transport.own_address.ip()) {

@@ -8,7 +8,7 @@ use std::time::SystemTime;
 
 use anyhow::Context;
 
-use crate::scenario::DiskFate;
+use crate::scenario::RestartDisk;
 
 const MAX_SNAPSHOT_ATTEMPT_COUNT: usize = 8;
 
@@ -27,11 +27,11 @@ pub fn take_snapshot(data_directory: &Path) -> anyhow::Result<()> {
 }
 
 /// Changes the data directory of a process that has exited.
-pub fn apply_disk_fate(data_directory: &Path, fate: DiskFate) -> anyhow::Result<()> {
-    match fate {
-        DiskFate::Keep => Ok(()),
-        DiskFate::Stale => replace_directory(&get_snapshot_path(data_directory), data_directory),
-        DiskFate::Empty => remove_directory(data_directory),
+pub fn prepare_restart_disk(data_directory: &Path, restart_disk: RestartDisk) -> anyhow::Result<()> {
+    match restart_disk {
+        RestartDisk::Keep => Ok(()),
+        RestartDisk::Stale => replace_directory(&get_snapshot_path(data_directory), data_directory),
+        RestartDisk::Empty => remove_directory(data_directory),
     }
 }
 
@@ -83,10 +83,10 @@ mod tests {
         take_snapshot(&directory).unwrap();
         fs::write(directory.join("log"), "ab").unwrap();
         fs::write(directory.join("newer"), "c").unwrap();
-        for (fate, expected) in
-            [(DiskFate::Keep, ["ab", "c"]), (DiskFate::Stale, ["a", ""]), (DiskFate::Empty, ["", ""])]
+        for (restart_disk, expected) in
+            [(RestartDisk::Keep, ["ab", "c"]), (RestartDisk::Stale, ["a", ""]), (RestartDisk::Empty, ["", ""])]
         {
-            apply_disk_fate(&directory, fate).unwrap();
+            prepare_restart_disk(&directory, restart_disk).unwrap();
             assert_eq!(read_files(), expected);
         }
     }

@@ -6,11 +6,11 @@ use gerrow_record::{Event, FRAME_NS, Frame, Process};
 use gerrow_runtime::clock::{measure_wall_offset_ns, read_monotonic_ns};
 
 use super::announcer::{Announcement, Announcer, Finding};
-use super::disks::{apply_disk_fate, take_snapshot};
+use super::disks::{prepare_restart_disk, take_snapshot};
 use super::observer::{ControllerTracker, estimate_frame};
 use crate::fleet::ProcessId;
 use crate::scenario::{
-    DiskFate, FaultAction, FaultInjector, FaultKind, MAX_HOST_SKEW_NS, Observation, Occurrence, Scenario, Target,
+    FaultAction, FaultInjector, FaultKind, MAX_HOST_SKEW_NS, Observation, Occurrence, RestartDisk, Scenario, Target,
 };
 use crate::supervisor::{EventSender, Supervisor};
 
@@ -116,7 +116,7 @@ impl<'a> FaultDriver<'a> {
     pub fn add_aircraft(&mut self, aircraft: u32, occurrences: Vec<Occurrence>) {
         for occurrence in occurrences.iter().filter(|occurrence| !occurrence.is_gateway_only) {
             let fault = &self.scenario.faults[occurrence.entry as usize];
-            if fault.kind == (FaultKind::Kill { disk: DiskFate::Stale }) {
+            if fault.kind == (FaultKind::Kill { disk: RestartDisk::Stale }) {
                 for &process in fault.targets.iter().flat_map(Target::get_candidates) {
                     let snapshot = Preparation::Snapshot(self.supervisor.normalize_id(ProcessId { aircraft, process }));
                     self.preparations.insert((occurrence.start_ns - STALE_AGE_NS, snapshot));
@@ -270,7 +270,7 @@ impl<'a> FaultDriver<'a> {
             }
             FaultAction::Restart(_, disk) if self.killed.remove(&id) => {
                 self.supervisor.kill_and_reap(id);
-                apply_disk_fate(&self.supervisor.get_data_directory(id), disk)?;
+                prepare_restart_disk(&self.supervisor.get_data_directory(id), disk)?;
                 self.supervisor.restart_process(id)?;
             }
             FaultAction::Restart(..) => {}

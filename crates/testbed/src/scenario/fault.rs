@@ -32,7 +32,7 @@ pub struct Fault {
 pub enum FaultKind {
     Pause,
     Kill {
-        disk: DiskFate,
+        disk: RestartDisk,
     },
     Partition {
         /// Empty: every other process, the gateway included. A class stands for all of its processes.
@@ -51,7 +51,7 @@ pub enum FaultKind {
 /// What a killed process finds in its data directory when it restarts.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
 #[serde(rename_all = "snake_case")]
-pub enum DiskFate {
+pub enum RestartDisk {
     #[default]
     Keep,
     Stale,
@@ -87,9 +87,9 @@ impl FaultKind {
     pub fn get_mode_name(&self) -> Option<&'static str> {
         match self {
             Self::Pause | Self::Partition { .. } => None,
-            Self::Kill { disk: DiskFate::Keep } => Some("keep"),
-            Self::Kill { disk: DiskFate::Stale } => Some("stale"),
-            Self::Kill { disk: DiskFate::Empty } => Some("empty"),
+            Self::Kill { disk: RestartDisk::Keep } => Some("keep"),
+            Self::Kill { disk: RestartDisk::Stale } => Some("stale"),
+            Self::Kill { disk: RestartDisk::Empty } => Some("empty"),
             Self::Byzantine { mode } => Some(mode.get_name()),
             Self::Clock { step_ms, .. } => Some(if *step_ms == 0.0 { "drift" } else { "step" }),
         }
@@ -176,7 +176,7 @@ struct FaultEntry {
     trigger: Option<TriggerName>,
     #[serde(default)]
     overlap: bool,
-    disk: Option<DiskFate>,
+    disk: Option<RestartDisk>,
     peers: Option<NameList>,
     one_way: Option<bool>,
     mode: Option<ByzantineMode>,

@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use gerrow_record::{FaultEvent, FaultPhase, Frame, Process};
 
 use super::target::resolve_targets;
-use super::{DiskFate, Fault, FaultKind, Occurrence, Scenario, Target};
+use super::{Fault, FaultKind, Occurrence, RestartDisk, Scenario, Target};
 use crate::faults::{ClockFault, CommandTrigger, FaultState, TriggerPoint, TriggerSignal};
 
 /// A step for the driver. `Pause` and `Kill` may name a controller that has already signalled itself.
@@ -19,7 +19,7 @@ pub enum FaultAction {
     Pause(Process),
     Resume(Process),
     Kill(Process),
-    Restart(Process, DiskFate),
+    Restart(Process, RestartDisk),
     /// Record an `Event::Fault` as the runner's. With several hosts, only the one that runs the process records it.
     Record(Process, Box<FaultEvent>),
     /// Add one to the report's injected or skipped count of `entry`. With several hosts, only the one that runs
@@ -59,7 +59,7 @@ pub struct Observation {
 enum RunState {
     Running,
     Paused,
-    Killed(DiskFate),
+    Killed(RestartDisk),
 }
 
 /// An occurrence that is armed or in progress.

@@ -19,7 +19,7 @@ use gerrow_record::{CommandAction, CommandId, FRAME_NS};
 use serde::Deserialize;
 
 pub use self::client::ClientLedger;
-pub use self::fault::{AircraftChoice, DiskFate, Fault, FaultKind, Timing};
+pub use self::fault::{AircraftChoice, Fault, FaultKind, RestartDisk, Timing};
 pub use self::file::Overrides;
 pub use self::injection::{FaultAction, FaultInjector, Observation};
 pub use self::schedule::{AircraftSchedule, Occurrence, Schedule, Submission, Trigger};

@@ -35,7 +35,7 @@ impl FromStr for Target {
     type Err = anyhow::Error;
 
     fn from_str(name: &str) -> anyhow::Result<Self> {
-        let processes = Process::iter_onboard().chain([Process::GATEWAY]);
+        let processes = Process::iter_peers();
         let mut known = processes.map(|process| (process.get_name(), Self::Named(process))).chain(SELECTOR_NAMES);
         let names: Vec<_> = known.clone().map(|(name, _)| name).collect();
         let found = known.find(|(known_name, _)| known_name.eq_ignore_ascii_case(name));

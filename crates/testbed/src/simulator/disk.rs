@@ -6,7 +6,7 @@ use gerrow_protocol::uplink::CommandRecord;
 use rand::Rng;
 
 use super::Generator;
-use crate::scenario::{DiskConditions, DiskFate, convert_milliseconds_to_ns, convert_seconds_to_ns};
+use crate::scenario::{DiskConditions, RestartDisk, convert_milliseconds_to_ns, convert_seconds_to_ns};
 
 pub(super) enum Write {
     Append(Vec<u8>),
@@ -74,13 +74,13 @@ impl Disk {
         write_count - self.writes.len()
     }
 
-    pub fn apply_fate(&mut self, fate: DiskFate, random: &mut Generator) {
+    pub fn prepare_restart(&mut self, restart_disk: RestartDisk, random: &mut Generator) {
         let write_count = self.writes.len();
-        let lost_count = match fate {
-            DiskFate::Keep => 0,
+        let lost_count = match restart_disk {
+            RestartDisk::Keep => 0,
             // Log-uniform, since a copy that lacks only the last few writes is the hardest to tell from a good one.
-            DiskFate::Stale => libm::pow(write_count as f64 + 1.0, random.random()) as usize,
-            DiskFate::Empty => write_count,
+            RestartDisk::Stale => libm::pow(write_count as f64 + 1.0, random.random()) as usize,
+            RestartDisk::Empty => write_count,
         };
         self.keep_prefix(write_count.saturating_sub(lost_count));
     }

@@ -161,7 +161,7 @@ impl<'a, 'w> Flight<'a, 'w> {
         let mut submissions = schedule.submissions.iter().peekable();
         let cancellable = if self.simulation.is_drawn { &schedule.submissions[..] } else { &[] };
         let mut cancellations = draw_cancellations(cancellable, &mut self.world.random).into_iter().peekable();
-        // Actions that wait for the kill among them to strike inside an outbox, for at most one frame.
+        // Actions that wait for the kill among them to take effect inside an outbox, for at most one frame.
         let mut deferred: Option<(Vec<FaultAction>, i64)> = None;
 
         while let Some(injector_ns) = injector.get_deadline_ns() {
@@ -170,7 +170,7 @@ impl<'a, 'w> Flight<'a, 'w> {
             let deferral_ns = deferred.as_ref().map_or(i64::MAX, |&(_, deadline_ns)| deadline_ns);
             let interruption = self.world.run_until(start_ns + injector_ns.min(request_ns).min(deferral_ns));
             if let Some((actions, _)) = deferred.take() {
-                self.world.doomed_process = None;
+                self.world.pending_kill = None;
                 self.perform_fault_actions(actions);
             }
             let time_ns = self.world.now_ns - start_ns;
@@ -187,16 +187,16 @@ impl<'a, 'w> Flight<'a, 'w> {
                 self.world.add_count("simulator.cancellations", 1);
             }
             let actions = injector.poll(observation);
-            self.world.doomed_process = actions.iter().find_map(|action| match action {
+            self.world.pending_kill = actions.iter().find_map(|action| match action {
                 FaultAction::Kill(process) if self.world.random.random() => Some(*process),
                 _ => None,
             });
-            match self.world.doomed_process {
+            match self.world.pending_kill {
                 Some(_) => deferred = Some((actions, time_ns + FRAME_NS)),
                 None => self.perform_fault_actions(actions),
             }
         }
-        self.world.doomed_process = None;
+        self.world.pending_kill = None;
         self.perform_fault_actions(deferred.map(|(actions, _)| actions).unwrap_or_default());
         self.world.window_start_ns = None;
         first_frame + scenario.get_frame_count() - 1
@@ -211,7 +211,7 @@ impl<'a, 'w> Flight<'a, 'w> {
                 FaultAction::Pause(process) => self.world.change_host(process, |host, _| host.is_paused = true),
                 FaultAction::Resume(process) => self.world.change_host(process, |host, _| host.is_paused = false),
                 FaultAction::Kill(process) => self.world.kill_process(process),
-                FaultAction::Restart(process, fate) => self.world.restart_process(process, fate),
+                FaultAction::Restart(process, restart_disk) => self.world.restart_process(process, restart_disk),
                 FaultAction::Record(_, mut event) => {
                     event.frame = self.get_frame();
                     self.world.record_event(Process::RUNNER, Event::Fault(event));

@@ -22,7 +22,7 @@ use super::monitor::Monitor;
 use super::{Generator, Simulation};
 use crate::airframe::SimulatedAirframe;
 use crate::faults::{CommandTrigger, FaultState};
-use crate::scenario::DiskFate;
+use crate::scenario::RestartDisk;
 
 /// From a send to the receiver's read, on loopback.
 const HOP_DELAY_NS: Range<i64> = 70_000..130_000;
@@ -46,7 +46,7 @@ pub(super) struct World<'a> {
     /// The start of the measured interval, while the scenario's disk faults apply.
     pub window_start_ns: Option<i64>,
     /// The process that is killed between two actions of one of its next outboxes.
-    pub doomed_process: Option<Process>,
+    pub pending_kill: Option<Process>,
     /// The process that ran last, to which a panic is attributed.
     pub running_process: Process,
     outbox: Outbox,
@@ -58,7 +58,7 @@ pub(super) struct World<'a> {
 pub(super) enum Interruption {
     Deadline,
     Trigger(CommandTrigger),
-    /// The doomed process has performed its last action.
+    /// The process of the pending kill has performed its last action.
     OutboxCut,
     Switchover,
 }
@@ -87,7 +87,7 @@ impl<'a> World<'a> {
             ground: Ground::default(),
             monitor: Monitor::new(EPOCH_UNIX_NS),
             window_start_ns: None,
-            doomed_process: None,
+            pending_kill: None,
             running_process: Process::RUNNER,
             outbox: Outbox::default(),
             next_pid: 1,
@@ -131,7 +131,7 @@ impl<'a> World<'a> {
     }
 
     pub fn set_fault_states(&mut self, state: &FaultState) {
-        for process in Process::iter_onboard().chain([Process::GATEWAY]) {
+        for process in Process::iter_peers() {
             self.change_host(process, |host, now_ns| host.set_fault_state(now_ns, state.clone()));
         }
     }
@@ -143,15 +143,15 @@ impl<'a> World<'a> {
         self.change_host(process, |host, _| (host.node, host.is_paused, host.deadline_ns) = (None, false, i64::MAX));
     }
 
-    pub fn restart_process(&mut self, process: Process, fate: DiskFate) {
-        self.hosts[process.get_index()].disk.apply_fate(fate, &mut self.random);
+    pub fn restart_process(&mut self, process: Process, restart_disk: RestartDisk) {
+        self.hosts[process.get_index()].disk.prepare_restart(restart_disk, &mut self.random);
         let start_time_ns = self.random.random_range(START_TIME_NS);
         self.change_host(process, |host, now_ns| host.deadline_ns = now_ns + start_time_ns);
     }
 
     /// Lets each process record what is still unrecorded.
     pub fn shut_down_processes(&mut self) {
-        for process in Process::iter_onboard().chain([Process::GATEWAY]) {
+        for process in Process::iter_peers() {
             let (host, mut outbox) = (&mut self.hosts[process.get_index()], Outbox::default());
             if let Some(node) = &mut host.node {
                 node.shut_down(host.clock.read_monotonic_ns(self.now_ns), &mut outbox);
@@ -192,7 +192,7 @@ impl<'a> World<'a> {
         self.finish_fsync(process, &mut outbox);
         let trigger = self.poll_node(process, &mut outbox);
 
-        let is_cut = self.doomed_process == Some(process)
+        let is_cut = self.pending_kill == Some(process)
             && trigger.is_none()
             && !outbox.actions.is_empty()
             && self.random.random();

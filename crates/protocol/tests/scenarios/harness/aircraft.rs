@@ -87,7 +87,7 @@ impl Aircraft {
 
     /// Starts the processes that are not running, and waits until the aircraft flies and accepts commands.
     pub fn start_all(&mut self) {
-        for process in Process::iter_onboard().chain([Process::GATEWAY]) {
+        for process in Process::iter_peers() {
             if self.get_host(process).machine.is_none() {
                 self.restart_process(process, Disk::Keep);
             }
