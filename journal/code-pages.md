@@ -51,3 +51,25 @@ The fixed address also halves a process's memory (PSS 440 → 230 KiB), since no
 **The price.** The gateway's code is no longer at a random address; its stack and heap still are. It parses requests in safe
 Rust, and passes text to SQLite only as bound parameters. Host names resolve through `/etc/hosts` and DNS, which are built
 into the C library. A fix in the C library now needs a rebuild. `perf` needs `--symfs` to find the symbols.
+
+## Page faults on the shared copy
+
+**Problem.** In a 3 s run, a controller stopped for 99 ms between recording a command and sending it, while its core ran everything else.
+It showed only because the test harness then killed both controllers (below).
+
+**Wrong guess, again:** the start of the storage thread. 6,985 starts took 0.14 ms at the median and at most 1.3 ms. That is too much
+for a frame, so the thread now starts before the first one, but it was not the cause.
+
+**Cause.** A temporary log of every wake-up over 8 ms showed it in 5 of 10 runs of 400 aircraft: channels and sensors on different cores
+stopped inside code with no system call, for up to 105 ms, and all continued in the same millisecond. That leaves page faults, and the
+only pages that they share are the executable's. A fault locks the page, so all wait for one preempted holder; who held it was not
+traced. Most such faults come in a process's first frames, but each rare path has its own, such as the first command, and in `surfaces`
+one would cost five frames. The first wrong guess above was therefore half right.
+
+**Fix.** Each process maps all of the executable with `MADV_POPULATE_READ`, and its data with `MADV_POPULATE_WRITE`, before it takes its
+priority. Unlike `mlockall` that needs no limit raised. The same log then showed no such stop in 8 runs. Two of them still missed frames,
+5 in a stall of 20 ms and 11 whose record was not kept.
+
+**The harness's share.** The runner moves an armed trigger to whichever controller is active. The stopped controller had fired it and
+not yet said so, the standby took over, and the late report then killed the standby too: 13 missed frames. The fault now goes to the
+controller that reports it.

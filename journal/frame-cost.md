@@ -68,6 +68,15 @@ from `schedstat` over the same 4 s. Two identical groups differed by 1.6%, and m
 | Prefetching the outbox; 4 KiB of stack | −0.5%; −0.5% | no |
 | No `rseq` and no AVX in the C library | −0.7%, where runs on separate cores had shown −8% | no |
 | The don't-fragment flag, which saves the shared IP identifier | +0.4% | no |
+| Timers 30 µs early (below) | +1.2%, and p50 −7% | yes |
+| The clock by system call, which leaves the vDSO's pages untouched | +0.8% | no |
+| The stack and the shared regions beside the heap, under its page table | −0.9% | no |
+| Both, so that a wake-up walks only one branch of the page tables | −2.9% | no: it needs a stack switch in assembly, and a law's stack would be small |
+
+**Early timers.** An aircraft's first sensor ran 64 µs after the boundary at the median, and under 36 µs in 1% of frames: the time for an
+idle virtual core to take an interrupt. Its timer is now set 30 µs early, and a process that wakes too soon polls until the boundary, so no
+sample is early. A lead that each process learns would separate timers that now share one interrupt. On a machine that wakes faster the
+polling costs up to 30 µs a frame.
 
 **Wrong guess:** that user code is slow because its data is cold. Every prefetch only moved the wait. In the simulator, where
 everything is warm, `callgrind` counts about 200,000 instructions of protocol in a frame, or 30 µs:
@@ -100,8 +109,6 @@ the probe and the discrete actuators 20.
 
 - **CPU.** The kernel's part and the returns from it are 0.8 of the reference by themselves, so the target leaves nothing for the protocol.
 - **p50.** An aircraft's processes share a core, so the latency is the CPU time up to `surfaces`, about four fifths of the total.
-- **p50 with a dead channel.** First attempts then use every path, which puts 7 more datagrams before the output. In a healthy frame
-  `channel:2` runs after it, so the 40 µs gained there shows here as a difference.
 - **p99.9** is a repaired frame: the timeout of about 0.8 ms, and a round.
 - **Missed frames** at 400 aircraft are stalls of one virtual core, and the frame after them. One stall of 20 ms costs 12 frames, or
   1.1 per million in three runs, and nothing can stand in for the core of `surfaces`.

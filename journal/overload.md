@@ -59,4 +59,43 @@ each pid by itself, which can be preempted, and the runner does so twice a secon
 every spawn would copy 5,200 descriptors.
 
 **That was not the whole cause.** With the fix, 1,000 aircraft still had 13 incidents in 15 s, each on one core, with stalls of up to
-13 ms. What else holds a core for so long is unknown; the start and the exit of a process are the next things to trace.
+13 ms. The next guess, the start and the exit of processes, was wrong. `perf record -a -g` at 1 kHz, over 9 s of 900 aircraft, showed
+what ran when:
+
+| Finding | Count |
+|---|---|
+| No sample at all for 3 to 19 ms while a frame process ran, at arbitrary instructions, 99 of them in user code | 323 |
+| A kernel thread that can't be preempted, for 3 to 4 ms (DAMON, walking a page's mappings) | 3 |
+| Two cores spinning for 7 ms on the gateway socket's lock, whose holder's core had stopped | 1 |
+| Starting or ending a process, for over 2.5 ms | 0 |
+
+So the host deschedules the virtual core, often for 10 ms in each of several frames. Nothing inside the machine can prevent that.
+
+## Priorities in the order of the frames
+
+**Problem.** Those gaps added up to 1.4 s of one core, or 2,000 frames, and the run missed 9,056, up to 73 in a row. One core lost 80%
+of its frames for 1.5 s. Its sensors ran 10 ms late, and nearly all of its work was for frames that then missed. With one priority a
+frame waits in the queue at each of four hops, so a queue of 5 ms makes every frame late, and a missed frame costs more than an applied one.
+
+| Option | Assessment |
+|---|---|
+| Sensors skip a frame when they wake late twice | a skipped frame still wakes all computers for its status; it would also drop frames that fit on slow machines |
+| Sensors below everything else, so that the only queue is before them | each sample preempts its sensor, so channels wake three times, and the repair timers fire into the queue |
+| `SCHED_DEADLINE` | needs root and a budget for each process, and refuses pinned processes |
+| Earliest deadline first by changing priorities in each frame | two more system calls in every wake-up |
+| One fixed priority for each aircraft, falling in the order of the core's phases | chosen: no work in the frame path, and it is earliest deadline first except where the 20 ms wrap |
+
+220 aircraft on 8 cores (65% busy), 10 s, alternating, on a machine that was doing other work:
+
+| Seed | One priority: missed of 110,000; most in a row | In the order of phases |
+|---|---|---|
+| 1 | 409; 11 | 130; 3 |
+| 2 | 5,036; 94 | 200; 2 |
+| 3 | 2,579; 29, and a violation of P3 | 206; 6 |
+
+CPU time was equal, and p99 fell from 7 to 16 ms to 3 to 4 ms. This differs from the staged priorities above, which starved one stage
+of every aircraft.
+
+**The price** is fairness. A backlog at the end of the 20 ms waits behind the next cycle, so nearly all remaining misses are those of
+a core's last aircraft, and a core that stays overloaded starves those altogether. With several hosts a core's datagrams arrive in no
+fixed order and nothing was measured, so they keep one priority.

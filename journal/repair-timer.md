@@ -36,7 +36,16 @@ as soon as it learns another parent, and every 16th confirmation goes to the cha
 ([simulator-findings.md](simulator-findings.md)).
 
 **A fault that lasts** would cost a repair in every frame. After two in a row `surfaces` switches first attempts to every
-path for a while, so p50 stays where it was.
+path for a while. With channel 1 dead for good that put 7 more datagrams before each output, and p50 was 15% above a healthy
+aircraft's. So the asymmetric role rotates: the channel that the last certificate lacked becomes the reserve, and the lean pattern resumes
+after 8 frames. The status that starts a repair already reaches every sensor and channel, so it carries the choice, and a process that
+missed it learns at the next repair. A lying controller can steer the choice, which costs repairs and no frame. In two pairs of 3 s runs
+of 400 aircraft with channel 1 dead, together with the early timers of [frame-cost.md](frame-cost.md), which give about 0.03 ms:
+
+| | CPU µs | p50 ms | p50 of the reference scenario |
+|---|---|---|---|
+| Every path while the fault lasts | 534, 552 | 0.39, 0.39 | 0.37, 0.34 |
+| The dead channel as the reserve | 481, 472 | 0.31, 0.31 | 0.33, 0.29 |
 
 docs/performance.md has each switch's effect by itself on the final code. The repair rounds were later made to yield to
 load ([overload.md](overload.md)).

@@ -60,7 +60,8 @@ The promise check, extended to several hosts, then found two more:
 
 On ce6311d, 2 of 58,600 seeds failed. In 6596, a cold start under 25% burst loss left two computers 14 ms ahead, and a sensor that
 couldn't reach `surfaces` followed them; it now needs three. In 2359 the aircraft's time fell 44 s behind, and the simulator waits only 38 s
-for the last frame. That looks like a limit of the harness, and is not yet changed.
+for the last frame. No promise covers a majority of wrong clocks, so the simulator now also waits for as long as the injected backward steps can
+have delayed that frame. With only that change, the seed passes on the same commit.
 
 On a starved machine, `check` still reported false repeats, because hosts are aligned only to about a frame. It now allows two frames
 when it matches a resubmission to its execution.
