@@ -30,7 +30,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--strict-timing", action="store_true", help="also fail on what a host stall can cause")
     parser.set_defaults(short=False)
     modes = parser.add_subparsers(dest="mode", required=True)
-    all_parser = modes.add_parser("all", help="`live`, `hosts`, `relays`, then `scenarios`")
+    all_parser = modes.add_parser("all", help="`live`, `hosts`, `relays`, `scenarios`, then `simulated`")
     all_parser.set_defaults(files=[])
     live_parser = modes.add_parser("live", help="fail the processes of `gerrow up` under load")
     live_parser.add_argument("--short", action="store_true", help="2 aircraft and 12 faults")
@@ -40,8 +40,10 @@ def parse_arguments() -> argparse.Namespace:
     for mode_parser in live_parsers:
         mode_parser.add_argument("--seed", type=int, default=0, help="selects the load and the order of the faults")
     scenarios_parser = modes.add_parser("scenarios", help="fly scenario files with `gerrow run`")
-    scenarios_parser.add_argument("files", nargs="*", type=Path, help="by default, the fault scenarios")
-    for mode_parser in (*live_parsers, scenarios_parser):
+    simulated_parser = modes.add_parser("simulated", help="fly scenario files with `gerrow sim`, with strict timing")
+    for mode_parser in (scenarios_parser, simulated_parser):
+        mode_parser.add_argument("files", nargs="*", type=Path, help="by default, the fault scenarios")
+    for mode_parser in (*live_parsers, scenarios_parser, simulated_parser):
         mode_parser.add_argument("--output-directory", type=Path, required=True, help="must not exist")
     modes.add_parser("check", help="check stored flights").add_argument("directories", nargs="+", type=Path)
     return parser.parse_args()
@@ -69,9 +71,12 @@ def check_directory(binary: str, directory: Path) -> Iterable[Violation]:
     return live.check_live_directory(binary, directory)
 
 
+def list_own_scenarios() -> list[Path]:
+    return sorted((Path(__file__).parent / "scenarios").glob("*.toml"))
+
+
 def list_default_scenarios() -> list[Path]:
-    own_scenarios = sorted((Path(__file__).parent / "scenarios").glob("*.toml"))
-    return [REPOSITORY / "scenarios" / f"{name}.toml" for name in BUNDLED_SCENARIOS] + own_scenarios
+    return [REPOSITORY / "scenarios" / f"{name}.toml" for name in BUNDLED_SCENARIOS] + list_own_scenarios()
 
 
 def generate_checks(arguments: argparse.Namespace) -> Iterator[tuple[Path, Iterable[Violation]]]:
@@ -91,6 +96,10 @@ def generate_checks(arguments: argparse.Namespace) -> Iterator[tuple[Path, Itera
         for file in arguments.files or list_default_scenarios():
             directory = arguments.output_directory / file.stem
             yield directory, runs.run_scenario(binary, file, directory, MAX_AIRCRAFT_COUNT)
+    if arguments.mode in ("all", "simulated"):
+        for file in arguments.files or list_own_scenarios():
+            directory = arguments.output_directory / f"{file.stem}-simulated"
+            yield directory, runs.simulate_scenario(binary, file, directory)
 
 
 def run_checks(arguments: argparse.Namespace) -> bool:

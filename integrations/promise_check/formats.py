@@ -31,6 +31,7 @@ EVENT_FORMATS: dict[str, tuple[str, Fields]] = {
     "lost": ("client", OUTCOME),
     "unknown": ("client", OUTCOME),
     "started": ("", {"pid": int}),
+    "clock": ("", {"frame_time_ns": int}),
     "sent": ("controller:", FRAME),
     "confirmed": ("controller:", FRAME),
     "switchover": ("", FRAME | {"subject": str}),

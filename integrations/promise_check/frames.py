@@ -22,6 +22,8 @@ from promise_check.flight import (
 
 SAFE_STATE_MISS_COUNT = 5
 REJOIN_FRAME_COUNT = 50
+# A controller's evidence against a channel expires after 40 frames.
+READMISSION_FRAME_COUNT = 50
 # The protocol corrects smaller clock errors gradually, and jumps above this one.
 CLOCK_ERROR_NS = 4 * MILLISECOND_NS
 
@@ -115,18 +117,15 @@ def has_adopted_wall_clock(flight: Flight, start_ns: int, end_ns: int) -> bool:
     return has_cold_start and len({event["host"] for event in starts}) > 1
 
 
+def has_clock_fault(flight: Flight, event: Json) -> bool:
+    return any(flight.has_fault(name, "clock", event["time_ns"]) for name in (SURFACES, event["process"]))
+
+
+def is_exempt(flight: Flight, event: Json) -> bool:
+    return has_clock_fault(flight, event) or flight.has_fault(event["process"], "byzantine", event["time_ns"])
+
+
 def check_deadlines(flight: Flight) -> Iterator[Violation]:
-    def has_clock_fault(event: Json) -> bool:
-        return any(flight.has_fault(name, "clock", event["time_ns"]) for name in (SURFACES, event["process"]))
-
-    def is_exempt(event: Json) -> bool:
-        return has_clock_fault(event) or flight.has_fault(event["process"], "byzantine", event["time_ns"])
-
-    def has_reference(sample: Json) -> bool:
-        """Returns whether an output has shown the frame time in which `sample` was taken."""
-        count = bisect.bisect_right(flight.applied_frames, sample["frame"])
-        return count > 0 and not has_adopted_wall_clock(flight, flight.applied[count - 1]["time_ns"], sample["time_ns"])
-
     reference = flight.applied[0]
     for previous, applied in itertools.pairwise([reference, *flight.applied]):
         if has_adopted_wall_clock(flight, previous["time_ns"], applied["time_ns"]):
@@ -135,19 +134,51 @@ def check_deadlines(flight: Flight) -> Iterator[Violation]:
             yield flight.report_violation("P4.deadline", f"offset_us is outside the frame: {applied}")
         elapsed_ns = flight.get_frame_start_ns(applied["frame"]) - flight.get_frame_start_ns(reference["frame"])
         error_ns = elapsed_ns - (applied["frame"] - reference["frame"]) * FRAME_NS
-        if abs(error_ns) > FRAME_NS and not has_clock_fault(applied):
+        if abs(error_ns) > FRAME_NS and not has_clock_fault(flight, applied):
             detail = f"frames {reference['frame']} to {applied['frame']} differ from the host's clock by {error_ns} ns"
             yield flight.report_violation("P4.clock", detail)
         if abs(error_ns) > FRAME_NS or elapsed_ns > 10 * SECOND_NS:
             reference = applied
     for sent in flight.by_name["sent"]:
         late_ns = sent["time_ns"] - flight.get_frame_start_ns(sent["frame"] + 1)
-        if "id" not in sent and late_ns > CLOCK_ERROR_NS and not is_exempt(sent):
+        if "id" not in sent and late_ns > CLOCK_ERROR_NS and not is_exempt(flight, sent):
             yield flight.report_violation("P4.deadline", f"sent {late_ns} ns after the deadline: {sent}")
+
+
+def get_frame_time_ns(event: Json) -> int:
+    """Returns the frame time that the writer of a `clock` or `applied` event had at the event's `time_ns`."""
+    if event["event"] == "clock":
+        return int(event["frame_time_ns"])
+    return int(event["frame"] * FRAME_NS + event["offset_us"] * 1000)
+
+
+def check_sample_times(flight: Flight) -> Iterator[Violation]:
+    """Compares each sample with its frame's output or, without one, with the latest known clock of `surfaces`.
+
+    An older output is no reference after a `clock` event: frame time may move by milliseconds during an outage.
+    """
+    references = [e for e in flight.events if e["process"] == SURFACES and e["event"] in ("applied", "clock")]
+    reference_times_ns = [reference["time_ns"] for reference in references]
     for sample in flight.by_name["sample"]:
-        early_ns = flight.get_frame_start_ns(sample["frame"]) - sample["time_ns"]
-        if early_ns > CLOCK_ERROR_NS and has_reference(sample) and not is_exempt(sample):
-            yield flight.report_violation("P4.clock", f"sampled {early_ns} ns before its frame: {sample}")
+        count = bisect.bisect_right(reference_times_ns, sample["time_ns"])
+        for reference in flight.by_frame["applied", sample["frame"]] or references[count - 1 : count]:
+            sampled_ns = get_frame_time_ns(reference) + sample["time_ns"] - reference["time_ns"]
+            early_ns = sample["frame"] * FRAME_NS - sampled_ns
+            if (
+                early_ns > CLOCK_ERROR_NS
+                and not has_adopted_wall_clock(flight, reference["time_ns"], sample["time_ns"])
+                and not is_exempt(flight, sample)
+            ):
+                yield flight.report_violation("P4.clock", f"sampled {early_ns} ns before its frame: {sample}")
+
+
+def check_boots(flight: Flight) -> Iterator[Violation]:
+    """`surfaces` skips its boot frame and the next, so its first output is at least a frame after its start."""
+    for started in flight.by_name["started"]:
+        index = bisect.bisect_right(flight.applied, started["time_ns"], key=lambda event: event["time_ns"])
+        for applied in flight.applied[index : index + 1] if started["process"] == SURFACES else []:
+            if applied["time_ns"] - started["time_ns"] < FRAME_NS and not has_clock_fault(flight, applied):
+                yield flight.report_violation("P4.boot", f"frame {applied['frame']} is within a frame of {started}")
 
 
 def check_rejoins(flight: Flight) -> Iterator[Violation]:
@@ -173,6 +204,24 @@ def check_exclusions(flight: Flight) -> Iterator[Violation]:
             yield flight.report_violation("F1.exclusion", f"a healthy channel was excluded: {event}")
 
 
+def check_readmissions(flight: Flight) -> Iterator[Violation]:
+    """Counts the controller's `confirmed` frames, since each shows that it ran, while neither process has a fault."""
+    confirmation_counts: dict[tuple[str, str], int] = {}
+    for event in flight.events:
+        name, controller = event["event"], event["process"]
+        if name == "excluded":
+            confirmation_counts[controller, event["subject"]] = 0
+        for pair in [pair for pair in confirmation_counts if pair[0] == controller]:
+            if name == "started" or (name == "readmitted" and event["subject"] == pair[1]):
+                del confirmation_counts[pair]
+            elif name == "confirmed" and "id" not in event:
+                time_ns = event["time_ns"]
+                has_fault = any(f.target in pair and f.start_ns <= time_ns <= f.end_ns for f in flight.faults)
+                confirmation_counts[pair] = 0 if has_fault else confirmation_counts[pair] + 1
+                if confirmation_counts[pair] == READMISSION_FRAME_COUNT:
+                    yield flight.report_violation("F1.readmission", f"{pair[1]} is still excluded at {event}")
+
+
 def check_frame_liveness(flight: Flight) -> Iterator[Violation]:
     """A stall of the host can cost a few frames, but a second without an output is the product's failure."""
     end_frame = max(event["frame"] for event in flight.applied + flight.by_name["missed"]) + 1
@@ -196,8 +245,11 @@ def check_frames(flight: Flight) -> Iterator[Violation]:
         check_history,
         check_frame_accounting,
         check_deadlines,
+        check_sample_times,
+        check_boots,
         check_rejoins,
         check_exclusions,
+        check_readmissions,
         check_frame_liveness,
     ):
         yield from check(flight)

@@ -5,6 +5,7 @@ import subprocess
 import tomllib
 from collections import Counter
 from collections.abc import Iterator
+from dataclasses import replace
 from pathlib import Path
 
 from promise_check.commands import Command, check_commands, check_idle_standby, read_client_events
@@ -102,3 +103,13 @@ def run_scenario(binary: str, scenario: Path, directory: Path, max_aircraft_coun
     if abs(report["frames"]["total"] - frame_count) > aircraft_count:
         yield Violation("report.counts", None, f"frames.total is {report['frames']['total']}, expected {frame_count}")
     yield from check_run_directory(binary, directory)
+
+
+def simulate_scenario(binary: str, scenario: Path, directory: Path) -> Iterator[Violation]:
+    """Virtual time has no stalls, so one missed frame is a violation here, and not a timing overrun."""
+    command = [binary, "sim", str(scenario), "--output-directory", str(directory)]
+    if (exit_code := subprocess.run(command, stdout=subprocess.DEVNULL).returncode) != 0:
+        yield Violation("report.verdict", None, f"`gerrow sim` exited with {exit_code}")
+    if exit_code in (0, 1):
+        for violation in check_run_directory(binary, directory):
+            yield replace(violation, depends_on_timing=False)

@@ -6,13 +6,15 @@ import os
 import pickle
 import subprocess
 from dataclasses import replace
+from pathlib import Path
 
 import pytest
 
 from promise_check import live, runs
 from promise_check.airframe import SAFE_OUTPUT, check_airframe
 from promise_check.fleet import check_placement
-from promise_check.flight import CHANNELS, FRAME_NS, SECOND_NS, SURFACES, Fault, Flight, export_events
+from promise_check.flight import CHANNELS, FRAME_NS, MILLISECOND_NS, SECOND_NS, SURFACES, Fault, Flight, export_events
+from promise_check.frames import check_sample_times
 from promise_check.injector import RELAY_STEPS, SAFE_OUTPUT_STEPS
 
 BINARY = os.environ["GERROW_BINARY"]
@@ -221,6 +223,16 @@ def exclude_healthy_channel(evidence):
     evidence.insert_event(evidence.list_events("sent")[0], event="excluded", subject=CHANNELS[0])
 
 
+def exclude_channel_permanently(evidence):
+    sent = evidence.list_events("sent")[0]
+    evidence.faults.append(Fault(0, CHANNELS[0], "byzantine", "wrong_output", 0, sent["time_ns"]))
+    evidence.insert_event(sent, event="excluded", subject=CHANNELS[0])
+
+
+def apply_in_frame_after_boot(evidence):
+    evidence.list_events("started", process=SURFACES)[0]["time_ns"] = evidence.list_events("applied")[0]["time_ns"] - 1
+
+
 def forget_command(evidence):
     evidence.repeat_last_exchange(status=404)
 
@@ -260,10 +272,12 @@ CORRUPTIONS = {
     "P4.order": [swap_frames],
     "P4.deadline": [apply_after_deadline, send_after_deadline],
     "P4.clock": [apply_late_by_host_clock, sample_early],
+    "P4.boot": [apply_in_frame_after_boot],
     "P5.safe_state": [miss_frames, enter_safe_state_early],
     "P5.rejoin": [silence_started_channel],
     "P5.refusal": [execute_with_two_channels_stopped],
     "F1.exclusion": [exclude_healthy_channel],
+    "F1.readmission": [exclude_channel_permanently],
     "liveness.frames": [miss_frames],
     "liveness.commands": [lose_command],
     "api.durability": [forget_command, report_executed_command_lost],
@@ -282,6 +296,53 @@ def test_corruption_violates_its_clause(pickled_evidence, clause, corrupt):
     evidence = pickle.loads(pickled_evidence)
     corrupt(evidence)
     assert clause in evidence.list_violated_clauses()
+
+
+@pytest.mark.parametrize(
+    ("clock_events", "output_offset_us", "is_violation"),
+    [
+        pytest.param([], None, True, id="surfaces is down"),
+        pytest.param([(SURFACES, -1, 0)], None, False, id="surfaces has moved forward"),
+        pytest.param([(SURFACES, -2, 0), (SURFACES, -1, 5)], None, True, id="surfaces has moved back again"),
+        pytest.param([(SURFACES, 1, 0)], None, True, id="surfaces moves after the sample"),
+        pytest.param([("sensor:0", -1, 0)], None, True, id="only the sensor has moved"),
+        pytest.param([(SURFACES, -1, 0)], 1000, True, id="the frame's own output shows an early sample"),
+    ],
+)
+def test_p4_sample_is_compared_with_the_latest_clock_of_surfaces(clock_events, output_offset_us, is_violation):
+    """The sample of frame 200 is taken 5 ms before the boundary that the output of frame 10 predicts."""
+    sampled_ns = 200 * FRAME_NS - 5 * MILLISECOND_NS
+    output = {"event": "applied", "process": SURFACES, "frame": 10, "offset_us": 0, "time_ns": 10 * FRAME_NS}
+    events = [output, {"event": "sample", "process": "sensor:0", "frame": 200, "time_ns": sampled_ns}]
+    for process, delay_ms, sample_lead_ms in clock_events:
+        time_ns = sampled_ns + delay_ms * MILLISECOND_NS
+        frame_time_ns = 200 * FRAME_NS + (delay_ms - sample_lead_ms) * MILLISECOND_NS
+        events.append({"event": "clock", "process": process, "time_ns": time_ns, "frame_time_ns": frame_time_ns})
+    if output_offset_us is not None:
+        time_ns = 200 * FRAME_NS + output_offset_us * 1000
+        events.append(output | {"frame": 200, "offset_us": output_offset_us, "time_ns": time_ns})
+    flight = Flight(0, sorted(events, key=lambda event: event["time_ns"]), [], has_good_links=True)
+    assert [violation.clause for violation in check_sample_times(flight)] == ["P4.clock"] * is_violation
+
+
+def test_p1_successive_outages_of_each_channel_cost_no_frame(tmp_path):
+    scenario = Path(__file__).parent / "scenarios" / "channel-outages.toml"
+    assert list(runs.simulate_scenario(BINARY, scenario, tmp_path)) == []
+    report = json.loads((tmp_path / "report.json").read_text())
+    assert (report["faults_injected"], report["faults_skipped"]) == (26, 0)
+
+
+def test_one_missed_frame_is_a_violation_under_virtual_time(tmp_path, monkeypatch):
+    def export_with_missed_frame(*arguments):
+        evidence = Evidence(export_events(*arguments), [])
+        evidence.get_applied()["event"] = "missed"
+        return evidence.events
+
+    monkeypatch.setattr(runs, "export_events", export_with_missed_frame)
+    scenario = tmp_path / "scenario.toml"
+    scenario.write_text("aircraft = 1\nduration_s = 3\n")
+    violations = list_failures(runs.simulate_scenario(BINARY, scenario, tmp_path / "simulated"))
+    assert "liveness.frames" in {violation.clause for violation in violations}
 
 
 @pytest.fixture(scope="module")
