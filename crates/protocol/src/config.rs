@@ -42,7 +42,7 @@ pub fn guess_clock_offset_ns(wall_minus_local_ns: i64, aircraft: u32, aircraft_c
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Tuning {
-    /// How many channels each sensor sends to, 1 to 3. The others, the reserve first, get the sample in the exchange.
+    /// How many channels each sensor sends to, 1 to 3. The reserve is left out first, and gets the sample in the exchange.
     pub sample_receivers: u8,
     /// How many peers each channel sends its exchange to, 1 or 2.
     pub exchange_receivers: u8,
