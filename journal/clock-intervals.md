@@ -26,5 +26,8 @@ error under drift without a second state variable that a liar could steer.
 **A sensor may be late, and not early.** On a starved machine a sensor restarted while `surfaces` was stopped, and took the middle of the
 computers' readings, which were over 10 ms wide even when repeated. It sampled 4.9 ms early for 0.6 s (P4). Rejecting every wide reading
 would never synchronize a path with 4 ms hops, and taking the lower end would make the sensor a hop late there. So a sensor's correction is
-capped at 3 ms above the lower end, which bounds its lead whatever the width and costs 1 ms on such a path. The price shows under
-overload: a reply that waits 10 ms in a queue sets the sensor 7 ms late until its next round.
+capped above the lower end, which bounds its lead whatever the width.
+
+The first cap, 3 ms, cost frames: each slow reply moved the sensor back, and no later reading excluded that. With hops of 2 to 4 ms the
+simulator missed 3,674 of 64,000 frames, against 2,108 without a cap and 2,248 with the 3.75 ms that was kept. Under overload, a reply that
+waits 10 ms in a queue still sets the sensor 6 ms late until its next round.

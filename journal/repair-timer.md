@@ -47,5 +47,10 @@ of 400 aircraft with channel 1 dead, together with the early timers of [frame-co
 | Every path while the fault lasts | 534, 552 | 0.39, 0.39 | 0.37, 0.34 |
 | The dead channel as the reserve | 481, 472 | 0.31, 0.31 | 0.33, 0.29 |
 
+Two channels on the lean pattern need a repair in about 5% of frames, which is free only where several rounds fit. With 2 ms a hop, the
+simulator's missed frames rose from 214 to 848 of 32,000, so the reserve moves only on a fast path. Keeping every path after any two repairs
+within 32 frames of a slow path was also tried. At 2 ms it cut a dead channel's worst case from 2,108 to 427 of 64,000, but at 3 ms with the tuning
+of several hosts it raised 171 to 399, and was not kept.
+
 docs/performance.md has each switch's effect by itself on the final code. The repair rounds were later made to yield to
 load ([overload.md](overload.md)).

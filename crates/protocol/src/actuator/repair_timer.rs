@@ -172,7 +172,10 @@ impl RepairTimer {
         } else if frame > self.redundant_through {
             self.redundant_frame_count = (2 * self.redundant_frame_count).clamp(8, MAX_REDUNDANT_FRAMES);
             self.redundant_through = frame + self.redundant_frame_count;
-            self.reserve_channel = self.absent_channel;
+            // On a slow path the repairs that two channels need would often fail, so every path stays in use.
+            if !self.is_path_slow() {
+                self.reserve_channel = self.absent_channel;
+            }
         }
     }
 }

@@ -23,8 +23,9 @@ const MAX_HINT_INTERVAL_NS: i64 = 32 * FRAME_NS;
 /// The attempts of a round in which a sensor asks only `surfaces`.
 const SENSOR_ATTEMPTS: u32 = 6;
 const WIDE_READING_NS: i64 = 2 * MILLISECOND_NS;
-/// P4: how far a sensor may be ahead of the time that it follows, however wide its readings are.
-const MAX_SENSOR_LEAD_NS: i64 = 3 * MILLISECOND_NS;
+/// P4: how far a sensor may be ahead of the time that it follows, however wide its readings are. A hop that takes
+/// longer sets the sensor late by the difference.
+const MAX_SENSOR_LEAD_NS: i64 = CLUSTER_RADIUS_NS - MILLISECOND_NS / 4;
 const MAX_ROUND_TRIP_NS: i64 = 200 * MILLISECOND_NS;
 /// Scheduled rounds start this far into a frame, when its work is done.
 const ROUND_OFFSET_NS: i64 = FRAME_NS / 2;

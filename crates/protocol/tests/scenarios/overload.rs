@@ -109,3 +109,12 @@ fn p1_dead_channel_costs_no_frame_and_soon_no_repair_and_no_further_sample() {
         aircraft.run_frames(20);
     }
 }
+
+#[test]
+fn p1_dead_channel_on_a_slow_path_keeps_every_path_in_use() {
+    let mut aircraft = Aircraft::start_with_hop(2 * MILLISECOND_NS);
+    aircraft.kill_process(CHANNEL_B);
+    aircraft.run_frames(100);
+    let Status { frame, redundant_through, .. } = aircraft.get_surfaces_status();
+    assert!(redundant_through >= frame, "redundant_through {redundant_through} in frame {frame}");
+}
