@@ -60,8 +60,8 @@ The promise check, extended to several hosts, then found two more:
 
 On ce6311d, 2 of 58,600 seeds failed. In 6596, a cold start under 25% burst loss left two computers 14 ms ahead, and a sensor that
 couldn't reach `surfaces` followed them; it now needs three. In 2359 the aircraft's time fell 44 s behind, and the simulator waits only 38 s
-for the last frame. No promise covers a majority of wrong clocks, so the simulator now also waits for as long as the injected backward steps can
-have delayed that frame. With only that change, the seed passes on the same commit.
+for the last frame. No promise covers a majority of wrong clocks, so the simulator now also waits for the time that backward steps hid from the
+paused computers and `surfaces`. A first form allowed the sum of all backward steps, which one large step on a sensor made unlimited.
 
 On a starved machine, `check` still reported false repeats, because hosts are aligned only to about a frame. It now allows two frames
 when it matches a resubmission to its execution.

@@ -65,22 +65,16 @@ impl RateLimiter {
         is_admitted
     }
 
-    /// Notes that the queues are empty, and unmutes all sources if that is due.
-    pub fn finish_drain(&mut self, now_ns: i64) {
-        self.drained_ns = now_ns;
-        if now_ns >= self.unmute_ns {
-            (self.muted_sources, self.unmute_ns) = (0, i64::MAX);
-        }
-    }
-
-    /// As [`Self::finish_drain`] if `is_drained`, for a caller that reads `now_ns` after it receives each batch. A pause
-    /// between the two leaves a backlog at `now_ns`, so the queues are known to have been empty only after the
-    /// previous reading.
-    pub(crate) fn finish_batch(&mut self, now_ns: i64, is_drained: bool) {
+    /// If `is_drained`, notes that the queues were empty, and unmutes all sources if that is due. The caller reads `now_ns`
+    /// after it receives a batch. A pause between the two leaves a backlog at `now_ns`, so the queues are known to have
+    /// been empty only after the previous reading.
+    pub fn finish_batch(&mut self, now_ns: i64, is_drained: bool) {
         let previous_ns = std::mem::replace(&mut self.last_batch_ns, now_ns);
         if is_drained {
-            self.finish_drain(now_ns);
             self.drained_ns = previous_ns;
+            if now_ns >= self.unmute_ns {
+                (self.muted_sources, self.unmute_ns) = (0, i64::MAX);
+            }
         }
     }
 

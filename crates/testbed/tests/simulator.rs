@@ -214,3 +214,14 @@ fn a_panic_and_an_aircraft_that_never_flies_are_violations() {
         assert!(violations.iter().any(|violation| violation.detail.contains(expected)), "{violations:?}");
     }
 }
+
+#[test]
+fn p4_aircraft_whose_clocks_all_hide_a_long_pause_accounts_for_every_frame() {
+    let targets = r#"["channel:0", "channel:1", "channel:2", "controller:0", "controller:1", "actuator:surfaces"]"#;
+    let report = check_scenario(&format!(
+        "aircraft = 1\nduration_s = 70\nfault = [
+            {{kind = 'pause', target = {targets}, at_s = 2, duration_ms = 55000}},
+            {{kind = 'clock', target = {targets}, at_s = 3, duration_ms = 100, step_ms = -100000, overlap = true}}]"
+    ));
+    assert_eq!(report.frames.applied + report.frames.missed, 70 * 50);
+}

@@ -7,9 +7,10 @@ use rand::Rng;
 
 use super::Simulation;
 use super::conditions::draw_cancellations;
+use super::host::Host;
 use super::world::{Interruption, World};
 use crate::faults::FaultState;
-use crate::scenario::{FaultAction, FaultInjector, FaultKind, Observation, Occurrence, convert_milliseconds_to_ns};
+use crate::scenario::{FaultAction, FaultInjector, Observation, convert_milliseconds_to_ns};
 
 const START_TIMEOUT_NS: i64 = 20_000_000_000;
 /// The time from the end of the faults to full health.
@@ -53,7 +54,9 @@ impl<'a, 'w> Flight<'a, 'w> {
         let timeout_ns = RECOVERY_TIMEOUT_NS + convert_milliseconds_to_ns(scenario.uplinks.ttl_ms.into());
         self.wait_until_healthy("the last fault", timeout_ns)?;
         // The frame clock goes back when every computer restarts on a host whose wall clock is behind.
-        self.wait_until("the recovery", timeout_ns.max(self.compute_hidden_ns(last_frame)), |world| {
+        let remaining_ns = self.world.monitor.get_boundary_ns(last_frame + 2) - self.world.now_ns;
+        let excused_ns = remaining_ns.min(self.sum_hidden_ns());
+        self.wait_until("the recovery", timeout_ns.max(excused_ns), |world| {
             let is_behind = world.monitor.last_recorded_frame < Some(last_frame);
             is_behind.then(|| (Promise::P4, format!("actuator:surfaces has not reached frame {last_frame}")))
         })?;
@@ -68,17 +71,11 @@ impl<'a, 'w> Flight<'a, 'w> {
         Ok(())
     }
 
-    /// Returns how long the aircraft needs to complete `last_frame`, as far as the injected clock steps explain that.
-    /// A backward step can hide a pause, and if most clocks have one, the aircraft's time loses that pause for good.
-    fn compute_hidden_ns(&self, last_frame: Frame) -> i64 {
-        let Simulation { scenario, schedule, .. } = self.simulation;
-        let get_backward_step_ns = |occurrence: &Occurrence| match scenario.faults[occurrence.entry as usize].kind {
-            FaultKind::Clock { step_ms, .. } if step_ms < 0.0 => convert_milliseconds_to_ns(-step_ms),
-            _ => 0,
-        };
-        let steps_ns = schedule.aircraft[self.aircraft as usize].occurrences.iter().map(get_backward_step_ns);
-        let remaining_ns = self.world.monitor.get_boundary_ns(last_frame + 2) - self.world.now_ns;
-        remaining_ns.min(steps_ns.fold(0, i64::saturating_add)).min(scenario.get_duration_ns())
+    /// Returns how much time the aircraft's clock may have lost for good. A backward step can hide a pause, and without a
+    /// majority that noticed it, any computer or `surfaces` can set the time.
+    fn sum_hidden_ns(&mut self) -> i64 {
+        let authorities = Process::COMPUTERS.into_iter().chain([Process::SURFACES]);
+        authorities.map(|process| self.world.change_host(process, |host, _| host.hidden_ns)).sum()
     }
 
     /// Runs frame by frame until `find_defect` returns `None`. `origin` names the moment of the call.
@@ -208,8 +205,8 @@ impl<'a, 'w> Flight<'a, 'w> {
                 FaultAction::SetState(process, state) => {
                     self.world.change_host(process, |host, now_ns| host.set_fault_state(now_ns, *state));
                 }
-                FaultAction::Pause(process) => self.world.change_host(process, |host, _| host.is_paused = true),
-                FaultAction::Resume(process) => self.world.change_host(process, |host, _| host.is_paused = false),
+                FaultAction::Pause(process) => self.world.change_host(process, Host::pause_node),
+                FaultAction::Resume(process) => self.world.change_host(process, Host::resume_node),
                 FaultAction::Kill(process) => self.world.kill_process(process),
                 FaultAction::Restart(process, restart_disk) => self.world.restart_process(process, restart_disk),
                 FaultAction::Record(_, mut event) => {

@@ -101,7 +101,10 @@ pub(super) struct Host {
     pub fault_state: FaultState,
     /// `None` from a kill until the next start has completed.
     pub node: Option<FaultyNode<Machine>>,
-    pub is_paused: bool,
+    /// During a pause, its start in virtual time and on the node's clock.
+    pause_start: Option<(i64, Option<i64>)>,
+    /// The time that the node's clock has missed in pauses, because it stepped back.
+    pub hidden_ns: i64,
     /// The virtual time of the node's next timer. With no node, it is the time of the next start.
     pub deadline_ns: i64,
     pub wakes_on_background: bool,
@@ -116,16 +119,37 @@ impl Host {
             disk: Disk::default(),
             fault_state,
             node: None,
-            is_paused: false,
+            pause_start: None,
+            hidden_ns: 0,
             deadline_ns: start_ns,
             wakes_on_background: false,
         }
     }
 
+    pub fn kill_node(&mut self) {
+        (self.node, self.pause_start, self.deadline_ns) = (None, None, i64::MAX);
+    }
+
+    pub fn pause_node(&mut self, now_ns: i64) {
+        self.pause_start = self.pause_start.or(Some((now_ns, self.read_local_ns(now_ns))));
+    }
+
+    pub fn resume_node(&mut self, now_ns: i64) {
+        if let (Some((start_ns, Some(local_start_ns))), Some(local_ns)) =
+            (self.pause_start.take(), self.read_local_ns(now_ns))
+        {
+            self.hidden_ns += (now_ns - start_ns - (local_ns - local_start_ns).max(0)).max(0);
+        }
+    }
+
+    fn read_local_ns(&self, now_ns: i64) -> Option<i64> {
+        Some(self.node.as_ref()?.convert_to_local_ns(self.clock.read_monotonic_ns(now_ns)))
+    }
+
     /// Returns when a timer, a datagram or an fsync wakes the process next.
     pub fn get_wake_ns(&self) -> i64 {
         match self.node {
-            _ if self.is_paused => i64::MAX,
+            _ if self.pause_start.is_some() => i64::MAX,
             None => self.deadline_ns,
             Some(_) => {
                 let arrival_ns = self.inbox.get_next_arrival_ns(self.wakes_on_background);
@@ -176,9 +200,8 @@ impl Host {
 
     /// Returns the running gateway's state machine with the reading of its local clock.
     pub fn get_uplink(&mut self, now_ns: i64) -> Option<(&mut Uplink, i64)> {
-        let node = self.node.as_mut()?;
-        let local_ns = node.convert_to_local_ns(self.clock.read_monotonic_ns(now_ns));
-        match BorrowMut::<Machine>::borrow_mut(node) {
+        let local_ns = self.read_local_ns(now_ns)?;
+        match BorrowMut::<Machine>::borrow_mut(self.node.as_mut()?) {
             Machine::Gateway(uplink) => Some((uplink, local_ns)),
             Machine::Onboard(_) => None,
         }

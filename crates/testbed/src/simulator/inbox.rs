@@ -102,7 +102,7 @@ impl Inbox {
             }
         }
         let newly_muted_count = (self.get_muted_sources() & !filtered_sources).count_ones().into();
-        self.limiter.iter_mut().for_each(|limiter| limiter.finish_drain(now_ns));
+        self.limiter.iter_mut().for_each(|limiter| limiter.finish_batch(now_ns, true));
         Drops { overflow_count: mem::take(&mut self.overflow_count), newly_muted_count }
     }
 }

@@ -140,7 +140,7 @@ impl<'a> World<'a> {
     pub fn kill_process(&mut self, process: Process) {
         let lost_count = self.hosts[process.get_index()].disk.lose_unsynced_writes(self.now_ns, &mut self.random);
         self.add_count("simulator.unsynced_writes_lost", lost_count as u64);
-        self.change_host(process, |host, _| (host.node, host.is_paused, host.deadline_ns) = (None, false, i64::MAX));
+        self.change_host(process, |host, _| host.kill_node());
     }
 
     pub fn restart_process(&mut self, process: Process, restart_disk: RestartDisk) {
