@@ -99,3 +99,16 @@ of every aircraft.
 **The price** is fairness. A backlog at the end of the 20 ms waits behind the next cycle, so nearly all remaining misses are those of
 a core's last aircraft, and a core that stays overloaded starves those altogether. With several hosts a core's datagrams arrive in no
 fixed order and nothing was measured, so they keep one priority.
+
+**It loses at moderate load.** On an idle 32-core machine, alternating, 15 s each, and with this round's other changes on the second side:
+
+| Aircraft (a core) | One priority: missed per million | In the order of phases |
+|---|---|---|
+| 800 (25) | 7; 0; 0 | 18; 75; 105 |
+| 1,000 (31) | 609; 503; 20 | 771; 355; 499 |
+| 1,200 (38) | 15,944; 36,634; 2,918, and 4 violations of P3 | 3,087; 1,470; 1,572, and none |
+
+After a stall of S at utilization U, the last aircraft waits for the whole busy period, S / (1 − U). At U = 0.5 that reaches 20 ms with
+the host's typical stall of 10 ms, which one priority just survives. So only a core with over 25 aircraft is ranked. The count stands in for
+utilization, which is unknown at the start. A thread on each core that raised the last aircraft's priority when they are overdue would
+give earliest deadline first at every load; it was not built.
