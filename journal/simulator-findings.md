@@ -66,6 +66,10 @@ paused computers and `surfaces`. A first form allowed the sum of all backward st
 On a starved machine, `check` still reported false repeats, because hosts are aligned only to about a frame. It now allows two frames
 when it matches a resubmission to its execution.
 
+The campaign on f81528b, with the reserve channel and the cap on a sensor's lead, passed all 102,400 seeds at the first attempt. Partial
+campaigns on the commits before it had no failure either. It had not shown that the reserve channel cost frames on a slow bus, since a
+missed frame is no violation; a sweep over delays did ([repair-timer.md](repair-timer.md)).
+
 **Pattern.** None was in the 2-of-3 vote. The wrong answers were all in what a restarted gateway believes, and the losses
 of redundancy all came from messages that the lean first attempt no longer sends: a process that hears nothing can't learn
 that it is wrong. Each saving needs a slow path that tells it.
