@@ -237,7 +237,7 @@ fn p4_sensor_that_cannot_reach_surfaces_does_not_follow_two_wrong_computers() {
 }
 
 #[test]
-fn p4_sensor_is_less_than_4_ms_ahead_even_if_every_reading_is_wide() {
+fn p4_sensor_is_at_most_3750_us_ahead_even_if_every_reading_is_wide() {
     for is_surfaces_running in [true, false] {
         let mut aircraft = start_with_settled_clocks();
         if !is_surfaces_running {
@@ -255,7 +255,7 @@ fn p4_sensor_is_less_than_4_ms_ahead_even_if_every_reading_is_wide() {
         for _ in 0..1000 {
             aircraft.run_for(HOP_NS);
             let lead_ns = find_last_sample(&aircraft).unwrap().get_start_ns() - aircraft.get_frame_time_ns();
-            assert!(lead_ns < 4 * MILLISECOND_NS, "lead_ns {lead_ns}, is_surfaces_running {is_surfaces_running}");
+            assert!(lead_ns <= 3_750_000, "lead_ns {lead_ns}, is_surfaces_running {is_surfaces_running}");
         }
     }
 }
