@@ -35,3 +35,7 @@ Writing one aircraft after another from parallel workers would buffer whole airc
 the flight. 32 fixed lanes with 256 KiB batches peak at 70 MiB. Into a pipe, the run above took 20 s (development
 build, 64 KiB pipe) and then 10.8 s (release build, 1 MiB pipe), both on a busy 32-core machine; the two changes were
 not timed apart.
+
+**Aligning a controller's host.** A host's frame time is estimated from the frames that its events name. A confirmation wakes no
+controller, so it is read a frame later, and `explain` showed a lone standby's events 20 ms early. It now counts as the next frame, and a
+sent output counts too.

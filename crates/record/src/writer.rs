@@ -234,7 +234,28 @@ fn estimate_frame_time_ns(event: &Event) -> Option<i64> {
         | Event::Vote { frame, .. }
         | Event::Applied { frame, .. }
         | Event::Executed { frame, .. }
-        | Event::Confirmed { frame, id: None } => Some(frame.get_start_ns()),
+        | Event::Sent { frame, id: None } => Some(frame.get_start_ns()),
+        // A confirmation wakes no controller, which so reads it with the next frame's votes.
+        Event::Confirmed { frame, id: None } => Some((*frame + 1).get_start_ns()),
         _ => None,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Frame;
+
+    #[test]
+    fn controller_shows_the_frame_time_whether_it_reads_a_confirmation_at_once_or_a_frame_later() {
+        let frame = Frame(7);
+        let sent = Event::Sent { frame, id: None };
+        let create_confirmed = |frame| Event::Confirmed { frame, id: None };
+        for events in [[sent.clone(), create_confirmed(frame)], [create_confirmed(frame - 1), sent]] {
+            let (mut pending, mut entries) = (Pending::default(), Vec::new());
+            events.iter().for_each(|event| encode_entry(frame.get_start_ns(), event, &mut entries));
+            pending.add_chunk(Process::CONTROLLERS[1], &entries);
+            assert_eq!(pending.frame_offsets_ns, [0]);
+        }
     }
 }
