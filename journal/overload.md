@@ -112,3 +112,15 @@ After a stall of S at utilization U, the last aircraft waits for the whole busy 
 the host's typical stall of 10 ms, which one priority just survives. So only a core with over 25 aircraft is ranked. The count stands in for
 utilization, which is unknown at the start. A thread on each core that raised the last aircraft's priority when they are overdue would
 give earliest deadline first at every load; it was not built.
+
+**A slow core is the other case.** With 400 aircraft, 2,000 uplinks a second and one priority, one run lost up to 11 frames in a row on one
+core and violated P3, and the probe saw no stall. Its record was lost. Taking a core away for 1.6 of every 2.6 ms, for 200 ms, gives the same
+signature, since the probe sees only stalls of 2 ms. With 100 aircraft on 8 cores, each core slowed once in 8 s:
+
+| Share of the core taken | One priority: missed of 40,000 | In the order of phases |
+|---|---|---|
+| 50% | 7; 12 | 2; 2; 3 |
+| 62% | 90 with 3 violations of P3; 31 | 34 with 1 violation; 7; 23 |
+
+So ranking also helps a lightly loaded core that becomes slow, and the limit of 25 aircraft is a compromise. At 62% the core is simply
+overloaded, and neither keeps P3's limit.
