@@ -109,6 +109,7 @@ the probe and the discrete actuators 20.
 
 - **CPU.** The kernel's part and the returns from it are 0.8 of the reference by themselves, so the target leaves nothing for the protocol.
 - **p50.** An aircraft's processes share a core, so the latency is the CPU time up to `surfaces`, about four fifths of the total.
+- **Busy processes** cost frames only where the host also stalled a core: 84 of 86 in the one run that missed any.
 - **p99.9** is a repaired frame: the timeout of about 0.8 ms, and a round.
 - **Missed frames** at 400 aircraft are stalls of one virtual core, and the frame after them. One stall of 20 ms costs 12 frames, or
   1.1 per million in three runs, and nothing can stand in for the core of `surfaces`.
