@@ -100,7 +100,7 @@ of every aircraft.
 a core's last aircraft, and a core that stays overloaded starves those altogether. With several hosts a core's datagrams arrive in no
 fixed order and nothing was measured, so they keep one priority.
 
-**It loses at moderate load.** On an idle 32-core machine, alternating, 15 s each, and with this round's other changes on the second side:
+**It seemed to lose at moderate load.** On an idle 32-core machine, alternating, 15 s each, and with this round's other changes on the second side:
 
 | Aircraft (a core) | One priority: missed per million | In the order of phases |
 |---|---|---|
@@ -109,8 +109,8 @@ fixed order and nothing was measured, so they keep one priority.
 | 1,200 (38) | 15,944; 36,634; 2,918, and 4 violations of P3 | 3,087; 1,470; 1,572, and none |
 
 After a stall of S at utilization U, the last aircraft waits for the whole busy period, S / (1 − U). At U = 0.5 that reaches 20 ms with
-the host's typical stall of 10 ms, which one priority just survives. So only a core with over 25 aircraft is ranked. The count stands in for
-utilization, which is unknown at the start. A thread on each core that raised the last aircraft's priority when they are overdue would
+the host's typical stall of 10 ms, which one priority just survives. So at first only a core with over 25 aircraft was ranked.
+A thread on each core that raised the last aircraft's priority when they are overdue would
 give earliest deadline first at every load; it was not built.
 
 **A slow core is the other case.** With 400 aircraft, 2,000 uplinks a second and one priority, one run lost up to 11 frames in a row on one
@@ -122,5 +122,8 @@ signature, since the probe sees only stalls of 2 ms. With 100 aircraft on 8 core
 | 50% | 7; 12 | 2; 2; 3 |
 | 62% | 90 with 3 violations of P3; 31 | 34 with 1 violation; 7; 23 |
 
-So ranking also helps a lightly loaded core that becomes slow, and the limit of 25 aircraft is a compromise. At 62% the core is simply
-overloaded, and neither keeps P3's limit.
+So ranking also helps a lightly loaded core that becomes slow. At 62% the core is simply overloaded, and neither keeps P3's limit.
+
+**Choice: rank always.** Three more runs of 800 aircraft with one priority missed 13, 35 and 102 per million, so its lead there was mostly
+the host's. At 400 aircraft, 10.8 million frames had no miss with ranking, and 58 with one priority, 47 of them on one core with no stall.
+Those two series did not alternate and hold two incidents in all, so the choice rests on the slowed cores above.

@@ -1,10 +1,9 @@
 //! Which core and which real-time priority each aircraft's processes get.
 //!
 //! At one priority, a frame waits in its core's queue at each of its four hops. Once the queue is 5 ms long every frame
-//! is late, and the work for missed frames keeps it that long. So on one host a heavily loaded core's aircraft get
-//! falling priorities in the order of their phases. Each frame then runs to completion, and overload costs only the
-//! frames that don't fit. But after a stall the last aircraft also wait for the next frames of the first, so a core with
-//! time to spare keeps one priority (journal/overload.md).
+//! is late, and the work for missed frames keeps it that long. So on one host a core's aircraft get falling priorities in
+//! the order of their phases. Each frame then runs to completion, and overload costs only the frames that don't fit
+//! (journal/overload.md).
 
 use std::collections::BTreeMap;
 
@@ -13,8 +12,6 @@ use crate::fleet::{Fleet, ProcessId};
 pub const MIN_FRAME_PRIORITY: i32 = 11;
 /// Below the kernel's interrupt threads.
 const MAX_FRAME_PRIORITY: i32 = 49;
-/// The most aircraft on a core that has one priority. They take about half of its time.
-const MAX_UNRANKED_AIRCRAFT_COUNT: i32 = 25;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Assignment {
@@ -38,14 +35,12 @@ pub fn assign_aircraft(
     }
     // The highest permitted priority is the stall probe's. Between hosts, datagrams don't arrive in the order of phases.
     let max_priority = if fleet.onboard_host_count > 1 { 0 } else { MAX_FRAME_PRIORITY.min(permitted_priority - 1) };
-    let max_level_count = (max_priority - MIN_FRAME_PRIORITY).max(0) + 1;
+    let level_count = (max_priority - MIN_FRAME_PRIORITY).max(0) + 1;
     let mut assignments = BTreeMap::new();
     for (core, aircraft_numbers) in aircraft_by_core {
         let aircraft_count = aircraft_numbers.len() as i32;
-        let level_count =
-            if aircraft_count > MAX_UNRANKED_AIRCRAFT_COUNT { max_level_count.min(aircraft_count) } else { 1 };
         for (rank, aircraft) in (0..).zip(aircraft_numbers.into_iter().rev()) {
-            let priority = MIN_FRAME_PRIORITY + rank * level_count / aircraft_count;
+            let priority = MIN_FRAME_PRIORITY + rank * level_count.min(aircraft_count) / aircraft_count;
             assignments.insert(aircraft, Assignment { core, priority });
         }
     }
@@ -67,12 +62,11 @@ mod tests {
     }
 
     #[test]
-    fn earlier_phase_outranks_a_later_one_on_a_heavily_loaded_core_within_the_permitted_range() {
-        assert_eq!(list_priorities(1, 50, 99), [11; 25]);
-        assert_eq!(list_priorities(1, 52, 99), (11..=36).rev().collect::<Vec<_>>());
-        assert_eq!(list_priorities(1, 52, 13), [[12; 13], [11; 13]].concat());
-        assert_eq!(list_priorities(1, 52, 11), [11; 26]);
+    fn earlier_phase_outranks_a_later_one_within_the_permitted_range() {
+        assert_eq!(list_priorities(1, 8, 99), [14, 13, 12, 11]);
+        assert_eq!(list_priorities(1, 8, 13), [12, 12, 11, 11]);
+        assert_eq!(list_priorities(1, 8, 11), [11; 4]);
         assert_eq!(list_priorities(1, 80, 99)[0], MAX_FRAME_PRIORITY);
-        assert_eq!(list_priorities(5, 52, 99), [11; 26]);
+        assert_eq!(list_priorities(5, 8, 99), [11; 4]);
     }
 }
