@@ -7,7 +7,7 @@ use std::sync::LazyLock;
 use gerrow_protocol::config::Fingerprint;
 use gerrow_protocol::keys::derive_key_rings;
 use gerrow_protocol::message::Message;
-use gerrow_protocol::node::{Lane, Outbox};
+use gerrow_protocol::node::{Outbox, TrafficClass};
 use gerrow_protocol::wire::{Codec, Header, WIRE_VERSION, decode_unauthenticated, peek_header};
 use gerrow_record::Process;
 
@@ -36,6 +36,6 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         _ => {}
     }
     let mut outbox = Outbox::default();
-    receiver.send_message(0, [SENDER], Lane::Prompt, &received.message, &mut outbox);
+    receiver.send_message(0, [SENDER], TrafficClass::Prompt, &received.message, &mut outbox);
     assert_eq!(sender.open_datagram(&outbox.bytes).unwrap().message, received.message);
 });

@@ -10,7 +10,7 @@ use gerrow_gateway::api::{Command, CommandRequest};
 use gerrow_gateway::client::{Client, ClientError, generate_command_id};
 use gerrow_gateway::get_state_name;
 use gerrow_law::Law;
-use gerrow_record::{CommandAction, CommandState, Order};
+use gerrow_record::{CommandAction, CommandSpec, CommandState};
 
 const MAX_REQUEST_WAIT: Duration = Duration::from_secs(2);
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
@@ -102,7 +102,7 @@ fn confirm_hazard(aircraft: u32, action: CommandAction) -> Result<()> {
 /// Once any request may have reached the gateway, every failure gives the state `unknown`, never an error.
 pub fn follow_command(
     aircraft: u32,
-    order: Order,
+    order: CommandSpec,
     mut latest: Option<Command>,
     timeout: Duration,
     send_request: impl Fn(Duration) -> Result<Command, ClientError>,

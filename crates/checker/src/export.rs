@@ -1,7 +1,7 @@
 //! Writes a record as JSON Lines or as MCAP.
 //!
-//! Formatting is the cost, so aircraft are dealt to a fixed number of lanes, each a thread that formats batches. The
-//! writer takes one batch from each lane in turn. That uses every core, holds a few batches at a time, and gives the
+//! Formatting is the cost, so aircraft are dealt to a fixed number of sockets, each a thread that formats batches. The
+//! writer takes one batch from each socket in turn. That uses every core, holds a few batches at a time, and gives the
 //! same order on any machine.
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
@@ -15,7 +15,7 @@ use mcap::records::MessageHeader;
 use mcap::write::NoSeek;
 use serde_json::json;
 
-const LANE_COUNT: usize = 32;
+const CLASS_COUNT: usize = 32;
 const BATCH_BYTES: usize = 256 << 10;
 
 struct Line {
@@ -62,17 +62,17 @@ pub fn export_mcap(record: &Record, aircraft: Range<u32>, output: impl Write) ->
 
 fn consume_batches(record: &Record, aircraft: Range<u32>, mut consume: impl FnMut(Batch) -> Result<()>) -> Result<()> {
     std::thread::scope(|scope| {
-        let spawn_lane = |lane| {
+        let spawn_worker = |class| {
             let (sender, receiver) = sync_channel(2);
-            let share = aircraft.clone().skip(lane).step_by(LANE_COUNT);
+            let share = aircraft.clone().skip(class).step_by(CLASS_COUNT);
             scope.spawn(move || produce_batches(record, share, &sender).or_else(|error| sender.send(Err(error))));
             receiver
         };
-        let mut lanes: VecDeque<_> = (0..LANE_COUNT).map(spawn_lane).collect();
-        while let Some(lane) = lanes.pop_front() {
-            if let Ok(batch) = lane.recv() {
+        let mut classes: VecDeque<_> = (0..CLASS_COUNT).map(spawn_worker).collect();
+        while let Some(class) = classes.pop_front() {
+            if let Ok(batch) = class.recv() {
                 consume(batch?)?;
-                lanes.push_back(lane);
+                classes.push_back(class);
             }
         }
         Ok(())

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use gerrow_law::Setpoints;
 use gerrow_protocol::uplink::{AircraftMode, DEFAULT_TTL_MS, Health, MAX_TTL_MS};
-use gerrow_record::{CommandAction, CommandId, CommandState, InvalidCommand, Order, Process};
+use gerrow_record::{CommandAction, CommandId, CommandSpec, CommandState, InvalidCommand, Process};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -58,10 +58,10 @@ pub struct CommandRequest {
 
 impl CommandRequest {
     /// Returns the validated order and its time to live.
-    pub fn parse_order(&self) -> Result<(Order, u32), ApiError> {
+    pub fn parse_order(&self) -> Result<(CommandSpec, u32), ApiError> {
         // Adding 0 turns -0 into 0, since orders are compared bitwise.
         let value = self.value.map(|value| value + 0.0);
-        let order = Order { id: self.id.parse()?, action: self.action.parse()?, value };
+        let order = CommandSpec { id: self.id.parse()?, action: self.action.parse()?, value };
         order.validate_value()?;
         match self.ttl_ms.unwrap_or(DEFAULT_TTL_MS) {
             ttl_ms @ 1..=MAX_TTL_MS => Ok((order, ttl_ms)),
@@ -104,7 +104,7 @@ pub struct Command {
 
 impl Command {
     /// Returns what a client knows of a command that no gateway has confirmed.
-    pub fn create_unknown(aircraft: u32, Order { id, action, value }: Order) -> Self {
+    pub fn create_unknown(aircraft: u32, CommandSpec { id, action, value }: CommandSpec) -> Self {
         Self {
             id,
             aircraft,
@@ -125,8 +125,8 @@ impl Command {
         }
     }
 
-    pub fn get_order(&self) -> Order {
-        Order { id: self.id.clone(), action: self.action, value: self.value }
+    pub fn get_order(&self) -> CommandSpec {
+        CommandSpec { id: self.id.clone(), action: self.action, value: self.value }
     }
 
     /// Returns whether the state is final or `unknown`, so that a client stops waiting.

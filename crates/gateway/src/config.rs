@@ -34,6 +34,6 @@ pub struct GatewayConfig {
 pub struct AircraftLink {
     /// Holds the gateway's keys for this aircraft. Local time is `CLOCK_MONOTONIC`.
     pub node: NodeConfig,
-    /// By process index: the address of the prompt lane, then that of the background lane.
+    /// By process index: the address of the prompt socket, then that of the background socket.
     pub addresses: [[SocketAddr; 2]; Process::ONBOARD_COUNT],
 }

@@ -1,7 +1,7 @@
 //! Every way in which a schedule can depart from the default one.
 
 use gerrow_protocol::EXECUTION_WINDOW_FRAMES;
-use gerrow_record::{CommandId, FRAME_NS, Order, Process, Role};
+use gerrow_record::{CommandId, CommandSpec, FRAME_NS, Process, Role};
 
 use crate::HOP_NS;
 use crate::adversary::Forgery;
@@ -47,7 +47,7 @@ pub enum Deviation {
     Cancel(CommandId),
     /// Only in a scenario's script.
     Submit {
-        order: Order,
+        order: CommandSpec,
         ttl_ms: u32,
     },
 }

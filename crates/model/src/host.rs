@@ -8,7 +8,7 @@ use gerrow_law::{Law, create_reference_law};
 use gerrow_protocol::OnboardNode;
 use gerrow_protocol::config::{BootId, NodeConfig, Tuning};
 use gerrow_protocol::message::Message;
-use gerrow_protocol::node::{Lane, Node, Outbox};
+use gerrow_protocol::node::{Node, Outbox, TrafficClass};
 use gerrow_protocol::uplink::{CommandRecord, JournalSummary, Uplink};
 use gerrow_record::{CommandAction, CommandId, CommandState, Frame, Process, Role};
 
@@ -52,7 +52,7 @@ impl Traffic {
 pub struct Datagram {
     pub sender: Process,
     pub receiver: Process,
-    pub lane: Lane,
+    pub class: TrafficClass,
     pub traffic: Traffic,
     pub bytes: Rc<[u8]>,
 }
@@ -164,7 +164,7 @@ impl Host {
     }
 
     pub fn receive_datagram(&mut self, datagram: Datagram, now_ns: i64) {
-        if datagram.lane == Lane::Prompt || self.wakes_on_background {
+        if datagram.class == TrafficClass::Prompt || self.wakes_on_background {
             self.deadline_ns = self.deadline_ns.min(now_ns);
         }
         self.inbox.push(datagram);
@@ -215,7 +215,7 @@ impl Host {
             Machine::Sensor(sensor) => sensor,
         };
         let mut outbox = Outbox::default();
-        self.inbox.sort_by_key(|datagram| datagram.lane == Lane::Prompt);
+        self.inbox.sort_by_key(|datagram| datagram.class == TrafficClass::Prompt);
         for Datagram { traffic, bytes, .. } in self.inbox.drain(..) {
             node.handle_datagram(now_ns, &bytes, &mut outbox);
             if matches!(

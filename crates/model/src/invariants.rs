@@ -7,7 +7,7 @@ use gerrow_law::{Setpoints, Values};
 use gerrow_protocol::node::Actuation;
 use gerrow_protocol::uplink::CommandRecord;
 use gerrow_record::{
-    CommandAction, CommandId, CommandState, Digest, Event, Frame, Inputs, Note, Order, Process, Refusal,
+    CommandAction, CommandId, CommandSpec, CommandState, Digest, Event, Frame, Inputs, Note, Process, Refusal,
 };
 
 use crate::host::LAW;
@@ -68,7 +68,7 @@ struct AppliedRecord {
 
 #[derive(Clone, Hash)]
 struct Command {
-    order: Order,
+    order: CommandSpec,
     /// The index of its latest acceptance among all acceptances, and of the one that was last signed.
     accepted_index: u64,
     signed_index: u64,
@@ -144,7 +144,7 @@ impl Invariants {
         self.commands.iter().filter(|(_, command)| !command.state.is_final()).map(|(id, _)| id)
     }
 
-    pub fn accept_order(&mut self, order: &Order) {
+    pub fn accept_order(&mut self, order: &CommandSpec) {
         self.acceptance_count += 1;
         let is_resubmitted = self.commands.contains_key(&order.id);
         let command = self.commands.entry(order.id.clone()).or_insert_with(|| {
@@ -167,7 +167,7 @@ impl Invariants {
     }
 
     /// An order that no client submitted must repeat an executed setpoint.
-    fn accept_restoring_order(&mut self, order: &Order) -> Verdict {
+    fn accept_restoring_order(&mut self, order: &CommandSpec) -> Verdict {
         if !self.commands.contains_key(&order.id) {
             let mut executed = self.commands.values().filter(|command| command.execution.is_some());
             let is_repeat =

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use gerrow_record::{CommandAction, CommandState, Note, Order, Process, Refusal};
+use gerrow_record::{CommandAction, CommandSpec, CommandState, Note, Process, Refusal};
 
 use crate::deviation::{Class, Deviation};
 use crate::host::Disk;
@@ -85,7 +85,7 @@ impl Scenario {
 fn create_submission(action: CommandAction, ttl_ms: u32) -> Deviation {
     let id = action.get_name().parse().expect("an action's name has 1 to 64 bytes");
     let value = (action == CommandAction::SetAltitude).then_some(3500.0);
-    Deviation::Submit { order: Order { id, action, value }, ttl_ms }
+    Deviation::Submit { order: CommandSpec { id, action, value }, ttl_ms }
 }
 
 pub fn list_scenarios() -> Vec<Scenario> {

@@ -3,7 +3,7 @@
 use gerrow_law::Values;
 
 use gerrow_protocol::message::{Message, Sample, Status};
-use gerrow_protocol::node::{Lane, Node, Outbox, Wakeup};
+use gerrow_protocol::node::{Node, Outbox, TrafficClass, Wakeup};
 use gerrow_record::{Frame, Process};
 
 use crate::get_codec;
@@ -56,7 +56,7 @@ impl Node for ScriptedSensor {
                 .into_iter()
                 .filter(|channel| uses_every_path || channel.get_index() != usize::from(self.reserve_channel));
             let sample = Sample::new(&codec.keys, frame, compute_sample_values(self.index, frame));
-            codec.send_message(now_ns, receivers, Lane::Prompt, &Message::Sample(sample), outbox);
+            codec.send_message(now_ns, receivers, TrafficClass::Prompt, &Message::Sample(sample), outbox);
         }
         Wakeup { deadline_ns: (frame + 1).get_start_ns(), on_background: false }
     }

@@ -3,9 +3,9 @@
 use std::collections::VecDeque;
 use std::rc::Rc;
 
-use gerrow_protocol::node::{Action, Lane, Outbox};
+use gerrow_protocol::node::{Action, Outbox, TrafficClass};
 use gerrow_protocol::wire::decode_unauthenticated;
-use gerrow_record::{FRAME_NS, Frame, Order, Process};
+use gerrow_record::{CommandSpec, FRAME_NS, Frame, Process};
 
 use crate::adversary::Adversary;
 use crate::deviation::{Class, Deviation, OUTAGE_FRAMES};
@@ -45,7 +45,7 @@ pub struct World<'a> {
     /// By arrival time, and then in the order of sending.
     in_flight: VecDeque<(i64, Datagram)>,
     /// What the client has submitted, with `ttl_ms`.
-    submissions: Rc<Vec<(Order, u32)>>,
+    submissions: Rc<Vec<(CommandSpec, u32)>>,
     pub adversary: Rc<Adversary>,
     is_eavesdrop_due: bool,
     pub invariants: Invariants,
@@ -233,11 +233,11 @@ impl<'a> World<'a> {
             Deviation::Forge(ref forgery) => {
                 let (sender, receivers, mut outbox) =
                     (forgery.sender, forgery.receivers.iter().copied(), Outbox::default());
-                get_codec(sender).send_message(now_ns, receivers, Lane::Prompt, &forgery.message, &mut outbox);
+                get_codec(sender).send_message(now_ns, receivers, TrafficClass::Prompt, &forgery.message, &mut outbox);
                 for action in outbox.actions {
-                    let Action::Send { receiver, lane, datagram } = action else { unreachable!("a codec only sends") };
+                    let Action::Send { receiver, class, datagram } = action else { unreachable!("a codec only sends") };
                     let bytes = outbox.bytes[datagram].into();
-                    self.schedule_arrival(Datagram { sender, receiver, lane, traffic: Traffic::Forgery, bytes }, 0);
+                    self.schedule_arrival(Datagram { sender, receiver, class, traffic: Traffic::Forgery, bytes }, 0);
                 }
             }
             Deviation::Cancel(ref id) => {
@@ -262,7 +262,7 @@ impl<'a> World<'a> {
     }
 
     /// Deduplicates by ID, as the gateway's driver does.
-    fn submit_order(&mut self, order: &Order, ttl_ms: u32) {
+    fn submit_order(&mut self, order: &CommandSpec, ttl_ms: u32) {
         let (now_ns, gateway) = (self.now_ns, self.get_host_mut(Process::GATEWAY));
         if !gateway.has_id_on_disk(&order.id) {
             let result = gateway.call_uplink(now_ns, |uplink| uplink.submit_order(now_ns, order.clone(), ttl_ms));
@@ -306,8 +306,8 @@ impl<'a> World<'a> {
             self.extend_trace(|_| describe_action(&action).map(|line| format!("{process}: {line}")));
             match action {
                 Action::Send { .. } if !may_send => {}
-                Action::Send { receiver, lane, datagram } => {
-                    self.send_datagram(process, receiver, lane, &outbox.bytes[datagram])
+                Action::Send { receiver, class, datagram } => {
+                    self.send_datagram(process, receiver, class, &outbox.bytes[datagram])
                 }
                 Action::Record(event) => self.invariants.check_event(process, event, frame)?,
                 Action::Actuate(actuation) => self.invariants.check_actuation(actuation)?,
@@ -322,12 +322,12 @@ impl<'a> World<'a> {
         Ok(())
     }
 
-    fn send_datagram(&mut self, sender: Process, receiver: Process, lane: Lane, bytes: &[u8]) {
+    fn send_datagram(&mut self, sender: Process, receiver: Process, class: TrafficClass, bytes: &[u8]) {
         let (_, message) = decode_unauthenticated(bytes).expect("every datagram decodes");
         let traffic = Traffic::classify_message(&message);
         if self.is_adversary_listening() {
             self.is_eavesdrop_due |= Rc::make_mut(&mut self.adversary).observe_message(sender, message);
         }
-        self.schedule_arrival(Datagram { sender, receiver, lane, traffic, bytes: bytes.into() }, HOP_NS);
+        self.schedule_arrival(Datagram { sender, receiver, class, traffic, bytes: bytes.into() }, HOP_NS);
     }
 }

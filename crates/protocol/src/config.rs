@@ -59,7 +59,7 @@ pub struct Tuning {
     /// Confirm every frame to the channels, not only a repaired one and every 16th. A channel then never guesses its
     /// parent. That costs three datagrams a frame, so it is off; turn it on at high loss (journal/repair-timer.md).
     pub confirm_to_channels: bool,
-    /// Send what normally can't change the outcome on the background lane.
+    /// Send what normally can't change the outcome on the background socket.
     pub use_background_lane: bool,
     /// Send each delivery twice.
     pub duplicate_deliveries: bool,

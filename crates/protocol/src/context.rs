@@ -6,7 +6,7 @@ use crate::clock::FrameClock;
 use crate::config::{BootId, Tuning};
 use crate::keys::KeyRing;
 use crate::message::{LogEntry, Message};
-use crate::node::{Lane, Outbox};
+use crate::node::{Outbox, TrafficClass};
 use crate::wire::Codec;
 
 /// The costly operations, such as a signature check or a recomputed frame, that one computer can cause in a frame.
@@ -64,19 +64,24 @@ impl<'a> Context<'a> {
         self.endpoint.tuning
     }
 
-    /// Returns the lane for a message that normally can't change the outcome.
-    pub fn get_background_lane(&self) -> Lane {
-        if self.endpoint.tuning.use_background_lane { Lane::Background } else { Lane::Prompt }
+    /// Returns the socket for a message that normally can't change the outcome.
+    pub fn get_background_class(&self) -> TrafficClass {
+        if self.endpoint.tuning.use_background_lane { TrafficClass::Background } else { TrafficClass::Prompt }
     }
 
-    /// Sends on the prompt lane, to each of `receivers` but this process.
+    /// Sends on the prompt socket, to each of `receivers` but this process.
     pub fn send_message(&mut self, receivers: impl IntoIterator<Item = Process>, message: &Message) {
-        self.send_on_lane(receivers, Lane::Prompt, message);
+        self.send_in_class(receivers, TrafficClass::Prompt, message);
     }
 
-    pub fn send_on_lane(&mut self, receivers: impl IntoIterator<Item = Process>, lane: Lane, message: &Message) {
+    pub fn send_in_class(
+        &mut self,
+        receivers: impl IntoIterator<Item = Process>,
+        class: TrafficClass,
+        message: &Message,
+    ) {
         let sent_ns = self.endpoint.clock.get_frame_time_ns();
-        self.endpoint.codec.send_message(sent_ns, receivers, lane, message, self.outbox);
+        self.endpoint.codec.send_message(sent_ns, receivers, class, message, self.outbox);
     }
 
     pub fn record_event(&mut self, event: Event) {

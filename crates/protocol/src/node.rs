@@ -9,7 +9,7 @@ use crate::uplink::CommandRecord;
 
 /// A state machine. `now_ns` is the process's local monotonic clock, read after the input arrived.
 ///
-/// A driver passes in every waiting input, background lane first, then calls [`Node::poll`] once, and then
+/// A driver passes in every waiting input, background socket first, then calls [`Node::poll`] once, and then
 /// performs the actions of the outbox in order.
 pub trait Node {
     fn handle_datagram(&mut self, now_ns: i64, datagram: &[u8], outbox: &mut Outbox);
@@ -36,13 +36,13 @@ pub trait Node {
 pub struct Wakeup {
     /// On the local clock; always after the `now_ns` of the poll.
     pub deadline_ns: i64,
-    /// Whether a datagram on the background lane must wake the node too.
+    /// Whether a datagram on the background socket must wake the node too.
     pub on_background: bool,
 }
 
-/// Each onboard process receives on two sockets. The gateway has one, for both lanes.
+/// Each onboard process receives on two sockets. The gateway has one, for both sockets.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub enum Lane {
+pub enum TrafficClass {
     /// Wakes the receiver.
     Prompt,
     /// Normally can't change the outcome, so it waits until the receiver wakes for another reason.
@@ -69,7 +69,7 @@ pub enum Action {
     /// Send the range `datagram` of [`Outbox::bytes`].
     Send {
         receiver: Process,
-        lane: Lane,
+        class: TrafficClass,
         datagram: Range<usize>,
     },
     /// Write the event to the flight recorder, with the host's time at the `now_ns` of the call.
@@ -96,10 +96,10 @@ impl Outbox {
         self.actions.push(Action::Record(event));
     }
 
-    pub fn send_datagram(&mut self, receiver: Process, lane: Lane, datagram: &[u8]) {
+    pub fn send_datagram(&mut self, receiver: Process, class: TrafficClass, datagram: &[u8]) {
         let start = self.bytes.len();
         self.bytes.extend_from_slice(datagram);
-        self.actions.push(Action::Send { receiver, lane, datagram: start..self.bytes.len() });
+        self.actions.push(Action::Send { receiver, class, datagram: start..self.bytes.len() });
     }
 
     pub fn clear(&mut self) {

@@ -6,9 +6,9 @@ use serde::{Deserialize, Serialize};
 use crate::config::Fingerprint;
 use crate::keys::{KeyRing, Tag};
 use crate::message::Message;
-use crate::node::{Action, Lane, Outbox};
+use crate::node::{Action, Outbox, TrafficClass};
 
-pub const WIRE_VERSION: u8 = 1;
+pub const WIRE_VERSION: u8 = 2;
 
 /// Fits an MTU of 1500 with IPv6 and UDP headers.
 pub const MAX_DATAGRAM_BYTES: usize = 1452;
@@ -66,7 +66,7 @@ impl Codec {
         &self,
         sent_ns: i64,
         receivers: impl IntoIterator<Item = Process>,
-        lane: Lane,
+        class: TrafficClass,
         message: &Message,
         outbox: &mut Outbox,
     ) {
@@ -84,7 +84,7 @@ impl Codec {
             let start = outbox.bytes.len() - body.len();
             let tag = self.keys.compute_mac(receiver, &outbox.bytes[start..]);
             outbox.bytes.extend_from_slice(&tag.0);
-            outbox.actions.push(Action::Send { receiver, lane, datagram: start..outbox.bytes.len() });
+            outbox.actions.push(Action::Send { receiver, class, datagram: start..outbox.bytes.len() });
         }
     }
 

@@ -138,13 +138,13 @@ impl fmt::Display for CommandAction {
 
 /// What a client asked for.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Order {
+pub struct CommandSpec {
     pub id: CommandId,
     pub action: CommandAction,
     pub value: Option<f32>,
 }
 
-impl Order {
+impl CommandSpec {
     /// Checks that `value` is present exactly for a setpoint action, and within its range.
     pub fn validate_value(&self) -> Result<(), InvalidCommand> {
         let action = self.action;
@@ -172,15 +172,15 @@ impl Order {
     }
 }
 
-impl PartialEq for Order {
+impl PartialEq for CommandSpec {
     fn eq(&self, other: &Self) -> bool {
         self.get_key() == other.get_key()
     }
 }
 
-impl Eq for Order {}
+impl Eq for CommandSpec {}
 
-impl Hash for Order {
+impl Hash for CommandSpec {
     fn hash<H: Hasher>(&self, hasher: &mut H) {
         self.get_key().hash(hasher);
     }

@@ -5,7 +5,7 @@ use std::fmt;
 use gerrow_law::{Samples, SensorFlags, Setpoints, Values};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::{CommandId, CommandState, Frame, Order, Process, Sequence};
+use crate::{CommandId, CommandSpec, CommandState, Frame, Process, Sequence};
 
 /// A BLAKE3 hash truncated to 128 bits. Text formats hold it as hexadecimal.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -52,7 +52,7 @@ impl<'de> Deserialize<'de> for Digest {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Inputs {
     pub samples: Samples,
-    pub command: Option<Order>,
+    pub command: Option<CommandSpec>,
     pub reset: bool,
 }
 
@@ -206,9 +206,9 @@ pub enum Event {
     /// An actuator that refused a repeated delivery.
     DuplicateSuppressed { id: CommandId, frame: Frame },
     /// The gateway, when it signs a command: a client's, or its own that restores a setpoint.
-    Signed { order: Order, sequence: Sequence, expiry: Frame },
+    Signed { order: CommandSpec, sequence: Sequence, expiry: Frame },
     /// The client. `position` counts its aircraft's accepted submissions; a resubmission repeats it.
-    Submitted { order: Order, position: u64 },
+    Submitted { order: CommandSpec, position: u64 },
     /// The client. `frame` is the bound frame.
     Acknowledged { id: CommandId, frame: Frame },
     /// The client, on learning the state `refused`, `lost` or `unknown`.

@@ -15,7 +15,7 @@ mod reader;
 mod series;
 mod writer;
 
-pub use command::{CommandAction, CommandId, CommandState, InvalidCommand, Order, Sequence};
+pub use command::{CommandAction, CommandId, CommandSpec, CommandState, InvalidCommand, Sequence};
 pub use entry::{decode_entry, encode_entry};
 pub use event::{Digest, Event, FaultEvent, FaultPhase, GapCause, Inputs, Note, Refusal, TimedEvent};
 pub use frame::{FRAME_NS, Frame};

@@ -5,7 +5,7 @@ use std::net::{SocketAddrV4, UdpSocket};
 use std::time::Duration;
 
 use anyhow::{Context, anyhow};
-use gerrow_protocol::node::{Action, Lane, Outbox, Wakeup};
+use gerrow_protocol::node::{Action, Outbox, TrafficClass, Wakeup};
 use gerrow_record::{FRAME_NS, Process};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
@@ -28,7 +28,7 @@ const MAX_WAIT_NS: i64 = 999_999_999;
 /// The timeout of a blocking receive, which a datagram in each frame keeps from expiring.
 const RECEIVE_TIMEOUT_NS: i64 = FRAME_NS + FRAME_NS / 20;
 
-/// What the last wait found out about the prompt lane.
+/// What the last wait found out about the prompt socket.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum PromptState {
     Empty,
@@ -39,7 +39,7 @@ enum PromptState {
     },
 }
 
-/// Where a process receives each lane. It sends from `prompt`.
+/// Where a process receives each socket. It sends from `prompt`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Endpoint {
     pub prompt: SocketAddrV4,
@@ -47,10 +47,10 @@ pub struct Endpoint {
 }
 
 impl Endpoint {
-    pub fn get_address(&self, lane: Lane) -> SocketAddrV4 {
-        match lane {
-            Lane::Prompt => self.prompt,
-            Lane::Background => self.background,
+    pub fn get_address(&self, class: TrafficClass) -> SocketAddrV4 {
+        match class {
+            TrafficClass::Prompt => self.prompt,
+            TrafficClass::Background => self.background,
         }
     }
 }
@@ -82,7 +82,7 @@ pub struct Bus {
     background: UdpSocket,
     peers: Peers,
     own_address: SocketAddrV4,
-    /// Only computers are sent anything on the background lane.
+    /// Only computers are sent anything on the background socket.
     reads_background: bool,
     uses_plain_calls: bool,
     limiter: RateLimiter,
@@ -92,7 +92,7 @@ pub struct Bus {
     prompt_state: PromptState,
     /// Whether the last batch may have left datagrams in the queues.
     may_have_more: bool,
-    /// When the last wait began, unless it found the prompt lane empty.
+    /// When the last wait began, unless it found the prompt socket empty.
     answered_wait_ns: Option<i64>,
     /// The kernel rounds [`RECEIVE_TIMEOUT_NS`] up to ticks, and adds up to one.
     max_receive_ns: i64,
@@ -158,7 +158,7 @@ impl Bus {
         self.answered_wait_ns = (self.prompt_state != PromptState::Empty).then_some(now_ns);
     }
 
-    /// Receives one batch, background lane first. Returns whether more datagrams may be waiting.
+    /// Receives one batch, background socket first. Returns whether more datagrams may be waiting.
     pub(crate) fn receive_batch(&mut self) -> bool {
         let state = std::mem::replace(&mut self.prompt_state, PromptState::Unknown);
         if !matches!(state, PromptState::Received { .. }) {
@@ -201,9 +201,9 @@ impl Bus {
     pub(crate) fn send_datagrams(&self, outbox: &Outbox) {
         let mut batch = SendBatch::new(&self.prompt);
         for action in &outbox.actions {
-            let Action::Send { receiver, lane, datagram } = action else { continue };
+            let Action::Send { receiver, class, datagram } = action else { continue };
             let Some(peer) = self.peers.get(receiver.get_index()) else { continue };
-            let (address, datagram) = (peer.get_address(*lane), &outbox.bytes[datagram.clone()]);
+            let (address, datagram) = (peer.get_address(*class), &outbox.bytes[datagram.clone()]);
             if self.uses_plain_calls {
                 let _ = sendto(&self.prompt, datagram, SendFlags::DONTWAIT, &address);
             } else {
@@ -224,15 +224,15 @@ mod tests {
     fn bind_channels(test_index: u32, uses_plain_calls: bool) -> [Bus; 3] {
         let ip = Ipv4Addr::from_bits(127 << 24 | std::process::id() << 2 | test_index);
         let peers = std::array::from_fn(|index| {
-            let [prompt, background] = [0, 1].map(|lane| SocketAddrV4::new(ip, 17_000 + 2 * index as u16 + lane));
+            let [prompt, background] = [0, 1].map(|class| SocketAddrV4::new(ip, 17_000 + 2 * index as u16 + class));
             Endpoint { prompt, background }
         });
         Process::CHANNELS.map(|process| Bus::bind_endpoint(process, peers, uses_plain_calls).unwrap())
     }
 
-    fn send_to_first(bus: &Bus, lane: Lane, values: impl IntoIterator<Item = u8>) {
+    fn send_to_first(bus: &Bus, class: TrafficClass, values: impl IntoIterator<Item = u8>) {
         let mut outbox = Outbox::default();
-        values.into_iter().for_each(|value| outbox.send_datagram(Process::CHANNELS[0], lane, &[value]));
+        values.into_iter().for_each(|value| outbox.send_datagram(Process::CHANNELS[0], class, &[value]));
         bus.send_datagrams(&outbox);
     }
 
@@ -248,26 +248,26 @@ mod tests {
     }
 
     #[test]
-    fn background_lane_is_read_first_and_does_not_wake() {
+    fn background_socket_is_read_first_and_does_not_wake() {
         for uses_plain_calls in [false, true] {
             let [mut receiver, sender, _] = bind_channels(0, uses_plain_calls);
-            send_to_first(&sender, Lane::Background, 0..5);
+            send_to_first(&sender, TrafficClass::Background, 0..5);
             let deadline_ns = read_monotonic_ns() + 5_000_000;
             receiver.wait_for_input(Wakeup { deadline_ns, on_background: false });
             assert!(read_monotonic_ns() >= deadline_ns - WAKEUP_LATENCY_NS);
-            send_to_first(&sender, Lane::Prompt, 20..60);
-            send_to_first(&sender, Lane::Background, 5..20);
+            send_to_first(&sender, TrafficClass::Prompt, 20..60);
+            send_to_first(&sender, TrafficClass::Background, 5..20);
             receiver.wait_for_input(Wakeup { deadline_ns: i64::MAX, on_background: false });
             assert_eq!(receive_all(&mut receiver), (0..60).collect::<Vec<_>>());
         }
     }
 
     #[test]
-    fn blocking_receive_keeps_the_order_of_lanes_and_ends_without_a_datagram() {
+    fn blocking_receive_keeps_the_order_of_sockets_and_ends_without_a_datagram() {
         let [mut receiver, sender, _] = bind_channels(3, false);
         for (background_count, total_count) in [(0, 0), (2, 3), (5, 60)] {
-            send_to_first(&sender, Lane::Prompt, background_count..total_count);
-            send_to_first(&sender, Lane::Background, 0..background_count);
+            send_to_first(&sender, TrafficClass::Prompt, background_count..total_count);
+            send_to_first(&sender, TrafficClass::Background, 0..background_count);
             receiver.answered_wait_ns = Some(i64::MAX);
             receiver.wait_for_input(Wakeup { deadline_ns: i64::MAX, on_background: false });
             assert_eq!(matches!(receiver.prompt_state, PromptState::Received { .. }), total_count > 0);
@@ -280,7 +280,7 @@ mod tests {
         let [mut receiver, sender, _] = bind_channels(1, false);
         let mut outbox = Outbox::default();
         for datagram in [&[0; 70_000][..], &[1], &[0; 70_000], &[2]] {
-            outbox.send_datagram(Process::CHANNELS[0], Lane::Prompt, datagram);
+            outbox.send_datagram(Process::CHANNELS[0], TrafficClass::Prompt, datagram);
         }
         sender.send_datagrams(&outbox);
         assert_eq!(receive_all(&mut receiver), [1, 2]);
@@ -292,17 +292,17 @@ mod tests {
         // A constant time keeps the test independent of the machine's speed.
         let now_ns = read_monotonic_ns();
         while receiver.filtered_sources == 0 {
-            send_to_first(&babbler, Lane::Prompt, [0; 16]);
+            send_to_first(&babbler, TrafficClass::Prompt, [0; 16]);
             receiver.receive_batch();
             receiver.deliver_batch(now_ns, |_| {});
         }
-        send_to_first(&babbler, Lane::Prompt, [0; 20_000]);
-        send_to_first(&healthy, Lane::Prompt, [7]);
+        send_to_first(&babbler, TrafficClass::Prompt, [0; 20_000]);
+        send_to_first(&healthy, TrafficClass::Prompt, [7]);
         receiver.receive_batch();
         assert_eq!(receiver.batch.iter_datagrams().map(|(_, bytes)| bytes[0]).collect::<Vec<_>>(), [7]);
 
         receiver.deliver_batch(now_ns + 1_000_000_000, |_| {});
-        send_to_first(&babbler, Lane::Prompt, [8]);
+        send_to_first(&babbler, TrafficClass::Prompt, [8]);
         receiver.receive_batch();
         assert_eq!(receiver.batch.iter_datagrams().count(), 1);
     }

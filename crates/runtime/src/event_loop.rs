@@ -1,7 +1,7 @@
 //! The loop that drives one onboard [`Node`].
 //!
 //! A process wakes with cold caches, so a wake-up costs what it touches. It makes one system call each for the wait, for
-//! each lane's datagrams and for all that it sends, and allocates nothing.
+//! each socket's datagrams and for all that it sends, and allocates nothing.
 
 use std::path::Path;
 use std::sync::Arc;

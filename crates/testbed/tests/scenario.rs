@@ -5,7 +5,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use gerrow_law::Setpoints;
-use gerrow_record::{CommandState, Event, FaultPhase, Frame, Order, Process};
+use gerrow_record::{CommandSpec, CommandState, Event, FaultPhase, Frame, Process};
 use gerrow_testbed::faults::TriggerSignal;
 use gerrow_testbed::scenario::{
     ClientLedger, FaultAction, FaultInjector, MAX_HOST_SKEW_NS, Observation, Overrides, RestartDisk, Scenario, Schedule,
@@ -236,7 +236,7 @@ fn a_triggered_fault_starts_when_it_fires_and_is_skipped_otherwise() {
 #[test]
 fn the_client_records_each_outcome_once_and_proof_replaces_unknown() {
     let create_order =
-        |id: &str| Order { id: id.parse().unwrap(), action: "release-cargo".parse().unwrap(), value: None };
+        |id: &str| CommandSpec { id: id.parse().unwrap(), action: "release-cargo".parse().unwrap(), value: None };
     let mut ledger = ClientLedger::default();
     for (id, position) in [("a", 0), ("b", 1), ("a", 0)] {
         assert_eq!(

@@ -9,7 +9,7 @@ mod timing;
 use std::collections::{HashMap, VecDeque};
 
 use gerrow_record::{
-    ClockId, CommandId, CommandState, Event, FRAME_NS, Frame, Order, Process, ProcessSet, RecordedEvent, Sequence,
+    ClockId, CommandId, CommandSpec, CommandState, Event, FRAME_NS, Frame, Process, ProcessSet, RecordedEvent, Sequence,
 };
 
 use crate::context::Context;
@@ -36,7 +36,7 @@ impl Moment {
 }
 
 struct Signature {
-    order: Order,
+    order: CommandSpec,
     sequence: Sequence,
     expiry: Frame,
 }
@@ -68,10 +68,10 @@ struct Outcome {
 #[derive(Default)]
 struct Command {
     /// The first submission's order, and its rank in the gateway's order of acceptance.
-    accepted: Option<(Order, u64)>,
+    accepted: Option<(CommandSpec, u64)>,
     submissions: Vec<Moment>,
     /// Each submission that changes the order, with its time. Only a gateway that has lost its disk accepts one.
-    reuses: Vec<(i64, Order)>,
+    reuses: Vec<(i64, CommandSpec)>,
     /// When the client first asked to cancel it.
     cancelled_ns: Option<i64>,
     signatures: Vec<Signature>,
@@ -79,7 +79,7 @@ struct Command {
     /// The controllers that had it in their logs.
     holders: ProcessSet,
     /// Each applied record that contains it.
-    applications: Vec<(Frame, i64, Order)>,
+    applications: Vec<(Frame, i64, CommandSpec)>,
     executions: Vec<Execution>,
     acknowledgements: Vec<(Moment, Frame)>,
     outcomes: Vec<Outcome>,
@@ -144,7 +144,7 @@ impl Ledger {
         self.law_failures_ns[channel] = Some(aligned_ns);
     }
 
-    pub fn add_application(&mut self, order: &Order, frame: Frame, aligned_ns: i64) {
+    pub fn add_application(&mut self, order: &CommandSpec, frame: Frame, aligned_ns: i64) {
         self.get_command(&order.id).applications.push((frame, aligned_ns, order.clone()));
     }
 
@@ -164,7 +164,7 @@ impl Command {
     }
 
     /// Returns the order that the client last submitted under this ID, by `time_ns`.
-    fn get_order_at(&self, time_ns: i64) -> Option<&Order> {
+    fn get_order_at(&self, time_ns: i64) -> Option<&CommandSpec> {
         let reuse = self.reuses.iter().rfind(|(reused_ns, _)| *reused_ns <= time_ns).map(|(_, order)| order);
         reuse.or(self.accepted.as_ref().map(|(order, _)| order))
     }
@@ -172,7 +172,7 @@ impl Command {
     /// Returns whether the ID names another order at `time_ns` than the one that `execution` carried out. A runner
     /// also records submissions that got 409, so only a gateway's own record of its clients proves that.
     fn is_reused_since(&self, context: &Context, execution: &Execution, time_ns: i64) -> bool {
-        let is_other = |order: &Order| {
+        let is_other = |order: &CommandSpec| {
             order.action.get_actuator() != execution.actuator
                 || self.applications.iter().any(|(frame, _, applied)| *frame == execution.frame && applied != order)
         };

@@ -33,8 +33,8 @@ fn p2_second_effect_is_counted_apart_only_after_every_disk_was_lost() {
 
 #[test]
 fn p2_second_effect_is_counted_apart_only_for_a_setpoint_whose_write_a_kill_prevented() {
-    let climb = Order { id: create_id("climb"), action: CommandAction::SetAltitude, value: Some(4000.0) };
-    let repeat_after_kill = |order: &Order, position, kill_frame| {
+    let climb = CommandSpec { id: create_id("climb"), action: CommandAction::SetAltitude, value: Some(4000.0) };
+    let repeat_after_kill = |order: &CommandSpec, position, kill_frame| {
         let mut flight = Flight::new();
         flight.add_command(order, position, 1900);
         flight.add_fault("kill:keep", order.action.get_actuator(), kill_frame..kill_frame + 1);
@@ -164,7 +164,7 @@ fn p2_loss_clause_needs_low_loss_fast_disks_and_recorded_faults() {
 fn p2_setpoint_may_expire_only_when_the_law_failed_on_two_channels() {
     let create_flight = |action, value| {
         let mut flight = create_failure(CommandState::Refused);
-        let order = Order { id: create_id("late"), action, value };
+        let order = CommandSpec { id: create_id("late"), action, value };
         flight.get_event(Process::CLIENT, 1700, 0).event = Event::Submitted { order, position: 2 };
         flight
     };
@@ -197,7 +197,7 @@ fn p3_reused_id_is_not_acknowledged_for_the_earlier_order() {
     let mut flight = Flight::new();
     flight.manifest.kind = FlightKind::Up;
     flight.add_event(Process::GATEWAY, 1600, 0, Event::Started { pid: 2 });
-    let order = Order { action: CommandAction::CutFuelValve, ..create_release("drop") };
+    let order = CommandSpec { action: CommandAction::CutFuelValve, ..create_release("drop") };
     flight.add_event(Process::CLIENT, 1700, 0, Event::Submitted { order, position: 1 });
     flight.add_event(Process::CLIENT, 1750, 0, create_report("drop", CommandState::Refused));
     assert_eq!(flight.assert_clean().commands.counts.resubmitted_after_disk_loss, 1);
@@ -281,7 +281,11 @@ fn p3_stalled_computer_excuses_the_first_binding_only_if_it_was_needed() {
 #[test]
 fn p3_order_holds_across_actuators() {
     let mut flight = Flight::new();
-    flight.add_command(&Order { action: CommandAction::CutFuelValve, ..create_release("cut") }, 2, DROP_FRAME - 10);
+    flight.add_command(
+        &CommandSpec { action: CommandAction::CutFuelValve, ..create_release("cut") },
+        2,
+        DROP_FRAME - 10,
+    );
     flight.assert_violation(P3, "`cut` executed before `drop`");
     flight.add_fault("clock:step", Process::CARGO, DROP_FRAME - 20..DROP_FRAME + 20);
     flight.assert_clean();

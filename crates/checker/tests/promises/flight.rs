@@ -31,8 +31,8 @@ pub fn create_digest(frame: u64) -> Digest {
     Digest(u128::from(frame).to_le_bytes())
 }
 
-pub fn create_release(id: &str) -> Order {
-    Order { id: create_id(id), action: CommandAction::ReleaseCargo, value: None }
+pub fn create_release(id: &str) -> CommandSpec {
+    CommandSpec { id: create_id(id), action: CommandAction::ReleaseCargo, value: None }
 }
 
 impl Flight {
@@ -51,7 +51,7 @@ impl Flight {
         }
         let window = Event::Window { first_frame: Frame(FRAMES.start), frame_count: FRAMES.end - FRAMES.start };
         flight.add_event(Process::RUNNER, 999, 0, window);
-        let climb = Order { id: create_id("climb"), action: CommandAction::SetAltitude, value: Some(4000.0) };
+        let climb = CommandSpec { id: create_id("climb"), action: CommandAction::SetAltitude, value: Some(4000.0) };
         let (mut output, mut setpoints) = (description.safe_output.clone(), description.initial_setpoints);
         let (mut state, mut parent) = (law.initialize_state(&output, &setpoints).unwrap(), Digest::GENESIS);
         for number in FRAMES {
@@ -115,7 +115,7 @@ impl Flight {
     }
 
     /// Adds the whole life of a command that is bound to `number` and executes in it.
-    pub fn add_command(&mut self, order: &Order, position: u64, number: u64) {
+    pub fn add_command(&mut self, order: &CommandSpec, position: u64, number: u64) {
         let (id, frame) = (order.id.clone(), Frame(number));
         self.add_event(Process::CLIENT, number - 1, 0, Event::Submitted { order: order.clone(), position });
         let signed = Event::Signed { order: order.clone(), sequence: Sequence(number), expiry: frame + 100 };

@@ -3,7 +3,7 @@
 use std::os::fd::OwnedFd;
 use std::sync::{Arc, mpsc};
 
-use gerrow_record::{CommandId, Order};
+use gerrow_record::{CommandId, CommandSpec};
 use rustix::event::{EventfdFlags, eventfd};
 use tokio::sync::oneshot;
 
@@ -25,7 +25,7 @@ pub struct Request {
 
 pub enum Operation {
     Submit {
-        order: Order,
+        order: CommandSpec,
         ttl_ms: u32,
         /// The part of `ttl_ms` that has passed in the hold of a starting gateway.
         held_ms: u32,

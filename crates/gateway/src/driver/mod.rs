@@ -239,9 +239,9 @@ impl<'a, N: UplinkNode> Driver<'a, N> {
         let result = call(&mut slot.node, now_ns, &mut self.outbox);
         for action in self.outbox.actions.drain(..) {
             match action {
-                Action::Send { receiver, lane, datagram } => {
+                Action::Send { receiver, class, datagram } => {
                     let Some(addresses) = slot.addresses.get(receiver.get_index()) else { continue };
-                    let (address, datagram) = (addresses[lane as usize], &self.outbox.bytes[datagram]);
+                    let (address, datagram) = (addresses[class as usize], &self.outbox.bytes[datagram]);
                     if !self.effects.committer.hold_datagram(aircraft, address, datagram) {
                         self.effects.send_datagram(address, datagram);
                     }

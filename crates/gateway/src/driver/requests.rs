@@ -3,7 +3,7 @@
 //! A request is answered from the journal only. One that causes a write is parked with that write's batch and
 //! handled again after the commit, when it finds its own row as any resubmission would.
 
-use gerrow_record::{CommandId, CommandState, Event, Frame, Order, Process};
+use gerrow_record::{CommandId, CommandSpec, CommandState, Event, Frame, Process};
 use gerrow_runtime::clock::read_monotonic_ns;
 use gerrow_runtime::print_warning;
 
@@ -143,7 +143,7 @@ impl Effects<'_> {
     }
 }
 
-fn check_resubmission(stored: &Command, aircraft: u32, order: &Order, ttl_ms: u32) -> Result<(), ApiError> {
+fn check_resubmission(stored: &Command, aircraft: u32, order: &CommandSpec, ttl_ms: u32) -> Result<(), ApiError> {
     if stored.aircraft == aircraft && stored.get_order() == *order && stored.ttl_ms.is_none_or(|ttl| ttl == ttl_ms) {
         return Ok(());
     }

@@ -3,7 +3,7 @@ use std::time::Instant;
 use gerrow_protocol::config::BootId;
 use gerrow_protocol::keys::SignatureBytes;
 use gerrow_protocol::message::{self, SignedCommand};
-use gerrow_record::{CommandAction, Frame, Order, Sequence};
+use gerrow_record::{CommandAction, CommandSpec, Frame, Sequence};
 use tempfile::TempDir;
 
 use super::checkpoint::{MIN_LOG_PAGES, run_checkpoint};
@@ -18,16 +18,16 @@ pub fn create_journal() -> (TempDir, JournalWriter, JournalReader) {
     (directory, writer, reader)
 }
 
-fn create_order(id: &str, action: CommandAction) -> Order {
-    Order { id: id.parse().unwrap(), action, value: action.get_value_range().map(|range| *range.start()) }
+fn create_order(id: &str, action: CommandAction) -> CommandSpec {
+    CommandSpec { id: id.parse().unwrap(), action, value: action.get_value_range().map(|range| *range.start()) }
 }
 
-fn create_submission(aircraft: u32, order: &Order, operator: &str) -> Write {
+fn create_submission(aircraft: u32, order: &CommandSpec, operator: &str) -> Write {
     let change = Change::Submitted { order: order.clone(), ttl_ms: 500, operator: operator.into() };
     Write { aircraft, id: order.id.clone(), time_unix_us: 1, change }
 }
 
-fn create_transition(aircraft: u32, order: &Order, state: CommandState, sequence: u64) -> Write {
+fn create_transition(aircraft: u32, order: &CommandSpec, state: CommandState, sequence: u64) -> Write {
     let body = message::Command {
         order: order.clone(),
         sequence: Sequence(sequence),

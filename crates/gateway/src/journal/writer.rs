@@ -6,7 +6,7 @@ use std::path::Path;
 
 use anyhow::{Result, bail};
 use gerrow_protocol::uplink::CommandRecord;
-use gerrow_record::{CommandId, Order};
+use gerrow_record::{CommandId, CommandSpec};
 use rusqlite::{Connection, TransactionBehavior, params};
 
 use super::checkpoint::Checkpointer;
@@ -26,7 +26,7 @@ pub struct Write {
 pub enum Change {
     /// A client submitted an ID that the journal does not hold.
     Submitted {
-        order: Order,
+        order: CommandSpec,
         ttl_ms: u32,
         operator: String,
     },

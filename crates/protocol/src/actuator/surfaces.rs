@@ -278,7 +278,7 @@ impl Surfaces {
             || context.get_tuning().confirm_to_channels
             || frame.0.is_multiple_of(CHANNEL_CONFIRMATION_FRAMES);
         let receivers = if tells_channels { &Process::COMPUTERS[..] } else { &Process::CONTROLLERS[..] };
-        context.send_on_lane(receivers.iter().copied(), context.get_background_lane(), &self.create_status(context));
+        context.send_in_class(receivers.iter().copied(), context.get_background_class(), &self.create_status(context));
     }
 
     fn mark_missed_before(&mut self, frame: Frame, context: &mut Context) {

@@ -33,7 +33,7 @@ use crate::config::Tuning;
 use crate::context::Context;
 use crate::controller::MAX_VOTES_PER_FRAME;
 use crate::message::{Exchange, FrameInputs, Message, Proof, RoleReport, Vote};
-use crate::node::Lane;
+use crate::node::TrafficClass;
 use crate::onboard::{Machine, RecentFrames};
 
 const CUTOFF_ROUND: u8 = 2;
@@ -136,8 +136,8 @@ impl Channel {
         for peer in peers {
             // A peer that has the samples from the sensors normally needs nothing from the exchange.
             let has_samples = self.parents.status.gets_first_samples(peer, tuning);
-            let lane = if has_samples { context.get_background_lane() } else { Lane::Prompt };
-            context.send_on_lane([Process::CHANNELS[peer]], lane, &message);
+            let class = if has_samples { context.get_background_class() } else { TrafficClass::Prompt };
+            context.send_in_class([Process::CHANNELS[peer]], class, &message);
         }
         if repair_round > 0 {
             self.commands.relay_eligible(self.frame, context);
@@ -245,14 +245,15 @@ impl Channel {
             || vote.record.inputs.command.is_some()
             || status.follows_missed_frame(self.frame);
         let is_for_both = may_standby_deliver || tuning.vote_to_standby || status.needs_every_path(self.frame);
-        let select_lane = |is_prompt: bool| if is_prompt { Lane::Prompt } else { context.get_background_lane() };
+        let select_class =
+            |is_prompt: bool| if is_prompt { TrafficClass::Prompt } else { context.get_background_class() };
         // The other two votes normally make the certificate, and the last one only has to be judged.
-        let active_lane = select_lane(is_for_both || !status.votes_last(self.index, tuning));
-        let standby_lane = select_lane(may_standby_deliver);
+        let active_class = select_class(is_for_both || !status.votes_last(self.index, tuning));
+        let standby_class = select_class(may_standby_deliver);
         let (active, message) = (status.get_active_controller(), Message::Vote(vote));
-        context.send_on_lane([Process::CONTROLLERS[active]], active_lane, &message);
+        context.send_in_class([Process::CONTROLLERS[active]], active_class, &message);
         if is_for_both {
-            context.send_on_lane([Process::CONTROLLERS[1 - active]], standby_lane, &message);
+            context.send_in_class([Process::CONTROLLERS[1 - active]], standby_class, &message);
         }
     }
 

@@ -1,7 +1,7 @@
 //! The messages of an uplinked command.
 
 use arrayvec::ArrayVec;
-use gerrow_record::{Digest, Frame, Order, Process, Sequence};
+use gerrow_record::{CommandSpec, Digest, Frame, Process, Sequence};
 use serde::{Deserialize, Serialize};
 
 use crate::config::BootId;
@@ -12,7 +12,7 @@ pub const LOG_PAGE_ENTRIES: usize = 4;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Command {
-    pub order: Order,
+    pub order: CommandSpec,
     pub sequence: Sequence,
     /// The last frame in which it may execute.
     pub expiry: Frame,

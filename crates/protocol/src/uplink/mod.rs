@@ -9,7 +9,7 @@ mod records;
 use std::hash::{Hash, Hasher};
 
 use catch_up::CatchUp;
-use gerrow_record::{CommandId, CommandState, Event, Frame, Note, Order, Process, Role, Sequence};
+use gerrow_record::{CommandId, CommandSpec, CommandState, Event, Frame, Note, Process, Role, Sequence};
 use monitor::Monitor;
 use open_command::OpenCommand;
 pub use records::{
@@ -21,7 +21,7 @@ use crate::MILLISECOND_NS;
 use crate::clock::MonotonicTime;
 use crate::config::{BootId, NodeConfig};
 use crate::message::{Command, LogEntry, Message, Outcome, SignedCommand};
-use crate::node::{Action, Lane, Node, Outbox, Wakeup};
+use crate::node::{Action, Node, Outbox, TrafficClass, Wakeup};
 use crate::onboard::record_refusal;
 use crate::wire::{Authenticated, Codec, Rejection};
 
@@ -89,7 +89,7 @@ impl Uplink {
     }
 
     /// Accepts a valid order whose ID the journal doesn't have. The next poll journals it.
-    pub fn submit_order(&mut self, now_ns: i64, order: Order, ttl_ms: u32) -> Result<(), QueueFull> {
+    pub fn submit_order(&mut self, now_ns: i64, order: CommandSpec, ttl_ms: u32) -> Result<(), QueueFull> {
         if self.open.iter().filter(|open| open.may_execute() || open.record.signed.is_none()).count()
             >= MAX_OPEN_COMMANDS
         {
@@ -202,7 +202,7 @@ impl Uplink {
         }
         let Some(catch_up) = &mut self.catch_up else { return i64::MAX };
         let deadline_ns = catch_up.poll_requests(now_ns, |receiver, request| {
-            self.codec.send_message(0, [receiver], Lane::Prompt, &Message::LogRequest(request), outbox);
+            self.codec.send_message(0, [receiver], TrafficClass::Prompt, &Message::LogRequest(request), outbox);
         });
         let (entries, fence) = (catch_up.take_entries(), catch_up.fence);
         let (executed, others): (Vec<_>, Vec<_>) = entries.values().partition(|entry| is_execution(entry));
@@ -337,7 +337,7 @@ impl Uplink {
                 .try_into()
                 .expect("below 64 bytes");
             let restores = reverted.restores.clone().or_else(|| Some(reverted.order.id.clone()));
-            let record = CommandRecord::new(Order { id, ..reverted.order.clone() }, Some(DEFAULT_TTL_MS));
+            let record = CommandRecord::new(CommandSpec { id, ..reverted.order.clone() }, Some(DEFAULT_TTL_MS));
             self.enqueue_record(CommandRecord { restores, ..record });
             self.next_restore_ns = now_ns + RESTORE_INTERVAL_NS;
             outbox.record_event(Event::Note { frame, note: Note::SetpointRestored });
@@ -417,7 +417,7 @@ impl Node for Uplink {
         self.time.advance_to(now_ns);
         let now_ns = self.time.get_now_ns();
         let mut deadline_ns = self.monitor.poll_challenges(now_ns, |receiver, nonce| {
-            self.codec.send_message(0, [receiver], Lane::Prompt, &Message::Challenge { nonce }, outbox);
+            self.codec.send_message(0, [receiver], TrafficClass::Prompt, &Message::Challenge { nonce }, outbox);
         });
         deadline_ns = deadline_ns.min(self.poll_catch_up(now_ns, outbox)).min(now_ns + IDLE_POLL_NS);
         self.record_frame_time(now_ns, outbox);
@@ -425,7 +425,7 @@ impl Node for Uplink {
         self.sign_queued(now_ns, outbox);
         if self.open.iter().any(|open| open.record.state == CommandState::Queued && open.blocked_since_ns.is_some()) {
             self.monitor.request_heartbeats(now_ns, |receiver, nonce| {
-                self.codec.send_message(0, [receiver], Lane::Prompt, &Message::Challenge { nonce }, outbox);
+                self.codec.send_message(0, [receiver], TrafficClass::Prompt, &Message::Challenge { nonce }, outbox);
             });
         }
 
@@ -445,7 +445,7 @@ impl Node for Uplink {
                 continue;
             }
             let next_send_ns = open.poll_sends(settled_below, now_ns, |receivers, message| {
-                self.codec.send_message(0, receivers.iter().copied(), Lane::Prompt, message, outbox);
+                self.codec.send_message(0, receivers.iter().copied(), TrafficClass::Prompt, message, outbox);
             });
             let is_queued = open.record.state == CommandState::Queued;
             deadline_ns = deadline_ns.min(if is_queued { now_ns + QUEUE_POLL_NS } else { next_send_ns });

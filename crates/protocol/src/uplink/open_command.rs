@@ -3,7 +3,7 @@
 //! `executed`, `refused` and `lost` are said only on proof: the actuator's receipt, or the fact that the command was
 //! never signed. Channels' refusals and timeouts prove nothing, and lead to `unknown`.
 
-use gerrow_record::{CommandState, Frame, Order, Process, Sequence};
+use gerrow_record::{CommandSpec, CommandState, Frame, Process, Sequence};
 
 use super::CommandRecord;
 use crate::MILLISECOND_NS;
@@ -76,7 +76,7 @@ impl OpenCommand {
         }
     }
 
-    pub fn check_id_conflict(&mut self, logged: &Order) {
+    pub fn check_id_conflict(&mut self, logged: &CommandSpec) {
         self.has_id_conflict |= logged.id == self.record.order.id && *logged != self.record.order;
     }
 

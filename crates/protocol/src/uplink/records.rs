@@ -1,6 +1,6 @@
 //! What the uplink state machine exchanges with the gateway's journal and API.
 
-use gerrow_record::{CommandId, CommandState, Frame, Order, Process, Sequence};
+use gerrow_record::{CommandId, CommandSpec, CommandState, Frame, Process, Sequence};
 use serde::{Deserialize, Serialize};
 
 use crate::message::{SignedCommand, SurfacesReport};
@@ -20,7 +20,7 @@ pub struct QueueFull;
 /// One row of the gateway's journal.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct CommandRecord {
-    pub order: Order,
+    pub order: CommandSpec,
     /// `None` for a command that the gateway learned from the aircraft's logs.
     pub ttl_ms: Option<u32>,
     pub state: CommandState,
@@ -35,7 +35,7 @@ pub struct CommandRecord {
 
 impl CommandRecord {
     /// Returns the record of a queued command.
-    pub fn new(order: Order, ttl_ms: Option<u32>) -> Self {
+    pub fn new(order: CommandSpec, ttl_ms: Option<u32>) -> Self {
         Self {
             order,
             ttl_ms,

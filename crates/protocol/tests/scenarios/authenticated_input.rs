@@ -25,9 +25,9 @@ fn damaged_datagram_is_rejected() {
     let traffic = start_with_varied_traffic().traffic;
     let create_codec = |process| Codec { keys: get_keys(process).clone(), fingerprint: Fingerprint::default() };
     let check_damage = |(packet_index, byte_index, mask): (Index, Index, u8)| {
-        let Packet { sender, receiver, lane, sent_ns, message, .. } = packet_index.get(&traffic);
+        let Packet { sender, receiver, class, sent_ns, message, .. } = packet_index.get(&traffic);
         let mut outbox = Outbox::default();
-        create_codec(*sender).send_message(*sent_ns, [*receiver], *lane, message, &mut outbox);
+        create_codec(*sender).send_message(*sent_ns, [*receiver], *class, message, &mut outbox);
         let (codec, mut datagram) = (create_codec(*receiver), outbox.bytes);
         assert_eq!(&codec.open_datagram(&datagram).unwrap().message, message);
         assert!(codec.open_datagram(&datagram[..byte_index.index(datagram.len())]).is_err());

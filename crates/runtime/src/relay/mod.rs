@@ -31,7 +31,7 @@ use crate::clock::read_monotonic_ns;
 use crate::system::{ReceiveBatch, SendBatch};
 use crate::{Endpoint, bind_socket};
 
-/// A relay has consecutive ports: the trunk, and then each proxy's prompt and background lane.
+/// A relay has consecutive ports: the trunk, and then each proxy's prompt and background socket.
 pub const RELAY_PORT_COUNT: usize = 1 + 2 * Process::ONBOARD_COUNT;
 /// The most batches from one socket between two sends, so that a flood can't hold up the other sockets.
 const MAX_BATCH_COUNT: usize = 32;
@@ -158,14 +158,14 @@ impl Relay {
     }
 
     /// `lane_index` counts the proxies' sockets.
-    fn pack_batch(&mut self, lane_index: usize, now_ns: i64) {
-        let receiver = Process::from_index(lane_index / 2).expect("a proxy's index");
+    fn pack_batch(&mut self, class_index: usize, now_ns: i64) {
+        let receiver = Process::from_index(class_index / 2).expect("a proxy's index");
         for (source, datagram) in self.batch.iter_datagrams() {
             if let Some((aircraft, sender)) = self.senders.admit_datagram(now_ns, source)
                 && let Some(Route::Remote(trunk)) = self.config.get_route(aircraft, receiver)
                 && datagram.len() <= MAX_DATAGRAM_BYTES
             {
-                let entry = Entry { aircraft, sender, receiver, is_background: lane_index % 2 == 1, datagram };
+                let entry = Entry { aircraft, sender, receiver, is_background: class_index % 2 == 1, datagram };
                 self.outgoing.entry(trunk).or_default().push_entry(&entry);
             }
         }

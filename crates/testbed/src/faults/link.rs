@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::iter;
 use std::ops::Range;
 
-use gerrow_protocol::node::{Action, Lane, Outbox};
+use gerrow_protocol::node::{Action, Outbox, TrafficClass};
 use gerrow_record::Process;
 use rand::Rng;
 use rand::seq::IndexedMutRandom;
@@ -20,7 +20,7 @@ const MAX_DELAYED_DATAGRAMS: usize = 16_384;
 pub struct DelayedDatagram {
     pub due_ns: i64,
     pub receiver: Process,
-    pub lane: Lane,
+    pub class: TrafficClass,
     pub bytes: Vec<u8>,
 }
 
@@ -52,7 +52,7 @@ impl DelayQueue {
 
     pub fn release_due(&mut self, now_ns: i64, outbox: &mut Outbox) {
         while let Some(datagram) = self.pop_due(now_ns) {
-            outbox.send_datagram(datagram.receiver, datagram.lane, &datagram.bytes);
+            outbox.send_datagram(datagram.receiver, datagram.class, &datagram.bytes);
         }
     }
 }
@@ -92,8 +92,8 @@ impl Links {
         let mut duplicates = Vec::new();
         // In place, because an action has several hundred bytes.
         let removed_actions = actions.extract_if(first_index.., |action| {
-            let Action::Send { receiver, lane, datagram } = action else { return false };
-            let (receiver, lane) = (*receiver, *lane);
+            let Action::Send { receiver, class, datagram } = action else { return false };
+            let (receiver, class) = (*receiver, *class);
             let is_ground_link = self.sender == Process::GATEWAY || receiver == Process::GATEWAY;
             let conditions = if is_ground_link { &state.ground_link } else { &state.bus };
             counters.sent_datagrams += 1;
@@ -110,12 +110,12 @@ impl Links {
                 if is_delayed {
                     let delay_ms = conditions.delay_ms + conditions.jitter_ms * self.generator.random::<f64>();
                     let (due_ns, bytes) = (host_ns + convert_ms_to_ns(delay_ms), bytes[copy.clone()].to_vec());
-                    let is_queued = self.delayed.push_datagram(DelayedDatagram { due_ns, receiver, lane, bytes });
+                    let is_queued = self.delayed.push_datagram(DelayedDatagram { due_ns, receiver, class, bytes });
                     counters.dropped_datagrams += u64::from(!is_queued);
                 }
             }
             if let Some(datagram) = duplicate.filter(|_| !is_delayed) {
-                duplicates.push(Action::Send { receiver, lane, datagram });
+                duplicates.push(Action::Send { receiver, class, datagram });
             }
             is_delayed
         });

@@ -8,9 +8,9 @@ use gerrow_protocol::keys::derive_key_rings;
 use gerrow_protocol::message::{
     Command, CommandDelivery, Delivery, FrameInputs, FrameRecord, LogEntry, Message, SignedCommand,
 };
-use gerrow_protocol::node::{Action, Lane, Node, Outbox, Wakeup};
+use gerrow_protocol::node::{Action, Node, Outbox, TrafficClass, Wakeup};
 use gerrow_protocol::wire::{Codec, decode_unauthenticated};
-use gerrow_record::{CommandAction, Digest, Event, FRAME_NS, Frame, Order, Process, Sequence};
+use gerrow_record::{CommandAction, CommandSpec, Digest, Event, FRAME_NS, Frame, Process, Sequence};
 
 use super::*;
 
@@ -36,8 +36,8 @@ impl Node for ScriptedNode {
     fn poll(&mut self, now_ns: i64, outbox: &mut Outbox) -> Wakeup {
         for action in self.script.actions.drain(..) {
             match action {
-                Action::Send { receiver, lane, datagram } => {
-                    outbox.send_datagram(receiver, lane, &self.script.bytes[datagram])
+                Action::Send { receiver, class, datagram } => {
+                    outbox.send_datagram(receiver, class, &self.script.bytes[datagram])
                 }
                 action => outbox.actions.push(action),
             }
@@ -88,7 +88,7 @@ fn list_datagrams(outbox: &Outbox) -> Vec<Vec<u8>> {
 }
 
 fn send_payload(node: &mut TestNode, host_ns: i64, receiver: Process) -> Outbox {
-    get_script(node).send_datagram(receiver, Lane::Prompt, PAYLOAD);
+    get_script(node).send_datagram(receiver, TrafficClass::Prompt, PAYLOAD);
     poll_node(node, host_ns).0
 }
 
@@ -105,7 +105,7 @@ fn counters_match_the_datagrams_that_were_lost() {
     let mut node = create_node_on_bus(LinkConditions { loss: 0.01, ..LinkConditions::default() });
     let mut outbox = Outbox::default();
     for index in 0..100_000 {
-        get_script(&mut node).send_datagram(Process::SURFACES, Lane::Prompt, PAYLOAD);
+        get_script(&mut node).send_datagram(Process::SURFACES, TrafficClass::Prompt, PAYLOAD);
         let _ = node.poll(index * MILLISECOND_NS, &mut outbox);
     }
     node.shut_down(100_000 * MILLISECOND_NS, &mut outbox);
@@ -168,7 +168,13 @@ fn delayed_datagram_is_released_at_the_deadline_or_handed_to_the_driver() {
 #[test]
 fn partition_blocks_only_its_peers_and_directions() {
     let mut incoming = Outbox::default();
-    create_codec(Process::SURFACES).send_message(0, [SENDER], Lane::Prompt, &Message::RecoveryRequest, &mut incoming);
+    create_codec(Process::SURFACES).send_message(
+        0,
+        [SENDER],
+        TrafficClass::Prompt,
+        &Message::RecoveryRequest,
+        &mut incoming,
+    );
     for one_way in [false, true] {
         let mut state = FaultState::default();
         state.add_partition([Process::SURFACES], one_way);
@@ -199,7 +205,7 @@ fn clock_steps_once_and_keeps_its_offset_after_the_fault() {
 fn create_delivering_controller(point: TriggerPoint) -> TestNode {
     let trigger = Some(CommandTrigger { occurrence: 1, point, signal: TriggerSignal::Stop });
     let mut node = create_node(FaultState { trigger, ..FaultState::default() });
-    let order = Order { id: "cargo".parse().unwrap(), action: CommandAction::ReleaseCargo, value: None };
+    let order = CommandSpec { id: "cargo".parse().unwrap(), action: CommandAction::ReleaseCargo, value: None };
     let (id, frame) = (Some(order.id.clone()), Frame(0));
     let body = Command {
         order,
@@ -226,10 +232,10 @@ fn create_delivering_controller(point: TriggerPoint) -> TestNode {
     ));
     script.record_event(Event::Sent { frame, id });
     let message = Message::CommandDelivery(CommandDelivery { frame, command, tags: [None; 3] });
-    codec.send_message(0, [Process::CARGO], Lane::Prompt, &message, script);
+    codec.send_message(0, [Process::CARGO], TrafficClass::Prompt, &message, script);
     script.record_event(Event::Sent { frame, id: None });
     let message = Message::Delivery(Delivery { record, proofs: [None; 3], is_first_attempt: true });
-    codec.send_message(0, [Process::SURFACES], Lane::Prompt, &message, script);
+    codec.send_message(0, [Process::SURFACES], TrafficClass::Prompt, &message, script);
     node
 }
 

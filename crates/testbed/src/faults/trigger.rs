@@ -58,8 +58,8 @@ impl Trigger {
             |action: &Action| matches!(action, Action::Record(Event::Excluded { .. } | Event::Readmitted { .. }));
         for action in outbox.actions.extract_if(first_index.., |action| !is_verdict(action)) {
             match action {
-                Action::Send { receiver, lane, datagram } => {
-                    self.suspended.send_datagram(receiver, lane, &outbox.bytes[datagram]);
+                Action::Send { receiver, class, datagram } => {
+                    self.suspended.send_datagram(receiver, class, &outbox.bytes[datagram]);
                 }
                 action => self.suspended.actions.push(action),
             }
@@ -100,7 +100,7 @@ impl Trigger {
                 Action::Record(Event::Clock { frame_time_ns }) => {
                     outbox.record_event(Event::Clock { frame_time_ns: frame_time_ns.saturating_add(elapsed_ns) });
                 }
-                Action::Send { receiver, lane, datagram } => outbox.send_datagram(receiver, lane, &bytes[datagram]),
+                Action::Send { receiver, class, datagram } => outbox.send_datagram(receiver, class, &bytes[datagram]),
                 action => outbox.actions.push(action),
             }
         }

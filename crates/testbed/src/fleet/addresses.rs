@@ -42,7 +42,8 @@ impl AddressBook {
         } else {
             // In each row of as many aircraft as there are hosts, a host runs each process name once.
             let row = id.aircraft as usize / fleet.onboard_host_count;
-            [0, 1].map(|lane| fleet.gateways.len() + 2 * (row * Process::ONBOARD_COUNT + id.process.get_index()) + lane)
+            [0, 1]
+                .map(|class| fleet.gateways.len() + 2 * (row * Process::ONBOARD_COUNT + id.process.get_index()) + class)
         };
         let host_address = self.host_addresses[fleet.get_host(id)];
         let [prompt, background] =

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use gerrow_gateway::api::{CommandRequest, Fleet};
-use gerrow_record::{CommandId, CommandState, Frame, Order};
+use gerrow_record::{CommandId, CommandSpec, CommandState, Frame};
 use serde::Deserialize;
 use ureq::Agent;
 
@@ -39,8 +39,8 @@ impl GatewayApi {
         Self { agent: config.build().into(), base_url: format!("http://{address}/v1") }
     }
 
-    pub fn submit_order(&self, aircraft: u32, order: &Order, ttl_ms: u32) -> Result<CommandReport, ureq::Error> {
-        let Order { id, action, value } = order;
+    pub fn submit_order(&self, aircraft: u32, order: &CommandSpec, ttl_ms: u32) -> Result<CommandReport, ureq::Error> {
+        let CommandSpec { id, action, value } = order;
         let body =
             CommandRequest { id: id.to_string(), action: action.to_string(), value: *value, ttl_ms: Some(ttl_ms) };
         self.agent

@@ -13,7 +13,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::thread;
 use std::time::Duration;
 
-use gerrow_record::{CommandId, Event, Order, Process};
+use gerrow_record::{CommandId, CommandSpec, Event, Process};
 use gerrow_runtime::clock::read_monotonic_ns;
 
 use super::api::{CommandReport, GatewayApi};
@@ -35,7 +35,7 @@ pub struct ClientPlan {
 struct AircraftQueue {
     ledger: ClientLedger,
     /// The submissions that are due. The first stays here until the gateway has accepted it.
-    due_orders: VecDeque<Order>,
+    due_orders: VecDeque<CommandSpec>,
     unaccepted_count: usize,
 }
 
@@ -126,7 +126,7 @@ impl ClientState {
         self.update_ledger(*aircraft, |ledger| ledger.observe_state(id, *state, *bound_frame, reason.as_deref()));
     }
 
-    fn dispatch_submissions(&self, timeline: Vec<(i64, u32, Order)>, ready_sender: &Sender<u32>) {
+    fn dispatch_submissions(&self, timeline: Vec<(i64, u32, CommandSpec)>, ready_sender: &Sender<u32>) {
         for (time_ns, aircraft, order) in timeline.into_iter().take_while(|_| self.is_running()) {
             sleep_until(time_ns);
             let mut queue = lock_mutex(&self.queues[&aircraft]);
@@ -151,7 +151,7 @@ impl ClientState {
         }
     }
 
-    fn submit_until_accepted(&self, aircraft: u32, order: &Order) {
+    fn submit_until_accepted(&self, aircraft: u32, order: &CommandSpec) {
         while self.is_running() {
             // A retry can reach a gateway that has since lost the ID with its disk. The checker must see that resubmission.
             self.update_ledger(aircraft, |ledger| Some(ledger.register_submission(order)));

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use gerrow_record::{CommandId, CommandState, Event, Frame, Order};
+use gerrow_record::{CommandId, CommandSpec, CommandState, Event, Frame};
 
 /// One aircraft's commands, as their client knows them.
 #[derive(Clone, Debug, Default)]
@@ -40,7 +40,7 @@ impl ClientLedger {
 
     /// Returns the `Submitted` event of a submission or a resubmission. The client must deliver an aircraft's
     /// submissions to the gateway in the order of these calls.
-    pub fn register_submission(&mut self, order: &Order) -> Event {
+    pub fn register_submission(&mut self, order: &CommandSpec) -> Event {
         let entry = self.entries.entry(order.id.clone()).or_insert_with(|| {
             self.open_ids.insert(order.id.clone());
             self.next_position += 1;

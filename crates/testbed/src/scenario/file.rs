@@ -7,7 +7,7 @@ use std::path::Path;
 
 use anyhow::{Context, ensure};
 use gerrow_protocol::uplink::{MAX_OPEN_COMMANDS, MAX_TTL_MS};
-use gerrow_record::Order;
+use gerrow_record::CommandSpec;
 
 use super::{AircraftChoice, Fault, Scenario, ScriptedCommand, Timing};
 use crate::fleet::{add_multi_host_tuning, read_bounded_file};
@@ -163,7 +163,7 @@ impl Scenario {
             "`at_s` is {at_s}; expected at least 0 and less than `duration_s`, which is {duration_s}"
         );
         check_range("aircraft", command.aircraft, 0..=self.aircraft_count - 1)?;
-        Ok(Order { id: "unused".parse()?, action: command.action, value: command.value }.validate_value()?)
+        Ok(CommandSpec { id: "unused".parse()?, action: command.action, value: command.value }.validate_value()?)
     }
 
     fn validate_fault(&self, fault: &Fault) -> anyhow::Result<()> {

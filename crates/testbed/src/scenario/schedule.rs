@@ -6,7 +6,7 @@
 use std::ops::Range;
 
 use gerrow_law::Setpoints;
-use gerrow_record::{CommandId, Order};
+use gerrow_record::{CommandId, CommandSpec};
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
@@ -34,7 +34,7 @@ pub struct AircraftSchedule {
 #[derive(Clone, Debug, PartialEq)]
 pub struct Submission {
     pub time_ns: i64,
-    pub order: Order,
+    pub order: CommandSpec,
     pub is_resubmission: bool,
 }
 

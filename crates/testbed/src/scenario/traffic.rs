@@ -1,7 +1,7 @@
 //! The uplinks of a schedule.
 
 use gerrow_law::Setpoints;
-use gerrow_record::{CommandAction, CommandId, Order};
+use gerrow_record::{CommandAction, CommandId, CommandSpec};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
@@ -18,7 +18,7 @@ pub(super) fn draw_submissions(scenario: &Scenario, initial_setpoints: &Setpoint
     let mut fleet = vec![Vec::new(); scenario.aircraft_count as usize];
     for (index, command) in scenario.commands.iter().enumerate() {
         let id = command.id.clone().unwrap_or_else(|| create_id(format!("scripted-{index}")));
-        let order = Order { id, action: command.action, value: command.value };
+        let order = CommandSpec { id, action: command.action, value: command.value };
         let time_ns = convert_seconds_to_ns(command.at_s);
         fleet[command.aircraft as usize].push(Submission { time_ns, order, is_resubmission: false });
     }
@@ -39,7 +39,7 @@ pub(super) fn draw_submissions(scenario: &Scenario, initial_setpoints: &Setpoint
             let action = *actions.choose(&mut random).expect("the action lists are not empty");
             let id = create_id(format!("uplink-{command_count}"));
             command_count += 1;
-            let order = Order { id, action, value: draw_value(action, initial_setpoints, &mut random) };
+            let order = CommandSpec { id, action, value: draw_value(action, initial_setpoints, &mut random) };
             fleet[aircraft].push(Submission { time_ns, order: order.clone(), is_resubmission: false });
             if random.random_bool(traffic.resubmit) {
                 let [shortest_ns, longest_ns] = RESUBMISSION_DELAY_NS;

@@ -2,7 +2,7 @@
 
 use gerrow_checker::Promise;
 use gerrow_protocol::uplink::DEFAULT_TTL_MS;
-use gerrow_record::{CommandAction, CommandId, Event, FRAME_NS, Frame, Order, Process};
+use gerrow_record::{CommandAction, CommandId, CommandSpec, Event, FRAME_NS, Frame, Process};
 use rand::Rng;
 
 use super::Simulation;
@@ -116,7 +116,7 @@ impl<'a, 'w> Flight<'a, 'w> {
         let ttl_ms = self.simulation.scenario.uplinks.ttl_ms + DEFAULT_TTL_MS;
         for (action, value) in actions.into_iter().chain([(CommandAction::SetAltitude, Some(altitude_m))]) {
             let id = format!("probe-{}-{action}", self.aircraft).try_into().expect("the ID has under 64 bytes");
-            let order = Order { id, action, value };
+            let order = CommandSpec { id, action, value };
             self.world.monitor.open_probe_ids.insert(order.id.clone());
             self.submit_order(order, ttl_ms, false);
         }
@@ -125,7 +125,7 @@ impl<'a, 'w> Flight<'a, 'w> {
         })
     }
 
-    fn submit_order(&mut self, order: Order, ttl_ms: u32, is_resubmission: bool) {
+    fn submit_order(&mut self, order: CommandSpec, ttl_ms: u32, is_resubmission: bool) {
         let event = self.world.ground.submit_order(order, ttl_ms, is_resubmission);
         self.send_request(event);
     }

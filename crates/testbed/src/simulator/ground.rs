@@ -2,9 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use gerrow_protocol::node::Lane;
+use gerrow_protocol::node::TrafficClass;
 use gerrow_protocol::uplink::{CommandRecord, JournalSummary, Uplink};
-use gerrow_record::{CommandId, CommandState, Event, Order, Process};
+use gerrow_record::{CommandId, CommandSpec, CommandState, Event, Process};
 
 use super::disk::Disk;
 use crate::scenario::ClientLedger;
@@ -13,13 +13,13 @@ use crate::scenario::ClientLedger;
 pub(super) struct HeldDatagram {
     pub write_count: usize,
     pub receiver: Process,
-    pub lane: Lane,
+    pub class: TrafficClass,
     pub delay_ns: i64,
     pub bytes: Vec<u8>,
 }
 
 struct Request {
-    order: Order,
+    order: CommandSpec,
     ttl_ms: u32,
     is_resubmission: bool,
     /// Whether the gateway has restarted since the client recorded the request.
@@ -43,7 +43,7 @@ pub(super) struct Ground {
 
 impl Ground {
     /// Returns the client's event.
-    pub fn submit_order(&mut self, order: Order, ttl_ms: u32, is_resubmission: bool) -> Event {
+    pub fn submit_order(&mut self, order: CommandSpec, ttl_ms: u32, is_resubmission: bool) -> Event {
         let event = self.ledger.register_submission(&order);
         if !is_resubmission {
             self.unreported_ids.insert(order.id.clone());

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::mem;
 use std::net::{Ipv4Addr, SocketAddrV4};
 
-use gerrow_protocol::node::Lane;
+use gerrow_protocol::node::TrafficClass;
 use gerrow_record::Process;
 use gerrow_runtime::RateLimiter;
 
@@ -49,13 +49,20 @@ impl Inbox {
         self.limiter = has_limiter.then(|| RateLimiter::new(std::array::from_fn(get_address), now_ns));
     }
 
-    pub fn push_datagram(&mut self, now_ns: i64, sender: Process, lane: Lane, arrival_ns: i64, datagram: &[u8]) {
+    pub fn push_datagram(
+        &mut self,
+        now_ns: i64,
+        sender: Process,
+        class: TrafficClass,
+        arrival_ns: i64,
+        datagram: &[u8],
+    ) {
         if self.get_muted_sources() >> sender.get_index() & 1 != 0 && arrival_ns < self.get_unmute_ns() {
             return;
         }
-        let socket = match lane {
-            Lane::Prompt => &mut self.prompt,
-            Lane::Background => &mut self.background,
+        let socket = match class {
+            TrafficClass::Prompt => &mut self.prompt,
+            TrafficClass::Background => &mut self.background,
         };
         // These would overflow in any case. Dropping them now bounds the memory of a process that is down for hours.
         while socket.get(MAX_QUEUED_DATAGRAMS).is_some_and(|&(other_ns, ..)| other_ns <= now_ns) {
@@ -82,7 +89,7 @@ impl Inbox {
         self.limiter.as_ref().map_or(0, RateLimiter::get_muted_sources)
     }
 
-    /// Passes what has arrived by `now_ns` to `handle_datagram`, background lane first. Nothing is read between two
+    /// Passes what has arrived by `now_ns` to `handle_datagram`, background socket first. Nothing is read between two
     /// calls, so to drop the excess now equals dropping on arrival.
     pub fn drain_datagrams(&mut self, now_ns: i64, mut handle_datagram: impl FnMut(&[u8])) -> Drops {
         let filtered_sources = self.get_muted_sources();
@@ -118,10 +125,15 @@ mod tests {
     }
 
     #[test]
-    fn the_background_lane_is_read_first_and_wakes_only_on_request() {
+    fn the_background_socket_is_read_first_and_wakes_only_on_request() {
         let mut inbox = Inbox::default();
-        for (lane, arrival_ns) in [(Lane::Prompt, 9), (Lane::Prompt, 5), (Lane::Background, 3), (Lane::Background, 7)] {
-            inbox.push_datagram(0, Process::CARGO, lane, arrival_ns, &[arrival_ns as u8]);
+        for (class, arrival_ns) in [
+            (TrafficClass::Prompt, 9),
+            (TrafficClass::Prompt, 5),
+            (TrafficClass::Background, 3),
+            (TrafficClass::Background, 7),
+        ] {
+            inbox.push_datagram(0, Process::CARGO, class, arrival_ns, &[arrival_ns as u8]);
         }
         assert_eq!([false, true].map(|on_background| inbox.get_next_arrival_ns(on_background)), [5, 3]);
         assert_eq!(drain_first_bytes(&mut inbox, 8), (vec![3, 7, 5], 0));
@@ -134,8 +146,8 @@ mod tests {
         inbox.open_sockets(0, true);
         let mut run_burst = |now_ns, babble_count| {
             (0..babble_count)
-                .for_each(|_| inbox.push_datagram(now_ns, Process::CHANNELS[0], Lane::Prompt, now_ns, &[0]));
-            inbox.push_datagram(now_ns, Process::CHANNELS[1], Lane::Prompt, now_ns, &[1]);
+                .for_each(|_| inbox.push_datagram(now_ns, Process::CHANNELS[0], TrafficClass::Prompt, now_ns, &[0]));
+            inbox.push_datagram(now_ns, Process::CHANNELS[1], TrafficClass::Prompt, now_ns, &[1]);
             drain_first_bytes(&mut inbox, now_ns).0
         };
         assert_eq!(run_burst(0, 10_000), [0; 256]);
@@ -148,7 +160,13 @@ mod tests {
     fn a_full_socket_keeps_the_oldest_datagrams_in_bounded_memory() {
         let mut inbox = Inbox::default();
         for now_ns in 0..10_000 {
-            inbox.push_datagram(now_ns, Process::CARGO, Lane::Prompt, now_ns + 1, &[u8::from(now_ns < 416); 256]);
+            inbox.push_datagram(
+                now_ns,
+                Process::CARGO,
+                TrafficClass::Prompt,
+                now_ns + 1,
+                &[u8::from(now_ns < 416); 256],
+            );
         }
         assert!(inbox.prompt.len() <= MAX_QUEUED_DATAGRAMS + 1);
         assert_eq!(drain_first_bytes(&mut inbox, 10_000), (vec![1; 416], 10_000 - 416));

@@ -10,7 +10,7 @@ use std::rc::Rc;
 
 use gerrow_protocol::config::{BootId, Fingerprint, NodeConfig, guess_clock_offset_ns};
 use gerrow_protocol::keys::derive_key_rings;
-use gerrow_protocol::node::{Action, Lane, Node, Outbox};
+use gerrow_protocol::node::{Action, Node, Outbox, TrafficClass};
 use gerrow_record::{Event, FRAME_NS, Process, TimedEvent};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -249,7 +249,7 @@ impl<'a> World<'a> {
             events.into_iter().for_each(|event| self.record_event(Process::CLIENT, event));
             while let Some(held) = self.ground.held_datagrams.pop_front_if(|held| held.write_count <= fsync.writes.end)
             {
-                self.deliver_datagram(process, held.receiver, held.lane, held.delay_ns, &held.bytes);
+                self.deliver_datagram(process, held.receiver, held.class, held.delay_ns, &held.bytes);
             }
         } else if let Some(node) = &mut host.node {
             let write_count = (fsync.writes.end - host.disk.inherited_count) as u64;
@@ -265,8 +265,8 @@ impl<'a> World<'a> {
         for action in outbox.actions.drain(..) {
             let writes = &mut self.hosts[process.get_index()].disk.writes;
             match action {
-                Action::Send { receiver, lane, datagram } => {
-                    self.send_datagram(process, receiver, lane, 0, &outbox.bytes[datagram]);
+                Action::Send { receiver, class, datagram } => {
+                    self.send_datagram(process, receiver, class, 0, &outbox.bytes[datagram]);
                 }
                 Action::Record(event) => self.record_event(process, event),
                 Action::Actuate(actuation) => {
@@ -290,23 +290,30 @@ impl<'a> World<'a> {
                 return;
             };
             let delay_ns = (datagram.due_ns - host.clock.read_monotonic_ns(self.now_ns)).max(0);
-            self.send_datagram(process, datagram.receiver, datagram.lane, delay_ns, &datagram.bytes);
+            self.send_datagram(process, datagram.receiver, datagram.class, delay_ns, &datagram.bytes);
         }
     }
 
-    fn send_datagram(&mut self, sender: Process, receiver: Process, lane: Lane, delay_ns: i64, bytes: &[u8]) {
+    fn send_datagram(&mut self, sender: Process, receiver: Process, class: TrafficClass, delay_ns: i64, bytes: &[u8]) {
         let disk = &self.hosts[sender.get_index()].disk;
         if sender == Process::GATEWAY && disk.durable_count < disk.writes.len() {
             let (write_count, bytes) = (disk.writes.len(), bytes.to_vec());
-            self.ground.held_datagrams.push_back(HeldDatagram { write_count, receiver, lane, delay_ns, bytes });
+            self.ground.held_datagrams.push_back(HeldDatagram { write_count, receiver, class, delay_ns, bytes });
         } else {
-            self.deliver_datagram(sender, receiver, lane, delay_ns, bytes);
+            self.deliver_datagram(sender, receiver, class, delay_ns, bytes);
         }
     }
 
-    fn deliver_datagram(&mut self, sender: Process, receiver: Process, lane: Lane, delay_ns: i64, bytes: &[u8]) {
+    fn deliver_datagram(
+        &mut self,
+        sender: Process,
+        receiver: Process,
+        class: TrafficClass,
+        delay_ns: i64,
+        bytes: &[u8],
+    ) {
         let arrival_ns = self.now_ns + delay_ns + self.random.random_range(HOP_DELAY_NS) - WAKE_LATENCY_NS;
-        let lane = if receiver == Process::GATEWAY { Lane::Prompt } else { lane };
-        self.change_host(receiver, |host, now_ns| host.inbox.push_datagram(now_ns, sender, lane, arrival_ns, bytes));
+        let class = if receiver == Process::GATEWAY { TrafficClass::Prompt } else { class };
+        self.change_host(receiver, |host, now_ns| host.inbox.push_datagram(now_ns, sender, class, arrival_ns, bytes));
     }
 }

@@ -8,10 +8,10 @@ use gerrow_law::{Law, create_reference_law};
 use gerrow_protocol::OnboardNode;
 use gerrow_protocol::config::{BootId, Fingerprint, NodeConfig, Tuning};
 use gerrow_protocol::message::{FrameRecord, Message, Status};
-use gerrow_protocol::node::{Action, Actuation, Lane, Outbox, Transducer, Wakeup};
+use gerrow_protocol::node::{Action, Actuation, Outbox, TrafficClass, Transducer, Wakeup};
 use gerrow_protocol::uplink::{AircraftStatus, Uplink};
 use gerrow_protocol::wire::{Codec, decode_unauthenticated};
-use gerrow_record::{CommandAction, CommandState, Digest, Event, FRAME_NS, Frame, Order, Process, Sequence};
+use gerrow_record::{CommandAction, CommandSpec, CommandState, Digest, Event, FRAME_NS, Frame, Process, Sequence};
 
 use super::history::History;
 use super::host::{Disk, Host, Machine, NoisyTransducer};
@@ -39,7 +39,7 @@ pub struct Aircraft {
     epoch_ns: i64,
     /// The frame time of `surfaces` minus virtual time.
     frame_offset_ns: i64,
-    in_flight: BTreeMap<(i64, u64), (Process, Lane, Vec<u8>)>,
+    in_flight: BTreeMap<(i64, u64), (Process, TrafficClass, Vec<u8>)>,
     datagram_count: u64,
     boot_count: u64,
     filters: Vec<Filter>,
@@ -185,20 +185,20 @@ impl Aircraft {
     /// Sends a message with the keys of `sender`, past the filters.
     pub fn send_message(&mut self, sender: Process, receiver: Process, message: Message) {
         let sent_ns = self.get_frame_time_ns();
-        self.send_packet(Packet { sender, receiver, lane: Lane::Prompt, sent_ns, delay_ns: HOP_NS, message });
+        self.send_packet(Packet { sender, receiver, class: TrafficClass::Prompt, sent_ns, delay_ns: HOP_NS, message });
     }
 
-    pub fn send_packet(&mut self, Packet { sender, receiver, lane, sent_ns, delay_ns, message }: Packet) {
+    pub fn send_packet(&mut self, Packet { sender, receiver, class, sent_ns, delay_ns, message }: Packet) {
         let mut outbox = Outbox::default();
         let codec = Codec { keys: get_keys(sender).clone(), fingerprint: Fingerprint::default() };
-        codec.send_message(sent_ns, [receiver], lane, &message, &mut outbox);
+        codec.send_message(sent_ns, [receiver], class, &message, &mut outbox);
         self.datagram_count += 1;
-        self.in_flight.insert((self.now_ns + delay_ns, self.datagram_count), (receiver, lane, outbox.bytes));
+        self.in_flight.insert((self.now_ns + delay_ns, self.datagram_count), (receiver, class, outbox.bytes));
     }
 
     /// Submits a command without the validation of the gateway's API.
     pub fn submit_order(&mut self, id: &str, action: CommandAction, value: Option<f32>, ttl_ms: u32) {
-        let order = Order { id: id.parse().unwrap(), action, value };
+        let order = CommandSpec { id: id.parse().unwrap(), action, value };
         if !self.history.submitted_ids.contains(&order.id) {
             self.history.submitted_ids.push(order.id.clone());
         }
@@ -295,11 +295,11 @@ impl Aircraft {
         loop {
             let (poll_ns, index) = self.hosts.iter().map(Host::get_due_ns).zip(0..).min().unwrap();
             let arrival = self.in_flight.first_entry().filter(|entry| entry.key().0 <= poll_ns.min(end_ns));
-            if let Some(((arrival_ns, _), (receiver, lane, datagram))) = arrival.map(|entry| entry.remove_entry()) {
+            if let Some(((arrival_ns, _), (receiver, class, datagram))) = arrival.map(|entry| entry.remove_entry()) {
                 self.now_ns = self.now_ns.max(arrival_ns);
                 let host = &mut self.hosts[receiver.get_index()];
                 host.inbox.extend(host.machine.is_some().then_some(datagram));
-                if lane == Lane::Prompt || host.wakeup.on_background || receiver == Process::GATEWAY {
+                if class == TrafficClass::Prompt || host.wakeup.on_background || receiver == Process::GATEWAY {
                     host.wakeup.deadline_ns = self.now_ns;
                 }
             } else if poll_ns <= end_ns {
@@ -334,9 +334,9 @@ impl Aircraft {
 
     fn perform_action(&mut self, sender: Process, action: Action, bytes: &[u8]) {
         match action {
-            Action::Send { receiver, lane, datagram } => {
+            Action::Send { receiver, class, datagram } => {
                 let (header, message) = decode_unauthenticated(&bytes[datagram]).expect("a node's datagram decodes");
-                let packet = Packet { sender, receiver, lane, sent_ns: header.sent_ns, delay_ns: HOP_NS, message };
+                let packet = Packet { sender, receiver, class, sent_ns: header.sent_ns, delay_ns: HOP_NS, message };
                 self.traffic.push(packet.clone());
                 let apply_filter =
                     |packets: Vec<_>, filter: &mut Filter| packets.into_iter().flat_map(filter).collect();

@@ -13,7 +13,7 @@ use std::sync::LazyLock;
 pub use aircraft::Aircraft;
 use gerrow_protocol::keys::{KeyRing, derive_key_rings};
 use gerrow_protocol::message::Message;
-use gerrow_protocol::node::Lane;
+use gerrow_protocol::node::TrafficClass;
 use gerrow_record::Process;
 pub use host::Disk;
 
@@ -42,7 +42,7 @@ pub fn hash_integer(input: u64) -> u64 {
 pub struct Packet {
     pub sender: Process,
     pub receiver: Process,
-    pub lane: Lane,
+    pub class: TrafficClass,
     /// The sender's frame time; 0 from the gateway, which has no frame clock.
     pub sent_ns: i64,
     pub delay_ns: i64,

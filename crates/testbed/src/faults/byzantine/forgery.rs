@@ -8,7 +8,7 @@ use gerrow_protocol::message::{
     Message, Outcome, Receipt, RoleReport, STATE_CHUNK_BYTES, Sample, SealedRecord, SignedCommand, StateChunk, Status,
 };
 use gerrow_protocol::node::Outbox;
-use gerrow_record::{CommandAction, CommandId, Digest, Frame, Order, Process, Role, Sequence};
+use gerrow_record::{CommandAction, CommandId, CommandSpec, Digest, Frame, Process, Role, Sequence};
 use rand::Rng;
 use rand::seq::IteratorRandom;
 
@@ -221,7 +221,7 @@ impl Adversary {
                 let value = action.get_value_range().map(|range| self.draw_element(&[*range.end(), f32::NAN]));
                 let next_sequence = observed.as_ref().map_or(1, |command| command.body.sequence.0.saturating_add(1));
                 let body = Command {
-                    order: Order { id: self.forge_id(), action, value },
+                    order: CommandSpec { id: self.forge_id(), action, value },
                     sequence: Sequence(self.draw_element(&[next_sequence, u64::MAX])),
                     expiry: self.get_frame() + self.draw_element(&[500, u64::MAX]),
                     predecessor: None,

@@ -15,7 +15,7 @@ use std::sync::Arc;
 
 use gerrow_protocol::config::NodeConfig;
 use gerrow_protocol::message::Message;
-use gerrow_protocol::node::{Action, Lane, Outbox};
+use gerrow_protocol::node::{Action, Outbox, TrafficClass};
 use gerrow_protocol::wire::decode_unauthenticated;
 use gerrow_record::{FRAME_NS, Frame, Process, Role};
 pub use law::FaultyLaw;
@@ -204,7 +204,7 @@ impl Adversary {
 
     fn send_bytes(&mut self, receiver: Process, datagram: &[u8], outbox: &mut Outbox) {
         self.altered_count += 1;
-        outbox.send_datagram(receiver, Lane::Prompt, datagram);
+        outbox.send_datagram(receiver, TrafficClass::Prompt, datagram);
     }
 
     fn get_frame_time_ns(&self) -> i64 {

@@ -48,9 +48,9 @@ impl Adversary {
             _ => self.generator.random_range(0..frame_end_ns),
         };
         self.transmitter.send_envelope(envelope, outbox);
-        if let Some(Action::Send { receiver, lane, datagram }) = outbox.actions.pop() {
+        if let Some(Action::Send { receiver, class, datagram }) = outbox.actions.pop() {
             let bytes = outbox.bytes[datagram].to_vec();
-            self.delayed.push_datagram(DelayedDatagram { due_ns: self.now_ns + delay_ns, receiver, lane, bytes });
+            self.delayed.push_datagram(DelayedDatagram { due_ns: self.now_ns + delay_ns, receiver, class, bytes });
         }
         Treatment::Withheld
     }

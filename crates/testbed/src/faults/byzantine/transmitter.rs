@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use gerrow_protocol::config::NodeConfig;
 use gerrow_protocol::keys::{KeyRing, hash_value};
 use gerrow_protocol::message::{FrameRecord, Message, Proof, Vote};
-use gerrow_protocol::node::{Lane, Outbox};
+use gerrow_protocol::node::{Outbox, TrafficClass};
 use gerrow_protocol::wire::Codec;
 use gerrow_record::{Digest, Event, Inputs, Role};
 
@@ -63,7 +63,7 @@ impl Transmitter {
                 exchange.samples.iter().flatten().flat_map(|sample| describe_message(&Message::Sample(sample.clone())));
             events.for_each(|event| outbox.record_event(event));
         }
-        self.codec.send_message(*sent_ns, [*receiver], Lane::Prompt, message, outbox);
+        self.codec.send_message(*sent_ns, [*receiver], TrafficClass::Prompt, message, outbox);
     }
 }
 
