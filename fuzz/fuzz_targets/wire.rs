@@ -14,8 +14,12 @@ use gerrow_record::Process;
 const SENDER: Process = Process::CHANNELS[0];
 const RECEIVER: Process = Process::CHANNELS[1];
 
-static CODECS: LazyLock<[Codec; Process::PEER_COUNT]> =
-    LazyLock::new(|| derive_key_rings(b"fuzz", 0).map(|keys| Codec { keys, fingerprint: Fingerprint::default() }));
+static CODECS: LazyLock<Vec<Codec>> = LazyLock::new(|| {
+    derive_key_rings(b"fuzz", 0, gerrow_record::Topology::ONE_LANE)
+        .into_iter()
+        .map(|keys| Codec { keys, fingerprint: Fingerprint::default() })
+        .collect()
+});
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let [sender, receiver] = [SENDER, RECEIVER].map(|process| &CODECS[process.get_index()]);

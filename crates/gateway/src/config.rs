@@ -35,5 +35,5 @@ pub struct AircraftLink {
     /// Holds the gateway's keys for this aircraft. Local time is `CLOCK_MONOTONIC`.
     pub node: NodeConfig,
     /// By process index: the address of the prompt socket, then that of the background socket.
-    pub addresses: [[SocketAddr; 2]; Process::ONBOARD_COUNT],
+    pub addresses: [[SocketAddr; 2]; Process::PEER_COUNT],
 }

@@ -32,8 +32,12 @@ pub use search::{Counterexample, Report, explore_scenario};
 const HOP_NS: i64 = 500_000;
 
 fn get_codec(process: Process) -> &'static Codec {
-    static CODECS: LazyLock<[Codec; Process::PEER_COUNT]> =
-        LazyLock::new(|| derive_key_rings(b"model", 0).map(|keys| Codec { keys, fingerprint: Fingerprint::default() }));
+    static CODECS: LazyLock<Vec<Codec>> = LazyLock::new(|| {
+        derive_key_rings(b"model", 0, gerrow_record::Topology::ONE_LANE)
+            .into_iter()
+            .map(|keys| Codec { keys, fingerprint: Fingerprint::default() })
+            .collect()
+    });
     &CODECS[process.get_index()]
 }
 

@@ -41,7 +41,7 @@ pub struct World<'a> {
     pub now_ns: i64,
     next_step: Step,
     next_frame: Frame,
-    pub hosts: [Host; Process::PEER_COUNT],
+    pub hosts: [Host; gerrow_record::Topology::ONE_LANE.count_peers()],
     /// By arrival time, and then in the order of sending.
     in_flight: VecDeque<(i64, Datagram)>,
     /// What the client has submitted, with `ttl_ms`.

@@ -6,7 +6,7 @@
 use std::fmt;
 
 use ed25519_dalek::{Signature, Signer, SigningKey, VerifyingKey};
-use gerrow_record::{Digest, Process, Role};
+use gerrow_record::{Digest, Process, Role, Topology};
 use serde::{Deserialize, Serialize};
 use siphasher::sip128::SipHasher24;
 
@@ -56,6 +56,7 @@ pub fn hash_value(value: &impl Serialize) -> Digest {
 pub struct KeyRing {
     aircraft: u32,
     process: Process,
+    topology: Topology,
     /// The key shared with each peer. The process's own slot holds a key that nobody else has.
     mac_keys: [[u8; 16]; Process::PEER_COUNT],
     /// Boxed like `verifying_keys`, since a frame needs neither.
@@ -64,7 +65,34 @@ pub struct KeyRing {
     verifying_keys: Box<[Option<[u8; 32]>; Process::PEER_COUNT]>,
 }
 
+/// A [`KeyRing`] as version 1 of the key file holds it: for one lane.
+#[derive(Deserialize)]
+pub struct KeyRingV1 {
+    aircraft: u32,
+    process: Process,
+    mac_keys: [[u8; 16]; 13],
+    signing_key: Option<Box<SigningKey>>,
+    verifying_keys: [Option<[u8; 32]>; 13],
+}
+
+impl From<KeyRingV1> for KeyRing {
+    fn from(ring: KeyRingV1) -> Self {
+        Self {
+            aircraft: ring.aircraft,
+            process: ring.process,
+            topology: Topology::ONE_LANE,
+            mac_keys: std::array::from_fn(|index| ring.mac_keys.get(index).copied().unwrap_or_default()),
+            signing_key: ring.signing_key,
+            verifying_keys: std::array::from_fn(|index| ring.verifying_keys.get(index).copied().flatten()).into(),
+        }
+    }
+}
+
 impl KeyRing {
+    pub fn get_topology(&self) -> Topology {
+        self.topology
+    }
+
     pub fn get_aircraft(&self) -> u32 {
         self.aircraft
     }
@@ -117,7 +145,7 @@ fn encode_statement(purpose: Purpose, digest: Digest) -> [u8; 17] {
 
 /// Returns the key rings of an aircraft's onboard processes and of its gateway, by process index. No key is shared
 /// between aircraft, and no ring reveals `fleet_secret`.
-pub fn derive_key_rings(fleet_secret: &[u8], aircraft: u32) -> [KeyRing; Process::PEER_COUNT] {
+pub fn derive_key_rings(fleet_secret: &[u8], aircraft: u32, topology: Topology) -> Vec<KeyRing> {
     let root = blake3::derive_key("gerrow 2027-01-06 fleet keys", fleet_secret);
     let derive_key = |kind: u8, first: usize, second: usize| {
         let context = [&aircraft.to_le_bytes()[..], &[kind, first as u8, second as u8]].concat();
@@ -125,11 +153,13 @@ pub fn derive_key_rings(fleet_secret: &[u8], aircraft: u32) -> [KeyRing; Process
     };
     let get_process = |index| Process::from_index(index).expect("index below PEER_COUNT");
     let signing_keys: [_; Process::PEER_COUNT] = std::array::from_fn(|index| {
-        let signs = !matches!(get_process(index).get_role(), Role::Sensor(_) | Role::Controller(_));
+        let signs = topology.has_peer(get_process(index))
+            && !matches!(get_process(index).get_role(), Role::Sensor(_) | Role::Controller(_));
         signs.then(|| SigningKey::from_bytes(&derive_key(0, index, index)))
     });
-    std::array::from_fn(|index| KeyRing {
+    let create_ring = |index: usize| KeyRing {
         aircraft,
+        topology,
         process: get_process(index),
         mac_keys: std::array::from_fn(|peer| {
             *derive_key(1, index.min(peer), index.max(peer)).first_chunk().expect("a key has 32 bytes")
@@ -139,5 +169,6 @@ pub fn derive_key_rings(fleet_secret: &[u8], aircraft: u32) -> [KeyRing; Process
             .each_ref()
             .map(|key| key.as_ref().map(|key| key.verifying_key().to_bytes()))
             .into(),
-    })
+    };
+    (0..topology.count_peers()).map(create_ring).collect()
 }

@@ -96,7 +96,7 @@ impl Codec {
         let (body, tag) = datagram.split_last_chunk().ok_or(Rejection::Malformed)?;
         let (header, payload): (Header, _) = postcard::take_from_bytes(body).map_err(|_| Rejection::Malformed)?;
         let peer = header.sender;
-        let is_peer = peer.get_index() < Process::PEER_COUNT && peer != self.keys.get_process();
+        let is_peer = self.keys.get_topology().has_peer(peer) && peer != self.keys.get_process();
         if !is_peer || header.aircraft != self.keys.get_aircraft() {
             return Err(Rejection::Misaddressed);
         }

@@ -13,6 +13,7 @@ mod process;
 mod process_set;
 mod reader;
 mod series;
+mod topology;
 mod writer;
 
 pub use command::{CommandAction, CommandId, CommandSpec, CommandState, InvalidCommand, Sequence};
@@ -24,4 +25,5 @@ pub use manifest::{Conditions, FaultEntry, FlightKind, LinkQuality, Manifest};
 pub use process::{Process, Role, UnknownProcess};
 pub use process_set::ProcessSet;
 pub use reader::{AircraftReader, ClockId, Record, RecordedEvent};
+pub use topology::{InvalidLaneCount, Topology};
 pub use writer::{DEFAULT_MAX_RECORD_BYTES, RecordWriter};

@@ -58,7 +58,7 @@ pub struct Manifest {
     pub host_index: u32,
     pub host_count: u32,
     /// For each aircraft, the host of each bus process, by process index. Empty if there is one host.
-    pub placement: Vec<[u32; Process::PEER_COUNT]>,
+    pub placement: Vec<Vec<u32>>,
     /// The text of the scenario file.
     pub scenario: Option<String>,
     pub seed: Option<u64>,
@@ -101,8 +101,8 @@ impl Manifest {
 
     /// Returns the host of `process`. Processes off the bus count as being on the gateway's host.
     pub fn get_host(&self, aircraft: u32, process: Process) -> u32 {
-        let index = process.get_index().min(Process::GATEWAY.get_index());
-        self.placement.get(aircraft as usize).map_or(0, |hosts| hosts[index])
+        let index = if process.is_onboard() { process } else { Process::GATEWAY }.get_index();
+        self.placement.get(aircraft as usize).and_then(|hosts| hosts.get(index)).map_or(0, |&host| host)
     }
 
     /// Replaces the manifest of the output or data directory `directory` atomically.

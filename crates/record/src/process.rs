@@ -5,7 +5,7 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
-const NAMES: [&str; 18] = [
+const NAMES: [&str; 20] = [
     "channel:0",
     "channel:1",
     "channel:2",
@@ -19,6 +19,8 @@ const NAMES: [&str; 18] = [
     "actuator:engine",
     "actuator:fuel",
     "gateway",
+    "actuator:surfaces",
+    "actuator:surfaces",
     "airframe",
     "client",
     "runner",
@@ -26,7 +28,13 @@ const NAMES: [&str; 18] = [
     "relay",
 ];
 
-/// One process, as seen from one aircraft. Text formats hold its name and binary formats its index.
+/// The number that binary formats hold, by index. A new process gets the next free one.
+const STORED_CODES: [u8; NAMES.len()] = [0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 18, 19, 13, 14, 15, 16, 17];
+
+/// The labels that tell the lanes apart, which share the name `actuator:surfaces`.
+const LANE_LABELS: [&str; 3] = ["lane:0", "lane:1", "lane:2"];
+
+/// One process, as seen from one aircraft. Text formats hold its label and binary formats its stored code.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Process(u8);
 
@@ -36,6 +44,7 @@ pub enum Role {
     Channel(usize),
     Controller(usize),
     Sensor(usize),
+    /// A lane; see [`Process::get_lane`].
     Surfaces,
     /// `cargo`, `engine` or `fuel`.
     DiscreteActuator,
@@ -49,36 +58,39 @@ impl Process {
     pub const CONTROLLERS: [Self; 2] = [Self(3), Self(4)];
     pub const COMPUTERS: [Self; 5] = [Self(0), Self(1), Self(2), Self(3), Self(4)];
     pub const SENSORS: [Self; 3] = [Self(5), Self(6), Self(7)];
+    /// The first lane, which also stands for all lanes as the actuator of a setpoint.
     pub const SURFACES: Self = Self(8);
+    /// An aircraft has the first, or all three; see [`Topology`](crate::Topology).
+    pub const LANES: [Self; 3] = [Self::SURFACES, Self(13), Self(14)];
     pub const CARGO: Self = Self(9);
     pub const ENGINE: Self = Self(10);
     pub const FUEL: Self = Self(11);
     pub const ACTUATORS: [Self; 4] = [Self::SURFACES, Self::CARGO, Self::ENGINE, Self::FUEL];
     pub const GATEWAY: Self = Self(12);
-    pub const AIRFRAME: Self = Self(13);
-    pub const CLIENT: Self = Self(14);
-    pub const RUNNER: Self = Self(15);
-    pub const PROBE: Self = Self(16);
-    pub const RELAY: Self = Self(17);
+    pub const AIRFRAME: Self = Self(15);
+    pub const CLIENT: Self = Self(16);
+    pub const RUNNER: Self = Self(17);
+    pub const PROBE: Self = Self(18);
+    pub const RELAY: Self = Self(19);
 
-    /// The processes on an aircraft's bus have the indexes below this.
+    /// The processes on the bus of an aircraft with one lane have the indexes below this.
     pub const ONBOARD_COUNT: usize = 12;
     /// The onboard processes and the gateway have the indexes below this.
-    pub const PEER_COUNT: usize = 13;
+    pub const PEER_COUNT: usize = 15;
     pub const COUNT: usize = NAMES.len();
 
     pub fn from_index(index: usize) -> Option<Self> {
         (index < Self::COUNT).then_some(Self(index as u8))
     }
 
-    /// Returns the channels, controllers, sensors and actuators.
+    /// Returns the channels, controllers, sensors and actuators of an aircraft with one lane.
     pub fn iter_onboard() -> impl Iterator<Item = Self> + Clone {
         (0..Self::ONBOARD_COUNT as u8).map(Self)
     }
 
-    /// Returns the onboard processes and the gateway.
+    /// Returns the onboard processes and the gateway of an aircraft with one lane.
     pub fn iter_peers() -> impl Iterator<Item = Self> + Clone {
-        (0..Self::PEER_COUNT as u8).map(Self)
+        crate::Topology::ONE_LANE.iter_peers()
     }
 
     pub fn get_index(self) -> usize {
@@ -89,12 +101,25 @@ impl Process {
         NAMES[self.get_index()]
     }
 
+    /// Returns the name, or for the second and the third lane a label that no other process has.
+    pub fn get_label(self) -> &'static str {
+        self.get_lane().filter(|&lane| lane > 0).map_or(self.get_name(), |lane| LANE_LABELS[lane])
+    }
+
+    pub fn get_lane(self) -> Option<usize> {
+        Self::LANES.iter().position(|&lane| lane == self)
+    }
+
+    pub fn is_onboard(self) -> bool {
+        !matches!(self.get_role(), Role::Gateway | Role::OffBus)
+    }
+
     pub fn get_role(self) -> Role {
         match self.get_index() {
             index @ 0..3 => Role::Channel(index),
             index @ 3..5 => Role::Controller(index - 3),
             index @ 5..8 => Role::Sensor(index - 5),
-            8 => Role::Surfaces,
+            8 | 13 | 14 => Role::Surfaces,
             9..12 => Role::DiscreteActuator,
             12 => Role::Gateway,
             _ => Role::OffBus,
@@ -111,7 +136,7 @@ impl Process {
 }
 
 #[derive(Debug, thiserror::Error)]
-#[error("unknown process name `{0}`; expected one of {names}", names = NAMES[..=Process::PEER_COUNT].join(", "))]
+#[error("unknown process name `{0}`; expected one of {names}", names = [&NAMES[..=Process::GATEWAY.get_index()], &LANE_LABELS].concat().join(", "))]
 pub struct UnknownProcess(String);
 
 impl FromStr for Process {
@@ -119,13 +144,17 @@ impl FromStr for Process {
 
     fn from_str(name: &str) -> Result<Self, UnknownProcess> {
         let index = NAMES.iter().position(|known| known.eq_ignore_ascii_case(name));
-        index.and_then(Self::from_index).ok_or_else(|| UnknownProcess(name.to_owned()))
+        let lane = LANE_LABELS.iter().position(|known| known.eq_ignore_ascii_case(name));
+        index
+            .and_then(Self::from_index)
+            .or(lane.map(|lane| Self::LANES[lane]))
+            .ok_or_else(|| UnknownProcess(name.to_owned()))
     }
 }
 
 impl fmt::Display for Process {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.pad(self.get_name())
+        formatter.pad(self.get_label())
     }
 }
 
@@ -138,9 +167,9 @@ impl fmt::Debug for Process {
 impl Serialize for Process {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         if serializer.is_human_readable() {
-            serializer.serialize_str(self.get_name())
+            serializer.serialize_str(self.get_label())
         } else {
-            serializer.serialize_u8(self.0)
+            serializer.serialize_u8(STORED_CODES[self.get_index()])
         }
     }
 }
@@ -150,8 +179,9 @@ impl<'de> Deserialize<'de> for Process {
         if deserializer.is_human_readable() {
             String::deserialize(deserializer)?.parse().map_err(de::Error::custom)
         } else {
-            let index = u8::deserialize(deserializer)?;
-            Self::from_index(index.into()).ok_or_else(|| de::Error::custom("process index out of range"))
+            let code = u8::deserialize(deserializer)?;
+            let index = STORED_CODES.iter().position(|&known| known == code);
+            index.and_then(Self::from_index).ok_or_else(|| de::Error::custom("process code out of range"))
         }
     }
 }

@@ -15,7 +15,8 @@ impl ProcessSet {
     pub const CONTROLLERS: Self = Self(0b11 << 3);
     pub const COMPUTERS: Self = Self(0b11111);
     pub const SENSORS: Self = Self(0b111 << 5);
-    pub const ACTUATORS: Self = Self(0b1111 << 8);
+    pub const LANES: Self = Self(0b110_0001 << 8);
+    pub const ACTUATORS: Self = Self(0b110_1111 << 8);
 
     pub fn count_members(self) -> u32 {
         self.0.count_ones()

@@ -202,7 +202,7 @@ impl Series {
 impl Pending {
     fn add_chunk(&mut self, process: Process, mut entries: &[u8]) {
         encode_chunk(process, entries, &mut self.chunks);
-        let is_onboard = process.get_index() < Process::ONBOARD_COUNT;
+        let is_onboard = process.is_onboard();
         let entry_limit = if is_onboard { PEEKED_ENTRY_COUNT } else { usize::MAX };
         for (time_ns, event) in std::iter::from_fn(|| decode_entry(&mut entries)).take(entry_limit) {
             self.start_ns = Some(self.start_ns.map_or(time_ns, |start_ns| start_ns.min(time_ns)));

@@ -52,12 +52,12 @@ impl UplinkNode for Uplink {}
 /// One aircraft's node and timer.
 pub struct Slot<N> {
     node: N,
-    addresses: [[SocketAddr; 2]; Process::ONBOARD_COUNT],
+    addresses: [[SocketAddr; 2]; Process::PEER_COUNT],
     deadline_ns: i64,
 }
 
 impl<N: UplinkNode> Slot<N> {
-    pub fn new(node: N, addresses: [[SocketAddr; 2]; Process::ONBOARD_COUNT]) -> Self {
+    pub fn new(node: N, addresses: [[SocketAddr; 2]; Process::PEER_COUNT]) -> Self {
         Self { node, addresses, deadline_ns: 0 }
     }
 

@@ -57,7 +57,7 @@ pub struct Uplink {
     predecessor: Option<Sequence>,
     executed_setpoints: [Option<CommandRecord>; 3],
     next_restore_ns: i64,
-    distrusted_until_ns: [i64; Process::ONBOARD_COUNT],
+    distrusted_until_ns: [i64; Process::PEER_COUNT],
     refused_peers: u16,
 }
 
@@ -83,7 +83,7 @@ impl Uplink {
             predecessor: None,
             executed_setpoints: journal.executed_setpoints,
             next_restore_ns: now_ns,
-            distrusted_until_ns: [i64::MIN; Process::ONBOARD_COUNT],
+            distrusted_until_ns: [i64::MIN; Process::PEER_COUNT],
             refused_peers: 0,
         }
     }

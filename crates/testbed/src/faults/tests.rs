@@ -70,7 +70,10 @@ fn get_script(node: &mut TestNode) -> &mut Outbox {
 }
 
 fn create_codec(process: Process) -> Codec {
-    Codec { keys: derive_key_rings(b"test", 0)[process.get_index()].clone(), fingerprint: Fingerprint::default() }
+    Codec {
+        keys: derive_key_rings(b"test", 0, gerrow_record::Topology::ONE_LANE)[process.get_index()].clone(),
+        fingerprint: Fingerprint::default(),
+    }
 }
 
 fn poll_node(node: &mut TestNode, host_ns: i64) -> (Outbox, i64) {

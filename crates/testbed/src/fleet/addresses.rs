@@ -117,7 +117,7 @@ mod tests {
             let mut owners = HashMap::new();
             for aircraft in 0..aircraft_count {
                 for (index, endpoint) in
-                    book.get_peers(ProcessId { aircraft, process: Process::GATEWAY }).iter().enumerate()
+                    book.get_peers(ProcessId { aircraft, process: Process::GATEWAY })[..13].iter().enumerate()
                 {
                     let is_gateway = index == Process::GATEWAY.get_index();
                     let owner =

@@ -7,15 +7,15 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use anyhow::{Context, bail, ensure};
-use gerrow_protocol::keys::{KeyRing, derive_key_rings};
-use gerrow_record::Process;
+use gerrow_protocol::keys::{KeyRing, KeyRingV1, derive_key_rings};
+use gerrow_record::{Process, Topology};
 use rayon::prelude::*;
 
 use super::{Fleet, ProcessId};
 
 /// Followed by the version, the hash of the rest, and the rings in postcard.
 const MAGIC: &[u8] = b"gerrow keys\n";
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
 const MAX_FILE_BYTES: u64 = 1 << 30;
 
 /// The key rings of the bus processes that one host runs, and no others.
@@ -26,7 +26,7 @@ impl HostKeys {
     /// Returns the keys of each host of the valid `fleet`, by host index.
     pub fn derive_all(fleet: &Fleet, secret: &[u8]) -> Vec<Self> {
         let mut hosts = vec![Self::default(); fleet.hosts.len()];
-        let derive_rings = |aircraft| derive_key_rings(secret, aircraft);
+        let derive_rings = |aircraft| derive_key_rings(secret, aircraft, Topology::ONE_LANE);
         for ring in (0..fleet.aircraft_count).into_par_iter().flat_map_iter(derive_rings).collect::<Vec<_>>() {
             hosts[fleet.get_host(get_owner(&ring))].0.insert(get_owner(&ring), ring);
         }
@@ -68,9 +68,13 @@ impl HostKeys {
             let Some((&version, rest)) = bytes.strip_prefix(MAGIC).and_then(<[u8]>::split_first) else {
                 bail!("`gerrow keygen` did not write it");
             };
-            ensure!(version == VERSION, "its version is {version}; this build reads version {VERSION}");
+            ensure!((1..=VERSION).contains(&version), "its version is {version}; this build reads 1 to {VERSION}");
             let parts = rest.split_first_chunk::<32>().filter(|(hash, body)| blake3::hash(body) == **hash);
-            let rings: Vec<KeyRing> = postcard::from_bytes(parts.context("it is damaged; copy it again")?.1)?;
+            let body = parts.context("it is damaged; copy it again")?.1;
+            let rings: Vec<KeyRing> = match version {
+                1 => postcard::from_bytes::<Vec<KeyRingV1>>(body)?.into_iter().map(KeyRing::from).collect(),
+                _ => postcard::from_bytes(body)?,
+            };
             Ok(Self(rings.into_iter().map(|ring| (get_owner(&ring), ring)).collect()))
         };
         read_keys().with_context(|| format!("cannot read the key file {}", path.display()))

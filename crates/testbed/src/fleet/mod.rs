@@ -210,7 +210,7 @@ impl Fleet {
     }
 
     /// Returns the value of `Manifest::placement`.
-    pub fn list_placement(&self) -> Vec<[u32; Process::PEER_COUNT]> {
+    pub fn list_placement(&self) -> Vec<[u32; gerrow_record::Topology::ONE_LANE.count_peers()]> {
         let place_aircraft = |aircraft| {
             std::array::from_fn(|index| {
                 Process::from_index(index).map_or(0, |process| self.get_host(ProcessId { aircraft, process }) as u32)

@@ -37,9 +37,9 @@ pub(super) struct World<'a> {
     aircraft: u32,
     pub now_ns: i64,
     pub random: Generator,
-    hosts: [Host; Process::PEER_COUNT],
+    hosts: [Host; gerrow_record::Topology::ONE_LANE.count_peers()],
     /// [`Host::get_wake_ns`] of each host.
-    wake_times_ns: [i64; Process::PEER_COUNT],
+    wake_times_ns: [i64; gerrow_record::Topology::ONE_LANE.count_peers()],
     airframe: Rc<RefCell<SimulatedAirframe>>,
     pub ground: Ground,
     pub monitor: Monitor,
@@ -71,10 +71,12 @@ impl<'a> World<'a> {
         let mut draw_choice = |choices: &[i64]| *choices.choose(&mut random).expect("no list of choices is empty");
         let max_wall_error_ns = draw_choice(&[0, 50_000_000, 50_000_000, 5_000_000_000]);
         let max_start_ns = draw_choice(&[0, FRAME_NS, 50 * FRAME_NS]);
-        let hosts = derive_key_rings(&secret, aircraft).map(|keys| {
-            let clock = HostClock::draw(max_wall_error_ns, &mut random);
-            Host::new(keys, clock, scenario.get_link_state(), random.random_range(0..=max_start_ns))
-        });
+        let hosts = <[_; _]>::try_from(derive_key_rings(&secret, aircraft, gerrow_record::Topology::ONE_LANE))
+            .expect("one ring for each peer")
+            .map(|keys| {
+                let clock = HostClock::draw(max_wall_error_ns, &mut random);
+                Host::new(keys, clock, scenario.get_link_state(), random.random_range(0..=max_start_ns))
+            });
         let airframe = simulation.create_airframe(aircraft).expect("Simulation::new has created an airframe");
         Self {
             simulation,

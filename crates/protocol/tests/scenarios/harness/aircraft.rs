@@ -33,7 +33,7 @@ pub struct Aircraft {
     pub law: Arc<dyn Law>,
     /// The tuning of each process that starts from now on.
     pub tuning: Tuning,
-    hosts: [Host; Process::PEER_COUNT],
+    hosts: [Host; gerrow_record::Topology::ONE_LANE.count_peers()],
     now_ns: i64,
     /// Wall time minus virtual time.
     epoch_ns: i64,

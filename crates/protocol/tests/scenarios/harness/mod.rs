@@ -28,7 +28,8 @@ pub const CHANNEL_B: Process = Process::CHANNELS[1];
 pub const CHANNEL_C: Process = Process::CHANNELS[2];
 
 pub fn get_keys(process: Process) -> &'static KeyRing {
-    static KEY_RINGS: LazyLock<[KeyRing; Process::PEER_COUNT]> = LazyLock::new(|| derive_key_rings(b"test", 0));
+    static KEY_RINGS: LazyLock<Vec<KeyRing>> =
+        LazyLock::new(|| derive_key_rings(b"test", 0, gerrow_record::Topology::ONE_LANE));
     &KEY_RINGS[process.get_index()]
 }
 

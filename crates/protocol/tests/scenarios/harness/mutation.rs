@@ -56,8 +56,8 @@ pub fn send_mutated_messages(aircraft: &mut Aircraft, input: &[u8]) -> usize {
         bytes.splice(start..bytes.len().min(start + usize::from(removed_count % 16)), inserted.iter().copied());
         bytes.resize(MAX_MESSAGE_BYTES, 0);
         let Ok(message) = postcard::from_bytes::<Message>(&bytes) else { continue };
-        let receiver =
-            Process::from_index(usize::from(receiver % 26)).filter(|process| process.get_index() < Process::PEER_COUNT);
+        let receiver = Process::from_index(usize::from(receiver % 26))
+            .filter(|process| process.get_index() < gerrow_record::Topology::ONE_LANE.count_peers());
         let sent_ns = [i64::MIN, -1, 0, i64::MAX].get(usize::from(clock % 16)).copied();
         let (receiver, sent_ns) =
             (receiver.unwrap_or(template.receiver), sent_ns.unwrap_or(aircraft.get_frame_time_ns()));

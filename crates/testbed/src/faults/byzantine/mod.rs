@@ -229,8 +229,9 @@ impl Adversary {
 
     /// Returns the onboard process or gateway that is `selector` modulo their number, skipping this process.
     fn select_peer(&self, selector: u32) -> Process {
-        let distance = 1 + selector as usize % (Process::PEER_COUNT - 1);
-        Process::from_index((self.process.get_index() + distance) % Process::PEER_COUNT).expect("a peer's index")
+        let distance = 1 + selector as usize % (gerrow_record::Topology::ONE_LANE.count_peers() - 1);
+        Process::from_index((self.process.get_index() + distance) % gerrow_record::Topology::ONE_LANE.count_peers())
+            .expect("a peer's index")
     }
 
     fn draw_peer(&mut self) -> Process {
