@@ -6,8 +6,8 @@ use std::process::{Command, ExitCode, Stdio};
 use std::sync::Arc;
 
 use anyhow::Context;
+use gerrow_airframe::{TraceFrame, TraceRecorder};
 use gerrow_law::Law;
-use gerrow_testbed::airframe::{TraceFrame, TraceRecorder};
 
 #[derive(clap::Args)]
 pub struct Arguments {

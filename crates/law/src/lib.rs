@@ -4,7 +4,9 @@
 
 mod autopilot;
 mod control_law;
+pub mod driver;
 mod fields;
+mod identifiers;
 mod interface;
 mod selection;
 mod values;
@@ -12,6 +14,7 @@ mod values;
 pub use autopilot::{Autopilot, AutopilotOutput, AutopilotSensors, AutopilotState, create_reference_law};
 pub use control_law::{ControlLaw, FRAME_S, create_law};
 pub use fields::{FieldRange, Fields, subtract_wrapping};
+pub use identifiers::{Digest, FRAME_NS, Frame, Sequence};
 pub use interface::{Field, Law, LawDescription, LawError, MAX_LAW_STATE_BYTES, MAX_STATE_BYTES, SensorFlags, Step};
 /// The pinned mathematics library. Unlike the standard library's, its results are the same on every machine.
 pub use libm;

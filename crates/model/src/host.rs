@@ -57,23 +57,11 @@ pub struct Datagram {
     pub bytes: Rc<[u8]>,
 }
 
-#[derive(Hash)]
+#[derive(Clone, Hash)]
 enum Machine {
     Onboard(Box<OnboardNode>),
     Gateway(Box<Uplink>),
     Sensor(ScriptedSensor),
-}
-
-impl Clone for Machine {
-    fn clone(&self) -> Self {
-        match self {
-            Self::Onboard(node) => {
-                Self::Onboard(Box::new(node.try_clone().expect("no onboard node of the model is a sensor")))
-            }
-            Self::Gateway(uplink) => Self::Gateway(uplink.clone()),
-            Self::Sensor(sensor) => Self::Sensor(sensor.clone()),
-        }
-    }
 }
 
 #[derive(Clone, Hash)]

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::rc::Rc;
 
 use gerrow_law::{Setpoints, Values};
-use gerrow_protocol::node::Actuation;
+use gerrow_protocol::node::{Actuation, SurfacesActuation};
 use gerrow_protocol::uplink::CommandRecord;
 use gerrow_record::{
     CommandAction, CommandId, CommandSpec, CommandState, Digest, Event, Frame, Inputs, Note, Process, Refusal,
@@ -341,13 +341,11 @@ impl Invariants {
     /// The airframe gets only what the checked events announce.
     pub fn check_actuation(&mut self, actuation: Actuation) -> Verdict {
         match actuation {
-            Actuation::Discrete(action) => {
+            Actuation::Unchecked(action) => {
                 require!(self.pending_effect.take() == Some(action), "P2: {action} was actuated without an execution");
             }
-            Actuation::SafeOutput(output) => {
-                require!(output == LAW.get_description().safe_output, "P1: actuated {output:?} as the safe output");
-            }
-            Actuation::Surfaces { frame, output, .. } => {
+            Actuation::Discrete(_) => {}
+            Actuation::Surfaces(SurfacesActuation { frame, output, .. }) => {
                 let is_applied = self.last_applied_frame == Some(frame) && output == self.get_last_applied().output;
                 require!(
                     is_applied || output == LAW.get_description().safe_output,

@@ -32,12 +32,13 @@ pub struct Context<'a> {
     pub wakes_on_background: bool,
     /// How far the send time of the message that is being handled is ahead of this clock.
     pub sender_lead_ns: i64,
+    local_ns: i64,
 }
 
 impl<'a> Context<'a> {
     pub fn new(endpoint: &'a mut Endpoint, local_ns: i64, outbox: &'a mut Outbox) -> Self {
         endpoint.clock.advance_to(local_ns);
-        Self { endpoint, outbox, deadline_ns: i64::MAX, wakes_on_background: false, sender_lead_ns: 0 }
+        Self { endpoint, outbox, deadline_ns: i64::MAX, wakes_on_background: false, sender_lead_ns: 0, local_ns }
     }
 
     pub fn get_clock(&self) -> &FrameClock {
@@ -50,6 +51,12 @@ impl<'a> Context<'a> {
 
     pub fn get_now_ns(&self) -> i64 {
         self.endpoint.clock.get_now_ns()
+    }
+
+    /// Returns the end of `frame` on the local clock, which is the deadline of an actuation.
+    pub fn compute_device_deadline_ns(&self, frame: Frame) -> i64 {
+        let remaining_ns = (frame + 1).get_start_ns().saturating_sub(self.get_clock().get_frame_time_ns());
+        self.local_ns.saturating_add(remaining_ns)
     }
 
     pub fn get_keys(&self) -> &KeyRing {

@@ -21,12 +21,10 @@ mod sensor;
 pub mod uplink;
 pub mod wire;
 
+pub use gerrow_law::driver::SAFE_STATE_MISSED_FRAMES;
 pub use onboard::OnboardNode;
 
 /// P3: a command executes at most this many frames after the frame to which it is bound.
 pub const EXECUTION_WINDOW_FRAMES: u64 = 5;
-
-/// P5: this many missed frames in a row enter the safe state.
-pub const SAFE_STATE_MISSED_FRAMES: u64 = 5;
 
 const MILLISECOND_NS: i64 = 1_000_000;

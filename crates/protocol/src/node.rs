@@ -2,8 +2,9 @@
 
 use std::ops::Range;
 
-use gerrow_law::Values;
-use gerrow_record::{CommandAction, Event, Frame, Process};
+use gerrow_law::driver::DiscreteOperation;
+pub use gerrow_law::driver::{DiscreteReply, DiscreteRequest, SensorDriver, SurfacesActuation};
+use gerrow_record::{CommandAction, Event, Process};
 
 use crate::uplink::CommandRecord;
 
@@ -17,6 +18,9 @@ pub trait Node {
     /// Reports that the first `write_count` [`Action::Append`] and [`Action::Rewrite`] of this boot are durable.
     /// Only a discrete actuator waits for a write, so a driver need not report to other nodes.
     fn handle_synced(&mut self, now_ns: i64, write_count: u64, outbox: &mut Outbox);
+
+    /// Passes a discrete actuator its device's reply to an [`Actuation::Discrete`].
+    fn handle_device_reply(&mut self, _now_ns: i64, _reply: DiscreteReply, _outbox: &mut Outbox) {}
 
     /// Acts on the inputs so far and on expired timers.
     fn poll(&mut self, now_ns: i64, outbox: &mut Outbox) -> Wakeup;
@@ -49,18 +53,26 @@ pub enum TrafficClass {
     Background,
 }
 
-/// An effect on the airframe.
-#[derive(Clone, Debug, PartialEq, Eq)]
+/// What an actuator passes to its device. A node gives each `deadline_ns` on its local clock.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Actuation {
-    /// Move the control surfaces. The boundary of `frame` was `offset_ns` before the `now_ns` of the call.
-    Surfaces {
-        frame: Frame,
-        offset_ns: i64,
-        output: Values,
-    },
-    Discrete(CommandAction),
-    /// Move the control surfaces to the safe output, while the frame time is unknown.
-    SafeOutput(Values),
+    Surfaces(SurfacesActuation),
+    Discrete(DiscreteRequest),
+    /// An effect that no device checks or confirms.
+    Unchecked(CommandAction),
+}
+
+impl Actuation {
+    /// Returns the deadline, for a driver whose host's clock is not the node's local clock.
+    pub fn get_deadline_mut(&mut self) -> Option<&mut i64> {
+        match self {
+            Self::Surfaces(actuation) => Some(&mut actuation.deadline_ns),
+            Self::Discrete(DiscreteRequest { operation: DiscreteOperation::Execute(actuation), .. }) => {
+                Some(&mut actuation.deadline_ns)
+            }
+            _ => None,
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -106,10 +118,4 @@ impl Outbox {
         self.actions.clear();
         self.bytes.clear();
     }
-}
-
-/// A sensor's connection to the airframe.
-pub trait Transducer {
-    /// Returns the measurement for `frame`, or `None` while the airframe has none.
-    fn read_values(&mut self, frame: Frame) -> Option<Values>;
 }

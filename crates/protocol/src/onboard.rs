@@ -1,6 +1,7 @@
 //! An onboard process: authentication, clock synchronization and heartbeats around one role's state machine.
 
 use std::hash::{Hash, Hasher};
+use std::rc::Rc;
 use std::sync::Arc;
 
 use gerrow_law::Law;
@@ -13,7 +14,7 @@ use crate::config::NodeConfig;
 use crate::context::{Context, Endpoint};
 use crate::controller::Controller;
 use crate::message::{Heartbeat, Message, RoleReport};
-use crate::node::{Node, Outbox, Transducer, Wakeup};
+use crate::node::{DiscreteReply, Node, Outbox, SensorDriver, Wakeup};
 use crate::sensor::Sensor;
 use crate::wire::{Authenticated, Codec, Rejection};
 
@@ -26,6 +27,8 @@ pub(crate) trait Machine {
 
     fn handle_synced(&mut self, _write_count: u64) {}
 
+    fn handle_device_reply(&mut self, _reply: DiscreteReply, _context: &mut Context) {}
+
     /// Called only while the clock is synchronized.
     fn poll(&mut self, context: &mut Context);
 
@@ -37,7 +40,7 @@ pub(crate) trait Machine {
 }
 
 /// Held inline, so that a wake-up finds all of a process's state in adjacent cache lines.
-#[derive(Hash)]
+#[derive(Clone, Hash)]
 #[expect(clippy::large_enum_variant, reason = "a process has only one")]
 enum AnyMachine {
     Channel(Channel),
@@ -69,7 +72,8 @@ pub(crate) fn get_heartbeat_interval_frames(process: Process) -> u64 {
     }
 }
 
-/// A channel, a controller, a sensor or an actuator.
+/// A channel, a controller, a sensor or an actuator. Clones of a sensor share its driver.
+#[derive(Clone)]
 pub struct OnboardNode {
     endpoint: Endpoint,
     machine: AnyMachine,
@@ -82,16 +86,21 @@ pub struct OnboardNode {
 }
 
 impl OnboardNode {
-    /// Panics if `config.keys` are not those of an onboard process, or if a sensor gets no `transducer`.
-    pub fn new(config: NodeConfig, law: Arc<dyn Law>, transducer: Option<Box<dyn Transducer>>, now_ns: i64) -> Self {
+    /// Panics if `config.keys` are not those of an onboard process, or if a sensor gets no `sensor_driver`.
+    pub fn new(
+        config: NodeConfig,
+        law: Arc<dyn Law>,
+        sensor_driver: Option<Rc<dyn SensorDriver>>,
+        now_ns: i64,
+    ) -> Self {
         let process = config.keys.get_process();
 
         let machine = match process.get_role() {
             Role::Channel(index) => AnyMachine::Channel(Channel::new(index, law)),
             Role::Controller(index) => AnyMachine::Controller(Controller::new(index, &config)),
-            Role::Sensor(_) => AnyMachine::Sensor(Sensor::new(transducer.expect("a sensor has a transducer"))),
+            Role::Sensor(_) => AnyMachine::Sensor(Sensor::new(sensor_driver.expect("a sensor has a driver"))),
             Role::DiscreteActuator => AnyMachine::DiscreteActuator(DiscreteActuator::new(&config)),
-            Role::Surfaces => AnyMachine::Surfaces(Surfaces::new(&config, law.get_description().safe_output.clone())),
+            Role::Surfaces => AnyMachine::Surfaces(Surfaces::new(&config)),
             Role::Gateway | Role::OffBus => panic!("{process} is not an onboard process"),
         };
         let endpoint = Endpoint {
@@ -111,19 +120,6 @@ impl OnboardNode {
             challenge_nonce: 0,
             refused_peers: 0,
         }
-    }
-
-    /// Returns a copy from which a model checker explores another branch, or `None` for a sensor, whose transducer can't
-    /// be copied.
-    pub fn try_clone(&self) -> Option<Self> {
-        let machine = match &self.machine {
-            AnyMachine::Channel(machine) => AnyMachine::Channel(machine.clone()),
-            AnyMachine::Controller(machine) => AnyMachine::Controller(machine.clone()),
-            AnyMachine::Sensor(_) => return None,
-            AnyMachine::Surfaces(machine) => AnyMachine::Surfaces(machine.clone()),
-            AnyMachine::DiscreteActuator(machine) => AnyMachine::DiscreteActuator(machine.clone()),
-        };
-        Some(Self { endpoint: self.endpoint.clone(), machine, ..*self })
     }
 }
 
@@ -186,6 +182,10 @@ impl Node for OnboardNode {
 
     fn handle_synced(&mut self, _now_ns: i64, write_count: u64, _outbox: &mut Outbox) {
         self.machine.as_machine().handle_synced(write_count);
+    }
+
+    fn handle_device_reply(&mut self, now_ns: i64, reply: DiscreteReply, outbox: &mut Outbox) {
+        self.machine.as_machine().handle_device_reply(reply, &mut Context::new(&mut self.endpoint, now_ns, outbox));
     }
 
     fn poll(&mut self, now_ns: i64, outbox: &mut Outbox) -> Wakeup {

@@ -1,19 +1,21 @@
 //! A sensor: one sample at each frame boundary, sent again in each repair round.
 
 use std::hash::{Hash, Hasher};
+use std::rc::Rc;
 
 use gerrow_record::{Event, Frame, Process};
 
 use crate::MILLISECOND_NS;
 use crate::context::Context;
 use crate::message::{LatestStatus, Message, RoleReport, Sample};
-use crate::node::Transducer;
+use crate::node::SensorDriver;
 use crate::onboard::Machine;
 
 const MAX_STATUS_AGE_NS: i64 = 4 * MILLISECOND_NS;
 
+#[derive(Clone)]
 pub struct Sensor {
-    transducer: Box<dyn Transducer>,
+    driver: Rc<dyn SensorDriver>,
     sample: Option<Sample>,
     sampled_ns: i64,
     status: LatestStatus,
@@ -21,8 +23,8 @@ pub struct Sensor {
 }
 
 impl Sensor {
-    pub fn new(transducer: Box<dyn Transducer>) -> Self {
-        Self { transducer, sample: None, sampled_ns: 0, status: LatestStatus::default(), answered_round: 0 }
+    pub fn new(driver: Rc<dyn SensorDriver>) -> Self {
+        Self { driver, sample: None, sampled_ns: 0, status: LatestStatus::default(), answered_round: 0 }
     }
 }
 
@@ -54,7 +56,7 @@ impl Machine for Sensor {
         // P4: a correction of the clock can show that the sample preceded its frame.
         let is_early = self.sampled_ns + MILLISECOND_NS < context.get_clock().convert_frame_time(frame.get_start_ns());
         if is_early || self.sample.as_ref().is_none_or(|sample| sample.frame != frame) {
-            let Some(values) = self.transducer.read_values(frame) else { return };
+            let Some(values) = self.driver.read_values(frame) else { return };
             self.sampled_ns = context.get_now_ns();
             context.record_event(Event::Sample { frame, values: values.clone() });
             self.sample = Some(Sample::new(context.get_keys(), frame, values));

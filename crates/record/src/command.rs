@@ -57,11 +57,6 @@ impl fmt::Display for CommandId {
     }
 }
 
-/// The gateway's number for a signed command. It increases for each aircraft, with gaps; 0 is never assigned.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-#[serde(transparent)]
-pub struct Sequence(pub u64);
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum CommandAction {

@@ -1,48 +1,9 @@
 //! The events of a flight record. Stored as postcard, so new variants go at the end of each enum.
 
-use std::fmt;
-
 use gerrow_law::{Samples, SensorFlags, Setpoints, Values};
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde::{Deserialize, Serialize};
 
-use crate::{CommandId, CommandSpec, CommandState, Frame, Process, Sequence};
-
-/// A BLAKE3 hash truncated to 128 bits. Text formats hold it as hexadecimal.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Digest(pub [u8; 16]);
-
-impl Digest {
-    /// The parent of an aircraft's first record.
-    pub const GENESIS: Self = Self([0; 16]);
-}
-
-impl fmt::Display for Digest {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.pad(&hex::encode(self.0))
-    }
-}
-
-impl fmt::Debug for Digest {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        fmt::Display::fmt(self, formatter)
-    }
-}
-
-impl Serialize for Digest {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        if serializer.is_human_readable() { hex::serialize(self.0, serializer) } else { self.0.serialize(serializer) }
-    }
-}
-
-impl<'de> Deserialize<'de> for Digest {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        if deserializer.is_human_readable() {
-            hex::deserialize(deserializer).map(Self)
-        } else {
-            Deserialize::deserialize(deserializer).map(Self)
-        }
-    }
-}
+use crate::{CommandAction, CommandId, CommandSpec, CommandState, Digest, Frame, Process, Sequence};
 
 /// The inputs of a voted record.
 ///
@@ -234,6 +195,16 @@ pub enum Event {
     Cancelled { id: CommandId },
     /// The stall probe: like `Stall`, for a computer on another host than `actuator:surfaces`.
     PeerStall { subject: Process, duration_us: u64 },
+    /// A lane's device. The event's time is the output's arrival, which was before its deadline.
+    OutputAccepted { frame: Frame, digest: Digest },
+    /// A lane's device. The event's time is the output's arrival, which was `late_us` after its deadline.
+    OutputDiscarded { frame: Frame, late_us: u64 },
+    /// The airframe: `frame` is the first frame in which the surface is at the safe output, or follows the lanes.
+    SafeOutput { frame: Frame, entered: bool },
+    /// The airframe: a discrete device starts a command's effect, in `frame` by the clock of its actuator.
+    Effect { id: CommandId, action: CommandAction, sequence: Sequence, frame: Frame, bound_frame: Frame },
+    /// The airframe: the effect that started last did not occur.
+    EffectFailed { sequence: Sequence },
 }
 
 /// An event with its author and its host's monotonic time.

@@ -101,6 +101,8 @@ impl Manifest {
 
     /// Returns the host of `process`. Processes off the bus count as being on the gateway's host.
     pub fn get_host(&self, aircraft: u32, process: Process) -> u32 {
+        let lane = Process::DEVICES.iter().position(|&device| device == process);
+        let process = lane.map_or(process, |lane| Process::LANES[lane]);
         let index = if process.is_onboard() { process } else { Process::GATEWAY }.get_index();
         self.placement.get(aircraft as usize).and_then(|hosts| hosts.get(index)).map_or(0, |&host| host)
     }

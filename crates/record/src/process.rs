@@ -5,7 +5,7 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
-const NAMES: [&str; 20] = [
+const NAMES: [&str; 23] = [
     "channel:0",
     "channel:1",
     "channel:2",
@@ -26,10 +26,14 @@ const NAMES: [&str; 20] = [
     "runner",
     "probe",
     "relay",
+    "device:0",
+    "device:1",
+    "device:2",
 ];
 
 /// The number that binary formats hold, by index. A new process gets the next free one.
-const STORED_CODES: [u8; NAMES.len()] = [0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 18, 19, 13, 14, 15, 16, 17];
+const STORED_CODES: [u8; NAMES.len()] =
+    [0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 18, 19, 13, 14, 15, 16, 17, 20, 21, 22];
 
 /// The labels that tell the lanes apart, which share the name `actuator:surfaces`.
 const LANE_LABELS: [&str; 3] = ["lane:0", "lane:1", "lane:2"];
@@ -49,7 +53,7 @@ pub enum Role {
     /// `cargo`, `engine` or `fuel`.
     DiscreteActuator,
     Gateway,
-    /// The airframe, the client, the runner, the stall probe or the relay.
+    /// The airframe, a device, the client, the runner, the stall probe or the relay.
     OffBus,
 }
 
@@ -72,6 +76,8 @@ impl Process {
     pub const RUNNER: Self = Self(17);
     pub const PROBE: Self = Self(18);
     pub const RELAY: Self = Self(19);
+    /// The device of each lane, on that lane's host.
+    pub const DEVICES: [Self; 3] = [Self(20), Self(21), Self(22)];
 
     /// The processes on the bus of an aircraft with one lane have the indexes below this.
     pub const ONBOARD_COUNT: usize = 12;

@@ -1,9 +1,8 @@
-//! Everything around the flight software: the airframe, the process supervisor, scenarios, fault injection and
+//! Everything around the flight software: the process supervisor, scenarios, fault injection and
 //! the simulator.
 
 #![forbid(unsafe_code)]
 
-pub mod airframe;
 pub mod faults;
 pub mod fleet;
 pub mod runner;

@@ -5,7 +5,6 @@ use std::sync::Arc;
 
 use gerrow_checker::Report;
 use gerrow_law::{Law, LawDescription, LawError, Samples, Setpoints, Step, Values, create_reference_law};
-use gerrow_protocol::node::Actuation;
 use gerrow_record::{CommandAction, Event, Frame, Inputs, Note, Process};
 use gerrow_testbed::faults::ByzantineMode;
 use gerrow_testbed::scenario::{Overrides, Scenario};
@@ -94,9 +93,9 @@ impl Trace {
             let samples = [0, 1, 2].map(|sensor| is_running(sensor).then(|| airframe.read_sample(frame, sensor)));
             inputs.command.iter().for_each(|order| order.apply_to(&mut setpoints));
             let output = law.compute_step(&state.clone(), &samples, &setpoints, &mut state).unwrap().output;
-            airframe.perform_actuation(frame, &Actuation::Surfaces { frame, offset_ns: 0, output: output.clone() });
+            airframe.apply_output(frame, &output);
             for &(_, action) in self.discrete_actions.iter().filter(|(executed_frame, _)| *executed_frame == frame) {
-                airframe.perform_actuation(frame, &Actuation::Discrete(action));
+                airframe.apply_action(frame, action);
             }
             (frame, output)
         };

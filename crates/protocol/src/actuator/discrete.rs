@@ -102,7 +102,7 @@ impl Machine for DiscreteActuator {
                 context.record_note(Note::IntentOverrun);
                 return true;
             }
-            let actuation = Action::Actuate(Actuation::Discrete(intent.command.body.order.action));
+            let actuation = Action::Actuate(Actuation::Unchecked(intent.command.body.order.action));
             self.ledger.execute_command(&intent.command, bound_frame, context, |context| {
                 context.outbox.actions.push(actuation)
             });

@@ -3,7 +3,6 @@
 //! Three channels can't agree by themselves when one lies while another pauses, so two different records can each
 //! get two votes. `surfaces` settles it: the first valid record that continues the last applied one is the frame.
 
-use gerrow_law::Values;
 use gerrow_record::{Digest, Event, FRAME_NS, Frame, Note, Process, Refusal, Role};
 
 use super::ledger::Ledger;
@@ -13,7 +12,7 @@ use crate::config::NodeConfig;
 use crate::context::Context;
 use crate::keys::{KeyRing, Purpose};
 use crate::message::{Delivery, FrameRecord, Message, Proof, RoleReport, SealedRecord, Status, SurfacesReport};
-use crate::node::{Action, Actuation};
+use crate::node::{Action, Actuation, SurfacesActuation};
 use crate::onboard::{Machine, RecentFrames};
 use crate::{MILLISECOND_NS, SAFE_STATE_MISSED_FRAMES};
 
@@ -31,13 +30,10 @@ struct Recovery {
     boot_frame: Option<Frame>,
     has_answered: [bool; 5],
     next_request_ns: Option<i64>,
-    /// When a boot that is still unsynchronized commands the safe output; `i64::MAX` once it has.
-    safe_output_ns: Option<i64>,
 }
 
 #[derive(Clone, Debug, Hash)]
 pub struct Surfaces {
-    safe_output: Values,
     ledger: Ledger,
     timer: RepairTimer,
     recovery: Option<Recovery>,
@@ -58,9 +54,8 @@ pub struct Surfaces {
 }
 
 impl Surfaces {
-    pub fn new(config: &NodeConfig, safe_output: Values) -> Self {
+    pub fn new(config: &NodeConfig) -> Self {
         let mut surfaces = Self {
-            safe_output,
             ledger: Ledger::new(config),
             timer: RepairTimer::new(),
             recovery: Some(Recovery::default()),
@@ -242,7 +237,9 @@ impl Surfaces {
             sensor_flags,
         });
         let actuate = |context: &mut Context| {
-            context.outbox.actions.push(Action::Actuate(Actuation::Surfaces { frame, offset_ns, output }));
+            let actuation =
+                SurfacesActuation { frame, digest, output, deadline_ns: context.compute_device_deadline_ns(frame) };
+            context.outbox.actions.push(Action::Actuate(Actuation::Surfaces(actuation)));
         };
         let seal = context.get_keys().compute_tag(Process::SURFACES, Purpose::Seal, digest);
         let sealed = SealedRecord { record, seal };
@@ -296,12 +293,6 @@ impl Surfaces {
     fn enter_safe_state(&mut self, frame: Frame, context: &mut Context) {
         self.safe_state = true;
         context.record_event(Event::SafeState { frame, entered: true });
-        let offset_ns = context.get_clock().get_frame_time_ns() - frame.get_start_ns();
-        context.outbox.actions.push(Action::Actuate(Actuation::Surfaces {
-            frame,
-            offset_ns,
-            output: self.safe_output.clone(),
-        }));
         context.endpoint.is_heartbeat_due = true;
     }
 
@@ -394,18 +385,6 @@ impl Machine for Surfaces {
             context.wake_in_frame(frame, self.timer.get_timeout_ns(frame));
         }
         context.wake_in_frame(frame, FRAME_NS);
-    }
-
-    /// P5: without three computers there is no frame time, and the last boot's output must not be held for ever.
-    fn poll_unsynchronized(&mut self, context: &mut Context) {
-        let Some(recovery) = &mut self.recovery else { return };
-        let timeout_ns = SAFE_STATE_MISSED_FRAMES as i64 * FRAME_NS;
-        let deadline_ns = recovery.safe_output_ns.get_or_insert(context.get_now_ns() + timeout_ns);
-        if context.get_now_ns() >= *deadline_ns {
-            *deadline_ns = i64::MAX;
-            context.outbox.actions.push(Action::Actuate(Actuation::SafeOutput(self.safe_output.clone())));
-        }
-        context.wake_at(*deadline_ns);
     }
 
     fn shut_down(&mut self, context: &mut Context) {

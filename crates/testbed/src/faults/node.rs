@@ -6,7 +6,7 @@ use std::{iter, mem};
 
 use gerrow_law::Law;
 use gerrow_protocol::config::NodeConfig;
-use gerrow_protocol::node::{Node, Outbox, Wakeup};
+use gerrow_protocol::node::{Action, DiscreteReply, Node, Outbox, Wakeup};
 use gerrow_protocol::wire::peek_header;
 use gerrow_record::Process;
 use rand::SeedableRng;
@@ -112,6 +112,13 @@ impl<N: Node> FaultyNode<N> {
         }
         let inner_index = outbox.actions.len();
         let result = call(&mut self.inner, local_ns, outbox);
+        for action in &mut outbox.actions[inner_index..] {
+            if let Action::Actuate(actuation) = action
+                && let Some(deadline_ns) = actuation.get_deadline_mut()
+            {
+                *deadline_ns = self.clock.convert_deadline_ns(host_ns, *deadline_ns) - 1;
+            }
+        }
         if let Some(adversary) = adversary {
             adversary.rewrite_actions(inner_index, outbox);
             if let Some(datagram) = received {
@@ -146,6 +153,12 @@ impl<N: Node> Node for FaultyNode<N> {
     fn handle_synced(&mut self, host_ns: i64, write_count: u64, outbox: &mut Outbox) {
         self.call_inner(host_ns, None, outbox, |inner, local_ns, outbox| {
             inner.handle_synced(local_ns, write_count, outbox)
+        });
+    }
+
+    fn handle_device_reply(&mut self, host_ns: i64, reply: DiscreteReply, outbox: &mut Outbox) {
+        self.call_inner(host_ns, None, outbox, |inner, local_ns, outbox| {
+            inner.handle_device_reply(local_ns, reply, outbox)
         });
     }
 

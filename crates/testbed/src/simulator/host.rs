@@ -9,7 +9,7 @@ use gerrow_law::{Law, Values};
 use gerrow_protocol::OnboardNode;
 use gerrow_protocol::config::NodeConfig;
 use gerrow_protocol::keys::KeyRing;
-use gerrow_protocol::node::{Node, Outbox, Transducer, Wakeup};
+use gerrow_protocol::node::{Node, Outbox, SensorDriver, Wakeup};
 use gerrow_protocol::uplink::{JournalSummary, Uplink};
 use gerrow_record::{Frame, Process, Role};
 use rand::Rng;
@@ -17,8 +17,8 @@ use rand::Rng;
 use super::Generator;
 use super::disk::Disk;
 use super::inbox::Inbox;
-use crate::airframe::SimulatedAirframe;
 use crate::faults::{FaultState, FaultyNode};
+use gerrow_airframe::SimulatedAirframe;
 
 /// The wall clock at virtual time 0, in January 2027.
 pub(super) const EPOCH_UNIX_NS: i64 = 1_800_000_000_000_000_000;
@@ -63,8 +63,8 @@ struct AirframeTransducer {
     sensor_index: usize,
 }
 
-impl Transducer for AirframeTransducer {
-    fn read_values(&mut self, frame: Frame) -> Option<Values> {
+impl SensorDriver for AirframeTransducer {
+    fn read_values(&self, frame: Frame) -> Option<Values> {
         Some(RefCell::borrow_mut(&self.airframe).read_sample(frame, self.sensor_index))
     }
 }
@@ -171,7 +171,7 @@ impl Host {
         let host_ns = self.clock.read_monotonic_ns(now_ns);
         let transducer = match config.keys.get_process().get_role() {
             Role::Sensor(sensor_index) => {
-                Some(Box::new(AirframeTransducer { airframe: Rc::clone(airframe), sensor_index }) as Box<dyn Transducer>)
+                Some(Rc::new(AirframeTransducer { airframe: Rc::clone(airframe), sensor_index }) as Rc<dyn SensorDriver>)
             }
             _ => None,
         };

@@ -30,8 +30,8 @@ pub use self::campaign::{Campaign, CampaignResult};
 use self::flight::{Failure, Flight};
 use self::host::EPOCH_UNIX_NS;
 use self::world::World;
-use crate::airframe::SimulatedAirframe;
 use crate::scenario::{Overrides, Scenario, Schedule};
+use gerrow_airframe::SimulatedAirframe;
 
 type Generator = rand_xoshiro::Xoshiro256PlusPlus;
 
@@ -69,7 +69,7 @@ impl Simulation {
     /// Returns the airframe of `aircraft` before its first actuation.
     pub fn create_airframe(&self, aircraft: u32) -> anyhow::Result<SimulatedAirframe> {
         let origin = Frame::from_time_ns(EPOCH_UNIX_NS);
-        Ok(SimulatedAirframe::new(self.law.get_description(), self.scenario.seed, aircraft, origin)?)
+        Ok(SimulatedAirframe::new(self.law.get_description(), <_>::default(), self.scenario.seed, aircraft, origin)?)
     }
 
     /// Flies and checks every aircraft.

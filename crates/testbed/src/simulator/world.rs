@@ -10,7 +10,7 @@ use std::rc::Rc;
 
 use gerrow_protocol::config::{BootId, Fingerprint, NodeConfig, guess_clock_offset_ns};
 use gerrow_protocol::keys::derive_key_rings;
-use gerrow_protocol::node::{Action, Node, Outbox, TrafficClass};
+use gerrow_protocol::node::{Action, Actuation, Node, Outbox, TrafficClass};
 use gerrow_record::{Event, FRAME_NS, Process, TimedEvent};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -20,9 +20,9 @@ use super::ground::{Ground, HeldDatagram};
 use super::host::{EPOCH_UNIX_NS, Host, HostClock};
 use super::monitor::Monitor;
 use super::{Generator, Simulation};
-use crate::airframe::SimulatedAirframe;
 use crate::faults::{CommandTrigger, FaultState};
 use crate::scenario::RestartDisk;
+use gerrow_airframe::SimulatedAirframe;
 
 /// From a send to the receiver's read, on loopback.
 const HOP_DELAY_NS: Range<i64> = 70_000..130_000;
@@ -271,9 +271,16 @@ impl<'a> World<'a> {
                     self.send_datagram(process, receiver, class, 0, &outbox.bytes[datagram]);
                 }
                 Action::Record(event) => self.record_event(process, event),
-                Action::Actuate(actuation) => {
-                    self.airframe.borrow_mut().perform_actuation(self.monitor.get_frame(self.now_ns), &actuation);
+                Action::Actuate(Actuation::Surfaces(actuation)) => {
+                    let arrival_ns = self.hosts[process.get_index()].clock.read_monotonic_ns(self.now_ns);
+                    let mut airframe = self.airframe.borrow_mut();
+                    airframe.handle_actuation(0, &actuation, arrival_ns);
+                    airframe.take_events().for_each(drop);
                 }
+                Action::Actuate(Actuation::Unchecked(action)) => {
+                    self.airframe.borrow_mut().apply_action(self.monitor.get_frame(self.now_ns), action);
+                }
+                Action::Actuate(Actuation::Discrete(_)) => {}
                 Action::Append(entry) => writes.push(Write::Append(entry)),
                 Action::Rewrite(entries) => writes.push(Write::Rewrite(entries)),
                 Action::Journal(record) => {

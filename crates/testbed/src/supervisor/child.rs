@@ -8,7 +8,7 @@ use anyhow::Context;
 use gerrow_gateway::{AircraftLink, GatewayConfig, UplinkNode, run_gateway};
 use gerrow_law::Law;
 use gerrow_protocol::OnboardNode;
-use gerrow_protocol::node::{Actuation, Node, Outbox, Transducer, Wakeup};
+use gerrow_protocol::node::{Actuation, DiscreteReply, Node, Outbox, SensorDriver, Wakeup};
 use gerrow_protocol::uplink::Uplink;
 use gerrow_record::{Event, Process, Role, TimedEvent};
 use gerrow_runtime::clock::read_monotonic_ns;
@@ -21,8 +21,8 @@ use signal_hook::consts::SIGTERM;
 
 use super::create_signal_flag;
 use super::launch::{GatewayLaunch, Launch, Membership};
-use crate::airframe::{AirframeConfig, AirframeLink, run_airframe};
 use crate::faults::{FaultyNode, TriggerSignal};
+use gerrow_airframe::{AirframeConfig, AirframeLink, run_airframe};
 
 /// Runs the process that the supervisor describes on standard input, until SIGTERM.
 pub fn run_child(law: &Arc<dyn Law>) -> anyhow::Result<()> {
@@ -70,7 +70,8 @@ fn run_onboard_process(
     (config.stored_entries, config.last_recorded_frame) = (stored_entries, ring.get_progress().last_recorded_frame);
     let transducer = match (launch.process.get_role(), link.clone()) {
         (Role::Sensor(index), Some(link)) => {
-            Some(Box::new(link.into_transducer(launch.seed, launch.aircraft, index)) as Box<dyn Transducer>)
+            Some(std::rc::Rc::new(link.into_transducer(launch.seed, launch.aircraft, index))
+                as std::rc::Rc<dyn SensorDriver>)
         }
         _ => None,
     };
@@ -140,8 +141,10 @@ struct ProcessHooks {
 
 impl Hooks<OnboardNode> for ProcessHooks {
     fn apply_actuation(&mut self, now_ns: i64, actuation: &Actuation) {
-        if let Some(link) = &self.link {
-            link.perform_actuation(actuation, now_ns);
+        match (&self.link, actuation) {
+            (Some(link), Actuation::Surfaces(actuation)) => link.write_output(actuation),
+            (Some(link), Actuation::Unchecked(action)) => link.apply_action(*action),
+            _ => _ = now_ns,
         }
     }
 }
@@ -185,6 +188,10 @@ impl<N: Node> Node for ScenarioNode<N> {
 
     fn handle_synced(&mut self, now_ns: i64, write_count: u64, outbox: &mut Outbox) {
         self.refresh_faults(now_ns).handle_synced(now_ns, write_count, outbox);
+    }
+
+    fn handle_device_reply(&mut self, now_ns: i64, reply: DiscreteReply, outbox: &mut Outbox) {
+        self.refresh_faults(now_ns).handle_device_reply(now_ns, reply, outbox);
     }
 
     fn poll(&mut self, now_ns: i64, outbox: &mut Outbox) -> Wakeup {

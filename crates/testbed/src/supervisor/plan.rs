@@ -19,8 +19,8 @@ use gerrow_runtime::{PAGE_BYTES, SharedMemory, bind_socket};
 use super::launch::{GatewayLaunch, Launch, Membership, Region};
 use super::scheduling::{Assignment, MIN_FRAME_PRIORITY, assign_aircraft};
 use super::{RuntimeOptions, SupervisorConfig, limits};
-use crate::airframe::LINK_WORD_COUNT;
 use crate::fleet::{AddressBook, ProcessId, read_hexadecimal_key};
+use gerrow_airframe::LINK_WORD_COUNT;
 
 /// At least 1.5 s of any onboard process's events, which are drained five times a second.
 const RING_BYTES: usize = 16 << 10;

@@ -8,7 +8,7 @@ use gerrow_law::{Law, create_reference_law};
 use gerrow_protocol::OnboardNode;
 use gerrow_protocol::config::{BootId, Fingerprint, NodeConfig, Tuning};
 use gerrow_protocol::message::{FrameRecord, Message, Status};
-use gerrow_protocol::node::{Action, Actuation, Outbox, TrafficClass, Transducer, Wakeup};
+use gerrow_protocol::node::{Action, Actuation, Outbox, SensorDriver, TrafficClass, Wakeup};
 use gerrow_protocol::uplink::{AircraftStatus, Uplink};
 use gerrow_protocol::wire::{Codec, decode_unauthenticated};
 use gerrow_record::{CommandAction, CommandSpec, CommandState, Digest, Event, FRAME_NS, Frame, Process, Sequence};
@@ -43,6 +43,7 @@ pub struct Aircraft {
     datagram_count: u64,
     boot_count: u64,
     filters: Vec<Filter>,
+    airframe: gerrow_airframe::SimulatedAirframe,
 }
 
 impl Aircraft {
@@ -62,6 +63,14 @@ impl Aircraft {
             datagram_count: 0,
             boot_count: 0,
             filters: Vec::new(),
+            airframe: gerrow_airframe::SimulatedAirframe::new(
+                create_reference_law().get_description(),
+                <_>::default(),
+                0,
+                0,
+                first_frame,
+            )
+            .unwrap(),
         }
     }
 
@@ -139,7 +148,8 @@ impl Aircraft {
             Machine::Gateway(Box::new(Uplink::new(config, journal, local_ns)))
         } else {
             let is_sensor = Process::SENSORS.contains(&process);
-            let transducer = is_sensor.then(|| Box::new(NoisyTransducer(process)) as Box<dyn Transducer>);
+            let transducer =
+                is_sensor.then(|| std::rc::Rc::new(NoisyTransducer(process)) as std::rc::Rc<dyn SensorDriver>);
             Machine::Onboard(Box::new(OnboardNode::new(config, self.law.clone(), transducer, local_ns)))
         });
     }
@@ -307,6 +317,10 @@ impl Aircraft {
                 self.poll_process(Process::from_index(index).unwrap());
             } else {
                 self.now_ns = end_ns;
+                self.airframe.check_timeout(self.get_frame());
+                if self.airframe.take_events().count() > 0 {
+                    self.history.surfaces_output = self.law.get_description().safe_output.clone();
+                }
                 return;
             }
         }
@@ -350,12 +364,15 @@ impl Aircraft {
                 }
                 self.history.check_event(sender, event);
             }
-            Action::Actuate(Actuation::Discrete(_)) => self.history.discrete_actuation_count += 1,
-            Action::Actuate(Actuation::Surfaces { frame, offset_ns, output }) => {
-                self.history.surfaces_output = output;
-                self.frame_offset_ns = frame.get_start_ns() + offset_ns - self.now_ns;
+            Action::Actuate(Actuation::Surfaces(actuation)) => {
+                let local_ns = self.hosts[sender.get_index()].read_clock_ns(self.now_ns);
+                self.airframe.handle_actuation(0, &actuation, local_ns);
+                self.airframe.take_events().for_each(drop);
+                self.history.surfaces_output = actuation.output;
+                self.frame_offset_ns =
+                    (actuation.frame + 1).get_start_ns() - (actuation.deadline_ns - local_ns + self.now_ns);
             }
-            Action::Actuate(Actuation::SafeOutput(output)) => self.history.surfaces_output = output,
+            Action::Actuate(_) => self.history.discrete_actuation_count += 1,
             Action::Append(_) | Action::Rewrite(_) => {
                 let host = &mut self.hosts[sender.get_index()];
                 host.pending_writes.push_back((self.now_ns + host.fsync_ns, action));

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use gerrow_law::Values;
 use gerrow_protocol::OnboardNode;
-use gerrow_protocol::node::{Action, Node, Transducer, Wakeup};
+use gerrow_protocol::node::{Action, Node, SensorDriver, Wakeup};
 use gerrow_protocol::uplink::Uplink;
 use gerrow_record::{Frame, Process};
 
@@ -95,8 +95,8 @@ impl Host {
 /// Level flight, with different noise for each sensor.
 pub struct NoisyTransducer(pub Process);
 
-impl Transducer for NoisyTransducer {
-    fn read_values(&mut self, frame: Frame) -> Option<Values> {
+impl SensorDriver for NoisyTransducer {
+    fn read_values(&self, frame: Frame) -> Option<Values> {
         let noise = (hash_integer(frame.0 * 16 + self.0.get_index() as u64) % 1000) as f32 * 1e-4;
         Some([3000.0, 90.0, 150.0, 0.0, 2.0, 0.0, 0.0, 0.0].into_iter().map(|value| value + noise).collect())
     }

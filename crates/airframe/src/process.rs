@@ -15,11 +15,11 @@ use gerrow_runtime::process::lower_realtime_priority;
 use rustix::thread::clock_nanosleep_absolute;
 use rustix::time::{ClockId, Timespec};
 
-use super::external::ExternalPhysics;
-use super::link::AirframeLink;
-use super::model::Model;
-use super::noise::NoiseStream;
-use super::signals::{Controls, Discretes, Quantities};
+use crate::external::ExternalPhysics;
+use crate::link::AirframeLink;
+use crate::model::Model;
+use crate::noise::NoiseStream;
+use crate::signals::{Controls, Discretes, Quantities};
 
 const SECOND_NS: i64 = 1_000_000_000;
 

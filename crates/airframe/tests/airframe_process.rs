@@ -9,11 +9,11 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
+use gerrow_airframe::{AirframeConfig, AirframeLink, LINK_WORD_COUNT, Quantities, run_airframe};
+use gerrow_law::driver::{SensorDriver, SurfacesActuation};
 use gerrow_law::{Fields, create_reference_law};
-use gerrow_protocol::node::{Actuation, Transducer};
 use gerrow_record::{CommandAction, Frame};
 use gerrow_runtime::clock::read_monotonic_ns;
-use gerrow_testbed::airframe::{AirframeConfig, AirframeLink, LINK_WORD_COUNT, Quantities, run_airframe};
 use serde_json::{Value, json};
 use wait::wait_until;
 
@@ -44,14 +44,14 @@ fn start_airframe(link: &Link, external: Option<SocketAddr>) -> AirframeThread {
 }
 
 fn apply_output(link: &Link, output: [f32; 3]) {
-    let actuation = Actuation::Surfaces { frame: Frame(1000), offset_ns: 0, output: output.into_iter().collect() };
-    link.perform_actuation(&actuation, read_monotonic_ns());
+    let (output, deadline_ns) = (output.into_iter().collect(), read_monotonic_ns() + gerrow_record::FRAME_NS);
+    link.write_output(&SurfacesActuation { frame: Frame(1000), digest: <_>::default(), output, deadline_ns });
 }
 
 #[test]
 fn airframe_keeps_flying_after_one_output_and_resumes_after_a_restart() {
     let link = create_link();
-    let mut transducer = link.clone().into_transducer(1, 7, 0);
+    let transducer = link.clone().into_transducer(1, 7, 0);
     assert_eq!(transducer.read_values(Frame(0)), None);
 
     let airframe = start_airframe(&link, None);
@@ -61,7 +61,7 @@ fn airframe_keeps_flying_after_one_output_and_resumes_after_a_restart() {
 
     apply_output(&link, [0.0, 1.0, 0.35]);
     for action in [CommandAction::ReleaseCargo, CommandAction::ReleaseCargo, CommandAction::CutFuelValve] {
-        link.perform_actuation(&Actuation::Discrete(action), 0);
+        link.apply_action(action);
     }
     wait_until("the roll and the release", || {
         link.read_quantities(Frame(0)).filter(|last| last.roll_deg > 3.0 && last.mass_kg == 58_000.0)
@@ -100,7 +100,7 @@ fn external_physics_replace_the_model_until_their_replies_are_invalid() {
     assert_eq!([&request["version"], &request["aircraft"], &request["step"]], [1, 7, 0]);
     assert_eq!(request["initial"]["altitude_m"], 3000.0);
 
-    link.perform_actuation(&Actuation::Discrete(CommandAction::ReleaseCargo), 0);
+    link.apply_action(CommandAction::ReleaseCargo);
     apply_output(&link, [0.25, -0.5, 1.0]);
     wait_until("step 4", || serve_request(&socket, |_| {})["step"].as_u64().filter(|&step| step > 3));
     let request = serve_request(&socket, |_| {});

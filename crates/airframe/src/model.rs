@@ -7,8 +7,8 @@
 use gerrow_law::{FRAME_S, Setpoints};
 use libm::{expf, sincosf};
 
-use super::noise::NoiseStream;
-use super::signals::{Controls, Discretes, Quantities};
+use crate::noise::NoiseStream;
+use crate::signals::{Controls, Discretes, Quantities};
 
 const GRAVITY_M_S2: f32 = 9.81;
 const DENSITY_SCALE_HEIGHT_M: f32 = 9_000.0;
@@ -47,7 +47,7 @@ const LIFT_GUST: f32 = 0.015;
 const ROLL_GUST_RAD_S: f32 = 0.006;
 
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Model {
+pub(crate) struct Model {
     turbulence: NoiseStream,
     /// Filtered white noise of unit variance: headwind, lift and roll.
     gusts: [f32; 3],

@@ -6,11 +6,11 @@
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, anyhow, bail};
+use anyhow::{Context, bail};
 use gerrow_law::{Fields, LawDescription, Setpoints};
 use serde::{Deserialize, Serialize};
 
-use super::signals::{Controls, Discretes, Quantities};
+use crate::signals::{Controls, Discretes, Quantities};
 
 const INTERFACE_VERSION: u32 = 1;
 const MAX_REPLY_BYTES: usize = 4096;
@@ -39,7 +39,7 @@ struct Reply {
     quantities: Quantities,
 }
 
-pub(super) struct ExternalPhysics {
+pub(crate) struct ExternalPhysics {
     socket: UdpSocket,
     address: SocketAddr,
     aircraft: u32,
@@ -65,7 +65,7 @@ impl ExternalPhysics {
             socket,
             address,
             aircraft,
-            session: getrandom::u32().map_err(|error| anyhow!("can't draw a session number: {error}"))?,
+            session: rand::random(),
             initial: law.initial_setpoints,
             step: 0,
             latest_reply: None,

@@ -3,7 +3,10 @@
 //! The simulator owns one [`SimulatedAirframe`] for each aircraft. Real processes share an [`AirframeLink`]: the
 //! actuators write to it, [`run_airframe`] steps the physics, and each sensor reads through a [`LinkTransducer`].
 
+#![forbid(unsafe_code)]
+
 mod determinism;
+mod discrete;
 mod external;
 mod link;
 mod model;
@@ -11,6 +14,7 @@ mod noise;
 mod process;
 mod signals;
 mod simulated;
+mod surface;
 
 pub use determinism::{TraceFrame, TraceRecorder};
 pub use link::{AirframeLink, LINK_WORD_COUNT, LinkTransducer};

@@ -8,12 +8,12 @@
 use std::ops::Deref;
 use std::sync::atomic::{AtomicU64, Ordering, fence};
 
+use gerrow_law::driver::{SensorDriver, SurfacesActuation};
 use gerrow_law::{Fields, LawDescription, Values};
-use gerrow_protocol::node::{Actuation, Transducer};
 use gerrow_record::{CommandAction, Frame};
 
-use super::noise::NoiseStream;
-use super::signals::{Controls, Discretes, FieldMapping, Quantities, UnknownField};
+use crate::noise::NoiseStream;
+use crate::signals::{Controls, Discretes, FieldMapping, Quantities, UnknownField};
 
 /// The frame, its boundary and the controls.
 const OUTPUT_WORD_COUNT: usize = 2 + Controls::RANGES.len();
@@ -72,7 +72,7 @@ fn decode_fields<F: Fields>(words: &[u64]) -> Option<F> {
 
 /// The last output of `actuator:surfaces`.
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub(super) struct Output {
+pub(crate) struct Output {
     pub frame: Frame,
     /// The boundary of `frame` on the host's monotonic clock.
     pub boundary_ns: i64,
@@ -95,31 +95,20 @@ impl<R: Deref<Target = [AtomicU64]>> AirframeLink<R> {
         Ok(Self { region, mapping: FieldMapping::new(law)? })
     }
 
-    /// `host_now_ns` is the host's monotonic time at the `now_ns` of the call that produced `actuation`.
-    pub fn perform_actuation(&self, actuation: &Actuation, host_now_ns: i64) {
-        match actuation {
-            Actuation::SafeOutput(output) => {
-                // Before the first output the aircraft is held, and the airframe has no frame time either.
-                if let Some(last) = self.read_output() {
-                    self.write_output(last.frame, last.boundary_ns, output);
-                }
-            }
-            Actuation::Surfaces { frame, offset_ns, output } => {
-                self.write_output(*frame, host_now_ns.saturating_sub(*offset_ns), output);
-            }
-            Actuation::Discrete(CommandAction::ReleaseCargo) => {
+    pub fn apply_action(&self, action: CommandAction) {
+        match action {
+            CommandAction::ReleaseCargo => {
                 self.region[RELEASE_COUNT_INDEX].fetch_add(1, Ordering::Relaxed);
             }
             // Two counters would lose the order of a cut and a restart between two steps of the airframe.
-            Actuation::Discrete(CommandAction::CutFuelValve) => self.region[FUEL_CUT_INDEX].store(1, Ordering::Relaxed),
-            Actuation::Discrete(CommandAction::RestartEngine) => {
-                self.region[FUEL_CUT_INDEX].store(0, Ordering::Relaxed)
-            }
-            Actuation::Discrete(_) => {}
+            CommandAction::CutFuelValve => self.region[FUEL_CUT_INDEX].store(1, Ordering::Relaxed),
+            CommandAction::RestartEngine => self.region[FUEL_CUT_INDEX].store(0, Ordering::Relaxed),
+            _ => {}
         }
     }
 
-    fn write_output(&self, frame: Frame, boundary_ns: i64, output: &Values) {
+    pub fn write_output(&self, SurfacesActuation { frame, output, deadline_ns, .. }: &SurfacesActuation) {
+        let boundary_ns = deadline_ns - gerrow_record::FRAME_NS;
         let controls = self.mapping.convert_output(output);
         self.get_output_mailbox()
             .write_words([frame.0, boundary_ns as u64].into_iter().chain(encode_fields(&controls)));
@@ -135,7 +124,7 @@ impl<R: Deref<Target = [AtomicU64]>> AirframeLink<R> {
         decode_fields(&self.get_quantities_mailbox(frame).read_words()?)
     }
 
-    pub(super) fn write_quantities(&self, frame: Frame, quantities: Option<&Quantities>) {
+    pub(crate) fn write_quantities(&self, frame: Frame, quantities: Option<&Quantities>) {
         let mailbox = self.get_quantities_mailbox(frame);
         match quantities {
             Some(quantities) => mailbox.write_words(encode_fields(quantities)),
@@ -143,13 +132,14 @@ impl<R: Deref<Target = [AtomicU64]>> AirframeLink<R> {
         }
     }
 
-    pub(super) fn read_output(&self) -> Option<Output> {
+    pub(crate) fn read_output(&self) -> Option<Output> {
         let [frame, boundary_ns, controls @ ..] = self.get_output_mailbox().read_words()?;
         Some(Output { frame: Frame(frame), boundary_ns: boundary_ns as i64, controls: decode_fields(&controls)? })
     }
 
-    pub(super) fn read_discretes(&self) -> Discretes {
+    pub(crate) fn read_discretes(&self) -> Discretes {
         Discretes {
+            effect_count: 0,
             release_count: self.region[RELEASE_COUNT_INDEX].load(Ordering::Relaxed),
             is_fuel_cut: self.region[FUEL_CUT_INDEX].load(Ordering::Relaxed) != 0,
         }
@@ -171,8 +161,8 @@ pub struct LinkTransducer<R> {
     noise: NoiseStream,
 }
 
-impl<R: Deref<Target = [AtomicU64]>> Transducer for LinkTransducer<R> {
-    fn read_values(&mut self, frame: Frame) -> Option<Values> {
+impl<R: Deref<Target = [AtomicU64]>> SensorDriver for LinkTransducer<R> {
+    fn read_values(&self, frame: Frame) -> Option<Values> {
         Some(self.link.mapping.measure_quantities(&self.link.read_quantities(frame)?, self.noise.get_noise(frame.0)))
     }
 }

@@ -5,11 +5,11 @@ use gerrow_law::{Field, FieldRange, Fields, LawDescription, MAX_FIELD_COUNT, Val
 use gerrow_record::CommandAction;
 use serde::{Deserialize, Serialize};
 
-use super::noise::Noise;
+use crate::noise::Noise;
 
 define_fields! {
     /// The true values that sensors measure.
-    #[derive(Deserialize)]
+    #[derive(Serialize, Deserialize)]
     pub struct Quantities {
         altitude_m: -500.0..=25_000.0,
         heading_deg: 0.0..=360.0 wrapping,
@@ -44,7 +44,7 @@ const NOISE_DEVIATIONS: Quantities = Quantities {
 
 define_fields! {
     /// Positive is nose up, roll right and nose right. A control that the law doesn't output stays at 0.
-    #[derive(Serialize)]
+    #[derive(Serialize, Deserialize)]
     pub struct Controls {
         elevator: -1.0..=1.0,
         aileron: -1.0..=1.0,
@@ -54,14 +54,17 @@ define_fields! {
 }
 
 /// The accumulated effect of the non-repeatable commands. It is a level, so reading it twice does no harm.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
-pub(super) struct Discretes {
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Discretes {
+    /// Counts the effects of all devices, failed ones included.
+    pub effect_count: u64,
     pub release_count: u64,
     pub is_fuel_cut: bool,
 }
 
 impl Discretes {
     pub fn apply_action(&mut self, action: CommandAction) {
+        self.effect_count += 1;
         match action {
             CommandAction::ReleaseCargo => self.release_count += 1,
             CommandAction::CutFuelValve => self.is_fuel_cut = true,
@@ -97,7 +100,7 @@ impl FieldMapping {
     }
 
     /// Returns the law's sample of `quantities`, with the sensor's `noise`.
-    pub(super) fn measure_quantities(&self, quantities: &Quantities, mut noise: Noise) -> Values {
+    pub(crate) fn measure_quantities(&self, quantities: &Quantities, mut noise: Noise) -> Values {
         let (values, deviations) = (quantities.to_values(), NOISE_DEVIATIONS.to_values());
         let measure_quantity = |index: usize| {
             Quantities::RANGES[index].limit_value(values[index] + deviations[index] * noise.draw_normal())
@@ -106,7 +109,7 @@ impl FieldMapping {
     }
 
     /// Returns the controls for a law's `output`, limited to their travel.
-    pub(super) fn convert_output(&self, output: &[f32]) -> Controls {
+    pub(crate) fn convert_output(&self, output: &[f32]) -> Controls {
         let mut values = Controls::default().to_values();
         for (&index, &value) in self.control_indexes.iter().zip(output).filter(|(_, value)| value.is_finite()) {
             values[usize::from(index)] = Controls::RANGES[usize::from(index)].limit_value(value);

@@ -2,10 +2,9 @@
 
 use std::sync::Arc;
 
+use gerrow_airframe::{Quantities, SimulatedAirframe};
 use gerrow_law::{AutopilotSensors, Fields, Law, Samples, Setpoints, Values, create_reference_law, subtract_wrapping};
-use gerrow_protocol::node::Actuation;
-use gerrow_record::{CommandAction, Frame};
-use gerrow_testbed::airframe::{Quantities, SimulatedAirframe};
+use gerrow_record::{CommandAction, Frame, Topology};
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
@@ -26,7 +25,7 @@ impl Flight {
         let law = create_reference_law();
         let description = law.get_description();
         let setpoints = description.initial_setpoints;
-        let airframe = SimulatedAirframe::new(description, seed, 0, origin).unwrap();
+        let airframe = SimulatedAirframe::new(description, Topology::ONE_LANE, seed, 0, origin).unwrap();
         let state = law.initialize_state(&description.safe_output, &setpoints).unwrap();
         Self { law, airframe, frame: origin, state, setpoints }
     }
@@ -36,12 +35,12 @@ impl Flight {
     }
 
     fn apply_output(&mut self, output: Values) {
-        self.airframe.perform_actuation(self.frame, &Actuation::Surfaces { frame: self.frame, offset_ns: 0, output });
+        self.airframe.apply_output(self.frame, &output);
         self.frame = self.frame + 1;
     }
 
     fn execute_action(&mut self, action: CommandAction) {
-        self.airframe.perform_actuation(self.frame, &Actuation::Discrete(action));
+        self.airframe.apply_action(self.frame, action);
     }
 
     fn fly_frame(&mut self, alter_samples: impl FnOnce(&mut Samples)) -> Quantities {
@@ -187,7 +186,7 @@ fn samples_depend_only_on_the_seed_and_the_actuations() {
         reference.execute_action(action);
         reference.fly_frame(|_| {});
         flight.fly_frame(|_| {});
-        flight.airframe.perform_actuation(flight.frame - 1, &Actuation::Discrete(action));
+        flight.airframe.apply_action(flight.frame - 1, action);
     }
     let samples = Flight::new(7, ORIGIN).read_samples();
     assert_ne!(samples[0], samples[1]);
@@ -198,7 +197,7 @@ fn samples_depend_only_on_the_seed_and_the_actuations() {
 fn unknown_field_is_named() {
     let mut description = create_reference_law().get_description().clone();
     description.output_fields[1].name = "flaps".to_owned();
-    let error = SimulatedAirframe::new(&description, 1, 0, ORIGIN).unwrap_err();
+    let error = SimulatedAirframe::new(&description, Topology::ONE_LANE, 1, 0, ORIGIN).unwrap_err();
     assert_eq!(
         error.to_string(),
         "the airframe has no output field `flaps`; expected one of elevator, aileron, rudder, throttle"

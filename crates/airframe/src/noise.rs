@@ -5,7 +5,7 @@ use rand_xoshiro::SplitMix64;
 
 /// One sequence of noise: an aircraft's turbulence, or one of its sensors.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct NoiseStream(u64);
+pub(crate) struct NoiseStream(u64);
 
 impl NoiseStream {
     pub fn for_turbulence(seed: u64, aircraft: u32) -> Self {
@@ -27,7 +27,7 @@ fn mix_key(key: u64, value: u64) -> u64 {
 }
 
 /// The random numbers of one stream in one frame.
-pub(super) struct Noise(SplitMix64);
+pub(crate) struct Noise(SplitMix64);
 
 impl Noise {
     /// Approximates a standard normal variate by the sum of four uniform ones, which is bounded at ±3.5.

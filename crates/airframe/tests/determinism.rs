@@ -3,8 +3,8 @@
 use std::collections::HashMap;
 use std::sync::atomic::{AtomicU32, Ordering};
 
+use gerrow_airframe::{TraceFrame, TraceRecorder};
 use gerrow_law::{Autopilot, AutopilotOutput, AutopilotSensors, ControlLaw, SensorFlags, Setpoints, create_law};
-use gerrow_testbed::airframe::{TraceFrame, TraceRecorder};
 use serde::{Deserialize, Serialize};
 
 #[derive(Default, Serialize, Deserialize)]

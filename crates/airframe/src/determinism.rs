@@ -4,14 +4,13 @@ use std::io::{Read, Write};
 use std::time::{Duration, Instant};
 
 use gerrow_law::{Law, LawError, Samples, Setpoints, Values};
-use gerrow_protocol::node::Actuation;
-use gerrow_record::{CommandAction, Frame};
+use gerrow_record::{CommandAction, Frame, Topology};
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
-use super::SimulatedAirframe;
+use crate::SimulatedAirframe;
 
 const TRACE_VERSION: u32 = 1;
 
@@ -107,7 +106,7 @@ impl<'a> TraceRecorder<'a> {
         let description = law.get_description();
         Ok(Self {
             law,
-            airframe: SimulatedAirframe::new(description, seed, 0, Frame(0))?,
+            airframe: SimulatedAirframe::new(description, Topology::ONE_LANE, seed, 0, Frame(0))?,
             random: Xoshiro256PlusPlus::seed_from_u64(seed),
             frame: Frame(0),
             setpoints: description.initial_setpoints,
@@ -141,8 +140,7 @@ impl<'a> TraceRecorder<'a> {
         self.frame = frame + 1;
         match result {
             Ok((output, state)) => {
-                self.airframe
-                    .perform_actuation(frame, &Actuation::Surfaces { frame, offset_ns: 0, output: output.clone() });
+                self.airframe.apply_output(frame, &output);
                 (self.last_output, self.state) = (output.clone(), Some(state.clone()));
                 TraceFrame { output: Ok(output), state }
             }
@@ -167,7 +165,7 @@ impl<'a> TraceRecorder<'a> {
                 let Setpoints { altitude_m, heading_deg, airspeed_m_s } = &mut self.setpoints;
                 *[altitude_m, heading_deg, airspeed_m_s][index] = self.random.random_range(range);
             }
-            None => self.airframe.perform_actuation(self.frame, &Actuation::Discrete(action)),
+            None => self.airframe.apply_action(self.frame, action),
         }
     }
 }

@@ -1,0 +1,190 @@
+//! An aircraft's cargo release, engine starter and fuel valve, as a state machine without I/O.
+//!
+//! Their memory is stored with their effects, so the two can't disagree after the loss of a disk
+//! (journal/discrete-device.md).
+
+use std::collections::{BTreeMap, VecDeque};
+
+use gerrow_law::driver::{
+    DiscreteActuation, DiscreteOperation, DiscreteReply, DiscreteRequest, ExecutionStatus, RequestId,
+};
+use gerrow_record::{CommandAction, CommandId, Event, Frame, Process, Sequence};
+use serde::{Deserialize, Serialize};
+
+use crate::signals::Discretes;
+
+/// A gateway has at most this many commands of one aircraft in flight.
+const MAX_EXECUTION_COUNT: usize = 64;
+const MAX_BOOT_COUNT: usize = 8;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+struct Execution {
+    sequence: Sequence,
+    bound_frame: Frame,
+    delay_frames: u8,
+    has_failed: bool,
+}
+
+/// The persistent state of one device.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+struct DeviceMemory {
+    executed_through: Sequence,
+    evicted_through: Sequence,
+    /// The actuator's latest boots, each with the sequence number above which all its executions are known.
+    boots: VecDeque<([u8; 8], Sequence)>,
+}
+
+/// The persistent state of an aircraft's discrete devices.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct DiscreteMemory {
+    /// Increases with every change.
+    pub revision: u64,
+    pub effects: Discretes,
+    /// While the last execution is unconfirmed: the effects before it.
+    effects_before: Option<Discretes>,
+    executions: VecDeque<Execution>,
+    devices: BTreeMap<Process, DeviceMemory>,
+}
+
+/// The volatile state of one device.
+#[derive(Clone, Copy, Debug, Hash)]
+struct Connection {
+    fencing_token: u64,
+    last_request: RequestId,
+    sequence: Sequence,
+}
+
+#[derive(Clone, Debug, Hash)]
+pub(crate) struct DiscreteDevices {
+    pub memory: DiscreteMemory,
+    first_token: u64,
+    connections: BTreeMap<Process, Connection>,
+}
+
+impl DiscreteDevices {
+    /// `first_token` must be drawn at random if the devices have run before.
+    pub fn new(memory: DiscreteMemory, first_token: u64) -> Self {
+        Self { memory, first_token, connections: BTreeMap::new() }
+    }
+
+    pub fn has_unconfirmed_effect(&self) -> bool {
+        self.memory.effects_before.is_some()
+    }
+
+    /// Returns the reply, and an event if an effect starts. `now_ns` is on the clock of the request's deadline.
+    /// Without `is_physics_ready`, nothing starts.
+    pub fn handle_request(
+        &mut self,
+        actuator: Process,
+        request: &DiscreteRequest,
+        now_ns: i64,
+        is_physics_ready: bool,
+    ) -> (DiscreteReply, Option<Event>) {
+        let DiscreteRequest { id, sequence, .. } = *request;
+        let connection = self.connections.get(&actuator);
+        let mut fencing_token = connection.map_or(self.first_token, |connection| connection.fencing_token);
+        let (is_fencing, command_boot) = match request.operation {
+            DiscreteOperation::Query { command_boot, actuated_through } => {
+                self.memory.register_boot(actuator, id.boot, actuated_through);
+                (connection.is_none_or(|connection| connection.last_request != id), command_boot)
+            }
+            DiscreteOperation::Execute(ref actuation) => (actuation.fencing_token == fencing_token, id.boot),
+        };
+        if is_fencing {
+            fencing_token = fencing_token.wrapping_add(1);
+            self.connections.insert(actuator, Connection { fencing_token, last_request: id, sequence });
+        }
+        // P3: external physics sees levels, so a cut and a restart that were both unconfirmed would cancel unseen.
+        let may_start = is_fencing && is_physics_ready && !self.has_unconfirmed_effect();
+        let event = match &request.operation {
+            DiscreteOperation::Execute(actuation) if may_start => {
+                self.memory.start_effect(actuator, sequence, actuation, now_ns)
+            }
+            _ => None,
+        };
+        (DiscreteReply { id, status: self.memory.get_status(actuator, sequence, command_boot), fencing_token }, event)
+    }
+
+    /// Ends the unconfirmed effect. Returns the reply for its actuator, if that is waiting, and an event if it failed.
+    pub fn confirm_effect(&mut self, has_failed: bool) -> (Option<(Process, DiscreteReply)>, Option<Event>) {
+        let memory = &mut self.memory;
+        let Some((effects_before, execution)) = memory.effects_before.take().zip(memory.executions.back_mut()) else {
+            return (None, None);
+        };
+        let sequence = execution.sequence;
+        execution.has_failed = has_failed;
+        if has_failed {
+            memory.effects = Discretes { effect_count: memory.effects.effect_count, ..effects_before };
+        }
+        memory.revision += 1;
+        let waiting = self.connections.iter().find(|(_, connection)| connection.sequence == sequence);
+        let reply = waiting.map(|(&actuator, &Connection { fencing_token, last_request: id, .. })| {
+            (actuator, DiscreteReply { id, status: memory.get_status(actuator, sequence, id.boot), fencing_token })
+        });
+        (reply, has_failed.then_some(Event::EffectFailed { sequence }))
+    }
+}
+
+impl DiscreteMemory {
+    /// Called when this copy may be stale: the absence of an execution then proves nothing about any boot so far.
+    pub fn forget_boots(&mut self) {
+        self.devices.values_mut().for_each(|device| device.boots.clear());
+        self.revision += 1;
+    }
+
+    fn register_boot(&mut self, actuator: Process, boot: [u8; 8], actuated_through: Sequence) {
+        let boots = &mut self.devices.entry(actuator).or_default().boots;
+        if boots.iter().all(|(known, _)| *known != boot) {
+            if boots.len() == MAX_BOOT_COUNT {
+                boots.pop_front();
+            }
+            boots.push_back((boot, actuated_through));
+            self.revision += 1;
+        }
+    }
+
+    fn start_effect(
+        &mut self,
+        actuator: Process,
+        sequence: Sequence,
+        actuation: &DiscreteActuation,
+        now_ns: i64,
+    ) -> Option<Event> {
+        let action =
+            actuation.action.parse().ok().filter(|action: &CommandAction| action.get_actuator() == actuator)?;
+        let id: CommandId = actuation.command_id.parse().ok()?;
+        let bound_frame = actuation.bound_frame;
+        let frame = actuation.find_execution_frame(now_ns)?.max(bound_frame);
+        let device = self.devices.get_mut(&actuator).filter(|device| sequence > device.executed_through)?;
+        device.executed_through = sequence;
+        if self.executions.len() == MAX_EXECUTION_COUNT
+            && let Some(evicted) = self.executions.pop_front()
+        {
+            for device in self.devices.values_mut() {
+                device.evicted_through = device.evicted_through.max(evicted.sequence.min(device.executed_through));
+            }
+        }
+        let delay_frames = frame.count_since(bound_frame) as u8;
+        self.executions.push_back(Execution { sequence, bound_frame, delay_frames, has_failed: false });
+        self.effects_before = Some(self.effects);
+        self.effects.apply_action(action);
+        self.revision += 1;
+        Some(Event::Effect { id, action, sequence, frame, bound_frame })
+    }
+
+    fn get_status(&self, actuator: Process, sequence: Sequence, command_boot: [u8; 8]) -> ExecutionStatus {
+        let is_complete = |device: &DeviceMemory| {
+            sequence > device.evicted_through
+                && device.boots.iter().any(|&(boot, known_above)| boot == command_boot && sequence > known_above)
+        };
+        match self.executions.iter().rev().enumerate().find(|(_, execution)| execution.sequence == sequence) {
+            Some((0, _)) if self.effects_before.is_some() => ExecutionStatus::InProgress,
+            Some((_, execution)) if execution.has_failed => ExecutionStatus::Failed,
+            Some((_, &Execution { bound_frame, delay_frames, .. })) => {
+                ExecutionStatus::Executed { bound_frame, executed_frame: bound_frame + delay_frames.into() }
+            }
+            None if self.devices.get(&actuator).is_some_and(is_complete) => ExecutionStatus::NotExecuted,
+            None => ExecutionStatus::Unknown,
+        }
+    }
+}

@@ -1,0 +1,128 @@
+//! The interfaces between the onboard processes and their devices.
+//!
+//! A process can pause between its last check and its action, so it can neither enforce a deadline nor prove an
+//! effect. The device does both. Every `deadline_ns` that a driver gets is on the host's `CLOCK_MONOTONIC`. No method
+//! may block.
+
+use std::os::fd::AsFd;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Digest, FRAME_NS, Frame, Sequence, Values};
+
+/// P5: after this many frames in a row without an output, the surface goes to the safe output.
+pub const SAFE_STATE_MISSED_FRAMES: u64 = 5;
+
+/// One sensor's connection to its transducers.
+pub trait SensorDriver {
+    /// Returns the law's sensor fields for `frame`, or `None` while there is no current measurement.
+    fn read_values(&self, frame: Frame) -> Option<Values>;
+}
+
+/// One lane's connection to its servo channel.
+///
+/// The device must discard an actuation that arrives after its deadline. The surface must follow the highest frame on
+/// whose digest a majority of the lanes' devices agree, and go to the law's safe output after
+/// [`SAFE_STATE_MISSED_FRAMES`] frames without one.
+pub trait SurfacesDriver {
+    fn send_actuation(&mut self, actuation: &SurfacesActuation);
+}
+
+/// A discrete actuator's connection to its valve or release. The descriptor is readable while a reply waits.
+///
+/// Requests and replies may be lost, duplicated, delayed or reordered.
+pub trait DiscreteDriver: AsFd {
+    fn send_request(&mut self, request: &DiscreteRequest);
+
+    fn receive_reply(&mut self) -> Option<DiscreteReply>;
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct SurfacesActuation {
+    pub frame: Frame,
+    /// The digest of the frame's record.
+    pub digest: Digest,
+    pub output: Values,
+    /// The end of `frame`.
+    pub deadline_ns: i64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct RequestId {
+    /// Drawn at random at each start of the actuator.
+    pub boot: [u8; 8],
+    /// Increases with each request of a boot. A retransmission repeats it.
+    pub number: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct DiscreteRequest {
+    pub id: RequestId,
+    pub sequence: Sequence,
+    pub operation: DiscreteOperation,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum DiscreteOperation {
+    /// Asks whether the sequence number has executed. The device first replaces its fencing token, so that no actuation
+    /// in flight, of this boot or an earlier one, can falsify the reply.
+    ///
+    /// Only a device that can lose its memory needs the fields. It knows every execution of a boot above the
+    /// `actuated_through` of the first query that it remembers from that boot.
+    Query {
+        /// The only boot that can have actuated the sequence number.
+        command_boot: [u8; 8],
+        /// The highest sequence number that the requesting boot has actuated.
+        actuated_through: Sequence,
+    },
+    /// The device executes it only if the fencing token is current, the deadline has not passed, and the sequence
+    /// number is above all that it has executed. A token is valid for one actuation.
+    Execute(DiscreteActuation),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct DiscreteActuation {
+    pub fencing_token: u64,
+    /// The client's ID of the command.
+    pub command_id: String,
+    /// The command's name, such as `release-cargo`.
+    pub action: String,
+    pub bound_frame: Frame,
+    /// The last frame in which the command may execute.
+    pub last_frame: Frame,
+    /// The end of `last_frame`.
+    pub deadline_ns: i64,
+}
+
+impl DiscreteActuation {
+    /// Returns the frame that contains `time_ns`, or `None` if the deadline has passed by then.
+    pub fn find_execution_frame(&self, time_ns: i64) -> Option<Frame> {
+        let remaining_ns = u64::try_from(self.deadline_ns.saturating_sub(time_ns).saturating_sub(1)).ok()?;
+        Some(self.last_frame - remaining_ns / FRAME_NS as u64)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct DiscreteReply {
+    pub id: RequestId,
+    /// Of the request's sequence number.
+    pub status: ExecutionStatus,
+    /// For the next actuation.
+    pub fencing_token: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum ExecutionStatus {
+    /// Only an actuation with the reply's fencing token, or a later one, can execute it.
+    NotExecuted,
+    /// It started before its deadline, and its effect is not yet confirmed.
+    InProgress,
+    Executed {
+        bound_frame: Frame,
+        executed_frame: Frame,
+    },
+    /// The device tried, and the effect did not occur. It will not try again.
+    Failed,
+    /// The device's memory does not reach back to it.
+    Unknown,
+}
