@@ -8,6 +8,7 @@ use std::sync::Arc;
 use anyhow::Context;
 use gerrow_airframe::{TraceFrame, TraceRecorder};
 use gerrow_law::Law;
+use gerrow_runtime::print_line;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -48,15 +49,15 @@ pub fn run_command(arguments: Arguments, law: &Arc<dyn Law>) -> anyhow::Result<E
     second_run.wait()?;
 
     let description = law.get_description();
-    print!("{} version {}: ", description.name, description.version);
+    let title = format!("{} version {}", description.name, description.version);
     if let Some(failure) = failure? {
-        println!("{failure}");
+        print_line!("{title}: {failure}");
         return Ok(ExitCode::FAILURE);
     }
     let durations = &mut recorder.step_durations;
     durations.sort_unstable();
-    println!("{frame_count} frames are identical in two runs");
-    println!(
+    print_line!("{title}: {frame_count} frames are identical in two runs");
+    print_line!(
         "step time: median {:.1?}, maximum {:.1?}",
         durations[durations.len() / 2],
         durations[durations.len() - 1]

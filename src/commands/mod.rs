@@ -79,7 +79,7 @@ pub fn run_subcommand(law: &Arc<dyn Law>) -> ExitCode {
         Subcommand::Node(arguments) => node::run_command(arguments, law),
     };
     result.unwrap_or_else(|error| {
-        eprintln!("error: {error:#}");
+        gerrow_runtime::print_warning!("error: {error:#}");
         ExitCode::from(2)
     })
 }

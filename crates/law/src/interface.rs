@@ -42,6 +42,12 @@ pub struct SensorFlags {
     pub frozen: u8,
 }
 
+impl SensorFlags {
+    pub fn get_faulty_mask(self) -> u8 {
+        self.invalid | self.frozen
+    }
+}
+
 /// The result of one frame.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Step {

@@ -71,6 +71,6 @@ impl Machine for Sensor {
     }
 
     fn create_report(&self, _frame: Frame) -> RoleReport {
-        RoleReport::Sensor
+        RoleReport::Sensor { sample: self.sample.as_ref().map(|sample| (sample.frame, sample.values.clone())) }
     }
 }

@@ -5,6 +5,7 @@ pub mod clock;
 mod event_loop;
 mod mailbox;
 mod muting;
+pub mod output;
 pub mod process;
 pub mod recorder;
 pub mod relay;
@@ -17,12 +18,3 @@ pub use mailbox::Mailbox;
 pub use muting::RateLimiter;
 pub use storage::Storage;
 pub use system::{PAGE_BYTES, SharedMemory};
-
-/// Like `eprintln!`, which panics if standard error is a file on a full disk. That must not stop a flight.
-#[macro_export]
-macro_rules! print_warning {
-    ($($argument:tt)*) => {{
-        use std::io::Write as _;
-        let _ = writeln!(std::io::stderr(), $($argument)*);
-    }};
-}

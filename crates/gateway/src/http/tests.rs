@@ -23,6 +23,7 @@ fn start_test_server(directory: &Path, is_loopback: bool) -> (Runtime, SocketAdd
         active: false,
         age_ns: Some(1),
         recent_votes: u64::MAX,
+        sample: None,
         mismatch: None,
     };
     let processes = Process::iter_onboard().map(create_process_status).collect();

@@ -1,5 +1,6 @@
 //! What each onboard process tells the gateway about itself.
 
+use gerrow_law::Values;
 use gerrow_record::Frame;
 use serde::{Deserialize, Serialize};
 
@@ -29,7 +30,10 @@ pub enum RoleReport {
     Controller {
         excluded_channels: u8,
     },
-    Sensor,
+    /// The latest sample, which reaches the ground also while no record is applied.
+    Sensor {
+        sample: Option<(Frame, Values)>,
+    },
     Surfaces(Box<SurfacesReport>),
     DiscreteActuator,
 }

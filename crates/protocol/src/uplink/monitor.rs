@@ -166,7 +166,7 @@ impl Monitor {
             }
             Role::Sensor(index) => {
                 let flags = surfaces.and_then(|report| report.applied.as_ref()).map(|applied| applied.sensor_flags);
-                flags.is_some_and(|flags| (flags.invalid | flags.frozen) >> index & 1 != 0)
+                flags.is_some_and(|flags| flags.get_faulty_mask() >> index & 1 != 0)
             }
             _ => false,
         }
@@ -190,6 +190,10 @@ impl Monitor {
             recent_votes: match self.get_report(process, now_ns) {
                 Some(&RoleReport::Channel { recent_votes, .. }) => recent_votes,
                 _ => 0,
+            },
+            sample: match self.get_report(process, now_ns) {
+                Some(RoleReport::Sensor { sample }) => sample.clone(),
+                _ => None,
             },
             mismatch: *mismatch,
         }

@@ -1,5 +1,6 @@
 //! What the uplink state machine exchanges with the gateway's journal and API.
 
+use gerrow_law::Values;
 use gerrow_record::{CommandId, CommandSpec, CommandState, Frame, Process, Sequence};
 use serde::{Deserialize, Serialize};
 
@@ -86,7 +87,7 @@ pub enum Health {
     Healthy,
     /// It is running, and its clock is not yet synchronized.
     Starting,
-    /// An excluded channel, a channel whose law fails, or a sensor whose samples are invalid or frozen.
+    /// An excluded channel, a channel whose law fails, or a sensor whose samples are invalid, frozen or in disagreement.
     Faulty,
     /// Its heartbeats have stopped.
     Silent,
@@ -103,6 +104,8 @@ pub struct ProcessStatus {
     pub age_ns: Option<i64>,
     /// For a channel, bit N is set if it voted N frames before its last heartbeat.
     pub recent_votes: u64,
+    /// For a sensor that is not silent, its latest sample.
+    pub sample: Option<(Frame, Values)>,
     /// Why the gateway refuses this process, if it runs another build, law or configuration.
     pub mismatch: Option<&'static str>,
 }
