@@ -64,7 +64,7 @@ impl ClientArguments {
 pub fn run_command(arguments: Arguments, _law: &Arc<dyn Law>) -> Result<ExitCode> {
     let Arguments { aircraft, action, value, ttl_ms, .. } = arguments;
     let id = arguments.id.map_or_else(generate_command_id, Ok)?;
-    let request = CommandRequest { id, action: action.to_string(), value, ttl_ms };
+    let request = CommandRequest { id, action: action.to_string(), value, ttl_ms, ..Default::default() };
     let (order, ttl_ms) = request.parse_order()?;
     if CommandAction::NON_REPEATABLE.contains(&action) && !arguments.yes {
         confirm_hazard(aircraft, action)?;

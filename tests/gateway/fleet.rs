@@ -203,7 +203,7 @@ impl Drop for Pause {
 }
 
 pub fn create_request(id: &str, action: &str, value: Option<f32>) -> CommandRequest {
-    CommandRequest { id: id.into(), action: action.into(), value, ttl_ms: None }
+    CommandRequest { id: id.into(), action: action.into(), value, ..Default::default() }
 }
 
 pub fn get_http_status<T>(result: Result<T, ClientError>) -> u16 {

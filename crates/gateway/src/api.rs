@@ -41,7 +41,7 @@ pub struct ErrorBody {
 }
 
 /// A submission. The same ID and body again return the same command.
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct CommandRequest {
     /// Text of 1 to 64 bytes, chosen by the client.
@@ -54,9 +54,36 @@ pub struct CommandRequest {
     /// How long after its acceptance the command may execute: 1 to 120000, by default 10000.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub ttl_ms: Option<u32>,
+    /// The Unix time of the client's first attempt, on the gateway's clock. The time to live starts there, and
+    /// otherwise at the acceptance. It is not part of the body's comparison. More than 1000 ms ahead is an error.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub issued_at_ms: Option<u64>,
+    /// True if the client has just generated the ID, and no earlier attempt can have reached a gateway. It is not part
+    /// of the body's comparison.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_new_id: bool,
+}
+
+/// How far `issued_at_ms` may be ahead of the gateway's clock.
+const MAX_CLOCK_LEAD_MS: u64 = 1000;
+
+pub fn read_unix_time_ms() -> u64 {
+    std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
 }
 
 impl CommandRequest {
+    /// Returns how much of the time to live has passed.
+    pub fn get_age_ms(&self) -> Result<u32, ApiError> {
+        let now_ms = read_unix_time_ms();
+        let issued_at_ms = self.issued_at_ms.unwrap_or(now_ms);
+        if issued_at_ms > now_ms + MAX_CLOCK_LEAD_MS {
+            return Err(ApiError::Invalid(format!(
+                "issued_at_ms is {issued_at_ms}; expected at most {MAX_CLOCK_LEAD_MS} ms after the gateway's {now_ms}"
+            )));
+        }
+        Ok(now_ms.saturating_sub(issued_at_ms).try_into().unwrap_or(u32::MAX))
+    }
+
     /// Returns the validated order and its time to live.
     pub fn parse_order(&self) -> Result<(CommandSpec, u32), ApiError> {
         // Adding 0 turns -0 into 0, since orders are compared bitwise.

@@ -7,14 +7,8 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ControlLaw, FRAME_S, Law, SensorFlags, Setpoints, create_law, define_fields, subtract_wrapping};
+use crate::{ControlLaw, Envelope, FRAME_S, Law, SensorFlags, Setpoints, create_law, define_fields, subtract_wrapping};
 
-// Envelope protection: setpoints outside these limits are flown at the limit.
-const MIN_ALTITUDE_M: f32 = 100.0;
-const SEA_LEVEL_MIN_AIRSPEED_M_S: f32 = 90.0;
-/// In thinner air, the same lift needs a higher true airspeed.
-const MIN_AIRSPEED_M_S_PER_M: f32 = 0.005;
-const MAX_AIRSPEED_M_S: f32 = 250.0;
 const MAX_CLIMB_RATE_M_S: f32 = 10.0;
 const MAX_PITCH_DEG: f32 = 20.0;
 const MAX_ROLL_DEG: f32 = 25.0;
@@ -37,14 +31,14 @@ const MAX_THROTTLE_RATE_PER_S: f32 = 0.5;
 define_fields! {
     /// The position is not controlled; it is sampled so that the ground station can show it.
     pub struct AutopilotSensors {
-        altitude_m: -500.0..=25_000.0,
-        heading_deg: 0.0..=360.0 wrapping,
-        airspeed_m_s: 0.0..=400.0,
-        climb_rate_m_s: -400.0..=400.0,
-        pitch_deg: -90.0..=90.0,
-        roll_deg: -180.0..=180.0 wrapping,
-        north_m: -2e7..=2e7 wrapping,
-        east_m: -2e7..=2e7 wrapping,
+        altitude_m: -500.0..=25_000.0; tolerance 10.0,
+        heading_deg: 0.0..=360.0 wrapping; tolerance 2.0,
+        airspeed_m_s: 0.0..=400.0; tolerance 3.0,
+        climb_rate_m_s: -400.0..=400.0; tolerance 3.0,
+        pitch_deg: -90.0..=90.0; tolerance 2.0,
+        roll_deg: -180.0..=180.0 wrapping; tolerance 5.0,
+        north_m: -2e7..=2e7 wrapping; tolerance 100.0,
+        east_m: -2e7..=2e7 wrapping; tolerance 100.0,
     }
 }
 
@@ -83,6 +77,11 @@ impl ControlLaw for Autopilot {
     const VERSION: u32 = 2;
     const SAFE_OUTPUT: AutopilotOutput = AutopilotOutput { elevator: 0.0, aileron: 0.0, throttle: 0.35 };
     const INITIAL_SETPOINTS: Setpoints = Setpoints { altitude_m: 3000.0, heading_deg: 90.0, airspeed_m_s: 150.0 };
+    const ENVELOPE: Envelope = Envelope {
+        min: Setpoints { altitude_m: 100.0, heading_deg: 0.0, airspeed_m_s: 90.0 },
+        max: Setpoints { altitude_m: 15_000.0, heading_deg: 360.0, airspeed_m_s: 250.0 },
+        min_airspeed_m_s_per_m: 0.005,
+    };
 
     type State = AutopilotState;
     type Sensors = AutopilotSensors;
@@ -106,9 +105,10 @@ impl ControlLaw for Autopilot {
         _: SensorFlags,
         setpoints: &Setpoints,
     ) -> AutopilotOutput {
-        let elevator = state.hold_altitude(sensors, setpoints.altitude_m.max(MIN_ALTITUDE_M));
+        let Envelope { min, max, .. } = Self::ENVELOPE;
+        let elevator = state.hold_altitude(sensors, setpoints.altitude_m.max(min.altitude_m));
         let aileron = hold_heading(sensors, setpoints.heading_deg);
-        let airspeed_m_s = setpoints.airspeed_m_s.max(compute_min_airspeed_m_s(sensors)).min(MAX_AIRSPEED_M_S);
+        let airspeed_m_s = setpoints.airspeed_m_s.max(compute_min_airspeed_m_s(sensors)).min(max.airspeed_m_s);
         let airspeed_error = airspeed_m_s - sensors.airspeed_m_s;
         let throttle = AIRSPEED_GAINS.compute_command(&mut state.throttle_integrator, airspeed_error, 0.0, 1.0);
 
@@ -153,7 +153,7 @@ impl AutopilotState {
 }
 
 fn compute_min_airspeed_m_s(sensors: &AutopilotSensors) -> f32 {
-    SEA_LEVEL_MIN_AIRSPEED_M_S + MIN_AIRSPEED_M_S_PER_M * sensors.altitude_m
+    Autopilot::ENVELOPE.compute_min_airspeed_m_s(sensors.altitude_m)
 }
 
 /// Returns the aileron command.

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::selection::Selector;
-use crate::{Field, Fields, Law, LawDescription, LawError, MAX_LAW_STATE_BYTES};
+use crate::selection::{SELECTION_VERSION, Selector};
+use crate::{Envelope, Field, Fields, Law, LawDescription, LawError, MAX_LAW_STATE_BYTES};
 use crate::{Samples, SensorFlags, Setpoints, Step, Values};
 
 /// The length of a frame.
@@ -24,6 +24,8 @@ pub trait ControlLaw: Send + Sync + 'static {
     /// What `actuator:surfaces` holds in the safe state.
     const SAFE_OUTPUT: Self::Output;
     const INITIAL_SETPOINTS: Setpoints;
+    /// The setpoints that the law flies. The gateway refuses the others.
+    const ENVELOPE: Envelope = Envelope::WIDEST;
 
     /// Everything that the law keeps between frames, at most [`MAX_LAW_STATE_BYTES`] when serialized.
     type State: Serialize + DeserializeOwned;
@@ -57,12 +59,14 @@ pub fn create_law<L: ControlLaw>(law: L) -> Arc<dyn Law> {
         output_fields: L::Output::RANGES.iter().map(Field::from).collect(),
         safe_output: validate_output(&L::SAFE_OUTPUT).expect("SAFE_OUTPUT is invalid"),
         initial_setpoints: L::INITIAL_SETPOINTS,
+        envelope: L::ENVELOPE,
+        selection_version: SELECTION_VERSION,
     };
-    Arc::new(Adapter { law, description })
+    Arc::new(Adapter { law: Arc::new(law), description })
 }
 
 struct Adapter<L> {
-    law: L,
+    law: Arc<L>,
     description: LawDescription,
 }
 
@@ -92,7 +96,8 @@ impl<L: ControlLaw> Law for Adapter<L> {
     ) -> Result<Step, LawError> {
         contain_panic(|| {
             let (mut selector, mut law_state) = decode_state::<L::State>(state)?;
-            let (sensors, sensor_flags) = selector.select_values(samples).ok_or(LawError::NoValidSample)?;
+            let (sensors, sensor_flags) =
+                selector.select_values(samples, self.description.selection_version).ok_or(LawError::NoValidSample)?;
             let output = validate_output(&self.law.compute_output(&mut law_state, &sensors, sensor_flags, setpoints))?;
             encode_state(&selector, &law_state, next_state)?;
             Ok(Step { output, sensor_flags })
@@ -102,6 +107,11 @@ impl<L: ControlLaw> Law for Adapter<L> {
     fn describe_state(&self, state: &[u8]) -> Option<serde_json::Value> {
         let (_, law_state) = contain_panic(|| decode_state::<L::State>(state)).ok()?;
         serde_json::to_value(law_state).ok()
+    }
+
+    fn create_with_selection(&self, selection_version: u32) -> Option<Arc<dyn Law>> {
+        let description = LawDescription { selection_version, ..self.description.clone() };
+        (selection_version <= SELECTION_VERSION).then(|| Arc::new(Self { law: self.law.clone(), description }) as _)
     }
 }
 
@@ -126,19 +136,28 @@ fn validate_output<O: Fields>(output: &O) -> Result<Values, LawError> {
 }
 
 fn decode_state<S: DeserializeOwned>(bytes: &[u8]) -> Result<(Selector, S), LawError> {
-    match postcard::take_from_bytes(bytes) {
+    let decode_parts = || {
+        let ((mut selector, law_state), mut trailing) = postcard::take_from_bytes::<(Selector, S)>(bytes)?;
+        if !trailing.is_empty() {
+            (selector.monitor, trailing) = postcard::take_from_bytes(trailing)?;
+        }
+        postcard::Result::Ok(((selector, law_state), trailing))
+    };
+    match decode_parts() {
         Ok((state, [])) => Ok(state),
         Ok((_, trailing)) => Err(LawError::Failed(format!("the state has {} trailing bytes", trailing.len()))),
         Err(error) => Err(LawError::Failed(format!("the state can't be deserialized: {error}"))),
     }
 }
 
+/// The monitor comes last and only while it holds a verdict, so every revision of selection has the same layout.
 fn encode_state(selector: &Selector, law_state: &impl Serialize, bytes: &mut Vec<u8>) -> Result<(), LawError> {
     bytes.clear();
     let convert_error = |error| LawError::Failed(format!("the state can't be serialized: {error}"));
     let selector_size = postcard::to_io(selector, &mut *bytes).map_err(convert_error)?.len();
-    match postcard::to_io(law_state, bytes).map_err(convert_error)?.len() - selector_size {
-        0..=MAX_LAW_STATE_BYTES => Ok(()),
+    match postcard::to_io(law_state, &mut *bytes).map_err(convert_error)?.len() - selector_size {
+        0..=MAX_LAW_STATE_BYTES if selector.monitor == Default::default() => Ok(()),
+        0..=MAX_LAW_STATE_BYTES => postcard::to_io(&selector.monitor, bytes).map(drop).map_err(convert_error),
         size => Err(LawError::Failed(format!("the state has {size} bytes; expected at most {MAX_LAW_STATE_BYTES}"))),
     }
 }

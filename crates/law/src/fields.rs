@@ -10,6 +10,8 @@ pub struct FieldRange {
     pub max: f32,
     /// Whether `min` and `max` are the same point of a circle, as 0 and 360 degrees are.
     pub is_wrapping: bool,
+    /// Two sensors disagree if their values differ by more. It is infinite for a field that declares none.
+    pub tolerance: f32,
 }
 
 impl FieldRange {
@@ -76,19 +78,24 @@ pub trait Fields: Sized {
 /// ```
 /// gerrow_law::define_fields! {
 ///     pub struct Sensors {
-///         altitude_m: -500.0..=20_000.0,
+///         altitude_m: -500.0..=20_000.0; tolerance 10.0,
 ///         heading_deg: 0.0..=360.0 wrapping,
 ///     }
 /// }
 /// ```
 #[macro_export]
 macro_rules! define_fields {
+    (@tolerance) => { f32::INFINITY };
+    (@tolerance $tolerance:literal) => { $tolerance };
     (@is_wrapping) => { false };
     (@is_wrapping wrapping) => { true };
     (
         $(#[$attribute:meta])*
         $visibility:vis struct $name:ident {
-            $($(#[$field_attribute:meta])* $field:ident: $min:literal..=$max:literal $($wrapping:ident)?),+ $(,)?
+            $(
+                $(#[$field_attribute:meta])*
+                $field:ident: $min:literal..=$max:literal $($wrapping:ident)? $(; tolerance $tolerance:literal)?
+            ),+ $(,)?
         }
     ) => {
         $(#[$attribute])*
@@ -103,6 +110,7 @@ macro_rules! define_fields {
                 min: $min,
                 max: $max,
                 is_wrapping: $crate::define_fields!(@is_wrapping $($wrapping)?),
+                tolerance: $crate::define_fields!(@tolerance $($tolerance)?),
             }),+];
 
             fn from_values(values: &[f32]) -> Option<Self> {

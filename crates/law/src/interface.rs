@@ -1,14 +1,16 @@
 //! A law as the protocol and the checker see it: a pure function over opaque state bytes.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 
-use crate::{Samples, Setpoints, Values};
+use crate::{Envelope, Samples, Setpoints, Values};
 
 /// The largest serialized state that a [`ControlLaw`](crate::ControlLaw) may have.
 pub const MAX_LAW_STATE_BYTES: usize = 64 * 1024;
 
-/// The largest state of a [`Law`]: the control law's, and at most 80 bytes of sensor selection.
-pub const MAX_STATE_BYTES: usize = MAX_LAW_STATE_BYTES + 80;
+/// The largest state of a [`Law`]: the control law's, and at most 82 bytes of sensor selection.
+pub const MAX_STATE_BYTES: usize = MAX_LAW_STATE_BYTES + 82;
 
 /// One named quantity of a sample or an output, with its valid range.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -29,6 +31,11 @@ pub struct LawDescription {
     pub safe_output: Values,
     /// The setpoints before any command.
     pub initial_setpoints: Setpoints,
+    #[serde(default)]
+    pub envelope: Envelope,
+    /// The revision of sensor selection. 0 ignores the fields' tolerances.
+    #[serde(default)]
+    pub selection_version: u32,
 }
 
 /// The verdict of sensor selection for one frame. Bit N of each mask stands for `sensor:N`.
@@ -40,11 +47,13 @@ pub struct SensorFlags {
     pub invalid: u8,
     /// The sensors whose values stay constant while the others' change.
     pub frozen: u8,
+    /// The sensors that have left the others by more than a field's tolerance; both, if two can't be told apart.
+    pub disagreeing: u8,
 }
 
 impl SensorFlags {
     pub fn get_faulty_mask(self) -> u8 {
-        self.invalid | self.frozen
+        self.invalid | self.frozen | self.disagreeing
     }
 }
 
@@ -84,4 +93,14 @@ pub trait Law: Send + Sync {
     fn describe_state(&self, _state: &[u8]) -> Option<serde_json::Value> {
         None
     }
+
+    /// Returns this law with another revision of sensor selection, or `None` if it has no such revision.
+    fn create_with_selection(&self, _selection_version: u32) -> Option<Arc<dyn Law>> {
+        None
+    }
+}
+
+/// Returns `law` with the sensor selection that flew the record whose manifest holds `recorded`.
+pub fn select_replay_law(law: &Arc<dyn Law>, recorded: &LawDescription) -> Arc<dyn Law> {
+    law.create_with_selection(recorded.selection_version).unwrap_or_else(|| law.clone())
 }

@@ -4,11 +4,16 @@
 //! prediction, which follows the earlier selections. That rule has two weaknesses, and the state here closes both:
 //! a wrong value that is selected once could capture the prediction, so the prediction moves less than halfway
 //! to each selection; and a stuck sensor always agrees with the past, so it is detected and left out.
+//! A difference beyond a field's tolerance is the job of [`DisagreementMonitor`].
 
 use arrayvec::ArrayVec;
 use serde::{Deserialize, Serialize};
 
+use crate::disagreement::{DisagreementMonitor, create_mask};
 use crate::{FieldRange, Fields, Samples, SensorFlags, Values};
+
+/// Increment it with each change of behavior. A record replays with the revision that flew it.
+pub(crate) const SELECTION_VERSION: u32 = 1;
 
 /// Below 0.5, so that after one wrong selection the prediction is still nearer the healthy sensor.
 const PREDICTION_GAIN: f32 = 0.3;
@@ -35,35 +40,40 @@ pub(crate) struct Selector {
     /// Empty before the first selection.
     prediction: Values,
     histories: [SensorHistory; 3],
+    #[serde(skip)]
+    pub(crate) monitor: DisagreementMonitor,
 }
 
 impl Selector {
     /// Returns `None` if no sample is both valid and not frozen.
-    pub(crate) fn select_values<S: Fields>(&mut self, samples: &Samples) -> Option<(S, SensorFlags)> {
+    pub(crate) fn select_values<S: Fields>(&mut self, samples: &Samples, version: u32) -> Option<(S, SensorFlags)> {
         let valid_samples =
             samples.each_ref().map(|sample| sample.as_deref().filter(|values| S::accepts_values(values)));
         self.update_histories(valid_samples);
 
         let mut flags = SensorFlags::default();
-        let mut candidates = ArrayVec::<&[f32], 3>::new();
+        let mut candidates = [None; 3];
         for (sensor_index, valid_sample) in valid_samples.into_iter().enumerate() {
-            let mask = 1 << sensor_index;
             match valid_sample {
-                None if samples[sensor_index].is_some() => flags.invalid |= mask,
-                _ if self.histories[sensor_index].is_frozen() => flags.frozen |= mask,
-                None => {}
-                Some(values) => {
-                    flags.used |= mask;
-                    candidates.push(values);
-                }
+                None if samples[sensor_index].is_some() => flags.invalid |= 1 << sensor_index,
+                _ if self.histories[sensor_index].is_frozen() => flags.frozen |= 1 << sensor_index,
+                _ => candidates[sensor_index] = valid_sample,
             }
         }
+        if candidates.iter().all(Option::is_none) {
+            return None;
+        }
+        if version >= 1 {
+            flags.disagreeing = self.monitor.filter_candidates(S::RANGES, &self.prediction, &mut candidates);
+        }
+        flags.used = create_mask(&candidates, |_| true);
 
+        let candidates: ArrayVec<&[f32], 3> = candidates.into_iter().flatten().collect();
         let selection = S::RANGES.iter().enumerate().map(|(index, range)| match candidates[..] {
             [first, second, third] => Some(select_median(range, [first[index], second[index], third[index]])),
             [first, second] => Some(select_nearer(range, [first[index], second[index]], self.prediction.get(index))),
             [only] => Some(only[index]),
-            _ => None,
+            _ => self.prediction.get(index).copied(),
         });
         let selection: Values = selection.collect::<Option<_>>()?;
         self.update_prediction(S::RANGES, &selection);
@@ -130,6 +140,9 @@ mod tests {
     #[test]
     fn largest_selector_fits_beside_the_largest_law_state() {
         let selector = Selector { prediction: [0.0; MAX_FIELD_COUNT].into_iter().collect(), ..Selector::default() };
-        assert_eq!(postcard::to_stdvec(&selector).unwrap().len(), MAX_STATE_BYTES - MAX_LAW_STATE_BYTES);
+        assert_eq!(
+            postcard::to_stdvec(&(&selector, selector.monitor)).unwrap().len(),
+            MAX_STATE_BYTES - MAX_LAW_STATE_BYTES
+        );
     }
 }

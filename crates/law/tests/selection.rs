@@ -88,7 +88,7 @@ fn invalid_samples_are_rejected() {
     for sample in invalid_samples {
         let step = Channel::new().try_select([sample, &[7.0, 8.0], sample]).unwrap();
         assert_eq!(*step.output, [7.0, 8.0]);
-        assert_eq!(step.sensor_flags, SensorFlags { used: 0b010, invalid: 0b101, frozen: 0 });
+        assert_eq!(step.sensor_flags, SensorFlags { used: 0b010, invalid: 0b101, frozen: 0, disagreeing: 0 });
         assert_eq!(Channel::new().try_select([sample, &[], sample]), Err(LawError::NoValidSample));
     }
 }
@@ -104,7 +104,7 @@ fn frozen_sensor_is_flagged_and_left_out_until_it_changes() {
     assert_eq!(channel.try_select([&[0.0, 0.0], &[], &[]]), Err(LawError::NoValidSample));
 
     let flags = channel.select_flags([&[21.0, 0.0], &[21.0, 0.0], &[]]);
-    assert_eq!(flags, SensorFlags { used: 0b011, invalid: 0, frozen: 0 });
+    assert_eq!(flags, SensorFlags { used: 0b011, invalid: 0, frozen: 0, disagreeing: 0 });
 }
 
 #[test]

@@ -204,7 +204,7 @@ impl Port {
         action: CommandAction,
         value: Option<f32>,
     ) -> Result<Command, ApiError> {
-        let request = CommandRequest { id: id.to_string(), action: action.to_string(), value, ttl_ms: None };
+        let request = CommandRequest { id: id.to_string(), action: action.to_string(), value, ..Default::default() };
         let name = format!("mavlink:{}/{}@{}", caller.system_id, caller.component_id, caller.address.ip());
         self.gateway.submit_command(self.aircraft, &request, &Operator { name, rights: Rights::Hazardous }).await
     }

@@ -41,8 +41,13 @@ impl GatewayApi {
 
     pub fn submit_order(&self, aircraft: u32, order: &CommandSpec, ttl_ms: u32) -> Result<CommandReport, ureq::Error> {
         let CommandSpec { id, action, value } = order;
-        let body =
-            CommandRequest { id: id.to_string(), action: action.to_string(), value: *value, ttl_ms: Some(ttl_ms) };
+        let body = CommandRequest {
+            id: id.to_string(),
+            action: action.to_string(),
+            value: *value,
+            ttl_ms: Some(ttl_ms),
+            ..Default::default()
+        };
         self.agent
             .post(format!("{}/aircraft/{aircraft}/commands", self.base_url))
             .send_json(body)?
