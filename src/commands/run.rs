@@ -109,9 +109,8 @@ pub fn run_command(arguments: Arguments, law: &Arc<dyn Law>) -> anyhow::Result<E
 
 fn create_config(arguments: Arguments, law: &Arc<dyn Law>) -> anyhow::Result<RunConfig> {
     let Arguments { seed, aircraft, scale_rates, duration_s, assignments, base_port, .. } = arguments;
-    let has_several_hosts = arguments.share.as_ref().is_some_and(|share| share.hosts.len() > 1);
-    let overrides =
-        Overrides { seed, aircraft_count: aircraft, scale_rates, duration_s, assignments, has_several_hosts };
+    let host_count = Some(arguments.share.as_ref().map_or(1, |share| share.hosts.len()));
+    let overrides = Overrides { seed, aircraft_count: aircraft, scale_rates, duration_s, assignments, host_count };
     let create_share = |share: ShareArguments| {
         let ShareArguments { hosts, host_index, start_time, secret_file, clock_offset_ms } = share;
         let secret = read_secret(&secret_file).with_context(|| format!("--secret-file {}", secret_file.display()))?;

@@ -21,6 +21,8 @@ pub struct FaultState {
     /// Ignored unless [`ByzantineMode::is_allowed_for`] the process.
     pub byzantine: Option<ByzantineMode>,
     pub trigger: Option<CommandTrigger>,
+    /// The process loops without sleeping, and does not call its state machine. The driver does that.
+    pub spins: bool,
 }
 
 impl FaultState {

@@ -7,6 +7,9 @@ use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use anyhow::Context;
+use rand::seq::IndexedMutRandom;
+use rand::{Rng, SeedableRng};
+use rand_xoshiro::Xoshiro256PlusPlus;
 
 use crate::scenario::RestartDisk;
 
@@ -31,8 +34,23 @@ pub fn prepare_restart_disk(data_directory: &Path, restart_disk: RestartDisk) ->
     match restart_disk {
         RestartDisk::Keep => Ok(()),
         RestartDisk::Stale => replace_directory(&get_snapshot_path(data_directory), data_directory),
+        RestartDisk::Damaged => damage_files(data_directory),
         RestartDisk::Empty => remove_directory(data_directory),
     }
+}
+
+/// Flips one bit of each file. The file's hash selects the bit.
+fn damage_files(data_directory: &Path) -> anyhow::Result<()> {
+    for (name, ..) in list_file_versions(data_directory) {
+        let path = data_directory.join(name);
+        let mut bytes = fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?;
+        let mut random = Xoshiro256PlusPlus::from_seed(blake3::hash(&bytes).into());
+        if let Some(byte) = bytes.choose_mut(&mut random) {
+            *byte ^= 1 << random.random_range(0..8);
+        }
+        fs::write(&path, bytes).with_context(|| format!("cannot write {}", path.display()))?;
+    }
+    Ok(())
 }
 
 pub fn remove_directory(path: &Path) -> anyhow::Result<()> {

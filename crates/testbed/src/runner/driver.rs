@@ -10,7 +10,7 @@ use super::disks::{prepare_restart_disk, take_snapshot};
 use super::observer::{ControllerTracker, estimate_frame};
 use crate::fleet::ProcessId;
 use crate::scenario::{
-    FaultAction, FaultInjector, FaultKind, MAX_HOST_SKEW_NS, Observation, Occurrence, RestartDisk, Scenario, Target,
+    FaultAction, FaultInjector, FaultKind, MAX_HOST_SKEW_NS, Observation, Occurrence, RestartDisk, Scenario,
 };
 use crate::supervisor::{EventSender, Supervisor};
 
@@ -117,7 +117,8 @@ impl<'a> FaultDriver<'a> {
         for occurrence in occurrences.iter().filter(|occurrence| !occurrence.is_gateway_only) {
             let fault = &self.scenario.faults[occurrence.entry as usize];
             if fault.kind == (FaultKind::Kill { disk: RestartDisk::Stale }) {
-                for &process in fault.targets.iter().flat_map(Target::get_candidates) {
+                let topology = self.scenario.get_topology();
+                for process in fault.targets.iter().flat_map(|target| target.iter_candidates(topology)) {
                     let snapshot = Preparation::Snapshot(self.supervisor.normalize_id(ProcessId { aircraft, process }));
                     self.preparations.insert((occurrence.start_ns - STALE_AGE_NS, snapshot));
                 }

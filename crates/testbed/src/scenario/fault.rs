@@ -1,9 +1,10 @@
 //! A `[[fault]]` entry. The file's flat keys become types in which a key that doesn't fit can't be represented.
 
 use anyhow::{Context, bail, ensure};
-use gerrow_record::Process;
+use gerrow_record::{Process, Topology};
 use serde::Deserialize;
 
+use super::Scenario;
 use super::file::{MAX_DURATION_S, check_range};
 use super::target::{Target, validate_targets};
 use crate::faults::ByzantineMode;
@@ -31,6 +32,7 @@ pub struct Fault {
 #[derive(Clone, Debug, PartialEq)]
 pub enum FaultKind {
     Pause,
+    Spin,
     Kill {
         disk: RestartDisk,
     },
@@ -55,6 +57,8 @@ pub enum RestartDisk {
     #[default]
     Keep,
     Stale,
+    /// Some stored bytes have changed.
+    Damaged,
     Empty,
 }
 
@@ -76,6 +80,7 @@ impl FaultKind {
     pub fn get_name(&self) -> &'static str {
         match self {
             Self::Pause => "pause",
+            Self::Spin => "spin",
             Self::Kill { .. } => "kill",
             Self::Partition { .. } => "partition",
             Self::Byzantine { .. } => "byzantine",
@@ -86,25 +91,27 @@ impl FaultKind {
     /// Returns the `mode` of the fault's events.
     pub fn get_mode_name(&self) -> Option<&'static str> {
         match self {
-            Self::Pause | Self::Partition { .. } => None,
+            Self::Pause | Self::Spin | Self::Partition { .. } => None,
             Self::Kill { disk: RestartDisk::Keep } => Some("keep"),
             Self::Kill { disk: RestartDisk::Stale } => Some("stale"),
+            Self::Kill { disk: RestartDisk::Damaged } => Some("damaged"),
             Self::Kill { disk: RestartDisk::Empty } => Some("empty"),
             Self::Byzantine { mode } => Some(mode.get_name()),
             Self::Clock { step_ms, .. } => Some(if *step_ms == 0.0 { "drift" } else { "step" }),
         }
-    }
-
-    /// Returns whether the fault stops an operating-system process, as opposed to changing its `FaultState`.
-    pub fn stops_process(&self) -> bool {
-        matches!(self, Self::Pause | Self::Kill { .. })
     }
 }
 
 impl Fault {
     /// Returns whether an occurrence stops a gateway, and so hits all of that gateway's aircraft.
     pub fn stops_gateway(&self) -> bool {
-        self.kind.stops_process() && self.targets.contains(&Target::Named(Process::GATEWAY))
+        matches!(self.kind, FaultKind::Pause | FaultKind::Spin | FaultKind::Kill { .. })
+            && self.targets.contains(&Target::Named(Process::GATEWAY))
+    }
+
+    /// Returns whether an occurrence hits a host, and so all aircraft that have a process there.
+    pub fn hits_host(&self) -> bool {
+        self.targets.iter().any(Target::is_host)
     }
 
     pub fn depends_on_active_controller(&self) -> bool {
@@ -115,7 +122,15 @@ impl Fault {
     }
 
     /// Checks the keys whose valid values depend on the rest of the scenario.
-    pub(super) fn validate_bounds(&self, aircraft_count: u32, duration_s: f64) -> anyhow::Result<()> {
+    pub(super) fn validate_bounds(&self, scenario: &Scenario) -> anyhow::Result<()> {
+        let Scenario { aircraft_count, duration_s, .. } = *scenario;
+        validate_targets(&self.targets, scenario.get_topology())?;
+        for target in &self.targets {
+            let Target::Host(index) = *target else { continue };
+            let host_count = scenario.create_fleet().onboard_host_count;
+            ensure!(host_count > 1, "`target` includes {target}, which needs `--hosts`, or `hosts` in the simulator");
+            ensure!(index < Some(host_count), "`target` includes {target}; there are {host_count} onboard hosts");
+        }
         if let AircraftChoice::Listed(numbers) = &self.aircraft {
             for (index, &number) in numbers.iter().enumerate() {
                 check_range("aircraft", number, 0..=aircraft_count - 1)?;
@@ -135,6 +150,7 @@ impl Fault {
 #[serde(rename_all = "snake_case")]
 enum KindName {
     Pause,
+    Spin,
     Kill,
     Partition,
     Byzantine,
@@ -206,7 +222,7 @@ impl TryFrom<FaultEntry> for Fault {
 impl FaultEntry {
     fn build_fault(&self) -> anyhow::Result<Fault> {
         let targets = self.target.parse_targets("target")?;
-        validate_targets(&targets)?;
+        validate_targets(&targets, Topology::THREE_LANES)?;
         if let Some(duration_ms) = self.duration_ms {
             check_range("duration_ms", duration_ms, 0.0..=MAX_DURATION_S * 1e3)?;
         }
@@ -234,23 +250,25 @@ impl FaultEntry {
         }
         Ok(match self.kind {
             KindName::Pause => FaultKind::Pause,
+            KindName::Spin => FaultKind::Spin,
             KindName::Kill => FaultKind::Kill { disk: self.disk.unwrap_or_default() },
             KindName::Partition => {
                 let peers = self.peers.as_ref().map_or(Ok(Vec::new()), |peers| peers.parse_targets("peers"))?;
+                ensure!(!peers.iter().any(Target::is_host), "`peers` can't name a host");
                 let is_own_peer = matches!(targets, [Target::Named(_)]) && peers == targets;
                 ensure!(!is_own_peer, "`peers` names only the target itself");
                 FaultKind::Partition { peers, one_way: self.one_way.unwrap_or_default() }
             }
             KindName::Byzantine => {
                 let mode = self.mode.context("kind = \"byzantine\" needs the key `mode`")?;
-                for process in targets.iter().flat_map(Target::get_candidates) {
+                for process in targets.iter().flat_map(|target| target.iter_candidates(Topology::THREE_LANES)) {
                     ensure!(
-                        ByzantineMode::Random.is_allowed_for(*process),
+                        ByzantineMode::Random.is_allowed_for(process),
                         "`target` includes {process}, which can only crash; kind = \"byzantine\" applies to channels, \
                          controllers and sensors"
                     );
                     ensure!(
-                        mode.is_allowed_for(*process),
+                        mode.is_allowed_for(process),
                         "`mode` is \"{}\", which applies only to sensors, and `target` includes {process}",
                         mode.get_name()
                     );

@@ -14,6 +14,7 @@ use crate::fleet::{add_multi_host_tuning, read_bounded_file};
 
 const MAX_FILE_BYTES: u64 = 1 << 20;
 const MAX_AIRCRAFT_COUNT: u32 = 20_000;
+const MAX_HOST_COUNT: usize = 10_000;
 const MAX_FAULT_ENTRY_COUNT: usize = 1000;
 const MAX_FSYNC_MS: f64 = 60_000.0;
 /// One week.
@@ -31,8 +32,7 @@ pub struct Overrides {
     pub duration_s: Option<f64>,
     /// `KEY=VALUE`, where `KEY` is a dotted TOML key such as `tuning.sign_votes`.
     pub assignments: Vec<String>,
-    /// Whether `[tuning]` has the defaults for several hosts.
-    pub has_several_hosts: bool,
+    pub host_count: Option<usize>,
 }
 
 impl Overrides {
@@ -63,10 +63,6 @@ impl Scenario {
         // Parsing the text by itself first gives its errors a line and a column.
         let mut scenario: Self = toml::from_str(text)?;
         let mut table: toml::Table = text.parse()?;
-        if overrides.has_several_hosts {
-            add_multi_host_tuning(&mut table);
-            scenario = table.clone().try_into()?;
-        }
         for assignment in &overrides.assignments {
             let mut apply_assignment = || -> anyhow::Result<Self> {
                 merge_tables(&mut table, assignment.parse().context("expected KEY=VALUE with a TOML value")?);
@@ -74,6 +70,12 @@ impl Scenario {
             };
             scenario = apply_assignment().with_context(|| format!("--set {assignment}"))?;
         }
+        let host_count = overrides.host_count.unwrap_or(scenario.host_count);
+        if host_count > 1 {
+            add_multi_host_tuning(&mut table);
+            scenario = table.try_into()?;
+        }
+        scenario.host_count = host_count;
         scenario.seed = overrides.seed.unwrap_or(scenario.seed);
         scenario.duration_s = overrides.duration_s.unwrap_or(scenario.duration_s);
         let aircraft_count = overrides.aircraft_count.unwrap_or(scenario.aircraft_count);
@@ -100,6 +102,7 @@ impl Scenario {
         check_range("aircraft", self.aircraft_count, 1..=MAX_AIRCRAFT_COUNT)?;
         check_range("duration_s", self.duration_s, 0.02..=MAX_DURATION_S)?;
         check_range("gateways", self.gateway_count, 1..=self.aircraft_count)?;
+        check_range("hosts", self.host_count, 1..=MAX_HOST_COUNT)?;
         self.bus.validate_ranges("bus").map_err(anyhow::Error::msg)?;
         self.ground_link.validate_ranges("ground_link").map_err(anyhow::Error::msg)?;
         self.validate_uplinks()?;
@@ -167,7 +170,7 @@ impl Scenario {
     }
 
     fn validate_fault(&self, fault: &Fault) -> anyhow::Result<()> {
-        fault.validate_bounds(self.aircraft_count, self.duration_s)?;
+        fault.validate_bounds(self)?;
         let has_non_repeatable = self.uplinks.per_hour * self.uplinks.non_repeatable > 0.0
             || self.commands.iter().any(|command| command.action.get_setpoint_index().is_none());
         ensure!(
@@ -187,7 +190,7 @@ impl Scenario {
                 }
             };
             let aircraft_count = match &fault.aircraft {
-                _ if fault.stops_gateway() => self.aircraft_count as usize,
+                _ if fault.stops_gateway() || fault.hits_host() => self.aircraft_count as usize,
                 AircraftChoice::All => self.aircraft_count as usize,
                 AircraftChoice::Listed(numbers) => numbers.len(),
                 AircraftChoice::Random => 1,

@@ -5,7 +5,7 @@
 
 use std::collections::VecDeque;
 
-use gerrow_record::{FaultEvent, FaultPhase, Frame, Process};
+use gerrow_record::{FaultEvent, FaultPhase, Frame, Process, Topology};
 
 use super::target::resolve_targets;
 use super::{Fault, FaultKind, Occurrence, RestartDisk, Scenario, Target};
@@ -192,14 +192,18 @@ impl<'a> FaultInjector<'a> {
     fn create_injection(&self, occurrence: Occurrence, observation: Observation) -> Injection {
         let fault = self.get_fault(&occurrence);
         let active_index = observation.active_controller;
-        let targets = match occurrence.is_gateway_only {
-            true => vec![Process::GATEWAY],
-            false => resolve_targets(&fault.targets, occurrence.seed, active_index),
-        };
-        let peers = match &fault.kind {
-            FaultKind::Partition { peers, .. } => resolve_peers(peers, active_index),
+        let (topology, host_processes) = (self.scenario.get_topology(), occurrence.host_processes);
+        let mut targets = vec![Process::GATEWAY];
+        if !occurrence.is_gateway_only {
+            targets = resolve_targets(&fault.targets, topology, occurrence.seed, active_index);
+            targets.retain(|&target| !host_processes.has_any(target));
+            targets.extend(topology.iter_onboard().filter(|&process| host_processes.has_any(process)));
+        }
+        let mut peers = match &fault.kind {
+            FaultKind::Partition { peers, .. } => resolve_peers(peers, topology, active_index),
             _ => Vec::new(),
         };
+        peers.retain(|&peer| !host_processes.has_any(peer));
         let trigger = occurrence.trigger.as_ref().map(|trigger| {
             let [active, standby] = [active_index, 1 - active_index].map(|index| Process::CONTROLLERS[index]);
             // A standby logs a command but normally doesn't send it.
@@ -269,7 +273,7 @@ impl<'a> FaultInjector<'a> {
     }
 
     fn emit_changes(&mut self, actions: &mut Vec<FaultAction>) {
-        for process in Process::iter_peers() {
+        for process in self.scenario.get_topology().iter_peers() {
             let (run_state, fault_state) = self.derive_condition(process);
             let (previous_run_state, previous_fault_state) = &mut self.conditions[process.get_index()];
             if *previous_fault_state != fault_state {
@@ -301,6 +305,7 @@ impl<'a> FaultInjector<'a> {
             } else if injection.targets.contains(&process) {
                 match self.get_fault(&injection.occurrence).kind {
                     FaultKind::Pause => is_paused = true,
+                    FaultKind::Spin => state.spins = true,
                     FaultKind::Kill { disk } => worst_disk = worst_disk.max(Some(disk)),
                     FaultKind::Partition { one_way, .. } => {
                         state.add_partition(injection.peers.iter().copied(), one_way)
@@ -336,12 +341,13 @@ impl Injection {
     }
 }
 
-fn resolve_peers(peers: &[Target], active_controller: usize) -> Vec<Process> {
+fn resolve_peers(peers: &[Target], topology: Topology, active_controller: usize) -> Vec<Process> {
     let is_selected = |process: Process, peer: &Target| match peer.is_controller_role() {
-        true => resolve_targets(&[*peer], 0, active_controller) == [process],
-        false => peer.get_candidates().contains(&process),
+        true => resolve_targets(&[*peer], topology, 0, active_controller) == [process],
+        false => peer.can_select(process),
     };
-    Process::iter_peers()
+    topology
+        .iter_peers()
         .filter(|&process| peers.is_empty() || peers.iter().any(|peer| is_selected(process, peer)))
         .collect()
 }
@@ -367,8 +373,7 @@ mod tests {
                 command_ns: 0,
                 timeout_ns: 1,
             });
-            let occurrence =
-                Occurrence { entry: 0, start_ns: 0, duration_ns: 1, trigger, seed: 0, is_gateway_only: false };
+            let occurrence = Occurrence { duration_ns: 1, trigger, ..Occurrence::default() };
             let observation = Observation { time_ns: 0, frame: Frame(0), active_controller: 1 };
             let actions = FaultInjector::new(&scenario, Vec::new()).start_occurrence(occurrence, observation);
             let [FaultAction::SetState(controller, state)] = &actions[..] else { panic!("{actions:?}") };

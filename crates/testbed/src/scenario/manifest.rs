@@ -41,7 +41,7 @@ fn convert_link(link: LinkConditions) -> LinkQuality {
 }
 
 fn describe_fault(fault: &Fault) -> String {
-    let targets: Vec<_> = fault.targets.iter().map(Target::get_name).collect();
+    let targets: Vec<_> = fault.targets.iter().map(Target::to_string).collect();
     let mode = fault.kind.get_mode_name().map(|mode| format!(" ({mode})")).unwrap_or_default();
     let trigger = if fault.is_triggered { " on a command" } else { "" };
     format!("{} {}{mode}{trigger}", fault.kind.get_name(), targets.join(" + "))

@@ -15,7 +15,7 @@ use std::ops::Range;
 
 use gerrow_protocol::config::Tuning;
 use gerrow_protocol::uplink::DEFAULT_TTL_MS;
-use gerrow_record::{CommandAction, CommandId, FRAME_NS};
+use gerrow_record::{CommandAction, CommandId, FRAME_NS, Topology};
 use serde::Deserialize;
 
 pub use self::client::ClientLedger;
@@ -25,7 +25,7 @@ pub use self::injection::{FaultAction, FaultInjector, Observation};
 pub use self::schedule::{AircraftSchedule, Occurrence, Schedule, Submission, Trigger};
 pub use self::target::Target;
 use crate::faults::{FaultState, LinkConditions};
-use crate::fleet::compute_gateway_aircraft;
+use crate::fleet::{Fleet, compute_gateway_aircraft};
 
 /// How far apart the wall clocks of a run's hosts may be for faults to hit as scheduled.
 pub const MAX_HOST_SKEW_NS: i64 = 10 * FRAME_NS;
@@ -41,6 +41,11 @@ pub struct Scenario {
     pub duration_s: f64,
     #[serde(rename = "gateways", default = "get_default_gateway_count")]
     pub gateway_count: u32,
+    /// The simulated machines; in a run, the length of `--hosts`.
+    #[serde(rename = "hosts", default = "get_default_host_count")]
+    pub host_count: usize,
+    /// See [`Self::get_topology`].
+    pub surface_lanes: Option<Topology>,
     /// See [`crate::fleet::Fleet::uses_relays`].
     #[serde(rename = "relays", default)]
     pub uses_relays: bool,
@@ -66,6 +71,10 @@ pub struct Scenario {
 }
 
 fn get_default_gateway_count() -> u32 {
+    1
+}
+
+fn get_default_host_count() -> usize {
     1
 }
 
@@ -134,6 +143,8 @@ impl Scenario {
             aircraft_count,
             duration_s,
             gateway_count: get_default_gateway_count(),
+            host_count: get_default_host_count(),
+            surface_lanes: None,
             uses_relays: false,
             bus: LinkConditions::default(),
             ground_link: LinkConditions::default(),
@@ -145,6 +156,16 @@ impl Scenario {
             disk: DiskConditions::default(),
             text: None,
         }
+    }
+
+    pub fn get_topology(&self) -> Topology {
+        self.surface_lanes.unwrap_or_default()
+    }
+
+    /// Returns a fleet that has the placement of a run on `host_count` hosts.
+    pub fn create_fleet(&self) -> Fleet {
+        let hosts = (0..self.host_count).map(|index| format!("host{index}")).collect();
+        Fleet::create_for_hosts(hosts, self.aircraft_count, self.gateway_count)
     }
 
     pub fn get_duration_ns(&self) -> i64 {

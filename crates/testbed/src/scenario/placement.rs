@@ -8,17 +8,18 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use gerrow_record::FRAME_NS;
-use rand::seq::IndexedRandom;
+use gerrow_record::{FRAME_NS, ProcessSet};
+use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
 use super::schedule::{create_random_stream, draw_poisson_arrivals};
 use super::{
-    AircraftChoice, AircraftSchedule, Fault, MAX_HOST_SKEW_NS, Occurrence, Scenario, Timing, Trigger,
+    AircraftChoice, AircraftSchedule, Fault, MAX_HOST_SKEW_NS, Occurrence, Scenario, Target, Timing, Trigger,
     convert_milliseconds_to_ns, convert_seconds_to_ns,
 };
 use crate::faults::TriggerPoint;
+use crate::fleet::ProcessId;
 
 const RECOVERY_NS: i64 = 50 * FRAME_NS;
 /// The time allowed from a command's arrival at the aircraft to its delivery, with resends and queueing.
@@ -85,6 +86,8 @@ struct Placement<'a> {
     reservations: Vec<Reservations>,
     free_commands: BTreeSet<FreeCommand>,
     trigger_timeout_ns: i64,
+    /// For each host, the onboard processes that each aircraft has there.
+    host_processes: Vec<BTreeMap<u32, ProcessSet>>,
 }
 
 /// Fills in the occurrences of `fleet`, and returns the skipped count of each entry.
@@ -97,6 +100,7 @@ pub(super) fn place_faults(scenario: &Scenario, fleet: &mut [AircraftSchedule]) 
         free_commands: list_trigger_commands(fleet, scenario.get_duration_ns() - max_delivery_delay_ns),
         fleet,
         trigger_timeout_ns: MAX_HOST_SKEW_NS + max_delivery_delay_ns,
+        host_processes: list_host_processes(scenario),
     };
     let mut skipped_counts = vec![0; scenario.faults.len()];
     for arrival in draw_arrivals(scenario) {
@@ -107,10 +111,15 @@ pub(super) fn place_faults(scenario: &Scenario, fleet: &mut [AircraftSchedule]) 
             AircraftChoice::Listed(numbers) => numbers.iter().copied().map(Some).collect(),
         };
         let mut placed = BTreeMap::new();
-        for choice in choices {
-            match placement.place_arrival(&arrival, choice, &mut random) {
-                Some((aircraft, occurrence)) => drop(placed.insert(aircraft, occurrence)),
-                None => skipped_counts[arrival.entry as usize] += 1,
+        if arrival.fault.hits_host() {
+            placed = placement.place_host_arrival(&arrival, &choices, &mut random).unwrap_or_default();
+            skipped_counts[arrival.entry as usize] += u64::from(placed.is_empty());
+        } else {
+            for choice in choices {
+                match placement.place_arrival(&arrival, choice, &mut random) {
+                    Some((aircraft, occurrence)) => drop(placed.insert(aircraft, occurrence)),
+                    None => skipped_counts[arrival.entry as usize] += 1,
+                }
             }
         }
         if arrival.fault.stops_gateway() {
@@ -144,9 +153,21 @@ fn draw_arrivals(scenario: &Scenario) -> Vec<Arrival<'_>> {
     arrivals.sort_by_key(|&Arrival { fault, entry, time_ns, .. }| {
         let is_recurring = matches!(fault.timing, Timing::Poisson { .. });
         let has_free_choice = !fault.is_triggered && fault.aircraft == AircraftChoice::Random;
-        (!fault.overlap, is_recurring, has_free_choice, time_ns, entry)
+        (!fault.overlap, is_recurring, !fault.hits_host(), has_free_choice, time_ns, entry)
     });
     arrivals
+}
+
+fn list_host_processes(scenario: &Scenario) -> Vec<BTreeMap<u32, ProcessSet>> {
+    let fleet = scenario.create_fleet();
+    let mut hosts = vec![BTreeMap::<_, ProcessSet>::new(); scenario.host_count];
+    for aircraft in 0..scenario.aircraft_count {
+        for process in scenario.get_topology().iter_onboard() {
+            let processes = hosts[fleet.get_host(ProcessId { aircraft, process })].entry(aircraft).or_default();
+            *processes = *processes | process;
+        }
+    }
+    hosts
 }
 
 fn list_trigger_commands(fleet: &[AircraftSchedule], end_ns: i64) -> BTreeSet<FreeCommand> {
@@ -193,27 +214,59 @@ impl Placement<'_> {
                 command_ns,
                 timeout_ns: self.trigger_timeout_ns,
             };
-            let expected_ns = command_ns + convert_milliseconds_to_ns(self.scenario.ground_link.delay_ms) + FRAME_NS;
             match arrival.fault.stops_gateway() {
                 // The gateway's other aircraft can't see the trigger, so all are hit when the command should go out.
-                true => (aircraft, expected_ns, None),
+                true => (aircraft, self.estimate_delivery_ns(command_ns), None),
                 false => (aircraft, arrival.get_arming_time_ns(command_ns), Some(trigger)),
             }
         } else {
             (self.find_aircraft(arrival, choice, random)?, arrival.time_ns, None)
         };
-        let end_ns = self.get_reservation_end_ns(arrival.fault, start_ns);
-        self.reservations[aircraft as usize].reserve_interval(
-            (start_ns, arrival.entry),
-            end_ns,
-            !arrival.fault.overlap,
-        );
-        let duration_ns = self.get_fault_duration_ns(arrival.fault, start_ns);
-        let seed = random.random();
-        Some((
-            aircraft,
-            Occurrence { entry: arrival.entry, start_ns, duration_ns, trigger, seed, is_gateway_only: false },
-        ))
+        Some((aircraft, Occurrence { trigger, ..self.reserve_occurrence(arrival, aircraft, start_ns, random) }))
+    }
+
+    /// Places `arrival` on every aircraft of a host that runs a process of one of `choices`.
+    fn place_host_arrival(
+        &mut self,
+        arrival: &Arrival,
+        choices: &[Option<u32>],
+        random: &mut impl Rng,
+    ) -> Option<BTreeMap<u32, Occurrence>> {
+        let (mut choice, mut start_ns) = (*choices.choose(random)?, arrival.time_ns);
+        choice.take_if(|_| arrival.fault.aircraft == AircraftChoice::All);
+        if arrival.fault.is_triggered {
+            // The host's other aircraft can't see the trigger, so all are hit when the command should go out.
+            let (command_ns, aircraft, _) = self.take_command(arrival, choice)?;
+            (choice, start_ns) = (Some(aircraft), self.estimate_delivery_ns(command_ns));
+        }
+        let is_usable = |&(index, processes): &(usize, &BTreeMap<u32, ProcessSet>)| {
+            [None, Some(index)].iter().any(|&index| arrival.fault.targets.contains(&Target::Host(index)))
+                && choice.map_or(!processes.is_empty(), |aircraft| processes.contains_key(&aircraft))
+                && processes.keys().all(|&aircraft| self.is_available(arrival, aircraft, start_ns))
+        };
+        let processes = self.host_processes.iter().enumerate().filter(is_usable).choose_stable(random)?.1.clone();
+        let create_occurrence = |(aircraft, host_processes)| {
+            (aircraft, Occurrence { host_processes, ..self.reserve_occurrence(arrival, aircraft, start_ns, random) })
+        };
+        Some(processes.into_iter().map(create_occurrence).collect())
+    }
+
+    fn reserve_occurrence(
+        &mut self,
+        arrival: &Arrival,
+        aircraft: u32,
+        start_ns: i64,
+        random: &mut impl Rng,
+    ) -> Occurrence {
+        let Arrival { fault, entry, .. } = *arrival;
+        let end_ns = self.get_reservation_end_ns(fault, start_ns);
+        self.reservations[aircraft as usize].reserve_interval((start_ns, entry), end_ns, !fault.overlap);
+        let duration_ns = self.get_fault_duration_ns(fault, start_ns);
+        Occurrence { entry, start_ns, duration_ns, seed: random.random(), ..Occurrence::default() }
+    }
+
+    fn estimate_delivery_ns(&self, command_ns: i64) -> i64 {
+        command_ns + convert_milliseconds_to_ns(self.scenario.ground_link.delay_ms) + FRAME_NS
     }
 
     fn take_command(&mut self, arrival: &Arrival, choice: Option<u32>) -> Option<FreeCommand> {

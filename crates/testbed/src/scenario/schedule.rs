@@ -6,7 +6,7 @@
 use std::ops::Range;
 
 use gerrow_law::Setpoints;
-use gerrow_record::{CommandId, CommandSpec};
+use gerrow_record::{CommandId, CommandSpec, ProcessSet};
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
@@ -39,7 +39,7 @@ pub struct Submission {
 }
 
 /// One fault on one aircraft.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct Occurrence {
     /// The index of the `[[fault]]` entry.
     pub entry: u32,
@@ -52,6 +52,8 @@ pub struct Occurrence {
     pub seed: u64,
     /// The occurrence stops this aircraft's gateway and was drawn for another aircraft, so it hits only the gateway.
     pub is_gateway_only: bool,
+    /// This aircraft's processes on the host that the occurrence hits.
+    pub host_processes: ProcessSet,
 }
 
 /// The command for which an occurrence waits.

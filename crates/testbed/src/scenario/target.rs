@@ -1,9 +1,10 @@
 //! The processes that a fault entry names, and their resolution for one occurrence.
 
+use std::fmt;
 use std::str::FromStr;
 
-use anyhow::{anyhow, ensure};
-use gerrow_record::Process;
+use anyhow::{Context, ensure};
+use gerrow_record::{Process, Topology};
 use rand::SeedableRng;
 use rand::seq::IndexedRandom;
 use rand_xoshiro::Xoshiro256PlusPlus;
@@ -12,16 +13,24 @@ use rand_xoshiro::Xoshiro256PlusPlus;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Target {
     Named(Process),
+    AllLanes,
     ActiveController,
     StandbyController,
+    Lane,
     Channel,
     Controller,
     Sensor,
     Actuator,
     Computer,
+    /// Every onboard process of the host with this index, or of a random one. The schedule resolves it.
+    Host(Option<usize>),
 }
 
-const SELECTOR_NAMES: [(&str, Target); 7] = [
+/// These take precedence over the names of processes.
+const SELECTOR_NAMES: [(&str, Target); 11] = [
+    ("actuator:surfaces", Target::AllLanes),
+    ("lane:0", Target::Named(Process::LANES[0])),
+    ("lane", Target::Lane),
     ("channel", Target::Channel),
     ("controller", Target::Controller),
     ("computer", Target::Computer),
@@ -29,51 +38,82 @@ const SELECTOR_NAMES: [(&str, Target); 7] = [
     ("actuator", Target::Actuator),
     ("controller:active", Target::ActiveController),
     ("controller:standby", Target::StandbyController),
+    ("host", Target::Host(None)),
 ];
+
+fn iter_names() -> impl Iterator<Item = (&'static str, Target)> {
+    let processes = Topology::THREE_LANES.iter_peers().filter(|&process| process != Process::SURFACES);
+    processes.map(|process| (process.get_label(), Target::Named(process))).chain(SELECTOR_NAMES)
+}
 
 impl FromStr for Target {
     type Err = anyhow::Error;
 
     fn from_str(name: &str) -> anyhow::Result<Self> {
-        let processes = Process::iter_peers();
-        let mut known = processes.map(|process| (process.get_name(), Self::Named(process))).chain(SELECTOR_NAMES);
-        let names: Vec<_> = known.clone().map(|(name, _)| name).collect();
-        let found = known.find(|(known_name, _)| known_name.eq_ignore_ascii_case(name));
-        found
-            .map(|(_, target)| target)
-            .ok_or_else(|| anyhow!("unknown process `{name}`; expected {}", names.join(", ")))
+        let host_index = name.to_ascii_lowercase().strip_prefix("host:").and_then(|index| index.parse().ok());
+        let named = iter_names().find(|(known_name, _)| known_name.eq_ignore_ascii_case(name));
+        named.map(|(_, target)| target).or(host_index.map(|index| Self::Host(Some(index)))).with_context(|| {
+            let names: Vec<_> = iter_names().map(|(name, _)| name).collect();
+            format!("unknown process `{name}`; expected {}, host:INDEX", names.join(", "))
+        })
+    }
+}
+
+impl fmt::Display for Target {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Host(Some(index)) => write!(formatter, "host:{index}"),
+            _ => formatter.pad(iter_names().find(|(_, target)| target == self).map_or("", |(name, _)| name)),
+        }
     }
 }
 
 impl Target {
-    pub fn get_name(&self) -> &'static str {
+    /// Returns whether this target can resolve to `process`.
+    pub fn can_select(self, process: Process) -> bool {
         match self {
-            Self::Named(process) => process.get_name(),
-            _ => SELECTOR_NAMES.iter().find(|(_, target)| target == self).map_or("", |(name, _)| name),
+            Self::Named(named) => process == named,
+            Self::AllLanes | Self::Lane => Process::LANES.contains(&process),
+            Self::ActiveController | Self::StandbyController | Self::Controller => {
+                Process::CONTROLLERS.contains(&process)
+            }
+            Self::Channel => Process::CHANNELS.contains(&process),
+            Self::Sensor => Process::SENSORS.contains(&process),
+            Self::Actuator => process.is_actuator(),
+            Self::Computer => process.is_computer(),
+            Self::Host(_) => process.is_onboard(),
         }
     }
 
     /// Returns every process to which this target can resolve.
-    pub fn get_candidates(&self) -> &[Process] {
-        match self {
-            Self::Named(process) => std::slice::from_ref(process),
-            Self::ActiveController | Self::StandbyController | Self::Controller => &Process::CONTROLLERS,
-            Self::Channel => &Process::CHANNELS,
-            Self::Sensor => &Process::SENSORS,
-            Self::Actuator => &Process::ACTUATORS,
-            Self::Computer => &Process::COMPUTERS,
-        }
+    pub fn iter_candidates(self, topology: Topology) -> impl Iterator<Item = Process> {
+        topology.iter_peers().filter(move |&process| self.can_select(process))
     }
 
     /// Returns whether the target depends on which controller is active.
     pub fn is_controller_role(&self) -> bool {
         matches!(self, Self::ActiveController | Self::StandbyController)
     }
+
+    pub fn is_host(&self) -> bool {
+        matches!(self, Self::Host(_))
+    }
 }
 
-/// Checks that `targets` resolves to distinct processes, whichever controller is active.
-pub(super) fn validate_targets(targets: &[Target]) -> anyhow::Result<()> {
-    let (target_count, process_count) = (targets.len(), resolve_targets(targets, 0, 0).len());
+/// Checks that `targets` resolves to distinct processes of `topology`, whichever controller is active.
+pub(super) fn validate_targets(targets: &[Target], topology: Topology) -> anyhow::Result<()> {
+    for target in targets {
+        let exists = target.iter_candidates(topology).next().is_some();
+        ensure!(exists, "`target` includes {target}, which needs `surface_lanes = 3`");
+    }
+    ensure!(targets.iter().filter(|target| target.is_host()).count() <= 1, "`target` names more than one host");
+    let count_selected = |target: &Target| match target {
+        Target::AllLanes => topology.get_lanes().len(),
+        Target::Host(_) => 0,
+        _ => 1,
+    };
+    let target_count: usize = targets.iter().map(count_selected).sum();
+    let process_count = resolve_targets(targets, topology, 0, 0).len();
     let hint = match targets.iter().any(Target::is_controller_role) {
         true => "; beside `controller:active` or `controller:standby`, no other entry can select a controller",
         false => "",
@@ -86,10 +126,15 @@ pub(super) fn validate_targets(targets: &[Target]) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Returns a distinct process for each of `targets` that has one left.
+/// Returns distinct processes for `targets`, as far as any are left. It leaves out the processes of a host.
 ///
 /// The random choices do not depend on `active_controller`, so hosts agree on them without knowing it.
-pub(super) fn resolve_targets(targets: &[Target], seed: u64, active_controller: usize) -> Vec<Process> {
+pub(super) fn resolve_targets(
+    targets: &[Target],
+    topology: Topology,
+    seed: u64,
+    active_controller: usize,
+) -> Vec<Process> {
     let mut random = Xoshiro256PlusPlus::seed_from_u64(seed);
     let reserves_controllers = targets.iter().any(Target::is_controller_role);
     let mut sorted = targets.to_vec();
@@ -99,14 +144,18 @@ pub(super) fn resolve_targets(targets: &[Target], seed: u64, active_controller: 
         let mut candidates = match target {
             Target::ActiveController => vec![Process::CONTROLLERS[active_controller]],
             Target::StandbyController => vec![Process::CONTROLLERS[1 - active_controller]],
-            _ => target.get_candidates().to_vec(),
+            Target::Host(_) => continue,
+            _ => target.iter_candidates(topology).collect(),
         };
         let excludes_controllers = reserves_controllers && !target.is_controller_role();
         candidates.retain(|process| {
             let is_reserved = excludes_controllers && Process::CONTROLLERS.contains(process);
             !is_reserved && !resolved.contains(process)
         });
-        resolved.extend(candidates.choose(&mut random));
+        match target {
+            Target::AllLanes => resolved.extend(candidates),
+            _ => resolved.extend(candidates.choose(&mut random)),
+        }
     }
     resolved
 }

@@ -79,7 +79,7 @@ impl Disk {
         let lost_count = match restart_disk {
             RestartDisk::Keep => 0,
             // Log-uniform, since a copy that lacks only the last few writes is the hardest to tell from a good one.
-            RestartDisk::Stale => libm::pow(write_count as f64 + 1.0, random.random()) as usize,
+            RestartDisk::Stale | RestartDisk::Damaged => libm::pow(write_count as f64 + 1.0, random.random()) as usize,
             RestartDisk::Empty => write_count,
         };
         self.keep_prefix(write_count.saturating_sub(lost_count));
