@@ -21,6 +21,11 @@ pub(crate) struct DisagreementMonitor {
 }
 
 impl DisagreementMonitor {
+    /// Returns whether the last frame had a sample that was not a suspect's.
+    pub(crate) fn is_prediction_trusted(self) -> bool {
+        self.hold_frame_count == 0
+    }
+
     /// Removes the `candidates` that must not be selected, possibly all. Returns the mask of the disagreeing sensors.
     pub(crate) fn filter_candidates(
         &mut self,
@@ -37,7 +42,7 @@ impl DisagreementMonitor {
             |sample: &[f32]| candidates.iter().flatten().filter(|other| !differ(sample, other)).count();
         let confirmed = create_mask(candidates, |sample| count_agreeing(sample) > 1);
         // A prediction that is old, or that has followed a suspect, is no evidence.
-        if self.hold_frame_count == 0 && confirmed != present {
+        if self.is_prediction_trusted() && confirmed != present {
             self.suspects |= create_mask(candidates, |sample| differ(sample, prediction));
         }
         self.suspects &= !confirmed;

@@ -63,6 +63,7 @@ impl Selector {
         if candidates.iter().all(Option::is_none) {
             return None;
         }
+        let was_trusted = self.monitor.is_prediction_trusted();
         if version >= 1 {
             flags.disagreeing = self.monitor.filter_candidates(S::RANGES, &self.prediction, &mut candidates);
         }
@@ -76,6 +77,9 @@ impl Selector {
             _ => self.prediction.get(index).copied(),
         });
         let selection: Values = selection.collect::<Option<_>>()?;
+        if !was_trusted && self.monitor.is_prediction_trusted() {
+            self.prediction = selection.clone();
+        }
         self.update_prediction(S::RANGES, &selection);
         Some((S::from_values(&selection)?, flags))
     }
