@@ -5,9 +5,9 @@ use std::process::ExitCode;
 use std::sync::Arc;
 
 use anyhow::Context;
+use gerrow_fleet::supervisor::run_service;
+use gerrow_fleet::{Fleet, HostKeys};
 use gerrow_law::Law;
-use gerrow_testbed::fleet::{Fleet, HostKeys};
-use gerrow_testbed::supervisor::run_service;
 
 use super::up::ServiceArguments;
 

@@ -6,8 +6,8 @@ use std::process::ExitCode;
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
+use gerrow_fleet::{Fleet, HostKeys, read_or_create_secret};
 use gerrow_law::Law;
-use gerrow_testbed::fleet::{Fleet, HostKeys, read_or_create_secret};
 
 #[derive(clap::Args)]
 pub struct Arguments {

@@ -9,7 +9,9 @@ mod host;
 mod keygen;
 mod node;
 mod replay;
+#[cfg(feature = "testbed")]
 mod run;
+#[cfg(feature = "testbed")]
 mod sim;
 mod status;
 mod token;
@@ -27,8 +29,10 @@ use gerrow_law::Law;
 #[command(name = "gerrow", version)]
 enum Subcommand {
     /// Fly a scenario on real processes and check the promises
+    #[cfg(feature = "testbed")]
     Run(run::Arguments),
     /// Fly a scenario under virtual time, deterministically, and check the promises
+    #[cfg(feature = "testbed")]
     Sim(sim::Arguments),
     /// Check the promises over flight records
     Check(check::Arguments),
@@ -62,7 +66,9 @@ enum Subcommand {
 /// Runs the subcommand that the process's arguments name. An error gives exit code 2.
 pub fn run_subcommand(law: &Arc<dyn Law>) -> ExitCode {
     let result = match Subcommand::parse() {
+        #[cfg(feature = "testbed")]
         Subcommand::Run(arguments) => run::run_command(arguments, law),
+        #[cfg(feature = "testbed")]
         Subcommand::Sim(arguments) => sim::run_command(arguments, law),
         Subcommand::Check(arguments) => check::run_command(arguments, law),
         Subcommand::Export(arguments) => export::run_command(arguments, law),

@@ -4,7 +4,12 @@ use std::process::ExitCode;
 use std::sync::Arc;
 
 use anyhow::Context;
+#[cfg(not(feature = "testbed"))]
+use gerrow_fleet::supervisor::FlightExecutor as Executor;
+use gerrow_fleet::supervisor::run_child;
 use gerrow_law::Law;
+#[cfg(feature = "testbed")]
+use gerrow_testbed::runner::ScenarioExecutor as Executor;
 
 /// The arguments only identify the process in `ps` and in errors.
 #[derive(clap::Args)]
@@ -14,6 +19,6 @@ pub struct Arguments {
 }
 
 pub fn run_command(Arguments { aircraft, process }: Arguments, law: &Arc<dyn Law>) -> anyhow::Result<ExitCode> {
-    gerrow_testbed::supervisor::run_child(law).with_context(|| format!("{process} of aircraft {aircraft}"))?;
+    run_child::<Executor>(law).with_context(|| format!("{process} of aircraft {aircraft}"))?;
     Ok(ExitCode::SUCCESS)
 }

@@ -6,9 +6,9 @@ use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use gerrow_checker::{check_record, format_summary, write_report};
+use gerrow_fleet::read_bounded_file;
 use gerrow_law::Law;
 use gerrow_record::Record;
-use gerrow_testbed::fleet::read_bounded_file;
 use gerrow_testbed::runner::{
     HostShare, Interrupted, Phase, RunConfig, RunMeasurements, run_scenario, run_stall_probe,
 };

@@ -7,9 +7,9 @@ use std::process::ExitCode;
 use std::sync::Arc;
 
 use anyhow::Context;
+use gerrow_fleet::supervisor::{SupervisorConfig, run_service};
+use gerrow_fleet::{Fleet, GatewaySettings, HostKeys, read_or_create_secret};
 use gerrow_law::Law;
-use gerrow_testbed::fleet::{Fleet, GatewaySettings, HostKeys, read_or_create_secret};
-use gerrow_testbed::supervisor::{SupervisorConfig, run_service};
 
 #[derive(clap::Args)]
 pub struct Arguments {

@@ -142,40 +142,6 @@ fn fleet_flies_across_hosts_and_through_a_host_restart() {
     run_gerrow(directory.path(), &format!("check {}", hosts.join(" ")), 0);
 }
 
-/// P2, P4: a relay's failure is that of its host at most. Host 1 runs `channel:1` of aircraft 0.
-#[test]
-fn fleet_flies_through_stopped_and_killed_relays() {
-    let directory = tempdir().unwrap();
-    let hosts = prepare_fleet(directory.path(), 3, 5);
-    let path = directory.path().join("fleet.toml");
-    fs::write(&path, format!("relays = true\n{}", fs::read_to_string(&path).unwrap())).unwrap();
-    let start_host = |host: &String| Service::start_process(directory.path(), &format_host_command("fleet.toml", host));
-    let services: Vec<_> = hosts.iter().map(start_host).collect();
-    let list_relays = |service: &Service| {
-        let is_relay =
-            |pid: &u32| fs::read(format!("/proc/{pid}/cmdline")).is_ok_and(|line| line.ends_with(b"relay\0"));
-        service.list_children().into_iter().filter(is_relay).collect::<Vec<_>>()
-    };
-    // The ground link takes no relay, so the channel's heartbeats still tell whether it votes.
-    let wait_for_votes = |pattern: &str| {
-        let has_pattern = |frames: &str| frames.contains(&pattern.repeat(33));
-        services[0].wait_for_json("/v1/aircraft/0", |aircraft| {
-            aircraft["recent_frames"][1]["frames"].as_str().is_some_and(has_pattern)
-        })
-    };
-    wait_for_votes("1");
-    list_relays(&services[1]).into_iter().for_each(|pid| send_signal(pid, Signal::STOP));
-    wait_for_votes("0");
-    assert_eq!(services[0].release_cargo("stopped"), "executed");
-
-    services.iter().flat_map(list_relays).for_each(|pid| send_signal(pid, Signal::KILL));
-    wait_for_votes("1");
-    assert_eq!(services[0].release_cargo("restarted"), "executed");
-    services.into_iter().rev().for_each(Service::stop_process);
-    assert_eq!(list_executed_ids(directory.path(), &hosts.join(" ")), ["stopped", "restarted"]);
-    run_gerrow(directory.path(), &format!("check {}", hosts.join(" ")), 0);
-}
-
 #[test]
 fn mismatched_configuration_is_refused_with_its_reason() {
     let directory = tempdir().unwrap();

@@ -8,7 +8,6 @@ mod muting;
 pub mod output;
 pub mod process;
 pub mod recorder;
-pub mod relay;
 mod storage;
 mod system;
 

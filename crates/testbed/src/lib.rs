@@ -1,11 +1,8 @@
-//! Everything around the flight software: the process supervisor, scenarios, fault injection and
-//! the simulator.
+//! Scenarios, fault injection, the runner and the simulator. A flight build leaves this crate out.
 
 #![forbid(unsafe_code)]
 
 pub mod faults;
-pub mod fleet;
 pub mod runner;
 pub mod scenario;
 pub mod simulator;
-pub mod supervisor;

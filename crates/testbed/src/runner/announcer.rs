@@ -8,10 +8,9 @@ use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddrV4, UdpSocket};
 
 use anyhow::Context;
+use gerrow_fleet::{AddressBook, Fleet, ProcessId};
 use gerrow_record::Process;
 use serde::{Deserialize, Serialize};
-
-use crate::fleet::{AddressBook, Fleet, ProcessId};
 
 const MIN_RESEND_INTERVAL_NS: i64 = 10_000_000;
 const MAX_RESEND_INTERVAL_NS: i64 = 1_000_000_000;

@@ -13,13 +13,13 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::thread;
 use std::time::Duration;
 
+use gerrow_fleet::supervisor::EventSender;
 use gerrow_record::{CommandId, CommandSpec, Event, Process};
 use gerrow_runtime::clock::read_monotonic_ns;
 
 use super::api::{CommandReport, GatewayApi};
 use super::sleep_until;
 use crate::scenario::{ClientLedger, Submission};
-use crate::supervisor::EventSender;
 
 /// Enough for 2,000 submissions a second at 30 ms each.
 const MAX_WORKER_COUNT: usize = 64;

@@ -4,6 +4,7 @@ use std::fs;
 use std::path::Path;
 
 use anyhow::{Context, ensure};
+use gerrow_fleet::supervisor::{SupervisorConfig, lock_directory};
 use gerrow_record::{
     Event, FaultEvent, FaultPhase, FlightKind, Manifest, Process, Record, RecordWriter, TimedEvent,
     get_record_directory,
@@ -11,7 +12,6 @@ use gerrow_record::{
 use gerrow_runtime::clock::measure_wall_offset_ns;
 
 use super::disks::remove_directory;
-use crate::supervisor::{SupervisorConfig, lock_directory};
 
 /// Returns whether `directory` holds this host's record of the same flight, which is then continued. Otherwise an
 /// earlier run's files are removed. Files that no run wrote are never touched.

@@ -2,17 +2,18 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
+use gerrow_fleet::ProcessId;
+use gerrow_fleet::supervisor::{EventSender, Supervisor};
 use gerrow_record::{Event, FRAME_NS, Frame, Process};
 use gerrow_runtime::clock::{measure_wall_offset_ns, read_monotonic_ns};
 
 use super::announcer::{Announcement, Announcer, Finding};
 use super::disks::{prepare_restart_disk, take_snapshot};
 use super::observer::{ControllerTracker, estimate_frame};
-use crate::fleet::ProcessId;
+use crate::faults::CommandTrigger;
 use crate::scenario::{
     FaultAction, FaultInjector, FaultKind, MAX_HOST_SKEW_NS, Observation, Occurrence, RestartDisk, Scenario,
 };
-use crate::supervisor::{EventSender, Supervisor};
 
 /// How long before a kill a stale disk's copy is taken.
 const STALE_AGE_NS: i64 = 100 * FRAME_NS;
@@ -218,7 +219,7 @@ impl<'a> FaultDriver<'a> {
         }
         let mut actions = faults.apply_findings(observation);
         for process in Process::CONTROLLERS {
-            if let Some(trigger) = self.supervisor.take_fired_trigger(ProcessId { aircraft, process }) {
+            if let Some(trigger) = self.supervisor.take_reply::<CommandTrigger>(ProcessId { aircraft, process }) {
                 faults.injector.restore_trigger(trigger.occurrence, process, observation);
                 let start_actions = faults.injector.handle_trigger(trigger.occurrence, observation);
                 match start_actions.is_empty() {
@@ -260,9 +261,7 @@ impl<'a> FaultDriver<'a> {
             return Ok(());
         }
         match action {
-            FaultAction::SetState(_, state) => {
-                self.supervisor.post_fault_state(ProcessId { aircraft, process }, &state)?
-            }
+            FaultAction::SetState(_, state) => self.supervisor.post_message(ProcessId { aircraft, process }, &state)?,
             FaultAction::Pause(_) => self.supervisor.pause_process(id),
             FaultAction::Resume(_) => self.supervisor.resume_process(id),
             FaultAction::Kill(_) => {

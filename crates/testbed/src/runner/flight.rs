@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, HashSet};
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::{Context, bail, ensure};
+use gerrow_fleet::supervisor::{CpuTime, RuntimeOptions, Supervisor};
 use gerrow_record::{Event, FRAME_NS, FaultEvent, FaultPhase, Frame, Manifest, Process, Record};
 use gerrow_runtime::clock::read_monotonic_ns;
 use gerrow_runtime::process::{read_cpu_time_ns, set_realtime_priority};
@@ -20,7 +21,6 @@ use super::{Interrupted, Phase, RunConfig, RunMeasurements, sleep_until};
 use crate::scenario::{
     AircraftSchedule, ClientLedger, Schedule, Submission, convert_milliseconds_to_ns, convert_seconds_to_ns,
 };
-use crate::supervisor::{CpuTime, RuntimeOptions, Supervisor};
 
 const SECOND_NS: i64 = 1_000_000_000;
 /// The longest sleep, which bounds the reaction to a signal or to an unexpected exit.

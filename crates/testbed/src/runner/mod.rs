@@ -9,6 +9,7 @@ mod client;
 mod directory;
 mod disks;
 mod driver;
+mod executor;
 mod flight;
 mod observer;
 mod probe;
@@ -20,17 +21,18 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use gerrow_fleet::supervisor::{Supervisor, SupervisorConfig, create_signal_flag};
+use gerrow_fleet::{Fleet, HostKeys};
 use gerrow_law::LawDescription;
 use gerrow_record::FlightKind;
 use gerrow_runtime::clock::{measure_wall_offset_ns, read_monotonic_ns};
 use signal_hook::consts::{SIGINT, SIGTERM};
 
 use self::announcer::Announcer;
+pub use self::executor::ScenarioExecutor;
 use self::flight::Flight;
 pub use self::probe::run_stall_probe;
-use crate::fleet::{Fleet, HostKeys};
 use crate::scenario::{Scenario, Schedule, convert_milliseconds_to_ns, convert_seconds_to_ns};
-use crate::supervisor::{Supervisor, SupervisorConfig, create_signal_flag};
 
 /// A later start time is taken for a mistake, such as milliseconds in place of seconds.
 const MAX_START_DELAY_S: f64 = 3600.0;
@@ -114,7 +116,11 @@ pub fn run_scenario(config: &RunConfig, report_phase: &dyn Fn(Phase)) -> anyhow:
     if let Some(start_ns) = start_ns.filter(|&start_ns| start_ns < launch_ns && !is_resumed) {
         directory::mark_lost_history(&supervisor_config, start_ns - convert_seconds_to_ns(MAX_START_DELAY_S))?;
     }
-    let mut supervisor = Supervisor::start_processes(supervisor_config)?;
+    let mut supervisor = Supervisor::new(supervisor_config)?;
+    for id in supervisor.get_fleet().iter_processes(manifest.host_index as usize) {
+        supervisor.post_message(id, &scenario.get_link_state())?;
+    }
+    supervisor.start_processes()?;
     let announcer = Announcer::bind_socket(supervisor.get_fleet(), manifest.host_index as usize, &secret)?;
     supervisor.describe_host(&mut manifest);
     manifest.write_file(output_directory)?;
@@ -152,11 +158,10 @@ fn create_supervisor_config(config: &RunConfig, secret: &[u8]) -> anyhow::Result
         None => (Fleet::create_local(aircraft_count, gateway_count), 0),
     };
     (fleet.tuning, fleet.base_port) = (scenario.tuning, base_port.unwrap_or(fleet.base_port));
-    fleet.request_relays(scenario.uses_relays);
     let keys = HostKeys::derive_for_host(&fleet, host_index, secret).context("invalid fleet")?;
     Ok(SupervisorConfig {
         seed: scenario.seed,
-        fault_state: Some(scenario.get_link_state()),
+        has_mailboxes: true,
         external_airframe: scenario.airframe.external,
         wall_clock_offset_ns: share.as_ref().map_or(0, |share| convert_milliseconds_to_ns(share.clock_offset_ms)),
         ..SupervisorConfig::new(fleet, host_index, keys, law.clone(), output_directory.clone())

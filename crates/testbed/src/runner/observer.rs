@@ -1,9 +1,8 @@
 //! An aircraft's current frame and active controller, from the progress words of its processes on this host.
 
+use gerrow_fleet::ProcessId;
+use gerrow_fleet::supervisor::Supervisor;
 use gerrow_record::{Frame, Process};
-
-use crate::fleet::ProcessId;
-use crate::supervisor::Supervisor;
 
 /// Both controllers send in the frame of a switchover, and a standby sends single frames under loss, so it takes this
 /// many frames in a row to count as active.

@@ -12,12 +12,11 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::Context;
+use gerrow_fleet::ProcessId;
+use gerrow_fleet::supervisor::{EventSender, Supervisor};
 use gerrow_record::{Event, FRAME_NS, Process};
 use gerrow_runtime::clock::read_monotonic_ns;
 use gerrow_runtime::process::{enter_frame_scheduling, find_max_realtime_priority, list_allowed_cores};
-
-use crate::fleet::ProcessId;
-use crate::supervisor::{EventSender, Supervisor};
 
 /// A stall that costs a frame lasts most of a frame, and this finds each of 17 ms or more. A shorter period would add
 /// to the CPU time, in which the probe counts too.

@@ -6,11 +6,11 @@ use std::ops::RangeInclusive;
 use std::path::Path;
 
 use anyhow::{Context, ensure};
+use gerrow_fleet::{add_multi_host_tuning, read_bounded_file};
 use gerrow_protocol::uplink::{MAX_OPEN_COMMANDS, MAX_TTL_MS};
 use gerrow_record::CommandSpec;
 
 use super::{AircraftChoice, Fault, Scenario, ScriptedCommand, Timing};
-use crate::fleet::{add_multi_host_tuning, read_bounded_file};
 
 const MAX_FILE_BYTES: u64 = 1 << 20;
 const MAX_AIRCRAFT_COUNT: u32 = 20_000;

@@ -13,6 +13,7 @@ mod traffic;
 use std::net::SocketAddr;
 use std::ops::Range;
 
+use gerrow_fleet::{DisabledRelays, Fleet, compute_gateway_aircraft};
 use gerrow_protocol::config::Tuning;
 use gerrow_protocol::uplink::DEFAULT_TTL_MS;
 use gerrow_record::{CommandAction, CommandId, FRAME_NS, Topology};
@@ -25,7 +26,6 @@ pub use self::injection::{FaultAction, FaultInjector, Observation};
 pub use self::schedule::{AircraftSchedule, Occurrence, Schedule, Submission, Trigger};
 pub use self::target::Target;
 use crate::faults::{FaultState, LinkConditions};
-use crate::fleet::{Fleet, compute_gateway_aircraft};
 
 /// How far apart the wall clocks of a run's hosts may be for faults to hit as scheduled.
 pub const MAX_HOST_SKEW_NS: i64 = 10 * FRAME_NS;
@@ -46,9 +46,7 @@ pub struct Scenario {
     pub host_count: usize,
     /// See [`Self::get_topology`].
     pub surface_lanes: Option<Topology>,
-    /// See [`crate::fleet::Fleet::uses_relays`].
-    #[serde(rename = "relays", default)]
-    pub uses_relays: bool,
+    pub relays: Option<DisabledRelays>,
     #[serde(default)]
     pub bus: LinkConditions,
     #[serde(default)]
@@ -145,7 +143,7 @@ impl Scenario {
             gateway_count: get_default_gateway_count(),
             host_count: get_default_host_count(),
             surface_lanes: None,
-            uses_relays: false,
+            relays: None,
             bus: LinkConditions::default(),
             ground_link: LinkConditions::default(),
             uplinks: UplinkTraffic::default(),

@@ -8,6 +8,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use gerrow_fleet::ProcessId;
 use gerrow_record::{FRAME_NS, ProcessSet};
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
@@ -19,7 +20,6 @@ use super::{
     convert_milliseconds_to_ns, convert_seconds_to_ns,
 };
 use crate::faults::TriggerPoint;
-use crate::fleet::ProcessId;
 
 const RECOVERY_NS: i64 = 50 * FRAME_NS;
 /// The time allowed from a command's arrival at the aircraft to its delivery, with resends and queueing.

@@ -1,11 +1,9 @@
 //! The UDP address of each process.
 
-use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4, ToSocketAddrs};
 
 use anyhow::{Context, bail, ensure};
 use gerrow_record::Process;
-use gerrow_runtime::relay::{RELAY_PORT_COUNT, RelayConfig, Route, get_proxy};
 use gerrow_runtime::{Endpoint, Peers};
 
 use super::{Fleet, ProcessId};
@@ -51,35 +49,8 @@ impl AddressBook {
         Endpoint { prompt, background }
     }
 
-    /// Returns where the process reaches each peer. The ground link has few datagrams, and takes no relay.
-    pub fn get_peers(&self, id: ProcessId) -> Peers {
-        list_peers(id.aircraft).map(|peer| {
-            let is_relayed = self.fleet.uses_relays
-                && self.fleet.get_host(peer) != self.fleet.get_host(id)
-                && ![id.process, peer.process].contains(&Process::GATEWAY);
-            if is_relayed { get_proxy(self.get_trunk(id), peer.process) } else { self.get_endpoint(peer) }
-        })
-    }
-
-    /// Returns the configuration of each relay of the host that has a process to serve.
-    pub fn list_relays(&self, host_index: usize) -> Vec<RelayConfig> {
-        let (fleet, mut relays) = (&self.fleet, BTreeMap::new());
-        for id in fleet.iter_processes(host_index).filter(|id| fleet.uses_relays && id.process != Process::GATEWAY) {
-            let trunk = self.get_trunk(id);
-            let get_route = |peer| match self.get_trunk(peer) {
-                other if other == trunk => Route::Local(self.get_endpoint(peer)),
-                other => Route::Remote(other),
-            };
-            let relay = relays.entry(trunk).or_insert_with(|| RelayConfig { trunk, routes: BTreeMap::new() });
-            relay.routes.entry(id.aircraft).or_insert_with(|| list_peers(id.aircraft).map(get_route));
-        }
-        relays.into_values().collect()
-    }
-
-    /// Returns the trunk address of the relay that serves the onboard process.
-    fn get_trunk(&self, id: ProcessId) -> SocketAddrV4 {
-        let offset = self.fleet.count_bus_ports() + self.fleet.get_relay_index(id) * RELAY_PORT_COUNT;
-        SocketAddrV4::new(self.host_addresses[self.fleet.get_host(id)], self.fleet.base_port + offset as u16)
+    pub fn get_peers(&self, aircraft: u32) -> Peers {
+        list_peers(aircraft).map(|peer| self.get_endpoint(peer))
     }
 }
 
@@ -104,21 +75,18 @@ mod tests {
     use std::collections::HashMap;
 
     use super::*;
-    use crate::fleet::tests::create_fleet;
+    use crate::tests::create_fleet;
 
     #[test]
     fn addresses_are_distinct_and_ports_stay_low() {
         for (host_count, aircraft_count) in
             [(1, 400), (3, 7), (5, 400), (10, 4000), (12, 4000), (49, 4000), (200, 4000)]
         {
-            let fleet =
-                Fleet { uses_relays: ![1, 10].contains(&host_count), ..create_fleet(host_count, aircraft_count) };
+            let fleet = create_fleet(host_count, aircraft_count);
             let book = AddressBook::resolve_hosts(fleet).unwrap();
             let mut owners = HashMap::new();
             for aircraft in 0..aircraft_count {
-                for (index, endpoint) in
-                    book.get_peers(ProcessId { aircraft, process: Process::GATEWAY })[..13].iter().enumerate()
-                {
+                for (index, endpoint) in book.get_peers(aircraft)[..13].iter().enumerate() {
                     let is_gateway = index == Process::GATEWAY.get_index();
                     let owner =
                         (index, if is_gateway { book.fleet.get_gateway_aircraft(aircraft).start } else { aircraft });
@@ -129,11 +97,6 @@ mod tests {
                 }
             }
             assert_eq!(owners.len(), 24 * aircraft_count as usize + 2);
-            for relay in (0..host_count).flat_map(|host_index| book.list_relays(host_index)) {
-                for address in relay.iter_addresses() {
-                    assert!(address.port() < 16_384 && owners.insert(address, (0, 0)).is_none());
-                }
-            }
         }
     }
 }

@@ -12,7 +12,7 @@ use gerrow_record::{FlightKind, Manifest, Process};
 use signal_hook::consts::{SIGINT, SIGKILL, SIGTERM};
 
 use super::{Supervisor, SupervisorConfig, create_signal_flag};
-use crate::fleet::ProcessId;
+use crate::ProcessId;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// The least time between two starts of a process that failed by itself, so that a crash loop stays cheap.
@@ -36,7 +36,8 @@ pub fn run_service(config: SupervisorConfig) -> anyhow::Result<()> {
         );
     }
     let start = Instant::now();
-    let mut supervisor = Supervisor::start_processes(config)?;
+    let mut supervisor = Supervisor::new(config)?;
+    supervisor.start_processes()?;
     supervisor.describe_host(&mut manifest);
     let result = thread::scope(|scope| {
         // A slow or full disk must not delay a restart.

@@ -7,7 +7,7 @@
 
 use std::collections::BTreeMap;
 
-use crate::fleet::{Fleet, ProcessId};
+use crate::{Fleet, ProcessId};
 
 pub const MIN_FRAME_PRIORITY: i32 = 11;
 /// Below the kernel's interrupt threads.
@@ -19,8 +19,8 @@ pub struct Assignment {
     pub priority: i32,
 }
 
-/// Assigns the aircraft to `cores` in the order of their phases, so each core's are evenly spread. Those of one relay
-/// share a core, so that it finds all of their datagrams at once. `ids` has one process of each aircraft.
+/// Assigns the aircraft to `cores` in the order of their phases, so each core's are evenly spread.
+/// `ids` has one process of each aircraft.
 pub fn assign_aircraft(
     fleet: &Fleet,
     mut ids: Vec<ProcessId>,
@@ -29,8 +29,7 @@ pub fn assign_aircraft(
 ) -> BTreeMap<u32, Assignment> {
     ids.sort_by_key(|id| fleet.get_phase(id.aircraft));
     let mut aircraft_by_core: BTreeMap<usize, Vec<u32>> = BTreeMap::new();
-    for (position, id) in ids.into_iter().enumerate() {
-        let index = if fleet.uses_relays { fleet.get_relay_index(id) } else { position };
+    for (index, id) in ids.into_iter().enumerate() {
         aircraft_by_core.entry(cores[index % cores.len()]).or_default().push(id.aircraft);
     }
     // The highest permitted priority is the stall probe's. Between hosts, datagrams don't arrive in the order of phases.
@@ -52,7 +51,7 @@ mod tests {
     use gerrow_record::Process;
 
     use super::*;
-    use crate::fleet::tests::create_fleet;
+    use crate::tests::create_fleet;
 
     /// Returns the priorities on the first of two cores, in the order of the phases.
     fn list_priorities(host_count: usize, aircraft_count: u32, permitted_priority: i32) -> Vec<i32> {

@@ -13,13 +13,12 @@ use gerrow_record::{Process, Role};
 use gerrow_runtime::clock::measure_wall_offset_ns;
 use gerrow_runtime::process::list_allowed_cores;
 use gerrow_runtime::recorder::Ring;
-use gerrow_runtime::relay::RelayConfig;
 use gerrow_runtime::{PAGE_BYTES, SharedMemory, bind_socket};
 
 use super::launch::{GatewayLaunch, Launch, Membership, Region};
 use super::scheduling::{Assignment, MIN_FRAME_PRIORITY, assign_aircraft};
 use super::{RuntimeOptions, SupervisorConfig, limits};
-use crate::fleet::{AddressBook, ProcessId, read_hexadecimal_key};
+use crate::{AddressBook, ProcessId, read_hexadecimal_key};
 use gerrow_airframe::LINK_WORD_COUNT;
 
 /// At least 1.5 s of any onboard process's events, which are drained five times a second.
@@ -30,7 +29,7 @@ const GATEWAY_MAILBOX_BYTES: usize = 2048;
 
 pub struct Plan {
     pub config: SupervisorConfig,
-    /// The ring of each operating-system process. A gateway or a relay is listed under its first aircraft.
+    /// The ring of each operating-system process. A gateway is listed under its first aircraft.
     pub rings: BTreeMap<ProcessId, Region>,
     pub shared_file: File,
     /// For each aircraft that has a pinned process on this host.
@@ -38,11 +37,9 @@ pub struct Plan {
     /// By first aircraft.
     pub gateways: BTreeMap<u32, GatewayLaunch>,
     /// Empty outside scenarios.
-    pub fault_mailboxes: BTreeMap<ProcessId, Region>,
+    pub mailboxes: BTreeMap<ProcessId, Region>,
     memory: SharedMemory,
     airframe_links: BTreeMap<u32, Region>,
-    /// By first aircraft.
-    relays: BTreeMap<u32, RelayConfig>,
     addresses: AddressBook,
     options: RuntimeOptions,
     fingerprint: Fingerprint,
@@ -62,7 +59,7 @@ impl Plan {
             size_bytes = start + byte_count;
             start..size_bytes
         };
-        let [mut rings, mut fault_mailboxes] = [(); 2].map(|()| BTreeMap::new());
+        let [mut rings, mut mailboxes] = [(); 2].map(|()| BTreeMap::new());
         let (mut airframe_links, mut gateways) = (BTreeMap::new(), BTreeMap::new());
         for id in fleet.iter_processes(config.host_index) {
             let is_gateway = id.process == Process::GATEWAY;
@@ -74,21 +71,14 @@ impl Plan {
             }
             if id.process == Process::AIRFRAME {
                 airframe_links.insert(id.aircraft, allocate_region(LINK_WORD_COUNT * 8, PAGE_BYTES));
-            } else if config.fault_state.is_some() {
+            } else if config.has_mailboxes {
                 let region = if is_gateway {
                     allocate_region(GATEWAY_MAILBOX_BYTES, 8)
                 } else {
                     rings[&id].start + Ring::MAILBOX_BYTES.start..rings[&id].start + Ring::MAILBOX_BYTES.end
                 };
-                fault_mailboxes.insert(id, region);
+                mailboxes.insert(id, region);
             }
-        }
-        let mut relays = BTreeMap::new();
-        for relay in addresses.list_relays(config.host_index) {
-            let aircraft = *relay.routes.keys().next().expect("a relay serves an aircraft");
-            let ring = allocate_region(Ring::compute_size_bytes(get_ring_bytes(Process::RELAY)), PAGE_BYTES);
-            rings.insert(ProcessId { aircraft, process: Process::RELAY }, ring);
-            relays.insert(aircraft, relay);
         }
 
         let mut usable_cores = list_allowed_cores()?;
@@ -100,7 +90,6 @@ impl Plan {
         let bus_processes = rings.keys().filter(|id| id.process.get_role() != Role::OffBus);
         let endpoints = bus_processes.map(|&id| addresses.get_endpoint(id));
         (endpoints.flat_map(|endpoint| [endpoint.prompt, endpoint.background]))
-            .chain(relays.values().flat_map(RelayConfig::iter_addresses))
             .try_for_each(|address| bind_socket(address).map(drop))?;
         let mut ids: Vec<_> =
             rings.keys().copied().filter(|id| id.process.get_index() < Process::ONBOARD_COUNT).collect();
@@ -127,10 +116,9 @@ impl Plan {
             shared_file,
             assignments,
             gateways,
-            fault_mailboxes,
+            mailboxes,
             memory,
             airframe_links,
-            relays,
             addresses,
             options,
         })
@@ -165,9 +153,9 @@ impl Plan {
             let (phase_index, phase_count) = config.fleet.get_phase(aircraft);
             Some(Membership {
                 keys: config.keys.get_ring(ProcessId { aircraft, process })?.clone(),
-                peers: self.addresses.get_peers(ProcessId { aircraft, process }),
+                peers: self.addresses.get_peers(aircraft),
                 clock_offset_ns: guess_clock_offset_ns(self.wall_offset_ns, phase_index, phase_count),
-                fault_mailbox: self.fault_mailboxes.get(&ProcessId { aircraft, process }).cloned(),
+                mailbox: self.mailboxes.get(&ProcessId { aircraft, process }).cloned(),
             })
         };
         Launch {
@@ -190,7 +178,6 @@ impl Plan {
             priority: (self.options.uses_realtime && !is_gateway).then_some(priority),
             uses_plain_calls: self.options.uses_plain_calls,
             memberships: self.get_served_aircraft(id).filter_map(create_membership).collect(),
-            relay: self.relays.get(&aircraft).filter(|_| process == Process::RELAY).cloned(),
             gateway: self.gateways.get(&aircraft).filter(|_| is_gateway).cloned(),
         }
     }

@@ -130,7 +130,7 @@ fn create_private_file(path: &Path, bytes: &[u8]) -> anyhow::Result<()> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::fleet::tests::create_fleet;
+    use crate::tests::create_fleet;
 
     #[test]
     fn key_file_is_private_and_fits_one_host() {

@@ -6,6 +6,7 @@
 mod addresses;
 mod file;
 mod keys;
+pub mod supervisor;
 
 use std::collections::BTreeSet;
 use std::fmt;
@@ -17,10 +18,9 @@ use anyhow::{Context, ensure};
 use gerrow_law::LawDescription;
 use gerrow_protocol::config::{Fingerprint, Tuning};
 use gerrow_record::Process;
-use gerrow_runtime::relay::RELAY_PORT_COUNT;
 
 pub use addresses::AddressBook;
-pub use file::read_bounded_file;
+pub use file::{DisabledRelays, read_bounded_file};
 pub use keys::{HostKeys, read_hexadecimal_key, read_or_create_secret};
 
 pub const MAX_AIRCRAFT_COUNT: u32 = 100_000;
@@ -97,10 +97,6 @@ pub struct Fleet {
     /// They own consecutive, equal ranges of aircraft.
     pub gateways: Vec<GatewaySettings>,
     pub tuning: Tuning,
-    /// Whether datagrams between hosts share packets. That saves a third of the network's work, but costs the processes
-    /// 40% more CPU time, adds a process whose failure cuts 8 aircraft off, and did not measurably reduce missed frames.
-    /// So it is off; turn it on where packets are the limit (journal/packet-sharing.md).
-    pub uses_relays: bool,
 }
 
 impl Fleet {
@@ -130,8 +126,8 @@ impl Fleet {
             mavlink_signing_key_file: None,
         };
         let gateways = (0..gateway_count).map(create_gateway).collect();
-        let (tuning, uses_relays) = (Tuning::default(), false);
-        Self { aircraft_count, hosts, onboard_host_count, base_port: DEFAULT_BASE_PORT, gateways, tuning, uses_relays }
+        let tuning = Tuning::default();
+        Self { aircraft_count, hosts, onboard_host_count, base_port: DEFAULT_BASE_PORT, gateways, tuning }
     }
 
     /// The other methods may panic unless this succeeds.
@@ -156,11 +152,6 @@ impl Fleet {
              use another base port, fewer aircraft or more hosts"
         );
         self.tuning.validate_ranges().map_err(anyhow::Error::msg)
-    }
-
-    /// Sets `uses_relays`, unless the onboard processes share one host.
-    pub fn request_relays(&mut self, is_requested: bool) {
-        self.uses_relays = is_requested && self.onboard_host_count > 1;
     }
 
     pub fn find_host(&self, name: &str) -> Option<usize> {
@@ -197,18 +188,6 @@ impl Fleet {
         self.get_host(id) == self.get_host(ProcessId { process: Process::SURFACES, ..id })
     }
 
-    /// Returns which of its host's relays serves the onboard process. A relay shares a core with its processes, and the
-    /// actuators' side of a phase group has about as much work as the computers of four other groups.
-    pub fn get_relay_index(&self, id: ProcessId) -> usize {
-        let group = self.get_phase(id.aircraft).0 as usize / self.onboard_host_count;
-        2 * group + usize::from(!self.is_with_actuators(id))
-    }
-
-    /// Returns the most relays that a host has.
-    pub fn count_relays(&self) -> usize {
-        if self.uses_relays { 2 * self.count_groups_per_host() as usize } else { 0 }
-    }
-
     /// Returns the value of `Manifest::placement`.
     pub fn list_placement(&self) -> Vec<[u32; gerrow_record::Topology::ONE_LANE.count_peers()]> {
         let place_aircraft = |aircraft| {
@@ -243,11 +222,6 @@ impl Fleet {
 
     /// Returns how many UDP ports from `base_port` on a host may use.
     pub fn count_ports(&self) -> usize {
-        self.count_bus_ports() + self.count_relays() * RELAY_PORT_COUNT
-    }
-
-    /// The relays' ports follow these.
-    fn count_bus_ports(&self) -> usize {
         let row_count = (self.aircraft_count as usize).div_ceil(self.onboard_host_count);
         self.gateways.len() + row_count * 2 * Process::ONBOARD_COUNT
     }
@@ -257,8 +231,8 @@ impl Fleet {
         let truncate_hash = |hash: blake3::Hash| std::array::from_fn(|index| hash.as_bytes()[index]);
         let executable = std::fs::File::open("/proc/self/exe").context("cannot read this executable")?;
         let gateway_hosts: Vec<_> = self.gateways.iter().map(|gateway| gateway.host_index).collect();
-        let Self { aircraft_count, onboard_host_count, base_port, tuning, uses_relays, .. } = *self;
-        let configuration = (aircraft_count, onboard_host_count, base_port, gateway_hosts, tuning, uses_relays);
+        let Self { aircraft_count, onboard_host_count, base_port, tuning, .. } = *self;
+        let configuration = (aircraft_count, onboard_host_count, base_port, gateway_hosts, tuning);
         Ok(Fingerprint {
             build: truncate_hash(blake3::Hasher::new().update_reader(executable)?.finalize()),
             law: truncate_hash(blake3::hash(&postcard::to_stdvec(law)?)),

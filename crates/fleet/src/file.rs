@@ -24,8 +24,8 @@ struct FleetFile {
     #[serde(default)]
     gateway_hosts: Vec<String>,
     base_port: Option<u16>,
-    #[serde(default)]
-    relays: bool,
+    #[serde(rename = "relays")]
+    _relays: Option<DisabledRelays>,
     #[serde(default)]
     gateway: Vec<GatewayTable>,
     #[serde(default)]
@@ -48,6 +48,19 @@ pub fn read_bounded_file(path: &Path, max_byte_count: u64) -> anyhow::Result<Vec
     File::open(path)?.take(max_byte_count + 1).read_to_end(&mut bytes)?;
     ensure!(bytes.len() as u64 <= max_byte_count, "the file is larger than {max_byte_count} bytes");
     Ok(bytes)
+}
+
+/// The key `relays` of a version 1 fleet file or a scenario, which may only be `false` (journal/packet-sharing.md).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(try_from = "bool")]
+pub struct DisabledRelays;
+
+impl TryFrom<bool> for DisabledRelays {
+    type Error = &'static str;
+
+    fn try_from(is_enabled: bool) -> Result<Self, Self::Error> {
+        if is_enabled { Err("relays no longer exist; delete the key `relays` on every host") } else { Ok(Self) }
+    }
 }
 
 impl Fleet {
@@ -75,7 +88,6 @@ impl Fleet {
         }
         let mut fleet = Self::create_for_hosts(file.hosts, file.aircraft, 0);
         (fleet.base_port, fleet.tuning) = (file.base_port.unwrap_or(DEFAULT_BASE_PORT), file.tuning);
-        fleet.request_relays(file.relays);
         fleet.hosts.extend(file.gateway_hosts);
         for table in file.gateway {
             let host_index = table.host.map_or(Ok(0), |host| {
@@ -136,9 +148,12 @@ mod tests {
 
     #[test]
     fn errors_name_the_key() {
-        for (prefix, expected) in
-            [("version = 2", "version is 2"), ("port = 1", "`port`"), ("base_port = 65530", "65530")]
-        {
+        for (prefix, expected) in [
+            ("version = 2", "version is 2"),
+            ("port = 1", "`port`"),
+            ("relays = true", "delete the key `relays`"),
+            ("base_port = 65530", "65530"),
+        ] {
             assert!(parse_text(&format!("{prefix}\n{TEXT}")).unwrap_err().to_string().contains(expected));
         }
     }

@@ -17,7 +17,6 @@ use gerrow_protocol::keys::KeyRing;
 use gerrow_record::Process;
 use gerrow_runtime::Peers;
 use gerrow_runtime::process::{Executable, set_priority_capability_inherited, spawn_with_fixed_layout};
-use gerrow_runtime::relay::RelayConfig;
 use rustix::fs::{MemfdFlags, memfd_create};
 use serde::{Deserialize, Serialize};
 
@@ -42,10 +41,9 @@ pub struct Launch {
     pub core: Option<usize>,
     pub priority: Option<i32>,
     pub uses_plain_calls: bool,
-    /// One for an onboard process, none for the airframe or a relay, and one for each aircraft of a gateway.
+    /// One for an onboard process, none for the airframe, and one for each aircraft of a gateway.
     pub memberships: Vec<Membership>,
     pub gateway: Option<GatewayLaunch>,
-    pub relay: Option<RelayConfig>,
 }
 
 /// A process's part in one aircraft's bus.
@@ -54,8 +52,8 @@ pub struct Membership {
     pub keys: KeyRing,
     pub peers: Peers,
     pub clock_offset_ns: i64,
-    /// The mailbox of its `FaultState`. Without one, which is outside scenarios, nothing can make it misbehave.
-    pub fault_mailbox: Option<Region>,
+    /// Where it gets the messages of `Supervisor::post_message`. `None` outside scenarios.
+    pub mailbox: Option<Region>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -112,12 +110,5 @@ impl Launch {
             stored_entries: Vec::new(),
             last_recorded_frame: None,
         })
-    }
-
-    /// Returns a seed that differs for each aircraft, process and start.
-    pub fn derive_fault_seed(&self, aircraft: u32) -> u64 {
-        let parts = [self.seed, aircraft.into(), self.process.get_index() as u64, self.start_count];
-        let hash = blake3::hash(parts.map(u64::to_le_bytes).as_flattened());
-        u64::from_le_bytes(std::array::from_fn(|index| hash.as_bytes()[index]))
     }
 }

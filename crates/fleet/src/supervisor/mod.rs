@@ -30,16 +30,18 @@ use gerrow_runtime::process::{ChildExit, Executable, read_cpu_time_ns, reap_chil
 use gerrow_runtime::recorder::{Progress, Ring};
 use rayon::prelude::*;
 use rustix::process::{Pid, Signal, kill_process};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 use signal_hook::consts::SIGCHLD;
 
-pub use self::child::run_child;
+pub use self::child::{Executor, FlightExecutor, GatewayProcess, OnboardProcess, run_child};
 pub use self::collector::EventSender;
 use self::collector::{Collector, Source};
+pub use self::launch::Launch;
 pub use self::options::RuntimeOptions;
 use self::plan::Plan;
 pub use self::service::run_service;
-use crate::faults::{CommandTrigger, FaultState};
-use crate::fleet::{Fleet, HostKeys, ProcessId};
+use crate::{Fleet, HostKeys, ProcessId};
 
 /// A spawn mostly waits for the child's `exec`, so a large fleet starts faster with many at once.
 const SPAWNER_THREAD_COUNT: usize = 16;
@@ -55,9 +57,9 @@ pub struct SupervisorConfig {
     pub directory: PathBuf,
     /// Seeds the turbulence, the sensor noise and the injected faults.
     pub seed: u64,
-    /// For a scenario, the first state of every process. With `None`, no process can be told to misbehave, and the
-    /// gateway records its clients' events.
-    pub fault_state: Option<FaultState>,
+    /// Set for a scenario. Without mailboxes no process can be told to misbehave, and the gateway records its
+    /// clients' events.
+    pub has_mailboxes: bool,
     pub external_airframe: Option<SocketAddr>,
     /// Added to the wall clock, to test several hosts on one machine.
     pub wall_clock_offset_ns: i64,
@@ -73,7 +75,7 @@ impl SupervisorConfig {
             law,
             directory,
             seed: 0,
-            fault_state: None,
+            has_mailboxes: false,
             external_airframe: None,
             wall_clock_offset_ns: 0,
             max_record_bytes: DEFAULT_MAX_RECORD_BYTES,
@@ -98,7 +100,7 @@ impl CpuTime {
 
 struct Child {
     ring: Ring,
-    fired_triggers: Mailbox,
+    replies: Mailbox,
     /// Set until the process is reaped, so it never names another process.
     pid: Option<u32>,
     start_count: u64,
@@ -120,8 +122,8 @@ pub struct Supervisor {
 }
 
 impl Supervisor {
-    /// Checks the machine and starts all of the host's processes.
-    pub fn start_processes(config: SupervisorConfig) -> anyhow::Result<Self> {
+    /// Checks the machine and opens the record. No process runs until [`Self::start_processes`].
+    pub fn new(config: SupervisorConfig) -> anyhow::Result<Self> {
         let directory_lock = lock_directory(&config.directory)?;
         let plan = Plan::new(config)?;
         let executable = Executable::open_own().context("cannot read this executable")?;
@@ -129,15 +131,12 @@ impl Supervisor {
         for (&id, region) in &plan.rings {
             let ring = Ring::new(plan.get_memory(region));
             sources.push(Source { aircraft: plan.get_served_aircraft(id), process: id.process, ring: ring.clone() });
-            children.insert(id, Child { fired_triggers: ring.get_reply_mailbox(), ring, pid: None, start_count: 0 });
+            children.insert(id, Child { replies: ring.get_reply_mailbox(), ring, pid: None, start_count: 0 });
         }
-        let SupervisorConfig { fleet, host_index, directory, max_record_bytes, fault_state, .. } = &plan.config;
-        for region in plan.fault_mailboxes.values() {
-            Mailbox::new(plan.get_memory(region)).post_message(&fault_state.clone().unwrap_or_default())?;
-        }
+        let SupervisorConfig { fleet, host_index, directory, max_record_bytes, .. } = &plan.config;
         let aircraft_count = fleet.list_aircraft(*host_index).len() as u32;
         let writer = RecordWriter::open_directory(directory, aircraft_count, *max_record_bytes)?;
-        let mut supervisor = Self {
+        Ok(Self {
             collector: Some(Collector::start_threads(sources, writer, fleet.aircraft_count)?),
             plan,
             executable,
@@ -147,9 +146,11 @@ impl Supervisor {
             has_child_signal: create_signal_flag(&[SIGCHLD])?,
             reaped_cpu_time: CpuTime::default(),
             _directory_lock: directory_lock,
-        };
-        supervisor.spawn_processes(&supervisor.iter_processes().collect::<Vec<_>>())?;
-        Ok(supervisor)
+        })
+    }
+
+    pub fn start_processes(&mut self) -> anyhow::Result<()> {
+        self.spawn_processes(&self.iter_processes().collect::<Vec<_>>())
     }
 
     pub fn get_fleet(&self) -> &Fleet {
@@ -212,18 +213,16 @@ impl Supervisor {
         self.collector.as_ref().expect("only `finish_record` removes the collector").events.clone()
     }
 
-    /// Gives the process `state` from its next wake-up on, and at every later start. A gateway has a state for each
-    /// aircraft.
-    pub fn post_fault_state(&self, id: ProcessId, state: &FaultState) -> anyhow::Result<()> {
-        ensure!(self.plan.config.fault_state.is_some(), "the processes were not started for a scenario");
-        let Some(region) = self.plan.fault_mailboxes.get(&id) else { return Ok(()) };
-        let result = Mailbox::new(self.plan.get_memory(region)).post_message(state);
+    /// Replaces the message in the process's mailbox, which outlives the process. A gateway has one for each aircraft.
+    pub fn post_message(&self, id: ProcessId, message: &impl Serialize) -> anyhow::Result<()> {
+        let Some(region) = self.plan.mailboxes.get(&id) else { return Ok(()) };
+        let result = Mailbox::new(self.plan.get_memory(region)).post_message(message);
         result.with_context(|| format!("{id} has too many faults at once"))
     }
 
-    /// Returns, once, the trigger that last fired in the process. The process applies the trigger's signal to itself.
-    pub fn take_fired_trigger(&mut self, id: ProcessId) -> Option<CommandTrigger> {
-        self.children.get_mut(&id)?.fired_triggers.take_message()
+    /// Returns, once, the last message that the process posted in its reply mailbox.
+    pub fn take_reply<T: DeserializeOwned>(&mut self, id: ProcessId) -> Option<T> {
+        self.children.get_mut(&id)?.replies.take_message()
     }
 
     pub fn pause_process(&self, id: ProcessId) {
@@ -350,7 +349,7 @@ impl Drop for Supervisor {
 }
 
 /// Returns a flag that each of `signals` sets.
-pub(crate) fn create_signal_flag(signals: &[i32]) -> anyhow::Result<Arc<AtomicBool>> {
+pub fn create_signal_flag(signals: &[i32]) -> anyhow::Result<Arc<AtomicBool>> {
     let flag = Arc::default();
     for &signal in signals {
         signal_hook::flag::register(signal, Arc::clone(&flag))?;
@@ -359,7 +358,7 @@ pub(crate) fn create_signal_flag(signals: &[i32]) -> anyhow::Result<Arc<AtomicBo
 }
 
 /// Creates `directory`, and keeps other supervisors out of it until the result is dropped.
-pub(crate) fn lock_directory(directory: &Path) -> anyhow::Result<File> {
+pub fn lock_directory(directory: &Path) -> anyhow::Result<File> {
     let open_directory = || fs::create_dir_all(directory).and_then(|()| File::open(directory));
     let file = open_directory().with_context(|| format!("cannot create the directory {}", directory.display()))?;
     let is_locked = matches!(file.try_lock(), Err(fs::TryLockError::WouldBlock));

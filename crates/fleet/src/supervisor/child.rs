@@ -1,0 +1,169 @@
+//! The body of `gerrow node`: one supervised process.
+
+use std::rc::Rc;
+use std::sync::Arc;
+
+use anyhow::Context;
+use gerrow_airframe::{AirframeConfig, AirframeLink, run_airframe};
+use gerrow_gateway::{AircraftLink, GatewayConfig, UplinkNode, run_gateway};
+use gerrow_law::Law;
+use gerrow_protocol::OnboardNode;
+use gerrow_protocol::config::NodeConfig;
+use gerrow_protocol::node::{Actuation, Node, SensorDriver};
+use gerrow_protocol::uplink::Uplink;
+use gerrow_record::{Event, Process, Role, TimedEvent};
+use gerrow_runtime::clock::read_monotonic_ns;
+use gerrow_runtime::process::{bind_lifetime_to_parent, enter_frame_scheduling, take_inherited_files};
+use gerrow_runtime::recorder::{Recorder, Ring};
+use gerrow_runtime::{Bus, EventLoop, Hooks, Mailbox, SharedMemory};
+use signal_hook::consts::SIGTERM;
+
+use super::create_signal_flag;
+use super::launch::{GatewayLaunch, Launch, Membership};
+
+/// Runs the state machines of a process. The testbed's executor wraps them in its fault injector.
+pub trait Executor {
+    fn run_onboard(process: OnboardProcess) -> anyhow::Result<()>;
+    fn run_gateway(process: GatewayProcess) -> anyhow::Result<()>;
+}
+
+/// Runs the state machines unchanged.
+pub struct FlightExecutor;
+
+impl Executor for FlightExecutor {
+    fn run_onboard(process: OnboardProcess) -> anyhow::Result<()> {
+        process.run_node(|config, law, create_node| create_node(config, law), |_| {})
+    }
+
+    fn run_gateway(process: GatewayProcess) -> anyhow::Result<()> {
+        process.run_uplinks(|_, uplink| uplink)
+    }
+}
+
+/// Runs the process that the supervisor describes on standard input, until SIGTERM.
+pub fn run_child<E: Executor>(law: &Arc<dyn Law>) -> anyhow::Result<()> {
+    let start_ns = read_monotonic_ns();
+    let [launch_file, shared_file] = take_inherited_files()?;
+    let launch = Launch::read_file(launch_file)?;
+    bind_lifetime_to_parent(launch.supervisor_pid)?;
+    // The kernel names the process after the executable's file descriptor.
+    rustix::thread::set_name(c"gerrow")?;
+    let ring = Ring::new(SharedMemory::map_file(&shared_file, launch.ring.clone())?);
+    let mut recorder = Recorder::new(ring, launch.process);
+    if let Some(gateway) = &launch.gateway {
+        let regions = launch.memberships.iter().filter_map(|membership| membership.mailbox.clone());
+        let mailboxes = regions.map(|region| SharedMemory::map_file(&shared_file, region).map(Mailbox::new));
+        let mailboxes = mailboxes.collect::<Result<_, _>>()?;
+        drop(shared_file);
+        return E::run_gateway(GatewayProcess { launch: &launch, mailboxes, gateway, recorder, law });
+    }
+    recorder.record_event(launch.aircraft, start_ns, &Event::Started { pid: std::process::id() });
+    let link_memory = launch.airframe_link.clone().map(|region| SharedMemory::map_file(&shared_file, region));
+    let link = link_memory.transpose()?.map(|memory| AirframeLink::new(memory, law.get_description())).transpose()?;
+    drop(shared_file);
+    if let Some(membership) = launch.memberships.first() {
+        return E::run_onboard(OnboardProcess { launch: &launch, membership, link, recorder, law });
+    }
+    let config = AirframeConfig { seed: launch.seed, aircraft: launch.aircraft, external: launch.external_airframe };
+    let is_stopping = create_signal_flag(&[SIGTERM])?;
+    enter_frame_scheduling(launch.core, launch.priority);
+    run_airframe(&link.context("the airframe has no link")?, law.get_description(), &config, &is_stopping)
+}
+
+pub struct OnboardProcess<'a> {
+    pub launch: &'a Launch,
+    membership: &'a Membership,
+    link: Option<AirframeLink<SharedMemory>>,
+    recorder: Recorder,
+    law: &'a Arc<dyn Law>,
+}
+
+impl OnboardProcess<'_> {
+    /// Returns the mailboxes from and to the supervisor, which only a scenario's processes use.
+    pub fn get_mailboxes(&self) -> Option<(Mailbox, Mailbox)> {
+        let ring = self.recorder.get_ring();
+        self.membership.mailbox.is_some().then(|| (ring.get_mailbox(), ring.get_reply_mailbox()))
+    }
+
+    /// Runs the node that `wrap_node` builds with the given constructor. `finish_actions` is as in [`Hooks`].
+    pub fn run_node<N: Node>(
+        self,
+        wrap_node: impl FnOnce(NodeConfig, Arc<dyn Law>, &dyn Fn(NodeConfig, Arc<dyn Law>) -> OnboardNode) -> N,
+        finish_actions: impl FnMut(&mut N),
+    ) -> anyhow::Result<()> {
+        let Self { launch, membership, link, recorder, law } = self;
+        let (ring, mut config) = (recorder.get_ring().clone(), launch.create_node_config(membership)?);
+        let bus = Bus::bind_endpoint(launch.process, membership.peers, launch.uses_plain_calls)?;
+        let (event_loop, stored_entries) = EventLoop::new(launch.aircraft, bus, recorder, &launch.data_directory)?;
+        (config.stored_entries, config.last_recorded_frame) = (stored_entries, ring.get_progress().last_recorded_frame);
+        let driver = match (launch.process.get_role(), link.clone()) {
+            (Role::Sensor(index), Some(link)) => {
+                Some(Rc::new(link.into_transducer(launch.seed, launch.aircraft, index)) as Rc<dyn SensorDriver>)
+            }
+            _ => None,
+        };
+        let create_node = |config, law| OnboardNode::new(config, law, driver.clone(), read_monotonic_ns());
+        let mut node = wrap_node(config, Arc::clone(law), &create_node);
+        // Start-up work is done at normal priority on any core, where it delays no frame.
+        enter_frame_scheduling(launch.core, launch.priority);
+        event_loop.run_node(&mut node, &mut ProcessHooks { link, finish_actions })
+    }
+}
+
+pub struct GatewayProcess<'a> {
+    pub launch: &'a Launch,
+    /// In a scenario, one for each aircraft, and otherwise none.
+    pub mailboxes: Vec<Mailbox>,
+    gateway: &'a GatewayLaunch,
+    recorder: Recorder,
+    law: &'a Arc<dyn Law>,
+}
+
+impl GatewayProcess<'_> {
+    pub fn run_uplinks<N: UplinkNode>(self, wrap_uplink: impl FnMut(u32, Uplink) -> N) -> anyhow::Result<()> {
+        let Self { launch, mailboxes, gateway, mut recorder, law } = self;
+        let mut aircraft = Vec::new();
+        for membership in &launch.memberships {
+            let addresses = std::array::from_fn(|index| {
+                [membership.peers[index].prompt.into(), membership.peers[index].background.into()]
+            });
+            aircraft.push(AircraftLink { node: launch.create_node_config(membership)?, addresses });
+        }
+        let peers = launch.memberships.first().context("the gateway has no aircraft")?.peers;
+        let config = GatewayConfig {
+            aircraft,
+            law: law.get_description().clone(),
+            link_address: peers[Process::GATEWAY.get_index()].prompt.into(),
+            listen_address: gateway.listen_address,
+            data_directory: launch.data_directory.clone(),
+            token_file: gateway.token_file.clone(),
+            mavlink_base_port: gateway.mavlink_base_port,
+            mavlink_signing_key: gateway.mavlink_signing_key,
+            record_client_events: mailboxes.is_empty(),
+            stop_requested: create_signal_flag(&[SIGTERM])?,
+        };
+        let record_event = |aircraft, timed: TimedEvent| {
+            recorder.record_event_as(aircraft, timed.process, timed.time_ns, &timed.event)
+        };
+        run_gateway(config, wrap_uplink, record_event)
+    }
+}
+
+struct ProcessHooks<F> {
+    link: Option<AirframeLink<SharedMemory>>,
+    finish_actions: F,
+}
+
+impl<N, F: FnMut(&mut N)> Hooks<N> for ProcessHooks<F> {
+    fn apply_actuation(&mut self, _now_ns: i64, actuation: &Actuation) {
+        match (&self.link, actuation) {
+            (Some(link), Actuation::Surfaces(actuation)) => link.write_output(actuation),
+            (Some(link), Actuation::Unchecked(action)) => link.apply_action(*action),
+            _ => {}
+        }
+    }
+
+    fn finish_actions(&mut self, node: &mut N) {
+        (self.finish_actions)(node);
+    }
+}

@@ -1,0 +1,121 @@
+//! Runs a supervised process with the faults that the runner posts in its mailbox.
+
+use std::borrow::{Borrow, BorrowMut};
+
+use gerrow_fleet::supervisor::{Executor, FlightExecutor, GatewayProcess, Launch, OnboardProcess};
+use gerrow_gateway::UplinkNode;
+use gerrow_protocol::OnboardNode;
+use gerrow_protocol::node::{DiscreteReply, Node, Outbox, Wakeup};
+use gerrow_protocol::uplink::Uplink;
+use gerrow_record::Process;
+use gerrow_runtime::Mailbox;
+use rustix::process::{Signal, getpid, kill_process};
+
+use crate::faults::{FaultyNode, TriggerSignal};
+
+/// A process without a mailbox, which is any outside a scenario, runs as in a flight build.
+pub struct ScenarioExecutor;
+
+impl Executor for ScenarioExecutor {
+    fn run_onboard(process: OnboardProcess) -> anyhow::Result<()> {
+        let Some((fault_states, replies)) = process.get_mailboxes() else {
+            return FlightExecutor::run_onboard(process);
+        };
+        let seed = derive_fault_seed(process.launch, process.launch.aircraft);
+        process.run_node(
+            |config, law, create_node| ScenarioNode {
+                inner: FaultyNode::new_onboard(config, law, seed, create_node),
+                fault_states,
+            },
+            |node| apply_fired_trigger(node, &replies),
+        )
+    }
+
+    fn run_gateway(process: GatewayProcess) -> anyhow::Result<()> {
+        let (launch, mailboxes) = (process.launch, process.mailboxes.clone());
+        if mailboxes.is_empty() {
+            return FlightExecutor::run_gateway(process);
+        }
+        process.run_uplinks(|aircraft, uplink| ScenarioNode {
+            inner: FaultyNode::new(uplink, Process::GATEWAY, derive_fault_seed(launch, aircraft)),
+            fault_states: mailboxes[(aircraft - launch.aircraft) as usize].clone(),
+        })
+    }
+}
+
+/// Returns a seed that differs for each aircraft, process and start.
+fn derive_fault_seed(launch: &Launch, aircraft: u32) -> u64 {
+    let parts = [launch.seed, aircraft.into(), launch.process.get_index() as u64, launch.start_count];
+    let hash = blake3::hash(parts.map(u64::to_le_bytes).as_flattened());
+    u64::from_le_bytes(std::array::from_fn(|index| hash.as_bytes()[index]))
+}
+
+fn apply_fired_trigger(node: &mut ScenarioNode<OnboardNode>, replies: &Mailbox) {
+    let Some(trigger) = node.inner.take_fired_trigger() else { return };
+    replies.post_message(&trigger).expect("a trigger fits the reply mailbox");
+    let signal = match trigger.signal {
+        TriggerSignal::Kill => Signal::KILL,
+        TriggerSignal::Stop => Signal::STOP,
+        TriggerSignal::Continue => return,
+    };
+    kill_process(getpid(), signal).expect("a process may signal itself");
+}
+
+/// A node that takes its faults from the supervisor's mailbox.
+struct ScenarioNode<N> {
+    inner: FaultyNode<N>,
+    fault_states: Mailbox,
+}
+
+impl<N: Node> ScenarioNode<N> {
+    fn refresh_faults(&mut self, now_ns: i64) -> &mut FaultyNode<N> {
+        if let Some(state) = self.fault_states.take_message() {
+            self.inner.set_fault_state(now_ns, state);
+        }
+        &mut self.inner
+    }
+}
+
+impl<N: Node> Node for ScenarioNode<N> {
+    fn handle_datagram(&mut self, now_ns: i64, datagram: &[u8], outbox: &mut Outbox) {
+        self.refresh_faults(now_ns).handle_datagram(now_ns, datagram, outbox);
+    }
+
+    fn handle_synced(&mut self, now_ns: i64, write_count: u64, outbox: &mut Outbox) {
+        self.refresh_faults(now_ns).handle_synced(now_ns, write_count, outbox);
+    }
+
+    fn handle_device_reply(&mut self, now_ns: i64, reply: DiscreteReply, outbox: &mut Outbox) {
+        self.refresh_faults(now_ns).handle_device_reply(now_ns, reply, outbox);
+    }
+
+    fn poll(&mut self, now_ns: i64, outbox: &mut Outbox) -> Wakeup {
+        self.refresh_faults(now_ns).poll(now_ns, outbox)
+    }
+
+    fn shut_down(&mut self, now_ns: i64, outbox: &mut Outbox) {
+        self.inner.shut_down(now_ns, outbox);
+    }
+
+    fn is_deferrable(&self) -> bool {
+        self.inner.is_deferrable()
+    }
+}
+
+impl Borrow<Uplink> for ScenarioNode<Uplink> {
+    fn borrow(&self) -> &Uplink {
+        self.inner.borrow()
+    }
+}
+
+impl BorrowMut<Uplink> for ScenarioNode<Uplink> {
+    fn borrow_mut(&mut self) -> &mut Uplink {
+        self.inner.borrow_mut()
+    }
+}
+
+impl UplinkNode for ScenarioNode<Uplink> {
+    fn convert_to_local_ns(&self, host_ns: i64) -> i64 {
+        self.inner.convert_to_local_ns(host_ns)
+    }
+}
