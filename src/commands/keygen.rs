@@ -6,8 +6,9 @@ use std::process::ExitCode;
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
-use gerrow_fleet::{Fleet, HostKeys, read_or_create_secret};
+use gerrow_fleet::{Fleet, HostKeys, read_hexadecimal_key, read_or_create_secret};
 use gerrow_law::Law;
+use gerrow_runtime::{print_line, print_warning};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -15,7 +16,7 @@ pub struct Arguments {
     /// Gets HOST.keys for each host; existing files are never replaced
     #[arg(long, value_name = "DIR")]
     output_directory: PathBuf,
-    /// The secret from which all keys derive, created if absent; keep it off the hosts [default: DIR/fleet.secret]
+    /// The existing secret from which all keys derive [default: DIR/fleet.secret, created if absent]
     #[arg(long, value_name = "FILE")]
     secret_file: Option<PathBuf>,
 }
@@ -26,12 +27,20 @@ pub fn run_command(arguments: Arguments, _law: &Arc<dyn Law>) -> anyhow::Result<
     for path in &paths {
         ensure!(!path.exists(), "{} exists; choose another --output-directory", path.display());
     }
+    let advice = "--secret-file must name the fleet's existing secret; omit it to create a secret for a new fleet";
+    let given_secret = arguments.secret_file.as_deref().map(read_hexadecimal_key).transpose().context(advice)?;
     fs::create_dir_all(directory).with_context(|| format!("cannot create the directory {}", directory.display()))?;
     let secret_file = arguments.secret_file.unwrap_or_else(|| directory.join("fleet.secret"));
-    for (keys, path) in HostKeys::derive_all(&fleet, &read_or_create_secret(&secret_file)?).iter().zip(&paths) {
-        keys.write_file(path)?;
-        println!("{}", path.display());
+    if !secret_file.exists() {
+        print_warning!(
+            "Creating a new secret. For a fleet that has flown, give its secret with --secret-file instead."
+        );
     }
-    eprintln!("Copy each file to its host only. Keep {} off the hosts.", secret_file.display());
+    let secret = given_secret.map_or_else(|| read_or_create_secret(&secret_file), Ok)?;
+    for (host_index, path) in paths.iter().enumerate() {
+        HostKeys::derive_for_host(&fleet, host_index, &secret)?.write_file(path)?;
+        print_line!("{}", path.display());
+    }
+    print_warning!("Copy each file to its host only. Keep {} off the hosts.", secret_file.display());
     Ok(ExitCode::SUCCESS)
 }

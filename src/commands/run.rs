@@ -69,6 +69,12 @@ struct ShareArguments {
     /// A file with the same secret on every host, from which the keys are derived
     #[arg(long, value_name = "FILE", required = false)]
     secret_file: PathBuf,
+    /// How many of the last hosts run only airframes [default: a sixth of the hosts, less those of the gateways]
+    #[arg(long, value_name = "N")]
+    airframe_hosts: Option<usize>,
+    /// How many hosts before those run only gateways [default: one for each replica, if under a sixth of the hosts]
+    #[arg(long, value_name = "N")]
+    gateway_hosts: Option<usize>,
     /// Add this to the wall clock, to test several hosts on one machine
     #[arg(long, value_name = "MS", default_value_t = 0.0, allow_negative_numbers = true)]
     clock_offset_ms: f64,
@@ -108,11 +114,15 @@ pub fn run_command(arguments: Arguments, law: &Arc<dyn Law>) -> anyhow::Result<E
 }
 
 fn create_config(arguments: Arguments, law: &Arc<dyn Law>) -> anyhow::Result<RunConfig> {
-    let Arguments { seed, aircraft, scale_rates, duration_s, assignments, base_port, .. } = arguments;
+    let Arguments { seed, aircraft, scale_rates, duration_s, mut assignments, base_port, .. } = arguments;
+    if let Some(share) = &arguments.share {
+        assignments.extend(share.airframe_hosts.map(|count| format!("airframe_hosts={count}")));
+        assignments.extend(share.gateway_hosts.map(|count| format!("gateway_hosts={count}")));
+    }
     let host_count = Some(arguments.share.as_ref().map_or(1, |share| share.hosts.len()));
     let overrides = Overrides { seed, aircraft_count: aircraft, scale_rates, duration_s, assignments, host_count };
     let create_share = |share: ShareArguments| {
-        let ShareArguments { hosts, host_index, start_time, secret_file, clock_offset_ms } = share;
+        let ShareArguments { hosts, host_index, start_time, secret_file, clock_offset_ms, .. } = share;
         let secret = read_secret(&secret_file).with_context(|| format!("--secret-file {}", secret_file.display()))?;
         anyhow::Ok(HostShare { hosts, host_index, start_time_unix_s: start_time, secret, clock_offset_ms })
     };

@@ -8,14 +8,18 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use gerrow_fleet::supervisor::{SupervisorConfig, run_service};
-use gerrow_fleet::{Fleet, GatewaySettings, HostKeys, read_or_create_secret};
+use gerrow_fleet::{ApiAddress, Fleet, GatewaySettings, HostKeys, read_or_create_secret};
 use gerrow_law::Law;
+use gerrow_record::Topology;
 
 #[derive(clap::Args)]
 pub struct Arguments {
     /// How many aircraft to fly
     #[arg(long, value_name = "N", default_value_t = 1)]
     aircraft: u32,
+    /// How many processes each aircraft's `actuator:surfaces` has: 1 or 3
+    #[arg(long, value_name = "N", default_value_t = 1)]
+    surface_lanes: u8,
     /// The address of the gateway's HTTP API and console; port 0 picks a free port
     #[arg(long, value_name = "ADDRESS", default_value = "127.0.0.1:8080")]
     listen: SocketAddr,
@@ -28,7 +32,7 @@ pub struct Arguments {
     /// A file with the MAVLink signing key as 64 hexadecimal digits
     #[arg(long, value_name = "FILE", requires = "mavlink_base_port")]
     mavlink_signing_key_file: Option<PathBuf>,
-    /// The lowest UDP port of the bus, which takes 24 for each aircraft [default: 16384]
+    /// The lowest UDP port of the bus, which takes 24 or 28 for each aircraft [default: 16384]
     #[arg(long, value_name = "PORT")]
     base_port: Option<u16>,
     #[command(flatten)]
@@ -61,11 +65,11 @@ impl ServiceArguments {
 }
 
 pub fn run_command(arguments: Arguments, law: &Arc<dyn Law>) -> anyhow::Result<ExitCode> {
-    let mut fleet = Fleet::create_local(arguments.aircraft, 1);
+    let mut fleet = Fleet::create_local(arguments.aircraft, 1, Some(Topology::try_from(arguments.surface_lanes)?));
     fleet.base_port = arguments.base_port.unwrap_or(fleet.base_port);
     fleet.gateways = vec![GatewaySettings {
-        host_index: 0,
-        listen_address: arguments.listen,
+        host_indexes: vec![0],
+        api_address: ApiAddress::Fixed(arguments.listen),
         token_file: arguments.token_file,
         mavlink_base_port: arguments.mavlink_base_port,
         mavlink_signing_key_file: arguments.mavlink_signing_key_file,

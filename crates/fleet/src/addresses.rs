@@ -5,8 +5,31 @@ use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4, ToSocketAddrs};
 use anyhow::{Context, bail, ensure};
 use gerrow_record::Process;
 use gerrow_runtime::{Endpoint, Peers};
+use serde::{Deserialize, Serialize};
 
-use super::{Fleet, ProcessId};
+use crate::{ApiAddress, Fleet, ProcessId};
+
+/// A host's ports, from `base_port` on: each gateway's ground link, two for each onboard process of each row,
+/// and the device process. In each *row* of as many aircraft as there are onboard hosts, a host
+/// runs each process once.
+impl Fleet {
+    pub fn count_ports(&self) -> usize {
+        self.get_row_offset((self.aircraft_count as usize).div_ceil(self.onboard_host_count)) + 1
+    }
+
+    fn get_row_offset(&self, row: usize) -> usize {
+        self.gateways.len() + row * 2 * (self.topology.count_peers() - 1)
+    }
+}
+
+/// The addresses of one replica of a gateway.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplicaAddresses {
+    pub host_index: usize,
+    /// UDP to the aircraft, and TCP to the other replicas.
+    pub link: SocketAddrV4,
+    pub api: SocketAddr,
+}
 
 /// A valid fleet with its host names resolved.
 #[derive(Clone, Debug)]
@@ -32,31 +55,57 @@ impl AddressBook {
         Ok(Self { fleet, host_addresses })
     }
 
-    /// Returns the endpoint of an onboard process or a gateway.
-    pub fn get_endpoint(&self, id: ProcessId) -> Endpoint {
+    pub fn get_host_address(&self, host_index: usize) -> Ipv4Addr {
+        self.host_addresses[host_index]
+    }
+
+    fn get_socket_address(&self, host_index: usize, port_offset: usize) -> SocketAddrV4 {
+        SocketAddrV4::new(self.get_host_address(host_index), self.fleet.base_port + port_offset as u16)
+    }
+
+    /// Returns the endpoint of an onboard process, or of a gateway's replica: the one on host `own_host_index` if there
+    /// is one, and otherwise the first.
+    pub fn get_endpoint(&self, id: ProcessId, own_host_index: usize) -> Endpoint {
         let fleet = &self.fleet;
-        let offsets = if id.process == Process::GATEWAY {
-            [fleet.get_gateway_index(id.aircraft); 2]
-        } else {
-            // In each row of as many aircraft as there are hosts, a host runs each process name once.
-            let row = id.aircraft as usize / fleet.onboard_host_count;
-            [0, 1]
-                .map(|class| fleet.gateways.len() + 2 * (row * Process::ONBOARD_COUNT + id.process.get_index()) + class)
+        let offsets = match fleet.topology.iter_onboard().position(|process| process == id.process) {
+            Some(index) => {
+                let offset = fleet.get_row_offset(id.aircraft as usize / fleet.onboard_host_count) + 2 * index;
+                [offset, offset + 1]
+            }
+            None => [fleet.get_gateway_index(id.aircraft); 2],
         };
-        let host_address = self.host_addresses[fleet.get_host(id)];
-        let [prompt, background] =
-            offsets.map(|offset| SocketAddrV4::new(host_address, fleet.base_port + offset as u16));
+        let host_index = if fleet.is_on_host(id, own_host_index) { own_host_index } else { fleet.get_host(id) };
+        let [prompt, background] = offsets.map(|offset| self.get_socket_address(host_index, offset));
         Endpoint { prompt, background }
     }
 
-    pub fn get_peers(&self, aircraft: u32) -> Peers {
-        list_peers(aircraft).map(|peer| self.get_endpoint(peer))
+    /// A lane that the aircraft lacks gets the endpoint of the first.
+    pub fn get_peers(&self, aircraft: u32, own_host_index: usize) -> Peers {
+        std::array::from_fn(|index| {
+            let process = self.fleet.topology.iter_peers().nth(index).unwrap_or(Process::SURFACES);
+            self.get_endpoint(ProcessId { aircraft, process }, own_host_index)
+        })
     }
-}
 
-/// Returns the aircraft's first `COUNT` processes.
-fn list_peers<const COUNT: usize>(aircraft: u32) -> [ProcessId; COUNT] {
-    std::array::from_fn(|index| ProcessId { aircraft, process: Process::from_index(index).expect("a peer's index") })
+    /// Returns the replicas of the aircraft's gateway.
+    pub fn list_replicas(&self, aircraft: u32) -> Vec<ReplicaAddresses> {
+        let (gateway_index, gateway) = (self.fleet.get_gateway_index(aircraft), self.fleet.get_gateway(aircraft));
+        let get_addresses = |&host_index: &usize| ReplicaAddresses {
+            host_index,
+            link: self.get_socket_address(host_index, gateway_index),
+            api: match (gateway.api_address, self.get_host_address(host_index)) {
+                (ApiAddress::Fixed(address), _) => address,
+                (ApiAddress::LoopbackPort(port), ip) if !ip.is_loopback() => (Ipv4Addr::LOCALHOST, port).into(),
+                (ApiAddress::HostPort(port) | ApiAddress::LoopbackPort(port), ip) => (ip, port).into(),
+            },
+        };
+        gateway.host_indexes.iter().map(get_addresses).collect()
+    }
+
+    /// Returns the address of the process that serves the host's devices and airframes.
+    pub fn get_device_address(&self, host_index: usize) -> SocketAddrV4 {
+        self.get_socket_address(host_index, self.fleet.count_ports() - 1)
+    }
 }
 
 fn resolve_host(host: &str) -> anyhow::Result<Ipv4Addr> {
@@ -72,31 +121,28 @@ fn resolve_host(host: &str) -> anyhow::Result<Ipv4Addr> {
 
 #[cfg(test)]
 mod tests {
-    use std::collections::HashMap;
+    use std::collections::HashSet;
+
+    use gerrow_record::Topology;
 
     use super::*;
     use crate::tests::create_fleet;
 
     #[test]
     fn addresses_are_distinct_and_ports_stay_low() {
-        for (host_count, aircraft_count) in
-            [(1, 400), (3, 7), (5, 400), (10, 4000), (12, 4000), (49, 4000), (200, 4000)]
-        {
-            let fleet = create_fleet(host_count, aircraft_count);
-            let book = AddressBook::resolve_hosts(fleet).unwrap();
-            let mut owners = HashMap::new();
-            for aircraft in 0..aircraft_count {
-                for (index, endpoint) in book.get_peers(aircraft)[..13].iter().enumerate() {
-                    let is_gateway = index == Process::GATEWAY.get_index();
-                    let owner =
-                        (index, if is_gateway { book.fleet.get_gateway_aircraft(aircraft).start } else { aircraft });
-                    for address in [endpoint.prompt, endpoint.background] {
-                        assert!(address.port() < 16_384);
-                        assert_eq!(*owners.entry(address).or_insert(owner), owner);
-                    }
-                }
+        for (host_count, aircraft_count) in [(1, 300), (3, 7), (5, 400), (14, 4000), (49, 4000), (200, 4000)] {
+            for topology in [Topology::ONE_LANE, Topology::THREE_LANES] {
+                let book = AddressBook::resolve_hosts(create_fleet(host_count, aircraft_count, topology)).unwrap();
+                let ids = (0..aircraft_count)
+                    .flat_map(|aircraft| topology.iter_onboard().map(move |process| ProcessId { aircraft, process }));
+                let addresses: Vec<_> = (ids.map(|id| book.get_endpoint(id, 0)))
+                    .flat_map(|endpoint| [endpoint.prompt, endpoint.background])
+                    .chain(book.list_replicas(0).iter().map(|replica| replica.link))
+                    .chain((0..host_count).map(|host_index| book.get_device_address(host_index)))
+                    .collect();
+                assert!(addresses.iter().all(|address| address.port() < 16_384));
+                assert_eq!(addresses.iter().collect::<HashSet<_>>().len(), addresses.len());
             }
-            assert_eq!(owners.len(), 24 * aircraft_count as usize + 2);
         }
     }
 }

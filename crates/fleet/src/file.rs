@@ -5,27 +5,36 @@ use std::io::Read;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use gerrow_protocol::config::Tuning;
+use gerrow_record::Topology;
 use serde::Deserialize;
 
-use super::{DEFAULT_BASE_PORT, Fleet, GatewaySettings, add_multi_host_tuning};
+use crate::{
+    ApiAddress, DEFAULT_BASE_PORT, Fleet, GatewaySettings, add_multi_host_tuning, get_default_replica_count,
+    get_default_topology,
+};
 
-const VERSION: u32 = 1;
+const VERSION: u32 = 2;
+const DEFAULT_API_PORT: u16 = 8080;
 const MAX_FILE_BYTES: u64 = 1 << 20;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct FleetFile {
+    /// 1 if it is omitted.
     version: Option<u32>,
     aircraft: u32,
     hosts: Vec<String>,
     /// Further machines, which run only gateways.
     #[serde(default)]
     gateway_hosts: Vec<String>,
+    /// Further machines, which run only airframes.
+    #[serde(default)]
+    airframe_hosts: Vec<String>,
+    surface_lanes: Option<Topology>,
     base_port: Option<u16>,
-    #[serde(rename = "relays")]
-    _relays: Option<DisabledRelays>,
+    relays: Option<DisabledRelays>,
     #[serde(default)]
     gateway: Vec<GatewayTable>,
     #[serde(default)]
@@ -36,7 +45,9 @@ struct FleetFile {
 #[serde(deny_unknown_fields)]
 struct GatewayTable {
     host: Option<String>,
+    hosts: Option<Vec<String>>,
     listen: Option<SocketAddr>,
+    port: Option<u16>,
     token_file: Option<PathBuf>,
     mavlink_base_port: Option<u16>,
     mavlink_signing_key_file: Option<PathBuf>,
@@ -63,6 +74,65 @@ impl TryFrom<bool> for DisabledRelays {
     }
 }
 
+impl FleetFile {
+    /// Returns the version, after checking that the file has only that version's keys.
+    fn validate_version(&self) -> anyhow::Result<u32> {
+        let version = self.version.unwrap_or(1);
+        let new_keys = [
+            ("surface_lanes", self.surface_lanes.is_some()),
+            ("airframe_hosts", !self.airframe_hosts.is_empty()),
+            ("gateway.hosts", self.gateway.iter().any(|table| table.hosts.is_some())),
+            ("gateway.port", self.gateway.iter().any(|table| table.port.is_some())),
+        ];
+        match (version, new_keys.iter().find(|(_, is_present)| *is_present)) {
+            (1, Some((key, _))) => bail!("the key `{key}` needs `version = 2`; CHANGELOG.md has the upgrade step"),
+            (1, None) => {}
+            (VERSION, _) => ensure!(self.relays.is_none(), "version 2 has no key `relays`; delete it"),
+            _ => bail!("version is {version}; this build reads 1 to {VERSION}"),
+        }
+        Ok(version)
+    }
+}
+
+impl GatewayTable {
+    fn into_settings(
+        self,
+        fleet: &Fleet,
+        default_hosts: Vec<usize>,
+        base_directory: &Path,
+    ) -> anyhow::Result<GatewaySettings> {
+        let api_address = match (self.listen, self.port) {
+            (Some(_), Some(_)) => bail!("a gateway has both `listen` and `port`; expected at most one"),
+            (Some(address), None) => ApiAddress::Fixed(address),
+            (None, Some(port)) => ApiAddress::HostPort(port),
+            (None, None) if self.hosts.is_some() => ApiAddress::HostPort(DEFAULT_API_PORT),
+            (None, None) if self.host.is_none() && default_hosts.len() > 1 => {
+                ApiAddress::LoopbackPort(DEFAULT_API_PORT)
+            }
+            (None, None) => ApiAddress::Fixed((Ipv4Addr::LOCALHOST, DEFAULT_API_PORT).into()),
+        };
+        let find_host = |host: String| {
+            let index = fleet.find_host(&host).filter(|index| !fleet.airframe_host_indexes.contains(index));
+            index.with_context(|| {
+                format!("a gateway's host is {host:?}, which is in neither `hosts` nor `gateway_hosts`")
+            })
+        };
+        let host_indexes = match (self.host, self.hosts) {
+            (Some(_), Some(_)) => bail!("a gateway has both `host` and `hosts`; expected at most one"),
+            (Some(host), None) => vec![find_host(host)?],
+            (None, Some(hosts)) => hosts.into_iter().map(find_host).collect::<anyhow::Result<_>>()?,
+            (None, None) => default_hosts,
+        };
+        Ok(GatewaySettings {
+            host_indexes,
+            api_address,
+            token_file: self.token_file.map(|path| base_directory.join(path)),
+            mavlink_base_port: self.mavlink_base_port,
+            mavlink_signing_key_file: self.mavlink_signing_key_file.map(|path| base_directory.join(path)),
+        })
+    }
+}
+
 impl Fleet {
     pub fn read_file(path: &Path) -> anyhow::Result<Self> {
         let read_fleet = || {
@@ -81,31 +151,34 @@ impl Fleet {
             add_multi_host_tuning(&mut table);
             file = table.try_into()?;
         }
-        let version = file.version.unwrap_or(VERSION);
-        ensure!(version == VERSION, "version is {version}; this build reads version {VERSION}");
+        let version = file.validate_version()?;
         if file.gateway.is_empty() {
             file.gateway.push(GatewayTable::default());
         }
-        let mut fleet = Self::create_for_hosts(file.hosts, file.aircraft, 0);
-        (fleet.base_port, fleet.tuning) = (file.base_port.unwrap_or(DEFAULT_BASE_PORT), file.tuning);
-        fleet.hosts.extend(file.gateway_hosts);
-        for table in file.gateway {
-            let host_index = table.host.map_or(Ok(0), |host| {
-                fleet.find_host(&host).with_context(|| {
-                    format!("a gateway's host is {host:?}, which is in neither `hosts` nor `gateway_hosts`")
-                })
-            })?;
-            fleet.gateways.push(GatewaySettings {
-                host_index,
-                listen_address: table.listen.unwrap_or((Ipv4Addr::LOCALHOST, 8080).into()),
-                token_file: table.token_file.map(|path| base_directory.join(path)),
-                mavlink_base_port: table.mavlink_base_port,
-                mavlink_signing_key_file: table.mavlink_signing_key_file.map(|path| base_directory.join(path)),
-            });
+        let onboard_host_count = file.hosts.len();
+        let gateway_hosts = onboard_host_count..onboard_host_count + file.gateway_hosts.len();
+        let (topology, replica_count) = match version {
+            1 => (Topology::ONE_LANE, 1),
+            _ => (get_default_topology(onboard_host_count), get_default_replica_count(gateway_hosts.end)),
+        };
+        let mut fleet = Self {
+            aircraft_count: file.aircraft,
+            onboard_host_count,
+            airframe_host_indexes: (gateway_hosts.end..).take(file.airframe_hosts.len()).collect(),
+            hosts: [file.hosts, file.gateway_hosts, file.airframe_hosts].concat(),
+            topology: file.surface_lanes.unwrap_or(topology),
+            base_port: file.base_port.unwrap_or(DEFAULT_BASE_PORT),
+            gateways: Vec::new(),
+            tuning: file.tuning,
+        };
+        for (index, table) in file.gateway.into_iter().enumerate() {
+            let candidates = gateway_hosts.clone().chain(0..onboard_host_count).cycle().skip(index * replica_count);
+            let default_hosts = if version == 1 { vec![0] } else { candidates.take(replica_count).collect() };
+            fleet.gateways.push(table.into_settings(&fleet, default_hosts, base_directory)?);
         }
         fleet.validate_ranges()?;
-        for (index, host) in fleet.hosts.iter().enumerate().skip(fleet.onboard_host_count) {
-            let has_gateway = fleet.gateways.iter().any(|gateway| gateway.host_index == index);
+        for (index, host) in gateway_hosts.map(|index| (index, &fleet.hosts[index])) {
+            let has_gateway = fleet.gateways.iter().any(|gateway| gateway.host_indexes.contains(&index));
             ensure!(has_gateway, "`gateway_hosts` lists {host}, which is no gateway's host");
         }
         Ok(fleet)
@@ -126,7 +199,7 @@ mod tests {
     #[test]
     fn gateway_may_have_its_own_host() {
         let fleet = parse_text(TEXT).unwrap();
-        assert_eq!(fleet.gateways.iter().map(|gateway| gateway.host_index).collect::<Vec<_>>(), [1, 2]);
+        assert_eq!(fleet.gateways.iter().map(|gateway| &gateway.host_indexes).collect::<Vec<_>>(), [&[1], &[2]]);
         assert_eq!(fleet.iter_processes(2).map(|id| id.aircraft).collect::<Vec<_>>(), [5, 6, 7, 8]);
         assert_eq!(parse_text(&format!("\u{feff}{}", TEXT.replace('\n', "\r\n"))).unwrap(), fleet);
     }
@@ -147,9 +220,29 @@ mod tests {
     }
 
     #[test]
+    fn defaults_follow_the_version_and_the_number_of_hosts() {
+        for (keys, host_count, lane_count, replicas) in [
+            ("relays = false", 6, 1, &[0][..]),
+            ("version = 2", 2, 1, &[0]),
+            ("version = 2", 4, 1, &[0, 1, 2]),
+            ("version = 2\nairframe_hosts = ['rig']", 5, 3, &[0, 1, 2]),
+            ("version = 2\ngateway_hosts = ['ground']", 5, 3, &[5, 0, 1]),
+            ("version = 2\nsurface_lanes = 1\n[[gateway]]\nhost = 'h3'", 5, 1, &[3]),
+            ("version = 2\n[[gateway]]\nhosts = ['h4', 'h3', 'h1']\nport = 80", 5, 3, &[4, 3, 1]),
+        ] {
+            let hosts: Vec<_> = (0..host_count).map(|index| format!("h{index}")).collect();
+            let fleet = parse_text(&format!("aircraft = 1\nhosts = {hosts:?}\n{keys}")).unwrap();
+            assert_eq!((fleet.topology.get_lanes().len(), &fleet.gateways[0].host_indexes[..]), (lane_count, replicas));
+        }
+    }
+
+    #[test]
     fn errors_name_the_key() {
         for (prefix, expected) in [
-            ("version = 2", "version is 2"),
+            ("version = 3", "version is 3"),
+            ("surface_lanes = 3", "`surface_lanes` needs `version = 2`"),
+            ("version = 2\nsurface_lanes = 2", "surface_lanes is 2"),
+            ("version = 2\nrelays = false", "no key `relays`"),
             ("port = 1", "`port`"),
             ("relays = true", "delete the key `relays`"),
             ("base_port = 65530", "65530"),

@@ -1,6 +1,5 @@
 //! The keys of one host's processes, and their file.
 
-use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{ErrorKind, Read, Write};
 use std::os::unix::fs::PermissionsExt;
@@ -10,46 +9,75 @@ use anyhow::{Context, bail, ensure};
 use gerrow_protocol::keys::{KeyRing, KeyRingV1, derive_key_rings};
 use gerrow_record::{Process, Topology};
 use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
 
-use super::{Fleet, ProcessId};
+use crate::{Fleet, ProcessId};
 
-/// Followed by the version, the hash of the rest, and the rings in postcard.
+/// Followed by the version, the hash of the rest, and `HostKeys` in postcard. Version 1 holds only the rings.
 const MAGIC: &[u8] = b"gerrow keys\n";
 const VERSION: u8 = 2;
 const MAX_FILE_BYTES: u64 = 1 << 30;
 
-/// The key rings of the bus processes that one host runs, and no others.
-#[derive(Clone, Debug, Default)]
-pub struct HostKeys(BTreeMap<ProcessId, KeyRing>);
+/// The keys of the processes that one host runs, and no others.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct HostKeys {
+    /// Sorted by owner.
+    rings: Vec<KeyRing>,
+    /// `None` in a key file of version 1.
+    host_ring: Option<HostRing>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct HostRing {
+    host_index: usize,
+    /// The key shared with each host, this one included.
+    shared_keys: Vec<[u8; 32]>,
+}
 
 impl HostKeys {
-    /// Returns the keys of each host of the valid `fleet`, by host index.
-    pub fn derive_all(fleet: &Fleet, secret: &[u8]) -> Vec<Self> {
-        let mut hosts = vec![Self::default(); fleet.hosts.len()];
-        let derive_rings = |aircraft| derive_key_rings(secret, aircraft, Topology::ONE_LANE);
-        for ring in (0..fleet.aircraft_count).into_par_iter().flat_map_iter(derive_rings).collect::<Vec<_>>() {
-            hosts[fleet.get_host(get_owner(&ring))].0.insert(get_owner(&ring), ring);
-        }
-        hosts
-    }
-
     /// Returns the keys of host `host_index` of `fleet`.
     pub fn derive_for_host(fleet: &Fleet, host_index: usize, secret: &[u8]) -> anyhow::Result<Self> {
         fleet.validate_ranges()?;
         let host_count = fleet.hosts.len();
         ensure!(host_index < host_count, "the host index is {host_index}; expected less than {host_count}");
-        Ok(Self::derive_all(fleet, secret).swap_remove(host_index))
+        let derive_rings = |aircraft| derive_key_rings(secret, aircraft, fleet.topology);
+        let rings = fleet.list_aircraft(host_index).into_par_iter().flat_map_iter(derive_rings);
+        let root = blake3::derive_key("gerrow 2027-01-08 host keys", secret);
+        let derive_shared_key = |peer: usize| {
+            let pair = [host_index.min(peer), host_index.max(peer)].map(|index| (index as u64).to_le_bytes());
+            *blake3::keyed_hash(&root, pair.as_flattened()).as_bytes()
+        };
+        Ok(Self {
+            rings: rings.filter(|ring| fleet.is_on_host(get_owner(ring), host_index)).collect(),
+            host_ring: Some(HostRing { host_index, shared_keys: (0..host_count).map(derive_shared_key).collect() }),
+        })
     }
 
     pub fn get_ring(&self, id: ProcessId) -> Option<&KeyRing> {
-        self.0.get(&id)
+        Some(&self.rings[self.rings.binary_search_by_key(&id, get_owner).ok()?])
+    }
+
+    /// Returns the key that only this host and host `peer_host_index` have. A key file of version 1 has none, and is
+    /// valid only for a fleet with one lane, no airframe hosts and no replicated gateway.
+    pub fn get_host_key(&self, peer_host_index: usize) -> Option<[u8; 32]> {
+        self.host_ring.as_ref()?.shared_keys.get(peer_host_index).copied()
     }
 
     /// Checks that these are exactly the keys of host `host_index`.
     pub fn validate_owners(&self, fleet: &Fleet, host_index: usize) -> anyhow::Result<()> {
         let expected = fleet.iter_processes(host_index).filter(|id| id.process != Process::AIRFRAME);
+        let has_rings = expected.eq(self.rings.iter().map(get_owner))
+            && self.rings.iter().all(|ring| ring.get_topology() == fleet.topology);
+        let has_host_keys = match &self.host_ring {
+            Some(ring) => (ring.host_index, ring.shared_keys.len()) == (host_index, fleet.hosts.len()),
+            None => {
+                fleet.topology == Topology::ONE_LANE
+                    && fleet.airframe_host_indexes.is_empty()
+                    && fleet.gateways.iter().all(|gateway| gateway.host_indexes.len() == 1)
+            }
+        };
         ensure!(
-            expected.eq(self.0.keys().copied()),
+            has_rings && has_host_keys,
             "the keys belong to another host or fleet file than host {}; copy its file from `gerrow keygen`",
             fleet.hosts.get(host_index).map_or("?", String::as_str)
         );
@@ -58,7 +86,7 @@ impl HostKeys {
 
     /// Creates `path`, readable only by its owner. It never replaces a file.
     pub fn write_file(&self, path: &Path) -> anyhow::Result<()> {
-        let body = postcard::to_stdvec(&self.0.values().collect::<Vec<_>>())?;
+        let body = postcard::to_stdvec(self)?;
         create_private_file(path, &[MAGIC, &[VERSION], blake3::hash(&body).as_bytes(), &body].concat())
     }
 
@@ -71,11 +99,11 @@ impl HostKeys {
             ensure!((1..=VERSION).contains(&version), "its version is {version}; this build reads 1 to {VERSION}");
             let parts = rest.split_first_chunk::<32>().filter(|(hash, body)| blake3::hash(body) == **hash);
             let body = parts.context("it is damaged; copy it again")?.1;
-            let rings: Vec<KeyRing> = match version {
-                1 => postcard::from_bytes::<Vec<KeyRingV1>>(body)?.into_iter().map(KeyRing::from).collect(),
-                _ => postcard::from_bytes(body)?,
-            };
-            Ok(Self(rings.into_iter().map(|ring| (get_owner(&ring), ring)).collect()))
+            if version == 1 {
+                let rings = postcard::from_bytes::<Vec<KeyRingV1>>(body)?;
+                return Ok(Self { rings: rings.into_iter().map(KeyRing::from).collect(), host_ring: None });
+            }
+            Ok(postcard::from_bytes(body)?)
         };
         read_keys().with_context(|| format!("cannot read the key file {}", path.display()))
     }
@@ -132,9 +160,41 @@ mod tests {
     use super::*;
     use crate::tests::create_fleet;
 
+    /// Release 0.1 wrote the fixture, for host 2 of six hosts and two aircraft, from a secret of zeros.
+    #[test]
+    fn version_1_key_file_stays_valid_for_its_fleet() {
+        let directory = tempfile::tempdir().unwrap();
+        let [key_path, fleet_path] = ["keys", "fleet.toml"].map(|name| directory.path().join(name));
+        create_private_file(&key_path, include_bytes!("../fixtures/version-1.keys")).unwrap();
+        let keys = HostKeys::read_file(&key_path).unwrap();
+        let read_fleet = |version: u32| {
+            fs::write(&fleet_path, format!("version = {version}\naircraft = 2\nhosts = ['a','b','c','d','e','f']"))
+                .unwrap();
+            Fleet::read_file(&fleet_path).unwrap()
+        };
+        keys.validate_owners(&read_fleet(1), 2).unwrap();
+        assert!(keys.validate_owners(&read_fleet(2), 2).is_err());
+        for ring in &keys.rings {
+            for peer in derive_key_rings(&[0; 32], ring.get_aircraft(), Topology::ONE_LANE) {
+                assert_eq!(
+                    ring.compute_mac(peer.get_process(), b"text"),
+                    peer.compute_mac(ring.get_process(), b"text")
+                );
+            }
+        }
+    }
+
+    #[test]
+    fn each_pair_of_hosts_has_its_own_key() {
+        let fleet = create_fleet(3, 1, Topology::ONE_LANE);
+        let keys = [0, 1, 2].map(|host_index| HostKeys::derive_for_host(&fleet, host_index, b"secret").unwrap());
+        assert_eq!(keys[0].get_host_key(1).unwrap(), keys[1].get_host_key(0).unwrap());
+        assert!((0..3).all(|peer| keys[2].get_host_key(peer) != keys[0].get_host_key(1)));
+    }
+
     #[test]
     fn key_file_is_private_and_fits_one_host() {
-        let (fleet, directory) = (create_fleet(6, 7), tempfile::tempdir().unwrap());
+        let (fleet, directory) = (create_fleet(6, 7, Topology::THREE_LANES), tempfile::tempdir().unwrap());
         let (keys, path) = (HostKeys::derive_for_host(&fleet, 2, b"secret").unwrap(), directory.path().join("keys"));
         keys.write_file(&path).unwrap();
         assert!(keys.write_file(&path).is_err());
@@ -142,7 +202,7 @@ mod tests {
         let loaded = HostKeys::read_file(&path).unwrap();
         assert_eq!((0..6).filter(|&host| loaded.validate_owners(&fleet, host).is_ok()).collect::<Vec<_>>(), [2]);
 
-        let get_error = || format!("{:#}", HostKeys::read_file(&path).unwrap_err());
+        let get_error = || format!("{:#}", HostKeys::read_file(&path).err().unwrap());
         File::options().write(true).open(&path).unwrap().set_len(500).unwrap();
         assert!(get_error().contains("damaged"));
         fs::set_permissions(&path, fs::Permissions::from_mode(0o644)).unwrap();

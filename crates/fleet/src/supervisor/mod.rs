@@ -12,7 +12,7 @@ mod plan;
 mod scheduling;
 mod service;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
@@ -166,7 +166,7 @@ impl Supervisor {
     pub fn describe_host(&self, manifest: &mut Manifest) {
         manifest.host_index = self.plan.config.host_index as u32;
         manifest.host_count = self.get_fleet().hosts.len() as u32;
-        manifest.placement = self.get_fleet().list_placement().into_iter().map(Vec::from).collect();
+        manifest.placement = self.get_fleet().list_placement();
         manifest.process_count = self.children.len() as u64 + 1;
     }
 
@@ -195,6 +195,11 @@ impl Supervisor {
         self.children.contains_key(&self.normalize_id(id))
     }
 
+    /// Returns whether this host runs the process and, for a gateway, its first replica.
+    pub fn is_primary_host(&self, id: ProcessId) -> bool {
+        self.is_local(id) && self.get_fleet().get_host(id) == self.plan.config.host_index
+    }
+
     pub fn get_pid(&self, id: ProcessId) -> Option<u32> {
         self.children.get(&self.normalize_id(id))?.pid
     }
@@ -203,10 +208,11 @@ impl Supervisor {
         Some(self.children.get(&self.normalize_id(id))?.ring.get_progress())
     }
 
-    /// Returns the aircraft whose `actuator:surfaces` is on this host and is not applying outputs.
+    /// Returns the aircraft that have a lane on this host which is not applying outputs.
     pub fn list_inactive_aircraft(&self) -> Vec<u32> {
-        let surfaces = self.children.iter().filter(|(id, _)| id.process == Process::SURFACES);
-        surfaces.filter(|(_, child)| !child.ring.get_progress().is_flying).map(|(id, _)| id.aircraft).collect()
+        let lanes = self.children.iter().filter(|(id, _)| id.process.get_lane().is_some());
+        let inactive = lanes.filter(|(_, child)| !child.ring.get_progress().is_flying).map(|(id, _)| id.aircraft);
+        Vec::from_iter(inactive.collect::<BTreeSet<_>>())
     }
 
     pub fn get_event_sender(&self) -> EventSender {
@@ -285,8 +291,8 @@ impl Supervisor {
     }
 
     fn stop_processes(&mut self) {
-        // `surfaces` goes first, or it would record the shutdown of the others as missed frames.
-        let (first, rest): (Vec<_>, Vec<_>) = self.iter_processes().partition(|id| id.process == Process::SURFACES);
+        // The lanes go first, or they would record the shutdown of the others as missed frames.
+        let (first, rest): (Vec<_>, Vec<_>) = self.iter_processes().partition(|id| id.process.get_lane().is_some());
         for group in [first, rest] {
             for &id in &group {
                 [Signal::TERM, Signal::CONT].into_iter().for_each(|signal| self.send_signal(id, signal));

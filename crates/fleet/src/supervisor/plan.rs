@@ -66,7 +66,7 @@ impl Plan {
             if !is_gateway || fleet.get_gateway_aircraft(id.aircraft).start == id.aircraft {
                 rings.insert(id, allocate_region(Ring::compute_size_bytes(get_ring_bytes(id.process)), PAGE_BYTES));
                 if is_gateway {
-                    gateways.insert(id.aircraft, prepare_gateway(&config, id.aircraft)?);
+                    gateways.insert(id.aircraft, prepare_gateway(&config, &addresses, id.aircraft)?);
                 }
             }
             if id.process == Process::AIRFRAME {
@@ -88,11 +88,10 @@ impl Plan {
         limits::prepare_machine(rings.len(), usable_cores.len(), mavlink_socket_count.unwrap_or(0) as u64)?;
         // Binding here gives one message for a port in use instead of one from each process.
         let bus_processes = rings.keys().filter(|id| id.process.get_role() != Role::OffBus);
-        let endpoints = bus_processes.map(|&id| addresses.get_endpoint(id));
+        let endpoints = bus_processes.map(|&id| addresses.get_endpoint(id, config.host_index));
         (endpoints.flat_map(|endpoint| [endpoint.prompt, endpoint.background]))
             .try_for_each(|address| bind_socket(address).map(drop))?;
-        let mut ids: Vec<_> =
-            rings.keys().copied().filter(|id| id.process.get_index() < Process::ONBOARD_COUNT).collect();
+        let mut ids: Vec<_> = rings.keys().copied().filter(|id| id.process.is_onboard()).collect();
         ids.dedup_by_key(|id| id.aircraft);
         let needs_priority = options.uses_realtime && !ids.is_empty();
         let permitted_priority = if needs_priority { limits::check_permitted_priority() } else { 0 };
@@ -150,11 +149,10 @@ impl Plan {
         let assignment = self.assignments.get(&aircraft).filter(|_| !is_gateway);
         let priority = assignment.map_or(MIN_FRAME_PRIORITY, |assignment| assignment.priority);
         let create_membership = |aircraft| {
-            let (phase_index, phase_count) = config.fleet.get_phase(aircraft);
             Some(Membership {
                 keys: config.keys.get_ring(ProcessId { aircraft, process })?.clone(),
-                peers: self.addresses.get_peers(aircraft),
-                clock_offset_ns: guess_clock_offset_ns(self.wall_offset_ns, phase_index, phase_count),
+                peers: self.addresses.get_peers(aircraft, config.host_index),
+                clock_offset_ns: guess_clock_offset_ns(self.wall_offset_ns, aircraft, config.fleet.aircraft_count),
                 mailbox: self.mailboxes.get(&ProcessId { aircraft, process }).cloned(),
             })
         };
@@ -193,10 +191,11 @@ fn get_ring_bytes(process: Process) -> usize {
     }
 }
 
-fn prepare_gateway(config: &SupervisorConfig, aircraft: u32) -> anyhow::Result<GatewayLaunch> {
-    let settings = &config.fleet.gateways[config.fleet.get_gateway_index(aircraft)];
+fn prepare_gateway(config: &SupervisorConfig, addresses: &AddressBook, aircraft: u32) -> anyhow::Result<GatewayLaunch> {
+    let (settings, replicas) = (config.fleet.get_gateway(aircraft), addresses.list_replicas(aircraft));
+    let own = replicas.iter().find(|replica| replica.host_index == config.host_index).expect("this host has a replica");
     Ok(GatewayLaunch {
-        listen_address: limits::probe_listen_address(settings.listen_address)?,
+        listen_address: limits::probe_listen_address(own.api)?,
         token_file: settings.token_file.clone().unwrap_or_else(|| config.directory.join(TOKEN_FILE_NAME)),
         mavlink_base_port: settings.mavlink_base_port,
         mavlink_signing_key: settings.mavlink_signing_key_file.as_deref().map(read_hexadecimal_key).transpose()?,

@@ -20,14 +20,13 @@ pub struct Assignment {
 }
 
 /// Assigns the aircraft to `cores` in the order of their phases, so each core's are evenly spread.
-/// `ids` has one process of each aircraft.
+/// `ids` has one process of each aircraft, in ascending order.
 pub fn assign_aircraft(
     fleet: &Fleet,
-    mut ids: Vec<ProcessId>,
+    ids: Vec<ProcessId>,
     cores: &[usize],
     permitted_priority: i32,
 ) -> BTreeMap<u32, Assignment> {
-    ids.sort_by_key(|id| fleet.get_phase(id.aircraft));
     let mut aircraft_by_core: BTreeMap<usize, Vec<u32>> = BTreeMap::new();
     for (index, id) in ids.into_iter().enumerate() {
         aircraft_by_core.entry(cores[index % cores.len()]).or_default().push(id.aircraft);
@@ -48,7 +47,7 @@ pub fn assign_aircraft(
 
 #[cfg(test)]
 mod tests {
-    use gerrow_record::Process;
+    use gerrow_record::{Process, Topology};
 
     use super::*;
     use crate::tests::create_fleet;
@@ -56,7 +55,12 @@ mod tests {
     /// Returns the priorities on the first of two cores, in the order of the phases.
     fn list_priorities(host_count: usize, aircraft_count: u32, permitted_priority: i32) -> Vec<i32> {
         let ids = (0..aircraft_count).map(|aircraft| ProcessId { aircraft, process: Process::SURFACES }).collect();
-        let assignments = assign_aircraft(&create_fleet(host_count, aircraft_count), ids, &[0, 1], permitted_priority);
+        let assignments = assign_aircraft(
+            &create_fleet(host_count, aircraft_count, Topology::ONE_LANE),
+            ids,
+            &[0, 1],
+            permitted_priority,
+        );
         assignments.values().filter(|assignment| assignment.core == 0).map(|assignment| assignment.priority).collect()
     }
 

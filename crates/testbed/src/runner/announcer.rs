@@ -8,8 +8,7 @@ use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddrV4, UdpSocket};
 
 use anyhow::Context;
-use gerrow_fleet::{AddressBook, Fleet, ProcessId};
-use gerrow_record::Process;
+use gerrow_fleet::{AddressBook, Fleet};
 use serde::{Deserialize, Serialize};
 
 const MIN_RESEND_INTERVAL_NS: i64 = 10_000_000;
@@ -86,14 +85,15 @@ pub struct Announcer {
 }
 
 impl Announcer {
-    /// Binds the UDP port after the fleet's. Returns `None` if the host shares no aircraft with another.
+    /// Binds the UDP port after the fleet's. Returns `None` if there is no other host.
     pub fn bind_socket(fleet: &Fleet, host_index: usize, secret: &[u8]) -> anyhow::Result<Option<Self>> {
-        let first_process = fleet.iter_processes(host_index).next().filter(|_| fleet.hosts.len() > 1);
-        let Some(own_process) = first_process else { return Ok(None) };
+        if fleet.hosts.len() == 1 {
+            return Ok(None);
+        }
         let addresses = AddressBook::resolve_hosts(fleet.clone())?;
         let port = u16::try_from(usize::from(fleet.base_port) + fleet.count_ports())
             .with_context(|| format!("--base-port is {}, which leaves no port for the runner", fleet.base_port))?;
-        let own_address = SocketAddrV4::new(*addresses.get_endpoint(own_process).prompt.ip(), port);
+        let own_address = SocketAddrV4::new(addresses.get_host_address(host_index), port);
         let socket = UdpSocket::bind(own_address)
             .with_context(|| format!("cannot bind the runner's UDP address {own_address}"))?;
         socket.set_nonblocking(true)?;
@@ -103,9 +103,8 @@ impl Announcer {
 
     /// Sends `announcement` to every other host that runs one of the aircraft's processes or its gateway.
     pub fn send_announcement(&mut self, announcement: Announcement, time_ns: i64) {
-        let processes = Process::iter_peers();
-        let ids = processes.map(|process| ProcessId { aircraft: announcement.aircraft, process });
-        let receivers = ids.map(|id| *self.addresses.get_endpoint(id).prompt.ip());
+        let hosts = self.addresses.fleet.list_hosts(announcement.aircraft);
+        let receivers = hosts.into_iter().map(|host_index| self.addresses.get_host_address(host_index));
         for receiver in receivers.filter(|receiver| receiver != self.transport.own_address.ip()) {
             let timer = SendTimer { deadline_ns: time_ns, interval_ns: MIN_RESEND_INTERVAL_NS };
             self.unacknowledged.insert((receiver, announcement), timer);
@@ -165,7 +164,12 @@ mod tests {
     #[test]
     fn announcement_is_resent_until_a_host_with_the_secret_acknowledges_it() {
         let [second, third] = [(); 2].map(|()| rand::random_range(1..255));
-        let fleet = Fleet::create_for_hosts([1, 2].map(|host| format!("127.{second}.{third}.{host}")).into(), 1, 1);
+        let fleet = Fleet::create_for_hosts(
+            [1, 2].map(|host| format!("127.{second}.{third}.{host}")).into(),
+            1,
+            1,
+            Default::default(),
+        );
         let bind_host = |host_index, secret| Announcer::bind_socket(&fleet, host_index, secret).unwrap().unwrap();
         let (mut sender, mut foreign_host) = (bind_host(0, "secret".as_bytes()), bind_host(1, "other".as_bytes()));
         sender.send_announcement(ANNOUNCEMENT, 0);

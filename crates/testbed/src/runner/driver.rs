@@ -164,7 +164,7 @@ impl<'a> FaultDriver<'a> {
         while let Some(&(_, preparation)) = self.preparations.first().filter(|due| due.0 <= time_ns) {
             self.preparations.pop_first();
             match preparation {
-                Preparation::Snapshot(id) if self.supervisor.is_local(id) => {
+                Preparation::Snapshot(id) if self.supervisor.is_primary_host(id) => {
                     take_snapshot(&self.supervisor.get_data_directory(id))?
                 }
                 Preparation::Snapshot(_) => {}
@@ -253,11 +253,12 @@ impl<'a> FaultDriver<'a> {
         self.due_aircraft.extend(deadline_ns.map(|deadline_ns| (deadline_ns, aircraft)));
     }
 
-    /// Each aircraft of a gateway reports the gateway's faults, so every action may be repeated.
+    /// Each aircraft of a gateway reports the gateway's faults, so every action may be repeated. They hit only its
+    /// first replica.
     fn perform_action(&mut self, aircraft: u32, action: FaultAction) -> anyhow::Result<()> {
         let process = action.get_process();
         let id = self.supervisor.normalize_id(ProcessId { aircraft, process });
-        if !self.supervisor.is_local(id) {
+        if !self.supervisor.is_primary_host(id) {
             return Ok(());
         }
         match action {

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, HashSet};
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::{Context, bail, ensure};
+use gerrow_fleet::ProcessId;
 use gerrow_fleet::supervisor::{CpuTime, RuntimeOptions, Supervisor};
 use gerrow_record::{Event, FRAME_NS, FaultEvent, FaultPhase, Frame, Manifest, Process, Record};
 use gerrow_runtime::clock::read_monotonic_ns;
@@ -186,7 +187,9 @@ impl Flight<'_> {
             }
             occurrences.retain(|occurrence| occurrence.start_ns >= join_ns);
             driver.add_aircraft(aircraft, occurrences);
-            if let Some(address) = driver.get_supervisor().get_gateway_address(aircraft) {
+            if let Some(address) = driver.get_supervisor().get_gateway_address(aircraft)
+                && driver.get_supervisor().is_primary_host(ProcessId { aircraft, process: Process::GATEWAY })
+            {
                 plans
                     .entry(address)
                     .or_default()

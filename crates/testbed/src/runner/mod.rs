@@ -154,8 +154,8 @@ fn create_supervisor_config(config: &RunConfig, secret: &[u8]) -> anyhow::Result
     let RunConfig { scenario, law, output_directory, share, base_port } = config;
     let Scenario { aircraft_count, gateway_count, .. } = *scenario;
     let (mut fleet, host_index) = match share {
-        Some(share) => (Fleet::create_for_hosts(share.hosts.clone(), aircraft_count, gateway_count), share.host_index),
-        None => (Fleet::create_local(aircraft_count, gateway_count), 0),
+        Some(share) => (scenario.create_fleet_on(share.hosts.clone()), share.host_index),
+        None => (Fleet::create_local(aircraft_count, gateway_count, scenario.surface_lanes), 0),
     };
     (fleet.tuning, fleet.base_port) = (scenario.tuning, base_port.unwrap_or(fleet.base_port));
     let keys = HostKeys::derive_for_host(&fleet, host_index, secret).context("invalid fleet")?;

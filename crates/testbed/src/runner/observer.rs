@@ -14,7 +14,7 @@ const MAX_SAMPLE_BALANCE: i32 = 10;
 /// The median leaves out a process with a clock fault.
 pub fn estimate_frame(supervisor: &Supervisor, aircraft: u32, now_ns: i64) -> Option<Frame> {
     let get_offset_ns = |process| supervisor.get_progress(ProcessId { aircraft, process })?.clock_offset_ns;
-    let mut offsets_ns: Vec<_> = Process::iter_onboard().filter_map(get_offset_ns).collect();
+    let mut offsets_ns: Vec<_> = supervisor.get_fleet().topology.iter_onboard().filter_map(get_offset_ns).collect();
     offsets_ns.sort_unstable();
     offsets_ns.get(offsets_ns.len() / 2).map(|offset_ns| Frame::from_time_ns(now_ns.saturating_add(*offset_ns)))
 }

@@ -29,12 +29,14 @@ const BURST_NS: i64 = 10 * FRAME_NS;
 pub struct StallProbe(Child);
 
 impl StallProbe {
-    /// Starts the probe, and records its stalls for each `actuator:surfaces`, and for each computer that is not on
-    /// the host of its aircraft's actuators.
+    /// Starts the probe, and records its stalls for each first lane, and for each computer or lane on another host
+    /// than that one.
     pub fn start_process(supervisor: &Supervisor) -> anyhow::Result<Self> {
         let (allowed_cores, fleet) = (list_allowed_cores()?, supervisor.get_fleet());
         let is_watched = |&id: &ProcessId| {
-            id.process == Process::SURFACES || id.process.is_computer() && !fleet.is_with_actuators(id)
+            let has_first_lane = supervisor.is_local(ProcessId { process: Process::SURFACES, ..id });
+            let is_on_frame_path = id.process.is_computer() || id.process.get_lane().is_some();
+            id.process == Process::SURFACES || is_on_frame_path && !has_first_lane
         };
         let mut processes_by_core: BTreeMap<usize, Vec<ProcessId>> = BTreeMap::new();
         for id in supervisor.iter_processes().filter(is_watched) {

@@ -13,7 +13,7 @@ mod traffic;
 use std::net::SocketAddr;
 use std::ops::Range;
 
-use gerrow_fleet::{DisabledRelays, Fleet, compute_gateway_aircraft};
+use gerrow_fleet::{DisabledRelays, Fleet, HostAllocation, compute_gateway_aircraft};
 use gerrow_protocol::config::Tuning;
 use gerrow_protocol::uplink::DEFAULT_TTL_MS;
 use gerrow_record::{CommandAction, CommandId, FRAME_NS, Topology};
@@ -46,6 +46,11 @@ pub struct Scenario {
     pub host_count: usize,
     /// See [`Self::get_topology`].
     pub surface_lanes: Option<Topology>,
+    /// Of each gateway.
+    pub gateway_replicas: Option<u8>,
+    /// How many of the hosts run only gateways, and only airframes.
+    pub gateway_hosts: Option<usize>,
+    pub airframe_hosts: Option<usize>,
     pub relays: Option<DisabledRelays>,
     #[serde(default)]
     pub bus: LinkConditions,
@@ -143,6 +148,9 @@ impl Scenario {
             gateway_count: get_default_gateway_count(),
             host_count: get_default_host_count(),
             surface_lanes: None,
+            gateway_replicas: None,
+            gateway_hosts: None,
+            airframe_hosts: None,
             relays: None,
             bus: LinkConditions::default(),
             ground_link: LinkConditions::default(),
@@ -162,8 +170,20 @@ impl Scenario {
 
     /// Returns a fleet that has the placement of a run on `host_count` hosts.
     pub fn create_fleet(&self) -> Fleet {
-        let hosts = (0..self.host_count).map(|index| format!("host{index}")).collect();
-        Fleet::create_for_hosts(hosts, self.aircraft_count, self.gateway_count)
+        self.create_fleet_on((0..self.host_count).map(|index| format!("host{index}")).collect())
+    }
+
+    pub fn create_fleet_on(&self, hosts: Vec<String>) -> Fleet {
+        Fleet::create_for_hosts(hosts, self.aircraft_count, self.gateway_count, self.get_host_allocation())
+    }
+
+    fn get_host_allocation(&self) -> HostAllocation {
+        HostAllocation {
+            topology: Some(self.get_topology()),
+            replica_count: Some(self.gateway_replicas.unwrap_or(1).into()),
+            gateway_host_count: self.gateway_hosts,
+            airframe_host_count: Some(self.airframe_hosts.unwrap_or(0)),
+        }
     }
 
     pub fn get_duration_ns(&self) -> i64 {
