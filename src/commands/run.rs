@@ -40,7 +40,7 @@ pub struct Arguments {
     /// Replace the scenario's duration
     #[arg(long, value_name = "S")]
     duration_s: Option<f64>,
-    /// Replace a key of the scenario, such as tuning.sign_votes=true
+    /// Replace a key of the scenario, such as bus.loss=0.05
     #[arg(long = "set", value_name = "KEY=VALUE")]
     assignments: Vec<String>,
     /// Each host's lowest UDP port [default: 6000 with --hosts, otherwise 16384]

@@ -25,7 +25,7 @@ pub struct Arguments {
     /// Receives report.json, and the record of the only seed or of the lowest failing one
     #[arg(long, value_name = "DIR")]
     output_directory: PathBuf,
-    /// Replace a key of the scenario, such as tuning.sign_votes=true or aircraft=10
+    /// Replace a key of the scenario, such as bus.loss=0.05 or aircraft=10
     #[arg(long = "set", value_name = "KEY=VALUE")]
     assignments: Vec<String>,
     /// Start no seed above one that has failed

@@ -145,6 +145,7 @@ impl Fleet {
     /// Relative paths in `text` start at `base_directory`.
     fn parse_toml(text: &str, base_directory: &Path) -> anyhow::Result<Self> {
         let text = text.trim_start_matches('\u{feff}');
+        super::refuse_removed_tuning(&text.parse()?)?;
         let mut file: FleetFile = toml::from_str(text)?;
         if file.hosts.len() > 1 {
             let mut table = text.parse()?;
@@ -214,8 +215,10 @@ mod tests {
 
     #[test]
     fn several_hosts_change_only_the_tuning_that_the_file_omits() {
-        let tuning = parse_text(&format!("{TEXT}[tuning]\nsample_receivers = 1")).unwrap().tuning;
-        assert_eq!((tuning.sample_receivers, tuning.standby_delivers), (1, true));
+        let tuning = parse_text(&format!("{TEXT}[tuning]\nhop_delay_us = 700")).unwrap().tuning;
+        assert_eq!((tuning.hop_delay_us, parse_text(TEXT).unwrap().tuning), (700, Tuning::SEVERAL_HOSTS));
+        let error = parse_text(&format!("{TEXT}[tuning]\nsign_votes = true")).unwrap_err();
+        assert!(format!("{error:#}").contains("tuning.sign_votes was removed"), "{error:#}");
         assert_eq!(parse_text("aircraft = 1\nhosts = [\"a\"]").unwrap().tuning, Tuning::default());
     }
 

@@ -31,14 +31,33 @@ const REPLICA_COUNT: usize = 3;
 /// The fewest onboard hosts on which an aircraft's five computers are apart.
 const MIN_REDUNDANT_HOST_COUNT: usize = 5;
 
-/// Adds the defaults for several hosts to the `tuning` table of a parsed fleet or scenario `file`. Between machines a
-/// frame has time for one repair at most, so the first attempt must mask a slow or dead machine and a loss.
+/// The keys of `[tuning]` in 0.1.0, which chose the message pattern.
+const REMOVED_TUNING_KEYS: [&str; 9] = [
+    "sample_receivers",
+    "exchange_receivers",
+    "agree_before_computing",
+    "vote_to_standby",
+    "standby_delivers",
+    "confirm_to_channels",
+    "use_background_lane",
+    "duplicate_deliveries",
+    "sign_votes",
+];
+
+/// Names the upgrade step for a removed key in the `tuning` table of a parsed fleet or scenario `file`.
+pub fn refuse_removed_tuning(file: &toml::Table) -> anyhow::Result<()> {
+    match REMOVED_TUNING_KEYS.iter().find(|key| file.get("tuning").and_then(|tuning| tuning.get(key)).is_some()) {
+        Some(key) => {
+            anyhow::bail!("tuning.{key} was removed, since surface_lanes sets the message pattern; delete the key")
+        }
+        None => Ok(()),
+    }
+}
+
+/// Adds the default for several hosts to the `tuning` table of a parsed fleet or scenario `file`.
 pub fn add_multi_host_tuning(file: &mut toml::Table) {
     if let Some(tuning) = file.entry("tuning").or_insert(toml::Table::new().into()).as_table_mut() {
-        tuning.entry("sample_receivers").or_insert(3.into());
-        tuning.entry("exchange_receivers").or_insert(2.into());
-        tuning.entry("standby_delivers").or_insert(true.into());
-        tuning.entry("duplicate_deliveries").or_insert(false.into());
+        tuning.entry("hop_delay_us").or_insert(Tuning::SEVERAL_HOSTS.hop_delay_us.into());
     }
 }
 

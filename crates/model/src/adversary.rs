@@ -9,7 +9,7 @@ use std::fmt;
 use gerrow_protocol::keys::Tag;
 use gerrow_protocol::message::{
     Binding, CommandDelivery, Delivery, Exchange, FrameRecord, LogEntry, LogPage, LogRequest, Message, Outcome, Proof,
-    Receipt, Sample, SealedRecord, SignedCommand, Vote,
+    Receipt, Sample, SealedLock, SignedCommand, Vote,
 };
 use gerrow_record::{Digest, Frame, Process, Role, Sequence};
 
@@ -41,7 +41,7 @@ pub struct Adversary {
     bindings: BTreeMap<(Sequence, Frame), [Option<Tag>; 3]>,
     /// The current frame's sample of `sensor:0`.
     sample: Option<Sample>,
-    oldest_confirmation: Option<SealedRecord>,
+    oldest_confirmation: Option<SealedLock>,
     is_recovery_requested: bool,
     /// The latest that the gateway sent in the current frame.
     log_request: Option<LogRequest>,
@@ -59,7 +59,7 @@ impl Adversary {
             (Role::Sensor(0), Message::Sample(sample)) => self.sample.replace(sample).is_none(),
             (Role::Channel(channel), Message::Vote(Vote { record, proof, .. })) => {
                 let key = (record.frame, record.compute_digest());
-                self.votes.entry(key).or_insert((record, [None; 3])).1[channel].replace(proof).is_none()
+                self.votes.entry(key).or_insert((record, Default::default())).1[channel].replace(proof).is_none()
             }
             (Role::Channel(channel), Message::Binding(Binding { frame, command, tag })) => {
                 self.bindings.entry((command.body.sequence, frame)).or_default()[channel].replace(tag).is_none()
@@ -68,7 +68,7 @@ impl Adversary {
             (Role::Gateway, Message::LogRequest(request)) => self.log_request.replace(request) != Some(request),
             (_, Message::Entry(entry)) => self.observe_entry(entry),
             (Role::Surfaces, Message::Status(status)) if self.oldest_confirmation.is_none() => {
-                self.oldest_confirmation = status.applied;
+                self.oldest_confirmation = status.sealed;
                 false
             }
             (Role::Surfaces, Message::RecoveryRequest) => !std::mem::replace(&mut self.is_recovery_requested, true),
@@ -119,15 +119,12 @@ impl Adversary {
         let keys = &get_codec(Process::CHANNELS[index]).keys;
         let peers = [1, 2].map(|step| [Process::CHANNELS[(index + step) % 3]]);
         let create_vote = |record: &FrameRecord, digest| {
-            Message::Vote(Vote {
-                record: record.clone(),
-                proof: Proof::new(keys, digest, false),
-                repair_round: u8::MAX,
-            })
+            Message::Vote(Vote { record: record.clone(), proof: Proof::new(keys, digest), repair_round: u8::MAX })
         };
         for (&(voted_frame, digest), (record, proofs)) in &self.votes {
             if voted_frame < frame {
-                let exchange = Exchange { frame, parent: Some(record.clone()), samples: Default::default() };
+                let exchange =
+                    Exchange { frame, is_request: false, parent: Some(record.clone()), samples: Default::default() };
                 for peer in &peers {
                     add("a chosen parent and no samples", peer, Message::Exchange(exchange.clone()));
                 }
@@ -143,7 +140,7 @@ impl Adversary {
         }
         if let Some(mut sample) = self.sample.clone() {
             sample.values[0] += 1.0;
-            let exchange = Exchange { frame, parent: None, samples: [Some(sample), None, None] };
+            let exchange = Exchange { frame, is_request: false, parent: None, samples: [Some(sample), None, None] };
             add("an altered sample", peers.as_flattened(), Message::Exchange(exchange));
         }
         for command in self.iter_discrete_commands() {
@@ -173,13 +170,9 @@ impl Adversary {
         {
             let digest = record.compute_digest();
             let proofs = std::array::from_fn(|index| {
-                accomplices[index].map(|keys| Proof::new(keys, digest, false)).or(proofs[index])
+                accomplices[index].map(|keys| Proof::new(keys, digest)).or(proofs[index].clone())
             });
-            add(
-                description,
-                &[Process::SURFACES],
-                Message::Delivery(Delivery { record, proofs, is_first_attempt: false }),
-            );
+            add(description, &[Process::SURFACES], Message::Delivery(Delivery { record, proofs }));
         }
         for command in self.iter_discrete_commands() {
             let (sequence, actuator) = (command.body.sequence, command.get_actuator());
@@ -231,7 +224,7 @@ impl Adversary {
         }
         if let Some(mut sealed) = self.oldest_confirmation.clone().filter(|_| self.is_recovery_requested) {
             add("an old confirmation", &[Process::SURFACES], Message::Recovery(Some(sealed.clone())));
-            (sealed.record.frame, sealed.record.setpoints.altitude_m) = (frame + 1, 100.0);
+            (sealed.lock.record.frame, sealed.lock.record.setpoints.altitude_m) = (frame + 1, 100.0);
             add("a false confirmation", &[Process::SURFACES], Message::Recovery(Some(sealed)));
         }
     }

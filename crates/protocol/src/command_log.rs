@@ -7,7 +7,7 @@ use gerrow_record::{Process, Sequence};
 use serde::{Deserialize, Serialize};
 
 use crate::context::Context;
-use crate::message::{LOG_PAGE_ENTRIES, LogEntry, LogPage, LogRequest, Message, SealedRecord};
+use crate::message::{LOG_PAGE_ENTRIES, LogEntry, LogPage, LogRequest, Message};
 use crate::node::{Action, Outbox};
 
 /// A log holds this many of its newest commands.
@@ -17,7 +17,6 @@ pub const MAX_LOG_ENTRIES: usize = 4096;
 #[derive(Serialize, Deserialize)]
 enum Stored {
     CommandV1(LogEntry),
-    ConfirmationV1(SealedRecord),
 }
 
 impl Stored {
@@ -29,8 +28,6 @@ impl Stored {
 #[derive(Clone, Debug, Default, Hash)]
 pub struct CommandLog {
     entries: BTreeMap<Sequence, LogEntry>,
-    /// `surfaces` only: the last applied record that changed a setpoint.
-    confirmation: Option<SealedRecord>,
     file_entry_count: usize,
     write_count: u64,
 }
@@ -41,7 +38,6 @@ impl CommandLog {
         for stored in stored_entries.iter().filter_map(|bytes| postcard::from_bytes(bytes).ok()) {
             match stored {
                 Stored::CommandV1(entry) => log.insert_entry(entry),
-                Stored::ConfirmationV1(sealed) => log.confirmation = Some(sealed),
             }
         }
         log
@@ -53,10 +49,6 @@ impl CommandLog {
 
     pub fn iter_entries(&self) -> impl DoubleEndedIterator<Item = &LogEntry> {
         self.entries.values()
-    }
-
-    pub fn get_confirmation(&self) -> Option<&SealedRecord> {
-        self.confirmation.as_ref()
     }
 
     /// Returns whether an entry for `sequence` may have been evicted.
@@ -75,11 +67,6 @@ impl CommandLog {
         self.write_entry(&Stored::CommandV1(entry), outbox)
     }
 
-    pub fn append_confirmation(&mut self, sealed: SealedRecord, outbox: &mut Outbox) {
-        self.confirmation = Some(sealed.clone());
-        self.write_entry(&Stored::ConfirmationV1(sealed), outbox);
-    }
-
     fn insert_entry(&mut self, entry: LogEntry) {
         self.entries.insert(entry.get_sequence(), entry);
         if self.entries.len() > MAX_LOG_ENTRIES {
@@ -93,8 +80,7 @@ impl CommandLog {
             outbox.actions.push(Action::Append(stored.encode_entry()));
         } else {
             let commands = self.entries.values().cloned().map(Stored::CommandV1);
-            let live = commands.chain(self.confirmation.clone().map(Stored::ConfirmationV1));
-            let encoded: Vec<_> = live.map(|stored| stored.encode_entry()).collect();
+            let encoded: Vec<_> = commands.map(|stored| stored.encode_entry()).collect();
             self.file_entry_count = encoded.len();
             outbox.actions.push(Action::Rewrite(encoded));
         }

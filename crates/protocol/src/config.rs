@@ -3,11 +3,19 @@
 use gerrow_record::{FRAME_NS, Frame};
 use serde::{Deserialize, Serialize};
 
+use crate::MILLISECOND_NS;
 use crate::keys::KeyRing;
 
 /// Identifies one start of one process. It is drawn at random and never stored.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct BootId(pub [u8; 8]);
+
+/// A setpoint names the lanes' history, by its first frame, where another command names its actuator's boot.
+impl From<Frame> for BootId {
+    fn from(history: Frame) -> Self {
+        Self(history.0.to_le_bytes())
+    }
+}
 
 /// Hashes of what all of an aircraft's processes must have in common. A peer that differs is refused.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -28,7 +36,7 @@ pub struct NodeConfig {
     pub clock_offset_ns: i64,
     /// The entries of the process's file, oldest first.
     pub stored_entries: Vec<Vec<u8>>,
-    /// `actuator:surfaces` only: the last frame that its flight record shows as applied or missed.
+    /// A lane only: the last frame that its flight record shows as applied or missed.
     pub last_recorded_frame: Option<Frame>,
 }
 
@@ -38,61 +46,34 @@ pub fn guess_clock_offset_ns(wall_minus_local_ns: i64, aircraft: u32, aircraft_c
     wall_minus_local_ns - FRAME_NS * i64::from(aircraft) / i64::from(aircraft_count.max(1))
 }
 
-/// The message pattern of a frame's first attempt. No setting affects a promise, and a repair always uses every path.
+/// The longest hop for which a frame has time: three lanes need four hops, and clocks differ by up to another.
+pub const MAX_HOP_DELAY_NS: i64 = FRAME_NS / 5;
+
+/// How far a healthy sender's clock may be ahead of the receiver's.
+pub(crate) const MAX_CLOCK_LEAD_NS: i64 = 2 * MILLISECOND_NS;
+
+/// What a deployment states about its bus. It affects how many frames are missed, and never a promise.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Tuning {
-    /// How many channels each sensor sends to, 1 to 3. The reserve is left out first, and gets the sample in the exchange.
-    pub sample_receivers: u8,
-    /// How many peers each channel sends its exchange to, 1 or 2.
-    pub exchange_receivers: u8,
-    /// Vote only after a peer has reported the same inputs. It avoids votes that match nobody, but adds a hop and a
-    /// wake-up, so it is off; turn it on for a law that is costly to compute twice (journal/repair-timer.md).
-    pub agree_before_computing: bool,
-    /// Send first votes to the standby controller too. It can then deliver as soon as a repair starts. That costs three
-    /// datagrams a frame, so it is off; turn it on if switchovers are frequent (journal/repair-timer.md).
-    pub vote_to_standby: bool,
-    /// The standby controller delivers first attempts too, unless they hold a command. It gets the votes for that.
-    /// Where there is time for one repair at most, this masks a lost delivery and a stall of a controller's machine. It
-    /// costs four datagrams and a wake-up, so it is the default only with several hosts (journal/separate-machines.md).
-    pub standby_delivers: bool,
-    /// Confirm every frame to the channels, not only a repaired one and every 16th. A channel then never guesses its
-    /// parent. That costs three datagrams a frame, so it is off; turn it on at high loss (journal/repair-timer.md).
-    pub confirm_to_channels: bool,
-    /// Send what normally can't change the outcome on the background socket.
-    pub use_background_lane: bool,
-    /// Send each delivery twice.
-    pub duplicate_deliveries: bool,
-    /// Authenticate votes with Ed25519 signatures in place of MACs. A third party could then verify a vote. A signature
-    /// and its check take about 70 µs, so it is off; turn it on to measure that cost (journal/disputed-samples.md).
-    pub sign_votes: bool,
+    /// The time within which a datagram normally arrives and is processed. Every timeout of a frame follows from it.
+    pub hop_delay_us: u32,
 }
 
 impl Default for Tuning {
     fn default() -> Self {
-        Self {
-            sample_receivers: 2,
-            exchange_receivers: 1,
-            agree_before_computing: false,
-            vote_to_standby: false,
-            standby_delivers: false,
-            confirm_to_channels: false,
-            use_background_lane: true,
-            duplicate_deliveries: true,
-            sign_votes: false,
-        }
+        Self { hop_delay_us: 1000 }
     }
 }
 
 impl Tuning {
+    pub const SEVERAL_HOSTS: Self = Self { hop_delay_us: 2500 };
+
     pub fn validate_ranges(&self) -> Result<(), String> {
-        let Self { sample_receivers, exchange_receivers, .. } = *self;
-        match (sample_receivers, exchange_receivers) {
-            (1..=3, 1..=2) => Ok(()),
-            _ => Err(format!(
-                "tuning.sample_receivers is {sample_receivers} and tuning.exchange_receivers is {exchange_receivers}; \
-                 expected 1 to 3 and 1 to 2"
-            )),
-        }
+        let (delay_us, max_us) = (i64::from(self.hop_delay_us), MAX_HOP_DELAY_NS / 1000);
+        (100..=max_us)
+            .contains(&delay_us)
+            .then_some(())
+            .ok_or(format!("tuning.hop_delay_us is {delay_us}; expected 100 to {max_us}"))
     }
 }

@@ -1,6 +1,6 @@
 //! What a role's state machine can see and do during one call.
 
-use gerrow_record::{Event, Frame, Note, Process};
+use gerrow_record::{Event, Frame, Note, Process, Topology};
 
 use crate::clock::FrameClock;
 use crate::config::{BootId, Tuning};
@@ -28,7 +28,7 @@ pub struct Context<'a> {
     pub endpoint: &'a mut Endpoint,
     pub outbox: &'a mut Outbox,
     /// The earliest time, on [`FrameClock::get_now_ns`], at which the role asked to be polled.
-    pub deadline_ns: i64,
+    pub deadline_ns: Option<i64>,
     pub wakes_on_background: bool,
     /// How far the send time of the message that is being handled is ahead of this clock.
     pub sender_lead_ns: i64,
@@ -38,7 +38,7 @@ pub struct Context<'a> {
 impl<'a> Context<'a> {
     pub fn new(endpoint: &'a mut Endpoint, local_ns: i64, outbox: &'a mut Outbox) -> Self {
         endpoint.clock.advance_to(local_ns);
-        Self { endpoint, outbox, deadline_ns: i64::MAX, wakes_on_background: false, sender_lead_ns: 0, local_ns }
+        Self { endpoint, outbox, deadline_ns: None, wakes_on_background: false, sender_lead_ns: 0, local_ns }
     }
 
     pub fn get_clock(&self) -> &FrameClock {
@@ -67,13 +67,12 @@ impl<'a> Context<'a> {
         self.get_keys().get_process()
     }
 
-    pub fn get_tuning(&self) -> Tuning {
-        self.endpoint.tuning
+    pub fn get_topology(&self) -> Topology {
+        self.get_keys().get_topology()
     }
 
-    /// Returns the socket for a message that normally can't change the outcome.
-    pub fn get_background_class(&self) -> TrafficClass {
-        if self.endpoint.tuning.use_background_lane { TrafficClass::Background } else { TrafficClass::Prompt }
+    pub fn get_hop_delay_ns(&self) -> i64 {
+        i64::from(self.endpoint.tuning.hop_delay_us) * 1000
     }
 
     /// Sends on the prompt socket, to each of `receivers` but this process.
@@ -100,7 +99,15 @@ impl<'a> Context<'a> {
     }
 
     pub fn wake_at(&mut self, deadline_ns: i64) {
-        self.deadline_ns = self.deadline_ns.min(deadline_ns);
+        self.deadline_ns = Some(self.deadline_ns.map_or(deadline_ns, |earliest_ns| earliest_ns.min(deadline_ns)));
+    }
+
+    /// Returns true at once and then every `interval_ns`, and asks to be polled for that.
+    pub fn poll_interval(&mut self, next_ns: &mut Option<i64>, interval_ns: i64) -> bool {
+        let now_ns = self.get_now_ns();
+        let is_due = next_ns.is_none_or(|next_ns| now_ns >= next_ns);
+        self.wake_at(*next_ns.insert(next_ns.filter(|_| !is_due).unwrap_or(now_ns + interval_ns)));
+        is_due
     }
 
     pub fn wake_in_frame(&mut self, frame: Frame, offset_ns: i64) {

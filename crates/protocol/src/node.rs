@@ -27,11 +27,6 @@ pub trait Node {
 
     /// Records what is still unrecorded, before an orderly exit.
     fn shut_down(&mut self, now_ns: i64, outbox: &mut Outbox);
-
-    /// Returns whether the next wake-up normally can't change the outcome, so that others on the core may run first.
-    fn is_deferrable(&self) -> bool {
-        false
-    }
 }
 
 /// When a node must be polled again, besides on a prompt datagram or a completed write.

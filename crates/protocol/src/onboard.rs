@@ -7,37 +7,20 @@ use std::sync::Arc;
 use gerrow_law::Law;
 use gerrow_record::{Event, FRAME_NS, Frame, Process, Role};
 
-use crate::actuator::{DiscreteActuator, Surfaces};
+use crate::actuator::DiscreteActuator;
 use crate::channel::Channel;
-use crate::clock::FrameClock;
+use crate::clock::{ClockOutput, FrameClock};
 use crate::config::NodeConfig;
 use crate::context::{Context, Endpoint};
 use crate::controller::Controller;
-use crate::message::{Heartbeat, Message, RoleReport};
+use crate::lane::Lane;
+use crate::message::{Heartbeat, Message, get_heartbeat_interval_frames};
 use crate::node::{DiscreteReply, Node, Outbox, SensorDriver, Wakeup};
+use crate::role::Machine;
 use crate::sensor::Sensor;
 use crate::wire::{Authenticated, Codec, Rejection};
 
 const STALE_FRAMES: u64 = 10;
-
-/// The part of a process that differs by role.
-pub(crate) trait Machine {
-    /// `sender` is authenticated, but may lie if it is a computer or a sensor.
-    fn handle_message(&mut self, sender: Process, message: Message, context: &mut Context);
-
-    fn handle_synced(&mut self, _write_count: u64) {}
-
-    fn handle_device_reply(&mut self, _reply: DiscreteReply, _context: &mut Context) {}
-
-    /// Called only while the clock is synchronized.
-    fn poll(&mut self, context: &mut Context);
-
-    fn poll_unsynchronized(&mut self, _context: &mut Context) {}
-
-    fn shut_down(&mut self, _context: &mut Context) {}
-
-    fn create_report(&self, frame: Frame) -> RoleReport;
-}
 
 /// Held inline, so that a wake-up finds all of a process's state in adjacent cache lines.
 #[derive(Clone, Hash)]
@@ -46,7 +29,7 @@ enum AnyMachine {
     Channel(Channel),
     Controller(Controller),
     Sensor(Sensor),
-    Surfaces(Surfaces),
+    Lane(Lane),
     DiscreteActuator(DiscreteActuator),
 }
 
@@ -56,19 +39,9 @@ impl AnyMachine {
             Self::Channel(machine) => machine,
             Self::Controller(machine) => machine,
             Self::Sensor(machine) => machine,
-            Self::Surfaces(machine) => machine,
+            Self::Lane(machine) => machine,
             Self::DiscreteActuator(machine) => machine,
         }
-    }
-}
-
-/// Returns the frames between two heartbeats of `process`. The gateway's decision to refuse commands rests on the
-/// channels', so those are the most frequent.
-pub(crate) fn get_heartbeat_interval_frames(process: Process) -> u64 {
-    match process.get_role() {
-        Role::Channel(_) => 10,
-        Role::Controller(_) | Role::Surfaces => 20,
-        _ => 40,
     }
 }
 
@@ -93,19 +66,18 @@ impl OnboardNode {
         sensor_driver: Option<Rc<dyn SensorDriver>>,
         now_ns: i64,
     ) -> Self {
-        let process = config.keys.get_process();
-
+        let (process, topology) = (config.keys.get_process(), config.keys.get_topology());
         let machine = match process.get_role() {
             Role::Channel(index) => AnyMachine::Channel(Channel::new(index, law)),
             Role::Controller(index) => AnyMachine::Controller(Controller::new(index, &config)),
             Role::Sensor(_) => AnyMachine::Sensor(Sensor::new(sensor_driver.expect("a sensor has a driver"))),
             Role::DiscreteActuator => AnyMachine::DiscreteActuator(DiscreteActuator::new(&config)),
-            Role::Surfaces => AnyMachine::Surfaces(Surfaces::new(&config)),
+            Role::Surfaces => AnyMachine::Lane(Lane::new(process.get_lane().expect("a lane has an index"), &config)),
             Role::Gateway | Role::OffBus => panic!("{process} is not an onboard process"),
         };
         let endpoint = Endpoint {
             codec: Codec { keys: config.keys, fingerprint: config.fingerprint },
-            clock: FrameClock::new(process, config.boot, config.clock_offset_ns, now_ns),
+            clock: FrameClock::new(process, topology, config.boot, config.clock_offset_ns, now_ns),
             tuning: config.tuning,
             boot: config.boot,
             is_heartbeat_due: false,
@@ -143,12 +115,12 @@ impl Node for OnboardNode {
             Message::ClockProbe { nonce } => {
                 context.send_message([sender], &Message::ClockReply { nonce, synchronized });
             }
-            Message::ClockReply { nonce: 0, .. } => context.endpoint.clock.handle_hint(sender),
+            Message::ClockHint => _ = context.endpoint.clock.accept_hint(),
             Message::ClockReply { nonce, synchronized } => {
                 context.endpoint.clock.handle_reply(sender, nonce, sent_ns, synchronized);
             }
-            Message::ClockFloor(floor) if sender == Process::SURFACES => {
-                context.endpoint.clock.jump_past(floor, context.outbox)
+            Message::ClockFloor(floor) if sender.get_role() == Role::Surfaces => {
+                send_clock_output(context.endpoint.clock.jump_past(floor, context.outbox), context);
             }
             Message::Challenge { nonce } if sender == Process::GATEWAY => {
                 self.challenge_nonce = nonce;
@@ -163,18 +135,18 @@ impl Node for OnboardNode {
                 if context.get_frame() > Frame::from_time_ns(sent_ns) + STALE_FRAMES
                     && !context.get_clock().is_verified() => {}
             message => {
-                let is_suspect = sender != Process::GATEWAY && context.get_clock().is_from_future(sent_ns);
-                if is_suspect && context.endpoint.clock.accept_hint() {
-                    context.send_message([sender], &Message::ClockReply { nonce: 0, synchronized });
+                context.sender_lead_ns = sent_ns.saturating_sub(context.get_clock().get_frame_time_ns());
+                // A late sensor and a computer that is ahead send nothing from the future, so only the age shows them.
+                let is_awaited = match &message {
+                    Message::Status(status) => status.is_repair_request(),
+                    message => matches!(message, Message::Sample(_)),
+                };
+                if sender.is_onboard()
+                    && context.get_clock().is_implausible(context.sender_lead_ns, is_awaited)
+                    && context.endpoint.clock.accept_hint()
+                {
+                    context.send_message([sender], &Message::ClockHint);
                 }
-                // A computer whose clock is ahead has nothing to send, so nobody else would notice.
-                let lead_ns = sent_ns.saturating_sub(context.get_clock().get_frame_time_ns());
-                let is_repair = sender == Process::SURFACES
-                    && matches!(&message, Message::Status(status) if status.repair_round > 0 && !status.is_confirmation());
-                if is_repair && lead_ns < -FRAME_NS / 2 - context.get_clock().get_round_trip_ns() {
-                    context.endpoint.clock.accept_hint();
-                }
-                context.sender_lead_ns = lead_ns;
                 self.machine.as_machine().handle_message(sender, message, context);
             }
         }
@@ -191,23 +163,10 @@ impl Node for OnboardNode {
     fn poll(&mut self, now_ns: i64, outbox: &mut Outbox) -> Wakeup {
         let mut context = Context::new(&mut self.endpoint, now_ns, outbox);
         let was_synchronized = context.get_clock().is_synchronized();
-        if let Some(nonce) = context.endpoint.clock.poll_round(context.outbox) {
-            context.send_message(context.get_clock().iter_witnesses(), &Message::ClockProbe { nonce });
-        }
+        send_clock_output(context.endpoint.clock.poll_round(context.outbox), &mut context);
         let synchronized = context.get_clock().is_synchronized();
-        if context.endpoint.clock.take_jump() && context.get_process().is_computer() {
-            // The aircraft's time may have changed, and an idle actuator would not notice.
-            context.send_message(Process::iter_onboard(), &Message::ClockReply { nonce: 0, synchronized });
-        }
-        if context.endpoint.clock.take_move() && context.get_process() == Process::SURFACES {
-            // P4: nothing else would tell a sensor that it is ahead, so the hint must survive loss.
-            let receivers = [Process::SENSORS; 3].into_iter().flatten();
-            context.send_message(receivers, &Message::ClockReply { nonce: 0, synchronized });
-        }
         if synchronized {
             self.machine.as_machine().poll(&mut context);
-        } else {
-            self.machine.as_machine().poll_unsynchronized(&mut context);
         }
 
         // An aircraft's heartbeats share a frame, so the gateway reads them in one wake-up. The timer is half a frame
@@ -238,9 +197,18 @@ impl Node for OnboardNode {
     fn shut_down(&mut self, now_ns: i64, outbox: &mut Outbox) {
         self.machine.as_machine().shut_down(&mut Context::new(&mut self.endpoint, now_ns, outbox));
     }
+}
 
-    fn is_deferrable(&self) -> bool {
-        matches!(&self.machine, AnyMachine::Channel(channel) if channel.is_next_vote_redundant(self.endpoint.tuning))
+fn send_clock_output(output: Option<ClockOutput>, context: &mut Context) {
+    match output {
+        Some(ClockOutput::Probe(nonce)) => {
+            context.send_message(context.get_clock().iter_witnesses(), &Message::ClockProbe { nonce })
+        }
+        // The aircraft's time may have changed, and an idle actuator would not notice.
+        Some(ClockOutput::Jump) if context.get_process().is_computer() => {
+            context.send_message(context.get_topology().iter_onboard(), &Message::ClockHint)
+        }
+        _ => {}
     }
 }
 
@@ -251,23 +219,5 @@ pub(crate) fn record_refusal(rejection: Rejection, refused_peers: &mut u16, outb
     {
         *refused_peers |= 1 << peer.get_index();
         outbox.record_event(Event::PeerRefused { peer, reason: rejection.to_string() });
-    }
-}
-
-/// Which of the last 64 frames had some event, for a heartbeat.
-#[derive(Clone, Copy, Debug, Default, Hash)]
-pub(crate) struct RecentFrames {
-    latest: Frame,
-    mask: u64,
-}
-
-impl RecentFrames {
-    pub fn insert_frame(&mut self, frame: Frame) {
-        *self = Self { latest: frame, mask: self.get_mask(frame) | 1 };
-    }
-
-    /// Bit N stands for the frame N before `frame`.
-    pub fn get_mask(&self, frame: Frame) -> u64 {
-        self.mask.unbounded_shl(frame.count_since(self.latest).min(64) as u32)
     }
 }

@@ -1,73 +1,65 @@
-//! A sensor: one sample at each frame boundary, sent again in each repair round.
+//! A sensor: one sample at each frame boundary, sent to every channel.
 
 use std::hash::{Hash, Hasher};
 use std::rc::Rc;
 
-use gerrow_record::{Event, Frame, Process};
+use gerrow_record::{Event, Frame, Process, Role};
 
 use crate::MILLISECOND_NS;
 use crate::context::Context;
-use crate::message::{LatestStatus, Message, RoleReport, Sample};
+use crate::message::{Message, RoleReport, Sample};
 use crate::node::SensorDriver;
-use crate::onboard::Machine;
-
-const MAX_STATUS_AGE_NS: i64 = 4 * MILLISECOND_NS;
+use crate::role::Machine;
 
 #[derive(Clone)]
 pub struct Sensor {
     driver: Rc<dyn SensorDriver>,
     sample: Option<Sample>,
     sampled_ns: i64,
-    status: LatestStatus,
-    answered_round: u8,
 }
 
 impl Sensor {
     pub fn new(driver: Rc<dyn SensorDriver>) -> Self {
-        Self { driver, sample: None, sampled_ns: 0, status: LatestStatus::default(), answered_round: 0 }
+        Self { driver, sample: None, sampled_ns: 0 }
+    }
+
+    fn get_current_sample(&self, context: &Context) -> Option<&Sample> {
+        let (clock, frame) = (context.get_clock(), context.get_frame());
+        // P4: a correction of the clock can show that the sample preceded its frame.
+        let is_early = self.sampled_ns + MILLISECOND_NS < clock.convert_frame_time(frame.get_start_ns());
+        self.sample.as_ref().filter(|sample| sample.frame == frame && !is_early && clock.is_verified())
     }
 }
 
 impl Hash for Sensor {
     fn hash<H: Hasher>(&self, hasher: &mut H) {
-        (&self.sample, &self.status, self.answered_round).hash(hasher);
+        self.sample.hash(hasher);
     }
 }
 
 impl Machine for Sensor {
     fn handle_message(&mut self, sender: Process, message: Message, context: &mut Context) {
-        if let (Process::SURFACES, Message::Status(status)) = (sender, message) {
-            // An old status may mean that this clock is ahead, and then the sample must not be sent again.
-            if context.sender_lead_ns < -MAX_STATUS_AGE_NS - context.get_clock().get_round_trip_ns() {
-                context.endpoint.clock.handle_hint(sender);
-            }
-            self.status.update_status(status, context.get_frame());
+        if let (Role::Channel(_), Message::SampleRequest) = (sender.get_role(), message)
+            && let Some(sample) = self.get_current_sample(context)
+            && context.admit_costly_operation(sender)
+        {
+            context.send_message([sender], &Message::Sample(sample.clone()));
         }
     }
 
     fn poll(&mut self, context: &mut Context) {
         let frame = context.get_frame();
         context.wake_in_frame(frame + 1, 0);
+        let is_rewound = self.sample.as_ref().is_some_and(|sample| sample.frame == frame + 1);
         // A clock that has stepped forward would date a sample in the future.
-        if !context.get_clock().is_verified() {
+        if !context.get_clock().is_verified() || is_rewound || self.get_current_sample(context).is_some() {
             return;
         }
-        let repair_round = self.status.get_repair_round(frame);
-        // P4: a correction of the clock can show that the sample preceded its frame.
-        let is_early = self.sampled_ns + MILLISECOND_NS < context.get_clock().convert_frame_time(frame.get_start_ns());
-        if is_early || self.sample.as_ref().is_none_or(|sample| sample.frame != frame) {
-            let Some(values) = self.driver.read_values(frame) else { return };
-            self.sampled_ns = context.get_now_ns();
-            context.record_event(Event::Sample { frame, values: values.clone() });
-            self.sample = Some(Sample::new(context.get_keys(), frame, values));
-        } else if repair_round <= self.answered_round {
-            return;
-        }
-        self.answered_round = repair_round;
-        let receivers = self.status.iter_sample_receivers(frame, context.get_tuning());
-        if let Some(sample) = self.sample.clone() {
-            context.send_message(receivers, &Message::Sample(sample));
-        }
+        let Some(values) = self.driver.read_values(frame) else { return };
+        self.sampled_ns = context.get_now_ns();
+        context.record_event(Event::Sample { frame, values: values.clone() });
+        let sample = self.sample.insert(Sample::new(context.get_keys(), frame, values));
+        context.send_message(Process::CHANNELS, &Message::Sample(sample.clone()));
     }
 
     fn create_report(&self, _frame: Frame) -> RoleReport {

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::Process;
 
 /// Bit N stands for the process with index N.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ProcessSet(u32);
 
 impl ProcessSet {

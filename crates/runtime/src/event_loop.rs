@@ -13,7 +13,7 @@ use signal_hook::consts::{SIGCONT, SIGTERM};
 
 use crate::clock::read_monotonic_ns;
 use crate::recorder::Recorder;
-use crate::system::{has_realtime_priority, prefetch_value};
+use crate::system::prefetch_value;
 use crate::{Bus, Storage};
 
 /// The most batches between two polls, so that a flood can't starve the node's timers. It exceeds the queues' size.
@@ -63,16 +63,10 @@ impl EventLoop {
         if !matches!(self.recorder.get_process().get_role(), Role::Channel(_) | Role::Sensor(_)) {
             self.storage.start_writer()?;
         }
-        // At normal priority, yielding would give the core to unrelated work.
-        let may_yield = has_realtime_priority();
         while !self.is_terminated.load(Ordering::Relaxed) {
             let wakeup = self.handle_wakeup(node, hooks)?;
             let ring_words = self.recorder.get_ring().get_hot_words();
-            let yields = may_yield && node.is_deferrable();
             self.bus.wait_for_input(wakeup);
-            if yields {
-                std::thread::yield_now();
-            }
             ring_words.into_iter().for_each(prefetch_value);
             prefetch_value(&self);
             prefetch_value(node);

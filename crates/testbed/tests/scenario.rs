@@ -65,7 +65,7 @@ fn an_invalid_scenario_names_the_cause() {
         ("uplinks.resubmit = nan", "`uplinks.resubmit` is NaN"),
         ("uplinks.burst = 0", "`uplinks.burst` is 0"),
         ("gateways = 3", "`gateways` is 3"),
-        ("tuning.sample_receivers = 4", "tuning.sample_receivers is 4"),
+        ("tuning.hop_delay_us = 4", "tuning.hop_delay_us is 4"),
         ("disk.full_s = [[5, 2]]", "`disk.full_s` has [5, 2]"),
         ("command = [{at_s = 1, aircraft = 0, action = 'set-heading'}]", "needs a value"),
         ("command = [{at_s = 1, aircraft = 2, action = 'release-cargo'}]", "`aircraft` is 2"),
@@ -108,11 +108,11 @@ fn crlf_and_a_byte_order_mark_change_nothing() {
 
 #[test]
 fn overrides_replace_only_their_keys() {
-    let assignments = vec!["tuning.sign_votes=true".to_owned(), "uplinks.burst=2".to_owned()];
+    let assignments = vec!["tuning.hop_delay_us=700".to_owned(), "uplinks.burst=2".to_owned()];
     let overrides = Overrides { aircraft_count: Some(40), scale_rates: true, assignments, ..Overrides::default() };
     let Scenario { aircraft_count, uplinks, tuning, .. } = load_reference(&overrides);
     assert_eq!((aircraft_count, uplinks.per_hour, uplinks.burst, uplinks.zipf), (40, 3000.0, 2, 1.1));
-    assert!(tuning.sign_votes);
+    assert_eq!(tuning.hop_delay_us, 700);
 }
 
 #[test]

@@ -11,7 +11,7 @@ use crate::context::Context;
 use crate::keys::Purpose;
 use crate::message::{CommandDelivery, LogEntry, Message, RoleReport, SignedCommand};
 use crate::node::{Action, Actuation};
-use crate::onboard::Machine;
+use crate::role::Machine;
 
 /// A command that is written to disk before it executes, so that a later boot never executes its ID again.
 #[derive(Clone, Debug, Hash)]

@@ -3,9 +3,5 @@
 
 mod discrete;
 mod ledger;
-mod postponement;
-mod repair_timer;
-mod surfaces;
 
 pub use discrete::DiscreteActuator;
-pub use surfaces::Surfaces;

@@ -1,21 +1,22 @@
 //! A channel: agrees on the frame's inputs with its peers, runs the law and votes.
 //!
 //! A vote is a true statement, "this parent and these inputs give this record", and not a promise to vote for
-//! nothing else. So a channel can vote again whenever it learns more, and each repair round widens what it tries:
+//! nothing else. So a channel can vote again whenever it learns more, and votes on:
 //!
-//! | Round | A channel votes for |
+//! | When | Its inputs |
 //! |---|---|
-//! | 0 | its inputs, once every expected sample is there |
-//! | 1 | the same, after the sensors and peers have sent everything again |
-//! | 2 | whatever it holds |
-//! | 3 on | also each record that leaves out one disputed sample, or the command |
+//! | every expected sample is there | all that it holds |
+//! | its first round has asked the peers for the rest | two samples |
+//! | its second round has | one sample |
+//! | after a repair | also each choice that leaves out one disputed sample |
+//! | a repair has failed | also the same without a command that a peer lacks |
 //!
 //! A faulty sensor can give the channels different samples, but they agree on the record without it.
 
 mod commands;
-mod history;
 mod parent;
 mod samples;
+mod states;
 mod transfer;
 
 use std::hash::{Hash, Hasher};
@@ -24,25 +25,18 @@ use std::sync::Arc;
 use commands::CommandQueue;
 use gerrow_law::{Law, LawError};
 use gerrow_record::{Digest, Event, FRAME_NS, Frame, Inputs, Note, Process, Role};
-use history::{Base, Computed};
 use parent::{Parent, ParentTracker};
-use samples::{SampleSet, SensorMask};
+use samples::SampleSet;
+use states::Computed;
 
-use crate::MILLISECOND_NS;
-use crate::config::Tuning;
+use crate::config::MAX_CLOCK_LEAD_NS;
 use crate::context::Context;
-use crate::controller::MAX_VOTES_PER_FRAME;
-use crate::message::{Exchange, FrameInputs, Message, Proof, RoleReport, Vote};
+use crate::frame_sets::RecentFrames;
+use crate::message::{Exchange, FrameInputs, MAX_VOTES_PER_FRAME, Message, Proof, RoleReport, SignedCommand, Vote};
 use crate::node::TrafficClass;
-use crate::onboard::{Machine, RecentFrames};
+use crate::role::Machine;
+use crate::rounds::RoundTimer;
 
-const CUTOFF_ROUND: u8 = 2;
-pub const FALLBACK_ROUND: u8 = 3;
-/// A message of the next frame starts that frame this early, since its sender's clock may be ahead.
-const EARLY_START_NS: i64 = 2 * MILLISECOND_NS;
-/// From this round trip on, the four hops of a repair may not fit the frame.
-const OWN_ROUNDS_MIN_ROUND_TRIP_NS: i64 = 4 * MILLISECOND_NS;
-const OWN_CUTOFF_NS: i64 = 2 * MILLISECOND_NS;
 const CHECKPOINT_INTERVAL_FRAMES: u64 = 3000;
 
 /// One attempt to compute the current frame.
@@ -64,8 +58,13 @@ pub struct Channel {
     parents: ParentTracker,
     commands: CommandQueue,
     attempts: Vec<Attempt>,
-    /// The repair round and the samples of this frame's last exchange.
-    last_exchange: Option<(u8, SensorMask)>,
+    has_ordinary_vote: bool,
+    timer: RoundTimer,
+    last_repair_round: u8,
+    /// For each peer, the repair round of the last exchange that it was sent in this frame.
+    last_exchanges: [Option<u8>; 3],
+    /// Whether each peer has asked for samples in this frame and got none.
+    has_requested: [bool; 3],
     recent_votes: RecentFrames,
     law_failed: bool,
 }
@@ -80,181 +79,127 @@ impl Channel {
             parents: ParentTracker::default(),
             commands: CommandQueue::default(),
             attempts: Vec::new(),
-            last_exchange: None,
+            has_ordinary_vote: false,
+            timer: RoundTimer::new(1),
+            last_repair_round: 0,
+            last_exchanges: [None; 3],
+            has_requested: [false; 3],
             recent_votes: RecentFrames::default(),
             law_failed: false,
         }
     }
 
-    /// Returns whether the other two channels normally certify the next frame before this one has its samples.
-    pub fn is_next_vote_redundant(&self, tuning: Tuning) -> bool {
-        let status = &self.parents.status;
-        status.votes_last(self.index, tuning) && !status.needs_every_path(self.frame + 1)
-    }
-
     /// Moves to the clock's frame, or to `message_frame` if that is about to begin.
     fn advance_frame(&mut self, message_frame: Frame, context: &mut Context) {
-        let upcoming = Frame::from_time_ns(context.get_clock().get_frame_time_ns() + EARLY_START_NS);
+        let upcoming = Frame::from_time_ns(context.get_clock().get_frame_time_ns() + MAX_CLOCK_LEAD_NS);
         let frame = if [message_frame, self.frame].contains(&upcoming) { upcoming } else { context.get_frame() };
         if frame == self.frame {
             return;
         }
-        if self.samples.get_relayed_mask() != 0
-            && self.parents.status.gets_first_samples(self.index, context.get_tuning())
-        {
+        if self.samples.get_relayed_mask() != 0 {
             context.record_event(Event::Note { frame: self.frame, note: Note::SampleMissed });
         }
         if frame > self.frame + 1 && !self.attempts.is_empty() {
             context.record_note(Note::FrameSkew);
         }
-        (self.frame, self.last_exchange) = (frame, None);
+        (self.frame, self.last_exchanges, self.has_requested, self.has_ordinary_vote) =
+            (frame, [None; 3], [false; 3], false);
+        self.last_repair_round = 0;
         self.attempts.clear();
         self.samples.start_frame(frame);
-        self.parents.start_frame(frame);
+        self.parents.states.prune_records(frame);
     }
 
-    fn get_held_parent(&self, parent: Option<Parent>) -> Option<&Computed> {
-        let Some(Parent::Held(digest)) = parent else { return None };
-        self.parents.history.get_computed(digest)
-    }
-
-    fn send_exchange(&mut self, parent: Option<Parent>, missing: SensorMask, repair_round: u8, context: &mut Context) {
-        let (tuning, held) = (context.get_tuning(), self.samples.get_held_mask());
-        let peer_count = if self.parents.status.needs_every_path(self.frame) { 2 } else { tuning.exchange_receivers };
-        let peers = (1..=usize::from(peer_count)).map(|step| (self.index + step) % 3);
-        let is_due = match self.last_exchange {
-            Some((round, sent)) => repair_round > round || repair_round >= CUTOFF_ROUND && held != sent,
-            None => repair_round > 0 || held != 0 && missing == 0,
-        };
-        if !is_due {
-            return;
-        }
-        self.last_exchange = Some((repair_round, held));
-        let parent = self.get_held_parent(parent).map(|parent| parent.record.clone());
-        let exchange = Exchange { frame: self.frame, parent, samples: self.samples.get_samples().clone() };
-        let message = Message::Exchange(exchange);
-        for peer in peers {
-            // A peer that has the samples from the sensors normally needs nothing from the exchange.
-            let has_samples = self.parents.status.gets_first_samples(peer, tuning);
-            let class = if has_samples { context.get_background_class() } else { TrafficClass::Prompt };
-            context.send_in_class([Process::CHANNELS[peer]], class, &message);
-        }
-        if repair_round > 0 {
-            self.commands.relay_eligible(self.frame, context);
-        }
-    }
-
-    fn collect_inputs(&self, parent: Parent) -> FrameInputs {
-        // The parent shows that a setpoint has executed even if its receipt was lost.
-        let command = self
-            .commands
-            .find_eligible(self.frame)
-            .filter(|&command| {
-                // If `surfaces` has closed a whole queue, trying each command in turn would use up the frame.
-                let is_other =
-                    |attempt: &Attempt| attempt.inputs.command.as_deref().is_some_and(|tried| tried != command);
-                !self.attempts.iter().any(is_other)
-            })
-            .filter(|command| {
-                let index = command.body.order.action.get_setpoint_index();
-                let parent = self.get_held_parent(Some(parent));
-                index
-                    .zip(parent)
-                    .is_some_and(|(index, parent)| parent.record.setpoint_sequences[index] < command.body.sequence)
+    /// Sends the exchange to the next channel once the samples are complete. It goes to both peers when it asks for
+    /// samples or every path is needed, and to a peer that has asked when there is something new for it.
+    fn send_exchange(&mut self, parent: Option<Parent>, is_complete: bool, is_request: bool, context: &mut Context) {
+        let (lanes, frame) = (&self.parents.lanes, self.frame);
+        let (held, repair_round) = (self.samples.get_held_mask(), lanes.get_repair_round(frame));
+        let mut message = None;
+        for (step, peer) in [1, 2].map(|step| (step, (self.index + step) % 3)) {
+            let is_reply = self.has_requested[peer] && self.samples.has_more_than(peer);
+            let is_due = match self.last_exchanges[peer] {
+                None => is_complete && (step == 1 || lanes.needs_every_path(frame)),
+                Some(round) => round < repair_round,
+            };
+            if held == 0 || !(is_request || is_reply || is_due) {
+                continue;
+            }
+            self.last_exchanges[peer] = Some(repair_round);
+            self.has_requested[peer] &= !is_reply;
+            let message = message.get_or_insert_with(|| {
+                let parent = parent.and_then(|parent| self.parents.get_base(parent)?.record.cloned());
+                Message::Exchange(Exchange { frame, parent, samples: self.samples.get_samples().clone(), is_request })
             });
-        FrameInputs {
-            samples: self.samples.get_values(),
-            command: command.cloned().map(Box::new),
-            reset: parent == Parent::Reset,
+            // A peer that lacks something wakes for the background socket too.
+            let class = if is_request { TrafficClass::Prompt } else { TrafficClass::Background };
+            context.send_in_class([Process::CHANNELS[peer]], class, message);
         }
     }
 
-    /// On a slow path no repair round fits the frame. So while frames need repairs, the channel starts the cutoff and,
-    /// if a sample is disputed, the fallback by itself, as soon as the samples are overdue.
-    fn get_own_round(&self, context: &mut Context) -> u8 {
-        let (status, round_trip_ns) = (&self.parents.status, context.get_clock().get_round_trip_ns());
-        let is_troubled = || status.needs_every_path(self.frame) || status.follows_missed_frame(self.frame);
-        if round_trip_ns < OWN_ROUNDS_MIN_ROUND_TRIP_NS
-            || status.is_settled(self.frame)
-            || !is_troubled()
-            || !context.wait_in_frame(self.frame, round_trip_ns / 2 + OWN_CUTOFF_NS)
+    /// P2 and P3: returns the setpoint that a record on `parent` may carry. No lane checks this again, since every
+    /// certificate has a healthy channel's vote.
+    fn find_setpoint(&self, parent: Parent) -> Option<&SignedCommand> {
+        let command =
+            self.commands.find_eligible(self.frame).filter(|command| command.get_actuator() == Process::SURFACES)?;
+        let sequences = self.parents.get_base(parent)?.record?.setpoint_sequences;
+        let is_new = sequences.into_iter().all(|sequence| sequence < command.body.sequence);
+        (is_new && !parent.needs_reset && command.body.actuator_boot == parent.history.into()).then_some(command)
+    }
+
+    fn cast_votes(&mut self, parent: Parent, context: &mut Context) {
+        let repair_round = self.parents.lanes.get_repair_round(self.frame);
+        let command = match self.attempts.iter().find(|attempt| attempt.parent == parent) {
+            // A record with the command would compete with the one that is already on its way.
+            Some(first) if repair_round == 0 => first.inputs.command.clone(),
+            _ => self.find_setpoint(parent).cloned().map(Box::new),
+        };
+        let inputs = FrameInputs { samples: self.samples.get_values(), command, reset: parent.needs_reset };
+        let is_in_doubt =
+            repair_round > 1 && inputs.command.as_ref().is_some_and(|command| !self.commands.is_agreed(command));
+        let without_command = is_in_doubt.then(|| FrameInputs { command: None, ..inputs.clone() });
+        let disputed =
+            if self.parents.lanes.needs_every_path(self.frame) { self.samples.get_disputed_mask() } else { 0 };
+        for (inputs, note) in
+            [(inputs, Note::RepairVote)].into_iter().chain(without_command.zip(Some(Note::FallbackVote)))
         {
-            return 0;
+            self.cast_vote(parent, &inputs, repair_round, note, context);
+            for sensor in (0..3).filter(|sensor| disputed & (1 << sensor) != 0) {
+                let mut fallback = inputs.clone();
+                fallback.samples[sensor] = None;
+                self.cast_vote(parent, &fallback, repair_round, Note::FallbackVote, context);
+            }
         }
-        if self.samples.get_disputed_mask() == 0 { CUTOFF_ROUND } else { FALLBACK_ROUND }
     }
 
-    fn cast_votes(&mut self, parent: Parent, repair_round: u8, adds_fallbacks: bool, context: &mut Context) {
-        let inputs = self.collect_inputs(parent);
-        let mut fallbacks = Vec::new();
-        if adds_fallbacks {
-            // A record without the command competes with the one that has it, so it comes last, and only in a real repair.
-            let is_in_doubt = inputs.command.as_ref().is_some_and(|command| !self.commands.is_agreed(command));
-            let plain = (is_in_doubt && repair_round >= FALLBACK_ROUND)
-                .then(|| FrameInputs { command: None, ..inputs.clone() });
-            for variant in [inputs.clone()].into_iter().chain(plain) {
-                for sensor in (0..3).filter(|sensor| self.samples.get_disputed_mask() & (1 << sensor) != 0) {
-                    let mut fallback = variant.clone();
-                    fallback.samples[sensor] = None;
-                    fallbacks.push(fallback);
+    /// Votes for the record of `parent` and `inputs`, once in each repair round.
+    fn cast_vote(&mut self, parent: Parent, inputs: &FrameInputs, repair_round: u8, note: Note, context: &mut Context) {
+        let digest =
+            match self.attempts.iter().position(|attempt| attempt.parent == parent && attempt.inputs == *inputs) {
+                Some(index) if self.attempts[index].sent_in_round >= repair_round => None,
+                Some(index) => {
+                    self.attempts[index].sent_in_round = repair_round;
+                    self.attempts[index].digest
                 }
-                fallbacks.push(variant);
-            }
-        }
-        if let Some(digest) = self.cast_vote(parent, inputs, repair_round, Note::RepairVote, context) {
-            self.parents.remember_vote(self.frame, digest);
-        }
-        for fallback in fallbacks {
-            self.cast_vote(parent, fallback, repair_round, Note::FallbackVote, context);
-        }
-    }
-
-    /// Votes for the record of `parent` and `inputs`, once in each round, and returns its digest.
-    fn cast_vote(
-        &mut self,
-        parent: Parent,
-        inputs: FrameInputs,
-        repair_round: u8,
-        note: Note,
-        context: &mut Context,
-    ) -> Option<Digest> {
-        let digest = match self.attempts.iter().position(|attempt| attempt.parent == parent && attempt.inputs == inputs)
-        {
-            Some(index) if self.attempts[index].sent_in_round >= repair_round => return self.attempts[index].digest,
-            Some(index) => {
-                self.attempts[index].sent_in_round = repair_round;
-                self.attempts[index].digest
-            }
-            None if self.attempts.len() == MAX_VOTES_PER_FRAME => None,
-            None => {
-                let digest = self.compute_vote(parent, inputs.clone(), note, context);
-                self.attempts.push(Attempt { parent, inputs, digest, sent_in_round: repair_round });
-                digest
-            }
-        }?;
-        let record = self.parents.history.get_computed(digest)?.record.clone();
-        let proof = Proof::new(context.get_keys(), digest, context.get_tuning().sign_votes);
-        self.send_vote(Vote { record, proof, repair_round }, context);
-        Some(digest)
-    }
-
-    fn send_vote(&self, vote: Vote, context: &mut Context) {
-        let (tuning, status) = (context.get_tuning(), &self.parents.status);
-        let may_standby_deliver = tuning.standby_delivers
-            || vote.repair_round > 0
-            || vote.record.inputs.command.is_some()
-            || status.follows_missed_frame(self.frame);
-        let is_for_both = may_standby_deliver || tuning.vote_to_standby || status.needs_every_path(self.frame);
-        let select_class =
-            |is_prompt: bool| if is_prompt { TrafficClass::Prompt } else { context.get_background_class() };
-        // The other two votes normally make the certificate, and the last one only has to be judged.
-        let active_class = select_class(is_for_both || !status.votes_last(self.index, tuning));
-        let standby_class = select_class(may_standby_deliver);
-        let (active, message) = (status.get_active_controller(), Message::Vote(vote));
-        context.send_in_class([Process::CONTROLLERS[active]], active_class, &message);
-        if is_for_both {
-            context.send_in_class([Process::CONTROLLERS[1 - active]], standby_class, &message);
-        }
+                None if self.attempts.len() == MAX_VOTES_PER_FRAME => None,
+                None => {
+                    let digest = self.compute_vote(parent, inputs.clone(), note, context);
+                    self.attempts.push(Attempt { parent, inputs: inputs.clone(), digest, sent_in_round: repair_round });
+                    digest
+                }
+            };
+        let Some(Computed { digest, record, .. }) = digest.and_then(|digest| self.parents.states.get_computed(digest))
+        else {
+            return;
+        };
+        // Each of three lanes' controllers is on a machine that may stall, and a frame waits for no machine.
+        let is_for_both = context.get_topology().get_lanes().len() > 1
+            || record.inputs.command.is_some()
+            || self.parents.lanes.needs_every_path(self.frame);
+        let active = self.parents.lanes.get_active_controller();
+        let controllers = [active, 1 - active].map(|index| Process::CONTROLLERS[index]);
+        let vote = Vote { record: record.clone(), proof: Proof::new(context.get_keys(), *digest), repair_round };
+        context.send_message(controllers.into_iter().take(1 + usize::from(is_for_both)), &Message::Vote(vote));
     }
 
     /// Runs the law, records the vote and returns its digest. `note` is recorded if it is not the frame's first.
@@ -265,14 +210,8 @@ impl Channel {
         note: Note,
         context: &mut Context,
     ) -> Option<Digest> {
-        let (frame, buffer) = (self.frame, self.parents.history.take_state_buffer());
-        let base = match parent {
-            Parent::Held(digest) => Base::continue_from(self.parents.history.get_computed(digest)?),
-            Parent::Reset => {
-                Base::reset_from(self.parents.status.get_applied().map(|applied| &applied.record), &*self.law)
-            }
-        };
-        let result = base.compute_record(&*self.law, frame, inputs, buffer);
+        let (frame, buffer) = (self.frame, self.parents.states.take_state_buffer());
+        let result = self.parents.get_base(parent)?.compute_record(&*self.law, (frame, parent.history), inputs, buffer);
         self.law_failed = matches!(result, Err(LawError::Failed(_)));
         if let Err(LawError::Failed(reason)) = &result {
             context.record_event(Event::LawFailed { frame, reason: reason.chars().take(200).collect() });
@@ -304,15 +243,22 @@ impl Channel {
         if let Some(command) = command {
             self.commands.announce_binding(frame, (**command).clone(), context);
         }
+        // The lanes announce every record but an ordinary one.
+        if !self.has_ordinary_vote || record.is_ordinary && self.attempts.iter().all(|attempt| attempt.parent != parent)
+        {
+            self.parents.remember_vote(frame, digest);
+        }
+        self.has_ordinary_vote |= record.is_ordinary;
         self.recent_votes.insert_frame(frame);
-        self.parents.history.insert_computed(computed);
+        self.parents.states.insert_computed(computed);
         Some(digest)
     }
 }
 
 impl Hash for Channel {
     fn hash<H: Hasher>(&self, hasher: &mut H) {
-        (self.frame, &self.samples, &self.parents, &self.commands, &self.attempts, self.last_exchange).hash(hasher);
+        (self.frame, &self.samples, &self.parents, &self.commands, &self.attempts, &self.timer).hash(hasher);
+        (self.last_exchanges, self.has_requested).hash(hasher);
     }
 }
 
@@ -323,29 +269,28 @@ impl Machine for Channel {
                 self.advance_frame(sample.frame, context);
                 self.samples.add_direct_sample(sensor, sample);
             }
-            (Role::Channel(peer), Message::Exchange(Exchange { frame, parent, samples })) => {
+            (Role::Channel(peer), Message::Exchange(Exchange { frame, parent, samples, is_request })) => {
                 self.advance_frame(frame, context);
                 if frame == self.frame {
                     self.samples.add_peer_samples(peer, samples, context.get_keys());
+                    self.has_requested[peer] |= is_request;
                 }
                 if let Some(parent) = &parent {
                     self.parents.handle_peer_parent(peer, frame, parent, &*self.law, context);
                 }
             }
             (Role::Channel(_), Message::StateRequest { state_digest, chunk_mask }) => {
-                transfer::send_chunks(&self.parents.history, sender, state_digest, chunk_mask, context);
+                transfer::send_chunks(&self.parents.states, sender, state_digest, chunk_mask, context);
             }
             (Role::Channel(peer), Message::StateChunk(chunk)) => {
                 self.parents.handle_chunk(peer, &chunk, &*self.law, context)
             }
             (Role::Surfaces, Message::Status(status)) => {
                 let frame = status.frame;
-                self.parents.handle_status(status, &*self.law, context);
+                self.parents.handle_status(sender, status, &*self.law, context);
                 self.advance_frame(frame, context);
             }
-            (Role::Surfaces, Message::RecoveryRequest) => {
-                context.send_message([sender], &Message::Recovery(self.parents.status.get_applied().cloned()));
-            }
+            (Role::Surfaces, Message::RecoveryRequest) => self.parents.lanes.send_recovery(sender, context),
             (Role::Gateway, Message::Uplink { command, settled_below }) => {
                 self.commands.handle_uplink(command, settled_below, context)
             }
@@ -357,35 +302,30 @@ impl Machine for Channel {
 
     fn poll(&mut self, context: &mut Context) {
         self.advance_frame(self.frame, context);
-        let parent = self.parents.resolve_parent(self.index, self.frame, context);
-        let repair_round = self.parents.status.get_repair_round(self.frame);
-        let held = self.samples.get_held_mask();
-        let parent_samples = self.get_held_parent(parent).map(|parent| &parent.record.inputs.samples);
-        let mut missing = self.samples.get_expected_mask(parent_samples) & !held;
-        let own_round = self.get_own_round(context);
-        if own_round >= CUTOFF_ROUND {
-            missing = 0;
+        let (frame, held) = (self.frame, self.samples.get_held_mask());
+        let parents = self.parents.list_parents(frame, context);
+        let parent_samples = parents[0].and_then(|parent| Some(&self.parents.get_base(parent)?.record?.inputs.samples));
+        let is_complete = held != 0 && self.samples.get_expected_mask(parent_samples) & !held == 0;
+        let repair_round = self.parents.lanes.get_repair_round(frame);
+        if std::mem::replace(&mut self.last_repair_round, repair_round) < repair_round {
+            let missing = (0..3).filter(|sensor| held & (1 << sensor) == 0).map(|sensor| Process::SENSORS[sensor]);
+            context.send_message(missing, &Message::SampleRequest);
         }
-        self.send_exchange(parent, missing, repair_round, context);
-
-        // Without a repair, only another parent is worth another vote: the next frame would build on the wrong one.
-        let is_ready = match repair_round.max(own_round) {
-            0 => {
-                !self.attempts.iter().any(|attempt| Some(attempt.parent) == parent)
-                    && missing == 0
-                    && (!context.get_tuning().agree_before_computing
-                        || self.samples.has_matching_peer()
-                        || context.wait_in_frame(self.frame, FRAME_NS / 2))
-            }
-            1 => missing == 0,
-            CUTOFF_ROUND.. => true,
-        };
-        if let Some(parent) = parent.filter(|_| is_ready && held != 0) {
-            self.cast_votes(parent, repair_round, repair_round.max(own_round) >= FALLBACK_ROUND, context);
+        let is_chosen = self.parents.lanes.is_chosen(frame);
+        // Each round lowers the number of samples that the channel waits for.
+        let has_enough = |timer: &RoundTimer| is_complete || held.count_ones() + u32::from(timer.get_round(frame)) >= 3;
+        let is_request = held != 0 && !is_chosen && !has_enough(&self.timer) && self.timer.poll_round(frame, context);
+        self.send_exchange(parents[0], is_complete, is_request, context);
+        if has_enough(&self.timer) {
+            parents.into_iter().flatten().for_each(|parent| self.cast_votes(parent, context));
         }
         self.commands.bind_discrete_command(context);
-        context.wakes_on_background = repair_round > 0 || own_round > 0 || self.attempts.is_empty();
-        context.wake_in_frame(self.frame + 1, FRAME_NS / 2);
+        let is_settled = self.attempts.len() == 1 && self.has_ordinary_vote && repair_round == 0;
+        self.parents.request_status(frame, is_settled, context);
+        self.parents.fetch_state(self.index, frame, context);
+        context.wakes_on_background =
+            !is_chosen && (!is_complete || !is_settled || self.parents.lanes.needs_every_path(frame));
+        context.wake_in_frame(frame + 1, FRAME_NS / 2);
     }
 
     fn create_report(&self, frame: Frame) -> RoleReport {

@@ -6,9 +6,6 @@ use gerrow_record::{Frame, Process};
 use crate::keys::KeyRing;
 use crate::message::Sample;
 
-/// A sensor is not waited for once it has been silent this long, so a dead one adds no latency.
-const SENSOR_TIMEOUT_FRAMES: u64 = 3;
-
 /// A set of sensors: bit N stands for `sensor:N`.
 pub type SensorMask = u8;
 
@@ -68,11 +65,11 @@ impl SampleSet {
         create_mask(|sensor| self.held[sensor].is_some())
     }
 
-    /// Returns the sensors that are worth waiting for: those heard lately, and those that the parent used.
+    /// Returns the sensors that are worth waiting for: those heard in the last frame, and those that the parent used.
+    /// P1: every channel hears each sensor directly, so no peer can talk it out of waiting.
     pub fn get_expected_mask(&self, parent_samples: Option<&Samples>) -> SensorMask {
         create_mask(|sensor| {
-            self.frame <= self.last_heard[sensor] + SENSOR_TIMEOUT_FRAMES
-                || parent_samples.is_none_or(|samples| samples[sensor].is_some())
+            self.frame <= self.last_heard[sensor] + 1 || parent_samples.is_none_or(|samples| samples[sensor].is_some())
         })
     }
 
@@ -81,8 +78,11 @@ impl SampleSet {
         self.get_held_mask() & !self.received_directly
     }
 
-    pub fn has_matching_peer(&self) -> bool {
-        self.peer_reports.contains(&Some(self.get_values()))
+    /// Returns whether this channel holds a sample that `peer` last said it lacks.
+    pub fn has_more_than(&self, peer: usize) -> bool {
+        self.peer_reports[peer]
+            .as_ref()
+            .is_some_and(|report| self.get_held_mask() & create_mask(|sensor| report[sensor].is_none()) != 0)
     }
 
     /// Returns the held samples that some peer lacks or holds with other values.

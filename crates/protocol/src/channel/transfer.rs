@@ -1,10 +1,9 @@
 //! P5: fetching the law's state from a peer, outside the frame path.
 
 use gerrow_law::MAX_STATE_BYTES;
-use gerrow_record::{Digest, FRAME_NS, Frame, Process};
+use gerrow_record::{Digest, Process};
 
-use super::history::{Computed, History};
-use crate::MILLISECOND_NS;
+use super::states::{Computed, StateCache};
 use crate::context::Context;
 use crate::keys::hash_bytes;
 use crate::message::{FrameRecord, Message, STATE_CHUNK_BYTES, StateChunk};
@@ -19,10 +18,9 @@ struct Assembly {
 #[derive(Clone, Debug, Hash)]
 pub struct Transfer {
     pub record: FrameRecord,
-    pub started: Frame,
     assemblies: [Assembly; 3],
     request_count: usize,
-    next_request_ns: i64,
+    next_request_ns: Option<i64>,
 }
 
 fn count_chunks(state_bytes: usize) -> usize {
@@ -30,13 +28,16 @@ fn count_chunks(state_bytes: usize) -> usize {
 }
 
 impl Transfer {
-    pub fn new(record: FrameRecord, started: Frame) -> Self {
-        Self { record, started, assemblies: Default::default(), request_count: 0, next_request_ns: i64::MIN }
+    pub fn new(record: FrameRecord) -> Self {
+        Self { record, assemblies: Default::default(), request_count: 0, next_request_ns: None }
     }
 
     /// Asks the two peers in turn for what they have not yet sent.
     pub fn request_chunks(&mut self, own_index: usize, context: &mut Context) {
-        if context.get_now_ns() >= self.next_request_ns {
+        if context.poll_interval(
+            &mut self.next_request_ns,
+            2 * context.get_hop_delay_ns() + context.get_clock().get_round_trip_ns(),
+        ) {
             let peer = (own_index + 1 + self.request_count % 2) % 3;
             let chunk_mask = !self.assemblies[peer].received_mask;
             context.send_message(
@@ -44,10 +45,7 @@ impl Transfer {
                 &Message::StateRequest { state_digest: self.record.state_digest, chunk_mask },
             );
             self.request_count += 1;
-            let timeout_ns = 4 * MILLISECOND_NS + context.get_clock().get_round_trip_ns();
-            self.next_request_ns = context.get_now_ns() + timeout_ns.min(FRAME_NS / 2);
         }
-        context.wake_at(self.next_request_ns);
     }
 
     /// Returns the record with its state once a peer's chunks add up to the record's state digest.
@@ -80,8 +78,14 @@ impl Transfer {
 }
 
 /// Answers a peer's request. Each 16 chunks count as one costly operation.
-pub fn send_chunks(history: &History, receiver: Process, state_digest: Digest, chunk_mask: u64, context: &mut Context) {
-    let Some(Computed { state, .. }) = history.find_computed(|computed| computed.record.state_digest == state_digest)
+pub fn send_chunks(
+    states: &StateCache,
+    receiver: Process,
+    state_digest: Digest,
+    chunk_mask: u64,
+    context: &mut Context,
+) {
+    let Some(Computed { state, .. }) = states.find_computed(|computed| computed.record.state_digest == state_digest)
     else {
         return;
     };

@@ -23,12 +23,11 @@ pub struct Reading {
     pub synchronized: bool,
 }
 
-pub type Readings = ArrayVec<Reading, { Process::ONBOARD_COUNT }>;
+pub type Readings = ArrayVec<Reading, { Process::PEER_COUNT }>;
 
 impl Reading {
-    /// Returns whether the witness takes part in setting the time, and doesn't only follow it.
-    pub fn is_authority(&self) -> bool {
-        self.witness.is_computer() || self.witness == Process::SURFACES
+    pub fn get_width_ns(&self) -> i64 {
+        self.upper_ns - self.lower_ns
     }
 
     fn get_midpoint_ns(&self) -> i64 {
@@ -71,31 +70,52 @@ impl Bounds {
     }
 }
 
-/// Returns the bounds of the largest cluster of synchronized witnesses, if it has `min_size` of them.
-pub fn follow_majority(readings: &[Reading], min_size: usize) -> Option<Bounds> {
+/// Returns the cluster of synchronized witnesses around each of them and around this process, with its center.
+fn iter_clusters(readings: &[Reading]) -> impl Iterator<Item = (i64, Readings)> {
     let witnesses = || readings.iter().filter(|reading| reading.synchronized);
-    let get_cluster = |center_ns: i64| witnesses().filter(move |reading| reading.is_near(center_ns));
-    // Between equal clusters, which a liar can keep apart, the one with `surfaces` wins: it never lies.
-    let center_ns = witnesses().map(Reading::get_midpoint_ns).chain([0]).max_by_key(|&center_ns| {
-        let has_surfaces = get_cluster(center_ns).any(|reading| reading.witness == Process::SURFACES);
-        (get_cluster(center_ns).count(), has_surfaces, -center_ns.abs())
-    })?;
-    let mut cluster: Readings = get_cluster(center_ns).copied().collect();
-    if cluster.len() > 3 {
-        // `surfaces` follows the computers, so it would only damp them.
-        cluster.retain(|reading| reading.witness != Process::SURFACES);
-    }
-    (cluster.len() >= min_size).then(|| Bounds::from_cluster(&mut cluster))
+    let get_cluster =
+        move |center_ns| (center_ns, witnesses().filter(|reading| reading.is_near(center_ns)).copied().collect());
+    witnesses().map(Reading::get_midpoint_ns).chain([0]).map(get_cluster)
 }
 
-/// Returns the bounds when no cluster exists, as at a cold start: those of `surfaces`, which never lies, or else
-/// those of the median computer.
-pub fn choose_first_time(readings: &[Reading], may_use_median: bool) -> Option<Bounds> {
-    let mut sorted: Readings = readings.iter().copied().filter(Reading::is_authority).collect();
-    sorted.sort_by_key(Reading::get_midpoint_ns);
-    let median = (may_use_median && sorted.len() >= 3).then(|| &sorted[sorted.len() / 2]);
-    let chosen = readings.iter().find(|reading| reading.witness == Process::SURFACES).or(median)?;
-    Some(Bounds::from_cluster(&mut [*chosen]))
+fn count_computers(cluster: &[Reading]) -> usize {
+    cluster.iter().filter(|reading| reading.witness.is_computer()).count()
+}
+
+/// Returns whether two pairs of witnesses disagree. A liar can make each pair look like the majority to itself.
+pub fn is_contested(readings: &[Reading]) -> bool {
+    let iter_pairs = || iter_clusters(readings).filter(|(_, cluster)| cluster.len() >= 2);
+    iter_pairs()
+        .any(|(center_ns, _)| iter_pairs().any(|(_, other)| !other.iter().any(|reading| reading.is_near(center_ns))))
+}
+
+/// Returns the bounds of the leading cluster, if it has `min_size` witnesses. Among those with two computers, the one
+/// with more sensors and actuators leads, which every computer counts alike.
+pub fn follow_majority(readings: &[Reading], min_size: usize) -> Option<Bounds> {
+    let (_, mut cluster) = iter_clusters(readings).filter(|(_, cluster)| cluster.len() >= min_size).max_by_key(
+        |(center_ns, cluster)| {
+            let computer_count = count_computers(cluster);
+            (computer_count >= 2, cluster.len() - computer_count, computer_count, -center_ns.abs())
+        },
+    )?;
+    if count_computers(&cluster) >= 3 {
+        // The others follow the computers, so they would only damp them.
+        cluster.retain(|reading| reading.witness.is_computer());
+    }
+    Some(Bounds::from_cluster(&mut cluster))
+}
+
+/// Returns the bounds when no cluster exists, as at a cold start: those of the median actuator, since actuators never
+/// lie, or else those of the median computer.
+pub fn choose_first_time(readings: &[Reading], may_use_computers: bool) -> Option<Bounds> {
+    let find_median = |is_included: fn(Process) -> bool, min_count: usize| {
+        let mut sorted: Readings = readings.iter().copied().filter(|reading| is_included(reading.witness)).collect();
+        sorted.sort_by_key(Reading::get_midpoint_ns);
+        (sorted.len() >= min_count).then(|| sorted[sorted.len() / 2])
+    };
+    let chosen =
+        find_median(Process::is_actuator, 1).or(find_median(Process::is_computer, 3).filter(|_| may_use_computers))?;
+    Some(Bounds::from_cluster(&mut [chosen]))
 }
 
 #[cfg(test)]

@@ -8,7 +8,6 @@ use std::collections::{BTreeMap, VecDeque};
 
 use gerrow_record::{Event, FRAME_NS, Note, Process, Role, Sequence};
 
-use super::tally::Exclusions;
 use crate::command_log::{CommandLog, LogCursor};
 use crate::config::NodeConfig;
 use crate::context::Context;
@@ -63,17 +62,9 @@ impl CommandDispatcher {
         }
     }
 
-    pub fn handle_message(
-        &mut self,
-        sender: Process,
-        message: Message,
-        exclusions: &Exclusions,
-        context: &mut Context,
-    ) {
+    pub fn handle_message(&mut self, sender: Process, message: Message, context: &mut Context) {
         match (sender.get_role(), message) {
-            (Role::Channel(channel), Message::Binding(binding)) => {
-                self.handle_binding(channel, binding, exclusions, context)
-            }
+            (Role::Channel(channel), Message::Binding(binding)) => self.handle_binding(channel, binding, context),
             (Role::Controller(_) | Role::Surfaces | Role::DiscreteActuator, Message::Entry(entry))
                 if self.log.is_new(&entry) && context.verify_entry(sender, &entry) =>
             {
@@ -131,7 +122,7 @@ impl CommandDispatcher {
         entry.inspect(|&entry| context.send_message([receiver], &Message::Entry(entry.clone()))).is_some()
     }
 
-    fn handle_binding(&mut self, channel: usize, binding: Binding, exclusions: &Exclusions, context: &mut Context) {
+    fn handle_binding(&mut self, channel: usize, binding: Binding, context: &mut Context) {
         if self.send_receipt(Process::CHANNELS[channel], &binding.command, context) {
             return;
         }
@@ -146,7 +137,7 @@ impl CommandDispatcher {
         }
         self.bindings[channel].truncate(BINDINGS_PER_CHANNEL - 1);
         self.bindings[channel].push_front(binding.clone());
-        let tags = exclusions.filter_proofs(self.bindings.each_ref().map(find_tag));
+        let tags = self.bindings.each_ref().map(find_tag);
         if tags.iter().flatten().count() < 2 || binding.frame > context.get_frame() + 1 {
             return;
         }

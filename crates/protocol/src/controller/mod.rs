@@ -1,20 +1,20 @@
 //! A controller: turns two matching votes into a delivery.
 //!
-//! A controller decides nothing that an actuator doesn't check, so the two need no election. The active one delivers
-//! first attempts, both deliver repairs, and the one whose record `surfaces` applies is active from then on (F2).
+//! A controller decides nothing that an actuator doesn't check, so the two need no election. Each delivers
+//! the certificates that it has. With one lane the standby gets votes only after a repair (F2).
 
 mod commands;
 mod tally;
 
 use commands::CommandDispatcher;
 use gerrow_record::{Event, Frame, Note, Process, Role};
-pub use tally::MAX_VOTES_PER_FRAME;
-use tally::{Exclusions, Tally};
+use tally::{Candidate, Exclusions, Tally};
 
 use crate::config::NodeConfig;
 use crate::context::Context;
-use crate::message::{Delivery, LatestStatus, Message, RoleReport, Status};
-use crate::onboard::Machine;
+use crate::lane_view::LaneView;
+use crate::message::{Delivery, Message, RoleReport, Status};
+use crate::role::Machine;
 
 #[derive(Clone, Debug, Hash)]
 pub struct Controller {
@@ -23,7 +23,9 @@ pub struct Controller {
     /// channel's clock may be slightly ahead.
     tallies: [Tally; 3],
     exclusions: Exclusions,
-    status: LatestStatus,
+    /// `None` until a lane has been heard.
+    is_active: Option<bool>,
+    lanes: LaneView,
     commands: CommandDispatcher,
 }
 
@@ -33,13 +35,10 @@ impl Controller {
             index,
             tallies: Default::default(),
             exclusions: Exclusions::default(),
-            status: LatestStatus::default(),
+            is_active: None,
+            lanes: LaneView::default(),
             commands: CommandDispatcher::new(Process::CONTROLLERS[1 - index], config),
         }
-    }
-
-    fn is_active(&self) -> bool {
-        self.status.get_status().is_some() && self.status.get_active_controller() == self.index
     }
 
     /// Judges the frames that are over, and starts the tallies around the current frame.
@@ -57,53 +56,64 @@ impl Controller {
         }
     }
 
-    fn handle_status(&mut self, status: Status, context: &mut Context) {
-        let get_applied_frame = |latest: &LatestStatus| latest.get_applied().map(|applied| applied.record.frame);
-        let previous = get_applied_frame(&self.status);
-        let was_active = self.status.get_status().map(|_| self.is_active());
-        self.status.update_status(status, context.get_frame());
-        let is_active = self.status.get_status().map(|_| self.is_active());
-        if context.get_tuning().standby_delivers && is_active != was_active {
-            context.record_note(if self.is_active() { Note::BecameActive } else { Note::BecameStandby });
+    fn handle_status(&mut self, sender: Process, status: Status, context: &mut Context) {
+        let get_lock_frame = |lanes: &LaneView| lanes.get_lock().map(|lock| lock.record.frame);
+        let previous = get_lock_frame(&self.lanes);
+        self.lanes.update_status(sender, status, context.get_frame());
+        let is_active = self.lanes.get_active_controller() == self.index;
+        let was_active = self.is_active.replace(is_active);
+        if was_active != Some(is_active) {
+            context.record_note(if is_active { Note::BecameActive } else { Note::BecameStandby });
         }
-        if let Some(frame) = get_applied_frame(&self.status).filter(|&frame| Some(frame) > previous) {
+        if is_active && was_active == Some(false) {
+            context.record_event(Event::Switchover { frame: context.get_frame(), subject: context.get_process() });
+        }
+        if let Some(frame) = get_lock_frame(&self.lanes).filter(|&frame| Some(frame) > previous) {
             context.record_event(Event::Confirmed { frame, id: None });
         }
     }
 
+    /// Returns the lane beside this controller twice, since no vote masks that datagram's loss, and the other lanes
+    /// if that one may be down.
+    fn list_receivers(&self, repair_round: u8, context: &Context) -> impl Iterator<Item = Process> + use<> {
+        let lanes = context.get_topology().get_lanes();
+        let own = self.index % lanes.len();
+        let needs_others = repair_round > 0 || !self.lanes.has_heard_since(own, context.get_frame() - 1);
+        [lanes[own]; 2].into_iter().chain(lanes.iter().copied().filter(move |&lane| needs_others && lane != lanes[own]))
+    }
+
     fn deliver_certificates(&mut self, context: &mut Context) {
         // P4: only the current frame is ever sent.
-        let (frame, is_active) = (context.get_frame(), self.is_active());
-        let tally = &mut self.tallies[frame.0 as usize % 3];
-        let repair_round = self.status.get_repair_round(frame).max(tally.get_repair_round());
-        // On a slow path a repair comes too late to replace a dead active controller.
-        let may_send_commands = is_active || repair_round > 0 || self.status.follows_missed_frame(frame);
-        let may_deliver =
-            !self.status.is_settled(frame) && (may_send_commands || context.get_tuning().standby_delivers);
-        for candidate in &mut tally.candidates {
-            let proofs = self.exclusions.filter_proofs(candidate.proofs);
+        let frame = context.get_frame();
+        let slot = frame.0 as usize % 3;
+        let repair_round = self.lanes.get_repair_round(frame).max(self.tallies[slot].get_repair_round());
+        let is_open = !self.lanes.is_chosen(frame);
+        for index in 0..self.tallies[slot].candidates.len() {
+            let Candidate { record, proofs, last_delivery } = &self.tallies[slot].candidates[index];
             let proof_count = proofs.iter().flatten().count();
             if proof_count < 2 {
                 continue;
             }
-            if let Some(command) = &candidate.record.inputs.command {
+            if let Some(command) = &record.inputs.command {
                 self.commands.log_binding(command, context);
             }
-            // A proof can be valid here and invalid at `surfaces`, so a repair also forwards each further one.
-            let is_due =
-                candidate.last_delivery.is_none_or(|last| repair_round > 0 && last != (repair_round, proof_count));
-            if may_deliver && is_due && (may_send_commands || candidate.record.inputs.command.is_none()) {
-                candidate.last_delivery = Some((repair_round, proof_count));
+            // A partial record would compete with the whole one at the other controller, and could split the lanes.
+            let waits_for_repair = self.tallies[slot].is_partial(record)
+                || record.inputs.command.is_some()
+                    && self.is_active != Some(true)
+                    && !self.lanes.needs_every_path(frame);
+            // A proof can be invalid, which only a lane can tell, so a further one may be needed.
+            let is_due = last_delivery.is_none_or(|(round, count)| {
+                round < repair_round || count < proof_count && (repair_round > 0 || self.lanes.needs_every_path(frame))
+            });
+            if is_open && is_due && (repair_round > 0 || !waits_for_repair) {
                 context.record_event(Event::Sent { frame, id: None });
-                let delivery =
-                    Delivery { record: candidate.record.clone(), proofs, is_first_attempt: repair_round == 0 };
-                let copy_count = 1 + usize::from(context.get_tuning().duplicate_deliveries);
-                context.send_message(std::iter::repeat_n(Process::SURFACES, copy_count), &Message::Delivery(delivery));
+                let delivery = Delivery { record: record.clone(), proofs: proofs.clone() };
+                context.send_message(self.list_receivers(repair_round, context), &Message::Delivery(delivery));
+                self.tallies[slot].candidates[index].last_delivery = Some((repair_round, proof_count));
             }
         }
-        let is_delivered = tally.candidates.iter().any(|candidate| candidate.last_delivery.is_some());
-        context.wakes_on_background = may_deliver && !tally.candidates.is_empty() && !is_delivered;
-        if !self.tallies[(frame.0 as usize + 1) % 3].candidates.is_empty() {
+        if !self.tallies[(slot + 1) % 3].candidates.is_empty() {
             context.wake_in_frame(frame + 1, 0);
         }
     }
@@ -118,11 +128,9 @@ impl Machine for Controller {
                     tally.add_vote(channel, vote);
                 }
             }
-            (Role::Surfaces, Message::Status(status)) => self.handle_status(status, context),
-            (Role::Surfaces, Message::RecoveryRequest) => {
-                context.send_message([sender], &Message::Recovery(self.status.get_applied().cloned()));
-            }
-            (_, message) => self.commands.handle_message(sender, message, &self.exclusions, context),
+            (Role::Surfaces, Message::Status(status)) => self.handle_status(sender, status, context),
+            (Role::Surfaces, Message::RecoveryRequest) => self.lanes.send_recovery(sender, context),
+            (_, message) => self.commands.handle_message(sender, message, context),
         }
     }
 
@@ -130,7 +138,7 @@ impl Machine for Controller {
         self.advance_tallies(context);
         self.exclusions.expire_evidence(context.get_frame(), context.outbox);
         self.deliver_certificates(context);
-        self.commands.poll(self.is_active(), context);
+        self.commands.poll(self.is_active == Some(true), context);
     }
 
     fn create_report(&self, _frame: Frame) -> RoleReport {

@@ -1,12 +1,11 @@
 //! The votes of one frame, and the exclusion of a channel that they prove wrong.
+//!
+//! An exclusion only tells the operator. Two matching votes always count, since one of them is right.
 
 use gerrow_record::{Event, Frame, Process};
 
-use crate::message::{FrameRecord, Proof, Vote};
+use crate::message::{FrameRecord, MAX_VOTES_PER_FRAME, Proof, Vote};
 use crate::node::Outbox;
-
-/// The most distinct records for which one channel may vote in a frame.
-pub const MAX_VOTES_PER_FRAME: usize = 12;
 
 /// An excluded channel is readmitted after this many frames in which its vote matched another's.
 const READMISSION_FRAMES: u8 = 10;
@@ -40,7 +39,7 @@ impl Tally {
         if let Some(candidate) = self.candidates.iter_mut().find(|candidate| candidate.record == vote.record) {
             candidate.proofs[channel].get_or_insert(vote.proof);
         } else if self.iter_votes(channel).count() < MAX_VOTES_PER_FRAME {
-            let proofs = std::array::from_fn(|index| (index == channel).then_some(vote.proof));
+            let proofs = std::array::from_fn(|index| (index == channel).then(|| vote.proof.clone()));
             self.candidates.push(Candidate { record: vote.record, proofs, last_delivery: None });
         }
     }
@@ -50,6 +49,12 @@ impl Tally {
         let mut rounds = self.repair_rounds;
         rounds.sort_unstable();
         rounds[1]
+    }
+
+    /// Returns whether the record leaves out a sample that its parent's sensors and some other vote suggest exists.
+    pub fn is_partial(&self, record: &FrameRecord) -> bool {
+        let count_samples = |record: &FrameRecord| record.inputs.samples.iter().flatten().count();
+        !record.is_ordinary && self.candidates.iter().any(|other| count_samples(&other.record) > count_samples(record))
     }
 
     fn iter_votes(&self, channel: usize) -> impl Iterator<Item = &Candidate> {
@@ -70,7 +75,7 @@ impl Tally {
     }
 }
 
-/// For each channel, the frames that it must still match before its votes count again.
+/// For each channel, the frames that it must still match to be readmitted.
 #[derive(Clone, Debug, Default, Hash)]
 pub struct Exclusions {
     remaining_frames: [u8; 3],
@@ -81,11 +86,6 @@ pub struct Exclusions {
 impl Exclusions {
     pub fn is_excluded(&self, channel: usize) -> bool {
         self.remaining_frames[channel] > 0
-    }
-
-    /// Returns `proofs` without those of excluded channels.
-    pub fn filter_proofs<T: Copy>(&self, proofs: [Option<T>; 3]) -> [Option<T>; 3] {
-        std::array::from_fn(|channel| proofs[channel].filter(|_| !self.is_excluded(channel)))
     }
 
     /// Judges a frame that is over.
@@ -148,11 +148,14 @@ mod tests {
                 inputs: Default::default(),
                 state_digest: Digest::GENESIS,
                 setpoints: Setpoints { altitude_m: 0.0, heading_deg: 0.0, airspeed_m_s: 0.0 },
+                history: Frame(0),
+                is_ordinary: false,
+                setpoint_origins: Default::default(),
                 setpoint_sequences: Default::default(),
                 output: [output].into_iter().collect(),
                 sensor_flags: Default::default(),
             };
-            tally.add_vote(channel, Vote { record, proof: Proof::Tag(Tag::default()), repair_round: 0 });
+            tally.add_vote(channel, Vote { record, proof: Proof([Tag::default(); 3].into()), repair_round: 0 });
         }
         tally
     }

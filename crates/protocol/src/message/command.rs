@@ -138,7 +138,8 @@ impl LogEntry {
             None => self.command.verify_signature(keys),
             Some(Receipt { outcome, signature }) => {
                 let digest = hash_value(&(&self.command, outcome));
-                keys.verify_signature(self.command.get_actuator(), Purpose::Receipt, digest, &signature)
+                let mut signers = keys.get_topology().iter_actuator_processes(self.command.get_actuator());
+                signers.any(|signer| keys.verify_signature(signer, Purpose::Receipt, digest, &signature))
             }
         }
     }

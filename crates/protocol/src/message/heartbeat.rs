@@ -1,11 +1,21 @@
 //! What each onboard process tells the gateway about itself.
 
 use gerrow_law::Values;
-use gerrow_record::Frame;
+use gerrow_record::{Frame, Process, Role};
 use serde::{Deserialize, Serialize};
 
 use super::FrameRecord;
 use crate::config::BootId;
+
+/// Returns the frames between two heartbeats of `process`. The gateway's decision to refuse commands rests on the
+/// channels', so those are the most frequent.
+pub(crate) fn get_heartbeat_interval_frames(process: Process) -> u64 {
+    match process.get_role() {
+        Role::Channel(_) => 10,
+        Role::Controller(_) | Role::Surfaces => 20,
+        _ => 40,
+    }
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Heartbeat {
@@ -41,13 +51,15 @@ pub enum RoleReport {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct SurfacesReport {
     pub frame: Frame,
-    /// The last applied record, which holds the samples, the setpoints and the output.
+    /// The history that a setpoint must name; `None` while the lane recovers.
+    pub history: Option<Frame>,
+    /// The lane's lock, which holds the samples, the setpoints and the output.
     pub applied: Option<FrameRecord>,
-    /// Whether this boot has applied a record.
+    /// Whether the lane knows of any output.
     pub has_flown: bool,
     pub safe_state: bool,
     pub active_controller: u8,
     pub recent_applied: u64,
-    /// The frames missed since this boot's first output.
+    /// The frames missed since the aircraft's first output.
     pub missed_count: u64,
 }

@@ -3,17 +3,19 @@
 mod command;
 mod frame;
 mod heartbeat;
+mod lane;
 
 pub use command::{
     Binding, Command, CommandDelivery, LOG_PAGE_ENTRIES, LogEntry, LogPage, LogRequest, Outcome, Receipt, SignedCommand,
 };
-pub(crate) use frame::LatestStatus;
 pub use frame::{
-    Delivery, Exchange, FrameInputs, FrameRecord, Proof, STATE_CHUNK_BYTES, Sample, SealedRecord, StateChunk, Status,
-    Vote,
+    Delivery, Exchange, FrameInputs, FrameRecord, MAX_VOTES_PER_FRAME, Proof, STATE_CHUNK_BYTES, Sample,
+    SetpointOrigin, StateChunk, Vote,
 };
 use gerrow_record::{Digest, Frame, Sequence};
+pub(crate) use heartbeat::get_heartbeat_interval_frames;
 pub use heartbeat::{Heartbeat, RoleReport, SurfacesReport};
+pub use lane::{CertifiedRecord, LaneState, SealedLock, Status};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -24,16 +26,16 @@ pub enum Message {
     Exchange(Exchange),
     /// Channel to controller.
     Vote(Vote),
-    /// Controller to `surfaces`.
+    /// Controller to lane.
     Delivery(Delivery),
-    /// `surfaces` to computer or sensor: a confirmation, a request for repair, or the reply to a request.
+    /// Lane to computer: a confirmation, a request for repair, or the reply to a request.
     Status(Status),
-    /// Channel to `surfaces`.
+    /// Channel to lane.
     StatusRequest,
-    /// A restarted `surfaces` to computer.
+    /// A restarted lane to computer.
     RecoveryRequest,
-    /// Computer to `surfaces`: the newest confirmation that it holds.
-    Recovery(Option<SealedRecord>),
+    /// Computer to lane: the newest of that lane's locks that it holds.
+    Recovery(Option<SealedLock>),
     /// Channel to channel. Bit N of `chunk_mask` asks for chunk N.
     StateRequest {
         state_digest: Digest,
@@ -70,7 +72,7 @@ pub enum Message {
     ClockProbe {
         nonce: u64,
     },
-    /// The header's `sent_ns` is the clock reading. Sent unasked, it prompts the receiver to check its clock.
+    /// The header's `sent_ns` is the clock reading.
     ClockReply {
         nonce: u64,
         synchronized: bool,
@@ -81,8 +83,14 @@ pub enum Message {
     Challenge {
         nonce: u64,
     },
-    /// `surfaces` to computer: it has already used this frame, so the aircraft's time must move past it.
+    /// Lane to computer: it has already used this frame, so the aircraft's time must move past it.
     ClockFloor(Frame),
+    /// Between onboard processes: prompts the receiver to check its clock.
+    ClockHint,
+    /// Lane to lane.
+    LaneState(Box<LaneState>),
+    /// Channel to sensor, in a repair.
+    SampleRequest,
     /// Actuator to gateway, in place of log pages: an earlier boot of the gateway has set this higher fence.
     HigherFence {
         nonce: u64,

@@ -68,13 +68,14 @@ impl Uplink {
             let deadline_ns = if record.signed.is_some() { now_ns + DRAIN_NS } else { now_ns };
             OpenCommand::new(record, deadline_ns, true)
         };
+        let topology = config.keys.get_topology();
         Self {
             codec: Codec { keys: config.keys, fingerprint: config.fingerprint },
             boot: config.boot,
             time: MonotonicTime::new(now_ns),
             started_ns: now_ns,
             next_clock_record_ns: now_ns,
-            monitor: Monitor::new(config.boot, now_ns),
+            monitor: Monitor::new(topology, config.boot, now_ns),
             first_frame: None,
             catch_up: None,
             open: journal.open.into_iter().map(resume).collect(),
@@ -445,7 +446,9 @@ impl Node for Uplink {
                 continue;
             }
             let next_send_ns = open.poll_sends(settled_below, now_ns, |receivers, message| {
-                self.codec.send_message(0, receivers.iter().copied(), TrafficClass::Prompt, message, outbox);
+                let topology = self.codec.keys.get_topology();
+                let receivers = receivers.iter().flat_map(|&receiver| topology.iter_actuator_processes(receiver));
+                self.codec.send_message(0, receivers, TrafficClass::Prompt, message, outbox);
             });
             let is_queued = open.record.state == CommandState::Queued;
             deadline_ns = deadline_ns.min(if is_queued { now_ns + QUEUE_POLL_NS } else { next_send_ns });

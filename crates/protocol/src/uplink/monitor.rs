@@ -1,12 +1,11 @@
 //! What the gateway knows about an aircraft from its processes' own heartbeats.
 
-use gerrow_record::{FRAME_NS, Process, Role};
+use gerrow_record::{FRAME_NS, Process, Role, Topology};
 
 use super::{AircraftMode, AircraftStatus, Health, ProcessStatus};
 use crate::MILLISECOND_NS;
 use crate::config::BootId;
-use crate::message::{Heartbeat, RoleReport, SurfacesReport};
-use crate::onboard::get_heartbeat_interval_frames;
+use crate::message::{Heartbeat, RoleReport, SurfacesReport, get_heartbeat_interval_frames};
 
 const CHALLENGE_INTERVAL_NS: i64 = 100 * MILLISECOND_NS;
 /// The ground link counts as down when no process has been heard for this long.
@@ -38,7 +37,8 @@ struct Peer {
 
 #[derive(Clone, Debug, Hash)]
 pub struct Monitor {
-    peers: [Peer; Process::ONBOARD_COUNT],
+    topology: Topology,
+    peers: [Peer; Process::PEER_COUNT],
     last_nonce: u64,
     next_heartbeat_request_ns: i64,
     /// When the gateway learned of the current safe state.
@@ -46,11 +46,11 @@ pub struct Monitor {
 }
 
 impl Monitor {
-    pub fn new(boot: BootId, now_ns: i64) -> Self {
+    pub fn new(topology: Topology, boot: BootId, now_ns: i64) -> Self {
         let last_nonce = u64::from_le_bytes(boot.0) >> 1 | 1;
         let challenge = Some(Challenge { nonce: last_nonce, next_send_ns: now_ns, remaining_sends: 1 });
         let peers = std::array::from_fn(|_| Peer { challenge: challenge.clone(), ..Peer::default() });
-        Self { peers, last_nonce, next_heartbeat_request_ns: now_ns, safe_state_since_ns: None }
+        Self { topology, peers, last_nonce, next_heartbeat_request_ns: now_ns, safe_state_since_ns: None }
     }
 
     pub fn handle_mismatch(&mut self, process: Process, part: &'static str) {
@@ -70,18 +70,19 @@ impl Monitor {
             challenge.remaining_sends = 10;
         }
         if is_fresh {
-            if let (Process::SURFACES, RoleReport::Surfaces(report)) = (process, &heartbeat.report) {
-                self.safe_state_since_ns = report.safe_state.then(|| self.safe_state_since_ns.unwrap_or(now_ns));
-            }
             peer.heard = Some(Heard { heartbeat, received_ns: now_ns, offset_ns: sent_ns.saturating_sub(now_ns) });
             peer.mismatch = None;
+            if let Some(report) = self.get_surfaces_report(now_ns) {
+                self.safe_state_since_ns = report.safe_state.then(|| self.safe_state_since_ns.unwrap_or(now_ns));
+            }
         }
     }
 
     /// Calls `send` for each challenge that is due, and returns when the next one is.
     pub fn poll_challenges(&mut self, now_ns: i64, mut send: impl FnMut(Process, u64)) -> i64 {
         let mut deadline_ns = i64::MAX;
-        for (process, peer) in Process::iter_onboard().zip(&mut self.peers) {
+        for process in self.topology.iter_onboard() {
+            let peer = &mut self.peers[process.get_index()];
             let Some(challenge) = peer.challenge.as_mut().filter(|challenge| challenge.remaining_sends > 0) else {
                 continue;
             };
@@ -102,7 +103,9 @@ impl Monitor {
             return;
         }
         self.next_heartbeat_request_ns = now_ns + CHALLENGE_INTERVAL_NS;
-        for process in Process::CHANNELS.into_iter().chain(Process::ACTUATORS) {
+        for process in
+            Process::CHANNELS.into_iter().chain(self.topology.iter_onboard().filter(|process| process.is_actuator()))
+        {
             if self.get_boot(process, now_ns).is_none() {
                 let challenge = self.peers[process.get_index()].challenge.as_ref();
                 send(process, challenge.map_or(self.last_nonce, |challenge| challenge.nonce));
@@ -127,8 +130,8 @@ impl Monitor {
     /// Returns a lower bound on the aircraft's frame time. It takes the third-highest clock, since one process may
     /// lie and another's clock may have stepped.
     pub fn estimate_frame_time_ns(&self, now_ns: i64) -> Option<i64> {
-        let heard = Process::iter_onboard().filter_map(|process| self.get_synchronized(process, now_ns));
-        let mut offsets_ns: arrayvec::ArrayVec<_, { Process::ONBOARD_COUNT }> =
+        let heard = self.topology.iter_onboard().filter_map(|process| self.get_synchronized(process, now_ns));
+        let mut offsets_ns: arrayvec::ArrayVec<_, { Process::PEER_COUNT }> =
             heard.map(|heard| heard.offset_ns).collect();
         offsets_ns.sort_unstable();
         offsets_ns.iter().nth_back(2).map(|offset_ns| offset_ns.saturating_add(now_ns))
@@ -140,8 +143,21 @@ impl Monitor {
         heard.filter(|heard| Some(heard.received_ns) >= self.safe_state_since_ns).count() >= 2
     }
 
-    /// Returns the boot of a synchronized process, unless there is a sign of another.
+    /// Returns the boot of a synchronized process, unless there is a sign of another. For a lane it is the history.
     pub fn get_boot(&self, process: Process, now_ns: i64) -> Option<BootId> {
+        if process.get_role() != Role::Surfaces {
+            return self.get_process_boot(process, now_ns);
+        }
+        let lanes = self.topology.get_lanes().iter().filter(|&&lane| self.get_process_boot(lane, now_ns).is_some());
+        let histories: Vec<_> = lanes.filter_map(|&lane| self.get_lane_report(lane, now_ns)?.0.history).collect();
+        histories
+            .iter()
+            .max()
+            .filter(|_| histories.len() >= self.topology.get_lane_majority())
+            .map(|&history| history.into())
+    }
+
+    fn get_process_boot(&self, process: Process, now_ns: i64) -> Option<BootId> {
         let is_challenged = self.peers[process.get_index()].challenge.is_some();
         self.get_synchronized(process, now_ns).filter(|_| !is_challenged).map(|heard| heard.heartbeat.boot)
     }
@@ -150,9 +166,21 @@ impl Monitor {
         self.get_recent(process, now_ns).map(|heard| &heard.heartbeat.report)
     }
 
+    /// Returns a lane's report with the time of its arrival.
+    fn get_lane_report(&self, lane: Process, now_ns: i64) -> Option<(&SurfacesReport, i64)> {
+        let heard = self.get_recent(lane, now_ns)?;
+        let RoleReport::Surfaces(report) = &heard.heartbeat.report else { return None };
+        Some((report, heard.received_ns))
+    }
+
+    /// Returns the latest report of a lane that is flying, or else of any. A lane that is cut off from its peers believes
+    /// in a safe state that they are not in.
     pub fn get_surfaces_report(&self, now_ns: i64) -> Option<&SurfacesReport> {
-        let RoleReport::Surfaces(report) = self.get_report(Process::SURFACES, now_ns)? else { return None };
-        Some(report)
+        let reports = self.topology.get_lanes().iter().filter_map(|&lane| self.get_lane_report(lane, now_ns));
+        let get_rank = |&(report, received_ns): &(&SurfacesReport, i64)| {
+            (report.has_flown, !report.safe_state && now_ns - received_ns < LINK_TIMEOUT_NS, received_ns)
+        };
+        reports.max_by_key(get_rank).map(|(report, _)| report)
     }
 
     fn is_faulty(&self, process: Process, now_ns: i64) -> bool {
@@ -203,7 +231,9 @@ impl Monitor {
         let surfaces = self.get_surfaces_report(now_ns);
         // `flying` tells a client that it can submit, so it waits for the catch-up that follows the gateway's start.
         let mode = match surfaces {
-            None if self.peers[Process::SURFACES.get_index()].heard.is_some() => AircraftMode::Unreachable,
+            None if Process::LANES.iter().any(|lane| self.peers[lane.get_index()].heard.is_some()) => {
+                AircraftMode::Unreachable
+            }
             Some(report) if report.has_flown && report.safe_state => AircraftMode::SafeState,
             Some(report) if report.has_flown && is_caught_up => AircraftMode::Flying,
             _ => AircraftMode::Starting,
@@ -212,7 +242,7 @@ impl Monitor {
             mode,
             frame_time_ns: self.estimate_frame_time_ns(now_ns),
             accepts_commands: is_caught_up && self.has_two_channels(now_ns),
-            processes: Process::iter_onboard().map(|process| self.get_process_status(process, now_ns)).collect(),
+            processes: self.topology.iter_onboard().map(|process| self.get_process_status(process, now_ns)).collect(),
             surfaces: surfaces.cloned(),
         }
     }

@@ -145,13 +145,11 @@ fn p4_clock_round_is_recorded_even_without_a_correction() {
 #[test]
 fn p4_sensor_does_not_set_its_clock_from_a_reading_that_a_pause_has_widened() {
     let mut aircraft = start_with_settled_clocks();
-    // The first pause outlasts the attempts in which the sensor asks only `surfaces`, and no computer answers the later ones.
-    aircraft.drop_packets(|packet| is_clock_reply(packet, SENSOR) && packet.sender != Process::SURFACES);
     aircraft.get_host(SENSOR).wall_clock_error_ns = 10 * MILLISECOND_NS;
     aircraft.restart_process(SENSOR, Disk::Keep);
     // The first wide reading must not make the second look typical.
     for pause_ns in [15 * FRAME_NS, 18 * MILLISECOND_NS] {
-        aircraft.pause_process(Process::SURFACES, pause_ns);
+        Process::COMPUTERS.into_iter().for_each(|computer| aircraft.pause_process(computer, pause_ns));
         aircraft.run_for(pause_ns + 2 * HOP_NS);
     }
     for _ in 0..5 {
@@ -163,11 +161,6 @@ fn p4_sensor_does_not_set_its_clock_from_a_reading_that_a_pause_has_widened() {
 #[test]
 fn p4_sensor_whose_clock_is_ahead_does_not_resend_a_sample_that_preceded_its_frame() {
     let mut aircraft = start_with_settled_clocks();
-    // Only the age of the repair request can tell the sensor about its error.
-    aircraft.drop_packets(|packet| match &packet.message {
-        Message::Delivery(delivery) => delivery.is_first_attempt,
-        _ => is_clock_reply(packet, SENSOR) && packet.sender != Process::SURFACES,
-    });
     aircraft.run_for(FRAME_NS / 2);
     aircraft.step_clock(SENSOR, 8 * MILLISECOND_NS);
     aircraft.run_for(FRAME_NS / 2);

@@ -1,7 +1,8 @@
 //! Traces that broke earlier designs of the frame protocol. `CHANNEL_C` is the liar.
 
-use gerrow_protocol::keys::{Purpose, Tag};
-use gerrow_protocol::message::{Delivery, FrameRecord, Message, Proof, Sample, SealedRecord, Vote};
+use gerrow_protocol::keys::Tag;
+use gerrow_protocol::message::{CertifiedRecord, Delivery, FrameRecord, Message, Proof, Sample, SealedLock, Vote};
+use gerrow_protocol::node::TrafficClass;
 use gerrow_record::{CommandAction, CommandState, Digest, Event, FRAME_NS, Note, Process, Refusal};
 
 use crate::harness::*;
@@ -36,6 +37,12 @@ fn p1_input_handed_to_one_channel_just_before_the_cutoff_costs_no_frame() {
     let mut aircraft = Aircraft::start_flying();
     aircraft.drop_packets(|packet| packet.sender == SENSOR && [CHANNEL_A, CHANNEL_B].contains(&packet.receiver));
     withhold_votes(&mut aircraft, CHANNEL_C);
+    aircraft.add_filter(|packet| match (packet.sender, packet.receiver, &packet.message) {
+        (CHANNEL_C, CHANNEL_A, Message::Exchange(_)) => {
+            vec![Packet { receiver: CHANNEL_B, class: TrafficClass::Prompt, ..packet.clone() }, packet]
+        }
+        _ => vec![packet],
+    });
     aircraft.rewrite_packets(|packet| match (packet.sender, packet.receiver, &mut packet.message) {
         (CHANNEL_C, CHANNEL_A, Message::Exchange(exchange)) => exchange.samples[2] = None,
         // The cutoff adapts, so the arrival sweeps the whole frame in steps of 50 us.
@@ -99,14 +106,13 @@ fn p5_first_record_certified_in_the_safe_state_does_not_erase_the_setpoints() {
     });
     Process::CHANNELS.into_iter().for_each(|channel| aircraft.kill_process(channel));
     aircraft.run_frames(10);
-    assert!(aircraft.get_surfaces_status().safe_state);
+    assert!(aircraft.get_status().surfaces.unwrap().safe_state);
     for reset in [false, true] {
         aircraft.run_for(5 * MILLISECOND_NS);
         let mut record = FrameRecord { frame: aircraft.get_frame(), ..first_vote.clone().unwrap() };
         record.inputs.reset = reset;
-        let proofs =
-            Process::CHANNELS.map(|channel| Some(Proof::new(get_keys(channel), record.compute_digest(), false)));
-        let delivery = Delivery { record, proofs, is_first_attempt: true };
+        let proofs = Process::CHANNELS.map(|channel| Some(Proof::new(get_keys(channel), record.compute_digest())));
+        let delivery = Delivery { record, proofs };
         aircraft.send_message(Process::CONTROLLERS[0], Process::SURFACES, Message::Delivery(delivery));
         assert_eq!(aircraft.run_frames(1), 1);
     }
@@ -119,7 +125,7 @@ fn p5_first_record_certified_in_the_safe_state_does_not_erase_the_setpoints() {
 #[test]
 fn p4_actuator_that_restarts_within_a_frame_does_not_apply_it_again() {
     let mut aircraft = Aircraft::start_flying();
-    let previous_seal = aircraft.get_surfaces_status().applied;
+    let previous_seal = aircraft.get_surfaces_status().sealed;
     aircraft.run_for(4 * MILLISECOND_NS);
     let (boot_frame, delivery) =
         (aircraft.get_frame(), aircraft.find_packet(|packet| matches!(packet.message, Message::Delivery(_))));
@@ -148,8 +154,8 @@ fn p1_liar_cannot_forge_the_confirmation_that_a_restarted_actuator_recovers() {
     let mut aircraft = start_at_altitude(4000.0);
     let mut record = aircraft.get_applied_record();
     (record.frame, record.setpoints.altitude_m) = (record.frame + 1, 100.0);
-    let seal = get_keys(CHANNEL_C).compute_tag(Process::SURFACES, Purpose::Seal, record.compute_digest());
-    let forgery = Message::Recovery(Some(SealedRecord { record, seal }));
+    let lock = CertifiedRecord { digest: record.compute_digest(), record, controller: 0 };
+    let forgery = Message::Recovery(Some(SealedLock::new(get_keys(CHANNEL_C), lock, None)));
     aircraft.rewrite_packets(move |packet| match (packet.sender, &packet.message) {
         (CHANNEL_C, Message::Recovery(_)) => packet.message = forgery.clone(),
         (_, Message::Recovery(_)) => packet.delay_ns = MILLISECOND_NS,
@@ -167,7 +173,7 @@ fn check_echoed_votes(mut aircraft: Aircraft) {
     aircraft.drop_packets(|packet| packet.sender == CHANNEL_C);
     aircraft.add_filter(|packet| match (packet.sender, &packet.message) {
         (CHANNEL_A, Message::Vote(vote)) => {
-            let message = Message::Vote(Vote { proof: Proof::Tag(Tag::default()), ..vote.clone() });
+            let message = Message::Vote(Vote { proof: Proof([Tag::default(); 3].into()), ..vote.clone() });
             vec![Packet { sender: CHANNEL_C, message, ..packet.clone() }, packet]
         }
         (CHANNEL_B, Message::Vote(_)) => vec![Packet { delay_ns: MILLISECOND_NS / 2, ..packet }],
@@ -217,7 +223,7 @@ fn p1_babbling_peer_is_not_amplified_and_displaces_no_vote() {
             let mut record =
                 FrameRecord { frame: applied.frame + 1, parent: applied.compute_digest(), ..applied.clone() };
             record.output[0] = index as f32;
-            let vote = Message::Vote(Vote { record, proof: Proof::Tag(Tag::default()), repair_round: 0 });
+            let vote = Message::Vote(Vote { record, proof: Proof([Tag::default(); 3].into()), repair_round: 0 });
             Process::CONTROLLERS
                 .into_iter()
                 .for_each(|controller| aircraft.send_message(CHANNEL_C, controller, vote.clone()));
@@ -274,10 +280,10 @@ fn p3_fallback_without_a_setpoint_does_not_beat_the_record_with_it() {
 }
 
 #[test]
-fn p4_queue_of_setpoints_that_surfaces_has_closed_costs_no_frame() {
+fn p4_queue_of_setpoints_that_the_gateway_has_forgotten_costs_no_frame() {
     // With hops this short, the channels could try every setpoint before the fallback round.
     let mut aircraft = Aircraft::start_with_hop(HOP_NS / 10);
-    // The first setpoint releases the others only after the next boot of the gateway has fenced them all.
+    // The first setpoint releases the others only after the next boot of the gateway has begun.
     aircraft.rewrite_packets(|packet| {
         if matches!(&packet.message, Message::Uplink { command, .. } if command.body.order.id.as_str() == "0") {
             packet.delay_ns = 50 * FRAME_NS;
@@ -286,18 +292,41 @@ fn p4_queue_of_setpoints_that_surfaces_has_closed_costs_no_frame() {
     (0..20).for_each(|index| aircraft.set_altitude(&index.to_string(), 3000.0 + index as f32));
     aircraft.restart_process(Process::GATEWAY, Disk::Empty);
     assert_eq!(aircraft.run_frames(100), 0);
-    assert_eq!(aircraft.history.count_notes(Note::CommandClosed), 20);
 }
 
 #[test]
-fn p5_channel_that_waits_for_agreement_votes_without_a_matching_peer() {
-    let mut aircraft = Aircraft::new_stopped();
-    aircraft.tuning.agree_before_computing = true;
-    aircraft.start_all();
-    // The other two fly the aircraft, so no repair asks A for its vote.
-    aircraft.drop_packets(|packet| packet.receiver == CHANNEL_A && matches!(packet.message, Message::Exchange(_)));
-    for _ in 0..20 {
-        assert_eq!(aircraft.run_frames(1), 0);
-        assert!(aircraft.history.has_voted_for_applied(CHANNEL_A));
+fn p1_channel_that_omits_a_restarted_sensor_cannot_keep_it_out() {
+    for liar in Process::CHANNELS {
+        let mut aircraft = Aircraft::start_flying();
+        aircraft.kill_process(SENSOR);
+        aircraft.run_frames(300);
+        aircraft.drop_packets(move |packet| packet.sender == SENSOR && packet.receiver == liar);
+        aircraft.rewrite_packets(move |packet| match &mut packet.message {
+            Message::Exchange(exchange) if packet.receiver == liar => exchange.samples[2] = None,
+            _ => {}
+        });
+        aircraft.restart_process(SENSOR, Disk::Keep);
+        aircraft.run_frames(2);
+        for _ in 0..100 {
+            assert_eq!(aircraft.run_frames(1), 0);
+            assert!(aircraft.get_applied_record().inputs.samples[2].is_some(), "{liar}");
+        }
     }
+}
+
+#[test]
+fn p1_two_matching_votes_count_even_if_one_channel_is_excluded() {
+    let mut aircraft = Aircraft::start_flying();
+    aircraft.rewrite_packets(|packet| {
+        if let (CHANNEL_C, Message::Vote(vote)) = (packet.sender, &mut packet.message) {
+            vote.record.output[0] += 1.0;
+        }
+    });
+    aircraft.wait_until(5, |aircraft| aircraft.history.is_excluded_ever(CHANNEL_C));
+    aircraft.clear_filters();
+    aircraft.kill_process(CHANNEL_A);
+    aircraft.release_cargo("cargo");
+    assert_eq!(aircraft.run_frames(3), 0);
+    assert_eq!(aircraft.history.get_state("cargo"), Some(CommandState::Executed));
+    assert_eq!(aircraft.run_frames(50), 0);
 }

@@ -2,33 +2,43 @@
 
 use std::collections::BTreeSet;
 
-use gerrow_protocol::message::{Message, Status};
+use gerrow_protocol::message::Message;
 use gerrow_record::{CommandState, Event, FRAME_NS, Note, Process};
 
 use crate::harness::*;
 
-#[test]
-fn p4_late_repair_timer_starts_no_repair_after_a_missed_frame() {
-    for (missed_count, expected_count) in [(0, 1), (1, 0)] {
-        let mut aircraft = Aircraft::start_flying();
-        aircraft.drop_packets(|packet| matches!(packet.message, Message::Delivery(_)));
-        aircraft.run_frames(missed_count);
-        aircraft.history.events.clear();
-        aircraft.pause_process(Process::SURFACES, 9 * MILLISECOND_NS);
-        aircraft.run_frames(1);
-        assert_eq!(aircraft.history.count_notes(Note::RepairRequested), expected_count, "missed_count {missed_count}");
-    }
+fn count_repair_requests(aircraft: &Aircraft) -> usize {
+    let get_round = |packet: &Packet| match &packet.message {
+        Message::Status(status) if status.is_repair_request() => Some((status.frame, status.repair_round)),
+        _ => None,
+    };
+    aircraft.traffic.iter().filter_map(get_round).collect::<BTreeSet<_>>().len()
 }
 
 #[test]
-fn p4_only_every_fourth_frame_is_repaired_after_8_missed_frames() {
+fn p4_repairs_become_rare_while_every_first_attempt_is_late() {
     let mut aircraft = Aircraft::start_flying();
-    aircraft.history.events.clear();
+    aircraft.rewrite_packets(|packet| {
+        if matches!(packet.message, Message::Delivery(_)) {
+            packet.delay_ns = 9 * MILLISECOND_NS;
+        }
+    });
+    assert_eq!(aircraft.run_frames(5), 0);
+    aircraft.traffic.clear();
+    assert_eq!(aircraft.run_frames(500), 0);
+    assert!((1..=25).contains(&count_repair_requests(&aircraft)), "{}", count_repair_requests(&aircraft));
+}
+
+#[test]
+fn p4_repairs_that_do_not_help_yield_to_first_attempts() {
+    let mut aircraft = Aircraft::start_flying();
     aircraft.drop_packets(|packet| matches!(packet.message, Message::Delivery(_)));
-    aircraft.run_frames(8 + 40);
-    assert_eq!(aircraft.history.count_notes(Note::RepairRequested), 8 + 10);
+    aircraft.run_frames(8);
+    aircraft.traffic.clear();
+    aircraft.run_frames(40);
+    assert!((1..=120).contains(&count_repair_requests(&aircraft)), "{}", count_repair_requests(&aircraft));
     aircraft.clear_filters();
-    aircraft.wait_until(4, |aircraft| aircraft.is_flying());
+    aircraft.wait_until(1, |aircraft| aircraft.is_flying());
 }
 
 #[test]
@@ -83,15 +93,6 @@ fn f2_dead_active_controller_on_a_path_with_4_ms_hops_costs_at_most_one_frame() 
 }
 
 #[test]
-fn p4_first_attempts_on_a_slow_path_keep_every_path_while_repairs_back_off() {
-    let mut aircraft = Aircraft::start_with_hop(SLOW_HOP_NS);
-    aircraft.drop_packets(|packet| matches!(packet.message, Message::Delivery(_)));
-    aircraft.run_frames(100);
-    let Status { frame, redundant_through, .. } = aircraft.get_surfaces_status();
-    assert!(redundant_through >= frame, "redundant_through {redundant_through} in frame {frame}");
-}
-
-#[test]
 fn p1_dead_channel_costs_no_frame_and_soon_no_repair_and_no_further_sample() {
     let mut aircraft = Aircraft::start_flying();
     for dead in [CHANNEL_B, Process::CHANNELS[2], CHANNEL_A, CHANNEL_B] {
@@ -104,17 +105,16 @@ fn p1_dead_channel_costs_no_frame_and_soon_no_repair_and_no_further_sample() {
         assert_eq!(aircraft.history.count_notes(Note::RepairRequested), 0, "{dead}");
         let sample_count =
             aircraft.traffic.iter().filter(|packet| matches!(packet.message, Message::Sample(_))).count();
-        assert_eq!(sample_count, 300 * 6, "{dead}");
+        assert_eq!(sample_count, 300 * 9, "{dead}");
         aircraft.restart_process(dead, Disk::Empty);
         aircraft.run_frames(20);
     }
 }
 
 #[test]
-fn p1_dead_channel_on_a_slow_path_keeps_every_path_in_use() {
+fn p1_dead_channel_on_a_path_with_2_ms_hops_and_1_percent_loss_costs_no_frame() {
     let mut aircraft = Aircraft::start_with_hop(2 * MILLISECOND_NS);
     aircraft.kill_process(CHANNEL_B);
-    aircraft.run_frames(100);
-    let Status { frame, redundant_through, .. } = aircraft.get_surfaces_status();
-    assert!(redundant_through >= frame, "redundant_through {redundant_through} in frame {frame}");
+    aircraft.drop_one_percent(0);
+    assert_eq!(aircraft.run_frames(1000), 0);
 }

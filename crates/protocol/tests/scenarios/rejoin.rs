@@ -125,9 +125,9 @@ fn p5_channel_that_guessed_a_wrong_parent_votes_again_without_a_repair() {
     let mut aircraft = Aircraft::start_flying();
     wait_for_channel_confirmation(&mut aircraft);
     aircraft.rewrite_packets(|packet| {
-        if let (CHANNEL_C, Message::Exchange(exchange)) = (packet.receiver, &mut packet.message) {
-            let values = exchange.samples[0].as_ref().unwrap().values.iter().map(|value| value + 0.01).collect();
-            exchange.samples[0] = Some(Sample::new(get_keys(Process::SENSORS[0]), exchange.frame, values));
+        if let (CHANNEL_C, Message::Sample(sample)) = (packet.receiver, &mut packet.message) {
+            let values = sample.values.iter().map(|value| value + 0.01).collect();
+            *sample = Sample::new(get_keys(packet.sender), sample.frame, values);
         }
     });
     aircraft.run_frames(1);

@@ -183,10 +183,6 @@ impl<N: Node> Node for FaultyNode<N> {
         self.call_inner(host_ns, None, outbox, N::shut_down);
         self.counters.flush_counts(outbox);
     }
-
-    fn is_deferrable(&self) -> bool {
-        self.inner.is_deferrable()
-    }
 }
 
 impl<N> Borrow<N> for FaultyNode<N> {

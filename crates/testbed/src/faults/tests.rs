@@ -225,6 +225,9 @@ fn create_delivering_controller(point: TriggerPoint) -> TestNode {
         inputs: FrameInputs::default(),
         state_digest: Digest::GENESIS,
         setpoints: Setpoints { altitude_m: 0.0, heading_deg: 0.0, airspeed_m_s: 0.0 },
+        history: Frame(0),
+        is_ordinary: false,
+        setpoint_origins: Default::default(),
         setpoint_sequences: Default::default(),
         output: Values::default(),
         sensor_flags: SensorFlags::default(),
@@ -237,7 +240,7 @@ fn create_delivering_controller(point: TriggerPoint) -> TestNode {
     let message = Message::CommandDelivery(CommandDelivery { frame, command, tags: [None; 3] });
     codec.send_message(0, [Process::CARGO], TrafficClass::Prompt, &message, script);
     script.record_event(Event::Sent { frame, id: None });
-    let message = Message::Delivery(Delivery { record, proofs: [None; 3], is_first_attempt: true });
+    let message = Message::Delivery(Delivery { record, proofs: Default::default() });
     codec.send_message(0, [Process::SURFACES], TrafficClass::Prompt, &message, script);
     node
 }

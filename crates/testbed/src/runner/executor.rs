@@ -96,10 +96,6 @@ impl<N: Node> Node for ScenarioNode<N> {
     fn shut_down(&mut self, now_ns: i64, outbox: &mut Outbox) {
         self.inner.shut_down(now_ns, outbox);
     }
-
-    fn is_deferrable(&self) -> bool {
-        self.inner.is_deferrable()
-    }
 }
 
 impl Borrow<Uplink> for ScenarioNode<Uplink> {

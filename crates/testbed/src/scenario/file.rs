@@ -6,7 +6,7 @@ use std::ops::RangeInclusive;
 use std::path::Path;
 
 use anyhow::{Context, ensure};
-use gerrow_fleet::{add_multi_host_tuning, read_bounded_file};
+use gerrow_fleet::{add_multi_host_tuning, read_bounded_file, refuse_removed_tuning};
 use gerrow_protocol::uplink::{MAX_OPEN_COMMANDS, MAX_TTL_MS};
 use gerrow_record::CommandSpec;
 
@@ -60,12 +60,14 @@ impl Scenario {
 
     /// Parses and validates the TOML in `text`.
     pub fn parse_text(text: &str, overrides: &Overrides) -> anyhow::Result<Self> {
+        let mut table: toml::Table = text.parse()?;
+        refuse_removed_tuning(&table)?;
         // Parsing the text by itself first gives its errors a line and a column.
         let mut scenario: Self = toml::from_str(text)?;
-        let mut table: toml::Table = text.parse()?;
         for assignment in &overrides.assignments {
             let mut apply_assignment = || -> anyhow::Result<Self> {
                 merge_tables(&mut table, assignment.parse().context("expected KEY=VALUE with a TOML value")?);
+                refuse_removed_tuning(&table)?;
                 Ok(table.clone().try_into()?)
             };
             scenario = apply_assignment().with_context(|| format!("--set {assignment}"))?;

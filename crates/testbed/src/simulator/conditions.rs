@@ -172,23 +172,7 @@ impl Drawing {
         if self.draw_bool(0.4) {
             return;
         }
-        let tuning = loop {
-            let tuning = Tuning {
-                sample_receivers: self.random.random_range(1..=3),
-                exchange_receivers: self.random.random_range(1..=2),
-                agree_before_computing: self.draw_bool(0.5),
-                vote_to_standby: self.draw_bool(0.5),
-                standby_delivers: self.draw_bool(0.5),
-                confirm_to_channels: self.draw_bool(0.5),
-                use_background_lane: self.draw_bool(0.5),
-                duplicate_deliveries: self.draw_bool(0.5),
-                // Rare, since signatures make a frame cost ten times as much.
-                sign_votes: self.draw_bool(0.02),
-            };
-            if tuning.validate_ranges().is_ok() {
-                break tuning;
-            }
-        };
+        let tuning = Tuning { hop_delay_us: self.random.random_range(100..=Tuning::SEVERAL_HOSTS.hop_delay_us) };
         self.write_table("[tuning]");
         self.text += &toml::to_string(&tuning).expect("Tuning is a flat table");
     }

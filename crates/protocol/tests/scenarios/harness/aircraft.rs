@@ -263,11 +263,11 @@ impl Aircraft {
     }
 
     pub fn get_applied_record(&self) -> FrameRecord {
-        self.get_surfaces_status().applied.expect("no record was applied").record
+        self.get_surfaces_status().sealed.expect("no record was applied").lock.record
     }
 
     pub fn get_active_controller(&self) -> Process {
-        Process::CONTROLLERS[usize::from(self.get_surfaces_status().active_controller)]
+        Process::CONTROLLERS[self.get_surfaces_status().deliveries.get_active_controller()]
     }
 
     /// Runs to 1 ms before the end of each of `frame_count` frames, and returns how many of them had no output.

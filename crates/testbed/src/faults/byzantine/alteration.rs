@@ -60,15 +60,19 @@ impl Adversary {
                 if episode.withholds_commands() || episode.mode == Equivocate && record.frame.0.is_multiple_of(2) =>
             {
                 let votes = self.observations.votes.each_ref();
-                let proofs =
-                    votes.map(|vote| vote.as_ref().filter(|vote| vote.record == *record).map(|vote| vote.proof));
+                let proofs = votes
+                    .map(|vote| vote.as_ref().filter(|vote| vote.record == *record).map(|vote| vote.proof.clone()));
                 if proofs.iter().flatten().count() == 2 {
-                    let delivery = Delivery { record: record.clone(), proofs, is_first_attempt: true };
-                    self.send_message(&[Process::SURFACES], Message::Delivery(delivery), outbox);
+                    let delivery = Delivery { record: record.clone(), proofs };
+                    self.send_message(
+                        self.transmitter.get_keys().get_topology().get_lanes(),
+                        Message::Delivery(delivery),
+                        outbox,
+                    );
                 }
             }
             (WrongOutput | CorruptState | Equivocate | Forge, Role::Channel(index), Message::Vote(vote)) => {
-                let mut proofs = [Some(vote.proof); 3];
+                let mut proofs = [(); 3].map(|()| Some(vote.proof.clone()));
                 let mut record = vote.record.clone();
                 match episode.mode {
                     WrongOutput => self.distort_output(&mut record),
@@ -76,8 +80,12 @@ impl Adversary {
                     // One real vote, and this controller's own tag as the second.
                     _ => proofs[(index + 1) % 3] = Some(self.transmitter.create_vote(record.clone(), 0).proof),
                 }
-                let delivery = Delivery { record, proofs, is_first_attempt: true };
-                self.send_message(&[Process::SURFACES], Message::Delivery(delivery), outbox);
+                let delivery = Delivery { record, proofs };
+                self.send_message(
+                    self.transmitter.get_keys().get_topology().get_lanes(),
+                    Message::Delivery(delivery),
+                    outbox,
+                );
             }
             // Each peer hears its own parent and samples back; once a frame, or two liars would never stop.
             (Equivocate, Role::Channel(index), Message::Exchange(exchange))
@@ -114,9 +122,9 @@ impl Adversary {
         }
         let own_proof = self.transmitter.create_vote(record.clone(), 0).proof;
         let votes = self.observations.votes.each_ref();
-        let proofs = votes.map(|vote| Some(vote.as_ref().map_or(own_proof, |vote| vote.proof)));
-        let delivery = Delivery { record, proofs, is_first_attempt: true };
-        self.send_message(&[Process::SURFACES], Message::Delivery(delivery), outbox);
+        let proofs = votes.map(|vote| Some(vote.as_ref().map_or(own_proof.clone(), |vote| vote.proof.clone())));
+        let delivery = Delivery { record, proofs };
+        self.send_message(self.transmitter.get_keys().get_topology().get_lanes(), Message::Delivery(delivery), outbox);
     }
 
     /// Returns a sensor's faulty reading, which is the same for every receiver.
@@ -165,7 +173,7 @@ impl Adversary {
                 chunk.bytes[index] ^= 1;
             }
             Message::Delivery(delivery) => delivery.record.parent.0[0] ^= 1,
-            Message::Recovery(Some(sealed)) => sealed.record.setpoints.altitude_m += 500.0,
+            Message::Recovery(Some(sealed)) => sealed.lock.record.setpoints.altitude_m += 500.0,
             Message::CommandDelivery(delivery) => delivery.frame = delivery.frame + 1,
             Message::Entry(entry) => corrupt_entry(entry),
             Message::LogPage(page) => page.entries.iter_mut().for_each(corrupt_entry),
@@ -192,7 +200,7 @@ impl Adversary {
                 match self.generator.random_range(0..3) {
                     0 if is_deceived => *vote = self.create_wrong_vote(vote),
                     // The controller can't check the proof, so it counts a vote that `surfaces` rejects.
-                    1 => vote.proof = Proof::Tag(self.forge_tag()),
+                    1 => vote.proof = Proof([self.forge_tag(); 3].into()),
                     _ => {}
                 }
             }

@@ -4,8 +4,9 @@ use gerrow_law::{Law, MAX_FIELD_COUNT, SensorFlags, Values};
 use gerrow_protocol::config::BootId;
 use gerrow_protocol::keys::{SignatureBytes, Tag};
 use gerrow_protocol::message::{
-    Binding, Command, CommandDelivery, Delivery, Exchange, FrameInputs, FrameRecord, LogEntry, LogPage, LogRequest,
-    Message, Outcome, Receipt, RoleReport, STATE_CHUNK_BYTES, Sample, SealedRecord, SignedCommand, StateChunk, Status,
+    Binding, CertifiedRecord, Command, CommandDelivery, Delivery, Exchange, FrameInputs, FrameRecord, LogEntry,
+    LogPage, LogRequest, Message, Outcome, Receipt, RoleReport, STATE_CHUNK_BYTES, Sample, SealedLock, SignedCommand,
+    StateChunk, Status,
 };
 use gerrow_protocol::node::Outbox;
 use gerrow_record::{CommandAction, CommandId, CommandSpec, Digest, Frame, Process, Role, Sequence};
@@ -45,7 +46,10 @@ impl Adversary {
             1 => {
                 let parent = self.draw_boolean().then(|| self.forge_record(frame - 1));
                 let samples = [(); 3].map(|()| Some(self.forge_sample(frame)));
-                (&Process::CHANNELS, Message::Exchange(Exchange { frame, parent, samples }))
+                (
+                    &Process::CHANNELS,
+                    Message::Exchange(Exchange { frame, parent, samples, is_request: self.draw_boolean() }),
+                )
             }
             2 => {
                 let (record, repair_round) = (self.forge_record(frame), self.draw_element(&[0, 1, u8::MAX]));
@@ -53,11 +57,8 @@ impl Adversary {
             }
             3 => {
                 let vote = self.transmitter.create_vote(self.forge_base_record(frame), 0);
-                let delivery = Delivery {
-                    record: self.forge_record(frame),
-                    proofs: [Some(vote.proof); 3],
-                    is_first_attempt: true,
-                };
+                let delivery =
+                    Delivery { record: self.forge_record(frame), proofs: [(); 3].map(|()| Some(vote.proof.clone())) };
                 (&[Process::SURFACES], Message::Delivery(delivery))
             }
             4 => (&[Process::SURFACES], Message::Recovery(Some(self.forge_seal(frame)))),
@@ -98,12 +99,9 @@ impl Adversary {
                 let status = Status {
                     frame,
                     repair_round: self.generator.random(),
-                    applied: Some(self.forge_seal(frame)),
-                    boot: BootId(self.generator.random()),
-                    active_controller: self.generator.random(),
-                    safe_state: self.draw_boolean(),
-                    redundant_through: Frame(u64::MAX),
-                    reserve_channel: u8::MAX,
+                    sealed: Some(self.forge_seal(frame)),
+                    history: self.forge_frame(),
+                    deliveries: Default::default(),
                 };
                 (&Process::COMPUTERS, Message::Status(status))
             }
@@ -178,6 +176,9 @@ impl Adversary {
                 inputs: FrameInputs::default(),
                 state_digest: Digest::GENESIS,
                 setpoints: description.initial_setpoints,
+                history: Frame(0),
+                is_ordinary: false,
+                setpoint_origins: Default::default(),
                 setpoint_sequences: Default::default(),
                 output: description.safe_output.clone(),
                 sensor_flags: SensorFlags::default(),
@@ -202,9 +203,14 @@ impl Adversary {
         record
     }
 
-    fn forge_seal(&mut self, frame: Frame) -> SealedRecord {
+    fn forge_seal(&mut self, frame: Frame) -> SealedLock {
         let seal = self.observations.oldest_seal.as_ref().map_or_else(Tag::default, |sealed| sealed.seal);
-        SealedRecord { record: self.forge_record(frame), seal }
+        let record = self.forge_record(frame);
+        SealedLock {
+            lock: CertifiedRecord { digest: record.compute_digest(), record, controller: 0 },
+            outputs: None,
+            seal,
+        }
     }
 
     /// Returns a real command whatever its state, a real one with a later expiry, or an invented one.

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use gerrow_law::Values;
-use gerrow_protocol::message::{Exchange, FrameRecord, LogEntry, Message, SealedRecord, SignedCommand, Status, Vote};
+use gerrow_protocol::message::{Exchange, FrameRecord, LogEntry, Message, SealedLock, SignedCommand, Status, Vote};
 use gerrow_record::{Frame, Process, Role};
 
 use super::Envelope;
@@ -25,7 +25,7 @@ pub struct Observations {
     /// The latest record in any vote or confirmation.
     pub record: Option<FrameRecord>,
     /// The first confirmation seen, which gets older.
-    pub oldest_seal: Option<SealedRecord>,
+    pub oldest_seal: Option<SealedLock>,
     /// Authentic commands, whether eligible, executed, closed or expired.
     pub commands: VecDeque<SignedCommand>,
     /// A sensor's first values in the episode.
@@ -54,10 +54,10 @@ impl Observations {
                 self.first_values.get_or_insert_with(|| sample.values.clone());
             }
             Message::Vote(vote) => self.record = Some(vote.record.clone()),
-            Message::Status(Status { applied: Some(applied), .. }) => {
-                self.oldest_seal.get_or_insert_with(|| applied.clone());
-                if self.record.as_ref().is_none_or(|record| record.frame < applied.record.frame) {
-                    self.record = Some(applied.record.clone());
+            Message::Status(Status { sealed: Some(sealed), .. }) => {
+                self.oldest_seal.get_or_insert_with(|| sealed.clone());
+                if self.record.as_ref().is_none_or(|record| record.frame < sealed.lock.record.frame) {
+                    self.record = Some(sealed.lock.record.clone());
                 }
             }
             Message::Binding(binding) => self.store_command(&binding.command),

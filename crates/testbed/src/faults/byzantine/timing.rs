@@ -88,7 +88,7 @@ impl Adversary {
         let entry = self.forge_entry(self.get_frame());
         let record = self.forge_base_record(self.get_frame());
         let state_digest = record.state_digest;
-        let proofs = [Some(Proof::Signature(self.forge_signature())); 3];
+        let proofs = [(); 3].map(|()| Some(Proof([self.forge_tag(); 3].into())));
         for _ in 0..BABBLE_BURST_DATAGRAMS {
             let receiver = if self.draw_boolean() { target } else { self.draw_peer() };
             let nonce = self.generator.random();
@@ -99,9 +99,9 @@ impl Adversary {
                     self.send_bytes(receiver, &bytes, outbox);
                     continue;
                 }
-                // These two ask the receiver for signature checks.
+                // These two ask the receiver to check tags or signatures.
                 (1 | 5.., Role::Surfaces) => {
-                    Message::Delivery(Delivery { record: record.clone(), proofs, is_first_attempt: true })
+                    Message::Delivery(Delivery { record: record.clone(), proofs: proofs.clone() })
                 }
                 (1, _) => Message::Entry(entry.clone()),
                 (2 | 3, Role::Channel(_)) => Message::StateRequest { state_digest, chunk_mask: u64::MAX },

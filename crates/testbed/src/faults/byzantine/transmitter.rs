@@ -17,14 +17,13 @@ const RECORDED_DIGEST_COUNT: usize = 64;
 
 pub struct Transmitter {
     pub codec: Codec,
-    signs_votes: bool,
     recorded_digests: VecDeque<Digest>,
 }
 
 impl Transmitter {
     pub fn new(config: &NodeConfig) -> Self {
         let codec = Codec { keys: config.keys.clone(), fingerprint: config.fingerprint };
-        Self { codec, signs_votes: config.tuning.sign_votes, recorded_digests: VecDeque::new() }
+        Self { codec, recorded_digests: VecDeque::new() }
     }
 
     pub fn get_keys(&self) -> &KeyRing {
@@ -32,8 +31,7 @@ impl Transmitter {
     }
 
     pub fn create_vote(&self, record: FrameRecord, repair_round: u8) -> Vote {
-        let signs = self.signs_votes && matches!(self.get_keys().get_process().get_role(), Role::Channel(_));
-        Vote { proof: Proof::new(self.get_keys(), record.compute_digest(), signs), record, repair_round }
+        Vote { proof: Proof::new(self.get_keys(), record.compute_digest()), record, repair_round }
     }
 
     /// Notes that the message's event is in the record. Returns whether it has one that was not.

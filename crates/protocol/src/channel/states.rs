@@ -1,19 +1,20 @@
 //! The recent records for which a channel holds the law's state.
 //!
 //! A record's digest covers its parent, its inputs and its state. So a channel needs nobody's word for a record: it
-//! recomputes the record from the parent's state and compares. A well-formed record that was never applied can only
-//! lead to votes that `surfaces` refuses.
+//! recomputes the record from the parent's state and compares. A well-formed record that was never chosen can only
+//! lead to votes that the lanes refuse.
 
 use std::collections::VecDeque;
 
-use gerrow_law::{Law, LawError, Setpoints, Step, Values};
+use gerrow_law::{Law, LawError, Step};
 use gerrow_record::{Digest, Frame, Sequence};
 
+use crate::SAFE_STATE_MISSED_FRAMES;
 use crate::keys::hash_bytes;
-use crate::message::{FrameInputs, FrameRecord};
+use crate::message::{FrameInputs, FrameRecord, SetpointOrigin};
 
-/// Longer than the run of missed frames after which the safe state allows a reset.
-pub const HISTORY_FRAMES: u64 = 8;
+/// P5: after a longer gap the surface has the safe output, so the next record is a reset and needs no state.
+pub const MAX_PARENT_AGE_FRAMES: u64 = SAFE_STATE_MISSED_FRAMES + 1;
 
 /// A record with the law's state after it.
 #[derive(Clone, Debug, Hash)]
@@ -25,60 +26,58 @@ pub struct Computed {
 
 /// What a frame's computation starts from.
 pub struct Base<'a> {
-    digest: Digest,
-    setpoints: Setpoints,
-    setpoint_sequences: [Sequence; 3],
-    output: &'a Values,
+    pub digest: Digest,
+    /// `None` before the aircraft's first record.
+    pub record: Option<&'a FrameRecord>,
     /// `None` for a reset.
-    state: Option<&'a [u8]>,
+    pub state: Option<&'a [u8]>,
 }
 
 impl<'a> Base<'a> {
     pub fn continue_from(parent: &'a Computed) -> Self {
-        let FrameRecord { setpoints, setpoint_sequences, ref output, .. } = parent.record;
-        Self { digest: parent.digest, setpoints, setpoint_sequences, output, state: Some(&parent.state) }
-    }
-
-    /// `parent` is `None` before the aircraft's first record.
-    pub fn reset_from(parent: Option<&'a FrameRecord>, law: &'a dyn Law) -> Self {
-        let description = law.get_description();
-        Self {
-            digest: parent.map_or(Digest::GENESIS, FrameRecord::compute_digest),
-            setpoints: parent.map_or(description.initial_setpoints, |parent| parent.setpoints),
-            setpoint_sequences: parent.map(|parent| parent.setpoint_sequences).unwrap_or_default(),
-            output: parent.map_or(&description.safe_output, |parent| &parent.output),
-            state: None,
-        }
+        Self { digest: parent.digest, record: Some(&parent.record), state: Some(&parent.state) }
     }
 
     /// Runs the law. `state` is a buffer to reuse.
     pub fn compute_record(
         &self,
         law: &dyn Law,
-        frame: Frame,
+        (frame, history): (Frame, Frame),
         inputs: FrameInputs,
         mut state: Vec<u8>,
     ) -> Result<Computed, LawError> {
-        let (mut setpoints, mut setpoint_sequences) = (self.setpoints, self.setpoint_sequences);
+        let description = law.get_description();
+        let mut setpoints = self.record.map_or(description.initial_setpoints, |parent| parent.setpoints);
+        let parent_state = match self.state {
+            Some(parent_state) => parent_state,
+            None => &law.initialize_state(&description.safe_output, &setpoints)?,
+        };
+        let (mut setpoint_sequences, mut setpoint_origins) =
+            self.record.map(|parent| (parent.setpoint_sequences, parent.setpoint_origins)).unwrap_or_default();
         if let Some(command) = &inputs.command
             && let Some(index) = command.body.order.action.get_setpoint_index()
         {
             command.body.order.apply_to(&mut setpoints);
+            setpoint_origins[index] =
+                SetpointOrigin { frame, previous: setpoint_sequences.into_iter().fold(Sequence(0), Sequence::max) };
             setpoint_sequences[index] = command.body.sequence;
         }
-        let parent_state = match self.state {
-            Some(parent_state) => parent_state,
-            None => &law.initialize_state(self.output, &self.setpoints)?,
-        };
         let Step { output, sensor_flags } = law.compute_step(parent_state, &inputs.samples, &setpoints, &mut state)?;
-        let state_digest = hash_bytes(&state);
+        let get_sensors = |inputs: &FrameInputs| inputs.samples.each_ref().map(Option::is_some);
+        let is_ordinary = inputs.command.is_none()
+            && self
+                .record
+                .is_some_and(|parent| parent.frame + 1 == frame && get_sensors(&parent.inputs) == get_sensors(&inputs));
         let record = FrameRecord {
             frame,
+            history,
             parent: self.digest,
+            is_ordinary,
             inputs,
-            state_digest,
+            state_digest: hash_bytes(&state),
             setpoints,
             setpoint_sequences,
+            setpoint_origins,
             output,
             sensor_flags,
         };
@@ -87,18 +86,18 @@ impl<'a> Base<'a> {
 }
 
 #[derive(Clone, Debug, Default, Hash)]
-pub struct History {
+pub struct StateCache {
     /// Newest first.
     computed: VecDeque<Computed>,
-    /// Records whose parent's state is missing, from each channel and from `surfaces`. They bridge the frames that
+    /// Records whose parent's state is missing, from each channel and from the lanes. They bridge the frames that
     /// pass during a state transfer.
     pending: [VecDeque<FrameRecord>; 4],
     spare_state: Vec<u8>,
 }
 
-impl History {
-    /// The index of `surfaces` among the sources of records.
-    pub const SURFACES_SOURCE: usize = 3;
+impl StateCache {
+    /// The index of the lanes among the sources of records.
+    pub const LANES_SOURCE: usize = 3;
 
     pub fn find_computed(&self, is_match: impl Fn(&Computed) -> bool) -> Option<&Computed> {
         self.computed.iter().find(|computed| is_match(computed))
@@ -122,11 +121,11 @@ impl History {
         }
     }
 
-    /// Drops the records that are too old or, after a clock jump, too new for `frame`, except `pinned`.
-    pub fn prune_records(&mut self, frame: Frame, pinned: Option<&FrameRecord>) {
-        let is_recent = |record: &FrameRecord| (frame - HISTORY_FRAMES..=frame + 1).contains(&record.frame);
+    /// Drops the records that are too old or, after a clock jump, too new for `frame`.
+    pub fn prune_records(&mut self, frame: Frame) {
+        let is_recent = |record: &FrameRecord| (frame - MAX_PARENT_AGE_FRAMES..=frame + 1).contains(&record.frame);
         self.computed.retain_mut(|computed| {
-            let is_kept = is_recent(&computed.record) || pinned == Some(&computed.record);
+            let is_kept = is_recent(&computed.record);
             if !is_kept {
                 self.spare_state = std::mem::take(&mut computed.state);
             }
@@ -138,7 +137,7 @@ impl History {
     /// Takes in a record for which this channel did not vote. Returns whether it could be recomputed.
     pub fn learn_record(&mut self, source: usize, record: &FrameRecord, law: &dyn Law) -> bool {
         if !self.pending[source].contains(record) {
-            self.pending[source].truncate(HISTORY_FRAMES as usize);
+            self.pending[source].truncate(MAX_PARENT_AGE_FRAMES as usize);
             self.pending[source].push_front(record.clone());
         }
         self.recompute_pending(law);
@@ -150,8 +149,12 @@ impl History {
         while let Some(record) = self.take_computable() {
             let buffer = self.take_state_buffer();
             if let Some(parent) = self.get_computed(record.parent).filter(|_| self.find_digest(&record).is_none())
-                && let Ok(computed) =
-                    Base::continue_from(parent).compute_record(law, record.frame, record.inputs.clone(), buffer)
+                && let Ok(computed) = Base::continue_from(parent).compute_record(
+                    law,
+                    (record.frame, record.history),
+                    record.inputs.clone(),
+                    buffer,
+                )
                 && computed.record == record
             {
                 self.insert_computed(computed);

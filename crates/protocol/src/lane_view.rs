@@ -1,0 +1,84 @@
+//! What a computer knows from the lanes' statuses.
+
+use gerrow_record::{Frame, Process};
+
+use crate::context::Context;
+use crate::frame_sets::DeliveryRuns;
+use crate::message::{CertifiedRecord, Message, Status};
+
+/// A repair may be the start of a fault that lasts, so this many frames after it use every path.
+pub const REDUNDANT_FRAMES: u64 = 16;
+
+#[derive(Clone, Debug, Default, Hash)]
+pub struct LaneView {
+    deliveries: DeliveryRuns,
+    /// The frame and the round of the latest request for repair.
+    repair: Option<(Frame, u8)>,
+    /// Each lane's newest status.
+    statuses: [Option<Status>; 3],
+}
+
+impl LaneView {
+    /// Keeps `status` unless a newer one has overtaken it.
+    pub fn update_status(&mut self, sender: Process, status: Status, frame: Frame) {
+        // A status beyond the next frame comes from a wrong clock, and would hide all true ones.
+        let is_plausible = |status: &Status| status.frame <= frame + 1;
+        let Some(lane) = sender.get_lane().filter(|_| is_plausible(&status)) else { return };
+        if !self.iter_statuses().all(is_plausible) {
+            *self = Self::default();
+        }
+        self.deliveries.merge_runs(status.deliveries);
+        self.repair = self.repair.max(status.is_repair_request().then_some((status.frame, status.repair_round)));
+        let get_version = |status: &Status| (status.frame, status.history, status.get_lock_frame());
+        if self.statuses[lane].as_ref().is_none_or(|held| get_version(&status) > get_version(held)) {
+            self.statuses[lane] = Some(status);
+        }
+    }
+
+    /// Returns to a restarted lane the newest lock that it sealed.
+    pub fn send_recovery(&self, receiver: Process, context: &mut Context) {
+        let sealed = receiver.get_lane().and_then(|lane| self.statuses[lane].as_ref()?.sealed.clone());
+        context.send_message([receiver], &Message::Recovery(sealed));
+    }
+
+    fn iter_statuses(&self) -> impl Iterator<Item = &Status> {
+        self.statuses.iter().flatten()
+    }
+
+    /// Returns how many lanes have sent a status in `frame` or later.
+    pub fn count_heard_since(&self, frame: Frame) -> usize {
+        self.iter_statuses().filter(|status| status.frame >= frame).count()
+    }
+
+    pub fn has_heard_since(&self, lane: usize, frame: Frame) -> bool {
+        self.statuses[lane].as_ref().is_some_and(|status| status.frame >= frame)
+    }
+
+    /// Returns the latest record known to be chosen.
+    pub fn get_lock(&self) -> Option<&CertifiedRecord> {
+        let locks = self.iter_statuses().filter_map(|status| Some(&status.sealed.as_ref()?.lock));
+        locks.max_by_key(|lock| lock.record.frame)
+    }
+
+    /// Returns `None` until a lane has been heard.
+    pub fn get_history(&self) -> Option<Frame> {
+        self.iter_statuses().map(|status| status.history).max()
+    }
+
+    pub fn get_active_controller(&self) -> usize {
+        self.deliveries.get_active_controller()
+    }
+
+    pub fn is_chosen(&self, frame: Frame) -> bool {
+        self.get_lock().is_some_and(|lock| lock.record.frame >= frame)
+    }
+
+    /// Returns how many times a lane has asked for repair in `frame`, or 0 once the frame has its record.
+    pub fn get_repair_round(&self, frame: Frame) -> u8 {
+        self.repair.filter(|&(repaired, _)| repaired == frame && !self.is_chosen(frame)).map_or(0, |(_, round)| round)
+    }
+
+    pub fn needs_every_path(&self, frame: Frame) -> bool {
+        self.repair.is_some_and(|(repaired, _)| frame <= repaired + REDUNDANT_FRAMES)
+    }
+}

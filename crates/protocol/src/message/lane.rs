@@ -1,0 +1,82 @@
+//! What a lane tells the computers and the other lanes.
+
+use gerrow_record::{Digest, Frame};
+use serde::{Deserialize, Serialize};
+
+use super::frame::FrameRecord;
+use crate::frame_sets::{DeliveryRuns, OutputTally, RecentFrames};
+use crate::keys::{KeyRing, Purpose, Tag};
+
+/// A record whose votes a lane has verified, and the controller that delivered it.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct CertifiedRecord {
+    pub record: FrameRecord,
+    pub digest: Digest,
+    pub controller: u8,
+}
+
+/// What a lane needs after a restart, with a tag under the key that only that lane holds. Any process can keep it.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct SealedLock {
+    pub lock: CertifiedRecord,
+    pub outputs: Option<OutputTally>,
+    pub seal: Tag,
+}
+
+impl SealedLock {
+    pub fn new(keys: &KeyRing, lock: CertifiedRecord, outputs: Option<OutputTally>) -> Self {
+        let mut buffer = [0; 64];
+        let statement = postcard::to_slice(&(Purpose::Seal as u8, lock.digest, lock.controller, outputs), &mut buffer);
+        Self { seal: keys.compute_mac(keys.get_process(), statement.expect("below 64 bytes")), lock, outputs }
+    }
+
+    pub fn verify_seal(&self, keys: &KeyRing) -> bool {
+        self.lock.record.compute_digest() == self.lock.digest
+            && Self::new(keys, self.lock.clone(), self.outputs).seal.matches(&self.seal)
+    }
+}
+
+/// A lane's word to a computer on the current frame.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Status {
+    pub frame: Frame,
+    /// How many times the lane has asked for a record in this frame.
+    pub repair_round: u8,
+    /// The history to which the next record must belong.
+    pub history: Frame,
+    /// The latest record that the lane knows to be chosen; `None` before the aircraft's first.
+    pub sealed: Option<SealedLock>,
+    pub deliveries: DeliveryRuns,
+}
+
+impl Status {
+    pub fn get_lock_frame(&self) -> Option<Frame> {
+        self.sealed.as_ref().map(|sealed| sealed.lock.record.frame)
+    }
+
+    /// Returns whether `frame` has its record.
+    pub fn is_confirmation(&self) -> bool {
+        self.get_lock_frame() == Some(self.frame)
+    }
+
+    pub fn is_repair_request(&self) -> bool {
+        self.repair_round > 0 && !self.is_confirmation()
+    }
+}
+
+/// A lane's whole state, so that any one message makes up for all lost ones.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct LaneState {
+    pub frame: Frame,
+    pub history: Frame,
+    pub is_recovering: bool,
+    /// Asks for the receiver's state.
+    pub is_request: bool,
+    pub lock: Option<CertifiedRecord>,
+    /// The latest acceptance, if it is later than the lock.
+    pub accepted: Option<CertifiedRecord>,
+    /// The frames that the sender applied to its device.
+    pub applied: RecentFrames,
+    pub outputs: Option<OutputTally>,
+    pub deliveries: DeliveryRuns,
+}
