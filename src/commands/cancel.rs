@@ -8,7 +8,7 @@ use gerrow_gateway::client::ClientError;
 use gerrow_law::Law;
 use gerrow_record::{CommandId, CommandState};
 
-use super::uplink::{ClientArguments, UNKNOWN_EXIT_CODE, follow_command, print_outcome};
+use super::client::{ClientArguments, UNKNOWN_EXIT_CODE, follow_command, print_outcome};
 
 #[derive(clap::Args)]
 #[command(after_help = "Exit code 0: it will never execute. 1: it has executed. 2: not accepted. 3: unknown.")]
@@ -23,19 +23,23 @@ pub struct Arguments {
 }
 
 pub fn run_command(arguments: Arguments, _law: &Arc<dyn Law>) -> anyhow::Result<ExitCode> {
-    let (client, id) = (arguments.client.create_client(), &arguments.id);
-    let command = match client.cancel_command(id) {
-        Err(ClientError::Status { status: 409, .. }) => client.get_command(id, Duration::ZERO),
-        result => result,
-    }?;
+    let (client, id) = (arguments.client.create_client()?, &arguments.id);
+    let command = client.get_command(id, Duration::ZERO)?;
     let timeout = Duration::from_millis(arguments.timeout_ms.into());
+    let mut is_requested = false;
     let command = follow_command(command.aircraft, command.get_order(), Some(command), timeout, |wait| {
-        client.get_command(id, wait)
+        if is_requested {
+            return client.get_command(id, wait);
+        }
+        match client.cancel_command(id) {
+            Err(ClientError::Status { status: 409, .. }) => client.get_command(id, Duration::ZERO),
+            result => result.inspect(|_| is_requested = true),
+        }
     })?;
-    print_outcome(&command, arguments.client.json)?;
+    print_outcome(&command, arguments.client.json);
     Ok(ExitCode::from(match command.state {
-        CommandState::Refused | CommandState::Lost => 0,
         CommandState::Executed => 1,
+        state if state.is_final() => 0,
         _ => UNKNOWN_EXIT_CODE,
     }))
 }

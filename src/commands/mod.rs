@@ -2,6 +2,7 @@
 
 mod cancel;
 mod check;
+mod client;
 mod determinism;
 mod explain;
 mod export;

@@ -1,14 +1,14 @@
 //! `gerrow status`.
 
-use std::io::{self, ErrorKind, Write};
 use std::process::ExitCode;
 use std::sync::Arc;
 
 use gerrow_gateway::api::{Aircraft, Fleet};
 use gerrow_law::Law;
+use gerrow_runtime::output::write_result;
 use serde::Serialize;
 
-use super::uplink::ClientArguments;
+use super::client::ClientArguments;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -17,19 +17,17 @@ pub struct Arguments {
 }
 
 pub fn run_command(arguments: Arguments, _law: &Arc<dyn Law>) -> anyhow::Result<ExitCode> {
-    let fleet: Fleet = arguments.client.create_client().fetch_json("/v1/aircraft")?;
+    let fleet: Fleet = arguments.client.create_client()?.fetch_json("/v1/aircraft")?;
     let text = match arguments.client.json {
         true => serde_json::to_string(&fleet)? + "\n",
         false => fleet.aircraft.iter().map(format_aircraft).collect(),
     };
-    match io::stdout().write_all(text.as_bytes()) {
-        Err(error) if error.kind() != ErrorKind::BrokenPipe => Err(error.into()),
-        _ => Ok(ExitCode::SUCCESS),
-    }
+    write_result(&text)?;
+    Ok(ExitCode::SUCCESS)
 }
 
 fn format_aircraft(aircraft: &Aircraft) -> String {
-    let Aircraft { number, missed_frame_count, .. } = aircraft;
+    let (number, missed_frame_count) = (aircraft.number, format_value(aircraft.missed_frame_count));
     let (mode, frame) = (format_value(aircraft.mode), format_value(aircraft.frame));
     let mut text = format!("aircraft {number}: {mode}, frame {frame}, {missed_frame_count} missed\n");
     if !aircraft.alert_reasons.is_empty() {
@@ -37,7 +35,8 @@ fn format_aircraft(aircraft: &Aircraft) -> String {
     }
     for process in &aircraft.processes {
         let (name, health, pid) = (process.name, format_value(process.health), format_value(process.pid));
-        text += &format!("  {name:<18} {health:<9} pid {pid}{}\n", if process.active { "  active" } else { "" });
+        let lane = process.lane.map(|lane| format!("  lane {lane}")).unwrap_or_default();
+        text += &format!("  {name:<18} {health:<9} pid {pid}{lane}{}\n", if process.active { "  active" } else { "" });
     }
     text
 }

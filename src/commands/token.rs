@@ -7,6 +7,7 @@ use std::sync::Arc;
 use anyhow::Context;
 use gerrow_gateway::operators::{Operator, Rights, TokenFile};
 use gerrow_law::Law;
+use gerrow_runtime::output::{write_required, write_result};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -45,18 +46,20 @@ struct FileArgument {
 pub fn run_command(arguments: Arguments, _law: &Arc<dyn Law>) -> anyhow::Result<ExitCode> {
     match arguments.operation {
         Operation::Add { name, rights, file } => {
-            let add_operator = |tokens: &mut TokenFile| tokens.add_operator(Operator { name, rights });
-            println!("{}", TokenFile::update_file(&file.token_file, add_operator)?);
+            // The token is printed first: an operator whose token nobody has seen would be of no use.
+            TokenFile::update_file(&file.token_file, |tokens| {
+                let token = tokens.add_operator(Operator { name, rights })?;
+                write_required(&format!("{token}\n")).context("the operator was not added")
+            })?;
         }
         Operation::Revoke { name, file } => {
             TokenFile::update_file(&file.token_file, |tokens| tokens.revoke_operator(&name))?;
         }
         Operation::List(FileArgument { token_file }) => {
             let tokens = TokenFile::read_file(&token_file)?;
-            for operator in tokens.with_context(|| format!("{} does not exist", token_file.display()))?.iter_operators()
-            {
-                println!("{:<10} {}", operator.rights, operator.name);
-            }
+            let tokens = tokens.with_context(|| format!("{} does not exist", token_file.display()))?;
+            let lines = tokens.iter_operators().map(|operator| format!("{:<10} {}\n", operator.rights, operator.name));
+            write_result(&lines.collect::<String>())?;
         }
     }
     Ok(ExitCode::SUCCESS)

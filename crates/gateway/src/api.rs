@@ -51,7 +51,7 @@ pub struct CommandRequest {
     /// For a setpoint action only: meters, degrees or meters per second.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub value: Option<f32>,
-    /// How long after its acceptance the command may execute: 1 to 120000, by default 10000.
+    /// How long after `issued_at_ms` the command may execute: 1 to 120000, by default 10000.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub ttl_ms: Option<u32>,
     /// The Unix time of the client's first attempt, on the gateway's clock. The time to live starts there, and
@@ -84,14 +84,20 @@ impl CommandRequest {
         Ok(now_ms.saturating_sub(issued_at_ms).try_into().unwrap_or(u32::MAX))
     }
 
-    /// Returns the validated order and its time to live.
-    pub fn parse_order(&self) -> Result<(CommandSpec, u32), ApiError> {
-        // Adding 0 turns -0 into 0, since orders are compared bitwise.
+    /// Returns what the client asks for. The range of the value depends on the aircraft, and is not checked here.
+    pub fn parse_spec(&self) -> Result<CommandSpec, ApiError> {
+        // Adding 0 turns -0 into 0, since values are compared bitwise.
         let value = self.value.map(|value| value + 0.0);
-        let order = CommandSpec { id: self.id.parse()?, action: self.action.parse()?, value };
-        order.validate_value()?;
+        let spec = CommandSpec { id: self.id.parse()?, action: self.action.parse()?, value };
+        match spec.validate_value() {
+            Err(InvalidCommand::OutOfRange { value, .. }) if value.is_finite() => Ok(spec),
+            result => Ok(result.map(|()| spec)?),
+        }
+    }
+
+    pub fn get_ttl_ms(&self) -> Result<u32, ApiError> {
         match self.ttl_ms.unwrap_or(DEFAULT_TTL_MS) {
-            ttl_ms @ 1..=MAX_TTL_MS => Ok((order, ttl_ms)),
+            ttl_ms @ 1..=MAX_TTL_MS => Ok(ttl_ms),
             ttl_ms => Err(ApiError::Invalid(format!("ttl_ms is {ttl_ms}; expected 1 to {MAX_TTL_MS}"))),
         }
     }
@@ -198,6 +204,32 @@ pub struct HistoryPage {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct GatewayInfo {
+    /// The clock of `issued_at_ms`.
+    pub time_unix_ms: u64,
+    /// The URL of each replica of this gateway.
+    pub replicas: Vec<String>,
+    pub actions: Vec<ActionInfo>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct ActionInfo {
+    #[schema(value_type = String)]
+    pub name: CommandAction,
+    pub is_repeatable: bool,
+    /// The widest range of its value, or null if it takes none. An aircraft's `setpoint_ranges` are the current ones.
+    pub range: Option<ValueRange>,
+}
+
+/// Both limits are included.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct ValueRange {
+    pub min: f32,
+    pub max: f32,
+    pub unit: String,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Fleet {
     pub aircraft: Vec<Aircraft>,
 }
@@ -226,9 +258,9 @@ pub struct Aircraft {
     pub active_controller: Option<u8>,
     /// Null outside the safe state.
     pub safe_state_cause: Option<String>,
-    /// The frames missed since the first output of this boot of `actuator:surfaces`.
-    pub missed_frame_count: u64,
-    /// The time since the last report of `actuator:surfaces`, the source of the mode, the counts and the samples.
+    /// The frames missed in this flight, as the aircraft counts them; null before its first report.
+    pub missed_frame_count: Option<u64>,
+    /// The time since the last report of `actuator:surfaces`, the source of the mode and the counts.
     pub data_age_ms: Option<u64>,
     pub processes: Vec<ProcessState>,
 }
@@ -237,6 +269,8 @@ pub struct Aircraft {
 pub struct ProcessState {
     #[schema(value_type = String)]
     pub name: Process,
+    /// 0 to 2 for `actuator:surfaces`, otherwise null.
+    pub lane: Option<usize>,
     pub pid: Option<u32>,
     /// `healthy`, `starting`, `faulty` or `silent`.
     #[schema(value_type = String)]
@@ -257,8 +291,11 @@ pub struct AircraftDetail {
     pub summary: Aircraft,
     /// One for each channel, then one for `actuator:surfaces`.
     pub recent_frames: Vec<FrameStrip>,
-    /// The frame of `samples`, `sensors`, `setpoints` and `output`.
+    /// The frame of the last applied record.
     pub applied_frame: Option<u64>,
+    /// The frame of `samples`. They come from the last applied record in flight, and otherwise from the sensors.
+    pub sample_frame: Option<u64>,
+    pub sample_age_ms: Option<u64>,
     /// For each field, the median of the sensors in use.
     #[schema(value_type = BTreeMap<String, f32>)]
     pub samples: NamedValues,
@@ -266,6 +303,9 @@ pub struct AircraftDetail {
     /// `altitude_m`, `heading_deg` and `airspeed_m_s`.
     #[schema(value_type = Option<BTreeMap<String, f32>>)]
     pub setpoints: Option<Setpoints>,
+    /// By action, the values that the law flies. The minimum airspeed depends on the altitude setpoint.
+    pub setpoint_ranges: BTreeMap<String, ValueRange>,
+    /// What the surfaces hold: the safe output in the safe state.
     #[schema(value_type = BTreeMap<String, f32>)]
     pub output: NamedValues,
 }
@@ -287,7 +327,8 @@ pub struct SensorState {
     pub used: bool,
     pub invalid: bool,
     pub frozen: bool,
-    /// Empty if the record holds no sample of this sensor.
+    pub disagreeing: bool,
+    /// Empty if there is no sample of this sensor.
     #[schema(value_type = BTreeMap<String, f32>)]
     pub values: NamedValues,
 }

@@ -1,23 +1,31 @@
-//! A blocking client of the HTTP API.
+//! A blocking client of the HTTP API, which fails over between the replicas of one gateway.
 
 use std::io::ErrorKind;
-use std::time::Duration;
+use std::path::Path;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, Instant};
 
+use anyhow::{Context, ensure};
 use gerrow_record::CommandId;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
 use serde::de::DeserializeOwned;
 use ureq::http::{Method, Request};
+use ureq::tls::{Certificate, TlsConfig};
 
-use crate::api::{Command, CommandRequest, ErrorBody};
+use crate::api::{Command, CommandRequest, ErrorBody, GatewayInfo};
 
 /// How long the gateway may take beyond the time for which a request asks it to wait.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(3);
+/// The same for the first of several replicas. A paused one accepts connections and never replies.
+const FAILOVER_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Debug, thiserror::Error)]
 pub enum ClientError {
-    /// The request did not leave this machine, or nothing listened.
-    #[error("cannot reach the gateway at {url} ({cause}); start it with `gerrow up`, or set --gateway")]
-    Unreachable { url: String, cause: String },
+    /// The request had no effect.
+    #[error("cannot reach the gateway at {url} ({cause}); {advice}")]
+    Unreachable { url: String, cause: String, advice: &'static str },
     /// The gateway may have acted on the request.
     #[error("no reply from the gateway ({0})")]
     NoReply(String),
@@ -25,25 +33,71 @@ pub enum ClientError {
     Status { status: u16, message: String },
 }
 
+impl ClientError {
+    /// Returns whether the gateway may have acted on the request.
+    pub fn is_indeterminate(&self) -> bool {
+        matches!(self, Self::NoReply(_) | Self::Status { status: 500.., .. })
+    }
+}
+
 #[derive(Clone)]
 pub struct Client {
     agent: ureq::Agent,
-    url: String,
+    /// In the order in which they are tried.
+    urls: Arc<Mutex<Vec<String>>>,
     token: Option<String>,
 }
 
 impl Client {
-    /// `url` may leave out `http://`.
-    pub fn new(url: &str, token: Option<&str>) -> Self {
-        let scheme = if url.contains("://") { "" } else { "http://" };
+    /// `urls` are separated by commas, and may leave out `http://`. TLS trusts the system's certificate authorities.
+    pub fn new(urls: &str, token: Option<&str>) -> Self {
+        let uses_tls = urls.to_ascii_lowercase().contains("https://");
+        let roots = if uses_tls { rustls_native_certs::load_native_certs().certs } else { Vec::new() };
+        Self::with_roots(urls, token, &roots)
+    }
+
+    /// Like [`Self::new`], but TLS trusts only the certificate authorities in the PEM file `ca_file`.
+    pub fn with_ca_file(urls: &str, token: Option<&str>, ca_file: &Path) -> anyhow::Result<Self> {
+        let read_roots = || {
+            let text = std::fs::read_to_string(ca_file)?;
+            let sections = CertificateDer::pem_slice_iter(text.trim_start_matches('\u{feff}').as_bytes());
+            let roots = sections.collect::<Result<Vec<_>, _>>()?;
+            ensure!(!roots.is_empty(), "it holds no PEM certificate");
+            Ok(roots)
+        };
+        let roots = read_roots().with_context(|| format!("cannot use the CA file {}", ca_file.display()))?;
+        Ok(Self::with_roots(urls, token, &roots))
+    }
+
+    fn with_roots(urls: &str, token: Option<&str>, roots: &[CertificateDer]) -> Self {
+        #[expect(deprecated, reason = "the alternative, aws-lc, would be linked into every flight process")]
+        let provider = rustls::crypto::ring::default_provider();
+        let tls_config = TlsConfig::builder()
+            .unversioned_rustls_crypto_provider(Arc::new(provider))
+            .root_certs(roots.iter().map(|root| Certificate::from_der(root).to_owned()).into());
         // A proxy from the environment would see the token, and can't reach this machine's loopback.
         let config = ureq::Agent::config_builder().http_status_as_error(false).proxy(None).max_redirects(0);
+        let normalize_url = |url: &str| {
+            format!("{}{}", if url.contains("://") { "" } else { "http://" }, url.trim().trim_end_matches('/'))
+        };
         Self {
             // The gateway closes an idle connection after 10 s.
-            agent: config.max_idle_age(Duration::from_secs(5)).build().into(),
-            url: format!("{scheme}{}", url.trim_end_matches('/')),
+            agent: config.max_idle_age(Duration::from_secs(5)).tls_config(tls_config.build()).build().into(),
+            urls: Arc::new(Mutex::new(urls.trim_matches([',', ' ']).split(',').map(normalize_url).collect())),
             token: token.map(|token| token.trim().to_owned()),
         }
+    }
+
+    /// Returns the gateway's Unix time at `instant`, or an earlier one, and learns the other replicas' URLs.
+    pub fn fetch_gateway_time_ms(&self, instant: Instant) -> Result<u64, ClientError> {
+        let GatewayInfo { time_unix_ms, replicas, .. } = self.fetch_json("/v1/gateway")?;
+        let mut urls = self.lock_urls();
+        let (known, unknown): (Vec<_>, Vec<_>) = replicas.into_iter().partition(|url| urls.contains(url));
+        // A client that uses a TLS proxy or a tunnel must not send its token around it.
+        if !known.is_empty() {
+            urls.extend(unknown);
+        }
+        Ok(time_unix_ms.saturating_sub(instant.elapsed().as_millis() as u64))
     }
 
     /// Submits a command, and waits up to `wait` for its outcome.
@@ -54,56 +108,103 @@ impl Client {
         wait: Duration,
     ) -> Result<Command, ClientError> {
         let path = format!("/v1/aircraft/{aircraft}/commands?wait_ms={}", wait.as_millis());
-        let body = serde_json::to_string(request).expect("a request has string keys");
-        self.send_request(Method::POST, &path, body, wait)
+        self.send_request(Method::POST, &path, Some(request.clone()), wait)
     }
 
     /// Returns a command, after waiting up to `wait` for its outcome.
     pub fn get_command(&self, id: &CommandId, wait: Duration) -> Result<Command, ClientError> {
         let path = format!("{}?wait_ms={}", format_command_path(id), wait.as_millis());
-        self.send_request(Method::GET, &path, String::new(), wait)
+        self.send_request(Method::GET, &path, None, wait)
     }
 
     pub fn cancel_command(&self, id: &CommandId) -> Result<Command, ClientError> {
-        self.send_request(Method::DELETE, &format_command_path(id), String::new(), Duration::ZERO)
+        self.send_request(Method::DELETE, &format_command_path(id), None, Duration::ZERO)
     }
 
     pub fn fetch_json<T: DeserializeOwned>(&self, path: &str) -> Result<T, ClientError> {
-        self.send_request(Method::GET, path, String::new(), Duration::ZERO)
+        self.send_request(Method::GET, path, None, Duration::ZERO)
     }
 
+    fn lock_urls(&self) -> MutexGuard<'_, Vec<String>> {
+        self.urls.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Tries each replica once. An indeterminate error takes precedence over any later error.
     fn send_request<T: DeserializeOwned>(
         &self,
         method: Method,
         path: &str,
-        body: String,
+        mut body: Option<CommandRequest>,
         wait: Duration,
     ) -> Result<T, ClientError> {
-        let mut builder = Request::builder().method(method).uri(format!("{}{path}", self.url));
+        let urls = self.lock_urls().clone();
+        let mut failure = None;
+        for (index, url) in urls.iter().enumerate() {
+            let timeout = wait + if index == 0 && urls.len() > 1 { FAILOVER_TIMEOUT } else { REPLY_TIMEOUT };
+            let error = match self.send_to_replica(url, &method, path, body.as_ref(), timeout) {
+                Ok(reply) => return Ok(reply),
+                Err(error) => error,
+            };
+            if let Some(body) = body.as_mut().filter(|_| error.is_indeterminate()) {
+                body.is_new_id = false;
+            }
+            let is_rejection = matches!(error, ClientError::Status { status: ..500, .. });
+            failure = failure.filter(ClientError::is_indeterminate).or(Some(error));
+            if is_rejection {
+                break;
+            }
+            self.lock_urls().sort_by_key(|other| other == url);
+        }
+        Err(failure.expect("a client has at least one URL"))
+    }
+
+    fn send_to_replica<T: DeserializeOwned>(
+        &self,
+        url: &str,
+        method: &Method,
+        path: &str,
+        body: Option<&CommandRequest>,
+        timeout: Duration,
+    ) -> Result<T, ClientError> {
+        let mut builder = Request::builder().method(method).uri(format!("{url}{path}"));
         if let Some(token) = &self.token {
             builder = builder.header("authorization", format!("Bearer {token}"));
         }
-        let request = builder.header("content-type", "application/json").body(body);
-        let request = self.agent.configure_request(request.map_err(|error| self.convert_error(error.into()))?);
-        let request = request.timeout_global(Some(wait + REPLY_TIMEOUT)).build();
-        let (parts, mut body) = self.agent.run(request).map_err(|error| self.convert_error(error))?.into_parts();
+        let body = body.map(|body| serde_json::to_string(body).expect("a request has string keys"));
+        let request = builder.header("content-type", "application/json").body(body.unwrap_or_default());
+        let response = request.map_err(ureq::Error::from).and_then(|request| {
+            self.agent.run(self.agent.configure_request(request).timeout_global(Some(timeout)).build())
+        });
+        let (parts, mut body) = response.map_err(|error| convert_error(url, method, error))?.into_parts();
         if parts.status.is_success() {
-            return body.read_json().map_err(|error| ClientError::NoReply(error.to_string()));
+            return body.read_json().map_err(|error| convert_error(url, method, error));
         }
         let message =
             body.read_json().map_or_else(|_| "the reply is not a gateway's".into(), |body: ErrorBody| body.error);
         Err(ClientError::Status { status: parts.status.as_u16(), message })
     }
+}
 
-    fn convert_error(&self, error: ureq::Error) -> ClientError {
-        use ureq::Error::{BadUri, ConnectionFailed, HostNotFound, Http, Io, TlsRequired};
-        let is_unsent = match &error {
-            Io(error) => error.kind() == ErrorKind::ConnectionRefused,
-            error => matches!(error, Http(_) | BadUri(_) | HostNotFound | ConnectionFailed | TlsRequired),
-        };
-        let cause = error.to_string();
-        if is_unsent { ClientError::Unreachable { url: self.url.clone(), cause } } else { ClientError::NoReply(cause) }
-    }
+fn convert_error(url: &str, method: &Method, error: ureq::Error) -> ClientError {
+    use ureq::Error::{BadUri, ConnectionFailed, HostNotFound, Http, Io, Timeout};
+    let advice = match &error {
+        Io(error) if is_certificate_error(error) => {
+            "the server needs a certificate for this name from an authority that the system or --ca-file holds"
+        }
+        Timeout(_) => return ClientError::NoReply(error.to_string()),
+        _ if method == Method::GET
+            || matches!(&error, Http(_) | BadUri(_) | HostNotFound | ConnectionFailed)
+            || matches!(&error, Io(error) if error.kind() == ErrorKind::ConnectionRefused) =>
+        {
+            "start it with `gerrow up`, or set --gateway"
+        }
+        _ => return ClientError::NoReply(error.to_string()),
+    };
+    ClientError::Unreachable { url: url.to_owned(), cause: error.to_string(), advice }
+}
+
+fn is_certificate_error(error: &std::io::Error) -> bool {
+    matches!(error.get_ref().and_then(|cause| cause.downcast_ref()), Some(rustls::Error::InvalidCertificate(_)))
 }
 
 fn format_command_path(id: &CommandId) -> String {

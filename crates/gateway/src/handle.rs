@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use gerrow_law::LawDescription;
 use gerrow_protocol::uplink::AircraftStatus;
-use gerrow_record::{CommandId, CommandState};
+use gerrow_record::{CommandAction, CommandId, CommandSpec, CommandState};
 use tokio::sync::broadcast::error::RecvError;
 use tokio::sync::{Semaphore, broadcast, oneshot, watch};
 use tokio::time::{Instant, timeout, timeout_at};
@@ -20,7 +20,7 @@ use crate::driver::{InboxSender, Input, Operation, Request};
 use crate::journal::JournalReader;
 use crate::metrics::Metrics;
 use crate::operators::Operator;
-use crate::status;
+use crate::{setpoints, status};
 
 /// Submissions and cancellations for one aircraft: ten times the rate at which it executes commands.
 const REQUEST_INTERVAL: Duration = Duration::from_millis(2);
@@ -54,10 +54,22 @@ struct Shared {
 
 struct AircraftSlot {
     status: Mutex<AircraftStatus>,
+    /// The frame and the value of the last executed `set-altitude`, which the status shows up to a heartbeat later.
+    executed_altitude: Mutex<Option<(u64, f32)>>,
     /// Each command that gets an outcome.
     outcomes: broadcast::Sender<Arc<Command>>,
     /// When the requests admitted so far would have ended at one each [`REQUEST_INTERVAL`].
     admitted_until: Mutex<Instant>,
+}
+
+impl AircraftSlot {
+    fn get_altitude_setpoint_m(&self) -> Option<f32> {
+        let status = acquire_lock(&self.status);
+        let record = status.surfaces.as_ref().and_then(|report| report.applied.as_ref());
+        let reported = record.map(|record| (record.frame.0, record.setpoints.altitude_m));
+        let executed = *acquire_lock(&self.executed_altitude);
+        reported.into_iter().chain(executed).max_by_key(|&(frame, _)| frame).map(|(_, altitude_m)| altitude_m)
+    }
 }
 
 /// No holder leaves a guarded value half changed, so poisoning carries no information.
@@ -79,6 +91,7 @@ impl Gateway {
     ) -> Self {
         let create_slot = |status| AircraftSlot {
             status: Mutex::new(status),
+            executed_altitude: Mutex::default(),
             outcomes: broadcast::Sender::new(OUTCOME_BUFFER_CAPACITY),
             admitted_until: Mutex::new(Instant::now()),
         };
@@ -97,6 +110,15 @@ impl Gateway {
         }))
     }
 
+    pub fn get_law(&self) -> &LawDescription {
+        &self.0.law
+    }
+
+    /// Returns the HTTP address of each replica, or none for a gateway that is not replicated.
+    pub fn list_replica_urls(&self) -> Vec<String> {
+        Vec::new()
+    }
+
     pub fn get_aircraft_range(&self) -> Range<u32> {
         self.0.first_aircraft..self.0.first_aircraft + self.0.aircraft.len() as u32
     }
@@ -108,11 +130,25 @@ impl Gateway {
         request: &CommandRequest,
         operator: &Operator,
     ) -> Result<Command, ApiError> {
-        let (order, ttl_ms) = request.parse_order()?;
+        let (order, ttl_ms) = (request.parse_spec()?, request.get_ttl_ms()?);
         operator.authorize_action(order.action)?;
+        self.validate_setpoint(aircraft, &order).await?;
         let id = order.id.clone();
-        let operation = Operation::Submit { order, ttl_ms, held_ms: 0, operator: operator.name.clone() };
+        let operation =
+            Operation::Submit { order, ttl_ms, held_ms: request.get_age_ms()?, operator: operator.name.clone() };
         self.call_driver(aircraft, id, operation).await
+    }
+
+    /// A resubmission stays valid when the range has changed since.
+    async fn validate_setpoint(&self, aircraft: u32, spec: &CommandSpec) -> Result<(), ApiError> {
+        let altitude_m = self.get_slot(aircraft)?.get_altitude_setpoint_m();
+        let altitude_m = altitude_m.unwrap_or(self.0.law.initial_setpoints.altitude_m);
+        let Err(error) = setpoints::check_range(&self.0.law.envelope, spec, altitude_m) else { return Ok(()) };
+        match self.get_command(&spec.id).await {
+            Ok(stored) if stored.get_order() == *spec => Ok(()),
+            Ok(_) | Err(ApiError::NotFound(_)) => Err(error),
+            Err(lookup_error) => Err(lookup_error),
+        }
     }
 
     /// Returns the command once the cancellation is durable. It may still execute; its outcome tells.
@@ -231,6 +267,11 @@ impl Gateway {
     pub(crate) fn publish_command(&self, command: Command) {
         let command = Arc::new(command);
         if let Some(slot) = self.get_slot(command.aircraft).ok().filter(|_| command.has_outcome()) {
+            if let (CommandAction::SetAltitude, Some(executed)) =
+                (command.action, command.executed_frame.zip(command.value))
+            {
+                *acquire_lock(&slot.executed_altitude) = Some(executed);
+            }
             let _ = slot.outcomes.send(command.clone());
         }
         let _ = self.0.updates.send(Update::Command(command));

@@ -16,6 +16,7 @@ mod journal;
 mod mavlink;
 mod metrics;
 pub mod operators;
+mod setpoints;
 mod status;
 
 use std::net::SocketAddr;

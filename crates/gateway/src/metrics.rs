@@ -3,7 +3,7 @@
 use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
-use gerrow_protocol::uplink::AircraftMode;
+use gerrow_protocol::uplink::{AircraftMode, Health};
 use gerrow_record::CommandState;
 use prometheus_client::encoding::text::encode;
 use prometheus_client::metrics::counter::Counter;
@@ -99,9 +99,20 @@ impl Metrics {
             registry.register(format!("aircraft_{name}"), description, family);
         }
         let missed_frames = Family::<Label<u32>, Counter>::default();
-        for aircraft in fleet {
-            missed_frames.get_or_create(&[("aircraft", aircraft.number)]).inc_by(aircraft.missed_frame_count);
+        // A 0 before the first report would look like a reset of the counter, and the next value like new misses.
+        for (number, count) in fleet.iter().filter_map(|aircraft| Some((aircraft.number, aircraft.missed_frame_count?)))
+        {
+            missed_frames.get_or_create(&[("aircraft", number)]).inc_by(count);
         }
+        let lanes = Family::<[(&str, u32); 2], Gauge>::default();
+        for aircraft in fleet {
+            for (lane, health) in aircraft.processes.iter().filter_map(|process| Some((process.lane?, process.health)))
+            {
+                let labels = [("aircraft", aircraft.number), ("lane", lane as u32)];
+                lanes.get_or_create(&labels).set((health == Health::Healthy).into());
+            }
+        }
+        registry.register("aircraft_lane_healthy", "1 while the lane of actuator:surfaces is healthy", lanes);
         registry.register("aircraft_missed_frames", "Frames without an output", missed_frames);
 
         let mut text = String::new();

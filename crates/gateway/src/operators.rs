@@ -4,7 +4,7 @@
 
 use std::fs::{self, File};
 use std::io::{ErrorKind, Write};
-use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::{MetadataExt, fchown};
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
 use std::sync::Mutex;
@@ -13,6 +13,7 @@ use std::{fmt, io};
 use anyhow::{Context, Result, bail, ensure};
 use gerrow_record::CommandAction;
 use serde::{Deserialize, Serialize};
+use tempfile::NamedTempFile;
 use utoipa::ToSchema;
 
 use crate::api::ApiError;
@@ -101,24 +102,37 @@ impl TokenFile {
         parse_file().with_context(|| format!("cannot use the token file {}", path.display()))
     }
 
-    /// Applies `change` under a lock, and replaces the file atomically.
+    /// Applies `change` under a lock, and replaces the file atomically. The file keeps its owner, and a new one that
+    /// root creates gets its directory's, so that a gateway that runs as its own user can read it.
     pub fn update_file<T>(path: &Path, change: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
         let describe_failure = || format!("cannot write the token file {}", path.display());
-        let absolute_path = std::path::absolute(path).with_context(describe_failure)?;
-        let parent = absolute_path.parent().with_context(describe_failure)?;
-        let directory = fs::create_dir_all(parent).and_then(|()| File::open(parent)).with_context(describe_failure)?;
+        // A symbolic link keeps pointing at the file that the gateway reads.
+        let path = fs::canonicalize(path).or_else(|_| std::path::absolute(path)).with_context(describe_failure)?;
+        let parent = path.parent().with_context(describe_failure)?;
+        let create_file = || {
+            let file = NamedTempFile::new_in(parent)?;
+            if rustix::process::geteuid().is_root() {
+                let owner = fs::metadata(&path).or_else(|_| fs::metadata(parent))?;
+                fchown(&file, Some(owner.uid()), Some(owner.gid()))?;
+            }
+            io::Result::Ok(file)
+        };
         // The file itself is replaced, and a running `gerrow up` holds the directory's lock.
-        let lock_file = File::create(path.with_added_extension("lock")).with_context(describe_failure)?;
-        lock_file.lock()?;
-        let mut tokens = Self::read_file(path)?.unwrap_or(Self { version: TOKEN_FILE_VERSION, operators: Vec::new() });
+        let acquire_lock = || {
+            let lock_path = path.with_added_extension("lock");
+            fs::create_dir_all(parent)?;
+            let lock_file = create_file()?.persist_noclobber(&lock_path).or_else(|_| File::open(&lock_path))?;
+            lock_file.lock().map(|()| lock_file)
+        };
+        let _lock_file = acquire_lock().with_context(describe_failure)?;
+        let mut tokens = Self::read_file(&path)?.unwrap_or(Self { version: TOKEN_FILE_VERSION, operators: Vec::new() });
         let result = change(&mut tokens)?;
         let write_file = || {
-            let temporary_path = path.with_added_extension("new");
-            let mut file = File::options().write(true).create(true).truncate(true).mode(0o600).open(&temporary_path)?;
+            let mut file = create_file()?;
             file.write_all((serde_json::to_string_pretty(&tokens)? + "\n").as_bytes())?;
-            file.sync_all()?;
-            fs::rename(temporary_path, path)?;
-            directory.sync_all()
+            file.as_file().sync_all()?;
+            file.persist(&path)?;
+            File::open(parent)?.sync_all()
         };
         write_file().with_context(describe_failure)?;
         Ok(result)
@@ -162,7 +176,6 @@ type FileVersion = (u64, i64, i64);
 /// Checks tokens against the current token file, so that a revocation needs no restart.
 pub(crate) struct Authenticator {
     path: PathBuf,
-    pub is_loopback: bool,
     cache: Mutex<(Option<FileVersion>, Option<TokenFile>)>,
 }
 
@@ -175,7 +188,11 @@ impl Authenticator {
              `gerrow token add NAME --rights command --token-file {}`",
             path.display()
         );
-        Ok(Self { path, is_loopback, cache: Mutex::new((None, tokens)) })
+        Ok(Self { path, cache: Mutex::new((None, tokens)) })
+    }
+
+    pub fn requires_token(&self) -> bool {
+        self.authenticate_token(None).is_err()
     }
 
     pub fn authenticate_token(&self, token: Option<&str>) -> Result<Operator, ApiError> {

@@ -3,11 +3,12 @@
 //! Alerts follow from the health of processes, never from single frames. A 30 ms pause delays one heartbeat by far
 //! less than the timeout that makes a process silent, so it raises none.
 
-use gerrow_law::{Field, LawDescription};
+use gerrow_law::{Field, LawDescription, Samples, SensorFlags};
 use gerrow_protocol::uplink::{AircraftMode, AircraftStatus, Health, ProcessStatus};
-use gerrow_record::{Frame, Process};
+use gerrow_record::{CommandAction, Frame, Process, Role};
 
 use crate::api::{Aircraft, AircraftDetail, AlertLevel, FrameStrip, NamedValues, ProcessState, SensorState};
+use crate::setpoints::compute_range;
 
 /// Returns whether the difference between two statuses is worth an event.
 pub fn has_changed(previous: &AircraftStatus, current: &AircraftStatus) -> bool {
@@ -21,7 +22,8 @@ pub fn summarize_aircraft(number: u32, status: &AircraftStatus) -> Aircraft {
     let mut alerts = list_alerts(status);
     alerts.sort_by_key(|&(level, _)| std::cmp::Reverse(level));
     let describe_process = |process: &ProcessStatus| ProcessState {
-        name: process.process,
+        name: process.process.get_lane().map_or(process.process, |_| Process::SURFACES),
+        lane: process.process.get_lane(),
         pid: process.pid,
         health: process.health,
         active: process.active,
@@ -37,8 +39,8 @@ pub fn summarize_aircraft(number: u32, status: &AircraftStatus) -> Aircraft {
         healthy_channel_count: count_healthy(status, &Process::CHANNELS),
         active_controller: (0..2).find(|&index| get_process(status, Process::CONTROLLERS[usize::from(index)]).active),
         safe_state_cause,
-        missed_frame_count: status.surfaces.as_ref().map_or(0, |report| report.missed_count),
-        data_age_ms: get_age_ms(get_process(status, Process::SURFACES)),
+        missed_frame_count: status.surfaces.as_ref().map(|report| report.missed_count),
+        data_age_ms: get_report_age_ms(status),
         processes: status.processes.iter().map(describe_process).collect(),
     }
 }
@@ -52,16 +54,21 @@ pub fn describe_aircraft(number: u32, status: &AircraftStatus, law: &LawDescript
     let mut recent_frames =
         Process::CHANNELS.map(|channel| create_strip(channel, get_process(status, channel).recent_votes)).to_vec();
     let report = status.surfaces.as_ref();
-    recent_frames.push(create_strip(Process::SURFACES, report.map_or(0, |report| report.recent_applied)));
+    let applied_strip = create_strip(Process::SURFACES, report.map_or(0, |report| report.recent_applied));
+    recent_frames.push(FrameStrip { age_ms: get_report_age_ms(status), ..applied_strip });
 
     let record = report.and_then(|report| report.applied.as_ref());
-    let flags = record.map(|record| record.sensor_flags).unwrap_or_default();
+    let (sample_frame, samples, flags) = match record.filter(|_| status.mode == AircraftMode::Flying) {
+        Some(record) => (Some(record.frame), record.inputs.samples.clone(), record.sensor_flags),
+        None => collect_reported_samples(status, law),
+    };
     let sensors: [_; 3] = std::array::from_fn(|index| SensorState {
         name: Process::SENSORS[index],
         used: flags.used >> index & 1 == 1,
         invalid: flags.invalid >> index & 1 == 1,
         frozen: flags.frozen >> index & 1 == 1,
-        values: name_values(&law.sensor_fields, record.and_then(|record| record.inputs.samples[index].as_deref())),
+        disagreeing: flags.disagreeing >> index & 1 == 1,
+        values: name_values(&law.sensor_fields, samples[index].as_deref()),
     });
     let select_median = |field: &Field| {
         let used_sensors = sensors.iter().filter(|sensor| sensor.used);
@@ -69,14 +76,65 @@ pub fn describe_aircraft(number: u32, status: &AircraftStatus, law: &LawDescript
         values.sort_by(f32::total_cmp);
         Some((field.name.clone(), *values.get(values.len() / 2)?))
     };
+    let setpoints = record.map(|record| record.setpoints);
+    let altitude_m = setpoints.unwrap_or(law.initial_setpoints).altitude_m;
+    let name_range =
+        |action: CommandAction| Some((action.to_string(), compute_range(&law.envelope, action, altitude_m)?));
+    let output = match status.mode {
+        AircraftMode::SafeState => Some(&*law.safe_output),
+        _ => record.map(|record| &*record.output),
+    };
+    let sample_age_ns = status.frame_time_ns.zip(sample_frame).map(|(now_ns, frame)| now_ns - frame.get_start_ns());
     AircraftDetail {
         summary: summarize_aircraft(number, status),
         recent_frames,
         applied_frame: record.map(|record| record.frame.0),
+        sample_frame: sample_frame.map(|frame| frame.0),
+        sample_age_ms: sample_age_ns.map(convert_to_ms),
         samples: law.sensor_fields.iter().filter_map(select_median).collect(),
         sensors: sensors.into(),
-        setpoints: record.map(|record| record.setpoints),
-        output: name_values(&law.output_fields, record.map(|record| &*record.output)),
+        setpoints,
+        setpoint_ranges: CommandAction::SETPOINTS.into_iter().filter_map(name_range).collect(),
+        output: name_values(&law.output_fields, output),
+    }
+}
+
+/// Returns the samples in the sensors' own heartbeats, with the median of their frames. A sensor that the last record
+/// flagged is used only if no other has a valid sample.
+fn collect_reported_samples(status: &AircraftStatus, law: &LawDescription) -> (Option<Frame>, Samples, SensorFlags) {
+    let reports = Process::SENSORS.map(|sensor| get_process(status, sensor).sample.clone());
+    let mut flags = SensorFlags { used: 0, invalid: 0, ..get_sensor_flags(status) };
+    for (index, report) in reports.iter().enumerate() {
+        let Some((_, values)) = report else { continue };
+        let is_valid = values.len() == law.sensor_fields.len()
+            && law
+                .sensor_fields
+                .iter()
+                .zip(values.iter())
+                .all(|(field, value)| (field.min..=field.max).contains(value));
+        *if is_valid { &mut flags.used } else { &mut flags.invalid } |= 1 << index;
+    }
+    if flags.used & !flags.get_faulty_mask() != 0 {
+        flags.used &= !flags.get_faulty_mask();
+    }
+    let used_reports = reports.iter().enumerate().filter(|(index, _)| flags.used >> index & 1 == 1);
+    let mut frames: Vec<Frame> = used_reports.filter_map(|(_, report)| Some(report.as_ref()?.0)).collect();
+    frames.sort();
+    (frames.get(frames.len() / 2).copied(), reports.map(|report| report.map(|(_, values)| values)), flags)
+}
+
+fn get_sensor_flags(status: &AircraftStatus) -> SensorFlags {
+    let record = status.surfaces.as_ref().and_then(|report| report.applied.as_ref());
+    record.map(|record| record.sensor_flags).unwrap_or_default()
+}
+
+fn describe_fault(status: &AircraftStatus, process: Process) -> &'static str {
+    let flags = get_sensor_flags(status);
+    match process.get_role() {
+        Role::Sensor(index) if flags.invalid >> index & 1 == 1 => "is faulty: its samples are invalid",
+        Role::Sensor(index) if flags.frozen >> index & 1 == 1 => "is faulty: its values are frozen",
+        Role::Sensor(_) => "is faulty: it disagrees with the other sensors",
+        _ => "is faulty",
     }
 }
 
@@ -95,14 +153,16 @@ fn list_alerts(status: &AircraftStatus) -> Vec<(AlertLevel, String)> {
         let problem = match (mismatch, health) {
             (Some(part), _) => format!("runs a different {part}"),
             (None, Health::Starting) => "is starting".into(),
-            (None, Health::Faulty) => "is faulty".into(),
+            (None, Health::Faulty) => describe_fault(status, process).into(),
             (None, Health::Silent) if has_contact => "is silent".into(),
             (None, Health::Silent | Health::Healthy) => continue,
         };
-        // An actuator has no spare.
-        let is_critical = process.is_actuator() && status.mode != AircraftMode::Starting;
+        let has_spare = !process.is_actuator() || process.get_lane().is_some() && has_lane_majority(status);
+        let is_critical = !has_spare && status.mode != AircraftMode::Starting;
         let level = if is_critical { AlertLevel::Critical } else { AlertLevel::Warning };
-        alerts.push((level, format!("{process} {problem}")));
+        let lane = process.get_lane().filter(|_| iter_lanes(status).count() > 1);
+        let lane = lane.map(|lane| format!(" lane {lane}")).unwrap_or_default();
+        alerts.push((level, format!("{}{lane} {problem}", process.get_name())));
     }
     alerts
 }
@@ -115,6 +175,8 @@ fn explain_safe_state(status: &AircraftStatus) -> &'static str {
         "fewer than two healthy channels"
     } else if count_healthy(status, &Process::CONTROLLERS) == 0 {
         "no healthy controller"
+    } else if !has_lane_majority(status) {
+        "no healthy majority of the lanes of actuator:surfaces"
     } else if status.surfaces.as_ref().is_some_and(|report| !report.has_flown) {
         "actuator:surfaces has restarted"
     } else {
@@ -123,11 +185,27 @@ fn explain_safe_state(status: &AircraftStatus) -> &'static str {
 }
 
 fn get_process(status: &AircraftStatus, process: Process) -> &ProcessStatus {
-    &status.processes[process.get_index()]
+    status.processes.iter().find(|status| status.process == process).expect("every aircraft has this process")
 }
 
 fn get_age_ms(process: &ProcessStatus) -> Option<u64> {
-    process.age_ns.map(|age_ns| age_ns.max(0) as u64 / 1_000_000)
+    process.age_ns.map(convert_to_ms)
+}
+
+fn get_report_age_ms(status: &AircraftStatus) -> Option<u64> {
+    iter_lanes(status).filter_map(get_age_ms).min()
+}
+
+fn convert_to_ms(age_ns: i64) -> u64 {
+    age_ns.max(0) as u64 / 1_000_000
+}
+
+fn iter_lanes(status: &AircraftStatus) -> impl Iterator<Item = &ProcessStatus> {
+    status.processes.iter().filter(|status| status.process.get_lane().is_some())
+}
+
+fn has_lane_majority(status: &AircraftStatus) -> bool {
+    2 * iter_lanes(status).filter(|lane| lane.health == Health::Healthy).count() > iter_lanes(status).count()
 }
 
 fn count_healthy(status: &AircraftStatus, processes: &[Process]) -> u32 {

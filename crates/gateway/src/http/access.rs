@@ -5,33 +5,54 @@
 
 use std::net::IpAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::extract::{Request, State};
 use axum::http::header::{AUTHORIZATION, HOST, ORIGIN};
 use axum::http::uri::Authority;
-use axum::http::{HeaderMap, HeaderName};
+use axum::http::{HeaderMap, HeaderName, Method};
 use axum::middleware::Next;
 use axum::response::Response;
+use tower_http::cors::{AllowHeaders, AllowOrigin, CorsLayer};
 
+use crate::Gateway;
 use crate::api::ApiError;
 use crate::operators::{Authenticator, Operator};
 
+const PROXY_ADVICE: &str = "Behind a proxy, the gateway needs operator tokens; see `gerrow token add`";
+
+/// Lets the console of one replica use the others.
+pub fn create_cors_layer(gateway: Gateway) -> CorsLayer {
+    CorsLayer::new()
+        .allow_origin(AllowOrigin::predicate(move |origin, _| is_replica_origin(&gateway, origin.as_bytes())))
+        .allow_methods([Method::GET, Method::POST, Method::DELETE])
+        .allow_headers(AllowHeaders::mirror_request())
+        .max_age(Duration::from_secs(600))
+}
+
+fn is_replica_origin(gateway: &Gateway, origin: &[u8]) -> bool {
+    gateway.list_replica_urls().iter().any(|url| url.as_bytes().eq_ignore_ascii_case(origin))
+}
+
 /// Refuses a request that a page from another site has caused.
 pub async fn check_origin(
-    State(authenticator): State<Arc<Authenticator>>,
+    State((gateway, authenticator)): State<(Gateway, Arc<Authenticator>)>,
     request: Request,
     next: Next,
 ) -> Result<Response, ApiError> {
-    // Beyond loopback a token is required, which a browser never attaches by itself.
-    if authenticator.is_loopback {
+    // A browser never attaches a token by itself, so a gateway that requires one works behind any proxy.
+    if !authenticator.requires_token() {
         let host = get_header(request.headers(), HOST).unwrap_or_default();
         if !is_loopback_host(host) {
-            return Err(ApiError::Forbidden(format!("Host is {host:?}; expected localhost or a loopback address")));
+            return Err(ApiError::Forbidden(format!(
+                "Host is {host:?}; expected localhost or a loopback address. {PROXY_ADVICE}"
+            )));
         }
         if let Some(origin) = get_header(request.headers(), ORIGIN)
             && !origin.split_once("://").is_some_and(|(_, authority)| authority.eq_ignore_ascii_case(host))
+            && !is_replica_origin(&gateway, origin.as_bytes())
         {
-            return Err(ApiError::Forbidden(format!("Origin is {origin:?}; expected http://{host}")));
+            return Err(ApiError::Forbidden(format!("Origin is {origin:?}; expected http://{host}. {PROXY_ADVICE}")));
         }
     }
     Ok(next.run(request).await)

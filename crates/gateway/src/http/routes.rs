@@ -12,13 +12,18 @@ use axum::middleware::{from_fn_with_state, map_response_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
+use gerrow_record::CommandAction;
 use serde::Deserialize;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::{IntoParams, OpenApi};
 
 use super::{access, events};
-use crate::api::{AircraftDetail, ApiError, Command, CommandRequest, ErrorBody, Fleet, HistoryPage, HistoryQuery};
+use crate::api::{
+    ActionInfo, AircraftDetail, ApiError, Command, CommandRequest, ErrorBody, Fleet, GatewayInfo, HistoryPage,
+    HistoryQuery, read_unix_time_ms,
+};
 use crate::operators::{Authenticator, Operator};
+use crate::setpoints::compute_range;
 use crate::{Gateway, console};
 
 const MAX_BODY_BYTES: usize = 4096;
@@ -34,7 +39,7 @@ type QueryResult<T> = Result<Query<T>, QueryRejection>;
     info(title = "Gerrow ground gateway"),
     paths(
         submit_command, get_command, cancel_command, search_history, list_aircraft, get_aircraft, get_operator,
-        get_metrics, events::stream_events
+        get_gateway,        get_metrics, events::stream_events
     ),
     security((), ("token" = []))
 )]
@@ -49,6 +54,7 @@ pub fn create_router(gateway: Gateway, authenticator: Arc<Authenticator>) -> Rou
         // An ID may contain slashes, encoded or not, so nothing can follow it in a path.
         .route("/v1/commands/{*id}", get(get_command).delete(cancel_command))
         .route("/v1/events", get(events::stream_events).layer(Extension(authenticator.clone())))
+        .route("/v1/gateway", get(get_gateway))
         .route("/v1/operator", get(get_operator))
         .route("/metrics", get(get_metrics))
         .route_layer(from_fn_with_state(authenticator.clone(), access::identify_operator))
@@ -56,7 +62,8 @@ pub fn create_router(gateway: Gateway, authenticator: Arc<Authenticator>) -> Rou
         .with_state(gateway.clone())
         .merge(console::create_router())
         .fallback(async |uri: Uri| ApiError::NotFound(format!("there is no path {}; see /openapi.json", uri.path())))
-        .layer(from_fn_with_state(authenticator, access::check_origin))
+        .layer(from_fn_with_state((gateway.clone(), authenticator), access::check_origin))
+        .layer(access::create_cors_layer(gateway.clone()))
         .layer(map_response_with_state(gateway, finish_response))
 }
 
@@ -170,6 +177,22 @@ async fn list_aircraft(State(gateway): State<Gateway>) -> Json<Fleet> {
     ))]
 async fn get_aircraft(State(gateway): State<Gateway>, aircraft: PathResult<u32>) -> Reply<AircraftDetail> {
     gateway.get_aircraft_detail(aircraft?.0).map(Json)
+}
+
+/// Get the gateway's clock, replicas and actions
+#[utoipa::path(get, path = "/v1/gateway", responses((status = 200, description = "The gateway", body = GatewayInfo)))]
+async fn get_gateway(State(gateway): State<Gateway>) -> Json<GatewayInfo> {
+    let envelope = gateway.get_law().envelope;
+    let actions = CommandAction::ALL.map(|name| ActionInfo {
+        name,
+        is_repeatable: !CommandAction::NON_REPEATABLE.contains(&name),
+        range: compute_range(&envelope, name, envelope.min.altitude_m),
+    });
+    Json(GatewayInfo {
+        time_unix_ms: read_unix_time_ms(),
+        replicas: gateway.list_replica_urls(),
+        actions: actions.into(),
+    })
 }
 
 /// Get the token's operator and rights

@@ -1,0 +1,88 @@
+//! What the subcommands that talk to the gateway share.
+
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use gerrow_gateway::api::Command;
+use gerrow_gateway::client::{Client, ClientError};
+use gerrow_gateway::get_state_name;
+use gerrow_record::{CommandSpec, CommandState};
+use gerrow_runtime::{print_line, print_warning};
+
+/// Short, because a replica that pauses during a request is left only after it.
+const MAX_REQUEST_WAIT: Duration = Duration::from_millis(500);
+const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+pub const UNKNOWN_EXIT_CODE: u8 = 3;
+
+#[derive(clap::Args)]
+pub struct ClientArguments {
+    /// The gateway's address, or those of its replicas; http:// or https://
+    #[arg(long, value_name = "URL,...", env = "GERROW_GATEWAY", default_value = "http://127.0.0.1:8080")]
+    gateway: String,
+    /// A PEM file of the certificate authorities to trust for https:// [default: the system's]
+    #[arg(long, value_name = "FILE", env = "GERROW_CA_FILE")]
+    ca_file: Option<PathBuf>,
+    /// An operator token from `gerrow token add`
+    #[arg(long, env = "GERROW_TOKEN", hide_env_values = true)]
+    token: Option<String>,
+    /// Print the result as JSON
+    #[arg(long)]
+    pub json: bool,
+}
+
+impl ClientArguments {
+    pub fn create_client(&self) -> Result<Client> {
+        match &self.ca_file {
+            Some(ca_file) => Client::with_ca_file(&self.gateway, self.token.as_deref(), ca_file),
+            None => Ok(Client::new(&self.gateway, self.token.as_deref())),
+        }
+    }
+}
+
+/// Repeats the idempotent `send_request` until the command has an outcome. `latest` is what is known of it so far.
+///
+/// Once any request may have reached the gateway, every failure gives the state `unknown`, never an error.
+pub fn follow_command(
+    aircraft: u32,
+    spec: CommandSpec,
+    mut latest: Option<Command>,
+    timeout: Duration,
+    mut send_request: impl FnMut(Duration) -> Result<Command, ClientError>,
+) -> Result<Command> {
+    let deadline = Instant::now() + timeout;
+    let mut may_be_accepted = false;
+    let reason = loop {
+        let reason = match send_request(deadline.saturating_duration_since(Instant::now()).min(MAX_REQUEST_WAIT)) {
+            Ok(command) if command.has_outcome() => return Ok(command),
+            Ok(command) => format!("still {} after {timeout:?}", get_state_name(latest.insert(command).state)),
+            Err(error) if !may_be_accepted && !error.is_indeterminate() => return Err(error.into()),
+            Err(error) => {
+                std::thread::sleep(RETRY_INTERVAL);
+                error.to_string()
+            }
+        };
+        may_be_accepted = true;
+        if Instant::now() >= deadline {
+            break reason;
+        }
+    };
+    let command = latest.unwrap_or_else(|| Command::create_unknown(aircraft, spec));
+    Ok(Command { state: CommandState::Unknown, reason: Some(reason), ..command })
+}
+
+pub fn print_outcome(command: &Command, is_json: bool) {
+    if is_json {
+        return print_line!("{}", serde_json::to_string(command).expect("a command has string keys"));
+    }
+    let Command { aircraft, action, .. } = command;
+    let value = command.value.map(|value| format!(" {value}")).unwrap_or_default();
+    let detail = match (command.bound_frame, command.executed_frame) {
+        (Some(bound), Some(executed)) => format!("bound to frame {bound}, executed in frame {executed}"),
+        _ => command.reason.clone().unwrap_or_default(),
+    };
+    print_line!("{}: {action}{value} on aircraft {aircraft}: {detail}", get_state_name(command.state));
+    if command.state == CommandState::Unknown {
+        print_warning!("It may have executed, or may still. Retry only with --id {:?}.", command.id.as_str());
+    }
+}
