@@ -12,7 +12,7 @@ use crate::setpoints::compute_range;
 
 /// Returns whether the difference between two statuses is worth an event.
 pub fn has_changed(previous: &AircraftStatus, current: &AircraftStatus) -> bool {
-    let get_key = |status: &ProcessStatus| (status.health, status.pid, status.active, status.mismatch);
+    let get_key = |status: &ProcessStatus| (status.health, status.pid, status.active, status.mismatch.clone());
     (previous.mode, previous.accepts_commands) != (current.mode, current.accepts_commands)
         || previous.processes.iter().map(get_key).ne(current.processes.iter().map(get_key))
 }
@@ -149,7 +149,7 @@ fn list_alerts(status: &AircraftStatus) -> Vec<(AlertLevel, String)> {
         AircraftMode::Unreachable => alerts.push((AlertLevel::Critical, "no report from the aircraft".into())),
     }
     let has_contact = status.processes.iter().any(|process| process.health != Health::Silent);
-    for &ProcessStatus { process, health, mismatch, .. } in &status.processes {
+    for &ProcessStatus { process, health, ref mismatch, .. } in &status.processes {
         let problem = match (mismatch, health) {
             (Some(part), _) => format!("runs a different {part}"),
             (None, Health::Starting) => "is starting".into(),

@@ -10,7 +10,7 @@ use gerrow_protocol::config::{BootId, NodeConfig, Tuning};
 use gerrow_protocol::message::Message;
 use gerrow_protocol::node::{Node, Outbox, TrafficClass};
 use gerrow_protocol::uplink::{CommandRecord, JournalSummary, Uplink};
-use gerrow_record::{CommandAction, CommandId, CommandState, Frame, Process, Role};
+use gerrow_record::{CommandId, Frame, Process, Role};
 
 use crate::sensor::ScriptedSensor;
 use crate::{HOP_NS, compute_hash, get_codec};
@@ -247,13 +247,5 @@ fn summarize_journal(stored_entries: &[Rc<[u8]>]) -> JournalSummary {
             None => records.push(record),
         }
     }
-    let find_executed = |action| {
-        let executed = records.iter().filter(|record| record.state == CommandState::Executed);
-        executed.filter(|record| record.order.action == action).max_by_key(|record| record.get_sequence()).cloned()
-    };
-    JournalSummary {
-        open: records.iter().filter(|record| !record.state.is_final()).cloned().collect(),
-        last_sequence: records.iter().filter_map(CommandRecord::get_sequence).max().unwrap_or_default(),
-        executed_setpoints: CommandAction::SETPOINTS.map(find_executed),
-    }
+    JournalSummary::from_records(records.iter(), 0)
 }

@@ -265,7 +265,9 @@ impl<'a> World<'a> {
     fn submit_order(&mut self, order: &CommandSpec, ttl_ms: u32) {
         let (now_ns, gateway) = (self.now_ns, self.get_host_mut(Process::GATEWAY));
         if !gateway.has_id_on_disk(&order.id) {
-            let result = gateway.call_uplink(now_ns, |uplink| uplink.submit_order(now_ns, order.clone(), ttl_ms));
+            let result = gateway.call_uplink(now_ns, |uplink| {
+                uplink.submit_command(now_ns, gerrow_protocol::uplink::Submission::new(order.clone(), ttl_ms, 0))
+            });
             result.expect("a scenario has few commands");
             self.invariants.accept_order(order);
         }

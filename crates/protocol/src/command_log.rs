@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Bound;
 
-use gerrow_record::{Process, Sequence};
+use gerrow_record::{CommandId, Process, Sequence};
 use serde::{Deserialize, Serialize};
 
 use crate::context::Context;
@@ -45,6 +45,10 @@ impl CommandLog {
 
     pub fn get_entry(&self, sequence: Sequence) -> Option<&LogEntry> {
         self.entries.get(&sequence)
+    }
+
+    pub fn iter_entries_with_id(&self, id: &CommandId) -> impl Iterator<Item = &LogEntry> {
+        self.iter_entries().filter(move |entry| entry.command.body.order.id == *id)
     }
 
     pub fn iter_entries(&self) -> impl DoubleEndedIterator<Item = &LogEntry> {

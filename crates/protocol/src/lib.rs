@@ -10,6 +10,7 @@ mod actuator;
 mod channel;
 mod clock;
 mod command_log;
+mod command_record;
 pub mod config;
 mod context;
 mod controller;
@@ -24,6 +25,7 @@ mod role;
 mod rounds;
 mod sensor;
 pub mod uplink;
+pub mod v1;
 pub mod wire;
 
 pub use gerrow_law::driver::SAFE_STATE_MISSED_FRAMES;

@@ -152,7 +152,7 @@ impl CommandSpec {
         }
     }
 
-    /// Changes the setpoint that this order names, if any.
+    /// Changes the setpoint that this command names, if any.
     pub fn apply_to(&self, setpoints: &mut Setpoints) {
         match (self.action, self.value) {
             (CommandAction::SetAltitude, Some(value)) => setpoints.altitude_m = value,
@@ -199,10 +199,12 @@ pub enum CommandState {
     Lost,
     /// There is no proof either way; proof that arrives later replaces this state.
     Unknown,
+    /// Its device tried once and reported a failure.
+    Failed,
 }
 
 impl CommandState {
     pub fn is_final(self) -> bool {
-        matches!(self, Self::Executed | Self::Refused | Self::Lost)
+        matches!(self, Self::Executed | Self::Refused | Self::Lost | Self::Failed)
     }
 }

@@ -3,6 +3,7 @@
 //! A request is answered from the journal only. One that causes a write is parked with that write's batch and
 //! handled again after the commit, when it finds its own row as any resubmission would.
 
+use gerrow_protocol::uplink::Submission;
 use gerrow_record::{CommandId, CommandSpec, CommandState, Event, Frame, Process};
 use gerrow_runtime::clock::read_monotonic_ns;
 use gerrow_runtime::print_warning;
@@ -40,8 +41,16 @@ impl<N: UplinkNode> Driver<'_, N> {
                 if self.startup_hold.is_none() && self.effects.committer.find_command_batch(id).is_none() {
                     let slot = &mut self.slots[index];
                     let now_ns = slot.read_local_ns();
-                    let result =
-                        slot.node.borrow_mut().submit_order(now_ns, order.clone(), ttl_ms.saturating_sub(*held_ms));
+                    let now_unix_ms = read_unix_time_us() / 1000;
+                    let submission = Submission {
+                        spec: order.clone(),
+                        ttl_ms: *ttl_ms,
+                        issued_at_ms: None,
+                        received_at_ms: now_unix_ms.saturating_sub((*held_ms).into()),
+                        now_unix_ms,
+                        is_new_id: false,
+                    };
+                    let result = slot.node.borrow_mut().submit_command(now_ns, submission);
                     result.map_err(|error| ApiError::Overloaded(error.to_string()))?;
                     let change =
                         Change::Submitted { order: order.clone(), ttl_ms: *ttl_ms, operator: operator.clone() };

@@ -97,6 +97,7 @@ pub fn get_state_name(state: CommandState) -> &'static str {
         CommandState::Executed => "executed",
         CommandState::Refused => "refused",
         CommandState::Lost => "lost",
+        CommandState::Failed => "failed",
         CommandState::Unknown => "unknown",
     }
 }

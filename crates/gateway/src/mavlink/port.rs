@@ -232,6 +232,7 @@ impl Port {
                     CommandState::Executed => (Some(MavResult::MAV_RESULT_ACCEPTED), "executed"),
                     CommandState::Refused => (Some(MavResult::MAV_RESULT_FAILED), "refused"),
                     CommandState::Lost => (Some(MavResult::MAV_RESULT_FAILED), "lost"),
+                    CommandState::Failed => (Some(MavResult::MAV_RESULT_FAILED), "failed"),
                     _ => (None, "unknown"),
                 };
                 (result, format!("{id} {state_name}{}", reason.map(|reason| format!(": {reason}")).unwrap_or_default()))

@@ -71,7 +71,7 @@ impl Ledger {
             || context.get_clock().is_verified() && context.get_frame() > body.expiry;
         let mut is_indeterminate = body.actuator_boot != boot || self.log.is_evicted(body.sequence);
         // A gateway that lost its journal signs a resubmitted ID under a new sequence number.
-        for entry in self.log.iter_entries().filter(|entry| entry.command.body.order.id == body.order.id) {
+        for entry in self.log.iter_entries_with_id(&body.order.id) {
             match entry.get_outcome() {
                 Some(
                     Outcome::Executed { bound_frame, executed_frame }
@@ -80,8 +80,8 @@ impl Ledger {
                     return Some(Outcome::Duplicate { bound_frame, executed_frame });
                 }
                 // An ID that executed with another value is used up, and that execution is not this command's.
-                Some(Outcome::Executed { .. } | Outcome::Duplicate { .. } | Outcome::Closed) => is_closed = true,
                 Some(Outcome::Indeterminate) => is_indeterminate = true,
+                Some(_) => is_closed = true,
                 None => is_indeterminate |= entry.command.body.actuator_boot != boot,
             }
         }

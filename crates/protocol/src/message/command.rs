@@ -1,7 +1,7 @@
 //! The messages of an uplinked command.
 
 use arrayvec::ArrayVec;
-use gerrow_record::{CommandSpec, Digest, Frame, Process, Sequence};
+use gerrow_record::{CommandSpec, Digest, Frame, Process, RejectionCause, Sequence};
 use serde::{Deserialize, Serialize};
 
 use crate::config::BootId;
@@ -88,6 +88,13 @@ pub enum Outcome {
     Closed,
     /// An earlier boot may have executed it.
     Indeterminate,
+    /// Its device tried once and reported a failure.
+    Failed,
+    /// The gateway's verdict that it did not execute: `lost` with a `bound_frame`, and otherwise `refused`.
+    Rejected {
+        cause: RejectionCause,
+        bound_frame: Option<Frame>,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -13,12 +13,13 @@ use gerrow_record::{CommandId, CommandSpec, CommandState, Event, Frame, Note, Pr
 use monitor::Monitor;
 use open_command::OpenCommand;
 pub use records::{
-    AircraftMode, AircraftStatus, CommandRecord, DEFAULT_TTL_MS, Health, JournalSummary, MAX_OPEN_COMMANDS, MAX_TTL_MS,
-    ProcessStatus, QueueFull,
+    AircraftMode, AircraftStatus, DEFAULT_TTL_MS, Health, JOURNAL_PAGE_RECORDS, JournalSummary, MAX_OPEN_COMMANDS,
+    MAX_TTL_MS, ProcessStatus, QueueFull, Submission,
 };
 
 use crate::MILLISECOND_NS;
 use crate::clock::MonotonicTime;
+pub use crate::command_record::CommandRecord;
 use crate::config::{BootId, NodeConfig};
 use crate::message::{Command, LogEntry, Message, Outcome, SignedCommand};
 use crate::node::{Action, Node, Outbox, TrafficClass, Wakeup};
@@ -90,16 +91,27 @@ impl Uplink {
     }
 
     /// Accepts a valid order whose ID the journal doesn't have. The next poll journals it.
-    pub fn submit_order(&mut self, now_ns: i64, order: CommandSpec, ttl_ms: u32) -> Result<(), QueueFull> {
+    pub fn submit_command(&mut self, now_ns: i64, submission: Submission) -> Result<(), QueueFull> {
         if self.open.iter().filter(|open| open.may_execute() || open.record.signed.is_none()).count()
             >= MAX_OPEN_COMMANDS
         {
             return Err(QueueFull);
         }
         self.time.advance_to(now_ns);
-        self.enqueue_record(CommandRecord::new(order, Some(ttl_ms)));
+        let record = CommandRecord::from(&submission);
+        let age_ms = record.issued_at_ms.map_or(0, |issued_at_ms| submission.now_unix_ms.saturating_sub(issued_at_ms));
+        let remaining_ms = u64::from(submission.ttl_ms.min(MAX_TTL_MS)).saturating_sub(age_ms);
+        self.open.push(OpenCommand::new(record, self.time.get_now_ns() + remaining_ms as i64 * MILLISECOND_NS, false));
         Ok(())
     }
+
+    /// Returns the sequence number above which the controllers lack the journal's records.
+    pub fn get_journal_request(&self) -> Option<Sequence> {
+        None
+    }
+
+    /// Takes the first [`JOURNAL_PAGE_RECORDS`] durable records above `after`, in the order of their sequence numbers.
+    pub fn handle_journal_page(&mut self, _after: Sequence, _records: &[CommandRecord]) {}
 
     /// Asks for a command to be closed, which its execution may still forestall. Returns false if it is not open.
     pub fn cancel_command(&mut self, id: &CommandId) -> bool {

@@ -223,7 +223,7 @@ impl Monitor {
                 Some(RoleReport::Sensor { sample }) => sample.clone(),
                 _ => None,
             },
-            mismatch: *mismatch,
+            mismatch: mismatch.map(str::to_owned),
         }
     }
 

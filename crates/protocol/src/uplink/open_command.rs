@@ -118,7 +118,8 @@ impl OpenCommand {
                 self.set_state(CommandState::Executed, None);
                 return is_original;
             }
-            Some(Outcome::Closed) => {
+            Some(Outcome::Failed) => self.set_state(CommandState::Failed, Some("its device reported a failure")),
+            Some(Outcome::Closed | Outcome::Rejected { .. }) => {
                 let state = if self.record.bound_frame.is_some() { CommandState::Lost } else { CommandState::Refused };
                 let reason = if self.record.cancel_requested {
                     "cancelled"

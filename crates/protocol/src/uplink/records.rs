@@ -1,75 +1,95 @@
 //! What the uplink state machine exchanges with the gateway's journal and API.
 
 use gerrow_law::Values;
-use gerrow_record::{CommandId, CommandSpec, CommandState, Frame, Process, Sequence};
+use gerrow_record::{CommandAction, CommandSpec, CommandState, Frame, Process, Sequence};
 use serde::{Deserialize, Serialize};
 
-use crate::message::{SignedCommand, SurfacesReport};
+use crate::command_record::CommandRecord;
+use crate::message::SurfacesReport;
 
 pub const DEFAULT_TTL_MS: u32 = 10_000;
-
-/// A restarted gateway waits this long for an actuator that it can't reach, so it is kept short.
 pub const MAX_TTL_MS: u32 = 120_000;
 
 /// The most commands of one aircraft that may be queued or in flight. An aircraft executes 50 a second.
 pub const MAX_OPEN_COMMANDS: usize = 256;
 
+/// The number of records in a full answer to [`super::Uplink::get_journal_request`].
+pub const JOURNAL_PAGE_RECORDS: usize = 64;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("the aircraft already has {MAX_OPEN_COMMANDS} commands in flight")]
 pub struct QueueFull;
 
-/// One row of the gateway's journal.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct CommandRecord {
-    pub order: CommandSpec,
-    /// `None` for a command that the gateway learned from the aircraft's logs.
-    pub ttl_ms: Option<u32>,
-    pub state: CommandState,
-    pub bound_frame: Option<Frame>,
-    pub executed_frame: Option<Frame>,
-    pub reason: Option<String>,
-    pub signed: Option<SignedCommand>,
-    pub cancel_requested: bool,
-    /// The reverted setpoint command that the gateway repeats with this one.
-    pub restores: Option<CommandId>,
+/// A client's request for a valid command whose ID the journal doesn't have.
+#[derive(Clone, Debug)]
+pub struct Submission {
+    pub spec: CommandSpec,
+    pub ttl_ms: u32,
+    /// The Unix time of the client's first attempt, if the client gave it.
+    pub issued_at_ms: Option<u64>,
+    /// The Unix time at which the request reached the gateway.
+    pub received_at_ms: u64,
+    /// The Unix time at which the submission is passed to the state machine.
+    pub now_unix_ms: u64,
+    /// Whether the client generated the ID for this attempt, which proves that no earlier command has it.
+    pub is_new_id: bool,
 }
 
-impl CommandRecord {
-    /// Returns the record of a queued command.
-    pub fn new(order: CommandSpec, ttl_ms: Option<u32>) -> Self {
+impl Submission {
+    /// Returns a submission that arrives at `now_unix_ms`, with no `issued_at_ms` and no proof that its ID is new.
+    pub fn new(spec: CommandSpec, ttl_ms: u32, now_unix_ms: u64) -> Self {
+        Self { spec, ttl_ms, issued_at_ms: None, received_at_ms: now_unix_ms, now_unix_ms, is_new_id: false }
+    }
+}
+
+impl From<&Submission> for CommandRecord {
+    fn from(submission: &Submission) -> Self {
+        let received_at_ms = submission.received_at_ms;
         Self {
-            order,
-            ttl_ms,
-            state: CommandState::Queued,
-            bound_frame: None,
-            executed_frame: None,
-            reason: None,
-            signed: None,
-            cancel_requested: false,
-            restores: None,
+            issued_at_ms: Some(submission.issued_at_ms.unwrap_or(received_at_ms).min(received_at_ms)),
+            ..Self::new(submission.spec.clone(), Some(submission.ttl_ms))
         }
     }
-
-    /// Returns whether the journal must replace `stored`, which has the same ID, with this record. An ID never
-    /// changes its order, since a client would take the other order's outcome for its own.
-    pub fn supersedes(&self, stored: &Self) -> bool {
-        !stored.state.is_final() && self.order == stored.order && self != stored
-    }
-
-    pub fn get_sequence(&self) -> Option<Sequence> {
-        self.signed.as_ref().map(|command| command.body.sequence)
-    }
 }
 
-/// What a starting gateway reads from its journal for one aircraft. The journal may be stale or empty.
+/// What a starting gateway, or a new leader, reads from its journal for one aircraft.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct JournalSummary {
     /// The records whose state is not final, in the order of acceptance.
     pub open: Vec<CommandRecord>,
     /// The highest sequence number in any record.
     pub last_sequence: Sequence,
+    /// [`CommandRecord::complete_through`] of the record that has `last_sequence`.
+    pub complete_through: Sequence,
     /// For each of `CommandAction::SETPOINTS`, the executed record with the highest sequence number.
     pub executed_setpoints: [Option<CommandRecord>; 3],
+    /// Whether the journal is known to hold every record that an earlier boot made durable. Otherwise it may be stale
+    /// or empty.
+    pub is_complete: bool,
+    /// Whether a durable record is on more than one machine. Otherwise a refusal waits until the controllers have it.
+    pub is_replicated: bool,
+    /// The Unix time at which the summary is passed to the state machine.
+    pub now_unix_ms: u64,
+}
+
+impl JournalSummary {
+    /// Summarizes a single gateway's journal, whose `records` are in the order of acceptance.
+    pub fn from_records<'a>(records: impl Iterator<Item = &'a CommandRecord> + Clone, now_unix_ms: u64) -> Self {
+        let last = records.clone().max_by_key(|record| record.get_sequence());
+        let find_executed = |action| {
+            let executed = records.clone().filter(|record| record.state == CommandState::Executed);
+            executed.filter(|record| record.order.action == action).max_by_key(|record| record.get_sequence()).cloned()
+        };
+        Self {
+            open: records.clone().filter(|record| !record.state.is_final()).cloned().collect(),
+            last_sequence: last.and_then(CommandRecord::get_sequence).unwrap_or_default(),
+            complete_through: last.map(|record| record.complete_through).unwrap_or_default(),
+            executed_setpoints: CommandAction::SETPOINTS.map(find_executed),
+            is_complete: false,
+            is_replicated: false,
+            now_unix_ms,
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -93,7 +113,7 @@ pub enum Health {
     Silent,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ProcessStatus {
     pub process: Process,
     pub pid: Option<u32>,
@@ -107,10 +127,10 @@ pub struct ProcessStatus {
     /// For a sensor that is not silent, its latest sample.
     pub sample: Option<(Frame, Values)>,
     /// Why the gateway refuses this process, if it runs another build, law or configuration.
-    pub mismatch: Option<&'static str>,
+    pub mismatch: Option<String>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AircraftStatus {
     pub mode: AircraftMode,
     /// The gateway's estimate of the aircraft's frame time; never ahead of it.

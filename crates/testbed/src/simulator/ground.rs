@@ -74,7 +74,10 @@ impl Ground {
             if is_unanswered || self.rows.contains_key(&order.id) {
                 continue;
             }
-            if uplink.submit_order(local_ns, order.clone(), request.ttl_ms).is_err() {
+            if uplink
+                .submit_command(local_ns, gerrow_protocol::uplink::Submission::new(order.clone(), request.ttl_ms, 0))
+                .is_err()
+            {
                 return self.unread_requests.push_front(request);
             }
             if request.is_resubmission && request.has_outlived_gateway {
@@ -129,15 +132,6 @@ impl Ground {
         let mut rows: Vec<_> = self.rows.values().collect();
         rows.sort_unstable_by_key(|(index, _)| index);
         let records = rows.into_iter().map(|(_, record)| record);
-        let find_executed_setpoint = |setpoint_index| {
-            let executed = records.clone().filter(|record| record.state == CommandState::Executed);
-            let matching = executed.filter(|record| record.order.action.get_setpoint_index() == Some(setpoint_index));
-            matching.max_by_key(|record| record.get_sequence()).cloned()
-        };
-        JournalSummary {
-            open: records.clone().filter(|record| !record.state.is_final()).cloned().collect(),
-            last_sequence: records.clone().filter_map(CommandRecord::get_sequence).max().unwrap_or_default(),
-            executed_setpoints: std::array::from_fn(find_executed_setpoint),
-        }
+        JournalSummary::from_records(records, 0)
     }
 }

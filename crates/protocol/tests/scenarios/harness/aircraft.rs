@@ -213,7 +213,10 @@ impl Aircraft {
             self.history.submitted_ids.push(order.id.clone());
         }
         if self.history.find_record(id).is_none() {
-            self.call_gateway(|uplink, local_ns| uplink.submit_order(local_ns, order, ttl_ms)).unwrap();
+            self.call_gateway(|uplink, local_ns| {
+                uplink.submit_command(local_ns, gerrow_protocol::uplink::Submission::new(order, ttl_ms, 0))
+            })
+            .unwrap();
             self.poll_process(Process::GATEWAY);
         }
     }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use gerrow_law::Values;
 use gerrow_protocol::uplink::{CommandRecord, JournalSummary};
-use gerrow_record::{CommandAction, CommandId, CommandState, Digest, Event, FRAME_NS, Frame, Note, Process};
+use gerrow_record::{CommandId, CommandState, Digest, Event, FRAME_NS, Frame, Note, Process};
 
 #[derive(Default)]
 pub struct History {
@@ -101,16 +101,7 @@ impl History {
     }
 
     pub fn summarize_journal(&self) -> JournalSummary {
-        let find_executed = |action| {
-            let is_match =
-                |record: &&CommandRecord| record.order.action == action && record.state == CommandState::Executed;
-            self.journal.iter().filter(is_match).max_by_key(|record| record.get_sequence()).cloned()
-        };
-        JournalSummary {
-            open: self.journal.iter().filter(|record| !record.state.is_final()).cloned().collect(),
-            last_sequence: self.journal.iter().filter_map(CommandRecord::get_sequence).max().unwrap_or_default(),
-            executed_setpoints: CommandAction::SETPOINTS.map(find_executed),
-        }
+        JournalSummary::from_records(self.journal.iter(), 0)
     }
 
     pub fn find_record(&self, id: &str) -> Option<&CommandRecord> {

@@ -1,0 +1,74 @@
+//! Version 1 of the stored log entries and journal records. These layouts are frozen.
+
+use gerrow_record::{CommandAction, CommandId, CommandSpec, CommandState, Frame, Sequence};
+use serde::Deserialize;
+
+use crate::command_record::CommandRecord;
+use crate::config::BootId;
+use crate::keys::SignatureBytes;
+use crate::message::{Command, SignedCommand};
+
+/// The action names, by their index in version 1.
+const ACTION_NAMES: [&str; 6] =
+    ["set-altitude", "set-heading", "set-airspeed", "release-cargo", "restart-engine", "cut-fuel-valve"];
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(try_from = "(CommandId, usize, Option<f32>)")]
+struct CommandSpecV1(CommandSpec);
+
+impl TryFrom<(CommandId, usize, Option<f32>)> for CommandSpecV1 {
+    type Error = String;
+
+    fn try_from((id, index, value): (CommandId, usize, Option<f32>)) -> Result<Self, String> {
+        let action = ACTION_NAMES.get(index).and_then(|name| name.parse::<CommandAction>().ok());
+        Ok(Self(CommandSpec { id, action: action.ok_or_else(|| format!("unknown action index {index}"))?, value }))
+    }
+}
+
+#[derive(Clone, Debug, Deserialize)]
+pub(crate) struct SignedCommandV1 {
+    spec: CommandSpecV1,
+    sequence: Sequence,
+    expiry: Frame,
+    predecessor: Option<Sequence>,
+    earlier_expiry: Frame,
+    actuator_boot: BootId,
+    signature: SignatureBytes,
+}
+
+impl From<SignedCommandV1> for SignedCommand {
+    fn from(command: SignedCommandV1) -> Self {
+        let SignedCommandV1 { spec, sequence, expiry, predecessor, earlier_expiry, actuator_boot, signature } = command;
+        let body = Command { order: spec.0, sequence, expiry, predecessor, earlier_expiry, actuator_boot };
+        Self { body, signature }
+    }
+}
+
+#[derive(Clone, Debug, Deserialize)]
+pub struct CommandRecordV1 {
+    spec: CommandSpecV1,
+    ttl_ms: Option<u32>,
+    state: CommandState,
+    bound_frame: Option<Frame>,
+    executed_frame: Option<Frame>,
+    reason: Option<String>,
+    signed: Option<SignedCommandV1>,
+    cancel_requested: bool,
+    restores: Option<CommandId>,
+}
+
+impl From<CommandRecordV1> for CommandRecord {
+    fn from(record: CommandRecordV1) -> Self {
+        Self {
+            state: record.state,
+            bound_frame: record.bound_frame,
+            first_bound_frame: record.bound_frame,
+            executed_frame: record.executed_frame,
+            reason: record.reason,
+            signed: record.signed.map(SignedCommand::from),
+            cancel_requested: record.cancel_requested,
+            restores: record.restores,
+            ..Self::new(record.spec.0, record.ttl_ms)
+        }
+    }
+}

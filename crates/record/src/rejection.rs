@@ -1,0 +1,35 @@
+//! Why a command was refused or lost.
+
+use serde::{Deserialize, Serialize};
+
+/// The text of each variant is the `reason` that an operator sees. Stored logs hold the variant index, so new variants
+/// go last.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, thiserror::Error)]
+pub enum RejectionCause {
+    #[error("cancelled")]
+    Cancelled,
+    #[error("its time to live ended before it could execute")]
+    Expired,
+    #[error("its time to live ended before the gateway could send it")]
+    ExpiredInQueue,
+    #[error("the aircraft is unreachable")]
+    AircraftUnreachable,
+    #[error("fewer than two channels are healthy")]
+    ChannelsDown,
+    #[error("both controllers are down")]
+    ControllersDown,
+    #[error("its actuator is not running")]
+    ActuatorDown,
+    #[error("its actuator restarted before it could execute")]
+    ActuatorRestarted,
+    #[error("its actuator did not respond, and a later command for another actuator was waiting")]
+    Overtaken,
+    #[error("the gateway restarted before it could execute")]
+    GatewayRestarted,
+    #[error("a setpoint that was issued later has replaced it")]
+    Superseded,
+    #[error("its ID already names another command in the aircraft's logs")]
+    IdConflict,
+    #[error("there was no proof that its ID is new: the gateway had restarted, and an onboard log was unreachable")]
+    IdUnproven,
+}
