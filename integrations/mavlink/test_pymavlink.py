@@ -2,6 +2,7 @@ import hashlib
 import math
 import os
 import signal
+import time
 
 import pytest
 from pymavlink import mavutil
@@ -11,7 +12,10 @@ from fleet import TIMEOUT_S, wait_until
 
 ACCEPTED, DENIED, FAILED = mavlink.MAV_RESULT_ACCEPTED, mavlink.MAV_RESULT_DENIED, mavlink.MAV_RESULT_FAILED
 RELEASE_CARGO = (mavlink.MAV_CMD_DO_GRIPPER, 1, mavlink.GRIPPER_ACTION_RELEASE)
+CUT_FUEL, RESTART_ENGINE = (mavlink.MAV_CMD_USER_1, 1), (mavlink.MAV_CMD_DO_ENGINE_CONTROL, 1)
+CHANGE_ALTITUDE = mavlink.MAV_CMD_DO_CHANGE_ALTITUDE
 REARM_COMMAND = mavlink.MAV_CMD_USER_2
+COMMAND_OF_ANOTHER_DIALECT = 42007
 SILENCE_S = 1.0
 
 
@@ -19,8 +23,9 @@ SILENCE_S = 1.0
 def connect_client():
     clients = []
 
-    def connect_client(port):
-        clients.append(mavutil.mavlink_connection(f"udpout:127.0.0.1:{port}", dialect="common"))
+    def connect_client(port, target_system=1, **options):
+        clients.append(mavutil.mavlink_connection(f"udpout:127.0.0.1:{port}", dialect="common", **options))
+        clients[-1].target_system = target_system
         return clients[-1]
 
     yield connect_client
@@ -33,13 +38,18 @@ def receive_result(client, timeout_s=TIMEOUT_S):
     return acknowledgement and acknowledgement.result
 
 
-def send_long(client, command, *parameters, timeout_s=TIMEOUT_S):
-    client.mav.command_long_send(1, 1, command, 0, *(parameters + (0,) * 7)[:7])
+def write_long(client, command, *parameters, confirmation=0):
+    client.mav.command_long_send(client.target_system, 1, command, confirmation, *(parameters + (0,) * 7)[:7])
+
+
+def send_long(client, command, *parameters, timeout_s=TIMEOUT_S, confirmation=0):
+    write_long(client, command, *parameters, confirmation=confirmation)
     return receive_result(client, timeout_s)
 
 
 def send_int(client, command, *parameters):
-    client.mav.command_int_send(1, 1, mavlink.MAV_FRAME_GLOBAL, command, 0, 0, *(parameters + (0,) * 7)[:7])
+    parameters = (parameters + (0,) * 7)[:7]
+    client.mav.command_int_send(client.target_system, 1, mavlink.MAV_FRAME_GLOBAL, command, 0, 0, *parameters)
     return receive_result(client)
 
 
@@ -63,7 +73,7 @@ def test_telemetry_reaches_a_client_that_has_sent_a_mavlink_1_heartbeat(fleet, c
 
 @pytest.mark.parametrize("send_command", [send_long, send_int])
 def test_each_action_executes_with_one_final_acknowledgement(fleet, connect_client, send_command):
-    client = connect_client(fleet.mavlink_base_port + 1)
+    client = connect_client(fleet.mavlink_base_port + 1, target_system=2)
     for command in [
         (mavlink.MAV_CMD_DO_CHANGE_ALTITUDE, 3300),
         (mavlink.MAV_CMD_CONDITION_YAW, 120),
@@ -88,6 +98,18 @@ def test_zeroed_and_invalid_parameters_submit_nothing(fleet, connect_client):
         (mavlink.MAV_CMD_DO_ENGINE_CONTROL,),
         (mavlink.MAV_CMD_USER_1,),
         (REARM_COMMAND,),
+        (CHANGE_ALTITUDE,),
+        (mavlink.MAV_CMD_DO_REPOSITION,),
+        (mavlink.MAV_CMD_CONDITION_YAW,),
+        (mavlink.MAV_CMD_DO_CHANGE_SPEED,),
+        (CHANGE_ALTITUDE, 50),
+        (CHANGE_ALTITUDE, 3300, 0, 5),
+        (mavlink.MAV_CMD_CONDITION_YAW, 10, 30),
+        (mavlink.MAV_CMD_DO_CHANGE_SPEED, mavlink.SPEED_TYPE_AIRSPEED, 100, -1),
+        (mavlink.MAV_CMD_DO_CHANGE_SPEED, mavlink.SPEED_TYPE_AIRSPEED, 140, 80),
+        (mavlink.MAV_CMD_DO_REPOSITION, -1, 0, 0, 0, 0, 0, 3300),
+        (*RESTART_ENGINE, 1),
+        (*CUT_FUEL, 0, 0, 0, 47, 8, 500),
         (mavlink.MAV_CMD_DO_GRIPPER, 1, mavlink.GRIPPER_ACTION_GRAB),
         (mavlink.MAV_CMD_DO_GRIPPER, 1, math.nan),
         (mavlink.MAV_CMD_DO_CHANGE_ALTITUDE, math.nan),
@@ -98,8 +120,13 @@ def test_zeroed_and_invalid_parameters_submit_nothing(fleet, connect_client):
     ]:
         assert (send_long(client, *command), send_int(client, *command)) == (DENIED, DENIED), command
     assert send_long(client, mavlink.MAV_CMD_NAV_LAND) == mavlink.MAV_RESULT_UNSUPPORTED
-    client.mav.command_long_send(0, 0, mavlink.MAV_CMD_DO_GRIPPER, 0, 1, 0, 0, 0, 0, 0, 0)
-    assert receive_result(client) == DENIED
+    write_long(client, COMMAND_OF_ANOTHER_DIALECT)
+    acknowledgement = client.recv_match(type="COMMAND_ACK", blocking=True, timeout=TIMEOUT_S)
+    assert acknowledgement.command == COMMAND_OF_ANOTHER_DIALECT
+    assert acknowledgement.result == mavlink.MAV_RESULT_UNSUPPORTED
+    for command, parameter in [(mavlink.MAV_CMD_DO_GRIPPER, 1), (CHANGE_ALTITUDE, 3300)]:
+        client.mav.command_long_send(0, 0, command, 0, parameter, 0, 0, 0, 0, 0, 0)
+        assert receive_result(client) == DENIED
     assert fleet.send_request("commands")["commands"] == []
 
 
@@ -161,3 +188,58 @@ def test_signing_rejects_unsigned_misdirected_and_replayed_commands(stopped_flee
     assert receive_result(client, SILENCE_S) is None
     assert send_long(client, mavlink.MAV_CMD_DO_CHANGE_ALTITUDE, 3200) == ACCEPTED
     assert [command["value"] for command in fleet.send_request("commands")["commands"]] == [3200, 3100]
+
+
+def test_one_message_on_two_links_commands_only_its_target(fleet, connect_client):
+    clients = [connect_client(fleet.mavlink_base_port + number, target_system=2) for number in (0, 1)]
+    for client in clients:
+        write_long(client, *RELEASE_CARGO)
+    assert [client.wait_heartbeat(timeout=TIMEOUT_S).get_srcSystem() for client in clients] == [1, 2]
+    assert [receive_result(clients[1]), receive_result(clients[0], SILENCE_S)] == [ACCEPTED, None]
+    assert fleet.list_executed_ids("actuator:cargo") == ["mavlink-1-release-cargo-1"]
+
+
+def test_repeat_is_denied_once_the_action_is_undone_or_comes_from_another_client(fleet, connect_client):
+    client = connect_client(fleet.mavlink_base_port)
+    assert [send_long(client, *command) for command in (CUT_FUEL, CUT_FUEL, RESTART_ENGINE)] == [ACCEPTED] * 3
+    assert send_long(client, *CUT_FUEL) == DENIED
+    assert send_long(connect_client(fleet.mavlink_base_port, source_system=254), *RESTART_ENGINE) == DENIED
+    assert send_long(client, *RESTART_ENGINE) == ACCEPTED
+    fleet.send_request("aircraft/0/commands?wait_ms=15000", {"id": "cut", "action": "cut-fuel-valve"})
+    assert send_long(client, *RESTART_ENGINE) == DENIED
+    assert [send_long(client, REARM_COMMAND, 3, 2), send_long(client, *CUT_FUEL)] == [ACCEPTED] * 2
+    expected_ids = ["mavlink-0-cut-fuel-valve-1", "cut", "mavlink-0-cut-fuel-valve-2"]
+    assert fleet.list_executed_ids("actuator:fuel") == expected_ids
+
+
+def test_acknowledgements_keep_the_order_and_a_retransmission_changes_nothing(fleet, connect_client):
+    client = connect_client(fleet.mavlink_base_port)
+    for altitude_m in (3100, 99_000, 3200):
+        write_long(client, CHANGE_ALTITUDE, altitude_m)
+    assert [receive_result(client) for _ in range(3)] == [ACCEPTED, DENIED, ACCEPTED]
+    assert send_long(client, CHANGE_ALTITUDE, 3200, confirmation=1) == ACCEPTED
+    assert send_long(client, CHANGE_ALTITUDE, 3100, confirmation=1) == mavlink.MAV_RESULT_TEMPORARILY_REJECTED
+    assert [command["value"] for command in fleet.send_request("commands")["commands"]] == [3200, 3100]
+
+
+def test_p3_command_expires_in_the_socket_of_a_paused_gateway(fleet, connect_client):
+    client = connect_client(fleet.mavlink_base_port)
+    with fleet.pause_processes(0, "gateway"):
+        write_long(client, *RELEASE_CARGO)
+        time.sleep(10.5)
+    assert receive_result(client) == FAILED
+    assert fleet.list_executed_ids("actuator:cargo") == []
+
+
+def test_positions_continue_in_the_safe_state_and_on_the_aircraft_clock(fleet, connect_client):
+    def receive_position():
+        client = connect_client(fleet.mavlink_base_port)
+        client.mav.heartbeat_send(mavlink.MAV_TYPE_GCS, mavlink.MAV_AUTOPILOT_INVALID, 0, 0, 0)
+        return client.recv_match(type="GLOBAL_POSITION_INT", blocking=True, timeout=TIMEOUT_S)
+
+    with fleet.pause_processes(0, "channel:0", "channel:1"):
+        wait_until(lambda: fleet.send_request("aircraft/0")["mode"] == "safe_state", "the safe state")
+        first, second = receive_position(), receive_position()
+    assert second.lon > first.lon
+    restart_gateway(fleet)
+    assert 0 < (receive_position().time_boot_ms - second.time_boot_ms) % 2**32 < 2**31

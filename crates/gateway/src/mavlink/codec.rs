@@ -1,17 +1,19 @@
 //! Framing, signing and replay protection for one port.
 //!
-//! A signature covers neither the UDP port nor the gateway's boot, and every aircraft is system 1. With one key, a
-//! release for one aircraft would be valid for all, so each port has its own key. The `mavlink` crate's verifier starts
+//! A signature covers neither the UDP port nor the gateway's boot, and system IDs repeat. With one key, a
+//! release for one aircraft would be valid for two, so each port has its own key. The `mavlink` crate's verifier starts
 //! with no timestamps and so accepts the previous minute again after a restart; this one takes a minimum timestamp.
 
 use std::collections::HashMap;
 use std::time::{Duration, SystemTime};
 
-use mavlink::dialects::common::MavMessage;
-use mavlink::{MAVLinkMessageRaw, MAVLinkV2MessageRaw, MavHeader, MavlinkReader, Message};
+use mavlink::dialects::common::{COMMAND_ACK_DATA, COMMAND_INT_DATA, COMMAND_LONG_DATA, MavCmd, MavMessage, MavResult};
+use mavlink::{MAVLinkMessageRaw, MAVLinkV2MessageRaw, MavHeader, MavlinkReader, MessageData};
 use sha2::{Digest, Sha256};
 
-use super::{COMPONENT_ID, SYSTEM_ID};
+use super::addressing::{COMPONENT_ID, get_system_id};
+use super::request::CommandMessage;
+use super::transactions::Caller;
 
 /// Signature timestamps count units of 10 µs from 2015-01-01.
 const SIGNATURE_EPOCH_UNIX: Duration = Duration::from_secs(1_420_070_400);
@@ -22,7 +24,9 @@ pub struct Received {
     pub system_id: u8,
     pub component_id: u8,
     pub signature_timestamp: Option<u64>,
-    pub message: MavMessage,
+    pub sequence: u8,
+    /// `None` for any other message.
+    pub command: Option<CommandMessage>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -94,12 +98,13 @@ impl Signing {
 }
 
 pub struct Codec {
+    system_id: u8,
     signing: Option<Signing>,
 }
 
 impl Codec {
-    pub fn new(signing: Option<Signing>) -> Self {
-        Self { signing }
+    pub fn new(aircraft: u32, signing: Option<Signing>) -> Self {
+        Self { system_id: get_system_id(aircraft), signing }
     }
 
     /// Without signing, MAVLink 1 is accepted too: pymavlink uses it until it has received a MAVLink 2 frame.
@@ -111,17 +116,17 @@ impl Codec {
 
     fn decode_frame(&mut self, frame: &MAVLinkMessageRaw) -> Result<Received, Rejection> {
         let signature_timestamp = self.signing.as_mut().map(|signing| signing.verify_frame(frame)).transpose()?;
-        let message = MavMessage::parse(frame.version(), frame.message_id(), frame.payload());
         Ok(Received {
             system_id: frame.system_id().try_into().map_err(|_| Rejection::Malformed)?,
             component_id: frame.component_id(),
             signature_timestamp,
-            message: message.map_err(|_| Rejection::Malformed)?,
+            sequence: frame.sequence(),
+            command: decode_command(frame),
         })
     }
 
     pub fn encode_message(&mut self, sequence: u8, message: &MavMessage) -> MAVLinkV2MessageRaw {
-        let header = MavHeader { system_id: SYSTEM_ID.into(), component_id: COMPONENT_ID, sequence };
+        let header = MavHeader { system_id: self.system_id.into(), component_id: COMPONENT_ID, sequence };
         let mut frame = MAVLinkV2MessageRaw::new();
         match &mut self.signing {
             Some(signing) => {
@@ -132,6 +137,49 @@ impl Codec {
         }
         frame
     }
+
+    /// The crate's `COMMAND_ACK` can't name a command of another dialect, so the number is written into the frame.
+    pub fn encode_acknowledgement(&mut self, sequence: u8, caller: Caller, result: MavResult) -> MAVLinkV2MessageRaw {
+        let (target_system, target_component) = (caller.system_id, caller.component_id);
+        // This number has no zero byte that the serialization could leave out.
+        let command = MavCmd::MAV_CMD_USER_1;
+        let data = COMMAND_ACK_DATA { command, result, target_system, target_component, ..Default::default() };
+        let mut frame = self.encode_message(sequence, &MavMessage::COMMAND_ACK(data));
+        let payload_start = 1 + frame.header().len();
+        let payload_end = payload_start + frame.payload().len();
+        let bytes = frame.as_mut_slice();
+        bytes[payload_start..][..2].copy_from_slice(&caller.command.to_le_bytes());
+        let checksum = mavlink::calculate_crc(&bytes[1..payload_end], COMMAND_ACK_DATA::EXTRA_CRC);
+        bytes[payload_end..][..2].copy_from_slice(&checksum.to_le_bytes());
+        if let Some(signing) = &mut self.signing {
+            signing.sign_frame(&mut frame);
+        }
+        frame
+    }
+}
+
+/// The crate's parser drops a command or a coordinate frame of another dialect, to which the protocol requires a reply.
+fn decode_command(frame: &MAVLinkMessageRaw) -> Option<CommandMessage> {
+    // MAVLink 2 leaves out trailing zeros.
+    let payload: [u8; COMMAND_INT_DATA::ENCODED_LEN] =
+        std::array::from_fn(|index| frame.payload().get(index).copied().unwrap_or(0));
+    let (words, tail) = payload.as_chunks::<4>();
+    let [command_low, command_high, target_system, target_component] = words[7];
+    let mut parameters = std::array::from_fn(|index| f32::from_le_bytes(words[index]));
+    let (confirmation, coordinate_frame) = match frame.message_id() {
+        COMMAND_LONG_DATA::ID => (tail[0], 0),
+        COMMAND_INT_DATA::ID => {
+            for index in [4, 5] {
+                // The specification's "no value" is `i32::MAX`; a client that casts a NaN produces `i32::MIN`.
+                let value = i32::from_le_bytes(words[index]);
+                parameters[index] = if matches!(value, i32::MIN | i32::MAX) { f32::NAN } else { value as f32 };
+            }
+            (0, tail[0])
+        }
+        _ => return None,
+    };
+    let command = u16::from_le_bytes([command_low, command_high]);
+    Some(CommandMessage { target_system, target_component, command, confirmation, coordinate_frame, parameters })
 }
 
 #[cfg(test)]
@@ -141,7 +189,7 @@ mod tests {
     const KEY: [u8; 32] = [7; 32];
 
     fn create_codec(aircraft: u32, stored_timestamp: u64) -> Codec {
-        Codec::new(Some(Signing::new(&KEY, aircraft, stored_timestamp)))
+        Codec::new(aircraft, Some(Signing::new(&KEY, aircraft, stored_timestamp)))
     }
 
     fn encode_heartbeat(codec: &mut Codec) -> Vec<u8> {
@@ -164,14 +212,14 @@ mod tests {
     #[test]
     fn unsigned_frame_and_frame_for_another_aircraft_are_rejected() {
         let mut receiver = create_codec(0, 0);
-        for datagram in [encode_heartbeat(&mut Codec::new(None)), encode_heartbeat(&mut create_codec(1, 0))] {
+        for datagram in [encode_heartbeat(&mut Codec::new(0, None)), encode_heartbeat(&mut create_codec(1, 0))] {
             assert_eq!(decode_timestamp(&mut receiver, &datagram), Err(Rejection::Unauthenticated));
         }
     }
 
     #[test]
     fn datagram_yields_each_complete_frame() {
-        let mut codec = Codec::new(None);
+        let mut codec = Codec::new(0, None);
         let frame = encode_heartbeat(&mut codec);
         let datagram = frame.repeat(40);
         for length in 0..=datagram.len() {

@@ -1,23 +1,27 @@
-//! The MAVLink 2 adapter: each aircraft is system 1 on its own UDP port, since system IDs have 8 bits.
+//! The MAVLink 2 adapter: each aircraft is a system on its own UDP port.
 
+mod addressing;
 mod attempts;
 mod codec;
+mod commands;
 mod port;
 mod request;
+mod socket;
 mod telemetry;
+mod transactions;
 
 use std::net::{IpAddr, SocketAddr};
+use std::ops::Range;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 
+use self::addressing::{CopyDetector, SYSTEM_ID_COUNT};
 use self::attempts::AttemptFile;
 use self::codec::{Codec, Signing};
+use self::commands::Commander;
 use self::port::Port;
 use crate::Gateway;
-
-const SYSTEM_ID: u8 = 1;
-const COMPONENT_ID: u8 = 1;
 
 /// Binds one UDP port for each aircraft and spawns the adapter's tasks. It is called inside the Tokio runtime.
 pub fn start_adapter(
@@ -32,17 +36,27 @@ pub fn start_adapter(
         "MAVLink on {listen_ip}, which is not a loopback address, requires a signing key"
     );
     ensure!(base_port > 0, "the MAVLink base port is 0; expected 1 to 65535");
-    for aircraft in gateway.get_aircraft_range() {
+    let Range { start, end } = gateway.get_aircraft_range();
+    ensure!(
+        signing_key.is_some() || start == 0 || end <= SYSTEM_ID_COUNT,
+        "MAVLink system IDs repeat after {SYSTEM_ID_COUNT} aircraft, so several gateways require a signing key"
+    );
+    let copy_detectors: Vec<_> = (0..SYSTEM_ID_COUNT).map(|_| CopyDetector::default()).collect();
+    for aircraft in start..end {
         let port_number = u16::try_from(u64::from(base_port) + u64::from(aircraft))
             .with_context(|| format!("the MAVLink base port {base_port} plus aircraft {aircraft} exceeds 65535"))?;
         let address = SocketAddr::new(listen_ip, port_number);
-        let socket = std::net::UdpSocket::bind(address).with_context(|| {
+        let socket = socket::bind_socket(address).with_context(|| {
             format!("cannot bind the MAVLink port {address} of aircraft {aircraft}; choose another base port")
         })?;
-        socket.set_nonblocking(true)?;
         let attempts = AttemptFile::load_file(data_directory, aircraft)?;
         let signing = signing_key.map(|key| Signing::new(&key, aircraft, attempts.get_signature_timestamp()));
-        let port = Port::new(gateway.clone(), aircraft, socket.try_into()?, Codec::new(signing), attempts);
+        // A signed message is valid for one aircraft only.
+        let id_index = aircraft % SYSTEM_ID_COUNT;
+        let is_ambiguous = signing.is_none() && id_index + SYSTEM_ID_COUNT < end;
+        let copy_detector = is_ambiguous.then(|| copy_detectors[id_index as usize].clone());
+        let commander = Commander { gateway: gateway.clone(), aircraft, attempts };
+        let port = Port::new(commander, socket, Codec::new(aircraft, signing), copy_detector);
         tokio::spawn(port.serve_clients());
     }
     Ok(())

@@ -4,15 +4,37 @@
 //! `MAV_RESULT_ACCEPTED` means that it executed.
 
 use gerrow_record::CommandAction;
-use mavlink::dialects::common::{MavCmd, MavMessage, MavResult};
+use mavlink::dialects::common::{MavCmd, MavResult};
 
-use super::{COMPONENT_ID, SYSTEM_ID};
+use super::addressing::{COMPONENT_ID, get_system_id};
+
+/// Each supported command, with the number of parameters that it defines. The rest are reserved.
+const PARAMETER_COUNTS: [(MavCmd, usize); 8] = [
+    (MavCmd::MAV_CMD_DO_CHANGE_ALTITUDE, 2),
+    (MavCmd::MAV_CMD_DO_REPOSITION, 7),
+    (MavCmd::MAV_CMD_CONDITION_YAW, 4),
+    (MavCmd::MAV_CMD_DO_CHANGE_SPEED, 3),
+    (MavCmd::MAV_CMD_DO_GRIPPER, 2),
+    (MavCmd::MAV_CMD_DO_ENGINE_CONTROL, 4),
+    (MavCmd::MAV_CMD_USER_1, 1),
+    (MavCmd::MAV_CMD_USER_2, 2),
+];
+
+const UNSUPPORTED: Denial = Denial(MavResult::MAV_RESULT_UNSUPPORTED, "");
 
 /// `MAV_FRAME_GLOBAL` and its older synonym `MAV_FRAME_GLOBAL_INT`.
 const MEAN_SEA_LEVEL_FRAMES: [f32; 2] = [0.0, 5.0];
 
-/// MAVSDK changes altitude by repositioning to the last reported position. This is about 2 km, or 15 s of flight.
-const POSITION_TOLERANCE_DEG: f64 = 0.02;
+/// A `COMMAND_LONG` or a `COMMAND_INT`.
+#[derive(Clone, Copy)]
+pub struct CommandMessage {
+    pub target_system: u8,
+    pub target_component: u8,
+    pub command: u16,
+    pub confirmation: u8,
+    pub coordinate_frame: u8,
+    pub parameters: [f32; 7],
+}
 
 /// `action_index` is an index of `CommandAction::NON_REPEATABLE`.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -26,42 +48,29 @@ pub enum Request {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Denial(pub MavResult, pub &'static str);
 
-/// Returns `None` unless `message` is a command for this system and component.
-/// `get_coordinates` returns the aircraft's latitude and longitude.
-pub fn parse_request(
-    message: &MavMessage,
-    get_coordinates: impl FnOnce() -> Option<[f64; 2]>,
-) -> Option<(MavCmd, Result<Request, Denial>)> {
-    let (target, command, frame, parameters) = match message {
-        MavMessage::COMMAND_LONG(long) => {
-            let parameters =
-                [long.param1, long.param2, long.param3, long.param4, long.param5, long.param6, long.param7];
-            ((long.target_system, long.target_component), long.command, 0.0, parameters)
-        }
-        MavMessage::COMMAND_INT(int) => {
-            // The specification's "no value" is `i32::MAX`; a client that casts a NaN produces `i32::MIN`.
-            let [x, y] = [int.x, int.y]
-                .map(|value| if matches!(value, i32::MIN | i32::MAX) { 0.0 } else { value as f32 * 1e-7 });
-            let parameters = [int.param1, int.param2, int.param3, int.param4, x, y, int.z];
-            ((int.target_system, int.target_component), int.command, f32::from(int.frame as u8), parameters)
-        }
-        _ => return None,
-    };
-    matches!(target, (0 | SYSTEM_ID, 0 | COMPONENT_ID)).then(|| {
-        let request = translate_command(command, frame, parameters, get_coordinates());
-        let is_broadcast = target.0 == 0 && !matches!(request, Ok(Request::Setpoint { .. }) | Err(_));
-        (command, require_condition(!is_broadcast, "this command needs target_system 1").and(request))
+/// Returns `None` unless `message` is addressed to `aircraft`.
+pub fn parse_request(message: &CommandMessage, aircraft: u32) -> Option<Result<Request, Denial>> {
+    let is_target = [0, get_system_id(aircraft)].contains(&message.target_system)
+        && [0, COMPONENT_ID].contains(&message.target_component);
+    is_target.then(|| {
+        let entry = PARAMETER_COUNTS.into_iter().find(|&(command, _)| command as u16 == message.command);
+        let (command, parameter_count) = entry.ok_or(UNSUPPORTED)?;
+        let parameters = message.parameters;
+        require_condition(message.target_system != 0, "a broadcast commands no aircraft")?;
+        require_condition(!parameters.into_iter().all(is_unset), "every parameter is 0 or NaN")?;
+        let mut reserved = parameters.into_iter().skip(parameter_count);
+        require_condition(reserved.all(is_unset), "reserved parameters must be 0 or NaN")?;
+        translate_command(command, message.coordinate_frame.into(), parameters)
     })
 }
 
-fn translate_command(
-    command: MavCmd,
-    frame: f32,
-    parameters: [f32; 7],
-    coordinates: Option<[f64; 2]>,
-) -> Result<Request, Denial> {
+fn is_unset(value: f32) -> bool {
+    value == 0.0 || value.is_nan()
+}
+
+fn translate_command(command: MavCmd, frame: f32, parameters: [f32; 7]) -> Result<Request, Denial> {
     let [param1, param2, param3, param4, latitude, longitude, altitude] = parameters;
-    let is_unset = |value: f32| value == 0.0 || value.is_nan();
+    let has_only_param1 = [param2, param3, param4].into_iter().all(is_unset);
     let create_setpoint = |action, value| Request::Setpoint { action, value };
     let create_altitude = |frame, value| match MEAN_SEA_LEVEL_FRAMES.contains(&frame) {
         true => Ok(create_setpoint(CommandAction::SetAltitude, value)),
@@ -70,12 +79,9 @@ fn translate_command(
     match command {
         MavCmd::MAV_CMD_DO_CHANGE_ALTITUDE => create_altitude(if is_unset(param2) { frame } else { param2 }, param1),
         MavCmd::MAV_CMD_DO_REPOSITION => {
-            let is_near = |target: f32, current: f64| (f64::from(target) - current).abs() < POSITION_TOLERANCE_DEG;
-            let is_here = coordinates.is_some_and(|[north, east]| is_near(latitude, north) && is_near(longitude, east));
-            require_condition(
-                is_here || is_unset(latitude) && is_unset(longitude),
-                "position must be the current one, 0 or NaN",
-            )?;
+            // The law holds a heading and can't fly to a position. 0 is a valid coordinate.
+            require_condition(latitude.is_nan() && longitude.is_nan(), "position must be NaN or INT32_MAX")?;
+            require_condition(is_unset(param2) || param2 == 1.0, "flags must be 0 or 1 (change mode)")?;
             require_condition(
                 [param1.max(0.0), param3, param4].into_iter().all(is_unset),
                 "speed, radius and yaw must be 0 or NaN",
@@ -83,11 +89,12 @@ fn translate_command(
             create_altitude(frame, altitude)
         }
         MavCmd::MAV_CMD_CONDITION_YAW => {
-            require_condition(is_unset(param3) && is_unset(param4), "direction and relative must be 0")?;
+            require_condition(has_only_param1, "rate, direction and relative must be 0")?;
             Ok(create_setpoint(CommandAction::SetHeading, param1))
         }
         MavCmd::MAV_CMD_DO_CHANGE_SPEED => {
             require_condition(param1 == 0.0, "speed type must be 0 (airspeed)")?;
+            require_condition(is_unset(param3) || [-1.0, -2.0].contains(&param3), "throttle must be -1 (no change)")?;
             Ok(create_setpoint(CommandAction::SetAirspeed, param2))
         }
         MavCmd::MAV_CMD_DO_GRIPPER => {
@@ -97,7 +104,8 @@ fn translate_command(
         }
         MavCmd::MAV_CMD_DO_ENGINE_CONTROL => {
             // "Stop engine" is 0 too, so the fuel valve has a command of its own.
-            require_condition(param1 == 1.0 && is_unset(param3), "expected start 1 and no height delay")?;
+            require_condition(param1 == 1.0, "param1 must be 1 to start the engine")?;
+            require_condition(has_only_param1, "cold start, height delay and options must be 0")?;
             Ok(Request::NonRepeatable { action_index: 1 })
         }
         MavCmd::MAV_CMD_USER_1 => {
@@ -110,7 +118,7 @@ fn translate_command(
             require_condition(param2 >= 2.0 && param2.fract() == 0.0, "param2 must be the next attempt number")?;
             Ok(Request::Rearm { action_index, attempt_number: param2 as u32 })
         }
-        _ => Err(Denial(MavResult::MAV_RESULT_UNSUPPORTED, "")),
+        _ => Err(UNSUPPORTED),
     }
 }
 

@@ -1,6 +1,7 @@
 //! The messages that describe an aircraft to its clients.
 
 use gerrow_protocol::uplink::AircraftMode;
+use gerrow_record::Frame;
 use mavlink::dialects::common::{
     ATTITUDE_DATA, GLOBAL_POSITION_INT_DATA, HEARTBEAT_DATA, MavAutopilot, MavMessage, MavModeFlag, MavSeverity,
     MavState, MavType, STATUSTEXT_DATA,
@@ -11,8 +12,9 @@ use crate::api::{AircraftDetail, AlertLevel};
 const STATUS_TEXT_BYTES: usize = 50;
 const EARTH_RADIUS_M: f64 = 6_371_000.0;
 
-/// Returns `None` for an unreachable aircraft, so that a ground station shows the loss of its link.
+/// Returns `None` for an aircraft that does not report, so that a ground station shows the loss of its link.
 pub fn create_heartbeat(aircraft: &AircraftDetail) -> Option<MavMessage> {
+    aircraft.summary.data_age_ms?;
     let system_status = match (aircraft.summary.mode, aircraft.summary.alert) {
         (AircraftMode::Unreachable, _) => return None,
         (AircraftMode::Starting, _) => MavState::MAV_STATE_BOOT,
@@ -30,33 +32,38 @@ pub fn create_heartbeat(aircraft: &AircraftDetail) -> Option<MavMessage> {
 }
 
 /// Returns the latitude and longitude in degrees. The sensors measure on a plane, whose origin is put at 0° N, 0° E.
-pub fn compute_coordinates(aircraft: &AircraftDetail) -> Option<[f64; 2]> {
+fn compute_coordinates(aircraft: &AircraftDetail) -> Option<[f64; 2]> {
     let get_degrees =
         |name| aircraft.samples.get(name).map(|&meters| (f64::from(meters) / EARTH_RADIUS_M).to_degrees());
     Some([get_degrees("north_m")?.clamp(-90.0, 90.0), get_degrees("east_m")?])
 }
 
 /// Returns the position and the attitude, each only if the law's sensors measure it.
-pub fn create_state_messages(aircraft: &AircraftDetail, time_boot_ms: u32) -> impl Iterator<Item = MavMessage> + use<> {
+pub fn create_state_messages(aircraft: &AircraftDetail) -> impl Iterator<Item = MavMessage> + use<> {
+    // The aircraft's own clock, modulo 2^32, so a restart of the gateway does not look like one of the aircraft.
+    let time_boot_ms = (Frame(aircraft.sample_frame.unwrap_or(0)).get_start_ns() / 1_000_000) as u32;
     let get_sample = |name: &str| aircraft.samples.get(name).copied();
     let scale_sample = |name, scale: f64| get_sample(name).map(|value| (f64::from(value) * scale).round());
     let get_radians = |name| get_sample(name).map_or(f32::NAN, f32::to_radians);
     let heading_deg = get_sample("heading_deg").map(|heading_deg| heading_deg.rem_euclid(360.0));
-    let [lat, lon] = compute_coordinates(aircraft).unwrap_or_default().map(|degrees| (degrees * 1e7) as i32);
+    let coordinates = compute_coordinates(aircraft).map(|pair| pair.map(|degrees| (degrees * 1e7) as i32));
     // No sensor measures ground speed, so this is the velocity in still air.
     let (east, north) = get_radians("heading_deg").sin_cos();
-    let [vx, vy] = [north, east].map(|share| (share * get_sample("airspeed_m_s").unwrap_or(0.0) * 100.0) as i16);
-    let position = scale_sample("altitude_m", 1e3).map(|altitude_mm| GLOBAL_POSITION_INT_DATA {
-        time_boot_ms,
-        lat,
-        lon,
-        alt: altitude_mm as i32,
-        relative_alt: altitude_mm as i32,
-        vx,
-        vy,
-        vz: scale_sample("climb_rate_m_s", -100.0).unwrap_or(0.0) as i16,
-        hdg: heading_deg.map_or(u16::MAX, |heading_deg| (heading_deg * 100.0) as u16 % 36_000),
-    });
+    let [airspeed_m_s, climb_rate_m_s] = ["airspeed_m_s", "climb_rate_m_s"].map(|name| get_sample(name).unwrap_or(0.0));
+    let horizontal_m_s = (airspeed_m_s.powi(2) - climb_rate_m_s.powi(2)).max(0.0).sqrt();
+    let [vx, vy] = [north, east].map(|share| (share * horizontal_m_s * 100.0) as i16);
+    let position =
+        scale_sample("altitude_m", 1e3).zip(coordinates).map(|(altitude_mm, [lat, lon])| GLOBAL_POSITION_INT_DATA {
+            time_boot_ms,
+            lat,
+            lon,
+            alt: altitude_mm as i32,
+            relative_alt: altitude_mm as i32,
+            vx,
+            vy,
+            vz: scale_sample("climb_rate_m_s", -100.0).unwrap_or(0.0) as i16,
+            hdg: heading_deg.map_or(u16::MAX, |heading_deg| (heading_deg * 100.0) as u16 % 36_000),
+        });
     let attitude = heading_deg.map(|heading_deg| ATTITUDE_DATA {
         time_boot_ms,
         roll: get_radians("roll_deg"),
