@@ -43,7 +43,13 @@ impl Default for Metrics {
     fn default() -> Self {
         let stages = Family::default();
         // Prometheus sees no increase in a series that first appears with the value 1.
-        for state in [CommandState::Executed, CommandState::Refused, CommandState::Lost, CommandState::Unknown] {
+        for state in [
+            CommandState::Executed,
+            CommandState::Refused,
+            CommandState::Lost,
+            CommandState::Failed,
+            CommandState::Unknown,
+        ] {
             drop(stages.get_or_create(&[("state", get_state_name(state))]));
         }
         Self {

@@ -39,7 +39,7 @@ pub fn summarize_aircraft(number: u32, status: &AircraftStatus) -> Aircraft {
         healthy_channel_count: count_healthy(status, &Process::CHANNELS),
         active_controller: (0..2).find(|&index| get_process(status, Process::CONTROLLERS[usize::from(index)]).active),
         safe_state_cause,
-        missed_frame_count: status.surfaces.as_ref().map(|report| report.missed_count),
+        missed_frame_count: status.missed_frame_count,
         data_age_ms: get_report_age_ms(status),
         processes: status.processes.iter().map(describe_process).collect(),
     }

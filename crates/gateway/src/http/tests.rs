@@ -33,6 +33,7 @@ fn start_test_server(directory: &Path, is_loopback: bool) -> (Runtime, SocketAdd
         accepts_commands: true,
         processes,
         surfaces: None,
+        missed_frame_count: None,
     };
     let law = gerrow_law::create_reference_law().get_description().clone();
     let (driver, _) = crate::driver::create_inbox().unwrap();

@@ -10,6 +10,8 @@ use crate::message::{Heartbeat, RoleReport, SurfacesReport, get_heartbeat_interv
 const CHALLENGE_INTERVAL_NS: i64 = 100 * MILLISECOND_NS;
 /// The ground link counts as down when no process has been heard for this long.
 const LINK_TIMEOUT_NS: i64 = 500 * MILLISECOND_NS;
+/// A restarted gateway must not show an aircraft that has been lost as starting.
+const FIRST_CONTACT_TIMEOUT_NS: i64 = 10_000 * MILLISECOND_NS;
 
 #[derive(Clone, Debug, Hash)]
 struct Heard {
@@ -43,6 +45,8 @@ pub struct Monitor {
     next_heartbeat_request_ns: i64,
     /// When the gateway learned of the current safe state.
     safe_state_since_ns: Option<i64>,
+    start_ns: i64,
+    missed_frame_count: Option<u64>,
 }
 
 impl Monitor {
@@ -50,7 +54,15 @@ impl Monitor {
         let last_nonce = u64::from_le_bytes(boot.0) >> 1 | 1;
         let challenge = Some(Challenge { nonce: last_nonce, next_send_ns: now_ns, remaining_sends: 1 });
         let peers = std::array::from_fn(|_| Peer { challenge: challenge.clone(), ..Peer::default() });
-        Self { topology, peers, last_nonce, next_heartbeat_request_ns: now_ns, safe_state_since_ns: None }
+        Self {
+            topology,
+            peers,
+            last_nonce,
+            next_heartbeat_request_ns: now_ns,
+            safe_state_since_ns: None,
+            start_ns: now_ns,
+            missed_frame_count: None,
+        }
     }
 
     pub fn handle_mismatch(&mut self, process: Process, part: &'static str) {
@@ -72,8 +84,10 @@ impl Monitor {
         if is_fresh {
             peer.heard = Some(Heard { heartbeat, received_ns: now_ns, offset_ns: sent_ns.saturating_sub(now_ns) });
             peer.mismatch = None;
-            if let Some(report) = self.get_surfaces_report(now_ns) {
-                self.safe_state_since_ns = report.safe_state.then(|| self.safe_state_since_ns.unwrap_or(now_ns));
+            if let Some(&SurfacesReport { safe_state, has_flown, missed_count, .. }) = self.get_surfaces_report(now_ns)
+            {
+                self.safe_state_since_ns = safe_state.then(|| self.safe_state_since_ns.unwrap_or(now_ns));
+                self.missed_frame_count = self.missed_frame_count.max(has_flown.then_some(missed_count));
             }
         }
     }
@@ -234,6 +248,7 @@ impl Monitor {
             None if Process::LANES.iter().any(|lane| self.peers[lane.get_index()].heard.is_some()) => {
                 AircraftMode::Unreachable
             }
+            None if now_ns - self.start_ns >= FIRST_CONTACT_TIMEOUT_NS => AircraftMode::Unreachable,
             Some(report) if report.has_flown && report.safe_state => AircraftMode::SafeState,
             Some(report) if report.has_flown && is_caught_up => AircraftMode::Flying,
             _ => AircraftMode::Starting,
@@ -244,6 +259,7 @@ impl Monitor {
             accepts_commands: is_caught_up && self.has_two_channels(now_ns),
             processes: self.topology.iter_onboard().map(|process| self.get_process_status(process, now_ns)).collect(),
             surfaces: surfaces.cloned(),
+            missed_frame_count: self.missed_frame_count,
         }
     }
 }

@@ -140,4 +140,6 @@ pub struct AircraftStatus {
     /// One for each onboard process, by process index.
     pub processes: Vec<ProcessStatus>,
     pub surfaces: Option<SurfacesReport>,
+    /// The highest count that a lane has reported. It stays while the aircraft is unreachable.
+    pub missed_frame_count: Option<u64>,
 }
