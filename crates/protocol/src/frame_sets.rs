@@ -1,10 +1,7 @@
 //! Summaries of recent frames that processes exchange and merge in any order.
 
-use gerrow_record::Frame;
+use gerrow_record::{Frame, Topology};
 use serde::{Deserialize, Serialize};
-
-/// A controller's run of deliveries ends after this many frames without one.
-const MAX_DELIVERY_GAP_FRAMES: u64 = 2;
 
 /// Which of the 64 frames up to the latest had some event.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -77,30 +74,41 @@ impl OutputTally {
     }
 }
 
-/// For each controller, the first and the last frame of its latest run of deliveries.
+/// Since when each controller has been delivering.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct DeliveryRuns([(Frame, Frame); 2]);
+pub struct DeliveryRuns {
+    /// The first and the last frame of each controller's latest run.
+    runs: [(Frame, Frame); 2],
+    /// How far apart two deliveries of one run may be.
+    max_step_frames: u64,
+}
 
 impl DeliveryRuns {
+    /// A single lane sees every delivery. One of three hears of the other controller's later, and not of all.
+    pub fn new(topology: Topology) -> Self {
+        Self { runs: Default::default(), max_step_frames: topology.get_lanes().len() as u64 }
+    }
+
     pub fn insert_delivery(&mut self, controller: usize, frame: Frame) {
         self.merge_run(controller, (frame, frame));
     }
 
     pub fn merge_runs(&mut self, other: Self) {
-        other.0.into_iter().enumerate().for_each(|(controller, run)| self.merge_run(controller, run));
+        self.max_step_frames = other.max_step_frames;
+        other.runs.into_iter().enumerate().for_each(|(controller, run)| self.merge_run(controller, run));
     }
 
     fn merge_run(&mut self, controller: usize, run: (Frame, Frame)) {
-        let (earlier, later) = (self.0[controller].min(run), self.0[controller].max(run));
-        let is_continued = later.0 <= earlier.1 + MAX_DELIVERY_GAP_FRAMES;
-        self.0[controller] = if is_continued { (earlier.0, earlier.1.max(later.1)) } else { later };
+        let (earlier, later) = (self.runs[controller].min(run), self.runs[controller].max(run));
+        let is_continued = later.0 <= earlier.1 + self.max_step_frames;
+        self.runs[controller] = if is_continued { (earlier.0, earlier.1.max(later.1)) } else { later };
     }
 
     /// F2: the active controller is the one that has been delivering for longer. Nobody appoints it, and a liar can
     /// hold the role only by doing its job.
     pub fn get_active_controller(&self) -> usize {
-        let latest = self.0[0].1.max(self.0[1].1);
-        let ranks = self.0.map(|(first, last)| (last + MAX_DELIVERY_GAP_FRAMES <= latest, first));
+        let latest = self.runs[0].1.max(self.runs[1].1);
+        let ranks = self.runs.map(|(first, last)| (last + self.max_step_frames < latest, first));
         usize::from(ranks[1] < ranks[0])
     }
 }
@@ -126,12 +134,12 @@ mod tests {
 
     #[test]
     fn f2_controller_that_returns_stays_the_standby() {
-        let mut runs = DeliveryRuns::default();
+        let mut runs = DeliveryRuns::new(Topology::ONE_LANE);
         let mut deliver = |frame, controllers: &[usize]| {
             controllers.iter().for_each(|&controller| runs.insert_delivery(controller, Frame(frame)));
             runs.get_active_controller()
         };
-        let deliveries: [&[usize]; 7] = [&[1, 0], &[1], &[0, 1], &[1], &[1], &[0, 1], &[0, 1]];
+        let deliveries: [&[usize]; 7] = [&[0], &[1, 0], &[0], &[1], &[0, 1], &[0, 1], &[1]];
         let active: Vec<_> = (100..).zip(deliveries).map(|(frame, controllers)| deliver(frame, controllers)).collect();
         assert_eq!(active, [0, 0, 0, 0, 1, 1, 1]);
     }

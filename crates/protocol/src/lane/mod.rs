@@ -64,7 +64,7 @@ impl Lane {
             recovery: Some(Recovery::new(config.last_recorded_frame)),
             // The third lane has no controller beside it, and hears of a record from its peers.
             timer: RoundTimer::new(if index < Process::CONTROLLERS.len() { 3 } else { 4 }),
-            deliveries: DeliveryRuns::default(),
+            deliveries: DeliveryRuns::new(config.keys.get_topology()),
             reported: Default::default(),
             shared_frame: Frame(0),
             requesters: ProcessSet::default(),
