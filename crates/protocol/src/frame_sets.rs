@@ -104,6 +104,10 @@ impl DeliveryRuns {
         self.runs[controller] = if is_continued { (earlier.0, earlier.1.max(later.1)) } else { later };
     }
 
+    pub fn has_delivered(&self, controller: usize) -> bool {
+        self.runs[controller] != Default::default()
+    }
+
     /// F2: the active controller is the one that has been delivering for longer. Nobody appoints it, and a liar can
     /// hold the role only by doing its job.
     pub fn get_active_controller(&self) -> usize {

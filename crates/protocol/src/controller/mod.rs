@@ -58,6 +58,7 @@ impl Controller {
 
     fn handle_status(&mut self, sender: Process, status: Status, context: &mut Context) {
         let get_lock_frame = |lanes: &LaneView| lanes.get_lock().map(|lock| lock.record.frame);
+        let has_peer_delivered = status.deliveries.has_delivered(1 - self.index);
         let previous = get_lock_frame(&self.lanes);
         self.lanes.update_status(sender, status, context.get_frame());
         let is_active = self.lanes.get_active_controller() == self.index;
@@ -65,7 +66,7 @@ impl Controller {
         if was_active != Some(is_active) {
             context.record_note(if is_active { Note::BecameActive } else { Note::BecameStandby });
         }
-        if is_active && was_active == Some(false) {
+        if is_active && was_active != Some(true) && has_peer_delivered {
             context.record_event(Event::Switchover { frame: context.get_frame(), subject: context.get_process() });
         }
         if let Some(frame) = get_lock_frame(&self.lanes).filter(|&frame| Some(frame) > previous) {
