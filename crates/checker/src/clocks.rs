@@ -5,6 +5,7 @@ use gerrow_record::{ClockId, FRAME_NS, Frame, Process, ProcessSet, RecordedEvent
 use crate::Promise;
 use crate::context::{Context, get_max_delay_ns};
 use crate::evidence::Sample;
+use crate::frames::tally::Tally;
 use crate::impairments::{Kind, SECOND_NS};
 
 /// Between a process's frame clock and that clock as its `Clock` events show it.
@@ -22,13 +23,14 @@ struct Anchor {
     boundary_ns: i64,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Clocks {
     /// Each process's frame time minus its host's time.
     offsets_ns: [Option<i64>; Process::COUNT],
     /// The aligned time of each process's last `Clock` event.
     set_times_ns: [i64; Process::COUNT],
-    anchor: Option<Anchor>,
+    /// By lane.
+    anchors: [Option<Anchor>; 3],
 }
 
 impl Clocks {
@@ -44,7 +46,9 @@ impl Clocks {
 
     /// Allows the frame clock of `process` to step against its host's.
     pub fn forget_anchor(&mut self, process: Process) {
-        self.anchor = self.anchor.filter(|_| process != Process::SURFACES);
+        if let Some(lane) = process.get_lane() {
+            self.anchors[lane] = None;
+        }
     }
 
     /// Returns whether `event` precedes `frame` by its process's own clock.
@@ -87,9 +91,9 @@ impl Clocks {
         &mut self,
         context: &mut Context,
         event: &RecordedEvent,
+        lane: usize,
         frame: Frame,
         offset_us: u32,
-        samples: &[Option<&Sample>; 3],
     ) {
         let offset_ns = i64::from(offset_us) * 1000;
         if offset_ns >= FRAME_NS {
@@ -98,33 +102,45 @@ impl Clocks {
             self.judge_own_time(context, event, "applied an output", frame, frame);
         }
         let anchor = Anchor { clock: event.clock, frame, boundary_ns: event.timed.time_ns.saturating_sub(offset_ns) };
-        self.judge_rate(context, anchor, event.aligned_ns);
-        let tolerance_ns = SYNC_TOLERANCE_NS + get_max_delay_ns(&context.conditions.bus);
-        for (sensor, sample) in Process::SENSORS.into_iter().zip(samples) {
-            let Some(sample) = sample.filter(|sample| sample.clock == event.clock) else { continue };
-            let (early_ns, span) =
-                (anchor.boundary_ns.saturating_sub(sample.time_ns), event.aligned_ns..=event.aligned_ns);
-            if early_ns > tolerance_ns
-                && context.impairments.are_clocks_bounded(ProcessSet::from(sensor) | Process::SURFACES, span)
-                && !context.impairments.find_byzantine(event.aligned_ns).has_any(sensor)
-            {
-                let detail = format!("{sensor} sampled {} us before the frame began at the actuator", early_ns / 1000);
-                context.add_violation(Promise::P4, frame, detail);
-            }
-        }
+        self.judge_rate(context, lane, anchor, event.aligned_ns);
     }
 
-    fn judge_rate(&mut self, context: &mut Context, current: Anchor, aligned_ns: i64) {
-        let previous = self.anchor.filter(|previous| previous.clock == current.clock).unwrap_or(current);
+    fn judge_rate(&mut self, context: &mut Context, lane: usize, current: Anchor, aligned_ns: i64) {
+        let previous = self.anchors[lane].filter(|previous| previous.clock == current.clock).unwrap_or(current);
         let elapsed_ns = current.boundary_ns.saturating_sub(previous.boundary_ns);
         let error_ns = (current.frame.get_start_ns() - previous.frame.get_start_ns()).saturating_sub(elapsed_ns);
         let is_within_bound = error_ns.saturating_abs() <= FRAME_NS * (1 + elapsed_ns / RATE_PERIOD_NS);
         let span = aligned_ns.saturating_sub(elapsed_ns)..=aligned_ns;
-        if !is_within_bound && context.impairments.are_clocks_bounded(Process::SURFACES, span) {
+        if !is_within_bound && context.impairments.are_clocks_bounded(Process::LANES[lane], span) {
             let (error_us, elapsed_ms) = (error_ns / 1000, elapsed_ns / 1_000_000);
             let detail = format!("frame time moved {error_us} us against the host's clock in {elapsed_ms} ms");
             context.add_violation(Promise::P4, current.frame, detail);
         }
-        self.anchor = Some(if is_within_bound && elapsed_ns < RATE_PERIOD_NS { previous } else { current });
+        self.anchors[lane] = Some(if is_within_bound && elapsed_ns < RATE_PERIOD_NS { previous } else { current });
+    }
+}
+
+/// Checks, on each lane's host, that its device accepted nothing late and that no input was sampled early.
+pub fn judge_host_times(context: &mut Context, tally: &Tally, samples: &[Option<&Sample>; 3]) {
+    let (frame, span) = (tally.frame, tally.aligned_ns..=tally.aligned_ns);
+    let tolerance_ns = SYNC_TOLERANCE_NS + get_max_delay_ns(&context.conditions.bus);
+    for (index, application) in tally.applications.iter().enumerate() {
+        let (Some(application), lane) = (application, Process::LANES[index]) else { continue };
+        let late_ns = tally.measure_arrival_ns(index).map_or(0, |offset_ns| offset_ns.saturating_sub(FRAME_NS));
+        if late_ns > OWN_CLOCK_TOLERANCE_NS && context.impairments.are_clocks_bounded(lane, span.clone()) {
+            let detail = format!("device:{index} accepted an output {} us after the deadline", late_ns / 1000);
+            context.add_violation(Promise::P4, frame, detail);
+        }
+        for (sensor, sample) in Process::SENSORS.into_iter().zip(samples) {
+            let early_ns =
+                sample.and_then(|sample| application.measure_offset_ns(sample.moment)).map_or(0, i64::saturating_neg);
+            if early_ns > tolerance_ns
+                && context.impairments.are_clocks_bounded(ProcessSet::from(sensor) | lane, span.clone())
+                && !context.impairments.find_byzantine(tally.aligned_ns).has_any(sensor)
+            {
+                let detail = format!("{sensor} sampled {} us before the frame began at {lane}", early_ns / 1000);
+                context.add_violation(Promise::P4, frame, detail);
+            }
+        }
     }
 }

@@ -1,10 +1,12 @@
 //! What every clause needs: the flight's conditions, the impairments, and the report to write to.
 
-use gerrow_record::{Conditions, FlightKind, Frame, LinkQuality, Manifest};
+use gerrow_record::{Conditions, FlightKind, Frame, LinkQuality, Manifest, Process, ProcessSet, Topology};
 
 use crate::impairments::Impairments;
-use crate::{Promise, Report, Violation};
+use crate::{Difference, Promise, Report, Violation};
 
+/// Whether the protocol recognizes an ID after the gateway has lost its disk.
+pub const HAS_ID_MEMORY: bool = false;
 const MAX_LOSS: f64 = 0.01;
 const MAX_FSYNC_MS: f64 = 20.0;
 /// A frame takes four hops, so a slower bus does not connect the processes.
@@ -14,19 +16,85 @@ const MIN_TTL_MARGIN_MS: f64 = 1000.0;
 /// One broken aircraft must not fill the report's list.
 const MAX_LISTED_VIOLATIONS: u64 = 5;
 
+#[derive(Clone)]
 pub struct Context {
     pub aircraft: u32,
     pub kind: FlightKind,
     pub conditions: Conditions,
-    pub host_count: u32,
+    pub topology: Topology,
+    /// In a version 1 record the devices wrote nothing, so the actuators' own events stand for theirs.
+    pub has_devices: bool,
+    pub has_effects: bool,
+    /// In a version 1 record a reset starts from its parent's output, and is optional after the safe state.
+    pub resets_to_safe_output: bool,
+    host_count: u32,
+    hosts: [u32; Process::COUNT],
     pub impairments: Impairments,
     pub report: Report,
 }
 
 impl Context {
     pub fn new(aircraft: u32, manifest: &Manifest) -> Self {
-        let Manifest { kind, conditions, host_count, .. } = *manifest;
-        Self { aircraft, kind, conditions, host_count, impairments: <_>::default(), report: <_>::default() }
+        let Manifest { kind, conditions, host_count, surface_lanes: topology, .. } = *manifest;
+        let get_host = |index| Process::from_index(index).map_or(0, |process| manifest.get_host(aircraft, process));
+        Self {
+            aircraft,
+            kind,
+            conditions,
+            topology,
+            has_devices: false,
+            has_effects: false,
+            resets_to_safe_output: manifest.version > 1,
+            host_count,
+            hosts: std::array::from_fn(get_host),
+            impairments: <_>::default(),
+            report: <_>::default(),
+        }
+    }
+
+    /// Continues under another manifest of the same flight.
+    pub fn change_manifest(&mut self, manifest: &Manifest) {
+        let Self { impairments, report, .. } = std::mem::replace(self, Self::new(self.aircraft, manifest));
+        (self.impairments, self.report) = (impairments, report);
+    }
+
+    pub fn get_host(&self, process: Process) -> u32 {
+        self.hosts[process.get_index()]
+    }
+
+    /// Returns the processes that a `Stall` event stands for: those on the host of the first lane.
+    pub fn find_first_lane_neighbors(&self) -> ProcessSet {
+        let processes = self.topology.iter_peers().chain([Process::AIRFRAME]);
+        processes.filter(|&process| self.get_host(process) == self.get_host(Process::SURFACES)).collect()
+    }
+
+    /// Returns, for each lane, the process whose events show what its device accepted.
+    pub fn get_device_recorders(&self) -> &'static [Process] {
+        let lanes = self.topology.get_lanes();
+        if self.has_devices { &Process::DEVICES[..lanes.len()] } else { lanes }
+    }
+
+    /// Returns the process whose events show when the surface goes to the safe output.
+    pub fn get_surface_recorder(&self) -> Process {
+        if self.has_devices { Process::AIRFRAME } else { Process::SURFACES }
+    }
+
+    /// Returns the sensors, computers and lanes.
+    pub fn iter_frame_path(&self) -> impl Iterator<Item = Process> + use<> {
+        Process::SENSORS.into_iter().chain(Process::COMPUTERS).chain(self.topology.get_lanes().iter().copied())
+    }
+
+    /// Returns whether the processes other than `down` can apply a frame.
+    pub fn has_frame_path(&self, down: ProcessSet) -> bool {
+        let lanes = self.topology.get_lanes().iter().filter(|&&lane| !down.has_any(lane));
+        down.leaves_quorum()
+            && (!down).has_any(ProcessSet::SENSORS)
+            && lanes.count() >= self.topology.get_lane_majority()
+    }
+
+    /// Returns whether datagrams cross a network whose losses and partitions nothing records.
+    pub fn has_real_network(&self) -> bool {
+        self.host_count > 1 && self.kind != FlightKind::Sim
     }
 
     pub fn add_violation(&mut self, promise: Promise, frame: Frame, detail: String) {
@@ -37,6 +105,12 @@ impl Context {
         }
     }
 
+    /// Adds a violation of P1 that `replay` reports too.
+    pub fn add_difference(&mut self, frame: Frame, detail: String) {
+        self.add_violation(Promise::P1, frame, detail.clone());
+        self.report.first_difference.get_or_insert(Difference { frame, aircraft: self.aircraft, detail });
+    }
+
     /// Returns whether a process with no `Fault` event is known to be running and connected.
     pub fn are_faults_recorded(&self) -> bool {
         self.kind != FlightKind::Up
@@ -44,11 +118,13 @@ impl Context {
 
     /// Returns whether the bus and the disks meet the conditions of the timing clauses.
     pub fn is_aircraft_timely(&self) -> bool {
-        let Conditions { bus, max_fsync_ms, .. } = &self.conditions;
-        self.are_faults_recorded()
-            && has_low_loss(bus)
-            && bus.delay_ms + bus.jitter_ms <= MAX_BUS_DELAY_MS
-            && *max_fsync_ms < MAX_FSYNC_MS
+        self.are_faults_recorded() && self.is_bus_timely() && self.conditions.max_fsync_ms < MAX_FSYNC_MS
+    }
+
+    /// Returns whether the injected loss and delay leave the processes connected.
+    pub fn is_bus_timely(&self) -> bool {
+        let bus = &self.conditions.bus;
+        has_low_loss(bus) && bus.delay_ms + bus.jitter_ms <= MAX_BUS_DELAY_MS
     }
 
     /// Returns whether the ground link has low loss and can deliver a command before it expires. A client that asks

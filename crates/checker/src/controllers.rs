@@ -10,16 +10,15 @@ use crate::context::Context;
 use crate::impairments::SECOND_NS;
 
 /// What one boot of a controller has seen confirmed.
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Confirmations {
     frame: Option<Frame>,
     ids: HashSet<CommandId>,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Controllers {
     confirmations: [Confirmations; 2],
-    /// The controller that `surfaces` takes for the active one.
     active: Option<Process>,
     /// When a frame last needed a repair or a switchover. On a perfect bus that shows a stall that no probe saw.
     disturbed_ns: Option<i64>,
@@ -65,8 +64,7 @@ impl Controllers {
             }
             return;
         };
-        // A gateway that lost its disk signs the ID again, and only the actuator can tell that it is a duplicate.
-        if confirmations.ids.contains(id) && !ledger.is_signed_twice(id) {
+        if confirmations.ids.contains(id) && !ledger.is_forgotten(context, id, event.aligned_ns) {
             let detail = format!("{controller} sent command `{id}` after it saw it confirmed");
             context.add_violation(Promise::P2, frame, detail);
         }
@@ -81,7 +79,7 @@ impl Controllers {
         context.is_bus_perfect()
             && self.disturbed_ns.is_none_or(|disturbed_ns| disturbed_ns < *span.start())
             && context.impairments.find_impaired(span.clone()).is_empty()
-            && context.impairments.sum_stalls_ns(span) == 0
+            && context.impairments.find_stalled(span).is_empty()
     }
 }
 

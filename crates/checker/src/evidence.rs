@@ -1,20 +1,23 @@
-//! P1: an applied record was voted by two channels, over the values that the sensors sent.
+//! P1: a record was voted by two channels, over the values that the sensors sent.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
 use gerrow_law::Values;
-use gerrow_record::{ClockId, Digest, Frame, Inputs, Process, ProcessSet};
+use gerrow_record::{Digest, Frame, Inputs, Process, ProcessSet};
 
 use crate::Promise;
 use crate::clocks::SYNC_TOLERANCE_NS;
 use crate::context::Context;
-use crate::impairments::{Kind, SECOND_NS};
+use crate::impairments::SECOND_NS;
+use crate::moment::Moment;
 
-/// Bounds how long an entry of a far-off frame is kept.
+/// Bounds how long an entry of a far-off frame waits for judgment.
 const MAX_LEAD_NS: i64 = 5 * SECOND_NS;
-/// Bounds what is kept of one process while no frame is applied.
+/// Bounds each of a process's two queues.
 const MAX_ENTRY_COUNT: usize = 8192;
 
+#[derive(Clone, PartialEq)]
 pub struct Vote {
     pub digest: Digest,
     pub parent: Digest,
@@ -22,118 +25,167 @@ pub struct Vote {
     pub output: Values,
 }
 
+#[derive(Clone)]
 pub struct Sample {
     pub values: Values,
-    pub clock: ClockId,
-    pub time_ns: i64,
+    pub moment: Moment,
 }
 
-/// What `actuator:surfaces` applied.
-pub struct Applied<'a> {
+/// A record that a lane applied, or an ancestor of one.
+#[derive(Clone, Copy)]
+pub struct Subject {
     pub frame: Frame,
     pub digest: Digest,
-    pub parent: Digest,
-    pub output: &'a Values,
     pub aligned_ns: i64,
+    pub is_applied: bool,
 }
 
-/// One process's recent votes or samples, oldest first. The frame under judgment is near the front.
-pub struct Recent<T>(VecDeque<(Frame, i64, T)>);
+/// One process's votes, samples or sends, oldest first, each with its frame and time.
+#[derive(Clone)]
+pub struct Recent<T> {
+    /// The frame under judgment is near the front.
+    pending: VecDeque<(Frame, i64, T)>,
+    /// Of past frames that no lane applied. A record of such a frame can still be a parent.
+    unapplied: VecDeque<(Frame, i64, T)>,
+    /// The frame of the last entry that `unapplied` dropped because it was full.
+    dropped_through: Option<Frame>,
+}
 
 impl<T> Default for Recent<T> {
     fn default() -> Self {
-        Self(VecDeque::new())
+        Self { pending: VecDeque::new(), unapplied: VecDeque::new(), dropped_through: None }
     }
 }
 
 impl<T> Recent<T> {
     pub fn push_entry(&mut self, frame: Frame, aligned_ns: i64, entry: T) {
-        if self.0.len() == MAX_ENTRY_COUNT {
-            self.0.pop_front();
+        if self.pending.len() == MAX_ENTRY_COUNT {
+            self.pending.pop_front();
         }
-        self.0.push_back((frame, aligned_ns, entry));
+        self.pending.push_back((frame, aligned_ns, entry));
     }
 
-    fn discard_before(&mut self, applied: &Applied) {
-        let oldest_ns = applied.aligned_ns.saturating_sub(MAX_LEAD_NS);
-        while self.0.front().is_some_and(|&(frame, time_ns, _)| frame < applied.frame || time_ns < oldest_ns) {
-            self.0.pop_front();
+    pub fn iter_frames(&self, frames: &Range<Frame>) -> impl Iterator<Item = (Frame, &T)> {
+        self.pending.iter().filter(|(frame, ..)| frames.contains(frame)).map(|(frame, _, entry)| (*frame, entry))
+    }
+
+    fn advance_to(&mut self, progress: &Progress) {
+        let is_past = |&mut (frame, time_ns, _): &mut (Frame, i64, T)| {
+            let lead_ns = progress.aligned_ns.saturating_sub(time_ns);
+            frame < progress.next && lead_ns > -SECOND_NS / 4 || lead_ns > MAX_LEAD_NS
+        };
+        while let Some(entry) = self.pending.pop_front_if(is_past) {
+            if Some(entry.0) != progress.last_applied {
+                self.unapplied.push_back(entry);
+            }
+        }
+        while self.unapplied.pop_front_if(|(frame, ..)| Some(*frame) <= progress.forgotten_through).is_some() {}
+        let excess_count = self.unapplied.len().saturating_sub(MAX_ENTRY_COUNT);
+        if excess_count > 0 {
+            self.dropped_through = self.unapplied.drain(..excess_count).next_back().map(|(frame, ..)| frame);
         }
     }
 
     /// A process whose clock jumped back repeats a frame, so a match from before the frame yields to a later one.
-    fn find_entry(&self, applied: &Applied, is_match: impl Fn(&T) -> bool) -> Option<&T> {
-        let mut matches = self.0.iter().filter(|(frame, _, entry)| *frame == applied.frame && is_match(entry));
+    pub fn find_entry(&self, subject: &Subject, is_match: impl Fn(&T) -> bool) -> Option<&T> {
+        let entries = if subject.is_applied { &self.pending } else { &self.unapplied };
+        let mut matches = entries.iter().filter(|(frame, _, entry)| *frame == subject.frame && is_match(entry));
         let first = matches.next()?;
-        let is_timely = first.1 >= applied.aligned_ns.saturating_sub(SYNC_TOLERANCE_NS);
+        let is_timely = first.1 >= subject.aligned_ns.saturating_sub(SYNC_TOLERANCE_NS);
         Some(if is_timely { &first.2 } else { &matches.next_back().unwrap_or(first).2 })
     }
 }
 
-#[derive(Default)]
+/// How far judgment has come.
+pub struct Progress {
+    pub next: Frame,
+    pub aligned_ns: i64,
+    /// The latest frame before `next` that a lane applied.
+    pub last_applied: Option<Frame>,
+    /// No record up to this frame is looked up any more.
+    pub forgotten_through: Option<Frame>,
+}
+
+#[derive(Clone, Default)]
 pub struct Evidence {
     pub votes: [Recent<Vote>; 3],
     pub samples: [Recent<Sample>; 3],
+    pub sends: [Recent<()>; 2],
 }
 
-/// The evidence for one applied record.
+/// The evidence for one record.
 #[derive(Default)]
 pub struct Support<'a> {
     pub voters: ProcessSet,
-    /// `None` if no recorded vote shows them.
-    pub inputs: Option<&'a Inputs>,
+    /// `None` if no healthy channel's vote is recorded.
+    pub vote: Option<&'a Vote>,
     pub samples: [Option<&'a Sample>; 3],
 }
 
 impl Evidence {
-    pub fn judge_record(&mut self, context: &mut Context, applied: &Applied) -> Support<'_> {
-        self.votes.iter_mut().for_each(|votes| votes.discard_before(applied));
-        self.samples.iter_mut().for_each(|samples| samples.discard_before(applied));
-        let mut support = self.judge_votes(context, applied);
-        let samples = support.inputs.iter().flat_map(|inputs| inputs.samples.iter().enumerate());
+    pub fn advance_to(&mut self, progress: &Progress) {
+        self.votes.iter_mut().for_each(|votes| votes.advance_to(progress));
+        self.samples.iter_mut().for_each(|samples| samples.advance_to(progress));
+        self.sends.iter_mut().for_each(|sends| sends.advance_to(progress));
+    }
+
+    /// Returns the last frame of which votes or samples were dropped to bound memory.
+    pub fn get_dropped_through(&self) -> Option<Frame> {
+        let votes = self.votes.iter().map(|votes| votes.dropped_through);
+        votes.chain(self.samples.iter().map(|samples| samples.dropped_through)).max().flatten()
+    }
+
+    /// Finds a record that no lane applied, by a healthy channel's vote for it.
+    pub fn find_unapplied(&self, context: &Context, digest: Digest) -> Option<Subject> {
+        let mut votes = Process::CHANNELS.into_iter().zip(&self.votes).filter_map(|(channel, votes)| {
+            let &(frame, aligned_ns, _) = votes.unapplied.iter().rfind(|(.., vote)| vote.digest == digest)?;
+            let is_healthy = !context.impairments.find_byzantine(aligned_ns).has_any(channel);
+            is_healthy.then_some(Subject { frame, digest, aligned_ns, is_applied: false })
+        });
+        votes.next().filter(|subject| Some(subject.frame) > self.get_dropped_through())
+    }
+
+    pub fn judge_record(&self, context: &mut Context, subject: &Subject) -> Support<'_> {
+        let mut support = self.judge_votes(context, subject);
+        let samples = support.vote.iter().flat_map(|vote| vote.inputs.samples.iter().enumerate());
         for (index, values) in samples.filter_map(|(index, values)| Some((index, values.as_ref()?))) {
             let sensor = Process::SENSORS[index];
-            support.samples[index] = self.samples[index].find_entry(applied, |sample| sample.values == *values);
-            if support.samples[index].is_none() && !find_unrecorded(context, applied).has_any(sensor) {
-                let detail = format!("the applied record has the input {:?}, which {sensor} never sent", &**values);
-                context.add_violation(Promise::P1, applied.frame, detail);
+            support.samples[index] = self.samples[index].find_entry(subject, |sample| sample.values == *values);
+            if support.samples[index].is_none()
+                && !context.impairments.find_unrecorded(subject.aligned_ns).has_any(sensor)
+            {
+                let detail =
+                    format!("the record {} has the input {:?}, which {sensor} never sent", subject.digest, &**values);
+                context.add_violation(Promise::P1, subject.frame, detail);
             }
         }
         support
     }
 
-    fn judge_votes(&self, context: &mut Context, applied: &Applied) -> Support<'_> {
-        let Applied { frame, digest, .. } = *applied;
-        let byzantine = context.impairments.find_byzantine(applied.aligned_ns);
+    fn judge_votes(&self, context: &mut Context, subject: &Subject) -> Support<'_> {
+        let Subject { frame, digest, aligned_ns, .. } = *subject;
+        let byzantine = context.impairments.find_byzantine(aligned_ns);
         let mut support = Support::default();
         for (channel, votes) in Process::CHANNELS.into_iter().zip(&self.votes) {
-            let Some(vote) = votes.find_entry(applied, |vote| vote.digest == digest) else { continue };
+            let Some(vote) = votes.find_entry(subject, |vote| vote.digest == digest) else { continue };
             if byzantine.has_any(channel) {
                 continue;
             }
-            let inputs = *support.inputs.get_or_insert(&vote.inputs);
-            let is_same = (vote.parent, &vote.output) == (applied.parent, applied.output) && vote.inputs == *inputs;
-            if !is_same {
-                let detail = format!("{channel} voted for {digest} with another parent, input or output than applied");
+            if *support.vote.get_or_insert(vote) != vote {
+                let detail = format!("{channel} voted for {digest} with another parent, input or output than its peer");
                 context.add_violation(Promise::P1, frame, detail);
             }
             support.voters = support.voters | channel;
         }
         if support.voters.count_members() < 2 {
             // A Byzantine channel may have voted for anything, but it can't be the only support.
-            let possible = (support.voters | find_unrecorded(context, applied)) & ProcessSet::CHANNELS;
+            let possible = (support.voters | context.impairments.find_unrecorded(aligned_ns)) & ProcessSet::CHANNELS;
             if possible.is_empty() || (possible | (byzantine & ProcessSet::CHANNELS)).count_members() < 2 {
                 let count = support.voters.count_members();
-                let detail = format!("the applied record {digest} has the votes of {count} healthy channels");
+                let detail = format!("the record {digest} has the votes of {count} healthy channels");
                 context.add_violation(Promise::P1, frame, detail);
             }
         }
         support
     }
-}
-
-fn find_unrecorded(context: &Context, applied: &Applied) -> ProcessSet {
-    // A host's last block is placed on the aligned axis only to within a few frames.
-    let span = applied.aligned_ns..=applied.aligned_ns.saturating_add(SECOND_NS / 2);
-    context.impairments.find_affected(&[Kind::Unrecorded], span)
 }

@@ -5,7 +5,7 @@ use gerrow_law::{Field, Values};
 use gerrow_record::{CommandId, Event, FRAME_NS, FaultPhase, Frame, Process, Record, RecordedEvent};
 use rayon::prelude::*;
 
-use crate::export::format_fields;
+use crate::export::{convert_effect, format_fields};
 use crate::impairments::{Span, create_span_before, has_overlap};
 use crate::summary::escape_controls;
 
@@ -16,17 +16,23 @@ const LOOKAHEAD_FRAMES: u64 = 3000;
 
 /// Returns what happened to the command `id`, with the faults and restarts that it met.
 pub fn explain_command(record: &Record, id: &CommandId) -> Result<String> {
-    let has_command = |aircraft| Ok(record.read_index(aircraft)?.iter().any(|event| get_id(event) == Some(id)));
-    let matches: Result<Vec<bool>> =
-        (0..record.get_manifest().aircraft_count).into_par_iter().map(has_command).collect();
     let mut text = String::new();
-    for aircraft in (0..).zip(matches?).filter_map(|(aircraft, is_match)| is_match.then_some(aircraft)) {
-        let events = select_events(record.read_aircraft(aircraft)?, |event| get_id(event) == Some(id))?;
+    let find_frames = |find: fn(&Record, u32, &CommandId) -> Vec<Frame>| -> Vec<_> {
+        let matches =
+            (0..record.get_aircraft_count()).into_par_iter().map(|aircraft| (aircraft, find(record, aircraft, id)));
+        matches.filter(|(_, frames)| !frames.is_empty()).collect()
+    };
+    let matches = Some(find_frames(Record::find_command)).filter(|matches| !matches.is_empty());
+    for (aircraft, frames) in matches.unwrap_or_else(|| find_frames(Record::search_command)) {
+        let frames: Vec<_> =
+            frames.into_iter().map(|frame| frame - LOOKBACK_FRAMES..=frame + LOOKAHEAD_FRAMES).collect();
+        let events = select_events(record.read_frames(aircraft, &frames), |event| event.get_command_id() == Some(id))?;
         let outcomes = events.iter().filter_map(|event| describe_outcome(&event.timed.event, event.timed.process));
         let mut outcomes: Vec<_> = outcomes.collect();
         outcomes.extend(outcomes.is_empty().then(|| "no outcome is recorded".to_owned()));
         let heading = format!("Command `{id}` on aircraft {aircraft}: {}.", outcomes.join("; "));
-        let origin_ns = events.iter().find(|event| get_id(&event.timed.event).is_some()).map(|event| event.aligned_ns);
+        let origin_ns =
+            events.iter().find(|event| event.timed.event.get_command_id().is_some()).map(|event| event.aligned_ns);
         text += &format_timeline(&[heading], &events, origin_ns.unwrap_or(0))?;
     }
     ensure!(!text.is_empty(), "the record has no command with the ID `{}`", escape_controls(id.as_str()));
@@ -35,10 +41,10 @@ pub fn explain_command(record: &Record, id: &CommandId) -> Result<String> {
 
 /// Returns what happened in `frame`, and why any channel was excluded at the time.
 pub fn explain_frame(record: &Record, aircraft: u32, frame: Frame) -> Result<String> {
-    let read_events = || record.read_frames(aircraft, frame - LOOKBACK_FRAMES..=frame + LOOKAHEAD_FRAMES);
-    let events = select_events(read_events()?, |event| has_frame(event, frame))?;
+    let read_events = || record.read_frames(aircraft, &[frame - LOOKBACK_FRAMES..=frame + LOOKAHEAD_FRAMES]);
+    let events = select_events(read_events(), |event| has_frame(event, frame))?;
     if events.is_empty() {
-        let applied = record.read_aircraft(aircraft)?.filter_map(|event| match event.ok()?.timed.event {
+        let applied = record.read_aircraft(aircraft).filter_map(|event| match event.timed.event {
             Event::Applied { frame, .. } => Some(frame),
             _ => None,
         });
@@ -62,7 +68,7 @@ pub fn explain_frame(record: &Record, aircraft: u32, frame: Frame) -> Result<Str
         if let Event::Excluded { frame: excluded_frame, subject } = event.timed.event
             && excluded_frame <= frame
         {
-            let nearby = record.read_frames(aircraft, excluded_frame - 5..=excluded_frame + 5)?;
+            let nearby = record.read_frames(aircraft, &[excluded_frame - 5..=excluded_frame + 5]);
             let votes = select_events(nearby, |event| has_frame(event, excluded_frame))?;
             let reason = describe_dissent(&votes, subject, &record.get_manifest().law.output_fields);
             headings.push(format!("{} excluded {subject} in frame {excluded_frame}: {reason}.", event.timed.process));
@@ -73,13 +79,12 @@ pub fn explain_frame(record: &Record, aircraft: u32, frame: Frame) -> Result<Str
 
 /// Returns the events that `is_subject` accepts, the faults and exclusions in force at the first of them, the
 /// circumstances between the first and the last, and the stalls within a frame of that interval.
-fn select_events<E: std::error::Error + Send + Sync + 'static>(
-    events: impl Iterator<Item = Result<RecordedEvent, E>>,
+fn select_events(
+    events: impl Iterator<Item = RecordedEvent>,
     is_subject: impl Fn(&Event) -> bool,
 ) -> Result<Vec<RecordedEvent>> {
     let (mut selected, mut length) = (Vec::<RecordedEvent>::new(), 0);
-    for event in events {
-        let event = event?;
+    for event in events.map(convert_effect) {
         if is_subject(&event.timed.event) {
             selected.push(event);
             length = selected.len();
@@ -140,17 +145,6 @@ fn is_circumstance(event: &Event) -> bool {
     use Event::*;
     matches!(event, Fault(_) | Gap { .. } | Unrecorded { .. })
         || matches!(event, Started { .. } | Switchover { .. } | SafeState { .. } | PeerRefused { .. })
-}
-
-fn get_id(event: &Event) -> Option<&CommandId> {
-    use Event::*;
-    match event {
-        Submitted { order, .. } | Signed { order, .. } => Some(&order.id),
-        Sent { id, .. } | Confirmed { id, .. } => id.as_ref(),
-        Bound { id, .. } | Executed { id, .. } | DuplicateSuppressed { id, .. } => Some(id),
-        Acknowledged { id, .. } | Reported { id, .. } | Cancelled { id } => Some(id),
-        _ => None,
-    }
 }
 
 fn has_frame(event: &Event, expected: Frame) -> bool {

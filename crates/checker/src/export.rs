@@ -10,7 +10,7 @@ use std::ops::Range;
 use std::sync::mpsc::{SyncSender, sync_channel};
 
 use anyhow::Result;
-use gerrow_record::{Event, Record, RecordedEvent};
+use gerrow_record::{Event, Process, Record, RecordedEvent};
 use mcap::records::MessageHeader;
 use mcap::write::NoSeek;
 use serde_json::json;
@@ -87,8 +87,7 @@ fn produce_batches(
     let send_batch = |batch| sender.send(Ok(batch)).map_err(|_| anyhow::anyhow!("the writer has stopped"));
     let (mut batch, mut tagged) = (Batch::default(), Vec::new());
     for aircraft in share {
-        for event in record.read_aircraft(aircraft)? {
-            let event = event?;
+        for event in record.read_aircraft(aircraft).map(convert_effect) {
             let line_count = if let Event::Missed { count, .. } = event.timed.event { count } else { 1 };
             for index in 0..line_count {
                 serialize_tagged(&event.timed.event, index, &mut tagged)?;
@@ -101,6 +100,15 @@ fn produce_batches(
         }
     }
     send_batch(batch)
+}
+
+/// A discrete device's effect is shown as the execution by its actuator.
+pub(crate) fn convert_effect(mut event: RecordedEvent) -> RecordedEvent {
+    if let Event::Effect { id, action, frame, bound_frame, .. } = event.timed.event {
+        event.timed.process = action.get_actuator();
+        event.timed.event = Event::Executed { id, frame, bound_frame };
+    }
+    event
 }
 
 /// Replaces `tagged` with `{"name":{fields}}` for line `index` of `event`.
@@ -150,6 +158,10 @@ impl Batch {
         let name_range = self.text.len()..self.text.len() + name.len();
         self.text.extend_from_slice(name);
         write!(self.text, r#"","aircraft":{aircraft},"process":"{process}","time_ns":{time_ns},"host":{host},"#)?;
+        let device = Process::DEVICES.iter().position(|&device| device == event.timed.process);
+        if let Some(lane) = event.timed.process.get_lane().or(device) {
+            write!(self.text, r#""lane":{lane},"#)?;
+        }
         self.text.extend_from_slice(fields);
         self.text.push(b'}');
         self.lines.push(Line { text: start..self.text.len(), name: name_range, aligned_ns: event.aligned_ns });

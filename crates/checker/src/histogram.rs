@@ -17,7 +17,11 @@ impl Default for Histogram {
 
 impl Histogram {
     pub fn record_value(&mut self, value: u64) {
-        self.buckets.record(value.min(u64::MAX >> 8)).expect("the histogram resizes itself");
+        self.record_values(value, 1);
+    }
+
+    fn record_values(&mut self, value: u64, count: u64) {
+        self.buckets.record_n(value.min(u64::MAX >> 8), count).expect("the histogram resizes itself");
         self.max = self.max.max(value);
     }
 
@@ -41,6 +45,15 @@ impl Histogram {
     /// Returns each bucket that holds a value, with its count.
     pub fn iter_buckets(&self) -> impl Iterator<Item = (u64, u64)> {
         self.buckets.iter_recorded().map(|bucket| (bucket.value_iterated_to().min(self.max), bucket.count_at_value()))
+    }
+}
+
+/// The inverse of [`Histogram::iter_buckets`].
+impl FromIterator<(u64, u64)> for Histogram {
+    fn from_iter<I: IntoIterator<Item = (u64, u64)>>(buckets: I) -> Self {
+        let mut histogram = Self::default();
+        buckets.into_iter().for_each(|(value, count)| histogram.record_values(value, count));
+        histogram
     }
 }
 

@@ -1,20 +1,23 @@
-//! P1: each output equals the control law recomputed along the applied history.
+//! P1: each output descends from every earlier output of its history, and equals the law recomputed along its parents.
 //!
-//! The checker carries its own law state from record to record. Where the record does not allow that (after a gap,
-//! a difference, or a restart of `surfaces` from a record older than those kept here), it resumes from a reset or
-//! from the equal checkpoints of two channels.
+//! Records form a tree, since one that was chosen too late to move the surface may or may not become a parent. The
+//! checker carries its own law state from parent to child. Where the record does not allow that (after a gap, a
+//! difference, or a new history on a record older than those kept here), it resumes from a reset or from the equal
+//! checkpoints of two channels.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
 use gerrow_law::{Law, Setpoints, Values};
-use gerrow_record::{Digest, Frame, Inputs, Process};
+use gerrow_record::{CommandSpec, Digest, Frame, Inputs, Process, ProcessSet};
 
+use crate::Promise;
 use crate::context::Context;
-use crate::evidence::Applied;
-use crate::{Difference, Promise};
+use crate::evidence::{Evidence, Subject, Vote};
+use crate::frames::SAFE_STATE_MISS_COUNT;
+use crate::impairments::{Kind, SECOND_NS};
 
-/// How far back a restarted `surfaces` can recover and still be recomputed.
+/// How far back the base of a new history can be and still be recomputed.
 const MAX_RECORD_COUNT: usize = 128;
 
 /// The law's situation after one record.
@@ -27,12 +30,30 @@ pub struct Snapshot {
     pub state: Option<Vec<u8>>,
 }
 
+/// A setpoint command, with the frame and the time of the record that carries it.
+pub type CarriedCommand = (CommandSpec, Frame, i64);
+
+#[derive(Clone, Default)]
+struct Node {
+    snapshot: Snapshot,
+    /// `None` if no event names it.
+    parent: Option<Digest>,
+    /// Until the record or a descendant has moved the surface.
+    command: Option<CarriedCommand>,
+    has_taken_effect: bool,
+}
+
+#[derive(Clone)]
 pub struct History {
-    law: Arc<dyn Law>,
-    /// The last is the parent of the next record.
-    records: VecDeque<Snapshot>,
-    /// Whether `records` ends with the last applied record.
-    is_contiguous: bool,
+    /// `None` while the record is of a law that this binary lacks.
+    law: Option<Arc<dyn Law>>,
+    genesis: Node,
+    /// The latest records that a lane applied, and their ancestors. A parent precedes its children.
+    records: VecDeque<Node>,
+    /// The digest, frame and time of the record that last moved the surface.
+    last_output: (Digest, Frame, i64),
+    /// The records on which a lane started a new history since then.
+    bases: Vec<Digest>,
     /// `records` holds every record applied after this frame.
     forgotten_through: Option<Frame>,
     checkpoints: [Option<Snapshot>; 3],
@@ -40,130 +61,247 @@ pub struct History {
 }
 
 impl History {
-    pub fn new(law: Arc<dyn Law>) -> Self {
-        let records = [create_genesis(law.as_ref())].into();
+    pub fn new(law: Option<Arc<dyn Law>>) -> Self {
         Self {
+            genesis: create_genesis(law.as_deref()),
             law,
-            records,
-            is_contiguous: true,
+            records: VecDeque::new(),
+            last_output: (Digest::GENESIS, Frame(0), i64::MIN),
+            bases: Vec::new(),
             forgotten_through: None,
             checkpoints: <_>::default(),
             spare_state: Vec::new(),
         }
     }
 
+    /// One law can't continue from another's state.
+    pub fn change_law(&mut self, law: Option<Arc<dyn Law>>) {
+        self.records.iter_mut().for_each(|node| node.snapshot.state = None);
+        (self.genesis, self.checkpoints) = (create_genesis(law.as_deref()), <_>::default());
+        self.law = law;
+    }
+
+    pub fn get_forgotten_through(&self) -> Option<Frame> {
+        self.forgotten_through
+    }
+
     pub fn add_checkpoint(&mut self, channel: Process, checkpoint: Snapshot) {
         self.checkpoints[channel.get_index()] = Some(checkpoint);
     }
 
-    /// Notes that records may have been applied without an event.
-    pub fn mark_gap(&mut self) {
-        self.is_contiguous = false;
+    pub fn add_base(&mut self, digest: Digest) {
+        if !self.bases.contains(&digest) {
+            self.bases.push(digest);
+        }
     }
 
-    /// A boot of `surfaces` that recovers no record continues from the genesis.
-    pub fn mark_restart(&mut self) {
-        self.push_record(create_genesis(self.law.as_ref()));
-    }
-
-    pub fn judge_recovery(&mut self, context: &mut Context, recovered: Snapshot) {
-        let Snapshot { frame, digest, .. } = recovered;
-        let known = match digest {
-            Digest::GENESIS => Some(create_genesis(self.law.as_ref())),
-            _ => self.records.iter().rfind(|record| record.digest == digest).cloned(),
-        };
-        let is_genuine = match &known {
+    /// Judges the base of a new history, which a lane recorded at `aligned_ns`.
+    pub fn judge_recovery(&mut self, context: &mut Context, evidence: &Evidence, base: Snapshot, aligned_ns: i64) {
+        let Snapshot { frame, digest, .. } = base;
+        self.add_unapplied(context, evidence, digest);
+        self.add_base(digest);
+        let known = self.find_node(digest).cloned();
+        let is_genuine = match known.as_ref().map(|node| &node.snapshot) {
             Some(known) => {
-                known.output == recovered.output && known.setpoints.is_none_or(|own| Some(own) == recovered.setpoints)
+                (known.output.is_empty() || known.output == base.output)
+                    && known.setpoints.is_none_or(|own| Some(own) == base.setpoints)
             }
-            None => !self.is_contiguous || Some(frame) <= self.forgotten_through,
+            None => Some(frame) <= self.forgotten_through || self.is_incomplete(context, evidence, aligned_ns),
         };
         if !is_genuine {
-            let detail = format!("actuator:surfaces recovered a record {digest} that it never applied");
+            let detail = format!("a lane recovered a record {digest} that was never applied or certified");
             context.add_violation(Promise::P1, frame, detail);
         }
-        if !self.is_contiguous {
-            self.forgotten_through = self.forgotten_through.max(Some(frame));
+        match self.records.iter_mut().rfind(|node| node.snapshot.digest == digest) {
+            Some(node) => node.snapshot = Snapshot { state: node.snapshot.state.take(), ..base },
+            None if known.is_none() => self.push_node(Node { snapshot: base, ..<_>::default() }),
+            None => {}
         }
-        self.push_record(Snapshot { state: known.and_then(|known| known.state), ..recovered });
-        self.is_contiguous = true;
     }
 
-    /// Returns whether the output was recomputed.
-    pub fn judge_record(&mut self, context: &mut Context, applied: &Applied, inputs: Option<&Inputs>) -> bool {
-        let Applied { frame, digest, parent, .. } = *applied;
-        let last_digest = self.records.back().map(|last| last.digest);
-        if last_digest != Some(parent) {
-            if let Some(last_digest) = last_digest.filter(|_| self.is_contiguous) {
-                let detail = format!("the applied record's parent is {parent}; the last applied is {last_digest}");
-                context.add_violation(Promise::P1, frame, detail);
+    /// Adds a record that a lane applied, with the `parent` that the lane named. Returns whether it was recomputed.
+    pub fn judge_record(
+        &mut self,
+        context: &mut Context,
+        evidence: &Evidence,
+        subject: &Subject,
+        vote: Option<&Vote>,
+        parent: Option<Digest>,
+    ) -> bool {
+        let parent = parent.or(vote.map(|vote| vote.parent));
+        parent.into_iter().for_each(|parent| self.add_unapplied(context, evidence, parent));
+        self.add_record(context, subject, vote, parent)
+    }
+
+    /// Judges the ancestry of a record that moved the surface. Returns the commands that thereby took effect, in order.
+    pub fn judge_output(
+        &mut self,
+        context: &mut Context,
+        evidence: &Evidence,
+        output: &Subject,
+    ) -> Vec<CarriedCommand> {
+        let (last_digest, last_frame, _) = self.last_output;
+        let (mut ancestor, mut is_descendant, mut commands) = (Some(output.digest), false, Vec::new());
+        for node in self.records.iter_mut().rev() {
+            if Some(node.snapshot.digest) != ancestor {
+                continue;
             }
-            self.forgotten_through = Some(frame);
-            self.push_record(Snapshot { frame, digest: parent, ..<_>::default() });
+            if std::mem::replace(&mut node.has_taken_effect, true) && is_descendant {
+                break;
+            }
+            commands.extend(node.command.take());
+            ancestor = node.parent;
+            is_descendant |= ancestor.is_some_and(|digest| digest == last_digest || self.bases.contains(&digest));
         }
-        self.is_contiguous = true;
-        self.adopt_checkpoint();
-        let mut record = Snapshot { frame, digest, output: applied.output.clone(), setpoints: None, state: None };
-        if let Err(detail) = inputs.map_or(Ok(()), |inputs| self.recompute_record(inputs, &mut record)) {
-            context.add_violation(Promise::P1, frame, detail.clone());
-            context.report.first_difference.get_or_insert(Difference { frame, aircraft: context.aircraft, detail });
+        if !is_descendant {
+            let is_traced = ancestor.is_some_and(|digest| self.find_node(digest).is_some());
+            if is_traced || !self.is_incomplete(context, evidence, output.aligned_ns) {
+                let digest = output.digest;
+                let detail =
+                    format!("the output {digest} does not descend from the output {last_digest} of frame {last_frame}");
+                context.add_violation(Promise::P1, output.frame, detail);
+            }
         }
-        let is_recomputed = record.state.is_some();
-        self.push_record(record);
+        if output.frame > last_frame + 1 && self.is_incomplete(context, evidence, output.aligned_ns) {
+            self.forgotten_through = Some(output.frame);
+        }
+        self.last_output = (output.digest, output.frame, output.aligned_ns);
+        self.bases.clear();
+        commands.reverse();
+        commands
+    }
+
+    /// Returns whether records between the last output and `aligned_ns` can be unknown to the checker.
+    fn is_incomplete(&self, context: &Context, evidence: &Evidence, aligned_ns: i64) -> bool {
+        let (_, last_frame, last_ns) = self.last_output;
+        let span = last_ns..=aligned_ns.saturating_add(SECOND_NS / 2);
+        context.impairments.find_affected(&[Kind::Unrecorded], span).has_any(ProcessSet::CHANNELS | ProcessSet::LANES)
+            || evidence.get_dropped_through() > Some(last_frame)
+    }
+
+    fn find_node(&self, digest: Digest) -> Option<&Node> {
+        self.records.iter().rev().chain([&self.genesis]).find(|node| node.snapshot.digest == digest)
+    }
+
+    /// Adds the record `digest` and its ancestors, as far as no lane applied them, from the channels' votes.
+    fn add_unapplied(&mut self, context: &mut Context, evidence: &Evidence, mut digest: Digest) {
+        let mut ancestors: Vec<(Subject, &Vote)> = Vec::new();
+        while self.find_node(digest).is_none()
+            && let Some(subject) = evidence.find_unapplied(context, digest)
+            && ancestors.last().is_none_or(|(child, _)| subject.frame < child.frame)
+            && let Some(vote) = evidence.judge_record(context, &subject).vote
+        {
+            ancestors.push((subject, vote));
+            digest = vote.parent;
+        }
+        for (subject, vote) in ancestors.into_iter().rev() {
+            self.add_record(context, &subject, Some(vote), Some(vote.parent));
+        }
+    }
+
+    fn add_record(
+        &mut self,
+        context: &mut Context,
+        subject: &Subject,
+        vote: Option<&Vote>,
+        parent: Option<Digest>,
+    ) -> bool {
+        let Subject { frame, digest, aligned_ns, .. } = *subject;
+        let mut node = Node { snapshot: Snapshot { frame, digest, ..<_>::default() }, parent, ..<_>::default() };
+        if let Some(Vote { parent, inputs, output, .. }) = vote {
+            node.snapshot.output = output.clone();
+            node.command = inputs.command.clone().map(|command| (command, frame, aligned_ns));
+            let buffer = std::mem::take(&mut self.spare_state);
+            if let Some(parent) = self.find_snapshot(*parent) {
+                self.judge_reset(context, frame, inputs, parent);
+                if let Err(detail) = self.recompute_record(context, parent, inputs, &mut node.snapshot, buffer) {
+                    context.add_difference(frame, detail);
+                }
+            }
+        }
+        let is_recomputed = node.snapshot.state.is_some();
+        self.push_node(node);
         is_recomputed
     }
 
-    /// Fills in the setpoints and the state of `record`, as far as its parent's are known.
-    fn recompute_record(&mut self, inputs: &Inputs, record: &mut Snapshot) -> Result<(), String> {
-        let Some(parent) = self.records.back() else { return Ok(()) };
+    /// Returns the checker's own snapshot of the record `digest`, or two channels' if that has no state.
+    fn find_snapshot(&self, digest: Digest) -> Option<&Snapshot> {
+        let own = self.find_node(digest).map(|node| &node.snapshot);
+        let checkpoints = self.checkpoints.iter().flatten().filter(|checkpoint| checkpoint.digest == digest);
+        let is_confirmed =
+            |checkpoint: &&Snapshot| checkpoints.clone().filter(|other| other == checkpoint).count() >= 2;
+        own.filter(|own| own.state.is_some()).or_else(|| checkpoints.clone().find(is_confirmed)).or(own)
+    }
+
+    /// A record resets the law exactly if the surface was at the safe output for a whole frame since its parent.
+    fn judge_reset(&self, context: &mut Context, frame: Frame, inputs: &Inputs, parent: &Snapshot) {
+        let distance = frame.count_since(parent.frame);
+        let is_due = parent.digest == Digest::GENESIS || distance > SAFE_STATE_MISS_COUNT + 1;
+        let is_valid = match context.resets_to_safe_output {
+            true => inputs.reset == is_due,
+            false => !inputs.reset || distance > SAFE_STATE_MISS_COUNT || !self.bases.is_empty(),
+        };
+        if !is_valid {
+            let detail = format!("a record {distance} frames after its parent has reset = {}", inputs.reset);
+            context.add_violation(Promise::P1, frame, detail);
+        }
+    }
+
+    /// Fills in the setpoints and the state of `record`, as far as those of `parent` are known.
+    fn recompute_record(
+        &self,
+        context: &Context,
+        parent: &Snapshot,
+        inputs: &Inputs,
+        record: &mut Snapshot,
+        mut next_state: Vec<u8>,
+    ) -> Result<(), String> {
         let Some(parent_setpoints) = parent.setpoints else { return Ok(()) };
         let setpoints = record.setpoints.insert(parent_setpoints);
-        inputs.command.iter().for_each(|order| order.apply_to(setpoints));
-        let describe_error = |error| format!("the record was applied, but recomputing it fails: {error}");
-        let reset_state = inputs.reset.then(|| self.law.initialize_state(&parent.output, &parent_setpoints));
+        inputs.command.iter().for_each(|command| command.apply_to(setpoints));
+        let Some(law) = &self.law else { return Ok(()) };
+        let describe_error = |error| format!("the record was voted, but recomputing it fails: {error}");
+        let last_output = if context.resets_to_safe_output { &self.genesis.snapshot.output } else { &parent.output };
+        let reset_state = inputs.reset.then(|| law.initialize_state(last_output, &parent_setpoints));
         let reset_state = reset_state.transpose().map_err(describe_error)?;
         let Some(state) = reset_state.as_ref().or(parent.state.as_ref()) else { return Ok(()) };
-        let mut next_state = std::mem::take(&mut self.spare_state);
-        let step = self.law.compute_step(state, &inputs.samples, setpoints, &mut next_state).map_err(describe_error)?;
+        let step = law.compute_step(state, &inputs.samples, setpoints, &mut next_state).map_err(describe_error)?;
         if step.output != record.output {
-            return Err(self.describe_difference(&record.output, &step.output));
+            return Err(describe_difference(law.as_ref(), &record.output, &step.output));
         }
         record.state = Some(next_state);
         Ok(())
     }
 
-    fn describe_difference(&self, applied: &Values, recomputed: &Values) -> String {
-        let fields = applied.iter().zip(recomputed.iter()).zip(&self.law.get_description().output_fields);
-        match fields.into_iter().find(|((applied, recomputed), _)| applied.to_bits() != recomputed.to_bits()) {
-            Some(((applied, recomputed), field)) => {
-                format!("output field `{}` was applied as {applied:?} and recomputes to {recomputed:?}", field.name)
-            }
-            None => format!("the applied output has {} fields and the law's has {}", applied.len(), recomputed.len()),
-        }
-    }
-
-    fn adopt_checkpoint(&mut self) {
-        let Some(parent) = self.records.back_mut().filter(|parent| parent.state.is_none()) else { return };
-        let candidates = self.checkpoints.iter().flatten().filter(|checkpoint| checkpoint.digest == parent.digest);
-        let has_twin = |checkpoint: &&Snapshot| candidates.clone().filter(|other| other == checkpoint).count() >= 2;
-        if let Some(checkpoint) = candidates.clone().find(has_twin) {
-            *parent = checkpoint.clone();
-        }
-    }
-
-    fn push_record(&mut self, record: Snapshot) {
-        if self.records.len() == MAX_RECORD_COUNT
-            && let Some(oldest) = self.records.pop_front()
+    /// Keeps every record since the last output, since any of them can be an ancestor of the next.
+    fn push_node(&mut self, node: Node) {
+        let (_, last_frame, _) = self.last_output;
+        while self.records.len() >= MAX_RECORD_COUNT
+            && let Some(oldest) =
+                self.records.pop_front_if(|oldest| !(last_frame..=node.snapshot.frame).contains(&oldest.snapshot.frame))
         {
-            self.forgotten_through = self.forgotten_through.max(Some(oldest.frame));
-            self.spare_state = oldest.state.unwrap_or_default();
+            self.forgotten_through = self.forgotten_through.max(Some(oldest.snapshot.frame));
+            self.spare_state = oldest.snapshot.state.unwrap_or_default();
         }
-        self.records.push_back(record);
+        self.records.push_back(node);
     }
 }
 
-fn create_genesis(law: &dyn Law) -> Snapshot {
-    let (output, setpoints) = (law.get_description().safe_output.clone(), law.get_description().initial_setpoints);
-    let state = law.initialize_state(&output, &setpoints).ok();
-    Snapshot { frame: Frame(0), digest: Digest::GENESIS, output, setpoints: Some(setpoints), state }
+fn describe_difference(law: &dyn Law, applied: &Values, recomputed: &Values) -> String {
+    let fields = applied.iter().zip(recomputed.iter()).zip(&law.get_description().output_fields);
+    match fields.into_iter().find(|((applied, recomputed), _)| applied.to_bits() != recomputed.to_bits()) {
+        Some(((applied, recomputed), field)) => {
+            format!("output field `{}` was applied as {applied:?} and recomputes to {recomputed:?}", field.name)
+        }
+        None => format!("the applied output has {} fields and the law's has {}", applied.len(), recomputed.len()),
+    }
+}
+
+fn create_genesis(law: Option<&dyn Law>) -> Node {
+    let snapshot = law.map(|law| {
+        let (output, setpoints) = (law.get_description().safe_output.clone(), law.get_description().initial_setpoints);
+        let state = law.initialize_state(&output, &setpoints).ok();
+        Snapshot { frame: Frame(0), digest: Digest::GENESIS, output, setpoints: Some(setpoints), state }
+    });
+    Node { snapshot: snapshot.unwrap_or_default(), ..<_>::default() }
 }

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 
-use gerrow_record::{FRAME_NS, FaultEvent, FaultPhase, Process, ProcessSet};
+use gerrow_record::{FRAME_NS, FaultEvent, FaultPhase, Process, ProcessSet, Topology};
 
 pub const SECOND_NS: i64 = 1_000_000_000;
 
@@ -27,14 +27,14 @@ pub enum Kind {
 }
 
 impl Kind {
-    fn from_fault(fault: &FaultEvent) -> Self {
+    fn from_fault(fault: &FaultEvent, topology: Topology) -> Self {
         let is_cut_off = |peer: Process| peer == fault.target || fault.peers.contains(&peer);
         match fault.kind.as_str() {
-            "pause" => Self::Pause,
+            "pause" | "spin" => Self::Pause,
             "kill" => Self::Kill,
             "byzantine" => Self::Byzantine,
             "clock" => Self::Clock,
-            "partition" if fault.peers.is_empty() || Process::iter_onboard().all(is_cut_off) => Self::Isolation,
+            "partition" if fault.peers.is_empty() || topology.iter_onboard().all(is_cut_off) => Self::Isolation,
             _ => Self::Degradation,
         }
     }
@@ -74,21 +74,19 @@ pub fn has_overlap(first: &Span, second: &Span) -> bool {
     first.start() <= second.end() && second.start() <= first.end()
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Impairments {
     intervals: Vec<Interval>,
-    /// Of the host of the sensors and actuators.
-    stalls: VecDeque<Span>,
-    /// Of other hosts, for each computer there.
-    peer_stalls: VecDeque<(Process, Span)>,
+    /// In the order of their ends, to within the hosts' alignment.
+    stalls: VecDeque<(ProcessSet, Span)>,
     disk_losses: Vec<(Process, i64)>,
 }
 
 impl Impairments {
-    pub fn observe_fault(&mut self, fault: &FaultEvent, time_ns: i64) {
-        let kind = Kind::from_fault(fault);
+    pub fn observe_fault(&mut self, fault: &FaultEvent, topology: Topology, time_ns: i64) {
+        let kind = Kind::from_fault(fault, topology);
         self.observe_phase(fault.target, kind, fault.entry, fault.phase, time_ns);
-        if fault.phase == FaultPhase::Start && matches!(fault.mode.as_deref(), Some("stale" | "empty")) {
+        if fault.phase == FaultPhase::Start && matches!(fault.mode.as_deref(), Some("stale" | "empty" | "damaged")) {
             self.add_disk_loss(fault.target, time_ns);
         }
     }
@@ -111,15 +109,10 @@ impl Impairments {
         self.observe_phase(process, kind, u32::MAX, FaultPhase::End, *span.end());
     }
 
-    pub fn add_stall(&mut self, span: Span) {
-        while self.stalls.pop_front_if(|stall| stall.end().saturating_add(RETENTION_NS) < *span.start()).is_some() {}
-        self.stalls.push_back(span);
-    }
-
-    pub fn add_peer_stall(&mut self, process: Process, span: Span) {
+    pub fn add_stall(&mut self, processes: ProcessSet, span: Span) {
         let oldest_ns = span.start().saturating_sub(RETENTION_NS);
-        while self.peer_stalls.pop_front_if(|(_, stall)| *stall.end() < oldest_ns).is_some() {}
-        self.peer_stalls.push_back((process, span));
+        while self.stalls.pop_front_if(|(_, stall)| *stall.end() < oldest_ns).is_some() {}
+        self.stalls.push_back((processes, span));
     }
 
     pub fn add_disk_loss(&mut self, process: Process, time_ns: i64) {
@@ -135,19 +128,20 @@ impl Impairments {
         self.intervals.iter().filter(move |interval| has_overlap(&interval.get_affected_span(), &span))
     }
 
-    pub fn iter_stalls(&self, span: Span) -> impl Iterator<Item = &Span> {
-        self.stalls.iter().filter(move |stall| has_overlap(stall, &span))
+    pub fn iter_stalls(&self, span: Span) -> impl Iterator<Item = &(ProcessSet, Span)> {
+        let oldest_ns = span.start().saturating_sub(2 * SECOND_NS);
+        let recent = self.stalls.iter().rev().take_while(move |(_, stall)| *stall.end() >= oldest_ns);
+        recent.filter(move |(_, stall)| has_overlap(stall, &span))
     }
 
-    /// Returns how long the host was stalled, in the stalls that overlap `span`.
-    pub fn sum_stalls_ns(&self, span: Span) -> i64 {
-        self.iter_stalls(span).map(|stall| stall.end() - stall.start()).fold(0, i64::saturating_add)
+    /// Returns the processes whose host stalled in `span`.
+    pub fn find_stalled(&self, span: Span) -> ProcessSet {
+        self.iter_stalls(span).fold(ProcessSet::default(), |all, (stalled, _)| all | *stalled)
     }
 
-    /// Returns [`Self::sum_stalls_ns`], plus the time of `span` in which computers on other hosts were stalled and
-    /// `is_enough` refuses the stalled and the impaired processes.
+    /// Returns the time of `span` in which a host was stalled and `is_enough` refuses the stalled and impaired processes.
     pub fn sum_outages_ns(&self, span: Span, is_enough: impl Fn(ProcessSet, ProcessSet) -> bool) -> i64 {
-        let stalls: Vec<_> = self.peer_stalls.iter().filter(|(_, stall)| has_overlap(stall, &span)).collect();
+        let stalls: Vec<_> = self.iter_stalls(span.clone()).collect();
         let faults = self.iter_intervals(span.clone()).map(Interval::get_affected_span);
         let spans = stalls.iter().map(|(_, stall)| stall.clone()).chain(faults);
         let mut edges_ns: Vec<_> = spans.flat_map(|other| [*other.start(), *other.end()]).collect();
@@ -156,11 +150,11 @@ impl Impairments {
         let outages = edges_ns.array_windows().filter(|&&[start_ns, end_ns]| {
             let time_ns = start_ns.midpoint(end_ns);
             let current = stalls.iter().filter(|(_, stall)| stall.contains(&time_ns));
-            let stalled: ProcessSet = current.map(|(process, _)| *process).collect();
+            let stalled = current.fold(ProcessSet::default(), |all, (stalled, _)| all | *stalled);
             !stalled.is_empty() && !is_enough(stalled, self.find_impaired(time_ns..=time_ns))
         });
         let durations_ns = outages.map(|[start_ns, end_ns]| end_ns.saturating_sub(*start_ns));
-        durations_ns.fold(self.sum_stalls_ns(span), i64::saturating_add)
+        durations_ns.fold(0, i64::saturating_add)
     }
 
     /// Returns the processes that any interval affects in `span`.
@@ -172,6 +166,21 @@ impl Impairments {
     pub fn find_affected(&self, kinds: &[Kind], span: Span) -> ProcessSet {
         let intervals = self.iter_intervals(span).filter(|interval| kinds.contains(&interval.kind));
         intervals.map(|interval| interval.process).collect()
+    }
+
+    /// Returns the processes that are paused or killed throughout `span`.
+    pub fn find_stopped(&self, span: Span) -> ProcessSet {
+        let faults = self.iter_intervals(span.clone()).filter(|fault| matches!(fault.kind, Kind::Pause | Kind::Kill));
+        faults
+            .filter(|fault| fault.start_ns <= *span.start() && fault.end_ns >= *span.end())
+            .map(|fault| fault.process)
+            .collect()
+    }
+
+    /// Returns the processes whose events near `time_ns` may be absent. A host's last block is aligned only to within
+    /// a few frames.
+    pub fn find_unrecorded(&self, time_ns: i64) -> ProcessSet {
+        self.find_affected(&[Kind::Unrecorded], time_ns..=time_ns.saturating_add(SECOND_NS / 2))
     }
 
     /// Returns the processes whose own events at `time_ns` prove nothing. A process learns of the end of its

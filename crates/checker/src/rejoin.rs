@@ -20,7 +20,7 @@ struct Pending {
     healthy_frame_count: u64,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Rejoins {
     has_started: [bool; 3],
     pending: [Option<Pending>; 3],
@@ -58,11 +58,12 @@ impl Rejoins {
             pending.healthy_frame_count = if is_healthy { pending.healthy_frame_count + 1 } else { 0 };
             if pending.frame_count == MAX_REJOIN_FRAMES + 1 {
                 let outage_ns = context.impairments.sum_outages_ns(start_ns..=time_ns, |stalled, impaired| {
-                    !stalled.has_any(channel) && ((stalled | impaired) & !ProcessSet::from(channel)).leaves_quorum()
+                    !stalled.has_any(channel)
+                        && context.has_frame_path((stalled | impaired) & !ProcessSet::from(channel))
                 });
                 let is_stalled = outage_ns >= 5 * FRAME_NS;
                 let has_peers = context.impairments.is_always_enough(start_ns..=time_ns, |impaired| {
-                    (impaired & !ProcessSet::from(channel)).leaves_frame_path()
+                    context.has_frame_path(impaired & !ProcessSet::from(channel))
                 });
                 if context.is_aircraft_timely() && was_healthy && has_peers && !is_stalled {
                     context.add_violation(Promise::P5, frame, format!("{channel} did not rejoin within 50 frames"));

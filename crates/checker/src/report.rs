@@ -1,18 +1,18 @@
 //! The contents of `report.json`. Every list is bounded, and merging gives the same result in any order.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
-use gerrow_record::{CommandId, FaultEntry, Frame, Manifest, Note};
-use serde::Serialize;
+use gerrow_record::{CommandId, FaultEntry, Frame, Manifest, Note, Process};
+use serde::{Deserialize, Serialize};
 
-use crate::Histogram;
+use crate::{Coverage, Histogram};
 
-const REPORT_VERSION: u32 = 1;
+const REPORT_VERSION: u32 = 2;
 pub(crate) const MAX_LIST_LENGTH: usize = 1000;
 const MAX_TIMELINE_SECONDS: usize = 20_000;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Promise {
     P1,
     P2,
@@ -45,7 +45,7 @@ impl fmt::Display for Promise {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Violation {
     /// The simulator's seed.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -56,14 +56,36 @@ pub struct Violation {
     pub detail: String,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Verdict {
+    /// Something was checked, and none of it violates the promise.
     pub held: bool,
+    pub checked: Extent,
     pub violation_count: u64,
 }
 
+impl fmt::Display for Verdict {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match (self.violation_count, self.checked) {
+            (0, Extent::All) => formatter.pad("held"),
+            (0, Extent::Part) => formatter.pad("partly checked"),
+            (0, Extent::Nothing) => formatter.pad("UNVERIFIED"),
+            (count, _) => formatter.pad(&format!("VIOLATED ({count})")),
+        }
+    }
+}
+
+/// How much of the flight a verdict is about.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Extent {
+    All,
+    Part,
+    Nothing,
+}
+
 /// An applied output that the law does not reproduce.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Difference {
     pub frame: Frame,
     pub aircraft: u32,
@@ -71,7 +93,7 @@ pub struct Difference {
 }
 
 /// The first cause that applies, in this order.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum MissCause {
     Unavoidable,
@@ -86,18 +108,61 @@ impl MissCause {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+/// The stage of the frame path at which a missed frame stopped.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum MissStage {
+    Sample,
+    Vote,
+    Agreement,
+    Delivery,
+    Application,
+    LaneMajority,
+    Device,
+}
+
+impl MissStage {
+    pub fn get_label(self) -> &'static str {
+        match self {
+            Self::Sample => "no sensor sampled",
+            Self::Vote => "fewer than two channels voted",
+            Self::Agreement => "no two votes matched",
+            Self::Delivery => "no controller sent",
+            Self::Application => "no lane applied",
+            Self::LaneMajority => "only one lane applied",
+            Self::Device => "late at the devices",
+        }
+    }
+}
+
+/// All missed frames, counted in three ways.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct MissCounts {
+    pub stage: BTreeMap<MissStage, u64>,
+    /// By how many hosts of the aircraft's frame path stalled in the frame.
+    pub stalled_host_count: BTreeMap<usize, u64>,
+    /// A frame counts for each of those hosts.
+    pub stalled_host: BTreeMap<u32, u64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct MissedRun {
     pub frame: Frame,
     pub aircraft: u32,
+    /// Frames since the start of the measured interval.
+    pub frame_index: u64,
     pub count: u64,
     pub cause: MissCause,
+    pub stage: MissStage,
+    /// The sensors, computers and lanes that recorded no sample, vote, send or application.
+    pub silent: Vec<Process>,
+    pub stalled_hosts: BTreeSet<u32>,
 }
 
 /// Defines a struct of counts, and how two of them merge: `sum` fields add up and `max` fields keep the larger.
 macro_rules! define_counts {
     ($name:ident { sum: $($sum:ident),*; max: $($max:ident),*; }) => {
-        #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+        #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
         pub struct $name {
             $(pub $sum: u64,)*
             $(pub $max: u64,)*
@@ -114,15 +179,15 @@ macro_rules! define_counts {
 
 define_counts!(FrameCounts {
     sum: total, applied, missed, missed_unavoidable, missed_host_stall, missed_during_fault, missed_other, unchecked,
-        not_recomputed, safe_state;
+        not_recomputed, safe_state, lane_missed, samples_omitted;
     max: longest_missed_run;
 });
 define_counts!(CommandCounts {
-    sum: submitted, acknowledged, executed, refused, lost, unknown, executed_twice, resubmitted_after_disk_loss,
+    sum: submitted, acknowledged, executed, refused, lost, unknown, executed_twice, failed,
         duplicates_suppressed, restored_setpoints;
     max: first_binding_to_execution_frames_max;
 });
-define_counts!(Overruns { sum: lost_or_refused, first_binding, rejoin; max: ; });
+define_counts!(Overruns { sum: lost_or_refused, first_binding, rejoin, safe_state; max: ; });
 define_counts!(Failures { sum: f1, f2, f3; max: ; });
 define_counts!(Datagrams { sum: sent, dropped; max: ; });
 define_counts!(Totals {
@@ -130,7 +195,7 @@ define_counts!(Totals {
     max: ;
 });
 
-#[derive(Clone, Debug, Default, Serialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Commands {
     #[serde(flatten)]
     pub counts: CommandCounts,
@@ -138,30 +203,34 @@ pub struct Commands {
     pub lost_ids: Vec<CommandId>,
 }
 
-#[derive(Clone, Copy, Debug, Default, Serialize)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct CpuUsage {
     pub computers: f64,
     pub total: f64,
 }
 
 /// What happened in one second of the measured interval.
-#[derive(Clone, Debug, Default, Serialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Second {
     pub faults: BTreeMap<String, u64>,
     pub missed: BTreeMap<MissCause, u64>,
 }
 
 /// `docs/record.md` describes each field.
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Report {
     pub version: u32,
     pub verdicts: BTreeMap<Promise, Verdict>,
     pub violations: Vec<Violation>,
+    pub coverage: Coverage,
     pub process_count: u64,
     pub frames: FrameCounts,
+    #[serde(skip_deserializing)]
     pub frame_latency_us: Histogram,
     pub commands: Commands,
+    #[serde(skip_deserializing)]
     pub uplink_latency_us: Histogram,
+    #[serde(skip_deserializing)]
     pub rejoin_frames: Histogram,
     #[serde(flatten)]
     pub totals: Totals,
@@ -174,6 +243,7 @@ pub struct Report {
     pub notes: BTreeMap<Note, u64>,
     pub counters: BTreeMap<String, u64>,
     pub first_difference: Option<Difference>,
+    pub missed_by: MissCounts,
     pub missed_runs: Vec<MissedRun>,
     pub timeline: BTreeMap<u64, Second>,
 }
@@ -182,8 +252,11 @@ impl Default for Report {
     fn default() -> Self {
         Self {
             version: REPORT_VERSION,
-            verdicts: Promise::ALL.map(|promise| (promise, Verdict { held: true, violation_count: 0 })).into(),
+            verdicts: Promise::ALL
+                .map(|promise| (promise, Verdict { held: false, checked: Extent::Nothing, violation_count: 0 }))
+                .into(),
             violations: Vec::new(),
+            coverage: <_>::default(),
             process_count: 0,
             frames: <_>::default(),
             frame_latency_us: <_>::default(),
@@ -200,6 +273,7 @@ impl Default for Report {
             notes: BTreeMap::new(),
             counters: BTreeMap::new(),
             first_difference: None,
+            missed_by: <_>::default(),
             missed_runs: Vec::new(),
             timeline: BTreeMap::new(),
         }
@@ -248,6 +322,72 @@ impl Report {
                 merge_maps(&mut own.faults, second.faults);
                 merge_maps(&mut own.missed, second.missed);
             });
+        }
+        merge_maps(&mut self.missed_by.stage, other.missed_by.stage);
+        merge_maps(&mut self.missed_by.stalled_host_count, other.missed_by.stalled_host_count);
+        merge_maps(&mut self.missed_by.stalled_host, other.missed_by.stalled_host);
+        self.coverage.merge_coverage(other.coverage);
+        self.update_verdicts();
+    }
+
+    /// Returns the whole report, for [`Self::merge_report`] on another host. `report.json` has only percentiles.
+    pub fn encode_report(&self) -> Vec<u8> {
+        let histograms = [&self.frame_latency_us, &self.uplink_latency_us, &self.rejoin_frames];
+        let buckets = histograms.map(|histogram| histogram.iter_buckets().collect::<Vec<_>>());
+        serde_json::to_vec(&(self, buckets)).expect("every key of a report is a string or a number")
+    }
+
+    pub fn decode_report(bytes: &[u8]) -> serde_json::Result<Self> {
+        let (mut report, buckets): (Self, [Vec<(u64, u64)>; 3]) = serde_json::from_slice(bytes)?;
+        [report.frame_latency_us, report.uplink_latency_us, report.rejoin_frames] = buckets.map(Histogram::from_iter);
+        Ok(report)
+    }
+
+    /// Derives each verdict from the violations and from what was checked.
+    pub(crate) fn update_verdicts(&mut self) {
+        let FrameCounts { applied, missed, unchecked, not_recomputed, .. } = self.frames;
+        for (&promise, verdict) in &mut self.verdicts {
+            let (checked_count, unchecked_count) = match promise {
+                Promise::P1 => (applied.saturating_sub(not_recomputed), unchecked.saturating_add(not_recomputed)),
+                _ => (applied.saturating_add(missed), unchecked),
+            };
+            verdict.checked = match checked_count {
+                _ if unchecked_count == 0 && self.coverage.is_complete() && self.frames.total > 0 => Extent::All,
+                0 => Extent::Nothing,
+                _ => Extent::Part,
+            };
+            verdict.held = verdict.violation_count == 0 && verdict.checked != Extent::Nothing;
+        }
+    }
+
+    /// Forgets the frames that were counted before the measured interval was known.
+    pub(crate) fn clear_frames(&mut self) {
+        (self.frames, self.frame_latency_us, self.missed_by, self.missed_runs, self.timeline) = <_>::default();
+    }
+
+    /// `second` is the index of the run's start in the timeline.
+    pub(crate) fn add_missed_run(&mut self, second: u64, run: MissedRun) {
+        let MissedRun { count, cause, .. } = run;
+        self.frames.missed += count;
+        *match cause {
+            MissCause::Unavoidable => &mut self.frames.missed_unavoidable,
+            MissCause::HostStall => &mut self.frames.missed_host_stall,
+            MissCause::DuringFault => &mut self.frames.missed_during_fault,
+            MissCause::Other => &mut self.frames.missed_other,
+        } += count;
+        *self.missed_by.stage.entry(run.stage).or_default() += count;
+        *self.missed_by.stalled_host_count.entry(run.stalled_hosts.len()).or_default() += count;
+        run.stalled_hosts.iter().for_each(|&host| *self.missed_by.stalled_host.entry(host).or_default() += count);
+        self.update_second(second, |second| *second.missed.entry(cause).or_default() += count);
+        let is_continued = |last: &&mut MissedRun| {
+            (last.frame + last.count, last.cause, last.stage, &last.stalled_hosts)
+                == (run.frame, cause, run.stage, &run.stalled_hosts)
+        };
+        if let Some(last) = self.missed_runs.last_mut().filter(is_continued) {
+            last.count += count;
+            last.silent.retain(|process| run.silent.contains(process));
+        } else if self.missed_runs.len() < MAX_LIST_LENGTH {
+            self.missed_runs.push(run);
         }
     }
 
@@ -298,7 +438,7 @@ impl Report {
     fn count_violations(&mut self, promise: Promise, count: u64) {
         self.verdicts.entry(promise).and_modify(|verdict| {
             verdict.violation_count += count;
-            verdict.held = verdict.violation_count == 0;
+            verdict.held &= count == 0;
         });
     }
 
@@ -317,7 +457,7 @@ impl Report {
     }
 }
 
-fn merge_lists<T: Ord>(list: &mut Vec<T>, other: Vec<T>, max_length: usize) {
+pub(crate) fn merge_lists<T: Ord>(list: &mut Vec<T>, other: Vec<T>, max_length: usize) {
     if !other.is_empty() {
         list.extend(other);
         list.sort();
@@ -325,7 +465,7 @@ fn merge_lists<T: Ord>(list: &mut Vec<T>, other: Vec<T>, max_length: usize) {
     }
 }
 
-fn merge_maps<K: Ord>(counts: &mut BTreeMap<K, u64>, other: BTreeMap<K, u64>) {
+pub(crate) fn merge_maps<K: Ord>(counts: &mut BTreeMap<K, u64>, other: BTreeMap<K, u64>) {
     for (key, increment) in other {
         let count = counts.entry(key).or_default();
         *count = count.saturating_add(increment);

@@ -8,11 +8,11 @@ const MAX_PRINTED_VIOLATIONS: usize = 10;
 pub fn format_summary(report: &Report) -> String {
     let mut lines = Vec::new();
     for (promise, verdict) in &report.verdicts {
-        let result = if verdict.held { "held".to_owned() } else { format!("VIOLATED ({})", verdict.violation_count) };
-        lines.push(format!("{promise:<7}{result:<14} {}", promise.get_statement()));
+        lines.push(format!("{promise:<7}{verdict:<14} {}", promise.get_statement()));
     }
     lines.push(String::new());
     lines.extend(list_figures(report).into_iter().map(|(label, text)| format!("{label:<12}{text}")));
+    lines.extend(report.coverage.format_lines().iter().map(|line| escape_controls(line)));
     lines.extend(report.has_violations().then(String::new));
     for violation in report.violations.iter().take(MAX_PRINTED_VIOLATIONS) {
         let seed = violation.seed.map(|seed| format!("seed {seed}, ")).unwrap_or_default();
@@ -41,6 +41,9 @@ pub(crate) fn escape_controls(text: &str) -> String {
 pub(crate) fn list_figures(report: &Report) -> Vec<(&'static str, String)> {
     let Report { frames, totals, failures, overruns, cpu_us_per_aircraft_frame: cpu, .. } = report;
     let commands = &report.commands.counts;
+    let stages = report.missed_by.stage.iter().map(|(stage, count)| format!("{} in {count}", stage.get_label()));
+    let stalls = report.missed_by.stalled_host_count.range(1..);
+    let stalls = stalls.map(|(host_count, count)| format!("{count} missed with {host_count} of their hosts stalled"));
     let figures = [
         (
             "frames",
@@ -61,8 +64,11 @@ pub(crate) fn list_figures(report: &Report) -> Vec<(&'static str, String)> {
                 (frames.missed_other, "other"),
                 (frames.longest_missed_run, "in the longest run"),
                 (frames.safe_state, "in the safe state"),
+                (if frames.lane_missed == frames.missed { 0 } else { frames.lane_missed }, "summed over the lanes"),
             ]),
         ),
+        ("stages", stages.collect::<Vec<_>>().join(", ")),
+        ("stalls", stalls.collect::<Vec<_>>().join(", ")),
         (
             "unverified",
             join_counts(&[(frames.unchecked, "frames unrecorded"), (frames.not_recomputed, "outputs not recomputed")]),
@@ -75,6 +81,7 @@ pub(crate) fn list_figures(report: &Report) -> Vec<(&'static str, String)> {
                 (commands.executed, "executed"),
                 (commands.refused, "refused"),
                 (commands.lost, "lost"),
+                (commands.failed, "failed"),
                 (commands.unknown, "unknown"),
                 (commands.executed_twice, "executed twice"),
             ]),
@@ -106,6 +113,7 @@ pub(crate) fn list_figures(report: &Report) -> Vec<(&'static str, String)> {
                 (overruns.lost_or_refused, "lost or refused"),
                 (overruns.first_binding, "from the first binding"),
                 (overruns.rejoin, "rejoin"),
+                (overruns.safe_state, "safe state"),
             ]),
         ),
         (

@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use gerrow_record::{Process, Role, Topology};
+use gerrow_record::{Manifest, Process, Role, Topology};
 
 use crate::{Fleet, GatewaySettings, ProcessId};
 
@@ -91,12 +91,23 @@ impl Fleet {
         hosts.chain(self.get_gateway(aircraft).host_indexes.iter().copied()).collect()
     }
 
-    /// Returns the value of `Manifest::placement`.
-    pub fn list_placement(&self) -> Vec<Vec<u32>> {
-        let list_peer_hosts = |aircraft| {
-            self.topology.iter_peers().map(|process| self.get_host(ProcessId { aircraft, process }) as u32).collect()
+    pub(crate) fn list_placement(&self) -> Vec<Vec<u32>> {
+        let list_process_hosts = |aircraft| {
+            let processes = (0..=Process::AIRFRAME.get_index()).filter_map(Process::from_index);
+            processes.map(|process| self.get_host(ProcessId { aircraft, process }) as u32).collect()
         };
-        if self.hosts.len() == 1 { Vec::new() } else { (0..self.aircraft_count).map(list_peer_hosts).collect() }
+        if self.hosts.len() == 1 { Vec::new() } else { (0..self.aircraft_count).map(list_process_hosts).collect() }
+    }
+
+    /// Sets the manifest's lanes, host count and placement.
+    pub fn describe_placement(&self, manifest: &mut Manifest) {
+        let list_replica_hosts =
+            |aircraft| self.get_gateway(aircraft).host_indexes.iter().map(|&host| host as u32).collect();
+        (manifest.surface_lanes, manifest.host_count) = (self.topology, self.hosts.len() as u32);
+        if self.hosts.len() > 1 {
+            manifest.placement = self.list_placement();
+            manifest.gateway_hosts = (0..self.aircraft_count).map(list_replica_hosts).collect();
+        }
     }
 
     pub fn get_gateway_index(&self, aircraft: u32) -> usize {

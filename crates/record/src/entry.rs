@@ -1,6 +1,11 @@
 //! An entry is the postcard encoding of `(time_ns, Event)`. Entries delimit themselves, so they are concatenated.
 
-use crate::Event;
+use gerrow_law::{SensorFlags, Values};
+
+use crate::{Digest, Event, Frame};
+
+/// The stored index of [`Event::Applied`].
+const APPLIED_VARIANT: u32 = 12;
 
 /// Appends one entry to `bytes`.
 pub fn encode_entry(time_ns: i64, event: &Event, bytes: &mut Vec<u8>) {
@@ -17,4 +22,23 @@ pub fn decode_entry(bytes: &mut &[u8]) -> Option<(i64, Event)> {
 /// Returns the time of the first entry without decoding its event.
 pub(crate) fn peek_time_ns(bytes: &[u8]) -> Option<i64> {
     postcard::take_from_bytes(bytes).ok().map(|(time_ns, _)| time_ns)
+}
+
+/// Appends the entries of a version 1 block to `migrated`. Only `Applied` differs: it had three sensor flags.
+pub(crate) fn migrate_entries(mut bytes: &[u8], migrated: &mut Vec<u8>) -> Option<()> {
+    type Applied = (Frame, Digest, Digest, Values, u8, u32, [u8; 3]);
+    while !bytes.is_empty() {
+        let ((time_ns, variant), fields) = postcard::take_from_bytes::<(i64, u32)>(bytes).ok()?;
+        let event = if variant == APPLIED_VARIANT {
+            let (applied, rest) = postcard::take_from_bytes::<Applied>(fields).ok()?;
+            let (frame, digest, parent, output, controller, offset_us, [used, invalid, frozen]) = applied;
+            let sensor_flags = SensorFlags { used, invalid, frozen, ..<_>::default() };
+            bytes = rest;
+            Event::Applied { frame, digest, parent, output, controller, offset_us, sensor_flags }
+        } else {
+            decode_entry(&mut bytes)?.1
+        };
+        encode_entry(time_ns, &event, migrated);
+    }
+    Some(())
 }

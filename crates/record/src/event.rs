@@ -80,8 +80,8 @@ pub enum FaultPhase {
     End,
 }
 
-/// Why blocks are absent from a record.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// Why events are absent from a record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum GapCause {
     /// The writer deleted its oldest segments.
@@ -92,6 +92,12 @@ pub enum GapCause {
     HostDown,
     /// Blocks that were written are corrupt or missing. Nothing in the record explains this.
     Damaged,
+    /// The reader was not given the host's directory.
+    HostMissing,
+    /// The record ends before the scenario does.
+    Interrupted,
+    /// A process's ring was full.
+    Overflow,
 }
 
 /// The start or the end of an injected fault, on one process of one aircraft.
@@ -205,6 +211,20 @@ pub enum Event {
     Effect { id: CommandId, action: CommandAction, sequence: Sequence, frame: Frame, bound_frame: Frame },
     /// The airframe: the effect that started last did not occur.
     EffectFailed { sequence: Sequence },
+}
+
+impl Event {
+    /// Returns the command that the event is about.
+    pub fn get_command_id(&self) -> Option<&CommandId> {
+        use Event::*;
+        match self {
+            Submitted { order, .. } | Signed { order, .. } => Some(&order.id),
+            Sent { id, .. } | Confirmed { id, .. } => id.as_ref(),
+            Bound { id, .. } | Executed { id, .. } | Effect { id, .. } | DuplicateSuppressed { id, .. } => Some(id),
+            Acknowledged { id, .. } | Reported { id, .. } | Cancelled { id } => Some(id),
+            _ => None,
+        }
+    }
 }
 
 /// An event with its author and its host's monotonic time.

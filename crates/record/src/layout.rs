@@ -5,7 +5,7 @@ use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
 /// The version of the manifest, the blocks and the entries.
-pub const FORMAT_VERSION: u8 = 1;
+pub const FORMAT_VERSION: u8 = 2;
 
 #[derive(Debug, thiserror::Error)]
 pub enum RecordError {
@@ -30,36 +30,62 @@ pub fn get_record_directory(directory: &Path) -> PathBuf {
     directory.join("record")
 }
 
+/// Returns the directory whose numbered subdirectories each hold a record that a later one has replaced.
+pub(crate) fn get_archive_directory(directory: &Path) -> PathBuf {
+    directory.join("earlier-records")
+}
+
+/// Returns, in ascending order, the N of each entry of `directory` that is named `prefix`, N and `suffix`.
+pub(crate) fn list_numbers(directory: &Path, prefix: &str, suffix: &str) -> Result<Vec<u64>, RecordError> {
+    let entries = match fs::read_dir(directory) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Vec::new()),
+        entries => entries.map_err(RecordError::from_io(directory))?,
+    };
+    let mut numbers = Vec::new();
+    for entry in entries {
+        let name = entry.map_err(RecordError::from_io(directory))?.file_name();
+        numbers.extend(
+            name.to_str().and_then(|name| name.strip_prefix(prefix)?.strip_suffix(suffix)?.parse::<u64>().ok()),
+        );
+    }
+    numbers.sort_unstable();
+    Ok(numbers)
+}
+
+pub(crate) const SERIES_PREFIX: &str = "aircraft-";
+
+/// The files of a series, each named by a segment's number. The markers are empty, so a full disk can still take one.
+#[derive(Clone, Copy)]
+pub(crate) enum SeriesFile {
+    Segment,
+    /// The size bound deleted this segment and those before it.
+    Expired,
+    /// The latest block of the session that starts with this segment could not be written.
+    WriteFailed,
+}
+
+impl SeriesFile {
+    pub const ALL: [Self; 3] = [Self::Segment, Self::Expired, Self::WriteFailed];
+
+    fn get_suffix(self) -> &'static str {
+        [".segment", ".expired", ".write-failed"][self as usize]
+    }
+}
+
 /// The directory of one aircraft's segments on one host.
 #[derive(Clone, Debug)]
 pub(crate) struct SeriesDirectory(pub PathBuf);
 
 impl SeriesDirectory {
     pub fn new(directory: &Path, aircraft: u32) -> Self {
-        Self(get_record_directory(directory).join(format!("aircraft-{aircraft}")))
+        Self(get_record_directory(directory).join(format!("{SERIES_PREFIX}{aircraft}")))
     }
 
-    pub fn get_segment_path(&self, segment: u64) -> PathBuf {
-        self.0.join(format!("{segment:08}.segment"))
+    pub fn get_path(&self, file: SeriesFile, number: u64) -> PathBuf {
+        self.0.join(format!("{number:08}{}", file.get_suffix()))
     }
 
-    /// Returns the path of the file that repeats a segment's `Submitted`, `Signed` and `Window` entries.
-    pub fn get_index_path(&self, segment: u64) -> PathBuf {
-        self.0.join(format!("{segment:08}.index"))
-    }
-
-    /// Returns the segment numbers in ascending order.
-    pub fn list_segments(&self) -> io::Result<Vec<u64>> {
-        let entries = match fs::read_dir(&self.0) {
-            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Vec::new()),
-            entries => entries?,
-        };
-        let mut segments = Vec::new();
-        for entry in entries {
-            let name = entry?.file_name();
-            segments.extend(name.to_str().and_then(|name| name.strip_suffix(".segment")?.parse::<u64>().ok()));
-        }
-        segments.sort_unstable();
-        Ok(segments)
+    pub fn list_files(&self, file: SeriesFile) -> Result<Vec<u64>, RecordError> {
+        list_numbers(&self.0, "", file.get_suffix())
     }
 }

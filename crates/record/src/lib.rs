@@ -13,6 +13,7 @@ mod process;
 mod process_set;
 mod reader;
 mod rejection;
+mod segments;
 mod series;
 mod topology;
 mod writer;

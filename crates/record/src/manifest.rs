@@ -7,7 +7,13 @@ use std::path::{Path, PathBuf};
 use gerrow_law::LawDescription;
 use serde::{Deserialize, Serialize};
 
-use crate::{FORMAT_VERSION, Process, RecordError, get_record_directory};
+use crate::layout::{get_archive_directory, list_numbers};
+use crate::{FORMAT_VERSION, Process, RecordError, Topology, get_record_directory};
+
+/// Two copies, because no segment can be checked without one.
+const FILE_NAMES: [&str; 2] = ["manifest.json", "manifest.copy.json"];
+/// The last member of the JSON object is the CRC-32 of the text before it.
+const CHECKSUM_KEY: &str = r#","crc32":"#;
 
 /// The subcommand that wrote the record.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -57,8 +63,13 @@ pub struct Manifest {
     pub aircraft_count: u32,
     pub host_index: u32,
     pub host_count: u32,
-    /// For each aircraft, the host of each bus process, by process index. Empty if there is one host.
+    #[serde(default)]
+    pub surface_lanes: Topology,
+    /// For each aircraft, the host of each bus process and of the airframe, by process index. Empty if there is one host.
     pub placement: Vec<Vec<u32>>,
+    /// For each aircraft, the hosts of its gateway's replicas. Empty if `placement` names the only one.
+    #[serde(default)]
+    pub gateway_hosts: Vec<Vec<u32>>,
     /// The text of the scenario file.
     pub scenario: Option<String>,
     pub seed: Option<u64>,
@@ -72,8 +83,11 @@ pub struct Manifest {
     pub cpu_computers_us: u64,
     /// The same for all of this host's processes.
     pub cpu_total_us: u64,
-    /// The result of [`RecordWriter::finish`](crate::RecordWriter::finish); `None` until the flight has ended.
+    /// The result of [`crate::RecordWriter::finish_record`]; `None` until the flight has ended.
     pub dropped_block_count: Option<u64>,
+    /// The flight began in an earlier record of the same directory.
+    #[serde(default)]
+    pub has_predecessor: bool,
 }
 
 impl Manifest {
@@ -86,7 +100,9 @@ impl Manifest {
             aircraft_count,
             host_index: 0,
             host_count: 1,
+            surface_lanes: Topology::ONE_LANE,
             placement: Vec::new(),
+            gateway_hosts: Vec::new(),
             scenario: None,
             seed: None,
             start_time_unix_s: None,
@@ -96,35 +112,124 @@ impl Manifest {
             cpu_computers_us: 0,
             cpu_total_us: 0,
             dropped_block_count: None,
+            has_predecessor: false,
         }
     }
 
-    /// Returns the host of `process`. Processes off the bus count as being on the gateway's host.
+    /// Returns the host of `process`. The client, the runner and the probe count as being on the gateway's host.
     pub fn get_host(&self, aircraft: u32, process: Process) -> u32 {
         let lane = Process::DEVICES.iter().position(|&device| device == process);
         let process = lane.map_or(process, |lane| Process::LANES[lane]);
-        let index = if process.is_onboard() { process } else { Process::GATEWAY }.get_index();
-        self.placement.get(aircraft as usize).and_then(|hosts| hosts.get(index)).map_or(0, |&host| host)
+        let process = if process.is_onboard() || process == Process::AIRFRAME { process } else { Process::GATEWAY };
+        let Some(hosts) = self.placement.get(aircraft as usize) else { return 0 };
+        // Version 1 lists no airframe, which ran beside the only lane.
+        hosts.get(process.get_index()).or(hosts.get(Process::SURFACES.get_index())).map_or(0, |&host| host)
+    }
+
+    /// Returns the processes of `aircraft` whose events the checker needs, each with the host that records them.
+    pub(crate) fn iter_recorders(&self, aircraft: u32) -> impl Iterator<Item = (Process, u32)> {
+        let lane_count = self.surface_lanes.get_lanes().len();
+        let devices = Process::DEVICES.into_iter().take(lane_count).chain([Process::AIRFRAME]);
+        let processes =
+            self.surface_lanes.iter_peers().chain([Process::CLIENT]).chain(devices.filter(|_| self.version > 1));
+        let replicas = self.gateway_hosts.get(aircraft as usize).into_iter().flatten();
+        let replicas = replicas.filter(move |&&host| host != self.get_host(aircraft, Process::GATEWAY));
+        // Without a runner, each replica records its own clients.
+        let ground = [Process::GATEWAY].into_iter().chain((self.kind == FlightKind::Up).then_some(Process::CLIENT));
+        let replicas = replicas.flat_map(move |&host| ground.clone().map(move |process| (process, host)));
+        processes
+            .map(move |process| (process, self.get_host(aircraft, process)))
+            .chain(replicas)
+            .filter(move |_| aircraft < self.aircraft_count)
+    }
+
+    /// Returns the first field that shows `other` to be of another flight.
+    pub(crate) fn find_different_field(&self, other: &Self) -> Option<&'static str> {
+        let comparisons = [
+            ("version", self.version == other.version),
+            ("kind", self.kind == other.kind),
+            ("law", self.law == other.law),
+            ("aircraft_count", self.aircraft_count == other.aircraft_count),
+            ("host_count", self.host_count == other.host_count),
+            ("surface_lanes", self.surface_lanes == other.surface_lanes),
+            ("placement", self.placement == other.placement),
+            ("gateway_hosts", self.gateway_hosts == other.gateway_hosts),
+            ("seed", self.seed == other.seed),
+            ("conditions", self.conditions == other.conditions),
+            ("start_time_unix_s", self.start_time_unix_s == other.start_time_unix_s),
+        ];
+        comparisons.into_iter().find(|(_, is_equal)| !is_equal).map(|(field, _)| field)
+    }
+
+    /// Continues the record in the data directory `directory` if it is of the same fleet, law and format. Otherwise it
+    /// moves that record to `earlier-records`. Call it before the first block is written, and then [`Self::write_file`].
+    /// Returns messages for the user.
+    pub fn start_record(&mut self, directory: &Path) -> Result<Vec<String>, RecordError> {
+        let record_directory = get_record_directory(directory);
+        let reason = match Self::read_copies(directory) {
+            _ if fs::read_dir(&record_directory).map_or(true, |mut entries| entries.next().is_none()) => {
+                return Ok(Vec::new());
+            }
+            Err(error) => error.to_string(),
+            Ok((previous, error)) => {
+                match self
+                    .find_different_field(&previous)
+                    .or((self.host_index != previous.host_index).then_some("host_index"))
+                {
+                    Some(field) => format!("{field} has changed"),
+                    None => {
+                        self.has_predecessor = previous.has_predecessor;
+                        return Ok(error
+                            .iter()
+                            .map(|error| format!("{error}; it is restored from its copy"))
+                            .collect());
+                    }
+                }
+            }
+        };
+        let archive = get_archive_directory(directory);
+        let earlier = archive.join(list_numbers(&archive, "", "")?.last().map_or(0, |last| last + 1).to_string());
+        let result =
+            fs::create_dir_all(&earlier).and_then(|()| fs::rename(&record_directory, get_record_directory(&earlier)));
+        result.map_err(RecordError::from_io(&earlier))?;
+        self.has_predecessor = true;
+        Ok(vec![format!("starting a new flight record ({reason}); the previous one is kept in {}", earlier.display())])
     }
 
     /// Replaces the manifest of the output or data directory `directory` atomically.
     pub fn write_file(&self, directory: &Path) -> Result<(), RecordError> {
-        let path = get_manifest_path(directory);
-        let temporary_path = path.with_extension("tmp");
-        let write_durably = || {
+        let mut members = serde_json::to_string(self).expect("a manifest has only string keys");
+        members.pop();
+        let text = format!("{members}{CHECKSUM_KEY}{}}}", crc32fast::hash(members.as_bytes()));
+        let write_durably = |path: &Path| {
+            let temporary_path = path.with_extension("tmp");
             fs::create_dir_all(get_record_directory(directory))?;
             let mut file = File::create(&temporary_path)?;
-            file.write_all(&serde_json::to_vec(self)?)?;
-            file.sync_all()?;
-            fs::rename(&temporary_path, &path)
+            let result = file.write_all(text.as_bytes()).and_then(|()| file.sync_all());
+            result
+                .and_then(|()| fs::rename(&temporary_path, path))
+                .inspect_err(|_| _ = fs::remove_file(&temporary_path))
         };
-        write_durably().map_err(RecordError::from_io(&path))
+        get_manifest_paths(directory)
+            .iter()
+            .try_for_each(|path| write_durably(path).map_err(RecordError::from_io(path)))
     }
 
     pub fn read_file(directory: &Path) -> Result<Self, RecordError> {
-        let path = get_manifest_path(directory);
-        let text = fs::read_to_string(&path).map_err(RecordError::from_io(&path))?;
-        Self::parse_json(&text).map_err(|reason| RecordError::from_reason(&path, reason))
+        Self::read_copies(directory).map(|(manifest, _)| manifest)
+    }
+
+    /// Returns the first intact copy, with the error of the other if that is damaged. Version 1 has only one.
+    pub(crate) fn read_copies(directory: &Path) -> Result<(Self, Option<RecordError>), RecordError> {
+        let copies = get_manifest_paths(directory).map(|path| {
+            let text = fs::read_to_string(&path).map_err(RecordError::from_io(&path))?;
+            Self::parse_json(&text).map_err(|reason| RecordError::from_reason(&path, reason))
+        });
+        match copies {
+            [Ok(manifest), _] if manifest.version == 1 => Ok((manifest, None)),
+            [Ok(manifest), other] | [other, Ok(manifest)] => Ok((manifest, other.err())),
+            [Err(error), Err(_)] => Err(error),
+        }
     }
 
     pub fn parse_json(text: &str) -> Result<Self, String> {
@@ -134,8 +239,13 @@ impl Manifest {
         }
         let text = text.trim_start_matches('\u{feff}');
         let Versioned { version } = serde_json::from_str(text).map_err(|error| error.to_string())?;
-        if version != u64::from(FORMAT_VERSION) {
-            return Err(format!("version is {version}; this build reads version {FORMAT_VERSION}"));
+        if !(1..=FORMAT_VERSION.into()).contains(&version) {
+            return Err(format!("version is {version}; this build reads versions 1 to {FORMAT_VERSION}"));
+        }
+        let is_intact =
+            |(members, rest): (&str, &str)| rest.trim_end() == format!("{}}}", crc32fast::hash(members.as_bytes()));
+        if version > 1 && !text.rsplit_once(CHECKSUM_KEY).is_some_and(is_intact) {
+            return Err("the contents don't match their crc32".to_owned());
         }
         let manifest: Self = serde_json::from_str(text).map_err(|error| error.to_string())?;
         let Self { host_index, host_count, .. } = manifest;
@@ -146,6 +256,6 @@ impl Manifest {
     }
 }
 
-fn get_manifest_path(directory: &Path) -> PathBuf {
-    get_record_directory(directory).join("manifest.json")
+pub(crate) fn get_manifest_paths(directory: &Path) -> [PathBuf; 2] {
+    FILE_NAMES.map(|name| get_record_directory(directory).join(name))
 }

@@ -34,11 +34,6 @@ impl ProcessSet {
     pub fn leaves_quorum(self) -> bool {
         (self & Self::CHANNELS).count_members() <= 1 && (self & Self::CONTROLLERS).count_members() <= 1
     }
-
-    /// Returns whether the other processes can apply a frame.
-    pub fn leaves_frame_path(self) -> bool {
-        self.leaves_quorum() && (!self).has_any(Self::SENSORS) && !self.has_any(Process::SURFACES)
-    }
 }
 
 impl From<Process> for ProcessSet {

@@ -1,21 +1,24 @@
 //! Reads the record of a flight from the directories of its hosts, one aircraft at a time.
 
-use std::collections::BTreeMap;
-use std::fs;
-use std::io::ErrorKind;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 
-use crate::layout::SeriesDirectory;
-use crate::series::SeriesReader;
-use crate::{Event, Frame, Manifest, Process, RecordError, TimedEvent, decode_entry};
+use crate::block::hash_id;
+use crate::layout::{SERIES_PREFIX, SeriesDirectory, SeriesFile, get_archive_directory, list_numbers};
+use crate::manifest::get_manifest_paths;
+use crate::segments::{Block, BlockReader};
+use crate::series::{SeriesPart, SeriesReader, open_blocks};
+use crate::{CommandId, Frame, Manifest, RecordError, TimedEvent, get_record_directory};
 
 /// One monotonic clock. The `time_ns` of two events are comparable only if their clocks are equal.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct ClockId {
     pub host: u32,
+    /// The index among the host's successive records, oldest first.
+    pub part: usize,
     /// Changes whenever the host's writer restarts.
-    pub session: u32,
+    pub session: u64,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -26,137 +29,237 @@ pub struct RecordedEvent {
     pub timed: TimedEvent,
 }
 
-struct Host {
+/// One of a host's successive records. A changed fleet, law or format starts a new one.
+struct Part {
     directory: PathBuf,
     manifest: Manifest,
 }
 
 /// The record of one flight. A host whose directory was not given reads as one long gap.
 pub struct Record {
-    hosts: BTreeMap<u32, Host>,
-    /// The manifest of the first directory, for the fields that all hosts share.
+    /// Each host's parts, oldest first.
+    hosts: BTreeMap<u32, Vec<Part>>,
+    /// The latest manifest of the first directory, for the fields that all hosts share.
     manifest: Manifest,
+    file_errors: Vec<String>,
 }
 
 impl Record {
     /// Reads the manifests of the output or data directories `directories`, and checks that they are of one flight.
     pub fn open_directories(directories: &[impl AsRef<Path>]) -> Result<Self, RecordError> {
         let first_directory = directories.first().map_or(Path::new("."), AsRef::as_ref);
-        let first = Manifest::read_file(first_directory)?;
-        let mut hosts = BTreeMap::new();
+        let mut record =
+            Self { hosts: BTreeMap::new(), manifest: Manifest::read_file(first_directory)?, file_errors: Vec::new() };
         for directory in directories.iter().map(AsRef::as_ref) {
-            let manifest = Manifest::read_file(directory)?;
-            if let Some(field) = find_different_field(&first, &manifest) {
+            let latest = record.open_part(directory)?;
+            if let Some(field) = record.manifest.find_different_field(&latest.manifest) {
                 let reason = format!("it is of another flight than {}: {field} differs", first_directory.display());
                 return Err(RecordError::from_reason(directory, reason));
             }
-            let index = manifest.host_index;
-            if let Some(other) = hosts.insert(index, Host { directory: directory.to_owned(), manifest }) {
+            let (index, mut parts) = (latest.manifest.host_index, record.open_earlier_parts(&latest)?);
+            parts.push(latest);
+            if let Some(other) = record.hosts.insert(index, parts).and_then(|mut parts| parts.pop()) {
                 let reason = format!("host_index {index} is also that of {}", other.directory.display());
                 return Err(RecordError::from_reason(directory, reason));
             }
         }
-        Ok(Self { hosts, manifest: first })
+        Ok(record)
     }
 
-    /// Returns the first directory's manifest.
+    /// Returns the files that a writer made in `directory`, relative to it: the manifests, and the series of one
+    /// aircraft or of all.
+    pub fn list_files(directory: &Path, aircraft: Option<u32>) -> Result<Vec<PathBuf>, RecordError> {
+        let root = Path::new("");
+        let mut paths: Vec<_> =
+            get_manifest_paths(root).into_iter().filter(|path| directory.join(path).exists()).collect();
+        let numbers = list_numbers(&get_record_directory(directory), SERIES_PREFIX, "")?;
+        for number in
+            numbers.into_iter().flat_map(u32::try_from).filter(|&number| aircraft.is_none_or(|only| only == number))
+        {
+            for file in SeriesFile::ALL {
+                let segments = SeriesDirectory::new(directory, number).list_files(file)?;
+                paths.extend(
+                    segments.into_iter().map(|segment| SeriesDirectory::new(root, number).get_path(file, segment)),
+                );
+            }
+        }
+        Ok(paths)
+    }
+
+    /// Returns the first directory's latest manifest.
     pub fn get_manifest(&self) -> &Manifest {
         &self.manifest
     }
 
+    /// Returns the manifest under which the events of `clock` were recorded.
+    pub fn get_manifest_of(&self, clock: ClockId) -> &Manifest {
+        self.hosts
+            .get(&clock.host)
+            .and_then(|parts| parts.get(clock.part))
+            .map_or(&self.manifest, |part| &part.manifest)
+    }
+
+    /// Returns each host's latest manifest.
     pub fn iter_manifests(&self) -> impl Iterator<Item = &Manifest> {
-        self.hosts.values().map(|host| &host.manifest)
+        self.hosts.values().filter_map(|parts| Some(&parts.last()?.manifest))
+    }
+
+    /// Returns the size of the largest fleet in any part of the record.
+    pub fn get_aircraft_count(&self) -> u32 {
+        self.hosts.values().flatten().map(|part| part.manifest.aircraft_count).max().unwrap_or(0)
     }
 
     pub fn iter_missing_hosts(&self) -> impl Iterator<Item = u32> {
         (0..self.manifest.host_count).filter(|index| !self.hosts.contains_key(index))
     }
 
+    /// Returns one message for each damaged manifest, and for each earlier record that was left out.
+    pub fn get_file_errors(&self) -> &[String] {
+        &self.file_errors
+    }
+
     /// Returns an aircraft's events: each process's in the order of writing, and all merged by `aligned_ns`.
-    pub fn read_aircraft(&self, aircraft: u32) -> Result<AircraftReader, RecordError> {
-        self.read_selection(aircraft, i64::MIN..=i64::MAX)
+    pub fn read_aircraft(&self, aircraft: u32) -> AircraftReader<'_> {
+        self.read_selection(aircraft, &[i64::MIN..=i64::MAX])
     }
 
-    /// As [`Self::read_aircraft`], but skips the blocks that lie outside `frames`.
-    pub fn read_frames(&self, aircraft: u32, frames: RangeInclusive<Frame>) -> Result<AircraftReader, RecordError> {
-        self.read_selection(aircraft, frames.start().get_start_ns()..=(*frames.end() + 1).get_start_ns())
+    /// As [`Self::read_aircraft`], but skips the blocks that lie outside every range of `frames`.
+    pub fn read_frames(&self, aircraft: u32, frames: &[RangeInclusive<Frame>]) -> AircraftReader<'_> {
+        let selection_ns =
+            frames.iter().map(|frames| frames.start().get_start_ns()..=(*frames.end() + 1).get_start_ns());
+        self.read_selection(aircraft, &selection_ns.collect::<Vec<_>>())
     }
 
-    /// Returns an aircraft's `Submitted`, `Signed` and `Window` events without reading a segment.
-    pub fn read_index(&self, aircraft: u32) -> Result<Vec<Event>, RecordError> {
-        let mut events = Vec::new();
-        for host in self.hosts.values() {
-            let directory = SeriesDirectory::new(&host.directory, aircraft);
-            for segment in directory.list_segments().map_err(RecordError::from_io(&directory.0))? {
-                let path = directory.get_index_path(segment);
-                let bytes = match fs::read(&path) {
-                    Err(error) if error.kind() == ErrorKind::NotFound => continue,
-                    bytes => bytes.map_err(RecordError::from_io(&path))?,
-                };
-                let mut entries = bytes.as_slice();
-                events.extend(std::iter::from_fn(|| decode_entry(&mut entries)).map(|(_, event)| event));
+    /// Returns the fields of the aircraft's `Window` event, from the blocks' headers.
+    pub fn find_window(&self, aircraft: u32) -> Option<(Frame, u64)> {
+        self.iter_block_readers(aircraft).flatten().find_map(|block| block.summary.window)
+    }
+
+    /// Returns a frame of each block whose header says that the client, the gateway or the airframe names `id` in it.
+    pub fn find_command(&self, aircraft: u32, id: &CommandId) -> Vec<Frame> {
+        let hash = hash_id(id);
+        self.find_blocks(aircraft, |_, block| block.summary.id_hashes.contains(&hash))
+    }
+
+    /// As [`Self::find_command`], but reads every body, and so finds the events of every process.
+    pub fn search_command(&self, aircraft: u32, id: &CommandId) -> Vec<Frame> {
+        let encoded = postcard::to_stdvec(id).expect("an ID always serializes");
+        let finder = memchr::memmem::Finder::new(&encoded);
+        self.find_blocks(aircraft, |blocks, block| {
+            blocks.read_body(block).is_some_and(|chunks| finder.find(&chunks).is_some())
+        })
+    }
+
+    /// Returns the frame that was current at a Unix time, by the wall clock of the host with the nearest block.
+    pub fn find_frame_at(&self, aircraft: u32, unix_ns: i64) -> Option<Frame> {
+        let candidates = self.iter_block_readers(aircraft).flatten().filter_map(|Block { header, .. }| {
+            let time_ns = unix_ns.saturating_sub(header.wall_offset_ns);
+            Some((
+                time_ns.abs_diff(header.end_ns),
+                Frame::from_time_ns(time_ns.saturating_add(header.frame_offset_ns?)),
+            ))
+        });
+        candidates.min().map(|(_, frame)| frame)
+    }
+
+    fn find_blocks(&self, aircraft: u32, is_match: impl Fn(&mut BlockReader, &Block) -> bool) -> Vec<Frame> {
+        let mut frames = Vec::new();
+        for mut blocks in self.iter_block_readers(aircraft) {
+            let mut frame_offset_ns = None;
+            while let Some(block) = blocks.next() {
+                frame_offset_ns = block.header.frame_offset_ns.or(frame_offset_ns.filter(|_| block.header.index > 0));
+                if is_match(&mut blocks, &block) {
+                    let offset_ns = frame_offset_ns.unwrap_or(block.header.wall_offset_ns);
+                    frames.push(Frame::from_time_ns(block.header.start_ns.saturating_add(offset_ns)));
+                }
             }
         }
-        Ok(events)
+        frames
     }
 
-    fn read_selection(&self, aircraft: u32, selection_ns: RangeInclusive<i64>) -> Result<AircraftReader, RecordError> {
-        let peers = Process::iter_peers();
-        let mut indexes: Vec<u32> = peers.map(|process| self.manifest.get_host(aircraft, process)).collect();
-        let has_series = |host: &Host| SeriesDirectory::new(&host.directory, aircraft).0.is_dir();
-        indexes.extend(self.hosts.iter().filter(|(_, host)| has_series(host)).map(|(&index, _)| index));
-        indexes.sort_unstable();
-        indexes.dedup();
-        let open_series = |index| {
-            let host = self.hosts.get(&index);
-            let directory = host.map(|host| SeriesDirectory::new(&host.directory, aircraft));
-            let manifest = host.map_or(&self.manifest, |host| &host.manifest);
-            SeriesReader::open_directory(directory, manifest, index, aircraft, selection_ns.clone())
+    fn open_part(&mut self, directory: &Path) -> Result<Part, RecordError> {
+        let (manifest, error) = Manifest::read_copies(directory)?;
+        self.file_errors
+            .extend(error.map(|error| format!("{error}; the other manifest file was read, so copy that over it.")));
+        Ok(Part { directory: directory.to_owned(), manifest })
+    }
+
+    fn open_earlier_parts(&mut self, latest: &Part) -> Result<Vec<Part>, RecordError> {
+        let (archive, mut parts) = (get_archive_directory(&latest.directory), Vec::new());
+        let is_same_flight = |earlier: &Manifest| {
+            (earlier.kind, earlier.host_index) == (latest.manifest.kind, latest.manifest.host_index)
+                && earlier.host_count <= latest.manifest.host_count
         };
-        let series: Vec<_> = indexes.into_iter().map(open_series).collect::<Result<_, _>>()?;
-        Ok(AircraftReader { heads: vec![None; series.len()], series })
+        for directory in list_numbers(&archive, "", "")?.iter().map(|number| archive.join(number.to_string())) {
+            match self.open_part(&directory) {
+                Ok(part) if is_same_flight(&part.manifest) => parts.push(part),
+                Ok(_) => self.file_errors.push(format!(
+                    "{} is of a scenario or of other hosts and was not read; give it as DIR to read it.",
+                    directory.display()
+                )),
+                Err(error) => self.file_errors.push(format!("{error}; that record was not read.")),
+            }
+        }
+        Ok(parts)
+    }
+
+    fn iter_block_readers(&self, aircraft: u32) -> impl Iterator<Item = BlockReader> {
+        self.hosts.keys().map(move |&host| open_blocks(&self.list_series_parts(aircraft, host)))
+    }
+
+    /// Returns the parts of the record of `host` that have, or should have, events of `aircraft`.
+    fn list_series_parts(&self, aircraft: u32, host: u32) -> Vec<SeriesPart<'_>> {
+        let parts = self.hosts.get(&host).into_iter().flatten().enumerate();
+        let parts = parts.map(|(index, Part { directory, manifest })| SeriesPart {
+            index,
+            directory: SeriesDirectory::new(directory, aircraft),
+            manifest,
+        });
+        let is_expected = |manifest: &Manifest| manifest.iter_recorders(aircraft).any(|(_, own)| own == host);
+        parts.filter(|part| is_expected(part.manifest) || part.directory.0.is_dir()).collect()
+    }
+
+    fn read_selection(&self, aircraft: u32, selection_ns: &[RangeInclusive<i64>]) -> AircraftReader<'_> {
+        let mut processes: BTreeMap<_, _> = self.hosts.keys().map(|&host| (host, BTreeSet::new())).collect();
+        for (process, host) in self.hosts.values().flatten().flat_map(|part| part.manifest.iter_recorders(aircraft)) {
+            processes.entry(host).or_default().insert(process);
+        }
+        let series = processes.into_iter().filter_map(|(host, processes)| {
+            let parts = self.list_series_parts(aircraft, host);
+            (!parts.is_empty() || !processes.is_empty())
+                .then(|| SeriesReader::new(parts, host, processes.into_iter().collect(), selection_ns.to_vec()))
+        });
+        let series: Vec<_> = series.collect();
+        AircraftReader { heads: vec![None; series.len()], series }
     }
 }
 
-fn find_different_field(first: &Manifest, other: &Manifest) -> Option<&'static str> {
-    let comparisons = [
-        ("kind", first.kind == other.kind),
-        ("law", first.law == other.law),
-        ("aircraft_count", first.aircraft_count == other.aircraft_count),
-        ("host_count", first.host_count == other.host_count),
-        ("placement", first.placement == other.placement),
-        ("seed", first.seed == other.seed),
-        ("conditions", first.conditions == other.conditions),
-        ("start_time_unix_s", first.start_time_unix_s == other.start_time_unix_s),
-    ];
-    comparisons.into_iter().find(|(_, is_equal)| !is_equal).map(|(field, _)| field)
-}
-
-/// Streams one aircraft's events. It holds two blocks of each host.
-pub struct AircraftReader {
-    series: Vec<SeriesReader>,
+/// Streams one aircraft's events. It holds two blocks of each host. What it can't read becomes `Unrecorded` events.
+pub struct AircraftReader<'a> {
+    series: Vec<SeriesReader<'a>>,
     heads: Vec<Option<RecordedEvent>>,
 }
 
-impl AircraftReader {
-    pub fn read_event(&mut self) -> Result<Option<RecordedEvent>, RecordError> {
+impl AircraftReader<'_> {
+    /// Returns one message for each file that was found damaged or unreadable so far.
+    pub fn list_file_errors(&self) -> Vec<String> {
+        self.series.iter().flat_map(|series| series.blocks.errors.iter().cloned()).collect()
+    }
+}
+
+impl Iterator for AircraftReader<'_> {
+    type Item = RecordedEvent;
+
+    fn next(&mut self) -> Option<RecordedEvent> {
         if let [only] = self.series.as_mut_slice() {
             return only.read_event();
         }
         for (head, series) in self.heads.iter_mut().zip(&mut self.series) {
             if head.is_none() {
-                *head = series.read_event()?;
+                *head = series.read_event();
             }
         }
         let heads = self.heads.iter_mut().filter(|head| head.is_some());
-        Ok(heads.min_by_key(|head| head.as_ref().map(|event| event.aligned_ns)).and_then(Option::take))
-    }
-}
-
-impl Iterator for AircraftReader {
-    type Item = Result<RecordedEvent, RecordError>;
-
-    fn next(&mut self) -> Option<Self::Item> {
-        self.read_event().transpose()
+        heads.min_by_key(|head| head.as_ref().map(|event| event.aligned_ns)).and_then(Option::take)
     }
 }

@@ -4,18 +4,14 @@
 //! releases only the events that precede the drain of the last block but one.
 
 use std::collections::VecDeque;
-use std::fs::File;
-use std::io::{BufReader, ErrorKind};
+use std::fs;
 use std::ops::RangeInclusive;
 
-use zstd::bulk::Decompressor;
-
-use crate::block::{Block, BlockHeader, MAX_BLOCK_BYTES, decode_chunk, read_block};
-use crate::entry::peek_time_ns;
-use crate::layout::SeriesDirectory;
-use crate::{
-    ClockId, Event, FaultPhase, GapCause, Manifest, Process, RecordError, RecordedEvent, TimedEvent, decode_entry,
-};
+use crate::block::{BlockHeader, decode_chunk};
+use crate::entry::{migrate_entries, peek_time_ns};
+use crate::layout::{SeriesDirectory, SeriesFile};
+use crate::segments::{Block, BlockReader, Segment};
+use crate::{ClockId, Event, FaultPhase, GapCause, Manifest, Process, RecordedEvent, TimedEvent, decode_entry};
 
 /// A session's offset is the median over this many blocks, so that a clock's cold start or fault does not set it.
 const ALIGNMENT_BLOCK_COUNT: usize = 64;
@@ -23,35 +19,43 @@ const ALIGNMENT_BLOCK_COUNT: usize = 64;
 const MAX_SLEW_NS: i64 = 1_000_000;
 const MAX_DRIFT_NS: u64 = 500_000_000;
 
-/// The valid blocks of a list of segments.
-struct BlockReader {
-    directory: SeriesDirectory,
-    segments: VecDeque<u64>,
-    file: Option<(u64, BufReader<File>)>,
+/// One aircraft's share of one of a host's successive records.
+pub struct SeriesPart<'a> {
+    /// Among the host's records, oldest first.
+    pub index: usize,
+    pub directory: SeriesDirectory,
+    pub manifest: &'a Manifest,
 }
 
-impl BlockReader {
-    fn new(directory: &SeriesDirectory, segments: impl IntoIterator<Item = u64>) -> Self {
-        Self { directory: directory.clone(), segments: segments.into_iter().collect(), file: None }
+impl SeriesPart<'_> {
+    /// Returns the number of the first segment that the size bound has not deleted.
+    fn find_first_kept(&self, segments: &[Segment]) -> u64 {
+        let newest_first = segments.iter().rev().filter(|segment| segment.part == self.index);
+        let newest = BlockReader::new(newest_first.cloned().collect()).next();
+        let last_expired =
+            self.directory.list_files(SeriesFile::Expired).ok().and_then(|numbers| numbers.last().copied());
+        newest.map_or(0, |block| block.header.first_segment).max(last_expired.map_or(0, |number| number + 1))
     }
 
-    /// Returns the next block with its segment.
-    fn read_next(&mut self) -> Result<Option<(u64, Block)>, RecordError> {
-        loop {
-            if let Some((segment, file)) = &mut self.file {
-                let block = read_block(file).map_err(RecordError::from_io(&self.directory.0))?;
-                if let Some(block) = block {
-                    return Ok(Some((*segment, block)));
-                }
-            }
-            let Some(segment) = self.segments.pop_front() else { return Ok(None) };
-            let path = self.directory.get_segment_path(segment);
-            self.file = match File::open(&path) {
-                Err(error) if error.kind() == ErrorKind::NotFound => None,
-                file => Some((segment, BufReader::with_capacity(1 << 16, file.map_err(RecordError::from_io(&path))?))),
-            };
+    /// Returns whether a session from `first_session` on ended with blocks that could not be written.
+    fn has_failed_write(&self, first_session: u64) -> bool {
+        self.directory.list_files(SeriesFile::WriteFailed).is_ok_and(|sessions| sessions.last() >= Some(&first_session))
+    }
+}
+
+pub fn open_blocks(parts: &[SeriesPart]) -> BlockReader {
+    let (mut segments, mut errors) = (Vec::new(), Vec::new());
+    for SeriesPart { index, directory, .. } in parts {
+        let create_segment =
+            |number| Segment { path: directory.get_path(SeriesFile::Segment, number), part: *index, number };
+        match directory.list_files(SeriesFile::Segment) {
+            Ok(numbers) => segments.extend(numbers.into_iter().map(create_segment)),
+            Err(error) => errors.push(error.to_string()),
         }
     }
+    let mut blocks = BlockReader::new(segments.into());
+    blocks.errors.extend(errors);
+    blocks
 }
 
 /// The undecoded entries of one process.
@@ -65,25 +69,22 @@ struct EntryQueue {
 enum Step {
     ReadBlock,
     /// Report a gap, then load the block that follows it, if any.
-    CrossGap(GapCause, Option<(u64, Block)>),
+    CrossGap(GapCause, Option<Block>),
+    /// Report a block whose header is intact and whose body is not.
+    MarkDamage(RangeInclusive<i64>),
     Stop,
 }
 
-pub struct SeriesReader {
-    blocks: BlockReader,
-    decompressor: Decompressor<'static>,
-    chunks: Vec<u8>,
-    host: u32,
-    is_drift_tracked: bool,
+pub struct SeriesReader<'a> {
+    pub blocks: BlockReader,
+    parts: Vec<SeriesPart<'a>>,
+    clock: ClockId,
     /// The processes that this host runs for the aircraft.
     processes: Vec<Process>,
-    /// The cause of the gap if the last block is missing.
-    tail_cause: GapCause,
-    /// The writer has deleted the segments below this one.
-    first_segment: u64,
     /// Only the blocks that overlap these frame times are decoded.
-    selection_ns: RangeInclusive<i64>,
+    selection_ns: Vec<RangeInclusive<i64>>,
     previous: Option<BlockHeader>,
+    previous_segment_index: usize,
     offset_ns: i64,
     queues: [EntryQueue; Process::COUNT],
     /// The time of each queue's first entry; `i64::MAX` if it is empty.
@@ -93,40 +94,20 @@ pub struct SeriesReader {
     step: Step,
 }
 
-impl SeriesReader {
-    /// `manifest` is that of `host`. Without a `directory`, the host's record is lost and the stream is one gap.
-    pub fn open_directory(
-        directory: Option<SeriesDirectory>,
-        manifest: &Manifest,
+impl<'a> SeriesReader<'a> {
+    /// Without `parts`, the record of `host` is absent and the stream is one gap.
+    pub fn new(
+        parts: Vec<SeriesPart<'a>>,
         host: u32,
-        aircraft: u32,
-        selection_ns: RangeInclusive<i64>,
-    ) -> Result<Self, RecordError> {
-        let (segments, tail_cause) = match &directory {
-            None => (Vec::new(), GapCause::HostDown),
-            Some(directory) => {
-                let cause = match manifest.dropped_block_count {
-                    None => GapCause::HostDown,
-                    Some(0) => GapCause::Damaged,
-                    Some(_) => GapCause::WriteFailed,
-                };
-                (directory.list_segments().map_err(RecordError::from_io(&directory.0))?, cause)
-            }
-        };
-        let directory = directory.unwrap_or(SeriesDirectory(<_>::default()));
-        let newest = BlockReader::new(&directory, segments.iter().rev().copied()).read_next()?;
-        let processes = (0..=Process::CLIENT.get_index()).filter_map(Process::from_index);
-        Ok(Self {
-            decompressor: Decompressor::new().map_err(RecordError::from_io(&directory.0))?,
-            blocks: BlockReader::new(&directory, segments),
-            chunks: Vec::new(),
-            host,
-            is_drift_tracked: manifest.host_count > 1,
-            processes: processes
-                .filter(|&process| process != Process::AIRFRAME && manifest.get_host(aircraft, process) == host)
-                .collect(),
-            tail_cause,
-            first_segment: newest.map_or(0, |(_, block)| block.header.first_segment),
+        processes: Vec<Process>,
+        selection_ns: Vec<RangeInclusive<i64>>,
+    ) -> Self {
+        Self {
+            blocks: open_blocks(&parts),
+            parts,
+            clock: ClockId { host, ..<_>::default() },
+            processes,
+            previous_segment_index: 0,
             selection_ns,
             previous: None,
             offset_ns: 0,
@@ -135,69 +116,126 @@ impl SeriesReader {
             watermark_ns: i64::MIN,
             markers: VecDeque::new(),
             step: Step::ReadBlock,
-        })
+        }
     }
 
-    pub fn read_event(&mut self) -> Result<Option<RecordedEvent>, RecordError> {
+    pub fn read_event(&mut self) -> Option<RecordedEvent> {
         loop {
             if !self.markers.is_empty() {
-                return Ok(self.markers.pop_front());
+                return self.markers.pop_front();
             }
             let heads = self.head_times_ns.iter().copied().enumerate();
             let (index, time_ns) = heads.min_by_key(|&(_, time_ns)| time_ns).unwrap_or((0, i64::MAX));
             if time_ns < self.watermark_ns {
-                return Ok(Some(self.pop_entry(index)));
+                return Some(self.pop_entry(index));
             }
             match std::mem::replace(&mut self.step, Step::ReadBlock) {
-                Step::ReadBlock => self.read_block()?,
-                Step::CrossGap(cause, next) => self.cross_gap(cause, next)?,
+                Step::ReadBlock => self.read_block(),
+                Step::CrossGap(cause, next) => self.cross_gap(cause, next),
+                Step::MarkDamage(span_ns) => {
+                    self.mark_gap(GapCause::Damaged, FaultPhase::Start, Some(*span_ns.start()));
+                    self.mark_gap(GapCause::Damaged, FaultPhase::End, Some(*span_ns.end()));
+                }
                 Step::Stop => {
                     self.step = Step::Stop;
-                    return Ok(None);
+                    return None;
                 }
             }
         }
     }
 
-    fn read_block(&mut self) -> Result<(), RecordError> {
-        let next = self.blocks.read_next()?;
-        let cause = match &next {
-            Some((segment, block)) => self.find_gap_before(*segment, &block.header),
-            None => (!self.previous.is_some_and(|previous| previous.is_last)).then_some(self.tail_cause),
-        };
+    fn read_block(&mut self) {
+        let next = self.blocks.next();
+        let cause = next.as_ref().map_or_else(|| self.find_tail_gap(), |block| self.find_gap_before(block));
+        if cause == Some(GapCause::Damaged) && self.blocks.errors.is_empty() {
+            self.report_missing_blocks();
+        }
         self.step = match (cause, next) {
-            (None, Some((segment, block))) => return self.load_block(segment, &block),
+            (None, Some(block)) => return self.load_block(&block),
             (None, None) => Step::Stop,
             (Some(cause), next) => Step::CrossGap(cause, next),
         };
         self.watermark_ns = i64::MAX;
-        Ok(())
     }
 
-    fn find_gap_before(&self, segment: u64, header: &BlockHeader) -> Option<GapCause> {
-        let same_session = self.previous.filter(|previous| previous.session == header.session);
-        let expected_index = same_session.map_or(0, |previous| previous.index.saturating_add(1));
-        if self.previous.is_none() && segment > 0 && segment <= self.first_segment {
-            Some(GapCause::SizeBound)
-        } else if header.index != expected_index.saturating_add(header.dropped_count) {
-            Some(GapCause::Damaged)
-        } else if header.dropped_count > 0 {
-            Some(GapCause::WriteFailed)
-        } else {
-            (same_session.is_none() && header.session > 0).then_some(GapCause::HostDown)
+    fn report_missing_blocks(&mut self) {
+        if self.previous.is_some() {
+            self.blocks.report_error(self.previous_segment_index, "is truncated, or the segment after it is missing");
+        } else if let Some(part) = self.parts.first() {
+            let path = part.directory.0.display();
+            self.blocks
+                .errors
+                .insert(format!("{path} lacks segments; restore them from a copy to check what they held."));
         }
     }
 
-    fn cross_gap(&mut self, cause: GapCause, next: Option<(u64, Block)>) -> Result<(), RecordError> {
+    fn get_part(&self, segment_index: usize) -> &SeriesPart<'a> {
+        let index = self.blocks.segments[segment_index].part;
+        self.parts.iter().find(|part| part.index == index).expect("each segment was listed from a part")
+    }
+
+    /// Returns the previous block's header, if it is in `part`.
+    fn get_previous_in(&self, part: &SeriesPart) -> Option<BlockHeader> {
+        self.previous.filter(|_| self.clock.part == part.index)
+    }
+
+    fn find_tail_gap(&self) -> Option<GapCause> {
+        let Some(part) = self.parts.last() else { return Some(GapCause::HostMissing) };
+        let previous = self.get_previous_in(part);
+        Some(match part.manifest.dropped_block_count {
+            _ if part.has_failed_write(previous.map_or(0, |previous| previous.session)) => GapCause::WriteFailed,
+            _ if previous.is_some_and(|previous| previous.is_last) => {
+                return (self.previous_segment_index + 1 < self.blocks.segments.len()).then_some(
+                    match part.manifest.dropped_block_count {
+                        None => GapCause::HostDown,
+                        Some(_) => GapCause::Damaged,
+                    },
+                );
+            }
+            _ if previous.is_none() && part.find_first_kept(&[]) > 0 => GapCause::SizeBound,
+            None => GapCause::HostDown,
+            Some(0) => GapCause::Damaged,
+            Some(_) => GapCause::WriteFailed,
+        })
+    }
+
+    fn find_gap_before(&self, block: &Block) -> Option<GapCause> {
+        let (header, part) = (&block.header, self.get_part(block.segment_index));
+        let previous = self.get_previous_in(part);
+        let same_session = previous.filter(|previous| previous.session == header.session);
+        let expected_index = same_session.map_or(0, |previous| previous.index.saturating_add(1));
+        let is_expected = header.index == expected_index.saturating_add(header.dropped_count);
+        let is_restart = same_session.is_none() && (header.session > 0 || part.manifest.has_predecessor);
+        if is_expected && !is_restart {
+            return (header.dropped_count > 0).then_some(GapCause::WriteFailed);
+        }
+        let preceding = part.directory.get_path(SeriesFile::Segment, header.session.saturating_sub(1));
+        let is_truncated = fs::metadata(preceding).map_or(0, |file| file.len()) < block.summary.preceding_bytes;
+        let number = self.blocks.segments[block.segment_index].number;
+        let starts_segment = previous.is_none() || self.previous_segment_index != block.segment_index;
+        let failure_marker =
+            previous.map(|previous| part.directory.get_path(SeriesFile::WriteFailed, previous.session));
+        Some(if starts_segment && number > 0 && number <= part.find_first_kept(&self.blocks.segments) {
+            GapCause::SizeBound
+        } else if !is_expected || is_truncated {
+            GapCause::Damaged
+        } else if header.dropped_count > 0 || failure_marker.is_some_and(|path| path.exists()) {
+            GapCause::WriteFailed
+        } else {
+            GapCause::HostDown
+        })
+    }
+
+    fn cross_gap(&mut self, cause: GapCause, next: Option<Block>) {
         self.mark_gap(cause, FaultPhase::Start, self.previous.map(|previous| previous.end_ns));
-        let Some((segment, block)) = next else {
+        let Some(block) = next else {
             self.step = Step::Stop;
-            return Ok(());
+            return;
         };
-        self.load_block(segment, &block)?;
-        self.watermark_ns = i64::MIN;
+        self.adopt_header(&block);
         self.mark_gap(cause, FaultPhase::End, Some(block.header.start_ns));
-        Ok(())
+        self.watermark_ns = i64::MIN;
+        self.load_body(&block, block.header.start_ns);
     }
 
     /// Without `time_ns`, the gap precedes everything.
@@ -210,52 +248,63 @@ impl SeriesReader {
         }
     }
 
-    fn load_block(&mut self, segment: u64, block: &Block) -> Result<(), RecordError> {
-        let header = block.header;
-        match self.previous.replace(header).filter(|previous| previous.session == header.session) {
-            Some(previous) => self.watermark_ns = previous.end_ns,
-            None => self.offset_ns = self.estimate_session_offset_ns(segment, &header)?,
+    fn load_block(&mut self, block: &Block) {
+        let start_ns =
+            self.previous.map_or(block.header.start_ns, |previous| previous.end_ns.min(block.header.start_ns));
+        self.watermark_ns = self.previous.map_or(i64::MIN, |previous| previous.end_ns);
+        self.adopt_header(block);
+        self.load_body(block, start_ns);
+    }
+
+    fn adopt_header(&mut self, block: &Block) {
+        let (header, part) = (block.header, self.get_part(block.segment_index));
+        let (clock, host_count) =
+            (ClockId { part: part.index, session: header.session, ..self.clock }, part.manifest.host_count);
+        if self.previous.replace(header).is_none() || clock != self.clock {
+            self.offset_ns = self.estimate_session_offset_ns(block);
         }
+        (self.clock, self.previous_segment_index) = (clock, block.segment_index);
         let own_offset_ns = header.frame_offset_ns.unwrap_or(self.offset_ns);
-        if self.is_drift_tracked && own_offset_ns.abs_diff(self.offset_ns) < MAX_DRIFT_NS {
+        if host_count > 1 && own_offset_ns.abs_diff(self.offset_ns) < MAX_DRIFT_NS {
             self.offset_ns += (own_offset_ns - self.offset_ns).clamp(-MAX_SLEW_NS, MAX_SLEW_NS);
         }
+    }
+
+    /// If the body is damaged, the gap starts at `start_ns`.
+    fn load_body(&mut self, block: &Block, start_ns: i64) {
+        let header = block.header;
         let is_selected = |offset_ns: i64| {
-            header.start_ns.saturating_add(offset_ns) <= *self.selection_ns.end()
-                && header.end_ns.saturating_add(offset_ns) >= *self.selection_ns.start()
+            let (start_ns, end_ns) =
+                (header.start_ns.saturating_add(offset_ns), header.end_ns.saturating_add(offset_ns));
+            self.selection_ns.iter().any(|selected| start_ns <= *selected.end() && end_ns >= *selected.start())
         };
-        if (is_selected(own_offset_ns) || is_selected(self.offset_ns)) && self.queue_chunks(block).is_none() {
-            self.mark_gap(GapCause::Damaged, FaultPhase::Start, Some(header.start_ns));
-            self.mark_gap(GapCause::Damaged, FaultPhase::End, Some(header.end_ns));
+        if (is_selected(self.offset_ns) || is_selected(header.get_offset_ns())) && self.queue_chunks(block).is_none() {
+            (self.step, self.watermark_ns) = (Step::MarkDamage(start_ns..=header.end_ns), i64::MAX);
         }
-        Ok(())
     }
 
-    fn estimate_session_offset_ns(&self, segment: u64, first: &BlockHeader) -> Result<i64, RecordError> {
-        let segments = [segment].into_iter().chain(self.blocks.segments.iter().copied());
-        let mut blocks = BlockReader::new(&self.blocks.directory, segments);
-        let mut offsets_ns = Vec::new();
-        while offsets_ns.len() < ALIGNMENT_BLOCK_COUNT
-            && let Some((_, block)) = blocks.read_next()?.filter(|(_, block)| block.header.session == first.session)
-        {
-            offsets_ns.extend(block.header.frame_offset_ns);
-        }
+    fn estimate_session_offset_ns(&self, first: &Block) -> i64 {
+        let get_session = |block: &Block| (self.blocks.segments[block.segment_index].part, block.header.session);
+        let later = self.blocks.clone().take_while(|block| get_session(block) == get_session(first));
+        let headers = [first.header].into_iter().chain(later.map(|block| block.header));
+        let mut offsets_ns: Vec<_> =
+            headers.filter_map(|header| header.frame_offset_ns).take(ALIGNMENT_BLOCK_COUNT).collect();
         offsets_ns.sort_unstable();
-        Ok(offsets_ns.get(offsets_ns.len() / 2).copied().unwrap_or(first.wall_offset_ns))
+        offsets_ns.get(offsets_ns.len() / 2).copied().unwrap_or(first.header.wall_offset_ns)
     }
 
-    /// Returns `None` if the block is malformed in spite of its checksum.
+    /// Returns `None` if the block's body is damaged.
     fn queue_chunks(&mut self, block: &Block) -> Option<()> {
-        let size_bytes = zstd::zstd_safe::get_frame_content_size(&block.compressed).ok()??;
-        self.chunks.clear();
-        self.chunks.reserve(usize::try_from(size_bytes).ok().filter(|&size| size <= MAX_BLOCK_BYTES)?);
-        self.decompressor.decompress_to_buffer(&block.compressed, &mut self.chunks).ok()?;
-        let mut chunks = self.chunks.as_slice();
+        let chunks = self.blocks.read_body(block)?;
+        let mut chunks = chunks.as_slice();
         while !chunks.is_empty() {
             let (process, entries) = decode_chunk(&mut chunks)?;
             let queue = &mut self.queues[process.get_index()];
             queue.bytes.drain(..std::mem::take(&mut queue.position));
-            queue.bytes.extend_from_slice(entries);
+            match block.version {
+                1 => migrate_entries(entries, &mut queue.bytes)?,
+                _ => queue.bytes.extend_from_slice(entries),
+            }
             self.head_times_ns[process.get_index()] = queue.get_head_time_ns();
         }
         Some(())
@@ -276,7 +325,7 @@ impl SeriesReader {
 
     fn locate_event(&self, process: Process, time_ns: i64, event: Event) -> RecordedEvent {
         RecordedEvent {
-            clock: ClockId { host: self.host, session: self.previous.map_or(0, |previous| previous.session as u32) },
+            clock: self.clock,
             aligned_ns: time_ns.saturating_add(self.offset_ns),
             timed: TimedEvent { process, time_ns, event },
         }

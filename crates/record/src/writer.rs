@@ -5,15 +5,14 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::fs::{self, File};
-use std::io::{self, Write};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use zstd::bulk::Compressor;
 
-use crate::block::{BlockHeader, MAX_BLOCK_BYTES, encode_block, encode_chunk};
-use crate::layout::SeriesDirectory;
+use crate::block::{BlockHeader, BlockSummary, MAX_BLOCK_BYTES, encode_block, encode_chunk, hash_id};
+use crate::layout::{SeriesDirectory, SeriesFile, get_archive_directory, list_numbers};
 use crate::{Event, Process, RecordError, TimedEvent, decode_entry, encode_entry, get_record_directory};
 
 pub const DEFAULT_MAX_RECORD_BYTES: u64 = 16 << 30;
@@ -28,24 +27,27 @@ const PEEKED_ENTRY_COUNT: usize = 3;
 #[derive(Default)]
 struct Pending {
     chunks: Vec<u8>,
-    index_entries: Vec<u8>,
+    summary: BlockSummary,
     start_ns: Option<i64>,
     frame_offsets_ns: Vec<i64>,
 }
 
 struct Segment {
+    directory: SeriesDirectory,
     number: u64,
     size_bytes: u64,
 }
 
 /// One aircraft's segments.
 struct Series {
-    directory: SeriesDirectory,
+    /// Oldest first, including those of earlier records, which count toward the size bound.
     closed: VecDeque<Segment>,
     current: Segment,
     /// The fields that carry over from one block to the next.
     header: BlockHeader,
     pending: Pending,
+    /// Why the latest block could not be written.
+    write_error: Option<RecordError>,
 }
 
 /// Writes one host's record. A write that fails drops its block, and the next block that is written marks the gap.
@@ -66,7 +68,6 @@ impl RecordWriter {
     /// `aircraft_count` aircraft gets an equal share of `max_bytes`.
     pub fn open_directory(directory: &Path, aircraft_count: u32, max_bytes: u64) -> Result<Self, RecordError> {
         let path = get_record_directory(directory);
-        fs::create_dir_all(&path).map_err(RecordError::from_io(&path))?;
         Ok(Self {
             directory: directory.to_owned(),
             max_series_bytes: max_bytes / u64::from(aircraft_count.max(1)),
@@ -83,7 +84,7 @@ impl RecordWriter {
         if entries.is_empty() {
             return;
         }
-        let open_series = || Series::start_session(SeriesDirectory::new(&self.directory, aircraft));
+        let open_series = || Series::start_session(&self.directory, aircraft);
         let pending = &mut self.series.entry(aircraft).or_insert_with(open_series).pending;
         pending.add_chunk(process, entries);
         if let Some(start_ns) = pending.start_ns.filter(|_| pending.chunks.len() > MAX_BLOCK_BYTES / 4) {
@@ -118,6 +119,11 @@ impl RecordWriter {
         self.dropped_block_count
     }
 
+    /// Returns why the aircraft's latest block could not be written.
+    pub fn get_write_error(&self, aircraft: u32) -> Option<&RecordError> {
+        self.series.get(&aircraft)?.write_error.as_ref()
+    }
+
     fn list_aircraft(&self) -> Vec<u32> {
         self.series.keys().copied().collect()
     }
@@ -128,44 +134,104 @@ impl RecordWriter {
         let header = series.build_header(now_ns, is_last);
         self.compressed.clear();
         self.compressed.reserve(zstd::zstd_safe::compress_bound(series.pending.chunks.len()));
-        let result = self.compressor.compress_to_buffer(&series.pending.chunks, &mut self.compressed).and_then(|_| {
-            encode_block(&header, &self.compressed, &mut self.scratch);
-            series.append_block(&self.scratch)
+        let result = self.compressor.compress_to_buffer(&series.pending.chunks, &mut self.compressed);
+        let result = result.map_err(RecordError::from_io(&self.directory)).and_then(|_| {
+            encode_block(&header, &mut series.pending.summary, &self.compressed, &mut self.scratch);
+            series.current.append_block(&self.scratch)
         });
         series.header.index += 1;
         series.header.dropped_count = if result.is_ok() { 0 } else { header.dropped_count + 1 };
         self.dropped_block_count += u64::from(result.is_err());
+        series.set_write_error(result.err());
         series.pending.clear_entries();
     }
 }
 
+impl Segment {
+    fn get_path(&self, file: SeriesFile) -> PathBuf {
+        self.directory.get_path(file, self.number)
+    }
+
+    /// Writes at the end of the last whole block, and so replaces what a failed write left behind.
+    fn append_block(&mut self, block: &[u8]) -> Result<(), RecordError> {
+        if self.size_bytes == 0 {
+            fs::create_dir_all(&self.directory.0).map_err(RecordError::from_io(&self.directory.0))?;
+        }
+        let path = self.get_path(SeriesFile::Segment);
+        let result = File::options().write(true).create(true).truncate(false).open(&path).and_then(|file| {
+            file.write_all_at(block, self.size_bytes).inspect_err(|_| _ = file.set_len(self.size_bytes))
+        });
+        result.map_err(RecordError::from_io(&path))?;
+        self.size_bytes += block.len() as u64;
+        Ok(())
+    }
+
+    /// Turns the segment into the marker of its deletion. One that can't be deleted only stays readable.
+    fn expire_file(&self) {
+        let marker_path = self.get_path(SeriesFile::Expired);
+        if fs::rename(self.get_path(SeriesFile::Segment), &marker_path)
+            .and_then(|()| File::create(&marker_path))
+            .is_ok()
+        {
+            let _ = fs::remove_file(self.directory.get_path(SeriesFile::Expired, self.number.wrapping_sub(1)));
+        }
+    }
+}
+
+/// A directory that can't be listed can't be written either, and the failed writes are counted.
+fn list_segments(directory: &SeriesDirectory) -> Vec<Segment> {
+    let create_segment = |number| {
+        let size_bytes = fs::metadata(directory.get_path(SeriesFile::Segment, number)).map_or(0, |file| file.len());
+        Segment { directory: directory.clone(), number, size_bytes }
+    };
+    directory.list_files(SeriesFile::Segment).unwrap_or_default().into_iter().map(create_segment).collect()
+}
+
 impl Series {
     /// Starts a session in a new segment, so that a torn tail of the previous session stays at the end of its file.
-    fn start_session(directory: SeriesDirectory) -> Self {
-        // A directory that can't be listed can't be written either, and the failed writes are counted.
-        let numbers = directory.list_segments().unwrap_or_default();
-        let get_size = |number| fs::metadata(directory.get_segment_path(number)).map_or(0, |file| file.len());
-        let closed = numbers.iter().map(|&number| Segment { number, size_bytes: get_size(number) }).collect();
-        let session = numbers.last().map_or(0, |last| last + 1);
-        let header =
-            BlockHeader { session, first_segment: numbers.first().map_or(0, |&first| first), ..<_>::default() };
-        Self { directory, closed, current: Segment { number: session, size_bytes: 0 }, header, pending: <_>::default() }
+    fn start_session(data_directory: &Path, aircraft: u32) -> Self {
+        let (archive, directory) =
+            (get_archive_directory(data_directory), SeriesDirectory::new(data_directory, aircraft));
+        let earlier_numbers = list_numbers(&archive, "", "").unwrap_or_default().into_iter();
+        let earlier = earlier_numbers
+            .flat_map(|number| list_segments(&SeriesDirectory::new(&archive.join(number.to_string()), aircraft)));
+        let own = list_segments(&directory);
+        let used_numbers = SeriesFile::ALL.into_iter().flat_map(|file| directory.list_files(file).unwrap_or_default());
+        let session = used_numbers.max().map_or(0, |last| last + 1);
+        let preceding = own.last().filter(|segment| segment.number + 1 == session);
+        let summary =
+            BlockSummary { preceding_bytes: preceding.map_or(0, |segment| segment.size_bytes), ..<_>::default() };
+        Self {
+            closed: earlier.chain(own).collect(),
+            current: Segment { directory, number: session, size_bytes: 0 },
+            header: BlockHeader { session, ..<_>::default() },
+            pending: Pending { summary, ..<_>::default() },
+            write_error: None,
+        }
     }
 
     fn enforce_size_bound(&mut self, max_bytes: u64) {
         let segment_bytes = (max_bytes / SEGMENTS_PER_SERIES).max(1);
-        if self.current.size_bytes < segment_bytes {
-            return;
+        if self.current.size_bytes >= segment_bytes {
+            let next =
+                Segment { directory: self.current.directory.clone(), number: self.current.number + 1, size_bytes: 0 };
+            self.closed.push_back(std::mem::replace(&mut self.current, next));
         }
-        let next = Segment { number: self.current.number + 1, size_bytes: 0 };
-        self.closed.push_back(std::mem::replace(&mut self.current, next));
         while self.closed.iter().map(|segment| segment.size_bytes).sum::<u64>() + 2 * segment_bytes > max_bytes {
             let Some(oldest) = self.closed.pop_front() else { break };
-            // A segment need not have an index, and one that can't be deleted only stays readable.
-            let _ = fs::remove_file(self.directory.get_index_path(oldest.number));
-            let _ = fs::remove_file(self.directory.get_segment_path(oldest.number));
-            self.header.first_segment = oldest.number + 1;
+            oldest.expire_file();
         }
+    }
+
+    /// The marker tells a reader why the record ends, if no later block can. Without it the host seems to be down.
+    fn set_write_error(&mut self, error: Option<RecordError>) {
+        let get_marker_path = || self.current.directory.get_path(SeriesFile::WriteFailed, self.header.session);
+        if error.is_some() {
+            let _ = File::create(get_marker_path());
+        } else if self.write_error.is_some() {
+            let _ = fs::remove_file(get_marker_path());
+        }
+        self.write_error = error;
     }
 
     fn build_header(&mut self, now_ns: i64, is_last: bool) -> BlockHeader {
@@ -181,33 +247,18 @@ impl Series {
             ..self.header
         }
     }
-
-    /// Writes at the end of the last whole block, and so replaces what a failed write left behind.
-    fn append_block(&mut self, block: &[u8]) -> io::Result<()> {
-        let Segment { number, size_bytes } = self.current;
-        if size_bytes == 0 {
-            fs::create_dir_all(&self.directory.0)?;
-        }
-        if !self.pending.index_entries.is_empty() {
-            let mut index = File::options().append(true).create(true).open(self.directory.get_index_path(number))?;
-            index.write_all(&self.pending.index_entries)?;
-        }
-        let path = self.directory.get_segment_path(number);
-        File::options().write(true).create(true).truncate(false).open(path)?.write_all_at(block, size_bytes)?;
-        self.current.size_bytes += block.len() as u64;
-        Ok(())
-    }
 }
 
 impl Pending {
     fn add_chunk(&mut self, process: Process, mut entries: &[u8]) {
         encode_chunk(process, entries, &mut self.chunks);
-        let is_onboard = process.is_onboard();
+        let is_onboard = process.is_onboard() || Process::DEVICES.contains(&process);
         let entry_limit = if is_onboard { PEEKED_ENTRY_COUNT } else { usize::MAX };
         for (time_ns, event) in std::iter::from_fn(|| decode_entry(&mut entries)).take(entry_limit) {
             self.start_ns = Some(self.start_ns.map_or(time_ns, |start_ns| start_ns.min(time_ns)));
-            if matches!(event, Event::Submitted { .. } | Event::Signed { .. } | Event::Window { .. }) {
-                encode_entry(time_ns, &event, &mut self.index_entries);
+            self.summary.id_hashes.extend(event.get_command_id().filter(|_| !is_onboard).map(hash_id));
+            if let Event::Window { first_frame, frame_count } = event {
+                self.summary.window = Some((first_frame, frame_count));
             }
             if let Some(frame_time_ns) = estimate_frame_time_ns(&event) {
                 self.frame_offsets_ns.push(frame_time_ns.saturating_sub(time_ns));
@@ -220,7 +271,7 @@ impl Pending {
 
     fn clear_entries(&mut self) {
         self.chunks.clear();
-        self.index_entries.clear();
+        self.summary.id_hashes.clear();
         self.frame_offsets_ns.clear();
         self.start_ns = None;
     }
@@ -233,7 +284,9 @@ fn estimate_frame_time_ns(event: &Event) -> Option<i64> {
         Event::Sample { frame, .. }
         | Event::Vote { frame, .. }
         | Event::Applied { frame, .. }
-        | Event::Executed { frame, .. }
+        | Event::OutputAccepted { frame, .. }
+        | Event::SafeOutput { frame, entered: false }
+        | Event::Effect { frame, .. }
         | Event::Sent { frame, id: None } => Some(frame.get_start_ns()),
         // A confirmation wakes no controller, which so reads it with the next frame's votes.
         Event::Confirmed { frame, id: None } => Some((*frame + 1).get_start_ns()),

@@ -43,7 +43,7 @@ fn create_record(block_count: u64, max_bytes: u64) -> TempDir {
 }
 
 fn read_events(directories: &[&Path]) -> Vec<RecordedEvent> {
-    Record::open_directories(directories).unwrap().read_aircraft(0).unwrap().map(Result::unwrap).collect()
+    Record::open_directories(directories).unwrap().read_aircraft(0).collect()
 }
 
 /// Returns the frames of the samples, and the cause of each of the sensor's gaps.
@@ -61,7 +61,8 @@ fn read_samples(directory: &Path) -> (Vec<u64>, Vec<GapCause>) {
 
 fn list_segments(directory: &Path) -> Vec<PathBuf> {
     let entries = fs::read_dir(directory.join("record/aircraft-0")).unwrap();
-    let mut paths: Vec<_> = entries.map(|entry| entry.unwrap().path()).collect();
+    let mut paths: Vec<_> =
+        entries.map(|entry| entry.unwrap().path()).filter(|path| path.extension().unwrap() == "segment").collect();
     paths.sort();
     paths
 }
@@ -137,8 +138,9 @@ fn host_restart_after_a_torn_tail_continues_on_a_new_clock() {
 #[test]
 fn seeking_skips_the_blocks_of_other_frames() {
     let directory = create_record(20, 1 << 30);
-    let events = Record::open_directories(&[directory.path()]).unwrap().read_frames(0, Frame(55)..=Frame(62)).unwrap();
-    let times_ns: Vec<_> = events.map(|event| event.unwrap().timed.time_ns / FRAME_NS).collect();
+    let record = Record::open_directories(&[directory.path()]).unwrap();
+    let events = record.read_frames(0, &[Frame(55)..=Frame(62)]);
+    let times_ns: Vec<_> = events.map(|event| event.timed.time_ns / FRAME_NS).collect();
     assert_eq!(times_ns, (50..70).collect::<Vec<_>>());
 }
 
@@ -157,13 +159,14 @@ proptest! {
     #![proptest_config(ProptestConfig { cases: 64, rng_seed: proptest::test_runner::RngSeed::Fixed(1), ..<_>::default() })]
 
     #[test]
-    fn flipped_bit_is_damage_and_never_a_wrong_event(index: prop::sample::Index, bit in 0..8_u8) {
+    fn flipped_bit_loses_only_its_block(index: prop::sample::Index, bit in 0..8_u8) {
         let directory = create_record(5, 1 << 30);
         let path = list_segments(directory.path()).remove(0);
         let mut bytes = fs::read(&path).unwrap();
         *index.get_mut(&mut bytes) ^= 1 << bit;
         fs::write(&path, bytes).unwrap();
         let (frames, causes) = read_samples(directory.path());
-        prop_assert_eq!((frames.clone(), causes), ((0..frames.len() as u64).collect(), vec![GapCause::Damaged]));
+        let first_lost = (0..50).find(|frame| !frames.contains(frame)).unwrap_or(50);
+        prop_assert_eq!((frames, causes), ((0..first_lost).chain(first_lost + 10..50).collect(), vec![GapCause::Damaged]));
     }
 }

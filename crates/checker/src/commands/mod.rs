@@ -8,54 +8,56 @@ mod timing;
 
 use std::collections::{HashMap, VecDeque};
 
-use gerrow_record::{
-    ClockId, CommandId, CommandSpec, CommandState, Event, FRAME_NS, Frame, Process, ProcessSet, RecordedEvent, Sequence,
-};
+use gerrow_record::{CommandId, CommandSpec, CommandState, Event, FRAME_NS, Frame, Process, RecordedEvent, Sequence};
 
-use crate::context::Context;
-use crate::impairments::Kind;
+use crate::context::{Context, HAS_ID_MEMORY};
+use crate::moment::Moment;
 
 pub const MAX_EXECUTION_FRAMES: u64 = 5;
 
-#[derive(Clone, Copy, Debug)]
-struct Moment {
-    clock: ClockId,
-    time_ns: i64,
-    aligned_ns: i64,
-}
-
-impl Moment {
-    fn from_event(event: &RecordedEvent) -> Self {
-        Self { clock: event.clock, time_ns: event.timed.time_ns, aligned_ns: event.aligned_ns }
-    }
-
-    /// Returns the time since `earlier`, if both are on one clock.
-    fn measure_since_ns(self, earlier: Self) -> Option<i64> {
-        (self.clock == earlier.clock).then(|| self.time_ns.saturating_sub(earlier.time_ns))
-    }
-}
-
+#[derive(Clone)]
 struct Signature {
     order: CommandSpec,
-    sequence: Sequence,
     expiry: Frame,
 }
 
+#[derive(Clone)]
 struct Binding {
     frame: Frame,
     channel: Process,
-    aligned_ns: i64,
+    moment: Moment,
 }
 
+/// A command's effect at its device.
+#[derive(Clone, Copy)]
+pub struct Effect {
+    /// When the discrete device started, or when the surface first moved under the setpoint.
+    pub moment: Moment,
+    pub actuator: Process,
+    /// For a setpoint, the frame and the time of the record that carries it, which can precede `moment`.
+    pub frame: Frame,
+    pub aligned_ns: i64,
+    pub bound_frame: Frame,
+}
+
+#[derive(Clone)]
 struct Execution {
-    moment: Moment,
-    actuator: Process,
-    frame: Frame,
-    bound_frame: Frame,
+    effect: Effect,
+    /// The device reported that the effect did not occur.
+    has_failed: bool,
     /// Order past an unreachable actuator relies on this.
     are_clocks_bounded: bool,
 }
 
+/// An actuator's `Executed` event, which must match an effect.
+#[derive(Clone)]
+struct Claim {
+    actuator: Process,
+    bound_frame: Frame,
+    aligned_ns: i64,
+}
+
+#[derive(Clone)]
 struct Outcome {
     aligned_ns: i64,
     frame: Frame,
@@ -65,7 +67,7 @@ struct Outcome {
     was_timely: bool,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Command {
     /// The first submission's order, and its rank in the gateway's order of acceptance.
     accepted: Option<(CommandSpec, u64)>,
@@ -76,24 +78,23 @@ struct Command {
     cancelled_ns: Option<i64>,
     signatures: Vec<Signature>,
     bindings: Vec<Binding>,
-    /// The controllers that had it in their logs.
-    holders: ProcessSet,
-    /// Each applied record that contains it.
-    applications: Vec<(Frame, i64, CommandSpec)>,
+    /// Each record that carries it and that moved the surface, itself or through a descendant.
+    applications: Vec<(Frame, CommandSpec)>,
+    claims: Vec<Claim>,
     executions: Vec<Execution>,
     acknowledgements: Vec<(Moment, Frame)>,
     outcomes: Vec<Outcome>,
-    /// Whether an execution repeated another after every disk that held the ID was lost.
-    is_repeated_after_disk_loss: bool,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Ledger {
     commands: HashMap<CommandId, Command>,
     /// The submitted IDs, in the order of their first submissions.
     submitted_ids: Vec<CommandId>,
     /// The latest frames with a switchover or a standby's delivery.
     takeover_frames: VecDeque<Frame>,
+    /// The command whose effect a discrete device started last.
+    last_started: Option<(Sequence, CommandId)>,
     /// When each channel's law last failed.
     law_failures_ns: [Option<i64>; 3],
 }
@@ -117,16 +118,15 @@ impl Ledger {
                 }
             }
             Event::Cancelled { id } => _ = self.get_command(id).cancelled_ns.get_or_insert(aligned_ns),
-            Event::Signed { order, sequence, expiry } => {
-                let signature = Signature { order: order.clone(), sequence: *sequence, expiry: *expiry };
+            Event::Signed { order, expiry, .. } => {
+                let signature = Signature { order: order.clone(), expiry: *expiry };
                 self.get_command(&order.id).signatures.push(signature);
             }
             Event::Bound { id, frame } => {
-                self.get_command(id).bindings.push(Binding { frame: *frame, channel: process, aligned_ns });
+                self.get_command(id).bindings.push(Binding { frame: *frame, channel: process, moment });
             }
-            Event::Sent { id: Some(id), .. } | Event::Confirmed { id: Some(id), .. } => {
-                let command = self.get_command(id);
-                command.holders = command.holders | process;
+            Event::Executed { id, bound_frame, .. } => {
+                self.get_command(id).claims.push(Claim { actuator: process, bound_frame: *bound_frame, aligned_ns });
             }
             Event::Acknowledged { id, frame } => self.get_command(id).acknowledgements.push((moment, *frame)),
             _ => {}
@@ -144,12 +144,24 @@ impl Ledger {
         self.law_failures_ns[channel] = Some(aligned_ns);
     }
 
-    pub fn add_application(&mut self, order: &CommandSpec, frame: Frame, aligned_ns: i64) {
-        self.get_command(&order.id).applications.push((frame, aligned_ns, order.clone()));
+    pub fn add_application(&mut self, order: &CommandSpec, frame: Frame) {
+        self.get_command(&order.id).applications.push((frame, order.clone()));
     }
 
-    pub fn is_signed_twice(&self, id: &CommandId) -> bool {
-        self.commands.get(id).is_some_and(Command::is_signed_twice)
+    pub fn mark_started(&mut self, sequence: Sequence, id: &CommandId) {
+        self.last_started = Some((sequence, id.clone()));
+    }
+
+    pub fn mark_failed(&mut self, sequence: Sequence) {
+        if let Some((_, id)) = self.last_started.take_if(|(started, _)| *started == sequence)
+            && let Some(execution) = self.get_command(&id).executions.last_mut()
+        {
+            execution.has_failed = true;
+        }
+    }
+
+    pub fn is_forgotten(&self, context: &Context, id: &CommandId, time_ns: i64) -> bool {
+        self.commands.get(id).is_some_and(|command| command.is_forgotten(context, time_ns))
     }
 
     fn get_command(&mut self, id: &CommandId) -> &mut Command {
@@ -158,23 +170,18 @@ impl Ledger {
 }
 
 impl Command {
-    fn is_signed_twice(&self) -> bool {
-        self.signatures.windows(2).any(|pair| pair[0].sequence != pair[1].sequence)
-            || self.signatures.windows(2).any(|pair| pair[0].expiry != pair[1].expiry)
-    }
-
     /// Returns the order that the client last submitted under this ID, by `time_ns`.
     fn get_order_at(&self, time_ns: i64) -> Option<&CommandSpec> {
         let reuse = self.reuses.iter().rfind(|(reused_ns, _)| *reused_ns <= time_ns).map(|(_, order)| order);
         reuse.or(self.accepted.as_ref().map(|(order, _)| order))
     }
 
-    /// Returns whether the ID names another order at `time_ns` than the one that `execution` carried out. A runner
+    /// Returns whether the ID names another order at `time_ns` than the one that `effect` carried out. A runner
     /// also records submissions that got 409, so only a gateway's own record of its clients proves that.
-    fn is_reused_since(&self, context: &Context, execution: &Execution, time_ns: i64) -> bool {
+    fn is_reused_since(&self, context: &Context, effect: &Effect, time_ns: i64) -> bool {
         let is_other = |order: &CommandSpec| {
-            order.action.get_actuator() != execution.actuator
-                || self.applications.iter().any(|(frame, _, applied)| *frame == execution.frame && applied != order)
+            order.action.get_actuator() != effect.actuator
+                || self.applications.iter().any(|(frame, applied)| *frame == effect.frame && applied != order)
         };
         !context.are_faults_recorded() && !self.reuses.is_empty() && self.get_order_at(time_ns).is_some_and(is_other)
     }
@@ -189,22 +196,12 @@ impl Command {
         })
     }
 
-    /// Returns whether nothing reachable at `time_ns` still had `execution` on disk.
-    fn is_forgotten(&self, context: &Context, execution: &Execution, time_ns: i64) -> bool {
-        let (impairments, span) = (&context.impairments, execution.moment.aligned_ns..=time_ns);
-        let has_forgotten = |controller: Process| {
-            !self.holders.has_any(controller)
-                || impairments.has_lost_disk(controller, span.clone())
-                || impairments.find_impaired(span.clone()).has_any(controller)
-        };
-        // A frame waits for no disk, so `surfaces` writes a setpoint only after executing it.
-        let write_span = execution.moment.aligned_ns..=execution.moment.aligned_ns.saturating_add(FRAME_NS);
-        let was_never_written = execution.actuator == Process::SURFACES
-            && impairments.iter_intervals(write_span.clone()).any(|fault| {
-                (fault.process, fault.kind) == (Process::SURFACES, Kind::Kill) && write_span.contains(&fault.start_ns)
-            });
-        self.is_resubmitted_after_disk_loss(context, time_ns)
-            && (impairments.has_lost_disk(execution.actuator, span.clone()) || was_never_written)
-            && Process::CONTROLLERS.into_iter().all(has_forgotten)
+    fn is_forgotten(&self, context: &Context, time_ns: i64) -> bool {
+        !HAS_ID_MEMORY && self.is_resubmitted_after_disk_loss(context, time_ns)
+    }
+
+    /// Returns the effects that occurred.
+    fn iter_effects(&self) -> impl Iterator<Item = &Effect> + Clone {
+        self.executions.iter().filter(|execution| !execution.has_failed).map(|execution| &execution.effect)
     }
 }

@@ -1,16 +1,17 @@
 //! The clauses about a command that need its whole story.
 
-use gerrow_record::{CommandId, CommandState, Frame, Process, ProcessSet};
+use gerrow_record::{CommandId, CommandState, FRAME_NS, Frame, Process, ProcessSet};
 
 use super::timing::MAX_TTL_NS;
-use super::{Command, Execution, Ledger, MAX_EXECUTION_FRAMES};
+use super::{Claim, Command, Effect, Execution, Ledger, MAX_EXECUTION_FRAMES};
 use crate::Promise;
 use crate::context::Context;
 use crate::impairments::{Kind, SECOND_NS};
 
 impl Ledger {
-    /// `last_frame` locates a violation that has no frame; `client_end_ns` is the time of the client's last event.
-    pub fn judge_remainder(&self, context: &mut Context, last_frame: Frame, client_end_ns: i64) {
+    /// `last_frame` locates a violation that has no frame. `client_end_ns` is the time of the client's last event, or
+    /// `None` if no outcome is due yet.
+    pub fn judge_remainder(&self, context: &mut Context, last_frame: Frame, client_end_ns: Option<i64>) {
         let mut commands: Vec<_> = self.commands.iter().collect();
         commands.sort_unstable_by_key(|&(id, command)| (command.accepted.as_ref().map(|(_, rank)| *rank), id));
         let mut latest: Option<(&CommandId, &Execution)> = None;
@@ -22,8 +23,8 @@ impl Ledger {
             command.count_state(context, id);
             let has_outcome = !command.acknowledgements.is_empty() || !command.outcomes.is_empty();
             // Without a runner that waits for the outcomes, the record can end while a command is in flight.
-            let is_due = command.submissions.last().is_some_and(|last| {
-                context.are_faults_recorded() || client_end_ns.saturating_sub(last.aligned_ns) > 2 * MAX_TTL_NS
+            let is_due = command.submissions.last().zip(client_end_ns).is_some_and(|(last, end_ns)| {
+                context.are_faults_recorded() || end_ns.saturating_sub(last.aligned_ns) > 2 * MAX_TTL_NS
             });
             let is_forgotten = !context.are_faults_recorded() && command.has_gateway_lost_disk(context);
             if !has_outcome && is_due && !is_forgotten && !unrecorded.has_any(Process::CLIENT) {
@@ -32,13 +33,13 @@ impl Ledger {
             // A gateway that has forgotten a command accepts it anew, behind the later ones.
             let is_ranked = |execution: &&Execution| {
                 command.accepted.is_some()
-                    && !command.is_resubmitted_after_disk_loss(context, execution.moment.aligned_ns)
+                    && !command.is_resubmitted_after_disk_loss(context, execution.effect.aligned_ns)
             };
             let Some(execution) = command.executions.first().filter(is_ranked) else { continue };
-            match latest.filter(|(_, earlier)| execution.is_before(earlier)) {
+            match latest.filter(|(_, earlier)| execution.effect.is_before(&earlier.effect)) {
                 Some((earlier_id, earlier)) if earlier.are_clocks_bounded && execution.are_clocks_bounded => {
                     let detail = format!("command `{id}` executed before `{earlier_id}`, which was accepted earlier");
-                    context.add_violation(Promise::P3, execution.frame, detail);
+                    context.add_violation(Promise::P3, execution.effect.frame, detail);
                 }
                 Some(_) => {}
                 None => latest = Some((id, execution)),
@@ -47,24 +48,43 @@ impl Ledger {
     }
 }
 
-impl Execution {
+impl Effect {
+    /// A setpoint counts as executed in the frame of its record, even if only a descendant moved the surface.
     fn is_before(&self, other: &Self) -> bool {
-        self.moment.measure_since_ns(other.moment).map_or(self.frame < other.frame, |elapsed_ns| elapsed_ns < 0)
+        let is_immediate = |effect: &Self| effect.moment.aligned_ns.saturating_sub(effect.aligned_ns) < FRAME_NS / 2;
+        let elapsed_ns =
+            self.moment.measure_since_ns(other.moment).filter(|_| is_immediate(self) && is_immediate(other));
+        elapsed_ns.map_or(self.frame < other.frame, i64::is_negative)
     }
+}
+
+/// Returns whether gaps in the records of `unrecorded` can hide an effect at the device of `actuator`.
+fn can_hide_effect(context: &Context, unrecorded: ProcessSet, actuator: Process) -> bool {
+    unrecorded.has_any(match actuator.get_lane() {
+        Some(_) => context.get_device_recorders().iter().copied().collect::<ProcessSet>() | ProcessSet::CHANNELS,
+        None if context.has_effects => Process::AIRFRAME.into(),
+        None => actuator.into(),
+    })
 }
 
 impl Command {
     /// Returns the processes with a gap at any time at which they could have recorded something about the command.
     fn find_unrecorded(&self, context: &Context) -> ProcessSet {
         let times_ns = (self.submissions.iter().map(|moment| moment.aligned_ns))
-            .chain(self.executions.iter().map(|execution| execution.moment.aligned_ns))
-            .chain(self.applications.iter().map(|(_, aligned_ns, _)| *aligned_ns))
+            .chain(self.executions.iter().map(|execution| execution.effect.aligned_ns))
+            .chain(self.claims.iter().map(|claim| claim.aligned_ns))
             .chain(self.acknowledgements.iter().map(|(moment, _)| moment.aligned_ns));
         let (first_ns, last_ns) = (times_ns.clone().min().unwrap_or(0), times_ns.max().unwrap_or(0));
         let before_ns = if self.submissions.is_empty() { MAX_TTL_NS } else { 0 };
         let after_ns = if self.acknowledgements.is_empty() { MAX_TTL_NS } else { SECOND_NS };
         let span = first_ns.saturating_sub(before_ns)..=last_ns.saturating_add(after_ns);
         context.impairments.find_affected(&[Kind::Unrecorded], span)
+    }
+
+    /// Returns the command's actuator, or all if no submission is recorded.
+    fn iter_actuators(&self) -> impl Iterator<Item = Process> {
+        let own = self.get_order_at(i64::MAX).map(|order| order.action.get_actuator());
+        Process::ACTUATORS.into_iter().filter(move |&actuator| own.is_none_or(|own| own == actuator))
     }
 
     fn has_gateway_lost_disk(&self, context: &Context) -> bool {
@@ -76,22 +96,24 @@ impl Command {
     fn judge_origin(&self, context: &mut Context, id: &CommandId, unrecorded: ProcessSet) {
         let is_signing_recorded = !unrecorded.has_any(Process::GATEWAY);
         let is_resubmitted = self.is_resubmitted_after_disk_loss(context, i64::MAX);
-        for (frame, applied_ns, order) in &self.applications {
+        for (frame, order) in &self.applications {
             let is_submitted = is_resubmitted || self.accepted.as_ref().is_none_or(|(accepted, _)| accepted == order);
             let is_signed = self.signatures.iter().any(|signature| signature.order == *order);
             if !is_submitted || !is_signed && is_signing_recorded {
                 let detail = format!("the applied record contains {order:?}, which was not submitted and signed");
                 context.add_violation(Promise::P1, *frame, detail);
             }
-            let is_executed = self.executions.iter().any(|execution| execution.frame == *frame);
-            // A kill can fall between the two events.
-            let killed = context.impairments.find_affected(&[Kind::Kill], *applied_ns..=*applied_ns);
-            if !is_executed && !(unrecorded | killed).has_any(Process::SURFACES) {
-                let detail = format!("the applied record contains command `{id}`, which did not execute in that frame");
-                context.add_violation(Promise::P2, *frame, detail);
+        }
+        for &Claim { actuator, bound_frame, .. } in &self.claims {
+            let has_effect = self.iter_effects().any(|effect| effect.bound_frame == bound_frame);
+            if !has_effect && !can_hide_effect(context, unrecorded, actuator) {
+                let detail =
+                    format!("{actuator} recorded command `{id}` as executed, but it had no effect at the device");
+                context.add_violation(Promise::P2, bound_frame, detail);
             }
         }
-        for &Execution { actuator, frame, .. } in self.executions.iter().filter(|_| is_signing_recorded) {
+        for execution in self.executions.iter().filter(|_| is_signing_recorded) {
+            let Effect { actuator, frame, .. } = execution.effect;
             let signatures = self.signatures.iter().filter(|signed| signed.order.action.get_actuator() == actuator);
             match signatures.map(|signature| signature.expiry).max() {
                 None => {
@@ -110,15 +132,15 @@ impl Command {
     /// Each execution's bound frame has been judged, so an acknowledgement must name one of those.
     fn judge_acknowledgements(&self, context: &mut Context, id: &CommandId, unrecorded: ProcessSet) {
         for &(moment, frame) in &self.acknowledgements {
-            let problem = match self.executions.iter().find(|execution| execution.bound_frame == frame) {
-                Some(execution) if moment.measure_since_ns(execution.moment).is_some_and(i64::is_negative) => {
-                    "before it executed".to_owned()
-                }
-                Some(execution) if self.is_reused_since(context, execution, moment.aligned_ns) => {
+            let problem = match self.iter_effects().find(|effect| effect.bound_frame == frame) {
+                Some(effect) if effect.moment.bound_since_ns(moment) > 0 => "before it executed".to_owned(),
+                Some(effect) if self.is_reused_since(context, effect, moment.aligned_ns) => {
                     "in which another order with that ID executed".to_owned()
                 }
                 Some(_) => continue,
-                None if unrecorded.has_any(ProcessSet::ACTUATORS) => continue,
+                None if self.iter_actuators().any(|actuator| can_hide_effect(context, unrecorded, actuator)) => {
+                    continue;
+                }
                 None => format!("but did not execute within {MAX_EXECUTION_FRAMES} frames of a binding to that frame"),
             };
             let detail = format!("command `{id}` was acknowledged for frame {frame} {problem}");
@@ -131,22 +153,17 @@ impl Command {
     }
 
     fn judge_outcomes(&self, context: &mut Context, id: &CommandId) {
-        let mut is_counted_apart = self.is_repeated_after_disk_loss;
         for outcome in self.outcomes.iter().filter(|outcome| outcome.state.is_final()) {
-            for execution in &self.executions {
-                let executed_ns = execution.moment.aligned_ns;
-                let is_forgotten = match executed_ns > outcome.aligned_ns {
-                    true => self.is_resubmitted_after_disk_loss(context, executed_ns),
-                    false => self.is_forgotten(context, execution, outcome.aligned_ns),
-                } || self.is_reused_since(context, execution, outcome.aligned_ns);
-                is_counted_apart |= is_forgotten;
-                if !is_forgotten {
+            for effect in self.iter_effects() {
+                // A refusal of another order under the same ID says nothing about this effect.
+                if !self.is_reused_since(context, effect, outcome.aligned_ns)
+                    && !self.is_forgotten(context, effect.aligned_ns.max(outcome.aligned_ns))
+                {
                     let detail = format!("command `{id}` executed, and was reported {}", outcome.describe_state());
-                    context.add_violation(Promise::P2, execution.frame, detail);
+                    context.add_violation(Promise::P2, effect.frame, detail);
                 }
             }
         }
-        context.report.commands.counts.resubmitted_after_disk_loss += u64::from(is_counted_apart);
         let is_unexecuted = self.executions.is_empty() && self.acknowledgements.is_empty();
         match self.outcomes.first().filter(|_| is_unexecuted) {
             Some(outcome)
@@ -168,7 +185,7 @@ impl Command {
             return;
         }
         counts.submitted += 1;
-        counts.executed += u64::from(!self.executions.is_empty());
+        counts.executed += u64::from(self.iter_effects().next().is_some());
         let final_outcome = self.outcomes.iter().rfind(|outcome| outcome.state.is_final());
         match final_outcome.map(|outcome| outcome.state) {
             _ if !self.acknowledgements.is_empty() => counts.acknowledged += 1,

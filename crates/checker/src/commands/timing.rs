@@ -1,10 +1,11 @@
 //! The clauses about a command that depend on which processes were healthy at the time.
 
-use gerrow_record::{CommandId, CommandState, FRAME_NS, Frame, Process, ProcessSet, RecordedEvent};
+use gerrow_record::{CommandId, CommandState, FRAME_NS, Frame, Process, ProcessSet};
 
-use super::{Command, Execution, Ledger, MAX_EXECUTION_FRAMES, Moment, Outcome};
+use super::{Command, Effect, Execution, Ledger, MAX_EXECUTION_FRAMES, Outcome};
 use crate::Promise;
-use crate::context::{Context, get_max_delay_ns};
+use crate::clocks::SYNC_TOLERANCE_NS;
+use crate::context::{Context, HAS_ID_MEMORY, get_max_delay_ns};
 use crate::impairments::{Kind, SECOND_NS, Span};
 
 /// How old the gateway's view of an aircraft's health can be, on top of the ground link's delay.
@@ -15,15 +16,8 @@ pub const MAX_TTL_NS: i64 = 120 * SECOND_NS;
 const MIN_HARMFUL_STALL_NS: i64 = 5 * FRAME_NS;
 
 impl Ledger {
-    pub fn judge_execution(
-        &mut self,
-        context: &mut Context,
-        event: &RecordedEvent,
-        id: &CommandId,
-        frame: Frame,
-        bound_frame: Frame,
-    ) {
-        let (actuator, time_ns) = (event.timed.process, event.aligned_ns);
+    pub fn judge_effect(&mut self, context: &mut Context, id: &CommandId, effect: Effect) {
+        let Effect { frame, bound_frame, aligned_ns: time_ns, .. } = effect;
         let is_contested = self.takeover_frames.iter().any(|takeover| (bound_frame..=frame).contains(takeover));
         context.report.failures.f2 += u64::from(is_contested);
         let command = self.get_command(id);
@@ -42,20 +36,19 @@ impl Ledger {
         let span = time_ns.saturating_sub(MAX_TTL_NS)..=time_ns;
         let span = command.submissions.first().map_or(span, |first| first.aligned_ns.min(time_ns)..=time_ns);
         let are_clocks_bounded = context.impairments.are_clocks_bounded(ProcessSet::ACTUATORS, span);
-        let execution =
-            Execution { moment: Moment::from_event(event), actuator, frame, bound_frame, are_clocks_bounded };
+        if are_clocks_bounded && effect.actuator != Process::SURFACES {
+            command.judge_host_time(context, id, &effect);
+        }
         match command.executions.last() {
-            None => command.judge_first_binding(context, id, &execution),
-            Some(previous) if command.is_forgotten(context, previous, time_ns) => {
-                command.is_repeated_after_disk_loss = true;
-            }
+            None => command.judge_first_binding(context, id, &effect),
+            Some(_) if command.is_forgotten(context, time_ns) => {}
             Some(previous) => {
-                let detail = format!("command `{id}` executed again, after frame {}", previous.frame);
+                let detail = format!("command `{id}` executed again, after frame {}", previous.effect.frame);
                 context.add_violation(Promise::P2, frame, detail);
                 context.report.commands.counts.executed_twice += u64::from(command.executions.len() == 1);
             }
         }
-        command.executions.push(execution);
+        command.executions.push(Execution { effect, has_failed: false, are_clocks_bounded });
     }
 
     /// `frame` only locates a violation.
@@ -76,10 +69,7 @@ impl Ledger {
     /// P5: an aircraft with one healthy channel gets no new command, once the gateway can know.
     pub fn judge_signing(context: &mut Context, time_ns: i64, frame: Frame, id: &CommandId) {
         let since_ns = time_ns.saturating_sub(get_view_age_ns(context));
-        let stopped = context.impairments.iter_intervals(time_ns..=time_ns).filter(|fault| {
-            matches!(fault.kind, Kind::Pause | Kind::Kill) && fault.start_ns <= since_ns && fault.end_ns >= time_ns
-        });
-        let stopped: ProcessSet = stopped.map(|fault| fault.process).collect();
+        let stopped = context.impairments.find_stopped(since_ns..=time_ns);
         let is_gateway_impaired = context.impairments.find_impaired(since_ns..=time_ns).has_any(Process::GATEWAY);
         if (stopped & ProcessSet::CHANNELS).count_members() >= 2 && !is_gateway_impaired {
             let detail = format!("the gateway signed command `{id}` while two channels were stopped");
@@ -104,15 +94,15 @@ impl Ledger {
         }
         // A restarted gateway signs nothing until it has caught up with every actuator.
         let restart_span = start_ns.saturating_sub(MAX_TTL_NS)..=time_ns;
-        if context.impairments.find_affected(&[Kind::Kill], restart_span).has_any(Process::GATEWAY) {
-            actuators = ProcessSet::ACTUATORS;
+        if !HAS_ID_MEMORY && context.impairments.find_affected(&[Kind::Kill], restart_span).has_any(Process::GATEWAY) {
+            actuators = Process::ACTUATORS.into_iter().collect();
         }
         let span = start_ns.saturating_sub(get_view_age_ns(context))..=time_ns;
         // A setpoint on which the law fails is in no record, so it expires, and holds up its successors until then.
         let failed_count = self.law_failures_ns.iter().filter(|&&failed_ns| failed_ns >= Some(start_ns)).count();
         context.is_ground_link_timely()
             && !(actuators.has_any(Process::SURFACES) && failed_count >= 2)
-            && sum_quorum_outages_ns(context, span.clone()) < MIN_HARMFUL_STALL_NS
+            && sum_outages_ns(context, actuators | Process::GATEWAY, span.clone()) < MIN_HARMFUL_STALL_NS
             && were_processes_up(context, actuators | Process::GATEWAY, span)
     }
 }
@@ -129,26 +119,37 @@ impl Command {
 
     fn find_healthy_binders(&self, context: &Context, frame: Frame) -> ProcessSet {
         let bindings = self.bindings.iter().filter(|binding| binding.frame == frame);
-        let healthy =
-            bindings.filter(|binding| !context.impairments.find_byzantine(binding.aligned_ns).has_any(binding.channel));
+        let healthy = bindings
+            .filter(|binding| !context.impairments.find_byzantine(binding.moment.aligned_ns).has_any(binding.channel));
         healthy.map(|binding| binding.channel).collect::<ProcessSet>() & ProcessSet::CHANNELS
     }
 
-    fn judge_first_binding(&self, context: &mut Context, id: &CommandId, execution: &Execution) {
+    /// Checks the five frames against the hosts' clocks, since the effect's frame comes from the actuator.
+    fn judge_host_time(&self, context: &mut Context, id: &CommandId, effect: &Effect) {
+        let bindings = self.bindings.iter().filter(|binding| binding.frame == effect.bound_frame);
+        let delay_ns = bindings.map(|binding| effect.moment.bound_since_ns(binding.moment)).min().unwrap_or(0);
+        let tolerance_ns = SYNC_TOLERANCE_NS + get_max_delay_ns(&context.conditions.bus);
+        if delay_ns > (MAX_EXECUTION_FRAMES as i64 + 1) * FRAME_NS + tolerance_ns {
+            let detail = format!("command `{id}` reached its device {} ms after its binding", delay_ns / 1_000_000);
+            context.add_violation(Promise::P3, effect.frame, detail);
+        }
+    }
+
+    fn judge_first_binding(&self, context: &mut Context, id: &CommandId, effect: &Effect) {
         let mut bindings = self.bindings.iter();
         let first = bindings.find(|binding| self.find_healthy_binders(context, binding.frame).count_members() >= 2);
         let Some(first) = first else { return };
-        let delay_frames = execution.frame.count_since(first.frame);
+        let delay_frames = effect.frame.count_since(first.frame);
         let max_delay_frames = &mut context.report.commands.counts.first_binding_to_execution_frames_max;
         *max_delay_frames = delay_frames.max(*max_delay_frames);
         if delay_frames <= MAX_EXECUTION_FRAMES {
             return;
         }
-        let span = first.aligned_ns..=execution.moment.aligned_ns;
-        let has_stall = sum_quorum_outages_ns(context, span.clone()) > 0;
-        if !has_stall && !self.is_signed_twice() && were_processes_up(context, execution.actuator.into(), span) {
+        let (span, needed) = (first.moment.aligned_ns..=effect.aligned_ns, effect.actuator.into());
+        let has_stall = sum_outages_ns(context, needed, span.clone()) > 0;
+        if !has_stall && !self.is_forgotten(context, effect.aligned_ns) && were_processes_up(context, needed, span) {
             let detail = format!("command `{id}` executed {delay_frames} frames after its first binding; expected 5");
-            context.add_violation(Promise::P3, execution.frame, detail);
+            context.add_violation(Promise::P3, effect.frame, detail);
         } else {
             context.report.overruns.first_binding += 1;
         }
@@ -159,20 +160,23 @@ fn get_view_age_ns(context: &Context) -> i64 {
     HEARTBEAT_AGE_NS + 2 * get_max_delay_ns(&context.conditions.ground_link)
 }
 
-/// Returns how long stalls stopped the actuators, or left no two channels and a controller.
-fn sum_quorum_outages_ns(context: &Context, span: Span) -> i64 {
-    context.impairments.sum_outages_ns(span, |stalled, impaired| (stalled | impaired).leaves_quorum())
+/// Returns how long stalls left no path to `needed`.
+fn sum_outages_ns(context: &Context, needed: ProcessSet, span: Span) -> i64 {
+    context.impairments.sum_outages_ns(span, |stalled, impaired| has_path(context, needed, stalled | impaired))
 }
 
-/// Returns whether the timing conditions held for two channels, a controller and `needed` throughout `span`. A
-/// setpoint executes in an applied frame, so `surfaces` needs a sensor too.
+/// Returns whether the timing conditions held for the path to `needed` throughout `span`.
 fn were_processes_up(context: &Context, needed: ProcessSet, span: Span) -> bool {
-    let is_enough = |impaired: ProcessSet| {
-        let has_path =
-            if needed.has_any(Process::SURFACES) { impaired.leaves_frame_path() } else { impaired.leaves_quorum() };
-        has_path && !impaired.has_any(needed)
-    };
     context.is_aircraft_timely()
-        && context.impairments.are_clocks_bounded(needed, span.clone())
-        && context.impairments.is_always_enough(span, is_enough)
+        && context.impairments.are_clocks_bounded(needed & !ProcessSet::LANES, span.clone())
+        && context.impairments.is_always_enough(span, |impaired| has_path(context, needed, impaired))
+}
+
+/// Returns whether the processes other than `down` include two channels, a controller and `needed`. For a setpoint,
+/// `actuator:surfaces` stands for the whole frame path. A discrete actuator needs its device, in the airframe.
+fn has_path(context: &Context, needed: ProcessSet, down: ProcessSet) -> bool {
+    let others = needed & !ProcessSet::LANES;
+    let others = if others.has_any(ProcessSet::ACTUATORS) { others | Process::AIRFRAME } else { others };
+    !down.has_any(others)
+        && if needed.has_any(Process::SURFACES) { context.has_frame_path(down) } else { down.leaves_quorum() }
 }

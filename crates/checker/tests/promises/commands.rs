@@ -20,50 +20,32 @@ fn create_failure(state: CommandState) -> Flight {
 }
 
 #[test]
-fn p2_second_effect_is_counted_apart_only_after_every_disk_was_lost() {
+fn p2_second_effect_is_a_violation_whatever_disks_were_lost() {
     let mut flight = Flight::new();
     flight.add_command(&create_release("drop"), 1, 1900);
-    for process in [Process::GATEWAY, Process::CARGO, CONTROLLERS[0]] {
-        assert_eq!(flight.assert_violation(P2, "executed again").commands.counts.executed_twice, 1);
+    for process in [Process::CARGO, CONTROLLERS[0], CONTROLLERS[1]] {
         flight.add_fault("kill:empty", process, 1600..1610);
+        assert_eq!(flight.assert_violation(P2, "executed again").commands.counts.executed_twice, 1);
     }
-    let counts = flight.assert_clean().commands.counts;
-    assert_eq!((counts.executed_twice, counts.resubmitted_after_disk_loss), (0, 1));
 }
 
 #[test]
-fn p2_second_effect_is_counted_apart_only_for_a_setpoint_whose_write_a_kill_prevented() {
-    let climb = CommandSpec { id: create_id("climb"), action: CommandAction::SetAltitude, value: Some(4000.0) };
-    let repeat_after_kill = |order: &CommandSpec, position, kill_frame| {
-        let mut flight = Flight::new();
-        flight.add_command(order, position, 1900);
-        flight.add_fault("kill:keep", order.action.get_actuator(), kill_frame..kill_frame + 1);
-        for process in [Process::GATEWAY, CONTROLLERS[0]] {
-            flight.add_fault("kill:empty", process, 1600..1610);
-        }
-        flight
-    };
-    let counts = repeat_after_kill(&climb, 0, CLIMB_FRAME + 1).assert_clean().commands.counts;
-    assert_eq!(counts.resubmitted_after_disk_loss, 1);
-    for kill_frame in [CLIMB_FRAME, CLIMB_FRAME + 2] {
-        repeat_after_kill(&climb, 0, kill_frame).assert_violation(P2, "executed again");
-    }
-    repeat_after_kill(&create_release("drop"), 1, DROP_FRAME + 1).assert_violation(P2, "executed again");
+fn p2_device_decides_what_executed() {
+    let mut flight = Flight::new();
+    let executed = Event::Executed { id: create_id("drop"), frame: Frame(DROP_FRAME), bound_frame: Frame(DROP_FRAME) };
+    flight.add_event(Process::CARGO, 1600, 0, executed);
+    flight.assert_clean();
+    flight.add_event(Process::AIRFRAME, DROP_FRAME, 406, Event::EffectFailed { sequence: Sequence(DROP_FRAME) });
+    flight.assert_violation(P2, "had no effect at the device");
+    flight.assert_violation(P3, "but did not execute");
 }
 
 #[test]
-fn p2_resubmission_may_be_recorded_up_to_two_frames_after_its_execution() {
-    let record_resubmission_in = |frame| {
-        let mut flight = Flight::new();
-        flight.add_command(&create_release("drop"), 1, 1900);
-        flight.get_event(Process::CLIENT, 1899, 0).time_ns = get_time_ns(frame, 0);
-        for process in [Process::GATEWAY, Process::CARGO, CONTROLLERS[0]] {
-            flight.add_fault("kill:empty", process, 1600..1610);
-        }
-        flight
-    };
-    assert_eq!(record_resubmission_in(1902).assert_clean().commands.counts.resubmitted_after_disk_loss, 1);
-    record_resubmission_in(1903).assert_violation(P2, "executed again");
+fn p3_late_effect_is_caught_by_the_host_clock() {
+    let mut flight = Flight::new();
+    flight.get_event(Process::AIRFRAME, DROP_FRAME, 405).time_ns += 110 * FRAME_NS;
+    flight.add_fault("pause", Process::CARGO, DROP_FRAME..DROP_FRAME + 110);
+    flight.assert_violation(P3, "reached its device 2200 ms after its binding");
 }
 
 #[test]
@@ -200,7 +182,7 @@ fn p3_reused_id_is_not_acknowledged_for_the_earlier_order() {
     let order = CommandSpec { action: CommandAction::CutFuelValve, ..create_release("drop") };
     flight.add_event(Process::CLIENT, 1700, 0, Event::Submitted { order, position: 1 });
     flight.add_event(Process::CLIENT, 1750, 0, create_report("drop", CommandState::Refused));
-    assert_eq!(flight.assert_clean().commands.counts.resubmitted_after_disk_loss, 1);
+    flight.assert_clean();
     flight.get_event(Process::CLIENT, 1750, 0).event =
         Event::Acknowledged { id: create_id("drop"), frame: Frame(DROP_FRAME) };
     flight.assert_violation(P3, "another order with that ID executed");
@@ -241,9 +223,11 @@ fn p3_acknowledgement_follows_the_execution() {
 #[test]
 fn p3_execution_is_within_five_frames_and_before_the_expiry() {
     let delay_execution = |frame_count| {
-        let (mut flight, bound_frame) = (Flight::new(), Frame(DROP_FRAME));
-        let executed = Event::Executed { id: create_id("drop"), frame: bound_frame + frame_count, bound_frame };
-        flight.get_event(Process::CARGO, DROP_FRAME, 410).event = executed;
+        let mut flight = Flight::new();
+        let Event::Effect { frame, .. } = &mut flight.get_event(Process::AIRFRAME, DROP_FRAME, 405).event else {
+            panic!()
+        };
+        *frame = *frame + frame_count;
         flight
     };
     delay_execution(5).assert_clean();
@@ -293,7 +277,7 @@ fn p3_order_holds_across_actuators() {
 
 #[test]
 fn p5_gateway_signs_nothing_for_one_healthy_channel() {
-    let mut flight = Flight::with_missed(1600..1900, false);
+    let mut flight = Flight::with_missed(1600..1900, true);
     Process::CHANNELS[..2].iter().for_each(|&channel| flight.add_fault("pause", channel, 1600..1900));
     flight.assert_clean();
     let signed = Event::Signed { order: create_release("blind"), sequence: Sequence(9), expiry: Frame(1900) };

@@ -10,7 +10,9 @@ use crate::flight::*;
 
 /// Writes `flight` as the records of `host_count` hosts, whose clocks are an hour apart.
 fn write_flight(flight: &Flight, host_count: u32) -> Vec<TempDir> {
-    let placement = vec![Process::iter_peers().map(|process| process.get_index() as u32 % host_count).collect()];
+    let placement = vec![
+        flight.manifest.surface_lanes.iter_peers().map(|process| process.get_index() as u32 % host_count).collect(),
+    ];
     let write_host = |host_index| {
         let (directory, skew_ns) = (tempdir().unwrap(), i64::from(host_index) * 3_600_000_000_000);
         let mut manifest = Manifest { host_index, host_count, placement: placement.clone(), ..flight.manifest.clone() };
@@ -58,7 +60,7 @@ fn lost_host_causes_no_violation_and_unchecks_only_its_actuator() {
 
 #[test]
 fn record_of_up_needs_no_window() {
-    let mut flight = Flight::with_missed(1200..1300, false);
+    let mut flight = Flight::with_missed(1200..1300, true);
     flight.manifest.kind = FlightKind::Up;
     flight.remove_events(&[Process::RUNNER], 0..FRAMES.end);
     let report = check_directories(&write_flight(&flight, 1));

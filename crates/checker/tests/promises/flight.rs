@@ -1,4 +1,4 @@
-//! A hand-made flight of one aircraft, on a host whose clock equals frame time.
+//! A synthetic flight of one aircraft, on a host whose clock equals frame time.
 
 use std::ops::Range;
 
@@ -13,6 +13,19 @@ pub const CLIMB_FRAME: u64 = 1100;
 /// The frame to which the non-repeatable command `drop` is bound.
 pub const DROP_FRAME: u64 = 1500;
 pub const CHECKPOINT_FRAME: u64 = 1800;
+
+/// How a flight differs from a perfect one.
+#[derive(Default)]
+pub struct Plan {
+    pub topology: Topology,
+    pub missed: Range<u64>,
+    /// Whether the record after `missed` resets the law.
+    pub reset: bool,
+    /// The frames whose records leave out `sensor:2`.
+    pub omitted: Range<u64>,
+    /// The frame whose record is no other's parent.
+    pub childless: Option<u64>,
+}
 
 pub struct Flight {
     pub manifest: Manifest,
@@ -42,10 +55,15 @@ impl Flight {
 
     /// Misses `missed`. With `reset`, the next record resets the law.
     pub fn with_missed(missed: Range<u64>, reset: bool) -> Self {
+        Self::from_plan(Plan { missed, reset, ..<_>::default() })
+    }
+
+    pub fn from_plan(Plan { topology, missed, reset, omitted, childless }: Plan) -> Self {
         let law = create_reference_law();
         let description = law.get_description();
         let mut flight = Self { manifest: Manifest::new(FlightKind::Run, description.clone(), 1), events: Vec::new() };
-        for process in Process::iter_peers() {
+        flight.manifest.surface_lanes = topology;
+        for process in topology.iter_peers() {
             flight.add_event(process, 900, 0, Event::Started { pid: 1 });
             flight.add_event(process, 900, 1, Event::Clock { frame_time_ns: get_time_ns(900, 1) });
         }
@@ -57,10 +75,12 @@ impl Flight {
         for number in FRAMES {
             let (frame, digest) = (Frame(number), create_digest(number));
             if missed.contains(&number) {
-                flight.add_event(Process::SURFACES, number + 1, 0, Event::Missed { frame, count: 1 });
+                for &lane in topology.get_lanes() {
+                    flight.add_event(lane, number + 1, 0, Event::Missed { frame, count: 1 });
+                }
                 if number == missed.start + 4 {
-                    let entry = Event::SafeState { frame: frame + 1, entered: true };
-                    flight.add_event(Process::SURFACES, number + 1, 1, entry);
+                    let entry = Event::SafeOutput { frame: frame + 1, entered: true };
+                    flight.add_event(Process::AIRFRAME, number + 1, 1, entry);
                 }
                 continue;
             }
@@ -74,12 +94,13 @@ impl Flight {
                     50,
                     Event::Sample { frame, values: values.clone() },
                 );
-                Some(values)
+                (index < 2 || !omitted.contains(&number)).then_some(values)
             });
+            let parent_snapshot = (parent, state.clone(), setpoints);
             let command = (number == CLIMB_FRAME).then(|| climb.clone());
-            let inputs = Inputs { samples, command, reset: reset && number == missed.end };
+            let inputs = Inputs { samples, command, reset: reset && number == missed.end || number == FRAMES.start };
             if inputs.reset {
-                state = law.initialize_state(&output, &setpoints).unwrap();
+                state = law.initialize_state(&description.safe_output, &setpoints).unwrap();
             }
             inputs.command.iter().for_each(|order| order.apply_to(&mut setpoints));
             let step = law.compute_step(&state.clone(), &inputs.samples, &setpoints, &mut state).unwrap();
@@ -101,9 +122,15 @@ impl Flight {
             flight.add_event(Process::CONTROLLERS[0], number, 300, Event::Sent { frame, id: None });
             let (output, sensor_flags) = (output.clone(), step.sensor_flags);
             let applied = Event::Applied { frame, digest, parent, output, controller: 0, offset_us: 400, sensor_flags };
-            flight.add_event(Process::SURFACES, number, 400, applied);
+            for (&lane, device) in topology.get_lanes().iter().zip(Process::DEVICES) {
+                flight.add_event(lane, number, 400, applied.clone());
+                flight.add_event(device, number, 400, Event::OutputAccepted { frame, digest });
+            }
             flight.add_event(Process::CONTROLLERS[0], number, 500, Event::Confirmed { frame, id: None });
             parent = digest;
+            if childless == Some(number) {
+                (parent, state, setpoints) = parent_snapshot;
+            }
         }
         flight.add_command(&climb, 0, CLIMB_FRAME);
         flight.add_command(&create_release("drop"), 1, DROP_FRAME);
@@ -124,11 +151,24 @@ impl Flight {
             self.add_event(channel, number, 210, Event::Bound { id: id.clone(), frame });
         }
         if order.value.is_none() {
+            let effect = Event::Effect {
+                id: id.clone(),
+                action: order.action,
+                sequence: Sequence(number),
+                frame,
+                bound_frame: frame,
+            };
+            self.add_event(Process::AIRFRAME, number, 405, effect);
             self.add_event(Process::CONTROLLERS[0], number, 310, Event::Sent { frame, id: Some(id.clone()) });
             self.add_event(Process::CONTROLLERS[0], number, 600, Event::Confirmed { frame, id: Some(id.clone()) });
+        } else {
+            self.add_event(
+                Process::SURFACES,
+                number,
+                410,
+                Event::Executed { id: id.clone(), frame, bound_frame: frame },
+            );
         }
-        let executed = Event::Executed { id: id.clone(), frame, bound_frame: frame };
-        self.add_event(order.action.get_actuator(), number, 410, executed);
         self.add_event(Process::CLIENT, number, 900, Event::Acknowledged { id, frame });
     }
 

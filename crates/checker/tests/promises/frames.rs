@@ -25,10 +25,12 @@ fn edit_votes(flight: &mut Flight, frame: u64, edit: impl Fn(&mut Digest, &mut I
     }
 }
 
-fn add_gap(flight: &mut Flight, process: Process, cause: GapCause, frames: std::ops::Range<u64>) {
-    flight.remove_events(&[process], frames.clone());
-    flight.add_event(process, frames.start, 0, Event::Unrecorded { cause, phase: FaultPhase::Start });
-    flight.add_event(process, frames.end, 0, Event::Unrecorded { cause, phase: FaultPhase::End });
+fn add_gap(flight: &mut Flight, cause: GapCause, frames: std::ops::Range<u64>) {
+    for process in [SURFACES, Process::DEVICES[0]].into_iter().chain(CHANNELS) {
+        flight.remove_events(&[process], frames.clone());
+        flight.add_event(process, frames.start, 0, Event::Unrecorded { cause, phase: FaultPhase::Start });
+        flight.add_event(process, frames.end, 0, Event::Unrecorded { cause, phase: FaultPhase::End });
+    }
 }
 
 /// Kills `channel:2` in frame 1200 and restarts it in 1210. Its first vote is in `first_vote`.
@@ -73,7 +75,7 @@ fn p1_byzantine_channel_is_a_possible_voter_but_never_the_only_one() {
 fn p1_output_must_be_the_voted_one_and_the_recomputed_one() {
     let mut flight = Flight::new();
     edit_applied(&mut flight, 1200, |_, output, _| output[1] += 0.001);
-    flight.assert_violation(P1, "with another parent, input or output");
+    flight.assert_violation(P1, "with another parent or output");
     edit_votes(&mut flight, 1200, |_, _, output| output[1] += 0.001);
     let field = format!("field `{}`", flight.manifest.law.output_fields[1].name);
     assert_eq!(flight.assert_violation(P1, &field).first_difference.unwrap().frame, Frame(1200));
@@ -93,13 +95,15 @@ fn p1_history_must_not_fork() {
     let mut flight = Flight::new();
     edit_applied(&mut flight, 1200, |parent, _, _| *parent = create_digest(1198));
     edit_votes(&mut flight, 1200, |parent, _, _| *parent = create_digest(1198));
-    flight.assert_violation(P1, "the last applied is");
+    flight.assert_violation(P1, "does not descend from");
 }
 
 #[test]
 fn p1_reset_is_recomputed_and_needs_the_safe_state() {
     assert_eq!(Flight::with_missed(1200..1210, true).assert_clean().frames.not_recomputed, 0);
-    Flight::with_missed(1200..1202, true).assert_violation(P1, "outside the safe state");
+    Flight::with_missed(1200..1202, true).assert_violation(P1, "3 frames after its parent has reset = true");
+    Flight::with_missed(1200..1205, false).assert_clean();
+    Flight::with_missed(1200..1206, false).assert_violation(P1, "7 frames after its parent has reset = false");
 }
 
 #[test]
@@ -122,7 +126,7 @@ fn p4_frame_has_exactly_one_outcome() {
     flight.assert_violation(P4, "marked missed when frame 1200");
     for frames in [1200..1201, 1000..1003, 1990..2000] {
         let mut flight = Flight::new();
-        flight.remove_events(&[SURFACES], frames);
+        flight.remove_events(&[SURFACES, Process::DEVICES[0]], frames);
         flight.assert_violation(P4, "neither applied nor marked missed");
     }
 }
@@ -165,7 +169,7 @@ fn p4_no_sample_precedes_its_frame() {
     let mut flight = Flight::new();
     flight.get_event(Process::SENSORS[0], 1200, 50).time_ns -= 10_000_000;
     flight.assert_violation(P4, "before the frame began, by its own clock");
-    flight.assert_violation(P4, "before the frame began at the actuator");
+    flight.assert_violation(P4, "before the frame began at actuator:surfaces");
     flight.add_fault("clock:step", Process::SENSORS[0], 1190..1210);
     flight.assert_clean();
 }
@@ -179,7 +183,7 @@ fn p4_sample_repeated_after_a_clock_jump_counts_at_its_later_time() {
     flight.add_event(sensor, 1150, 102, Event::Clock { frame_time_ns: get_time_ns(1150, 102) });
     flight.assert_clean();
     flight.remove_events(&[sensor], 1200..1201);
-    flight.assert_violation(P4, "before the frame began at the actuator");
+    flight.assert_violation(P4, "before the frame began at actuator:surfaces");
 }
 
 #[test]
@@ -210,20 +214,20 @@ fn p5_never_rejoining_is_a_violation_at_any_loss() {
 
 #[test]
 fn p5_safe_state_follows_exactly_five_missed_frames() {
-    let frames = Flight::with_missed(1200..1212, false).assert_clean().frames;
+    let frames = Flight::with_missed(1200..1212, true).assert_clean().frames;
     assert_eq!((frames.missed, frames.longest_missed_run, frames.safe_state), (12, 12, 7));
     for (frame, detail) in [(1204, "after 4 missed"), (1206, "after 6 missed")] {
-        let mut flight = Flight::with_missed(1200..1212, false);
-        flight.get_event(SURFACES, 1205, 1).event = Event::SafeState { frame: Frame(frame), entered: true };
+        let mut flight = Flight::with_missed(1200..1212, true);
+        flight.get_event(Process::AIRFRAME, 1205, 1).event = Event::SafeOutput { frame: Frame(frame), entered: true };
         flight.assert_violation(P5, detail);
-        flight.events.retain(|event| !matches!(event.event, Event::SafeState { .. }));
+        flight.events.retain(|event| !matches!(event.event, Event::SafeOutput { .. }));
         flight.assert_violation(P5, "without entering the safe state");
     }
 }
 
 #[test]
 fn missed_frames_get_their_causes() {
-    let mut flight = Flight::with_missed(1200..1220, false);
+    let mut flight = Flight::with_missed(1200..1220, true);
     flight.add_fault("pause", CHANNELS[0], 1202..1210);
     flight.add_fault("pause", CHANNELS[1], 1204..1206);
     flight.add_event(Process::PROBE, 1216, 9000, Event::Stall { duration_us: 5000 });
@@ -250,14 +254,14 @@ fn empty_record_and_unexplained_gaps_fail() {
     let mut flight = Flight::new();
     flight.add_event(CHANNELS[0], 1200, 0, Event::Gap { event_count: 3 });
     flight.assert_violation(Record, "dropped 3 events");
-    add_gap(&mut flight, SURFACES, GapCause::Damaged, 1200..1300);
+    add_gap(&mut flight, GapCause::Damaged, 1200..1300);
     flight.assert_violation(Record, "corrupt or missing");
 }
 
 #[test]
 fn explained_gap_is_unchecked_and_recomputation_resumes_at_two_checkpoints() {
     let mut flight = Flight::new();
-    add_gap(&mut flight, SURFACES, GapCause::HostDown, 1200..1300);
+    add_gap(&mut flight, GapCause::HostDown, 1200..1300);
     let frames = flight.assert_clean().frames;
     assert_eq!((frames.total, frames.unchecked, frames.not_recomputed), (1000, 100, CHECKPOINT_FRAME + 1 - 1300));
     flight.events.retain(|event| !matches!(event.event, Event::Checkpoint { .. }) || event.process == CHANNELS[0]);

@@ -165,8 +165,7 @@ impl Supervisor {
     /// Sets the manifest's host, placement and process count.
     pub fn describe_host(&self, manifest: &mut Manifest) {
         manifest.host_index = self.plan.config.host_index as u32;
-        manifest.host_count = self.get_fleet().hosts.len() as u32;
-        manifest.placement = self.get_fleet().list_placement();
+        self.get_fleet().describe_placement(manifest);
         manifest.process_count = self.children.len() as u64 + 1;
     }
 

@@ -69,8 +69,8 @@ pub struct History {
 
 pub fn read_history(record: &Record, aircraft: u32) -> anyhow::Result<History> {
     let mut history = History::default();
-    for recorded in record.read_aircraft(aircraft)? {
-        let timed = recorded?.timed;
+    for recorded in record.read_aircraft(aircraft) {
+        let timed = recorded.timed;
         match timed.event {
             Event::Fault(fault) if fault.phase == FaultPhase::Start => history.unended_faults.push(*fault),
             Event::Fault(end) => {

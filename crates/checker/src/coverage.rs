@@ -1,0 +1,161 @@
+//! What part of a flight its record covers. `check`, `replay`, `explain`, `export` and the report all state it from here.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use gerrow_record::{Event, FaultPhase, Frame, GapCause, Process, RecordedEvent};
+use serde::{Deserialize, Serialize};
+
+use crate::report::{MAX_LIST_LENGTH, merge_lists, merge_maps};
+
+const MAX_PRINTED_GAPS: usize = 5;
+
+/// An interval of one aircraft's flight whose events are absent.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Gap {
+    pub aircraft: u32,
+    /// `None` for all hosts.
+    pub host: Option<u32>,
+    /// `None` for the start of the flight.
+    pub first_frame: Option<Frame>,
+    /// `None` for the end of the flight.
+    pub last_frame: Option<Frame>,
+    pub cause: GapCause,
+}
+
+impl Gap {
+    pub fn overlaps_frames(&self, first: Frame, last: Frame) -> bool {
+        self.first_frame.is_none_or(|frame| frame <= last) && self.last_frame.is_none_or(|frame| frame >= first)
+    }
+}
+
+impl fmt::Display for Gap {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let host = self.host.map(|host| format!(" on host {host}")).unwrap_or_default();
+        let interval = match (self.first_frame, self.last_frame) {
+            (None, None) => "the whole flight".to_owned(),
+            (None, Some(last)) => format!("up to frame {last}"),
+            (Some(first), None) => format!("from frame {first} on"),
+            (Some(first), Some(last)) => format!("frames {first} to {last}"),
+        };
+        write!(formatter, "aircraft {}{host}, {interval}: {}", self.aircraft, describe_cause(self.cause))
+    }
+}
+
+pub(crate) fn describe_cause(cause: GapCause) -> &'static str {
+    match cause {
+        GapCause::SizeBound => "deleted to keep the record within --max-record-mib",
+        GapCause::WriteFailed => "the record's disk was full or failed",
+        GapCause::HostDown => "the host was down, or has not yet written this far",
+        GapCause::Damaged => "the record's files are corrupt or missing",
+        GapCause::HostMissing => "the host's directory was not given",
+        GapCause::Interrupted => "the run was stopped before its end",
+        GapCause::Overflow => "the recorder dropped events",
+    }
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Coverage {
+    /// Never truncated, unlike `gaps`.
+    pub gap_counts: BTreeMap<GapCause, u64>,
+    pub gaps: Vec<Gap>,
+    /// One message for each file that is damaged or can't be read.
+    pub file_errors: Vec<String>,
+}
+
+impl Coverage {
+    pub fn is_complete(&self) -> bool {
+        self.gap_counts.is_empty() && self.file_errors.is_empty()
+    }
+
+    /// Returns whether something that was written can't be read.
+    pub fn is_damaged(&self) -> bool {
+        self.gap_counts.contains_key(&GapCause::Damaged)
+    }
+
+    pub fn add_gap(&mut self, gap: Gap) {
+        *self.gap_counts.entry(gap.cause).or_default() += 1;
+        if self.gaps.len() < MAX_LIST_LENGTH {
+            self.gaps.push(gap);
+        }
+    }
+
+    pub fn merge_coverage(&mut self, other: Self) {
+        merge_maps(&mut self.gap_counts, other.gap_counts);
+        merge_lists(&mut self.gaps, other.gaps, MAX_LIST_LENGTH);
+        self.add_file_errors(other.file_errors);
+    }
+
+    pub fn add_file_errors(&mut self, errors: Vec<String>) {
+        merge_lists(&mut self.file_errors, errors, MAX_LIST_LENGTH);
+        self.file_errors.dedup();
+    }
+
+    /// Returns a few lines that name what is absent and why, with at least one for each listed cause.
+    pub fn format_lines(&self) -> Vec<String> {
+        let is_first_of_cause = |index: usize| self.gaps[..index].iter().all(|gap| gap.cause != self.gaps[index].cause);
+        let indexes = (0..self.gaps.len()).filter(|&index| index < MAX_PRINTED_GAPS || is_first_of_cause(index));
+        let mut lines: Vec<_> = indexes.map(|index| format!("Not in the record: {}.", self.gaps[index])).collect();
+        let other_count = self.gap_counts.values().sum::<u64>() - lines.len() as u64;
+        lines.extend((other_count > 0).then(|| format!("Not in the record: {other_count} more intervals.")));
+        lines.extend(self.file_errors.iter().take(MAX_PRINTED_GAPS).cloned());
+        lines
+    }
+}
+
+/// Derives one aircraft's [`Coverage`] from its events.
+#[derive(Clone)]
+pub(crate) struct CoverageTracker {
+    aircraft: u32,
+    coverage: Coverage,
+    /// By host. The reader marks a gap once for each process of the host.
+    open_gaps: BTreeMap<u32, Gap>,
+    last_times_ns: [Option<i64>; Process::COUNT],
+}
+
+impl CoverageTracker {
+    pub fn new(aircraft: u32) -> Self {
+        Self { aircraft, coverage: <_>::default(), open_gaps: BTreeMap::new(), last_times_ns: [None; Process::COUNT] }
+    }
+
+    pub fn get_last_time_ns(&self, process: Process) -> Option<i64> {
+        self.last_times_ns[process.get_index()]
+    }
+
+    pub fn get_end_ns(&self) -> Option<i64> {
+        self.last_times_ns.into_iter().max().flatten()
+    }
+
+    pub fn observe_event(&mut self, event: &RecordedEvent) {
+        let previous_ns = self.last_times_ns[event.timed.process.get_index()].replace(event.aligned_ns);
+        if Process::DEVICES.contains(&event.timed.process) {
+            // They share the airframe's ring. Another host's devices can have recorded later, hence the oldest time.
+            let times_ns = Process::DEVICES.map(|device| self.get_last_time_ns(device));
+            self.last_times_ns[Process::AIRFRAME.get_index()] = times_ns.into_iter().flatten().min();
+        }
+        let (aircraft, host) = (self.aircraft, event.clock.host);
+        let get_frame = |time_ns: i64| (time_ns >= 0).then(|| Frame::from_time_ns(time_ns));
+        let create_gap =
+            |cause, first_frame, last_frame| Gap { aircraft, host: Some(host), first_frame, last_frame, cause };
+        match event.timed.event {
+            Event::Unrecorded { cause, phase: FaultPhase::Start } => {
+                self.open_gaps.insert(host, create_gap(cause, get_frame(event.aligned_ns), None));
+            }
+            Event::Unrecorded { phase: FaultPhase::End, .. } => {
+                if let Some(gap) = self.open_gaps.remove(&host) {
+                    self.coverage.add_gap(Gap { last_frame: get_frame(event.aligned_ns), ..gap });
+                }
+            }
+            Event::Gap { .. } => {
+                let gap = create_gap(GapCause::Overflow, previous_ns.and_then(get_frame), get_frame(event.aligned_ns));
+                self.coverage.add_gap(gap);
+            }
+            _ => {}
+        }
+    }
+
+    pub fn finish_coverage(mut self) -> Coverage {
+        self.open_gaps.into_values().for_each(|gap| self.coverage.add_gap(gap));
+        self.coverage
+    }
+}

@@ -1,0 +1,83 @@
+//! P4: a lane applies each frame or marks it missed, once and in order.
+
+use std::ops::Range;
+
+use gerrow_record::{Frame, Process};
+
+use crate::Promise;
+use crate::context::Context;
+
+#[derive(Clone)]
+pub struct Lane {
+    process: Process,
+    /// The first frame that has no outcome yet.
+    next: Option<Frame>,
+    /// The first frame that needs an outcome, if the lane has recorded none.
+    first_due: Option<Frame>,
+    /// Since the last outcome.
+    has_gap: bool,
+    has_restarted: bool,
+}
+
+impl Lane {
+    pub fn new(process: Process) -> Self {
+        Self { process, next: None, first_due: None, has_gap: false, has_restarted: false }
+    }
+
+    pub fn get_next_frame(&self) -> Option<Frame> {
+        self.next
+    }
+
+    pub fn require_outcomes_from(&mut self, frame: Frame) {
+        self.first_due = Some(frame);
+    }
+
+    pub fn mark_gap(&mut self) {
+        self.has_gap = true;
+    }
+
+    pub fn mark_restart(&mut self) {
+        self.has_restarted = true;
+    }
+
+    pub fn judge_applied(&mut self, context: &mut Context, frame: Frame, time_ns: i64) {
+        self.next = self.next.or(self.first_due.map(|first| first.min(frame)));
+        self.judge_outcome(context, frame..frame + 1, "applied", time_ns);
+    }
+
+    pub fn judge_missed(&mut self, context: &mut Context, frames: Range<Frame>, time_ns: i64) {
+        self.judge_outcome(context, frames, "marked missed", time_ns);
+    }
+
+    fn judge_outcome(&mut self, context: &mut Context, frames: Range<Frame>, verb: &str, time_ns: i64) {
+        let next = self.next.unwrap_or(frames.start);
+        self.judge_skipped(context, next..frames.start);
+        if frames.start < next
+            && (!self.has_restarted || context.impairments.are_clocks_bounded(self.process, time_ns..=time_ns))
+        {
+            let detail =
+                format!("the frame was {verb} when frame {} already had its outcome at {}", next - 1, self.process);
+            context.add_violation(Promise::P4, frames.start, detail);
+        }
+        self.next = Some(next.max(frames.end));
+        self.has_gap = false;
+        self.has_restarted &= frames.end <= next;
+    }
+
+    /// `end` is the end of the window, and `end_ns` that of the record. The window's last frame may not have ended.
+    pub fn judge_remainder(&self, context: &mut Context, end: Frame, end_ns: i64) {
+        if let Some(next) = self.next.or(self.first_due).filter(|&next| next + 1 < end)
+            && !context.impairments.find_stopped(end_ns..=end_ns).has_any(self.process)
+        {
+            self.judge_skipped(context, next..end);
+        }
+    }
+
+    fn judge_skipped(&self, context: &mut Context, frames: Range<Frame>) {
+        if !self.has_gap && !frames.is_empty() {
+            let (first, last, process) = (frames.start, frames.end - 1, self.process);
+            let detail = format!("frames {first} to {last} are neither applied nor marked missed by {process}");
+            context.add_violation(Promise::P4, first, detail);
+        }
+    }
+}

@@ -1,0 +1,235 @@
+//! Gives each frame of the aircraft one outcome. It is *applied* if a majority of the lanes' devices accepted it,
+//! *unchecked* if devices whose record is absent could complete such a majority, and otherwise *missed*.
+
+mod lane;
+mod misses;
+mod safe_state;
+pub mod tally;
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use gerrow_record::{Frame, GapCause, Process};
+
+use self::lane::Lane;
+use self::misses::Activity;
+pub use self::safe_state::SAFE_STATE_MISS_COUNT;
+use self::safe_state::SafeState;
+use self::tally::{Movement, Tally};
+use crate::context::Context;
+use crate::evidence::Evidence;
+use crate::impairments::Span;
+use crate::report::MissedRun;
+use crate::{Gap, Promise};
+
+const FRAMES_PER_SECOND: u64 = 50;
+
+#[derive(Clone)]
+pub struct Frames {
+    pub lanes: [Lane; 3],
+    pub safe_state: SafeState,
+    /// The frames that the report counts: the `Window`, or else all from the first applied one.
+    counted: Option<Range<Frame>>,
+    has_window: bool,
+    last_applied: Option<Frame>,
+    /// The first frame that has no outcome yet.
+    next: Option<Frame>,
+    missed_run_length: u64,
+    /// Aligned time minus frame time, as of the last applied frame.
+    offset_ns: i64,
+}
+
+impl Frames {
+    pub fn new() -> Self {
+        Self {
+            lanes: Process::LANES.map(Lane::new),
+            safe_state: <_>::default(),
+            counted: None,
+            has_window: false,
+            last_applied: None,
+            next: None,
+            missed_run_length: 0,
+            offset_ns: 0,
+        }
+    }
+
+    /// Must be called before the window's first frame is judged.
+    pub fn set_window(&mut self, context: &mut Context, frames: Range<Frame>) {
+        if !std::mem::replace(&mut self.has_window, true) {
+            self.lanes.iter_mut().for_each(|lane| lane.require_outcomes_from(frames.start));
+            (self.counted, self.missed_run_length) = (Some(frames), 0);
+            context.report.clear_frames();
+        }
+    }
+
+    pub fn is_counted(&self, frame: Frame) -> bool {
+        self.counted.as_ref().is_some_and(|counted| counted.contains(&frame))
+    }
+
+    /// Returns the index of `frame` among the counted frames, which are the report's time axis.
+    pub fn get_frame_index(&self, frame: Frame) -> u64 {
+        frame.count_since(self.counted.as_ref().map_or(frame, |counted| counted.start))
+    }
+
+    /// Returns the index of `frame`'s second in the report's timeline.
+    pub fn get_second(&self, frame: Frame) -> u64 {
+        self.get_frame_index(frame) / FRAMES_PER_SECOND
+    }
+
+    /// Returns the last frame that has an outcome, which locates a violation that has no frame of its own.
+    pub fn get_last_frame(&self) -> Frame {
+        self.next.unwrap_or_default() - 1
+    }
+
+    pub fn get_frame_at(&self, aligned_ns: i64) -> Frame {
+        Frame::from_time_ns(aligned_ns.saturating_sub(self.offset_ns))
+    }
+
+    pub fn get_span(&self, frames: Range<Frame>) -> Span {
+        let get_time_ns = |frame: Frame| frame.get_start_ns().saturating_add(self.offset_ns);
+        get_time_ns(frames.start)..=get_time_ns(frames.end).saturating_sub(1)
+    }
+
+    /// Counts the frame of `tally`, and the earlier frames that no lane applied.
+    pub fn count_tally(
+        &mut self,
+        context: &mut Context,
+        evidence: &Evidence,
+        tally: &Tally,
+        movement: Option<Movement>,
+    ) {
+        let frame = tally.frame;
+        let Some(Movement { moment, offset_ns }) = movement else {
+            return self.count_unapplied(context, evidence, frame + 1, Some(tally));
+        };
+        self.counted.get_or_insert(frame..Frame(u64::MAX));
+        self.offset_ns = moment.aligned_ns.saturating_sub(frame.get_start_ns()).saturating_sub(offset_ns.unwrap_or(0));
+        self.count_unapplied(context, evidence, frame, None);
+        self.end_outage(context, frame);
+        if self.next <= Some(frame) && self.is_counted(frame) {
+            context.report.frames.applied += 1;
+            let absent = tally.acceptances.iter().zip(context.get_device_recorders());
+            let missed = absent.filter(|&(acceptance, &recorder)| {
+                acceptance.is_none()
+                    && !misses::find_unrecorded(context, self.get_span(frame..frame + 1)).has_any(recorder)
+            });
+            context.report.frames.lane_missed += missed.count() as u64;
+            if let Some(offset_ns) = offset_ns {
+                context.report.frame_latency_us.record_value(offset_ns.max(0) as u64 / 1000);
+            }
+        }
+        (self.next, self.last_applied, self.missed_run_length) = (self.next.max(Some(frame + 1)), Some(frame), 0);
+    }
+
+    /// Counts the frames that a majority of the lanes has passed. Returns the first frame without an outcome.
+    pub fn count_marked(&mut self, context: &mut Context, evidence: &Evidence) -> Frame {
+        let mut next_frames = self.lanes.each_ref().map(Lane::get_next_frame);
+        next_frames.sort_unstable();
+        if let Some(end) = next_frames[next_frames.len() - context.topology.get_lane_majority()] {
+            self.count_unapplied(context, evidence, end, None);
+        }
+        self.next.unwrap_or_default()
+    }
+
+    /// `end_ns` is the time of the record's last event.
+    pub fn judge_remainder(&mut self, context: &mut Context, evidence: &Evidence, end_ns: i64) {
+        if let Some(window) = self.counted.clone().filter(|_| self.has_window) {
+            let tail = self.next.unwrap_or_default().max(window.start)..window.end;
+            if self.get_frame_at(end_ns) + 1 >= window.end || self.count_frames(&tail) <= 1 {
+                let lanes = &self.lanes[..context.topology.get_lanes().len()];
+                lanes.iter().for_each(|lane| lane.judge_remainder(context, window.end, end_ns));
+                let has_gap = !context.impairments.find_unrecorded(end_ns).is_empty();
+                if has_gap || self.count_frames(&tail) > 1 {
+                    self.count_unapplied(context, evidence, window.end, None);
+                }
+            } else {
+                context.report.frames.unchecked += self.count_frames(&tail);
+                let (aircraft, cause) = (context.aircraft, GapCause::Interrupted);
+                let (first_frame, last_frame) = (Some(tail.start), Some(tail.end - 1));
+                context.report.coverage.add_gap(Gap { aircraft, host: None, cause, first_frame, last_frame });
+            }
+        }
+        // The frame after the last recorded one may not have begun.
+        let last_frame = self.get_last_frame();
+        let is_in_safe_state = self.end_outage(context, last_frame);
+        let counts = &mut context.report.frames;
+        counts.safe_state += u64::from(is_in_safe_state && self.is_counted(last_frame));
+        counts.total = counts.applied.saturating_add(counts.missed).saturating_add(counts.unchecked);
+        if self.last_applied.is_none() && counts.unchecked == 0 {
+            context.add_violation(Promise::Record, last_frame, "the record has no applied frame".to_owned());
+        }
+    }
+
+    /// Returns whether the safe state was entered between the last applied frame and `end`.
+    fn end_outage(&mut self, context: &mut Context, end: Frame) -> bool {
+        if self.last_applied.is_none() {
+            self.safe_state.mark_interruption();
+        }
+        let missed = self.last_applied.map_or(end, |last| last + 1)..end;
+        let entry = self.safe_state.judge_outage(context, missed.clone(), self.get_span(missed));
+        context.report.frames.safe_state += entry.map_or(0, |entry| self.count_frames(&(entry..end)));
+        entry.is_some()
+    }
+
+    /// Gives an outcome to the frames before `end`. A run can be days long, so it is split only where something changes.
+    fn count_unapplied(&mut self, context: &mut Context, evidence: &Evidence, end: Frame, tally: Option<&Tally>) {
+        let frames = self.clip_frames(&(self.next.unwrap_or_default()..end));
+        self.next = self.next.max(Some(end));
+        if frames.is_empty() {
+            return;
+        }
+        let mut activities = misses::collect_activity(evidence, &frames, tally);
+        let edges_ns = misses::collect_edges_ns(context, self.get_span(frames.clone()));
+        let changes = edges_ns.into_iter().map(|time_ns| self.get_frame_at(time_ns)).chain(activities.keys().copied());
+        let edges = changes.flat_map(|frame| [frame, frame + 1]).filter(|frame| frames.contains(frame));
+        let edges: BTreeSet<_> = edges.chain([frames.start, frames.end]).collect();
+        for (&start, &end) in edges.iter().zip(edges.iter().skip(1)) {
+            self.count_segment(context, start..end, &activities.remove(&start).unwrap_or_default());
+        }
+    }
+
+    fn count_segment(&mut self, context: &mut Context, frames: Range<Frame>, activity: &Activity) {
+        let (frame, count) = (frames.start, frames.end.count_since(frames.start));
+        let span = self.get_span(frame..frame + 1);
+        let unrecorded = misses::find_unrecorded(context, span.clone());
+        let recorders = Process::DEVICES.into_iter().zip(context.get_device_recorders());
+        let missed =
+            recorders.filter(|&(device, &recorder)| !activity.active.has_any(device) && !unrecorded.has_any(recorder));
+        let missed_lane_count = missed.count();
+        context.report.frames.lane_missed += count.saturating_mul(missed_lane_count as u64);
+        if missed_lane_count < context.topology.get_lane_majority() {
+            context.report.frames.unchecked += count;
+            self.missed_run_length = 0;
+            return self.safe_state.mark_interruption();
+        }
+        self.missed_run_length += count;
+        let longest_length = &mut context.report.frames.longest_missed_run;
+        *longest_length = self.missed_run_length.max(*longest_length);
+        let stalled = context.impairments.find_stalled(span.clone());
+        let stalled = context.iter_frame_path().filter(|&process| stalled.has_any(process));
+        let run = MissedRun {
+            frame,
+            aircraft: context.aircraft,
+            frame_index: self.get_frame_index(frame),
+            count,
+            cause: misses::find_cause(context, span),
+            stage: activity.find_stage(context),
+            silent: context
+                .iter_frame_path()
+                .filter(|&process| !(activity.active | unrecorded).has_any(process))
+                .collect(),
+            stalled_hosts: stalled.map(|process| context.get_host(process)).collect(),
+        };
+        context.report.add_missed_run(self.get_second(frame), run);
+    }
+
+    fn clip_frames(&self, frames: &Range<Frame>) -> Range<Frame> {
+        let counted = self.counted.clone().unwrap_or_default();
+        frames.start.max(counted.start)..frames.end.min(counted.end)
+    }
+
+    fn count_frames(&self, frames: &Range<Frame>) -> u64 {
+        let clipped = self.clip_frames(frames);
+        clipped.end.count_since(clipped.start)
+    }
+}

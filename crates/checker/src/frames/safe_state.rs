@@ -1,0 +1,66 @@
+//! P5: the surface goes to the safe output after exactly five missed frames.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use gerrow_record::{Frame, ProcessSet};
+
+use crate::Promise;
+use crate::context::Context;
+use crate::impairments::{SECOND_NS, Span};
+
+pub const SAFE_STATE_MISS_COUNT: u64 = 5;
+
+#[derive(Clone, Default)]
+pub struct SafeState {
+    /// The recorded entries that no outage has claimed yet, with their times.
+    entries: VecDeque<(Frame, i64)>,
+    /// Since the last output, frames were unchecked, or the process that records the entries restarted.
+    is_interrupted: bool,
+}
+
+impl SafeState {
+    pub fn add_entry(&mut self, frame: Frame, aligned_ns: i64) {
+        self.entries.push_back((frame, aligned_ns));
+    }
+
+    pub fn mark_interruption(&mut self) {
+        self.is_interrupted = true;
+    }
+
+    /// Judges the frames between two outputs, which lasted for `span`. Returns the first frame in the safe state.
+    pub fn judge_outage(&mut self, context: &mut Context, missed: Range<Frame>, span: Span) -> Option<Frame> {
+        // An entry's frame is above that of a later output if the frame clock was set back.
+        let oldest_ns = span.end().saturating_sub(SECOND_NS / 2);
+        let pop_entry = || self.entries.pop_front_if(|(frame, time_ns)| *frame <= missed.end || *time_ns < oldest_ns);
+        let entry = std::iter::from_fn(pop_entry).map(|(frame, _)| frame).min();
+        let expected = Some(missed.start + SAFE_STATE_MISS_COUNT).filter(|&frame| frame <= missed.end);
+        if std::mem::take(&mut self.is_interrupted) || entry == expected {
+            return entry;
+        }
+        let (impairments, span) = (&context.impairments, span.start().saturating_sub(SECOND_NS)..=*span.end());
+        if impairments.find_impaired(span.clone()).has_any(context.get_surface_recorder())
+            || !impairments.are_clocks_bounded(ProcessSet::LANES, span)
+        {
+            return entry;
+        }
+        let detail = match entry.map(|frame| frame.count_since(missed.start)) {
+            Some(count) => format!("the safe state was entered after {count} missed frames; expected 5"),
+            None => {
+                let count = missed.end.count_since(missed.start);
+                format!("{count} consecutive frames were missed without entering the safe state")
+            }
+        };
+        let is_early = entry.is_some_and(|frame| frame < missed.start + SAFE_STATE_MISS_COUNT);
+        // A real network can lose what the devices accepted on its way to a simulated airframe. The lane of a version 1
+        // record entered the safe state only when it next ran.
+        let is_overrun =
+            if context.has_devices { is_early && context.has_real_network() } else { !is_early && entry.is_some() };
+        if is_overrun {
+            context.report.overruns.safe_state += 1;
+        } else {
+            context.add_violation(Promise::P5, entry.unwrap_or(missed.end), detail);
+        }
+        entry
+    }
+}

@@ -1,0 +1,142 @@
+//! Groups the events of the lanes and their devices by frame.
+
+use std::collections::VecDeque;
+
+use gerrow_law::Values;
+use gerrow_record::{Digest, Frame, Process};
+
+use crate::Promise;
+use crate::context::Context;
+use crate::evidence::Vote;
+use crate::moment::Moment;
+
+/// A lane's `Applied` event.
+#[derive(Clone)]
+pub struct Application {
+    pub moment: Moment,
+    pub digest: Digest,
+    pub parent: Digest,
+    pub output: Values,
+    pub offset_us: u32,
+}
+
+impl Application {
+    /// Returns the time from the frame's boundary at this lane to `moment`, if that is on the lane's host.
+    pub fn measure_offset_ns(&self, moment: Moment) -> Option<i64> {
+        Some(moment.measure_since_ns(self.moment)?.saturating_add(i64::from(self.offset_us) * 1000))
+    }
+}
+
+/// A device's `OutputAccepted` event.
+#[derive(Clone, Copy)]
+pub struct Acceptance {
+    pub moment: Moment,
+    pub digest: Digest,
+}
+
+/// What the lanes and their devices recorded for one frame, by lane.
+#[derive(Clone)]
+pub struct Tally {
+    pub frame: Frame,
+    pub digest: Digest,
+    pub aligned_ns: i64,
+    pub applications: [Option<Application>; 3],
+    pub acceptances: [Option<Acceptance>; 3],
+}
+
+/// The arrival that completed a majority of the devices, and so moved the surface.
+#[derive(Clone, Copy)]
+pub struct Movement {
+    pub moment: Moment,
+    /// `None` if the lane's own event is unrecorded.
+    pub offset_ns: Option<i64>,
+}
+
+impl Tally {
+    /// P1: all lanes and devices have the same record, as voted. P4: a device takes only what its lane applied.
+    pub fn judge_agreement(&self, context: &mut Context, vote: Option<&Vote>) {
+        for (lane, (application, acceptance)) in self.applications.iter().zip(&self.acceptances).enumerate() {
+            let applied = application.as_ref().map(|application| application.digest);
+            let mut digests = applied.into_iter().chain(acceptance.map(|acceptance| acceptance.digest));
+            if let Some(other) = digests.find(|&digest| digest != self.digest) {
+                let detail =
+                    format!("two records were applied in one frame: {}, and {other} at lane {lane}", self.digest);
+                context.add_violation(Promise::P1, self.frame, detail);
+            } else if let Some((application, vote)) = application.as_ref().zip(vote)
+                && (application.parent, &application.output) != (vote.parent, &vote.output)
+            {
+                let detail =
+                    format!("lane {lane} applied {} with another parent or output than was voted", self.digest);
+                context.add_difference(self.frame, detail);
+            }
+            if acceptance.is_some()
+                && application.is_none()
+                && !context.impairments.find_unrecorded(self.aligned_ns).has_any(Process::LANES[lane])
+            {
+                let detail = format!("device:{lane} accepted an output that its lane did not record as applied");
+                context.add_violation(Promise::P4, self.frame, detail);
+            }
+        }
+    }
+
+    /// Returns the time from the frame's boundary to the output's arrival at the device of `lane`.
+    pub fn measure_arrival_ns(&self, lane: usize) -> Option<i64> {
+        self.applications[lane].as_ref()?.measure_offset_ns(self.acceptances[lane]?.moment)
+    }
+
+    pub fn find_movement(&self, lane_majority: usize) -> Option<Movement> {
+        let mut arrivals: [_; 3] = std::array::from_fn(|lane| {
+            Some(Movement { moment: self.acceptances[lane]?.moment, offset_ns: self.measure_arrival_ns(lane) })
+        });
+        let first_clock = arrivals.iter().flatten().next()?.moment.clock;
+        let clock =
+            first_clock.filter(|_| arrivals.iter().flatten().all(|arrival| arrival.moment.clock == first_clock));
+        arrivals.sort_unstable_by_key(|arrival| {
+            let get_time_ns = |arrival: Movement| clock.map(|_| arrival.moment.time_ns).or(arrival.offset_ns);
+            (arrival.is_none(), arrival.and_then(get_time_ns))
+        });
+        arrivals[lane_majority - 1].map(|arrival| Movement { moment: Moment { clock, ..arrival.moment }, ..arrival })
+    }
+}
+
+/// The tallies that wait for judgment, in frame order.
+#[derive(Clone, Default)]
+pub struct Tallies(VecDeque<Tally>);
+
+impl Tallies {
+    pub fn add_application(&mut self, lane: usize, frame: Frame, application: Application) {
+        let Application { moment, digest, .. } = application;
+        let tally = self.find_or_insert(frame, digest, moment, |tally| tally.applications[lane].is_some());
+        tally.applications[lane] = Some(application);
+    }
+
+    pub fn add_acceptance(&mut self, lane: usize, frame: Frame, acceptance: Acceptance) {
+        let Acceptance { moment, digest } = acceptance;
+        let tally = self.find_or_insert(frame, digest, moment, |tally| tally.acceptances[lane].is_some());
+        tally.acceptances[lane] = Some(acceptance);
+    }
+
+    pub fn pop_due(&mut self, due_ns: i64) -> Option<Tally> {
+        self.0.pop_front_if(|tally| tally.aligned_ns <= due_ns)
+    }
+
+    /// Hosts are aligned only to a few frames, so an event moves ahead of other authors' later frames. It never moves
+    /// ahead of its own author's, whose order is exact.
+    fn find_or_insert(
+        &mut self,
+        frame: Frame,
+        digest: Digest,
+        moment: Moment,
+        has_author: impl Fn(&Tally) -> bool,
+    ) -> &mut Tally {
+        let index =
+            self.0.iter().rposition(|tally| tally.frame < frame || has_author(tally)).map_or(0, |last| last + 1);
+        let next = self.0.get(index);
+        if next.is_none_or(|tally| tally.frame != frame) {
+            let aligned_ns = next.map_or(moment.aligned_ns, |tally| tally.aligned_ns.min(moment.aligned_ns));
+            let tally = Tally { frame, digest, aligned_ns, applications: <_>::default(), acceptances: [None; 3] };
+            self.0.insert(index, tally);
+        }
+        &mut self.0[index]
+    }
+}

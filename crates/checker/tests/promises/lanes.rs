@@ -1,0 +1,127 @@
+//! The clauses about three lanes, their devices and the sensors.
+
+use gerrow_checker::MissStage;
+use gerrow_checker::Promise::{P1, P2, P4};
+use gerrow_record::*;
+
+use crate::flight::*;
+
+const LANES: [Process; 3] = Process::LANES;
+const DEVICES: [Process; 3] = Process::DEVICES;
+
+fn create_plan() -> Plan {
+    Plan { topology: Topology::THREE_LANES, ..<_>::default() }
+}
+
+/// Makes `lanes` mark frame `number` missed in place of applying it.
+fn mark_missed(flight: &mut Flight, lanes: &[usize], number: u64) {
+    for &lane in lanes {
+        flight.remove_events(&[DEVICES[lane]], number..number + 1);
+        let event = Event::Missed { frame: Frame(number), count: 1 };
+        *flight.get_event(LANES[lane], number, 400) =
+            TimedEvent { process: LANES[lane], time_ns: get_time_ns(number + 1, 0), event };
+    }
+}
+
+#[test]
+fn frame_is_applied_when_two_devices_accept_it() {
+    let mut flight = Flight::from_plan(create_plan());
+    mark_missed(&mut flight, &[0], 1200);
+    flight.get_event(DEVICES[1], 1200, 400).time_ns += 3_000_000;
+    flight.get_event(DEVICES[2], 1300, 400).time_ns += 9_000_000;
+    let report = flight.assert_clean();
+    assert_eq!((report.frames.missed, report.frames.lane_missed, report.frame_latency_us.get_max()), (0, 1, 3400));
+    flight.get_event(DEVICES[2], 1200, 400).event = Event::OutputDiscarded { frame: Frame(1200), late_us: 1 };
+    let report = flight.assert_clean();
+    assert_eq!((report.frames.applied, report.frames.missed, report.frames.lane_missed), (999, 1, 2));
+    assert_eq!(report.missed_runs[0].stage, MissStage::Device);
+}
+
+#[test]
+fn p1_all_lanes_apply_the_same_record() {
+    let mut flight = Flight::from_plan(create_plan());
+    flight.get_event(DEVICES[2], 1200, 400).event =
+        Event::OutputAccepted { frame: Frame(1200), digest: create_digest(1) };
+    flight.assert_violation(P1, "two records were applied in one frame");
+}
+
+#[test]
+fn p4_each_lane_gives_each_frame_one_outcome() {
+    let mut flight = Flight::from_plan(create_plan());
+    flight.remove_events(&[LANES[2]], 1200..1201);
+    flight.assert_violation(P4, "neither applied nor marked missed by lane:2");
+    flight.add_event(LANES[2], 1201, 0, Event::Missed { frame: Frame(1200), count: 1 });
+    flight.assert_violation(P4, "device:2 accepted an output that its lane did not record");
+}
+
+#[test]
+fn p4_device_accepts_nothing_late_whatever_its_lane_recorded() {
+    let mut flight = Flight::from_plan(create_plan());
+    flight.get_event(DEVICES[1], 1999, 400).time_ns += 2 * FRAME_NS;
+    flight.assert_violation(P4, "device:1 accepted an output 20400 us after the deadline");
+}
+
+#[test]
+fn p1_parent_that_no_lane_applied_is_checked_and_its_setpoint_executes() {
+    let mut flight = Flight::from_plan(create_plan());
+    mark_missed(&mut flight, &[0, 1, 2], CLIMB_FRAME);
+    mark_missed(&mut flight, &[0, 1], CLIMB_FRAME + 1);
+    mark_missed(&mut flight, &[0, 1, 2], CLIMB_FRAME + 2);
+    flight.assert_violation(gerrow_checker::Promise::P3, "before it executed");
+    flight.get_event(Process::CLIENT, CLIMB_FRAME, 900).time_ns += 3 * FRAME_NS;
+    let report = flight.assert_clean();
+    assert_eq!((report.frames.missed, report.frames.not_recomputed, report.commands.counts.executed), (3, 0, 2));
+    flight.remove_events(&Process::CHANNELS[..2], CLIMB_FRAME + 2..CLIMB_FRAME + 3);
+    flight.assert_violation(P1, "votes of 1 healthy");
+}
+
+#[test]
+fn p1_only_a_record_that_did_not_move_the_surface_may_leave_the_history() {
+    let mut flight = Flight::from_plan(Plan { childless: Some(1200), ..create_plan() });
+    mark_missed(&mut flight, &[0], 1200);
+    flight.assert_violation(P1, "does not descend from");
+    mark_missed(&mut flight, &[1], 1200);
+    assert_eq!(flight.assert_clean().frames.not_recomputed, 0);
+}
+
+#[test]
+fn p2_setpoint_of_a_record_that_left_the_history_did_not_execute() {
+    let mut flight = Flight::from_plan(Plan { childless: Some(CLIMB_FRAME), ..create_plan() });
+    mark_missed(&mut flight, &[0, 1], CLIMB_FRAME);
+    flight.assert_violation(P2, "`climb` as executed, but it had no effect");
+}
+
+#[test]
+fn p1_healthy_sensor_does_not_stay_omitted() {
+    let create_flight = |omitted| Flight::from_plan(Plan { omitted, ..<_>::default() });
+    assert_eq!(create_flight(1200..1249).assert_clean().frames.samples_omitted, 49);
+    let mut flight = create_flight(1200..1250);
+    flight.add_fault("byzantine", Process::CHANNELS[1], 1100..1900);
+    flight.assert_violation(P1, "left out the samples of the healthy sensor:2");
+    flight.add_fault("partition", Process::SENSORS[2], 1200..1210);
+    flight.assert_clean();
+}
+
+#[test]
+fn missed_frame_names_its_stage_and_its_silent_processes_and_stalled_hosts() {
+    let mut flight = Flight::from_plan(Plan { childless: Some(1200), ..create_plan() });
+    flight.manifest.placement = vec![(0..16).collect()];
+    flight.add_peer_stall(LANES[1], 1200..1201);
+    flight.add_peer_stall(Process::CARGO, 1200..1201);
+    let get_run = |flight: &Flight| flight.assert_clean().missed_runs.remove(0);
+    mark_missed(&mut flight, &[1, 2], 1200);
+    let run = get_run(&flight);
+    assert_eq!((run.stage, run.stalled_hosts), (MissStage::LaneMajority, [13].into()));
+    assert_eq!(run.silent, [Process::CONTROLLERS[1], LANES[1], LANES[2]]);
+    mark_missed(&mut flight, &[0], 1200);
+    assert_eq!(get_run(&flight).stage, MissStage::Application);
+    flight.remove_events(&[Process::CONTROLLERS[0], Process::CHANNELS[0]], 1200..1201);
+    assert_eq!(get_run(&flight).stage, MissStage::Delivery);
+    let Event::Vote { digest, .. } = &mut flight.get_event(Process::CHANNELS[1], 1200, 200).event else { panic!() };
+    *digest = create_digest(1);
+    assert_eq!(get_run(&flight).stage, MissStage::Agreement);
+    for (processes, stage) in [(Process::CHANNELS, MissStage::Vote), (Process::SENSORS, MissStage::Sample)] {
+        flight.remove_events(&processes, 1200..1201);
+        assert_eq!(get_run(&flight).stage, stage);
+    }
+}

@@ -1,0 +1,158 @@
+//! Finds the intact blocks in one aircraft's segments on one host. A damaged block or file costs only itself.
+
+use std::collections::BTreeSet;
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use crate::block::{BlockHeader, BlockSummary, MAGIC, MAX_BLOCK_BYTES, PREFIX_BYTES, decode_header, decode_prefix};
+
+const SEARCH_BYTES: usize = 1 << 16;
+
+#[derive(Clone, Debug)]
+pub struct Segment {
+    pub path: PathBuf,
+    /// The index of its record among the host's records, oldest first.
+    pub part: usize,
+    pub number: u64,
+}
+
+/// A block whose header is intact and whose body is in the file.
+pub struct Block {
+    pub header: BlockHeader,
+    pub summary: BlockSummary,
+    pub version: u8,
+    pub segment_index: usize,
+    file: Arc<File>,
+    body_offset: u64,
+}
+
+#[derive(Clone)]
+struct Cursor {
+    file: Arc<File>,
+    size_bytes: u64,
+    offset: u64,
+}
+
+#[derive(Clone)]
+pub struct BlockReader {
+    pub segments: Arc<[Segment]>,
+    /// One message for each file with a problem.
+    pub errors: BTreeSet<String>,
+    segment_index: usize,
+    cursor: Option<Cursor>,
+}
+
+impl BlockReader {
+    pub fn new(segments: Arc<[Segment]>) -> Self {
+        Self { segments, errors: BTreeSet::new(), segment_index: 0, cursor: None }
+    }
+
+    pub fn report_error(&mut self, segment_index: usize, problem: &str) {
+        let path = self.segments[segment_index].path.display();
+        self.errors.insert(format!("{path} {problem}; restore it from a copy to check what it held."));
+    }
+
+    /// Returns the chunks of `block`, or `None` if its body is damaged.
+    pub fn read_body(&mut self, block: &Block) -> Option<Vec<u8>> {
+        let mut body = vec![0; block.summary.body_bytes];
+        let is_intact = block.file.read_exact_at(&mut body, block.body_offset).is_ok()
+            && crc32fast::hash(&body) == block.summary.body_crc32;
+        let size_bytes = zstd::zstd_safe::get_frame_content_size(&body).ok().flatten();
+        let size_bytes = size_bytes.filter(|&size_bytes| is_intact && size_bytes <= MAX_BLOCK_BYTES as u64);
+        let chunks = size_bytes.and_then(|size_bytes| zstd::bulk::decompress(&body, size_bytes as usize).ok());
+        if chunks.is_none() {
+            self.report_error(block.segment_index, "has a corrupt block");
+        }
+        chunks
+    }
+
+    fn read_in_segment(&mut self) -> io::Result<Option<Block>> {
+        let mut cursor = match self.cursor.take() {
+            Some(cursor) => cursor,
+            None => {
+                let file = File::open(&self.segments[self.segment_index].path)?;
+                Cursor { size_bytes: file.metadata()?.len(), file: Arc::new(file), offset: 0 }
+            }
+        };
+        while cursor.offset < cursor.size_bytes {
+            match cursor.read_block(self.segment_index)? {
+                Ok(block) => {
+                    self.cursor = Some(cursor);
+                    return Ok(Some(block));
+                }
+                Err(Defect::Corrupt) => self.report_error(self.segment_index, "has a corrupt block"),
+                Err(Defect::Incomplete) => {}
+            }
+            cursor.seek_next_magic()?;
+        }
+        Ok(None)
+    }
+}
+
+impl Iterator for BlockReader {
+    type Item = Block;
+
+    fn next(&mut self) -> Option<Block> {
+        while self.segment_index < self.segments.len() {
+            match self.read_in_segment() {
+                Ok(Some(block)) => return Some(block),
+                Ok(None) => {}
+                Err(error) => self.report_error(self.segment_index, &format!("can't be read: {error}")),
+            }
+            self.segment_index += 1;
+        }
+        None
+    }
+}
+
+enum Defect {
+    Corrupt,
+    /// The block extends past the end of the file, as after a crash or during a write.
+    Incomplete,
+}
+
+impl Cursor {
+    /// Returns fewer than `length` bytes at the end of the file.
+    fn read_bytes(&self, offset: u64, length: usize) -> io::Result<Vec<u8>> {
+        let mut bytes = vec![0; self.size_bytes.saturating_sub(offset).min(length as u64) as usize];
+        self.file.read_exact_at(&mut bytes, offset)?;
+        Ok(bytes)
+    }
+
+    /// Advances only past an intact header.
+    fn read_block(&mut self, segment_index: usize) -> io::Result<Result<Block, Defect>> {
+        let prefix = self.read_bytes(self.offset, PREFIX_BYTES)?;
+        let Some((version, length, checksum)) = decode_prefix(&prefix) else {
+            return Ok(Err(if prefix.len() < PREFIX_BYTES { Defect::Incomplete } else { Defect::Corrupt }));
+        };
+        let covered = self.read_bytes(self.offset + PREFIX_BYTES as u64, length)?;
+        let decoded = (crc32fast::hash(&covered) == checksum).then(|| decode_header(version, &covered));
+        let Some((header, summary, header_bytes)) = decoded.flatten() else {
+            return Ok(Err(if covered.len() < length { Defect::Incomplete } else { Defect::Corrupt }));
+        };
+        let body_offset = self.offset + (PREFIX_BYTES + header_bytes) as u64;
+        let end_offset = body_offset + summary.body_bytes as u64;
+        if end_offset > self.size_bytes {
+            return Ok(Err(Defect::Incomplete));
+        }
+        self.offset = end_offset;
+        Ok(Ok(Block { header, summary, version, segment_index, file: self.file.clone(), body_offset }))
+    }
+
+    /// Moves to the next possible start of a block, or to the end of the file.
+    fn seek_next_magic(&mut self) -> io::Result<()> {
+        self.offset += 1;
+        while self.offset < self.size_bytes {
+            let bytes = self.read_bytes(self.offset, SEARCH_BYTES + MAGIC.len())?;
+            let index = memchr::memmem::find(&bytes, MAGIC);
+            self.offset += index.unwrap_or(SEARCH_BYTES) as u64;
+            if index.is_some() {
+                break;
+            }
+        }
+        Ok(())
+    }
+}
