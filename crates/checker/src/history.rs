@@ -188,6 +188,7 @@ impl History {
         let mut ancestors: Vec<(Subject, &Vote)> = Vec::new();
         while self.find_node(digest).is_none()
             && let Some(subject) = evidence.find_unapplied(context, digest)
+            && Some(subject.frame) > self.forgotten_through
             && ancestors.last().is_none_or(|(child, _)| subject.frame < child.frame)
             && let Some(vote) = evidence.judge_record(context, &subject).vote
         {

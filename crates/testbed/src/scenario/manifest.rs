@@ -22,6 +22,7 @@ impl Scenario {
         let create_entry = |(fault, &skipped)| FaultEntry { description: describe_fault(fault), injected: 0, skipped };
         Manifest {
             scenario: self.text.clone(),
+            surface_lanes: self.get_topology(),
             seed: Some(self.seed),
             conditions: Conditions {
                 bus: convert_link(self.bus),
