@@ -2,7 +2,7 @@
 """Measures the figures of docs/performance.md, and prints one line for each run.
 
 Each round runs udp-reference and then each build in each variant, so a change of the machine's speed affects all
-alike. Without --binary, it builds the working tree and, unless there is a --variant, the tag `baseline`.
+alike. Without --binary, it builds the working tree and, unless there is a --variant, `BASELINE_COMMIT`.
 """
 
 import argparse
@@ -23,6 +23,8 @@ from pathlib import Path
 from typing import Any
 
 ROOT = Path(__file__).resolve().parent.parent
+# The first commit that flew scenarios on real processes.
+BASELINE_COMMIT = "cd61403"
 CORE_COUNT = len(os.sched_getaffinity(0))
 FRAME_NS = 20_000_000
 EXPLAINED_AIRCRAFT_COUNT = 4
@@ -78,7 +80,7 @@ def build_package(directory: Path, name: str) -> Path:
 def build_baseline() -> Path:
     directory = ROOT / "target/baseline"
     directory.mkdir(parents=True, exist_ok=True)
-    archive = subprocess.run(["git", "archive", "baseline"], cwd=ROOT, check=True, stdout=subprocess.PIPE).stdout
+    archive = subprocess.run(["git", "archive", BASELINE_COMMIT], cwd=ROOT, check=True, stdout=subprocess.PIPE).stdout
     subprocess.run(["tar", "--extract"], cwd=directory, check=True, input=archive)
     return build_package(directory, "gerrow")
 

@@ -1,23 +1,26 @@
 //! A process's two UDP sockets.
 
+use std::io::IoSlice;
 use std::net::{SocketAddrV4, UdpSocket};
 
 use std::time::Duration;
 
-use anyhow::{Context, anyhow};
+use anyhow::anyhow;
+use arrayvec::ArrayVec;
 use gerrow_protocol::node::{Action, Outbox, TrafficClass, Wakeup};
-use gerrow_record::{FRAME_NS, Process};
+use gerrow_record::FRAME_NS;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
-
-use rustix::net::{SendFlags, sendto};
+use rustix::net::{MMsgHdr, SendAncillaryBuffer, SendFlags, SocketAddrAny, sendmmsg, sendto};
 use rustix::time::{ClockId, clock_getres};
-use serde::{Deserialize, Serialize};
 use socket2::SockRef;
 
 use crate::clock::{WAKEUP_LATENCY_NS, read_monotonic_ns};
 use crate::muting::RateLimiter;
-use crate::system::{ReceiveBatch, SendBatch};
+use crate::router::Router;
+use crate::system::ReceiveBatch;
+
+const MAX_SEND_BATCH_COUNT: usize = 16;
 
 /// Holds the backlog of a pause or a babbler's first burst. The kernel caps it at `net.core.rmem_max`.
 const SOCKET_BUFFER_BYTES: usize = 512 << 10;
@@ -38,25 +41,6 @@ enum PromptState {
         has_more: bool,
     },
 }
-
-/// Where a process receives each socket. It sends from `prompt`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Endpoint {
-    pub prompt: SocketAddrV4,
-    pub background: SocketAddrV4,
-}
-
-impl Endpoint {
-    pub fn get_address(&self, class: TrafficClass) -> SocketAddrV4 {
-        match class {
-            TrafficClass::Prompt => self.prompt,
-            TrafficClass::Background => self.background,
-        }
-    }
-}
-
-/// The endpoints of an aircraft's onboard processes and its gateway, by process index.
-pub type Peers = [Endpoint; Process::PEER_COUNT];
 
 /// Returns a non-blocking socket on `address`, or an error that says what to change.
 pub fn bind_socket(address: SocketAddrV4) -> anyhow::Result<UdpSocket> {
@@ -80,7 +64,7 @@ pub fn bind_socket(address: SocketAddrV4) -> anyhow::Result<UdpSocket> {
 pub struct Bus {
     prompt: UdpSocket,
     background: UdpSocket,
-    peers: Peers,
+    router: Router,
     own_address: SocketAddrV4,
     /// Only computers are sent anything on the background socket.
     reads_background: bool,
@@ -99,9 +83,9 @@ pub struct Bus {
 }
 
 impl Bus {
-    /// Binds the endpoint of `process`. With `uses_plain_calls`, each datagram takes its own system call.
-    pub fn bind_endpoint(process: Process, peers: Peers, uses_plain_calls: bool) -> anyhow::Result<Self> {
-        let endpoint = peers.get(process.get_index()).with_context(|| format!("{process} is not on the bus"))?;
+    /// Binds the endpoint of the router's process. With `uses_plain_calls`, each datagram takes its own system call.
+    pub fn bind_endpoint(router: Router, uses_plain_calls: bool) -> anyhow::Result<Self> {
+        let endpoint = router.get_own_endpoint();
         let prompt = bind_socket(endpoint.prompt)?;
         prompt.set_nonblocking(false)?;
         prompt.set_read_timeout(Some(Duration::from_nanos(RECEIVE_TIMEOUT_NS as u64)))?;
@@ -113,11 +97,11 @@ impl Bus {
             answered_wait_ns: None,
             max_receive_ns: ((RECEIVE_TIMEOUT_NS - 1) / tick_ns + 2) * tick_ns,
             background: bind_socket(endpoint.background)?,
-            peers,
             own_address: endpoint.prompt,
-            reads_background: process.is_computer(),
+            reads_background: router.get_process().is_computer(),
+            router,
             uses_plain_calls,
-            limiter: RateLimiter::new(peers.map(|peer| peer.prompt), read_monotonic_ns()),
+            limiter: RateLimiter::new(read_monotonic_ns()),
             filtered_sources: 0,
             batch: ReceiveBatch::new(),
         })
@@ -135,8 +119,9 @@ impl Bus {
     /// A process that gets a datagram in each frame blocks in the receive call, which saves a call and a precise timer.
     pub(crate) fn wait_for_input(&mut self, wakeup: Wakeup) {
         let now_ns = read_monotonic_ns();
-        let timeout_ns =
-            wakeup.deadline_ns.min(self.limiter.get_deadline_ns()).saturating_sub(now_ns + WAKEUP_LATENCY_NS);
+        let deadline_ns =
+            self.limiter.get_deadline_ns().map_or(wakeup.deadline_ns, |unmute_ns| unmute_ns.min(wakeup.deadline_ns));
+        let timeout_ns = deadline_ns.saturating_sub(now_ns + WAKEUP_LATENCY_NS);
         let waits_on_background = wakeup.on_background && self.reads_background;
         let is_periodic = self.answered_wait_ns.is_some_and(|start_ns| now_ns - start_ns < RECEIVE_TIMEOUT_NS);
         self.prompt_state = if is_periodic
@@ -177,8 +162,9 @@ impl Bus {
     /// Passes the batch's datagrams from unmuted sources to `handle`. Returns how many sources became muted.
     pub(crate) fn deliver_batch(&mut self, now_ns: i64, mut handle: impl FnMut(&[u8])) -> u32 {
         for (source, datagram) in self.batch.iter_datagrams() {
-            if source != self.own_address && self.limiter.admit_datagram(now_ns, source) {
-                handle(datagram);
+            let (sender, payload) = self.router.identify_sender(source, datagram);
+            if source != self.own_address && self.limiter.admit_datagram(now_ns, sender) {
+                handle(payload);
             }
         }
         self.limiter.finish_batch(now_ns, !self.may_have_more);
@@ -190,7 +176,7 @@ impl Bus {
         let muted_sources = self.limiter.get_muted_sources();
         for socket in [&self.prompt, &self.background].map(SockRef::from) {
             // If the kernel refuses the filter, the limiter still drops the datagrams after they are received.
-            if muted_sources == 0 || socket.attach_filter(&self.limiter.build_filter()).is_err() {
+            if muted_sources == 0 || socket.attach_filter(&self.router.build_filter(&self.limiter)).is_err() {
                 let _ = socket.detach_filter();
             }
         }
@@ -198,39 +184,70 @@ impl Bus {
     }
 
     /// Performs every [`Action::Send`] of `outbox`.
-    pub(crate) fn send_datagrams(&self, outbox: &Outbox) {
-        let mut batch = SendBatch::new(&self.prompt);
+    pub(crate) fn send_datagrams(&mut self, outbox: &Outbox) {
+        self.router.refresh_routes();
+        let mut batch = ArrayVec::<_, MAX_SEND_BATCH_COUNT>::new();
         for action in &outbox.actions {
             let Action::Send { receiver, class, datagram } = action else { continue };
-            let Some(peer) = self.peers.get(receiver.get_index()) else { continue };
-            let (address, datagram) = (peer.get_address(*class), &outbox.bytes[datagram.clone()]);
-            if self.uses_plain_calls {
-                let _ = sendto(&self.prompt, datagram, SendFlags::DONTWAIT, &address);
-            } else {
-                batch.push_datagram(address, datagram);
+            let (addresses, cookie) = self.router.get_destination(*receiver, *class);
+            for &address in addresses {
+                batch.push((address.into(), [cookie, &outbox.bytes[datagram.clone()]].map(IoSlice::new)));
+                if batch.is_full() || self.uses_plain_calls {
+                    send_batch(&self.prompt, &batch);
+                    batch.clear();
+                }
             }
         }
-        batch.flush_datagrams();
+        send_batch(&self.prompt, &batch);
+    }
+}
+
+/// Like the network, it drops a datagram that it can't send.
+fn send_batch(socket: &UdpSocket, batch: &[(SocketAddrAny, [IoSlice; 2])]) {
+    let mut controls: ArrayVec<_, MAX_SEND_BATCH_COUNT> =
+        batch.iter().map(|_| SendAncillaryBuffer::default()).collect();
+    let headers = batch
+        .iter()
+        .zip(&mut controls)
+        .map(|((address, parts), control)| MMsgHdr::new_with_addr(address, parts, control));
+    let (mut headers, mut index) = (ArrayVec::<_, MAX_SEND_BATCH_COUNT>::from_iter(headers), 0);
+    while index < headers.len() {
+        // The call stops at the first datagram that fails. An unreachable peer must not silence us to the others.
+        index += sendmmsg(socket, &mut headers[index..], SendFlags::DONTWAIT).unwrap_or(0) + 1;
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::io::IoSlice;
     use std::net::Ipv4Addr;
 
-    use super::*;
+    use gerrow_protocol::keys::{KeyRing, derive_key_rings};
+    use gerrow_protocol::message::Message;
+    use gerrow_protocol::wire::Codec;
+    use gerrow_record::{Process, Topology};
 
-    /// Returns the buses of the three channels, on a loopback address of this process and `test_index`.
-    fn bind_channels(test_index: u32, uses_plain_calls: bool) -> [Bus; 3] {
-        let ip = Ipv4Addr::from_bits(127 << 24 | std::process::id() << 2 | test_index);
-        let peers = std::array::from_fn(|index| {
-            let [prompt, background] = [0, 1].map(|class| SocketAddrV4::new(ip, 17_000 + 2 * index as u16 + class));
-            Endpoint { prompt, background }
-        });
-        Process::CHANNELS.map(|process| Bus::bind_endpoint(process, peers, uses_plain_calls).unwrap())
+    use super::*;
+    use crate::{Endpoint, Routes};
+
+    fn derive_keys(process: Process) -> KeyRing {
+        derive_key_rings(b"secret", 0, Topology::ONE_LANE).swap_remove(process.get_index())
     }
 
-    fn send_to_first(bus: &Bus, class: TrafficClass, values: impl IntoIterator<Item = u8>) {
+    /// Returns routes on a loopback address of this process, and on ports of `test_index`.
+    fn create_routes(test_index: u16) -> Routes {
+        let ip = Ipv4Addr::from_bits(127 << 24 | std::process::id() << 2);
+        let get_address = |offset: usize| SocketAddrV4::new(ip, 17_000 + 100 * test_index + offset as u16);
+        let get_endpoint = |index| Endpoint { prompt: get_address(2 * index), background: get_address(2 * index + 1) };
+        Routes { peers: std::array::from_fn(get_endpoint), gateway_replicas: (90..93).map(get_address).collect() }
+    }
+
+    fn bind_channels(test_index: u16, uses_plain_calls: bool) -> [Bus; 3] {
+        let create_router = |process| Router::new(derive_keys(process), create_routes(test_index), None);
+        Process::CHANNELS.map(|process| Bus::bind_endpoint(create_router(process), uses_plain_calls).unwrap())
+    }
+
+    fn send_to_first(bus: &mut Bus, class: TrafficClass, values: impl IntoIterator<Item = u8>) {
         let mut outbox = Outbox::default();
         values.into_iter().for_each(|value| outbox.send_datagram(Process::CHANNELS[0], class, &[value]));
         bus.send_datagrams(&outbox);
@@ -250,13 +267,13 @@ mod tests {
     #[test]
     fn background_socket_is_read_first_and_does_not_wake() {
         for uses_plain_calls in [false, true] {
-            let [mut receiver, sender, _] = bind_channels(0, uses_plain_calls);
-            send_to_first(&sender, TrafficClass::Background, 0..5);
+            let [mut receiver, mut sender, _] = bind_channels(0, uses_plain_calls);
+            send_to_first(&mut sender, TrafficClass::Background, 0..5);
             let deadline_ns = read_monotonic_ns() + 5_000_000;
             receiver.wait_for_input(Wakeup { deadline_ns, on_background: false });
             assert!(read_monotonic_ns() >= deadline_ns - WAKEUP_LATENCY_NS);
-            send_to_first(&sender, TrafficClass::Prompt, 20..60);
-            send_to_first(&sender, TrafficClass::Background, 5..20);
+            send_to_first(&mut sender, TrafficClass::Prompt, 20..60);
+            send_to_first(&mut sender, TrafficClass::Background, 5..20);
             receiver.wait_for_input(Wakeup { deadline_ns: i64::MAX, on_background: false });
             assert_eq!(receive_all(&mut receiver), (0..60).collect::<Vec<_>>());
         }
@@ -264,10 +281,10 @@ mod tests {
 
     #[test]
     fn blocking_receive_keeps_the_order_of_sockets_and_ends_without_a_datagram() {
-        let [mut receiver, sender, _] = bind_channels(3, false);
+        let [mut receiver, mut sender, _] = bind_channels(3, false);
         for (background_count, total_count) in [(0, 0), (2, 3), (5, 60)] {
-            send_to_first(&sender, TrafficClass::Prompt, background_count..total_count);
-            send_to_first(&sender, TrafficClass::Background, 0..background_count);
+            send_to_first(&mut sender, TrafficClass::Prompt, background_count..total_count);
+            send_to_first(&mut sender, TrafficClass::Background, 0..background_count);
             receiver.answered_wait_ns = Some(i64::MAX);
             receiver.wait_for_input(Wakeup { deadline_ns: i64::MAX, on_background: false });
             assert_eq!(matches!(receiver.prompt_state, PromptState::Received { .. }), total_count > 0);
@@ -277,7 +294,7 @@ mod tests {
 
     #[test]
     fn failed_send_does_not_drop_later_datagrams() {
-        let [mut receiver, sender, _] = bind_channels(1, false);
+        let [mut receiver, mut sender, _] = bind_channels(1, false);
         let mut outbox = Outbox::default();
         for datagram in [&[0; 70_000][..], &[1], &[0; 70_000], &[2]] {
             outbox.send_datagram(Process::CHANNELS[0], TrafficClass::Prompt, datagram);
@@ -287,22 +304,67 @@ mod tests {
     }
 
     #[test]
-    fn muted_babbler_cannot_fill_the_queue() {
-        let [mut receiver, babbler, healthy] = bind_channels(2, false);
-        // A constant time keeps the test independent of the machine's speed.
-        let now_ns = read_monotonic_ns();
+    fn unauthenticated_flood_from_the_address_of_a_peer_is_muted_and_the_peer_is_not() {
+        let [mut receiver, mut peer, _] = bind_channels(4, false);
+        let (now_ns, address) = (read_monotonic_ns(), receiver.own_address);
+        let send_noise = |count| (0..count).for_each(|_| _ = peer.prompt.send_to(&[0; 64], address).unwrap());
         while receiver.filtered_sources == 0 {
-            send_to_first(&babbler, TrafficClass::Prompt, [0; 16]);
+            send_noise(16);
             receiver.receive_batch();
             receiver.deliver_batch(now_ns, |_| {});
         }
-        send_to_first(&babbler, TrafficClass::Prompt, [0; 20_000]);
-        send_to_first(&healthy, TrafficClass::Prompt, [7]);
+        send_noise(20_000);
+        send_to_first(&mut peer, TrafficClass::Prompt, [7]);
+        assert_eq!(receive_all(&mut receiver), [7]);
+    }
+
+    #[test]
+    fn gateway_datagrams_go_to_all_replicas_and_then_to_the_last_authenticated_one() {
+        let [mut bus, ..] = bind_channels(5, false);
+        let replicas: Vec<_> =
+            create_routes(5).gateway_replicas.into_iter().map(|address| bind_socket(address).unwrap()).collect();
+        let (codec, mut challenge) =
+            (Codec { keys: derive_keys(Process::GATEWAY), fingerprint: Default::default() }, Outbox::default());
+        codec.send_message(
+            0,
+            [Process::CHANNELS[0]],
+            TrafficClass::Prompt,
+            &Message::Challenge { nonce: 1 },
+            &mut challenge,
+        );
+        let forged = [&challenge.bytes[..], &[0]].concat();
+        for (sender, datagram, expected) in [
+            (0, &forged, [true; 3]),
+            (1, &challenge.bytes, [false, true, false]),
+            (2, &forged, [false, true, false]),
+            (2, &challenge.bytes, [false, false, true]),
+        ] {
+            replicas[sender].send_to(datagram, bus.own_address).unwrap();
+            receive_all(&mut bus);
+            let mut outbox = Outbox::default();
+            outbox.send_datagram(Process::GATEWAY, TrafficClass::Prompt, &[1]);
+            bus.send_datagrams(&outbox);
+            assert_eq!(replicas.iter().map(|socket| socket.recv(&mut [0; 8]).is_ok()).collect::<Vec<_>>(), expected);
+        }
+    }
+
+    #[test]
+    fn muted_babbler_cannot_fill_the_queue() {
+        let [mut receiver, mut babbler, mut healthy] = bind_channels(2, false);
+        // A constant time keeps the test independent of the machine's speed.
+        let now_ns = read_monotonic_ns();
+        while receiver.filtered_sources == 0 {
+            send_to_first(&mut babbler, TrafficClass::Prompt, [0; 16]);
+            receiver.receive_batch();
+            receiver.deliver_batch(now_ns, |_| {});
+        }
+        send_to_first(&mut babbler, TrafficClass::Prompt, [0; 20_000]);
+        send_to_first(&mut healthy, TrafficClass::Prompt, [7]);
         receiver.receive_batch();
-        assert_eq!(receiver.batch.iter_datagrams().map(|(_, bytes)| bytes[0]).collect::<Vec<_>>(), [7]);
+        assert_eq!(receiver.batch.iter_datagrams().map(|(_, bytes)| bytes[bytes.len() - 1]).collect::<Vec<_>>(), [7]);
 
         receiver.deliver_batch(now_ns + 1_000_000_000, |_| {});
-        send_to_first(&babbler, TrafficClass::Prompt, [8]);
+        send_to_first(&mut babbler, TrafficClass::Prompt, [8]);
         receiver.receive_batch();
         assert_eq!(receiver.batch.iter_datagrams().count(), 1);
     }

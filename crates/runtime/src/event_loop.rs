@@ -7,6 +7,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use anyhow::Context;
 use gerrow_protocol::node::{Action, Actuation, Node, Outbox, Wakeup};
 use gerrow_record::{Event, Frame, Note, Role};
 use signal_hook::consts::{SIGCONT, SIGTERM};
@@ -14,7 +15,7 @@ use signal_hook::consts::{SIGCONT, SIGTERM};
 use crate::clock::read_monotonic_ns;
 use crate::recorder::Recorder;
 use crate::system::prefetch_value;
-use crate::{Bus, Storage};
+use crate::{Bus, Storage, watchdog};
 
 /// The most batches between two polls, so that a flood can't starve the node's timers. It exceeds the queues' size.
 const MAX_BATCH_COUNT: usize = 1024;
@@ -63,9 +64,11 @@ impl EventLoop {
         if !matches!(self.recorder.get_process().get_role(), Role::Channel(_) | Role::Sensor(_)) {
             self.storage.start_writer()?;
         }
+        watchdog::limit_realtime_work().context("cannot create the watchdog's timers; raise `ulimit -i`")?;
         while !self.is_terminated.load(Ordering::Relaxed) {
             let wakeup = self.handle_wakeup(node, hooks)?;
             let ring_words = self.recorder.get_ring().get_hot_words();
+            watchdog::end_work();
             self.bus.wait_for_input(wakeup);
             ring_words.into_iter().for_each(prefetch_value);
             prefetch_value(&self);
@@ -83,6 +86,9 @@ impl EventLoop {
             batch_count += 1;
             // Read after receiving, so that no datagram seems to have arrived before it was sent.
             let now_ns = read_monotonic_ns();
+            if batch_count == 1 {
+                watchdog::begin_work(now_ns);
+            }
             let outbox = &mut self.outbox;
             for _ in 0..self.bus.deliver_batch(now_ns, |datagram| node.handle_datagram(now_ns, datagram, outbox)) {
                 let offset_ns = self.recorder.get_ring().get_progress().clock_offset_ns.unwrap_or(0);

@@ -3,17 +3,21 @@
 mod bus;
 pub mod clock;
 mod event_loop;
+pub mod files;
 mod mailbox;
 mod muting;
 pub mod output;
 pub mod process;
 pub mod recorder;
+mod router;
 mod storage;
 mod system;
+pub mod watchdog;
 
-pub use bus::{Bus, Endpoint, Peers, bind_socket};
+pub use bus::{Bus, bind_socket};
 pub use event_loop::{EventLoop, Hooks};
 pub use mailbox::Mailbox;
 pub use muting::RateLimiter;
+pub use router::{Endpoint, Peers, Router, Routes};
 pub use storage::Storage;
 pub use system::{PAGE_BYTES, SharedMemory};

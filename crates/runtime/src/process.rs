@@ -13,8 +13,8 @@ use rustix::thread::{
 
 use crate::system::prefault_executable;
 pub use crate::system::{
-    ChildExit, Executable, lower_realtime_priority, read_cpu_time_ns, reap_child, restrict_name_lookup,
-    set_realtime_priority, spawn_with_fixed_layout,
+    ChildExit, Executable, read_cpu_time_ns, reap_child, restrict_name_lookup, set_realtime_priority,
+    spawn_with_fixed_layout,
 };
 
 const MAX_REALTIME_PRIORITY: i32 = 99;
@@ -74,4 +74,11 @@ pub fn take_inherited_files() -> io::Result<[File; 2]> {
     rustix::stdio::dup2_stdin(File::open("/dev/null")?)?;
     rustix::stdio::dup2_stdout(io::stderr())?;
     Ok(files.map(File::from))
+}
+
+/// Lowers the calling thread's real-time priority by one, if it has one.
+pub fn lower_realtime_priority() {
+    if let Some(priority) = crate::system::get_realtime_priority() {
+        let _ = set_realtime_priority(priority - 1);
+    }
 }

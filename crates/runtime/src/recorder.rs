@@ -29,6 +29,8 @@ const OUTCOME_HEAD: usize = 6;
 const PREVIOUS_OUTCOME_FRAME: usize = 7;
 /// The reader's word has its own cache line.
 const TAIL: usize = 8;
+/// See [`crate::watchdog`].
+const WORK_START_NS: usize = 9;
 const REPLY_MAILBOX: usize = 16;
 const MAILBOX: usize = 32;
 const HEADER_WORDS: usize = PAGE_BYTES / 8;
@@ -99,6 +101,15 @@ impl Ring {
             is_flying: load_optional(IS_FLYING).is_some(),
             last_recorded_frame: load_optional(outcome_index).map(Frame),
         }
+    }
+
+    /// Returns when the process's main thread woke, unless it is waiting.
+    pub fn get_work_start_ns(&self) -> Option<i64> {
+        Some(self.memory[WORK_START_NS].load(Relaxed) as i64).filter(|&start_ns| start_ns != 0)
+    }
+
+    pub fn set_work_start(&self, start_ns: Option<i64>) {
+        self.memory[WORK_START_NS].store(start_ns.unwrap_or(0) as u64, Relaxed);
     }
 
     /// Passes each published entry to `consume`, oldest first, and frees its space. `buffer` is scratch space.

@@ -1,8 +1,9 @@
 //! A process's file: a list of entries that a background thread appends to, or replaces, and syncs.
 //!
-//! The file is the magic, a version byte, and for each entry its length, a checksum and its bytes. A crash can tear
-//! the tail, so reading stops at the first invalid entry and the next write starts there. A replacement is renamed
-//! into place. A command waits for the thread, so it runs below the frame path and above all other work.
+//! The file is the magic, a version byte, and for each entry its length, a checksum and its bytes. Reading stops at
+//! the first invalid entry, so a torn or damaged file looks like a stale disk, from which the protocol catches up. That
+//! file is kept under another name. A replacement is renamed into place. A command waits for the thread, so it
+//! runs below the frame path and above all other work.
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
@@ -13,10 +14,11 @@ use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, bail};
+use anyhow::Context;
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
-use crate::system::{has_realtime_priority, set_realtime_priority};
+use crate::files::{create_directory_durably, find_quarantine_path};
+use crate::system::{get_realtime_priority, set_realtime_priority};
 
 const FILE_NAME: &str = "entries";
 const MAGIC: &[u8] = b"gerrow entries\n";
@@ -26,9 +28,17 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 /// The promises' timing clauses assume a shorter fsync.
 const SLOW_SYNC: Duration = Duration::from_millis(20);
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum WriteKind {
+    Append,
+    Replace,
+    /// A replacement that the node did not request, and so does not count.
+    Repair,
+}
+
 struct Write {
     queued_at: Instant,
-    replaces_file: bool,
+    kind: WriteKind,
     entries: Vec<Vec<u8>>,
 }
 
@@ -51,15 +61,29 @@ impl Storage {
         // A full disk must not keep the process from flying; the writer creates the directory again.
         let _ = fs::create_dir_all(directory);
         let path = directory.join(FILE_NAME);
-        let bytes = match fs::read(&path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
-            result => result.with_context(|| format!("cannot read {}", path.display()))?,
+        let Contents { entries, valid_bytes, damage } = match fs::read(&path) {
+            Ok(bytes) => decode_file(&bytes),
+            Err(error) if error.kind() == ErrorKind::NotFound => Contents::default(),
+            Err(error) => Contents { damage: Some(error.to_string()), ..Contents::default() },
         };
-        let (entries, valid_bytes) = decode_file(&bytes).with_context(|| format!("cannot read {}", path.display()))?;
+        let quarantine_path = damage.map(|damage| {
+            let quarantine_path = find_quarantine_path(&path);
+            crate::print_warning!(
+                "warning: cannot read all of {}: {damage}. It is kept as {}. The process continues with the first {} \
+                 entries and catches up from its peers; check the disk.",
+                path.display(),
+                quarantine_path.display(),
+                entries.len()
+            );
+            quarantine_path
+        });
+        let is_damaged = quarantine_path.is_some();
         let (writes, receiver) = mpsc::channel();
         let completions = Arc::default();
         let writer = Writer {
             directory: directory.to_owned(),
+            is_directory_durable: false,
+            quarantine_path,
             file: None,
             valid_bytes: valid_bytes as u64,
             writes: receiver,
@@ -69,7 +93,11 @@ impl Storage {
             unsynced_since: None,
             affinity: sched_getaffinity(None)?,
         };
-        Ok((Self { completions, writes, unstarted_writer: Some(Box::new(writer)) }, entries))
+        let mut storage = Self { completions, writes, unstarted_writer: Some(Box::new(writer)) };
+        if is_damaged {
+            storage.queue_write(WriteKind::Repair, entries.clone())?;
+        }
+        Ok((storage, entries))
     }
 
     /// For a process that never waits for a write: writes still reach the kernel at once, but are synced once a second
@@ -91,24 +119,28 @@ impl Storage {
     }
 
     pub fn append_entry(&mut self, entry: Vec<u8>) -> anyhow::Result<()> {
-        self.queue_write(Write { queued_at: Instant::now(), replaces_file: false, entries: vec![entry] })
+        self.queue_write(WriteKind::Append, vec![entry])?;
+        self.start_writer()
     }
 
     pub fn replace_entries(&mut self, entries: Vec<Vec<u8>>) -> anyhow::Result<()> {
-        self.queue_write(Write { queued_at: Instant::now(), replaces_file: true, entries })
+        self.queue_write(WriteKind::Replace, entries)?;
+        self.start_writer()
     }
 
     #[cold]
-    fn queue_write(&mut self, write: Write) -> anyhow::Result<()> {
-        self.writes.send(write).ok().context("the storage thread has exited")?;
-        self.start_writer()
+    fn queue_write(&mut self, kind: WriteKind, entries: Vec<Vec<u8>>) -> anyhow::Result<()> {
+        self.writes
+            .send(Write { queued_at: Instant::now(), kind, entries })
+            .ok()
+            .context("the storage thread has exited")
     }
 
     /// Starts the thread, which otherwise the first write does.
     pub fn start_writer(&mut self) -> anyhow::Result<()> {
         if let Some(writer) = self.unstarted_writer.take() {
             let builder = thread::Builder::new().name("storage".into());
-            let is_realtime = has_realtime_priority();
+            let is_realtime = get_realtime_priority().is_some();
             builder
                 .spawn(move || writer.run_writes(is_realtime))
                 .context("cannot start the storage thread; raise `ulimit -u`")?;
@@ -121,14 +153,24 @@ fn compute_checksum(entry: &[u8]) -> [u8; 8] {
     *blake3::hash(entry).as_bytes().first_chunk().expect("a hash has 32 bytes")
 }
 
-/// Returns the entries and the length of the valid prefix. A file without the magic counts as an empty disk.
-fn decode_file(bytes: &[u8]) -> anyhow::Result<(Vec<Vec<u8>>, usize)> {
-    let Some((&version, mut rest)) = bytes.strip_prefix(MAGIC).and_then(<[u8]>::split_first) else {
-        return Ok((Vec::new(), 0));
+#[derive(Default)]
+struct Contents {
+    entries: Vec<Vec<u8>>,
+    /// The length of the prefix that holds `entries`.
+    valid_bytes: usize,
+    /// Why the rest of the file can't be used.
+    damage: Option<String>,
+}
+
+fn decode_file(bytes: &[u8]) -> Contents {
+    let reject_file = |damage| Contents { damage: Some(damage), ..Contents::default() };
+    let mut rest = match bytes.strip_prefix(MAGIC).and_then(<[u8]>::split_first) {
+        Some((&VERSION, rest)) => rest,
+        Some((version, _)) => {
+            return reject_file(format!("its version is {version}; this build reads version {VERSION}"));
+        }
+        None => return reject_file("its header is invalid".to_owned()),
     };
-    if version != VERSION {
-        bail!("its format version is {version}; this build reads version {VERSION}");
-    }
     let entries = std::iter::from_fn(|| {
         let (length, after_length) = rest.split_first_chunk()?;
         let (checksum, after_checksum) = after_length.split_first_chunk()?;
@@ -138,11 +180,16 @@ fn decode_file(bytes: &[u8]) -> anyhow::Result<(Vec<Vec<u8>>, usize)> {
             entry.to_vec()
         })
     });
-    Ok((entries.collect(), bytes.len() - rest.len()))
+    let (entries, valid_bytes) = (entries.collect(), bytes.len() - rest.len());
+    let damage = (!rest.is_empty()).then(|| format!("the entry at byte {valid_bytes} is incomplete or damaged"));
+    Contents { entries, valid_bytes, damage }
 }
 
 struct Writer {
     directory: PathBuf,
+    is_directory_durable: bool,
+    /// Set until the damaged file has been renamed to it.
+    quarantine_path: Option<PathBuf>,
     file: Option<File>,
     /// The length of the file's valid prefix, or 0 if the next write replaces the file.
     valid_bytes: u64,
@@ -161,6 +208,8 @@ impl Writer {
             let _ = set_realtime_priority(1);
         }
         let _ = sched_setaffinity(None, &self.affinity);
+        // Done now so that the first command need not wait for it. A write tries again.
+        self.is_directory_durable = self.valid_bytes > 0 || create_directory_durably(&self.directory).is_ok();
         let (mut pending, mut write_count, mut oldest_queued_at) = (Vec::new(), 0, None);
         loop {
             let is_failing = oldest_queued_at.is_some();
@@ -171,9 +220,9 @@ impl Writer {
                 result => result.ok(),
             };
             for write in first.into_iter().chain(self.writes.try_iter()) {
-                write_count += 1;
+                write_count += u64::from(write.kind != WriteKind::Repair);
                 oldest_queued_at.get_or_insert(write.queued_at);
-                if write.replaces_file {
+                if write.kind != WriteKind::Append {
                     pending.clear();
                     self.valid_bytes = 0;
                 }
@@ -194,7 +243,10 @@ impl Writer {
                     (self.wake)();
                 }
                 Err(error) if !is_failing => {
-                    crate::print_warning!("warning: cannot write to {}, retrying: {error}", self.directory.display());
+                    crate::print_warning!(
+                        "warning: cannot write {}: {error}. The process keeps trying; free or repair the disk.",
+                        self.directory.join(FILE_NAME).display()
+                    );
                 }
                 Err(_) => {}
             }
@@ -224,10 +276,19 @@ impl Writer {
 
     fn replace_file(&mut self, bytes: &[u8]) -> io::Result<()> {
         let (path, contents) = (self.directory.join(FILE_NAME), [MAGIC, &[VERSION], bytes].concat());
-        fs::create_dir_all(&self.directory)?;
+        if !(self.is_directory_durable && self.directory.exists()) {
+            create_directory_durably(&self.directory)?;
+            self.is_directory_durable = true;
+        }
         let file = File::create(path.with_extension("new"))?;
         file.write_all_at(&contents, 0)?;
         file.sync_data()?;
+        if let Some(quarantine_path) = &self.quarantine_path
+            && fs::exists(&path)?
+        {
+            fs::rename(&path, quarantine_path)?;
+        }
+        self.quarantine_path = None;
         fs::rename(path.with_extension("new"), path)?;
         File::open(&self.directory)?.sync_all()?;
         (self.file, self.valid_bytes) = (Some(file), contents.len() as u64);
@@ -272,19 +333,41 @@ mod tests {
     #[test]
     fn failed_write_is_not_reported_and_is_retried() {
         let directory = tempfile::tempdir().unwrap();
-        let obstacle = directory.path().join("entries.new");
-        fs::create_dir(&obstacle).unwrap();
+        let blocked_path = directory.path().join("entries.new");
+        fs::create_dir(&blocked_path).unwrap();
         run_boot(directory.path(), 1, |storage| {
             storage.append_entry(vec![1]).unwrap();
             thread::sleep(RETRY_INTERVAL);
             assert_eq!(storage.get_synced_count(), 0);
-            fs::remove_dir(&obstacle).unwrap();
+            fs::remove_dir(&blocked_path).unwrap();
         });
         assert_eq!(run_boot(directory.path(), 0, |_| {}), [vec![1]]);
     }
 
     #[test]
-    fn newer_version_is_refused() {
-        assert!(decode_file(&[MAGIC, &[2]].concat()).unwrap_err().to_string().contains("version is 2"));
+    fn damaged_file_is_kept_and_its_valid_prefix_continues() {
+        let directory = tempfile::tempdir().unwrap();
+        let (path, entries) = (directory.path().join(FILE_NAME), vec![vec![1], vec![2], vec![3]]);
+        run_boot(directory.path(), 1, |storage| storage.replace_entries(entries.clone()).unwrap());
+        let complete = fs::read(&path).unwrap();
+        for (number, (index, kept_count)) in (1..).zip([(0, 0), (MAGIC.len(), 0), (30, 1), (54, 2)]) {
+            let mut damaged = complete.clone();
+            damaged[index] ^= 4;
+            fs::write(&path, &damaged).unwrap();
+            let recovered = run_boot(directory.path(), 1, |storage| storage.append_entry(vec![7]).unwrap());
+            assert_eq!(recovered, entries[..kept_count]);
+            assert_eq!(run_boot(directory.path(), 0, |_| {}), [recovered, vec![vec![7]]].concat());
+            assert_eq!(fs::read(directory.path().join(format!("entries.damaged-{number}"))).unwrap(), damaged);
+        }
+    }
+
+    /// A directory in the file's position is unreadable for root too.
+    #[test]
+    fn unreadable_file_is_kept_and_counts_as_an_empty_disk() {
+        let directory = tempfile::tempdir().unwrap();
+        fs::create_dir(directory.path().join(FILE_NAME)).unwrap();
+        assert!(run_boot(directory.path(), 1, |storage| storage.append_entry(vec![7]).unwrap()).is_empty());
+        assert_eq!(run_boot(directory.path(), 0, |_| {}), [vec![7]]);
+        assert!(directory.path().join("entries.damaged-1").is_dir());
     }
 }

@@ -15,7 +15,7 @@ use gerrow_record::{Event, Process, Role, TimedEvent};
 use gerrow_runtime::clock::read_monotonic_ns;
 use gerrow_runtime::process::{bind_lifetime_to_parent, enter_frame_scheduling, take_inherited_files};
 use gerrow_runtime::recorder::{Recorder, Ring};
-use gerrow_runtime::{Bus, EventLoop, Hooks, Mailbox, SharedMemory};
+use gerrow_runtime::{Bus, EventLoop, Hooks, Mailbox, Router, SharedMemory, watchdog};
 use signal_hook::consts::SIGTERM;
 
 use super::create_signal_flag;
@@ -49,6 +49,7 @@ pub fn run_child<E: Executor>(law: &Arc<dyn Law>) -> anyhow::Result<()> {
     // The kernel names the process after the executable's file descriptor.
     rustix::thread::set_name(c"gerrow")?;
     let ring = Ring::new(SharedMemory::map_file(&shared_file, launch.ring.clone())?);
+    watchdog::attach_ring(ring.clone());
     let mut recorder = Recorder::new(ring, launch.process);
     if let Some(gateway) = &launch.gateway {
         let regions = launch.memberships.iter().filter_map(|membership| membership.mailbox.clone());
@@ -93,7 +94,10 @@ impl OnboardProcess<'_> {
     ) -> anyhow::Result<()> {
         let Self { launch, membership, link, recorder, law } = self;
         let (ring, mut config) = (recorder.get_ring().clone(), launch.create_node_config(membership)?);
-        let bus = Bus::bind_endpoint(launch.process, membership.peers, launch.uses_plain_calls)?;
+        let bus = Bus::bind_endpoint(
+            Router::new(membership.keys.clone(), membership.routes.clone(), None),
+            launch.uses_plain_calls,
+        )?;
         let (event_loop, stored_entries) = EventLoop::new(launch.aircraft, bus, recorder, &launch.data_directory)?;
         (config.stored_entries, config.last_recorded_frame) = (stored_entries, ring.get_progress().last_recorded_frame);
         let driver = match (launch.process.get_role(), link.clone()) {
@@ -125,11 +129,11 @@ impl GatewayProcess<'_> {
         let mut aircraft = Vec::new();
         for membership in &launch.memberships {
             let addresses = std::array::from_fn(|index| {
-                [membership.peers[index].prompt.into(), membership.peers[index].background.into()]
+                [membership.routes.peers[index].prompt.into(), membership.routes.peers[index].background.into()]
             });
             aircraft.push(AircraftLink { node: launch.create_node_config(membership)?, addresses });
         }
-        let peers = launch.memberships.first().context("the gateway has no aircraft")?.peers;
+        let peers = launch.memberships.first().context("the gateway has no aircraft")?.routes.peers;
         let config = GatewayConfig {
             aircraft,
             law: law.get_description().clone(),

@@ -15,7 +15,7 @@ use anyhow::{Context, anyhow};
 use gerrow_protocol::config::{BootId, Fingerprint, NodeConfig, Tuning};
 use gerrow_protocol::keys::KeyRing;
 use gerrow_record::Process;
-use gerrow_runtime::Peers;
+use gerrow_runtime::Routes;
 use gerrow_runtime::process::{Executable, set_priority_capability_inherited, spawn_with_fixed_layout};
 use rustix::fs::{MemfdFlags, memfd_create};
 use serde::{Deserialize, Serialize};
@@ -50,7 +50,7 @@ pub struct Launch {
 #[derive(Serialize, Deserialize)]
 pub struct Membership {
     pub keys: KeyRing,
-    pub peers: Peers,
+    pub routes: Routes,
     pub clock_offset_ns: i64,
     /// Where it gets the messages of `Supervisor::post_message`. `None` outside scenarios.
     pub mailbox: Option<Region>,

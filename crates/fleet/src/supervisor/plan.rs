@@ -13,7 +13,7 @@ use gerrow_record::{Process, Role};
 use gerrow_runtime::clock::measure_wall_offset_ns;
 use gerrow_runtime::process::list_allowed_cores;
 use gerrow_runtime::recorder::Ring;
-use gerrow_runtime::{PAGE_BYTES, SharedMemory, bind_socket};
+use gerrow_runtime::{PAGE_BYTES, Routes, SharedMemory, bind_socket};
 
 use super::launch::{GatewayLaunch, Launch, Membership, Region};
 use super::scheduling::{Assignment, MIN_FRAME_PRIORITY, assign_aircraft};
@@ -151,7 +151,15 @@ impl Plan {
         let create_membership = |aircraft| {
             Some(Membership {
                 keys: config.keys.get_ring(ProcessId { aircraft, process })?.clone(),
-                peers: self.addresses.get_peers(aircraft, config.host_index),
+                routes: Routes {
+                    peers: self.addresses.get_peers(aircraft, config.host_index),
+                    gateway_replicas: self
+                        .addresses
+                        .list_replicas(aircraft)
+                        .iter()
+                        .map(|replica| replica.link)
+                        .collect(),
+                },
                 clock_offset_ns: guess_clock_offset_ns(self.wall_offset_ns, aircraft, config.fleet.aircraft_count),
                 mailbox: self.mailboxes.get(&ProcessId { aircraft, process }).cloned(),
             })

@@ -1,17 +1,18 @@
-//! Several IPv4 datagrams in one system call.
+//! Receives several IPv4 datagrams in one system call. `rustix` wraps only `sendmmsg`.
 
-use std::marker::PhantomData;
-use std::mem::{MaybeUninit, zeroed};
+use std::mem::zeroed;
 use std::net::{SocketAddrV4, UdpSocket};
 use std::os::fd::AsRawFd;
 
 use gerrow_protocol::wire::MAX_DATAGRAM_BYTES;
 use libc::{iovec, mmsghdr, sockaddr_in};
 
+use crate::router::COOKIE_BYTES;
+
 const BATCH_DATAGRAMS: usize = 16;
 
 /// Longer than any valid datagram, so a truncated one is recognized by its length.
-const SLOT_BYTES: usize = (MAX_DATAGRAM_BYTES + 1).next_multiple_of(64);
+const SLOT_BYTES: usize = (COOKIE_BYTES + MAX_DATAGRAM_BYTES + 1).next_multiple_of(64);
 
 /// The memory that the headers point to. The small parts are together, so that a batch touches few cache lines.
 #[repr(C)]
@@ -114,54 +115,5 @@ impl Drop for ReceiveBatch {
     fn drop(&mut self) {
         // SAFETY: `slots` came from `Box::into_raw` and is not used again.
         drop(unsafe { Box::from_raw(self.slots) });
-    }
-}
-
-/// Datagrams on their way to one IPv4 socket. Like the network, it drops a datagram that it can't send.
-pub struct SendBatch<'a> {
-    socket: &'a UdpSocket,
-    /// The first `datagram_count` are initialized.
-    parts: [MaybeUninit<(sockaddr_in, iovec)>; BATCH_DATAGRAMS],
-    datagram_count: usize,
-    datagrams: PhantomData<&'a [u8]>,
-}
-
-impl<'a> SendBatch<'a> {
-    pub fn new(socket: &'a UdpSocket) -> Self {
-        Self { socket, parts: [MaybeUninit::uninit(); BATCH_DATAGRAMS], datagram_count: 0, datagrams: PhantomData }
-    }
-
-    pub fn push_datagram(&mut self, destination: SocketAddrV4, datagram: &'a [u8]) {
-        if self.datagram_count == BATCH_DATAGRAMS {
-            self.flush_datagrams();
-        }
-        let address = sockaddr_in {
-            sin_family: libc::AF_INET as u16,
-            sin_port: destination.port().to_be(),
-            sin_addr: libc::in_addr { s_addr: destination.ip().to_bits().to_be() },
-            sin_zero: [0; 8],
-        };
-        let vector = iovec { iov_base: datagram.as_ptr().cast_mut().cast(), iov_len: datagram.len() };
-        self.parts[self.datagram_count].write((address, vector));
-        self.datagram_count += 1;
-    }
-
-    pub fn flush_datagrams(&mut self) {
-        let count = std::mem::take(&mut self.datagram_count);
-        let mut headers = [MaybeUninit::<mmsghdr>::uninit(); BATCH_DATAGRAMS];
-        for (header, part) in headers.iter_mut().zip(&mut self.parts[..count]) {
-            // SAFETY: `push_datagram` initialized the first `count` parts.
-            let (address, vector) = unsafe { part.assume_init_mut() };
-            header.write(create_header(address, vector));
-        }
-        let mut index = 0;
-        while index < count {
-            let (first, remaining) = (headers[index..].as_mut_ptr().cast(), (count - index) as u32);
-            // SAFETY: `remaining` headers from `first` are initialized, and the kernel only reads the datagrams,
-            // which live for `'a`.
-            let sent_count = unsafe { libc::sendmmsg(self.socket.as_raw_fd(), first, remaining, libc::MSG_DONTWAIT) };
-            // The call stops at the first datagram that fails. An unreachable peer must not silence us to the others.
-            index += sent_count.max(0) as usize + 1;
-        }
     }
 }

@@ -8,12 +8,14 @@ mod memory;
 mod name_lookup;
 mod processes;
 mod shared_memory;
+mod timers;
 
-pub use datagrams::{ReceiveBatch, SendBatch};
+pub use datagrams::ReceiveBatch;
 pub use executable::{Executable, prefault_executable, spawn_with_fixed_layout};
 pub use memory::prefetch_value;
 pub use name_lookup::restrict_name_lookup;
 pub use processes::{
-    ChildExit, has_realtime_priority, lower_realtime_priority, read_cpu_time_ns, reap_child, set_realtime_priority,
+    ChildExit, get_realtime_priority, read_cpu_time_ns, reap_child, set_realtime_priority, set_scheduling_priority,
 };
 pub use shared_memory::{PAGE_BYTES, SharedMemory, load_bytes, store_bytes};
+pub use timers::{SignalTimer, register_watchdog_handler};

@@ -7,26 +7,26 @@ use std::process::ExitStatus;
 
 /// Gives the calling thread `SCHED_FIFO`. Threads and processes that it starts get normal priority.
 pub fn set_realtime_priority(priority: i32) -> io::Result<()> {
-    let parameter = libc::sched_param { sched_priority: priority };
+    set_scheduling_priority(Some(priority))
+}
+
+/// As [`set_realtime_priority`]; `None` is normal scheduling.
+pub fn set_scheduling_priority(priority: Option<i32>) -> io::Result<()> {
+    let policy = if priority.is_some() { libc::SCHED_FIFO } else { libc::SCHED_OTHER };
+    let parameter = libc::sched_param { sched_priority: priority.unwrap_or(0) };
     // SAFETY: the kernel only reads `parameter`.
-    match unsafe { libc::sched_setscheduler(0, libc::SCHED_FIFO | libc::SCHED_RESET_ON_FORK, &parameter) } {
+    match unsafe { libc::sched_setscheduler(0, policy | libc::SCHED_RESET_ON_FORK, &parameter) } {
         0 => Ok(()),
         _ => Err(io::Error::last_os_error()),
     }
 }
 
-/// Lowers the calling thread's real-time priority by one, if it has one.
-pub fn lower_realtime_priority() {
+/// Returns the calling thread's real-time priority, if it has one.
+pub fn get_realtime_priority() -> Option<i32> {
     let mut parameter = libc::sched_param { sched_priority: 0 };
     // SAFETY: the call writes only to `parameter`.
-    if unsafe { libc::sched_getparam(0, &mut parameter) } == 0 && parameter.sched_priority > 1 {
-        let _ = set_realtime_priority(parameter.sched_priority - 1);
-    }
-}
-
-pub fn has_realtime_priority() -> bool {
-    // SAFETY: the call has no pointer arguments.
-    unsafe { libc::sched_getscheduler(0) & !libc::SCHED_RESET_ON_FORK == libc::SCHED_FIFO }
+    unsafe { libc::sched_getparam(0, &mut parameter) };
+    Some(parameter.sched_priority).filter(|&priority| priority > 0)
 }
 
 /// Returns the user plus system time of all threads of the process `pid`, unless it has been reaped.

@@ -2,7 +2,6 @@
 
 use std::collections::VecDeque;
 use std::mem;
-use std::net::{Ipv4Addr, SocketAddrV4};
 
 use gerrow_protocol::node::TrafficClass;
 use gerrow_record::Process;
@@ -36,17 +35,12 @@ pub(super) struct Drops {
     pub newly_muted_count: u64,
 }
 
-/// The limiter tells sources apart by address; no socket is opened.
-fn get_address(process_index: usize) -> SocketAddrV4 {
-    SocketAddrV4::new(Ipv4Addr::LOCALHOST, process_index as u16)
-}
-
 impl Inbox {
     /// Discards what arrived while the sockets were closed.
     pub fn open_sockets(&mut self, now_ns: i64, has_limiter: bool) {
         self.limiter = None;
         self.drain_datagrams(now_ns, |_| {});
-        self.limiter = has_limiter.then(|| RateLimiter::new(std::array::from_fn(get_address), now_ns));
+        self.limiter = has_limiter.then(|| RateLimiter::new(now_ns));
     }
 
     pub fn push_datagram(
@@ -82,7 +76,7 @@ impl Inbox {
     }
 
     pub fn get_unmute_ns(&self) -> i64 {
-        self.limiter.as_ref().map_or(i64::MAX, RateLimiter::get_deadline_ns)
+        self.limiter.as_ref().and_then(RateLimiter::get_deadline_ns).unwrap_or(i64::MAX)
     }
 
     fn get_muted_sources(&self) -> u16 {
@@ -98,10 +92,9 @@ impl Inbox {
             while let Some((_, sender, buffer)) = socket.pop_front_if(|(arrival_ns, ..)| *arrival_ns <= now_ns) {
                 if filtered_sources >> sender.get_index() & 1 == 0 {
                     queued_bytes += buffer.len() + DATAGRAM_OVERHEAD_BYTES;
-                    let address = get_address(sender.get_index());
                     if queued_bytes > RECEIVE_BUFFER_BYTES {
                         self.overflow_count += 1;
-                    } else if self.limiter.as_mut().is_none_or(|limiter| limiter.admit_datagram(now_ns, address)) {
+                    } else if self.limiter.as_mut().is_none_or(|limiter| limiter.admit_datagram(now_ns, Some(sender))) {
                         handle_datagram(&buffer);
                     }
                 }
