@@ -90,7 +90,9 @@ class Fleet:
 
     def get_pid(self, aircraft: int, name: str) -> int:
         processes = self.send_request(f"aircraft/{aircraft}")["processes"]
-        return int(next(process["pid"] for process in processes if process["name"] == name))
+        return int(
+            next(process["pid"] for process in processes if name in (process["name"], f"lane:{process.get('lane')}"))
+        )
 
     def get_gateway_pid(self) -> int:
         def list_gateway_pids() -> list[int]:

@@ -1,1 +1,1 @@
-"""Tests and measurements of the web console in headless Chromium."""
+"""Tests and measurements of the web console in headless Chromium and Firefox."""

@@ -9,9 +9,9 @@ import tempfile
 import time
 from pathlib import Path
 
-from playwright.sync_api import Browser
+from playwright.sync_api import Browser, sync_playwright
 
-from browser.chromium import launch_chromium
+from browser.browsers import launch_chromium
 from fleet import Fleet
 
 LIMIT_MS = 1000
@@ -45,7 +45,8 @@ def run_measurement() -> int:
     parser.add_argument("--aircraft", type=int, default=400)
     parser.add_argument("--repeats", type=int, default=10)
     arguments = parser.parse_args()
-    with tempfile.TemporaryDirectory() as data_directory, launch_chromium() as browser:
+    with tempfile.TemporaryDirectory() as data_directory, sync_playwright() as playwright:
+        browser = launch_chromium(playwright)
         fleet = Fleet(arguments.binary, Path(data_directory), arguments.aircraft)
         try:
             fleet.start_processes()

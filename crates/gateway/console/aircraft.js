@@ -1,19 +1,22 @@
 // The aircraft view: its processes, recent frames, flight plots and commands.
 
-import { sendRequest } from "./api.js";
+import { QUANTITIES } from "./actions.js";
 import { createCommandPanel } from "./command.js";
-import { createBadge, createElement, createPanel, formatAge, updateChildren } from "./dom.js";
-import { PROCESS_GROUPS, createProcessChips, describeAlert } from "./fleet.js";
+import { getGatewayTimeMs, getStatus, sendRequest } from "./connection.js";
+import { createBadge, createElement, createNotFoundPanel, createPanel, formatAge, updateChildren } from "./dom.js";
 import { createHistoryTable } from "./history.js";
-import { PLOT_DURATION_MS, QUANTITIES, createPlot } from "./plot.js";
+import { PLOT_DURATION_MS, createPlot } from "./plot.js";
+import { PROCESS_GROUPS, createProcessChips, describeAlert, getProcessLabel } from "./processes.js";
+import { openStoredValue } from "./storage.js";
 
 /** @typedef {import("./api.js").AircraftDetail} AircraftDetail */
 
 const RECENT_COMMAND_COUNT = 8;
 
 /** @param {import("./api.js").FrameStrip} strip @param {AircraftDetail} aircraft */
-function createFrameStrip({ process, frames }, aircraft) {
-  const health = aircraft.processes.find(({ name }) => name === process)?.health ?? "silent";
+function createFrameStrip({ process: name, lane, frames }, aircraft) {
+  const label = getProcessLabel(aircraft, { name, lane });
+  const health = aircraft.processes.find((process) => getProcessLabel(aircraft, process) === label)?.health ?? "silent";
   // The heartbeat's own frame was still in progress, so a 0 there is not a miss.
   const marks = [...(health === "silent" ? "?".repeat(frames.length) : frames.replace(/0$/, "?"))];
   const cells = marks.map((mark, index) => {
@@ -22,13 +25,7 @@ function createFrameStrip({ process, frames }, aircraft) {
   });
   const svg = createElement("svg", { viewBox: `0 0 ${frames.length * 10} 16`, preserveAspectRatio: "none" }, ...cells);
   const status = createElement("span", { class: `chip ${health}` }, health);
-  return createElement(
-    "div",
-    { class: "strip", "data-process": process },
-    createElement("code", {}, process),
-    svg,
-    status,
-  );
+  return createElement("div", { class: "strip", "data-process": label }, createElement("code", {}, label), svg, status);
 }
 
 /** @param {AircraftDetail} aircraft */
@@ -44,38 +41,67 @@ function createSummary(aircraft) {
       ...Object.entries(PROCESS_GROUPS).map(([group, label]) =>
         createItem(label, ...createProcessChips(aircraft, group)),
       ),
-      createItem("Missed frames", aircraft.missed_frame_count.toLocaleString("en")),
+      createItem("Missed frames", aircraft.missed_frame_count?.toLocaleString("en") ?? "no data"),
       createItem("Data age", formatAge(aircraft.data_age_ms)),
     ),
-    createElement("p", { class: `alert ${aircraft.alert}`, role: "status" }, describeAlert(aircraft)),
+    // The line is always there, so that an alert does not move the controls.
+    createElement("p", { class: `alert ${aircraft.alert}`, role: "status" }, describeAlert(aircraft) || "No alert"),
   ];
 }
 
-/** @param {number} number @param {import("./api.js").Operator} operator @returns {import("./dom.js").View} */
-export function createAircraftView(number, operator) {
+/** The points of the plots. Those of the aircraft that was viewed last survive a reload.
+ * @param {import("./api.js").Operator} operator @param {number} number */
+function createTelemetryBuffer(operator, number) {
+  const storage = openStoredValue(operator, "plot", {
+    number,
+    points: /** @type {import("./plot.js").Point[]} */ ([]),
+  });
+  const stored = storage.loadValue();
+  let points = stored.number === number ? stored.points : [];
+  return {
+    /** Returns the points, oldest first. @param {AircraftDetail} aircraft @param {number} nowMs */
+    addPoint({ samples, setpoints, sample_age_ms }, nowMs) {
+      if (sample_age_ms !== null) points.push({ timeMs: nowMs - sample_age_ms, samples, setpoints });
+      points = points.filter(({ timeMs }) => nowMs - timeMs <= PLOT_DURATION_MS);
+      storage.storeValue({ number, points });
+      return points;
+    },
+  };
+}
+
+/** @param {import("./main.js").Session} session @param {number} number @returns {import("./main.js").View} */
+export function createAircraftView(session, number) {
   const summary = createElement("section", { class: "panel summary" });
   const plots = createElement("div", { class: "plots" });
   const strips = createElement("div");
   const legendTexts = { present: "voted, or applied", absent: "no vote, or missed", unreported: "no report" };
   const legendItems = Object.entries(legendTexts).map(([name, text]) => createElement("span", { class: name }, text));
   const legend = createElement("p", { class: "legend" }, ...legendItems);
-  const commandPanel = createCommandPanel(number, operator);
-  const history = createHistoryTable(operator);
-  /** @type {import("./plot.js").Point[]} */
-  let points = [];
-  /** @type {number | null} */
-  let plottedFrame = null;
+  /** @type {AircraftDetail} */
+  let detail;
+  const commandPanel = createCommandPanel(session, number, () => detail);
+  const history = createHistoryTable(session.operator);
+  const telemetry = createTelemetryBuffer(session.operator, number);
+  commandPanel.element.classList.add("controls");
+  const content = createElement(
+    "div",
+    { class: "aircraft-view" },
+    summary,
+    plots,
+    commandPanel.element,
+    createPanel("Last 64 frames", strips, legend),
+    createPanel("Recent commands", history.element),
+  );
+  const notFoundPanel = createNotFoundPanel(`This gateway has no aircraft ${number}.`);
+  // The controls appear only once the gateway has confirmed that the aircraft exists.
+  const element = createElement("div");
+  const showContent = (/** @type {Element} */ child) => child.parentNode || element.replaceChildren(child);
 
-  async function refreshAircraft() {
-    /** @type {AircraftDetail} */
-    const aircraft = await sendRequest("GET", `aircraft/${number}`);
-    const { samples, setpoints, applied_frame } = aircraft;
-    const nowMs = performance.now();
-    if (setpoints && applied_frame !== plottedFrame && aircraft.mode === "flying") {
-      points.push({ timeMs: nowMs, samples, setpoints });
-    }
-    plottedFrame = applied_frame;
-    points = points.filter(({ timeMs }) => nowMs - timeMs <= PLOT_DURATION_MS);
+  /** @param {AircraftDetail} aircraft */
+  function renderAircraft(aircraft) {
+    const nowMs = getGatewayTimeMs();
+    const points = telemetry.addPoint(aircraft, nowMs);
+    detail = aircraft;
     updateChildren(summary, createSummary(aircraft));
     updateChildren(
       plots,
@@ -85,15 +111,19 @@ export function createAircraftView(number, operator) {
       strips,
       aircraft.recent_frames.map((strip) => createFrameStrip(strip, aircraft)),
     );
+    showContent(content);
   }
 
-  async function refresh() {
-    const query = { aircraft: String(number), limit: String(RECENT_COMMAND_COUNT) };
-    await Promise.all([refreshAircraft(), history.loadPage(query), commandPanel.refresh()]);
+  async function refreshView() {
+    try {
+      renderAircraft(await sendRequest("GET", `aircraft/${number}`));
+    } catch (error) {
+      if (getStatus(error) !== 404) throw error;
+      showContent(notFoundPanel);
+      return;
+    }
+    await history.loadPage({ aircraft: number, limit: RECENT_COMMAND_COUNT });
   }
 
-  const frames = createPanel("Last 64 frames", strips, legend);
-  const controls = createElement("div", { class: "controls" }, frames, commandPanel.element);
-  const element = createElement("div", {}, summary, plots, controls, createPanel("Recent commands", history.element));
-  return { element, refreshPeriodMs: 250, eventTypes: [], refresh };
+  return { element, poll: { periodMs: 250, sendRequests: refreshView }, renderSession: commandPanel.renderOutcomes };
 }

@@ -1,12 +1,10 @@
 // Builds and updates the page. Strings only ever become text nodes or attribute values, so an ID cannot become markup.
 
-/**
- * @typedef {Node | string | null | false} Child
- * @typedef {{element: Element, refreshPeriodMs: number, eventTypes: string[], refresh: () => Promise<void>}} View
- *   `refresh` is called every `refreshPeriodMs`, and early on a server-sent event of one of `eventTypes`.
- */
+/** @typedef {Node | string | null | false} Child */
 
 const SVG_TAGS = new Set(["svg", "path", "rect", "text"]);
+const DOUBLE_CLICK_INTERVAL_MS = 500;
+const DOUBLE_CLICK_RADIUS_PX = 12;
 
 /**
  * An attribute whose value is `false` is left out.
@@ -33,22 +31,69 @@ export function findElement(selector, type, root = document) {
   return element;
 }
 
+/** @param {Node} node */
+function getKey(node) {
+  return node instanceof Element ? node.getAttribute("data-key") : null;
+}
+
+/** Makes `target` equal to `source`, and returns it; returns `source` if it has to replace `target`.
+ * @param {Node | undefined} target @param {Node} source */
+function updateNode(target, source) {
+  if (target?.isEqualNode(source)) return target;
+  if (!(target instanceof Element && source instanceof Element && target.tagName === source.tagName)) return source;
+  for (const name of target.getAttributeNames()) if (!source.hasAttribute(name)) target.removeAttribute(name);
+  for (const { name, value } of source.attributes) target.setAttribute(name, value);
+  if (target instanceof HTMLInputElement) target.checked = target.defaultChecked;
+  updateChildren(target, [...source.childNodes]);
+  return target;
+}
+
 /**
- * Makes the children of `parent` equal to `children`. Unchanged nodes stay, so a refresh keeps the focus, the selection
- * and a click in progress. A node whose attributes change is replaced, so a click never lands on another row's button.
+ * Makes the children of `parent` equal to `children`. Elements are updated in place, so a refresh keeps the focus, the
+ * selection and a click in progress. One with a `data-key` is only ever updated from a child with the same key, so a
+ * row's button never starts to act on another row.
  * @param {Element} parent @param {Node[]} children
  */
 export function updateChildren(parent, children) {
-  const oldChildren = [...parent.childNodes];
-  children.forEach((child, index) => {
-    const oldChild = oldChildren[index];
-    if (!oldChild) parent.append(child);
-    else if (oldChild.isEqualNode(child)) return;
-    else if (oldChild instanceof Element && oldChild.cloneNode().isEqualNode(child.cloneNode())) {
-      updateChildren(oldChild, [...child.childNodes]);
-    } else oldChild.replaceWith(child);
-  });
-  for (const oldChild of oldChildren.slice(children.length)) oldChild.remove();
+  const oldNodes = new Map([...parent.childNodes].map((node, index) => [getKey(node) ?? index, node]));
+  const nodes = children.map((child, index) => updateNode(oldNodes.get(getKey(child) ?? index), child));
+  const retainedNodes = new Set(nodes);
+  for (const node of oldNodes.values()) if (!retainedNodes.has(node)) node.remove();
+  const focused = document.activeElement;
+  let nextNode = parent.firstChild;
+  for (const node of nodes) {
+    if (node === nextNode) nextNode = nextNode.nextSibling;
+    else parent.insertBefore(node, nextNode);
+  }
+  // Moving an element takes the focus from it.
+  if (focused instanceof HTMLElement && focused !== document.activeElement) focused.focus({ preventScroll: true });
+}
+
+/**
+ * Ignores the second click of a double click if the first one put another element under the pointer.
+ * The event's `detail` is no help: Firefox restarts that count when the element changes.
+ */
+export function ignoreMisdirectedClicks() {
+  /** @type {MouseEvent | null} */
+  let previous = null;
+  let isMisdirected = false;
+  /** @param {MouseEvent} event */
+  const filterEvent = (event) => {
+    if (event.type === "mousedown") {
+      isMisdirected =
+        previous !== null &&
+        event.target !== previous.target &&
+        event.timeStamp - previous.timeStamp < DOUBLE_CLICK_INTERVAL_MS &&
+        Math.hypot(event.x - previous.x, event.y - previous.y) < DOUBLE_CLICK_RADIUS_PX;
+      if (!isMisdirected) previous = event;
+    }
+    // A click by the keyboard has a `detail` of 0.
+    if (!isMisdirected || event.detail === 0) return;
+    event.preventDefault();
+    event.stopPropagation();
+  };
+  document.addEventListener("mousedown", filterEvent, { capture: true });
+  document.addEventListener("click", filterEvent, { capture: true });
 }
 
 /**
@@ -61,15 +106,9 @@ export function addButtonListener(parent, name, handleClick) {
   });
 }
 
-/** @param {string[]} headings @param {Element} body */
-export function createTable(headings, body) {
-  const row = createElement("tr", {}, ...headings.map((heading) => createElement("th", {}, heading)));
-  return createElement("div", { class: "table" }, createElement("table", {}, createElement("thead", {}, row), body));
-}
-
-/** @param {Record<string, string | number>} attributes @param {Child[][]} cells */
-export function createRow(attributes, cells) {
-  return createElement("tr", attributes, ...cells.map((cell) => createElement("td", {}, ...cell)));
+/** @param {number} number */
+export function createAircraftLink(number) {
+  return createElement("a", { href: `#/aircraft/${number}` }, `Aircraft ${number}`);
 }
 
 /** @param {string} state an aircraft's mode or a command's state */
@@ -80,6 +119,16 @@ export function createBadge(state) {
 /** @param {string} title @param {Child[]} children */
 export function createPanel(title, ...children) {
   return createElement("section", { class: "panel" }, createElement("h2", {}, title), ...children);
+}
+
+/** @param {string} text */
+export function createNotFoundPanel(text) {
+  return createPanel("Not found", `${text} `, createElement("a", { href: "#/" }, "Show the fleet"));
+}
+
+/** Returns `YYYY-MM-DD HH:MM:SS` in UTC. @param {number} timeUnixMs */
+export function formatTime(timeUnixMs) {
+  return new Date(timeUnixMs).toISOString().slice(0, 19).replace("T", " ");
 }
 
 /** @param {number | null} ageMs */

@@ -1,45 +1,23 @@
-// The fleet view: one row for each aircraft, the worst first.
+// The fleet view: one row for each aircraft, the worst first, and one setpoint for the selected ones.
 
-import { sendRequest } from "./api.js";
-import {
-  addButtonListener,
-  createBadge,
-  createElement,
-  createRow,
-  createTable,
-  formatAge,
-  updateChildren,
-} from "./dom.js";
+import { HAZARD_LABELS } from "./actions.js";
+import { getValueRange } from "./connection.js";
+import { addButtonListener, createAircraftLink, createBadge, createElement, formatAge, updateChildren } from "./dom.js";
+import { InputError } from "./input.js";
+import { createOutcomeList } from "./outcomes.js";
+import { PROCESS_GROUPS, createProcessChips, describeAlert, listRecentRestarts } from "./processes.js";
+import { bindFilterForm, getRoute, storeParameters } from "./route.js";
+import { confirmGroupChange, createSetpointForms } from "./setpoints.js";
+import { generateId } from "./submissions.js";
+import { createRow, createTable } from "./table.js";
 
 /** @typedef {import("./api.js").Aircraft} Aircraft */
 
 const ALERT_LEVELS = ["critical", "warning", "none"];
-
-/** The heading of each group of processes, by the prefix of their names. */
-export const PROCESS_GROUPS = {
-  channel: "Channels",
-  controller: "Controllers",
-  sensor: "Sensors",
-  actuator: "Actuators",
-};
+const HEADINGS = ["Aircraft", "Mode", ...Object.values(PROCESS_GROUPS), "Missed frames", "Data age", "Alert"];
 
 /** Laying out hundreds of rows would delay the few that matter. */
 const DEFAULT_ROW_COUNT = 40;
-const RESTART_NOTICE_MS = 60_000;
-
-/** By aircraft number and process name. @type {Map<string, {pid: number, restartTimeMs: number}>} */
-const knownProcesses = new Map();
-
-/** A process that is restarted at once raises no alert, so the page notices its new pid. @param {Aircraft} aircraft */
-function listRecentRestarts({ number, processes }) {
-  const nowMs = performance.now();
-  return processes.filter(({ name, pid }) => {
-    const key = `${number}/${name}`;
-    const known = knownProcesses.get(key);
-    if (pid !== null && pid !== known?.pid) knownProcesses.set(key, { pid, restartTimeMs: known ? nowMs : -Infinity });
-    return nowMs - (knownProcesses.get(key)?.restartTimeMs ?? -Infinity) < RESTART_NOTICE_MS;
-  });
-}
 
 /** Missed frames are left out: they accumulate, so they would reorder rows that need no attention.
  * @param {Aircraft} first @param {Aircraft} second */
@@ -53,83 +31,151 @@ function compareSeverity(first, second) {
   );
 }
 
-/** @param {Aircraft} aircraft @param {string} group a key of `PROCESS_GROUPS` */
-export function createProcessChips(aircraft, group) {
-  const processes = aircraft.processes.filter(({ name }) => name.startsWith(group));
-  return processes.map(({ name, health, active, pid }) => {
-    const attributes = { class: `chip ${health}`, title: `${name}: ${health}, pid ${pid ?? "unknown"}` };
-    return createElement("span", attributes, name.split(":")[1] + (active ? " active" : ""));
-  });
-}
-
-/** @param {Aircraft} aircraft */
-export function describeAlert(aircraft) {
-  const { safe_state_cause, alert_reasons } = aircraft;
-  const restarts = listRecentRestarts(aircraft).map(({ name }) => `${name} restarted`);
-  const isCauseListed = alert_reasons.some((reason) => reason.includes(safe_state_cause ?? ""));
-  return [isCauseListed ? null : safe_state_cause, ...alert_reasons, ...restarts].filter(Boolean).join("; ");
-}
-
-/** @param {Aircraft} aircraft */
-function createAircraftRow(aircraft) {
-  const unhealthyActuators = createProcessChips(aircraft, "actuator").filter((chip) => !chip.matches(".healthy"));
-  return createRow({ class: aircraft.alert, "data-aircraft": aircraft.number }, [
-    [createElement("a", { href: `#/aircraft/${aircraft.number}` }, `Aircraft ${aircraft.number}`)],
-    [createBadge(aircraft.mode)],
-    [...createProcessChips(aircraft, "channel"), ` ${aircraft.healthy_channel_count}/3`],
-    createProcessChips(aircraft, "controller"),
-    createProcessChips(aircraft, "sensor"),
-    unhealthyActuators.length ? unhealthyActuators : [createElement("span", { class: "chip healthy" }, "all healthy")],
-    [aircraft.missed_frame_count.toLocaleString("en")],
-    [formatAge(aircraft.data_age_ms)],
-    [describeAlert(aircraft)],
-  ]);
-}
-
-/** @param {string} label @param {number} count @param {string} alert the color of a count above 0 */
-function createCounter(label, count, alert = "") {
-  const value = createElement("strong", {}, count.toLocaleString("en"));
-  return createElement("div", { class: `panel ${count ? alert : ""}` }, value, label);
-}
-
-/** @returns {import("./dom.js").View} */
-export function createFleetView() {
-  const counters = createElement("div", { class: "counters" });
-  const rows = createElement("tbody");
-  const footer = createElement("footer");
-  const headings = ["Aircraft", "Mode", ...Object.values(PROCESS_GROUPS), "Missed frames", "Data age", "Alert"];
-  const table = createElement("section", { class: "panel fleet" }, createTable(headings, rows), footer);
-  let rowCount = DEFAULT_ROW_COUNT;
-  addButtonListener(footer, "expand", () => {
-    rowCount = Infinity;
-    // The periodic refresh repeats the request and reports its error.
-    refresh().catch(() => {});
-  });
-
-  async function refresh() {
-    /** @type {Aircraft[]} */
-    const fleet = (await sendRequest("GET", "aircraft")).aircraft;
-    const [criticalCount, warningCount] = ALERT_LEVELS.map(
-      (level) => fleet.filter(({ alert }) => alert === level).length,
+/** An aircraft matches if any number or range in `search` covers it, and its mode or alert has every other word.
+ * @param {Aircraft[]} fleet @param {string} search */
+function searchFleet(fleet, search) {
+  const terms = search.toLowerCase().match(/\d+\s*-\s*\d+|[^\s,]+/g) ?? [];
+  const isRange = (/** @type {string} */ term) => /^\d+(\s*-\s*\d+)?$/.test(term);
+  const ranges = terms.filter(isRange).map((term) => term.split("-").map(Number));
+  const words = terms.filter((term) => !isRange(term));
+  return fleet.filter((aircraft) => {
+    const { number, mode, alert } = aircraft;
+    const isCovered = !ranges.length || ranges.some(([first, last = first]) => first <= number && number <= last);
+    return (
+      isCovered &&
+      words.every((word) => `aircraft ${mode} ${alert} ${describeAlert(aircraft)}`.toLowerCase().includes(word))
     );
-    const missedCount = fleet.reduce((sum, aircraft) => sum + aircraft.missed_frame_count, 0);
-    updateChildren(counters, [
-      createCounter(`of ${fleet.length} aircraft flying`, fleet.filter(({ mode }) => mode === "flying").length),
-      createCounter("critical", criticalCount, "critical"),
-      createCounter("with reduced redundancy", warningCount, "warning"),
-      createCounter("missed frames", missedCount),
+  });
+}
+
+/** @param {Aircraft} aircraft @param {boolean} checked */
+function createAircraftRow(aircraft, checked) {
+  const { number } = aircraft;
+  const unhealthyActuators = createProcessChips(aircraft, "actuator").filter((chip) => !chip.matches(".healthy"));
+  const checkbox = { type: "checkbox", value: number, checked, "aria-label": `Select aircraft ${number}` };
+  const cells = {
+    name: [createElement("input", checkbox), createAircraftLink(number)],
+    mode: [createBadge(aircraft.mode)],
+    channels: [...createProcessChips(aircraft, "channel"), ` ${aircraft.healthy_channel_count}/3`],
+    controllers: createProcessChips(aircraft, "controller"),
+    sensors: createProcessChips(aircraft, "sensor"),
+    actuators: unhealthyActuators.length
+      ? unhealthyActuators
+      : [createElement("span", { class: "chip healthy" }, "all healthy")],
+    missed: [aircraft.missed_frame_count?.toLocaleString("en") ?? "no data"],
+    age: [formatAge(aircraft.data_age_ms)],
+    cause: [describeAlert(aircraft)],
+  };
+  return createRow(number, { class: aircraft.alert, "data-aircraft": number }, cells);
+}
+
+/** @param {Aircraft[]} fleet */
+function createCounters(fleet) {
+  /** @param {string} label @param {number} count @param {string} alert the color of a count above 0 */
+  const createCounter = (label, count, alert = "") => {
+    const value = createElement("strong", {}, count.toLocaleString("en"));
+    return createElement("div", { class: `panel ${count ? alert : ""}` }, value, label);
+  };
+  const countAlerts = (/** @type {string} */ level) => fleet.filter(({ alert }) => alert === level).length;
+  const missedCount = fleet.reduce((sum, aircraft) => sum + (aircraft.missed_frame_count ?? 0), 0);
+  return [
+    createCounter(`of ${fleet.length} flying`, fleet.filter(({ mode }) => mode === "flying").length),
+    createCounter("critical", countAlerts("critical"), "critical"),
+    createCounter("with a warning", countAlerts("warning"), "warning"),
+    createCounter("missed frames", missedCount),
+  ];
+}
+
+/** @param {import("./main.js").Session} session @param {Set<number>} selection */
+function createGroupPanel({ operator, store }, selection) {
+  const outcomes = createOutcomeList(store, ({ request }) => {
+    const isLatest = request.issued_at_ms === store.listSubmissions()[0].request.issued_at_ms;
+    return isLatest && !(request.action in HAZARD_LABELS);
+  });
+  const { forms, message } = createSetpointForms(operator, getValueRange, async (quantity, value) => {
+    const numbers = [...selection].sort((first, second) => first - second);
+    if (!numbers.length) throw new InputError("no aircraft is selected");
+    if (!(await confirmGroupChange(numbers, quantity, value))) return false;
+    const targets = numbers.map((aircraft) => ({ aircraft, id: generateId() }));
+    store.submitCommands(targets, quantity.action, value);
+    return true;
+  });
+  const summary = createElement("summary");
+  const actions = createElement("div", { class: "actions" }, ...forms);
+  return {
+    element: createElement("details", { class: "panel" }, summary, actions, message, outcomes.element),
+    renderPanel() {
+      summary.textContent = `Send a setpoint to ${selection.size} selected aircraft`;
+      outcomes.renderOutcomes();
+    },
+  };
+}
+
+/** @param {import("./main.js").Session} session @returns {import("./main.js").View} */
+export function createFleetView(session) {
+  /** It is not in the URL, so that no link can choose a command's targets. @type {Set<number>} */
+  const selection = new Set();
+  const groupPanel = createGroupPanel(session, selection);
+  const counters = createElement("div", { class: "counters" });
+  const table = createTable(
+    HEADINGS,
+    (/** @type {Aircraft} */ { number }) => number,
+    (aircraft) => createAircraftRow(aircraft, selection.has(aircraft.number)),
+  );
+  const searchAttributes = { name: "search", type: "search", placeholder: "7, 20-29, critical", autocomplete: "off" };
+  const form = createElement(
+    "form",
+    { class: "search", role: "search" },
+    createElement("label", {}, "Find aircraft", createElement("input", searchAttributes)),
+    createElement("button", { type: "button", name: "select" }, "Select matches"),
+    createElement("button", { type: "button", name: "clear" }, "Clear selection"),
+  );
+  const footer = createElement("footer");
+  const panel = createElement("section", { class: "panel fleet" }, form, table.element, footer);
+  const listMatches = () => searchFleet(session.fleet ?? [], getRoute().parameters.get("search") ?? "");
+
+  function renderFleet(isNewQuery = false) {
+    groupPanel.renderPanel();
+    if (!session.fleet) return;
+    const matches = listMatches().sort(compareSeverity);
+    const rowCount = getRoute().parameters.get("rows") === "all" ? Infinity : DEFAULT_ROW_COUNT;
+    updateChildren(counters, createCounters(session.fleet));
+    table.updateItems(session.fleet);
+    table.showItems(matches.slice(0, rowCount), isNewQuery);
+    updateChildren(footer, [
+      createElement("p", { class: "muted" }, matches.length ? "" : "No aircraft matches."),
+      createElement(
+        "button",
+        { name: "expand", hidden: matches.length <= rowCount },
+        `Show all ${matches.length} aircraft`,
+      ),
     ]);
-    // Every aircraft's pids must be seen, also those of rows that are not shown.
-    fleet.forEach(listRecentRestarts);
-    updateChildren(rows, fleet.sort(compareSeverity).slice(0, rowCount).map(createAircraftRow));
-    const expandButton = createElement("button", { name: "expand" }, `Show all ${fleet.length} aircraft`);
-    updateChildren(footer, fleet.length > rowCount ? [expandButton] : []);
   }
 
-  return {
-    element: createElement("div", {}, counters, table),
-    refreshPeriodMs: 1000,
-    eventTypes: ["aircraft"],
-    refresh,
-  };
+  /** @param {Aircraft[]} aircraft */
+  function setSelection(aircraft) {
+    selection.clear();
+    for (const { number } of aircraft) selection.add(number);
+    renderFleet();
+  }
+
+  bindFilterForm(form, () => renderFleet(true));
+  form.addEventListener("submit", () => {
+    const matches = listMatches();
+    if (matches.length === 1) location.hash = `#/aircraft/${matches[0].number}`;
+  });
+  table.element.addEventListener("change", ({ target }) => {
+    const { checked, value } = /** @type {HTMLInputElement} */ (target);
+    if (checked) selection.add(Number(value));
+    else selection.delete(Number(value));
+    renderFleet();
+  });
+  addButtonListener(panel, "select", () => setSelection(listMatches()));
+  addButtonListener(panel, "clear", () => setSelection([]));
+  addButtonListener(panel, "expand", () => {
+    storeParameters(new URLSearchParams([...getRoute().parameters, ["rows", "all"]]));
+    renderFleet(true);
+  });
+
+  return { element: createElement("div", {}, counters, groupPanel.element, panel), renderSession: renderFleet };
 }

@@ -1,31 +1,36 @@
 // Signs the operator in, shows the view that the URL's fragment names, and keeps it up to date.
 
 import { createAircraftView } from "./aircraft.js";
-import { getMessage, getStatus, getToken, sendRequest, storeToken, watchEvents } from "./api.js";
-import { findElement } from "./dom.js";
+import { createAlertBar } from "./alerts.js";
+import {
+  getMessage,
+  getStatus,
+  getToken,
+  refreshGateway,
+  reloadPage,
+  sendRequest,
+  storeToken,
+  waitForDelay,
+  watchEvents,
+} from "./connection.js";
+import { closeConfirmation } from "./dialog.js";
+import { createNotFoundPanel, findElement, ignoreMisdirectedClicks } from "./dom.js";
 import { createFleetView } from "./fleet.js";
 import { createHistoryView } from "./history.js";
+import { notifyPolls, pollUntilAborted, showConnectionError } from "./polling.js";
+import { recordPids } from "./processes.js";
+import { getRoute } from "./route.js";
+import { createSubmissionStore } from "./submissions.js";
 
-/** Bounds the load of one page on the gateway during a burst of events. */
-const MIN_REFRESH_GAP_MS = 150;
-const SIGN_IN_RETRY_MS = 1000;
+/**
+ * @typedef {{operator: import("./api.js").Operator, store: import("./submissions.js").SubmissionStore,
+ *   fleet: import("./api.js").Aircraft[] | null}} Session
+ *   The state that outlives a view.
+ * @typedef {{element: Element, poll?: import("./polling.js").Poll, renderSession?: () => void}} View
+ *   `renderSession` is called after the session's fleet or submissions have changed.
+ */
 
-const main = findElement("main", HTMLElement);
-const connectionError = findElement("#connection-error", HTMLElement);
-const signOutButton = findElement("#sign-out", HTMLButtonElement);
-let viewController = new AbortController();
-
-/** @param {number} delayMs */
-function waitForDelay(delayMs) {
-  return new Promise((resolve) => setTimeout(resolve, delayMs));
-}
-
-/** @param {string} message empty while the gateway replies */
-function showConnectionError(message) {
-  connectionError.hidden = !message;
-  connectionError.textContent = message;
-  main.classList.toggle("stale", Boolean(message));
-}
+const POLL_PERIOD_MS = 1000;
 
 /** @param {string} reason */
 async function promptForToken(reason) {
@@ -42,73 +47,116 @@ async function promptForToken(reason) {
 async function authenticateOperator() {
   for (;;) {
     try {
-      return await sendRequest("GET", "operator");
+      const [operator] = await Promise.all([sendRequest("GET", "operator"), refreshGateway()]);
+      return operator;
     } catch (error) {
       if (getStatus(error) === 401) {
         await promptForToken(getToken() ? `Rejected: ${getMessage(error)}.` : "This gateway requires a token.");
       } else {
         showConnectionError(`Cannot sign in: ${getMessage(error)}.`);
-        await waitForDelay(SIGN_IN_RETRY_MS);
+        await waitForDelay(POLL_PERIOD_MS);
       }
     }
   }
 }
 
-/** @param {import("./dom.js").View} view @param {AbortSignal} signal */
-async function refreshUntilAborted(view, signal) {
-  let endWait = () => {};
-  watchEvents(signal, (type) => view.eventTypes.includes(type) && endWait());
-  let staleText = "";
-  while (!signal.aborted) {
-    // Created before the request, so that an event that arrives during it causes another.
-    const eventArrival = new Promise((resolve) => (endWait = () => resolve(null)));
-    let message = "";
-    try {
-      await view.refresh();
-      staleText = ` The data below is from ${new Date().toISOString().slice(11, 19)} UTC.`;
-    } catch (error) {
-      if (getStatus(error) === 401) location.reload();
-      message = `Update failed: ${getMessage(error)}.${staleText}`;
-    }
-    if (!signal.aborted) showConnectionError(message);
-    await Promise.all([
-      waitForDelay(MIN_REFRESH_GAP_MS),
-      Promise.race([eventArrival, waitForDelay(view.refreshPeriodMs)]),
-    ]);
-  }
+/** @returns {View} */
+function createView() {
+  const { path } = getRoute();
+  const aircraftNumber = path.match(/^\/aircraft\/(\d{1,9})$/)?.[1];
+  if (aircraftNumber) return createAircraftView(session, Number(aircraftNumber));
+  if (path === "/commands") return createHistoryView(session);
+  return path === "/" ? createFleetView(session) : { element: createNotFoundPanel(`There is no view ${path}.`) };
 }
 
-/** @param {import("./api.js").Operator} operator */
-function showView(operator) {
-  const aircraftNumber = location.hash.match(/^#\/aircraft\/(\d+)$/)?.[1];
-  const isHistory = location.hash === "#/commands";
-  let view;
-  if (aircraftNumber) view = createAircraftView(Number(aircraftNumber), operator);
-  else view = isHistory ? createHistoryView(operator) : createFleetView();
-
+function showView() {
   // A confirmation must not outlive the view of the aircraft that it names.
-  findElement("#hazard-dialog", HTMLDialogElement).close();
-  document
-    .querySelectorAll("nav a")
-    .forEach((link, index) => link.classList.toggle("current", isHistory === index > 0));
+  closeConfirmation();
+  view = createView();
+  view.renderSession?.();
+  for (const link of document.querySelectorAll("nav a")) {
+    link.ariaCurrent = link.getAttribute("href") === `#${getRoute().path}` ? "page" : null;
+  }
   main.replaceChildren(view.element);
-  const resumeRefresh = () => {
-    viewController.abort();
-    viewController = new AbortController();
-    // A browser opens six connections to a host, so event streams of hidden tabs would block the visible one.
-    if (document.hidden) main.classList.add("stale");
-    else refreshUntilAborted(view, viewController.signal);
-  };
-  document.onvisibilitychange = resumeRefresh;
-  resumeRefresh();
+  main.focus({ preventScroll: true });
+  scrollTo(0, 0);
+  restartViewPoll();
 }
 
+function restartViewPoll() {
+  viewController.abort();
+  viewController = new AbortController();
+  if (view.poll && !document.hidden) pollUntilAborted(view.poll, viewController.signal);
+}
+
+/** A browser opens six connections to a host, so the event streams of hidden tabs would block the visible one. */
+function restartEventStream() {
+  streamController.abort();
+  streamController = new AbortController();
+  if (!document.hidden) watchEvents(streamController.signal, handleEvent);
+}
+
+/** Renders once for all the changes of one animation frame. */
+function scheduleRender() {
+  cancelAnimationFrame(renderRequest);
+  renderRequest = requestAnimationFrame(() => view.renderSession?.());
+}
+
+/** @param {string} type @param {any} data */
+function handleEvent(type, data) {
+  if (type === "command") session.store.handleCommand(data);
+  if (type === "aircraft") {
+    // A safe state can begin and end between two polls.
+    alertBar.handleAircraft([data]);
+    changedDuringPoll.add(data.number);
+  }
+  notifyPolls(type);
+}
+
+async function refreshFleet() {
+  changedDuringPoll.clear();
+  /** @type {import("./api.js").Aircraft[]} */
+  const fleet = (await sendRequest("GET", "aircraft")).aircraft;
+  fleet.forEach(recordPids);
+  alertBar.handleAircraft(fleet.filter(({ number }) => !changedDuringPoll.has(number)));
+  session.fleet = fleet;
+  scheduleRender();
+}
+
+const main = findElement("main", HTMLElement);
 const operator = await authenticateOperator();
+const alertBar = createAlertBar(operator);
+/** @type {Session} */
+const session = {
+  operator,
+  store: createSubmissionStore(operator, scheduleRender),
+  fleet: null,
+};
+/** The aircraft whose latest event may be newer than the reply to the poll in progress. @type {Set<number>} */
+const changedDuringPoll = new Set();
+/** @type {View} */
+let view;
+let viewController = new AbortController();
+let streamController = new AbortController();
+let renderRequest = 0;
+
 findElement("#operator", HTMLElement).textContent = `${operator.name} · ${operator.rights} rights`;
+const signOutButton = findElement("#sign-out", HTMLButtonElement);
 signOutButton.hidden = !getToken();
 signOutButton.onclick = () => {
   storeToken("");
-  location.reload();
+  // A stalled gateway delays the reload.
+  main.remove();
+  reloadPage();
 };
-window.onhashchange = () => showView(operator);
-showView(operator);
+window.onhashchange = showView;
+document.onvisibilitychange = () => {
+  restartViewPoll();
+  restartEventStream();
+};
+ignoreMisdirectedClicks();
+showView();
+restartEventStream();
+pollUntilAborted({ periodMs: POLL_PERIOD_MS, eventType: "aircraft", sendRequests: refreshFleet });
+pollUntilAborted({ periodMs: POLL_PERIOD_MS, sendRequests: refreshGateway });
+pollUntilAborted({ periodMs: POLL_PERIOD_MS, sendRequests: session.store.refreshOutcomes });

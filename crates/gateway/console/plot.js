@@ -1,63 +1,60 @@
 // A plot of one measured quantity against its setpoint.
 
+import { formatQuantity, getDifference } from "./actions.js";
 import { createElement } from "./dom.js";
 
-/**
- * @typedef {{field: string, action: string, label: string, unit: string, min: number, max: number, minSpan: number,
- *   period?: number}} Quantity `minSpan` keeps sensor noise from filling the plot; an angle has a `period`.
- * @typedef {{timeMs: number, samples: Record<string, number | null>, setpoints: Record<string, number>}} Point
- */
-
-/** @type {Quantity[]} */
-export const QUANTITIES = [
-  { field: "altitude_m", action: "set-altitude", label: "Altitude", unit: "m", min: 0, max: 15000, minSpan: 40 },
-  {
-    field: "heading_deg",
-    action: "set-heading",
-    label: "Heading",
-    unit: "°",
-    min: 0,
-    max: 360,
-    minSpan: 10,
-    period: 360,
-  },
-  { field: "airspeed_m_s", action: "set-airspeed", label: "Airspeed", unit: "m/s", min: 30, max: 300, minSpan: 10 },
-];
+/** @typedef {{timeMs: number} & Pick<import("./api.js").AircraftDetail, "samples" | "setpoints">} Point */
 
 export const PLOT_DURATION_MS = 60_000;
 
-/** A longer interval without data is drawn as a gap. */
+/** A longer interval without data is drawn as a gap, and an older sample is not shown as the current value. */
 const MAX_POINT_GAP_MS = 1500;
 const [LEFT, RIGHT, TOP, BOTTOM] = [42, 400, 8, 138];
-
-/** @param {number} value @param {string} unit */
-export function formatQuantity(value, unit) {
-  return `${Number(value.toFixed(1))}${unit === "°" ? "" : " "}${unit}`;
-}
 
 /** Shifts each angle by whole periods to the one nearest its predecessor, so that 359 to 1 is a small step.
  * @param {number[]} values @param {number} start @param {number} [period] */
 function unwrapAngles(values, start, period) {
   if (!period) return values;
   let previous = start;
-  return values.map((value) => (previous = value - period * Math.round((value - previous) / period)));
+  return values.map((value) => (previous += getDifference(value, previous, period)));
 }
 
-/** @param {Quantity} quantity @param {Point[]} allPoints oldest first @param {number} nowMs */
-export function createPlot({ field, label, unit, minSpan, period }, allPoints, nowMs) {
+/** @param {import("./actions.js").Quantity} quantity @param {Point[]} allPoints oldest first @param {number} nowMs */
+export function createPlot(quantity, allPoints, nowMs) {
+  const { field, label, unit } = quantity;
   const points = allPoints.filter(({ samples }) => samples[field] != null);
   const latest = points.at(-1);
-  const title = createElement("h2", {}, label);
-  if (!latest) return createElement("section", { class: "panel" }, title, `No recent sample of ${field}.`);
+  const isCurrent = latest && nowMs - latest.timeMs < MAX_POINT_GAP_MS;
+  const reading = isCurrent ? formatQuantity(Math.round(Number(latest.samples[field])), unit) : "no data";
+  const setpoint = isCurrent ? latest.setpoints?.[field] : undefined;
+  const legend = `setpoint ${setpoint === undefined ? "unknown" : formatQuantity(setpoint, unit)}`;
+  const heading = [
+    createElement("h2", {}, label),
+    createElement("strong", {}, reading),
+    createElement("span", {}, legend),
+  ];
+  const svgAttributes = { viewBox: `0 0 ${RIGHT + 2} ${BOTTOM + 18}`, role: "img", "aria-label": `${label} over time` };
+  return createElement(
+    "section",
+    { class: "panel plot", "data-field": field },
+    createElement("div", {}, ...heading),
+    createElement("svg", svgAttributes, ...(latest ? drawPoints(quantity, points, nowMs) : [])),
+  );
+}
 
+/** @param {import("./actions.js").Quantity} quantity @param {Point[]} points at least one @param {number} nowMs */
+function drawPoints({ field, minSpan, period }, points, nowMs) {
   const start = Number(points[0].samples[field]);
   const measured = unwrapAngles(
     points.map(({ samples }) => Number(samples[field])),
     start,
     period,
   );
-  const setpoints = points.map((point, index) => unwrapAngles([point.setpoints[field]], measured[index], period)[0]);
-  const [lowest, highest] = [Math.min(...measured, ...setpoints), Math.max(...measured, ...setpoints)];
+  const setpoints = points.map(
+    (point, index) => unwrapAngles([point.setpoints?.[field] ?? NaN], measured[index], period)[0],
+  );
+  const knownValues = [...measured, ...setpoints].filter(Number.isFinite);
+  const [lowest, highest] = [Math.min(...knownValues), Math.max(...knownValues)];
   const span = Math.max(minSpan, (highest - lowest) * 1.2);
   const axisMin = (lowest + highest - span) / 2;
   const getY = (/** @type {number} */ value) => (BOTTOM - ((value - axisMin) / span) * (BOTTOM - TOP)).toFixed(1);
@@ -65,8 +62,9 @@ export function createPlot({ field, label, unit, minSpan, period }, allPoints, n
   /** @param {string} className @param {number[]} values */
   const createLine = (className, values) => {
     const segments = points.map(({ timeMs }, index) => {
+      if (!Number.isFinite(values[index])) return "";
       const x = RIGHT - ((nowMs - timeMs) / PLOT_DURATION_MS) * (RIGHT - LEFT);
-      const isConnected = index > 0 && timeMs - points[index - 1].timeMs < MAX_POINT_GAP_MS;
+      const isConnected = Number.isFinite(values[index - 1]) && timeMs - points[index - 1].timeMs < MAX_POINT_GAP_MS;
       return `${isConnected ? "L" : "M"}${x.toFixed(1)} ${getY(values[index])}`;
     });
     return createElement("path", { class: className, d: segments.join("") });
@@ -82,14 +80,5 @@ export function createPlot({ field, label, unit, minSpan, period }, allPoints, n
   }
   axes.push(createElement("text", { x: LEFT, y: BOTTOM + 16 }, `−${PLOT_DURATION_MS / 1000} s`));
   axes.push(createElement("text", { x: RIGHT, y: BOTTOM + 16, "text-anchor": "end" }, "now"));
-
-  const reading = createElement("strong", {}, formatQuantity(Math.round(Number(latest.samples[field])), unit));
-  const legend = createElement("span", {}, `setpoint ${formatQuantity(latest.setpoints[field], unit)}`);
-  const svgAttributes = { viewBox: `0 0 ${RIGHT + 2} ${BOTTOM + 18}`, role: "img", "aria-label": `${label} over time` };
-  return createElement(
-    "section",
-    { class: "panel plot", "data-field": field },
-    createElement("div", {}, title, reading, legend),
-    createElement("svg", svgAttributes, ...axes, createLine("setpoint", setpoints), createLine("measured", measured)),
-  );
+  return [...axes, createLine("setpoint", setpoints), createLine("measured", measured)];
 }

@@ -1,13 +1,26 @@
 //! The web console's static files, embedded from `crates/gateway/console`.
 
 use axum::Router;
+use axum::extract::State;
 use axum::http::header;
 use axum::routing::get;
 
-/// No inline code, no other origin, and no way to turn a string into markup or to frame the page.
-const CONTENT_SECURITY_POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; \
-    connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; \
-    require-trusted-types-for 'script'; trusted-types 'none'";
+use crate::Gateway;
+
+/// No inline code, no origin but the gateway's replicas, and no way to turn a string into markup or to frame the page.
+fn format_security_policy(replica_urls: &[String]) -> String {
+    // The policy's grammar has no IPv6 literals, so such a replica is allowed by its port.
+    let format_source = |url: &String| match url.split_once(']') {
+        Some((_, port)) => format!(" *{port}"),
+        None => format!(" {url}"),
+    };
+    let replica_sources: String = replica_urls.iter().map(format_source).collect();
+    format!(
+        "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; \
+         connect-src 'self'{replica_sources}; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; \
+         require-trusted-types-for 'script'; trusted-types 'none'"
+    )
+}
 
 /// Expands to the URL path, the content type and the contents of each file.
 macro_rules! embed_assets {
@@ -18,21 +31,30 @@ macro_rules! embed_assets {
 
 /// Returns the routes of `/` and its assets. They are served without a token; a page sends `Authorization: Bearer`
 /// to the API, and `GET /v1/operator` tells it its rights, or 401.
-pub fn create_router() -> Router {
+pub fn create_router() -> Router<Gateway> {
     let page = ("/", "text/html; charset=utf-8", include_str!("../../console/index.html"));
     let assets = embed_assets! {
         "image/svg+xml": "icon.svg";
         "text/css; charset=utf-8": "style.css";
         "text/javascript; charset=utf-8":
-            "aircraft.js", "api.js", "command.js", "dom.js", "fleet.js", "history.js", "main.js", "plot.js";
+            "actions.js", "aircraft.js", "alerts.js", "api.js", "command.js", "connection.js", "dialog.js", "dom.js",
+            "fleet.js", "hazards.js", "history.js", "input.js", "main.js", "outcomes.js", "plot.js", "polling.js",
+            "processes.js", "route.js", "setpoints.js", "storage.js", "submissions.js", "table.js";
     };
     assets.into_iter().chain([page]).fold(Router::new(), |router, (path, content_type, contents)| {
-        let headers = [
-            (header::CONTENT_TYPE, content_type),
-            (header::CONTENT_SECURITY_POLICY, CONTENT_SECURITY_POLICY),
-            (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
-            (header::CACHE_CONTROL, "no-cache"),
-        ];
-        router.route(path, get(async move || (headers, contents)))
+        let serve_asset = async move |State(gateway): State<Gateway>| {
+            let policy = [(header::CONTENT_SECURITY_POLICY, format_security_policy(&gateway.list_replica_urls()))];
+            (policy, [(header::CONTENT_TYPE, content_type), (header::CACHE_CONTROL, "no-cache")], contents)
+        };
+        router.route(path, get(serve_asset))
     })
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn policy_allows_connections_to_the_replicas_only() {
+        let policy = super::format_security_policy(&["http://g0:8080".into(), "http://[::1]:8081".into()]);
+        assert!(policy.contains("; connect-src 'self' http://g0:8080 *:8081; "), "{policy}");
+    }
 }

@@ -1,0 +1,30 @@
+// The confirmation of a non-repeatable command, a large change, or a setpoint for several aircraft.
+
+import { findElement } from "./dom.js";
+
+const dialog = findElement("#confirm-dialog", HTMLDialogElement);
+
+/**
+ * Returns whether the operator confirmed. With `aircraft`, the operator must type that number first.
+ * @param {{title: string, paragraphs: Element[], confirmLabel: string, aircraft?: number}} content
+ */
+export async function requestConfirmation({ title, paragraphs, confirmLabel, aircraft }) {
+  const input = findElement("#confirm-aircraft", HTMLInputElement);
+  const confirmButton = findElement("#confirm-send", HTMLButtonElement);
+  findElement("#confirm-title", HTMLElement).textContent = title;
+  findElement("#confirm-text", HTMLElement).replaceChildren(...paragraphs);
+  findElement("#confirm-back", HTMLButtonElement).onclick = closeConfirmation;
+  findElement("label", HTMLElement, dialog).hidden = aircraft === undefined;
+  confirmButton.textContent = confirmLabel;
+  confirmButton.disabled = aircraft !== undefined;
+  input.oninput = () => (confirmButton.disabled = input.value.trim() !== String(aircraft));
+  input.value = dialog.returnValue = "";
+  // The focus goes to the input or to Back, so a repeated Enter never confirms.
+  dialog.showModal();
+  await new Promise((resolve) => (dialog.onclose = resolve));
+  return dialog.returnValue === "confirmed";
+}
+
+export function closeConfirmation() {
+  dialog.close();
+}

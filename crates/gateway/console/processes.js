@@ -1,0 +1,62 @@
+// How the fleet view and the aircraft view show an aircraft's processes.
+
+import { createElement } from "./dom.js";
+
+/** @typedef {import("./api.js").Aircraft} Aircraft */
+
+/** The heading of each group of processes, by the prefix of their names. */
+export const PROCESS_GROUPS = {
+  channel: "Channels",
+  controller: "Controllers",
+  sensor: "Sensors",
+  actuator: "Actuators",
+};
+
+const RESTART_NOTICE_MS = 60_000;
+
+/** By aircraft number and process label. @type {Map<string, {pid: number, restartTimeMs: number}>} */
+const knownProcesses = new Map();
+
+/** Lanes share the name `actuator:surfaces`, so an aircraft with several calls them `lane:0` to `lane:2`.
+ * @param {Aircraft} aircraft @param {{name: string, lane?: number | null}} process */
+export function getProcessLabel({ processes }, { name, lane }) {
+  return lane != null && processes.some((process) => process.lane) ? `lane:${lane}` : name;
+}
+
+/** A process that is restarted at once raises no alert, so the page notices its new pid. @param {Aircraft} aircraft */
+export function recordPids(aircraft) {
+  for (const process of aircraft.processes) {
+    const key = `${aircraft.number}/${getProcessLabel(aircraft, process)}`;
+    const known = knownProcesses.get(key);
+    if (process.pid === null || process.pid === known?.pid) continue;
+    knownProcesses.set(key, { pid: process.pid, restartTimeMs: known ? performance.now() : -Infinity });
+  }
+}
+
+/** @param {Aircraft} aircraft */
+export function listRecentRestarts(aircraft) {
+  const startMs = performance.now() - RESTART_NOTICE_MS;
+  return aircraft.processes
+    .map((process) => getProcessLabel(aircraft, process))
+    .filter((label) => (knownProcesses.get(`${aircraft.number}/${label}`)?.restartTimeMs ?? -Infinity) > startMs);
+}
+
+/** @param {Aircraft} aircraft @param {string} group a key of `PROCESS_GROUPS` */
+export function createProcessChips(aircraft, group) {
+  const processes = aircraft.processes.filter(({ name }) => name.startsWith(group));
+  processes.sort((first, second) => (first.lane ?? -1) - (second.lane ?? -1));
+  return processes.map((process) => {
+    const { health, active, pid } = process;
+    const label = getProcessLabel(aircraft, process);
+    const attributes = { class: `chip ${health}`, title: `${label}: ${health}, pid ${pid ?? "unknown"}` };
+    return createElement("span", attributes, label.replace(`${group}:`, "") + (active ? " active" : ""));
+  });
+}
+
+/** @param {Aircraft} aircraft */
+export function describeAlert(aircraft) {
+  const { safe_state_cause, alert_reasons } = aircraft;
+  const restarts = listRecentRestarts(aircraft).map((label) => `${label} restarted`);
+  const isCauseListed = alert_reasons.some((reason) => reason.includes(safe_state_cause ?? ""));
+  return [isCauseListed ? null : safe_state_cause, ...alert_reasons, ...restarts].filter(Boolean).join("; ");
+}

@@ -1,0 +1,80 @@
+// The setpoint forms, for one aircraft or for several.
+
+import { QUANTITIES, formatQuantity, getDifference, isPermitted } from "./actions.js";
+import { requestConfirmation } from "./dialog.js";
+import { createElement, findElement } from "./dom.js";
+import { InputError, parseSetpoint } from "./input.js";
+
+/** @typedef {import("./actions.js").Quantity} Quantity */
+
+/**
+ * `sendSetpoint` gets valid values only, and returns false if the operator went back.
+ * @param {import("./api.js").Operator} operator
+ * @param {(action: string) => import("./api.js").ValueRange | null | undefined} getValueRange
+ * @param {(quantity: Quantity, value: number) => Promise<boolean>} sendSetpoint
+ */
+export function createSetpointForms(operator, getValueRange, sendSetpoint) {
+  const message = createElement("p", { id: "setpoint-error", class: "alert critical", role: "alert" });
+
+  /** @param {Quantity} quantity */
+  function createForm(quantity) {
+    const { action, label, unit } = quantity;
+    const disabled = !isPermitted(operator, action);
+    const attributes = { inputmode: "decimal", autocomplete: "off", "aria-describedby": message.id, disabled };
+    const form = createElement(
+      "form",
+      { name: action },
+      createElement("label", {}, `${label} (${unit})`, createElement("input", attributes)),
+      createElement("button", { disabled, "aria-label": `Set ${label.toLowerCase()}` }, "Set"),
+    );
+    const input = findElement("input", HTMLInputElement, form);
+    /** @param {string} text */
+    const showError = (text) => {
+      message.textContent = text;
+      input.ariaInvalid = String(Boolean(text));
+    };
+    input.oninput = () => showError("");
+    form.addEventListener("submit", async (event) => {
+      event.preventDefault();
+      if (!input.value.trim()) return;
+      try {
+        showError("");
+        if (await sendSetpoint(quantity, parseSetpoint(input.value, unit, getValueRange(action)))) input.value = "";
+      } catch (error) {
+        if (!(error instanceof InputError)) throw error;
+        showError(`${label} not sent: ${error.message}.`);
+        message.scrollIntoView({ block: "nearest" });
+      }
+    });
+    return form;
+  }
+
+  return { forms: QUANTITIES.map(createForm), message };
+}
+
+/** Returns true without a dialog if the change is small.
+ * @param {number} aircraft @param {Quantity} quantity @param {number} value
+ * @param {number | undefined} currentValue the aircraft's setpoint, if it is known */
+export async function confirmLargeChange(aircraft, { label, unit, largeChange, period }, value, currentValue) {
+  let text = "The aircraft's current setpoint is unknown.";
+  if (currentValue !== undefined) {
+    const change = getDifference(value, currentValue, period);
+    if (Math.abs(change) <= largeChange) return true;
+    const changeText = `${change > 0 ? "+" : "−"}${formatQuantity(Math.abs(change), unit)}`;
+    text = `This is a change of ${changeText} from the current setpoint of ${formatQuantity(currentValue, unit)}.`;
+  }
+  return requestConfirmation({
+    title: `Set the ${label.toLowerCase()} of aircraft ${aircraft} to ${formatQuantity(value, unit)}?`,
+    paragraphs: [createElement("p", {}, text)],
+    confirmLabel: "Send",
+  });
+}
+
+/** @param {number[]} numbers @param {Quantity} quantity @param {number} value */
+export function confirmGroupChange(numbers, { label, unit }, value) {
+  return requestConfirmation({
+    title: `Set the ${label.toLowerCase()} of ${numbers.length} aircraft to ${formatQuantity(value, unit)}?`,
+    paragraphs: [createElement("p", {}, `Aircraft ${numbers.join(", ")}.`)],
+    confirmLabel: "Send",
+  });
+}

@@ -1,0 +1,36 @@
+"""What an operator does in the console."""
+
+from playwright.sync_api import Locator, Page, expect
+
+from fleet import Fleet
+
+
+def open_aircraft(page: Page, url: str, aircraft: int = 0) -> None:
+    page.goto(f"{url}/#/aircraft/{aircraft}")
+    expect(page.locator("h1")).to_have_text(f"Aircraft {aircraft}flying")
+
+
+def enter_text(page: Page, label: str, text: str) -> None:
+    """Types `text` key by key, as a browser filters keys but not a pasted value, and presses Enter."""
+    field = page.get_by_label(label)
+    field.clear()
+    field.press_sequentially(text)
+    field.press("Enter")
+
+
+def get_release_button(page: Page) -> Locator:
+    return page.locator("main").get_by_role("button", name="Release cargo")
+
+
+def confirm_release(page: Page, aircraft: int, click_count: int = 1) -> str:
+    """Returns the command ID that the confirmation shows."""
+    dialog = page.get_by_role("dialog", name=f"Release cargo on aircraft {aircraft}?")
+    dialog.get_by_role("textbox").fill(str(aircraft))
+    command_id = dialog.locator("code").inner_text()
+    dialog.get_by_role("button", name="Release cargo").click(click_count=click_count)
+    return command_id
+
+
+def add_token(fleet: Fleet, name: str, rights: str) -> str:
+    token_file = str(fleet.data_directory / "tokens.json")
+    return fleet.run_subcommand("token", "add", name, "--rights", rights, "--token-file", token_file).strip()

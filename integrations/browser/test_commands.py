@@ -1,0 +1,151 @@
+"""Non-repeatable commands, and who may send them."""
+
+import pytest
+from playwright.sync_api import expect
+
+from browser.operations import add_token, confirm_release, enter_text, get_release_button, open_aircraft
+from fleet import wait_until
+
+in_both_browsers = pytest.mark.parametrize("browser_profile", ["chromium en-US", "firefox de-DE"])
+
+
+def test_release_needs_a_confirmation_that_names_the_aircraft(fleet, page):
+    page.goto(fleet.url)
+    page.locator("tbody").get_by_role("link", name="Aircraft 1").click()
+    release_button = get_release_button(page)
+    release_button.click()
+    dialog = page.get_by_role("dialog", name="Release cargo on aircraft 1?")
+    dialog.get_by_role("textbox").fill("0")
+    dialog.get_by_role("textbox").press("Enter")
+    expect(dialog.get_by_role("button", name="Release cargo")).to_be_disabled()
+    dialog.get_by_role("textbox").fill("1")
+    dialog.get_by_role("button", name="Back").click()
+    expect(dialog).to_be_hidden()
+    assert fleet.send_request("commands")["commands"] == []
+
+    release_button.click()
+    command_id = confirm_release(page, 1)
+    expect(page.locator(".submissions .badge")).to_have_text("executed")
+    expect(page.locator(f"tr[data-id='{command_id}'] .stage").last).to_contain_text("executed +")
+    assert fleet.send_request(f"commands/{command_id}")["aircraft"] == 1
+
+    # A dismissed dialog must not inherit the previous confirmation.
+    release_button.click()
+    page.keyboard.press("Escape")
+    expect(dialog).to_be_hidden()
+    assert fleet.list_executed_ids("actuator:cargo") == [command_id]
+
+
+def test_p2_timeout_is_unknown_and_the_retry_reuses_the_id_after_a_reload(fleet, page):
+    def drop_reply(route):
+        route.fetch()
+        route.abort()
+
+    page.route("**/v1/aircraft/0/commands", drop_reply)
+    for pattern in ("**/v1/commands/*", "**/v1/events"):
+        page.route(pattern, lambda route: route.abort())
+    page.goto(f"{fleet.url}/#/aircraft/0")
+    release_button = get_release_button(page)
+    release_button.click()
+    command_id = confirm_release(page, 0)
+    expect(page.locator(".submissions .badge")).to_have_text("unknown")
+    wait_until(lambda: fleet.send_request(f"commands/{command_id}")["state"] == "executed", "the execution")
+
+    page.unroute("**/v1/aircraft/0/commands")
+    page.reload()
+    expect(page.locator(".submissions .badge")).to_have_text("unknown")
+    release_button.click()
+    assert confirm_release(page, 0) == command_id
+    expect(page.locator(".submissions .badge")).to_have_text("executed")
+    assert fleet.list_executed_ids("actuator:cargo") == [command_id]
+
+
+def test_paused_gateway_marks_the_data_stale_and_the_command_unknown(fleet, page):
+    page.goto(f"{fleet.url}/#/aircraft/0")
+    expect(page.locator("h1")).to_contain_text("flying")
+    with fleet.pause_processes(0, "gateway"):
+        get_release_button(page).click()
+        confirm_release(page, 0)
+        expect(page.locator(".submissions .badge")).to_have_text("unknown")
+        expect(page.locator("#connection-error")).to_contain_text("no reply from the gateway. The data shown is from")
+    expect(page.locator("#connection-error")).to_be_hidden()
+
+
+def test_token_is_requested_and_its_rights_apply(stopped_fleet, page):
+    fleet = stopped_fleet
+    token_file = str(fleet.data_directory / "tokens.json")
+    fleet.token = add_token(fleet, "ada", "command")
+    fleet.start_processes()
+    page.goto(f"{fleet.url}/#/aircraft/0")
+    page.get_by_label("Operator token").fill("wrong")
+    page.keyboard.press("Enter")
+    expect(page.get_by_role("dialog")).to_contain_text("unknown or revoked")
+    page.get_by_label("Operator token").fill(fleet.token)
+    page.keyboard.press("Enter")
+
+    expect(get_release_button(page)).to_be_disabled()
+    page.get_by_label("Heading (°)").fill("100")
+    page.keyboard.press("Enter")
+    expect(page.locator("tbody tr", has_text="executed")).to_contain_text("ada")
+    fleet.run_subcommand("token", "revoke", "ada", "--token-file", token_file)
+    expect(page.get_by_role("dialog")).to_contain_text("unknown or revoked")
+
+
+@in_both_browsers
+def test_double_click_on_the_confirmation_shows_the_result_and_the_next_dialog_names_it(fleet, page):
+    open_aircraft(page, fleet.url)
+    get_release_button(page).click()
+    # Whether the second click hits the button depends on the window's size, unless the button fills the window.
+    get_release_button(page).evaluate(
+        "button => button.style.cssText = 'position: fixed; inset: 0; width: 100%; height: 100%'"
+    )
+    command_id = confirm_release(page, 0, click_count=2)
+    expect(page.locator(".submissions .badge")).to_have_text("executed")
+    expect(page.locator(".submissions .badge")).to_be_in_viewport()
+    expect(page.get_by_role("dialog")).to_be_hidden()
+    page.keyboard.press("Enter")
+    expect(page.get_by_role("dialog")).to_be_hidden()
+
+    get_release_button(page).press("Enter")
+    expect(page.get_by_role("dialog").get_by_text("This action already executed")).to_contain_text(command_id)
+    assert fleet.list_executed_ids("actuator:cargo") == [command_id]
+
+
+def test_confirmation_names_an_execution_by_another_client(fleet, page):
+    fleet.send_request("aircraft/0/commands?wait_ms=20000", {"id": "elsewhere", "action": "release-cargo"})
+    open_aircraft(page, fleet.url)
+    get_release_button(page).click()
+    expect(page.get_by_role("dialog")).to_contain_text("s ago (elsewhere, by loopback)")
+
+
+@in_both_browsers
+def test_pending_command_is_offered_only_to_the_operator_who_sent_it(stopped_fleet, page):
+    fleet = stopped_fleet
+    fleet.token, night_token = add_token(fleet, "day", "hazardous"), add_token(fleet, "night", "hazardous")
+    fleet.start_processes()
+    page.route("**/v1/aircraft/0/commands", lambda route: route.abort())
+    page.goto(f"{fleet.url}/#/aircraft/0")
+    enter_text(page, "Operator token", fleet.token)
+    get_release_button(page).click()
+    command_id = confirm_release(page, 0)
+    expect(page.get_by_role("button", name="Retry")).to_be_visible()
+
+    page.get_by_role("button", name="Sign out").click()
+    enter_text(page, "Operator token", night_token)
+    get_release_button(page).click()
+    expect(page.get_by_role("dialog")).to_contain_text("This is a new command")
+    expect(page.locator("body")).not_to_contain_text(command_id)
+    page.keyboard.press("Escape")
+
+    page.get_by_role("button", name="Sign out").click()
+    enter_text(page, "Operator token", fleet.token)
+    expect(page.locator(".submissions")).to_contain_text(command_id)
+
+
+@in_both_browsers
+def test_aircraft_that_does_not_exist_has_no_controls(fleet, page):
+    for number in ("2", "-1", "1e0", "99999999999999999999999"):
+        page.goto(f"{fleet.url}/#/aircraft/{number}")
+        expect(page.locator(".panel", has_text="Not found")).to_contain_text(f"{number}.")
+        expect(page.locator("main button, main input")).to_have_count(0)
+    expect(page.locator("#connection-error")).to_be_hidden()
