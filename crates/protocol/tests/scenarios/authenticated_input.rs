@@ -22,7 +22,7 @@ fn create_runner(case_count: u32) -> TestRunner {
 
 #[test]
 fn damaged_datagram_is_rejected() {
-    let traffic = start_with_varied_traffic().traffic;
+    let traffic = start_with_varied_traffic().traffic.clone();
     let create_codec = |process| Codec { keys: get_keys(process).clone(), fingerprint: Fingerprint::default() };
     let check_damage = |(packet_index, byte_index, mask): (Index, Index, u8)| {
         let Packet { sender, receiver, class, sent_ns, message, .. } = packet_index.get(&traffic);

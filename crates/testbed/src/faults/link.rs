@@ -10,7 +10,7 @@ use rand::Rng;
 use rand::seq::IndexedMutRandom;
 
 use super::counters::Counters;
-use super::{FaultState, Generator, LinkConditions, convert_ms_to_ns};
+use super::{FaultState, Generator, LinkConditions};
 
 /// A link that holds this many datagrams drops the next, as a router's queue does.
 const MAX_DELAYED_DATAGRAMS: usize = 16_384;
@@ -94,8 +94,7 @@ impl Links {
         let removed_actions = actions.extract_if(first_index.., |action| {
             let Action::Send { receiver, class, datagram } = action else { return false };
             let (receiver, class) = (*receiver, *class);
-            let is_ground_link = self.sender == Process::GATEWAY || receiver == Process::GATEWAY;
-            let conditions = if is_ground_link { &state.ground_link } else { &state.bus };
+            let conditions = state.get_link(self.sender, receiver);
             counters.sent_datagrams += 1;
             if state.blocked_receivers.has_any(receiver) || self.draw_loss(host_ns, receiver, conditions) {
                 counters.dropped_datagrams += 1;
@@ -108,8 +107,8 @@ impl Links {
                     *copy = self.corrupt_copy(copy.clone(), bytes);
                 }
                 if is_delayed {
-                    let delay_ms = conditions.delay_ms + conditions.jitter_ms * self.generator.random::<f64>();
-                    let (due_ns, bytes) = (host_ns + convert_ms_to_ns(delay_ms), bytes[copy.clone()].to_vec());
+                    let (due_ns, bytes) =
+                        (host_ns + conditions.draw_delay_ns(&mut self.generator), bytes[copy.clone()].to_vec());
                     let is_queued = self.delayed.push_datagram(DelayedDatagram { due_ns, receiver, class, bytes });
                     counters.dropped_datagrams += u64::from(!is_queued);
                 }

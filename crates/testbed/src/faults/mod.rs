@@ -13,7 +13,6 @@ mod state;
 mod tests;
 mod trigger;
 
-pub use link::DelayedDatagram;
 pub use node::FaultyNode;
 pub use state::{ByzantineMode, ClockFault, CommandTrigger, FaultState, LinkConditions, TriggerPoint, TriggerSignal};
 

@@ -1,8 +1,8 @@
 //! The wrapper that makes a state machine faulty.
 
 use std::borrow::{Borrow, BorrowMut};
+use std::mem;
 use std::sync::Arc;
-use std::{iter, mem};
 
 use gerrow_law::Law;
 use gerrow_protocol::config::NodeConfig;
@@ -16,7 +16,7 @@ use super::clock::SkewedClock;
 use super::counters::Counters;
 use super::link::Links;
 use super::trigger::Trigger;
-use super::{CommandTrigger, DelayedDatagram, FaultState, Generator};
+use super::{CommandTrigger, FaultState, Generator};
 
 /// A node under the faults of a [`FaultState`]. Its behaviour is a pure function of the seed and the calls.
 ///
@@ -32,7 +32,6 @@ pub struct FaultyNode<N> {
     trigger: Trigger,
     links: Links,
     counters: Counters,
-    driver_holds_delayed: bool,
 }
 
 impl<N: Node> FaultyNode<N> {
@@ -47,7 +46,6 @@ impl<N: Node> FaultyNode<N> {
             trigger: Trigger::default(),
             links: Links::new(process, Generator::seed_from_u64(seed)),
             counters: Counters::default(),
-            driver_holds_delayed: false,
         }
     }
 
@@ -81,17 +79,6 @@ impl<N: Node> FaultyNode<N> {
     /// the signal at once. Until then the node emits nothing more; afterwards it continues from the trigger point.
     pub fn take_fired_trigger(&mut self) -> Option<CommandTrigger> {
         self.trigger.fired.take()
-    }
-
-    /// Leaves delayed datagrams to a driver that calls [`Self::take_delayed_datagrams`] after each poll, so that
-    /// they stay in flight when the sender is killed or paused.
-    pub fn delegate_delays(&mut self) {
-        self.driver_holds_delayed = true;
-    }
-
-    /// Removes the datagrams in flight. Their `due_ns` is host time.
-    pub fn take_delayed_datagrams(&mut self) -> impl Iterator<Item = DelayedDatagram> {
-        iter::from_fn(|| self.links.delayed.pop_due(i64::MAX))
     }
 
     /// Runs `call` at local time, and passes the actions that it adds through the faults.
@@ -166,10 +153,8 @@ impl<N: Node> Node for FaultyNode<N> {
         let wakeup = self.call_inner(host_ns, None, outbox, N::poll);
         let local_deadline_ns = wakeup.deadline_ns.min(self.adversary_deadline_ns.unwrap_or(i64::MAX));
         let mut deadline_ns = self.clock.convert_deadline_ns(host_ns, local_deadline_ns);
-        if !self.driver_holds_delayed {
-            self.links.delayed.release_due(host_ns, outbox);
-            deadline_ns = deadline_ns.min(self.links.delayed.get_deadline_ns().unwrap_or(i64::MAX));
-        }
+        self.links.delayed.release_due(host_ns, outbox);
+        deadline_ns = deadline_ns.min(self.links.delayed.get_deadline_ns().unwrap_or(i64::MAX));
         if self.trigger.fired.is_some() {
             deadline_ns = host_ns + 1;
         }

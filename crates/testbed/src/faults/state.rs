@@ -1,7 +1,10 @@
 //! The description of the faults that currently apply to one process.
 
 use gerrow_record::{Process, ProcessSet, Role};
+use rand::Rng;
 use serde::{Deserialize, Serialize};
+
+use super::convert_ms_to_ns;
 
 /// The largest `delay_ms`, `jitter_ms` and `loss_burst_ms`.
 const MAX_LINK_TIME_MS: f64 = 600_000.0;
@@ -26,6 +29,17 @@ pub struct FaultState {
 }
 
 impl FaultState {
+    pub fn get_link(&self, sender: Process, receiver: Process) -> &LinkConditions {
+        if sender == Process::GATEWAY || receiver == Process::GATEWAY { &self.ground_link } else { &self.bus }
+    }
+
+    /// Returns the state for a node whose driver delays the datagrams.
+    pub fn clone_without_delays(&self) -> Self {
+        let [bus, ground_link] =
+            [self.bus, self.ground_link].map(|link| LinkConditions { delay_ms: 0.0, jitter_ms: 0.0, ..link });
+        Self { bus, ground_link, ..self.clone() }
+    }
+
     /// Cuts the process off from `peers`. Their own states need no change.
     pub fn add_partition(&mut self, peers: impl IntoIterator<Item = Process>, one_way: bool) {
         let peers: ProcessSet = peers.into_iter().collect();
@@ -52,6 +66,10 @@ pub struct LinkConditions {
 }
 
 impl LinkConditions {
+    pub fn draw_delay_ns(&self, random: &mut impl Rng) -> i64 {
+        convert_ms_to_ns(self.delay_ms + self.jitter_ms * random.random::<f64>())
+    }
+
     /// Checks each value. The error names the key as `table.key`.
     pub fn validate_ranges(&self, table: &str) -> Result<(), String> {
         let values = [

@@ -152,20 +152,13 @@ fn duplicates_are_corrupted_independently() {
 }
 
 #[test]
-fn delayed_datagram_is_released_at_the_deadline_or_handed_to_the_driver() {
+fn delayed_datagram_is_released_at_the_deadline() {
     let bus = LinkConditions { delay_ms: 3.0, jitter_ms: 1.0, ..LinkConditions::default() };
     let mut node = create_node_on_bus(bus);
     assert!(list_datagrams(&send_payload(&mut node, 0, Process::SURFACES)).is_empty());
     let (_, deadline_ns) = poll_node(&mut node, 1);
     assert!((3 * MILLISECOND_NS..4 * MILLISECOND_NS).contains(&deadline_ns));
     assert_eq!(list_datagrams(&poll_node(&mut node, deadline_ns).0), [PAYLOAD]);
-
-    let mut node = create_node_on_bus(bus);
-    node.delegate_delays();
-    send_payload(&mut node, 0, Process::SURFACES);
-    assert_eq!(poll_node(&mut node, 1).1, 1 + FRAME_NS);
-    let taken: Vec<_> = node.take_delayed_datagrams().map(|datagram| (datagram.due_ns, datagram.bytes)).collect();
-    assert_eq!(taken, [(deadline_ns, PAYLOAD.to_vec())]);
 }
 
 #[test]

@@ -16,7 +16,6 @@ const MAX_FILE_BYTES: u64 = 1 << 20;
 const MAX_AIRCRAFT_COUNT: u32 = 20_000;
 const MAX_HOST_COUNT: usize = 10_000;
 const MAX_FAULT_ENTRY_COUNT: usize = 1000;
-const MAX_FSYNC_MS: f64 = 60_000.0;
 /// One week.
 pub(super) const MAX_DURATION_S: f64 = 604_800.0;
 /// The schedule is held in memory, at about 100 bytes for each uplink or fault occurrence.
@@ -108,7 +107,9 @@ impl Scenario {
         self.bus.validate_ranges("bus").map_err(anyhow::Error::msg)?;
         self.ground_link.validate_ranges("ground_link").map_err(anyhow::Error::msg)?;
         self.validate_uplinks()?;
-        self.validate_disk()?;
+        self.disk.validate_ranges()?;
+        self.machines.validate_ranges()?;
+        self.devices.validate_ranges()?;
         self.tuning.validate_ranges().map_err(anyhow::Error::msg)?;
 
         let mut ids = HashSet::new();
@@ -145,20 +146,6 @@ impl Scenario {
         check_range("uplinks.non_repeatable", uplinks.non_repeatable, 0.0..=1.0)?;
         check_range("uplinks.resubmit", uplinks.resubmit, 0.0..=1.0)?;
         check_range("uplinks.ttl_ms", uplinks.ttl_ms, 1..=MAX_TTL_MS)
-    }
-
-    fn validate_disk(&self) -> anyhow::Result<()> {
-        let disk = &self.disk;
-        check_range("disk.fsync_ms", disk.fsync_ms, 0.0..=MAX_FSYNC_MS)?;
-        check_range("disk.slow_fsync", disk.slow_fsync, 0.0..=1.0)?;
-        check_range("disk.slow_fsync_ms", disk.slow_fsync_ms, 0.0..=MAX_FSYNC_MS)?;
-        for &[start_s, end_s] in &disk.full_s {
-            ensure!(
-                0.0 <= start_s && start_s < end_s && end_s <= MAX_DURATION_S,
-                "`disk.full_s` has [{start_s}, {end_s}]; expected [start, end] with 0 <= start < end <= {MAX_DURATION_S}"
-            );
-        }
-        Ok(())
     }
 
     fn validate_command(&self, command: &ScriptedCommand) -> anyhow::Result<()> {

@@ -105,6 +105,22 @@ impl<'a> FaultInjector<'a> {
         self.injections.iter().any(|injection| !injection.has_started)
     }
 
+    /// Returns the processes that [`Self::poll`] would pause or kill for the next occurrence.
+    pub fn list_due_stops(&self, observation: Observation) -> Vec<Process> {
+        let due = self.pending.front().filter(|next| next.start_ns <= observation.time_ns && next.trigger.is_none());
+        due.map_or_else(Vec::new, |next| self.list_stops(&self.create_injection(next.clone(), observation)))
+    }
+
+    /// Returns the processes that [`Self::handle_trigger`] would pause or kill.
+    pub fn list_triggered_stops(&self, occurrence: u64) -> Vec<Process> {
+        self.find_armed_injection(occurrence).map_or_else(Vec::new, |index| self.list_stops(&self.injections[index]))
+    }
+
+    fn list_stops(&self, injection: &Injection) -> Vec<Process> {
+        let is_stop = matches!(self.get_fault(&injection.occurrence).kind, FaultKind::Pause | FaultKind::Kill { .. });
+        if is_stop { injection.targets.clone() } else { Vec::new() }
+    }
+
     /// Starts, arms and ends what is due. An extra call moves an armed trigger after a switchover.
     #[must_use]
     pub fn poll(&mut self, observation: Observation) -> Vec<FaultAction> {

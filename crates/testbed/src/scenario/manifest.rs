@@ -19,13 +19,20 @@ impl Scenario {
         // A write to a full disk completes only when the disk has room again.
         let full_intervals = disk.full_s.iter().filter(|_| kind == FlightKind::Sim);
         let max_fsync_ms = full_intervals.map(|[start_s, end_s]| (end_s - start_s) * 1e3).fold(max_fsync_ms, f64::max);
+        let mut bus = convert_link(self.bus);
+        if kind == FlightKind::Sim {
+            // A command also crosses the link to its device.
+            bus.loss = bus.loss.max(self.devices.loss);
+            bus.jitter_ms = bus.jitter_ms.max(self.devices.jitter_ms);
+            bus.delay_ms += if self.host_count > 1 { self.machines.get_hop_range_ms()[1] } else { 0.0 };
+        }
         let create_entry = |(fault, &skipped)| FaultEntry { description: describe_fault(fault), injected: 0, skipped };
         Manifest {
             scenario: self.text.clone(),
             surface_lanes: self.get_topology(),
             seed: Some(self.seed),
             conditions: Conditions {
-                bus: convert_link(self.bus),
+                bus,
                 ground_link: convert_link(self.ground_link),
                 max_fsync_ms,
                 ttl_ms: Some(self.uplinks.ttl_ms),

@@ -1,12 +1,12 @@
 //! Scenario files, the schedule that follows from one, and the logic that the runner and the simulator share.
 
-mod client;
 mod fault;
 mod file;
 mod injection;
 mod manifest;
 mod placement;
 mod schedule;
+mod simulated;
 mod target;
 mod traffic;
 
@@ -19,13 +19,14 @@ use gerrow_protocol::uplink::DEFAULT_TTL_MS;
 use gerrow_record::{CommandAction, CommandId, FRAME_NS, Topology};
 use serde::Deserialize;
 
-pub use self::client::ClientLedger;
 pub use self::fault::{AircraftChoice, Fault, FaultKind, RestartDisk, Timing};
 pub use self::file::Overrides;
 pub use self::injection::{FaultAction, FaultInjector, Observation};
 pub use self::schedule::{AircraftSchedule, Occurrence, Schedule, Submission, Trigger};
+pub use self::simulated::{DeviceConditions, DiskConditions, MachineConditions, MachineProfile};
 pub use self::target::Target;
 use crate::faults::{FaultState, LinkConditions};
+pub use gerrow_harness::ClientLedger;
 
 /// How far apart the wall clocks of a run's hosts may be for faults to hit as scheduled.
 pub const MAX_HOST_SKEW_NS: i64 = 10 * FRAME_NS;
@@ -68,6 +69,10 @@ pub struct Scenario {
     pub airframe: AirframeSettings,
     #[serde(default)]
     pub disk: DiskConditions,
+    #[serde(default)]
+    pub machines: MachineConditions,
+    #[serde(default)]
+    pub devices: DeviceConditions,
     /// The file's text, with the overrides appended as comments.
     #[serde(skip)]
     pub text: Option<String>,
@@ -120,24 +125,6 @@ pub struct AirframeSettings {
     pub external: Option<SocketAddr>,
 }
 
-/// The `[disk]` table, which only the simulator reads.
-#[derive(Clone, Debug, PartialEq, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct DiskConditions {
-    pub fsync_ms: f64,
-    /// The share of fsyncs that take `slow_fsync_ms`.
-    pub slow_fsync: f64,
-    pub slow_fsync_ms: f64,
-    /// The `[start, end]` intervals in which every write fails.
-    pub full_s: Vec<[f64; 2]>,
-}
-
-impl Default for DiskConditions {
-    fn default() -> Self {
-        Self { fsync_ms: 1.0, slow_fsync: 0.0, slow_fsync_ms: 500.0, full_s: Vec::new() }
-    }
-}
-
 impl Scenario {
     /// Returns a scenario with no loss, uplinks or faults.
     pub fn new(aircraft_count: u32, duration_s: f64) -> Self {
@@ -160,6 +147,8 @@ impl Scenario {
             tuning: Tuning::default(),
             airframe: AirframeSettings::default(),
             disk: DiskConditions::default(),
+            machines: MachineConditions::default(),
+            devices: DeviceConditions::default(),
             text: None,
         }
     }

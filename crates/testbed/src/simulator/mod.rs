@@ -3,15 +3,13 @@
 //! A simulation is a pure function of its scenario and seed. Aircraft share nothing, so each is flown and checked by
 //! itself, on any core.
 
+mod aircraft;
 mod campaign;
 mod conditions;
-mod disk;
+mod environment;
 mod flight;
-mod ground;
-mod host;
-mod inbox;
+mod machines;
 mod monitor;
-mod world;
 
 use std::fs;
 use std::panic::{self, AssertUnwindSafe};
@@ -19,27 +17,30 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
+use gerrow_airframe::SimulatedAirframe;
 use gerrow_checker::{AircraftChecker, Promise, Report, Violation};
+use gerrow_fleet::Fleet;
 use gerrow_law::Law;
 use gerrow_record::{
     DEFAULT_MAX_RECORD_BYTES, FlightKind, Frame, Manifest, RecordWriter, TimedEvent, get_record_directory,
 };
 use rayon::prelude::*;
 
+use self::aircraft::SimulatedAircraft;
 pub use self::campaign::{Campaign, CampaignResult};
 use self::flight::{Failure, Flight};
-use self::host::EPOCH_UNIX_NS;
-use self::world::World;
 use crate::scenario::{Overrides, Scenario, Schedule};
-use gerrow_airframe::SimulatedAirframe;
 
 type Generator = rand_xoshiro::Xoshiro256PlusPlus;
 
+/// The wall clock at virtual time 0, in January 2027.
+const EPOCH_UNIX_NS: i64 = 1_800_000_000_000_000_000;
 const BLOCK_INTERVAL_NS: i64 = 1_000_000_000;
 
 /// One scenario with one seed.
 pub struct Simulation {
     scenario: Scenario,
+    fleet: Fleet,
     schedule: Schedule,
     manifest: Manifest,
     law: Arc<dyn Law>,
@@ -53,7 +54,7 @@ impl Simulation {
         ensure!(scenario.airframe.external.is_none(), "`airframe.external` runs in real time; use `gerrow run`");
         let schedule = Schedule::new(&scenario, &law.get_description().initial_setpoints);
         let manifest = scenario.create_manifest(FlightKind::Sim, law.get_description().clone(), &schedule);
-        let simulation = Self { scenario, schedule, manifest, law, is_drawn: false };
+        let simulation = Self { fleet: scenario.create_fleet(), scenario, schedule, manifest, law, is_drawn: false };
         simulation.create_airframe(0)?;
         Ok(simulation)
     }
@@ -69,7 +70,13 @@ impl Simulation {
     /// Returns the airframe of `aircraft` before its first actuation.
     pub fn create_airframe(&self, aircraft: u32) -> anyhow::Result<SimulatedAirframe> {
         let origin = Frame::from_time_ns(EPOCH_UNIX_NS);
-        Ok(SimulatedAirframe::new(self.law.get_description(), <_>::default(), self.scenario.seed, aircraft, origin)?)
+        Ok(SimulatedAirframe::new(
+            self.law.get_description(),
+            self.scenario.get_topology(),
+            self.scenario.seed,
+            aircraft,
+            origin,
+        )?)
     }
 
     /// Flies and checks every aircraft.
@@ -114,15 +121,15 @@ impl Simulation {
             observe_event(&event);
             checker.observe_event(event);
         };
-        let mut world = World::new(self, aircraft, &mut sink);
+        let mut simulated = SimulatedAircraft::new(self, aircraft, &mut sink);
         let mut fault_counts = vec![[0; 2]; self.scenario.faults.len()];
         // After a panic only the clock and the checker are used, and a node can reach neither.
         let result = panic::catch_unwind(AssertUnwindSafe(|| {
-            let result = Flight::new(self, aircraft, &mut world, &mut fault_counts).run_phases();
-            world.shut_down_processes();
+            let result = Flight::new(self, aircraft, &mut simulated, &mut fault_counts).run_phases();
+            simulated.finish_record();
             result
         }));
-        let (frame, process) = (world.monitor.get_frame(world.now_ns), world.running_process);
+        let (frame, process) = (simulated.world.get_frame(), simulated.running_process);
         let (mut report, failure) = match result {
             Ok(result) => (checker.finish_report(), result.err()),
             // The record stops in mid-flight, so the checker's verdict on its end would only add noise.

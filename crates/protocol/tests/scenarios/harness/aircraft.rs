@@ -1,81 +1,70 @@
-//! The event loop, and the faults that a test can cause.
+//! The faults that a test can cause, and the passage of time.
 
-use std::collections::BTreeMap;
-use std::mem;
-use std::sync::Arc;
+use std::ops::{Deref, DerefMut};
 
-use gerrow_law::{Law, create_reference_law};
-use gerrow_protocol::OnboardNode;
-use gerrow_protocol::config::{BootId, Fingerprint, NodeConfig, Tuning};
+use gerrow_harness::{Instance, Pause, Request, StateMachine, Step, World, WorldConfig, create_fault_event};
+use gerrow_law::create_reference_law;
 use gerrow_protocol::message::{FrameRecord, Message, Status};
-use gerrow_protocol::node::{Action, Actuation, Outbox, SensorDriver, TrafficClass, Wakeup};
+use gerrow_protocol::node::TrafficClass;
 use gerrow_protocol::uplink::{AircraftStatus, Uplink};
-use gerrow_protocol::wire::{Codec, decode_unauthenticated};
-use gerrow_record::{CommandAction, CommandSpec, CommandState, Digest, Event, FRAME_NS, Frame, Process, Sequence};
+use gerrow_record::{CommandAction, CommandSpec, CommandState, FRAME_NS, FaultPhase, Frame, Process, Topology};
 
-use super::history::History;
-use super::host::{Disk, Host, Machine, NoisyTransducer};
-use super::{HOP_NS, MILLISECOND_NS, Packet, get_keys, hash_integer};
+use super::environment::Script;
+use super::{HOP_NS, MILLISECOND_NS, Packet, get_topology_keys, hash_integer};
 
 /// A frame of the year 2027.
 const DEFAULT_FIRST_FRAME: Frame = Frame(90_000_000_000);
 const START_TIMEOUT_FRAMES: u64 = 500;
 
-type Filter = Box<dyn FnMut(Packet) -> Vec<Packet>>;
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Disk {
+    Keep,
+    Empty,
+}
 
 pub struct Aircraft {
-    pub history: History,
-    /// Every message that a state machine has sent, before the filters.
-    pub traffic: Vec<Packet>,
-    /// The least `last_sequence` that a starting gateway reads from its journal.
-    pub first_sequence: Sequence,
-    /// The law of each process that starts from now on.
-    pub law: Arc<dyn Law>,
-    /// The tuning of each process that starts from now on.
-    pub tuning: Tuning,
-    hosts: [Host; gerrow_record::Topology::ONE_LANE.count_peers()],
-    now_ns: i64,
-    /// Wall time minus virtual time.
-    epoch_ns: i64,
-    /// The frame time of `surfaces` minus virtual time.
-    frame_offset_ns: i64,
-    in_flight: BTreeMap<(i64, u64), (Process, TrafficClass, Vec<u8>)>,
-    datagram_count: u64,
-    boot_count: u64,
-    filters: Vec<Filter>,
-    airframe: gerrow_airframe::SimulatedAirframe,
+    pub world: World<StateMachine>,
+    pub script: Script,
+}
+
+impl Deref for Aircraft {
+    type Target = Script;
+
+    fn deref(&self) -> &Script {
+        &self.script
+    }
+}
+
+impl DerefMut for Aircraft {
+    fn deref_mut(&mut self) -> &mut Script {
+        &mut self.script
+    }
 }
 
 impl Aircraft {
     /// Returns an aircraft with no running process, whose wall clocks are at `first_frame`.
+    pub fn new(topology: Topology, first_frame: Frame) -> Self {
+        let (law, epoch_ns) = (create_reference_law(), first_frame.get_start_ns());
+        let script = Script::new(topology, law.clone(), epoch_ns);
+        let keys = topology.iter_peers().map(|process| get_topology_keys(topology, process).clone()).collect();
+        let mut world = World::new(WorldConfig { keys, law, tuning: script.tuning, seed: 0, epoch_ns }).unwrap();
+        topology.iter_onboard().for_each(|process| world.get_instance_mut(process).fsync_ns = MILLISECOND_NS);
+        Self { world, script }
+    }
+
     pub fn new_at(first_frame: Frame) -> Self {
-        Self {
-            history: History::default(),
-            traffic: Vec::new(),
-            first_sequence: Sequence(0),
-            hosts: Default::default(),
-            law: create_reference_law(),
-            tuning: Tuning::default(),
-            now_ns: 0,
-            epoch_ns: first_frame.get_start_ns(),
-            frame_offset_ns: first_frame.get_start_ns(),
-            in_flight: BTreeMap::new(),
-            datagram_count: 0,
-            boot_count: 0,
-            filters: Vec::new(),
-            airframe: gerrow_airframe::SimulatedAirframe::new(
-                create_reference_law().get_description(),
-                <_>::default(),
-                0,
-                0,
-                first_frame,
-            )
-            .unwrap(),
-        }
+        Self::new(Topology::ONE_LANE, first_frame)
     }
 
     pub fn new_stopped() -> Self {
         Self::new_at(DEFAULT_FIRST_FRAME)
+    }
+
+    /// Like [`Self::start_flying`], with three lanes.
+    pub fn start_with_lanes() -> Self {
+        let mut aircraft = Self::new(Topology::THREE_LANES, DEFAULT_FIRST_FRAME);
+        aircraft.start_all();
+        aircraft
     }
 
     /// Returns an aircraft that flies and accepts commands, 1 ms before a frame boundary.
@@ -96,8 +85,8 @@ impl Aircraft {
 
     /// Starts the processes that are not running, and waits until the aircraft flies and accepts commands.
     pub fn start_all(&mut self) {
-        for process in Process::iter_peers() {
-            if self.get_host(process).machine.is_none() {
+        for process in self.world.get_topology().iter_peers() {
+            if self.get_host(process).node.is_none() {
                 self.restart_process(process, Disk::Keep);
             }
         }
@@ -107,60 +96,63 @@ impl Aircraft {
         self.run_frames(10);
     }
 
-    pub fn get_host(&mut self, process: Process) -> &mut Host {
-        &mut self.hosts[process.get_index()]
+    pub fn get_host(&mut self, process: Process) -> &mut Instance<StateMachine> {
+        self.world.get_instance_mut(process)
     }
 
+    /// Tells the checker of a fault that starts and ends now.
+    fn declare_fault(&mut self, kind: &str, mode: &str, process: Process) {
+        for phase in [FaultPhase::Start, FaultPhase::End] {
+            self.declare_phase(kind, mode, process, phase);
+        }
+    }
+
+    fn declare_phase(&mut self, kind: &str, mode: &str, process: Process, phase: FaultPhase) {
+        let fault = create_fault_event(kind, Some(mode), process, phase, self.get_frame());
+        self.script.check_event(Process::RUNNER, self.world.get_now_ns(), fault);
+    }
+
+    /// The process loses its unsynced writes.
     pub fn kill_process(&mut self, process: Process) {
-        let host = self.get_host(process);
-        (host.machine, host.paused_until_ns, host.synced_write_count) = (None, 0, 0);
-        host.inbox.clear();
-        host.pending_writes.clear();
+        if self.get_host(process).node.is_some() {
+            self.declare_phase("kill", "keep", process, FaultPhase::Start);
+        }
+        self.world.kill_process(process, 0);
     }
 
+    /// A gateway that keeps its disk reads `history.journal`.
     pub fn restart_process(&mut self, process: Process, disk: Disk) {
         self.kill_process(process);
+        self.declare_phase("kill", "keep", process, FaultPhase::End);
         if disk == Disk::Empty {
-            self.get_host(process).stored_entries.clear();
+            self.declare_fault("kill", "empty", process);
+            self.get_host(process).disk.keep_prefix(0);
             self.history.journal.retain(|_| process != Process::GATEWAY);
+        } else if process == Process::GATEWAY {
+            let records = self.history.journal.clone();
+            if records != self.world.list_journal_records() {
+                self.declare_fault("kill", "stale", process);
+            }
+            self.get_host(process).disk.replace_records(records);
         }
-        if process == Process::SURFACES {
-            // Applied records form one history for each boot.
-            self.history.last_applied_digest = Digest::GENESIS;
+        if self.get_host(process).wall_clock_error_ns != 0 {
+            self.declare_fault("clock", "step", process);
         }
-        self.boot_count += 1;
-        let host = &mut self.hosts[process.get_index()];
-        let local_ns = host.read_clock_ns(self.now_ns);
-        let config = NodeConfig {
-            keys: get_keys(process).clone(),
-            fingerprint: Fingerprint::default(),
-            tuning: self.tuning,
-            boot: BootId(hash_integer(self.boot_count).to_le_bytes()),
-            pid: self.boot_count as u32,
-            clock_offset_ns: self.epoch_ns + self.now_ns + host.wall_clock_error_ns - local_ns,
-            stored_entries: host.stored_entries.clone(),
-            last_recorded_frame: self.history.last_recorded_frame.filter(|_| process == Process::SURFACES),
-        };
-        host.wakeup.deadline_ns = self.now_ns;
-        host.machine = Some(if process == Process::GATEWAY {
-            let mut journal = self.history.summarize_journal();
-            journal.last_sequence = journal.last_sequence.max(self.first_sequence);
-            Machine::Gateway(Box::new(Uplink::new(config, journal, local_ns)))
-        } else {
-            let is_sensor = Process::SENSORS.contains(&process);
-            let transducer =
-                is_sensor.then(|| std::rc::Rc::new(NoisyTransducer(process)) as std::rc::Rc<dyn SensorDriver>);
-            Machine::Onboard(Box::new(OnboardNode::new(config, self.law.clone(), transducer, local_ns)))
-        });
+        if self.get_host(process).drift_ppm != 0 {
+            self.declare_phase("clock", "drift", process, FaultPhase::Start);
+        }
+        self.world.start_process(process, &mut self.script);
     }
 
     pub fn pause_process(&mut self, process: Process, duration_ns: i64) {
-        self.get_host(process).paused_until_ns = self.now_ns + duration_ns;
+        self.get_host(process).pause = Some(Pause::Until { end_ns: self.world.get_now_ns() + duration_ns });
     }
 
     pub fn step_clock(&mut self, process: Process, step_ns: i64) {
-        self.get_host(process).clock_step_ns += step_ns;
-        self.get_host(process).wakeup.deadline_ns = self.now_ns;
+        self.declare_fault("clock", "step", process);
+        let (now_ns, host) = (self.world.get_now_ns(), self.get_host(process));
+        host.clock_step_ns += step_ns;
+        host.request_poll(now_ns);
     }
 
     /// Adds a filter, which replaces each message by any number of messages.
@@ -198,27 +190,31 @@ impl Aircraft {
         self.send_packet(Packet { sender, receiver, class: TrafficClass::Prompt, sent_ns, delay_ns: HOP_NS, message });
     }
 
-    pub fn send_packet(&mut self, Packet { sender, receiver, class, sent_ns, delay_ns, message }: Packet) {
-        let mut outbox = Outbox::default();
-        let codec = Codec { keys: get_keys(sender).clone(), fingerprint: Fingerprint::default() };
-        codec.send_message(sent_ns, [receiver], class, &message, &mut outbox);
-        self.datagram_count += 1;
-        self.in_flight.insert((self.now_ns + delay_ns, self.datagram_count), (receiver, class, outbox.bytes));
+    pub fn send_packet(&mut self, packet: Packet) {
+        let now_ns = self.world.get_now_ns();
+        self.script.declare_lie(now_ns, &packet);
+        self.script
+            .encode_packet(now_ns, &packet, |datagram, arrival_ns| self.world.deliver_datagram(datagram, arrival_ns));
     }
 
     /// Submits a command without the validation of the gateway's API.
+    pub fn submit_request(&mut self, request: Request) {
+        if !self.history.submitted_ids.contains(&request.spec.id) {
+            self.history.submitted_ids.push(request.spec.id.clone());
+        }
+        self.world.submit_command(request, &mut self.script);
+        if self.get_host(Process::GATEWAY).pause.is_none() {
+            self.world.take_step(Step::Wakeup(Process::GATEWAY), &mut self.script);
+        }
+    }
+
+    /// Submits a command under an ID that a person has typed.
     pub fn submit_order(&mut self, id: &str, action: CommandAction, value: Option<f32>, ttl_ms: u32) {
-        let order = CommandSpec { id: id.parse().unwrap(), action, value };
-        if !self.history.submitted_ids.contains(&order.id) {
-            self.history.submitted_ids.push(order.id.clone());
-        }
-        if self.history.find_record(id).is_none() {
-            self.call_gateway(|uplink, local_ns| {
-                uplink.submit_command(local_ns, gerrow_protocol::uplink::Submission::new(order, ttl_ms, 0))
-            })
-            .unwrap();
-            self.poll_process(Process::GATEWAY);
-        }
+        self.submit_request(Request {
+            spec: CommandSpec { id: id.parse().unwrap(), action, value },
+            ttl_ms,
+            is_new_id: false,
+        });
     }
 
     pub fn release_cargo(&mut self, id: &str) {
@@ -234,14 +230,12 @@ impl Aircraft {
     }
 
     pub fn call_gateway<T>(&mut self, call: impl FnOnce(&mut Uplink, i64) -> T) -> T {
-        let host = &mut self.hosts[Process::GATEWAY.get_index()];
-        let local_ns = host.read_clock_ns(self.now_ns);
-        let Some(Machine::Gateway(uplink)) = &mut host.machine else { panic!("the gateway is not running") };
+        let (uplink, local_ns) = self.world.get_uplink().expect("the gateway is not running");
         call(uplink, local_ns)
     }
 
     pub fn get_frame_time_ns(&self) -> i64 {
-        self.now_ns + self.frame_offset_ns
+        self.world.get_now_ns() + self.frame_offset_ns
     }
 
     pub fn get_frame(&self) -> Frame {
@@ -304,83 +298,6 @@ impl Aircraft {
     }
 
     pub fn run_for(&mut self, duration_ns: i64) {
-        let end_ns = self.now_ns + duration_ns;
-        loop {
-            let (poll_ns, index) = self.hosts.iter().map(Host::get_due_ns).zip(0..).min().unwrap();
-            let arrival = self.in_flight.first_entry().filter(|entry| entry.key().0 <= poll_ns.min(end_ns));
-            if let Some(((arrival_ns, _), (receiver, class, datagram))) = arrival.map(|entry| entry.remove_entry()) {
-                self.now_ns = self.now_ns.max(arrival_ns);
-                let host = &mut self.hosts[receiver.get_index()];
-                host.inbox.extend(host.machine.is_some().then_some(datagram));
-                if class == TrafficClass::Prompt || host.wakeup.on_background || receiver == Process::GATEWAY {
-                    host.wakeup.deadline_ns = self.now_ns;
-                }
-            } else if poll_ns <= end_ns {
-                self.now_ns = self.now_ns.max(poll_ns);
-                self.poll_process(Process::from_index(index).unwrap());
-            } else {
-                self.now_ns = end_ns;
-                self.airframe.check_timeout(self.get_frame());
-                if self.airframe.take_events().count() > 0 {
-                    self.history.surfaces_output = self.law.get_description().safe_output.clone();
-                }
-                return;
-            }
-        }
-    }
-
-    fn poll_process(&mut self, process: Process) {
-        let host = &mut self.hosts[process.get_index()];
-        let (local_ns, has_synced) = (host.read_clock_ns(self.now_ns), host.complete_writes(self.now_ns));
-        let node = host.machine.as_mut().expect("only a running process is polled").get_node();
-        let mut outbox = Outbox::default();
-        for datagram in mem::take(&mut host.inbox) {
-            node.handle_datagram(local_ns, &datagram, &mut outbox);
-        }
-        if has_synced {
-            node.handle_synced(local_ns, host.synced_write_count, &mut outbox);
-        }
-        let wakeup = node.poll(local_ns, &mut outbox);
-        assert!(wakeup.deadline_ns > local_ns, "{process} returned a deadline that is not after now_ns");
-        host.wakeup =
-            Wakeup { deadline_ns: self.now_ns.saturating_add(wakeup.deadline_ns.saturating_sub(local_ns)), ..wakeup };
-        for action in outbox.actions {
-            self.perform_action(process, action, &outbox.bytes);
-        }
-    }
-
-    fn perform_action(&mut self, sender: Process, action: Action, bytes: &[u8]) {
-        match action {
-            Action::Send { receiver, class, datagram } => {
-                let (header, message) = decode_unauthenticated(&bytes[datagram]).expect("a node's datagram decodes");
-                let packet = Packet { sender, receiver, class, sent_ns: header.sent_ns, delay_ns: HOP_NS, message };
-                self.traffic.push(packet.clone());
-                let apply_filter =
-                    |packets: Vec<_>, filter: &mut Filter| packets.into_iter().flat_map(filter).collect();
-                for packet in self.filters.iter_mut().fold(vec![packet], apply_filter) {
-                    self.send_packet(packet);
-                }
-            }
-            Action::Record(event) => {
-                if let (Process::SURFACES, Event::Clock { frame_time_ns }) = (sender, &event) {
-                    self.frame_offset_ns = frame_time_ns - self.now_ns;
-                }
-                self.history.check_event(sender, event);
-            }
-            Action::Actuate(Actuation::Surfaces(actuation)) => {
-                let local_ns = self.hosts[sender.get_index()].read_clock_ns(self.now_ns);
-                self.airframe.handle_actuation(0, &actuation, local_ns);
-                self.airframe.take_events().for_each(drop);
-                self.history.surfaces_output = actuation.output;
-                self.frame_offset_ns =
-                    (actuation.frame + 1).get_start_ns() - (actuation.deadline_ns - local_ns + self.now_ns);
-            }
-            Action::Actuate(_) => self.history.discrete_actuation_count += 1,
-            Action::Append(_) | Action::Rewrite(_) => {
-                let host = &mut self.hosts[sender.get_index()];
-                host.pending_writes.push_back((self.now_ns + host.fsync_ns, action));
-            }
-            Action::Journal(record) => self.history.store_record(*record),
-        }
+        self.world.run_until(self.world.get_now_ns() + duration_ns, &mut self.script);
     }
 }

@@ -1,17 +1,16 @@
-//! What has happened so far, checked against the safety clauses as it happens.
+//! What has happened so far, for a test's own assertions.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use gerrow_law::Values;
-use gerrow_protocol::uplink::{CommandRecord, JournalSummary};
-use gerrow_record::{CommandId, CommandState, Digest, Event, FRAME_NS, Frame, Note, Process};
+use gerrow_protocol::uplink::CommandRecord;
+use gerrow_record::{CommandId, CommandState, Digest, Event, Frame, Note, Process, ProcessSet, Topology};
 
 #[derive(Default)]
 pub struct History {
     pub events: Vec<(Process, Event)>,
+    /// The frames whose output a majority of the lanes' devices accepted.
     pub applied_frames: BTreeSet<Frame>,
-    /// The last frame that was applied or marked missed.
-    pub last_recorded_frame: Option<Frame>,
     /// In the order of execution.
     pub executed_ids: Vec<CommandId>,
     /// In the order of acceptance.
@@ -20,88 +19,45 @@ pub struct History {
     pub journal: Vec<CommandRecord>,
     pub discrete_actuation_count: usize,
     pub last_applied_digest: Digest,
-    /// The position that `surfaces` holds.
+    /// The position that the surface holds.
     pub surfaces_output: Values,
-    voted_outputs: BTreeMap<Digest, Values>,
-    expiries: BTreeMap<CommandId, Frame>,
-    /// The IDs reported as refused or lost.
-    closed_ids: BTreeSet<CommandId>,
+    /// Each output that a lane applied, with the devices that accepted it.
+    outputs: BTreeMap<Digest, (Values, ProcessSet)>,
 }
 
 impl History {
-    pub fn check_event(&mut self, process: Process, event: Event) {
+    pub(super) fn add_event(&mut self, process: Process, event: Event, topology: Topology) {
         match &event {
-            // Liars exist only in filters, so every recorded vote is a healthy computation.
-            Event::Vote { digest, output, .. } => drop(self.voted_outputs.insert(*digest, output.clone())),
-            Event::Recovered { digest, .. } => self.last_applied_digest = *digest,
-            Event::Applied { frame, digest, parent, output, offset_us, .. } => {
-                assert_eq!(self.voted_outputs.get(digest), Some(output), "P1: no channel computed frame {frame}");
-                assert_eq!(*parent, self.last_applied_digest, "P1: frame {frame} forks the history");
-                assert!(i64::from(*offset_us) * 1000 < FRAME_NS, "P4: frame {frame} applied at {offset_us} us");
-                self.check_frame_order(*frame, 1);
-                self.applied_frames.insert(*frame);
-                self.last_applied_digest = *digest;
+            Event::Applied { digest, output, .. } => {
+                self.outputs.entry(*digest).or_insert_with(|| (output.clone(), ProcessSet::default()));
             }
-            Event::Missed { frame, count } => self.check_frame_order(*frame, *count),
-            Event::Signed { order, expiry, .. } => drop(self.expiries.insert(order.id.clone(), *expiry)),
-            Event::Executed { id, frame, bound_frame } => self.check_execution(id, *frame, *bound_frame),
+            Event::OutputAccepted { frame, digest } => {
+                let (output, devices) = self.outputs.get_mut(digest).expect("a lane records what it actuates");
+                *devices = *devices | process;
+                if devices.count_members() as usize == topology.get_lane_majority() {
+                    self.applied_frames.insert(*frame);
+                    (self.last_applied_digest, self.surfaces_output) = (*digest, output.clone());
+                }
+            }
+            Event::Effect { id, .. } => {
+                self.discrete_actuation_count += 1;
+                self.executed_ids.push(id.clone());
+            }
+            // Each lane records a setpoint's execution.
+            Event::Executed { id, .. } if !self.executed_ids.contains(id) => {
+                self.discrete_actuation_count += usize::from(process.get_lane().is_none());
+                self.executed_ids.push(id.clone());
+            }
             _ => {}
         }
         self.events.push((process, event));
     }
 
-    fn check_frame_order(&mut self, frame: Frame, frame_count: u64) {
-        let previous = self.last_recorded_frame.replace(frame + frame_count - 1);
-        assert!(previous < Some(frame), "P4: frame {frame} recorded after {previous:?}");
-    }
-
-    fn check_execution(&mut self, id: &CommandId, frame: Frame, bound_frame: Frame) {
-        assert!(!self.executed_ids.contains(id), "P2: {id} executed twice");
-        assert!(!self.closed_ids.contains(id), "P2: {id} executed after it was reported refused or lost");
-        assert!(self.expiries.get(id) >= Some(&frame), "P2: {id} executed unsigned or expired, in frame {frame}");
-        assert!(
-            (bound_frame..=bound_frame + 5).contains(&frame),
-            "P3: {id} bound to {bound_frame}, executed in {frame}"
-        );
-        let mut later_ids = self.submitted_ids.iter().skip_while(|&submitted| submitted != id);
-        let overtaker = later_ids.find(|later| self.executed_ids.contains(later));
-        assert_eq!(overtaker, None, "P3: a later command executed before {id}");
-        self.executed_ids.push(id.clone());
-    }
-
-    pub fn store_record(&mut self, record: CommandRecord) {
-        let id = &record.order.id;
-        // The journal drops the records of another order with this ID, and of another signing of an executed order.
-        let is_foreign = |stored: &CommandRecord| {
-            let is_other_signing =
-                stored.get_sequence().zip(record.get_sequence()).is_some_and(|(own, other)| own != other);
-            stored.order != record.order || stored.state == CommandState::Executed && is_other_signing
-        };
-        if self.find_record(id.as_str()).is_some_and(is_foreign) {
-            return;
-        }
-        assert!(
-            record.signed.is_none() || self.expiries.contains_key(id),
-            "P2: {id} journaled before its Signed event"
-        );
-        let is_executed = self.executed_ids.contains(id);
-        match record.state {
-            CommandState::Executed => assert!(is_executed, "P3: {id} acknowledged and not executed"),
-            CommandState::Refused | CommandState::Lost => {
-                assert!(!is_executed, "P2: {id} executed and reported {:?}", record.state);
-                self.closed_ids.insert(id.clone());
-            }
-            _ => {}
-        }
-        match self.journal.iter_mut().find(|stored| stored.order.id == *id) {
-            Some(stored) if record.supersedes(stored) => *stored = record,
-            Some(_) => {}
+    pub(super) fn store_record(&mut self, record: CommandRecord) {
+        match self.journal.iter_mut().find(|stored| stored.order.id == record.order.id) {
+            Some(stored) => *stored = record,
             None => self.journal.push(record),
         }
-    }
-
-    pub fn summarize_journal(&self) -> JournalSummary {
-        JournalSummary::from_records(self.journal.iter(), 0)
     }
 
     pub fn find_record(&self, id: &str) -> Option<&CommandRecord> {

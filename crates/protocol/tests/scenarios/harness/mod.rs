@@ -1,21 +1,20 @@
-//! One aircraft and its gateway in memory, under virtual time.
+//! Scripted faults on the virtual-time harness, judged by the checker.
 //!
 //! Every message passes through the test's filters and is then authenticated with its sender's real keys. A filter
 //! that drops or delays is a network fault, and one that rewrites or adds messages is a liar.
 
 mod aircraft;
+mod environment;
 mod history;
-mod host;
 pub mod mutation;
 
 use std::sync::LazyLock;
 
-pub use aircraft::Aircraft;
+pub use aircraft::{Aircraft, Disk};
 use gerrow_protocol::keys::{KeyRing, derive_key_rings};
 use gerrow_protocol::message::Message;
 use gerrow_protocol::node::TrafficClass;
-use gerrow_record::Process;
-pub use host::Disk;
+use gerrow_record::{Process, Topology};
 
 pub const MILLISECOND_NS: i64 = 1_000_000;
 pub const HOUR_NS: i64 = 3_600_000 * MILLISECOND_NS;
@@ -27,10 +26,16 @@ pub const CHANNEL_A: Process = Process::CHANNELS[0];
 pub const CHANNEL_B: Process = Process::CHANNELS[1];
 pub const CHANNEL_C: Process = Process::CHANNELS[2];
 
+/// Returns the keys of a process of an aircraft with one lane.
 pub fn get_keys(process: Process) -> &'static KeyRing {
-    static KEY_RINGS: LazyLock<Vec<KeyRing>> =
-        LazyLock::new(|| derive_key_rings(b"test", 0, gerrow_record::Topology::ONE_LANE));
-    &KEY_RINGS[process.get_index()]
+    get_topology_keys(Topology::ONE_LANE, process)
+}
+
+pub fn get_topology_keys(topology: Topology, process: Process) -> &'static KeyRing {
+    static KEY_RINGS: LazyLock<[Vec<KeyRing>; 2]> = LazyLock::new(|| {
+        [Topology::ONE_LANE, Topology::THREE_LANES].map(|topology| derive_key_rings(b"test", 0, topology))
+    });
+    &KEY_RINGS[usize::from(topology == Topology::THREE_LANES)][process.get_index()]
 }
 
 /// Returns a pseudo-random number that depends only on `input`.

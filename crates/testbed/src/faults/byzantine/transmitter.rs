@@ -2,12 +2,13 @@
 
 use std::collections::VecDeque;
 
+use gerrow_harness::describe_message;
 use gerrow_protocol::config::NodeConfig;
 use gerrow_protocol::keys::{KeyRing, hash_value};
 use gerrow_protocol::message::{FrameRecord, Message, Proof, Vote};
 use gerrow_protocol::node::{Outbox, TrafficClass};
 use gerrow_protocol::wire::Codec;
-use gerrow_record::{Digest, Event, Inputs, Role};
+use gerrow_record::{Digest, Role};
 
 use super::Envelope;
 use super::observations::push_bounded;
@@ -63,24 +64,4 @@ impl Transmitter {
         }
         self.codec.send_message(*sent_ns, [*receiver], TrafficClass::Prompt, message, outbox);
     }
-}
-
-fn describe_message(message: &Message) -> Option<Event> {
-    Some(match message {
-        Message::Sample(sample) => Event::Sample { frame: sample.frame, values: sample.values.clone() },
-        Message::Binding(binding) => Event::Bound { id: binding.command.body.order.id.clone(), frame: binding.frame },
-        Message::Vote(Vote { record, repair_round, .. }) => Event::Vote {
-            frame: record.frame,
-            round: *repair_round,
-            digest: record.compute_digest(),
-            parent: record.parent,
-            inputs: Inputs {
-                samples: record.inputs.samples.clone(),
-                command: record.inputs.command.as_ref().map(|command| command.body.order.clone()),
-                reset: record.inputs.reset,
-            },
-            output: record.output.clone(),
-        },
-        _ => return None,
-    })
 }

@@ -5,14 +5,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use gerrow_record::{CommandId, CommandSpec, CommandState, Event, Frame};
 
 /// One aircraft's commands, as their client knows them.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Hash)]
 pub struct ClientLedger {
     entries: BTreeMap<CommandId, LedgerEntry>,
     open_ids: BTreeSet<CommandId>,
     next_position: u64,
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Hash)]
 struct LedgerEntry {
     position: u64,
     /// The last of `executed`, `refused`, `lost` and `unknown` that was recorded.
@@ -36,6 +36,10 @@ impl ClientLedger {
             }
         }
         Self { next_position, ..ledger }
+    }
+
+    pub fn has_submission(&self, id: &CommandId) -> bool {
+        self.entries.contains_key(id)
     }
 
     /// Returns the `Submitted` event of a submission or a resubmission. The client must deliver an aircraft's

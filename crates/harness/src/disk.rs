@@ -1,0 +1,112 @@
+//! One process's disk, as the list of all writes to it. A crash, a stale copy and an empty disk are prefixes of it.
+
+use std::ops::Range;
+use std::rc::Rc;
+
+use gerrow_protocol::uplink::CommandRecord;
+
+#[derive(Hash)]
+pub(super) enum Write {
+    Append(Vec<u8>),
+    Rewrite(Vec<Vec<u8>>),
+    Journal(Box<CommandRecord>),
+}
+
+/// An fsync of the writes with indexes in `writes`.
+#[derive(Clone, Hash)]
+pub(super) struct Fsync {
+    pub writes: Range<usize>,
+    pub start_ns: i64,
+    pub end_ns: i64,
+}
+
+#[derive(Clone, Default, Hash)]
+pub struct Disk {
+    writes: Vec<Rc<Write>>,
+    durable_count: usize,
+    /// The writes of earlier boots.
+    pub(super) inherited_count: usize,
+    fsync: Option<Fsync>,
+}
+
+impl Disk {
+    pub fn count_writes(&self) -> usize {
+        self.writes.len()
+    }
+
+    /// Returns how many writes a power loss at `now_ns` can't take away.
+    pub fn count_durable_writes(&self, now_ns: i64) -> usize {
+        self.fsync.as_ref().filter(|fsync| fsync.end_ns <= now_ns).map_or(self.durable_count, |fsync| fsync.writes.end)
+    }
+
+    pub fn get_fsync_end_ns(&self) -> Option<i64> {
+        self.fsync.as_ref().map(|fsync| fsync.end_ns)
+    }
+
+    pub fn delay_fsync(&mut self, delay_ns: i64) {
+        self.fsync.iter_mut().for_each(|fsync| fsync.end_ns += delay_ns);
+    }
+
+    /// Leaves only the first `write_count` writes to the next boot.
+    pub fn keep_prefix(&mut self, write_count: usize) {
+        self.writes.truncate(write_count);
+        (self.durable_count, self.inherited_count, self.fsync) = (self.writes.len(), self.writes.len(), None);
+    }
+
+    /// Replaces the file of an onboard process that is not running.
+    pub fn replace_entries(&mut self, entries: Vec<Vec<u8>>) {
+        self.replace_writes(entries.into_iter().map(Write::Append));
+    }
+
+    /// Replaces the journal of a gateway that is not running.
+    pub fn replace_records(&mut self, records: Vec<CommandRecord>) {
+        self.replace_writes(records.into_iter().map(|record| Write::Journal(Box::new(record))));
+    }
+
+    fn replace_writes(&mut self, writes: impl Iterator<Item = Write>) {
+        self.writes = writes.map(Rc::new).collect();
+        self.keep_prefix(self.writes.len());
+    }
+
+    /// Returns the entries of an onboard process's file.
+    pub fn read_entries(&self) -> Vec<Vec<u8>> {
+        let first_index = self.writes.iter().rposition(|write| matches!(**write, Write::Rewrite(_))).unwrap_or(0);
+        let entries = self.writes[first_index..].iter().flat_map(|write| match &**write {
+            Write::Append(entry) => std::slice::from_ref(entry),
+            Write::Rewrite(entries) => entries,
+            Write::Journal(_) => &[],
+        });
+        entries.cloned().collect()
+    }
+
+    /// Returns the gateway's records among the writes with these `indexes`.
+    pub(super) fn iter_records(&self, indexes: Range<usize>) -> impl Iterator<Item = &CommandRecord> {
+        self.writes[indexes].iter().filter_map(|write| match &**write {
+            Write::Journal(record) => Some(&**record),
+            _ => None,
+        })
+    }
+
+    pub(super) fn push_write(&mut self, write: Write) {
+        self.writes.push(Rc::new(write));
+    }
+
+    pub(super) fn has_unsynced_writes(&self) -> bool {
+        self.durable_count < self.writes.len()
+    }
+
+    /// Starts one fsync for all waiting writes, unless one is in progress.
+    pub(super) fn start_fsync(&mut self, now_ns: i64, draw_duration_ns: impl FnOnce() -> i64) {
+        if self.fsync.is_none() && self.has_unsynced_writes() {
+            let writes = self.durable_count..self.writes.len();
+            self.fsync = Some(Fsync { writes, start_ns: now_ns, end_ns: now_ns + draw_duration_ns() });
+        }
+    }
+
+    /// Returns the fsync that has ended by `now_ns`, if any.
+    pub(super) fn finish_fsync(&mut self, now_ns: i64) -> Option<Fsync> {
+        let fsync = self.fsync.take_if(|fsync| fsync.end_ns <= now_ns)?;
+        self.durable_count = fsync.writes.end;
+        Some(fsync)
+    }
+}

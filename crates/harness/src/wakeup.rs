@@ -1,0 +1,173 @@
+//! One wake-up of a process, in two parts: the poll and the actions. It takes no virtual time, unless the caller pauses
+//! or kills the process between two actions.
+
+use std::mem;
+use std::ops::RangeBounds;
+use std::rc::Rc;
+
+use gerrow_protocol::node::{Action, Actuation};
+use gerrow_record::{Event, FRAME_NS, Process};
+
+use crate::disk::Write;
+use crate::journal::HeldDatagram;
+use crate::{Datagram, DeviceMessage, Environment, HarnessNode, World};
+
+impl<N: HarnessNode> World<N> {
+    /// Starts or resumes the process, passes it its waiting inputs and polls it. This records the poll's events, which
+    /// the runtime too stamps with the time of the poll, and leaves the other actions in the instance's outbox.
+    pub fn poll_process(&mut self, process: Process, environment: &mut impl Environment<Node = N>) {
+        let instance = self.get_instance_mut(process);
+        instance.pause = None;
+        match (&instance.node, instance.deadline_ns) {
+            (None, None) => return,
+            (None, Some(_)) => self.start_process(process, environment),
+            _ if !instance.outbox.actions.is_empty() => self.perform_actions(process, .., environment),
+            _ => {}
+        }
+        self.finish_fsync(process, environment);
+        if process == Process::GATEWAY && self.client.has_unread_requests() {
+            self.deliver_requests(environment);
+        }
+
+        let (now_ns, instance) = (self.now_ns, &mut self.instances[process.get_index()]);
+        let (host_ns, outbox) = (instance.read_clock_ns(now_ns), &mut instance.outbox);
+        let node = instance.node.as_mut().expect("the process has started");
+        instance.inbox.drain_datagrams(now_ns, |bytes| node.handle_datagram(host_ns, bytes, outbox));
+        instance.device_replies.drain(..).for_each(|reply| node.handle_device_reply(host_ns, reply, outbox));
+        let wakeup = self.devices.share_airframe(|| node.poll(host_ns, outbox));
+        assert!(wakeup.deadline_ns > host_ns, "{process} returned a deadline that is not after now_ns");
+        let timeout_ns = wakeup.deadline_ns.saturating_sub(host_ns);
+        instance.deadline_ns = timeout_ns.checked_add(now_ns + environment.draw_timer_delay_ns());
+        instance.wakes_on_background = wakeup.on_background;
+        if process == Process::GATEWAY
+            && instance.get_uplink(now_ns).is_some_and(|(uplink, _)| self.journal.serve_page(uplink))
+        {
+            instance.request_poll(now_ns + 1);
+        }
+        self.record_events(process, environment);
+    }
+
+    /// Performs the actions of the process's outbox that have these `indexes`, which start at 0.
+    pub fn perform_actions(
+        &mut self,
+        process: Process,
+        indexes: impl RangeBounds<usize>,
+        environment: &mut impl Environment,
+    ) {
+        let (now_ns, mut outbox) = (self.now_ns, mem::take(&mut self.get_instance_mut(process).outbox));
+        for action in outbox.actions.drain(indexes) {
+            let instance = &mut self.instances[process.get_index()];
+            match action {
+                Action::Send { receiver, class, datagram } => {
+                    let bytes = &outbox.bytes[datagram];
+                    self.send_datagram(Datagram { sender: process, receiver, class, bytes }, environment);
+                }
+                Action::Record(event) => self.record_event(process, event, environment),
+                Action::Actuate(Actuation::Surfaces(actuation)) => {
+                    let lane = process.get_lane().expect("only a lane moves the surfaces");
+                    self.devices.get_airframe().handle_actuation(lane, &actuation, instance.read_clock_ns(now_ns));
+                    self.record_device_events(environment);
+                }
+                Action::Actuate(Actuation::Discrete(request)) => {
+                    self.devices.send_message(now_ns, DeviceMessage::Request(process, request), environment);
+                }
+                Action::Actuate(Actuation::Unchecked(action)) => {
+                    let frame = self.get_frame();
+                    self.devices.get_airframe().apply_action(frame, action);
+                }
+                Action::Append(entry) => instance.disk.push_write(Write::Append(entry)),
+                Action::Rewrite(entries) => instance.disk.push_write(Write::Rewrite(entries)),
+                Action::Journal(record) => {
+                    if Rc::make_mut(&mut self.journal).store_record(&record) {
+                        instance.disk.push_write(Write::Journal(record));
+                    }
+                }
+            }
+        }
+        if outbox.actions.is_empty() {
+            outbox.clear();
+        }
+        let instance = &mut self.instances[process.get_index()];
+        instance.outbox = outbox;
+        instance.disk.start_fsync(now_ns, || instance.fsync_ns + environment.draw_fsync_delay_ns(now_ns));
+        if process == Process::GATEWAY {
+            self.finish_fsync(process, environment);
+        }
+    }
+
+    /// Lets each process record what is still unrecorded.
+    pub fn shut_down_processes(&mut self, environment: &mut impl Environment) {
+        for process in self.get_topology().iter_peers() {
+            let instance = &mut self.instances[process.get_index()];
+            let host_ns = instance.read_clock_ns(self.now_ns);
+            instance.node.iter_mut().for_each(|node| node.shut_down(host_ns, &mut instance.outbox));
+            self.record_events(process, environment);
+        }
+    }
+
+    fn record_events(&mut self, process: Process, environment: &mut impl Environment) {
+        let mut actions = mem::take(&mut self.instances[process.get_index()].outbox.actions);
+        for action in actions.extract_if(.., |action| matches!(action, Action::Record(_))) {
+            let Action::Record(event) = action else { unreachable!("only events are extracted") };
+            self.record_event(process, event, environment);
+        }
+        self.instances[process.get_index()].outbox.actions = actions;
+    }
+
+    fn deliver_requests(&mut self, environment: &mut impl Environment) {
+        let now_unix_ms = self.read_gateway_unix_ms();
+        let gateway = &mut self.instances[Process::GATEWAY.get_index()];
+        let (uplink, local_ns) = gateway.get_uplink(self.now_ns).expect("the gateway has started");
+        for event in Rc::make_mut(&mut self.client).deliver_requests(&self.journal, uplink, local_ns, now_unix_ms) {
+            self.record_event(Process::CLIENT, event, environment);
+        }
+    }
+
+    fn finish_fsync(&mut self, process: Process, environment: &mut impl Environment) {
+        let instance = &mut self.instances[process.get_index()];
+        let Some(fsync) = instance.disk.finish_fsync(self.now_ns) else { return };
+        let host_ns = instance.read_clock_ns(self.now_ns);
+        if process == Process::GATEWAY {
+            for record in instance.disk.iter_records(fsync.writes.clone()).cloned().collect::<Vec<_>>() {
+                Rc::make_mut(&mut self.journal).commit_record(&record);
+                environment.observe_record(&record);
+                if let Some(event) = Rc::make_mut(&mut self.client).observe_record(&record) {
+                    self.record_event(Process::CLIENT, event, environment);
+                }
+            }
+            let is_released = |held: &mut HeldDatagram| held.write_count <= fsync.writes.end;
+            while let Some(HeldDatagram { receiver, class, bytes, .. }) =
+                Rc::make_mut(&mut self.journal).held_datagrams.pop_front_if(is_released)
+            {
+                self.transmit_datagram(Datagram { sender: process, receiver, class, bytes: &bytes }, environment);
+            }
+        } else if let Some(node) = &mut instance.node {
+            node.handle_synced(
+                host_ns,
+                (fsync.writes.end - instance.disk.inherited_count) as u64,
+                &mut instance.outbox,
+            );
+        }
+        let duration_ns = fsync.end_ns - fsync.start_ns;
+        if duration_ns >= FRAME_NS {
+            self.record_event(process, Event::SlowSync { duration_us: duration_ns as u64 / 1000 }, environment);
+        }
+    }
+
+    fn send_datagram(&mut self, datagram: Datagram, environment: &mut impl Environment) {
+        let Datagram { sender, receiver, class, bytes } = datagram;
+        let disk = &self.get_instance(sender).disk;
+        if sender == Process::GATEWAY && disk.has_unsynced_writes() {
+            let held = HeldDatagram { write_count: disk.count_writes(), receiver, class, bytes: bytes.to_vec() };
+            Rc::make_mut(&mut self.journal).held_datagrams.push_back(held);
+        } else {
+            self.transmit_datagram(datagram, environment);
+        }
+    }
+
+    fn transmit_datagram(&mut self, datagram: Datagram, environment: &mut impl Environment) {
+        environment.transmit_datagram(self.now_ns, datagram, |datagram, arrival_ns| {
+            self.deliver_datagram(datagram, arrival_ns)
+        });
+    }
+}

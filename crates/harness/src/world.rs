@@ -1,0 +1,301 @@
+//! The state of one aircraft, its schedule, and the starts and kills of its processes.
+//!
+//! Each process knows when it wakes next, so the next step is a minimum over 16 numbers, with no global queue.
+
+use std::hash::{Hash, Hasher};
+use std::mem;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use gerrow_airframe::{SimulatedAirframe, UnknownField};
+use gerrow_law::Law;
+use gerrow_protocol::config::{BootId, Fingerprint, NodeConfig, Tuning};
+use gerrow_protocol::keys::KeyRing;
+use gerrow_protocol::node::TrafficClass;
+use gerrow_protocol::uplink::{CommandRecord, JournalSummary, Uplink};
+use gerrow_record::{CommandId, Event, Frame, Process, ProcessSet, Role, TimedEvent, Topology};
+
+use crate::journal::Journal;
+use crate::{Boot, Client, Datagram, DeviceMessage, Devices, Environment, HarnessNode, Instance, Request};
+
+pub struct WorldConfig {
+    /// By process index. They also give the aircraft's number and topology.
+    pub keys: Vec<KeyRing>,
+    pub law: Arc<dyn Law>,
+    pub tuning: Tuning,
+    /// Selects the boot IDs, the turbulence and the noise.
+    pub seed: u64,
+    /// The frame time at virtual time 0, by an exact wall clock.
+    pub epoch_ns: i64,
+}
+
+/// Steps that are due at the same time are taken in this order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Step {
+    DeviceMessage,
+    Wakeup(Process),
+}
+
+#[derive(Clone)]
+pub struct World<N> {
+    config: Rc<WorldConfig>,
+    pub(super) now_ns: i64,
+    /// Frame time minus virtual time, as of the last output.
+    frame_offset_ns: i64,
+    /// The frame for which the surface's timeout was last checked.
+    checked_frame: Frame,
+    pub(super) instances: Vec<Instance<N>>,
+    /// [`Instance::get_wake_ns`] of each instance that is not in `rescheduled`.
+    wake_times_ns: [Option<i64>; Process::PEER_COUNT],
+    rescheduled: ProcessSet,
+    pub devices: Devices,
+    pub(super) journal: Rc<Journal>,
+    pub(super) client: Rc<Client>,
+}
+
+impl<N: HarnessNode> World<N> {
+    /// Returns a world at virtual time 0, in which no process runs.
+    pub fn new(config: WorldConfig) -> Result<Self, UnknownField> {
+        let (keys, origin) = (&config.keys[0], Frame::from_time_ns(config.epoch_ns));
+        let airframe = SimulatedAirframe::new(
+            config.law.get_description(),
+            keys.get_topology(),
+            config.seed,
+            keys.get_aircraft(),
+            origin,
+        )?;
+        Ok(Self {
+            now_ns: 0,
+            frame_offset_ns: config.epoch_ns,
+            checked_frame: origin,
+            instances: config.keys.iter().map(|_| Instance::new()).collect(),
+            wake_times_ns: [None; Process::PEER_COUNT],
+            rescheduled: ProcessSet::default(),
+            devices: Devices::new(airframe),
+            journal: Rc::default(),
+            client: Rc::default(),
+            config: Rc::new(config),
+        })
+    }
+
+    pub fn get_topology(&self) -> Topology {
+        self.config.keys[0].get_topology()
+    }
+
+    pub fn get_now_ns(&self) -> i64 {
+        self.now_ns
+    }
+
+    pub fn get_frame(&self) -> Frame {
+        Frame::from_time_ns(self.now_ns + self.frame_offset_ns)
+    }
+
+    /// Returns the virtual time of the boundary of `frame`.
+    pub fn get_boundary_ns(&self, frame: Frame) -> i64 {
+        frame.get_start_ns() - self.frame_offset_ns
+    }
+
+    pub fn get_client(&self) -> &Client {
+        &self.client
+    }
+
+    /// Returns the gateway's latest records, in the order of acceptance.
+    pub fn list_journal_records(&self) -> Vec<CommandRecord> {
+        self.journal.list_records()
+    }
+
+    pub fn get_instance(&self, process: Process) -> &Instance<N> {
+        &self.instances[process.get_index()]
+    }
+
+    pub fn get_instance_mut(&mut self, process: Process) -> &mut Instance<N> {
+        self.rescheduled = self.rescheduled | process;
+        &mut self.instances[process.get_index()]
+    }
+
+    /// Returns the running gateway's state machine with the reading of its local clock.
+    pub fn get_uplink(&mut self) -> Option<(&mut Uplink, i64)> {
+        self.instances[Process::GATEWAY.get_index()].get_uplink(self.now_ns)
+    }
+
+    /// Returns the next step with its time, which may have passed.
+    pub fn find_next_step(&mut self) -> Option<(i64, Step)> {
+        let rescheduled = mem::take(&mut self.rescheduled);
+        let mut next = self.devices.in_flight.front().map(|&(arrival_ns, _)| (arrival_ns, Step::DeviceMessage));
+        for (process, (instance, wake_ns)) in
+            self.get_topology().iter_peers().zip(self.instances.iter().zip(&mut self.wake_times_ns))
+        {
+            if rescheduled.has_any(process) {
+                *wake_ns = instance.get_wake_ns();
+            }
+            if let Some(wake_ns) = wake_ns.filter(|&wake_ns| next.is_none_or(|(next_ns, _)| wake_ns < next_ns)) {
+                next = Some((wake_ns, Step::Wakeup(process)));
+            }
+        }
+        next
+    }
+
+    /// Does nothing if `time_ns` has passed.
+    pub fn advance_time(&mut self, time_ns: i64, environment: &mut impl Environment) {
+        self.now_ns = self.now_ns.max(time_ns);
+        let frame = self.get_frame();
+        if mem::replace(&mut self.checked_frame, frame) != frame {
+            self.devices.get_airframe().check_timeout(frame);
+            self.record_device_events(environment);
+        }
+    }
+
+    pub fn take_step(&mut self, step: Step, environment: &mut impl Environment<Node = N>) {
+        match step {
+            Step::DeviceMessage => self.deliver_device_message(environment),
+            Step::Wakeup(process) => {
+                self.poll_process(process, environment);
+                self.perform_actions(process, .., environment);
+            }
+        }
+    }
+
+    /// Takes every step that is due by `deadline_ns`.
+    pub fn run_until(&mut self, deadline_ns: i64, environment: &mut impl Environment<Node = N>) {
+        while let Some((time_ns, step)) = self.find_next_step().filter(|&(time_ns, _)| time_ns <= deadline_ns) {
+            self.advance_time(time_ns, environment);
+            self.take_step(step, environment);
+        }
+        self.advance_time(deadline_ns, environment);
+    }
+
+    pub fn record_event(&mut self, process: Process, event: Event, environment: &mut impl Environment) {
+        let recorded_frame = match event {
+            Event::Applied { frame, offset_us, .. } => {
+                self.frame_offset_ns = frame.get_start_ns() + i64::from(offset_us) * 1000 - self.now_ns;
+                Some(frame)
+            }
+            Event::Missed { frame, count } => Some(frame + count - 1),
+            _ => None,
+        };
+        if recorded_frame.is_some() {
+            let last_frame = &mut self.instances[process.get_index()].last_recorded_frame;
+            *last_frame = recorded_frame.max(*last_frame);
+        }
+        environment.observe_event(TimedEvent { process, time_ns: self.now_ns, event });
+    }
+
+    pub fn deliver_datagram(&mut self, mut datagram: Datagram, arrival_ns: i64) {
+        if datagram.receiver == Process::GATEWAY {
+            datagram.class = TrafficClass::Prompt;
+        }
+        let now_ns = self.now_ns;
+        self.get_instance_mut(datagram.receiver).inbox.push_datagram(now_ns, datagram, arrival_ns);
+    }
+
+    pub fn submit_command(&mut self, request: Request, environment: &mut impl Environment) {
+        let issued_at_ms = self.read_gateway_unix_ms();
+        let event = Rc::make_mut(&mut self.client).submit_command(request, issued_at_ms);
+        self.send_request(event, environment);
+    }
+
+    pub fn cancel_command(&mut self, id: CommandId, environment: &mut impl Environment) {
+        let event = Rc::make_mut(&mut self.client).cancel_command(id);
+        self.send_request(event, environment);
+    }
+
+    fn send_request(&mut self, event: Event, environment: &mut impl Environment) {
+        self.record_event(Process::CLIENT, event, environment);
+        let now_ns = self.now_ns;
+        self.get_instance_mut(Process::GATEWAY).request_poll(now_ns);
+    }
+
+    pub(super) fn read_gateway_unix_ms(&self) -> u64 {
+        self.read_wall_ns(Process::GATEWAY) as u64 / 1_000_000
+    }
+
+    fn read_wall_ns(&self, process: Process) -> i64 {
+        self.config.epoch_ns + self.now_ns + self.get_instance(process).wall_clock_error_ns
+    }
+
+    /// Cuts the power of a process. `kept_count` of its unsynced writes have reached the disk all the same.
+    pub fn kill_process(&mut self, process: Process, kept_count: usize) {
+        let (now_ns, instance) = (self.now_ns, self.get_instance_mut(process));
+        instance.disk.keep_prefix(instance.disk.count_durable_writes(now_ns) + kept_count);
+        instance.outbox.clear();
+        (instance.node, instance.pause, instance.deadline_ns) = (None, None, None);
+    }
+
+    /// Starts a process that is not running. Its first poll is due at once.
+    pub fn start_process(&mut self, process: Process, environment: &mut impl Environment<Node = N>) {
+        let (now_ns, wall_ns, settings) = (self.now_ns, self.read_wall_ns(process), Rc::clone(&self.config));
+        let keys = settings.keys[process.get_index()].clone();
+        let sensor_driver = match process.get_role() {
+            Role::Sensor(sensor_index) => Some(self.devices.create_sensor_driver(sensor_index)),
+            _ => None,
+        };
+        let journal = (process == Process::GATEWAY).then(|| {
+            let disk = &self.get_instance(process).disk;
+            self.journal = Rc::new(Journal::from_records(disk.iter_records(0..disk.count_writes())));
+            JournalSummary::from_records(self.list_journal_records().iter(), self.read_gateway_unix_ms())
+        });
+        let instance = self.get_instance_mut(process);
+        instance.boot_count += 1;
+        let (pid, host_ns) = (instance.boot_count * 100 + process.get_index() as u32, instance.read_clock_ns(now_ns));
+        let identity = [settings.seed, keys.get_aircraft().into(), pid.into()].map(u64::to_le_bytes);
+        let config = NodeConfig {
+            keys,
+            fingerprint: Fingerprint::default(),
+            tuning: settings.tuning,
+            boot: BootId(*blake3::hash(identity.as_flattened()).as_bytes().first_chunk().expect("a hash has 32 bytes")),
+            pid,
+            clock_offset_ns: wall_ns - host_ns,
+            stored_entries: instance.disk.read_entries(),
+            last_recorded_frame: instance.last_recorded_frame,
+        };
+        let law = Arc::clone(&settings.law);
+        instance.node = Some(environment.create_node(Boot { config, law, journal, sensor_driver, host_ns }));
+        instance.deadline_ns = Some(now_ns);
+        instance.inbox.open_sockets(now_ns);
+        instance.device_replies.clear();
+        self.record_event(process, Event::Started { pid }, environment);
+        if process == Process::GATEWAY {
+            for event in Rc::make_mut(&mut self.client).reconnect_to_gateway(&self.journal) {
+                self.record_event(Process::CLIENT, event, environment);
+            }
+        }
+    }
+
+    fn deliver_device_message(&mut self, environment: &mut impl Environment) {
+        let now_ns = self.now_ns;
+        let reply = match self.devices.in_flight.pop_front().expect("a device message is due").1 {
+            DeviceMessage::Request(actuator, request) => {
+                let host_ns = self.get_instance(actuator).read_clock_ns(now_ns);
+                Some((actuator, self.devices.get_airframe().handle_request(actuator, &request, host_ns)))
+            }
+            DeviceMessage::EffectEnd { has_failed } => self.devices.get_airframe().confirm_effect(has_failed),
+            DeviceMessage::Reply(actuator, reply) => {
+                let instance = self.get_instance_mut(actuator);
+                instance.device_replies.push(reply);
+                return instance.request_poll(now_ns);
+            }
+        };
+        if let Some((actuator, reply)) = reply {
+            self.devices.send_message(now_ns, DeviceMessage::Reply(actuator, reply), environment);
+        }
+        self.record_device_events(environment);
+    }
+
+    pub(super) fn record_device_events(&mut self, environment: &mut impl Environment) {
+        let mut has_started_effect = false;
+        for (process, event) in self.devices.get_airframe().take_events() {
+            has_started_effect |= matches!(event, Event::Effect { .. });
+            environment.observe_event(TimedEvent { process, time_ns: self.now_ns, event });
+        }
+        if has_started_effect {
+            self.devices.send_message(self.now_ns, DeviceMessage::EffectEnd { has_failed: false }, environment);
+        }
+    }
+}
+
+/// Covers the state on which the processes' future actions depend.
+impl<N: Hash> Hash for World<N> {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        (self.now_ns, &self.instances, &self.devices, &self.journal.held_datagrams, &self.client).hash(hasher);
+    }
+}

@@ -1,0 +1,264 @@
+//! One simulated aircraft: its event loop, and the faults that stop its processes.
+
+use std::ops::Range;
+
+use gerrow_fleet::ProcessId;
+use gerrow_protocol::keys::derive_key_rings;
+use gerrow_protocol::node::Action;
+use gerrow_record::{Event, FRAME_NS, Process, ProcessSet, TimedEvent};
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+
+use super::environment::{RandomEnvironment, WAKE_LATENCY_NS};
+use super::machines::Machines;
+use super::monitor::Monitor;
+use super::{EPOCH_UNIX_NS, Generator, Simulation};
+use crate::faults::{CommandTrigger, FaultState, FaultyNode};
+use crate::scenario::{RestartDisk, convert_milliseconds_to_ns};
+use gerrow_harness::{Pause, StateMachine, Step, World, WorldConfig};
+
+/// From the creation of a process to its first poll.
+const START_TIME_NS: Range<i64> = 1_000_000..8_000_000;
+const MAX_UPTIME_NS: i64 = 100 * 86_400 * 1_000_000_000;
+/// After this time the supervisor has replaced a process that spins.
+const WATCHDOG_TIMEOUT_NS: i64 = 450_000_000;
+/// The shortest stall that the runner's probe records.
+const MIN_RECORDED_STALL_NS: i64 = 2_000_000;
+
+/// The faults that keep a process from running.
+#[derive(Clone, Default)]
+struct Suspension {
+    is_paused: bool,
+    spin_start_ns: Option<i64>,
+    /// Its start in virtual time and on the node's clock.
+    start_ns: Option<(i64, i64)>,
+    /// How long stalls of its machine have delayed its next wake-up.
+    stall_ns: i64,
+}
+
+pub(super) struct SimulatedAircraft<'a> {
+    pub world: World<FaultyNode<StateMachine>>,
+    pub environment: RandomEnvironment<'a>,
+    suspensions: Vec<Suspension>,
+    /// The time that the clocks of the computers and lanes have missed while suspended, because they stepped back.
+    pub hidden_ns: i64,
+    /// The processes that are about to be stopped, as soon as one of them is between two actions.
+    pub pending_stops: ProcessSet,
+    /// The process that ran last, to which a panic is attributed.
+    pub running_process: Process,
+}
+
+/// Why [`SimulatedAircraft::run_until`] returned.
+pub(super) enum Interruption {
+    Deadline,
+    Trigger(CommandTrigger),
+    /// A process with a pending stop has performed only a part of its outbox.
+    OutboxCut,
+    Switchover,
+}
+
+impl<'a> SimulatedAircraft<'a> {
+    pub fn new(simulation: &'a Simulation, aircraft: u32, sink: &'a mut dyn FnMut(TimedEvent)) -> Self {
+        let Simulation { scenario, fleet, law, .. } = simulation;
+        let (seed, topology) = (scenario.seed, scenario.get_topology());
+        let secret = [seed, aircraft.into()].map(u64::to_le_bytes).concat();
+        let mut random = Generator::from_seed(blake3::hash(&secret).into());
+        let keys = derive_key_rings(&secret, aircraft, topology);
+        let config = WorldConfig { keys, law: law.clone(), tuning: scenario.tuning, seed, epoch_ns: EPOCH_UNIX_NS };
+        let mut world = World::new(config).expect("Simulation::new has created an airframe");
+
+        let hosts: Vec<_> =
+            topology.iter_peers().map(|process| fleet.get_host(ProcessId { aircraft, process })).collect();
+        let machines = Machines::new(scenario.machines, &hosts, &mut random);
+        let mut draw_choice = |choices: &[i64]| *choices.choose(&mut random).expect("no list of choices is empty");
+        let max_wall_error_ns = draw_choice(&[0, 50_000_000, 50_000_000, 5_000_000_000]);
+        let max_start_ns = draw_choice(&[0, FRAME_NS, 50 * FRAME_NS]);
+        let draw_clock =
+            |_| (random.random_range(0..MAX_UPTIME_NS), random.random_range(-max_wall_error_ns..=max_wall_error_ns));
+        let clocks: Vec<_> = hosts.iter().map(draw_clock).collect();
+        for process in topology.iter_peers() {
+            // One clock for all would leave clock synchronization untested.
+            let clock_index =
+                if scenario.host_count == 1 { process.get_index() } else { machines.get_machine_index(process) };
+            let instance = world.get_instance_mut(process);
+            (instance.clock_step_ns, instance.wall_clock_error_ns) = clocks[clock_index];
+            instance.fsync_ns = convert_milliseconds_to_ns(scenario.disk.fsync_ms);
+            instance.deadline_ns = Some(random.random_range(0..=max_start_ns));
+            instance.inbox.mutes_peers = process != Process::GATEWAY;
+        }
+        let environment = RandomEnvironment {
+            simulation,
+            random,
+            machines,
+            fault_states: vec![scenario.get_link_state(); hosts.len()],
+            monitor: Monitor::default(),
+            window_start_ns: None,
+            sink,
+        };
+        let suspensions = vec![Suspension::default(); hosts.len()];
+        Self {
+            world,
+            environment,
+            suspensions,
+            hidden_ns: 0,
+            pending_stops: ProcessSet::default(),
+            running_process: Process::RUNNER,
+        }
+    }
+
+    /// Runs the processes until `deadline_ns`, or until something happens that the fault injector must know.
+    pub fn run_until(&mut self, deadline_ns: i64) -> Interruption {
+        while let Some((time_ns, step)) = self.world.find_next_step()
+            && time_ns <= deadline_ns - WAKE_LATENCY_NS
+        {
+            self.world.advance_time(time_ns + WAKE_LATENCY_NS, &mut self.environment);
+            match step {
+                Step::DeviceMessage => self.world.take_step(step, &mut self.environment),
+                Step::Wakeup(process) => {
+                    if let Some(interruption) = self.wake_process(process) {
+                        return interruption;
+                    }
+                }
+            }
+        }
+        self.world.advance_time(deadline_ns, &mut self.environment);
+        Interruption::Deadline
+    }
+
+    fn wake_process(&mut self, process: Process) -> Option<Interruption> {
+        let (now_ns, environment) = (self.world.get_now_ns(), &mut self.environment);
+        if let Some(end_ns) = environment.machines.find_stall_end_ns(process, now_ns, &mut environment.random) {
+            self.world.get_instance_mut(process).pause = Some(Pause::Until { end_ns });
+            self.suspensions[process.get_index()].stall_ns += end_ns - now_ns;
+            return None;
+        }
+        let stall_ns = std::mem::take(&mut self.suspensions[process.get_index()].stall_ns);
+        if stall_ns >= MIN_RECORDED_STALL_NS {
+            let event = Event::PeerStall { subject: process, duration_us: stall_ns as u64 / 1000 };
+            self.world.record_event(Process::PROBE, event, environment);
+        }
+        self.running_process = process;
+        let previous_controller = environment.monitor.active_controller;
+        self.world.poll_process(process, environment);
+
+        let instance = self.world.get_instance_mut(process);
+        let (trigger, actions) = (instance.node.as_mut()?.take_fired_trigger(), &mut instance.outbox.actions);
+        let is_cut = self.pending_stops.has_any(process)
+            && trigger.is_none()
+            && !actions.is_empty()
+            && environment.random.random();
+        let mut action_count = actions.len();
+        if is_cut {
+            if environment.random.random() {
+                // The Linux drivers send and commit after they have performed the other actions.
+                actions.sort_by_key(|action| matches!(action, Action::Send { .. } | Action::Journal(_)));
+            }
+            action_count = environment.random.random_range(0..=action_count);
+            instance.request_poll(now_ns);
+        }
+        self.world.perform_actions(process, ..action_count, environment);
+        match trigger {
+            Some(trigger) => Some(Interruption::Trigger(trigger)),
+            None if is_cut => Some(Interruption::OutboxCut),
+            None => (environment.monitor.active_controller != previous_controller).then_some(Interruption::Switchover),
+        }
+    }
+
+    pub fn record_event(&mut self, event: Event) {
+        self.world.record_event(Process::RUNNER, event, &mut self.environment);
+    }
+
+    pub fn add_count(&mut self, name: &str, increment: u64) {
+        if increment > 0 {
+            self.record_event(Event::Counter { name: name.to_owned(), increment });
+        }
+    }
+
+    /// Records what is still unrecorded.
+    pub fn finish_record(&mut self) {
+        self.world.shut_down_processes(&mut self.environment);
+        for process in self.world.get_topology().iter_peers() {
+            let drops = self.world.get_instance(process).inbox.drops;
+            self.add_count("simulator.receive_overflows", drops.overflow_count);
+            self.add_count("simulator.peers_muted", drops.mute_count);
+        }
+    }
+
+    pub fn set_fault_states(&mut self, state: &FaultState) {
+        self.world.get_topology().iter_peers().for_each(|process| self.set_fault_state(process, state.clone()));
+    }
+
+    pub fn set_fault_state(&mut self, process: Process, state: FaultState) {
+        let (now_ns, instance) = (self.world.get_now_ns(), self.world.get_instance_mut(process));
+        let host_ns = instance.read_clock_ns(now_ns);
+        instance.node.iter_mut().for_each(|node| node.set_fault_state(host_ns, state.clone_without_delays()));
+        instance.request_poll(now_ns);
+        let spin_start_ns = &mut self.suspensions[process.get_index()].spin_start_ns;
+        if state.spins != spin_start_ns.is_some() {
+            let previous_ns = std::mem::replace(spin_start_ns, state.spins.then_some(now_ns));
+            if instance.node.is_some() && previous_ns.is_some_and(|start_ns| now_ns - start_ns > WATCHDOG_TIMEOUT_NS) {
+                let write_count = instance.disk.count_writes();
+                self.world.kill_process(process, write_count);
+                self.restart_process(process, RestartDisk::Keep);
+            }
+            self.update_suspension(process);
+        }
+        self.environment.fault_states[process.get_index()] = state;
+    }
+
+    pub fn set_paused(&mut self, process: Process, is_paused: bool) {
+        self.suspensions[process.get_index()].is_paused = is_paused;
+        let is_mid_outbox = is_paused && !self.world.get_instance(process).outbox.actions.is_empty();
+        self.add_count("simulator.pauses_between_actions", is_mid_outbox.into());
+        self.update_suspension(process);
+    }
+
+    fn update_suspension(&mut self, process: Process) {
+        let (now_ns, instance) = (self.world.get_now_ns(), self.world.get_instance_mut(process));
+        let local_ns = instance.node.as_ref().map(|node| node.convert_to_local_ns(instance.read_clock_ns(now_ns)));
+        let suspension = &mut self.suspensions[process.get_index()];
+        let is_suspended = suspension.is_paused || suspension.spin_start_ns.is_some();
+        instance.pause = is_suspended.then_some(Pause::Indefinite);
+        if is_suspended {
+            suspension.start_ns = suspension.start_ns.or(local_ns.map(|local_ns| (now_ns, local_ns)));
+        } else if let Some(((start_ns, local_start_ns), local_ns)) = suspension.start_ns.take().zip(local_ns)
+            && (process.is_computer() || process.get_lane().is_some())
+        {
+            self.hidden_ns += (now_ns - start_ns - (local_ns - local_start_ns).max(0)).max(0);
+        }
+    }
+
+    /// Every kill is a power loss. A torn entry fails its checksum, so it is lost with all that follow it.
+    pub fn kill_process(&mut self, process: Process) {
+        let instance = self.world.get_instance(process);
+        let unsynced_count = instance.disk.count_writes() - instance.disk.count_durable_writes(self.world.get_now_ns());
+        let kept_count = self.environment.random.random_range(0..=unsynced_count);
+        self.add_count("simulator.outboxes_cut", (!instance.outbox.actions.is_empty()).into());
+        self.add_count("simulator.unsynced_writes_lost", (unsynced_count - kept_count) as u64);
+        self.world.kill_process(process, kept_count);
+        let suspension = &mut self.suspensions[process.get_index()];
+        *suspension = Suspension { spin_start_ns: suspension.spin_start_ns, ..Suspension::default() };
+        self.update_suspension(process);
+    }
+
+    pub fn restart_process(&mut self, process: Process, restart_disk: RestartDisk) {
+        let (now_ns, instance) = (self.world.get_now_ns(), self.world.get_instance_mut(process));
+        let (disk, random) = (&mut instance.disk, &mut self.environment.random);
+        match restart_disk {
+            RestartDisk::Keep => {}
+            RestartDisk::Stale => {
+                // Log-uniform, since a copy that lacks only the last few writes is the hardest to tell from a good one.
+                let lost_count = libm::pow(disk.count_writes() as f64 + 1.0, random.random()) as usize;
+                disk.keep_prefix(disk.count_writes().saturating_sub(lost_count));
+            }
+            RestartDisk::Damaged if process != Process::GATEWAY => {
+                let mut entries = disk.read_entries();
+                entries.truncate(random.random_range(0..entries.len().max(1)));
+                disk.replace_entries(entries);
+            }
+            // A gateway sets a damaged journal aside.
+            RestartDisk::Damaged | RestartDisk::Empty => disk.keep_prefix(0),
+        }
+        instance.deadline_ns = Some(now_ns + random.random_range(START_TIME_NS));
+    }
+}

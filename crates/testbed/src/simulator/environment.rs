@@ -1,0 +1,99 @@
+//! The simulator's choices, drawn from its seed.
+
+use std::borrow::BorrowMut;
+use std::ops::Range;
+
+use gerrow_protocol::config::guess_clock_offset_ns;
+use gerrow_record::{Process, TimedEvent};
+use rand::Rng;
+
+use super::machines::Machines;
+use super::monitor::Monitor;
+use super::{Generator, Simulation};
+use crate::faults::{FaultState, FaultyNode};
+use crate::scenario::{convert_milliseconds_to_ns, convert_seconds_to_ns};
+use gerrow_harness::{Boot, Datagram, DeviceMessage, Environment, HarnessNode, StateMachine};
+
+/// From a timer's expiry or a datagram's arrival to the read of the sockets, in which more datagrams may arrive.
+pub(super) const WAKE_LATENCY_NS: i64 = 25_000;
+const TIMER_JITTER_NS: Range<i64> = 0..40_000;
+const DEVICE_DELAY_NS: Range<i64> = 50_000..100_000;
+
+pub(super) struct RandomEnvironment<'a> {
+    pub simulation: &'a Simulation,
+    pub random: Generator,
+    pub machines: Machines,
+    /// By process index.
+    pub fault_states: Vec<FaultState>,
+    pub monitor: Monitor,
+    /// The start of the measured interval, while the scenario's faults of disks and devices apply.
+    pub window_start_ns: Option<i64>,
+    pub sink: &'a mut dyn FnMut(TimedEvent),
+}
+
+impl HarnessNode for FaultyNode<StateMachine> {
+    fn get_state_machine(&mut self, host_ns: i64) -> (&mut StateMachine, i64) {
+        let local_ns = self.convert_to_local_ns(host_ns);
+        (self.borrow_mut(), local_ns)
+    }
+}
+
+impl Environment for RandomEnvironment<'_> {
+    type Node = FaultyNode<StateMachine>;
+
+    fn create_node(&mut self, mut boot: Boot) -> Self::Node {
+        let (process, host_ns, seed) = (boot.config.keys.get_process(), boot.host_ns, self.random.random());
+        let (aircraft, aircraft_count) = (boot.config.keys.get_aircraft(), self.simulation.scenario.aircraft_count);
+        boot.config.clock_offset_ns = guess_clock_offset_ns(boot.config.clock_offset_ns, aircraft, aircraft_count);
+        let mut node = match process {
+            Process::GATEWAY => FaultyNode::new(StateMachine::new(boot), process, seed),
+            _ => FaultyNode::new_onboard(boot.config, boot.law, seed, |config, law| {
+                StateMachine::new(Boot { config, law, journal: None, sensor_driver: boot.sensor_driver, host_ns })
+            }),
+        };
+        node.set_fault_state(host_ns, self.fault_states[process.get_index()].clone_without_delays());
+        node
+    }
+
+    /// The links' delays are drawn here and not in the sender's wrapper, so that a datagram outlives its sender.
+    fn transmit_datagram(&mut self, now_ns: i64, datagram: Datagram, mut deliver: impl FnMut(Datagram, i64)) {
+        let Datagram { sender, receiver, .. } = datagram;
+        let link = self.fault_states[sender.get_index()].get_link(sender, receiver);
+        let arrival_ns = self.machines.draw_arrival_ns([sender, receiver], now_ns, &mut self.random);
+        deliver(datagram, arrival_ns + link.draw_delay_ns(&mut self.random) - WAKE_LATENCY_NS);
+    }
+
+    fn draw_device_delays_ns(&mut self, message: &mut DeviceMessage) -> Vec<i64> {
+        let conditions = self.window_start_ns.map(|_| self.simulation.scenario.devices).unwrap_or_default();
+        let copy_count = match message {
+            DeviceMessage::EffectEnd { has_failed } => {
+                *has_failed = self.random.random_bool(conditions.failure);
+                1
+            }
+            _ if self.random.random_bool(conditions.loss) => 0,
+            _ => 1 + usize::from(self.random.random_bool(conditions.duplicate)),
+        };
+        let max_delay_ns = DEVICE_DELAY_NS.end + convert_milliseconds_to_ns(conditions.jitter_ms);
+        (0..copy_count).map(|_| self.random.random_range(DEVICE_DELAY_NS.start..max_delay_ns)).collect()
+    }
+
+    /// A write to a full disk is retried until it succeeds.
+    fn draw_fsync_delay_ns(&mut self, now_ns: i64) -> i64 {
+        let (Some(origin_ns), conditions) = (self.window_start_ns, &self.simulation.scenario.disk) else { return 0 };
+        let intervals =
+            conditions.full_s.iter().map(|ends_s| ends_s.map(|end_s| origin_ns + convert_seconds_to_ns(end_s)));
+        let waits_ns = intervals.filter(|&[start_ns, _]| start_ns <= now_ns).map(|[_, end_ns]| end_ns - now_ns);
+        let is_slow = self.random.random_bool(conditions.slow_fsync);
+        let extra_ms = if is_slow { conditions.slow_fsync_ms - conditions.fsync_ms } else { 0.0 };
+        waits_ns.fold(0, i64::max) + convert_milliseconds_to_ns(extra_ms)
+    }
+
+    fn draw_timer_delay_ns(&mut self) -> i64 {
+        self.random.random_range(TIMER_JITTER_NS)
+    }
+
+    fn observe_event(&mut self, event: TimedEvent) {
+        self.monitor.observe_event(event.process, &event.event);
+        (self.sink)(event);
+    }
+}
