@@ -166,7 +166,9 @@ fn bad_input_exits_with_2_and_names_the_cause() {
 #[test]
 fn a_run_replaces_only_an_earlier_run() {
     let _fleet = lock_fleet();
-    let workspace = Workspace::new("aircraft = 1\nduration_s = 0.2");
+    let workspace = Workspace::new(
+        "aircraft = 1\nduration_s = 0.2\ncommand = [{aircraft = 0, at_s = 0, action = 'release-cargo', id = 'drop'}]",
+    );
     let foreign_file = workspace.get_path("out/record/notes.txt");
     fs::create_dir_all(foreign_file.parent().unwrap()).unwrap();
     fs::write(&foreign_file, "keep").unwrap();
@@ -176,7 +178,13 @@ fn a_run_replaces_only_an_earlier_run() {
     fs::rename(&foreign_file, &unrelated_file).unwrap();
     fs::remove_dir(foreign_file.parent().unwrap()).unwrap();
     assert_exit_code(&workspace.complete_run(&[]), 0);
+    let user_files = ["", "record", "record/aircraft-0", "data", "data/gateway-0", "data/aircraft-0/actuator-cargo"]
+        .map(|directory| workspace.get_path("out").join(directory).join("entries.txt"));
+    user_files.iter().for_each(|path| fs::write(path, "keep").unwrap());
     assert_exit_code(&workspace.complete_run(&["--duration-s", "0.4"]), 0);
+    // Data that remained from the first run would keep the ID from executing again.
+    assert_eq!(get_count(&workspace.read_report("out"), "/commands/executed"), 1);
+    assert!(user_files.iter().all(|path| path.exists()));
     assert_eq!(get_count(&workspace.read_report("out"), "/frames/total"), 20);
     assert_eq!(fs::read_to_string(unrelated_file).unwrap(), "keep");
 }
@@ -227,9 +235,14 @@ impl Cluster {
 
     fn complete_and_check(&self, hosts: [Child; 5]) -> Value {
         hosts.into_iter().for_each(|host| assert_exit_code(&host.wait_with_output().unwrap(), 0));
+        let joint_report = self.workspace.read_report("host-4");
         let check = ["check", "host-0", "host-1", "host-2", "host-3", "host-4"];
         assert_exit_code(&self.workspace.create_command(&check).output().unwrap(), 0);
-        self.workspace.read_report("host-0")
+        let report = self.workspace.read_report("host-0");
+        for field in ["frames", "frame_latency_us", "commands", "faults", "process_count"] {
+            assert_eq!(joint_report[field], report[field]);
+        }
+        report
     }
 }
 
@@ -273,6 +286,22 @@ fn hosts_inject_or_skip_each_triggered_fault_once() {
     );
     let report = cluster.complete_and_check(std::array::from_fn(|index| cluster.start_host(index)));
     assert_eq!(list_fault_counts(&report), [[1, 0], [1, 0], [1, 0], [1, 0], [0, 1]]);
+}
+
+#[test]
+fn surviving_hosts_agree_on_a_verdict_when_the_first_host_dies() {
+    let _fleet = lock_fleet();
+    let cluster = Cluster::new("aircraft = 2\nduration_s = 2\nuplinks.ttl_ms = 100");
+    let [mut first, others @ ..] = [0, 1, 2, 3, 4].map(|index| cluster.start_host(index));
+    wait_until("the time of the kill", || (cluster.start_time + Duration::from_secs(1)).elapsed().ok());
+    first.kill().and_then(|()| first.wait()).unwrap();
+    for output in others.map(|host| host.wait_with_output().unwrap()) {
+        assert_exit_code(&output, 0);
+        assert!(String::from_utf8_lossy(&output.stdout).contains("Hosts [0] did not answer"));
+    }
+    let report = cluster.workspace.read_report("host-1");
+    assert_eq!(report, cluster.workspace.read_report("host-4"));
+    assert!(get_count(&report, "/frames/applied") > 100);
 }
 
 #[test]

@@ -9,13 +9,13 @@ use gerrow_checker::{check_record, format_summary, write_report};
 use gerrow_fleet::read_bounded_file;
 use gerrow_law::Law;
 use gerrow_record::Record;
+use gerrow_runtime::{print_line, print_warning};
 use gerrow_testbed::runner::{
-    HostShare, Interrupted, Phase, RunConfig, RunMeasurements, run_scenario, run_stall_probe,
+    HostShare, Interrupted, Phase, RunConfig, RunMeasurements, Verdict, get_excerpt_directory, run_scenario,
+    run_stall_probe,
 };
 use gerrow_testbed::scenario::{DiskConditions, Overrides, Scenario};
 use indicatif::{ProgressBar, ProgressDrawTarget, ProgressStyle};
-
-use super::check::print_text;
 
 const MAX_SECRET_BYTES: u64 = 1 << 16;
 const INTERRUPTED_EXIT_CODE: u8 = 130;
@@ -87,30 +87,40 @@ pub fn run_command(arguments: Arguments, law: &Arc<dyn Law>) -> anyhow::Result<E
     }
     let config = create_config(arguments, law)?;
     if config.scenario.disk != DiskConditions::default() {
-        eprintln!("note: [disk] applies only to `gerrow sim`");
+        print_warning!("note: [disk] applies only to `gerrow sim`");
     }
-    let measurements = match fly_with_progress_bar(&config) {
+    let (measurements, verdict) = match fly_with_progress_bar(&config) {
         Err(error) if error.is::<Interrupted>() => {
-            eprintln!("{error}");
+            print_warning!("{error}");
             return Ok(ExitCode::from(INTERRUPTED_EXIT_CODE));
         }
         result => result?,
     };
     let directory = &config.output_directory;
-    if config.share.as_ref().is_some_and(|share| share.hosts.len() > 1) {
-        let advice = "Collect every host's directory and run `gerrow check` on them.";
-        print_text(&format!(
-            "{}This host's record is in {}. {advice}\n",
-            format_measurements(measurements),
-            directory.display()
-        ))?;
-        return Ok(ExitCode::SUCCESS);
+    let report = match &verdict {
+        Some(verdict) => verdict.decode_report()?,
+        None => check_record(&Record::open_directories(&[directory])?, law)?,
+    };
+    print_line!("{}", (format_summary(&report) + &format_measurements(measurements)).trim_end());
+    verdict.inspect(|verdict| print_verdict_sources(verdict, directory));
+    match write_report(&report, directory) {
+        Ok(()) => print_line!("The report is in {}", directory.join("report.html").display()),
+        Err(error) => print_warning!("warning: {error:#}"),
     }
-    let report = check_record(&Record::open_directories(&[directory])?, law)?;
-    write_report(&report, directory)?;
-    let location = format!("The report is in {}\n", directory.join("report.html").display());
-    print_text(&(format_summary(&report) + &format_measurements(measurements) + &location))?;
     Ok(ExitCode::from(u8::from(report.has_violations())))
+}
+
+fn print_verdict_sources(Verdict { coordinator_index, lost_hosts, excerpt_aircraft, .. }: &Verdict, directory: &Path) {
+    if !lost_hosts.is_empty() {
+        print_line!("Hosts {lost_hosts:?} did not answer, so what only they recorded is unchecked.");
+    }
+    if !excerpt_aircraft.is_empty() {
+        let pattern = get_excerpt_directory(directory).join("*");
+        print_line!(
+            "Host {coordinator_index} has the records of aircraft {excerpt_aircraft:?} in {}",
+            pattern.display()
+        );
+    }
 }
 
 fn create_config(arguments: Arguments, law: &Arc<dyn Law>) -> anyhow::Result<RunConfig> {
@@ -128,7 +138,7 @@ fn create_config(arguments: Arguments, law: &Arc<dyn Law>) -> anyhow::Result<Run
     };
     Ok(RunConfig {
         scenario: Scenario::load_file(&arguments.scenario.context("the scenario file is missing")?, &overrides)?,
-        law: law.get_description().clone(),
+        law: Arc::clone(law),
         output_directory: arguments.output_directory.context("--output-directory is missing")?,
         share: arguments.share.map(create_share).transpose()?,
         base_port,
@@ -143,7 +153,7 @@ fn read_secret(path: &Path) -> anyhow::Result<Vec<u8>> {
     Ok(secret.to_vec())
 }
 
-fn fly_with_progress_bar(config: &RunConfig) -> anyhow::Result<RunMeasurements> {
+fn fly_with_progress_bar(config: &RunConfig) -> anyhow::Result<(RunMeasurements, Option<Verdict>)> {
     let duration_s = config.scenario.duration_s.ceil() as u64;
     let style = ProgressStyle::with_template("{msg:9} {wide_bar} {pos}/{len} s")?;
     let bar = ProgressBar::with_draw_target(Some(duration_s), ProgressDrawTarget::stderr_with_hz(4)).with_style(style);
@@ -152,6 +162,7 @@ fn fly_with_progress_bar(config: &RunConfig) -> anyhow::Result<RunMeasurements> 
             Phase::Starting => ("starting", 0),
             Phase::Flying { elapsed_ns } => ("flying", elapsed_ns as u64 / 1_000_000_000),
             Phase::Settling => ("settling", duration_s),
+            Phase::Checking => ("checking", duration_s),
         };
         bar.set_position(elapsed_s);
         bar.set_message(message);

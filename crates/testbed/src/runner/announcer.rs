@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddrV4, UdpSocket};
 
 use anyhow::Context;
-use gerrow_fleet::{AddressBook, Fleet};
+use gerrow_fleet::AddressBook;
 use serde::{Deserialize, Serialize};
 
 const MIN_RESEND_INTERVAL_NS: i64 = 10_000_000;
@@ -85,20 +85,12 @@ pub struct Announcer {
 }
 
 impl Announcer {
-    /// Binds the UDP port after the fleet's. Returns `None` if there is no other host.
-    pub fn bind_socket(fleet: &Fleet, host_index: usize, secret: &[u8]) -> anyhow::Result<Option<Self>> {
-        if fleet.hosts.len() == 1 {
-            return Ok(None);
-        }
-        let addresses = AddressBook::resolve_hosts(fleet.clone())?;
-        let port = u16::try_from(usize::from(fleet.base_port) + fleet.count_ports())
-            .with_context(|| format!("--base-port is {}, which leaves no port for the runner", fleet.base_port))?;
-        let own_address = SocketAddrV4::new(addresses.get_host_address(host_index), port);
+    pub fn bind_socket(addresses: AddressBook, own_address: SocketAddrV4, secret: &[u8]) -> anyhow::Result<Self> {
         let socket = UdpSocket::bind(own_address)
             .with_context(|| format!("cannot bind the runner's UDP address {own_address}"))?;
         socket.set_nonblocking(true)?;
         let key = blake3::derive_key("gerrow runner announcements, version 1", secret);
-        Ok(Some(Self { addresses, transport: Transport { socket, own_address, key }, unacknowledged: BTreeMap::new() }))
+        Ok(Self { addresses, transport: Transport { socket, own_address, key }, unacknowledged: BTreeMap::new() })
     }
 
     /// Sends `announcement` to every other host that runs one of the aircraft's processes or its gateway.
@@ -146,7 +138,10 @@ impl Announcer {
 mod tests {
     use std::time::Duration;
 
+    use gerrow_fleet::Fleet;
+
     use super::*;
+    use crate::runner::list_runner_addresses;
 
     const ANNOUNCEMENT: Announcement =
         Announcement { aircraft: 0, occurrence_seed: u64::MAX, finding: Finding::ActiveController(1) };
@@ -170,7 +165,9 @@ mod tests {
             1,
             Default::default(),
         );
-        let bind_host = |host_index, secret| Announcer::bind_socket(&fleet, host_index, secret).unwrap().unwrap();
+        let book = AddressBook::resolve_hosts(fleet).unwrap();
+        let addresses = list_runner_addresses(&book).unwrap();
+        let bind_host = |index: usize, secret| Announcer::bind_socket(book.clone(), addresses[index], secret).unwrap();
         let (mut sender, mut foreign_host) = (bind_host(0, "secret".as_bytes()), bind_host(1, "other".as_bytes()));
         sender.send_announcement(ANNOUNCEMENT, 0);
         assert_eq!(receive_announcements(&mut foreign_host), []);

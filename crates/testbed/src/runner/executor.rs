@@ -11,7 +11,7 @@ use gerrow_record::Process;
 use gerrow_runtime::Mailbox;
 use rustix::process::{Signal, getpid, kill_process};
 
-use crate::faults::{FaultyNode, TriggerSignal};
+use crate::faults::{FaultState, FaultyNode, TriggerSignal};
 
 /// A process without a mailbox, which is any outside a scenario, runs as in a flight build.
 pub struct ScenarioExecutor;
@@ -69,7 +69,10 @@ struct ScenarioNode<N> {
 
 impl<N: Node> ScenarioNode<N> {
     fn refresh_faults(&mut self, now_ns: i64) -> &mut FaultyNode<N> {
-        if let Some(state) = self.fault_states.take_message() {
+        if let Some(mut state) = self.fault_states.take_message::<FaultState>() {
+            while state.spins {
+                state = self.fault_states.take_message().unwrap_or(state);
+            }
             self.inner.set_fault_state(now_ns, state);
         }
         &mut self.inner

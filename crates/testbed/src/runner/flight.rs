@@ -59,7 +59,7 @@ impl Flight<'_> {
         manifest: &mut Manifest,
     ) -> anyhow::Result<RunMeasurements> {
         let scenario = &self.config.scenario;
-        let probe = StallProbe::start_process(supervisor)?;
+        let probe = StallProbe::start_process(supervisor, manifest.host_index as usize)?;
         manifest.process_count += 1;
         let start_up_ns = self.wait_until_flying(supervisor)?;
         let start_ns = self.start_ns.unwrap_or_else(|| read_monotonic_ns() + LEAD_NS);

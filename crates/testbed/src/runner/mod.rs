@@ -13,7 +13,10 @@ mod executor;
 mod flight;
 mod observer;
 mod probe;
+mod rpc;
+mod verdict;
 
+use std::net::SocketAddrV4;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -22,16 +25,20 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use gerrow_fleet::supervisor::{Supervisor, SupervisorConfig, create_signal_flag};
-use gerrow_fleet::{Fleet, HostKeys};
-use gerrow_law::LawDescription;
+use gerrow_fleet::{AddressBook, Fleet, HostKeys};
+use gerrow_law::Law;
 use gerrow_record::FlightKind;
 use gerrow_runtime::clock::{measure_wall_offset_ns, read_monotonic_ns};
 use signal_hook::consts::{SIGINT, SIGTERM};
 
 use self::announcer::Announcer;
+use self::directory::DataInventory;
+pub use self::directory::{get_excerpt_directory, remove_record};
 pub use self::executor::ScenarioExecutor;
 use self::flight::Flight;
 pub use self::probe::run_stall_probe;
+use self::verdict::FleetChecker;
+pub use self::verdict::Verdict;
 use crate::scenario::{Scenario, Schedule, convert_milliseconds_to_ns, convert_seconds_to_ns};
 
 /// A later start time is taken for a mistake, such as milliseconds in place of seconds.
@@ -39,7 +46,7 @@ const MAX_START_DELAY_S: f64 = 3600.0;
 
 pub struct RunConfig {
     pub scenario: Scenario,
-    pub law: LawDescription,
+    pub law: Arc<dyn Law>,
     pub output_directory: PathBuf,
     /// `None` runs the whole fleet on this machine.
     pub share: Option<HostShare>,
@@ -62,6 +69,7 @@ pub enum Phase {
     Starting,
     Flying { elapsed_ns: i64 },
     Settling,
+    Checking,
 }
 
 /// What a run measures besides its flight record.
@@ -78,9 +86,14 @@ pub struct RunMeasurements {
 #[error("the run was interrupted")]
 pub struct Interrupted;
 
-/// Flies the scenario and leaves its record in the output directory. Every process has exited when this returns.
-pub fn run_scenario(config: &RunConfig, report_phase: &dyn Fn(Phase)) -> anyhow::Result<RunMeasurements> {
-    let RunConfig { scenario, law, output_directory, share, .. } = config;
+/// Flies the scenario and leaves its record in the output directory. With several hosts it also returns their
+/// joint verdict. Every process has exited when this returns.
+pub fn run_scenario(
+    config: &RunConfig,
+    report_phase: &dyn Fn(Phase),
+) -> anyhow::Result<(RunMeasurements, Option<Verdict>)> {
+    let RunConfig { scenario, output_directory, share, .. } = config;
+    let law = config.law.get_description();
     for (key, probability) in [("loss", scenario.bus.loss), ("corrupt", scenario.bus.corrupt)] {
         ensure!(probability < 1.0, "bus.{key} is {probability}, so no aircraft can start; expected less than 1");
     }
@@ -110,26 +123,55 @@ pub fn run_scenario(config: &RunConfig, report_phase: &dyn Fn(Phase)) -> anyhow:
         // Reports add up the hosts' counts.
         manifest.faults.iter_mut().for_each(|entry| entry.skipped = 0);
     }
-    let is_resumed = directory::prepare_output_directory(output_directory, &manifest)?;
+    let inventory = directory::prepare_output_directory(output_directory, &manifest)?;
+    let is_resumed = inventory.is_none();
+
+    let (host_index, addresses) =
+        (supervisor_config.host_index, AddressBook::resolve_hosts(supervisor_config.fleet.clone())?);
+    let (mut announcer, mut checker) = (None, None);
+    if addresses.fleet.hosts.len() > 1 {
+        let (fleet, runners) = (addresses.fleet.clone(), list_runner_addresses(&addresses)?);
+        announcer = Some(Announcer::bind_socket(addresses.clone(), runners[host_index], &secret)?);
+        checker = Some(FleetChecker::start_server(
+            fleet,
+            runners,
+            host_index,
+            output_directory.clone(),
+            config.law.clone(),
+            &secret,
+        )?);
+    }
 
     let launch_ns = read_monotonic_ns();
     if let Some(start_ns) = start_ns.filter(|&start_ns| start_ns < launch_ns && !is_resumed) {
         directory::mark_lost_history(&supervisor_config, start_ns - convert_seconds_to_ns(MAX_START_DELAY_S))?;
     }
     let mut supervisor = Supervisor::new(supervisor_config)?;
-    for id in supervisor.get_fleet().iter_processes(manifest.host_index as usize) {
+    for id in supervisor.get_fleet().iter_processes(host_index) {
         supervisor.post_message(id, &scenario.get_link_state())?;
     }
     supervisor.start_processes()?;
-    let announcer = Announcer::bind_socket(supervisor.get_fleet(), manifest.host_index as usize, &secret)?;
     supervisor.describe_host(&mut manifest);
     manifest.write_file(output_directory)?;
     let flight = Flight { config, is_interrupted: &is_interrupted, report_phase, launch_ns, start_ns, is_resumed };
     let result = flight.fly_schedule(&mut supervisor, announcer, schedule, &mut manifest);
     manifest.dropped_block_count = Some(supervisor.finish_record()?);
+    inventory.inspect(DataInventory::write_file);
     manifest.write_file(output_directory)?;
     is_finished.store(true, Ordering::Relaxed);
-    result
+    let measurements = result?;
+    report_phase(Phase::Checking);
+    Ok((measurements, checker.map(|checker| checker.obtain_verdict()).transpose()?))
+}
+
+/// Returns the address of each host's runner, for UDP and TCP. Its port follows the fleet's.
+fn list_runner_addresses(addresses: &AddressBook) -> anyhow::Result<Vec<SocketAddrV4>> {
+    let fleet = &addresses.fleet;
+    let port = u16::try_from(usize::from(fleet.base_port) + fleet.count_ports())
+        .with_context(|| format!("--base-port is {}, which leaves no port for the runner", fleet.base_port))?;
+    Ok((0..fleet.hosts.len())
+        .map(|host_index| SocketAddrV4::new(addresses.get_host_address(host_index), port))
+        .collect())
 }
 
 /// `deadline_ns` is a monotonic time.
@@ -164,6 +206,6 @@ fn create_supervisor_config(config: &RunConfig, secret: &[u8]) -> anyhow::Result
         has_mailboxes: true,
         external_airframe: scenario.airframe.external,
         wall_clock_offset_ns: share.as_ref().map_or(0, |share| convert_milliseconds_to_ns(share.clock_offset_ms)),
-        ..SupervisorConfig::new(fleet, host_index, keys, law.clone(), output_directory.clone())
+        ..SupervisorConfig::new(fleet, host_index, keys, law.get_description().clone(), output_directory.clone())
     })
 }

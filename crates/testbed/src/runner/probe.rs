@@ -29,17 +29,16 @@ const BURST_NS: i64 = 10 * FRAME_NS;
 pub struct StallProbe(Child);
 
 impl StallProbe {
-    /// Starts the probe, and records its stalls for each first lane, and for each computer or lane on another host
+    /// Starts the probe, and records its stalls for each first lane, and for each process on another host
     /// than that one.
-    pub fn start_process(supervisor: &Supervisor) -> anyhow::Result<Self> {
+    pub fn start_process(supervisor: &Supervisor, host_index: usize) -> anyhow::Result<Self> {
         let (allowed_cores, fleet) = (list_allowed_cores()?, supervisor.get_fleet());
         let is_watched = |&id: &ProcessId| {
             let has_first_lane = supervisor.is_local(ProcessId { process: Process::SURFACES, ..id });
-            let is_on_frame_path = id.process.is_computer() || id.process.get_lane().is_some();
-            id.process == Process::SURFACES || is_on_frame_path && !has_first_lane
+            id.process == Process::SURFACES || !has_first_lane
         };
         let mut processes_by_core: BTreeMap<usize, Vec<ProcessId>> = BTreeMap::new();
-        for id in supervisor.iter_processes().filter(is_watched) {
+        for id in fleet.iter_processes(host_index).filter(is_watched) {
             // Datagrams from other hosts arrive through interrupts on any core.
             let own_core = supervisor.get_core(id.aircraft).filter(|_| fleet.hosts.len() == 1);
             for core in own_core.map_or_else(|| allowed_cores.clone(), |core| vec![core]) {
