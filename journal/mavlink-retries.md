@@ -21,9 +21,20 @@ between two retries of the next release would release twice. The re-arm therefor
 An `unknown` outcome has no `MAV_RESULT`. Every failure code says that the command did not happen, so the adapter sends no
 acknowledgement, and the client's timeout has the right meaning.
 
+## A stored `ACCEPTED` goes stale
+
+Replaying the first result for ever was wrong: cut the fuel, restart the engine, cut again, and the second cut got
+`ACCEPTED` with the valve open. Re-arming automatically after the inverse action would fix that, but then a delayed
+duplicate of the first cut stops the engine. So a repeat still never executes, and gets `ACCEPTED` only while it can be a
+retransmission and its effect stands: the same client, within 60 s, and no later inverse in the journal. Otherwise it is
+denied, with the re-arm parameters. The age is counted in the aircraft's frames, which survive a lost gateway disk.
+
+For the same reason a derived ID is not declared new to the gateway. After a lost disk the adapter derives attempt 1 again.
+
 ## What the clients send
 
-MAVSDK changes altitude only through `DO_REPOSITION`, so that is accepted when the target is the aircraft's own position.
+MAVSDK changes altitude only through `DO_REPOSITION`, so that is accepted with a NaN position. We first accepted any position
+within 0.02°, which acknowledged a flight to a point 2 km away that never happened.
 Its `set_current_speed` sends speed type 1, ground speed. Treating that as airspeed would acknowledge a different command,
 so it is denied.
 
@@ -33,5 +44,5 @@ The `mavlink` crate's verifier keeps timestamps in memory and accepts a new stre
 could be replayed after a restart. The adapter uses the crate's signature function with its own timestamp table, which
 starts at the later of the start time and the last command's timestamp on disk.
 
-Every aircraft is system 1 and the signature doesn't cover the port, so one key would make a release for one aircraft valid
-for all. One timestamp table for all ports would stop a replay, but not a redirected original. Each port has its own key.
+System IDs repeat and the signature doesn't cover the port, so one key would make a release for one aircraft valid
+for another. One timestamp table for all ports would stop a replay, but not a redirected original. Each port has its own key.

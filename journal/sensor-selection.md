@@ -25,3 +25,23 @@ on a line and also holds on a circle.
 
 **Where it runs.** Inside the law's adapter, so its memory is part of the voted state: it is transferred on a rejoin and
 recomputed by the checker with no further code.
+
+## The prediction forgets in two frames
+
+**Problem.** The gain of 0.3 survives one wrong selection, and a 30 ms pause is two: 1 - 0.7² is 51%. With one sensor dead
+and one biased, a pause of the third left the simulated aircraft at 2,269 m for a setpoint of 3,000 m, with no flag.
+
+| Option | Consequence |
+|---|---|
+| A lower gain | Moves the limit to a longer pause, and lags every ramp more. |
+| Subtract the estimated bias from the remaining sensor | 64 more bytes of state, and it flies the inverse bias when that sensor recovers. |
+| Produce no output while only the suspect delivers | Each lost sample costs a frame, and five reset the state that holds the verdict. |
+| Latch which sensor left the prediction, and hold the prediction while only it delivers | Chosen: 2 bytes. It needs a tolerance for each field, which only the law's author knows. |
+
+The hold ends after 25 frames, because constant inputs are worse than biased ones for longer than that; the figure is a
+judgement, not a measurement. The first version failed its test of a 10 s outage: the prediction had followed the suspect,
+so the healthy sensor became a suspect too in its second frame back. The prediction now restarts from the returning sensor.
+
+**Old records.** A record must replay bit for bit, so its manifest names the revision of the selection, and revision 0
+skips the monitor. The monitor's bytes follow the law's state, and only while it holds a verdict, so old checkpoints decode
+and a fault-free flight has the same digests in both revisions.
