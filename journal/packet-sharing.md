@@ -4,7 +4,7 @@
 ([separate-machines.md](separate-machines.md)). Each datagram was a packet through a user-space tunnel, which took 28% of a
 core, and 8 aircraft with one phase sent to the same machine at the same moment.
 
-**Result.** Relays are built, and off by default. They take a third off the tunnel's work and may shorten the longest
+**Result.** Relays were built and then removed; commit 41f8a46 holds them. They take a third off the tunnel's work and may shorten the longest
 outages, and they cost the fleet's own processes 40% more CPU and 1.4 ms of latency. They don't rescue a slow machine.
 
 ## Design
@@ -74,3 +74,18 @@ aircraft a machine it cost nothing visible.
 They were first made the default on those pairs, and that was reversed. Of the six pairs that didn't serve for tuning they won
 four, which chance gives one time in three. Against that stand a certain 40% of CPU time, and a new process whose failure cuts 8
 aircraft's actuators off from their channels.
+
+## Removal
+
+No run showed a gain beyond the noise, so the switch had no measured reason to exist. It cost about 500 lines, a kind of process, and
+a rule in the placement: 8 aircraft shared a phase so that their datagrams could share packets. With three lanes that rule only
+makes a machine's work arrive in bursts, so each aircraft has its own phase again.
+
+The promise check's mode `relays` (seed 8203, 943 process faults, 7,236 commands) held with 3 timing overruns, and the flights beside it
+had 4. Each overrun is one missed frame, which began 5 to 8 ms after one host's relays in `relays` resumed from a pause of 2 s. Six of the
+seven are the same frame, in three separate flights that shared their cores.
+
+The load after a resumption is the likely cause, and not a stall of the machine. Within 45 ms of each of the five resumptions, the
+unrelated `hosts` flight applied an output 3 to 17 ms into its frame or missed one, against a 99th percentile of 1.0 ms. After each of
+the five kills of relays, its outputs stayed below 2 ms. The run doesn't show whether a resumption costs a frame when each host has its
+own cores.

@@ -30,13 +30,12 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--strict-timing", action="store_true", help="also fail on what a host stall can cause")
     parser.set_defaults(short=False)
     modes = parser.add_subparsers(dest="mode", required=True)
-    all_parser = modes.add_parser("all", help="`live`, `hosts`, `relays`, `scenarios`, then `simulated`")
+    all_parser = modes.add_parser("all", help="`live`, `hosts`, `scenarios`, then `simulated`")
     all_parser.set_defaults(files=[])
     live_parser = modes.add_parser("live", help="fail the processes of `gerrow up` under load")
     live_parser.add_argument("--short", action="store_true", help="2 aircraft and 12 faults")
     hosts_parser = modes.add_parser("hosts", help="as `live`, on six `gerrow host` with external physics")
-    relays_parser = modes.add_parser("relays", help="as `hosts`, with relays")
-    live_parsers = (all_parser, live_parser, hosts_parser, relays_parser)
+    live_parsers = (all_parser, live_parser, hosts_parser)
     for mode_parser in live_parsers:
         mode_parser.add_argument("--seed", type=int, default=0, help="selects the load and the order of the faults")
     scenarios_parser = modes.add_parser("scenarios", help="fly scenario files with `gerrow run`")
@@ -87,7 +86,7 @@ def generate_checks(arguments: argparse.Namespace) -> Iterator[tuple[Path, Itera
         return
     arguments.output_directory.mkdir(parents=True)
     live_plan = live.SHORT_PLAN if arguments.short else live.FULL_PLAN
-    for mode, plan in (("live", live_plan), ("hosts", live.HOSTS_PLAN), ("relays", live.RELAYS_PLAN)):
+    for mode, plan in (("live", live_plan), ("hosts", live.HOSTS_PLAN)):
         if arguments.mode in ("all", mode):
             directory = arguments.output_directory / mode
             live.fly_fleet(binary, directory, plan, arguments.seed)

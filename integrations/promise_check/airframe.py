@@ -6,10 +6,10 @@ import json
 import socket
 import struct
 import threading
-import time
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 
+from promise_check.clock import read_host_time_ns
 from promise_check.flight import FRAME_NS, SURFACES, Flight, Violation
 
 CONTROL_NAMES = ("elevator", "aileron", "throttle")
@@ -64,7 +64,7 @@ class PhysicsServer:
             if request["step"] > 0:
                 controls = [request["controls"][name] for name in CONTROL_NAMES]
                 self.effects.append(
-                    Effect(request["aircraft"], time.monotonic_ns(), controls, request["release_count"])
+                    Effect(request["aircraft"], read_host_time_ns(), controls, request["release_count"])
                 )
             reply = {name: request[name] for name in ("version", "session", "step")}
             reply["quantities"] = request["initial"] | CONSTANT_QUANTITIES

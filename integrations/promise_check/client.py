@@ -9,6 +9,7 @@ import time
 import urllib.parse
 from dataclasses import dataclass
 
+from promise_check.clock import read_host_time_ns
 from promise_check.flight import Json
 
 REQUEST_TIMEOUT_S = 15.0
@@ -57,9 +58,9 @@ class Client:
         quoted_id = urllib.parse.quote(body["id"], safe="")
         path = f"/v1/aircraft/{aircraft}/commands" if is_post else f"/v1/commands/{quoted_id}"
         sent_body = body if is_post else None
-        start_ns = time.monotonic_ns()
+        start_ns = read_host_time_ns()
         status, reply = self.send_request(method, f"{path}?wait_ms={wait_ms}" if wait_ms else path, sent_body)
-        exchange = Exchange(method, aircraft, body["id"], sent_body, start_ns, time.monotonic_ns(), status, reply)
+        exchange = Exchange(method, aircraft, body["id"], sent_body, start_ns, read_host_time_ns(), status, reply)
         self.history.append(exchange)
         return exchange
 

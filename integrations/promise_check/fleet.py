@@ -16,11 +16,11 @@ STOP_TIMEOUT_S = 20.0
 CLOCK_OFFSETS_MS = (0, 35, -20, 3_600_000, -45, 10)
 
 
-def create_host_arguments(binary: str, directory: Path, aircraft_count: int, uses_relays: bool) -> list[list[str]]:
+def create_host_arguments(binary: str, directory: Path, aircraft_count: int) -> list[list[str]]:
     """Writes the fleet file and the keys. A random subnet keeps the fixed ports apart from those of other fleets."""
     subnet = f"127.{random.randrange(1, 255)}.{random.randrange(1, 255)}"
     hosts = [f"{subnet}.{index + 1}" for index in range(len(CLOCK_OFFSETS_MS))]
-    settings = {"aircraft": aircraft_count, "hosts": hosts[:-1], "gateway_hosts": hosts[-1:], "relays": uses_relays}
+    settings = {"aircraft": aircraft_count, "hosts": hosts[:-1], "gateway_hosts": hosts[-1:]}
     lines = [f"{key} = {json.dumps(value)}" for key, value in settings.items()]
     fleet_path, key_directory = directory / "fleet.toml", directory / "keys"
     fleet_path.write_text("\n".join([*lines, "[[gateway]]", f'host = "{hosts[-1]}"', 'listen = "127.0.0.1:0"\n']))

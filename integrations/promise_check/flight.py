@@ -22,7 +22,6 @@ CONTROLLERS = ("controller:0", "controller:1")
 SENSORS = ("sensor:0", "sensor:1", "sensor:2")
 SURFACES = "actuator:surfaces"
 GATEWAY = "gateway"
-RELAY = "relay"
 ACTUATOR_OF_ACTION = {
     "set-altitude": SURFACES,
     "set-heading": SURFACES,

@@ -12,6 +12,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from promise_check.client import TTL_MS, Client
+from promise_check.clock import read_host_time_ns
 from promise_check.flight import (
     ACTUATORS,
     CHANNELS,
@@ -19,7 +20,6 @@ from promise_check.flight import (
     END_OF_TIME_NS,
     GATEWAY,
     PROCESSES,
-    RELAY,
     SENSORS,
     SURFACES,
     Fault,
@@ -64,8 +64,7 @@ SAFE_OUTPUT_STEPS = [
     for targets in ((*CHANNELS[:2], CONTROLLERS[0]), CHANNELS[1:], CHANNELS, CONTROLLERS, CHANNELS + CONTROLLERS)
 ]
 # Each of these hits the named processes of one host, in every aircraft.
-RELAY_STEPS = [Step((RELAY,), 2.0), Step((RELAY,), 0, "keep")]
-HOST_STEPS = [Step((*PROCESSES, RELAY), 0.03), Step((*PROCESSES, RELAY), 1.0, "empty")]
+HOST_STEPS = [Step(PROCESSES, 0.03), Step(PROCESSES, 1.0, "empty")]
 SHORT_AIRCRAFT_STEPS = [
     Step(CHANNELS[:1], 0.03),
     Step(CHANNELS[1:2], 0, "empty"),
@@ -165,7 +164,7 @@ class Injector:
             path.with_suffix(".stale").rename(path)
 
     def record_faults(self, aircraft: int, step: Step, start_ns: int) -> None:
-        kind, end_ns = "kill" if step.disk else "pause", time.monotonic_ns()
+        kind, end_ns = "kill" if step.disk else "pause", read_host_time_ns()
         for name in step.targets:
             numbers = range(self.aircraft_count) if name == GATEWAY else [aircraft]
             self.faults += [Fault(number, name, kind, step.disk, start_ns, end_ns) for number in numbers]
@@ -173,11 +172,11 @@ class Injector:
     def record_shutdown(self) -> None:
         """Several hosts stop one after another, so the last frames of their record have no majority."""
         for aircraft, name in itertools.product(range(self.aircraft_count), PROCESSES):
-            self.faults.append(Fault(aircraft, name, "shutdown", None, time.monotonic_ns(), END_OF_TIME_NS))
+            self.faults.append(Fault(aircraft, name, "shutdown", None, read_host_time_ns(), END_OF_TIME_NS))
 
     def copy_disks(self, aircraft: int, names: tuple[str, ...], pids: list[int]) -> None:
         """The processes are stopped meanwhile, so that each copy is a state that its disk really had."""
-        start_ns = time.monotonic_ns()
+        start_ns = read_host_time_ns()
         self.stop_processes(pids)
         for name, pid in zip(names, pids, strict=True):
             if (path := self.get_data_directory(aircraft, name, pid)).exists():
@@ -188,7 +187,7 @@ class Injector:
 
     def inject_fault(self, aircraft: int, step: Step, pids: list[int]) -> None:
         killed_pids = self.find_pids(aircraft, step.killed) if step.killed else []
-        start_ns = time.monotonic_ns()
+        start_ns = read_host_time_ns()
         if step.stop_s or step.disk != "keep":
             self.stop_processes(killed_pids + pids)
         for pid in killed_pids:
@@ -203,23 +202,19 @@ class Injector:
         self.record_faults(aircraft, step, start_ns)
 
     def inject_host_fault(self, supervisor_pid: int, step: Step) -> None:
-        """Records the failure of the host's relays as a partition of its processes, which is all that it may cost."""
         children = list_children(supervisor_pid)
         targets = {key: pid for key, pid in children.items() if key[1] in step.targets}
         if not targets:
             raise ValueError(f"the supervisor {supervisor_pid} has none of {step.targets}")
-        start_ns = time.monotonic_ns()
+        start_ns = read_host_time_ns()
         self.stop_processes(list(targets.values()))
         time.sleep(step.stop_s)
         for (aircraft, name), pid in targets.items():
             if step.disk == "empty":
                 self.replace_disk(aircraft, name, pid)
             os.kill(pid, signal.SIGKILL if step.disk else signal.SIGCONT)
-        for aircraft, name in children:
-            if name in PROCESSES and name in step.targets:
-                self.record_faults(aircraft, Step((name,), step.stop_s, step.disk), start_ns)
-            elif name in PROCESSES:
-                self.faults.append(Fault(aircraft, name, "partition", None, start_ns, time.monotonic_ns()))
+        for aircraft, name in targets:
+            self.record_faults(aircraft, Step((name,), step.stop_s, step.disk), start_ns)
 
     def run_host_steps(self, steps: list[Step]) -> None:
         """Applies each step to each host but the gateway's, one at a time."""

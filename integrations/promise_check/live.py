@@ -22,7 +22,6 @@ from promise_check.injector import (
     GATEWAY_AND_AIRCRAFT_STEPS,
     GATEWAY_STEPS,
     HOST_STEPS,
-    RELAY_STEPS,
     SAFE_OUTPUT_STEPS,
     SHORT_AIRCRAFT_STEPS,
     Injector,
@@ -53,13 +52,11 @@ class Plan:
     overlapping_steps: list[Step]
     final_load_s: float = 3.0
     host_steps: list[Step] = field(default_factory=list)
-    uses_relays: bool = False
 
 
 FULL_PLAN = Plan(8, list_aircraft_steps(), GATEWAY_STEPS * 2 + GATEWAY_AND_AIRCRAFT_STEPS, list_aircraft_steps()[::2])
 SHORT_PLAN = Plan(2, SHORT_AIRCRAFT_STEPS, GATEWAY_STEPS, [])
 HOSTS_PLAN = replace(FULL_PLAN, aircraft_steps=list_aircraft_steps() + SAFE_OUTPUT_STEPS, host_steps=HOST_STEPS)
-RELAYS_PLAN = replace(HOSTS_PLAN, host_steps=RELAY_STEPS + HOST_STEPS, uses_relays=True)
 
 
 @dataclass(frozen=True)
@@ -119,7 +116,7 @@ def fly_fleet(binary: str, directory: Path, plan: Plan, seed: int) -> None:
     log_path, address_pattern = directory / LOG_FILE_NAME, re.compile(r"http://(127\.0\.0\.1:\d+)\s")
     with PhysicsServer() as physics:
         if plan.host_steps:
-            host_arguments = create_host_arguments(binary, directory, plan.aircraft_count, plan.uses_relays)
+            host_arguments = create_host_arguments(binary, directory, plan.aircraft_count)
             host_arguments = [[*arguments, "--airframe", physics.address] for arguments in host_arguments]
         else:
             host_arguments = [["up", "--aircraft", str(plan.aircraft_count), "--listen", "127.0.0.1:0"]]

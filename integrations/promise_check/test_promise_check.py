@@ -15,7 +15,7 @@ from promise_check.airframe import SAFE_OUTPUT, check_airframe
 from promise_check.fleet import check_placement
 from promise_check.flight import CHANNELS, FRAME_NS, MILLISECOND_NS, SECOND_NS, SURFACES, Fault, Flight, export_events
 from promise_check.frames import check_sample_times
-from promise_check.injector import RELAY_STEPS, SAFE_OUTPUT_STEPS
+from promise_check.injector import HOST_STEPS, SAFE_OUTPUT_STEPS
 
 BINARY = os.environ["GERROW_BINARY"]
 
@@ -346,15 +346,15 @@ def test_one_missed_frame_is_a_violation_under_virtual_time(tmp_path, monkeypatc
 
 
 @pytest.fixture(scope="module")
-def relays_directory(tmp_path_factory):
-    directory = tmp_path_factory.mktemp("promise-check") / "relays"
-    plan = live.Plan(1, SAFE_OUTPUT_STEPS[:1], [], [], host_steps=RELAY_STEPS[1:], uses_relays=True)
+def hosts_directory(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("promise-check") / "hosts"
+    plan = live.Plan(1, SAFE_OUTPUT_STEPS[:1], [], [], host_steps=HOST_STEPS[1:])
     live.fly_fleet(BINARY, directory, plan, seed=0)
     return directory
 
 
-def test_p1_to_p5_hold_on_several_hosts_while_relays_fail(relays_directory):
-    assert list_failures(live.check_live_directory(BINARY, relays_directory)) == []
+def test_p1_to_p5_hold_on_several_hosts_while_each_fails(hosts_directory):
+    assert list_failures(live.check_live_directory(BINARY, hosts_directory)) == []
 
 
 def invent_controls(events, effects):
@@ -386,8 +386,8 @@ def share_host(events, effects):
         ("hosts.placement", share_host),
     ],
 )
-def test_corruption_on_several_hosts_violates_its_clause(relays_directory, clause, corrupt):
-    events, history = export_events(BINARY, relays_directory, 0), live.read_history(relays_directory)
+def test_corruption_on_several_hosts_violates_its_clause(hosts_directory, clause, corrupt):
+    events, history = export_events(BINARY, hosts_directory, 0), live.read_history(hosts_directory)
     corrupt(events, history.effects)
     flight = Flight(0, events, history.faults, has_good_links=True)
     violations = [*check_airframe(flight, history.effects), *check_placement(flight)]

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::anyhow;
 use arrayvec::ArrayVec;
-use gerrow_protocol::node::{Action, Outbox, TrafficClass, Wakeup};
+use gerrow_protocol::node::{Action, Outbox, Wakeup};
 use gerrow_record::FRAME_NS;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
@@ -224,6 +224,7 @@ mod tests {
 
     use gerrow_protocol::keys::{KeyRing, derive_key_rings};
     use gerrow_protocol::message::Message;
+    use gerrow_protocol::node::TrafficClass;
     use gerrow_protocol::wire::Codec;
     use gerrow_record::{Process, Topology};
 
