@@ -191,7 +191,7 @@ impl Adversary {
             }
         }
         if let Some(LogRequest { nonce, after, .. }) = self.log_request {
-            let page = LogPage { nonce, after, entries: Box::default(), is_last: true };
+            let page = LogPage { nonce, after, is_last: true, ..LogPage::default() };
             add("an empty log", &[Process::GATEWAY], Message::LogPage(page));
         }
         for LogEntry { command, .. } in self.commands.values().filter(|entry| entry.receipt.is_none()) {
@@ -210,12 +210,12 @@ impl Adversary {
             self.commands.values().filter(|entry| entry.receipt.is_none()).map(|entry| &entry.command);
         if let Some(command) = open_commands.next() {
             for outcome in [Outcome::Executed { bound_frame: frame, executed_frame: frame }, Outcome::Closed] {
-                let receipt = Some(Receipt { outcome, signature: command.signature });
+                let receipt = Some(Receipt { outcome, signer: command.get_actuator(), signature: command.signature });
                 add("a false receipt", &receivers, Message::Entry(LogEntry { command: command.clone(), receipt }));
             }
         }
         if let Some(mut command) = open_commands.next_back().cloned() {
-            (command.body.sequence.0, command.body.earlier_expiry) = (command.body.sequence.0 + 1, Frame(0));
+            (command.body.sequence.0, command.body.predecessor) = (command.body.sequence.0 + 1, None);
             add(
                 "a command without predecessors",
                 &Process::CHANNELS,

@@ -43,6 +43,7 @@ impl Traffic {
             Heartbeat(_) | Challenge { .. } => Self::Heartbeat,
             Uplink { .. } | Binding(_) | CommandDelivery(_) | Entry(_) => Self::Command,
             Inquiry { .. } | InquiryReply { .. } | LogRequest(_) | LogPage(_) => Self::Command,
+            ReceiptOverdue(_) | JournalEntries(_) | JournalAck(_) => Self::Command,
             _ => Self::Frame,
         }
     }

@@ -3,7 +3,8 @@
 use gerrow_record::{CommandId, CommandSpec, CommandState, Frame, RejectionCause, Sequence};
 use serde::{Deserialize, Serialize};
 
-use crate::message::SignedCommand;
+use crate::keys::KeyRing;
+use crate::message::{LogEntry, Outcome, SignedCommand};
 
 /// One row of the gateway's journal.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -56,6 +57,21 @@ impl CommandRecord {
     /// changes its action or value, since a client would take the other command's outcome for its own.
     pub fn supersedes(&self, stored: &Self) -> bool {
         !stored.state.is_final() && self.order == stored.order && self != stored
+    }
+
+    /// Returns the log entry, signed by the gateway, that holds the record's final state.
+    pub(crate) fn create_final_entry(&self, keys: &KeyRing) -> Option<LogEntry> {
+        let outcome = match self.state {
+            CommandState::Executed => {
+                Outcome::Executed { bound_frame: self.bound_frame?, executed_frame: self.executed_frame? }
+            }
+            CommandState::Failed => Outcome::Failed,
+            CommandState::Refused | CommandState::Lost => self
+                .rejection_cause
+                .map_or(Outcome::Closed, |cause| Outcome::Rejected { cause, bound_frame: self.bound_frame }),
+            _ => return None,
+        };
+        Some(LogEntry::sign_outcome(keys, self.signed.clone()?, outcome))
     }
 
     pub fn get_sequence(&self) -> Option<Sequence> {

@@ -6,7 +6,7 @@ use gerrow_law::driver::DiscreteOperation;
 pub use gerrow_law::driver::{DiscreteReply, DiscreteRequest, SensorDriver, SurfacesActuation};
 use gerrow_record::{CommandAction, Event, Process};
 
-use crate::uplink::CommandRecord;
+use crate::command_record::CommandRecord;
 
 /// A state machine. `now_ns` is the process's local monotonic clock, read after the input arrived.
 ///

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use gerrow_law::Law;
-use gerrow_record::{Event, FRAME_NS, Frame, Process, Role};
+use gerrow_record::{FRAME_NS, Frame, Process, Role};
 
 use crate::actuator::DiscreteActuator;
 use crate::channel::Channel;
@@ -18,7 +18,7 @@ use crate::message::{Heartbeat, Message, get_heartbeat_interval_frames};
 use crate::node::{DiscreteReply, Node, Outbox, SensorDriver, Wakeup};
 use crate::role::Machine;
 use crate::sensor::Sensor;
-use crate::wire::{Authenticated, Codec, Rejection};
+use crate::wire::{Authenticated, Codec, record_refusal};
 
 const STALE_FRAMES: u64 = 10;
 
@@ -209,15 +209,5 @@ fn send_clock_output(output: Option<ClockOutput>, context: &mut Context) {
             context.send_message(context.get_topology().iter_onboard(), &Message::ClockHint)
         }
         _ => {}
-    }
-}
-
-/// Records, once for each peer, that it runs another build, law or configuration.
-pub(crate) fn record_refusal(rejection: Rejection, refused_peers: &mut u16, outbox: &mut Outbox) {
-    if let Rejection::Mismatch { peer, .. } = rejection
-        && *refused_peers & (1 << peer.get_index()) == 0
-    {
-        *refused_peers |= 1 << peer.get_index();
-        outbox.record_event(Event::PeerRefused { peer, reason: rejection.to_string() });
     }
 }

@@ -6,11 +6,7 @@ use serde::Deserialize;
 use crate::command_record::CommandRecord;
 use crate::config::BootId;
 use crate::keys::SignatureBytes;
-use crate::message::{Command, SignedCommand};
-
-/// The action names, by their index in version 1.
-const ACTION_NAMES: [&str; 6] =
-    ["set-altitude", "set-heading", "set-airspeed", "release-cargo", "restart-engine", "cut-fuel-valve"];
+use crate::message::{Command, LogEntry, Outcome, Receipt, SignedCommand, V1_ACTION_NAMES};
 
 #[derive(Clone, Debug, Deserialize)]
 #[serde(try_from = "(CommandId, usize, Option<f32>)")]
@@ -20,7 +16,7 @@ impl TryFrom<(CommandId, usize, Option<f32>)> for CommandSpecV1 {
     type Error = String;
 
     fn try_from((id, index, value): (CommandId, usize, Option<f32>)) -> Result<Self, String> {
-        let action = ACTION_NAMES.get(index).and_then(|name| name.parse::<CommandAction>().ok());
+        let action = V1_ACTION_NAMES.get(index).and_then(|name| name.parse::<CommandAction>().ok());
         Ok(Self(CommandSpec { id, action: action.ok_or_else(|| format!("unknown action index {index}"))?, value }))
     }
 }
@@ -39,8 +35,30 @@ pub(crate) struct SignedCommandV1 {
 impl From<SignedCommandV1> for SignedCommand {
     fn from(command: SignedCommandV1) -> Self {
         let SignedCommandV1 { spec, sequence, expiry, predecessor, earlier_expiry, actuator_boot, signature } = command;
-        let body = Command { order: spec.0, sequence, expiry, predecessor, earlier_expiry, actuator_boot };
+        let body = Command {
+            order: spec.0,
+            sequence,
+            expiry,
+            predecessor,
+            actuator_boot,
+            v1_earlier_expiry: Some(earlier_expiry),
+        };
         Self { body, signature }
+    }
+}
+
+#[derive(Clone, Debug, Deserialize)]
+pub(crate) struct LogEntryV1 {
+    command: SignedCommandV1,
+    /// Later versions have only appended variants to `Outcome`.
+    receipt: Option<(Outcome, SignatureBytes)>,
+}
+
+impl From<LogEntryV1> for LogEntry {
+    fn from(entry: LogEntryV1) -> Self {
+        let command = SignedCommand::from(entry.command);
+        let signer = command.get_actuator();
+        Self { command, receipt: entry.receipt.map(|(outcome, signature)| Receipt { outcome, signer, signature }) }
     }
 }
 

@@ -1,6 +1,6 @@
 //! The datagram format: a header and one message in postcard encoding, then a MAC under the pairwise key.
 
-use gerrow_record::Process;
+use gerrow_record::{Event, Process};
 use serde::{Deserialize, Serialize};
 
 use crate::config::Fingerprint;
@@ -121,4 +121,14 @@ impl Codec {
 /// Decodes a datagram without authenticating it, for tools that inspect traffic.
 pub fn decode_unauthenticated(datagram: &[u8]) -> Option<(Header, Message)> {
     postcard::from_bytes(datagram).ok()
+}
+
+/// Records, once for each peer, that it runs another build, law or configuration.
+pub(crate) fn record_refusal(rejection: Rejection, refused_peers: &mut u16, outbox: &mut Outbox) {
+    if let Rejection::Mismatch { peer, .. } = rejection
+        && *refused_peers & (1 << peer.get_index()) == 0
+    {
+        *refused_peers |= 1 << peer.get_index();
+        outbox.record_event(Event::PeerRefused { peer, reason: rejection.to_string() });
+    }
 }

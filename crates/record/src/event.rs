@@ -71,6 +71,8 @@ pub enum Note {
     /// A controller learned its role. Recorded only if both deliver first attempts, so that sends don't show it.
     BecameActive,
     BecameStandby,
+    /// A starting process could not decode one entry of its command log, which stays in the file.
+    LogEntryUndecodable,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -33,7 +33,7 @@ fn create_transition(aircraft: u32, order: &CommandSpec, state: CommandState, se
         sequence: Sequence(sequence),
         expiry: Frame(9),
         predecessor: None,
-        earlier_expiry: Frame(0),
+        v1_earlier_expiry: None,
         actuator_boot: BootId::default(),
     };
     let signed = Some(SignedCommand { body, signature: SignatureBytes([[7; 32]; 2]) });

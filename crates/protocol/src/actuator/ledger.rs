@@ -14,14 +14,13 @@ use crate::message::{LogEntry, Message, Outcome, Receipt, SignedCommand};
 #[derive(Clone, Debug, Hash)]
 pub struct Ledger {
     pub log: CommandLog,
-    /// Every command below this is closed: by a later one's execution, or by a restarted gateway's fence.
+    /// Every command below this is closed by a later one's execution.
     closed_below: Sequence,
-    fence: Sequence,
 }
 
 impl Ledger {
     pub fn new(config: &NodeConfig) -> Self {
-        Self { log: CommandLog::load_entries(&config.stored_entries), closed_below: Sequence(0), fence: Sequence(0) }
+        Self { log: CommandLog::load_entries(&config.stored_entries), closed_below: Sequence(0) }
     }
 
     /// Returns whether `command` is the gateway's and is meant for this actuator.
@@ -44,7 +43,9 @@ impl Ledger {
             context.send_message(askers.iter().copied(), &Message::Entry(entry.clone()));
             return false;
         }
-        let Some(outcome) = self.find_obstacle(command, close, context) else { return true };
+        let Some(outcome) = self.find_obstacle(command, close, context) else {
+            return context.get_frame() <= command.body.expiry;
+        };
         if outcome == Outcome::Closed {
             context.record_note(Note::CommandClosed);
         }
@@ -65,11 +66,8 @@ impl Ledger {
 
     fn find_obstacle(&self, command: &SignedCommand, close: bool, context: &Context) -> Option<Outcome> {
         let (body, boot) = (&command.body, context.endpoint.boot);
-        let mut is_closed = close
-            || body.sequence < self.closed_below
-            || body.order.validate_value().is_err()
-            || context.get_clock().is_verified() && context.get_frame() > body.expiry;
-        let mut is_indeterminate = body.actuator_boot != boot || self.log.is_evicted(body.sequence);
+        let mut is_closed = close || body.sequence < self.closed_below || body.order.validate_value().is_err();
+        let mut is_indeterminate = body.actuator_boot != boot;
         // A gateway that lost its journal signs a resubmitted ID under a new sequence number.
         for entry in self.log.iter_entries_with_id(&body.order.id) {
             match entry.get_outcome() {
@@ -130,14 +128,7 @@ impl Ledger {
                     context.send_message([sender], &reply);
                 }
             }
-            Message::LogRequest(request) if is_gateway && request.fence.is_some_and(|fence| fence < self.fence) => {
-                context.send_message([sender], &Message::HigherFence { nonce: request.nonce, fence: self.fence });
-            }
-            Message::LogRequest(request) if is_gateway => {
-                self.fence = self.fence.max(request.fence.unwrap_or_default());
-                self.closed_below = self.closed_below.max(self.fence);
-                self.log.send_pages(sender, request, context);
-            }
+            Message::LogRequest(request) if is_gateway => self.log.send_pages(sender, request, context),
             _ => {}
         }
     }

@@ -7,13 +7,12 @@ use std::collections::BTreeMap;
 
 use gerrow_record::{Event, Frame, Note, Process, Role, Sequence};
 
+use crate::EXECUTION_WINDOW_FRAMES;
 use crate::context::Context;
-use crate::message::{Binding, LogEntry, Message, Outcome, SignedCommand};
-use crate::uplink::MAX_OPEN_COMMANDS;
+use crate::message::{Binding, LogEntry, MAX_IN_FLIGHT_COMMANDS, Message, Outcome, SignedCommand};
 
-/// Covers the clock error between a channel and an earlier command's actuator.
-const EXPIRY_GUARD_FRAMES: u64 = 1;
-const RELAYED_RECEIPTS: usize = 8;
+/// Leaves room for the receipts of closed commands between those in flight.
+const MAX_ENTRIES: usize = 8 * MAX_IN_FLIGHT_COMMANDS;
 
 #[derive(Clone, Debug, Default, Hash)]
 pub struct CommandQueue {
@@ -22,8 +21,10 @@ pub struct CommandQueue {
     /// No command below this can execute any more.
     settled_below: Sequence,
     last_binding: Option<(Frame, Sequence)>,
-    /// The command that each peer last relayed, which it does while that command is eligible.
-    peer_commands: [Sequence; 3],
+    /// The sequence number and expiry of the command that each peer last relayed, which it does while that is eligible.
+    peer_commands: [(Sequence, Frame); 3],
+    /// The eligible command, and the frame after which the gateway is told that its receipt is overdue.
+    awaited_receipt: Option<(Sequence, Frame)>,
 }
 
 impl CommandQueue {
@@ -35,7 +36,7 @@ impl CommandQueue {
     pub fn handle_entry(&mut self, sender: Process, entry: LogEntry, context: &mut Context) {
         let (sequence, body) = (entry.get_sequence(), &entry.command.body);
         if let (Role::Channel(peer), None) = (sender.get_role(), entry.receipt) {
-            self.peer_commands[peer] = sequence;
+            self.peer_commands[peer] = (sequence, body.expiry);
             // P5: a peer that restarted may have got a settled command from a liar, and its votes would match nobody's.
             if let Some(proof) = self.find_settling_entry(sequence) {
                 context.send_message([sender], &Message::Entry(proof.clone()));
@@ -55,7 +56,7 @@ impl CommandQueue {
             _ => {}
         }
         self.entries.insert(sequence, entry);
-        if self.entries.len() > 2 * MAX_OPEN_COMMANDS {
+        if self.entries.len() > MAX_ENTRIES {
             self.entries.pop_first();
         }
     }
@@ -75,25 +76,17 @@ impl CommandQueue {
         }
     }
 
-    /// Returns the receipts of the command's predecessors, nearest first, as far as each has one.
-    fn iter_predecessor_receipts(&self, command: &SignedCommand) -> impl Iterator<Item = &LogEntry> {
-        let get_predecessor = |command: &SignedCommand| {
-            self.entries.get(&command.body.predecessor?).filter(|entry| entry.receipt.is_some())
-        };
-        std::iter::successors(get_predecessor(command), move |entry| get_predecessor(&entry.command))
+    /// Returns the receipt that shows the execution of the command's predecessor by `frame`.
+    fn find_predecessor_execution(&self, command: &SignedCommand, frame: Frame) -> Option<&LogEntry> {
+        self.entries.get(&command.body.predecessor?).filter(
+            |entry| matches!(entry.get_outcome(), Some(Outcome::Executed { executed_frame, .. }) if executed_frame <= frame),
+        )
     }
 
-    /// Returns whether no command before `command` can execute in `frame` or later. An execution proves that for all
-    /// its predecessors. Any other receipt settles only its own command, so the search continues behind it.
+    /// Returns whether no command before `command` can execute in `frame` or later. An expiry doesn't prove that, since
+    /// the gateway may have renewed the command.
     fn is_released(&self, command: &SignedCommand, frame: Frame) -> bool {
-        let is_first = |command: &SignedCommand| {
-            command.body.sequence == self.settled_below || frame > command.body.earlier_expiry + EXPIRY_GUARD_FRAMES
-        };
-        is_first(command)
-            || self.iter_predecessor_receipts(command).any(|entry| match entry.get_outcome() {
-                Some(Outcome::Executed { executed_frame, .. }) => executed_frame <= frame,
-                _ => is_first(&entry.command),
-            })
+        command.body.predecessor < Some(self.settled_below) || self.find_predecessor_execution(command, frame).is_some()
     }
 
     fn iter_open(&self, frame: Frame) -> impl DoubleEndedIterator<Item = &SignedCommand> {
@@ -108,7 +101,8 @@ impl CommandQueue {
 
     /// Returns whether both peers, and so a healthy one, hold `command` as eligible.
     pub fn is_agreed(&self, command: &SignedCommand) -> bool {
-        self.peer_commands.iter().filter(|&&sequence| sequence == command.body.sequence).count() >= 2
+        self.peer_commands.iter().filter(|&&version| version == (command.body.sequence, command.body.expiry)).count()
+            >= 2
     }
 
     /// Binds the eligible command if it is non-repeatable. That needs no sample, no law and no `surfaces`, so none of
@@ -119,9 +113,23 @@ impl CommandQueue {
             return;
         }
         context.wake_in_frame(frame + 1, 0);
-        if let Some(command) = self.find_eligible(frame).filter(|command| command.get_actuator() != Process::SURFACES) {
+        let Some(command) = self.find_eligible(frame) else { return };
+        let sequence = command.body.sequence;
+        if command.get_actuator() != Process::SURFACES {
             self.announce_binding(frame, command.clone(), context);
         }
+        self.report_overdue_receipt(sequence, context);
+    }
+
+    /// Tells the gateway, once in each execution window, that the eligible command has arrived and does not execute.
+    fn report_overdue_receipt(&mut self, sequence: Sequence, context: &mut Context) {
+        let frame = context.get_frame();
+        match self.awaited_receipt.filter(|&(awaited, _)| awaited == sequence) {
+            Some((_, due_frame)) if frame <= due_frame => return,
+            Some(_) => context.send_message([Process::GATEWAY], &Message::ReceiptOverdue(sequence)),
+            None => {}
+        }
+        self.awaited_receipt = Some((sequence, frame + EXECUTION_WINDOW_FRAMES));
     }
 
     /// Records and sends the binding of `command` to `frame`, once. For a setpoint the vote is the binding, and this
@@ -138,11 +146,11 @@ impl CommandQueue {
         self.relay_eligible(frame, context);
     }
 
-    /// F3: sends the peers the eligible command and the receipts that made it eligible.
+    /// F3: sends the peers the eligible command and the receipt that made it eligible.
     pub fn relay_eligible(&self, frame: Frame, context: &mut Context) {
         let Some(command) = self.find_eligible(frame) else { return };
         let entry = LogEntry { command: command.clone(), receipt: None };
-        for entry in self.iter_predecessor_receipts(command).take(RELAYED_RECEIPTS).cloned().chain([entry]) {
+        for entry in self.find_predecessor_execution(command, frame).cloned().into_iter().chain([entry]) {
             context.send_message(Process::CHANNELS, &Message::Entry(entry));
         }
     }

@@ -1,8 +1,8 @@
 //! P2 and F2: the shared command log, and the delivery of non-repeatable commands.
 //!
-//! Both controllers get every binding and every receipt, and each passes on what it logs. The standby times each
-//! command by itself, since an active controller can deliver frames and withhold a command. It first asks the
-//! actuator, and sends only what was never confirmed.
+//! Both controllers get every binding, receipt and final record. Each passes on what it logs, and reads the other's log
+//! for what it has missed. The standby times each command by itself, since an active controller can deliver frames and
+//! withhold a command. It first asks the actuator, and sends only what was never confirmed.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -11,13 +11,17 @@ use gerrow_record::{Event, FRAME_NS, Note, Process, Role, Sequence};
 use crate::command_log::{CommandLog, LogCursor};
 use crate::config::NodeConfig;
 use crate::context::Context;
-use crate::message::{Binding, CommandDelivery, LogEntry, LogRequest, Message, Outcome, SignedCommand};
+use crate::message::{
+    Binding, CommandDelivery, JournalAck, JournalEntries, LogEntry, LogPage, Message, Outcome, SignedCommand,
+};
 use crate::{EXECUTION_WINDOW_FRAMES, MILLISECOND_NS};
 
 const BINDINGS_PER_CHANNEL: usize = 16;
 /// How often, and until how long after its expiry, a controller asks about a command whose window has passed.
 const INQUIRY_INTERVAL_NS: i64 = 10 * FRAME_NS;
 const INQUIRY_FRAMES_AFTER_EXPIRY: u64 = 50;
+/// The peer's log is read in each frame while it has news, and after that at most this many frames apart.
+const MAX_LOG_REQUEST_INTERVAL_FRAMES: i64 = 32;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 enum Stage {
@@ -41,9 +45,10 @@ struct OpenCommand {
 pub struct CommandDispatcher {
     peer: Process,
     log: CommandLog,
-    /// The copy of the peer's log, since this disk may be stale or empty.
-    catch_up: LogCursor,
-    is_page_awaited: bool,
+    /// Follows the peer's log, since this disk may be stale or empty and any shared entry may be lost.
+    peer_cursor: LogCursor,
+    last_log_request_ns: Option<i64>,
+    log_request_interval_frames: i64,
     /// Each channel's latest bindings. Separate queues keep a babbling channel from evicting the others'.
     bindings: [VecDeque<Binding>; 3],
     open: BTreeMap<Sequence, OpenCommand>,
@@ -51,12 +56,12 @@ pub struct CommandDispatcher {
 
 impl CommandDispatcher {
     pub fn new(peer: Process, config: &NodeConfig) -> Self {
-        let request = LogRequest { nonce: u64::from_le_bytes(config.boot.0), after: Sequence(0), fence: None };
         Self {
             peer,
             log: CommandLog::load_entries(&config.stored_entries),
-            catch_up: LogCursor::new(request),
-            is_page_awaited: false,
+            peer_cursor: LogCursor::new(config.keys.get_process(), u64::from_le_bytes(config.boot.0), None),
+            last_log_request_ns: None,
+            log_request_interval_frames: 1,
             bindings: Default::default(),
             open: BTreeMap::new(),
         }
@@ -80,18 +85,52 @@ impl CommandDispatcher {
             (Role::Gateway | Role::Controller(_), Message::LogRequest(request)) => {
                 self.log.send_pages(sender, request, context)
             }
-            (Role::Controller(_), Message::LogPage(page))
-                if self.is_page_awaited && self.catch_up.accept_page(&page) =>
+            (Role::Controller(_), Message::LogPage(page)) => self.handle_page(page, context),
+            (Role::Gateway, Message::JournalEntries(JournalEntries { boot, through, entries }))
+                if boot == context.endpoint.boot =>
             {
-                self.is_page_awaited = false;
-                for entry in *page.entries {
-                    if self.log.is_new(&entry) && entry.verify_origin(context.get_keys(), sender) {
-                        self.log_entry(entry, false, context);
-                    }
-                }
+                self.log.journal_through = self.log.journal_through.max(through);
+                let sequences = entries.iter().map(LogEntry::get_sequence).collect();
+                self.log_new_entries(*entries, context);
+                let ack = JournalAck { boot, through: self.log.journal_through, sequences };
+                context.send_message([sender], &Message::JournalAck(ack));
             }
             _ => {}
         }
+    }
+
+    fn handle_page(&mut self, page: LogPage, context: &mut Context) {
+        let mut new_entries = Vec::new();
+        let has_entries = self.peer_cursor.handle_page(page, |entry| {
+            !self.log.is_new(&entry)
+                || entry.verify_origin(context.get_keys(), self.peer).then(|| new_entries.push(entry)).is_some()
+        });
+        if has_entries && !self.peer_cursor.is_at_end() {
+            self.log_request_interval_frames = 1;
+        }
+        self.log_new_entries(new_entries, context);
+    }
+
+    fn log_new_entries(&mut self, entries: impl IntoIterator<Item = LogEntry>, context: &mut Context) {
+        for entry in entries {
+            if self.log.is_new(&entry) {
+                self.log_entry(entry, false, context);
+            }
+        }
+    }
+
+    /// Asks for the changes of the peer's log in the middle of a frame, when its output has normally been applied.
+    fn request_peer_log(&mut self, context: &mut Context) {
+        let now_ns = context.get_now_ns();
+        let due_ns = self.last_log_request_ns.map(|last_ns| last_ns + self.log_request_interval_frames * FRAME_NS);
+        if let Some(due_ns) = due_ns.filter(|&due_ns| now_ns < due_ns) {
+            return context.wake_at(due_ns);
+        }
+        let middle_ns = now_ns - context.get_clock().get_frame_time_ns().rem_euclid(FRAME_NS) + FRAME_NS / 2;
+        self.last_log_request_ns = Some(middle_ns);
+        self.log_request_interval_frames = (2 * self.log_request_interval_frames).min(MAX_LOG_REQUEST_INTERVAL_FRAMES);
+        context.send_message([self.peer], &self.peer_cursor.create_request());
+        context.wake_at(middle_ns + self.log_request_interval_frames * FRAME_NS);
     }
 
     /// Logs a command that two channels have bound.
@@ -168,15 +207,8 @@ impl CommandDispatcher {
             }
             context.wake_at(open.timer_ns.unwrap_or(i64::MAX));
         }
-
-        // One page a frame: checking its signatures takes 0.2 ms, and the frame path doesn't need the log.
-        if !self.catch_up.is_complete {
-            if now_ns >= self.catch_up.next_request_ns {
-                (self.catch_up.next_request_ns, self.is_page_awaited) = (now_ns + FRAME_NS, true);
-                context.send_message([self.peer], &Message::LogRequest(self.catch_up.request));
-            }
-            context.wake_at(self.catch_up.next_request_ns + FRAME_NS);
-        }
+        self.log.report_undecodable_entries(context);
+        self.request_peer_log(context);
     }
 }
 

@@ -355,15 +355,6 @@ impl Machine for Lane {
                 self.confirm_setpoints(context);
                 self.setpoints.answer_inquiry(command, close, self.compute_certainty(context), context);
             }
-            (Role::Gateway, Message::LogRequest(request)) => {
-                let page = crate::message::LogPage {
-                    nonce: request.nonce,
-                    after: request.after,
-                    entries: Box::default(),
-                    is_last: true,
-                };
-                context.send_message([sender], &Message::LogPage(page));
-            }
             _ => {}
         }
     }

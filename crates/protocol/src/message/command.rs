@@ -10,18 +10,50 @@ use crate::keys::{KeyRing, Purpose, SignatureBytes, Tag, hash_value};
 /// The most entries that fit one datagram.
 pub const LOG_PAGE_ENTRIES: usize = 4;
 
+/// Enough for 100 commands a second over a 600 ms link, and few enough that no resend looks like babbling.
+pub const MAX_IN_FLIGHT_COMMANDS: usize = 64;
+
+/// The action names, by their index in version 1 of the stored formats.
+pub const V1_ACTION_NAMES: [&str; 6] =
+    ["set-altitude", "set-heading", "set-airspeed", "release-cargo", "restart-engine", "cut-fuel-valve"];
+
+/// One version of a command. A renewal has the same sequence number and a later `expiry`.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Command {
+    #[serde(with = "gerrow_record::named_spec")]
     pub order: CommandSpec,
     pub sequence: Sequence,
-    /// The last frame in which it may execute.
+    /// The last frame in which this version may execute.
     pub expiry: Frame,
-    /// The previous command, whose receipt can release this one; `None` if no receipt can.
+    /// The latest earlier command that could still execute when this version was signed.
     pub predecessor: Option<Sequence>,
-    /// The latest expiry of all earlier commands that could still execute when this one was signed.
-    pub earlier_expiry: Frame,
-    /// The only boot of the actuator that may execute it.
+    /// The only boot of the actuator, or history of the lanes, that may execute it.
     pub actuator_boot: BootId,
+    /// Only in a command from version 1 of the stored formats, whose signatures cover this further field.
+    pub v1_earlier_expiry: Option<Frame>,
+}
+
+impl Command {
+    pub const TOMBSTONE_EXPIRY: Frame = Frame(0);
+
+    /// Returns a command that has always been expired. It gives a refusal its entry in the logs.
+    pub fn create_tombstone(order: CommandSpec, sequence: Sequence) -> Self {
+        let (expiry, actuator_boot) = (Self::TOMBSTONE_EXPIRY, BootId::default());
+        Self { order, sequence, expiry, predecessor: None, actuator_boot, v1_earlier_expiry: None }
+    }
+
+    pub fn is_tombstone(&self) -> bool {
+        self.expiry == Self::TOMBSTONE_EXPIRY
+    }
+
+    /// Returns the digest of the command followed by `suffix`, in the encoding in which it was signed.
+    fn compute_digest(&self, suffix: impl Serialize) -> Digest {
+        let Self { order: spec, sequence, expiry, predecessor, actuator_boot, v1_earlier_expiry } = self;
+        let Some(earlier_expiry) = v1_earlier_expiry else { return hash_value(&(self, suffix)) };
+        let action_index = V1_ACTION_NAMES.iter().take_while(|&&name| name != spec.action.get_name()).count();
+        let spec = (&spec.id, action_index, spec.value);
+        hash_value(&(spec, sequence, expiry, predecessor, earlier_expiry, actuator_boot, suffix))
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -32,11 +64,11 @@ pub struct SignedCommand {
 
 impl SignedCommand {
     pub fn new(keys: &KeyRing, body: Command) -> Self {
-        Self { signature: keys.sign_digest(Purpose::Command, hash_value(&body)), body }
+        Self { signature: keys.sign_digest(Purpose::Command, body.compute_digest(())), body }
     }
 
     pub fn verify_signature(&self, keys: &KeyRing) -> bool {
-        keys.verify_signature(Process::GATEWAY, Purpose::Command, hash_value(&self.body), &self.signature)
+        keys.verify_signature(Process::GATEWAY, Purpose::Command, self.body.compute_digest(()), &self.signature)
     }
 
     pub fn get_actuator(&self) -> Process {
@@ -72,7 +104,7 @@ pub struct CommandDelivery {
     pub tags: [Option<Tag>; 3],
 }
 
-/// An actuator's verdict on a command. After any of them, the command can't execute any more.
+/// The verdict on a command. After any of them, no version of the command can execute any more.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Outcome {
     Executed {
@@ -100,12 +132,15 @@ pub enum Outcome {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Receipt {
     pub outcome: Outcome,
+    /// A process of the command's actuator, or the gateway, which signs what its journal holds.
+    pub signer: Process,
     pub signature: SignatureBytes,
 }
 
 impl Receipt {
     pub fn new(keys: &KeyRing, command: &SignedCommand, outcome: Outcome) -> Self {
-        Self { outcome, signature: keys.sign_digest(Purpose::Receipt, hash_value(&(command, outcome))) }
+        let digest = command.body.compute_digest((command.signature, outcome));
+        Self { outcome, signer: keys.get_process(), signature: keys.sign_digest(Purpose::Receipt, digest) }
     }
 }
 
@@ -117,6 +152,10 @@ pub struct LogEntry {
 }
 
 impl LogEntry {
+    pub fn sign_outcome(keys: &KeyRing, command: SignedCommand, outcome: Outcome) -> Self {
+        Self { receipt: Some(Receipt::new(keys, &command, outcome)), command }
+    }
+
     pub fn get_sequence(&self) -> Sequence {
         self.command.body.sequence
     }
@@ -125,12 +164,13 @@ impl LogEntry {
         self.receipt.map(|receipt| receipt.outcome)
     }
 
-    /// Returns whether the entry proves more about its command than `known` does.
+    /// Returns whether the entry proves more about its command than `known` does, or is a later version of it.
     pub fn supersedes(&self, known: &Self) -> bool {
         let get_rank = |entry: &Self| match entry.get_outcome() {
-            None => 0,
-            Some(Outcome::Indeterminate) => 1,
-            Some(_) => 2,
+            None => (0, Some(entry.command.body.expiry)),
+            Some(Outcome::Indeterminate) => (1, None),
+            Some(Outcome::Closed) => (2, None),
+            Some(_) => (3, None),
         };
         get_rank(self) > get_rank(known)
     }
@@ -143,28 +183,54 @@ impl LogEntry {
         }
         match self.receipt {
             None => self.command.verify_signature(keys),
-            Some(Receipt { outcome, signature }) => {
-                let digest = hash_value(&(&self.command, outcome));
-                let mut signers = keys.get_topology().iter_actuator_processes(self.command.get_actuator());
-                signers.any(|signer| keys.verify_signature(signer, Purpose::Receipt, digest, &signature))
+            Some(Receipt { outcome, signer, signature }) => {
+                let digest = self.command.body.compute_digest((self.command.signature, outcome));
+                let actuators = keys.get_topology().iter_actuator_processes(self.command.get_actuator());
+                actuators.chain([Process::GATEWAY]).any(|process| process == signer)
+                    && keys.verify_signature(signer, Purpose::Receipt, digest, &signature)
             }
         }
     }
 }
 
-/// Asks for the entries above `after`. An actuator first closes every command below the gateway's `fence`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct LogRequest {
-    pub nonce: u64,
-    pub after: Sequence,
-    pub fence: Option<Sequence>,
+/// A point in the changes of a log, which each boot of its process numbers anew.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct LogPosition {
+    pub boot: BootId,
+    pub change_number: u64,
 }
 
-/// The entries that directly follow `after`.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+/// Asks for the entries that changed after `after`, which means all of them if it names another boot.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct LogRequest {
+    pub nonce: u64,
+    pub after: LogPosition,
+    /// The gateway only: leaves out the entries up to this sequence number.
+    pub above: Option<Sequence>,
+}
+
+/// The entries whose latest change is between `after` and `end`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct LogPage {
     pub nonce: u64,
-    pub after: Sequence,
+    pub after: LogPosition,
+    pub end: LogPosition,
     pub entries: Box<ArrayVec<LogEntry, LOG_PAGE_ENTRIES>>,
     pub is_last: bool,
+}
+
+/// Final records of the gateway's journal, for the controller's `boot`, which has acknowledged those up to `through`.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct JournalEntries {
+    pub boot: BootId,
+    pub through: Sequence,
+    pub entries: Box<ArrayVec<LogEntry, LOG_PAGE_ENTRIES>>,
+}
+
+/// The controller's `boot` has logged the entries `sequences`, and the journal's final records up to `through`.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct JournalAck {
+    pub boot: BootId,
+    pub through: Sequence,
+    pub sequences: ArrayVec<Sequence, LOG_PAGE_ENTRIES>,
 }

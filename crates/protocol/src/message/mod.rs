@@ -5,8 +5,10 @@ mod frame;
 mod heartbeat;
 mod lane;
 
+pub(crate) use command::V1_ACTION_NAMES;
 pub use command::{
-    Binding, Command, CommandDelivery, LOG_PAGE_ENTRIES, LogEntry, LogPage, LogRequest, Outcome, Receipt, SignedCommand,
+    Binding, Command, CommandDelivery, JournalAck, JournalEntries, LOG_PAGE_ENTRIES, LogEntry, LogPage, LogPosition,
+    LogRequest, MAX_IN_FLIGHT_COMMANDS, Outcome, Receipt, SignedCommand,
 };
 pub use frame::{
     Delivery, Exchange, FrameInputs, FrameRecord, MAX_VOTES_PER_FRAME, Proof, STATE_CHUNK_BYTES, Sample,
@@ -91,9 +93,9 @@ pub enum Message {
     LaneState(Box<LaneState>),
     /// Channel to sensor, in a repair.
     SampleRequest,
-    /// Actuator to gateway, in place of log pages: an earlier boot of the gateway has set this higher fence.
-    HigherFence {
-        nonce: u64,
-        fence: Sequence,
-    },
+    /// Channel to gateway: this command has been eligible for a whole execution window, and has no receipt.
+    ReceiptOverdue(Sequence),
+    /// Gateway to controller.
+    JournalEntries(JournalEntries),
+    JournalAck(JournalAck),
 }

@@ -1,117 +1,112 @@
-//! What a starting gateway does before it signs, since it can't tell a stale journal from a good one.
+//! How a gateway whose journal may be stale or empty learns from the aircraft what it has forgotten.
 //!
-//! It numbers its commands from the aircraft's frame number, which puts them above any that it has forgotten. It has
-//! each actuator close everything below that fence, and copies the actuators' and controllers' logs, by which it
-//! recognizes a resubmitted ID.
+//! It first waits until every command that an earlier boot signed has expired. A log that it reads to the end after
+//! that lacks no command that its process will ever see executed. One controller may lie or may have lost its disk
+//! with the gateway's, so only both controllers' logs prove that an ID is new.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use gerrow_record::{FRAME_NS, Frame, Process, Sequence};
+use gerrow_record::{FRAME_NS, Process, RejectionCause, Sequence};
 
-use super::MAX_TTL_MS;
-use crate::MILLISECOND_NS;
-use crate::command_log::{LogCursor, PAGES_PER_GATEWAY_REQUEST};
+use super::VALIDITY_FRAMES;
+use crate::command_log::LogCursor;
+use crate::config::BootId;
+use crate::message::{LogEntry, LogPage, Message, Outcome};
+use crate::{EXECUTION_WINDOW_FRAMES, MILLISECOND_NS};
 
-use crate::message::{LogEntry, LogPage, LogRequest};
-
-/// Far more than an aircraft can execute in a frame.
-const SEQUENCES_PER_FRAME: u64 = 1024;
-const RETRY_NS: i64 = 250 * MILLISECOND_NS;
-/// How long signing waits for a source that makes no progress.
-const SOURCE_TIMEOUT_NS: i64 = 2000 * MILLISECOND_NS;
+const EXPIRY_WAIT_NS: i64 = (VALIDITY_FRAMES + EXECUTION_WINDOW_FRAMES) as i64 * FRAME_NS;
+const RETRY_NS: i64 = 100 * MILLISECOND_NS;
+/// How long a log that is not essential is awaited after the latest controller's.
+const SOURCE_TIMEOUT_NS: i64 = 1000 * MILLISECOND_NS;
 
 #[derive(Clone, Debug, Hash)]
 struct Source {
     process: Process,
     cursor: LogCursor,
-    page_count: u32,
-    /// Pages that overtook the next one, by the sequence number that they follow.
-    early_pages: BTreeMap<Sequence, LogPage>,
-    /// The entries above the journal's last are imported. The older ones follow, since an earlier boot of the gateway
-    /// may have signed without ever reaching this source.
-    has_newest: bool,
-    /// Whether both controllers have answered too, or one has and the other has timed out
-    /// since this source showed that the link is up.
-    is_confirmed: bool,
-    last_page_ns: i64,
+    last_request_ns: Option<i64>,
 }
 
 #[derive(Clone, Debug, Hash)]
 pub struct CatchUp {
-    pub fence: Sequence,
-    is_journal_empty: bool,
-    /// Every forgotten command has expired after this frame.
-    forgotten_expiry: Frame,
-    sources: [Source; 6],
-    last_progress_ns: i64,
-    is_ready: bool,
-    /// Held back until the catch-up is ready: a journal with only some of them would hide the rest from the next start.
+    /// When the commands of earlier boots will have expired; `None` once they have.
+    expiry_wait_end_ns: Option<i64>,
+    /// The logs that have not been read to the end since that time.
+    unread_sources: Vec<Source>,
+    /// When a controller's log was last read to its end, before that time or after it.
+    controller_read_ns: Option<i64>,
+    has_source_timed_out: bool,
+    /// The verified entries that have not been imported.
     entries: BTreeMap<Sequence, LogEntry>,
+    /// Whether `entries` may hold one that can be imported.
+    has_changed: bool,
+    /// The commands whose outcome has been imported, so that another log's copy needs no signature check.
+    imported: BTreeSet<Sequence>,
 }
 
 impl CatchUp {
-    /// `frame` must come from heartbeats that were sent after this gateway started.
-    pub fn new(nonce: u64, last_sequence: Sequence, highest_fence: Sequence, frame: Frame, now_ns: i64) -> Self {
-        let fence = Sequence(
-            (frame + 1)
-                .0
-                .saturating_mul(SEQUENCES_PER_FRAME)
-                .max(last_sequence.max(highest_fence).0 + SEQUENCES_PER_FRAME),
-        );
-        let cursor = LogCursor::new(LogRequest { nonce, after: last_sequence, fence: Some(fence) });
-        let processes = [
-            Process::SURFACES,
-            Process::CARGO,
-            Process::ENGINE,
-            Process::FUEL,
-            Process::CONTROLLERS[0],
-            Process::CONTROLLERS[1],
-        ];
+    /// Returns the catch-up of a complete journal, which has nothing to do.
+    pub fn create_finished(now_ns: i64) -> Self {
         Self {
-            fence,
-            is_journal_empty: last_sequence == Sequence(0),
-            forgotten_expiry: frame + (i64::from(MAX_TTL_MS) * MILLISECOND_NS / FRAME_NS) as u64,
-            sources: processes.map(|process| Source {
-                process,
-                cursor: cursor.clone(),
-                page_count: 0,
-                early_pages: BTreeMap::new(),
-                has_newest: false,
-                is_confirmed: false,
-                last_page_ns: now_ns,
-            }),
-            last_progress_ns: now_ns,
-            is_ready: false,
+            expiry_wait_end_ns: None,
+            unread_sources: Vec::new(),
+            controller_read_ns: Some(now_ns),
+            has_source_timed_out: false,
             entries: BTreeMap::new(),
+            has_changed: false,
+            imported: BTreeSet::new(),
         }
     }
 
-    pub fn get_nonce(&self) -> u64 {
-        self.sources[0].cursor.request.nonce
+    pub fn new(boot: BootId, complete_through: Sequence, now_ns: i64) -> Self {
+        let above = (complete_through > Sequence(0)).then_some(complete_through);
+        let cursor = LogCursor::new(Process::GATEWAY, u64::from_le_bytes(boot.0), above);
+        let discrete_actuators = Process::ACTUATORS.into_iter().filter(|&actuator| actuator != Process::SURFACES);
+        let processes = Process::CONTROLLERS.into_iter().chain(discrete_actuators);
+        Self {
+            expiry_wait_end_ns: Some(now_ns + EXPIRY_WAIT_NS),
+            unread_sources: processes
+                .map(|process| Source { process, cursor: cursor.clone(), last_request_ns: None })
+                .collect(),
+            controller_read_ns: None,
+            ..Self::create_finished(now_ns)
+        }
     }
 
+    /// Returns whether no command that the journal lacks can execute any more.
+    pub fn have_earlier_commands_expired(&self) -> bool {
+        self.expiry_wait_end_ns.is_none()
+    }
+
+    /// Returns whether commands may be numbered. A controller's log shows the numbers that are in use even if the
+    /// aircraft's frame numbers have gone back, and no command executes without a controller anyway.
     pub fn is_ready(&self) -> bool {
-        self.is_ready
+        self.have_earlier_commands_expired() && self.controller_read_ns.is_some()
     }
 
-    /// Returns whether `actuator` has closed the forgotten commands, and their outcomes are imported.
-    pub fn is_fenced(&self, actuator: Process) -> bool {
-        self.is_ready && self.sources.iter().any(|source| source.process == actuator && source.is_confirmed)
+    pub fn is_finished(&self) -> bool {
+        self.unread_sources.is_empty()
     }
 
-    fn count_controller_logs(&self) -> usize {
-        self.sources.iter().filter(|source| source.has_newest && source.process.is_computer()).count()
+    fn has_log_of(&self, process: Process) -> bool {
+        self.unread_sources.iter().all(|source| source.process != process)
     }
 
-    /// Returns whether every ID that `actuator` knows has been imported.
-    pub fn has_log_of(&self, actuator: Process) -> bool {
-        self.is_fenced(actuator)
-            && self.sources.iter().any(|source| source.process == actuator && source.cursor.is_complete)
+    pub fn has_both_controller_logs(&self) -> bool {
+        Process::CONTROLLERS.into_iter().all(|controller| self.has_log_of(controller))
     }
 
-    /// Returns the last frame in which a forgotten command could execute, unless every actuator has closed them.
-    pub fn get_forgotten_expiry(&self) -> Option<Frame> {
-        (!Process::ACTUATORS.into_iter().all(|actuator| self.is_fenced(actuator))).then_some(self.forgotten_expiry)
+    /// Returns whether both controllers' logs have been read, and that of every actuator that answers.
+    pub fn has_reachable_logs(&self) -> bool {
+        self.is_finished() || self.has_both_controller_logs() && self.has_source_timed_out
+    }
+
+    /// Returns whether the logs that decide about the commands of `actuator` have been read.
+    pub fn has_logs_for(&self, actuator: Process) -> bool {
+        if actuator == Process::SURFACES {
+            self.has_both_controller_logs() || self.has_source_timed_out
+        } else {
+            self.has_both_controller_logs() && self.has_log_of(actuator)
+        }
     }
 
     /// `verify` tells whether an entry is authentic.
@@ -122,73 +117,94 @@ impl CatchUp {
         now_ns: i64,
         mut verify: impl FnMut(&LogEntry) -> bool,
     ) {
-        let Some(source) = self.sources.iter_mut().find(|source| source.process == sender) else { return };
-        if page.nonce == source.cursor.request.nonce && !source.cursor.is_complete {
-            source.early_pages.insert(page.after, page);
-            source.early_pages = source.early_pages.split_off(&source.cursor.request.after);
-            if source.early_pages.len() > PAGES_PER_GATEWAY_REQUEST as usize {
-                source.early_pages.pop_last();
+        let Some(index) = self.unread_sources.iter().position(|source| source.process == sender) else { return };
+        let cursor = &mut self.unread_sources[index].cursor;
+        cursor.handle_page(page, |entry| {
+            let sequence = entry.get_sequence();
+            if self.imported.contains(&sequence)
+                || self.entries.get(&sequence).is_some_and(|known| !entry.supersedes(known))
+            {
+                return true;
             }
-        }
-        while let Some(page) = source.early_pages.remove(&source.cursor.request.after)
-            && source.cursor.accept_page(&page)
-        {
-            source.page_count += 1;
-            if !source.has_newest {
-                source.last_page_ns = now_ns;
+            verify(&entry).then(|| self.entries.insert(sequence, entry)).is_some()
+        });
+        self.has_changed = true;
+        if cursor.is_at_end() {
+            if sender.is_computer() {
+                self.controller_read_ns = Some(now_ns);
             }
-            let is_burst_over = source.page_count.is_multiple_of(PAGES_PER_GATEWAY_REQUEST);
-            source.cursor.next_request_ns = now_ns + if is_burst_over { 0 } else { RETRY_NS };
-            for entry in *page.entries {
-                let is_own = self.is_ready && entry.get_sequence() >= self.fence;
-                let is_new = self.entries.get(&entry.get_sequence()).is_none_or(|known| entry.supersedes(known));
-                if is_new && !is_own && verify(&entry) {
-                    self.entries.insert(entry.get_sequence(), entry);
-                    self.last_progress_ns = if source.has_newest { self.last_progress_ns } else { now_ns };
-                }
+            if self.have_earlier_commands_expired() {
+                self.unread_sources.remove(index);
             }
-        }
-        if source.cursor.is_complete
-            && !std::mem::replace(&mut source.has_newest, true)
-            && sender.is_actuator()
-            && !self.is_journal_empty
-        {
-            source.early_pages.clear();
-            (source.cursor, source.page_count) =
-                (LogCursor::new(LogRequest { after: Sequence(0), ..source.cursor.request }), 0);
         }
     }
 
-    /// Calls `send` for each request that is due, and returns when the next one is.
-    pub fn poll_requests(&mut self, now_ns: i64, mut send: impl FnMut(Process, LogRequest)) -> i64 {
-        let mut deadline_ns = i64::MAX;
-        for Source { process, cursor, page_count, .. } in
-            self.sources.iter_mut().filter(|source| !source.cursor.is_complete)
-        {
-            if now_ns >= cursor.next_request_ns {
-                (cursor.next_request_ns, *page_count) = (now_ns + RETRY_NS, 0);
-                send(*process, cursor.request);
+    /// Calls `send` for each request that is due to a process for which `is_running`, and returns the next deadline.
+    pub fn poll_requests(
+        &mut self,
+        now_ns: i64,
+        is_running: impl Fn(Process) -> bool,
+        mut send: impl FnMut(Process, &Message),
+    ) -> Option<i64> {
+        if self.expiry_wait_end_ns.take_if(|end_ns| now_ns >= *end_ns).is_some() {
+            for source in &mut self.unread_sources {
+                source.cursor.invalidate_requests();
+                source.last_request_ns = None;
             }
-            deadline_ns = deadline_ns.min(cursor.next_request_ns);
         }
-        // No command executes without a controller, so waiting for the first one's log costs nothing.
-        let controller_count = self.count_controller_logs();
-        for source in self.sources.iter_mut().filter(|source| source.has_newest) {
-            let waited_ns = now_ns - source.last_page_ns.max(self.last_progress_ns);
-            source.is_confirmed |= controller_count == 2 || controller_count == 1 && waited_ns > SOURCE_TIMEOUT_NS;
+        let has_controller_log = Process::CONTROLLERS.into_iter().any(|controller| self.has_log_of(controller));
+        let is_waiting = has_controller_log && !self.has_source_timed_out && !self.is_finished();
+        let mut timeout_ns = self.controller_read_ns.filter(|_| is_waiting).map(|read_ns| read_ns + SOURCE_TIMEOUT_NS);
+        if timeout_ns.take_if(|timeout_ns| now_ns >= *timeout_ns).is_some() {
+            (self.has_source_timed_out, self.has_changed) = (true, true);
         }
-        self.is_ready |=
-            self.sources.iter().all(|source| source.has_newest) || now_ns - self.last_progress_ns > SOURCE_TIMEOUT_NS;
-        deadline_ns
+        let sources =
+            self.unread_sources.iter_mut().filter(|source| !source.cursor.is_at_end() && is_running(source.process));
+        let request_times_ns = sources.map(|Source { process, cursor, last_request_ns }| {
+            let interval_ns = if cursor.is_burst_over() { FRAME_NS } else { RETRY_NS };
+            last_request_ns.map(|last_ns| last_ns + interval_ns).filter(|&due_ns| now_ns < due_ns).unwrap_or_else(
+                || {
+                    *last_request_ns = Some(now_ns);
+                    send(*process, &cursor.create_request());
+                    now_ns + RETRY_NS
+                },
+            )
+        });
+        request_times_ns.chain(self.expiry_wait_end_ns).chain(timeout_ns).min()
     }
 
-    /// Returns the entries to import, once the catch-up is ready and has a controller's log. The next boot asks the
-    /// controllers only for entries above the journal's last.
-    pub fn take_entries(&mut self) -> BTreeMap<Sequence, LogEntry> {
-        if self.is_ready && self.count_controller_logs() > 0 {
-            std::mem::take(&mut self.entries)
-        } else {
-            BTreeMap::new()
+    /// Returns the entries to import, the conclusive ones first. Any other waits for its actuator's logs, since they may
+    /// show that its ID executed under another sequence number.
+    pub fn take_entries(&mut self) -> Vec<LogEntry> {
+        if !std::mem::take(&mut self.has_changed) {
+            return Vec::new();
         }
+        let mut held = std::mem::take(&mut self.entries);
+        let importable =
+            held.extract_if(.., |_, entry| is_conclusive(entry) || self.has_logs_for(entry.command.get_actuator()));
+        let mut entries: Vec<_> = importable.map(|(_, entry)| entry).collect();
+        self.entries = held;
+        self.imported.extend(entries.iter().filter(|entry| is_conclusive(entry)).map(LogEntry::get_sequence));
+        if self.is_finished() {
+            self.imported.clear();
+        }
+        // Of two inconclusive entries with one ID, only the later can have executed.
+        entries.sort_by_key(|entry| (!is_conclusive(entry)).then(|| std::cmp::Reverse(entry.get_sequence())));
+        entries
     }
+
+    /// Returns the highest sequence number that has been read and not imported.
+    pub fn get_last_held_sequence(&self) -> Sequence {
+        self.entries.keys().next_back().copied().unwrap_or_default()
+    }
+}
+
+/// Returns whether the entry gives the outcome of its ID, and not only that of its sequence number.
+pub fn is_conclusive(entry: &LogEntry) -> bool {
+    !matches!(
+        entry.get_outcome(),
+        None | Some(
+            Outcome::Closed | Outcome::Indeterminate | Outcome::Rejected { cause: RejectionCause::IdConflict, .. }
+        )
+    )
 }

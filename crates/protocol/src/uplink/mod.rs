@@ -1,40 +1,43 @@
 //! The gateway's side of the protocol, for one aircraft: numbers and signs commands, sends them until their outcome
-//! is proven, and restores setpoints that a restart of `surfaces` reverted.
+//! is proven, keeps the controllers' logs and the journal complete, and restores setpoints that a new history reverted.
 
 mod catch_up;
 mod monitor;
 mod open_command;
+mod outcomes;
+mod queue;
 mod records;
+mod replication;
+mod setpoints;
 
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::hash::{Hash, Hasher};
 
 use catch_up::CatchUp;
-use gerrow_record::{CommandId, CommandSpec, CommandState, Event, Frame, Note, Process, Role, Sequence};
+use gerrow_record::{CommandId, Event, Process, RejectionCause, Role, Sequence};
 use monitor::Monitor;
 use open_command::OpenCommand;
 pub use records::{
     AircraftMode, AircraftStatus, DEFAULT_TTL_MS, Health, JOURNAL_PAGE_RECORDS, JournalSummary, MAX_OPEN_COMMANDS,
     MAX_TTL_MS, ProcessStatus, QueueFull, Submission,
 };
+use replication::Replication;
+use setpoints::LatestSetpoints;
 
 use crate::MILLISECOND_NS;
 use crate::clock::MonotonicTime;
 pub use crate::command_record::CommandRecord;
 use crate::config::{BootId, NodeConfig};
-use crate::message::{Command, LogEntry, Message, Outcome, SignedCommand};
-use crate::node::{Action, Node, Outbox, TrafficClass, Wakeup};
-use crate::onboard::record_refusal;
-use crate::wire::{Authenticated, Codec, Rejection};
+use crate::message::{LogEntry, Message};
+use crate::node::{Node, Outbox, TrafficClass, Wakeup};
+use crate::wire::{Authenticated, Codec, Rejection, record_refusal};
 
-/// How long the commands that were in flight at a restart may take before the fence closes them.
-const DRAIN_NS: i64 = 2000 * MILLISECOND_NS;
-/// How long a command waits for missing channels or a missing actuator. It outlasts a restart or a short fade.
-const REFUSAL_DELAY_NS: i64 = 1000 * MILLISECOND_NS;
-const RESTORE_INTERVAL_NS: i64 = 2000 * MILLISECOND_NS;
-/// Enough for 100 commands a second over a 600 ms link, and few enough that no resend looks like babbling.
-const MAX_IN_FLIGHT_COMMANDS: usize = 64;
+/// How long a signed version of a command is valid, from the frame that the aircraft last reported. It bounds both the
+/// wait behind an unresponsive actuator and that of a restarted gateway, and it must exceed the ground round trip by a
+/// channel's heartbeat interval (journal/short-expiry.md).
+pub const VALIDITY_FRAMES: u64 = 85;
+
 const DISTRUST_NS: i64 = 1000 * MILLISECOND_NS;
-const QUEUE_POLL_NS: i64 = 20 * MILLISECOND_NS;
 const CLOCK_RECORD_INTERVAL_NS: i64 = 1000 * MILLISECOND_NS;
 const IDLE_POLL_NS: i64 = 5000 * MILLISECOND_NS;
 
@@ -44,94 +47,125 @@ pub struct Uplink {
     boot: BootId,
     time: MonotonicTime,
     started_ns: i64,
+    started_unix_ms: u64,
     next_clock_record_ns: i64,
     monitor: Monitor,
-    /// This boot's lowest estimate of the aircraft's frame. No earlier boot had a higher one.
-    first_frame: Option<Frame>,
-    catch_up: Option<CatchUp>,
-    /// In the order of acceptance.
-    open: Vec<OpenCommand>,
+    catch_up: CatchUp,
+    replications: [Replication; 2],
+    is_replicated: bool,
+    /// The commands that may still execute, in the order of acceptance. The signed ones come first.
+    queue: VecDeque<OpenCommand>,
+    /// The commands that can't execute any more and whose outcome is not proven. They hold up no other.
+    unresolved: BTreeMap<CommandId, OpenCommand>,
+    unresolved_timers: BTreeSet<(i64, CommandId)>,
+    /// The actuators whose receipt two channels have reported as overdue, until one arrives.
+    stalled_actuators: BTreeSet<Process>,
     last_sequence: Sequence,
-    /// The highest fence of an earlier boot that an actuator has reported.
-    highest_fence: Sequence,
-    /// The last command that this boot signed.
-    predecessor: Option<Sequence>,
-    executed_setpoints: [Option<CommandRecord>; 3],
-    next_restore_ns: i64,
-    distrusted_until_ns: [i64; Process::PEER_COUNT],
+    has_numbered: bool,
+    complete_through: Sequence,
+    setpoints: LatestSetpoints,
+    distrusted_until_ns: [Option<i64>; Process::PEER_COUNT],
     refused_peers: u16,
 }
 
 impl Uplink {
     pub fn new(config: NodeConfig, journal: JournalSummary, now_ns: i64) -> Self {
-        // The acceptance time of an unsigned command is lost, so its time to live counts as over.
-        let resume = |record: CommandRecord| {
-            let deadline_ns = if record.signed.is_some() { now_ns + DRAIN_NS } else { now_ns };
-            OpenCommand::new(record, deadline_ns, true)
-        };
-        let topology = config.keys.get_topology();
-        Self {
+        let mut uplink = Self {
+            monitor: Monitor::new(config.keys.get_topology(), config.boot, now_ns),
             codec: Codec { keys: config.keys, fingerprint: config.fingerprint },
             boot: config.boot,
             time: MonotonicTime::new(now_ns),
             started_ns: now_ns,
+            started_unix_ms: journal.now_unix_ms,
             next_clock_record_ns: now_ns,
-            monitor: Monitor::new(topology, config.boot, now_ns),
-            first_frame: None,
-            catch_up: None,
-            open: journal.open.into_iter().map(resume).collect(),
+            catch_up: if journal.is_complete {
+                CatchUp::create_finished(now_ns)
+            } else {
+                CatchUp::new(config.boot, journal.complete_through, now_ns)
+            },
+            replications: Process::CONTROLLERS.map(|controller| Replication::new(controller, now_ns)),
+            is_replicated: journal.is_replicated,
+            queue: VecDeque::new(),
+            unresolved: BTreeMap::new(),
+            unresolved_timers: BTreeSet::new(),
+            stalled_actuators: BTreeSet::new(),
             last_sequence: journal.last_sequence,
-            highest_fence: Sequence(0),
-            predecessor: None,
-            executed_setpoints: journal.executed_setpoints,
-            next_restore_ns: now_ns,
-            distrusted_until_ns: [i64::MIN; Process::PEER_COUNT],
+            has_numbered: false,
+            complete_through: journal.complete_through,
+            setpoints: LatestSetpoints::new(&journal),
+            distrusted_until_ns: [None; Process::PEER_COUNT],
             refused_peers: 0,
+        };
+        for record in journal.open {
+            let mut open = OpenCommand::new(record, journal.now_unix_ms, now_ns);
+            (open.is_dirty, open.may_be_stale) = (false, !journal.is_complete);
+            if open.record.first_bound_frame.is_some() && open.record.bound_frame.is_none() {
+                uplink.stalled_actuators.insert(open.get_actuator());
+            }
+            if open.is_rejected() && open.get_sent().is_none() {
+                uplink.insert_unresolved(open, now_ns);
+            } else {
+                uplink.queue.push_back(open);
+            }
         }
+        uplink
     }
 
-    /// Accepts a valid order whose ID the journal doesn't have. The next poll journals it.
+    /// Accepts a submission, which the next poll journals.
     pub fn submit_command(&mut self, now_ns: i64, submission: Submission) -> Result<(), QueueFull> {
-        if self.open.iter().filter(|open| open.may_execute() || open.record.signed.is_none()).count()
-            >= MAX_OPEN_COMMANDS
-        {
+        if self.queue.iter().filter(|open| !open.is_rejected()).count() >= MAX_OPEN_COMMANDS {
             return Err(QueueFull);
         }
         self.time.advance_to(now_ns);
-        let record = CommandRecord::from(&submission);
-        let age_ms = record.issued_at_ms.map_or(0, |issued_at_ms| submission.now_unix_ms.saturating_sub(issued_at_ms));
-        let remaining_ms = u64::from(submission.ttl_ms.min(MAX_TTL_MS)).saturating_sub(age_ms);
-        self.open.push(OpenCommand::new(record, self.time.get_now_ns() + remaining_ms as i64 * MILLISECOND_NS, false));
+        let now_ns = self.time.get_now_ns();
+        let mut open = OpenCommand::new(CommandRecord::from(&submission), submission.now_unix_ms, now_ns);
+        open.is_new_id = submission.is_new_id;
+        if now_ns >= open.deadline_ns {
+            open.reject_command(RejectionCause::ExpiredInQueue, now_ns);
+        } else if self.setpoints.is_superseded(&submission) {
+            open.reject_command(RejectionCause::Superseded, now_ns);
+        } else {
+            self.setpoints.observe_record(&open.record);
+        }
+        self.queue.push_back(open);
         Ok(())
     }
 
-    /// Returns the sequence number above which the controllers lack the journal's records.
-    pub fn get_journal_request(&self) -> Option<Sequence> {
-        None
-    }
-
-    /// Takes the first [`JOURNAL_PAGE_RECORDS`] durable records above `after`, in the order of their sequence numbers.
-    pub fn handle_journal_page(&mut self, _after: Sequence, _records: &[CommandRecord]) {}
-
     /// Asks for a command to be closed, which its execution may still forestall. Returns false if it is not open.
     pub fn cancel_command(&mut self, id: &CommandId) -> bool {
-        let Some(open) = self.open.iter_mut().find(|open| open.record.order.id == *id) else { return false };
-        (open.record.cancel_requested, open.is_dirty, open.next_send_ns) = (true, true, i64::MIN);
+        let Some(open) = self.find_open(id) else { return false };
+        (open.record.cancel_requested, open.is_dirty) = (true, true);
         true
     }
 
-    /// Returns whether every ID in the actuators' logs has been passed to the journal.
+    /// Returns whether every ID in both controllers' logs, and in those of the actuators that answer, was passed to the
+    /// journal by the last poll. Once those writes are durable, the journal is complete.
     pub fn has_imported_logs(&self) -> bool {
-        self.catch_up
-            .as_ref()
-            .is_some_and(|catch_up| Process::ACTUATORS.into_iter().all(|actuator| catch_up.has_log_of(actuator)))
+        self.catch_up.has_reachable_logs()
+    }
+
+    /// Returns a sequence number above which a controller lacks the journal's records. The driver asks after each poll,
+    /// and answers with [`Self::handle_journal_page`].
+    pub fn get_journal_request(&self) -> Option<Sequence> {
+        self.replications.iter().find_map(|replication| replication.get_journal_request(self.time.get_now_ns()))
+    }
+
+    /// Takes the first [`JOURNAL_PAGE_RECORDS`] durable records above `after`, in the order of their sequence numbers.
+    pub fn handle_journal_page(&mut self, after: Sequence, records: &[CommandRecord]) {
+        let now_ns = self.time.get_now_ns();
+        let entries: Vec<_> = records.iter().filter_map(|record| record.create_final_entry(&self.codec.keys)).collect();
+        let next_after = records.get(JOURNAL_PAGE_RECORDS - 1).and_then(CommandRecord::get_sequence);
+        for replication in &mut self.replications {
+            if replication.get_journal_request(now_ns) == Some(after) {
+                replication.handle_journal_page(&entries, next_after, now_ns);
+            }
+        }
     }
 
     pub fn get_status(&self, now_ns: i64) -> AircraftStatus {
         let mut time = self.time.clone();
         time.advance_to(now_ns);
-        let mut status =
-            self.monitor.get_status(self.catch_up.as_ref().is_some_and(CatchUp::is_ready), time.get_now_ns());
+        let mut status = self.monitor.get_status(self.catch_up.has_logs_for(Process::SURFACES), time.get_now_ns());
         if status.processes.iter().all(|process| process.age_ns.is_none())
             && time.get_now_ns() > self.started_ns + IDLE_POLL_NS
         {
@@ -140,100 +174,40 @@ impl Uplink {
         status
     }
 
-    fn enqueue_record(&mut self, record: CommandRecord) {
-        let ttl_ns = i64::from(record.ttl_ms.unwrap_or(DEFAULT_TTL_MS).min(MAX_TTL_MS)) * MILLISECOND_NS;
-        self.open.push(OpenCommand::new(record, self.time.get_now_ns() + ttl_ns, false));
-    }
-
-    fn is_of_this_boot(&self, sequence: Option<Sequence>) -> bool {
-        self.catch_up.as_ref().is_some_and(|catch_up| sequence >= Some(catch_up.fence))
-    }
-
-    fn apply_entry(&mut self, index: usize, entry: &LogEntry) {
-        // A forgotten boot may have signed this ID again, so its closure is no proof before the logs are in.
-        let has_log = self.catch_up.as_ref().is_some_and(|catch_up| catch_up.has_log_of(entry.command.get_actuator()));
-        if entry.get_outcome() == Some(Outcome::Closed) && !has_log && !self.is_of_this_boot(Some(entry.get_sequence()))
-        {
-            return;
-        }
-        let open = &mut self.open[index];
-        let could_execute = open.may_execute();
-        if open.handle_entry(entry) {
-            let Some(setpoint_index) = open.record.order.action.get_setpoint_index() else { return };
-            let latest = &mut self.executed_setpoints[setpoint_index];
-            if latest.as_ref().and_then(CommandRecord::get_sequence) < open.record.get_sequence() {
-                *latest = Some(open.record.clone());
-            }
-        } else if could_execute && !open.may_execute() {
-            // The channels may lack a receipt in the chain that releases the successor.
-            if let Some(successor) = self.open.iter_mut().find(|open| open.may_execute()) {
-                successor.next_send_ns = i64::MIN;
-            }
+    fn handle_overdue_receipt(&mut self, channel: usize, sequence: Sequence) {
+        let is_awaited = |open: &&mut OpenCommand| open.record.get_sequence() == Some(sequence) && !open.has_receipt();
+        let Some(open) = self.queue.iter_mut().find(is_awaited) else { return };
+        open.overdue_reports[channel] = true;
+        if open.overdue_reports.into_iter().filter(|&is_reported| is_reported).count() >= 2 {
+            self.stalled_actuators.insert(open.get_actuator());
         }
     }
 
-    /// Takes in a command that the aircraft's logs hold and the journal has forgotten.
-    fn import_entry(&mut self, entry: &LogEntry, outbox: &mut Outbox) {
-        let order = &entry.command.body.order;
-        self.last_sequence = self.last_sequence.max(entry.get_sequence());
-        // The journal keeps the accepted order of an ID, so the records of another order under that ID are dropped.
-        self.open.iter_mut().for_each(|open| open.check_id_conflict(order));
-        let index = self.open.iter().position(|open| open.record.order == *order).unwrap_or_else(|| {
-            self.open.push(OpenCommand::new(CommandRecord::new(order.clone(), None), 0, false));
-            self.open.len() - 1
-        });
-        let open = &mut self.open[index];
-        if open.record.signed.is_none() && !open.record.state.is_final() {
-            open.record.signed = Some(entry.command.clone());
-            open.deadline_ns = self.time.get_now_ns();
-            open.set_state(CommandState::Sent, None);
-        }
-        let (is_same, sequence) = (open.record.signed.as_ref() == Some(&entry.command), open.record.get_sequence());
-        let is_resubmission = open.record.order == *order && is_execution(entry);
-        if is_same || is_resubmission && !self.is_of_this_boot(sequence) {
-            self.apply_entry(index, entry);
-        }
-        // A log has thousands of entries, which must not pile up among the open commands.
-        if self.open[index].is_finished() {
-            outbox.actions.push(Action::Journal(Box::new(self.open.remove(index).record)));
-        }
-    }
-
-    fn poll_catch_up(&mut self, now_ns: i64, outbox: &mut Outbox) -> i64 {
-        if self.catch_up.is_none()
-            && !(now_ns < self.started_ns + DRAIN_NS && self.open.iter().any(OpenCommand::may_execute))
-        {
-            let Some(frame_time_ns) = self.monitor.estimate_frame_time_ns(now_ns) else { return i64::MAX };
-            let frame = Frame::from_time_ns(frame_time_ns);
-            // The previous boot may have taken its fence from `first_frame`, and this fence must be above that one.
-            if self.first_frame.is_none_or(|first_frame| frame <= first_frame) {
-                self.first_frame = Some(frame);
-                return now_ns + (frame + 1).get_start_ns().saturating_sub(frame_time_ns).max(1);
-            }
-            let nonce = u64::from_le_bytes(self.boot.0) ^ self.last_sequence.0.wrapping_add(self.highest_fence.0);
-            self.catch_up = Some(CatchUp::new(nonce, self.last_sequence, self.highest_fence, frame, now_ns));
-        }
-        let Some(catch_up) = &mut self.catch_up else { return i64::MAX };
-        let deadline_ns = catch_up.poll_requests(now_ns, |receiver, request| {
-            self.codec.send_message(0, [receiver], TrafficClass::Prompt, &Message::LogRequest(request), outbox);
-        });
-        let (entries, fence) = (catch_up.take_entries(), catch_up.fence);
-        let (executed, others): (Vec<_>, Vec<_>) = entries.values().partition(|entry| is_execution(entry));
-        executed.into_iter().chain(others).for_each(|entry| self.import_entry(entry, outbox));
-        if self.predecessor.is_none() && self.last_sequence >= fence {
-            // The aircraft's frame numbers have gone back, so the fence was too low.
-            self.catch_up = None;
-            return now_ns;
-        }
+    fn poll_catch_up(&mut self, now_ns: i64, outbox: &mut Outbox) -> Option<i64> {
+        let deadline_ns = self.catch_up.poll_requests(
+            now_ns,
+            |process| self.monitor.is_running(process, now_ns),
+            |receiver, request| send_message(&self.codec, &[receiver], request, outbox),
+        );
+        self.last_sequence = self.last_sequence.max(self.catch_up.get_last_held_sequence());
+        self.catch_up.take_entries().iter().for_each(|entry| self.import_entry(entry, now_ns, outbox));
         deadline_ns
     }
 
-    /// Returns the commands of this boot that may still execute. Those of earlier boots are behind the fence.
-    fn iter_unsettled(&self) -> impl Iterator<Item = &Command> {
-        let signed = self.open.iter().filter(|open| open.may_execute()).filter_map(|open| open.record.signed.as_ref());
-        signed
-            .map(|command| &command.body)
-            .filter(|body| self.catch_up.as_ref().is_some_and(|catch_up| body.sequence >= catch_up.fence))
+    fn poll_replications(&mut self, now_ns: i64, outbox: &mut Outbox) -> Option<i64> {
+        let deadlines_ns = self.replications.iter_mut().filter_map(|replication| {
+            let controller = replication.controller;
+            let boot = self.monitor.get_boot(controller, now_ns)?;
+            replication.poll_sends(boot, now_ns, |message| send_message(&self.codec, &[controller], message, outbox))
+        });
+        deadlines_ns.min()
+    }
+
+    fn poll_monitor(&mut self, now_ns: i64, outbox: &mut Outbox) -> Option<i64> {
+        let is_urgent = self.queue.iter().any(|open| open.blocked_since_ns.is_some());
+        self.monitor.poll_challenges(is_urgent, now_ns, |receiver, nonce| {
+            self.codec.send_message(0, [receiver], TrafficClass::Prompt, &Message::Challenge { nonce }, outbox);
+        })
     }
 
     /// A reader merges the hosts' records by frame time, and on a gateway's own host nothing else shows it.
@@ -245,132 +219,35 @@ impl Uplink {
             outbox.record_event(Event::Clock { frame_time_ns });
         }
     }
-
-    fn get_settled_below(&self) -> Sequence {
-        let is_fenced = self.catch_up.as_ref().is_some_and(|catch_up| catch_up.get_forgotten_expiry().is_none());
-        self.iter_unsettled().map(|body| body.sequence).min().filter(|_| is_fenced).unwrap_or_default()
-    }
-
-    /// Returns the command to sign for an open order, or why it can't be signed now. Its `earlier_expiry` covers only the
-    /// forgotten commands, since scanning the open ones for each waiting order would take quadratic time.
-    fn prepare_command(&self, open: &OpenCommand, now_ns: i64) -> Result<Command, &'static str> {
-        let (order, unreachable) = (&open.record.order, "the aircraft is unreachable");
-        let actuator = order.action.get_actuator();
-        let frame_time_ns = self.monitor.estimate_frame_time_ns(now_ns).ok_or(unreachable)?;
-        if !self.monitor.has_two_channels(now_ns) {
-            return Err(if self.monitor.is_link_up(now_ns) {
-                "fewer than two channels are healthy"
-            } else {
-                unreachable
-            });
-        }
-        let catch_up = self.catch_up.as_ref().filter(|catch_up| catch_up.is_fenced(actuator));
-        let (catch_up, actuator_boot) =
-            catch_up.zip(self.monitor.get_boot(actuator, now_ns)).ok_or("its actuator is not running")?;
-
-        Ok(Command {
-            order: order.clone(),
-            sequence: catch_up.fence.max(Sequence(self.last_sequence.0 + 1)),
-            expiry: Frame::from_time_ns(frame_time_ns.saturating_add(open.deadline_ns - now_ns)) - 1,
-            predecessor: self.predecessor,
-            earlier_expiry: catch_up.get_forgotten_expiry().unwrap_or_default(),
-            actuator_boot,
-        })
-    }
-
-    /// Signs the queued commands in order, and refuses those that have waited too long.
-    fn sign_queued(&mut self, now_ns: i64, outbox: &mut Outbox) {
-        let is_ready = self.catch_up.as_ref().is_some_and(CatchUp::is_ready);
-        let mut is_behind_another = false;
-        for index in 0..self.open.len() {
-            let open = &self.open[index];
-            if open.record.signed.is_some() || open.record.state.is_final() {
-                continue;
-            }
-            let (catch_up, actuator) = (self.catch_up.as_ref(), open.record.order.action.get_actuator());
-            let has_log = catch_up.is_some_and(|catch_up| catch_up.has_log_of(actuator));
-            let prepared = self.prepare_command(open, now_ns);
-            // A catch-up that is still running is no fault of the command's path, so it doesn't lead to an early refusal.
-            let has_path = self.monitor.has_two_channels(now_ns) && self.monitor.get_boot(actuator, now_ns).is_some();
-            let is_blocked = !has_path && is_ready && self.monitor.is_link_up(now_ns);
-            let open = &mut self.open[index];
-            open.blocked_since_ns = is_blocked.then(|| open.blocked_since_ns.unwrap_or(now_ns));
-            let has_waited = open.blocked_since_ns.is_some_and(|since_ns| now_ns - since_ns >= REFUSAL_DELAY_NS);
-            if has_waited || open.has_id_conflict || open.record.cancel_requested || now_ns >= open.deadline_ns {
-                open.deadline_ns = open.deadline_ns.min(now_ns);
-                let reason = if open.record.cancel_requested {
-                    "cancelled"
-                } else if open.has_id_conflict {
-                    "its ID already names another command in the aircraft's logs"
-                } else {
-                    prepared.err().unwrap_or("it expired in the queue")
-                };
-                open.give_up_signing(has_log, reason);
-            } else if let Some(mut body) = prepared.ok().filter(|_| !is_behind_another) {
-                body.earlier_expiry =
-                    self.iter_unsettled().map(|body| body.expiry).fold(body.earlier_expiry, Frame::max);
-                let open = &mut self.open[index];
-                (self.last_sequence, self.predecessor) = (body.sequence, Some(body.sequence));
-                outbox.record_event(Event::Signed {
-                    order: body.order.clone(),
-                    sequence: body.sequence,
-                    expiry: body.expiry,
-                });
-                open.record.signed = Some(SignedCommand::new(&self.codec.keys, body));
-                open.set_state(CommandState::Sent, None);
-            } else {
-                is_behind_another = true;
-            }
-        }
-    }
-
-    /// Repeats each acknowledged setpoint that a later applied record doesn't have.
-    fn restore_setpoints(&mut self, now_ns: i64, outbox: &mut Outbox) {
-        let is_due = now_ns >= self.next_restore_ns && self.catch_up.as_ref().is_some_and(CatchUp::is_ready);
-        let report = self.monitor.get_surfaces_report(now_ns).filter(|report| is_due && !report.safe_state);
-        let Some((frame, sequences)) = report
-            .and_then(|report| report.applied.as_ref())
-            .map(|applied| (applied.frame, applied.setpoint_sequences))
-        else {
-            return;
-        };
-        for (index, sequence) in sequences.into_iter().enumerate() {
-            let is_reverted = |executed: &&CommandRecord| {
-                executed.get_sequence() > Some(sequence) && executed.executed_frame < Some(frame)
-            };
-            let Some(reverted) = self.executed_setpoints[index].as_ref().filter(is_reverted) else { continue };
-            let is_successor = |open: &OpenCommand| {
-                open.record.order.action == reverted.order.action
-                    && (open.may_execute() || open.record.state == CommandState::Queued)
-            };
-            if self.open.iter().any(is_successor) {
-                continue;
-            }
-            let id = format!("restore-{}-{frame}-{index}", self.codec.keys.get_aircraft())
-                .try_into()
-                .expect("below 64 bytes");
-            let restores = reverted.restores.clone().or_else(|| Some(reverted.order.id.clone()));
-            let record = CommandRecord::new(CommandSpec { id, ..reverted.order.clone() }, Some(DEFAULT_TTL_MS));
-            self.enqueue_record(CommandRecord { restores, ..record });
-            self.next_restore_ns = now_ns + RESTORE_INTERVAL_NS;
-            outbox.record_event(Event::Note { frame, note: Note::SetpointRestored });
-        }
-    }
 }
 
-fn is_execution(entry: &LogEntry) -> bool {
-    matches!(entry.get_outcome(), Some(Outcome::Executed { .. }))
+/// Sends to each of `receivers`, where `Process::SURFACES` stands for all lanes.
+fn send_message(codec: &Codec, receivers: &[Process], message: &Message, outbox: &mut Outbox) {
+    let topology = codec.keys.get_topology();
+    let receivers = receivers.iter().flat_map(|&receiver| topology.iter_actuator_processes(receiver));
+    codec.send_message(0, receivers, TrafficClass::Prompt, message, outbox);
 }
 
-fn find_signed(open: &[OpenCommand], command: &SignedCommand) -> Option<usize> {
-    open.iter().position(|open| open.record.signed.as_ref() == Some(command))
+/// Returns whether `entry` is authentic. A forged entry proves that its sender lies. Ignoring that sender for a while
+/// bounds the time that it can take from the gateway's other aircraft.
+fn verify_entry(
+    codec: &Codec,
+    sender: Process,
+    entry: &LogEntry,
+    distrusted_until_ns: &mut Option<i64>,
+    now_ns: i64,
+) -> bool {
+    if *distrusted_until_ns <= Some(now_ns) && !entry.verify_origin(&codec.keys, sender) {
+        *distrusted_until_ns = Some(now_ns + DISTRUST_NS);
+    }
+    *distrusted_until_ns <= Some(now_ns)
 }
 
 /// Covers the commands and the boot, by which a model checker recognizes a state that it has seen.
 impl Hash for Uplink {
     fn hash<H: Hasher>(&self, hasher: &mut H) {
-        (self.boot, self.first_frame, &self.catch_up, &self.open, self.last_sequence, &self.executed_setpoints)
-            .hash(hasher);
+        (self.boot, &self.catch_up, &self.queue, &self.unresolved, &self.stalled_actuators).hash(hasher);
+        (&self.replications, self.last_sequence, &self.setpoints).hash(hasher);
     }
 }
 
@@ -387,84 +264,60 @@ impl Node for Uplink {
                 return record_refusal(rejection, &mut self.refused_peers, outbox);
             }
         };
-        // A forged entry proves that its sender lies. Ignoring it for a while bounds the time that it can take from the
-        // gateway's other aircraft.
-        let mut verify = |entry: &LogEntry| {
-            let distrusted_until_ns = &mut self.distrusted_until_ns[sender.get_index()];
-            if now_ns >= *distrusted_until_ns && !entry.verify_origin(&self.codec.keys, sender) {
-                *distrusted_until_ns = now_ns + DISTRUST_NS;
-            }
-            now_ns >= *distrusted_until_ns
-        };
         match (sender.get_role(), message) {
             (_, Message::Heartbeat(heartbeat)) => self.monitor.handle_heartbeat(sender, heartbeat, sent_ns, now_ns),
             (Role::Channel(channel), Message::Binding(binding)) => {
-                if let Some(index) = find_signed(&self.open, &binding.command) {
-                    self.open[index].handle_binding(channel, binding.frame, now_ns);
+                if let Some(open) = self.queue.iter_mut().find(|open| open.has_version(&binding.command)) {
+                    open.handle_binding(channel, binding.frame, now_ns);
                 }
+            }
+            (Role::Channel(channel), Message::ReceiptOverdue(sequence)) => {
+                self.handle_overdue_receipt(channel, sequence)
             }
             (_, Message::Entry(entry)) if entry.receipt.is_some() => {
-                if let Some(index) = find_signed(&self.open, &entry.command).filter(|_| verify(&entry)) {
-                    self.apply_entry(index, &entry);
+                let open = self.find_open(&entry.command.body.order.id);
+                if open.is_some_and(|open| open.has_version(&entry.command) && !open.record.state.is_final())
+                    && verify_entry(
+                        &self.codec,
+                        sender,
+                        &entry,
+                        &mut self.distrusted_until_ns[sender.get_index()],
+                        now_ns,
+                    )
+                {
+                    self.stalled_actuators.remove(&entry.command.get_actuator());
+                    self.handle_receipt(entry, now_ns);
                 }
-            }
-            // The aircraft's frame numbers have gone back since that boot, and the actuator would close every new command.
-            (Role::Surfaces | Role::DiscreteActuator, Message::HigherFence { nonce, fence })
-                if self.catch_up.as_ref().is_some_and(|catch_up| catch_up.get_nonce() == nonce) =>
-            {
-                (self.highest_fence, self.catch_up, self.predecessor) = (fence, None, None);
             }
             (_, Message::LogPage(page)) => {
-                if let Some(catch_up) = &mut self.catch_up {
-                    catch_up.handle_page(sender, page, now_ns, verify);
-                }
+                let distrusted_until_ns = &mut self.distrusted_until_ns[sender.get_index()];
+                self.catch_up.handle_page(sender, page, now_ns, |entry| {
+                    verify_entry(&self.codec, sender, entry, distrusted_until_ns, now_ns)
+                });
             }
+            (Role::Controller(index), Message::JournalAck(ack)) => self.handle_journal_ack(index, &ack, now_ns),
             _ => {}
         }
     }
 
-    /// The driver makes each [`Action::Journal`] durable before it continues, so there is nothing to wait for.
+    /// The driver makes each `Action::Journal` durable before it continues, so there is nothing to wait for.
     fn handle_synced(&mut self, _now_ns: i64, _write_count: u64, _outbox: &mut Outbox) {}
 
     fn poll(&mut self, now_ns: i64, outbox: &mut Outbox) -> Wakeup {
         self.time.advance_to(now_ns);
         let now_ns = self.time.get_now_ns();
-        let mut deadline_ns = self.monitor.poll_challenges(now_ns, |receiver, nonce| {
-            self.codec.send_message(0, [receiver], TrafficClass::Prompt, &Message::Challenge { nonce }, outbox);
-        });
-        deadline_ns = deadline_ns.min(self.poll_catch_up(now_ns, outbox)).min(now_ns + IDLE_POLL_NS);
         self.record_frame_time(now_ns, outbox);
+        // These requests depend on no write, so they go before the writes that would hold them.
+        let request_deadlines_ns = [self.poll_monitor(now_ns, outbox), self.poll_catch_up(now_ns, outbox)];
         self.restore_setpoints(now_ns, outbox);
-        self.sign_queued(now_ns, outbox);
-        if self.open.iter().any(|open| open.record.state == CommandState::Queued && open.blocked_since_ns.is_some()) {
-            self.monitor.request_heartbeats(now_ns, |receiver, nonce| {
-                self.codec.send_message(0, [receiver], TrafficClass::Prompt, &Message::Challenge { nonce }, outbox);
-            });
-        }
-
-        for open in &mut self.open {
-            open.check_closure_timeout(now_ns);
-            if std::mem::take(&mut open.is_dirty) {
-                outbox.actions.push(Action::Journal(Box::new(open.record.clone())));
-            }
-        }
-
-        self.open.retain(|open| !open.is_finished());
-        let settled_below = self.get_settled_below();
-        let mut in_flight_count = 0;
-        for open in &mut self.open {
-            in_flight_count += usize::from(open.may_execute() && !open.is_closing(now_ns));
-            if in_flight_count > MAX_IN_FLIGHT_COMMANDS && !open.is_closing(now_ns) {
-                continue;
-            }
-            let next_send_ns = open.poll_sends(settled_below, now_ns, |receivers, message| {
-                let topology = self.codec.keys.get_topology();
-                let receivers = receivers.iter().flat_map(|&receiver| topology.iter_actuator_processes(receiver));
-                self.codec.send_message(0, receivers, TrafficClass::Prompt, message, outbox);
-            });
-            let is_queued = open.record.state == CommandState::Queued;
-            deadline_ns = deadline_ns.min(if is_queued { now_ns + QUEUE_POLL_NS } else { next_send_ns });
-        }
+        self.advance_queue(now_ns, outbox);
+        let send_deadlines_ns = [
+            self.poll_unresolved(now_ns, outbox),
+            self.send_queue(now_ns, outbox),
+            self.poll_replications(now_ns, outbox),
+        ];
+        let deadlines_ns = request_deadlines_ns.into_iter().chain(send_deadlines_ns).flatten();
+        let deadline_ns = deadlines_ns.fold(now_ns + IDLE_POLL_NS, i64::min);
         Wakeup { deadline_ns: self.time.convert_deadline(deadline_ns), on_background: true }
     }
 

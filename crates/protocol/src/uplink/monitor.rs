@@ -1,6 +1,6 @@
 //! What the gateway knows about an aircraft from its processes' own heartbeats.
 
-use gerrow_record::{FRAME_NS, Process, Role, Topology};
+use gerrow_record::{FRAME_NS, Frame, Process, Role, Topology};
 
 use super::{AircraftMode, AircraftStatus, Health, ProcessStatus};
 use crate::MILLISECOND_NS;
@@ -8,6 +8,8 @@ use crate::config::BootId;
 use crate::message::{Heartbeat, RoleReport, SurfacesReport, get_heartbeat_interval_frames};
 
 const CHALLENGE_INTERVAL_NS: i64 = 100 * MILLISECOND_NS;
+/// After this many unanswered challenges, their interval grows by the same factor.
+const CHALLENGE_BACKOFF: u8 = 10;
 /// The ground link counts as down when no process has been heard for this long.
 const LINK_TIMEOUT_NS: i64 = 500 * MILLISECOND_NS;
 /// A restarted gateway must not show an aircraft that has been lost as starting.
@@ -21,19 +23,15 @@ struct Heard {
     offset_ns: i64,
 }
 
-/// A question to a process whose boot is not known to be current.
-#[derive(Clone, Debug, Hash)]
-struct Challenge {
-    nonce: u64,
-    next_send_ns: i64,
-    remaining_sends: u8,
-}
-
 #[derive(Clone, Debug, Default, Hash)]
 struct Peer {
     /// The latest heartbeat of the boot that answered the last challenge.
     heard: Option<Heard>,
-    challenge: Option<Challenge>,
+    /// The nonce that the process must repeat, while its boot is not known to be current.
+    challenge_nonce: Option<u64>,
+    last_challenge_ns: Option<i64>,
+    /// The challenges since its last heartbeat.
+    unanswered_count: u8,
     mismatch: Option<&'static str>,
 }
 
@@ -42,7 +40,6 @@ pub struct Monitor {
     topology: Topology,
     peers: [Peer; Process::PEER_COUNT],
     last_nonce: u64,
-    next_heartbeat_request_ns: i64,
     /// When the gateway learned of the current safe state.
     safe_state_since_ns: Option<i64>,
     start_ns: i64,
@@ -52,17 +49,8 @@ pub struct Monitor {
 impl Monitor {
     pub fn new(topology: Topology, boot: BootId, now_ns: i64) -> Self {
         let last_nonce = u64::from_le_bytes(boot.0) >> 1 | 1;
-        let challenge = Some(Challenge { nonce: last_nonce, next_send_ns: now_ns, remaining_sends: 1 });
-        let peers = std::array::from_fn(|_| Peer { challenge: challenge.clone(), ..Peer::default() });
-        Self {
-            topology,
-            peers,
-            last_nonce,
-            next_heartbeat_request_ns: now_ns,
-            safe_state_since_ns: None,
-            start_ns: now_ns,
-            missed_frame_count: None,
-        }
+        let peers = std::array::from_fn(|_| Peer { challenge_nonce: Some(last_nonce), ..Peer::default() });
+        Self { topology, peers, last_nonce, safe_state_since_ns: None, start_ns: now_ns, missed_frame_count: None }
     }
 
     pub fn handle_mismatch(&mut self, process: Process, part: &'static str) {
@@ -71,16 +59,14 @@ impl Monitor {
 
     pub fn handle_heartbeat(&mut self, process: Process, heartbeat: Heartbeat, sent_ns: i64, now_ns: i64) {
         let peer = &mut self.peers[process.get_index()];
-        let is_answer = peer.challenge.take_if(|challenge| challenge.nonce == heartbeat.nonce).is_some();
+        let is_answer = peer.challenge_nonce.take_if(|nonce| *nonce == heartbeat.nonce).is_some();
         let known = peer.heard.as_ref().map(|heard| &heard.heartbeat).filter(|known| known.boot == heartbeat.boot);
         let is_fresh = known.map_or(is_answer, |known| heartbeat.counter > known.counter);
-        if known.is_none() && !is_answer && peer.challenge.is_none() {
+        if known.is_none() && !is_answer && peer.challenge_nonce.is_none() {
             self.last_nonce += 1;
-            peer.challenge = Some(Challenge { nonce: self.last_nonce, next_send_ns: now_ns, remaining_sends: 0 });
+            (peer.challenge_nonce, peer.last_challenge_ns) = (Some(self.last_nonce), None);
         }
-        if let Some(challenge) = &mut peer.challenge {
-            challenge.remaining_sends = 10;
-        }
+        peer.unanswered_count = 0;
         if is_fresh {
             peer.heard = Some(Heard { heartbeat, received_ns: now_ns, offset_ns: sent_ns.saturating_sub(now_ns) });
             peer.mismatch = None;
@@ -92,39 +78,33 @@ impl Monitor {
         }
     }
 
-    /// Calls `send` for each challenge that is due, and returns when the next one is.
-    pub fn poll_challenges(&mut self, now_ns: i64, mut send: impl FnMut(Process, u64)) -> i64 {
-        let mut deadline_ns = i64::MAX;
-        for process in self.topology.iter_onboard() {
+    /// Challenges each process whose boot is in doubt or whose heartbeat is overdue, and returns the next deadline. A
+    /// process answers at once, and from then on reports to this replica of the gateway. With `is_urgent`, an
+    /// unsynchronized process is challenged too, and there is no backoff.
+    pub fn poll_challenges(&mut self, is_urgent: bool, now_ns: i64, mut send: impl FnMut(Process, u64)) -> Option<i64> {
+        let deadlines_ns = self.topology.iter_onboard().map(|process| {
             let peer = &mut self.peers[process.get_index()];
-            let Some(challenge) = peer.challenge.as_mut().filter(|challenge| challenge.remaining_sends > 0) else {
-                continue;
-            };
-            if now_ns >= challenge.next_send_ns {
-                send(process, challenge.nonce);
-                challenge.remaining_sends -= 1;
-                challenge.next_send_ns = now_ns + CHALLENGE_INTERVAL_NS;
-            }
-            deadline_ns = deadline_ns.min(challenge.next_send_ns);
-        }
-        deadline_ns
+            let heard = peer
+                .heard
+                .as_ref()
+                .filter(|heard| peer.challenge_nonce.is_none() && (heard.heartbeat.synchronized || !is_urgent));
+            let overdue_ns =
+                heard.map(|heard| heard.received_ns + get_heartbeat_interval_frames(process) as i64 * FRAME_NS * 3 / 2);
+            let backoff = if peer.unanswered_count < CHALLENGE_BACKOFF || is_urgent { 1 } else { CHALLENGE_BACKOFF };
+            let interval_ns = CHALLENGE_INTERVAL_NS * i64::from(backoff);
+            let due_ns = overdue_ns.max(peer.last_challenge_ns.map(|last_ns| last_ns + interval_ns));
+            due_ns.filter(|&due_ns| now_ns < due_ns).unwrap_or_else(|| {
+                send(process, peer.challenge_nonce.unwrap_or(self.last_nonce));
+                (peer.last_challenge_ns, peer.unanswered_count) =
+                    (Some(now_ns), peer.unanswered_count.saturating_add(1));
+                now_ns + interval_ns
+            })
+        });
+        deadlines_ns.min()
     }
 
-    /// Asks each channel and actuator that is not known to be synchronized for a heartbeat, since a blocked command
-    /// would be refused after the loss of two periodic ones.
-    pub fn request_heartbeats(&mut self, now_ns: i64, mut send: impl FnMut(Process, u64)) {
-        if now_ns < self.next_heartbeat_request_ns {
-            return;
-        }
-        self.next_heartbeat_request_ns = now_ns + CHALLENGE_INTERVAL_NS;
-        for process in
-            Process::CHANNELS.into_iter().chain(self.topology.iter_onboard().filter(|process| process.is_actuator()))
-        {
-            if self.get_boot(process, now_ns).is_none() {
-                let challenge = self.peers[process.get_index()].challenge.as_ref();
-                send(process, challenge.map_or(self.last_nonce, |challenge| challenge.nonce));
-            }
-        }
+    pub fn is_running(&self, process: Process, now_ns: i64) -> bool {
+        self.get_recent(process, now_ns).is_some()
     }
 
     /// Returns the latest heartbeat of `process`, unless three in a row are missing.
@@ -141,14 +121,23 @@ impl Monitor {
         self.peers.iter().flat_map(|peer| &peer.heard).any(|heard| now_ns - heard.received_ns < LINK_TIMEOUT_NS)
     }
 
-    /// Returns a lower bound on the aircraft's frame time. It takes the third-highest clock, since one process may
-    /// lie and another's clock may have stepped.
-    pub fn estimate_frame_time_ns(&self, now_ns: i64) -> Option<i64> {
+    /// Returns the third-highest of the synchronized processes' `read_time_ns`, since one process may lie and another's
+    /// clock may have stepped.
+    fn select_time_ns(&self, now_ns: i64, read_time_ns: impl Fn(&Heard) -> i64) -> Option<i64> {
         let heard = self.topology.iter_onboard().filter_map(|process| self.get_synchronized(process, now_ns));
-        let mut offsets_ns: arrayvec::ArrayVec<_, { Process::PEER_COUNT }> =
-            heard.map(|heard| heard.offset_ns).collect();
-        offsets_ns.sort_unstable();
-        offsets_ns.iter().nth_back(2).map(|offset_ns| offset_ns.saturating_add(now_ns))
+        let mut times_ns: arrayvec::ArrayVec<_, { Process::PEER_COUNT }> = heard.map(read_time_ns).collect();
+        times_ns.sort_unstable();
+        times_ns.into_iter().nth_back(2)
+    }
+
+    /// Returns a lower bound on the aircraft's frame time.
+    pub fn estimate_frame_time_ns(&self, now_ns: i64) -> Option<i64> {
+        self.select_time_ns(now_ns, |heard| heard.offset_ns.saturating_add(now_ns))
+    }
+
+    /// Returns a frame that the aircraft has reached. Unlike the estimate, it doesn't depend on the gateway's clock.
+    pub fn get_reported_frame(&self, now_ns: i64) -> Option<Frame> {
+        self.select_time_ns(now_ns, |heard| heard.offset_ns.saturating_add(heard.received_ns)).map(Frame::from_time_ns)
     }
 
     /// P5: returns whether two channels can bind a command. The safe state casts doubt on all earlier heartbeats.
@@ -172,7 +161,7 @@ impl Monitor {
     }
 
     fn get_process_boot(&self, process: Process, now_ns: i64) -> Option<BootId> {
-        let is_challenged = self.peers[process.get_index()].challenge.is_some();
+        let is_challenged = self.peers[process.get_index()].challenge_nonce.is_some();
         self.get_synchronized(process, now_ns).filter(|_| !is_challenged).map(|heard| heard.heartbeat.boot)
     }
 

@@ -1,40 +1,48 @@
 //! One command between its acceptance and its final state.
 //!
-//! `executed`, `refused` and `lost` are said only on proof: the actuator's receipt, or the fact that the command was
-//! never signed. Channels' refusals and timeouts prove nothing, and lead to `unknown`.
+//! A final state needs proof: the actuator's receipt, or the fact that no boot has sent the command. Timeouts prove
+//! nothing, and lead to `unknown`.
 
-use gerrow_record::{CommandSpec, CommandState, Frame, Process, Sequence};
+use gerrow_record::{CommandId, CommandState, Frame, Process, RejectionCause, Sequence};
 
-use super::CommandRecord;
-use crate::MILLISECOND_NS;
-use crate::message::{LogEntry, Message, Outcome};
+use super::{CommandRecord, MAX_TTL_MS};
+use crate::message::{Command, LogEntry, Message, Outcome, SignedCommand};
+use crate::node::{Action, Outbox};
+use crate::{EXECUTION_WINDOW_FRAMES, MILLISECOND_NS};
 
 /// A setpoint waits up to a frame for its binding, so an earlier resend would be the rule.
 const FIRST_RETRY_NS: i64 = 22 * MILLISECOND_NS;
 /// The receipt follows the binding by an fsync at most. It is one datagram, so it is the likeliest to be lost.
 const RECEIPT_RETRY_NS: i64 = 5 * MILLISECOND_NS;
 const MAX_RETRY_NS: i64 = 160 * MILLISECOND_NS;
-/// How long after its deadline a command without a receipt is reported as `unknown`.
-const CLOSURE_TIMEOUT_NS: i64 = 2000 * MILLISECOND_NS;
-const UNKNOWN_RETRY_NS: i64 = 1000 * MILLISECOND_NS;
-/// How many times the controllers are asked for the receipt of a command whose actuator has restarted.
-const INDETERMINATE_INQUIRIES: u8 = 20;
+/// How long after its rejection a command without proof is reported as `unknown`. A cancelled setpoint expires sooner.
+const PROOF_TIMEOUT_NS: i64 = 2000 * MILLISECOND_NS;
+/// How many times the controllers are asked for the receipt of a command whose actuator can't know the outcome.
+const INDETERMINATE_INQUIRIES: u8 = 100;
 
 #[derive(Clone, Debug, Hash)]
 pub struct OpenCommand {
     pub record: CommandRecord,
-    /// When its time to live ends.
-    pub deadline_ns: i64,
-    /// Since when the aircraft has been reachable and unable to take it.
-    pub blocked_since_ns: Option<i64>,
     /// Whether `record` has changed since it was journaled.
     pub is_dirty: bool,
-    /// Whether it comes from the journal of an earlier boot, which may have signed it after that copy was made.
-    is_inherited: bool,
-    /// Whether the aircraft's logs hold its ID with another action or value, so that it must not be signed.
-    pub has_id_conflict: bool,
-    pub next_send_ns: i64,
+    /// When its time to live ends, or when it was rejected.
+    pub deadline_ns: i64,
+    pub is_new_id: bool,
+    /// Whether `record` is from a journal that may be stale, or from a log. A forgotten boot may then have signed,
+    /// renewed or rejected the command, so this one must not sign it.
+    pub may_be_stale: bool,
+    /// Since when the aircraft has been reachable and unable to take it.
+    pub blocked_since_ns: Option<i64>,
+    /// When this boot last signed it.
+    pub signed_ns: Option<i64>,
+    /// Which channels have reported that its receipt is overdue.
+    pub overdue_reports: [bool; 3],
+    /// When each controller acknowledged its refusal.
+    pub stored_ns: [Option<i64>; 2],
+    /// `None` when a send is due at once.
+    pub next_send_ns: Option<i64>,
     retry_ns: i64,
+    has_been_sent: bool,
     /// The frames of each channel's last two bindings.
     bindings: [[Option<Frame>; 2]; 3],
     /// Set once the actuator has answered that it can't know.
@@ -42,134 +50,175 @@ pub struct OpenCommand {
 }
 
 impl OpenCommand {
-    pub fn new(record: CommandRecord, deadline_ns: i64, is_inherited: bool) -> Self {
+    /// `now_unix_ms` is the Unix time at `now_ns`.
+    pub fn new(record: CommandRecord, now_unix_ms: u64, now_ns: i64) -> Self {
+        let ttl_ms = record.ttl_ms.filter(|_| record.rejection_cause.is_none());
+        let remaining_ms = ttl_ms.zip(record.issued_at_ms).map_or(0, |(ttl_ms, issued_at_ms)| {
+            u64::from(ttl_ms.min(MAX_TTL_MS)).saturating_sub(now_unix_ms.saturating_sub(issued_at_ms))
+        });
         Self {
+            has_been_sent: record.signed.is_some(),
             record,
-            deadline_ns,
+            is_dirty: true,
+            deadline_ns: now_ns + remaining_ms as i64 * MILLISECOND_NS,
+            is_new_id: false,
+            may_be_stale: false,
             blocked_since_ns: None,
-            is_dirty: !is_inherited,
-            is_inherited,
-            has_id_conflict: false,
-            next_send_ns: i64::MIN,
+            signed_ns: None,
+            overdue_reports: [false; 3],
+            stored_ns: [None; 2],
+            next_send_ns: None,
             retry_ns: FIRST_RETRY_NS,
             bindings: Default::default(),
             remaining_inquiries: None,
         }
     }
 
-    /// Returns whether the command is signed and no receipt rules out its execution.
-    pub fn may_execute(&self) -> bool {
-        self.record.signed.is_some() && !self.record.state.is_final() && self.remaining_inquiries.is_none()
+    pub fn get_id(&self) -> &CommandId {
+        &self.record.order.id
     }
 
-    pub fn is_closing(&self, now_ns: i64) -> bool {
-        self.record.cancel_requested || now_ns >= self.deadline_ns
+    pub fn get_actuator(&self) -> Process {
+        self.record.order.action.get_actuator()
+    }
+
+    /// Returns the latest version that was signed for execution.
+    pub fn get_sent(&self) -> Option<&Command> {
+        self.record.signed.as_ref().map(|command| &command.body).filter(|body| !body.is_tombstone())
+    }
+
+    pub fn has_version(&self, command: &SignedCommand) -> bool {
+        self.record.get_sequence() == Some(command.body.sequence) && self.record.order == command.body.order
+    }
+
+    pub fn is_rejected(&self) -> bool {
+        self.record.rejection_cause.is_some()
+    }
+
+    pub fn has_receipt(&self) -> bool {
+        self.record.state.is_final() || self.remaining_inquiries.is_some()
     }
 
     pub fn is_finished(&self) -> bool {
         self.record.state.is_final() || self.remaining_inquiries == Some(0)
     }
 
-    pub fn set_state(&mut self, state: CommandState, reason: Option<&str>) {
-        if (self.record.state, self.record.reason.as_deref()) != (state, reason) {
-            (self.record.state, self.record.reason, self.is_dirty) = (state, reason.map(str::to_owned), true);
+    pub fn set_state(&mut self, state: CommandState, reason: Option<String>) {
+        if (self.record.state, &self.record.reason) != (state, &reason) {
+            (self.record.state, self.record.reason, self.is_dirty) = (state, reason, true);
         }
     }
 
-    pub fn check_id_conflict(&mut self, logged: &CommandSpec) {
-        self.has_id_conflict |= logged.id == self.record.order.id && *logged != self.record.order;
+    pub fn journal_changes(&mut self, outbox: &mut Outbox) {
+        if std::mem::take(&mut self.is_dirty) {
+            outbox.actions.push(Action::Journal(Box::new(self.record.clone())));
+        }
     }
 
-    /// Ends a command that this boot has not signed. An earlier boot may have, unless its actuator's log lacks the ID.
-    pub fn give_up_signing(&mut self, has_log: bool, reason: &str) {
-        if !has_log {
-            self.set_state(CommandState::Unknown, Some("not sent; its actuator's log is unreachable"));
-        } else if self.is_inherited {
-            self.remaining_inquiries = Some(0);
-            self.set_state(CommandState::Unknown, Some("it was queued when the gateway stopped, and no log has it"));
-        } else {
-            self.set_state(CommandState::Refused, Some(reason));
+    /// Ends the attempts to execute the command. A version that is already signed may still execute.
+    pub fn reject_command(&mut self, cause: RejectionCause, now_ns: i64) {
+        if !self.is_rejected() && !self.record.state.is_final() {
+            (self.record.rejection_cause, self.is_dirty, self.deadline_ns) = (Some(cause), true, now_ns);
+            (self.next_send_ns, self.retry_ns) = (None, FIRST_RETRY_NS);
         }
     }
 
     pub fn handle_binding(&mut self, channel: usize, frame: Frame, now_ns: i64) {
         self.bindings[channel] = [Some(frame), self.bindings[channel][0]];
         let channel_count = self.bindings.iter().filter(|frames| frames.contains(&Some(frame))).count();
-        if channel_count >= 2 && self.record.state == CommandState::Sent {
-            self.record.bound_frame = Some(frame);
+        if channel_count >= 2 && self.record.state == CommandState::Sent && self.record.first_bound_frame.is_none() {
+            (self.record.bound_frame, self.record.first_bound_frame) = (Some(frame), Some(frame));
             self.set_state(CommandState::Bound, None);
-            (self.next_send_ns, self.retry_ns) = (self.next_send_ns.min(now_ns + RECEIPT_RETRY_NS), RECEIPT_RETRY_NS);
+            self.next_send_ns = self.next_send_ns.min(Some(now_ns + RECEIPT_RETRY_NS));
+            self.retry_ns = RECEIPT_RETRY_NS;
         }
     }
 
-    /// Takes in a verified entry for this command's ID. Returns whether it shows an execution.
-    pub fn handle_entry(&mut self, entry: &LogEntry) -> bool {
-        match entry.get_outcome() {
-            _ if self.record.state.is_final() => {}
-            None => {}
-            Some(
-                outcome @ (Outcome::Executed { bound_frame, executed_frame }
-                | Outcome::Duplicate { bound_frame, executed_frame }),
-            ) => {
+    /// P3: `bound` promises an execution within the window, so the state is withdrawn once `frame` is past that.
+    pub fn expire_binding(&mut self, frame: Frame) {
+        if self.record.state == CommandState::Bound
+            && self.record.bound_frame.take_if(|bound_frame| frame > *bound_frame + EXECUTION_WINDOW_FRAMES).is_some()
+        {
+            self.set_state(CommandState::Sent, None);
+        }
+    }
+
+    /// Takes in a verified entry for this command's ID.
+    pub fn handle_entry(&mut self, entry: &LogEntry, now_ns: i64) {
+        let Some(outcome) = entry.get_outcome().filter(|_| !self.record.state.is_final()) else { return };
+        match outcome {
+            Outcome::Executed { bound_frame, executed_frame } | Outcome::Duplicate { bound_frame, executed_frame } => {
                 // A duplicate's sequence number never executed, so it must not count as the latest setpoint.
-                let is_original = matches!(outcome, Outcome::Executed { .. });
-                self.record.signed = is_original.then(|| entry.command.clone());
+                self.record.signed = matches!(outcome, Outcome::Executed { .. }).then(|| entry.command.clone());
                 (self.record.bound_frame, self.record.executed_frame) = (Some(bound_frame), Some(executed_frame));
+                self.record.first_bound_frame = self.record.first_bound_frame.into_iter().chain([bound_frame]).min();
                 self.set_state(CommandState::Executed, None);
-                return is_original;
             }
-            Some(Outcome::Failed) => self.set_state(CommandState::Failed, Some("its device reported a failure")),
-            Some(Outcome::Closed | Outcome::Rejected { .. }) => {
-                let state = if self.record.bound_frame.is_some() { CommandState::Lost } else { CommandState::Refused };
-                let reason = if self.record.cancel_requested {
-                    "cancelled"
-                } else {
-                    "closed by its actuator before it could execute"
-                };
-                self.set_state(state, Some(reason));
+            Outcome::Failed => self.set_state(CommandState::Failed, Some("its device reported a failure".to_owned())),
+            Outcome::Closed => {
+                // An actuator closes a command unasked only if it names an earlier boot.
+                let cause = self.record.rejection_cause.unwrap_or(RejectionCause::ActuatorRestarted);
+                self.finish_rejection(cause, self.record.first_bound_frame);
             }
-            Some(Outcome::Indeterminate) => {
+            Outcome::Rejected { cause, bound_frame } => self.finish_rejection(cause, bound_frame),
+            Outcome::Indeterminate => {
+                self.reject_command(RejectionCause::ActuatorRestarted, now_ns);
                 self.remaining_inquiries.get_or_insert(INDETERMINATE_INQUIRIES);
-                self.set_state(CommandState::Unknown, Some("its actuator restarted and has no record of the outcome"));
+                let reason = "its actuator restarted and has no record of the outcome";
+                self.set_state(CommandState::Unknown, Some(reason.to_owned()));
             }
         }
-        false
     }
 
-    /// Sends what is due for a signed command, and returns when the next send is.
-    pub fn poll_sends(
-        &mut self,
-        settled_below: Sequence,
-        now_ns: i64,
-        mut send: impl FnMut(&[Process], &Message),
-    ) -> i64 {
-        let Some(command) = self.record.signed.as_ref().filter(|_| !self.is_finished()) else { return i64::MAX };
-        if now_ns < self.next_send_ns {
-            return self.next_send_ns;
-        }
-        let (command, actuator) = (command.clone(), command.get_actuator());
-        let close = self.is_closing(now_ns);
-        if let Some(remaining_inquiries) = &mut self.remaining_inquiries {
-            *remaining_inquiries -= 1;
-            send(&Process::CONTROLLERS, &Message::Inquiry { command, close: false });
-        } else if close {
-            // The controllers may hold the receipt of an actuator that is down.
-            send(&[actuator, Process::CONTROLLERS[0], Process::CONTROLLERS[1]], &Message::Inquiry { command, close });
-        } else {
-            send(&Process::CHANNELS, &Message::Uplink { command: command.clone(), settled_below });
-            if self.retry_ns != FIRST_RETRY_NS {
-                send(&[actuator], &Message::Inquiry { command, close });
+    /// Gives the final state to a command that is proven never to execute.
+    pub fn finish_rejection(&mut self, cause: RejectionCause, bound_frame: Option<Frame>) {
+        (self.record.bound_frame, self.record.first_bound_frame) = (bound_frame, bound_frame);
+        self.record.rejection_cause = Some(cause);
+        self.record.cancel_requested |= cause == RejectionCause::Cancelled;
+        let state = if bound_frame.is_some() { CommandState::Lost } else { CommandState::Refused };
+        self.set_state(state, Some(cause.to_string()));
+    }
+
+    /// Reports a rejected command as `unknown` if its proof is overdue.
+    pub fn check_proof_timeout(&mut self, now_ns: i64) {
+        let is_overdue = now_ns > self.deadline_ns + PROOF_TIMEOUT_NS && self.record.state != CommandState::Unknown;
+        let Some(cause) = self.record.rejection_cause.filter(|_| is_overdue && !self.has_receipt()) else { return };
+        let reason = match self.get_sent() {
+            Some(_) => {
+                format!("its actuator has not said whether it executed; the gateway stopped sending it: {cause}")
             }
-        }
-        let is_unknown = self.record.state == CommandState::Unknown;
-        self.next_send_ns = now_ns + if is_unknown { UNKNOWN_RETRY_NS } else { self.retry_ns };
-        self.retry_ns = (2 * self.retry_ns).min(MAX_RETRY_NS);
-        self.next_send_ns
+            None => {
+                format!("not sent: {cause}; it will be refused once the aircraft confirms that its ID never executed")
+            }
+        };
+        self.record.bound_frame = None;
+        self.set_state(CommandState::Unknown, Some(reason));
     }
 
-    pub fn check_closure_timeout(&mut self, now_ns: i64) {
-        if self.may_execute() && now_ns > self.deadline_ns + CLOSURE_TIMEOUT_NS {
-            self.set_state(CommandState::Unknown, Some("it has expired, and its actuator has not answered"));
+    /// Returns whether a send is due, and then schedules the next one at least `min_retry_ns` later.
+    pub fn poll_retry(&mut self, min_retry_ns: i64, now_ns: i64) -> bool {
+        let is_due = self.next_send_ns <= Some(now_ns);
+        if is_due {
+            self.next_send_ns = Some(now_ns + self.retry_ns.max(min_retry_ns));
+            self.retry_ns = (2 * self.retry_ns).min(MAX_RETRY_NS);
         }
+        is_due
+    }
+
+    /// Sends the command to the channels. A resend also asks the actuator, whose receipt may have been lost.
+    pub fn send_command(&mut self, settled_below: Sequence, mut send: impl FnMut(&[Process], &Message)) {
+        let Some(command) = self.record.signed.clone() else { return };
+        send(&Process::CHANNELS, &Message::Uplink { command: command.clone(), settled_below });
+        if std::mem::replace(&mut self.has_been_sent, true) {
+            send(&[self.get_actuator()], &Message::Inquiry { command, close: false });
+        }
+    }
+
+    /// Has the actuator close a rejected command. The controllers may hold the receipt of an actuator that is down.
+    pub fn send_closure(&mut self, mut send: impl FnMut(&[Process], &Message)) {
+        let Some(command) = self.record.signed.clone() else { return };
+        self.remaining_inquiries = self.remaining_inquiries.map(|count| count.saturating_sub(1));
+        let receivers = [self.get_actuator(), Process::CONTROLLERS[0], Process::CONTROLLERS[1]];
+        send(&receivers, &Message::Inquiry { command, close: true });
     }
 }

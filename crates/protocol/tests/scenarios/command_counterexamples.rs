@@ -1,7 +1,7 @@
 //! Traces that broke earlier designs of the uplink protocol. `CHANNEL_C` is the liar.
 
-use gerrow_protocol::message::{LogEntry, Message, Outcome, Receipt};
-use gerrow_record::{CommandAction, CommandState, Event, FRAME_NS, Note, Process};
+use gerrow_protocol::message::{Command, LogEntry, Message, Outcome, Receipt};
+use gerrow_record::{CommandAction, CommandState, Event, FRAME_NS, Note, Process, RejectionCause};
 
 use crate::harness::*;
 
@@ -29,7 +29,8 @@ fn p2_refusal_by_channels_is_no_proof() {
     aircraft.restart_process(CHANNEL_A, Disk::Empty);
     let command = aircraft.history.find_record("cargo").and_then(|record| record.signed.clone()).unwrap();
     for channel in [CHANNEL_A, CHANNEL_C] {
-        let receipt = Some(Receipt::new(get_keys(channel), &command, Outcome::Closed));
+        let receipt =
+            Some(Receipt { signer: Process::CARGO, ..Receipt::new(get_keys(channel), &command, Outcome::Closed) });
         aircraft.send_message(
             channel,
             Process::GATEWAY,
@@ -129,13 +130,13 @@ fn p2_actuator_recognizes_a_resubmitted_id_that_the_gateway_did_not_import() {
 
 #[test]
 fn p2_id_that_executed_with_another_value_is_refused() {
-    for is_imported in [true, false] {
+    for liar in Process::CONTROLLERS {
         let mut aircraft = Aircraft::start_flying();
         aircraft.set_altitude("climb", 3500.0);
         aircraft.wait_for_state("climb", CommandState::Executed, 10);
         aircraft.rewrite_packets(move |packet| {
             if let Message::LogPage(page) = &mut packet.message {
-                page.entries.retain(|_| is_imported);
+                page.entries.retain(|_| packet.sender != liar);
             }
         });
         aircraft.restart_process(Process::GATEWAY, Disk::Empty);
@@ -145,29 +146,24 @@ fn p2_id_that_executed_with_another_value_is_refused() {
         aircraft.wait_until(200, |aircraft| aircraft.history.get_state("climb").is_some_and(CommandState::is_final));
         let record = aircraft.history.find_record("climb").unwrap();
         assert_eq!((record.order.value, record.executed_frame), (Some(3600.0), None));
-        assert_eq!(record.signed.is_none(), is_imported);
+        assert_eq!(record.rejection_cause, Some(RejectionCause::IdConflict));
         assert_eq!(aircraft.get_applied_record().setpoints.altitude_m, 3500.0);
     }
 }
 
 #[test]
-fn p2_two_boots_of_the_gateway_in_one_frame_have_different_fences() {
+fn p2_forgotten_command_has_expired_before_the_next_boot_signs_or_refuses() {
     let mut aircraft = Aircraft::start_flying();
-    let mut previous_fence = None;
+    aircraft.drop_packets(|packet| matches!(packet.message, Message::Uplink { .. } | Message::Inquiry { .. }));
+    let mut previous: Option<Command> = None;
     for _ in 0..3 {
-        aircraft.traffic.clear();
+        aircraft.release_cargo("cargo");
+        aircraft.wait_for_state("cargo", CommandState::Sent, 100);
+        let command = aircraft.history.find_record("cargo").and_then(|record| record.signed.clone()).unwrap().body;
+        let frame = aircraft.get_frame();
+        assert!(previous.is_none_or(|previous| previous.sequence < command.sequence && previous.expiry + 1 < frame));
+        previous = Some(command);
         aircraft.restart_process(Process::GATEWAY, Disk::Empty);
-        let fence = loop {
-            aircraft.run_for(MILLISECOND_NS);
-            let mut messages = aircraft.traffic.iter().map(|packet| &packet.message);
-            if let Some(fence) = messages.find_map(|message| match message {
-                Message::LogRequest(request) => request.fence,
-                _ => None,
-            }) {
-                break Some(fence);
-            }
-        };
-        assert!(fence > std::mem::replace(&mut previous_fence, fence));
     }
 }
 
@@ -180,8 +176,7 @@ fn p2_executed_id_is_not_refused_by_a_gateway_whose_earlier_boot_missed_its_log(
     Process::CONTROLLERS.into_iter().for_each(|controller| aircraft.restart_process(controller, Disk::Empty));
     aircraft.restart_process(Process::GATEWAY, Disk::Empty);
     aircraft.submit_order("climb", CommandAction::SetAltitude, Some(3500.0), 4000);
-    aircraft.wait_for_state("climb", CommandState::Refused, 400);
-    assert!(aircraft.history.find_record("climb").unwrap().signed.is_some());
+    aircraft.wait_for_state("climb", CommandState::Executed, 100);
     aircraft.clear_filters();
     aircraft.restart_process(Process::GATEWAY, Disk::Keep);
     aircraft.run_frames(100);
@@ -254,7 +249,7 @@ fn p3_command_that_the_active_controller_withholds_executes_within_5_frames() {
 }
 
 #[test]
-fn p3_closures_that_only_one_channel_holds_release_the_successor_without_the_gateway() {
+fn p3_closures_that_only_one_channel_holds_do_not_delay_the_successor() {
     let mut aircraft = Aircraft::start_flying();
     aircraft.kill_process(CHANNEL_C);
     aircraft.drop_packets(|packet| match &packet.message {
@@ -265,7 +260,6 @@ fn p3_closures_that_only_one_channel_holds_release_the_successor_without_the_gat
     let cancelled_ids = ["0", "1", "2", "3", "4", "5"];
     cancelled_ids.into_iter().chain(["last"]).for_each(|id| aircraft.release_cargo(id));
     aircraft.run_frames(1);
-    aircraft.drop_packets(|packet| matches!(packet.message, Message::Uplink { .. }));
     for id in cancelled_ids {
         assert!(aircraft.call_gateway(|uplink, _| uplink.cancel_command(&id.parse().unwrap())));
     }

@@ -22,13 +22,14 @@ fn drop_log_pages(aircraft: &mut Aircraft, senders: &'static [Process]) {
 
 #[test]
 fn p2_executed_command_that_a_stale_journal_shows_as_queued_is_not_refused() {
-    for (disk, expected) in [(Disk::Keep, CommandState::Executed), (Disk::Empty, CommandState::Unknown)] {
+    for erased in Process::CONTROLLERS {
         let mut aircraft = execute_and_erase_actuator();
-        Process::CONTROLLERS.into_iter().for_each(|controller| aircraft.restart_process(controller, disk));
+        aircraft.drop_packets(move |packet| packet.receiver == erased && Process::CONTROLLERS.contains(&packet.sender));
+        aircraft.restart_process(erased, Disk::Empty);
         aircraft.history.journal[0] = CommandRecord::new(aircraft.history.journal[0].order.clone(), Some(10_000));
         aircraft.restart_process(Process::GATEWAY, Disk::Keep);
         aircraft.run_frames(200);
-        assert_eq!(aircraft.history.get_state("cargo"), Some(expected));
+        assert_eq!(aircraft.history.get_state("cargo"), Some(CommandState::Executed));
     }
 }
 
@@ -81,7 +82,7 @@ fn p2_import_without_a_controller_log_does_not_hide_that_log_from_the_next_boot(
 }
 
 #[test]
-fn p2_command_is_not_refused_while_the_gateway_waits_for_a_dead_controller() {
+fn p2_typed_id_waits_for_the_log_of_a_dead_controller_and_a_setpoint_does_not() {
     let mut aircraft = Aircraft::start_flying();
     aircraft.kill_process(Process::CONTROLLERS[1]);
     aircraft.kill_process(Process::CARGO);
@@ -89,22 +90,26 @@ fn p2_command_is_not_refused_while_the_gateway_waits_for_a_dead_controller() {
     aircraft.run_frames(200);
     aircraft.restart_process(Process::CARGO, Disk::Keep);
     aircraft.run_frames(25);
+    aircraft.set_altitude("climb", 3500.0);
+    aircraft.wait_for_state("climb", CommandState::Executed, 10);
     aircraft.release_cargo("cargo");
     aircraft.run_frames(200);
-    assert_eq!(aircraft.history.get_state("cargo"), Some(CommandState::Executed));
+    assert_eq!(aircraft.history.get_state("cargo"), Some(CommandState::Queued));
+    aircraft.restart_process(Process::CONTROLLERS[1], Disk::Keep);
+    aircraft.wait_for_state("cargo", CommandState::Executed, 25);
 }
 
 #[test]
-fn p2_higher_fence_of_an_earlier_boot_does_not_close_new_commands() {
+fn p2_higher_numbers_of_an_earlier_boot_do_not_close_new_commands() {
     let mut aircraft = Aircraft::start_flying();
     // The first boot numbers from a higher frame than the second, as when the aircraft's time has gone back.
     for first_sequence in [Sequence(1 << 60), Sequence(0)] {
         aircraft.first_sequence = first_sequence;
         aircraft.restart_process(Process::GATEWAY, Disk::Empty);
-        aircraft.run_frames(50);
+        let id = first_sequence.0.to_string();
+        aircraft.release_cargo(&id);
+        aircraft.wait_for_state(&id, CommandState::Executed, 100);
     }
-    aircraft.release_cargo("cargo");
-    aircraft.wait_for_state("cargo", CommandState::Executed, 10);
 }
 
 #[test]
@@ -122,15 +127,20 @@ fn p2_closure_under_an_old_sequence_number_does_not_hide_the_execution_under_a_n
         assert_eq!(aircraft.history.count_notes(Note::CommandClosed), 1);
         let stale_journal = aircraft.history.journal.clone();
 
-        // While the only disk with the closure is away, the ID is signed again and executes.
-        aircraft.kill_process(CLOSURE_HOLDER);
+        // While the only process with the closure hides it, the ID is signed again and executes.
         aircraft.clear_filters();
+        aircraft.rewrite_packets(|packet| {
+            if let Message::LogPage(page) = &mut packet.message {
+                page.entries.retain(|_| packet.sender != CLOSURE_HOLDER);
+            }
+        });
         aircraft.restart_process(Process::CARGO, Disk::Empty);
         aircraft.restart_process(Process::GATEWAY, Disk::Empty);
         aircraft.release_cargo("cargo");
         aircraft.wait_for_state("cargo", CommandState::Executed, 200);
 
         aircraft.kill_process(Process::GATEWAY);
+        aircraft.clear_filters();
         aircraft.restart_process(CLOSURE_HOLDER, Disk::Keep);
         aircraft.restart_process(Process::CARGO, Disk::Empty);
         aircraft.run_frames(20);
@@ -152,7 +162,7 @@ fn p2_reordered_log_pages_do_not_delay_the_catch_up() {
         aircraft.wait_for_state("99", CommandState::Executed, 200);
         aircraft.rewrite_packets(move |packet| {
             if let Message::LogPage(page) = &packet.message {
-                packet.delay_ns += (hash_integer(page.after.0) % (max_jitter_ns + 1)) as i64;
+                packet.delay_ns += (hash_integer(page.after.change_number) % (max_jitter_ns + 1)) as i64;
             }
         });
         aircraft.restart_process(Process::GATEWAY, Disk::Empty);

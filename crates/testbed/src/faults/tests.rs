@@ -208,7 +208,7 @@ fn create_delivering_controller(point: TriggerPoint) -> TestNode {
         sequence: Sequence(1),
         expiry: Frame(9),
         predecessor: None,
-        earlier_expiry: frame,
+        v1_earlier_expiry: None,
         actuator_boot: BootId::default(),
     };
     let command = SignedCommand::new(&create_codec(Process::GATEWAY).keys, body);

@@ -85,13 +85,12 @@ impl Adversary {
             9 => (&Process::CHANNELS, Message::StateChunk(self.forge_chunk())),
             10 => (&Process::ACTUATORS, Message::Inquiry { command: self.forge_command(), close: true }),
             11 => {
-                let fence = Some(Sequence(u64::MAX));
-                let after = Sequence(self.draw_element(&EXTREME_INTEGERS));
-                (&Process::ACTUATORS, Message::LogRequest(LogRequest { nonce: 0, after, fence }))
+                let above = Some(Sequence(self.draw_element(&EXTREME_INTEGERS)));
+                (&Process::ACTUATORS, Message::LogRequest(LogRequest { above, ..LogRequest::default() }))
             }
             12 => {
                 let entries = Box::new([self.forge_entry(frame)].into_iter().collect());
-                let page = LogPage { nonce: 0, after: Sequence(0), entries, is_last: true };
+                let page = LogPage { entries, is_last: true, ..LogPage::default() };
                 (&COMPUTERS_AND_GATEWAY[3..], Message::LogPage(page))
             }
             13 => (&Process::COMPUTERS, Message::ClockFloor(frame + 1000)),
@@ -231,7 +230,7 @@ impl Adversary {
                     sequence: Sequence(self.draw_element(&[next_sequence, u64::MAX])),
                     expiry: self.get_frame() + self.draw_element(&[500, u64::MAX]),
                     predecessor: None,
-                    earlier_expiry: Frame(0),
+                    v1_earlier_expiry: None,
                     actuator_boot: observed.map(|command| command.body.actuator_boot).unwrap_or_default(),
                 };
                 if self.is_channel() {
@@ -247,7 +246,11 @@ impl Adversary {
         let command = self.forge_command();
         let executed = Outcome::Executed { bound_frame: frame, executed_frame: frame };
         let outcome = self.draw_element(&[executed, Outcome::Closed, Outcome::Indeterminate]);
-        let receipt = self.generator.random_ratio(3, 4).then(|| Receipt { outcome, signature: self.forge_signature() });
+        let receipt = self.generator.random_ratio(3, 4).then(|| Receipt {
+            outcome,
+            signer: command.get_actuator(),
+            signature: self.forge_signature(),
+        });
         LogEntry { command, receipt }
     }
 

@@ -106,7 +106,7 @@ impl Adversary {
                 (1, _) => Message::Entry(entry.clone()),
                 (2 | 3, Role::Channel(_)) => Message::StateRequest { state_digest, chunk_mask: u64::MAX },
                 (2, Role::Surfaces) => Message::StatusRequest,
-                (2 | 3, _) => Message::LogRequest(LogRequest { nonce, after: Sequence(0), fence: None }),
+                (2 | 3, _) => Message::LogRequest(LogRequest { nonce, ..LogRequest::default() }),
                 (4, _) => Message::ClockProbe { nonce },
                 _ => self.observations.sent.back().map_or(Message::StatusRequest, |envelope| envelope.message.clone()),
             };

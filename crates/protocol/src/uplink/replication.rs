@@ -1,0 +1,126 @@
+//! Copies the journal's final records to a controller, so that they outlive the gateway's disk.
+//!
+//! A record is sent when it becomes final. The controller stores with its entries how far its copy of the journal
+//! reaches, so after its restart on any disk, or the gateway's, the copy resumes from the journal at that point.
+
+use std::collections::BTreeMap;
+
+use arrayvec::ArrayVec;
+use gerrow_record::{Process, Sequence};
+
+use super::JOURNAL_PAGE_RECORDS;
+use crate::MILLISECOND_NS;
+use crate::config::BootId;
+use crate::message::{JournalAck, JournalEntries, LOG_PAGE_ENTRIES, LogEntry, Message};
+
+/// Also the time between two pages of the journal, whose signatures take 2 ms from the gateway's other aircraft.
+const RETRY_NS: i64 = 200 * MILLISECOND_NS;
+/// Past this backlog the records are read from the journal again.
+const MAX_PENDING_ENTRIES: usize = 1024;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Phase {
+    /// The controller has not said how far its copy reaches.
+    Probing,
+    /// The journal's records above `after` are still to be read.
+    Reading {
+        after: Sequence,
+    },
+    Following,
+}
+
+#[derive(Clone, Debug, Hash)]
+pub struct Replication {
+    pub controller: Process,
+    boot: Option<BootId>,
+    phase: Phase,
+    /// When the next probe or the next read of the journal is due.
+    next_step_ns: i64,
+    /// The entries without an acknowledgement, each with the time of its next send.
+    pending: BTreeMap<Sequence, (LogEntry, i64)>,
+    last_acknowledged: Sequence,
+}
+
+impl Replication {
+    pub fn new(controller: Process, now_ns: i64) -> Self {
+        Self {
+            controller,
+            boot: None,
+            phase: Phase::Probing,
+            next_step_ns: now_ns,
+            pending: BTreeMap::new(),
+            last_acknowledged: Sequence(0),
+        }
+    }
+
+    pub fn push_entry(&mut self, entry: LogEntry, now_ns: i64) {
+        if self.pending.len() >= MAX_PENDING_ENTRIES {
+            *self = Self::new(self.controller, now_ns);
+        }
+        self.pending.insert(entry.get_sequence(), (entry, now_ns));
+    }
+
+    pub fn get_journal_request(&self, now_ns: i64) -> Option<Sequence> {
+        let Phase::Reading { after } = self.phase else { return None };
+        (now_ns >= self.next_step_ns && self.pending.len() < JOURNAL_PAGE_RECORDS).then_some(after)
+    }
+
+    /// `next_after` is the last sequence number of a full page, and `None` at the end of the journal.
+    pub fn handle_journal_page(&mut self, entries: &[LogEntry], next_after: Option<Sequence>, now_ns: i64) {
+        entries.iter().for_each(|entry| self.push_entry(entry.clone(), now_ns));
+        self.phase = next_after.map_or(Phase::Following, |after| Phase::Reading { after });
+        self.next_step_ns = now_ns + RETRY_NS;
+    }
+
+    /// Returns the entries that `ack` is the first to acknowledge.
+    pub fn handle_ack(&mut self, ack: &JournalAck, now_ns: i64) -> Vec<LogEntry> {
+        if self.boot != Some(ack.boot) {
+            return Vec::new();
+        }
+        if self.phase == Phase::Probing {
+            (self.phase, self.next_step_ns) = (Phase::Reading { after: ack.through }, now_ns);
+        }
+        let acknowledged: Vec<_> =
+            ack.sequences.iter().filter_map(|sequence| Some(self.pending.remove(sequence)?.0)).collect();
+        self.last_acknowledged = acknowledged.iter().map(LogEntry::get_sequence).fold(self.last_acknowledged, Ord::max);
+        acknowledged
+    }
+
+    /// Returns the sequence number up to which the controller has acknowledged every final record.
+    fn get_copied_through(&self) -> Sequence {
+        let read_through = match self.phase {
+            Phase::Probing => Sequence(0),
+            Phase::Reading { after } => after,
+            Phase::Following => self.last_acknowledged,
+        };
+        self.pending.keys().next().map_or(read_through, |first| read_through.min(Sequence(first.0.saturating_sub(1))))
+    }
+
+    /// Sends what is due to the controller's running `boot`, and returns the next deadline.
+    pub fn poll_sends(&mut self, boot: BootId, now_ns: i64, mut send: impl FnMut(&Message)) -> Option<i64> {
+        if self.boot.replace(boot) != Some(boot) {
+            (self.phase, self.next_step_ns, self.last_acknowledged) = (Phase::Probing, now_ns, Sequence(0));
+        }
+        let through = self.get_copied_through();
+        let mut send_entries = |entries: ArrayVec<_, _>| {
+            send(&Message::JournalEntries(JournalEntries { boot, through, entries: Box::new(entries) }));
+        };
+        if self.phase == Phase::Probing && now_ns >= self.next_step_ns {
+            self.next_step_ns = now_ns + RETRY_NS;
+            send_entries(ArrayVec::new());
+        }
+        let mut due_entries = Vec::new();
+        for (entry, next_send_ns) in self.pending.values_mut().take(JOURNAL_PAGE_RECORDS) {
+            if now_ns >= *next_send_ns {
+                *next_send_ns = now_ns + RETRY_NS;
+                due_entries.push(&*entry);
+            }
+        }
+        due_entries.chunks(LOG_PAGE_ENTRIES).for_each(|chunk| send_entries(chunk.iter().copied().cloned().collect()));
+        // A page that the driver passes in after this poll is sent at the next.
+        let step_ns =
+            if self.get_journal_request(now_ns).is_some() { now_ns + MILLISECOND_NS } else { self.next_step_ns };
+        let step_ns = Some(step_ns).filter(|&step_ns| self.phase != Phase::Following && step_ns > now_ns);
+        self.pending.values().take(JOURNAL_PAGE_RECORDS).map(|&(_, next_send_ns)| next_send_ns).chain(step_ns).min()
+    }
+}

@@ -1,0 +1,100 @@
+//! Keeps each setpoint at the value that an operator issued last.
+
+use gerrow_record::{CommandAction, CommandSpec, CommandState, Event, Note, Process};
+
+use super::open_command::OpenCommand;
+use super::{CommandRecord, DEFAULT_TTL_MS, JournalSummary, Submission, Uplink};
+use crate::MILLISECOND_NS;
+use crate::node::Outbox;
+
+const RESTORE_INTERVAL_NS: i64 = 2000 * MILLISECOND_NS;
+
+/// Each array has one element for each of `CommandAction::SETPOINTS`.
+#[derive(Clone, Debug, Default, Hash)]
+pub struct LatestSetpoints {
+    executed: [Option<CommandRecord>; 3],
+    issued_at_ms: [Option<u64>; 3],
+    last_restore_ns: Option<i64>,
+}
+
+impl LatestSetpoints {
+    pub fn new(journal: &JournalSummary) -> Self {
+        let mut latest = Self::default();
+        journal
+            .executed_setpoints
+            .iter()
+            .flatten()
+            .chain(&journal.open)
+            .for_each(|record| latest.observe_record(record));
+        latest
+    }
+
+    pub fn observe_record(&mut self, record: &CommandRecord) {
+        let Some(index) = record.order.action.get_setpoint_index() else { return };
+        if record.restores.is_none() {
+            self.issued_at_ms[index] = self.issued_at_ms[index].max(record.issued_at_ms);
+        }
+        let latest = &mut self.executed[index];
+        if record.state == CommandState::Executed
+            && latest.as_ref().and_then(CommandRecord::get_sequence) < record.get_sequence()
+        {
+            *latest = Some(record.clone());
+        }
+    }
+
+    /// Returns whether a command for the same setpoint that was issued later has been accepted. An issue time in the
+    /// future shows that the wall clock has stepped back, and supersedes nothing.
+    pub fn is_superseded(&self, submission: &Submission) -> bool {
+        let latest_ms = submission.spec.action.get_setpoint_index().and_then(|index| self.issued_at_ms[index]);
+        submission
+            .issued_at_ms
+            .zip(latest_ms)
+            .is_some_and(|(issued_ms, latest_ms)| issued_ms < latest_ms && latest_ms <= submission.now_unix_ms)
+    }
+}
+
+impl Uplink {
+    /// Returns whether the journal holds the command that set the value of `action` that the aircraft flies.
+    pub(super) fn knows_current_setpoint(&self, action: CommandAction, now_ns: i64) -> bool {
+        let applied = self.monitor.get_surfaces_report(now_ns).and_then(|report| report.applied.as_ref());
+        action.get_setpoint_index().zip(applied).is_some_and(|(index, applied)| {
+            let known = self.setpoints.executed[index].as_ref().and_then(CommandRecord::get_sequence);
+            applied.setpoint_sequences[index] <= known.unwrap_or_default()
+        })
+    }
+
+    /// Repeats each acknowledged setpoint that the lanes' current history doesn't have.
+    pub(super) fn restore_setpoints(&mut self, now_ns: i64, outbox: &mut Outbox) {
+        let is_due = self.setpoints.last_restore_ns.is_none_or(|last_ns| now_ns >= last_ns + RESTORE_INTERVAL_NS)
+            && self.catch_up.has_logs_for(Process::SURFACES);
+        let report = self.monitor.get_surfaces_report(now_ns).filter(|report| is_due && !report.safe_state);
+        let Some(applied) = report.and_then(|report| report.applied.as_ref()) else { return };
+        let (frame, history) = (applied.frame, applied.history.into());
+        for (index, sequence) in applied.setpoint_sequences.into_iter().enumerate() {
+            // Frame numbers can go back between histories. Within one, a report without the setpoint is only older.
+            let is_reverted = |executed: &&CommandRecord| {
+                executed
+                    .signed
+                    .as_ref()
+                    .is_some_and(|command| command.body.sequence > sequence && command.body.actuator_boot != history)
+            };
+            let Some(reverted) = self.setpoints.executed[index].as_ref().filter(is_reverted) else { continue };
+            if self.monitor.get_boot(Process::SURFACES, now_ns) != Some(history)
+                || self.queue.iter().any(|open| open.record.order.action == reverted.order.action)
+            {
+                continue;
+            }
+            let id = format!("restore-{}-{frame}-{index}", self.codec.keys.get_aircraft());
+            let spec = CommandSpec { id: id.try_into().expect("below 64 bytes"), ..reverted.order.clone() };
+            let restores = reverted.restores.clone().or_else(|| Some(reverted.order.id.clone()));
+            let now_unix_ms = self.started_unix_ms + ((now_ns - self.started_ns) / MILLISECOND_NS) as u64;
+            let record =
+                CommandRecord { restores, ..CommandRecord::from(&Submission::new(spec, DEFAULT_TTL_MS, now_unix_ms)) };
+            let mut open = OpenCommand::new(record, now_unix_ms, now_ns);
+            open.is_new_id = true;
+            self.queue.push_back(open);
+            self.setpoints.last_restore_ns = Some(now_ns);
+            outbox.record_event(Event::Note { frame, note: Note::SetpointRestored });
+        }
+    }
+}
