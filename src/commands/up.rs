@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use gerrow_fleet::supervisor::{SupervisorConfig, run_service};
-use gerrow_fleet::{ApiAddress, Fleet, GatewaySettings, HostKeys, read_or_create_secret};
+use gerrow_fleet::{ApiAddress, Fleet, GatewaySettings, HostKeys, read_mirrored_secret};
 use gerrow_law::Law;
 use gerrow_record::Topology;
 
@@ -78,7 +78,7 @@ pub fn run_command(arguments: Arguments, law: &Arc<dyn Law>) -> anyhow::Result<E
     let directory = &arguments.service.data_directory;
     fs::create_dir_all(directory).with_context(|| format!("cannot create the directory {}", directory.display()))?;
     // The stored commands and receipts are signed, so a later start in this directory needs the same keys.
-    let keys = HostKeys::derive_for_host(&fleet, 0, &read_or_create_secret(&directory.join("fleet.secret"))?)?;
+    let keys = HostKeys::derive_for_host(&fleet, 0, &read_mirrored_secret(&directory.join("fleet.secret"))?)?;
     run_service(arguments.service.create_config(fleet, 0, keys, law.as_ref()))?;
     Ok(ExitCode::SUCCESS)
 }

@@ -8,6 +8,8 @@ use std::path::Path;
 use anyhow::{Context, bail, ensure};
 use gerrow_protocol::keys::{KeyRing, KeyRingV1, derive_key_rings};
 use gerrow_record::{Process, Topology};
+use gerrow_runtime::files::find_quarantine_path;
+use gerrow_runtime::print_warning;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
@@ -16,6 +18,7 @@ use crate::{Fleet, ProcessId};
 /// Followed by the version, the hash of the rest, and `HostKeys` in postcard. Version 1 holds only the rings.
 const MAGIC: &[u8] = b"gerrow keys\n";
 const VERSION: u8 = 2;
+const SECRET_COPY_VERSION: u8 = 1;
 const MAX_FILE_BYTES: u64 = 1 << 30;
 
 /// The keys of the processes that one host runs, and no others.
@@ -118,9 +121,42 @@ pub fn read_or_create_secret(path: &Path) -> anyhow::Result<[u8; 32]> {
     if fs::metadata(path).is_err_and(|error| error.kind() == ErrorKind::NotFound) {
         let mut secret = [0; 32];
         getrandom::fill(&mut secret).map_err(anyhow::Error::msg)?;
-        create_private_file(path, (hex::encode(secret) + "\n").as_bytes())?;
+        create_private_file(path, &encode_secret(&secret))?;
     }
     read_hexadecimal_key(path)
+}
+
+/// As [`read_or_create_secret`], with a copy that has a checksum, from which a damaged file is restored. A changed
+/// digit would otherwise change every key unnoticed, and void the signatures of the stored commands.
+pub fn read_mirrored_secret(path: &Path) -> anyhow::Result<[u8; 32]> {
+    let copy_path = path.with_added_extension("copy");
+    let encode_copy = |secret: &[u8; 32]| [secret, blake3::hash(secret).as_slice(), &[SECRET_COPY_VERSION]].concat();
+    let copy_bytes = read_private_file(&copy_path).unwrap_or_default();
+    let copy = copy_bytes.first_chunk().copied().filter(|secret| encode_copy(secret) == copy_bytes);
+    let secret = copy.map_or_else(|| read_or_create_secret(path), Ok)?;
+    let result = match copy {
+        None => restore_private_file(&copy_path, &encode_copy(&secret)),
+        Some(_) if read_hexadecimal_key(path).ok() != copy => restore_private_file(path, &encode_secret(&secret)),
+        Some(_) => Ok(()),
+    };
+    result.unwrap_or_else(|error| print_warning!("warning: {error:#}"));
+    Ok(secret)
+}
+
+fn encode_secret(secret: &[u8; 32]) -> Vec<u8> {
+    (hex::encode(secret) + "\n").into_bytes()
+}
+
+fn restore_private_file(path: &Path, bytes: &[u8]) -> anyhow::Result<()> {
+    if path.exists() {
+        let (name, quarantine_path) = (path.display(), find_quarantine_path(path));
+        fs::rename(path, &quarantine_path).with_context(|| format!("cannot rename the invalid file {name}"))?;
+        print_warning!(
+            "warning: {name} is invalid, and is restored from its copy. It is kept as {}; check the disk.",
+            quarantine_path.display()
+        );
+    }
+    create_private_file(path, bytes)
 }
 
 /// Returns the key in a file of 64 hexadecimal digits.

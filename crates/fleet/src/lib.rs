@@ -17,7 +17,7 @@ use gerrow_record::{Process, Topology};
 
 pub use addresses::AddressBook;
 pub use file::{DisabledRelays, read_bounded_file};
-pub use keys::{HostKeys, read_hexadecimal_key, read_or_create_secret};
+pub use keys::{HostKeys, read_hexadecimal_key, read_mirrored_secret, read_or_create_secret};
 pub use placement::compute_gateway_aircraft;
 
 pub const MAX_AIRCRAFT_COUNT: u32 = 100_000;
