@@ -58,7 +58,8 @@ impl Outputs {
 
     /// Returns whether there was a frame to mark.
     pub fn mark_missed_before(&mut self, frame: Frame, context: &mut Context) -> bool {
-        let first = *self.marked_through.get_or_insert(frame - 1) + 1;
+        // P4: without its flight record, a lane can't tell whether an earlier boot applied the current frame.
+        let first = *self.marked_through.get_or_insert(frame) + 1;
         if first >= frame {
             return false;
         }

@@ -110,10 +110,11 @@ pub enum ByzantineMode {
     Stuck,
     Bias,
     Nan,
+    Omit,
 }
 
 impl ByzantineMode {
-    pub const ALL: [Self; 11] = [
+    pub const ALL: [Self; 12] = [
         Self::WrongOutput,
         Self::CorruptState,
         Self::Equivocate,
@@ -125,6 +126,7 @@ impl ByzantineMode {
         Self::Stuck,
         Self::Bias,
         Self::Nan,
+        Self::Omit,
     ];
 
     pub fn get_name(self) -> &'static str {
@@ -140,6 +142,7 @@ impl ByzantineMode {
             Self::Stuck => "stuck",
             Self::Bias => "bias",
             Self::Nan => "nan",
+            Self::Omit => "omit",
         }
     }
 

@@ -8,6 +8,8 @@ use super::file::{MAX_DURATION_S, check_range};
 const MAX_DELAY_MS: f64 = 60_000.0;
 /// Between dedicated machines on one switch.
 const DEFAULT_HOP_MS: [f64; 2] = [0.1, 0.3];
+/// The extremes of either profile.
+const PROFILE_HOP_MS: [f64; 2] = [0.23, 143.0];
 
 /// The `[disk]` table.
 #[derive(Clone, Debug, PartialEq, Deserialize)]
@@ -73,7 +75,7 @@ impl DiskConditions {
 
 impl MachineConditions {
     pub fn get_hop_range_ms(&self) -> [f64; 2] {
-        self.hop_ms.unwrap_or(DEFAULT_HOP_MS)
+        self.hop_ms.unwrap_or(if self.profile.is_some() { PROFILE_HOP_MS } else { DEFAULT_HOP_MS })
     }
 
     pub(super) fn validate_ranges(&self) -> anyhow::Result<()> {

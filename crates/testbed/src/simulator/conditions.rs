@@ -24,7 +24,9 @@ const BYZANTINE_GAP_S: f64 = 3.0;
 
 const CANCELLATION_DELAY_NS: [f64; 2] = [3e5, 1e9];
 
-const SINGLE_TARGETS: [&str; 10] = [
+const SINGLE_TARGETS: [&str; 12] = [
+    r#""lane""#,
+    r#""lane""#,
     r#""computer""#,
     r#""computer""#,
     r#""channel""#,
@@ -37,6 +39,7 @@ const SINGLE_TARGETS: [&str; 10] = [
     r#""gateway""#,
 ];
 
+const HOST: &str = r#""host""#;
 const TWO_CHANNELS: &str = r#"["channel", "channel"]"#;
 const BOTH_CONTROLLERS: &str = r#"["controller:0", "controller:1"]"#;
 const DISCRETE_ACTUATORS: &str = r#"["actuator:cargo", "actuator:engine", "actuator:fuel"]"#;
@@ -56,15 +59,22 @@ const GROUP_TARGETS: [&str; 10] = [
     COMPUTERS_AND_SURFACES,
 ];
 
+const THREE_LANE_TARGETS: [&str; 4] =
+    [r#"["lane", "lane"]"#, r#"["lane", "lane"]"#, r#"["lane", "controller"]"#, r#"["lane", "channel", "sensor"]"#];
+
 /// Faults that matter only at one moment of a command's life, which independent arrivals almost never hit. Each is
 /// triggered by a command: its kind, its targets, and the range of its `duration_ms`.
-const COMMAND_FAULTS: [(&str, &[&str], [f64; 2]); 6] = [
+const COMMAND_FAULTS: [(&str, &[&str], [f64; 2]); 8] = [
     // The gateway forgets a command in flight, and is back before the client resubmits it.
     ("kill", &[r#""gateway""#, r#"["gateway", "actuator"]"#], [5.0, 300.0]),
     // The command executes, and the gateway hears nothing until after its expiry.
     ("partition", &[r#""gateway""#], [2000.0, 15_000.0]),
     // The intent is written, and no later binding renews its window.
     ("pause", &[BOTH_CONTROLLERS, TWO_CHANNELS], [100.0, 3000.0]),
+    // The actuator has checked the window, and actuates after its end.
+    ("pause", &[DISCRETE_ACTUATORS], [50.0, 3000.0]),
+    // The gateway resumes with requests and datagrams that are overdue.
+    ("pause", &[r#""gateway""#], [100.0, 15_000.0]),
     // The actuator is back within the window.
     ("kill", &[DISCRETE_ACTUATORS], [1.0, 60.0]),
     ("kill", &[BOTH_CONTROLLERS], [5.0, 3000.0]),
@@ -78,6 +88,8 @@ struct Drawing {
     aircraft_count: u32,
     duration_s: f64,
     has_non_repeatable: bool,
+    has_three_lanes: bool,
+    host_count: usize,
 }
 
 /// Returns the TOML text of the scenario for `seed`.
@@ -86,10 +98,20 @@ pub fn draw_scenario_text(seed: u64) -> String {
     let aircraft_count = *[1, 2, 4].choose(&mut random).expect("the list is not empty");
     let duration_s = f64::from(AIRCRAFT_SECONDS_PER_SEED / aircraft_count);
     let text = format!("aircraft = {aircraft_count}\nduration_s = {duration_s}\n");
-    let mut drawing = Drawing { random, text, aircraft_count, duration_s, has_non_repeatable: false };
+    let mut drawing = Drawing {
+        random,
+        text,
+        aircraft_count,
+        duration_s,
+        has_non_repeatable: false,
+        has_three_lanes: seed % 2 == 1,
+        host_count: 1,
+    };
+    drawing.draw_machines();
     drawing.draw_links();
     drawing.draw_tuning();
     drawing.draw_disk();
+    drawing.draw_devices();
     drawing.draw_uplinks();
     drawing.draw_benign_faults();
     drawing.draw_command_faults();
@@ -145,6 +167,30 @@ impl Drawing {
     fn draw_choice_key(&mut self, key: &str, choices: &[&str]) {
         let value = self.draw_choice(choices);
         self.write_key(key, value);
+    }
+
+    fn draw_machines(&mut self) {
+        self.host_count = self.draw_choice(if self.has_three_lanes { &[1, 3, 5, 6, 6, 7] } else { &[1, 1, 1, 5] });
+        self.write_key("surface_lanes", if self.has_three_lanes { 3 } else { 1 });
+        self.write_key("hosts", self.host_count);
+        if self.host_count > 1 {
+            self.write_table("[machines]");
+            match self.random.random_range(0..4) {
+                0 => self.draw_choice_key("profile", &[r#""shared_two_cores""#, r#""shared_four_cores""#]),
+                1 => {}
+                _ => self.write_key("hop_ms", "[0.7, 2.2]"),
+            }
+        }
+    }
+
+    fn draw_devices(&mut self) {
+        self.write_table("[devices]");
+        self.draw_key("duplicate", 0.2, 0.01, 0.5);
+        self.draw_key("failure", 0.2, 0.01, 0.5);
+        if self.draw_bool(0.2) {
+            self.draw_key("loss", 0.7, 0.005, 0.4);
+            self.draw_key("jitter_ms", 0.7, 0.5, 300.0);
+        }
     }
 
     fn draw_links(&mut self) {
@@ -215,9 +261,15 @@ impl Drawing {
         let all_kinds = ["pause", "kill", "kill", "partition", "clock"];
         let kinds: Vec<_> = all_kinds.into_iter().filter(|_| self.draw_bool(0.6)).collect();
         for _ in 0..self.random.random_range(0..=2 * kinds.len()) {
-            let kind = self.draw_choice(&kinds);
+            let kind =
+                Some(self.draw_choice(&kinds)).filter(|&kind| kind != "pause" || self.draw_bool(0.8)).unwrap_or("spin");
             let is_group = kind != "clock" && self.draw_bool(0.3);
-            let targets: &[&str] = if is_group { &GROUP_TARGETS } else { &SINGLE_TARGETS };
+            let targets: &[&str] = match is_group {
+                _ if self.host_count > 1 && self.draw_bool(0.3) => &[HOST],
+                true if self.has_three_lanes && self.draw_bool(0.4) => &THREE_LANE_TARGETS,
+                true => &GROUP_TARGETS,
+                false => &SINGLE_TARGETS,
+            };
             // A long outage outlasts the gateway's timeouts and the commands' expiry.
             let duration_ms = if self.draw_bool(0.2) { [3000.0, 20_000.0] } else { [5.0, 3000.0] };
             let is_triggered = self.has_non_repeatable && self.draw_bool(0.35);
@@ -248,7 +300,8 @@ impl Drawing {
         self.write_key("duration_ms", duration_ms);
         // One entry's faults are in progress for about a quarter of the time at most, so that the aircraft flies.
         let per_minute = self.draw_magnitude(1.0, 120.0).min((15_000.0 / duration_ms).ceil());
-        self.write_key("per_minute", per_minute * f64::from(self.aircraft_count));
+        // A host's fault hits several aircraft at once.
+        self.write_key("per_minute", per_minute * if targets == [HOST] { 1.0 } else { f64::from(self.aircraft_count) });
         self.write_key("overlap", overlap);
         if is_triggered {
             self.write_key("trigger", r#""command""#);
@@ -258,11 +311,18 @@ impl Drawing {
 
     fn draw_fault_parameters(&mut self, kind: &str) {
         match kind {
-            "kill" => self.draw_choice_key("disk", &[r#""keep""#, r#""stale""#, r#""empty""#]),
+            "kill" => self.draw_choice_key("disk", &[r#""keep""#, r#""stale""#, r#""damaged""#, r#""empty""#]),
             "partition" => {
                 self.draw_choice_key("one_way", &["false", "true"]);
                 if self.draw_bool(0.6) {
-                    let peers = [r#""channel""#, r#""controller""#, r#""actuator""#, r#"["channel:0", "sensor:1"]"#];
+                    let peers = [
+                        r#""channel""#,
+                        r#""controller""#,
+                        r#""actuator""#,
+                        r#""lane""#,
+                        r#"["lane:0", "controller:1"]"#,
+                        r#"["channel:0", "sensor:1"]"#,
+                    ];
                     self.draw_choice_key("peers", &peers);
                 }
             }

@@ -42,7 +42,10 @@ pub struct Simulation {
     scenario: Scenario,
     fleet: Fleet,
     schedule: Schedule,
+    /// The simulator writes one record for all hosts.
     manifest: Manifest,
+    /// Tells the checker the simulated hosts.
+    placed_manifest: Manifest,
     law: Arc<dyn Law>,
     /// With drawn conditions the client also cancels commands, and ends each flight with a new command for each
     /// actuator. A scenario file's report counts only what the file asks for.
@@ -54,7 +57,9 @@ impl Simulation {
         ensure!(scenario.airframe.external.is_none(), "`airframe.external` runs in real time; use `gerrow run`");
         let schedule = Schedule::new(&scenario, &law.get_description().initial_setpoints);
         let manifest = scenario.create_manifest(FlightKind::Sim, law.get_description().clone(), &schedule);
-        let simulation = Self { fleet: scenario.create_fleet(), scenario, schedule, manifest, law, is_drawn: false };
+        let (fleet, mut placed_manifest) = (scenario.create_fleet(), manifest.clone());
+        fleet.describe_placement(&mut placed_manifest);
+        let simulation = Self { fleet, scenario, schedule, manifest, placed_manifest, law, is_drawn: false };
         simulation.create_airframe(0)?;
         Ok(simulation)
     }
@@ -116,7 +121,7 @@ impl Simulation {
 
     /// Flies and checks one aircraft, and shows each event to `observe_event` in time order.
     pub fn check_aircraft(&self, aircraft: u32, mut observe_event: impl FnMut(&TimedEvent)) -> FlownAircraft {
-        let mut checker = AircraftChecker::new(aircraft, Arc::clone(&self.law), &self.manifest);
+        let mut checker = AircraftChecker::new(aircraft, Arc::clone(&self.law), &self.placed_manifest);
         let mut sink = |event| {
             observe_event(&event);
             checker.observe_event(event);

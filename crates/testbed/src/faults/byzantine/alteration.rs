@@ -23,6 +23,7 @@ impl Adversary {
         let original = (envelope.sent_ns, envelope.message.clone());
         match (episode.mode, &mut envelope.message) {
             (ByzantineMode::Late, _) => return self.delay_message(episode, envelope, outbox),
+            (ByzantineMode::Omit, _) => return self.omit_input(episode, envelope),
             (ByzantineMode::Replay, _) if self.draw_boolean() => return Treatment::Withheld,
             (ByzantineMode::Forge, message) => self.falsify_report(message),
             (ByzantineMode::Equivocate, _) => self.equivocate_message(episode, envelope, outbox),
@@ -64,8 +65,10 @@ impl Adversary {
                     .map(|vote| vote.as_ref().filter(|vote| vote.record == *record).map(|vote| vote.proof.clone()));
                 if proofs.iter().flatten().count() == 2 {
                     let delivery = Delivery { record: record.clone(), proofs };
+                    // Successive certificates, and so the different ones of a frame, go to different lanes.
+                    self.certificate_count += 1;
                     self.send_message(
-                        self.transmitter.get_keys().get_topology().get_lanes(),
+                        &[self.get_lanes()[self.certificate_count % self.get_lanes().len()]],
                         Message::Delivery(delivery),
                         outbox,
                     );
@@ -81,11 +84,7 @@ impl Adversary {
                     _ => proofs[(index + 1) % 3] = Some(self.transmitter.create_vote(record.clone(), 0).proof),
                 }
                 let delivery = Delivery { record, proofs };
-                self.send_message(
-                    self.transmitter.get_keys().get_topology().get_lanes(),
-                    Message::Delivery(delivery),
-                    outbox,
-                );
+                self.send_message(self.get_lanes(), Message::Delivery(delivery), outbox);
             }
             // Each peer hears its own parent and samples back; once a frame, or two liars would never stop.
             (Equivocate, Role::Channel(index), Message::Exchange(exchange))
@@ -124,7 +123,7 @@ impl Adversary {
         let votes = self.observations.votes.each_ref();
         let proofs = votes.map(|vote| Some(vote.as_ref().map_or(own_proof.clone(), |vote| vote.proof.clone())));
         let delivery = Delivery { record, proofs };
-        self.send_message(self.transmitter.get_keys().get_topology().get_lanes(), Message::Delivery(delivery), outbox);
+        self.send_message(self.get_lanes(), Message::Delivery(delivery), outbox);
     }
 
     /// Returns a sensor's faulty reading, which is the same for every receiver.
@@ -197,10 +196,15 @@ impl Adversary {
             Message::Exchange(exchange) => self.equivocate_exchange(exchange, receiver_index),
             Message::Vote(vote) => {
                 self.send_colluding_votes(vote, receiver, outbox);
-                match self.generator.random_range(0..3) {
+                match self.generator.random_range(0..4) {
                     0 if is_deceived => *vote = self.create_wrong_vote(vote),
-                    // The controller can't check the proof, so it counts a vote that `surfaces` rejects.
+                    // The controller can't check the proof, so it counts a vote that the lanes reject.
                     1 => vote.proof = Proof([self.forge_tag(); 3].into()),
+                    2 => {
+                        let valid_index = self.generator.random_range(0..self.get_lanes().len());
+                        let other_tags = vote.proof.0.iter_mut().enumerate().filter(|(index, _)| *index != valid_index);
+                        other_tags.for_each(|(_, tag)| *tag = Tag::default());
+                    }
                     _ => {}
                 }
             }

@@ -59,9 +59,9 @@ impl Adversary {
                 let vote = self.transmitter.create_vote(self.forge_base_record(frame), 0);
                 let delivery =
                     Delivery { record: self.forge_record(frame), proofs: [(); 3].map(|()| Some(vote.proof.clone())) };
-                (&[Process::SURFACES], Message::Delivery(delivery))
+                (self.get_lanes(), Message::Delivery(delivery))
             }
-            4 => (&[Process::SURFACES], Message::Recovery(Some(self.forge_seal(frame)))),
+            4 => (self.get_lanes(), Message::Recovery(Some(self.forge_seal(frame)))),
             5 => {
                 let command = self.forge_command();
                 (

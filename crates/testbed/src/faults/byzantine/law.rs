@@ -11,7 +11,7 @@ use crate::faults::ByzantineMode;
 #[derive(Default)]
 struct Shared {
     mode: Option<ByzantineMode>,
-    /// The state before the latest step, kept while equivocating.
+    /// The state before the latest step, kept in the modes that recompute it.
     input_state: Vec<u8>,
 }
 
@@ -65,7 +65,7 @@ impl Law for FaultyLaw {
         let step = self.inner.compute_step(state, samples, setpoints, next_state)?;
         let mut shared = self.lock_shared();
         match shared.mode {
-            Some(ByzantineMode::Equivocate) => state.clone_into(&mut shared.input_state),
+            Some(ByzantineMode::Equivocate | ByzantineMode::Omit) => state.clone_into(&mut shared.input_state),
             Some(ByzantineMode::CorruptState) if !next_state.is_empty() => {
                 // The hash selects the bit, so that a repeated computation gives the same wrong record.
                 let bit_index = u128::from_le_bytes(hash_bytes(next_state).0) as usize % (next_state.len() * 8);

@@ -8,6 +8,7 @@ mod alteration;
 mod forgery;
 mod law;
 mod observations;
+mod omission;
 mod timing;
 mod transmitter;
 
@@ -79,6 +80,8 @@ pub struct Adversary {
     next_injection_ns: i64,
     delayed: DelayQueue,
     altered_count: u64,
+    /// The true certificates that it has delivered ahead of its state machine.
+    certificate_count: usize,
 }
 
 impl Adversary {
@@ -97,6 +100,7 @@ impl Adversary {
             next_injection_ns: 0,
             delayed: DelayQueue::default(),
             altered_count: 0,
+            certificate_count: 0,
         }
     }
 
@@ -215,6 +219,10 @@ impl Adversary {
         Frame::from_time_ns(self.get_frame_time_ns())
     }
 
+    fn get_lanes(&self) -> &'static [Process] {
+        self.transmitter.get_keys().get_topology().get_lanes()
+    }
+
     fn is_channel(&self) -> bool {
         matches!(self.process.get_role(), Role::Channel(_))
     }
@@ -229,9 +237,9 @@ impl Adversary {
 
     /// Returns the onboard process or gateway that is `selector` modulo their number, skipping this process.
     fn select_peer(&self, selector: u32) -> Process {
-        let distance = 1 + selector as usize % (gerrow_record::Topology::ONE_LANE.count_peers() - 1);
-        Process::from_index((self.process.get_index() + distance) % gerrow_record::Topology::ONE_LANE.count_peers())
-            .expect("a peer's index")
+        let peer_count = self.transmitter.get_keys().get_topology().count_peers();
+        let distance = 1 + selector as usize % (peer_count - 1);
+        Process::from_index((self.process.get_index() + distance) % peer_count).expect("a peer's index")
     }
 
     fn draw_peer(&mut self) -> Process {

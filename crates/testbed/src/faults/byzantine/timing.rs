@@ -78,7 +78,7 @@ impl Adversary {
             self.send_message(&[receiver], message, outbox);
         }
         if let Some(sealed) = self.observations.oldest_seal.clone() {
-            self.send_message(&[Process::SURFACES], Message::Recovery(Some(sealed)), outbox);
+            self.send_message(self.get_lanes(), Message::Recovery(Some(sealed)), outbox);
         }
     }
 

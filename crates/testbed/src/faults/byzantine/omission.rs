@@ -1,0 +1,29 @@
+//! The mode `omit`: every message is well-formed and could be the result of loss, and always favours one outcome.
+
+use gerrow_protocol::message::Message;
+use gerrow_record::Process;
+
+use super::{Adversary, Envelope, Episode, Treatment};
+
+impl Adversary {
+    /// A channel denies having one sensor's sample, a sensor leaves out one channel, and a controller serves only one
+    /// lane of three and denies having its log.
+    pub(super) fn omit_input(&mut self, episode: Episode, envelope: &mut Envelope) -> Treatment {
+        let index = episode.variant as usize % 3;
+        match &mut envelope.message {
+            Message::Sample(_) if envelope.receiver == Process::CHANNELS[index] => return Treatment::Withheld,
+            Message::Exchange(exchange) => exchange.samples[index] = None,
+            Message::Vote(vote) => {
+                let mut samples = vote.record.inputs.samples.clone();
+                samples[index] = None;
+                let Some(record) = self.law.recompute_record(&vote.record, samples) else { return Treatment::Withheld };
+                *vote = self.transmitter.create_vote(record, vote.repair_round);
+            }
+            Message::Delivery(_) if self.get_lanes().len() == 1 => return Treatment::Withheld,
+            Message::Delivery(_) => envelope.receiver = Process::LANES[index],
+            Message::LogPage(page) => page.entries.clear(),
+            _ => return Treatment::Unchanged,
+        }
+        Treatment::Altered
+    }
+}
