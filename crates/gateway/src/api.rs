@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 /// Why a request failed. Only `Unavailable` leaves open whether a command was stored.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum ApiError {
     #[error("{0}")]
     Invalid(String),
@@ -118,6 +118,8 @@ pub struct Command {
     #[schema(value_type = String)]
     pub state: CommandState,
     pub bound_frame: Option<u64>,
+    /// The first frame to which two channels bound it, also if that binding has lapsed.
+    pub first_bound_frame: Option<u64>,
     pub executed_frame: Option<u64>,
     pub reason: Option<String>,
     /// The position among its aircraft's accepted submissions, from 1; null if this journal saw no submission.
@@ -146,6 +148,7 @@ impl Command {
             ttl_ms: None,
             state: CommandState::Unknown,
             bound_frame: None,
+            first_bound_frame: None,
             executed_frame: None,
             reason: None,
             position: None,
@@ -340,4 +343,6 @@ pub enum Update {
     Command(Arc<Command>),
     /// A change of an aircraft's mode, or of a process's health, pid or activity.
     Aircraft(Arc<Aircraft>),
+    /// The journal has been replaced with the leader's, so any command may have changed.
+    Reload,
 }

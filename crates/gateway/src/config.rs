@@ -8,6 +8,7 @@ use std::sync::atomic::AtomicBool;
 use gerrow_law::LawDescription;
 use gerrow_protocol::config::NodeConfig;
 use gerrow_record::Process;
+use serde::{Deserialize, Serialize};
 
 pub struct GatewayConfig {
     /// Consecutive aircraft, in ascending order.
@@ -18,6 +19,10 @@ pub struct GatewayConfig {
     pub link_address: SocketAddr,
     /// The TCP address of the HTTP API. The MAVLink ports use the same IP address.
     pub listen_address: SocketAddr,
+    /// Every replica of the journal, in the same order on each. It is empty or has one element for a group of one.
+    pub replicas: Vec<ReplicaLink>,
+    /// The index of this process in `replicas`.
+    pub replica_index: usize,
     /// Holds the journal and the MAVLink adapter's state.
     pub data_directory: PathBuf,
     /// The file of `gerrow token`. Tokens are required if it exists, and beyond loopback.
@@ -36,4 +41,14 @@ pub struct AircraftLink {
     pub node: NodeConfig,
     /// By process index: the address of the prompt socket, then that of the background socket.
     pub addresses: [[SocketAddr; 2]; Process::PEER_COUNT],
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ReplicaLink {
+    /// The TCP address on which the replica listens to its peers.
+    pub address: SocketAddr,
+    /// The base URL of its HTTP API.
+    pub url: String,
+    /// The key that it shares with this process.
+    pub key: [u8; 32],
 }

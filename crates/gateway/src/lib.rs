@@ -1,7 +1,7 @@
 //! The ground gateway: journal, HTTP API, MAVLink and console.
 //!
-//! The driver thread owns the UDP socket and every aircraft's state machine. A second thread commits to the journal.
-//! HTTP and MAVLink run on Tokio, and reach both through a [`Gateway`].
+//! The driver thread owns the UDP socket and every aircraft's state machine. A second thread runs the journal's
+//! replica, and a third writes it. HTTP and MAVLink run on Tokio, and reach them through a [`Gateway`].
 
 #![forbid(unsafe_code)]
 
@@ -16,6 +16,7 @@ mod journal;
 mod mavlink;
 mod metrics;
 pub mod operators;
+mod replication;
 mod setpoints;
 mod status;
 
@@ -24,15 +25,17 @@ use std::net::SocketAddr;
 use anyhow::{Context, Result, bail, ensure};
 use gerrow_protocol::uplink::Uplink;
 use gerrow_record::TimedEvent;
-use gerrow_runtime::clock::read_monotonic_ns;
 
-pub use config::{AircraftLink, GatewayConfig};
+pub use config::{AircraftLink, GatewayConfig, ReplicaLink};
 pub use driver::UplinkNode;
-use driver::{Committer, Driver, Effects, Slot};
+use driver::{Committer, Driver, Effects};
 pub use handle::Gateway;
 pub use journal::get_state_name;
 use journal::{JournalReader, JournalWriter};
 use operators::Authenticator;
+use replication::Membership;
+
+const MILLISECOND_NS: i64 = 1_000_000;
 
 /// Runs the gateway on the calling thread until `config.stop_requested` is set.
 ///
@@ -55,19 +58,15 @@ pub fn run_gateway<N: UplinkNode>(
 
     let directory = config.data_directory;
     let describe_failure = || format!("cannot use the journal in {}", directory.display());
-    let writer = JournalWriter::open_journal(&directory).with_context(describe_failure)?;
+    let (writer, verification_results) = JournalWriter::open_journal(&directory).with_context(describe_failure)?;
     let reader = JournalReader::open_journal(&directory).with_context(describe_failure)?;
-    let mut slots = Vec::new();
-    for (link, aircraft) in config.aircraft.into_iter().zip(first_aircraft..) {
-        let summary = reader.read_summary(aircraft).with_context(describe_failure)?;
-        let uplink = Uplink::new(link.node, summary, read_monotonic_ns());
-        slots.push(Slot::new(wrap_uplink(aircraft, uplink), link.addresses));
-    }
-
     let (inbox_sender, inbox) = driver::create_inbox()?;
-    let committer = Committer::spawn_thread(writer, inbox_sender.clone())?;
-    let statuses = slots.iter().map(Slot::get_status);
-    let gateway = Gateway::new(first_aircraft, statuses, config.law, directory.clone(), inbox_sender);
+    let group_name =
+        format!("{} {first_aircraft} {} {}", journal::VERSION, config.aircraft.len(), config.replicas.len());
+    let membership = Membership { replicas: config.replicas, own_index: config.replica_index, group_name };
+    let (group, replica_threads) = replication::start_replica(membership, writer, inbox_sender)?;
+    let statuses = config.aircraft.iter().map(driver::create_initial_status);
+    let gateway = Gateway::new(first_aircraft, statuses, config.law, directory.clone(), group.clone());
 
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(2).thread_name("api").enable_all().build()?;
@@ -77,7 +76,21 @@ pub fn run_gateway<N: UplinkNode>(
     }
     http::start_server(config.listen_address, gateway.clone(), authenticator)?;
 
+    tokio::spawn(gateway.clone().merge_diverged_copies());
+
     let records_client_events = config.record_client_events;
-    let effects = Effects { socket, committer, recorder: &mut record_event, records_client_events };
-    Driver::new(&gateway, slots, effects, reader).run_until_stopped(&inbox, &config.stop_requested)
+    let committer = Committer::default();
+    let effects = Effects { socket, group, committer, recorder: &mut record_event, records_client_events };
+    let driver = Driver::new(&gateway, config.aircraft, &mut wrap_uplink, effects, reader);
+    match driver.run_until_stopped(&inbox, &verification_results, &config.stop_requested) {
+        Ok(true) => replica_threads.stop_threads(),
+        // The journal's thread may be waiting for a hung disk.
+        Ok(false) => {}
+        Err(error) if journal::is_damage(&error) => {
+            journal::mark_as_damaged(&directory, &error).with_context(describe_failure)?;
+            bail!("the journal in {} is damaged ({error:#}); the next start rebuilds it", directory.display());
+        }
+        Err(error) => return Err(error.context(describe_failure())),
+    }
+    Ok(())
 }

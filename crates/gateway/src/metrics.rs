@@ -1,7 +1,6 @@
 //! Prometheus metrics. Labels hold aircraft numbers and fixed names, never a client's text.
 
 use std::sync::atomic::AtomicU64;
-use std::time::Duration;
 
 use gerrow_protocol::uplink::{AircraftMode, Health};
 use gerrow_record::CommandState;
@@ -32,10 +31,13 @@ pub struct Metrics {
     stages: Family<Label<&'static str>, Counter>,
     restored_setpoints: Counter,
     acknowledgement_seconds: Histogram,
-    commit_seconds: Histogram,
+    pub commit_seconds: Histogram,
     responses: Family<Label<u16>, Counter>,
     pub commands_in_flight: Gauge,
     pub journal_failing: Gauge,
+    pub is_leader: Gauge,
+    pub member_count: Gauge,
+    pub replica_count: Gauge,
     pub received_datagrams: Counter,
 }
 
@@ -60,6 +62,9 @@ impl Default for Metrics {
             responses: Family::default(),
             commands_in_flight: Gauge::default(),
             journal_failing: Gauge::default(),
+            is_leader: Gauge::default(),
+            member_count: Gauge::default(),
+            replica_count: Gauge::default(),
             received_datagrams: Counter::default(),
         }
     }
@@ -70,8 +75,7 @@ impl Metrics {
         self.responses.get_or_create(&[("status", status)]).inc();
     }
 
-    pub fn observe_commit(&self, duration: Duration, committed: &[Committed]) {
-        self.commit_seconds.observe(duration.as_secs_f64());
+    pub fn count_stages(&self, committed: &[Committed]) {
         for Committed { command, first_new_stage } in committed {
             for stage in &command.stages[*first_new_stage..] {
                 self.stages.get_or_create(&[("state", get_state_name(stage.state))]).inc();
@@ -94,6 +98,9 @@ impl Metrics {
         registry.register("acknowledgement_seconds", "Acceptance to receipt", self.acknowledgement_seconds.clone());
         registry.register("journal_commit_seconds", "Duration of a transaction", self.commit_seconds.clone());
         registry.register("journal_failing", "1 while the journal can't be written", self.journal_failing.clone());
+        registry.register("replica_is_leader", "1 on the leading replica", self.is_leader.clone());
+        registry.register("replicas", "Replicas of this gateway", self.replica_count.clone());
+        registry.register("healthy_replicas", "Reachable replicas that have caught up", self.member_count.clone());
         registry.register("http_responses", "Responses by status", self.responses.clone());
         registry.register("received_datagrams", "Datagrams from aircraft", self.received_datagrams.clone());
 

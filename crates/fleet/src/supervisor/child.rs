@@ -140,6 +140,8 @@ impl GatewayProcess<'_> {
             link_address: peers[Process::GATEWAY.get_index()].prompt.into(),
             listen_address: gateway.listen_address,
             data_directory: launch.data_directory.clone(),
+            replicas: gateway.replicas.clone(),
+            replica_index: gateway.replica_index,
             token_file: gateway.token_file.clone(),
             mavlink_base_port: gateway.mavlink_base_port,
             mavlink_signing_key: gateway.mavlink_signing_key,

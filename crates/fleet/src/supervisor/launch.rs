@@ -12,6 +12,7 @@ use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 
 use anyhow::{Context, anyhow};
+use gerrow_gateway::ReplicaLink;
 use gerrow_protocol::config::{BootId, Fingerprint, NodeConfig, Tuning};
 use gerrow_protocol::keys::KeyRing;
 use gerrow_record::Process;
@@ -59,6 +60,8 @@ pub struct Membership {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct GatewayLaunch {
     pub listen_address: SocketAddr,
+    pub replicas: Vec<ReplicaLink>,
+    pub replica_index: usize,
     pub token_file: PathBuf,
     pub mavlink_base_port: Option<u16>,
     pub mavlink_signing_key: Option<[u8; 32]>,

@@ -6,6 +6,7 @@ use std::ops::Range;
 use std::path::PathBuf;
 
 use anyhow::Context;
+use gerrow_gateway::ReplicaLink;
 use gerrow_gateway::operators::TOKEN_FILE_NAME;
 use gerrow_law::MAX_STATE_BYTES;
 use gerrow_protocol::config::{Fingerprint, guess_clock_offset_ns};
@@ -201,9 +202,16 @@ fn get_ring_bytes(process: Process) -> usize {
 
 fn prepare_gateway(config: &SupervisorConfig, addresses: &AddressBook, aircraft: u32) -> anyhow::Result<GatewayLaunch> {
     let (settings, replicas) = (config.fleet.get_gateway(aircraft), addresses.list_replicas(aircraft));
-    let own = replicas.iter().find(|replica| replica.host_index == config.host_index).expect("this host has a replica");
+    let replica_index =
+        replicas.iter().position(|replica| replica.host_index == config.host_index).expect("this host has a replica");
+    let links = replicas.iter().filter_map(|replica| {
+        let key = config.keys.get_host_key(replica.host_index)?;
+        Some(ReplicaLink { address: replica.link.into(), url: format!("http://{}", replica.api), key })
+    });
     Ok(GatewayLaunch {
-        listen_address: limits::probe_listen_address(own.api)?,
+        listen_address: limits::probe_listen_address(replicas[replica_index].api)?,
+        replicas: links.collect(),
+        replica_index,
         token_file: settings.token_file.clone().unwrap_or_else(|| config.directory.join(TOKEN_FILE_NAME)),
         mavlink_base_port: settings.mavlink_base_port,
         mavlink_signing_key: settings.mavlink_signing_key_file.as_deref().map(read_hexadecimal_key).transpose()?,

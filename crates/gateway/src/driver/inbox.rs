@@ -3,39 +3,85 @@
 use std::os::fd::OwnedFd;
 use std::sync::{Arc, mpsc};
 
-use gerrow_record::{CommandId, CommandSpec};
+use gerrow_protocol::uplink::{AircraftStatus, Submission};
+use gerrow_record::CommandId;
 use rustix::event::{EventfdFlags, eventfd};
+use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
-use super::commit::CommitResult;
 use crate::api::{ApiError, Command};
+use crate::journal::{Applied, Entry, ValueEdit};
 
 pub enum Input {
-    Request(Request),
-    Commit(CommitResult),
+    /// It is dropped unanswered unless this replica leads `term` until the answer.
+    Request {
+        term: u64,
+        request: Request,
+    },
+    /// The term that this replica leads from now on, if any.
+    Leadership(Option<u64>),
+    Applied(Applied),
+    /// The journal may have been replaced with the leader's.
+    Reloaded,
+    /// From the leader, for each aircraft.
+    Statuses(Vec<AircraftStatus>),
+    /// Why the journal can't be written, or `None` when it can again.
+    WriteFailure(Option<String>),
+    /// The gateway stops if this shows damage.
+    ReadFailure(anyhow::Error),
 }
 
-/// `aircraft` is in the gateway's range.
+pub type ReplySender = oneshot::Sender<Result<Reply, ApiError>>;
+
 pub struct Request {
-    pub aircraft: u32,
-    pub id: CommandId,
     pub operation: Operation,
-    pub reply: oneshot::Sender<Result<Command, ApiError>>,
+    pub reply: ReplySender,
 }
 
+/// What only the leader can do. `aircraft` is in the gateway's range.
+#[derive(Clone, Serialize, Deserialize)]
 pub enum Operation {
     Submit {
-        order: CommandSpec,
-        ttl_ms: u32,
-        /// The part of `ttl_ms` that has passed in the hold of a starting gateway.
-        held_ms: u32,
+        aircraft: u32,
+        submission: Submission,
         operator: String,
     },
     Cancel {
+        id: CommandId,
         operator: String,
     },
-    /// Reply with the stored command.
-    Read,
+    /// Finds an ID that the journal may still be importing from the aircraft.
+    Find(CommandId),
+    Edit(ValueEdit),
+    Merge(Vec<Entry>),
+}
+
+impl Operation {
+    /// An earlier leader may have signed the ID, so it is no longer known to be new.
+    pub fn mark_as_retry(&mut self) {
+        if let Self::Submit { submission, .. } = self {
+            submission.is_new_id = false;
+        }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Reply {
+    /// The command after a commit that the request caused, which proves that the replica still led.
+    Written(Command),
+    /// The command as the replica holds it. A newer leader may have changed it.
+    Found(Command),
+    /// Whether the edit took effect.
+    Edited(bool),
+}
+
+impl Reply {
+    pub fn into_command(self) -> Command {
+        match self {
+            Self::Written(command) | Self::Found(command) => command,
+            Self::Edited(_) => unreachable!("an operation on a command is answered with that command"),
+        }
+    }
 }
 
 #[derive(Clone)]

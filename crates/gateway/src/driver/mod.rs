@@ -1,4 +1,4 @@
-//! The thread that drives one [`Uplink`] for each aircraft.
+//! The thread that drives one [`Uplink`] for each aircraft while this replica leads, and publishes all changes.
 //!
 //! 400 aircraft send about 10,000 heartbeats a second, and a wake-up costs far more than a heartbeat. After a pass
 //! that received something the driver therefore ignores its socket and its timers for an interval, and handles what
@@ -6,13 +6,15 @@
 
 mod commit;
 mod inbox;
+mod leadership;
 mod requests;
-mod startup;
+mod statuses;
 
 use std::borrow::BorrowMut;
 use std::collections::{BTreeSet, HashSet};
 use std::net::{SocketAddr, UdpSocket};
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
@@ -21,13 +23,17 @@ use gerrow_protocol::uplink::{AircraftStatus, Uplink};
 use gerrow_protocol::wire::{MAX_DATAGRAM_BYTES, peek_header};
 use gerrow_record::{CommandId, Event, Process, TimedEvent};
 use gerrow_runtime::clock::read_monotonic_ns;
+use gerrow_runtime::watchdog;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
-use crate::Gateway;
-use crate::journal::{Change, JournalReader};
+use crate::journal::{Change, JournalReader, is_damage};
+use crate::replication::Group;
+use crate::{AircraftLink, Gateway};
 pub use commit::Committer;
-pub use inbox::{Inbox, InboxSender, Input, Operation, Request, create_inbox};
-use startup::StartupHold;
+pub use inbox::{Inbox, InboxSender, Input, Operation, Reply, ReplySender, Request, create_inbox};
+use leadership::StartupHold;
+use statuses::StatusTable;
+pub use statuses::create_initial_status;
 
 /// The least time between two passes, with and without commands in flight.
 const BUSY_INTERVAL_NS: i64 = 400_000;
@@ -50,18 +56,15 @@ pub trait UplinkNode: Node + BorrowMut<Uplink> {
 impl UplinkNode for Uplink {}
 
 /// One aircraft's node and timer.
-pub struct Slot<N> {
+struct Slot<N> {
     node: N,
-    addresses: [[SocketAddr; 2]; Process::PEER_COUNT],
     deadline_ns: i64,
+    /// Whether the journal has imported this aircraft's logs in the current epoch.
+    is_complete: bool,
 }
 
 impl<N: UplinkNode> Slot<N> {
-    pub fn new(node: N, addresses: [[SocketAddr; 2]; Process::PEER_COUNT]) -> Self {
-        Self { node, addresses, deadline_ns: 0 }
-    }
-
-    pub fn get_status(&self) -> AircraftStatus {
+    fn get_status(&self) -> AircraftStatus {
         self.node.borrow().get_status(self.read_local_ns())
     }
 
@@ -73,6 +76,7 @@ impl<N: UplinkNode> Slot<N> {
 /// Where the nodes' actions go.
 pub struct Effects<'a> {
     pub socket: UdpSocket,
+    pub group: Group,
     pub committer: Committer,
     pub recorder: &'a mut dyn FnMut(u32, TimedEvent),
     pub records_client_events: bool,
@@ -83,14 +87,21 @@ impl Effects<'_> {
         (self.recorder)(aircraft, TimedEvent { process, time_ns, event });
     }
 
-    /// A failed send is a lost datagram, which the protocol repeats.
+    /// A failed send is a lost datagram, which the protocol repeats. An aircraft reports to the replica that last sent
+    /// to it, so a leader that may have been replaced stays silent.
     fn send_datagram(&self, address: SocketAddr, datagram: &[u8]) {
-        let _ = self.socket.send_to(datagram, address);
+        if self.group.has_lease() {
+            let _ = self.socket.send_to(datagram, address);
+        }
     }
 }
 
 pub struct Driver<'a, N> {
     gateway: &'a Gateway,
+    links: Vec<AircraftLink>,
+    wrap_uplink: &'a mut dyn FnMut(u32, Uplink) -> N,
+    /// The term that this replica leads. Without one there are no slots.
+    term: Option<u64>,
     slots: Vec<Slot<N>>,
     /// Each slot's deadline and index.
     timers: BTreeSet<(i64, usize)>,
@@ -99,30 +110,52 @@ pub struct Driver<'a, N> {
     reader: JournalReader,
     ids_in_flight: HashSet<CommandId>,
     startup_hold: Option<StartupHold>,
+    statuses: StatusTable,
+    write_failure: Option<String>,
 }
 
 impl<'a, N: UplinkNode> Driver<'a, N> {
-    pub fn new(gateway: &'a Gateway, slots: Vec<Slot<N>>, effects: Effects<'a>, reader: JournalReader) -> Self {
-        let timers = slots.iter().enumerate().map(|(index, slot)| (slot.deadline_ns, index)).collect();
+    pub fn new(
+        gateway: &'a Gateway,
+        links: Vec<AircraftLink>,
+        wrap_uplink: &'a mut dyn FnMut(u32, Uplink) -> N,
+        effects: Effects<'a>,
+        reader: JournalReader,
+    ) -> Self {
         Self {
             gateway,
-            slots,
-            timers,
+            statuses: StatusTable::new(links.iter().map(create_initial_status).collect(), read_monotonic_ns()),
+            links,
+            wrap_uplink,
+            term: None,
+            slots: Vec::new(),
+            timers: BTreeSet::new(),
             outbox: Outbox::default(),
             effects,
             reader,
             ids_in_flight: HashSet::new(),
-            startup_hold: Some(StartupHold::new()),
+            startup_hold: None,
+            write_failure: None,
         }
     }
 
-    pub fn run_until_stopped(mut self, inbox: &Inbox, stop_requested: &AtomicBool) -> Result<()> {
-        self.record_start()?;
+    /// Returns whether every write has committed. It fails when the journal turns out to be damaged.
+    pub fn run_until_stopped(
+        mut self,
+        inbox: &Inbox,
+        verification_results: &Receiver<Result<()>>,
+        stop_requested: &AtomicBool,
+    ) -> Result<bool> {
+        for aircraft in self.gateway.get_aircraft_range() {
+            let event = Event::Started { pid: std::process::id() };
+            self.effects.record_event(aircraft, Process::GATEWAY, read_monotonic_ns(), event);
+        }
         let mut status_deadline_ns = 0;
         let mut indexes = Vec::new();
         while !stop_requested.load(Ordering::Relaxed) {
-            inbox.queue.try_iter().for_each(|input| self.handle_input(input));
-            self.effects.committer.start_commit();
+            watchdog::begin_work(read_monotonic_ns());
+            inbox.queue.try_iter().try_for_each(|input| self.handle_input(input))?;
+            self.start_commit();
             let datagram_count = self.receive_datagrams(&mut indexes);
             let now_ns = read_monotonic_ns();
             indexes.extend(self.timers.range(..(now_ns, usize::MAX)).map(|&(_, index)| index));
@@ -130,40 +163,66 @@ impl<'a, N: UplinkNode> Driver<'a, N> {
             indexes.dedup();
             indexes.drain(..).for_each(|index| self.poll_node(index));
             self.poll_startup_hold();
-            self.effects.committer.start_commit();
+            self.start_commit();
             if now_ns >= status_deadline_ns {
                 status_deadline_ns = now_ns + STATUS_INTERVAL_NS;
-                for (aircraft, slot) in self.gateway.get_aircraft_range().zip(&self.slots) {
-                    self.gateway.publish_status(aircraft, slot.get_status());
+                anyhow::ensure!(self.effects.group.is_running(), "the journal's replica has stopped");
+                if let Ok(Err(error)) = verification_results.try_recv() {
+                    self.handle_input(Input::ReadFailure(error))?;
                 }
+                self.mark_imports();
+                self.publish_statuses(now_ns);
             }
             if datagram_count < MAX_PASS_DATAGRAMS {
                 self.wait_for_input(inbox, status_deadline_ns, datagram_count > 0);
             }
         }
-        self.shut_down(inbox);
-        Ok(())
+        watchdog::end_work();
+        Ok(self.shut_down(inbox))
     }
 
-    fn record_start(&mut self) -> Result<()> {
-        for aircraft in self.gateway.get_aircraft_range() {
-            let event = Event::Started { pid: std::process::id() };
-            self.effects.record_event(aircraft, Process::GATEWAY, read_monotonic_ns(), event);
-        }
-        // The last boot may have died between a commit and its events. A client may see a state twice, too.
-        for command in self.reader.list_last_transaction()? {
-            if self.gateway.get_aircraft_range().contains(&command.aircraft) {
-                self.effects.record_client_events(&command, 0);
-            }
-        }
-        Ok(())
-    }
-
-    fn handle_input(&mut self, input: Input) {
+    fn handle_input(&mut self, input: Input) -> Result<()> {
         match input {
-            Input::Request(request) => self.handle_request(request),
-            Input::Commit(result) => self.handle_commit(result),
+            Input::Request { term, request } if Some(term) == self.term => self.handle_request(request, false),
+            Input::Leadership(term) => self.change_leadership(term)?,
+            Input::Applied(applied) => self.handle_applied(applied),
+            Input::Reloaded => {
+                self.ids_in_flight.clear();
+                self.gateway.publish_reload();
+            }
+            Input::Statuses(statuses) => {
+                let now_ns = read_monotonic_ns();
+                self.statuses.observe_leader_statuses(statuses, now_ns);
+                self.publish_statuses(now_ns);
+            }
+            Input::WriteFailure(failure) => self.handle_write_failure(failure),
+            Input::ReadFailure(error) if is_damage(&error) => return Err(error),
+            Input::Request { .. } | Input::ReadFailure(_) => {}
         }
+        Ok(())
+    }
+
+    fn start_commit(&mut self) {
+        if let Some((term, transaction)) = self.term.zip(self.effects.committer.start_commit()) {
+            self.effects.group.propose_transaction(term, &transaction);
+        }
+    }
+
+    fn publish_statuses(&mut self, now_ns: i64) {
+        if self.term.is_some() && self.statuses.observe_own_statuses(self.slots.iter().map(Slot::get_status), now_ns) {
+            self.effects.group.resign_leadership();
+        }
+        let statuses = self.statuses.list_statuses(now_ns);
+        if self.term.is_some() {
+            self.effects.group.broadcast_statuses(&statuses);
+        }
+        for (aircraft, status) in self.gateway.get_aircraft_range().zip(statuses) {
+            self.gateway.publish_status(aircraft, status);
+        }
+        let (metrics, group) = (self.gateway.get_metrics(), &self.effects.group);
+        metrics.is_leader.set(self.term.is_some().into());
+        metrics.replica_count.set(group.membership.count_replicas() as i64);
+        metrics.member_count.set(group.count_members() as i64);
     }
 
     /// Passes the waiting datagrams to their nodes, adds those to `indexes`, and returns how many datagrams there were.
@@ -175,7 +234,8 @@ impl<'a, N: UplinkNode> Driver<'a, N> {
         {
             datagram_count += 1;
             let datagram = &buffer[..byte_count];
-            if let Some(header) = peek_header(datagram)
+            if self.term.is_some()
+                && let Some(header) = peek_header(datagram)
                 && self.gateway.get_aircraft_range().contains(&header.aircraft)
             {
                 let index = self.get_index(header.aircraft);
@@ -188,14 +248,15 @@ impl<'a, N: UplinkNode> Driver<'a, N> {
     }
 
     fn wait_for_input(&self, inbox: &Inbox, status_deadline_ns: i64, has_received: bool) {
-        let is_busy = !self.ids_in_flight.is_empty() || self.effects.committer.is_committing();
-        let idle_interval_ns = (BUFFERED_HEARTBEATS_NS / self.slots.len() as i64).min(MAX_IDLE_INTERVAL_NS);
+        let is_busy = !self.ids_in_flight.is_empty() || !self.effects.committer.is_idle();
+        let idle_interval_ns = (BUFFERED_HEARTBEATS_NS / self.links.len() as i64).min(MAX_IDLE_INTERVAL_NS);
         let interval_ns = if is_busy { idle_interval_ns.min(BUSY_INTERVAL_NS) } else { idle_interval_ns };
         let deadline_ns = self.timers.first().map_or(i64::MAX, |&(deadline_ns, _)| deadline_ns).min(status_deadline_ns);
         let timeout_ns = if has_received { 0 } else { deadline_ns.saturating_sub(read_monotonic_ns()) };
         let timeout = Timespec { tv_sec: 0, tv_nsec: timeout_ns.clamp(interval_ns, STATUS_INTERVAL_NS) };
         let mut descriptors =
             [PollFd::new(&inbox.event_descriptor, PollFlags::IN), PollFd::new(&self.effects.socket, PollFlags::IN)];
+        watchdog::end_work();
         // An interrupted wait is an early pass.
         let _ = poll(&mut descriptors[..if has_received { 1 } else { 2 }], Some(&timeout));
         if !descriptors[0].revents().is_empty() {
@@ -203,20 +264,19 @@ impl<'a, N: UplinkNode> Driver<'a, N> {
         }
     }
 
-    fn shut_down(mut self, inbox: &Inbox) {
+    fn shut_down(mut self, inbox: &Inbox) -> bool {
         (0..self.slots.len()).for_each(|index| self.call_node(index, N::shut_down));
         let deadline = Instant::now() + FINAL_COMMIT_TIMEOUT;
-        self.effects.committer.start_commit();
-        while self.effects.committer.is_committing() {
-            match inbox.queue.recv_timeout(deadline.saturating_duration_since(Instant::now())) {
-                Ok(Input::Commit(result)) => self.handle_commit(result),
-                Ok(Input::Request(_)) => {}
-                // Nobody has seen what is not durable, so this equals a crash, which the next boot repairs.
-                Err(_) => return,
+        // Nobody has seen what is not durable, so an early end equals a crash, which the next leader repairs.
+        while !self.effects.committer.is_idle() && Instant::now() < deadline {
+            self.start_commit();
+            match inbox.queue.recv_timeout(Duration::from_nanos(BUSY_INTERVAL_NS as u64)) {
+                Ok(Input::Applied(applied)) => self.handle_applied(applied),
+                Ok(Input::Leadership(_)) => break,
+                _ => {}
             }
-            self.effects.committer.start_commit();
         }
-        self.effects.committer.stop_thread();
+        self.effects.committer.is_idle()
     }
 
     fn get_index(&self, aircraft: u32) -> usize {
@@ -224,7 +284,15 @@ impl<'a, N: UplinkNode> Driver<'a, N> {
     }
 
     fn poll_node(&mut self, index: usize) {
-        let deadline_ns = self.call_node(index, N::poll).deadline_ns;
+        let mut deadline_ns = self.call_node(index, N::poll).deadline_ns;
+        let uplink: &mut Uplink = self.slots[index].node.borrow_mut();
+        if let Some(after) = uplink.get_journal_request() {
+            match self.reader.list_records(self.gateway.get_aircraft_range().start + index as u32, after) {
+                Ok(records) => uplink.handle_journal_page(after, &records),
+                Err(error) => drop(self.gateway.report_read_error(error)),
+            }
+            deadline_ns = self.call_node(index, N::poll).deadline_ns;
+        }
         let previous_ns = std::mem::replace(&mut self.slots[index].deadline_ns, deadline_ns);
         if previous_ns != deadline_ns {
             self.timers.remove(&(previous_ns, index));
@@ -240,7 +308,7 @@ impl<'a, N: UplinkNode> Driver<'a, N> {
         for action in self.outbox.actions.drain(..) {
             match action {
                 Action::Send { receiver, class, datagram } => {
-                    let Some(addresses) = slot.addresses.get(receiver.get_index()) else { continue };
+                    let Some(addresses) = self.links[index].addresses.get(receiver.get_index()) else { continue };
                     let (address, datagram) = (addresses[class as usize], &self.outbox.bytes[datagram]);
                     if !self.effects.committer.hold_datagram(aircraft, address, datagram) {
                         self.effects.send_datagram(address, datagram);
@@ -248,7 +316,7 @@ impl<'a, N: UplinkNode> Driver<'a, N> {
                 }
                 Action::Record(event) => self.effects.record_event(aircraft, Process::GATEWAY, now_ns, event),
                 Action::Journal(record) => {
-                    self.effects.add_write(aircraft, record.order.id.clone(), Change::Record(record));
+                    self.effects.committer.add_write(aircraft, record.order.id.clone(), Change::Record(record));
                 }
                 Action::Actuate(_) | Action::Append(_) | Action::Rewrite(_) => {}
             }

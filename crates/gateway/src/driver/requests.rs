@@ -3,95 +3,114 @@
 //! A request is answered from the journal only. One that causes a write is parked with that write's batch and
 //! handled again after the commit, when it finds its own row as any resubmission would.
 
-use gerrow_protocol::uplink::Submission;
+use gerrow_protocol::uplink::{CommandRecord, Submission};
 use gerrow_record::{CommandId, CommandSpec, CommandState, Event, Frame, Process};
 use gerrow_runtime::clock::read_monotonic_ns;
 use gerrow_runtime::print_warning;
 
-use super::commit::CommitResult;
-use super::inbox::{Operation, Request};
+use super::commit::ParkedRequest;
+use super::inbox::{Operation, Reply, Request};
 use super::{Driver, Effects, UplinkNode};
-use crate::api::{ApiError, Command};
-use crate::handle::convert_read_error;
-use crate::journal::{Change, Committed, Write, read_unix_time_us};
+use crate::api::{ApiError, Command, read_unix_time_ms};
+use crate::journal::{Applied, Change, Committed, ValueEdit};
+
+enum Progress {
+    Done(Box<Command>),
+    /// The request waits for the commit of this ID's writes.
+    Parked {
+        id: CommandId,
+        has_written: bool,
+    },
+    /// The request waits for the end of the startup hold.
+    Held,
+    /// The request is answered by the commit of this edit.
+    Editing(ValueEdit),
+}
 
 impl<N: UplinkNode> Driver<'_, N> {
-    pub(super) fn handle_request(&mut self, mut request: Request) {
-        let result = self.apply_request(&mut request);
-        if let Some(result) = result.transpose() {
-            let _ = request.reply.send(result);
-        } else if let Some(batch) = self.effects.committer.find_command_batch(&request.id) {
-            batch.requests.push(request);
-        } else if let Some(hold) = &mut self.startup_hold {
-            hold.add_submission(request);
-        }
-    }
-
-    /// Returns `None` if the request must wait for a write of its ID, or for the end of the startup hold.
-    fn apply_request(&mut self, request: &mut Request) -> Result<Option<Command>, ApiError> {
-        let Request { aircraft, ref id, .. } = *request;
-        let stored = self.reader.find_command(id).map_err(convert_read_error)?;
-        let index = self.get_index(aircraft);
-        match (&request.operation, stored) {
-            (Operation::Submit { order, ttl_ms, .. }, Some(stored)) => {
-                check_resubmission(&stored, aircraft, order, *ttl_ms).map(|()| Some(stored))
+    pub(super) fn handle_request(&mut self, request: Request, has_written: bool) {
+        let result = match self.perform_operation(&request.operation, has_written) {
+            Ok(Progress::Done(command)) if has_written => Ok(Reply::Written(*command)),
+            Ok(Progress::Done(command)) => Ok(Reply::Found(*command)),
+            Ok(Progress::Parked { id, has_written }) => {
+                let batch = self.effects.committer.find_command_batch(&id).expect("the ID has a write");
+                return batch.requests.push(ParkedRequest { request, has_written });
             }
-            (Operation::Submit { order, ttl_ms, held_ms, operator }, None) => {
-                self.effects.check_journal()?;
-                if self.startup_hold.is_none() && self.effects.committer.find_command_batch(id).is_none() {
-                    let slot = &mut self.slots[index];
-                    let now_ns = slot.read_local_ns();
-                    let now_unix_ms = read_unix_time_us() / 1000;
-                    let submission = Submission {
-                        spec: order.clone(),
-                        ttl_ms: *ttl_ms,
-                        issued_at_ms: None,
-                        received_at_ms: now_unix_ms.saturating_sub((*held_ms).into()),
-                        now_unix_ms,
-                        is_new_id: false,
-                    };
-                    let result = slot.node.borrow_mut().submit_command(now_ns, submission);
-                    result.map_err(|error| ApiError::Overloaded(error.to_string()))?;
-                    let change =
-                        Change::Submitted { order: order.clone(), ttl_ms: *ttl_ms, operator: operator.clone() };
-                    self.effects.add_write(aircraft, id.clone(), change);
-                    self.poll_node(index);
-                }
-                Ok(None)
-            }
-            (Operation::Cancel { operator }, Some(stored)) if !stored.state.is_final() => {
-                self.effects.check_journal()?;
-                if self.slots[index].node.borrow_mut().cancel_command(id) {
-                    self.effects.add_write(aircraft, id.clone(), Change::Cancelled { operator: operator.clone() });
-                    self.poll_node(index);
-                }
-                request.operation = Operation::Read;
-                Ok(self.effects.committer.find_command_batch(id).is_none().then_some(stored))
-            }
-            (_, Some(stored)) => Ok(Some(stored)),
-            (_, None) => Err(ApiError::NotFound(format!("the journal holds no command {:?}", id.as_str()))),
-        }
-    }
-
-    pub(super) fn handle_commit(&mut self, result: CommitResult) {
-        let metrics = self.gateway.get_metrics();
-        metrics.journal_failing.set(result.committed.is_err().into());
-        let committed = match result.committed {
-            Ok(committed) => committed,
-            Err(error) => return self.handle_commit_failure(result.writes, format!("{error}")),
+            Ok(Progress::Held) => return self.startup_hold.as_mut().expect("there is a hold").requests.push(request),
+            Ok(Progress::Editing(edit)) => return self.effects.committer.add_edit(edit, Some(request.reply)),
+            Err(error) => Err(error),
         };
-        if self.effects.committer.get_failure().is_some() {
-            print_warning!("gateway: the journal can be written again");
+        let _ = request.reply.send(result);
+    }
+
+    fn perform_operation(&mut self, operation: &Operation, has_written: bool) -> Result<Progress, ApiError> {
+        let id = match operation {
+            Operation::Submit { submission, .. } => &submission.spec.id,
+            Operation::Cancel { id, .. } | Operation::Find(id) => id,
+            Operation::Edit(edit) => return self.check_journal().map(|()| Progress::Editing(edit.clone())),
+            Operation::Merge(entries) => {
+                self.check_journal()?;
+                for entry in entries.iter().cloned().map(Box::new) {
+                    self.effects.committer.add_write(
+                        entry.aircraft,
+                        entry.record.order.id.clone(),
+                        Change::Merged(entry),
+                    );
+                }
+                return Ok(Progress::Editing(ValueEdit::Put(Vec::new())));
+            }
+        };
+        let stored = self.reader.find_command(id).map_err(|error| self.gateway.report_read_error(error))?;
+        let is_new_id = matches!(operation, Operation::Submit { submission, .. } if submission.is_new_id);
+        let (aircraft, change) = match (operation, stored) {
+            (Operation::Submit { aircraft, submission, .. }, Some(stored)) => {
+                check_resubmission(&stored, *aircraft, &submission.spec, submission.ttl_ms)?;
+                return Ok(Progress::Done(stored.into()));
+            }
+            (Operation::Cancel { operator, .. }, Some(stored)) if !stored.state.is_final() && !has_written => {
+                self.check_journal()?;
+                let index = self.get_index(stored.aircraft);
+                if !self.slots[index].node.borrow_mut().cancel_command(id) {
+                    let is_changing = self.effects.committer.find_command_batch(id).is_some();
+                    let parked = Progress::Parked { id: id.clone(), has_written };
+                    return Ok(if is_changing { parked } else { Progress::Done(stored.into()) });
+                }
+                (stored.aircraft, Change::Cancelled { operator: operator.clone() })
+            }
+            (_, Some(stored)) => return Ok(Progress::Done(stored.into())),
+            (_, None) if self.effects.committer.find_command_batch(id).is_some() => {
+                return self.check_journal().map(|()| Progress::Parked { id: id.clone(), has_written });
+            }
+            (_, None) if self.startup_hold.is_some() && !is_new_id => return Ok(Progress::Held),
+            (&Operation::Submit { aircraft, ref submission, ref operator }, None) => {
+                self.check_journal()?;
+                let submission = Submission { now_unix_ms: read_unix_time_ms(), ..submission.clone() };
+                let (record, index) = (Box::new(CommandRecord::from(&submission)), self.get_index(aircraft));
+                let now_ns = self.slots[index].read_local_ns();
+                let result = self.slots[index].node.borrow_mut().submit_command(now_ns, submission);
+                result.map_err(|error| ApiError::Overloaded(error.to_string()))?;
+                (aircraft, Change::Submitted { record, operator: operator.clone() })
+            }
+            (_, None) => return Err(ApiError::NotFound(format!("the journal holds no command {:?}", id.as_str()))),
+        };
+        self.effects.committer.add_write(aircraft, id.clone(), change);
+        self.poll_node(self.get_index(aircraft));
+        Ok(Progress::Parked { id: id.clone(), has_written: true })
+    }
+
+    pub(super) fn handle_applied(&mut self, applied: Applied) {
+        let (metrics, commit) = (self.gateway.get_metrics(), self.effects.committer.finish_commit());
+        metrics.count_stages(&applied.commands);
+        if let Some((batch, start_time)) = &commit {
+            for Committed { command, first_new_stage } in &applied.commands {
+                self.effects.record_client_events(command, *first_new_stage);
+            }
+            for (address, datagram) in &batch.datagrams {
+                self.effects.send_datagram(*address, datagram);
+            }
+            metrics.commit_seconds.observe(start_time.elapsed().as_secs_f64());
         }
-        let batch = self.effects.committer.finish_commit();
-        for Committed { command, first_new_stage } in &committed {
-            self.effects.record_client_events(command, *first_new_stage);
-        }
-        for (address, datagram) in &batch.datagrams {
-            self.effects.send_datagram(*address, datagram);
-        }
-        metrics.observe_commit(result.duration, &committed);
-        for Committed { command, .. } in committed {
+        for Committed { command, .. } in applied.commands {
             if command.has_outcome() {
                 self.ids_in_flight.remove(&command.id);
             } else {
@@ -100,40 +119,53 @@ impl<N: UplinkNode> Driver<'_, N> {
             self.gateway.publish_command(command);
         }
         metrics.commands_in_flight.set(self.ids_in_flight.len() as i64);
-        batch.requests.into_iter().for_each(|request| self.handle_request(request));
+        if !applied.edit_results.is_empty() {
+            self.gateway.publish_value_change();
+        }
+        let Some((batch, _)) = commit else { return };
+        for (reply, has_effect) in batch.edit_replies.into_iter().zip(applied.edit_results) {
+            let _ = reply.map(|reply| reply.send(Ok(Reply::Edited(has_effect))).is_ok());
+        }
+        batch.requests.into_iter().for_each(|parked| self.handle_request(parked.request, parked.has_written));
     }
 
-    fn handle_commit_failure(&mut self, writes: Vec<Write>, cause: String) {
-        if self.effects.committer.get_failure().is_none() {
-            print_warning!("gateway: cannot write the journal ({cause}); new commands are refused until it can");
+    pub(super) fn handle_write_failure(&mut self, failure: Option<String>) {
+        self.gateway.get_metrics().journal_failing.set(failure.is_some().into());
+        self.write_failure.clone_from(&failure);
+        let Some(cause) = failure else { return print_warning!("gateway: the journal can be written again") };
+        print_warning!("gateway: cannot write the journal ({cause}); free space or repair the disk");
+        if self.effects.group.is_replicated() {
+            return self.effects.group.resign_leadership();
         }
-        for request in self.effects.committer.abort_commit(writes, cause.clone()) {
+        let mut requests = Vec::new();
+        for batch in self.effects.committer.iter_batches() {
+            batch.datagrams.clear();
+            requests.append(&mut batch.requests);
+        }
+        for ParkedRequest { request, .. } in requests {
             let consequence = match request.operation {
                 // Its write stays queued. Without the cancellation it would go out whenever the disk recovers.
-                Operation::Submit { .. } => {
-                    let index = self.get_index(request.aircraft);
-                    self.slots[index].node.borrow_mut().cancel_command(&request.id);
+                Operation::Submit { aircraft, submission, .. } => {
+                    let index = self.get_index(aircraft);
+                    self.slots[index].node.borrow_mut().cancel_command(&submission.spec.id);
                     self.poll_node(index);
-                    "this submission was not sent and is cancelled"
+                    "this submission was not sent and is being cancelled; ask for its ID later"
                 }
-                Operation::Cancel { .. } | Operation::Read => "the cancellation is sent when the journal recovers",
+                Operation::Cancel { .. } => "the cancellation is sent when the journal recovers",
+                _ => "ask again later",
             };
             let error = ApiError::Unavailable(format!("cannot write the journal ({cause}); {consequence}"));
             let _ = request.reply.send(Err(error));
         }
     }
+
+    fn check_journal(&self) -> Result<(), ApiError> {
+        let Some(cause) = &self.write_failure else { return Ok(()) };
+        Err(ApiError::Unavailable(format!("cannot write the journal ({cause}); the request was not accepted")))
+    }
 }
 
 impl Effects<'_> {
-    pub(super) fn add_write(&mut self, aircraft: u32, id: CommandId, change: Change) {
-        self.committer.add_write(Write { aircraft, id, time_unix_us: read_unix_time_us(), change });
-    }
-
-    fn check_journal(&self) -> Result<(), ApiError> {
-        let Some(cause) = self.committer.get_failure() else { return Ok(()) };
-        Err(ApiError::Unavailable(format!("cannot write the journal ({cause}); the request was not accepted")))
-    }
-
     /// Records what a client would on seeing the stages of `command` from `first_stage` on.
     pub(super) fn record_client_events(&mut self, command: &Command, first_stage: usize) {
         let Some(position) = command.position.filter(|_| self.records_client_events) else { return };

@@ -84,10 +84,12 @@ impl Subscription {
                     authenticate_headers(&self.authenticator, &self.headers)?;
                     return Ok(Event::default().comment(""));
                 }
+                // Another replica may have the changes that this one no longer gets.
+                error = self.gateway.get_group().wait_for_outage() => return Err(error),
                 update = self.updates.recv() => match update {
                     Ok(Update::Command(command)) => self.queue_command(&command),
                     Ok(Update::Aircraft(aircraft)) => return Ok(create_event("aircraft", &*aircraft)),
-                    Err(RecvError::Lagged(_) | RecvError::Closed) => self.is_behind = true,
+                    Ok(Update::Reload) | Err(RecvError::Lagged(_) | RecvError::Closed) => self.is_behind = true,
                 },
             }
         }

@@ -1,7 +1,6 @@
 //! The server on a loopback socket, with a journal and fixed statuses in place of the driver.
 
 use std::io::Read;
-use std::path::Path;
 use std::time::Instant;
 
 use gerrow_protocol::uplink::{AircraftMode, AircraftStatus, Health, ProcessStatus};
@@ -9,13 +8,16 @@ use gerrow_record::Process;
 use tokio::runtime::Runtime;
 
 use super::*;
+use crate::journal::JournalWriter;
 use crate::journal::tests::{create_journal, fill_journal, list_queries};
 use crate::operators::{Operator, Rights, TOKEN_FILE_NAME, TokenFile};
+use crate::replication::{Membership, ReplicaThreads, start_replica};
 
 const AIRCRAFT_COUNT: usize = 400;
 
 /// The server applies the rules for an address beyond loopback if `is_loopback` is false.
-fn start_test_server(directory: &Path, is_loopback: bool) -> (Runtime, SocketAddr) {
+fn start_test_server(writer: JournalWriter, is_loopback: bool) -> ((Runtime, ReplicaThreads), SocketAddr) {
+    let directory = writer.get_directory().to_owned();
     let create_process_status = |process| ProcessStatus {
         process,
         pid: Some(100_000),
@@ -36,13 +38,21 @@ fn start_test_server(directory: &Path, is_loopback: bool) -> (Runtime, SocketAdd
         missed_frame_count: None,
     };
     let law = gerrow_law::create_reference_law().get_description().clone();
-    let (driver, _) = crate::driver::create_inbox().unwrap();
-    let gateway = Gateway::new(0, std::iter::repeat_n(status, AIRCRAFT_COUNT), law, directory.to_owned(), driver);
-    gateway.publish_startup_end();
+    let (driver, inbox) = crate::driver::create_inbox().unwrap();
+    std::thread::spawn(move || {
+        for input in inbox.queue {
+            if let crate::driver::Input::Request { request, .. } = input {
+                let _ = request.reply.send(Err(crate::api::ApiError::NotFound(String::new())));
+            }
+        }
+    });
+    let membership = Membership { replicas: Vec::new(), own_index: 0, group_name: String::new() };
+    let (group, threads) = start_replica(membership, writer, driver).unwrap();
+    let gateway = Gateway::new(0, std::iter::repeat_n(status, AIRCRAFT_COUNT), law, directory.clone(), group);
     let authenticator = Authenticator::new(directory.join(TOKEN_FILE_NAME), is_loopback).unwrap();
     let runtime = Runtime::new().unwrap();
     let address = runtime.block_on(async { start_server(([127, 0, 0, 1], 0).into(), gateway, authenticator).unwrap() });
-    (runtime, address)
+    ((runtime, threads), address)
 }
 
 /// Returns the status and the size of the reply. `headers` are lines that end in CRLF.
@@ -61,11 +71,11 @@ fn send_request(address: SocketAddr, method_and_path: &str, headers: &str) -> (u
 
 #[test]
 fn every_api_route_needs_a_token_beyond_loopback_whatever_the_host_header() {
-    let (directory, _writer, _reader) = create_journal();
+    let (directory, writer, _reader) = create_journal();
     let (path, operator) =
         (directory.path().join(TOKEN_FILE_NAME), Operator { name: "day".into(), rights: Rights::View });
     let token = TokenFile::update_file(&path, |tokens| tokens.add_operator(operator)).unwrap();
-    let (_runtime, address) = start_test_server(directory.path(), false);
+    let (_runtime, address) = start_test_server(writer, false);
     let authorized = format!("Host: gateway.example\r\nAuthorization: Bearer {token}\r\n");
     for (route, expected) in [
         ("GET /v1/aircraft", Some(200)),
@@ -93,13 +103,13 @@ fn every_api_route_needs_a_token_beyond_loopback_whatever_the_host_header() {
 #[test]
 #[ignore = "a measurement; it writes a million commands"]
 fn measure_requests_with_a_million_commands() {
-    let (directory, mut writer, reader) = create_journal();
+    let (_directory, mut writer, reader) = create_journal();
     fill_journal(&mut writer, 1_000_000);
     let start = Instant::now();
     (0..AIRCRAFT_COUNT as u32)
         .for_each(|aircraft| assert_ne!(reader.read_summary(aircraft).unwrap().last_sequence.0, 0));
     println!("{:.1?} for the start-up summaries", start.elapsed());
-    let (_runtime, address) = start_test_server(directory.path(), true);
+    let (_runtime, address) = start_test_server(writer, true);
     let searches = list_queries().into_iter().map(|query| {
         let serde_json::Value::Object(fields) = serde_json::to_value(query).unwrap() else { unreachable!() };
         let pairs = fields.into_iter().filter(|(_, value)| !value.is_null()).map(|(name, value)| {

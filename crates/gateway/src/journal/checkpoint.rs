@@ -4,7 +4,7 @@
 //! with hundreds of scattered pages. Here a thread copies a long log while commits go on. The log can be reused only
 //! after a checkpoint that no commit overlapped, so the writer copies the few pages that are left.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
@@ -23,15 +23,15 @@ const MAX_LOG_PAGES: i64 = 65_536;
 const BACKGROUND_PASS_COUNT: usize = 3;
 
 pub struct Checkpointer {
-    data_directory: PathBuf,
+    path: PathBuf,
     thread: Option<JoinHandle<Result<()>>>,
     last_start_time: Instant,
 }
 
 impl Checkpointer {
-    pub fn new(data_directory: &Path, writer: &Connection) -> Result<Self> {
+    pub fn new(path: PathBuf, writer: &Connection) -> Result<Self> {
         writer.pragma_update(None, "wal_autocheckpoint", MAX_LOG_PAGES)?;
-        Ok(Self { data_directory: data_directory.to_owned(), thread: None, last_start_time: Instant::now() })
+        Ok(Self { path, thread: None, last_start_time: Instant::now() })
     }
 
     /// Takes the next step, between two transactions of `writer`.
@@ -43,7 +43,7 @@ impl Checkpointer {
             && run_checkpoint(writer, "NOOP")? >= MIN_LOG_PAGES
         {
             self.last_start_time = Instant::now();
-            let connection = open_connection(&self.data_directory)?;
+            let connection = open_connection(&self.path)?;
             let copy_log =
                 move || (0..BACKGROUND_PASS_COUNT).try_for_each(|_| run_checkpoint(&connection, "PASSIVE").map(drop));
             self.thread = Some(thread::Builder::new().name("checkpoint".into()).spawn(copy_log)?);

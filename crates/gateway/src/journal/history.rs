@@ -9,6 +9,7 @@ use anyhow::Result;
 use rusqlite::types::Value;
 use rusqlite::{OptionalExtension, params_from_iter};
 
+use super::checksum::decode_row;
 use super::{Entry, JournalReader, get_state_name};
 use crate::api::{HistoryPage, HistoryQuery};
 
@@ -61,7 +62,7 @@ impl JournalReader {
         let mut rows = statement.query(params_from_iter(values))?;
         let mut commands = Vec::new();
         while let Some(row) = rows.next()? {
-            commands.push(postcard::from_bytes::<Entry>(row.get_ref(0)?.as_blob()?)?.into());
+            commands.push(decode_row::<Entry>(row)?.into());
             if commands.len() == limit as usize {
                 lowest = row.get(1)?;
             }

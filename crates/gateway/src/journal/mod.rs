@@ -1,14 +1,21 @@
-//! The gateway's durable state: one SQLite row for each command.
+//! One replica's durable state: a SQLite file with the Raft log, one row for each command, and small values.
 //!
-//! A row holds its [`Entry`] in postcard, and repeats in columns what the indexes need. In WAL mode with
-//! `synchronous=FULL` a transaction becomes visible only after its fsync, so a reader sees nothing that a power loss
-//! could take back.
+//! A transaction changes the rows only after a majority has it in its log on disk, so a reader sees nothing that the
+//! loss of a machine could take back.
 
 mod checkpoint;
+mod checksum;
 mod history;
+mod raft_log;
 mod reader;
+mod rebuild;
+mod schema;
+mod snapshot;
 #[cfg(test)]
 pub mod tests;
+mod transaction;
+mod values;
+mod verification;
 mod writer;
 
 use std::path::Path;
@@ -17,46 +24,28 @@ use std::time::{Duration, SystemTime};
 use anyhow::Result;
 use gerrow_protocol::uplink::CommandRecord;
 use gerrow_record::CommandState;
-use rusqlite::{Connection, Params};
+use rusqlite::{Connection, OpenFlags, Params};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::api::{Command, Stage};
+pub use checksum::is_damage;
+pub use raft_log::{LogPosition, LogWrite, StoredLog};
 pub use reader::JournalReader;
-pub use writer::{Change, Committed, JournalWriter, Write};
+pub use rebuild::mark_as_damaged;
+pub use schema::VERSION;
+pub use snapshot::{SnapshotChunk, list_diverged_copies};
+pub use transaction::{Applied, Change, Committed, Transaction, ValueEdit, Write};
+pub use values::StoredValue;
+pub use writer::JournalWriter;
 
 const FILE_NAME: &str = "journal.sqlite";
 
-/// Covers the schema and the encoding of [`Entry`].
-const VERSION: u32 = 1;
-
-/// `number` is the order of acceptance, and ends every index implicitly. An ID repeats only when an aircraft's log
-/// holds one that a gateway with a lost disk has since accepted for another aircraft.
-const SCHEMA: &str = "
-    CREATE TABLE commands (
-        number INTEGER PRIMARY KEY,
-        id TEXT NOT NULL,
-        aircraft INTEGER NOT NULL,
-        action TEXT NOT NULL,
-        operator TEXT,
-        state TEXT NOT NULL,
-        sequence INTEGER,
-        event_id INTEGER NOT NULL,
-        entry BLOB NOT NULL
-    ) STRICT;
-    CREATE UNIQUE INDEX by_id ON commands (id, aircraft);
-    CREATE INDEX by_aircraft ON commands (aircraft);
-    CREATE INDEX by_action ON commands (action);
-    CREATE INDEX by_operator ON commands (operator);
-    CREATE INDEX by_state ON commands (state);
-    CREATE INDEX by_event ON commands (event_id);
-    CREATE INDEX by_sequence ON commands (aircraft, action, sequence);
-";
-
 /// Everything that the journal holds about one command.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-struct Entry {
-    aircraft: u32,
-    record: CommandRecord,
+pub struct Entry {
+    pub aircraft: u32,
+    pub record: CommandRecord,
     position: Option<u64>,
     operator: Option<String>,
     cancelled_by: Option<String>,
@@ -75,6 +64,7 @@ impl From<Entry> for Command {
             ttl_ms: record.ttl_ms,
             state: record.state,
             bound_frame: record.bound_frame.map(|frame| frame.0),
+            first_bound_frame: record.first_bound_frame.map(|frame| frame.0),
             executed_frame: record.executed_frame.map(|frame| frame.0),
             reason: record.reason,
             position,
@@ -106,8 +96,9 @@ pub fn read_unix_time_us() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_micros() as u64)
 }
 
-fn open_connection(data_directory: &Path) -> Result<Connection> {
-    let connection = Connection::open(data_directory.join(FILE_NAME))?;
+fn open_connection(path: &Path) -> Result<Connection> {
+    let connection =
+        Connection::open_with_flags(path, OpenFlags::SQLITE_OPEN_READ_WRITE | OpenFlags::SQLITE_OPEN_NO_MUTEX)?;
     connection.busy_timeout(Duration::from_secs(5))?;
     connection.pragma_update(None, "synchronous", "FULL")?;
     connection.set_prepared_statement_cache_capacity(64);
@@ -115,7 +106,6 @@ fn open_connection(data_directory: &Path) -> Result<Connection> {
 }
 
 /// Runs `sql`, whose first column is `entry`.
-fn query_entries(connection: &Connection, sql: &str, parameters: impl Params) -> Result<Vec<Entry>> {
-    let mut statement = connection.prepare_cached(sql)?;
-    statement.query_and_then(parameters, |row| Ok(postcard::from_bytes(row.get_ref(0)?.as_blob()?)?))?.collect()
+fn query_rows<T: DeserializeOwned>(connection: &Connection, sql: &str, parameters: impl Params) -> Result<Vec<T>> {
+    connection.prepare_cached(sql)?.query_and_then(parameters, checksum::decode_row)?.collect()
 }

@@ -2,12 +2,14 @@
 
 use std::path::Path;
 
-use anyhow::Result;
-use gerrow_protocol::uplink::JournalSummary;
-use gerrow_record::{CommandAction, CommandId};
+use anyhow::{Result, ensure};
+use gerrow_protocol::uplink::{CommandRecord, JOURNAL_PAGE_RECORDS, JournalSummary};
+use gerrow_record::{CommandAction, CommandId, CommandState, Sequence};
 use rusqlite::{Connection, Params, params};
 
-use super::{open_connection, query_entries};
+use super::checksum::{Damage, decode_row};
+use super::transaction::{encode_sequence, find_entry};
+use super::{Entry, FILE_NAME, open_connection, query_rows};
 use crate::api::Command;
 
 pub struct JournalReader {
@@ -17,14 +19,26 @@ pub struct JournalReader {
 impl JournalReader {
     /// The writer must have opened the journal.
     pub fn open_journal(data_directory: &Path) -> Result<Self> {
-        let connection = open_connection(data_directory)?;
+        Self::open_file(&data_directory.join(FILE_NAME))
+    }
+
+    pub fn open_file(path: &Path) -> Result<Self> {
+        let connection = open_connection(path)?;
         connection.pragma_update(None, "query_only", true)?;
         Ok(Self { connection })
     }
 
+    /// P2: an ID is absent only if two indexes lack it, since no checksum covers an index.
     pub fn find_command(&self, id: &CommandId) -> Result<Option<Command>> {
-        let sql = "SELECT entry FROM commands WHERE id = ? ORDER BY number LIMIT 1";
-        Ok(self.query_commands(sql, [id.as_str()])?.pop())
+        let sql = "SELECT entry FROM commands INDEXED BY by_id WHERE id = ? ORDER BY number LIMIT 1";
+        let command = self.query_commands(sql, [id.as_str()])?.pop();
+        let sql = "SELECT 1 FROM commands INDEXED BY by_folded_id WHERE id = ?1 COLLATE NOCASE AND id = ?1";
+        let is_consistent = match &command {
+            Some(command) => command.id == *id,
+            None => !self.connection.prepare_cached(sql)?.exists([id.as_str()])?,
+        };
+        ensure!(is_consistent, Damage("the index of IDs is wrong".into()));
+        Ok(command)
     }
 
     /// Returns the first `limit` commands whose latest change is after `event_id`, in the order of those changes.
@@ -54,18 +68,19 @@ impl JournalReader {
     pub fn read_summary(&self, aircraft: u32) -> Result<JournalSummary> {
         let sql = "SELECT entry FROM commands INDEXED BY by_state
                    WHERE state IN ('queued', 'sent', 'bound', 'unknown') AND aircraft = ? ORDER BY number";
-        let open = query_entries(&self.connection, sql, [aircraft])?.into_iter().map(|entry| entry.record).collect();
-        let mut summary = JournalSummary { open, ..JournalSummary::default() };
+        let mut summary = JournalSummary { open: self.query_records(sql, [aircraft])?, ..JournalSummary::default() };
         for action in CommandAction::ALL {
             let find_last_record = |only_executed: bool| {
                 let sql = "SELECT entry FROM commands INDEXED BY by_sequence
                            WHERE aircraft = ? AND action = ? AND sequence IS NOT NULL AND (NOT ? OR state = 'executed')
                            ORDER BY sequence DESC LIMIT 1";
-                let entries = query_entries(&self.connection, sql, params![aircraft, action.get_name(), only_executed]);
-                entries.map(|mut entries| entries.pop().map(|entry| entry.record))
+                anyhow::Ok(self.query_records(sql, params![aircraft, action.get_name(), only_executed])?.pop())
             };
-            let sequence = find_last_record(false)?.and_then(|record| record.get_sequence());
-            summary.last_sequence = summary.last_sequence.max(sequence.unwrap_or_default());
+            if let Some(record) = find_last_record(false)?
+                && let Some(sequence) = record.get_sequence().filter(|&sequence| sequence > summary.last_sequence)
+            {
+                (summary.last_sequence, summary.complete_through) = (sequence, record.complete_through);
+            }
             if let Some(index) = action.get_setpoint_index() {
                 summary.executed_setpoints[index] = find_last_record(true)?;
             }
@@ -73,7 +88,41 @@ impl JournalReader {
         Ok(summary)
     }
 
+    /// Returns the first [`JOURNAL_PAGE_RECORDS`] records above `after`, in the order of their sequence numbers.
+    pub fn list_records(&self, aircraft: u32, after: Sequence) -> Result<Vec<CommandRecord>> {
+        let sql = "SELECT entry FROM commands INDEXED BY by_sequence
+                   WHERE aircraft = ? AND action = ? AND sequence > ? ORDER BY sequence LIMIT ?";
+        let mut records = Vec::new();
+        for action in CommandAction::ALL {
+            let parameters = params![aircraft, action.get_name(), encode_sequence(after), JOURNAL_PAGE_RECORDS as i64];
+            records.extend(self.query_records(sql, parameters)?);
+        }
+        records.sort_by_key(CommandRecord::get_sequence);
+        records.truncate(JOURNAL_PAGE_RECORDS);
+        Ok(records)
+    }
+
+    /// Returns the commands with an outcome that `other` lacks, or holds with another outcome or operator.
+    pub fn list_differing_entries(&self, other: &Self) -> Result<Vec<Entry>> {
+        let get_key = |entry: &Entry| (entry.record.state, entry.record.order.clone(), entry.operator.clone());
+        let mut differing = Vec::new();
+        for entry in self.connection.prepare("SELECT entry FROM commands")?.query_and_then([], decode_row::<Entry>)? {
+            let entry = entry?;
+            let counterpart = find_entry(&other.connection, entry.aircraft, &entry.record.order.id)?;
+            let is_differing = match counterpart {
+                Some(counterpart) => entry.record.state.is_final() && get_key(&entry) != get_key(&counterpart),
+                None => entry.record.state.is_final() || entry.record.state == CommandState::Unknown,
+            };
+            differing.extend(is_differing.then_some(entry));
+        }
+        Ok(differing)
+    }
+
     pub(super) fn query_commands(&self, sql: &str, parameters: impl Params) -> Result<Vec<Command>> {
-        Ok(query_entries(&self.connection, sql, parameters)?.into_iter().map(Command::from).collect())
+        Ok(query_rows::<Entry>(&self.connection, sql, parameters)?.into_iter().map(Command::from).collect())
+    }
+
+    fn query_records(&self, sql: &str, parameters: impl Params) -> Result<Vec<CommandRecord>> {
+        Ok(query_rows::<Entry>(&self.connection, sql, parameters)?.into_iter().map(|entry| entry.record).collect())
     }
 }

@@ -21,7 +21,7 @@ pub const JOURNAL_PAGE_RECORDS: usize = 64;
 pub struct QueueFull;
 
 /// A client's request for a valid command whose ID the journal doesn't have.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Submission {
     pub spec: CommandSpec,
     pub ttl_ms: u32,

@@ -1,3 +1,5 @@
+mod damage;
+
 use std::time::Instant;
 
 use gerrow_protocol::config::BootId;
@@ -13,9 +15,30 @@ use crate::api::HistoryQuery;
 
 pub fn create_journal() -> (TempDir, JournalWriter, JournalReader) {
     let directory = tempfile::tempdir().unwrap();
-    let writer = JournalWriter::open_journal(directory.path()).unwrap();
+    let writer = JournalWriter::open_journal(directory.path()).unwrap().0;
     let reader = JournalReader::open_journal(directory.path()).unwrap();
     (directory, writer, reader)
+}
+
+impl JournalWriter {
+    /// Appends and applies one entry, as a group of one does.
+    fn commit_transaction(&mut self, transaction: &Transaction) -> Result<Applied> {
+        let base = self.state.applied;
+        let (term, data) = (base.term.max(1), postcard::to_stdvec(transaction)?.into());
+        let entry = raft::eraftpb::Entry { term, index: base.index + 1, data, ..Default::default() };
+        self.append_entries(&[LogWrite {
+            number: 0,
+            term,
+            base,
+            entries: vec![entry.clone()],
+            committed: Vec::new(),
+        }])?;
+        Ok(self.apply_entries(&[&entry])?.remove(0))
+    }
+
+    fn commit_writes(&mut self, writes: &[Write]) -> Result<Vec<Committed>> {
+        Ok(self.commit_transaction(&Transaction { writes: writes.to_vec(), ..Transaction::default() })?.commands)
+    }
 }
 
 fn create_order(id: &str, action: CommandAction) -> CommandSpec {
@@ -23,7 +46,8 @@ fn create_order(id: &str, action: CommandAction) -> CommandSpec {
 }
 
 fn create_submission(aircraft: u32, order: &CommandSpec, operator: &str) -> Write {
-    let change = Change::Submitted { order: order.clone(), ttl_ms: 500, operator: operator.into() };
+    let change =
+        Change::Submitted { record: Box::new(CommandRecord::new(order.clone(), Some(500))), operator: operator.into() };
     Write { aircraft, id: order.id.clone(), time_unix_us: 1, change }
 }
 
@@ -106,7 +130,7 @@ fn positions_and_summary_survive_a_restart() {
     assert_eq!(summary.executed_setpoints.map(|record| record.map(|record| record.order)), [None, Some(new), None]);
     assert_eq!(reader.list_last_transaction().unwrap().len(), writes.len() - 1);
 
-    let mut writer = JournalWriter::open_journal(directory.path()).unwrap();
+    let mut writer = JournalWriter::open_journal(directory.path()).unwrap().0;
     let last_event_id = reader.get_last_event_id().unwrap();
     let command = writer.commit_writes(&[create_submission(1, &later, "day")]).unwrap().remove(0).command;
     assert_eq!(command.position, Some(3));
@@ -131,7 +155,6 @@ fn full_disk_fails_the_whole_transaction_and_a_retry_succeeds() {
 fn log_is_reused_while_commits_continue() {
     let (_directory, mut writer, reader) = create_journal();
     writer.connection.pragma_update(None, "wal_autocheckpoint", 0).unwrap();
-    writer.connection.pragma_update(None, "synchronous", "OFF").unwrap();
     let mut page_count = 0;
     let is_log_reused = |index: &u32| {
         let order = create_order(&index.to_string(), CommandAction::SetHeading);
@@ -152,7 +175,7 @@ fn second_writer_and_newer_version_are_refused() {
     let (directory, writer, _reader) = create_journal();
     let get_error = || JournalWriter::open_journal(directory.path()).err().unwrap().to_string();
     assert_eq!(get_error(), "another gateway is using it");
-    writer.connection.pragma_update(None, "user_version", VERSION + 1).unwrap();
+    schema::store_version(&writer.connection, VERSION + 1).unwrap();
     drop(writer);
     assert!(get_error().starts_with(&format!("its version is {}", VERSION + 1)));
 }

@@ -1,7 +1,10 @@
 //! The gateway as the HTTP API and the MAVLink adapter see it.
 //!
-//! Submissions and cancellations go to the driver. Everything else reads the journal or the published statuses, so no
-//! amount of reading delays a command.
+//! Submissions and cancellations go to the leader's driver. Everything else reads the local journal or the published
+//! statuses, so no amount of reading delays a command.
+
+mod merge;
+mod values;
 
 use std::ops::Range;
 use std::path::PathBuf;
@@ -9,23 +12,25 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use gerrow_law::LawDescription;
-use gerrow_protocol::uplink::AircraftStatus;
+use gerrow_protocol::uplink::{AircraftStatus, Submission};
 use gerrow_record::{CommandAction, CommandId, CommandSpec, CommandState};
 use tokio::sync::broadcast::error::RecvError;
-use tokio::sync::{Semaphore, broadcast, oneshot, watch};
+use tokio::sync::{Semaphore, broadcast, watch};
 use tokio::time::{Instant, timeout, timeout_at};
 
-use crate::api::{Aircraft, AircraftDetail, ApiError, Command, CommandRequest, HistoryPage, HistoryQuery, Update};
-use crate::driver::{InboxSender, Input, Operation, Request};
+use crate::api::{
+    Aircraft, AircraftDetail, ApiError, Command, CommandRequest, HistoryPage, HistoryQuery, Update, read_unix_time_ms,
+};
+use crate::driver::{Input, Operation, Reply};
 use crate::journal::JournalReader;
 use crate::metrics::Metrics;
 use crate::operators::Operator;
+use crate::replication::Group;
 use crate::{setpoints, status};
 
 /// Submissions and cancellations for one aircraft: ten times the rate at which it executes commands.
 const REQUEST_INTERVAL: Duration = Duration::from_millis(2);
 const MAX_REQUEST_BURST: u32 = 1000;
-const COMMIT_TIMEOUT: Duration = Duration::from_secs(10);
 const READ_QUEUE_TIMEOUT: Duration = Duration::from_secs(1);
 pub(crate) const MAX_PAGE_COMMANDS: u32 = 500;
 /// A subscriber that falls further behind gets `RecvError::Lagged`.
@@ -40,10 +45,9 @@ struct Shared {
     first_aircraft: u32,
     aircraft: Vec<AircraftSlot>,
     law: LawDescription,
-    driver: InboxSender,
+    group: Group,
     updates: broadcast::Sender<Update>,
-    /// True while the journal may lack IDs that the aircraft's logs hold.
-    is_starting: watch::Sender<bool>,
+    value_changes: watch::Sender<()>,
     metrics: Metrics,
     data_directory: PathBuf,
     idle_readers: Mutex<Vec<JournalReader>>,
@@ -77,17 +81,13 @@ fn acquire_lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
-pub(crate) fn convert_read_error(error: anyhow::Error) -> ApiError {
-    ApiError::Unavailable(format!("cannot read the journal: {error:#}"))
-}
-
 impl Gateway {
     pub(crate) fn new(
         first_aircraft: u32,
         statuses: impl Iterator<Item = AircraftStatus>,
         law: LawDescription,
         data_directory: PathBuf,
-        driver: InboxSender,
+        group: Group,
     ) -> Self {
         let create_slot = |status| AircraftSlot {
             status: Mutex::new(status),
@@ -99,9 +99,9 @@ impl Gateway {
             first_aircraft,
             aircraft: statuses.map(create_slot).collect(),
             law,
-            driver,
+            group,
             updates: broadcast::Sender::new(UPDATE_BUFFER_CAPACITY),
-            is_starting: watch::Sender::new(true),
+            value_changes: watch::Sender::new(()),
             metrics: Metrics::default(),
             data_directory,
             idle_readers: Mutex::default(),
@@ -116,7 +116,17 @@ impl Gateway {
 
     /// Returns the HTTP address of each replica, or none for a gateway that is not replicated.
     pub fn list_replica_urls(&self) -> Vec<String> {
-        Vec::new()
+        let replicas = self.0.group.membership.replicas.iter().filter(|_| self.0.group.is_replicated());
+        replicas.map(|replica| replica.url.clone()).collect()
+    }
+
+    /// Returns whether this replica runs the aircraft's state machines.
+    pub fn is_leader(&self) -> bool {
+        self.0.group.is_leader()
+    }
+
+    pub(crate) fn get_group(&self) -> &Group {
+        &self.0.group
     }
 
     pub fn get_aircraft_range(&self) -> Range<u32> {
@@ -130,13 +140,13 @@ impl Gateway {
         request: &CommandRequest,
         operator: &Operator,
     ) -> Result<Command, ApiError> {
-        let (order, ttl_ms) = (request.parse_spec()?, request.get_ttl_ms()?);
-        operator.authorize_action(order.action)?;
-        self.validate_setpoint(aircraft, &order).await?;
-        let id = order.id.clone();
-        let operation =
-            Operation::Submit { order, ttl_ms, held_ms: request.get_age_ms()?, operator: operator.name.clone() };
-        self.call_driver(aircraft, id, operation).await
+        let (spec, ttl_ms, received_at_ms) = (request.parse_spec()?, request.get_ttl_ms()?, read_unix_time_ms());
+        request.get_age_ms()?;
+        operator.authorize_action(spec.action)?;
+        self.validate_setpoint(aircraft, &spec).await?;
+        let CommandRequest { issued_at_ms, is_new_id, .. } = *request;
+        let submission = Submission { issued_at_ms, is_new_id, ..Submission::new(spec, ttl_ms, received_at_ms) };
+        self.write_command(aircraft, Operation::Submit { aircraft, submission, operator: operator.name.clone() }).await
     }
 
     /// A resubmission stays valid when the range has changed since.
@@ -155,8 +165,8 @@ impl Gateway {
     pub async fn cancel_command(&self, id: &CommandId, operator: &Operator) -> Result<Command, ApiError> {
         let command = self.get_command(id).await?;
         operator.authorize_action(command.action)?;
-        let operation = Operation::Cancel { operator: operator.name.clone() };
-        let command = self.call_driver(command.aircraft, command.id, operation).await?;
+        let operation = Operation::Cancel { id: command.id, operator: operator.name.clone() };
+        let command = self.write_command(command.aircraft, operation).await?;
         if command.state == CommandState::Executed && !command.cancel_requested {
             return Err(ApiError::Conflict(format!("command {:?} has already executed", id.as_str())));
         }
@@ -165,17 +175,14 @@ impl Gateway {
 
     /// A starting gateway reports an ID as absent only after it has imported the aircraft's logs.
     pub async fn get_command(&self, id: &CommandId) -> Result<Command, ApiError> {
-        let find_command = || {
-            let key = id.clone();
-            self.read_journal(&self.0.lookup_permits, move |reader| reader.find_command(&key))
-        };
-        let was_starting = *self.0.is_starting.borrow();
-        let mut command = find_command().await?;
-        if command.is_none() && was_starting {
-            let _ = self.0.is_starting.subscribe().wait_for(|&is_starting| !is_starting).await;
-            command = find_command().await?;
+        self.0.group.wait_until_current().await?;
+        let key = id.clone();
+        if let Some(command) =
+            self.read_journal(&self.0.lookup_permits, move |reader| reader.find_command(&key)).await?
+        {
+            return Ok(command);
         }
-        command.ok_or_else(|| ApiError::NotFound(format!("the journal holds no command {:?}", id.as_str())))
+        self.0.group.call_leader(Operation::Find(id.clone())).await.map(Reply::into_command)
     }
 
     /// Returns the command when it has an outcome, or as it is after `timeout`.
@@ -213,7 +220,12 @@ impl Gateway {
     ) -> Command {
         let deadline = Instant::now() + timeout;
         while !command.has_outcome() && Instant::now() < deadline {
-            match timeout_at(deadline, outcomes.recv()).await {
+            let outcome = tokio::select! {
+                outcome = timeout_at(deadline, outcomes.recv()) => outcome,
+                // The client can learn the outcome only from another replica.
+                _ = self.0.group.wait_for_outage() => break,
+            };
+            match outcome {
                 Ok(Ok(other)) if other.id != command.id || other.event_id <= command.event_id => {}
                 Ok(Ok(changed)) => command = Arc::unwrap_or_clone(changed),
                 Ok(Err(RecvError::Closed)) => break,
@@ -230,15 +242,18 @@ impl Gateway {
         if !(1..=MAX_PAGE_COMMANDS).contains(&limit) {
             return Err(ApiError::Invalid(format!("limit is {limit}; expected 1 to {MAX_PAGE_COMMANDS}")));
         }
+        self.0.group.wait_until_current().await?;
         self.read_journal(&self.0.search_permits, move |reader| reader.search_history(&query, limit)).await
     }
 
     /// Returns the next commands whose latest change is after `event_id`, in the order of those changes.
     pub(crate) async fn list_changes(&self, event_id: u64) -> Result<Vec<Command>, ApiError> {
+        self.0.group.wait_until_current().await?;
         self.read_journal(&self.0.lookup_permits, move |reader| reader.list_changes(event_id, MAX_PAGE_COMMANDS)).await
     }
 
     pub(crate) async fn get_last_event_id(&self) -> Result<u64, ApiError> {
+        self.0.group.wait_until_current().await?;
         self.read_journal(&self.0.lookup_permits, JournalReader::get_last_event_id).await
     }
 
@@ -260,8 +275,16 @@ impl Gateway {
         &self.0.metrics
     }
 
-    pub(crate) fn publish_startup_end(&self) {
-        self.0.is_starting.send_replace(false);
+    pub(crate) fn publish_reload(&self) {
+        let _ = self.0.updates.send(Update::Reload);
+        self.publish_value_change();
+    }
+
+    /// Passes `error` to the driver, which stops the gateway if the journal is damaged.
+    pub(crate) fn report_read_error(&self, error: anyhow::Error) -> ApiError {
+        let reported = ApiError::Unavailable(format!("cannot read the journal: {error:#}"));
+        self.0.group.driver.send_input(Input::ReadFailure(error));
+        reported
     }
 
     pub(crate) fn publish_command(&self, command: Command) {
@@ -306,16 +329,12 @@ impl Gateway {
         Ok(())
     }
 
-    async fn call_driver(&self, aircraft: u32, id: CommandId, operation: Operation) -> Result<Command, ApiError> {
+    async fn write_command(&self, aircraft: u32, operation: Operation) -> Result<Command, ApiError> {
         self.admit_request(aircraft)?;
-        let (reply, receiver) = oneshot::channel();
-        self.0.driver.send_input(Input::Request(Request { aircraft, id, operation, reply }));
-        let cause = match timeout(COMMIT_TIMEOUT, receiver).await {
-            Ok(Ok(result)) => return result,
-            Ok(Err(_)) => "the gateway is stopping".into(),
-            Err(_) => format!("the journal did not commit within {COMMIT_TIMEOUT:?}"),
-        };
-        Err(ApiError::Unavailable(format!("{cause}; the result is unknown, so retry with the same ID")))
+        match self.0.group.call_leader(operation).await? {
+            Reply::Found(command) if !command.state.is_final() => self.get_command(&command.id).await,
+            reply => Ok(reply.into_command()),
+        }
     }
 
     async fn read_journal<T: Send + 'static>(
@@ -335,6 +354,6 @@ impl Gateway {
             acquire_lock(&shared.idle_readers).push(reader);
             result
         });
-        task.await.map_err(anyhow::Error::from).flatten().map_err(convert_read_error)
+        task.await.map_err(anyhow::Error::from).flatten().map_err(|error| self.report_read_error(error))
     }
 }

@@ -1,0 +1,97 @@
+//! Replicated values, for the gateway's state other than commands. Keys start with their owner's name and a slash.
+
+use std::ops::Range;
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::sync::watch;
+
+use super::Gateway;
+use crate::api::ApiError;
+use crate::driver::{Operation, Reply};
+use crate::journal::{StoredValue, ValueEdit};
+
+fn encode_value(key: String, value: &impl Serialize) -> StoredValue {
+    StoredValue { key, json: serde_json::to_string(value).expect("stored types have string keys") }
+}
+
+fn decode_value<T: DeserializeOwned>(key: &str, json: &str) -> Result<T, ApiError> {
+    serde_json::from_str(json)
+        .map_err(|error| ApiError::Unavailable(format!("cannot decode the journal's {key}: {error}")))
+}
+
+impl Gateway {
+    /// Reflects every change that any replica has confirmed.
+    pub async fn get_value<T: DeserializeOwned>(&self, key: &str) -> Result<Option<T>, ApiError> {
+        self.0.group.wait_until_current().await?;
+        self.get_local_value(key).await
+    }
+
+    /// Needs no majority, and so may be stale.
+    pub async fn get_local_value<T: DeserializeOwned>(&self, key: &str) -> Result<Option<T>, ApiError> {
+        self.read_json(key).await?.map(|json| decode_value(key, &json)).transpose()
+    }
+
+    pub async fn list_values<T: DeserializeOwned>(
+        &self,
+        keys: Range<String>,
+        is_descending: bool,
+        limit: u32,
+    ) -> Result<Vec<(String, T)>, ApiError> {
+        self.0.group.wait_until_current().await?;
+        let values =
+            self.read_journal(&self.0.search_permits, move |reader| reader.list_values(&keys, is_descending, limit));
+        values
+            .await?
+            .into_iter()
+            .map(|StoredValue { key, json }| decode_value(&key, &json).map(|value| (key, value)))
+            .collect()
+    }
+
+    pub async fn put_values<T: Serialize>(&self, values: Vec<(String, T)>) -> Result<(), ApiError> {
+        let values = values.into_iter().map(|(key, value)| encode_value(key, &value)).collect();
+        self.commit_edit(ValueEdit::Put(values)).await.map(drop)
+    }
+
+    pub async fn delete_values(&self, keys: Range<String>) -> Result<(), ApiError> {
+        self.commit_edit(ValueEdit::Delete(keys)).await.map(drop)
+    }
+
+    /// Replaces a value atomically. `update` runs again after a conflict, and after a change of leader it may be given
+    /// its own result.
+    pub async fn update_value<T: Serialize + DeserializeOwned>(
+        &self,
+        key: &str,
+        mut update: impl FnMut(Option<T>) -> Result<T, ApiError>,
+    ) -> Result<T, ApiError> {
+        loop {
+            self.0.group.wait_until_current().await?;
+            let expected_json = self.read_json(key).await?;
+            let updated = update(expected_json.as_ref().map(|json| decode_value(key, json)).transpose()?)?;
+            let value = encode_value(key.to_owned(), &updated);
+            if expected_json.as_ref() == Some(&value.json)
+                || self.commit_edit(ValueEdit::CompareAndSwap { expected_json, value }).await?
+            {
+                return Ok(updated);
+            }
+        }
+    }
+
+    /// The receiver is notified after each change of the local journal's values.
+    pub fn subscribe_values(&self) -> watch::Receiver<()> {
+        self.0.value_changes.subscribe()
+    }
+
+    pub(crate) fn publish_value_change(&self) {
+        self.0.value_changes.send_replace(());
+    }
+
+    async fn read_json(&self, key: &str) -> Result<Option<String>, ApiError> {
+        let key = key.to_owned();
+        self.read_journal(&self.0.lookup_permits, move |reader| reader.find_value(&key)).await
+    }
+
+    async fn commit_edit(&self, edit: ValueEdit) -> Result<bool, ApiError> {
+        Ok(matches!(self.0.group.call_leader(Operation::Edit(edit)).await?, Reply::Edited(true)))
+    }
+}

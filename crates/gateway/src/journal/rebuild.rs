@@ -1,0 +1,194 @@
+//! Creates the journal's file: empty, from a file of version 1, or from the intact rows of a damaged one.
+//!
+//! A rebuilt journal has a log position below that of any group, so a replica's peers then replace it with theirs. A
+//! single gateway fills its gaps from the aircraft. The old file is kept.
+
+use std::collections::HashSet;
+use std::fs::{self, File};
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
+use std::sync::mpsc::{self, Receiver};
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use gerrow_protocol::v1::CommandRecordV1;
+use gerrow_record::Sequence;
+use gerrow_runtime::files::find_quarantine_path;
+use gerrow_runtime::print_warning;
+use rusqlite::{Connection, OpenFlags, Row};
+
+use super::checksum::{Damage, decode_row, is_damage};
+use super::raft_log::ReplicaState;
+use super::schema::{VERSION, read_version, store_version};
+use super::snapshot::{SnapshotChunk, load_chunks};
+use super::verification::{verify_journal, verify_pages};
+use super::{Entry, FILE_NAME, LogPosition, StoredValue, open_connection};
+
+/// A start waits this long for the check of the whole file, which then goes on beside the gateway.
+const VERIFICATION_TIMEOUT: Duration = Duration::from_secs(1);
+const VERIFICATION_INTERVAL: Duration = Duration::from_hours(24);
+const MARKER_FILE_NAME: &str = "journal-damage.txt";
+/// The database's own file comes last, since a write-ahead log without it would be applied to its successor.
+const FILE_SUFFIXES: [&str; 3] = ["-wal", "-shm", ""];
+
+/// Makes the next start rebuild the journal.
+pub fn mark_as_damaged(data_directory: &Path, cause: &anyhow::Error) -> Result<()> {
+    Ok(fs::write(data_directory.join(MARKER_FILE_NAME), format!("{cause:#}"))?)
+}
+
+/// Leaves a journal of the current version in `data_directory`, and returns the results of its later checks.
+pub fn prepare_file(data_directory: &Path) -> Result<Receiver<Result<()>>> {
+    let (path, marker_path) = (data_directory.join(FILE_NAME), data_directory.join(MARKER_FILE_NAME));
+    let new_path = path.with_added_extension("new");
+    if path.try_exists()? {
+        let kept_path = match inspect_file(&path, &marker_path) {
+            Ok(Inspection::Current(results)) => return Ok(results),
+            Ok(Inspection::Version1(entries)) => {
+                build_file(&new_path, entries, Vec::new())?;
+                path.with_added_extension("version-1")
+            }
+            Err(error) if is_damage(&error) => {
+                let (entries, values) = salvage_rows(&path).unwrap_or_default();
+                let command_count = entries.len();
+                build_file(&new_path, entries, values)?;
+                let kept_path = find_quarantine_path(&path);
+                print_warning!(
+                    "gateway: {} is damaged ({error:#}). It is kept as {}. A new journal has its {command_count} intact \
+                     commands, and gets the rest from the other replicas or the aircraft. Check the disk.",
+                    path.display(),
+                    kept_path.display()
+                );
+                kept_path
+            }
+            Err(error) => return Err(error),
+        };
+        for suffix in FILE_SUFFIXES.into_iter().filter(|suffix| add_suffix(&path, suffix).exists()) {
+            fs::rename(add_suffix(&path, suffix), add_suffix(&kept_path, suffix))?;
+        }
+    } else if !new_path.try_exists()? {
+        build_file(&new_path, Vec::new(), Vec::new())?;
+    }
+    // SQLite too discards a write-ahead log that has no database.
+    for obsolete_path in [marker_path, add_suffix(&path, "-wal")].into_iter().filter(|path| path.exists()) {
+        fs::remove_file(obsolete_path)?;
+    }
+    fs::rename(new_path, &path)?;
+    File::open(data_directory)?.sync_all()?;
+    start_verification(path, VERIFICATION_INTERVAL)
+}
+
+enum Inspection {
+    Current(Receiver<Result<()>>),
+    Version1(Vec<Entry>),
+}
+
+fn inspect_file(path: &Path, marker_path: &Path) -> Result<Inspection> {
+    if marker_path.try_exists()? {
+        bail!(Damage(fs::read_to_string(marker_path)?));
+    }
+    for path in FILE_SUFFIXES.map(|suffix| add_suffix(path, suffix)) {
+        if let Err(error) = File::options().read(true).write(true).open(&path)
+            && error.kind() != ErrorKind::NotFound
+        {
+            bail!(Damage(format!("cannot open {}: {error}", path.display())));
+        }
+    }
+    let connection = open_connection(path)?;
+    if read_version(&connection)? == 1 {
+        verify_pages(&connection)?;
+        let mut statement = connection.prepare("SELECT entry FROM commands ORDER BY number")?;
+        return Ok(Inspection::Version1(statement.query_and_then([], decode_version_1_row)?.collect::<Result<_>>()?));
+    }
+    let results = start_verification(path.to_owned(), Duration::ZERO)?;
+    results.recv_timeout(VERIFICATION_TIMEOUT).unwrap_or(Ok(()))?;
+    Ok(Inspection::Current(results))
+}
+
+fn start_verification(path: PathBuf, first_delay: Duration) -> Result<Receiver<Result<()>>> {
+    let (sender, results) = mpsc::channel();
+    thread::Builder::new().name("verification".into()).spawn(move || {
+        thread::sleep(first_delay);
+        loop {
+            let result = verify_journal(&path);
+            if result.as_ref().is_err_and(is_damage) | sender.send(result).is_err() {
+                return;
+            }
+            thread::sleep(VERIFICATION_INTERVAL);
+        }
+    })?;
+    Ok(results)
+}
+
+fn decode_version_1_row(row: &Row) -> Result<Entry> {
+    let fields = postcard::from_bytes(&row.get::<_, Vec<u8>>(0)?);
+    let (aircraft, record, position, operator, cancelled_by, stages, event_id): (_, CommandRecordV1, _, _, _, _, _) =
+        fields.map_err(|error| Damage(format!("a row can't be decoded: {error}")))?;
+    Ok(Entry { aircraft, record: record.into(), position, operator, cancelled_by, stages, event_id })
+}
+
+fn salvage_rows(path: &Path) -> Result<(Vec<Entry>, Vec<StoredValue>)> {
+    let connection = Connection::open_with_flags(path, OpenFlags::SQLITE_OPEN_READ_ONLY)?;
+    // With this setting SQLite tolerates a truncated file and a damaged schema.
+    connection.pragma_update(None, "writable_schema", true)?;
+    let decode_entry = if matches!(read_version(&connection), Ok(1)) { decode_version_1_row } else { decode_row };
+    let (mut entries, mut keys) = (salvage_table(&connection, "commands", decode_entry), HashSet::new());
+    entries.retain(|entry| keys.insert((entry.aircraft, entry.record.order.id.clone())));
+    entries.iter_mut().for_each(|entry| entry.record.complete_through = Sequence(0));
+    let (mut values, mut keys) =
+        (salvage_table::<StoredValue>(&connection, "stored_values", decode_row), HashSet::new());
+    values.retain(|value| keys.insert(value.key.clone()));
+    Ok((entries, values))
+}
+
+/// After a page that can't be read, the scan starts again further on, in growing steps.
+fn salvage_table<T>(connection: &Connection, table: &str, decode: fn(&Row) -> Result<T>) -> Vec<T> {
+    let (mut intact_rows, mut last_number) = (Vec::new(), 0_i64);
+    let mut scan_rows = |last_number: &mut i64| {
+        let mut statement = connection.prepare(&format!("SELECT entry FROM {table} WHERE number > ?"))?;
+        let mut rows = statement.query([*last_number])?;
+        while let Some(row) = rows.next()? {
+            *last_number += 1;
+            intact_rows.extend(decode(row));
+        }
+        rusqlite::Result::Ok(())
+    };
+    let mut step = 1;
+    while let (start_number, Err::<(), rusqlite::Error>(_)) = (last_number, scan_rows(&mut last_number))
+        && step < i64::from(u32::MAX)
+    {
+        step = if last_number == start_number { step + 1 + step / 8 } else { 1 };
+        last_number += step;
+    }
+    intact_rows
+}
+
+/// `path` appears only when it is complete.
+fn build_file(path: &Path, entries: Vec<Entry>, values: Vec<StoredValue>) -> Result<()> {
+    // Event IDs follow the clock, so of several rebuilt journals the newest is the most advanced.
+    let last_event_id = entries.iter().map(|entry| entry.event_id).max().unwrap_or(values.len() as u64);
+    let applied = LogPosition { term: last_event_id, index: u64::from(last_event_id > 0) };
+    let chunks = [SnapshotChunk::Commands(entries), SnapshotChunk::Values(values)];
+    let mut chunks = chunks.into_iter();
+    let read_chunk = || Ok(chunks.next().unwrap_or(SnapshotChunk::End { applied, last_event_id }));
+
+    let partial_path = path.with_extension("partial");
+    let file = File::create(&partial_path)?;
+    let mut connection = Connection::open(&partial_path)?;
+    connection.pragma_update(None, "journal_mode", "OFF")?;
+    connection.pragma_update(None, "synchronous", "OFF")?;
+    let transaction = connection.transaction()?;
+    load_chunks(&transaction, &mut ReplicaState::default(), read_chunk)?;
+    store_version(&transaction, VERSION)?;
+    transaction.commit()?;
+    connection.pragma_update(None, "journal_mode", "WAL")?;
+    drop(connection);
+    file.sync_all()?;
+    Ok(fs::rename(partial_path, path)?)
+}
+
+fn add_suffix(path: &Path, suffix: &str) -> PathBuf {
+    let mut path = path.to_owned();
+    path.as_mut_os_string().push(suffix);
+    path
+}

@@ -1,0 +1,113 @@
+//! The whole journal as a stream of rows, for a replica that the Raft log can't bring up to date.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use rusqlite::Connection;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use super::checksum::decode_row;
+use super::raft_log::{ReplicaState, read_state, store_state};
+use super::schema::{INDEXES, TABLE_NAMES, TABLES};
+use super::transaction::store_entry;
+use super::values::insert_value;
+use super::{Entry, JournalReader, JournalWriter, LogPosition, StoredValue};
+
+const CHUNK_ROW_COUNT: usize = 2048;
+const DIVERGED_EXTENSION: &str = "diverged";
+
+#[derive(Serialize, Deserialize)]
+pub enum SnapshotChunk {
+    /// In the order of acceptance.
+    Commands(Vec<Entry>),
+    Values(Vec<StoredValue>),
+    End {
+        applied: LogPosition,
+        last_event_id: u64,
+    },
+}
+
+/// Replaces everything in `connection`, inside the caller's transaction, and returns the number of rows.
+pub fn load_chunks(
+    connection: &Connection,
+    state: &mut ReplicaState,
+    mut read_chunk: impl FnMut() -> Result<SnapshotChunk>,
+) -> Result<u64> {
+    TABLE_NAMES.iter().try_for_each(|name| connection.execute_batch(&format!("DROP TABLE IF EXISTS {name}")))?;
+    connection.execute_batch(TABLES)?;
+    let earlier_change_count = connection.total_changes();
+    loop {
+        match read_chunk()? {
+            SnapshotChunk::Commands(entries) => {
+                entries.iter().try_for_each(|entry| store_entry(connection, entry, false))?
+            }
+            SnapshotChunk::Values(values) => values.iter().try_for_each(|value| insert_value(connection, value))?,
+            SnapshotChunk::End { applied, last_event_id } => {
+                let row_count = connection.total_changes() - earlier_change_count;
+                // Sorting each index once is faster than inserting into it in random order.
+                connection.execute_batch(INDEXES)?;
+                *state = ReplicaState { term: state.term.max(applied.term), base: applied, applied, last_event_id };
+                store_state(connection, state)?;
+                return Ok(row_count);
+            }
+        }
+    }
+}
+
+/// Returns the copies that [`JournalWriter::keep_diverged_copy`] has made.
+pub fn list_diverged_copies(data_directory: &Path) -> Result<Vec<PathBuf>> {
+    let mut paths = fs::read_dir(data_directory)?.map(|file| Ok(file?.path())).collect::<Result<Vec<_>>>()?;
+    paths.retain(|path| path.extension().is_some_and(|extension| extension == DIVERGED_EXTENSION));
+    Ok(paths)
+}
+
+impl JournalReader {
+    /// Passes one consistent state to `send_chunk`, until that returns false.
+    pub fn export_snapshot(&self, mut send_chunk: impl FnMut(SnapshotChunk) -> bool) -> Result<()> {
+        let transaction = self.connection.unchecked_transaction()?;
+        let ReplicaState { applied, last_event_id, .. } = read_state(&transaction)?;
+        if export_table(&transaction, "commands", |rows| send_chunk(SnapshotChunk::Commands(rows)))?
+            && export_table(&transaction, "stored_values", |rows| send_chunk(SnapshotChunk::Values(rows)))?
+        {
+            send_chunk(SnapshotChunk::End { applied, last_event_id });
+        }
+        Ok(())
+    }
+}
+
+/// Returns whether `send_rows` took every row.
+fn export_table<T: DeserializeOwned>(
+    connection: &Connection,
+    table: &str,
+    mut send_rows: impl FnMut(Vec<T>) -> bool,
+) -> Result<bool> {
+    let mut statement = connection.prepare(&format!("SELECT entry FROM {table} ORDER BY number"))?;
+    let mut rows = statement.query_and_then([], decode_row)?.peekable();
+    while rows.peek().is_some() {
+        if !send_rows(rows.by_ref().take(CHUNK_ROW_COUNT).collect::<Result<_>>()?) {
+            return Ok(false);
+        }
+    }
+    Ok(true)
+}
+
+impl JournalWriter {
+    /// Replaces the journal in one transaction, and returns the number of rows.
+    pub fn import_snapshot(&mut self, read_chunk: impl FnMut() -> Result<SnapshotChunk>) -> Result<u64> {
+        self.run_transaction(true, |connection, state| load_chunks(connection, state, read_chunk))
+    }
+
+    /// Copies a journal that is about to be replaced, and that may hold commands which the group has lost.
+    pub fn keep_diverged_copy(&self) -> Result<()> {
+        let LogPosition { term, index } = self.state.applied;
+        let path = self.get_path().with_added_extension(format!("{term}-{index}.{DIVERGED_EXTENSION}"));
+        let copy = tempfile::NamedTempFile::new_in(self.get_directory())?;
+        self.connection
+            .execute("VACUUM INTO ?", [copy.path().to_str().context("the data directory's path is not UTF-8")?])?;
+        copy.as_file().sync_all()?;
+        copy.persist(path)?;
+        Ok(fs::File::open(self.get_directory())?.sync_all()?)
+    }
+}

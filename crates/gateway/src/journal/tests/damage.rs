@@ -1,0 +1,166 @@
+//! Damaged files, snapshots, and the migration from version 1.
+
+use std::fs;
+use std::path::PathBuf;
+
+use super::super::verification::verify_journal;
+use super::*;
+
+const COMMAND_COUNT: usize = 60;
+
+fn read_contents(reader: &JournalReader) -> Result<(Vec<Command>, Option<String>)> {
+    Ok((reader.list_changes(0, u32::MAX)?, reader.find_value("test/key")?))
+}
+
+/// Returns the directory of a closed journal, and its contents.
+fn create_closed_journal() -> (TempDir, (Vec<Command>, Option<String>)) {
+    let (directory, mut writer, reader) = create_journal();
+    fill_journal(&mut writer, COMMAND_COUNT as u64);
+    let edits = vec![ValueEdit::Put(vec![StoredValue { key: "test/key".into(), json: "7".into() }])];
+    writer.commit_transaction(&Transaction { edits, ..Transaction::default() }).unwrap();
+    (directory, read_contents(&reader).unwrap())
+}
+
+fn list_kept_files(directory: &TempDir, name_part: &str) -> Vec<PathBuf> {
+    let paths = fs::read_dir(directory).unwrap().map(|file| file.unwrap().path());
+    let is_match = |name: &str| name.contains(name_part) && !name.ends_with("-wal") && !name.ends_with("-shm");
+    paths.filter(|path| is_match(path.to_str().unwrap())).collect()
+}
+
+fn reopen_journal(directory: &TempDir) -> JournalReader {
+    JournalWriter::open_journal(directory.path()).unwrap();
+    JournalReader::open_journal(directory.path()).unwrap()
+}
+
+#[test]
+fn flipped_bit_is_detected_or_changes_no_answer() {
+    let (directory, expected) = create_closed_journal();
+    let path = directory.path().join(FILE_NAME);
+    let (intact, mut detected_count) = (fs::read(&path).unwrap(), 0);
+    for offset in (0..108).chain((108..intact.len()).step_by(61)) {
+        let mut bytes = intact.clone();
+        bytes[offset] ^= 1 << (offset % 8);
+        let path = path.with_added_extension(offset.to_string());
+        fs::write(&path, bytes).unwrap();
+        match verify_journal(&path) {
+            Ok(()) => {
+                let reader = JournalReader::open_file(&path).unwrap();
+                assert_eq!(read_contents(&reader).unwrap(), expected, "offset {offset}");
+                assert!(
+                    expected
+                        .0
+                        .iter()
+                        .all(|command| reader.find_command(&command.id).unwrap().as_ref() == Some(command))
+                );
+            }
+            Err(error) => {
+                assert!(is_damage(&error), "offset {offset}: {error:?}");
+                detected_count += 1;
+            }
+        }
+        fs::remove_file(path).unwrap();
+    }
+    assert!(detected_count > COMMAND_COUNT, "{detected_count}");
+}
+
+#[test]
+fn damaged_file_is_kept_and_only_intact_rows_carry_over() {
+    type DamageFile = fn(&mut Vec<u8>);
+    let flip_row_bit: DamageFile = |bytes| {
+        let offset = bytes.windows(6).rposition(|window| window == b"\x05night").unwrap();
+        bytes[offset + 1] ^= 1;
+    };
+    let cases: [(&str, DamageFile, usize); 6] = [
+        ("a row's bit", flip_row_bit, COMMAND_COUNT - 1),
+        ("the version's bit", |bytes| bytes[63] ^= 1, COMMAND_COUNT),
+        ("an index page", |bytes| bytes[5 * 4096..6 * 4096].fill(0), COMMAND_COUNT),
+        ("the last page", |bytes| bytes.truncate(bytes.len() - 4096), COMMAND_COUNT / 2),
+        ("the header", |bytes| bytes[0] ^= 1, 0),
+        ("everything", Vec::clear, 0),
+    ];
+    for (name, damage_file, min_intact_count) in cases {
+        let (directory, (expected, _)) = create_closed_journal();
+        let path = directory.path().join(FILE_NAME);
+        open_connection(&path).unwrap().execute_batch("VACUUM").unwrap();
+        let mut bytes = fs::read(&path).unwrap();
+        damage_file(&mut bytes);
+        fs::write(&path, &bytes).unwrap();
+        let (commands, _) = read_contents(&reopen_journal(&directory)).unwrap();
+        assert!(commands.len() >= min_intact_count, "{name}: {} commands", commands.len());
+        assert!(commands.iter().all(|command| expected.contains(command)), "{name}");
+        let [kept_path] = &list_kept_files(&directory, "damaged")[..] else { panic!("{name}: no file was kept") };
+        assert!(fs::read(kept_path).unwrap() == bytes, "{name}");
+        verify_journal(&path).unwrap();
+    }
+}
+
+#[test]
+fn unreadable_file_and_marked_file_are_set_aside() {
+    let (directory, expected) = create_closed_journal();
+    mark_as_damaged(directory.path(), &anyhow::anyhow!("found by a reader")).unwrap();
+    for _ in 0..2 {
+        assert_eq!(read_contents(&reopen_journal(&directory)).unwrap(), expected);
+        assert_eq!(list_kept_files(&directory, "damaged").len(), 1);
+    }
+    // Unlike a file without permissions, a directory is unreadable for root too.
+    let path = directory.path().join(FILE_NAME);
+    fs::remove_file(&path).and_then(|()| fs::create_dir(&path)).unwrap();
+    assert_eq!(read_contents(&reopen_journal(&directory)).unwrap(), (Vec::new(), None));
+    assert_eq!(list_kept_files(&directory, "damaged").len(), 2);
+}
+
+#[test]
+fn snapshot_replaces_a_journal_entirely_or_not_at_all() {
+    let (source_directory, expected) = create_closed_journal();
+    let export_chunks = || {
+        let mut chunks = Vec::new();
+        let collect_chunk = |chunk| {
+            chunks.push(chunk);
+            true
+        };
+        reopen_journal(&source_directory).export_snapshot(collect_chunk).unwrap();
+        chunks.into_iter()
+    };
+    let (directory, mut writer, reader) = create_journal();
+    writer.commit_writes(&[create_submission(9, &create_order("own", CommandAction::SetHeading), "day")]).unwrap();
+    let own_contents = read_contents(&reader).unwrap();
+    for (chunk_count, expected) in [(2, own_contents), (3, expected)] {
+        let mut chunks = export_chunks().take(chunk_count);
+        let result = writer.import_snapshot(|| chunks.next().ok_or_else(|| anyhow::anyhow!("disconnected")));
+        assert_eq!((result.is_ok(), read_contents(&reader).unwrap()), (chunk_count == 3, expected));
+    }
+    assert_eq!(writer.read_log().unwrap().base, LogPosition { term: 1, index: 2 });
+    verify_journal(&directory.path().join(FILE_NAME)).unwrap();
+}
+
+/// The released binary wrote the journal, and answered `GET /v1/commands` with the JSON file.
+#[test]
+fn version_1_migrates_with_every_field() {
+    let directory = tempfile::tempdir().unwrap();
+    fs::write(directory.path().join(FILE_NAME), include_bytes!("../../../fixtures/journal-v1.sqlite")).unwrap();
+    let expected: serde_json::Value = serde_json::from_str(include_str!("../../../fixtures/journal-v1.json")).unwrap();
+    let expected = expected["commands"].as_array().unwrap();
+    for _ in 0..2 {
+        let commands = reopen_journal(&directory).search_history(&HistoryQuery::default(), 500).unwrap().commands;
+        assert_eq!(commands.len(), expected.len());
+        for (command, expected) in commands.iter().zip(expected) {
+            let command = serde_json::to_value(command).unwrap();
+            expected.as_object().unwrap().iter().for_each(|(name, value)| assert_eq!(command[name], *value, "{name}"));
+        }
+    }
+    assert_eq!((list_kept_files(&directory, "version-1").len(), list_kept_files(&directory, "damaged").len()), (1, 0));
+}
+
+#[test]
+#[ignore = "a measurement; it writes 1 GB"]
+fn measure_check_and_copy_of_a_million_commands() {
+    let ((directory, mut writer, reader), (_copy_directory, mut copy, _)) = (create_journal(), create_journal());
+    fill_journal(&mut writer, 1_000_000);
+    let start = Instant::now();
+    verify_journal(&directory.path().join(FILE_NAME)).unwrap();
+    println!("check: {:.1?}", start.elapsed());
+    let (start, (sender, chunks)) = (Instant::now(), std::sync::mpsc::sync_channel(4));
+    std::thread::spawn(move || reader.export_snapshot(|chunk| sender.send(chunk).is_ok()));
+    copy.import_snapshot(|| Ok(chunks.recv()?)).unwrap();
+    println!("copy: {:.1?}, {} MB", start.elapsed(), fs::metadata(copy.get_path()).unwrap().len() / 1_000_000);
+}

@@ -1,0 +1,210 @@
+//! The contents of a Raft log entry, and their effect, which is the same on every replica.
+
+use std::collections::HashMap;
+use std::ops::Range;
+
+use anyhow::Result;
+use gerrow_protocol::uplink::CommandRecord;
+use gerrow_record::{CommandId, Sequence};
+use rusqlite::types::Value;
+use rusqlite::{Connection, params, params_from_iter};
+use serde::{Deserialize, Serialize};
+
+use super::checksum::encode_row;
+use super::values::{delete_values, find_value, insert_value};
+use super::{Entry, StoredValue, get_state_name, query_rows};
+use crate::api::{Command, Stage};
+
+pub const COLUMN_NAMES: &str = "id, aircraft, action, operator, position, state, sequence, event_id";
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Transaction {
+    pub time_unix_us: u64,
+    pub writes: Vec<Write>,
+    pub edits: Vec<ValueEdit>,
+}
+
+/// One change of the command `id` of `aircraft`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Write {
+    pub aircraft: u32,
+    pub id: CommandId,
+    pub time_unix_us: u64,
+    pub change: Change,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Change {
+    /// A client submitted an ID that the journal does not hold.
+    Submitted {
+        record: Box<CommandRecord>,
+        operator: String,
+    },
+    /// The state machine's `Action::Journal`.
+    Record(Box<CommandRecord>),
+    Cancelled {
+        operator: String,
+    },
+    /// A row of a journal that diverged from the group's.
+    Merged(Box<Entry>),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ValueEdit {
+    Put(Vec<StoredValue>),
+    Delete(Range<String>),
+    CompareAndSwap { expected_json: Option<String>, value: StoredValue },
+}
+
+/// A command after a transaction.
+#[derive(Debug)]
+pub struct Committed {
+    pub command: Command,
+    /// The index of the first stage that the transaction added.
+    pub first_new_stage: usize,
+}
+
+#[derive(Debug)]
+pub struct Applied {
+    /// The changed commands, in the order of their event IDs.
+    pub commands: Vec<Committed>,
+    /// For each edit, whether it took effect.
+    pub edit_results: Vec<bool>,
+}
+
+pub fn apply_transaction(
+    connection: &Connection,
+    transaction: &Transaction,
+    last_event_id: &mut u64,
+) -> Result<Applied> {
+    // Event IDs follow the leader's clock, so that a gateway with a stale disk does not reuse one that a client holds.
+    // Those of one transaction are consecutive, and a gap separates them from the previous transaction's.
+    *last_event_id = (*last_event_id + 1).max(transaction.time_unix_us);
+    let mut commands = Vec::new();
+    for writes in group_by_command(&transaction.writes) {
+        let mut entry = find_entry(connection, writes[0].aircraft, &writes[0].id)?;
+        let stored_operator = entry.as_ref().map(|entry| entry.operator.clone());
+        let mut first_new_stage = entry.as_ref().map_or(0, |entry| entry.stages.len());
+        let mut is_changed = false;
+        for write in &writes {
+            is_changed |= apply_write(connection, &mut entry, write)?;
+        }
+        let Some(mut entry) = entry.filter(|_| is_changed) else { continue };
+        *last_event_id += 1;
+        entry.event_id = *last_event_id;
+        store_entry(connection, &entry, stored_operator.is_some())?;
+        if stored_operator.is_some_and(|operator| operator != entry.operator) {
+            let sql = "UPDATE commands SET operator = ? WHERE id = ? AND aircraft = ?";
+            connection.prepare_cached(sql)?.execute(params![entry.operator, writes[0].id.as_str(), entry.aircraft])?;
+        }
+        if let [Write { change: Change::Merged(_), .. }] = writes[..] {
+            first_new_stage = entry.stages.len();
+        }
+        commands.push(Committed { command: entry.into(), first_new_stage });
+    }
+    let edit_results = transaction.edits.iter().map(|edit| apply_edit(connection, edit)).collect::<Result<_>>()?;
+    Ok(Applied { commands, edit_results })
+}
+
+pub fn find_entry(connection: &Connection, aircraft: u32, id: &CommandId) -> Result<Option<Entry>> {
+    let sql = "SELECT entry FROM commands WHERE id = ? AND aircraft = ?";
+    Ok(query_rows(connection, sql, params![id.as_str(), aircraft])?.pop())
+}
+
+fn apply_edit(connection: &Connection, edit: &ValueEdit) -> Result<bool> {
+    match edit {
+        ValueEdit::Put(values) => values.iter().try_for_each(|value| insert_value(connection, value))?,
+        ValueEdit::Delete(keys) => delete_values(connection, keys)?,
+        ValueEdit::CompareAndSwap { expected_json, value } if find_value(connection, &value.key)? == *expected_json => {
+            insert_value(connection, value)?;
+        }
+        ValueEdit::CompareAndSwap { .. } => return Ok(false),
+    }
+    Ok(true)
+}
+
+/// Groups the writes of each command, so that its row is stored once. Groups keep the order of their first writes.
+fn group_by_command(writes: &[Write]) -> Vec<Vec<&Write>> {
+    let mut groups: Vec<Vec<&Write>> = Vec::new();
+    let mut group_indexes = HashMap::new();
+    for write in writes {
+        let index = *group_indexes.entry((write.aircraft, &write.id)).or_insert(groups.len());
+        groups.resize_with(groups.len().max(index + 1), Vec::new);
+        groups[index].push(write);
+    }
+    groups
+}
+
+/// Returns whether `write` changed `slot`.
+fn apply_write(connection: &Connection, slot: &mut Option<Entry>, write: &Write) -> Result<bool> {
+    let Write { aircraft, time_unix_us, .. } = *write;
+    let create_entry = |record: CommandRecord, position, operator| {
+        let stages = vec![Stage { state: record.state, time_unix_us }];
+        Some(Entry { aircraft, record, position, operator, cancelled_by: None, stages, event_id: 0 })
+    };
+    match (&write.change, slot.as_mut()) {
+        (Change::Submitted { record, operator }, None) => {
+            let sql = "SELECT entry FROM commands INDEXED BY by_aircraft
+                       WHERE aircraft = ? AND position IS NOT NULL ORDER BY number DESC LIMIT 1";
+            let previous = query_rows::<Entry>(connection, sql, [aircraft])?.pop().and_then(|entry| entry.position);
+            *slot = create_entry((**record).clone(), Some(previous.unwrap_or(0) + 1), Some(operator.clone()));
+        }
+        (Change::Record(record), None) => *slot = create_entry((**record).clone(), None, None),
+        (Change::Record(record), Some(entry)) if record.supersedes(&entry.record) => {
+            if record.state != entry.record.state {
+                entry.stages.push(Stage { state: record.state, time_unix_us });
+            }
+            // A record from the aircraft's logs has no time to live, and a resubmission is compared with the client's.
+            let (ttl_ms, issued_at_ms) =
+                (entry.record.ttl_ms.or(record.ttl_ms), entry.record.issued_at_ms.or(record.issued_at_ms));
+            entry.record = CommandRecord { ttl_ms, issued_at_ms, ..(**record).clone() };
+        }
+        (Change::Cancelled { operator }, Some(entry)) if entry.cancelled_by.is_none() => {
+            entry.cancelled_by = Some(operator.clone());
+        }
+        // Its position may have been given to another command since, and its predecessors may be missing.
+        (Change::Merged(merged), None) => {
+            let record = CommandRecord { complete_through: Sequence(0), ..merged.record.clone() };
+            *slot = Some(Entry { record, position: None, ..(**merged).clone() });
+        }
+        (Change::Merged(merged), Some(entry))
+            if entry.operator.is_none() && entry.record.order == merged.record.order =>
+        {
+            (entry.operator, entry.cancelled_by) = (merged.operator.clone(), merged.cancelled_by.clone());
+        }
+        _ => return Ok(false),
+    }
+    Ok(true)
+}
+
+/// Returns the values of [`COLUMN_NAMES`].
+pub fn list_columns(entry: &Entry) -> [Value; 8] {
+    let record = &entry.record;
+    [
+        record.order.id.as_str().to_owned().into(),
+        entry.aircraft.into(),
+        record.order.action.get_name().to_owned().into(),
+        entry.operator.clone().into(),
+        entry.position.map(|position| position as i64).into(),
+        get_state_name(record.state).to_owned().into(),
+        record.get_sequence().map(encode_sequence).into(),
+        (entry.event_id as i64).into(),
+    ]
+}
+
+pub fn store_entry(connection: &Connection, entry: &Entry, is_stored: bool) -> Result<()> {
+    // The update leaves `action` and `operator` out of its assignments, so that SQLite skips their indexes.
+    let sql = if is_stored {
+        "UPDATE commands SET state = ?6, sequence = ?7, event_id = ?8, entry = ?9 WHERE id = ?1 AND aircraft = ?2"
+    } else {
+        "INSERT INTO commands VALUES (NULL, ?1, ?2, ?3, ?4, ?5, ?6, ?7, ?8, ?9)"
+    };
+    let values = list_columns(entry).into_iter().chain([encode_row(entry)?.into()]);
+    connection.prepare_cached(sql)?.execute(params_from_iter(values))?;
+    Ok(())
+}
+
+/// Maps all of `u64` to SQLite's signed integers, in order.
+pub fn encode_sequence(sequence: Sequence) -> i64 {
+    i64::MIN.wrapping_add_unsigned(sequence.0)
+}

@@ -1,0 +1,47 @@
+//! The check of the whole file. A row's checksum covers its contents, but not the pages that lead to it.
+
+use std::path::Path;
+
+use anyhow::{Result, ensure};
+use rusqlite::Connection;
+use rusqlite::types::ValueRef;
+
+use super::checksum::{Damage, decode_row};
+use super::raft_log::read_log;
+use super::schema::{INDEXES, TABLES};
+use super::transaction::{COLUMN_NAMES, list_columns};
+use super::{StoredValue, open_connection};
+
+/// Checks the structure of every page, and that each index matches its table.
+pub fn verify_pages(connection: &Connection) -> Result<()> {
+    let result: String = connection.query_row("PRAGMA integrity_check(1)", [], |row| row.get(0))?;
+    ensure!(result == "ok", Damage(result.replace('\n', " ")));
+    Ok(())
+}
+
+pub fn verify_journal(path: &Path) -> Result<()> {
+    let mut connection = open_connection(path)?;
+    let transaction = connection.transaction()?;
+    let expected = Connection::open_in_memory()?;
+    expected.execute_batch(&[TABLES, INDEXES].concat())?;
+    ensure!(read_schema(&transaction)? == read_schema(&expected)?, Damage("its schema has changed".into()));
+    ensure!(!transaction.is_readonly(rusqlite::MAIN_DB)?, Damage("its header forbids writing".into()));
+    read_log(&transaction)?;
+    let mut statement = transaction.prepare(&format!("SELECT entry, {COLUMN_NAMES} FROM commands"))?;
+    let commands = statement.query_and_then([], |row| {
+        let columns = list_columns(&decode_row(row)?);
+        anyhow::Ok(columns.iter().zip(1..).all(|(expected, index)| row.get_ref(index) == Ok(ValueRef::from(expected))))
+    })?;
+    let mut statement = transaction.prepare("SELECT entry, key FROM stored_values")?;
+    let values =
+        statement.query_and_then([], |row| Ok(decode_row::<StoredValue>(row)?.key == row.get::<_, String>(1)?))?;
+    for is_consistent in commands.chain(values) {
+        ensure!(is_consistent?, Damage("a row's columns differ from its entry".into()));
+    }
+    verify_pages(&transaction)
+}
+
+fn read_schema(connection: &Connection) -> Result<Vec<[String; 4]>> {
+    let mut statement = connection.prepare("SELECT type, name, tbl_name, sql FROM sqlite_schema ORDER BY name")?;
+    statement.query_and_then([], |row| Ok([row.get(0)?, row.get(1)?, row.get(2)?, row.get(3)?]))?.collect()
+}

@@ -1,0 +1,128 @@
+//! An authenticated TCP connection between two replicas.
+//!
+//! Each side sends a random nonce. Every frame then carries a MAC over its number, under a key that is derived from the
+//! replicas' shared key, both nonces and the direction. A frame therefore counts on no other connection, and only once.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::io::{AsyncReadExt, AsyncWriteExt, BufStream};
+use tokio::net::TcpStream;
+use tokio::time::timeout;
+
+use super::Membership;
+
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_millis(500);
+const MAX_FRAME_BYTES: usize = 256 << 20;
+
+/// The key of one direction, and the number of frames so far.
+struct FrameAuthenticator {
+    key: [u8; 32],
+    frame_count: u64,
+}
+
+impl FrameAuthenticator {
+    fn compute_next_mac(&mut self, payload: &[u8]) -> blake3::Hash {
+        self.frame_count += 1;
+        blake3::Hasher::new_keyed(&self.key).update(&self.frame_count.to_le_bytes()).update(payload).finalize()
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("it has another key, journal version, aircraft range or list of replicas")]
+pub struct AuthenticationFailure;
+
+pub struct Connection {
+    pub peer_index: usize,
+    stream: BufStream<TcpStream>,
+    sending: FrameAuthenticator,
+    receiving: FrameAuthenticator,
+}
+
+impl Connection {
+    pub async fn connect_to_peer(membership: &Membership, peer_index: usize) -> Result<Self> {
+        let connect = async {
+            let mut stream = BufStream::new(TcpStream::connect(membership.replicas[peer_index].address).await?);
+            stream.write_u8(membership.own_index as u8).await?;
+            Self::authenticate_peer(membership, stream, peer_index).await
+        };
+        timeout(HANDSHAKE_TIMEOUT, connect).await?
+    }
+
+    pub async fn accept_peer(membership: &Membership, stream: TcpStream) -> Result<Self> {
+        let accept = async {
+            let mut stream = BufStream::new(stream);
+            let peer_index = usize::from(stream.read_u8().await?);
+            ensure!(membership.iter_peers().any(|index| index == peer_index), "replica {peer_index} is not a peer");
+            Self::authenticate_peer(membership, stream, peer_index).await
+        };
+        timeout(HANDSHAKE_TIMEOUT, accept).await?
+    }
+
+    async fn authenticate_peer(
+        membership: &Membership,
+        mut stream: BufStream<TcpStream>,
+        peer_index: usize,
+    ) -> Result<Self> {
+        stream.get_ref().set_nodelay(true)?;
+        let (mut own_nonce, mut peer_nonce) = ([0; 16], [0; 16]);
+        getrandom::fill(&mut own_nonce).map_err(anyhow::Error::msg)?;
+        stream.write_all(&own_nonce).await?;
+        stream.flush().await?;
+        stream.read_exact(&mut peer_nonce).await?;
+        let derive_authenticator = |sender: (usize, [u8; 16]), receiver: (usize, [u8; 16])| {
+            let material = (membership.replicas[peer_index].key, &membership.group_name, sender, receiver);
+            let key = blake3::derive_key("gerrow 2027-01-08 replica connection", &postcard::to_stdvec(&material)?);
+            anyhow::Ok(FrameAuthenticator { key, frame_count: 0 })
+        };
+        let (own, peer) = ((membership.own_index, own_nonce), (peer_index, peer_nonce));
+        let (sending, receiving) = (derive_authenticator(own, peer)?, derive_authenticator(peer, own)?);
+        let mut connection = Self { peer_index, stream, sending, receiving };
+        // Both sides prove the key before either allocates memory for a frame.
+        connection.write_mac(&[]).await?;
+        connection.flush_frames().await?;
+        connection.verify_mac(&[]).await?;
+        Ok(connection)
+    }
+
+    pub fn get_socket(&self) -> &TcpStream {
+        self.stream.get_ref()
+    }
+
+    pub async fn write_frame(&mut self, value: &impl Serialize) -> Result<()> {
+        let payload = postcard::to_stdvec(value)?;
+        self.stream.write_u32_le(payload.len().try_into()?).await?;
+        self.stream.write_all(&payload).await?;
+        self.write_mac(&payload).await
+    }
+
+    pub async fn flush_frames(&mut self) -> Result<()> {
+        Ok(self.stream.flush().await?)
+    }
+
+    pub async fn read_frame<T: DeserializeOwned>(&mut self, read_timeout: Duration) -> Result<T> {
+        let read = async {
+            let byte_count = self.stream.read_u32_le().await? as usize;
+            ensure!(byte_count <= MAX_FRAME_BYTES, "a frame has {byte_count} bytes; the limit is {MAX_FRAME_BYTES}");
+            let mut payload = vec![0; byte_count];
+            self.stream.read_exact(&mut payload).await?;
+            self.verify_mac(&payload).await?;
+            Ok(postcard::from_bytes(&payload)?)
+        };
+        timeout(read_timeout, read).await.with_context(|| format!("no frame arrived within {read_timeout:?}"))?
+    }
+
+    async fn write_mac(&mut self, payload: &[u8]) -> Result<()> {
+        Ok(self.stream.write_all(self.sending.compute_next_mac(payload).as_bytes()).await?)
+    }
+
+    async fn verify_mac(&mut self, payload: &[u8]) -> Result<()> {
+        let mut mac = [0; blake3::OUT_LEN];
+        self.stream.read_exact(&mut mac).await?;
+        // `Hash` compares in constant time.
+        ensure!(self.receiving.compute_next_mac(payload) == mac, AuthenticationFailure);
+        Ok(())
+    }
+}

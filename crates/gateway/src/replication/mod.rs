@@ -1,0 +1,260 @@
+//! Replication of the journal with Raft. A single gateway is a group of one.
+//!
+//! Only the leader runs the aircraft's state machines. The other replicas forward writes to it, and answer reads from
+//! their own journal once the leader has confirmed how far that must have got. See `journal/gateway-replication.md`.
+
+mod connection;
+mod log;
+mod recovery;
+mod replica;
+mod service;
+mod storage;
+#[cfg(test)]
+mod tests;
+mod transport;
+
+use std::sync::atomic::{AtomicI64, Ordering};
+use std::sync::{Arc, mpsc};
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use anyhow::Result;
+use gerrow_protocol::uplink::AircraftStatus;
+use gerrow_runtime::clock::read_monotonic_ns;
+use tokio::runtime::Runtime;
+use tokio::sync::{oneshot, watch};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
+
+use crate::api::ApiError;
+use crate::config::ReplicaLink;
+use crate::driver::{InboxSender, Input, Operation, Reply, Request};
+use crate::journal::{JournalWriter, Transaction};
+use recovery::Phase;
+pub use recovery::get_epoch;
+use replica::ReplicaConfig;
+use service::{Event, EventSender, Links, Service};
+use storage::StorageThread;
+use transport::Transport;
+
+/// How long after the loss of a leader requests wait for the next one. Later ones fail at once.
+const LEADER_TIMEOUT: Duration = Duration::from_secs(2);
+const CALL_TIMEOUT: Duration = Duration::from_secs(10);
+const CALL_RETRY_INTERVAL: Duration = Duration::from_millis(5);
+/// About 30,000 commands. A replica that lags by more downloads the journal.
+const RETAINED_LOG_BYTES: usize = 32 << 20;
+
+pub struct Membership {
+    /// It may be empty for a group of one.
+    pub replicas: Vec<ReplicaLink>,
+    pub own_index: usize,
+    /// Replicas connect only if their names are equal.
+    pub group_name: String,
+}
+
+impl Membership {
+    pub fn count_replicas(&self) -> usize {
+        self.replicas.len().max(1)
+    }
+
+    fn iter_peers(&self) -> impl Iterator<Item = usize> {
+        (0..self.replicas.len()).filter(|&index| index != self.own_index)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Leader {
+    pub index: usize,
+    pub term: u64,
+}
+
+/// What one replica knows of its group.
+#[derive(Clone)]
+pub struct GroupView {
+    /// `None` also until this replica has caught up.
+    pub leader: Option<Leader>,
+    /// When `leader` last changed.
+    change_time: Instant,
+    /// By replica index, with `None` for an absent replica.
+    pub phases: Vec<Option<Phase>>,
+}
+
+/// A cloneable handle to this process's replica.
+#[derive(Clone)]
+pub struct Group {
+    pub membership: Arc<Membership>,
+    pub view: watch::Receiver<GroupView>,
+    events: EventSender,
+    pub driver: InboxSender,
+    lease_end_ns: Arc<AtomicI64>,
+}
+
+/// The replica's threads, which run until this is dropped.
+pub struct ReplicaThreads {
+    runtime: Option<Runtime>,
+    storage: Option<JoinHandle<Option<()>>>,
+}
+
+impl ReplicaThreads {
+    /// Waits until the journal is closed.
+    pub fn stop_threads(mut self) {
+        let storage = self.storage.take();
+        drop(self);
+        let _ = storage.map(JoinHandle::join);
+    }
+}
+
+impl Drop for ReplicaThreads {
+    fn drop(&mut self) {
+        if let Some(runtime) = self.runtime.take() {
+            runtime.shutdown_background();
+        }
+    }
+}
+
+/// Starts the replica on a runtime of its own, where no client's request delays a heartbeat.
+pub fn start_replica(
+    membership: Membership,
+    writer: JournalWriter,
+    driver: InboxSender,
+) -> Result<(Group, ReplicaThreads)> {
+    let runtime =
+        tokio::runtime::Builder::new_multi_thread().worker_threads(1).thread_name("replica").enable_all().build()?;
+    let _context = runtime.enter();
+    let (membership, stored) = (Arc::new(membership), writer.read_log()?);
+    let replica_count = membership.count_replicas();
+    let (events, event_queue) = tokio::sync::mpsc::unbounded_channel();
+    let events = EventSender(events);
+    let transport = Arc::new(Transport::start_tasks(&membership, writer.get_directory().to_owned(), &events)?);
+
+    let (jobs, job_queue) = mpsc::channel();
+    let storage = StorageThread {
+        writer,
+        membership: membership.clone(),
+        events: events.clone(),
+        driver: driver.clone(),
+        runtime: runtime.handle().clone(),
+    };
+    let storage = thread::Builder::new().name("journal".into()).spawn(move || storage.run_jobs(job_queue))?;
+
+    let phases = vec![None; replica_count];
+    let view = watch::Sender::new(GroupView { leader: None, change_time: Instant::now(), phases });
+    let lease_end_ns = Arc::new(AtomicI64::new(read_monotonic_ns()));
+    let retained_bytes = if replica_count > 1 { RETAINED_LOG_BYTES } else { 0 };
+    let config = ReplicaConfig { index: membership.own_index, replica_count, retained_bytes };
+    let group = Group {
+        membership,
+        view: view.subscribe(),
+        events,
+        driver: driver.clone(),
+        lease_end_ns: lease_end_ns.clone(),
+    };
+    let service = Service::new(config, stored, Links { transport, jobs, driver, view, lease_end_ns });
+    runtime.spawn(service.handle_events(event_queue));
+    Ok((group, ReplicaThreads { runtime: Some(runtime), storage: Some(storage) }))
+}
+
+impl Group {
+    pub fn is_replicated(&self) -> bool {
+        self.membership.count_replicas() > 1
+    }
+
+    pub fn is_leader(&self) -> bool {
+        self.view.borrow().leader.is_some_and(|leader| leader.index == self.membership.own_index)
+    }
+
+    pub fn count_members(&self) -> usize {
+        self.view.borrow().phases.iter().filter(|&&phase| phase == Some(Phase::Member)).count()
+    }
+
+    /// Returns false if the replica has ended in a panic.
+    pub fn is_running(&self) -> bool {
+        !self.events.is_closed()
+    }
+
+    /// Returns whether no other replica can have become the leader yet. No promise depends on it.
+    pub fn has_lease(&self) -> bool {
+        !self.is_replicated() || read_monotonic_ns() < self.lease_end_ns.load(Ordering::Relaxed)
+    }
+
+    /// The driver gets the result as `Input::Applied`, unless its leadership of `term` ends first.
+    pub fn propose_transaction(&self, term: u64, transaction: &Transaction) {
+        let data = postcard::to_stdvec(transaction).expect("a transaction has no unsized sequence");
+        self.events.send_event(Event::Propose { term, data });
+    }
+
+    pub fn resign_leadership(&self) {
+        self.events.send_event(Event::Resign);
+    }
+
+    pub fn broadcast_statuses(&self, statuses: &[AircraftStatus]) {
+        if self.is_replicated() {
+            self.events.send_event(Event::Statuses(statuses.to_vec()));
+        }
+    }
+
+    /// Waits until the local journal holds every change that any replica has shown.
+    pub async fn wait_until_current(&self) -> Result<(), ApiError> {
+        self.wait_for_leader().await?;
+        if !self.is_replicated() {
+            // No other journal exists, and so reads go on while the disk is full.
+            return Ok(());
+        }
+        let (reply, confirmation) = oneshot::channel();
+        self.events.send_event(Event::Read(reply));
+        timeout(LEADER_TIMEOUT, confirmation).await.ok().and_then(Result::ok).ok_or_else(|| self.describe_outage())
+    }
+
+    /// Has the leader's driver perform `operation`, and repeats it at each new leader.
+    pub async fn call_leader(&self, mut operation: Operation) -> Result<Reply, ApiError> {
+        let mark_unknown =
+            |cause| ApiError::Unavailable(format!("{cause}; the result is unknown, so retry with the same ID"));
+        let mut leader = self.wait_for_leader().await?;
+        let call = async {
+            loop {
+                let (reply, result) = oneshot::channel();
+                let request = Request { operation: operation.clone(), reply };
+                if leader.index == self.membership.own_index {
+                    self.driver.send_input(Input::Request { term: leader.term, request });
+                } else {
+                    self.events.send_event(Event::Call { leader, request });
+                }
+                if let Ok(result) = result.await {
+                    return result;
+                }
+                operation.mark_as_retry();
+                sleep(CALL_RETRY_INTERVAL).await;
+                leader = self.wait_for_leader().await.map_err(|error| mark_unknown(error.to_string()))?;
+            }
+        };
+        let result = timeout(CALL_TIMEOUT, call).await;
+        result.unwrap_or_else(|_| Err(mark_unknown(format!("the journal did not commit within {CALL_TIMEOUT:?}"))))
+    }
+
+    /// Returns when this replica has had no leader for [`LEADER_TIMEOUT`].
+    pub async fn wait_for_outage(&self) -> ApiError {
+        let mut view = self.view.clone();
+        while view.wait_for(|view| view.leader.is_none()).await.is_ok() && self.wait_for_leader().await.is_ok() {}
+        self.describe_outage()
+    }
+
+    async fn wait_for_leader(&self) -> Result<Leader, ApiError> {
+        let mut view = self.view.clone();
+        let deadline = view.borrow().change_time + LEADER_TIMEOUT;
+        let result = timeout_at(deadline, view.wait_for(|view| view.leader.is_some())).await;
+        result.ok().and_then(|view| view.ok()?.leader).ok_or_else(|| self.describe_outage())
+    }
+
+    fn describe_outage(&self) -> ApiError {
+        let view = self.view.borrow();
+        let (replica_count, present_count) = (view.phases.len(), view.phases.iter().flatten().count());
+        ApiError::Unavailable(if present_count <= replica_count / 2 {
+            format!("the gateway has no majority: {present_count} of its {replica_count} replicas can be reached")
+        } else if !self.is_replicated() {
+            "the journal can't be written; the gateway's log has the cause".into()
+        } else if view.phases[self.membership.own_index] != Some(Phase::Member) || view.leader.is_some() {
+            "this replica of the gateway is catching up; use another".into()
+        } else {
+            "the gateway's replicas have no leader".into()
+        })
+    }
+}

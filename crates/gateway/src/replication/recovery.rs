@@ -1,0 +1,63 @@
+//! What a replica must learn from its peers before it takes part in Raft.
+//!
+//! Raft assumes that a replica remembers its votes and the entries that it acknowledged. A replica can't tell a stale
+//! disk from a good one, so each boot assumes that it has forgotten both. Whatever it acknowledged is also in a peer's
+//! log, and whoever it voted for has that term. It therefore takes the peers' highest term without a vote in it, and
+//! supports no candidate, itself included, whose log is behind the most advanced of theirs.
+//!
+//! That restores everything if all peers are members. Otherwise a committed entry may be gone, and the replica starts a
+//! new *epoch*. The epoch is the high part of the term and follows the wall clock, so no forgotten term is reused. A
+//! leader whose epoch has no completed catch-up imports the aircraft's logs.
+
+use serde::{Deserialize, Serialize};
+
+use crate::journal::LogPosition;
+
+const EPOCH_SHIFT: u32 = 20;
+
+pub fn get_epoch(term: u64) -> u64 {
+    term >> EPOCH_SHIFT
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Phase {
+    /// It waits for its peers' statuses, and ignores Raft's messages.
+    Probing,
+    /// It waits until its log has reached `required`.
+    CatchingUp { required: LogPosition },
+    /// It has caught up in this boot, so it holds every entry that it has acknowledged.
+    Member,
+    /// It replaces its journal with the leader's, and then boots again.
+    Downloading,
+}
+
+/// What a replica tells its peers on each tick.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Status {
+    pub phase: Phase,
+    pub term: u64,
+    pub last: LogPosition,
+    pub committed: LogPosition,
+    /// The sender's monotonic time.
+    pub sent_ns: i64,
+    /// The latest `sent_ns` that the sender has from the receiver.
+    pub echoed_ns: Option<i64>,
+}
+
+pub struct Recovery {
+    pub term: u64,
+    pub required: LogPosition,
+}
+
+/// `peers` holds a status that was sent after this boot began, or `None` for an absent peer.
+pub fn plan_recovery(own_term: u64, peers: &[Option<Status>], now_unix_ms: u64) -> Recovery {
+    let statuses = || peers.iter().flatten();
+    let peer_term = statuses().map(|status| status.term).max();
+    let is_lossless = peers.iter().all(|peer| peer.is_some_and(|status| status.phase == Phase::Member))
+        && peer_term.is_some_and(|term| get_epoch(term) >= get_epoch(own_term));
+    let term = own_term.max(peer_term.unwrap_or(0));
+    Recovery {
+        term: if is_lossless { term } else { (get_epoch(term) + 1).max(now_unix_ms) << EPOCH_SHIFT },
+        required: statuses().map(|status| status.last).max().unwrap_or_default(),
+    }
+}

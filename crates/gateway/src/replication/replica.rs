@@ -1,0 +1,385 @@
+//! One replica's state machine: the Raft library, behind the rules of [`super::recovery`]. It does no I/O.
+
+use std::collections::VecDeque;
+use std::mem;
+
+use protobuf::Message as _;
+use raft::eraftpb::{Message, MessageType};
+use raft::{Config, INVALID_ID, Progress, RawNode, StateRole};
+use serde::{Deserialize, Serialize};
+
+use super::log::MemoryLog;
+use super::recovery::{Phase, Status, get_epoch, plan_recovery};
+use crate::MILLISECOND_NS;
+use crate::journal::{LogPosition, LogWrite, StoredLog};
+
+pub const TICK_NS: i64 = 25 * MILLISECOND_NS;
+/// 250 to 350 ms, which outlasts a stall of 100 ms at the leader and another at a follower.
+const ELECTION_TICKS: std::ops::Range<usize> = 10..15;
+/// No follower votes for another replica this soon after it has heard the leader.
+const LEASE_NS: i64 = (ELECTION_TICKS.start as i64 - 1) * TICK_NS;
+/// A peer that has been silent for this long is absent.
+const ABSENCE_NS: i64 = 1000 * MILLISECOND_NS;
+const MAX_MESSAGE_BYTES: u64 = 1 << 20;
+const MAX_IN_FLIGHT_MESSAGES: usize = 64;
+/// A peer that downloads the journal then needs every entry that was added during the download.
+const DOWNLOAD_RETENTION_FACTOR: usize = 8;
+
+#[derive(Clone, Copy)]
+pub struct ReplicaConfig {
+    pub index: usize,
+    pub replica_count: usize,
+    /// How much of the applied log is kept for peers that lag.
+    pub retained_bytes: usize,
+}
+
+/// The boot IDs keep a message to or from an earlier boot from counting for this one.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Envelope {
+    sender_boot: u64,
+    receiver_boot: Option<u64>,
+    body: Body,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+enum Body {
+    Status(Status),
+    Raft(Vec<u8>),
+    /// The log of the leader of `term` does not continue the receiver's.
+    DownloadRequired {
+        term: u64,
+        applied: LogPosition,
+    },
+}
+
+pub struct Download {
+    pub source: usize,
+    /// A copy that ends earlier is from a boot of `source` that has lost data since.
+    pub min_applied: LogPosition,
+    pub may_have_diverged: bool,
+}
+
+pub enum Output {
+    Send {
+        receiver: usize,
+        envelope: Envelope,
+    },
+    /// Perform it after all earlier ones, and then call [`Replica::handle_stored`].
+    Store(LogWrite),
+    /// Replace the journal, and then create a new [`Replica`].
+    Download(Download),
+    /// The journal holds everything that was committed before [`Replica::request_read`] was called with this number.
+    Readable(u64),
+}
+
+#[derive(Clone, Copy, Default)]
+struct Peer {
+    boot: Option<u64>,
+    /// The latest status of that boot, and when it arrived.
+    status: Option<(Status, i64)>,
+    /// The term in which this replica, as the leader, found the peer's committed entries in its own log.
+    admitted_term: Option<u64>,
+}
+
+pub struct Replica {
+    config: ReplicaConfig,
+    boot: u64,
+    started_ns: i64,
+    phase: Phase,
+    node: RawNode<MemoryLog>,
+    /// By replica index. This replica's own element stays empty.
+    peers: Vec<Peer>,
+    announced_term: u64,
+    next_campaign_ns: i64,
+    /// Acknowledgements, each with the number of the write that it waits for.
+    unsynced_messages: VecDeque<(u64, Message)>,
+    /// Confirmed reads, each as the log index that it waits for and its number.
+    reads: Vec<(u64, u64)>,
+    outputs: Vec<Output>,
+}
+
+fn convert_to_id(index: usize) -> u64 {
+    index as u64 + 1
+}
+
+impl Replica {
+    /// `boot` must be random.
+    pub fn new(config: ReplicaConfig, stored: StoredLog, boot: u64, now_ns: i64) -> Self {
+        let raft_config = Config {
+            id: convert_to_id(config.index),
+            applied: stored.applied.index,
+            heartbeat_tick: 1,
+            election_tick: ELECTION_TICKS.start,
+            max_election_tick: ELECTION_TICKS.end,
+            check_quorum: true,
+            pre_vote: true,
+            max_size_per_msg: MAX_MESSAGE_BYTES,
+            max_inflight_msgs: MAX_IN_FLIGHT_MESSAGES,
+            ..Config::default()
+        };
+        let logger = slog::Logger::root(slog::Discard, slog::o!());
+        let node = RawNode::new(&raft_config, MemoryLog::new(stored, config.replica_count), &logger);
+        Self {
+            config,
+            boot,
+            started_ns: now_ns,
+            phase: Phase::Probing,
+            node: node.expect("the configuration is valid"),
+            peers: vec![Peer::default(); config.replica_count],
+            announced_term: 0,
+            next_campaign_ns: now_ns,
+            unsynced_messages: VecDeque::new(),
+            reads: Vec::new(),
+            outputs: Vec::new(),
+        }
+    }
+
+    pub fn get_term(&self) -> u64 {
+        self.node.raft.term
+    }
+
+    /// Returns the leader's index, once this replica has caught up and has applied the entries of all earlier terms.
+    pub fn get_leader(&self) -> Option<usize> {
+        let is_current = self.phase == Phase::Member && self.node.raft.apply_to_current_term();
+        (self.node.raft.leader_id as usize).checked_sub(1).filter(|_| is_current)
+    }
+
+    /// Returns each replica's phase, or `None` for an absent one.
+    pub fn list_phases(&self, now_ns: i64) -> Vec<Option<Phase>> {
+        let mut phases: Vec<_> = self.list_statuses(now_ns).into_iter().map(|status| Some(status?.phase)).collect();
+        phases.insert(self.config.index, Some(self.phase));
+        phases
+    }
+
+    /// Returns the time before which a peer supports no other leader.
+    pub fn get_lease_end_ns(&self) -> Option<i64> {
+        let statuses = self.peers.iter().filter_map(|peer| Some(peer.status?.0));
+        statuses
+            .filter(|status| status.term == self.get_term())
+            .filter_map(|status| Some(status.echoed_ns? + LEASE_NS))
+            .max()
+    }
+
+    /// Drops `data` unless this replica leads `term`.
+    pub fn propose_entry(&mut self, term: u64, data: Vec<u8>) {
+        if self.is_leading() && term == self.get_term() {
+            self.node.propose(Vec::new(), data).expect("a leader without a size limit or a transfer drops no proposal");
+        }
+    }
+
+    /// The request is lost if there is no leader, so repeat it with a higher `number`.
+    pub fn request_read(&mut self, number: u64) {
+        if self.get_leader().is_some() {
+            self.node.read_index([number.to_le_bytes(), self.boot.to_le_bytes()].concat());
+        }
+    }
+
+    /// Lets a peer take over, if this replica leads and a peer could.
+    pub fn resign_leadership(&mut self, now_ns: i64) {
+        let has_successor = self.list_statuses(now_ns).iter().flatten().any(|status| status.phase == Phase::Member);
+        if self.is_leading() && has_successor {
+            self.node.raft.become_follower(self.get_term(), INVALID_ID);
+            self.next_campaign_ns = now_ns + ABSENCE_NS;
+        }
+    }
+
+    /// Call it every [`TICK_NS`], and only once after a pause.
+    pub fn handle_tick(&mut self, now_ns: i64, now_unix_ms: u64) {
+        self.advance_recovery(now_ns, now_unix_ms);
+        let log = &self.node.raft.raft_log;
+        let is_synced = log.persisted == log.last_index();
+        let may_campaign = self.is_electable(self.get_last_position()) && is_synced && now_ns >= self.next_campaign_ns;
+        if !self.is_leading() && !may_campaign {
+            // A follower ignores candidates until this counter shows that its leader is silent.
+            self.node.raft.election_elapsed += 1;
+        } else if !self.is_leading() && self.config.replica_count == 1 {
+            self.node.campaign().expect("a campaign can't fail");
+        } else {
+            self.node.tick();
+        }
+        self.iter_peers().for_each(|receiver| self.send_status(receiver, now_ns));
+    }
+
+    pub fn handle_envelope(&mut self, sender: usize, envelope: Envelope, now_ns: i64) {
+        if self.peers[sender].boot != Some(envelope.sender_boot) {
+            self.peers[sender] = Peer { boot: Some(envelope.sender_boot), ..Peer::default() };
+            self.node.raft.msgs.retain(|message| message.to != convert_to_id(sender));
+            self.send_status(sender, now_ns);
+        }
+        match envelope.body {
+            _ if envelope.receiver_boot != Some(self.boot) => {}
+            Body::Status(status) => self.handle_status(sender, status, now_ns),
+            _ if !self.is_participating() => {}
+            Body::Raft(bytes) => {
+                let Ok(message) = Message::parse_from_bytes(&bytes) else { return };
+                let is_candidacy =
+                    matches!(message.msg_type, MessageType::MsgRequestPreVote | MessageType::MsgRequestVote);
+                if !is_candidacy || self.is_electable(LogPosition { term: message.log_term, index: message.index }) {
+                    // An error means that the library ignored the message.
+                    let _ = self.node.step(message);
+                }
+            }
+            Body::DownloadRequired { term, applied } if term == self.get_term() => {
+                self.phase = Phase::Downloading;
+                let (index, committed_term) = self.node.raft.raft_log.commit_info();
+                let may_have_diverged = index > 0 && get_epoch(committed_term) != get_epoch(term);
+                self.outputs.push(Output::Download(Download {
+                    source: sender,
+                    min_applied: applied,
+                    may_have_diverged,
+                }));
+            }
+            Body::DownloadRequired { .. } => {}
+        }
+    }
+
+    /// Takes the result of the writes up to `number`, after which the journal has applied `applied_index`.
+    pub fn handle_stored(&mut self, number: u64, applied_index: u64) {
+        self.node.on_persist_ready(number);
+        self.node.advance_apply_to(applied_index);
+        while let Some((_, message)) = self.unsynced_messages.pop_front_if(|(awaited, _)| *awaited <= number) {
+            self.send_raft_message(&message);
+        }
+    }
+
+    pub fn take_outputs(&mut self, now_ns: i64) -> Vec<Output> {
+        if self.is_participating() && self.node.has_ready() {
+            self.process_ready(now_ns);
+        }
+        let raft = &self.node.raft;
+        let applied = LogPosition { term: raft.term, index: raft.raft_log.applied };
+        if matches!(self.phase, Phase::CatchingUp { required } if raft.apply_to_current_term() && applied >= required) {
+            self.phase = Phase::Member;
+        }
+        let readable = self.reads.extract_if(.., |(index, _)| *index <= applied.index);
+        self.outputs.extend(readable.map(|(_, number)| Output::Readable(number)));
+        // A new leader sends a follower nothing before it has a status of its own term.
+        if mem::replace(&mut self.announced_term, applied.term) != applied.term {
+            self.iter_peers().for_each(|receiver| self.send_status(receiver, now_ns));
+        }
+        mem::take(&mut self.outputs)
+    }
+
+    fn is_leading(&self) -> bool {
+        self.node.raft.state == StateRole::Leader
+    }
+
+    fn is_participating(&self) -> bool {
+        matches!(self.phase, Phase::CatchingUp { .. } | Phase::Member)
+    }
+
+    fn is_electable(&self, last: LogPosition) -> bool {
+        self.phase == Phase::Member || matches!(self.phase, Phase::CatchingUp { required } if last >= required)
+    }
+
+    fn get_last_position(&self) -> LogPosition {
+        LogPosition { term: self.node.raft.raft_log.last_term(), index: self.node.raft.raft_log.last_index() }
+    }
+
+    fn iter_peers(&self) -> impl Iterator<Item = usize> + use<> {
+        let own_index = self.config.index;
+        (0..self.config.replica_count).filter(move |&index| index != own_index)
+    }
+
+    fn list_statuses(&self, now_ns: i64) -> Vec<Option<Status>> {
+        let get_recent = |(status, received_ns): (Status, i64)| (now_ns - received_ns < ABSENCE_NS).then_some(status);
+        self.iter_peers().map(|index| self.peers[index].status.and_then(get_recent)).collect()
+    }
+
+    fn advance_recovery(&mut self, now_ns: i64, now_unix_ms: u64) {
+        let statuses = self.list_statuses(now_ns);
+        let recovery = plan_recovery(self.get_term(), &statuses, now_unix_ms);
+        let is_due = match self.phase {
+            Phase::Probing => statuses.iter().all(Option::is_some) || now_ns - self.started_ns >= ABSENCE_NS,
+            // The only replica that had the required log has become absent, or has lost it.
+            Phase::CatchingUp { required } => recovery.required.max(self.get_last_position()) < required,
+            Phase::Member | Phase::Downloading => false,
+        };
+        if is_due {
+            self.phase = Phase::CatchingUp { required: recovery.required };
+            self.node.raft.become_follower(recovery.term, INVALID_ID);
+            self.node.raft.vote = self.node.raft.id;
+        }
+    }
+
+    fn handle_status(&mut self, sender: usize, status: Status, now_ns: i64) {
+        self.peers[sender].status = Some((status, now_ns));
+        let term = self.get_term();
+        if self.is_participating() && status.term > term {
+            self.node.raft.become_follower(status.term, INVALID_ID);
+        }
+        if !self.is_leading() || status.term != term || matches!(status.phase, Phase::Probing | Phase::Downloading) {
+            return;
+        }
+        let positions = [status.last, status.committed];
+        let Some(common) = positions.into_iter().find(|&position| self.node.store().has_position(position)) else {
+            let (log, index) = (&self.node.raft.raft_log, self.node.raft.raft_log.applied);
+            let applied = LogPosition { term: log.term(index).expect("compaction stops at the applied entry"), index };
+            return self.send_body(sender, Body::DownloadRequired { term, applied });
+        };
+        if self.peers[sender].admitted_term.replace(term) != Some(term) {
+            // The library never lowers its record of what a follower holds, which an earlier boot may have raised.
+            let mut progress = Progress::new(common.index + 1, MAX_IN_FLIGHT_MESSAGES);
+            progress.recent_active = true;
+            *self.node.raft.mut_prs().get_mut(convert_to_id(sender)).expect("every peer is a voter") = progress;
+            self.node.raft.msgs.retain(|message| message.to != convert_to_id(sender));
+            self.node.raft.send_append(convert_to_id(sender));
+        }
+    }
+
+    fn process_ready(&mut self, now_ns: i64) {
+        let mut ready = self.node.ready();
+        let (number, term) = (ready.number(), self.get_term());
+        for message in ready.take_messages().into_iter().chain(ready.take_persisted_messages()) {
+            // No boot relies on a stored vote, so an election need not wait for the disk.
+            if message.msg_type == MessageType::MsgAppendResponse {
+                self.unsynced_messages.push_back((number, message));
+            } else {
+                self.send_raft_message(&message);
+            }
+        }
+        for read in ready.take_read_states() {
+            if let (&[number, boot], []) = read.request_ctx.as_chunks()
+                && u64::from_le_bytes(boot) == self.boot
+            {
+                self.reads.push((read.index, u64::from_le_bytes(number)));
+            }
+        }
+        let has_recovering_peer =
+            self.list_statuses(now_ns).iter().flatten().any(|status| status.phase != Phase::Member);
+        let max_bytes = self.config.retained_bytes * if has_recovering_peer { DOWNLOAD_RETENTION_FACTOR } else { 1 };
+        let (entries, committed) = (ready.take_entries(), ready.take_committed_entries());
+        let applied_index = self.node.raft.raft_log.applied;
+        self.node.mut_store().append_entries(&entries);
+        let base = self.node.mut_store().compact_entries(applied_index, max_bytes);
+        self.outputs.push(Output::Store(LogWrite { number, term, base, entries, committed }));
+        self.node.advance_append_async(ready);
+    }
+
+    fn send_raft_message(&mut self, message: &Message) {
+        use MessageType::{MsgAppend, MsgHeartbeat, MsgReadIndexResp};
+        let receiver = message.to as usize - 1;
+        let needs_admission = matches!(message.msg_type, MsgAppend | MsgHeartbeat | MsgReadIndexResp);
+        if !needs_admission || self.peers[receiver].admitted_term == Some(message.term) {
+            self.send_body(receiver, Body::Raft(message.write_to_bytes().expect("a message has no required field")));
+        }
+    }
+
+    fn send_status(&mut self, receiver: usize, sent_ns: i64) {
+        let (index, term) = self.node.raft.raft_log.commit_info();
+        let status = Status {
+            phase: self.phase,
+            term: self.get_term(),
+            last: self.get_last_position(),
+            committed: LogPosition { term, index },
+            sent_ns,
+            echoed_ns: self.peers[receiver].status.map(|(status, _)| status.sent_ns),
+        };
+        self.send_body(receiver, Body::Status(status));
+    }
+
+    fn send_body(&mut self, receiver: usize, body: Body) {
+        let envelope = Envelope { sender_boot: self.boot, receiver_boot: self.peers[receiver].boot, body };
+        self.outputs.push(Output::Send { receiver, envelope });
+    }
+}

@@ -1,0 +1,253 @@
+//! The task that connects a [`Replica`] to its peers, the journal's thread, the driver and the API.
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::atomic::{AtomicI64, Ordering};
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+
+use gerrow_protocol::uplink::AircraftStatus;
+use gerrow_runtime::clock::read_monotonic_ns;
+use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender};
+use tokio::sync::{oneshot, watch};
+use tokio::time::{Instant, MissedTickBehavior};
+
+use super::replica::{Output, Replica, ReplicaConfig, TICK_NS};
+use super::storage::Job;
+use super::transport::{PeerMessage, Transport};
+use super::{GroupView, Leader};
+use crate::MILLISECOND_NS;
+use crate::driver::{InboxSender, Input, ReplySender, Request};
+use crate::journal::{StoredLog, read_unix_time_us};
+
+/// If its disk completes no write for this long, a leader resigns and a follower stops answering.
+const DISK_TIMEOUT_NS: i64 = 1000 * MILLISECOND_NS;
+const MAX_PASS_EVENTS: usize = 1024;
+
+pub enum Event {
+    Message {
+        sender: usize,
+        message: PeerMessage,
+    },
+    /// A connection to or from this peer is new, so earlier messages may be lost.
+    Connected(usize),
+    Stored {
+        number: u64,
+        applied_index: u64,
+    },
+    /// The log after a download, whether or not it succeeded.
+    Reloaded(StoredLog),
+    ReadFailure(anyhow::Error),
+    Propose {
+        term: u64,
+        data: Vec<u8>,
+    },
+    Resign,
+    Statuses(Vec<AircraftStatus>),
+    Read(oneshot::Sender<()>),
+    /// A request for a peer that leads. It is dropped unanswered if that leader's term ends.
+    Call {
+        leader: Leader,
+        request: Request,
+    },
+}
+
+#[derive(Clone)]
+pub struct EventSender(pub UnboundedSender<Event>);
+
+impl EventSender {
+    /// Drops `event` if the service has stopped.
+    pub fn send_event(&self, event: Event) {
+        let _ = self.0.send(event);
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.0.is_closed()
+    }
+}
+
+/// Where the replica's outputs go.
+pub struct Links {
+    pub transport: Arc<Transport>,
+    pub jobs: mpsc::Sender<Job>,
+    pub driver: InboxSender,
+    pub view: watch::Sender<GroupView>,
+    pub lease_end_ns: Arc<AtomicI64>,
+}
+
+pub struct Service {
+    config: ReplicaConfig,
+    replica: Replica,
+    links: Links,
+    leader: Option<Leader>,
+    /// Waiting reads by number. One confirmation answers all that came before it.
+    reads: BTreeMap<u64, oneshot::Sender<()>>,
+    read_count: u64,
+    is_read_due: bool,
+    forwarded_calls: HashMap<u64, ReplySender>,
+    /// It starts at a random value, so that a reply to an earlier boot matches no call.
+    last_call_id: u64,
+    /// The number of the last write, and since when the disk has completed none, while any is outstanding.
+    outstanding_write: Option<(u64, i64)>,
+}
+
+fn generate_id() -> u64 {
+    getrandom::u64().expect("the kernel provides random numbers")
+}
+
+impl Service {
+    pub fn new(config: ReplicaConfig, stored: StoredLog, links: Links) -> Self {
+        Self {
+            config,
+            replica: Replica::new(config, stored, generate_id(), read_monotonic_ns()),
+            links,
+            leader: None,
+            reads: BTreeMap::new(),
+            read_count: 0,
+            is_read_due: false,
+            forwarded_calls: HashMap::new(),
+            last_call_id: generate_id(),
+            outstanding_write: None,
+        }
+    }
+
+    pub async fn handle_events(mut self, mut queue: UnboundedReceiver<Event>) {
+        let mut ticks = tokio::time::interval(Duration::from_nanos(TICK_NS as u64));
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut events = Vec::new();
+        loop {
+            tokio::select! {
+                _ = queue.recv_many(&mut events, MAX_PASS_EVENTS) => {
+                    events.drain(..).for_each(|event| self.handle_event(event));
+                }
+                _ = ticks.tick() => self.handle_tick(),
+            }
+            if std::mem::take(&mut self.is_read_due) {
+                self.read_count += 1;
+                self.replica.request_read(self.read_count);
+            }
+            let now_ns = read_monotonic_ns();
+            for output in self.replica.take_outputs(now_ns) {
+                self.perform_output(output, now_ns);
+            }
+            self.publish_view(now_ns);
+        }
+    }
+
+    fn handle_tick(&mut self) {
+        let now_ns = read_monotonic_ns();
+        if self.is_disk_stalled(now_ns) {
+            self.replica.resign_leadership(now_ns);
+        }
+        self.replica.handle_tick(now_ns, read_unix_time_us() / 1000);
+        self.reads.retain(|_, read| !read.is_closed());
+        self.is_read_due = !self.reads.is_empty();
+        self.forwarded_calls.retain(|_, reply| !reply.is_closed());
+    }
+
+    fn handle_event(&mut self, event: Event) {
+        let now_ns = read_monotonic_ns();
+        match event {
+            Event::Message { sender, message } => self.handle_message(sender, message, now_ns),
+            Event::Connected(peer) if self.leader.is_some_and(|leader| leader.index == peer) => {
+                self.forwarded_calls.clear()
+            }
+            Event::Connected(_) => {}
+            Event::Stored { number, applied_index } => {
+                self.outstanding_write =
+                    self.outstanding_write.and_then(|(last, _)| (last > number).then_some((last, now_ns)));
+                self.replica.handle_stored(number, applied_index);
+            }
+            Event::Reloaded(stored) => self.replica = Replica::new(self.config, stored, generate_id(), now_ns),
+            Event::ReadFailure(error) => self.links.driver.send_input(Input::ReadFailure(error)),
+            Event::Propose { term, data } => self.replica.propose_entry(term, data),
+            Event::Resign => self.replica.resign_leadership(now_ns),
+            Event::Statuses(statuses) => {
+                for receiver in (0..self.config.replica_count).filter(|&index| index != self.config.index) {
+                    self.links.transport.send_message(receiver, PeerMessage::Statuses(statuses.clone()));
+                }
+            }
+            Event::Read(reply) => {
+                self.read_count += 1;
+                self.reads.insert(self.read_count, reply);
+                self.is_read_due = true;
+            }
+            Event::Call { leader, .. } if Some(leader) != self.leader => {}
+            Event::Call { leader: Leader { index, term }, request: Request { operation, reply } } => {
+                self.last_call_id = self.last_call_id.wrapping_add(1);
+                self.forwarded_calls.insert(self.last_call_id, reply);
+                self.links.transport.send_message(index, PeerMessage::Call { id: self.last_call_id, term, operation });
+            }
+        }
+    }
+
+    fn handle_message(&mut self, sender: usize, message: PeerMessage, now_ns: i64) {
+        match message {
+            PeerMessage::Replica(envelope) => self.replica.handle_envelope(sender, envelope, now_ns),
+            PeerMessage::Call { id, term, operation } => {
+                let ((reply, result), transport) = (oneshot::channel(), self.links.transport.clone());
+                self.links.driver.send_input(Input::Request { term, request: Request { operation, reply } });
+                tokio::spawn(async move {
+                    transport.send_message(sender, PeerMessage::Reply { id, result: result.await.ok() });
+                });
+            }
+            PeerMessage::Reply { id, result } => {
+                if let Some((reply, result)) = self.forwarded_calls.remove(&id).zip(result) {
+                    let _ = reply.send(result);
+                }
+            }
+            PeerMessage::Statuses(statuses) if self.leader.is_some_and(|leader| leader.index == sender) => {
+                self.links.driver.send_input(Input::Statuses(statuses));
+            }
+            PeerMessage::Statuses(_) => {}
+        }
+    }
+
+    fn perform_output(&mut self, output: Output, now_ns: i64) {
+        // The journal's thread ends only after it has told the driver to stop, so a failed send needs no handling.
+        match output {
+            Output::Send { receiver, envelope } => {
+                self.links.transport.send_message(receiver, PeerMessage::Replica(envelope));
+            }
+            Output::Store(write) => {
+                // The driver takes each transaction that is applied while it leads for its own.
+                self.publish_leader(now_ns);
+                self.outstanding_write =
+                    Some((write.number, self.outstanding_write.map_or(now_ns, |(_, since_ns)| since_ns)));
+                let _ = self.links.jobs.send(Job::Store(write));
+            }
+            Output::Download(download) => {
+                let _ = self.links.jobs.send(Job::Download(download));
+            }
+            Output::Readable(number) => {
+                for (_, read) in self.reads.extract_if(..number, |_, _| true) {
+                    let _ = read.send(());
+                }
+            }
+        }
+    }
+
+    fn is_disk_stalled(&self, now_ns: i64) -> bool {
+        self.outstanding_write.is_some_and(|(_, since_ns)| now_ns - since_ns > DISK_TIMEOUT_NS)
+    }
+
+    fn publish_leader(&mut self, now_ns: i64) {
+        let index =
+            self.replica.get_leader().filter(|&index| index == self.config.index || !self.is_disk_stalled(now_ns));
+        let leader = index.map(|index| Leader { index, term: self.replica.get_term() });
+        if std::mem::replace(&mut self.leader, leader) != leader {
+            self.forwarded_calls.clear();
+            let own_term = leader.filter(|leader| leader.index == self.config.index).map(|leader| leader.term);
+            self.links.driver.send_input(Input::Leadership(own_term));
+            self.links.view.send_modify(|view| (view.leader, view.change_time) = (leader, Instant::now()));
+        }
+    }
+
+    fn publish_view(&mut self, now_ns: i64) {
+        if let Some(end_ns) = self.replica.get_lease_end_ns() {
+            self.links.lease_end_ns.store(end_ns, Ordering::Relaxed);
+        }
+        self.publish_leader(now_ns);
+        let phases = self.replica.list_phases(now_ns);
+        self.links.view.send_if_modified(|view| std::mem::replace(&mut view.phases, phases) != view.phases);
+    }
+}

@@ -1,0 +1,280 @@
+//! Three replicas under virtual time, with seeded faults.
+
+use std::collections::{HashMap, VecDeque};
+
+use rand::{Rng, SeedableRng};
+use rand_xoshiro::Xoshiro256PlusPlus;
+
+use super::connection::{AuthenticationFailure, Connection};
+use super::replica::{Download, Envelope, Output, Replica, TICK_NS};
+use super::*;
+use crate::MILLISECOND_NS;
+use crate::journal::{LogPosition, LogWrite, StoredLog};
+
+const STEP_NS: i64 = 5 * MILLISECOND_NS;
+
+#[derive(Clone, Default)]
+struct Disk {
+    log: StoredLog,
+    /// The state machine: every applied value, in order.
+    values: Vec<u64>,
+}
+
+impl Disk {
+    fn perform_write(&mut self, write: &LogWrite) {
+        for entry in &write.committed {
+            assert_eq!(entry.index, self.log.applied.index + 1);
+            self.log.applied = LogPosition::from(entry);
+            self.values.extend(entry.data.first_chunk().copied().map(u64::from_le_bytes));
+        }
+        let replaced_index = write.entries.first().map_or(u64::MAX, |entry| entry.index);
+        self.log.entries.retain(|entry| entry.index > write.base.index && entry.index < replaced_index);
+        self.log.entries.extend_from_slice(&write.entries);
+        (self.log.term, self.log.base) = (write.term, write.base);
+    }
+}
+
+#[derive(Default)]
+struct Host {
+    replica: Option<Replica>,
+    disk: Disk,
+    backup: Disk,
+    jobs: VecDeque<Output>,
+    paused_until_ns: i64,
+}
+
+struct Simulation {
+    random: Xoshiro256PlusPlus,
+    now_ns: i64,
+    hosts: [Host; 3],
+    /// By sender and receiver.
+    links: [[VecDeque<Envelope>; 3]; 3],
+    is_cut: [[bool; 3]; 3],
+    /// For each epoch, the longest state that a replica has shown in it.
+    shown: HashMap<u64, Vec<u64>>,
+    /// Whether the faults stay within one lost disk at a time.
+    is_lossless: bool,
+    /// For each read, the number of values that had been shown at its start.
+    read_lengths: Vec<usize>,
+    download_count: u32,
+}
+
+impl Simulation {
+    fn new(seed: u64, is_lossless: bool) -> Self {
+        let mut simulation = Self {
+            random: Xoshiro256PlusPlus::seed_from_u64(seed),
+            now_ns: 0,
+            hosts: Default::default(),
+            links: Default::default(),
+            is_cut: Default::default(),
+            shown: HashMap::new(),
+            is_lossless,
+            read_lengths: Vec::new(),
+            download_count: 0,
+        };
+        simulation.end_faults();
+        simulation
+    }
+
+    fn start_host(&mut self, index: usize) {
+        let (config, host) = (ReplicaConfig { index, replica_count: 3, retained_bytes: 2048 }, &mut self.hosts[index]);
+        host.replica = Some(Replica::new(config, host.disk.log.clone(), self.random.random(), self.now_ns));
+        host.jobs.clear();
+    }
+
+    fn stop_host(&mut self, index: usize, loses_disk: bool) {
+        let host = &mut self.hosts[index];
+        host.replica = None;
+        if loses_disk {
+            host.disk = if self.random.random() { host.backup.clone() } else { Disk::default() };
+        }
+    }
+
+    fn find_leader(&self) -> Option<usize> {
+        let [first, second, third] = self.hosts.each_ref().map(|host| host.replica.as_ref()?.get_leader());
+        first.filter(|_| first == second && first == third)
+    }
+
+    fn end_faults(&mut self) {
+        self.is_cut = Default::default();
+        for index in 0..3 {
+            self.hosts[index].paused_until_ns = 0;
+            if self.hosts[index].replica.is_none() {
+                self.start_host(index);
+            }
+        }
+        let deadline_ns = self.now_ns + 10_000 * MILLISECOND_NS;
+        while self.find_leader().is_none() {
+            assert!(self.now_ns < deadline_ns, "the replicas did not agree on a leader");
+            self.run_step();
+        }
+    }
+
+    fn run_for_up_to(&mut self, max_ms: i64) {
+        (0..self.random.random_range(0..=max_ms * MILLISECOND_NS / STEP_NS)).for_each(|_| self.run_step());
+    }
+
+    fn run_step(&mut self) {
+        self.now_ns += STEP_NS;
+        for index in 0..3 {
+            if self.now_ns >= self.hosts[index].paused_until_ns && self.hosts[index].replica.is_some() {
+                self.run_disk(index);
+                self.run_replica(index);
+            }
+        }
+    }
+
+    fn run_disk(&mut self, index: usize) {
+        while self.random.random_bool(0.8)
+            && let Some(job) = self.hosts[index].jobs.pop_front()
+        {
+            if let Output::Store(write) = job {
+                let host = &mut self.hosts[index];
+                host.disk.perform_write(&write);
+                host.replica.as_mut().unwrap().handle_stored(write.number, host.disk.log.applied.index);
+            } else if let Output::Download(Download { source, min_applied, .. }) = job {
+                if self.hosts[source].replica.is_some() && !self.is_cut[source][index] {
+                    let Disk { log: StoredLog { applied, .. }, values } = self.hosts[source].disk.clone();
+                    let own = &mut self.hosts[index].disk;
+                    if applied >= min_applied {
+                        let log = StoredLog {
+                            term: own.log.term.max(applied.term),
+                            base: applied,
+                            applied,
+                            entries: Vec::new(),
+                        };
+                        *own = Disk { log, values };
+                        self.download_count += 1;
+                    }
+                }
+                self.start_host(index);
+            }
+        }
+    }
+
+    fn run_replica(&mut self, index: usize) {
+        let (now_ns, host) = (self.now_ns, &mut self.hosts[index]);
+        let replica = host.replica.as_mut().unwrap();
+        for sender in 0..3 {
+            let link = &mut self.links[sender][index];
+            for envelope in link.drain(..self.random.random_range(0..=link.len())) {
+                replica.handle_envelope(sender, envelope, now_ns);
+            }
+        }
+        if (now_ns + index as i64 * STEP_NS) % TICK_NS == 0 {
+            replica.handle_tick(now_ns, (now_ns / MILLISECOND_NS) as u64);
+        }
+        let shown = self.shown.entry(if self.is_lossless { 0 } else { get_epoch(replica.get_term()) }).or_default();
+        if replica.get_leader().is_some() {
+            let common_count = shown.len().min(host.disk.values.len());
+            assert!(shown[..common_count] == host.disk.values[..common_count], "replica {index} shows another history");
+            shown.extend_from_slice(&host.disk.values[common_count..]);
+            if self.random.random_bool(0.2) {
+                replica.propose_entry(replica.get_term(), self.random.random::<u64>().to_le_bytes().into());
+                replica.request_read(self.read_lengths.len() as u64);
+                self.read_lengths.push(shown.len());
+            }
+        }
+        for output in replica.take_outputs(now_ns) {
+            match output {
+                Output::Send { receiver, .. } if self.is_cut[index][receiver] || self.random.random_bool(0.01) => {}
+                Output::Send { receiver, envelope } => self.links[index][receiver].push_back(envelope),
+                Output::Readable(number) => {
+                    assert!(
+                        !self.is_lossless || host.disk.values.len() >= self.read_lengths[number as usize],
+                        "stale read"
+                    );
+                }
+                job => host.jobs.push_back(job),
+            }
+        }
+    }
+
+    /// Each round restarts, pauses and partitions any hosts, and erases or restores the disks of one or of all.
+    fn run_fault_rounds(&mut self) {
+        for _ in 0..8 {
+            let unreliable_index = self.random.random_range(0..3);
+            for _ in 0..self.random.random_range(1..12) {
+                let [index, other] = [(); 2].map(|()| self.random.random_range(0..3));
+                match self.random.random_range(0..8) {
+                    0 => self.stop_host(index, !self.is_lossless),
+                    1 | 2 => self.start_host(index),
+                    3 => {
+                        self.hosts[index].paused_until_ns =
+                            self.now_ns + self.random.random_range(0..2000) * MILLISECOND_NS
+                    }
+                    4 => self.hosts[index].backup = self.hosts[index].disk.clone(),
+                    _ => self.is_cut[index][other] ^= true,
+                }
+                self.run_for_up_to(1200);
+            }
+            self.end_faults();
+            // The third replica lags, so that only the lost disk and one other hold the latest entries.
+            self.is_cut[self.find_leader().unwrap()][self.random.random_range(0..3)] = true;
+            self.run_for_up_to(400);
+            self.stop_host(unreliable_index, true);
+            self.start_host(unreliable_index);
+            self.run_for_up_to(60);
+            self.hosts[self.random.random_range(0..3)].paused_until_ns = i64::MAX;
+            self.run_for_up_to(800);
+            self.end_faults();
+        }
+        let shown_count = self.hosts.iter().map(|host| host.disk.values.len()).max().unwrap();
+        (0..1000).for_each(|_| self.run_step());
+        assert!(self.hosts.iter().all(|host| host.disk.values.len() > shown_count), "a replica makes no progress");
+    }
+}
+
+fn run_seeds(is_lossless: bool) {
+    let seed_count = std::env::var("GERROW_REPLICATION_SEEDS").map_or(100, |count| count.parse().unwrap());
+    let mut download_count = 0;
+    for seed in 0..seed_count {
+        println!("seed {seed}");
+        let mut simulation = Simulation::new(seed, is_lossless);
+        simulation.run_fault_rounds();
+        download_count += simulation.download_count;
+    }
+    assert!(download_count > 0);
+}
+
+/// P2: nothing that was shown is taken back.
+#[test]
+fn history_survives_any_crashes_and_partitions_and_one_lost_disk() {
+    run_seeds(true);
+}
+
+/// P2: a leader trusts the journal only within an epoch.
+#[test]
+fn history_changes_only_with_the_epoch_when_several_disks_are_lost() {
+    run_seeds(false);
+}
+
+#[test]
+fn leader_on_an_empty_disk_rejoins_without_a_new_epoch() {
+    let mut simulation = Simulation::new(1, true);
+    let read_epoch = |simulation: &Simulation| get_epoch(simulation.hosts[0].replica.as_ref().unwrap().get_term());
+    let epoch = read_epoch(&simulation);
+    for _ in 0..10 {
+        simulation.run_for_up_to(2000);
+        simulation.stop_host(simulation.find_leader().unwrap(), true);
+        simulation.end_faults();
+    }
+    assert_eq!(read_epoch(&simulation), epoch);
+}
+
+#[tokio::test]
+async fn replicas_connect_only_with_the_same_key_and_group_name() {
+    for (key, group_name, is_accepted) in [(1, "a", true), (2, "a", false), (1, "b", false)] {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let create_membership = |own_index, key, group_name: &str| {
+            let link = ReplicaLink { address: listener.local_addr().unwrap(), url: String::new(), key: [key; 32] };
+            Membership { replicas: vec![link; 3], own_index, group_name: group_name.into() }
+        };
+        let (server, client) = (create_membership(0, 1, "a"), create_membership(2, key, group_name));
+        let accept = async { Connection::accept_peer(&server, listener.accept().await.unwrap().0).await };
+        let (accepted, connected) = tokio::join!(accept, Connection::connect_to_peer(&client, 0));
+        for result in [accepted, connected] {
+            assert_eq!(result.err().map(|error| error.is::<AuthenticationFailure>()), (!is_accepted).then_some(true));
+        }
+    }
+}

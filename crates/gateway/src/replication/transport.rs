@@ -1,0 +1,199 @@
+//! The connections between replicas: one in each direction for messages, and one for each download of the journal.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use gerrow_protocol::uplink::AircraftStatus;
+use gerrow_runtime::print_warning;
+use serde::{Deserialize, Serialize};
+use socket2::SockRef;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::{Semaphore, mpsc};
+
+use super::Membership;
+use super::connection::{AuthenticationFailure, Connection};
+use super::replica::Envelope;
+use super::service::{Event, EventSender};
+use crate::api::ApiError;
+use crate::driver::{Operation, Reply};
+use crate::journal::{JournalReader, SnapshotChunk};
+
+const RECONNECT_INTERVAL: Duration = Duration::from_millis(50);
+/// A replica sends on each tick. A new connection after this time avoids TCP's backoff at the end of a partition.
+const MESSAGE_TIMEOUT: Duration = Duration::from_secs(1);
+const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(10);
+const MAX_QUEUED_MESSAGES: usize = 16_384;
+const MAX_QUEUED_CHUNKS: usize = 4;
+const MAX_CONNECTIONS: usize = 64;
+
+#[derive(Serialize, Deserialize)]
+pub enum PeerMessage {
+    Replica(Envelope),
+    /// A request for the leader of `term`.
+    Call {
+        id: u64,
+        term: u64,
+        operation: Operation,
+    },
+    /// `result` is `None` if the receiver of the call does not lead its term, or stopped doing so.
+    Reply {
+        id: u64,
+        result: Option<Result<Reply, ApiError>>,
+    },
+    /// The leader's view of each aircraft.
+    Statuses(Vec<AircraftStatus>),
+}
+
+/// The first frame of a connection.
+#[derive(Serialize, Deserialize)]
+enum Purpose {
+    Messages,
+    Download,
+}
+
+pub struct Transport {
+    /// By replica index, with `None` for this replica.
+    queues: Vec<Option<mpsc::Sender<PeerMessage>>>,
+}
+
+impl Transport {
+    /// Listens and connects on the current Tokio runtime. A group of one opens no socket.
+    pub fn start_tasks(membership: &Arc<Membership>, data_directory: PathBuf, events: &EventSender) -> Result<Self> {
+        let mut queues = vec![None; membership.count_replicas()];
+        for index in membership.iter_peers() {
+            let (sender, receiver) = mpsc::channel(MAX_QUEUED_MESSAGES);
+            queues[index] = Some(sender);
+            tokio::spawn(maintain_connection(membership.clone(), index, receiver, events.clone()));
+        }
+        if membership.count_replicas() > 1 {
+            let address = membership.replicas[membership.own_index].address;
+            let listener = std::net::TcpListener::bind(address)
+                .with_context(|| format!("cannot listen for the other replicas on {address}"))?;
+            listener.set_nonblocking(true)?;
+            tokio::spawn(accept_connections(listener.try_into()?, membership.clone(), data_directory, events.clone()));
+        }
+        Ok(Self { queues })
+    }
+
+    /// The message is lost if the connection is down or breaks. [`Event::Connected`] follows when it is back.
+    pub fn send_message(&self, receiver: usize, message: PeerMessage) {
+        if let Some(queue) = &self.queues[receiver] {
+            let _ = queue.try_send(message);
+        }
+    }
+}
+
+async fn maintain_connection(
+    membership: Arc<Membership>,
+    peer_index: usize,
+    mut queue: mpsc::Receiver<PeerMessage>,
+    events: EventSender,
+) {
+    let mut has_warned = false;
+    loop {
+        match Connection::connect_to_peer(&membership, peer_index).await {
+            Ok(connection) => {
+                has_warned = false;
+                events.send_event(Event::Connected(peer_index));
+                let _ = send_messages(connection, &mut queue).await;
+            }
+            Err(error) if error.is::<AuthenticationFailure>() && !has_warned => {
+                has_warned = true;
+                print_warning!(
+                    "gateway: the replica at {} is refused: {error}",
+                    membership.replicas[peer_index].address
+                );
+            }
+            Err(_) => {}
+        }
+        tokio::time::sleep(RECONNECT_INTERVAL).await;
+        while queue.try_recv().is_ok() {}
+    }
+}
+
+async fn send_messages(mut connection: Connection, queue: &mut mpsc::Receiver<PeerMessage>) -> Result<()> {
+    SockRef::from(connection.get_socket()).set_tcp_user_timeout(Some(MESSAGE_TIMEOUT))?;
+    connection.write_frame(&Purpose::Messages).await?;
+    while let Some(message) = queue.recv().await {
+        connection.write_frame(&message).await?;
+        if queue.is_empty() {
+            connection.flush_frames().await?;
+        }
+    }
+    Ok(())
+}
+
+async fn accept_connections(
+    listener: TcpListener,
+    membership: Arc<Membership>,
+    data_directory: PathBuf,
+    events: EventSender,
+) {
+    let permits = Arc::new(Semaphore::new(MAX_CONNECTIONS));
+    while let Ok(permit) = permits.clone().acquire_owned().await {
+        let Ok((stream, _)) = listener.accept().await else {
+            tokio::time::sleep(RECONNECT_INTERVAL).await;
+            continue;
+        };
+        let (membership, data_directory, events) = (membership.clone(), data_directory.clone(), events.clone());
+        tokio::spawn(async move {
+            // The side that connects reports failures, and connects again.
+            let _ = serve_connection(stream, &membership, data_directory, &events).await;
+            drop(permit);
+        });
+    }
+}
+
+async fn serve_connection(
+    stream: TcpStream,
+    membership: &Membership,
+    data_directory: PathBuf,
+    events: &EventSender,
+) -> Result<()> {
+    let mut connection = Connection::accept_peer(membership, stream).await?;
+    let sender = connection.peer_index;
+    if let Purpose::Download = connection.read_frame(MESSAGE_TIMEOUT).await? {
+        return upload_journal(connection, data_directory, events.clone()).await;
+    }
+    events.send_event(Event::Connected(sender));
+    loop {
+        events.send_event(Event::Message { sender, message: connection.read_frame(MESSAGE_TIMEOUT).await? });
+    }
+}
+
+async fn upload_journal(mut connection: Connection, data_directory: PathBuf, events: EventSender) -> Result<()> {
+    SockRef::from(connection.get_socket()).set_tcp_user_timeout(Some(DOWNLOAD_TIMEOUT))?;
+    let (sender, mut chunks) = mpsc::channel(MAX_QUEUED_CHUNKS);
+    tokio::task::spawn_blocking(move || {
+        let reader = JournalReader::open_journal(&data_directory);
+        if let Err(error) =
+            reader.and_then(|reader| reader.export_snapshot(|chunk| sender.blocking_send(chunk).is_ok()))
+        {
+            events.send_event(Event::ReadFailure(error));
+        }
+    });
+    while let Some(chunk) = chunks.recv().await {
+        connection.write_frame(&chunk).await?;
+    }
+    connection.flush_frames().await
+}
+
+/// Returns the chunks of the journal of `source`, which a task of the current Tokio runtime downloads.
+pub fn download_journal(membership: Arc<Membership>, source: usize) -> mpsc::Receiver<Result<SnapshotChunk>> {
+    let (sender, chunks) = mpsc::channel(MAX_QUEUED_CHUNKS);
+    tokio::spawn(async move {
+        let download = async {
+            let mut connection = Connection::connect_to_peer(&membership, source).await?;
+            connection.write_frame(&Purpose::Download).await?;
+            connection.flush_frames().await?;
+            while sender.send(Ok(connection.read_frame(DOWNLOAD_TIMEOUT).await?)).await.is_ok() {}
+            anyhow::Ok(())
+        };
+        if let Err(error) = download.await {
+            let _ = sender.send(Err(error)).await;
+        }
+    });
+    chunks
+}
