@@ -128,3 +128,49 @@ against 16,027, 40,343 and 20,717 for `udp-reference`. The first round of work h
 to 8,310, so the totals are alike on worse machines. The misses outside a stall of the actuator's machine fell from 4,759 to 12,966 per
 million to 1,406 to 1,651, partly because the probe now samples faster after a stall. One machine with 50% steal time held most of the
 rest. No protocol can mask the actuator's own machine, so 300 per million needs machines that are not shared.
+
+## The figures of release 0.1.0, with one lane
+
+### Sizing
+
+A machine with two cores carries 8 aircraft: about 105 processes, 5,000 packets a second each way, and 45% of its CPU (76%
+with the hypervisor's share). It needs real-time priority: without that, half or more of the frames were missed at this load. An
+aircraft misses frames whenever the machine of its actuators is slow, so **shared virtual machines are not good enough**.
+
+The figures are for 180 s of `scenarios/reference.toml` under `gerrow run --hosts`, with 400 aircraft on 50 two-core virtual machines
+(AMD EPYC) joined by tunnels with an MTU of 1500, on commit ce6311d. One machine had about 50% steal time, and its 8 aircraft had 83 to 89% of the
+missed frames in the first two runs. Speeds differ between machines and over time.
+
+| Seed | Missed per million | Of those, in no stall of the actuator's machine | p50 / p99 ms | CPU µs per aircraft-frame | Violations | Commands executed | `udp-reference`, missed per million |
+|---|---|---|---|---|---|---|---|
+| 41 | 12,504 | 1,651 | 3.4 / 11.0 | 820 | 0 | 1,488 of 1,488 | 16,027 |
+| 42 | 18,096 | 1,406 | 3.3 / 11.2 | 843 | 0 | 1,513 of 1,513 | 40,343 |
+| 43 | 17,179 | 1,549 | 3.3 / 10.9 | 832 | 0 | 1,472 of 1,472 | 20,717 |
+
+The targets of 300 and 10 per million are missed. Outside the [timing conditions](../docs/record.md#what-is-checked), 22 commands executed
+more than 5 frames after their first binding, and 2 rejoins took over 50 frames. `udp-reference --fifo --pin-cores 2` ran for 15 s on
+the same machines just before each run, without loss or faults, and used 662 to 711 µs.
+
+4,000 aircraft were measured only with a build that had `controller:0` on a machine of its own. On 500 such
+machines with 10 gateways, a run of 30 s missed 37,460 frames per million, had 9 violations of the timing clauses and lost one
+of 2,456 commands; its CPU time per aircraft-frame was within 10% of that at 400. In `gerrow sim`, with 0.7 to 2.2 ms a hop, they
+missed 1 of 12 million frames and executed all 4,972 commands, with no violation.
+
+### Losing a machine
+
+One run of 400 aircraft on 50 such machines, with the reference loss and uplinks and one machine fault at a time, had no
+violation. Each window is 8 to 10 s long, and the last one 36 s.
+
+| Fault | The 32 or 33 aircraft with only a computer there: frames missed, and in the window before | The 8 with their actuators there |
+|---|---|---|
+| power loss for 5 s | 0 and 0 | no outputs |
+| pause for 5 s | 56 and 80 | no outputs |
+| partition for 5 s | 6 and 1 | no outputs |
+| wall clock stepped by an hour | 2 and 29 | no frame missed |
+| disk limited to 10 operations a second | 0 and 39 | 30 frames missed, and 0 before |
+| full disk | 0 and 0 | 16 frames missed, and 0 before |
+| destruction | 106 and 102 | no outputs; 2 commands refused |
+
+No other command was refused, lost or unknown, and none executed twice, also across a power loss of the gateway's machine. The records
+that the faults destroyed left 73,931 of 3,400,000 frames and 7 of 1,383 commands unchecked. The destroyed machine's replacement started
+only after the run; in a run with relays, an empty replacement rejoined.
