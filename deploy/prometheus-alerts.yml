@@ -12,7 +12,7 @@ groups:
         for: 10s
         labels: { severity: warning }
         annotations:
-          summary: Aircraft {{ $labels.aircraft }} has a silent or faulty computer or sensor
+          summary: Aircraft {{ $labels.aircraft }} has a silent or faulty computer, sensor or lane
       - alert: AircraftMissingFrames
         expr: increase(gerrow_aircraft_missed_frames_total[1m]) > 5
         labels: { severity: warning }
@@ -23,6 +23,11 @@ groups:
         labels: { severity: page }
         annotations:
           summary: A command is {{ $labels.state }}; GET /v1/commands?state={{ $labels.state }} lists the IDs
+      - alert: CommandFailed
+        expr: increase(gerrow_commands_total{state="failed"}[5m]) > 0
+        labels: { severity: page }
+        annotations:
+          summary: A device reported a failure; GET /v1/commands?state=failed lists the IDs
       - alert: SetpointRestored
         expr: increase(gerrow_restored_setpoints_total[5m]) > 0
         labels: { severity: warning }

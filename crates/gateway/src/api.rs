@@ -45,6 +45,7 @@ pub struct ErrorBody {
 #[serde(deny_unknown_fields)]
 pub struct CommandRequest {
     /// Text of 1 to 64 bytes, chosen by the client.
+    #[schema(min_length = 1, max_length = 64)]
     pub id: String,
     /// `set-altitude`, `set-heading`, `set-airspeed`, `release-cargo`, `restart-engine` or `cut-fuel-valve`.
     pub action: String,
@@ -53,6 +54,7 @@ pub struct CommandRequest {
     pub value: Option<f32>,
     /// How long after `issued_at_ms` the command may execute: 1 to 120000, by default 10000.
     #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(minimum = 1, maximum = 120000)]
     pub ttl_ms: Option<u32>,
     /// The Unix time of the client's first attempt, on the gateway's clock. The time to live starts there, and
     /// otherwise at the acceptance. It is not part of the body's comparison. More than 1000 ms ahead is an error.
@@ -114,7 +116,7 @@ pub struct Command {
     pub value: Option<f32>,
     /// Null for a command that the gateway learned from the aircraft's logs.
     pub ttl_ms: Option<u32>,
-    /// `queued`, `sent`, `bound` or `unknown`, or one of the final states `executed`, `refused` and `lost`.
+    /// `queued`, `sent`, `bound` or `unknown`, or one of the final states `executed`, `refused`, `lost` and `failed`.
     #[schema(value_type = String)]
     pub state: CommandState,
     pub bound_frame: Option<u64>,
@@ -195,6 +197,7 @@ pub struct HistoryQuery {
     /// The `next` of the previous page.
     pub before: Option<u64>,
     /// 1 to 500, by default 50.
+    #[param(minimum = 1, maximum = 500)]
     pub limit: Option<u32>,
 }
 
@@ -332,7 +335,7 @@ pub struct SensorState {
     pub frozen: bool,
     pub disagreeing: bool,
     /// Empty if there is no sample of this sensor.
-    #[schema(value_type = BTreeMap<String, f32>)]
+    #[schema(value_type = BTreeMap<String, Option<f32>>)]
     pub values: NamedValues,
 }
 

@@ -204,6 +204,9 @@ pub enum CommandState {
 }
 
 impl CommandState {
+    pub const ALL: [Self; 8] =
+        [Self::Queued, Self::Sent, Self::Bound, Self::Executed, Self::Refused, Self::Lost, Self::Unknown, Self::Failed];
+
     pub fn is_final(self) -> bool {
         matches!(self, Self::Executed | Self::Refused | Self::Lost | Self::Failed)
     }

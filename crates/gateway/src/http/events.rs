@@ -52,10 +52,12 @@ pub async fn stream_events(
     let queue = VecDeque::new();
     let subscription =
         Subscription { gateway, authenticator, headers, updates, keep_alive, last_event_id, is_behind: true, queue };
-    Ok(Sse::new(futures_util::stream::unfold(subscription, |mut subscription| async {
+    let stream = Sse::new(futures_util::stream::unfold(subscription, |mut subscription| async {
         let event = subscription.wait_for_event().await.ok()?;
         Some((Ok::<_, ApiError>(event), subscription))
-    })))
+    }));
+    // Without this header, nginx holds events back until its buffer is full.
+    Ok(([("x-accel-buffering", "no")], stream))
 }
 
 struct Subscription {

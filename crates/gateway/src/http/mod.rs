@@ -1,6 +1,7 @@
 //! The HTTP server: connections and their limits.
 
 mod access;
+mod description;
 mod events;
 mod routes;
 #[cfg(test)]

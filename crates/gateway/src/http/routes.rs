@@ -14,10 +14,9 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use gerrow_record::CommandAction;
 use serde::Deserialize;
-use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::{IntoParams, OpenApi};
 
-use super::{access, events};
+use super::{access, description, events};
 use crate::api::{
     ActionInfo, AircraftDetail, ApiError, Command, CommandRequest, ErrorBody, Fleet, GatewayInfo, HistoryPage,
     HistoryQuery, read_unix_time_ms,
@@ -39,7 +38,7 @@ type QueryResult<T> = Result<Query<T>, QueryRejection>;
     info(title = "Gerrow ground gateway"),
     paths(
         submit_command, get_command, cancel_command, search_history, list_aircraft, get_aircraft, get_operator,
-        get_gateway,        get_metrics, events::stream_events
+        get_gateway, get_metrics, events::stream_events
     ),
     security((), ("token" = []))
 )]
@@ -111,6 +110,7 @@ async fn read_request(body: Body) -> Result<CommandRequest, ApiError> {
 #[into_params(parameter_in = Query)]
 struct WaitQuery {
     /// Delay the reply until the state is final or `unknown`, by at most this long; up to 60000.
+    #[param(maximum = 60000)]
     wait_ms: Option<u64>,
 }
 
@@ -213,12 +213,8 @@ async fn get_metrics(State(gateway): State<Gateway>) -> impl IntoResponse {
     ([(CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], text)
 }
 
-async fn describe_api() -> Json<utoipa::openapi::OpenApi> {
-    let mut description = ApiDescription::openapi();
-    description.info.license = None;
-    let scheme = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
-    description.components.get_or_insert_default().add_security_scheme("token", scheme);
-    Json(description)
+async fn describe_api(State(gateway): State<Gateway>) -> Json<serde_json::Value> {
+    Json(description::complete_description(ApiDescription::openapi(), &gateway))
 }
 
 async fn finish_response(State(gateway): State<Gateway>, mut response: Response) -> Response {

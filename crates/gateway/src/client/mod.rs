@@ -1,5 +1,7 @@
 //! A blocking client of the HTTP API, which fails over between the replicas of one gateway.
 
+mod tls;
+
 use std::io::ErrorKind;
 use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -12,7 +14,8 @@ use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use serde::de::DeserializeOwned;
 use ureq::http::{Method, Request};
-use ureq::tls::{Certificate, TlsConfig};
+use ureq::unversioned::resolver::DefaultResolver;
+use ureq::unversioned::transport::{Connector, TcpConnector};
 
 use crate::api::{Command, CommandRequest, ErrorBody, GatewayInfo};
 
@@ -53,7 +56,7 @@ impl Client {
     pub fn new(urls: &str, token: Option<&str>) -> Self {
         let uses_tls = urls.to_ascii_lowercase().contains("https://");
         let roots = if uses_tls { rustls_native_certs::load_native_certs().certs } else { Vec::new() };
-        Self::with_roots(urls, token, &roots)
+        Self::with_roots(urls, token, roots)
     }
 
     /// Like [`Self::new`], but TLS trusts only the certificate authorities in the PEM file `ca_file`.
@@ -66,23 +69,20 @@ impl Client {
             Ok(roots)
         };
         let roots = read_roots().with_context(|| format!("cannot use the CA file {}", ca_file.display()))?;
-        Ok(Self::with_roots(urls, token, &roots))
+        Ok(Self::with_roots(urls, token, roots))
     }
 
-    fn with_roots(urls: &str, token: Option<&str>, roots: &[CertificateDer]) -> Self {
-        #[expect(deprecated, reason = "the alternative, aws-lc, would be linked into every flight process")]
-        let provider = rustls::crypto::ring::default_provider();
-        let tls_config = TlsConfig::builder()
-            .unversioned_rustls_crypto_provider(Arc::new(provider))
-            .root_certs(roots.iter().map(|root| Certificate::from_der(root).to_owned()).into());
+    fn with_roots(urls: &str, token: Option<&str>, roots: Vec<CertificateDer<'static>>) -> Self {
         // A proxy from the environment would see the token, and can't reach this machine's loopback.
         let config = ureq::Agent::config_builder().http_status_as_error(false).proxy(None).max_redirects(0);
         let normalize_url = |url: &str| {
             format!("{}{}", if url.contains("://") { "" } else { "http://" }, url.trim().trim_end_matches('/'))
         };
+        // The gateway closes an idle connection after 10 s.
+        let config = config.max_idle_age(Duration::from_secs(5)).build();
+        let connector = TcpConnector::default().chain(tls::TlsConnector::new(roots));
         Self {
-            // The gateway closes an idle connection after 10 s.
-            agent: config.max_idle_age(Duration::from_secs(5)).tls_config(tls_config.build()).build().into(),
+            agent: ureq::Agent::with_parts(config, connector, DefaultResolver::default()),
             urls: Arc::new(Mutex::new(urls.trim_matches([',', ' ']).split(',').map(normalize_url).collect())),
             token: token.map(|token| token.trim().to_owned()),
         }
@@ -189,7 +189,7 @@ fn convert_error(url: &str, method: &Method, error: ureq::Error) -> ClientError 
     use ureq::Error::{BadUri, ConnectionFailed, HostNotFound, Http, Io, Timeout};
     let advice = match &error {
         Io(error) if is_certificate_error(error) => {
-            "the server needs a certificate for this name from an authority that the system or --ca-file holds"
+            "its certificate must be valid for this name, and the system or --ca-file must trust it or its issuer"
         }
         Timeout(_) => return ClientError::NoReply(error.to_string()),
         _ if method == Method::GET
