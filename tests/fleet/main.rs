@@ -1,5 +1,8 @@
 //! `gerrow up`, `keygen` and `host` on real processes, with faults from outside.
 
+mod devices;
+#[path = "../support/physics.rs"]
+mod physics;
 mod service;
 #[path = "../support/wait.rs"]
 mod wait;

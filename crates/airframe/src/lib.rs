@@ -1,23 +1,32 @@
-//! The physics between actuators and sensors. It is not on the bus and is never faulted.
+//! Simulated devices, and the built-in or external physics behind them. They are not on the bus.
 //!
-//! The simulator owns one [`SimulatedAirframe`] for each aircraft. Real processes share an [`AirframeLink`]: the
-//! actuators write to it, [`run_airframe`] steps the physics, and each sensor reads through a [`LinkTransducer`].
+//! The simulator owns one [`SimulatedAirframe`] for each aircraft. On real processes, each host has one
+//! [`DeviceProcess`], which sensors and lanes reach through an [`AirframeLink`], and discrete actuators through a
+//! [`UdpDiscreteDriver`]. Both drive the state machines of `surface` and `discrete`.
 
 #![forbid(unsafe_code)]
 
+mod checkpoint;
 mod determinism;
 mod discrete;
+mod discrete_driver;
 mod external;
 mod link;
+mod mailbox;
 mod model;
+mod network;
 mod noise;
 mod process;
+mod real_time;
+mod recovery;
 mod signals;
 mod simulated;
 mod surface;
 
 pub use determinism::{TraceFrame, TraceRecorder};
-pub use link::{AirframeLink, LINK_WORD_COUNT, LinkTransducer};
-pub use process::{AirframeConfig, run_airframe};
+pub use discrete_driver::{DiscreteDriverConfig, UdpDiscreteDriver};
+pub use link::{AirframeLink, LINK_BYTES};
+pub use network::DeviceKey;
+pub use process::{AircraftPlacement, DeviceProcess, DeviceProcessConfig, PeerHost};
 pub use signals::{Controls, FieldMapping, Quantities, UnknownField};
 pub use simulated::SimulatedAirframe;

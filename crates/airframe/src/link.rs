@@ -1,62 +1,182 @@
-//! The shared page between an aircraft's actuators, airframe process and sensors. It models a physical connection,
-//! so it costs no system call, and no process may be able to block another through it.
+//! The shared memory between a host's device process and one aircraft's sensors and lanes on that host.
 //!
-//! A plain sequence lock fails that: a writer that is stopped or killed mid-write leaves it locked. A [`Mailbox`] has
-//! two slots instead. The writer fills the unpublished one and then increments the version, so an interrupted write
-//! is invisible. A page of zeros is a valid, empty link.
+//! It models a physical connection, so it costs no system call, and no process can block another through it. Zeros are
+//! a valid, empty link.
+//!
+//! P4: an output's arrival is a reading of the host's clock that is taken *after* the output is published, by the
+//! driver or, if that has not happened yet, by the device. A pause at any instruction can make it later, and never
+//! earlier (journal/airframe-link.md).
 
-use std::ops::Deref;
 use std::sync::atomic::{AtomicU64, Ordering, fence};
 
-use gerrow_law::driver::{SensorDriver, SurfacesActuation};
+use gerrow_law::driver::{SensorDriver, SurfacesActuation, SurfacesDriver};
 use gerrow_law::{Fields, LawDescription, Values};
-use gerrow_record::{CommandAction, Frame};
+use gerrow_record::{Digest, Frame, Process};
+use gerrow_runtime::SharedMemory;
+use gerrow_runtime::clock::read_monotonic_ns;
 
+use crate::mailbox::Mailbox;
 use crate::noise::NoiseStream;
-use crate::signals::{Controls, Discretes, FieldMapping, Quantities, UnknownField};
+use crate::signals::{Controls, FieldMapping, Quantities, UnknownField};
+use crate::surface::LaneOutput;
 
-/// The frame, its boundary and the controls.
-const OUTPUT_WORD_COUNT: usize = 2 + Controls::RANGES.len();
-const QUANTITY_WORD_COUNT: usize = Quantities::RANGES.len();
+/// Sensors repeat the last quantities for this long, so that a stall of the airframe's machine costs no frame.
+const MAX_QUANTITIES_AGE_NS: i64 = 2_000_000_000;
 
-const RELEASE_COUNT_INDEX: usize = 0;
-const FUEL_CUT_INDEX: usize = 1;
-const OUTPUT_INDEX: usize = 2;
-/// Two mailboxes follow, for even and odd frames: the airframe writes the next frame's while sensors read this one's.
-const QUANTITIES_INDEX: usize = OUTPUT_INDEX + Mailbox::<OUTPUT_WORD_COUNT>::WORD_COUNT;
+/// The expiry and the quantities.
+type QuantitiesMailbox<'a> = Mailbox<'a, { 1 + Quantities::RANGES.len() }>;
 
-/// The size of a link's region, which fits one page.
-pub const LINK_WORD_COUNT: usize = QUANTITIES_INDEX + 2 * Mailbox::<QUANTITY_WORD_COUNT>::WORD_COUNT;
+// A lane's ring has the counts of written and of read outputs, and then the slots.
+const RING_HEADER_WORD_COUNT: usize = 2;
+const SLOT_COUNT: u64 = 128;
+/// The arrival (0 until it is read), the deadline, the frame, the digest and the controls.
+const SLOT_WORD_COUNT: usize = 5 + Controls::RANGES.len();
+const RING_WORD_COUNT: usize = RING_HEADER_WORD_COUNT + SLOT_COUNT as usize * SLOT_WORD_COUNT;
 
-/// The latest `N` words of one writer: a version and two slots.
-struct Mailbox<'a, const N: usize>(&'a [AtomicU64]);
+/// The size of a link's memory.
+pub const LINK_BYTES: usize = 8 * (QuantitiesMailbox::WORD_COUNT + Process::LANES.len() * RING_WORD_COUNT);
 
-impl<const N: usize> Mailbox<'_, N> {
-    const WORD_COUNT: usize = 1 + 2 * N;
-    /// A retry needs a complete write during the read, and writes come once a frame.
-    const READ_ATTEMPT_COUNT: usize = 4;
+/// What a lane's device finds in its ring.
+pub(crate) enum Arrival {
+    Output {
+        output: LaneOutput,
+        deadline_ns: i64,
+        arrival_ns: i64,
+    },
+    /// The lane overwrote this many outputs before the device ran.
+    Overrun {
+        event_count: u64,
+        next_arrival_ns: i64,
+    },
+}
 
-    fn get_slot(&self, version: u64) -> &[AtomicU64] {
-        &self.0[1 + (version % 2) as usize * N..][..N]
+/// One process's view of a link.
+#[derive(Clone, Debug)]
+pub struct AirframeLink {
+    memory: SharedMemory,
+    mapping: FieldMapping,
+}
+
+impl AirframeLink {
+    /// # Panics
+    ///
+    /// If `memory` has fewer than [`LINK_BYTES`] bytes.
+    pub fn new(memory: SharedMemory, law: &LawDescription) -> Result<Self, UnknownField> {
+        assert!(8 * memory.len() >= LINK_BYTES, "memory has {} bytes; expected {LINK_BYTES}", 8 * memory.len());
+        Ok(Self { memory, mapping: FieldMapping::new(law)? })
     }
 
-    fn write_words(&self, words: impl IntoIterator<Item = u64>) {
-        let version = self.0[0].load(Ordering::Relaxed).wrapping_add(1);
-        // A reader that sees any of the new words must also see that the slot's old version is superseded.
-        fence(Ordering::Release);
-        self.get_slot(version).iter().zip(words).for_each(|(target, word)| target.store(word, Ordering::Relaxed));
-        self.0[0].store(version, Ordering::Release);
+    /// Returns the driver of `sensor:sensor_index`: the link's quantities with that sensor's noise.
+    pub fn into_sensor_driver(self, seed: u64, aircraft: u32, sensor_index: usize) -> impl SensorDriver {
+        LinkSensor { link: self, noise: NoiseStream::for_sensor(seed, aircraft, sensor_index) }
     }
 
-    fn read_words(&self) -> Option<[u64; N]> {
-        (0..Self::READ_ATTEMPT_COUNT).find_map(|_| {
-            let version = self.0[0].load(Ordering::Acquire);
-            let slot = self.get_slot(version);
-            let words = std::array::from_fn(|index| slot[index].load(Ordering::Relaxed));
-            fence(Ordering::Acquire);
-            (version != 0 && self.0[0].load(Ordering::Relaxed) == version).then_some(words)
+    pub fn into_surfaces_driver(self, lane: usize) -> impl SurfacesDriver {
+        LinkLane { link: self, lane }
+    }
+
+    /// Returns the true values, or `None` while the airframe has no current ones.
+    pub fn read_quantities(&self) -> Option<Quantities> {
+        let [expiry_ns, words @ ..] = self.get_mailbox().read_words()?;
+        decode_fields(&words).filter(|_| read_monotonic_ns() < expiry_ns as i64)
+    }
+
+    pub(crate) fn write_quantities(&self, now_ns: i64, quantities: Option<Quantities>) {
+        let expiry_ns = now_ns + if quantities.is_some() { MAX_QUANTITIES_AGE_NS } else { 0 };
+        let quantities = quantities.unwrap_or_default();
+        self.get_mailbox().write_words([expiry_ns as u64].into_iter().chain(encode_fields(&quantities)));
+    }
+
+    /// Removes the oldest output of `lane`.
+    pub(crate) fn take_arrival(&self, lane: usize) -> Option<Arrival> {
+        let ring = self.get_ring(lane);
+        let index = ring.read_count.load(Ordering::Relaxed);
+        if index == ring.write_count.load(Ordering::Acquire) {
+            return None;
+        }
+        let slot = ring.get_slot(index);
+        let words: [u64; SLOT_WORD_COUNT] = std::array::from_fn(|word| slot[word].load(Ordering::Relaxed));
+        fence(Ordering::Acquire);
+        let overrun_count = (ring.write_count.load(Ordering::Relaxed) + 1).saturating_sub(index + SLOT_COUNT);
+        ring.read_count.store(index + overrun_count.max(1), Ordering::Relaxed);
+        if overrun_count > 0 {
+            let next_arrival_ns = decode_arrival(ring.get_slot(index + overrun_count)[0].load(Ordering::Relaxed));
+            return Some(Arrival::Overrun { event_count: overrun_count, next_arrival_ns });
+        }
+        let [arrival_ns, deadline_ns, frame, digest_low, digest_high, controls @ ..] = words;
+        let digest = Digest((u128::from(digest_high) << 64 | u128::from(digest_low)).to_le_bytes());
+        Some(Arrival::Output {
+            output: LaneOutput { frame: Frame(frame), digest, controls: decode_fields(&controls)? },
+            deadline_ns: deadline_ns as i64,
+            arrival_ns: decode_arrival(arrival_ns),
         })
     }
+
+    /// Returns the word for the output's arrival.
+    fn publish_output(&self, lane: usize, actuation: &SurfacesActuation) -> &AtomicU64 {
+        let ring = self.get_ring(lane);
+        let index = ring.write_count.load(Ordering::Relaxed);
+        let (slot, digest) = (ring.get_slot(index), u128::from_le_bytes(actuation.digest.0));
+        let header = [0, actuation.deadline_ns as u64, actuation.frame.0, digest as u64, (digest >> 64) as u64];
+        let controls = self.mapping.convert_output(&actuation.output);
+        // A reader that sees any of the new words must also see that the slot's old output is overrun.
+        fence(Ordering::Release);
+        for (target, word) in slot.iter().zip(header.into_iter().chain(encode_fields(&controls))) {
+            target.store(word, Ordering::Relaxed);
+        }
+        ring.write_count.store(index + 1, Ordering::Release);
+        // The output must be visible before the clock is read.
+        fence(Ordering::SeqCst);
+        &slot[0]
+    }
+
+    fn get_mailbox(&self) -> QuantitiesMailbox<'_> {
+        Mailbox(&self.memory)
+    }
+
+    fn get_ring(&self, lane: usize) -> OutputRing<'_> {
+        let words = &self.memory[QuantitiesMailbox::WORD_COUNT + lane * RING_WORD_COUNT..][..RING_WORD_COUNT];
+        OutputRing { write_count: &words[0], read_count: &words[1], slots: &words[RING_HEADER_WORD_COUNT..] }
+    }
+}
+
+struct OutputRing<'a> {
+    write_count: &'a AtomicU64,
+    read_count: &'a AtomicU64,
+    slots: &'a [AtomicU64],
+}
+
+impl<'a> OutputRing<'a> {
+    fn get_slot(&self, index: u64) -> &'a [AtomicU64] {
+        &self.slots[(index % SLOT_COUNT) as usize * SLOT_WORD_COUNT..][..SLOT_WORD_COUNT]
+    }
+}
+
+struct LinkSensor {
+    link: AirframeLink,
+    noise: NoiseStream,
+}
+
+impl SensorDriver for LinkSensor {
+    fn read_values(&self, frame: Frame) -> Option<Values> {
+        Some(self.link.mapping.measure_quantities(&self.link.read_quantities()?, self.noise.get_noise(frame.0)))
+    }
+}
+
+struct LinkLane {
+    link: AirframeLink,
+    lane: usize,
+}
+
+impl SurfacesDriver for LinkLane {
+    fn send_actuation(&mut self, actuation: &SurfacesActuation) {
+        let arrival_word = self.link.publish_output(self.lane, actuation);
+        arrival_word.store(read_monotonic_ns() as u64, Ordering::Relaxed);
+    }
+}
+
+fn decode_arrival(word: u64) -> i64 {
+    if word == 0 { read_monotonic_ns() } else { word as i64 }
 }
 
 fn encode_fields(fields: &impl Fields) -> impl Iterator<Item = u64> {
@@ -70,138 +190,44 @@ fn decode_fields<F: Fields>(words: &[u64]) -> Option<F> {
     F::from_values(&values).filter(|_| F::accepts_values(&values))
 }
 
-/// The last output of `actuator:surfaces`.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub(crate) struct Output {
-    pub frame: Frame,
-    /// The boundary of `frame` on the host's monotonic clock.
-    pub boundary_ns: i64,
-    pub controls: Controls,
-}
-
-/// One process's view of the shared `region`.
-#[derive(Clone, Debug)]
-pub struct AirframeLink<R> {
-    region: R,
-    mapping: FieldMapping,
-}
-
-impl<R: Deref<Target = [AtomicU64]>> AirframeLink<R> {
-    /// # Panics
-    ///
-    /// If `region` has fewer than [`LINK_WORD_COUNT`] words.
-    pub fn new(region: R, law: &LawDescription) -> Result<Self, UnknownField> {
-        assert!(region.len() >= LINK_WORD_COUNT, "region has {} words; expected {LINK_WORD_COUNT}", region.len());
-        Ok(Self { region, mapping: FieldMapping::new(law)? })
-    }
-
-    pub fn apply_action(&self, action: CommandAction) {
-        match action {
-            CommandAction::ReleaseCargo => {
-                self.region[RELEASE_COUNT_INDEX].fetch_add(1, Ordering::Relaxed);
-            }
-            // Two counters would lose the order of a cut and a restart between two steps of the airframe.
-            CommandAction::CutFuelValve => self.region[FUEL_CUT_INDEX].store(1, Ordering::Relaxed),
-            CommandAction::RestartEngine => self.region[FUEL_CUT_INDEX].store(0, Ordering::Relaxed),
-            _ => {}
-        }
-    }
-
-    pub fn write_output(&self, SurfacesActuation { frame, output, deadline_ns, .. }: &SurfacesActuation) {
-        let boundary_ns = deadline_ns - gerrow_record::FRAME_NS;
-        let controls = self.mapping.convert_output(output);
-        self.get_output_mailbox()
-            .write_words([frame.0, boundary_ns as u64].into_iter().chain(encode_fields(&controls)));
-    }
-
-    /// Returns the connection of `sensor:sensor_index`.
-    pub fn into_transducer(self, seed: u64, aircraft: u32, sensor_index: usize) -> LinkTransducer<R> {
-        LinkTransducer { link: self, noise: NoiseStream::for_sensor(seed, aircraft, sensor_index) }
-    }
-
-    /// Returns the true values for `frame`, or `None` while the airframe has none.
-    pub fn read_quantities(&self, frame: Frame) -> Option<Quantities> {
-        decode_fields(&self.get_quantities_mailbox(frame).read_words()?)
-    }
-
-    pub(crate) fn write_quantities(&self, frame: Frame, quantities: Option<&Quantities>) {
-        let mailbox = self.get_quantities_mailbox(frame);
-        match quantities {
-            Some(quantities) => mailbox.write_words(encode_fields(quantities)),
-            None => mailbox.write_words([f32::NAN.to_bits().into(); QUANTITY_WORD_COUNT]),
-        }
-    }
-
-    pub(crate) fn read_output(&self) -> Option<Output> {
-        let [frame, boundary_ns, controls @ ..] = self.get_output_mailbox().read_words()?;
-        Some(Output { frame: Frame(frame), boundary_ns: boundary_ns as i64, controls: decode_fields(&controls)? })
-    }
-
-    pub(crate) fn read_discretes(&self) -> Discretes {
-        Discretes {
-            effect_count: 0,
-            release_count: self.region[RELEASE_COUNT_INDEX].load(Ordering::Relaxed),
-            is_fuel_cut: self.region[FUEL_CUT_INDEX].load(Ordering::Relaxed) != 0,
-        }
-    }
-
-    fn get_output_mailbox(&self) -> Mailbox<'_, OUTPUT_WORD_COUNT> {
-        Mailbox(&self.region[OUTPUT_INDEX..])
-    }
-
-    fn get_quantities_mailbox(&self, frame: Frame) -> Mailbox<'_, QUANTITY_WORD_COUNT> {
-        Mailbox(&self.region[QUANTITIES_INDEX + (frame.0 % 2) as usize * Mailbox::<QUANTITY_WORD_COUNT>::WORD_COUNT..])
-    }
-}
-
-/// One sensor's measurements: the link's quantities with this sensor's noise.
-#[derive(Clone, Debug)]
-pub struct LinkTransducer<R> {
-    link: AirframeLink<R>,
-    noise: NoiseStream,
-}
-
-impl<R: Deref<Target = [AtomicU64]>> SensorDriver for LinkTransducer<R> {
-    fn read_values(&self, frame: Frame) -> Option<Values> {
-        Some(self.link.mapping.measure_quantities(&self.link.read_quantities(frame)?, self.noise.get_noise(frame.0)))
-    }
-}
-
 #[cfg(test)]
 mod tests {
+    use gerrow_law::create_reference_law;
+
     use super::*;
 
-    fn create_words() -> [AtomicU64; Mailbox::<8>::WORD_COUNT] {
-        std::array::from_fn(|_| AtomicU64::new(0))
+    fn create_link() -> AirframeLink {
+        let memory = SharedMemory::create_private(LINK_BYTES).unwrap();
+        AirframeLink::new(memory, create_reference_law().get_description()).unwrap()
+    }
+
+    fn create_actuation(frame: u64) -> SurfacesActuation {
+        let digest = Digest(std::array::from_fn(|index| index as u8));
+        SurfacesActuation { frame: Frame(frame), digest, output: Values::default(), deadline_ns: 7 }
     }
 
     #[test]
-    fn interrupted_write_is_invisible_and_blocks_nobody() {
-        let words = create_words();
-        let mailbox = Mailbox::<8>(&words);
-        assert_eq!(mailbox.read_words(), None);
-        mailbox.write_words([1; 8]);
-
-        let interrupted_words = (0..8).map(|index| if index < 4 { 2 } else { panic!("the writer is killed") });
-        assert!(std::panic::catch_unwind(|| mailbox.write_words(interrupted_words)).is_err());
-        assert_eq!(mailbox.read_words(), Some([1; 8]));
-
-        mailbox.write_words([3; 8]);
-        assert_eq!(mailbox.read_words(), Some([3; 8]));
+    fn p4_output_of_a_lane_that_pauses_before_its_timestamp_arrives_when_the_device_reads_it() {
+        let (link, actuation) = (create_link(), create_actuation(1));
+        link.publish_output(2, &actuation);
+        let read_ns = read_monotonic_ns();
+        assert!(link.take_arrival(0).is_none());
+        let Some(Arrival::Output { output, deadline_ns, arrival_ns }) = link.take_arrival(2) else { panic!() };
+        assert_eq!((output.frame, output.digest, deadline_ns), (actuation.frame, actuation.digest, 7));
+        assert!(arrival_ns >= read_ns);
     }
 
     #[test]
-    fn concurrent_read_is_never_torn() {
-        let words = create_words();
-        let mailbox = Mailbox::<8>(&words);
-        std::thread::scope(|scope| {
-            let writer = scope.spawn(|| (1..=1_000_000).for_each(|value| mailbox.write_words([value; 8])));
-            while !writer.is_finished() {
-                if let Some(words) = mailbox.read_words() {
-                    assert_eq!(words, [words[0]; 8]);
-                }
-            }
-        });
-        assert_eq!(mailbox.read_words(), Some([1_000_000; 8]));
+    fn device_that_runs_late_keeps_the_arrival_times_and_counts_overwritten_outputs() {
+        let link = create_link();
+        let mut driver = link.clone().into_surfaces_driver(0);
+        (0..SLOT_COUNT + 9).for_each(|frame| driver.send_actuation(&create_actuation(frame)));
+        let read_ns = read_monotonic_ns();
+        assert!(matches!(link.take_arrival(0), Some(Arrival::Overrun { event_count: 10, .. })));
+        for frame in 10..SLOT_COUNT + 9 {
+            let Some(Arrival::Output { output, arrival_ns, .. }) = link.take_arrival(0) else { panic!() };
+            assert!(output.frame == Frame(frame) && arrival_ns <= read_ns);
+        }
+        assert!(link.take_arrival(0).is_none());
     }
 }

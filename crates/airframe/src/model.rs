@@ -6,6 +6,7 @@
 
 use gerrow_law::{FRAME_S, Setpoints};
 use libm::{expf, sincosf};
+use serde::{Deserialize, Serialize};
 
 use crate::noise::NoiseStream;
 use crate::signals::{Controls, Discretes, Quantities};
@@ -46,7 +47,7 @@ const HEADWIND_GUST_M_S: f32 = 0.7;
 const LIFT_GUST: f32 = 0.015;
 const ROLL_GUST_RAD_S: f32 = 0.006;
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Model {
     turbulence: NoiseStream,
     /// Filtered white noise of unit variance: headwind, lift and roll.
@@ -85,13 +86,6 @@ impl Model {
             engine_power: (PARASITIC_DRAG_N + INDUCED_DRAG_N) / ENGINE_THRUST_N,
             discretes: Discretes::default(),
         }
-    }
-
-    /// Continues in level flight from the last `quantities` of an earlier airframe process.
-    pub fn resume_from(turbulence: NoiseStream, quantities: &Quantities) -> Self {
-        let Quantities { altitude_m, heading_deg, airspeed_m_s, north_m, east_m, .. } = *quantities;
-        let model = Self::new(turbulence, &Setpoints { altitude_m, heading_deg, airspeed_m_s });
-        Self { north_m: north_m.into(), east_m: east_m.into(), ..model }
     }
 
     /// Advances by one frame. `step_index` selects the turbulence.

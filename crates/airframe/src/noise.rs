@@ -2,9 +2,10 @@
 
 use rand::{RngCore, SeedableRng};
 use rand_xoshiro::SplitMix64;
+use serde::{Deserialize, Serialize};
 
 /// One sequence of noise: an aircraft's turbulence, or one of its sensors.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct NoiseStream(u64);
 
 impl NoiseStream {

@@ -10,11 +10,11 @@ use serde::{Deserialize, Serialize};
 use crate::{ApiAddress, Fleet, ProcessId};
 
 /// A host's ports, from `base_port` on: each gateway's ground link, two for each onboard process of each row,
-/// and the device process. In each *row* of as many aircraft as there are onboard hosts, a host
+/// and two for the device process. In each *row* of as many aircraft as there are onboard hosts, a host
 /// runs each process once.
 impl Fleet {
     pub fn count_ports(&self) -> usize {
-        self.get_row_offset((self.aircraft_count as usize).div_ceil(self.onboard_host_count)) + 1
+        self.get_row_offset((self.aircraft_count as usize).div_ceil(self.onboard_host_count)) + 2
     }
 
     fn get_row_offset(&self, row: usize) -> usize {
@@ -102,9 +102,11 @@ impl AddressBook {
         gateway.host_indexes.iter().map(get_addresses).collect()
     }
 
-    /// Returns the address of the process that serves the host's devices and airframes.
-    pub fn get_device_address(&self, host_index: usize) -> SocketAddrV4 {
-        self.get_socket_address(host_index, self.fleet.count_ports() - 1)
+    /// Returns the endpoint of the process that serves the host's devices and airframes.
+    pub fn get_device_endpoint(&self, host_index: usize) -> Endpoint {
+        let [prompt, background] =
+            [2, 1].map(|offset| self.get_socket_address(host_index, self.fleet.count_ports() - offset));
+        Endpoint { prompt, background }
     }
 }
 
@@ -136,9 +138,9 @@ mod tests {
                 let ids = (0..aircraft_count)
                     .flat_map(|aircraft| topology.iter_onboard().map(move |process| ProcessId { aircraft, process }));
                 let addresses: Vec<_> = (ids.map(|id| book.get_endpoint(id, 0)))
+                    .chain((0..host_count).map(|host_index| book.get_device_endpoint(host_index)))
                     .flat_map(|endpoint| [endpoint.prompt, endpoint.background])
                     .chain(book.list_replicas(0).iter().map(|replica| replica.link))
-                    .chain((0..host_count).map(|host_index| book.get_device_address(host_index)))
                     .collect();
                 assert!(addresses.iter().all(|address| address.port() < 16_384));
                 assert_eq!(addresses.iter().collect::<HashSet<_>>().len(), addresses.len());

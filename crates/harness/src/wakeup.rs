@@ -71,10 +71,6 @@ impl<N: HarnessNode> World<N> {
                 Action::Actuate(Actuation::Discrete(request)) => {
                     self.devices.send_message(now_ns, DeviceMessage::Request(process, request), environment);
                 }
-                Action::Actuate(Actuation::Unchecked(action)) => {
-                    let frame = self.get_frame();
-                    self.devices.get_airframe().apply_action(frame, action);
-                }
                 Action::Append(entry) => instance.disk.push_write(Write::Append(entry)),
                 Action::Rewrite(entries) => instance.disk.push_write(Write::Rewrite(entries)),
                 Action::Journal(record) => {

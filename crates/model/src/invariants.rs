@@ -341,9 +341,6 @@ impl Invariants {
     /// The airframe gets only what the checked events announce.
     pub fn check_actuation(&mut self, actuation: Actuation) -> Verdict {
         match actuation {
-            Actuation::Unchecked(action) => {
-                require!(self.pending_effect.take() == Some(action), "P2: {action} was actuated without an execution");
-            }
             Actuation::Discrete(_) => {}
             Actuation::Surfaces(SurfacesActuation { frame, output, .. }) => {
                 let is_applied = self.last_applied_frame == Some(frame) && output == self.get_last_applied().output;

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use gerrow_law::driver::DiscreteOperation;
 pub use gerrow_law::driver::{DiscreteReply, DiscreteRequest, SensorDriver, SurfacesActuation};
-use gerrow_record::{CommandAction, Event, Process};
+use gerrow_record::{Event, Process};
 
 use crate::command_record::CommandRecord;
 
@@ -53,8 +53,6 @@ pub enum TrafficClass {
 pub enum Actuation {
     Surfaces(SurfacesActuation),
     Discrete(DiscreteRequest),
-    /// An effect that no device checks or confirms.
-    Unchecked(CommandAction),
 }
 
 impl Actuation {
@@ -65,7 +63,7 @@ impl Actuation {
             Self::Discrete(DiscreteRequest { operation: DiscreteOperation::Execute(actuation), .. }) => {
                 Some(&mut actuation.deadline_ns)
             }
-            _ => None,
+            Self::Discrete(_) => None,
         }
     }
 }

@@ -185,7 +185,7 @@ impl Node for OnboardNode {
                 counter: self.heartbeat_count,
                 nonce: self.challenge_nonce,
                 pid: self.pid,
-                synchronized,
+                synchronized: synchronized && self.machine.as_machine().is_ready(),
                 report: self.machine.as_machine().create_report(frame),
             };
             context.send_message([Process::GATEWAY], &Message::Heartbeat(heartbeat));

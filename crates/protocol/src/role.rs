@@ -20,5 +20,10 @@ pub trait Machine {
 
     fn shut_down(&mut self, _context: &mut Context) {}
 
+    /// Returns whether the gateway may count on the process, given a synchronized clock.
+    fn is_ready(&self) -> bool {
+        true
+    }
+
     fn create_report(&self, frame: Frame) -> RoleReport;
 }

@@ -2,7 +2,7 @@
 
 use std::io::IoSlice;
 use std::net::{SocketAddrV4, UdpSocket};
-
+use std::os::fd::{AsFd, OwnedFd};
 use std::time::Duration;
 
 use anyhow::anyhow;
@@ -64,6 +64,8 @@ pub fn bind_socket(address: SocketAddrV4) -> anyhow::Result<UdpSocket> {
 pub struct Bus {
     prompt: UdpSocket,
     background: UdpSocket,
+    /// Also ends a wait. Only a process that doesn't read the background socket has one.
+    device: Option<OwnedFd>,
     router: Router,
     own_address: SocketAddrV4,
     /// Only computers are sent anything on the background socket.
@@ -97,6 +99,7 @@ impl Bus {
             answered_wait_ns: None,
             max_receive_ns: ((RECEIVE_TIMEOUT_NS - 1) / tick_ns + 2) * tick_ns,
             background: bind_socket(endpoint.background)?,
+            device: None,
             own_address: endpoint.prompt,
             reads_background: router.get_process().is_computer(),
             router,
@@ -114,6 +117,10 @@ impl Bus {
         Ok(move || _ = sendto(&socket, &[], SendFlags::DONTWAIT, &address))
     }
 
+    pub(crate) fn watch_descriptor(&mut self, device: OwnedFd) {
+        self.device = Some(device);
+    }
+
     /// Sleeps until a datagram, a handled signal or [`WAKEUP_LATENCY_NS`] before the deadline.
     ///
     /// A process that gets a datagram in each frame blocks in the receive call, which saves a call and a precise timer.
@@ -122,11 +129,12 @@ impl Bus {
         let deadline_ns =
             self.limiter.get_deadline_ns().map_or(wakeup.deadline_ns, |unmute_ns| unmute_ns.min(wakeup.deadline_ns));
         let timeout_ns = deadline_ns.saturating_sub(now_ns + WAKEUP_LATENCY_NS);
-        let waits_on_background = wakeup.on_background && self.reads_background;
+        let background = (wakeup.on_background && self.reads_background).then(|| self.background.as_fd());
+        let second_source = self.device.as_ref().map(AsFd::as_fd).or(background);
         let is_periodic = self.answered_wait_ns.is_some_and(|start_ns| now_ns - start_ns < RECEIVE_TIMEOUT_NS);
         self.prompt_state = if is_periodic
             && timeout_ns >= self.max_receive_ns
-            && !waits_on_background
+            && second_source.is_none()
             && !self.uses_plain_calls
         {
             match self.batch.wait_on(&self.prompt) {
@@ -135,9 +143,10 @@ impl Bus {
             }
         } else {
             let timeout = Timespec { tv_sec: 0, tv_nsec: timeout_ns.clamp(0, MAX_WAIT_NS) };
-            let mut sockets = [&self.prompt, &self.background].map(|socket| PollFd::new(socket, PollFlags::IN));
+            let mut sockets = [self.prompt.as_fd(), second_source.unwrap_or(self.prompt.as_fd())]
+                .map(|source| PollFd::from_borrowed_fd(source, PollFlags::IN));
             // The kernel checks the sockets once more after a timeout, so an empty result is current.
-            let result = poll(&mut sockets[..1 + usize::from(waits_on_background)], Some(&timeout));
+            let result = poll(&mut sockets[..1 + usize::from(second_source.is_some())], Some(&timeout));
             if result.is_ok() && sockets[0].revents().is_empty() { PromptState::Empty } else { PromptState::Unknown }
         };
         self.answered_wait_ns = (self.prompt_state != PromptState::Empty).then_some(now_ns);

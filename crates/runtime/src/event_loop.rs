@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::Context;
+use gerrow_law::driver::{DiscreteDriver, SurfacesDriver};
 use gerrow_protocol::node::{Action, Actuation, Node, Outbox, Wakeup};
 use gerrow_record::{Event, Frame, Note, Role};
 use signal_hook::consts::{SIGCONT, SIGTERM};
@@ -20,17 +21,16 @@ use crate::{Bus, Storage, watchdog};
 /// The most batches between two polls, so that a flood can't starve the node's timers. It exceeds the queues' size.
 const MAX_BATCH_COUNT: usize = 1024;
 
-/// What a process adds to the loop. Every `now_ns` is the host's monotonic time.
-pub trait Hooks<N> {
-    fn apply_actuation(&mut self, now_ns: i64, actuation: &Actuation);
-
-    /// Runs after the node's actions are performed.
-    fn finish_actions(&mut self, _node: &mut N) {}
+/// An actuator's connection to its device.
+pub enum ActuatorDriver {
+    Surfaces(Box<dyn SurfacesDriver>),
+    Discrete(Box<dyn DiscreteDriver>),
 }
 
 pub struct EventLoop {
     aircraft: u32,
     bus: Bus,
+    driver: Option<ActuatorDriver>,
     recorder: Recorder,
     storage: Storage,
     reported_synced_count: u64,
@@ -42,7 +42,8 @@ impl EventLoop {
     /// Installs the signal handlers, and returns the loop with the entries stored in `data_directory`.
     pub fn new(
         aircraft: u32,
-        bus: Bus,
+        mut bus: Bus,
+        driver: Option<ActuatorDriver>,
         recorder: Recorder,
         data_directory: &Path,
     ) -> anyhow::Result<(Self, Vec<Vec<u8>>)> {
@@ -54,19 +55,25 @@ impl EventLoop {
         if recorder.get_process().get_role() != Role::DiscreteActuator {
             storage.defer_syncs();
         }
+        if let Some(ActuatorDriver::Discrete(driver)) = &driver {
+            bus.watch_descriptor(driver.as_fd().try_clone_to_owned()?);
+        }
         let outbox = Outbox { actions: Vec::with_capacity(16), bytes: Vec::with_capacity(4096) };
-        Ok((Self { aircraft, bus, recorder, storage, reported_synced_count: 0, outbox, is_terminated }, entries))
+        Ok((
+            Self { aircraft, bus, driver, recorder, storage, reported_synced_count: 0, outbox, is_terminated },
+            entries,
+        ))
     }
 
-    /// Drives `node` until SIGTERM, and then shuts it down.
-    pub fn run_node<N: Node>(mut self, node: &mut N, hooks: &mut impl Hooks<N>) -> anyhow::Result<()> {
+    /// Drives `node` until SIGTERM, and then shuts it down. `finish_actions` runs whenever its actions are performed.
+    pub fn run_node<N: Node>(mut self, node: &mut N, finish_actions: &mut impl FnMut(&mut N)) -> anyhow::Result<()> {
         // Starting a thread takes up to a millisecond and kernel-wide locks, so no frame should have to.
         if !matches!(self.recorder.get_process().get_role(), Role::Channel(_) | Role::Sensor(_)) {
             self.storage.start_writer()?;
         }
         watchdog::limit_realtime_work().context("cannot create the watchdog's timers; raise `ulimit -i`")?;
         while !self.is_terminated.load(Ordering::Relaxed) {
-            let wakeup = self.handle_wakeup(node, hooks)?;
+            let wakeup = self.handle_wakeup(node, finish_actions)?;
             let ring_words = self.recorder.get_ring().get_hot_words();
             watchdog::end_work();
             self.bus.wait_for_input(wakeup);
@@ -76,10 +83,14 @@ impl EventLoop {
         }
         let now_ns = read_monotonic_ns();
         node.shut_down(now_ns, &mut self.outbox);
-        self.perform_actions(now_ns, node, hooks)
+        self.perform_actions(now_ns, node, finish_actions)
     }
 
-    fn handle_wakeup<N: Node>(&mut self, node: &mut N, hooks: &mut impl Hooks<N>) -> anyhow::Result<Wakeup> {
+    fn handle_wakeup<N: Node>(
+        &mut self,
+        node: &mut N,
+        finish_actions: &mut impl FnMut(&mut N),
+    ) -> anyhow::Result<Wakeup> {
         let mut batch_count = 0;
         loop {
             let has_more = self.bus.receive_batch();
@@ -102,8 +113,13 @@ impl EventLoop {
                 }
                 node.handle_synced(now_ns, synced_count, outbox);
             }
+            if let Some(ActuatorDriver::Discrete(driver)) = &mut self.driver {
+                while let Some(reply) = driver.receive_reply() {
+                    node.handle_device_reply(now_ns, reply, outbox);
+                }
+            }
             let wakeup = (!has_more || batch_count == MAX_BATCH_COUNT).then(|| node.poll(now_ns, outbox));
-            self.perform_actions(now_ns, node, hooks)?;
+            self.perform_actions(now_ns, node, finish_actions)?;
             if let Some(wakeup) = wakeup {
                 return Ok(wakeup);
             }
@@ -111,11 +127,24 @@ impl EventLoop {
     }
 
     /// Sends last, in one call. No datagram therefore precedes an event or an actuation that came before it.
-    fn perform_actions<N>(&mut self, now_ns: i64, node: &mut N, hooks: &mut impl Hooks<N>) -> anyhow::Result<()> {
+    fn perform_actions<N>(
+        &mut self,
+        now_ns: i64,
+        node: &mut N,
+        finish_actions: &mut impl FnMut(&mut N),
+    ) -> anyhow::Result<()> {
         for action in &mut self.outbox.actions {
             match action {
                 Action::Record(event) => self.recorder.record_event(self.aircraft, now_ns, event),
-                Action::Actuate(actuation) => hooks.apply_actuation(now_ns, actuation),
+                Action::Actuate(actuation) => match (&mut self.driver, actuation) {
+                    (Some(ActuatorDriver::Surfaces(driver)), Actuation::Surfaces(actuation)) => {
+                        driver.send_actuation(actuation)
+                    }
+                    (Some(ActuatorDriver::Discrete(driver)), Actuation::Discrete(request)) => {
+                        driver.send_request(request)
+                    }
+                    _ => anyhow::bail!("{} has no driver for its actuation", self.recorder.get_process()),
+                },
                 Action::Append(entry) => self.storage.append_entry(std::mem::take(entry))?,
                 Action::Rewrite(entries) => self.storage.replace_entries(std::mem::take(entries))?,
                 Action::Send { .. } | Action::Journal(_) => {}
@@ -123,7 +152,7 @@ impl EventLoop {
         }
         self.bus.send_datagrams(&self.outbox);
         self.outbox.clear();
-        hooks.finish_actions(node);
+        finish_actions(node);
         Ok(())
     }
 }

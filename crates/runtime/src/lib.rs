@@ -15,7 +15,7 @@ mod system;
 pub mod watchdog;
 
 pub use bus::{Bus, bind_socket};
-pub use event_loop::{EventLoop, Hooks};
+pub use event_loop::{ActuatorDriver, EventLoop};
 pub use mailbox::Mailbox;
 pub use muting::RateLimiter;
 pub use router::{Endpoint, Peers, Router, Routes};

@@ -55,16 +55,13 @@ struct Trace {
 impl Trace {
     fn record_flight(text: &str) -> Self {
         let simulation = create_simulation(text, create_reference_law());
-        let (mut votes, mut actions, mut window) = (HashMap::new(), HashMap::new(), Frame(0)..Frame(0));
+        let (mut votes, mut window) = (HashMap::new(), Frame(0)..Frame(0));
         let (mut applied, mut discrete_actions) = (BTreeMap::new(), Vec::new());
         let flown = simulation.check_aircraft(0, |timed| match timed.event.clone() {
             Event::Window { first_frame, frame_count } => window = first_frame..first_frame + frame_count,
-            Event::Submitted { order, .. } => _ = actions.insert(order.id, order.action),
             Event::Vote { digest, inputs, .. } => _ = votes.insert(digest, inputs),
             Event::Applied { frame, digest, output, .. } => _ = applied.insert(frame, (votes[&digest].clone(), output)),
-            Event::Executed { id, frame, .. } if timed.process != Process::SURFACES => {
-                discrete_actions.push((frame, actions[&id]));
-            }
+            Event::Effect { action, frame, .. } => discrete_actions.push((frame, action)),
             _ => {}
         });
         applied.split_off(&window.end);

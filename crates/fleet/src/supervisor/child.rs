@@ -1,24 +1,23 @@
 //! The body of `gerrow node`: one supervised process.
 
-use std::rc::Rc;
 use std::sync::Arc;
 
 use anyhow::Context;
-use gerrow_airframe::{AirframeConfig, AirframeLink, run_airframe};
 use gerrow_gateway::{AircraftLink, GatewayConfig, UplinkNode, run_gateway};
 use gerrow_law::Law;
 use gerrow_protocol::OnboardNode;
 use gerrow_protocol::config::NodeConfig;
-use gerrow_protocol::node::{Actuation, Node, SensorDriver};
+use gerrow_protocol::node::Node;
 use gerrow_protocol::uplink::Uplink;
-use gerrow_record::{Event, Process, Role, TimedEvent};
+use gerrow_record::{Event, Process, TimedEvent};
 use gerrow_runtime::clock::read_monotonic_ns;
 use gerrow_runtime::process::{bind_lifetime_to_parent, enter_frame_scheduling, take_inherited_files};
 use gerrow_runtime::recorder::{Recorder, Ring};
-use gerrow_runtime::{Bus, EventLoop, Hooks, Mailbox, Router, SharedMemory, watchdog};
+use gerrow_runtime::{Bus, EventLoop, Mailbox, Router, SharedMemory, watchdog};
 use signal_hook::consts::SIGTERM;
 
 use super::create_signal_flag;
+use super::devices::Drivers;
 use super::launch::{GatewayLaunch, Launch, Membership};
 
 /// Runs the state machines of a process. The testbed's executor wraps them in its fault injector.
@@ -58,23 +57,20 @@ pub fn run_child<E: Executor>(law: &Arc<dyn Law>) -> anyhow::Result<()> {
         drop(shared_file);
         return E::run_gateway(GatewayProcess { launch: &launch, mailboxes, gateway, recorder, law });
     }
-    recorder.record_event(launch.aircraft, start_ns, &Event::Started { pid: std::process::id() });
-    let link_memory = launch.airframe_link.clone().map(|region| SharedMemory::map_file(&shared_file, region));
-    let link = link_memory.transpose()?.map(|memory| AirframeLink::new(memory, law.get_description())).transpose()?;
-    drop(shared_file);
-    if let Some(membership) = launch.memberships.first() {
-        return E::run_onboard(OnboardProcess { launch: &launch, membership, link, recorder, law });
+    if let Some(devices) = &launch.devices {
+        return devices.run_process(&launch, shared_file, recorder, law.get_description());
     }
-    let config = AirframeConfig { seed: launch.seed, aircraft: launch.aircraft, external: launch.external_airframe };
-    let is_stopping = create_signal_flag(&[SIGTERM])?;
-    enter_frame_scheduling(launch.core, launch.priority);
-    run_airframe(&link.context("the airframe has no link")?, law.get_description(), &config, &is_stopping)
+    recorder.record_event(launch.aircraft, start_ns, &Event::Started { pid: std::process::id() });
+    let drivers = Drivers::open_devices(&launch, &shared_file, law.get_description())?;
+    drop(shared_file);
+    let membership = launch.memberships.first().context("the process is on no aircraft's bus")?;
+    E::run_onboard(OnboardProcess { launch: &launch, membership, drivers, recorder, law })
 }
 
 pub struct OnboardProcess<'a> {
     pub launch: &'a Launch,
     membership: &'a Membership,
-    link: Option<AirframeLink<SharedMemory>>,
+    drivers: Drivers,
     recorder: Recorder,
     law: &'a Arc<dyn Law>,
 }
@@ -86,31 +82,26 @@ impl OnboardProcess<'_> {
         self.membership.mailbox.is_some().then(|| (ring.get_mailbox(), ring.get_reply_mailbox()))
     }
 
-    /// Runs the node that `wrap_node` builds with the given constructor. `finish_actions` is as in [`Hooks`].
+    /// Runs the node that `wrap_node` builds with the given constructor. `finish_actions` is as in [`EventLoop::run_node`].
     pub fn run_node<N: Node>(
         self,
         wrap_node: impl FnOnce(NodeConfig, Arc<dyn Law>, &dyn Fn(NodeConfig, Arc<dyn Law>) -> OnboardNode) -> N,
-        finish_actions: impl FnMut(&mut N),
+        mut finish_actions: impl FnMut(&mut N),
     ) -> anyhow::Result<()> {
-        let Self { launch, membership, link, recorder, law } = self;
+        let Self { launch, membership, drivers, recorder, law } = self;
         let (ring, mut config) = (recorder.get_ring().clone(), launch.create_node_config(membership)?);
         let bus = Bus::bind_endpoint(
             Router::new(membership.keys.clone(), membership.routes.clone(), None),
             launch.uses_plain_calls,
         )?;
-        let (event_loop, stored_entries) = EventLoop::new(launch.aircraft, bus, recorder, &launch.data_directory)?;
+        let (event_loop, stored_entries) =
+            EventLoop::new(launch.aircraft, bus, drivers.actuator, recorder, &launch.data_directory)?;
         (config.stored_entries, config.last_recorded_frame) = (stored_entries, ring.get_progress().last_recorded_frame);
-        let driver = match (launch.process.get_role(), link.clone()) {
-            (Role::Sensor(index), Some(link)) => {
-                Some(Rc::new(link.into_transducer(launch.seed, launch.aircraft, index)) as Rc<dyn SensorDriver>)
-            }
-            _ => None,
-        };
-        let create_node = |config, law| OnboardNode::new(config, law, driver.clone(), read_monotonic_ns());
+        let create_node = |config, law| OnboardNode::new(config, law, drivers.sensor.clone(), read_monotonic_ns());
         let mut node = wrap_node(config, Arc::clone(law), &create_node);
         // Start-up work is done at normal priority on any core, where it delays no frame.
         enter_frame_scheduling(launch.core, launch.priority);
-        event_loop.run_node(&mut node, &mut ProcessHooks { link, finish_actions })
+        event_loop.run_node(&mut node, &mut finish_actions)
     }
 }
 
@@ -152,24 +143,5 @@ impl GatewayProcess<'_> {
             recorder.record_event_as(aircraft, timed.process, timed.time_ns, &timed.event)
         };
         run_gateway(config, wrap_uplink, record_event)
-    }
-}
-
-struct ProcessHooks<F> {
-    link: Option<AirframeLink<SharedMemory>>,
-    finish_actions: F,
-}
-
-impl<N, F: FnMut(&mut N)> Hooks<N> for ProcessHooks<F> {
-    fn apply_actuation(&mut self, _now_ns: i64, actuation: &Actuation) {
-        match (&self.link, actuation) {
-            (Some(link), Actuation::Surfaces(actuation)) => link.write_output(actuation),
-            (Some(link), Actuation::Unchecked(action)) => link.apply_action(*action),
-            _ => {}
-        }
-    }
-
-    fn finish_actions(&mut self, node: &mut N) {
-        (self.finish_actions)(node);
     }
 }

@@ -34,7 +34,7 @@ impl EventSender {
 
 /// A ring with its writer and the aircraft that it serves.
 pub struct Source {
-    pub aircraft: Range<u32>,
+    pub aircraft: Vec<u32>,
     pub process: Process,
     pub ring: Ring,
 }
@@ -121,8 +121,8 @@ impl Drainer {
         for source in &self.sources {
             source.ring.drain_entries(&mut buffer, |entry| {
                 let Entry { aircraft, process, bytes } = entry;
-                let served = if aircraft == ALL_AIRCRAFT { source.aircraft.clone() } else { aircraft..aircraft + 1 };
-                served.for_each(|aircraft| batch.add_entry(aircraft, process, bytes));
+                let served = if aircraft == ALL_AIRCRAFT { &source.aircraft[..] } else { &[aircraft] };
+                served.iter().for_each(|&aircraft| batch.add_entry(aircraft, process, bytes));
                 if postcard::from_bytes::<(i64, u8)>(bytes).is_ok_and(|(_, variant)| variant == self.refusal_variant) {
                     print_refusal(entry, &mut self.printed_refusals);
                 }

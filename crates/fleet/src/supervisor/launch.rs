@@ -21,6 +21,8 @@ use gerrow_runtime::process::{Executable, set_priority_capability_inherited, spa
 use rustix::fs::{MemfdFlags, memfd_create};
 use serde::{Deserialize, Serialize};
 
+use super::devices::{DeviceLaunch, DriverLaunch};
+
 /// A byte range of the host's shared memory.
 pub type Region = Range<usize>;
 
@@ -36,13 +38,12 @@ pub struct Launch {
     pub start_count: u64,
     pub data_directory: PathBuf,
     pub ring: Region,
-    /// For sensors, actuators and the airframe.
-    pub airframe_link: Option<Region>,
-    pub external_airframe: Option<SocketAddr>,
+    pub driver: Option<DriverLaunch>,
+    pub devices: Option<DeviceLaunch>,
     pub core: Option<usize>,
     pub priority: Option<i32>,
     pub uses_plain_calls: bool,
-    /// One for an onboard process, none for the airframe, and one for each aircraft of a gateway.
+    /// One for an onboard process, none for the device process, and one for each aircraft of a gateway.
     pub memberships: Vec<Membership>,
     pub gateway: Option<GatewayLaunch>,
 }

@@ -5,6 +5,7 @@
 
 mod child;
 mod collector;
+mod devices;
 mod launch;
 mod limits;
 mod options;
@@ -81,6 +82,15 @@ impl SupervisorConfig {
             max_record_bytes: DEFAULT_MAX_RECORD_BYTES,
         }
     }
+
+    pub fn get_data_directory(&self, id: ProcessId) -> PathBuf {
+        let root = self.directory.join("data");
+        if id.process == Process::GATEWAY {
+            root.join(format!("gateway-{}", self.fleet.get_gateway_index(id.aircraft)))
+        } else {
+            root.join(format!("aircraft-{}", id.aircraft)).join(id.process.get_label().replace(':', "-"))
+        }
+    }
 }
 
 /// User plus system time since the start, with that of exited processes.
@@ -130,7 +140,7 @@ impl Supervisor {
         let (mut children, mut sources) = (BTreeMap::new(), Vec::new());
         for (&id, region) in &plan.rings {
             let ring = Ring::new(plan.get_memory(region));
-            sources.push(Source { aircraft: plan.get_served_aircraft(id), process: id.process, ring: ring.clone() });
+            sources.push(Source { aircraft: plan.list_recorded_aircraft(id), process: id.process, ring: ring.clone() });
             children.insert(id, Child { replies: ring.get_reply_mailbox(), ring, pid: None, start_count: 0 });
         }
         let SupervisorConfig { fleet, host_index, directory, max_record_bytes, .. } = &plan.config;
@@ -181,7 +191,7 @@ impl Supervisor {
     }
 
     pub fn get_data_directory(&self, id: ProcessId) -> PathBuf {
-        self.plan.get_data_directory(id)
+        self.plan.config.get_data_directory(id)
     }
 
     /// Returns the ID of the operating-system process: a gateway's has its first aircraft.

@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::ops::Range;
-use std::path::PathBuf;
 
 use anyhow::Context;
+use gerrow_airframe::LINK_BYTES;
 use gerrow_gateway::ReplicaLink;
 use gerrow_gateway::operators::TOKEN_FILE_NAME;
 use gerrow_law::MAX_STATE_BYTES;
@@ -16,21 +16,23 @@ use gerrow_runtime::process::list_allowed_cores;
 use gerrow_runtime::recorder::Ring;
 use gerrow_runtime::{PAGE_BYTES, Routes, SharedMemory, bind_socket};
 
+use super::devices::DeviceLaunch;
 use super::launch::{GatewayLaunch, Launch, Membership, Region};
 use super::scheduling::{Assignment, MIN_FRAME_PRIORITY, assign_aircraft};
 use super::{RuntimeOptions, SupervisorConfig, limits};
 use crate::{AddressBook, ProcessId, read_hexadecimal_key};
-use gerrow_airframe::LINK_WORD_COUNT;
 
 /// At least 1.5 s of any onboard process's events, which are drained five times a second.
 const RING_BYTES: usize = 16 << 10;
+/// For each lane that the device process serves.
+const DEVICE_RING_BYTES: usize = 8 << 10;
 const GATEWAY_RING_BYTES: usize = 2 << 20;
 /// A gateway has one fault mailbox for each aircraft.
 const GATEWAY_MAILBOX_BYTES: usize = 2048;
 
 pub struct Plan {
     pub config: SupervisorConfig,
-    /// The ring of each operating-system process. A gateway is listed under its first aircraft.
+    /// The ring of each operating-system process. A gateway or the device process is listed under its first aircraft.
     pub rings: BTreeMap<ProcessId, Region>,
     pub shared_file: File,
     /// For each aircraft that has a pinned process on this host.
@@ -40,7 +42,7 @@ pub struct Plan {
     /// Empty outside scenarios.
     pub mailboxes: BTreeMap<ProcessId, Region>,
     memory: SharedMemory,
-    airframe_links: BTreeMap<u32, Region>,
+    devices: DeviceLaunch,
     addresses: AddressBook,
     options: RuntimeOptions,
     fingerprint: Fingerprint,
@@ -61,8 +63,13 @@ impl Plan {
             start..size_bytes
         };
         let [mut rings, mut mailboxes] = [(); 2].map(|()| BTreeMap::new());
-        let (mut airframe_links, mut gateways) = (BTreeMap::new(), BTreeMap::new());
-        for id in fleet.iter_processes(config.host_index) {
+        let devices = DeviceLaunch::new(&config, &addresses, || allocate_region(LINK_BYTES, PAGE_BYTES));
+        if let Some(id) = devices.get_process_id() {
+            let ring_bytes = RING_BYTES + devices.links.len() * fleet.topology.get_lanes().len() * DEVICE_RING_BYTES;
+            rings.insert(id, allocate_region(Ring::compute_size_bytes(ring_bytes), PAGE_BYTES));
+        }
+        let mut gateways = BTreeMap::new();
+        for id in fleet.iter_processes(config.host_index).filter(|id| id.process != Process::AIRFRAME) {
             let is_gateway = id.process == Process::GATEWAY;
             if !is_gateway || fleet.get_gateway_aircraft(id.aircraft).start == id.aircraft {
                 rings.insert(id, allocate_region(Ring::compute_size_bytes(get_ring_bytes(id.process)), PAGE_BYTES));
@@ -70,9 +77,7 @@ impl Plan {
                     gateways.insert(id.aircraft, prepare_gateway(&config, &addresses, id.aircraft)?);
                 }
             }
-            if id.process == Process::AIRFRAME {
-                airframe_links.insert(id.aircraft, allocate_region(LINK_WORD_COUNT * 8, PAGE_BYTES));
-            } else if config.has_mailboxes {
+            if config.has_mailboxes {
                 let region = if is_gateway {
                     allocate_region(GATEWAY_MAILBOX_BYTES, 8)
                 } else {
@@ -90,8 +95,10 @@ impl Plan {
         // Binding here gives one message for a port in use instead of one from each process.
         let bus_processes = rings.keys().filter(|id| id.process.get_role() != Role::OffBus);
         let endpoints = bus_processes.map(|&id| addresses.get_endpoint(id, config.host_index));
-        (endpoints.flat_map(|endpoint| [endpoint.prompt, endpoint.background]))
-            .try_for_each(|address| bind_socket(address).map(drop))?;
+        (endpoints
+            .chain(devices.get_process_id().map(|_| devices.config.get_endpoint()))
+            .flat_map(|endpoint| [endpoint.prompt, endpoint.background]))
+        .try_for_each(|address| bind_socket(address).map(drop))?;
         let mut ids: Vec<_> = rings.keys().copied().filter(|id| id.process.is_onboard()).collect();
         ids.dedup_by_key(|id| id.aircraft);
         let needs_priority = options.uses_realtime && !ids.is_empty();
@@ -118,7 +125,7 @@ impl Plan {
             gateways,
             mailboxes,
             memory,
-            airframe_links,
+            devices,
             addresses,
             options,
         })
@@ -134,12 +141,11 @@ impl Plan {
         if is_gateway { self.config.fleet.get_gateway_aircraft(id.aircraft) } else { id.aircraft..id.aircraft + 1 }
     }
 
-    pub fn get_data_directory(&self, id: ProcessId) -> PathBuf {
-        let root = self.config.directory.join("data");
-        if id.process == Process::GATEWAY {
-            root.join(format!("gateway-{}", self.config.fleet.get_gateway_index(id.aircraft)))
-        } else {
-            root.join(format!("aircraft-{}", id.aircraft)).join(id.process.get_name().replace(':', "-"))
+    /// Returns the aircraft whose events the process `id` records.
+    pub fn list_recorded_aircraft(&self, id: ProcessId) -> Vec<u32> {
+        match id.process {
+            Process::AIRFRAME => self.devices.links.keys().copied().collect(),
+            _ => self.get_served_aircraft(id).collect(),
         }
     }
 
@@ -147,7 +153,12 @@ impl Plan {
     pub fn create_launch(&self, id: ProcessId, start_count: u64) -> Launch {
         let (config, ProcessId { aircraft, process }) = (&self.config, id);
         let is_gateway = process == Process::GATEWAY;
-        let assignment = self.assignments.get(&aircraft).filter(|_| !is_gateway);
+        let assignment = match process {
+            Process::GATEWAY => None,
+            // Overload must not starve it, or every sensor of the host would fall silent.
+            Process::AIRFRAME => self.assignments.values().max_by_key(|assignment| assignment.priority),
+            _ => self.assignments.get(&aircraft),
+        };
         let priority = assignment.map_or(MIN_FRAME_PRIORITY, |assignment| assignment.priority);
         let create_membership = |aircraft| {
             Some(Membership {
@@ -173,14 +184,10 @@ impl Plan {
             tuning: config.fleet.tuning,
             seed: config.seed,
             start_count,
-            data_directory: self.get_data_directory(id),
+            data_directory: config.get_data_directory(id),
             ring: self.rings[&id].clone(),
-            airframe_link: self
-                .airframe_links
-                .get(&aircraft)
-                .filter(|_| !is_gateway && !process.is_computer())
-                .cloned(),
-            external_airframe: config.external_airframe,
+            driver: self.devices.create_driver_launch(id),
+            devices: (process == Process::AIRFRAME).then(|| self.devices.clone()),
             core: assignment.map(|assignment| assignment.core),
             priority: (self.options.uses_realtime && !is_gateway).then_some(priority),
             uses_plain_calls: self.options.uses_plain_calls,
@@ -195,7 +202,6 @@ fn get_ring_bytes(process: Process) -> usize {
         // A checkpoint holds the law's state.
         Role::Channel(_) => RING_BYTES + MAX_STATE_BYTES,
         Role::Gateway => GATEWAY_RING_BYTES,
-        Role::OffBus => PAGE_BYTES,
         _ => RING_BYTES,
     }
 }

@@ -1,6 +1,7 @@
-//! The actuators. Each is the commit point for its own outputs: only the receiver can refuse a duplicate, a late
-//! output or a controller's forgery.
+//! The discrete actuators. Only the receiver can refuse a duplicate or a controller's forgery, and only its device a
+//! late actuation.
 
+mod device;
 mod discrete;
 mod ledger;
 

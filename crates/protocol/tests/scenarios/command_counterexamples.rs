@@ -75,7 +75,7 @@ fn p2_actuator_that_restarts_empty_does_not_close_what_it_executed() {
     aircraft.restart_process(Process::CARGO, Disk::Empty);
     aircraft.call_gateway(|uplink, _| uplink.cancel_command(&"cargo".parse().unwrap()));
     aircraft.run_frames(300);
-    assert_eq!(aircraft.history.get_state("cargo"), Some(CommandState::Unknown));
+    assert_eq!(aircraft.history.get_state("cargo"), Some(CommandState::Executed));
     assert_eq!(aircraft.history.discrete_actuation_count, 1);
 }
 
@@ -86,12 +86,13 @@ fn p3_window_and_expiry_are_checked_again_after_a_slow_fsync() {
     aircraft.submit_order("short", CommandAction::ReleaseCargo, None, 200);
     aircraft.wait_for_state("short", CommandState::Lost, 200);
     aircraft.run_frames(100);
+    assert_eq!(aircraft.history.count_notes(Note::IntentOverrun), 1);
     // No later binding arrives during this fsync, so the window passes and the expiry does not.
     aircraft.release_cargo("long");
     aircraft.run_frames(1);
     aircraft.drop_packets(is_command_delivery);
     aircraft.run_frames(50);
-    assert_eq!(aircraft.history.count_notes(Note::IntentOverrun), 1);
+    assert_eq!(aircraft.history.count_notes(Note::IntentOverrun), 2);
     assert_eq!(aircraft.history.discrete_actuation_count, 0);
     aircraft.clear_filters();
     aircraft.wait_for_state("long", CommandState::Executed, 10);

@@ -45,7 +45,6 @@ impl History {
             }
             // Each lane records a setpoint's execution.
             Event::Executed { id, .. } if !self.executed_ids.contains(id) => {
-                self.discrete_actuation_count += usize::from(process.get_lane().is_none());
                 self.executed_ids.push(id.clone());
             }
             _ => {}
@@ -99,7 +98,9 @@ impl History {
                 Event::Bound { id: bound, frame } if bound.as_str() == id => {
                     *binding_counts.entry(*frame).or_default() += 1
                 }
-                Event::Executed { id: executed, frame, .. } if executed.as_str() == id => {
+                Event::Executed { id: executed, frame, .. } | Event::Effect { id: executed, frame, .. }
+                    if executed.as_str() == id =>
+                {
                     let (first_frame, _) = binding_counts.into_iter().find(|&(_, count)| count >= 2)?;
                     return Some(frame.count_since(first_frame));
                 }

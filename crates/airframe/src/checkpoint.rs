@@ -1,0 +1,176 @@
+//! An airframe's persistent state, and its file.
+//!
+//! The file has a page for each [`Slot`], which is overwritten in place and has a checksum. The two synced slots are
+//! used in turn, so a power loss during a write never destroys the last synced checkpoint.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::mpsc::{self, Receiver, SyncSender};
+use std::thread::{self, JoinHandle};
+
+use anyhow::{Context, ensure};
+use gerrow_runtime::files::{create_directory_durably, find_quarantine_path};
+use gerrow_runtime::print_warning;
+use serde::{Deserialize, Serialize};
+
+use crate::discrete::DiscreteMemory;
+use crate::model::Model;
+
+const FORMAT_VERSION: u8 = 1;
+const FILE_NAME: &str = "checkpoint";
+const SLOT_BYTES: usize = 4096;
+
+/// The syncs of different aircraft overlap, so one slow call doesn't delay every command of the host.
+const WRITER_THREAD_COUNT: usize = 8;
+const MAX_QUEUED_WRITE_COUNT: usize = 1024;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Checkpoint {
+    pub session: u32,
+    pub step: u64,
+    /// Whether the airframe stopped in this state.
+    pub is_final: bool,
+    /// Stays in its initial state with external physics.
+    pub model: Model,
+    pub devices: DiscreteMemory,
+}
+
+impl Checkpoint {
+    /// Returns the key by which the later of two checkpoints is the greater.
+    pub fn get_rank(&self) -> (u64, u64, bool) {
+        (self.devices.revision, self.step, self.is_final)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Slot {
+    FirstSynced,
+    SecondSynced,
+    Unsynced,
+    /// The only one that the main thread writes.
+    WriteAhead,
+}
+
+/// What a file held at the start.
+pub(crate) struct StoredCheckpoint {
+    pub newest: Option<Checkpoint>,
+    /// Whether a slot failed its checksum, so that `newest` may be stale.
+    pub is_damaged: bool,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct CheckpointFile(pub PathBuf);
+
+impl CheckpointFile {
+    pub fn new(data_directory: &Path) -> Self {
+        Self(data_directory.join(FILE_NAME))
+    }
+
+    /// Fails only for a file of another format version. An unreadable file counts as damaged.
+    pub fn read_checkpoint(&self) -> anyhow::Result<StoredCheckpoint> {
+        let (bytes, mut is_damaged) = match fs::read(&self.0) {
+            Ok(bytes) => (bytes, false),
+            Err(error) => (Vec::new(), error.kind() != ErrorKind::NotFound),
+        };
+        let mut checkpoints = Vec::new();
+        for page in bytes.chunks(SLOT_BYTES).filter(|page| page.iter().any(|&byte| byte != 0)) {
+            let checkpoint = decode_page(page).with_context(|| format!("cannot read {}", self.0.display()))?;
+            is_damaged |= checkpoint.is_none();
+            checkpoints.extend(checkpoint);
+        }
+        if is_damaged {
+            let (path, quarantine_path) = (self.0.display(), find_quarantine_path(&self.0));
+            match fs::rename(&self.0, &quarantine_path) {
+                Ok(()) => print_warning!("warning: {path} is damaged; it is kept as {}", quarantine_path.display()),
+                Err(error) => print_warning!("warning: {path} is damaged, and cannot be renamed: {error}"),
+            }
+        }
+        Ok(StoredCheckpoint { newest: checkpoints.into_iter().max_by_key(Checkpoint::get_rank), is_damaged })
+    }
+
+    pub fn write_slot(&self, slot: Slot, checkpoint: &Checkpoint) -> io::Result<File> {
+        let open_file = || File::options().create(true).truncate(false).write(true).open(&self.0);
+        let file = open_file().or_else(|_| self.0.parent().map_or(Ok(()), fs::create_dir_all).and(open_file()))?;
+        let payload = postcard::to_stdvec(&(FORMAT_VERSION, checkpoint)).map_err(io::Error::other)?;
+        let mut page = [0; SLOT_BYTES];
+        postcard::to_slice(&(blake3::hash(&payload).as_bytes(), &payload), &mut page).map_err(io::Error::other)?;
+        file.write_all_at(&page, (slot as usize * SLOT_BYTES) as u64)?;
+        Ok(file)
+    }
+
+    fn write_synced(&self, checkpoint: &Checkpoint) -> io::Result<()> {
+        let bytes = fs::read(&self.0).unwrap_or_default();
+        let [first_rank, second_rank] = [Slot::FirstSynced, Slot::SecondSynced]
+            .map(|slot| Some(decode_page(bytes.chunks(SLOT_BYTES).nth(slot as usize)?).ok()??.get_rank()));
+        let slot = if first_rank <= second_rank { Slot::FirstSynced } else { Slot::SecondSynced };
+        self.write_slot(slot, checkpoint)?.sync_data()?;
+        if let (None, Some(directory)) = (first_rank, self.0.parent()) {
+            create_directory_durably(directory)?;
+            File::open(directory)?.sync_all()?;
+        }
+        Ok(())
+    }
+}
+
+/// Returns `None` if the checksum is wrong.
+fn decode_page(page: &[u8]) -> anyhow::Result<Option<Checkpoint>> {
+    let entry = postcard::from_bytes::<([u8; 32], &[u8])>(page).ok();
+    let Some((_, payload)) = entry.filter(|(checksum, payload)| blake3::hash(payload) == *checksum) else {
+        return Ok(None);
+    };
+    let (version, bytes) = postcard::take_from_bytes::<u8>(payload)?;
+    ensure!(version == FORMAT_VERSION, "its format version is {version}; expected {FORMAT_VERSION}");
+    Ok(Some(postcard::from_bytes(bytes)?))
+}
+
+pub(crate) struct CheckpointWrite {
+    pub aircraft: u32,
+    pub file: CheckpointFile,
+    pub checkpoint: Box<Checkpoint>,
+    pub is_synced: bool,
+}
+
+/// Writes checkpoints on other threads, so that the sensors' quantities never wait for a disk.
+pub(crate) struct CheckpointWriter {
+    threads: Vec<(SyncSender<CheckpointWrite>, JoinHandle<()>)>,
+    /// Each synced write and each failed one.
+    pub results: Receiver<(CheckpointWrite, io::Result<()>)>,
+}
+
+impl CheckpointWriter {
+    /// `wake_reader` is called after each result.
+    pub fn start_threads(aircraft_count: usize, wake_reader: impl Fn() + Clone + Send + 'static) -> io::Result<Self> {
+        let (result_sender, results) = mpsc::channel();
+        let start_thread = |_| {
+            let (sender, writes) = mpsc::sync_channel::<CheckpointWrite>(MAX_QUEUED_WRITE_COUNT);
+            let (result_sender, wake_reader) = (result_sender.clone(), wake_reader.clone());
+            let perform_write = move |write: CheckpointWrite| {
+                let result = match write.is_synced {
+                    true => write.file.write_synced(&write.checkpoint),
+                    false => write.file.write_slot(Slot::Unsynced, &write.checkpoint).map(drop),
+                };
+                if (write.is_synced || result.is_err()) && result_sender.send((write, result)).is_ok() {
+                    wake_reader();
+                }
+            };
+            let builder = thread::Builder::new().name("checkpoint".into());
+            Ok((sender, builder.spawn(move || writes.into_iter().for_each(perform_write))?))
+        };
+        let threads = (0..aircraft_count.clamp(1, WRITER_THREAD_COUNT)).map(start_thread);
+        Ok(Self { threads: threads.collect::<io::Result<_>>()?, results })
+    }
+
+    /// A full queue drops the write, and the airframe's next periodic checkpoint replaces it.
+    pub fn queue_write(&self, write: CheckpointWrite) {
+        let _ = self.threads[write.aircraft as usize % self.threads.len()].0.try_send(write);
+    }
+
+    pub fn finish_writes(self) {
+        for (sender, thread) in self.threads {
+            drop(sender);
+            let _ = thread.join();
+        }
+    }
+}

@@ -1,0 +1,100 @@
+//! A discrete actuator's driver for a simulated device, which is on the airframe's host.
+
+use std::net::{Ipv4Addr, SocketAddrV4, UdpSocket};
+use std::os::fd::{AsFd, BorrowedFd};
+
+use gerrow_law::FRAME_NS;
+use gerrow_law::driver::{
+    DiscreteActuation, DiscreteDriver, DiscreteOperation, DiscreteReply, DiscreteRequest, RequestId,
+};
+use gerrow_record::Process;
+use gerrow_runtime::bind_socket;
+use gerrow_runtime::clock::read_monotonic_ns;
+use serde::{Deserialize, Serialize};
+
+use crate::network::{DeviceKey, Header, Item, MAX_DATAGRAM_BYTES, encode_item, open_datagram, seal_datagram};
+
+/// Linux slews a monotonic clock by at most 500 ppm, so two of them drift apart by at most one part in this many.
+const DRIFT_DIVISOR: i64 = 1000;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct DiscreteDriverConfig {
+    pub local_ip: Ipv4Addr,
+    pub device_address: SocketAddrV4,
+    /// From [`DeviceKey::derive_actuator_key`].
+    pub key: DeviceKey,
+}
+
+/// The device's clock showed at least `device_ns` when this host's showed `host_ns`.
+#[derive(Clone, Copy)]
+struct ClockReading {
+    /// That of the same reply. A device whose host has rebooted has another clock, and other tokens.
+    fencing_token: u64,
+    device_ns: i64,
+    host_ns: i64,
+}
+
+pub struct UdpDiscreteDriver {
+    config: DiscreteDriverConfig,
+    aircraft: u32,
+    process: Process,
+    socket: UdpSocket,
+    /// The latest request, and when it was first sent.
+    request: Option<(RequestId, i64)>,
+    reading: Option<ClockReading>,
+}
+
+impl UdpDiscreteDriver {
+    pub fn bind_socket(config: DiscreteDriverConfig, aircraft: u32, process: Process) -> anyhow::Result<Self> {
+        let socket = bind_socket(SocketAddrV4::new(config.local_ip, 0))?;
+        Ok(Self { config, aircraft, process, socket, request: None, reading: None })
+    }
+
+    /// Returns a time on the device's clock that is not after the deadline, if a reading allows that.
+    fn convert_deadline_ns(&self, actuation: &DiscreteActuation) -> Option<i64> {
+        let reading = self.reading.filter(|reading| reading.fencing_token == actuation.fencing_token)?;
+        let remaining_ns = actuation.deadline_ns.saturating_sub(reading.host_ns);
+        Some(reading.device_ns.saturating_add(remaining_ns - remaining_ns / DRIFT_DIVISOR))
+    }
+}
+
+impl AsFd for UdpDiscreteDriver {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.socket.as_fd()
+    }
+}
+
+impl DiscreteDriver for UdpDiscreteDriver {
+    /// A request that can't be sent counts as lost. The actuator's next query then brings a new reading.
+    fn send_request(&mut self, request: &DiscreteRequest) {
+        let mut request = request.clone();
+        if let DiscreteOperation::Execute(actuation) = &mut request.operation {
+            let Some(deadline_ns) = self.convert_deadline_ns(actuation) else { return };
+            actuation.deadline_ns = deadline_ns;
+        }
+        self.request = self.request.filter(|(id, _)| *id == request.id).or(Some((request.id, read_monotonic_ns())));
+        let (mut items, header) = (Vec::new(), Header::Actuator { aircraft: self.aircraft, process: self.process });
+        encode_item(self.aircraft, &Item::Request(request), &mut items);
+        let _ = self.socket.send_to(&seal_datagram(&self.config.key, header, &items), self.config.device_address);
+    }
+
+    fn receive_reply(&mut self) -> Option<DiscreteReply> {
+        let mut buffer = [0; MAX_DATAGRAM_BYTES];
+        loop {
+            let byte_count = self.socket.recv(&mut buffer).ok()?;
+            if let Some((Header::Device { sent_ns }, mut items)) =
+                open_datagram(&buffer[..byte_count], &|_| Some(self.config.key))
+                && let Some((_, Item::Reply(reply))) = items.next()
+            {
+                let host_ns = read_monotonic_ns();
+                // A slow round trip gives a safe deadline too, but it would misdate the execution by over a frame.
+                if self.request.is_some_and(|(id, first_sent_ns)| id == reply.id && host_ns - first_sent_ns < FRAME_NS)
+                {
+                    self.reading =
+                        Some(ClockReading { fencing_token: reply.fencing_token, device_ns: sent_ns, host_ns });
+                }
+                return Some(reply);
+            }
+        }
+    }
+}

@@ -1,0 +1,257 @@
+//! The datagrams between the hosts' device processes, and between a discrete actuator and its device.
+//!
+//! A datagram is a header, any number of items and a keyed BLAKE3 hash. Machines are limited by packets and not by
+//! bytes, so one datagram carries the items of many aircraft.
+
+use std::net::{SocketAddrV4, UdpSocket};
+
+use gerrow_law::driver::{DiscreteReply, DiscreteRequest};
+use gerrow_record::Process;
+use serde::{Deserialize, Serialize};
+
+use crate::checkpoint::Checkpoint;
+use crate::signals::Quantities;
+use crate::surface::LaneOutput;
+
+const WIRE_VERSION: u8 = 1;
+pub(crate) const MAX_DATAGRAM_BYTES: usize = 4096;
+/// With the header and the hash, this fits an Ethernet frame. Only a checkpoint can be larger.
+const MAX_PACKED_BYTES: usize = 1380;
+
+/// A datagram counts only if it echoes one that its receiver sent within this time, so a recording can't be replayed.
+const MAX_ECHO_AGE_NS: i64 = 3_000_000_000;
+const KEEPALIVE_INTERVAL_NS: i64 = 500_000_000;
+
+/// The key of a pair of hosts, or of one discrete actuator and its device.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct DeviceKey([u8; 32]);
+
+impl DeviceKey {
+    /// `secret` is shared by two hosts, and may serve other purposes too.
+    pub fn derive_from(secret: &[u8]) -> Self {
+        Self(blake3::derive_key("gerrow 2027-01-08 device link", secret))
+    }
+
+    /// Returns a key that reaches only the device of this `actuator`.
+    pub fn derive_actuator_key(&self, aircraft: u32, actuator: Process) -> Self {
+        Self::derive_from(&[&self.0[..], &aircraft.to_le_bytes(), actuator.get_name().as_bytes()].concat())
+    }
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum Header {
+    /// Both times are on the clock of [`HostConnection`], of the sender and of the receiver.
+    Host {
+        host_index: usize,
+        sent_ns: i64,
+        echo_ns: Option<i64>,
+    },
+    Actuator {
+        aircraft: u32,
+        process: Process,
+    },
+    /// `sent_ns` is on the monotonic clock of the device's host.
+    Device {
+        sent_ns: i64,
+    },
+}
+
+/// On the wire, each follows the number of its aircraft.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Item {
+    Output {
+        lane: u8,
+        output: LaneOutput,
+    },
+    /// `None` silences the sensors.
+    Quantities(Option<Quantities>),
+    /// From the airframe to a host that keeps a replica, or back in reply to a request.
+    Checkpoint(Option<Box<Checkpoint>>),
+    CheckpointRequest,
+    Request(DiscreteRequest),
+    Reply(DiscreteReply),
+}
+
+pub(crate) fn encode_item(aircraft: u32, item: &Item, bytes: &mut Vec<u8>) {
+    postcard::to_io(&(aircraft, item), bytes).expect("encoding to a vector can't fail");
+}
+
+pub(crate) fn seal_datagram(key: &DeviceKey, header: Header, items: &[u8]) -> Vec<u8> {
+    let mut datagram = postcard::to_stdvec(&(WIRE_VERSION, header)).expect("encoding to a vector can't fail");
+    datagram.extend_from_slice(items);
+    datagram.extend(*blake3::keyed_hash(&key.0, &datagram).as_bytes());
+    datagram
+}
+
+/// Returns the header and the items, if the datagram is authentic under the key that `find_key` gives for its header.
+pub(crate) fn open_datagram<'a>(
+    datagram: &'a [u8],
+    find_key: &dyn Fn(Header) -> Option<DeviceKey>,
+) -> Option<(Header, impl Iterator<Item = (u32, Item)> + use<'a>)> {
+    let (body, hash) = datagram.split_last_chunk::<32>()?;
+    let ((WIRE_VERSION, header), mut items) = postcard::take_from_bytes::<(u8, Header)>(body).ok()? else {
+        return None;
+    };
+    let decode_item = move || {
+        let item;
+        (item, items) = postcard::take_from_bytes(items).ok()?;
+        Some(item)
+    };
+    // The comparison of a `Hash` takes constant time.
+    (blake3::keyed_hash(&find_key(header)?.0, body) == *hash).then(|| (header, std::iter::from_fn(decode_item)))
+}
+
+/// A device process's connection to that of another host.
+pub(crate) struct HostConnection {
+    own_index: usize,
+    address: SocketAddrV4,
+    key: DeviceKey,
+    /// Added to the monotonic clock. It is random, so an echo of an earlier boot is never current.
+    clock_offset_ns: i64,
+    sent_ns: Option<i64>,
+    /// The echo and the send time of the newest accepted datagram. A peer that restarts has a newer echo.
+    received: Option<(i64, i64)>,
+    items: Vec<u8>,
+}
+
+impl HostConnection {
+    pub fn new(own_index: usize, address: SocketAddrV4, key: DeviceKey) -> Self {
+        let clock_offset_ns = rand::random_range(0..1 << 62);
+        Self { own_index, address, key, clock_offset_ns, sent_ns: None, received: None, items: Vec::new() }
+    }
+
+    pub fn queue_item(&mut self, socket: &UdpSocket, now_ns: i64, aircraft: u32, item: &Item) {
+        let earlier_byte_count = self.items.len();
+        encode_item(aircraft, item, &mut self.items);
+        if self.items.len() > MAX_PACKED_BYTES && earlier_byte_count > 0 {
+            self.send_items(socket, now_ns, self.get_echo_ns(), earlier_byte_count);
+        }
+    }
+
+    /// Sends the queued items, or a keepalive if one is due.
+    pub fn flush_items(&mut self, socket: &UdpSocket, now_ns: i64) {
+        let is_idle =
+            self.sent_ns.is_none_or(|sent_ns| now_ns + self.clock_offset_ns - sent_ns > KEEPALIVE_INTERVAL_NS);
+        if is_idle || !self.items.is_empty() {
+            self.send_items(socket, now_ns, self.get_echo_ns(), self.items.len());
+        }
+    }
+
+    /// Returns whether an authentic datagram is recent and newer than all before it. A peer whose echo is not current
+    /// gets one to use.
+    pub fn accept_datagram(&mut self, socket: &UdpSocket, now_ns: i64, sent_ns: i64, echo_ns: Option<i64>) -> bool {
+        let current_echoes = now_ns + self.clock_offset_ns - MAX_ECHO_AGE_NS..=self.sent_ns.unwrap_or(0);
+        let Some(echo_ns) = echo_ns.filter(|echo_ns| current_echoes.contains(echo_ns)) else {
+            self.send_items(socket, now_ns, Some(sent_ns), 0);
+            return false;
+        };
+        let is_newest = Some((echo_ns, sent_ns)) > self.received;
+        self.received = self.received.max(Some((echo_ns, sent_ns)));
+        is_newest
+    }
+
+    fn get_echo_ns(&self) -> Option<i64> {
+        self.received.map(|(_, sent_ns)| sent_ns)
+    }
+
+    fn send_items(&mut self, socket: &UdpSocket, now_ns: i64, echo_ns: Option<i64>, byte_count: usize) {
+        let sent_ns = (now_ns + self.clock_offset_ns).max(self.sent_ns.map_or(0, |sent_ns| sent_ns + 1));
+        self.sent_ns = Some(sent_ns);
+        let header = Header::Host { host_index: self.own_index, sent_ns, echo_ns };
+        // A failed send is a lost datagram, which the next frame's items replace.
+        let _ =
+            socket.send_to(&seal_datagram(&self.key, header, self.items.drain(..byte_count).as_slice()), self.address);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::SocketAddr;
+
+    use super::*;
+
+    struct Peer {
+        socket: UdpSocket,
+        connection: HostConnection,
+    }
+
+    impl Peer {
+        fn send_items(&mut self, now_ns: i64, item_count: u32) {
+            for aircraft in 0..item_count {
+                self.connection.queue_item(&self.socket, now_ns, aircraft, &Item::Quantities(Some(<_>::default())));
+            }
+            self.connection.flush_items(&self.socket, now_ns);
+        }
+
+        fn receive_datagram(&self) -> Vec<u8> {
+            let mut buffer = [0; MAX_DATAGRAM_BYTES];
+            let byte_count = self.socket.recv(&mut buffer).unwrap();
+            buffer[..byte_count].to_vec()
+        }
+
+        /// Returns the number of items, if the datagram is accepted.
+        fn accept_datagram(&mut self, now_ns: i64, datagram: &[u8]) -> Option<usize> {
+            let (Header::Host { sent_ns, echo_ns, .. }, items) =
+                open_datagram(datagram, &|_| Some(self.connection.key))?
+            else {
+                return None;
+            };
+            self.connection.accept_datagram(&self.socket, now_ns, sent_ns, echo_ns).then(|| items.count())
+        }
+
+        fn restart_connection(&mut self) {
+            self.connection = HostConnection::new(0, self.connection.address, self.connection.key);
+        }
+    }
+
+    fn connect_peers() -> [Peer; 2] {
+        let sockets = [(); 2].map(|()| UdpSocket::bind("127.0.0.1:0").unwrap());
+        let [mut sender, mut receiver] = [0, 1].map(|index| {
+            let Ok(SocketAddr::V4(address)) = sockets[1 - index].local_addr() else { unreachable!() };
+            let connection = HostConnection::new(index, address, DeviceKey::derive_from(b"secret"));
+            Peer { socket: sockets[index].try_clone().unwrap(), connection }
+        });
+        exchange_echoes(&mut sender, &mut receiver);
+        [sender, receiver]
+    }
+
+    fn exchange_echoes(sender: &mut Peer, receiver: &mut Peer) {
+        sender.send_items(0, 1);
+        assert_eq!(receiver.accept_datagram(0, &receiver.receive_datagram()), None);
+        assert_eq!(sender.accept_datagram(0, &sender.receive_datagram()), Some(0));
+    }
+
+    #[test]
+    fn quantities_of_50_aircraft_fit_two_ethernet_frames() {
+        let [mut sender, mut receiver] = connect_peers();
+        sender.send_items(0, 50);
+        let datagrams = [(); 2].map(|()| receiver.receive_datagram());
+        assert!(datagrams.iter().all(|datagram| datagram.len() <= 1452));
+        assert_eq!(datagrams.iter().map(|datagram| receiver.accept_datagram(0, datagram)).sum::<Option<_>>(), Some(50));
+    }
+
+    #[test]
+    fn altered_replayed_and_old_datagrams_are_rejected_across_restarts() {
+        let [mut sender, mut receiver] = connect_peers();
+        sender.send_items(0, 1);
+        let datagram = receiver.receive_datagram();
+        for index in 0..datagram.len() {
+            let mut altered = datagram.clone();
+            altered[index] ^= 1;
+            assert_eq!(receiver.accept_datagram(0, &altered), None);
+            assert_eq!(receiver.accept_datagram(0, &datagram[..index]), None);
+        }
+        assert_eq!(receiver.accept_datagram(0, &datagram), Some(1));
+        assert_eq!(receiver.accept_datagram(0, &datagram), None);
+
+        sender.restart_connection();
+        exchange_echoes(&mut sender, &mut receiver);
+        sender.send_items(0, 2);
+        let later_datagram = receiver.receive_datagram();
+        assert_eq!(receiver.accept_datagram(2 * MAX_ECHO_AGE_NS, &later_datagram), None);
+        assert_eq!(receiver.accept_datagram(0, &later_datagram), Some(2));
+        assert_eq!(receiver.accept_datagram(0, &datagram), None);
+        receiver.restart_connection();
+        assert_eq!(receiver.accept_datagram(0, &later_datagram), None);
+    }
+}

@@ -1,0 +1,57 @@
+//! What a host's device process is given.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use gerrow_record::{Process, Topology};
+use gerrow_runtime::Endpoint;
+use serde::{Deserialize, Serialize};
+
+use crate::network::DeviceKey;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct DeviceProcessConfig {
+    /// Seeds the turbulence.
+    pub seed: u64,
+    /// The UDP address of external physics, which then replaces the built-in model.
+    pub external: Option<SocketAddr>,
+    pub host_index: usize,
+    /// By host index, this host included.
+    pub peers: BTreeMap<usize, PeerHost>,
+    /// The aircraft that have a process or their airframe on this host.
+    pub aircraft: BTreeMap<u32, AircraftPlacement>,
+}
+
+impl DeviceProcessConfig {
+    pub fn get_endpoint(&self) -> Endpoint {
+        self.peers[&self.host_index].endpoint
+    }
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct PeerHost {
+    /// Discrete actuators send to the prompt address, and the other hosts to the background address.
+    pub endpoint: Endpoint,
+    pub key: DeviceKey,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct AircraftPlacement {
+    pub topology: Topology,
+    pub airframe_host: usize,
+    /// The host index of each onboard process.
+    pub hosts: BTreeMap<Process, usize>,
+    /// For the airframe's checkpoint, or a replica of it.
+    pub data_directory: PathBuf,
+}
+
+impl AircraftPlacement {
+    /// Returns the distinct hosts of `processes`.
+    pub(super) fn list_hosts(&self, processes: &[Process]) -> Vec<usize> {
+        let mut hosts: Vec<_> = processes.iter().map(|process| self.hosts[process]).collect();
+        hosts.sort_unstable();
+        hosts.dedup();
+        hosts
+    }
+}

@@ -1,0 +1,148 @@
+//! The device process: all simulated devices and airframes of one host.
+//!
+//! A wake-up costs more than a step of the physics, so it serves every aircraft in one tick, twice a frame
+//! (journal/airframe-link.md). Only a discrete command and external physics wake it in between.
+
+mod aircraft;
+mod config;
+mod io;
+
+use std::collections::BTreeMap;
+use std::io::ErrorKind;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use anyhow::Context;
+use gerrow_law::LawDescription;
+use gerrow_record::FRAME_NS;
+use gerrow_runtime::recorder::Recorder;
+use gerrow_runtime::{print_warning, watchdog};
+
+use self::aircraft::ServedAircraft;
+pub use self::config::{AircraftPlacement, DeviceProcessConfig, PeerHost};
+use self::io::ProcessIo;
+use crate::external::PhysicsReply;
+use crate::link::AirframeLink;
+use crate::network::{Header, Item, MAX_DATAGRAM_BYTES, open_datagram};
+use crate::signals::{Controls, FieldMapping};
+
+const TICK_NS: i64 = FRAME_NS / 2;
+/// The most datagrams of one socket between two ticks, so that a flood can't starve them.
+const MAX_DATAGRAM_COUNT: usize = 1024;
+
+pub struct DeviceProcess<'a> {
+    io: ProcessIo<'a>,
+    law: &'a LawDescription,
+    safe_controls: Controls,
+    aircraft: BTreeMap<u32, ServedAircraft>,
+    buffer: Vec<u8>,
+    is_disk_failing: bool,
+}
+
+impl<'a> DeviceProcess<'a> {
+    /// Binds the sockets and reads the checkpoints. `open_link` returns the link of an aircraft.
+    pub fn new(
+        config: &'a DeviceProcessConfig,
+        law: &'a LawDescription,
+        recorder: Recorder,
+        open_link: impl Fn(u32) -> anyhow::Result<AirframeLink>,
+    ) -> anyhow::Result<Self> {
+        let (mut io, mut aircraft) = (ProcessIo::new(config, recorder)?, BTreeMap::new());
+        for (&number, placement) in &config.aircraft {
+            aircraft.insert(number, ServedAircraft::new(number, placement, open_link(number)?, &mut io)?);
+        }
+        let safe_controls = FieldMapping::new(law)?.convert_output(&law.safe_output);
+        Ok(Self { io, law, safe_controls, aircraft, buffer: vec![0; MAX_DATAGRAM_BYTES], is_disk_failing: false })
+    }
+
+    /// Serves the aircraft until `is_stopping` is set, and then stores their checkpoints.
+    pub fn serve_until(mut self, is_stopping: &AtomicBool) {
+        let mut next_tick_ns = self.io.now_ns;
+        loop {
+            let is_last = is_stopping.load(Ordering::Relaxed);
+            self.io.read_clock();
+            self.receive_physics_replies();
+            self.receive_requests();
+            self.receive_write_results();
+            if is_last || self.io.now_ns >= next_tick_ns {
+                next_tick_ns = (self.io.now_ns / TICK_NS + 1) * TICK_NS;
+                self.receive_host_items();
+                for aircraft in self.aircraft.values_mut() {
+                    aircraft.handle_tick(self.law, self.safe_controls, &mut self.io);
+                }
+                self.io.flush_connections();
+            }
+            if is_last {
+                break;
+            }
+            self.io.wait_for_input(next_tick_ns);
+        }
+        self.aircraft.values_mut().for_each(|aircraft| aircraft.store_final_checkpoint(&mut self.io));
+        watchdog::end_work();
+        self.io.writer.finish_writes();
+    }
+
+    fn receive_host_items(&mut self) {
+        let io = &mut self.io;
+        for _ in 0..MAX_DATAGRAM_COUNT {
+            let Ok(byte_count) = io.host_socket.recv(&mut self.buffer) else { return };
+            if let Some((Header::Host { host_index, sent_ns, echo_ns }, items)) =
+                open_datagram(&self.buffer[..byte_count], &|header| io.find_key(header))
+                && let Some(connection) = io.connections.get_mut(&host_index)
+                && connection.accept_datagram(&io.host_socket, io.now_ns, sent_ns, echo_ns)
+            {
+                for (number, item) in items {
+                    if let Some(aircraft) = self.aircraft.get_mut(&number) {
+                        aircraft.handle_item(host_index, item, io);
+                    }
+                }
+            }
+        }
+    }
+
+    fn receive_requests(&mut self) {
+        let io = &mut self.io;
+        for _ in 0..MAX_DATAGRAM_COUNT {
+            let Ok((byte_count, source)) = io.actuator_socket.recv_from(&mut self.buffer) else { return };
+            if let Some((Header::Actuator { aircraft: number, process }, mut items)) =
+                open_datagram(&self.buffer[..byte_count], &|header| io.find_key(header))
+                && let Some(((_, Item::Request(request)), aircraft)) = items.next().zip(self.aircraft.get_mut(&number))
+            {
+                io.actuator_addresses.insert((number, process), source);
+                // P3: the deadline is judged when the effect starts, however long the request waited in the socket.
+                io.read_clock();
+                aircraft.handle_request(process, &request, io);
+            }
+        }
+    }
+
+    fn receive_physics_replies(&mut self) {
+        for _ in 0..MAX_DATAGRAM_COUNT {
+            self.io.physics_error = match self.io.physics_socket.as_ref().map(|socket| socket.recv(&mut self.buffer)) {
+                Some(Ok(byte_count)) => self.handle_physics_datagram(byte_count).err(),
+                Some(Err(error)) if error.kind() != ErrorKind::WouldBlock => Some(error.into()),
+                _ => return,
+            };
+        }
+    }
+
+    fn handle_physics_datagram(&mut self, byte_count: usize) -> anyhow::Result<()> {
+        let reply = PhysicsReply::parse_datagram(&self.buffer[..byte_count])?;
+        let aircraft = self.io.aircraft_by_session.get(&reply.session).and_then(|number| self.aircraft.get_mut(number));
+        let aircraft = aircraft.with_context(|| format!("no aircraft has session {}", reply.session))?;
+        aircraft.handle_physics_reply(&reply, &mut self.io);
+        Ok(())
+    }
+
+    fn receive_write_results(&mut self) {
+        while let Ok((write, result)) = self.io.writer.results.try_recv() {
+            let was_failing = std::mem::replace(&mut self.is_disk_failing, result.is_err());
+            match (result, self.aircraft.get_mut(&write.aircraft)) {
+                (Ok(()), Some(aircraft)) => aircraft.handle_synced(write.checkpoint.devices.revision, &mut self.io),
+                (Err(error), _) if !was_failing => {
+                    print_warning!("warning: cannot write {}: {error}", write.file.0.display());
+                }
+                _ => {}
+            }
+        }
+    }
+}

@@ -1,0 +1,253 @@
+//! One aircraft's surface, discrete devices and physics in real time, as a state machine without I/O.
+//!
+//! An output steps the physics as soon as the surface takes it, so the next frame's samples show it. A timer steps it
+//! while outputs are missing. Every `running_ns` is on a clock that stands still while the process is stalled, because
+//! such a stall says nothing about the lanes or the external physics.
+
+use gerrow_law::LawDescription;
+use gerrow_law::driver::{DiscreteReply, DiscreteRequest, SAFE_STATE_MISSED_FRAMES};
+use gerrow_record::{Event, FRAME_NS, Frame, Process};
+
+use crate::checkpoint::Checkpoint;
+use crate::discrete::{DiscreteDevices, DiscreteMemory};
+use crate::external::{ExternalPhysics, PhysicsReply, PhysicsRequest};
+use crate::model::Model;
+use crate::noise::NoiseStream;
+use crate::signals::Quantities;
+use crate::surface::{LaneOutput, Surface};
+
+/// How much later than a frame after the last output the timer takes over.
+const OUTPUT_JITTER_NS: i64 = FRAME_NS / 4;
+const CHECKPOINT_INTERVAL_NS: i64 = 1_000_000_000;
+/// The steps that a killed airframe can have made since its last checkpoint. It resumes after them, so neither its
+/// position nor the step of the external physics goes back.
+const UNSAVED_STEP_COUNT: u64 = 64;
+
+/// What the device process must do for an airframe.
+#[derive(Debug)]
+#[expect(clippy::large_enum_variant, reason = "the vector of actions is reused")]
+pub(crate) enum AirframeAction {
+    Record(Event),
+    PublishQuantities(Option<Quantities>),
+    RequestPhysics(PhysicsRequest),
+    Reply(Process, DiscreteReply),
+    /// Write the checkpoint and send it to the replicas. A synced write ends in [`RealTimeAirframe::handle_synced`].
+    Store {
+        checkpoint: Box<Checkpoint>,
+        is_synced: bool,
+    },
+}
+
+/// What the physics has said about the effect that is in progress.
+#[derive(Clone, Copy)]
+enum EffectState {
+    /// Every request from `first_step` on carries the effect, and no earlier one does.
+    Requested {
+        first_step: u64,
+    },
+    Answered {
+        has_failed: bool,
+    },
+}
+
+pub(crate) struct RealTimeAirframe {
+    pub session: u32,
+    step: u64,
+    model: Model,
+    external: Option<ExternalPhysics>,
+    surface: Surface,
+    devices: DiscreteDevices,
+    effect: Option<EffectState>,
+    /// The revision that must be on the disk before an effect is confirmed.
+    unsynced_revision: Option<u64>,
+    /// The frame of the next step. `None` until the first output, while the aircraft is held.
+    frame: Option<Frame>,
+    next_step_ns: i64,
+    next_checkpoint_ns: i64,
+}
+
+impl Checkpoint {
+    /// Returns the state of a new aircraft, in level flight at the law's initial setpoints.
+    pub fn create_initial(law: &LawDescription, seed: u64, aircraft: u32) -> Self {
+        let model = Model::new(NoiseStream::for_turbulence(seed, aircraft), &law.initial_setpoints);
+        Self { session: rand::random(), step: 0, is_final: true, model, devices: DiscreteMemory::default() }
+    }
+}
+
+impl RealTimeAirframe {
+    pub fn resume_from(
+        checkpoint: Checkpoint,
+        surface: Surface,
+        external: Option<ExternalPhysics>,
+        running_ns: i64,
+    ) -> Self {
+        let Checkpoint { session, step, is_final, model, devices } = checkpoint;
+        let mut airframe = Self {
+            session,
+            step,
+            model,
+            external,
+            surface,
+            unsynced_revision: Some(devices.revision),
+            devices: DiscreteDevices::new(devices, rand::random()),
+            effect: None,
+            frame: None,
+            next_step_ns: running_ns,
+            next_checkpoint_ns: running_ns,
+        };
+        airframe.advance_model(if is_final { 0 } else { UNSAVED_STEP_COUNT });
+        airframe
+    }
+
+    pub fn create_checkpoint(&self, is_final: bool) -> Box<Checkpoint> {
+        let Self { session, step, model, .. } = *self;
+        Box::new(Checkpoint { session, step, is_final, model, devices: self.devices.memory.clone() })
+    }
+
+    /// Takes an output that the device of `lane` accepted.
+    pub fn handle_output(
+        &mut self,
+        lane: usize,
+        output: LaneOutput,
+        running_ns: i64,
+        actions: &mut Vec<AirframeAction>,
+    ) {
+        if !self.surface.count_output(lane, &output) {
+            return;
+        }
+        let frame = self.frame.filter(|_| !self.surface.has_timed_out()).unwrap_or(output.frame);
+        // A longer gap without a timeout is a stall of this process, during which the physics stands still.
+        self.advance_frames(output.frame.count_since(frame).min(SAFE_STATE_MISSED_FRAMES), actions);
+        self.frame = Some(frame.max(output.frame));
+        actions.extend(self.surface.apply_output(output).map(AirframeAction::Record));
+        self.advance_frames(u64::from(frame <= output.frame), actions);
+        self.next_step_ns = running_ns + FRAME_NS + OUTPUT_JITTER_NS;
+    }
+
+    /// `host_ns` is on the clock of the request's deadline.
+    ///
+    /// External physics outlives this process, so an effect is first passed to `write_ahead`, which writes it where a
+    /// restart finds it. That returns whether the deadline still lies ahead.
+    pub fn handle_request(
+        &mut self,
+        (actuator, request): (Process, &DiscreteRequest),
+        (host_ns, running_ns): (i64, i64),
+        write_ahead: impl Fn(&Checkpoint) -> bool,
+        actions: &mut Vec<AirframeAction>,
+    ) {
+        let mut memory_before = self.devices.memory.clone();
+        let is_physics_ready = self.external.as_ref().is_none_or(|physics| physics.is_ready(self.step, running_ns));
+        let (reply, effect) = self.devices.handle_request(actuator, request, host_ns, is_physics_ready);
+        if let Some(effect) = effect {
+            if self.external.is_some() && !write_ahead(&self.create_checkpoint(false)) {
+                memory_before.revision = self.devices.memory.revision + 1;
+                self.devices.memory = memory_before;
+                write_ahead(&self.create_checkpoint(false));
+                return;
+            }
+            self.start_effect(actions);
+            actions.push(AirframeAction::Record(effect));
+        } else if self.devices.memory.revision != memory_before.revision {
+            self.store_checkpoint(actions);
+        }
+        actions.push(AirframeAction::Reply(actuator, reply));
+    }
+
+    pub fn handle_physics_reply(&mut self, reply: &PhysicsReply, running_ns: i64, actions: &mut Vec<AirframeAction>) {
+        let Some(physics) = &mut self.external else { return };
+        if reply.step > self.step {
+            // The checkpoint was stale, and the server ignores requests until they pass its step.
+            (self.step, self.effect) = (reply.step, None);
+        } else if physics.accept_reply(reply, running_ns) {
+            actions.push(AirframeAction::PublishQuantities(Some(reply.quantities)));
+            if matches!(self.effect, Some(EffectState::Requested { first_step }) if reply.step >= first_step) {
+                let has_failed = reply.failed_effect == Some(self.devices.memory.effects.effect_count);
+                self.effect = Some(EffectState::Answered { has_failed });
+                self.confirm_effect(actions);
+            }
+        }
+    }
+
+    pub fn handle_synced(&mut self, revision: u64, actions: &mut Vec<AirframeAction>) {
+        self.unsynced_revision.take_if(|unsynced_revision| revision >= *unsynced_revision);
+        self.confirm_effect(actions);
+    }
+
+    /// Returns true if the external physics has just timed out.
+    pub fn poll_timers(&mut self, running_ns: i64, actions: &mut Vec<AirframeAction>) -> bool {
+        if self.devices.has_unconfirmed_effect() && self.effect.is_none() {
+            self.start_effect(actions);
+        }
+        if running_ns >= self.next_checkpoint_ns {
+            self.next_checkpoint_ns = running_ns + CHECKPOINT_INTERVAL_NS;
+            self.store_checkpoint(actions);
+        }
+        if running_ns >= self.next_step_ns {
+            self.next_step_ns += FRAME_NS;
+            match self.frame {
+                Some(frame) => {
+                    actions.extend(self.surface.check_timeout(frame).map(AirframeAction::Record));
+                    self.advance_frames(1, actions);
+                }
+                None => self.publish_step(Frame(0), actions),
+            }
+        }
+        let has_timed_out = self.external.as_mut().is_some_and(|physics| physics.check_timeout(running_ns));
+        actions.extend(has_timed_out.then_some(AirframeAction::PublishQuantities(None)));
+        has_timed_out
+    }
+
+    /// An effect gets a step of its own: a server acts only on a higher step, and its reply names nothing else.
+    fn start_effect(&mut self, actions: &mut Vec<AirframeAction>) {
+        self.advance_model(1);
+        self.effect = Some(match self.external {
+            Some(_) => EffectState::Requested { first_step: self.step },
+            None => EffectState::Answered { has_failed: false },
+        });
+        self.unsynced_revision = Some(self.devices.memory.revision);
+        self.store_checkpoint(actions);
+        self.publish_step(self.frame.unwrap_or_default(), actions);
+    }
+
+    fn confirm_effect(&mut self, actions: &mut Vec<AirframeAction>) {
+        let (Some(EffectState::Answered { has_failed }), None) = (self.effect, self.unsynced_revision) else { return };
+        self.effect = None;
+        let (reply, failure) = self.devices.confirm_effect(has_failed);
+        actions.extend(failure.map(AirframeAction::Record));
+        actions.extend(reply.map(|(actuator, reply)| AirframeAction::Reply(actuator, reply)));
+        self.store_checkpoint(actions);
+    }
+
+    fn store_checkpoint(&self, actions: &mut Vec<AirframeAction>) {
+        let is_synced = self.unsynced_revision.is_some();
+        actions.push(AirframeAction::Store { checkpoint: self.create_checkpoint(false), is_synced });
+    }
+
+    fn advance_frames(&mut self, frame_count: u64, actions: &mut Vec<AirframeAction>) {
+        if let Some(frame) = self.frame.filter(|_| frame_count > 0) {
+            self.advance_model(frame_count);
+            self.publish_step(frame, actions);
+            self.frame = Some(frame + frame_count);
+        }
+    }
+
+    fn advance_model(&mut self, step_count: u64) {
+        let controls = self.surface.get_controls(self.frame.unwrap_or_default());
+        let steps = self.step..self.step.saturating_add(step_count);
+        self.step = steps.end;
+        if self.external.is_none() {
+            steps.for_each(|step| self.model.advance_frame(step, controls, self.devices.memory.effects));
+        }
+    }
+
+    /// Publishes the result of the last steps, which had the controls of `frame`, or asks the external physics for it.
+    fn publish_step(&self, frame: Frame, actions: &mut Vec<AirframeAction>) {
+        let (controls, effects) = (*self.surface.get_controls(frame), self.devices.memory.effects);
+        actions.push(match &self.external {
+            Some(physics) => {
+                AirframeAction::RequestPhysics(physics.create_request(self.session, self.step, controls, effects))
+            }
+            None => AirframeAction::PublishQuantities(Some(self.model.get_quantities())),
+        });
+    }
+}

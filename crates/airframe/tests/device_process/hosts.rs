@@ -1,0 +1,177 @@
+//! Device processes in threads, with the drivers around them.
+
+use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread::{self, JoinHandle};
+
+use gerrow_airframe::*;
+use gerrow_law::create_reference_law;
+use gerrow_law::driver::*;
+use gerrow_record::{CommandAction, Digest, Event, FRAME_NS, Frame, Process, Sequence, Topology, decode_entry};
+use gerrow_runtime::clock::read_monotonic_ns;
+use gerrow_runtime::recorder::{Recorder, Ring};
+use gerrow_runtime::{Endpoint, SharedMemory};
+
+use crate::wait::wait_until;
+
+pub const AIRCRAFT: u32 = 7;
+pub const AIRFRAME_HOST: usize = 0;
+
+pub struct Host {
+    config: DeviceProcessConfig,
+    pub link: AirframeLink,
+    ring: Ring,
+    thread: Option<(Arc<AtomicBool>, JoinHandle<()>)>,
+    _directory: tempfile::TempDir,
+}
+
+fn create_link() -> AirframeLink {
+    let memory = SharedMemory::create_private(LINK_BYTES).unwrap();
+    AirframeLink::new(memory, create_reference_law().get_description()).unwrap()
+}
+
+/// Starts one host with one lane, or the airframe's host and three others with a lane, a sensor and a channel each.
+pub fn start_hosts<const N: usize>(external: Option<SocketAddr>) -> [Host; N] {
+    let ip = Ipv4Addr::from_bits(127 << 24 | rand::random_range(2..1 << 23));
+    let get_address =
+        |host_index: usize, offset: usize| SocketAddrV4::new(ip, (17_000 + 2 * host_index + offset) as u16);
+    let topology = if N == 1 { Topology::ONE_LANE } else { Topology::THREE_LANES };
+    let get_host = |process: Process| (1 + process.get_lane().unwrap_or(process.get_index()) % 3) % N;
+    std::array::from_fn(|host_index| {
+        let directory = tempfile::tempdir().unwrap();
+        let create_peer = |peer: usize| {
+            let key = DeviceKey::derive_from(&[peer.min(host_index) as u8, peer.max(host_index) as u8]);
+            (
+                peer,
+                PeerHost { endpoint: Endpoint { prompt: get_address(peer, 0), background: get_address(peer, 1) }, key },
+            )
+        };
+        let placement = AircraftPlacement {
+            topology,
+            airframe_host: AIRFRAME_HOST,
+            hosts: topology.iter_onboard().map(|process| (process, get_host(process))).collect(),
+            data_directory: directory.path().join("data/aircraft/airframe"),
+        };
+        let config = DeviceProcessConfig {
+            seed: 1,
+            external,
+            host_index,
+            peers: (0..N).map(create_peer).collect(),
+            aircraft: [(AIRCRAFT, placement)].into(),
+        };
+        let ring = Ring::new(SharedMemory::create_private(Ring::compute_size_bytes(1 << 20)).unwrap());
+        let mut host = Host { config, link: create_link(), ring, thread: None, _directory: directory };
+        host.start_process();
+        host
+    })
+}
+
+impl Host {
+    /// Starts with new shared memory, as after a restart of the service.
+    pub fn start_process(&mut self) {
+        self.link = create_link();
+        let is_stopping = Arc::new(AtomicBool::new(false));
+        let (config, link, ring, flag) =
+            (self.config.clone(), self.link.clone(), self.ring.clone(), is_stopping.clone());
+        let run_process = move || {
+            let (law, recorder) = (create_reference_law(), Recorder::new(ring, Process::AIRFRAME));
+            DeviceProcess::new(&config, law.get_description(), recorder, |_| Ok(link.clone()))
+                .unwrap()
+                .serve_until(&flag);
+        };
+        self.thread = Some((is_stopping, thread::spawn(run_process)));
+    }
+
+    pub fn stop_process(&mut self) {
+        if let Some((is_stopping, thread)) = self.thread.take() {
+            is_stopping.store(true, Ordering::Relaxed);
+            thread.join().unwrap();
+        }
+    }
+
+    pub fn get_checkpoint_path(&self) -> PathBuf {
+        self.config.aircraft[&AIRCRAFT].data_directory.join("checkpoint")
+    }
+
+    pub fn wait_for_quantities(&self, predicate: impl Fn(&Quantities) -> bool) -> Quantities {
+        wait_until("the quantities", || self.link.read_quantities().filter(&predicate))
+    }
+
+    pub fn send_output(&self, lane: usize, frame: u64, output: [f32; 3], remaining_ns: i64) {
+        let (output, deadline_ns) = (output.into_iter().collect(), read_monotonic_ns() + remaining_ns);
+        let actuation = SurfacesActuation { frame: Frame(frame), digest: Digest::GENESIS, output, deadline_ns };
+        self.link.clone().into_surfaces_driver(lane).send_actuation(&actuation);
+    }
+
+    pub fn take_events(&self) -> Vec<Event> {
+        let mut events = Vec::new();
+        self.ring.drain_entries(&mut Vec::new(), |mut entry| events.push(decode_entry(&mut entry.bytes).unwrap().1));
+        events
+    }
+
+    /// Returns a new boot of the actuator of `action`. `self` must be the airframe's host.
+    pub fn start_actuator(&self, action: CommandAction) -> Actuator {
+        let (process, device_address) = (action.get_actuator(), self.config.get_endpoint().prompt);
+        let host_index = self.config.aircraft[&AIRCRAFT].hosts[&process];
+        let key = self.config.peers[&host_index].key.derive_actuator_key(AIRCRAFT, process);
+        let config = DiscreteDriverConfig { local_ip: *device_address.ip(), device_address, key };
+        let driver = UdpDiscreteDriver::bind_socket(config, AIRCRAFT, process).unwrap();
+        Actuator { driver, action, id: RequestId { boot: rand::random(), number: 0 } }
+    }
+}
+
+impl Drop for Host {
+    fn drop(&mut self) {
+        self.stop_process();
+    }
+}
+
+pub struct Actuator {
+    driver: UdpDiscreteDriver,
+    action: CommandAction,
+    pub id: RequestId,
+}
+
+impl Actuator {
+    fn send_request(&mut self, sequence: u64, operation: DiscreteOperation) {
+        self.id.number += 1;
+        self.driver.send_request(&DiscreteRequest { id: self.id, sequence: Sequence(sequence), operation });
+    }
+
+    pub fn query_device(&mut self, sequence: u64, command_boot: [u8; 8]) -> DiscreteReply {
+        wait_until("the device's reply", || {
+            self.send_request(sequence, DiscreteOperation::Query { command_boot, actuated_through: Sequence(0) });
+            let mut descriptors = [rustix::event::PollFd::new(&self.driver, rustix::event::PollFlags::IN)];
+            let _ =
+                rustix::event::poll(&mut descriptors, Some(&rustix::event::Timespec { tv_sec: 0, tv_nsec: FRAME_NS }));
+            std::iter::from_fn(|| self.driver.receive_reply()).find(|reply| reply.id == self.id)
+        })
+    }
+
+    /// Sends one actuation whose deadline is `remaining_ns` ahead, and returns the status after it.
+    pub fn send_actuation(&mut self, sequence: u64, remaining_ns: i64) -> ExecutionStatus {
+        let actuation = DiscreteActuation {
+            fencing_token: self.query_device(sequence, self.id.boot).fencing_token,
+            command_id: sequence.to_string(),
+            action: self.action.to_string(),
+            bound_frame: Frame(100),
+            last_frame: Frame(105),
+            deadline_ns: read_monotonic_ns() + remaining_ns,
+        };
+        self.send_request(sequence, DiscreteOperation::Execute(actuation));
+        self.query_device(sequence, self.id.boot).status
+    }
+
+    /// Repeats the actuation until the device has started it, and returns the status.
+    pub fn start_command(&mut self, sequence: u64) -> ExecutionStatus {
+        let is_started = |status: &ExecutionStatus| *status != ExecutionStatus::NotExecuted;
+        wait_until("the effect's start", || Some(self.send_actuation(sequence, 5 * FRAME_NS)).filter(is_started))
+    }
+
+    pub fn execute_command(&mut self, sequence: u64) -> ExecutionStatus {
+        let is_confirmed = |status: &ExecutionStatus| *status != ExecutionStatus::InProgress;
+        wait_until("the confirmation", || Some(self.start_command(sequence)).filter(is_confirmed))
+    }
+}

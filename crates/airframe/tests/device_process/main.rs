@@ -1,0 +1,157 @@
+//! The device process in real time, on one host and on several, with built-in and with external physics.
+
+mod hosts;
+#[path = "../../../../tests/support/physics.rs"]
+mod physics;
+#[path = "../../../../tests/support/wait.rs"]
+mod wait;
+
+use std::fs;
+use std::time::Duration;
+
+use gerrow_law::driver::ExecutionStatus::{Executed, Failed, InProgress, NotExecuted, Unknown};
+use gerrow_law::driver::SensorDriver;
+use gerrow_record::CommandAction::{CutFuelValve, ReleaseCargo, RestartEngine};
+use gerrow_record::{Digest, Event, Frame};
+use hosts::{AIRCRAFT, AIRFRAME_HOST, start_hosts};
+use physics::start_physics;
+use serde_json::{Value, json};
+use wait::wait_until;
+
+const TIMEOUT: Duration = Duration::from_secs(20);
+const TIMEOUT_NS: i64 = TIMEOUT.as_nanos() as i64;
+
+#[test]
+fn restart_keeps_the_position_the_hold_and_the_valve() {
+    let [mut host] = start_hosts(None);
+    assert_eq!(host.wait_for_quantities(|_| true).east_m, 0.0);
+    let sensor = host.link.clone().into_sensor_driver(1, AIRCRAFT, 0);
+    assert_ne!(sensor.read_values(Frame(0)), sensor.read_values(Frame(2)), "a held aircraft still has noise");
+    for (sequence, action) in [(1, ReleaseCargo), (2, ReleaseCargo), (2, ReleaseCargo), (3, CutFuelValve)] {
+        assert!(matches!(host.start_actuator(action).execute_command(sequence), Executed { .. }));
+    }
+    let before = wait_until("the flight", || {
+        host.send_output(0, 1000, [0.0, 0.0, 0.35], TIMEOUT_NS);
+        host.link.read_quantities().filter(|quantities| quantities.east_m > 100.0)
+    });
+    assert_eq!((before.mass_kg, before.running_engine_count), (58_000.0, 1.0));
+    host.stop_process();
+    let last_quantities = host.link.read_quantities().unwrap();
+    host.start_process();
+    assert_eq!(host.wait_for_quantities(|_| true), last_quantities);
+}
+
+#[test]
+fn p4_p5_physics_gets_only_timely_outputs_of_two_lanes_and_then_the_safe_output() {
+    let (address, physics) = start_physics();
+    let hosts = start_hosts::<4>(Some(address));
+    hosts.iter().for_each(|host| _ = host.wait_for_quantities(|quantities| quantities.altitude_m == 2.0));
+    hosts[1].send_output(0, 999, [1.0; 3], TIMEOUT_NS);
+    hosts[2].send_output(1, 999, [1.0; 3], -1);
+    let discarded = wait_until("the late output's event", || hosts[2].take_events().pop());
+    assert!(matches!(discarded, Event::OutputDiscarded { frame: Frame(999), .. }));
+    let accepted = wait_until("the timely output's event", || hosts[1].take_events().pop());
+    assert_eq!(accepted, Event::OutputAccepted { frame: Frame(999), digest: Digest::GENESIS });
+
+    let requests = wait_until("step 7", || {
+        [0, 2].into_iter().for_each(|lane| hosts[1 + lane].send_output(lane, 1000, [0.25, -0.5, 1.0], TIMEOUT_NS));
+        Some(physics.lock().unwrap().requests.clone())
+            .filter(|requests| requests.iter().any(|request| request["step"] == 7))
+    });
+    assert_eq!([&requests[0]["version"], &requests[0]["aircraft"], &requests[0]["step"]], [1, 7, 0]);
+    assert_eq!(requests[0]["initial"]["altitude_m"], 3000.0);
+    let get_controls = |step: u64| &requests.iter().find(|request| request["step"] == step).unwrap()["controls"];
+    for step in 1..=6 {
+        assert_eq!(*get_controls(step), json!({"elevator": 0.25, "aileron": -0.5, "rudder": 0.0, "throttle": 1.0}));
+    }
+    assert_eq!((get_controls(7), &get_controls(7)["aileron"]), (get_controls(0), &json!(0.0)));
+    let expected =
+        [(1000, false), (1006, true)].map(|(frame, entered)| Event::SafeOutput { frame: Frame(frame), entered });
+    let [mut airframe_host, ..] = hosts;
+    airframe_host.stop_process();
+    assert_eq!(airframe_host.take_events()[..2], expected);
+}
+
+#[test]
+fn sensors_sample_through_a_short_outage_of_the_airframe_and_fall_silent_in_a_long_one() {
+    let mut hosts = start_hosts::<4>(None);
+    hosts[1].wait_for_quantities(|_| true);
+    let stop_time = std::time::Instant::now();
+    hosts[AIRFRAME_HOST].stop_process();
+    wait_until("silent sensors", || hosts[1].link.read_quantities().is_none().then_some(()));
+    assert!(stop_time.elapsed() > Duration::from_millis(1200));
+    hosts[AIRFRAME_HOST].start_process();
+    hosts[1].wait_for_quantities(|_| true);
+}
+
+#[test]
+fn p2_stale_empty_or_damaged_disk_neither_repeats_nor_forgets_an_effect() {
+    let [mut host, _replicas @ ..] = start_hosts::<4>(None);
+    host.start_actuator(CutFuelValve).execute_command(1);
+    let (path, stale_bytes) = (host.get_checkpoint_path(), fs::read(host.get_checkpoint_path()).unwrap());
+    for (index, bytes) in (1..).zip([stale_bytes, Vec::new(), vec![7; 9000]]) {
+        let mut actuator = host.start_actuator(ReleaseCargo);
+        let (status, boot) = (actuator.execute_command(10 * index), actuator.id.boot);
+        host.stop_process();
+        fs::write(&path, bytes).unwrap();
+        host.start_process();
+
+        let mut actuator = host.start_actuator(ReleaseCargo);
+        assert_eq!(actuator.query_device(10 * index + 1, boot).status, NotExecuted);
+        assert!(matches!(status, Executed { .. }) && actuator.execute_command(10 * index) == status);
+        let quantities = host.wait_for_quantities(|_| true);
+        assert_eq!((quantities.mass_kg, quantities.running_engine_count), (60_000.0 - 1000.0 * index as f32, 1.0));
+    }
+    assert_eq!(fs::read(path.with_extension("damaged-1")).unwrap(), [7; 9000]);
+}
+
+#[test]
+fn p2_device_that_lost_its_only_copy_does_not_deny_an_effect() {
+    let [mut host] = start_hosts(None);
+    let mut actuator = host.start_actuator(ReleaseCargo);
+    actuator.execute_command(1);
+    host.stop_process();
+    fs::remove_file(host.get_checkpoint_path()).unwrap();
+    host.start_process();
+    assert_eq!(host.start_actuator(ReleaseCargo).query_device(1, actuator.id.boot).status, Unknown);
+}
+
+#[test]
+fn p3_effect_starts_only_in_time_with_live_physics_and_is_confirmed_by_its_answer() {
+    let (address, physics) = start_physics();
+    let [host] = start_hosts(Some(address));
+    let [mut cargo, mut fuel, mut engine] =
+        [ReleaseCargo, CutFuelValve, RestartEngine].map(|action| host.start_actuator(action));
+    let faults: [fn(&mut Value); 3] = [
+        |reply| reply["version"] = json!(2),
+        |reply| reply["session"] = json!(reply["session"].as_u64().unwrap() ^ 1),
+        |reply| reply["quantities"]["pitch_deg"] = json!(91.0),
+    ];
+    for fault in faults {
+        host.wait_for_quantities(|_| true);
+        assert_eq!(cargo.send_actuation(1, -1), NotExecuted);
+        physics.lock().unwrap().alter_reply = fault;
+        wait_until("silent sensors", || host.link.read_quantities().is_none().then_some(()));
+        assert_eq!(cargo.send_actuation(1, TIMEOUT_NS), NotExecuted);
+        physics.lock().unwrap().alter_reply = |_| {};
+    }
+
+    physics.lock().unwrap().alter_reply = |reply| reply["step"] = json!(0);
+    assert_eq!(fuel.start_command(2), InProgress);
+    let request_count = physics.lock().unwrap().requests.len();
+    wait_until("10 replies", || (physics.lock().unwrap().requests.len() > request_count + 10).then_some(()));
+    assert_eq!((engine.send_actuation(3, TIMEOUT_NS), fuel.start_command(2)), (NotExecuted, InProgress));
+    physics.lock().unwrap().alter_reply = |reply| reply["failed_effect"] = json!(2);
+    assert!(matches!(fuel.execute_command(2), Executed { .. }));
+    assert_eq!(engine.execute_command(3), Failed);
+    wait_until("the valve's level after the failure", || {
+        physics
+            .lock()
+            .unwrap()
+            .requests
+            .last()
+            .filter(|last| last["is_fuel_cut"] == true && last["effect_count"] == 2)
+            .map(drop)
+    });
+    assert!(physics.lock().unwrap().requests.iter().all(|request| request["release_count"] == 0));
+}

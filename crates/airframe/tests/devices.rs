@@ -1,0 +1,117 @@
+//! The rules of the simulated devices, under virtual time.
+
+use gerrow_airframe::SimulatedAirframe;
+use gerrow_law::create_reference_law;
+use gerrow_law::driver::ExecutionStatus::{self, Executed, NotExecuted, Unknown};
+use gerrow_law::driver::{DiscreteActuation, DiscreteOperation, DiscreteRequest, RequestId, SurfacesActuation};
+use gerrow_record::{Digest, FRAME_NS, Frame, Process, Sequence, Topology};
+
+/// The end of frame 15, for a command that is bound to frame 10.
+const DEADLINE_NS: i64 = 16 * FRAME_NS;
+
+struct Cargo {
+    airframe: SimulatedAirframe,
+    request_count: u64,
+}
+
+impl Cargo {
+    fn new() -> Self {
+        Self { airframe: create_airframe(), request_count: 0 }
+    }
+
+    fn create_request(&mut self, boot: u8, sequence: u64, operation: DiscreteOperation) -> DiscreteRequest {
+        self.request_count += 1;
+        let id = RequestId { boot: [boot; 8], number: self.request_count };
+        DiscreteRequest { id, sequence: Sequence(sequence), operation }
+    }
+
+    fn query_device(&mut self, boot: u8, sequence: u64, command_boot: u8) -> (ExecutionStatus, u64) {
+        let query = DiscreteOperation::Query { command_boot: [command_boot; 8], actuated_through: Sequence(0) };
+        let request = self.create_request(boot, sequence, query);
+        let reply = self.airframe.handle_request(Process::CARGO, &request, 0);
+        assert_eq!(
+            self.airframe.handle_request(Process::CARGO, &request, 0),
+            reply,
+            "a retransmission changes nothing"
+        );
+        (reply.status, reply.fencing_token)
+    }
+
+    fn prepare_release(&mut self, boot: u8, sequence: u64) -> DiscreteRequest {
+        let actuation = DiscreteActuation {
+            fencing_token: self.query_device(boot, sequence, boot).1,
+            command_id: sequence.to_string(),
+            action: "release-cargo".to_owned(),
+            bound_frame: Frame(10),
+            last_frame: Frame(15),
+            deadline_ns: DEADLINE_NS,
+        };
+        self.create_request(boot, sequence, DiscreteOperation::Execute(actuation))
+    }
+
+    /// Returns the number of effects.
+    fn deliver_request(&mut self, request: &DiscreteRequest, arrival_ns: i64) -> usize {
+        self.airframe.handle_request(Process::CARGO, request, arrival_ns);
+        self.airframe.confirm_effect(false);
+        self.airframe.take_events().count()
+    }
+
+    fn release_cargo(&mut self, boot: u8, sequence: u64, arrival_ns: i64) -> usize {
+        let request = self.prepare_release(boot, sequence);
+        self.deliver_request(&request, arrival_ns)
+    }
+}
+
+fn create_airframe() -> SimulatedAirframe {
+    SimulatedAirframe::new(create_reference_law().get_description(), Topology::THREE_LANES, 1, 0, Frame(0)).unwrap()
+}
+
+#[test]
+fn p2_p3_sequence_number_executes_once_in_order_and_before_its_deadline() {
+    let mut cargo = Cargo::new();
+    assert_eq!(cargo.release_cargo(1, 5, DEADLINE_NS), 0);
+    assert_eq!(cargo.release_cargo(1, 5, 12 * FRAME_NS), 1);
+    assert_eq!([5, 4, 6].map(|sequence| cargo.release_cargo(2, sequence, DEADLINE_NS - 1)), [0, 0, 1]);
+    for (sequence, frame) in [(5, 12), (6, 15)] {
+        let expected = Executed { bound_frame: Frame(10), executed_frame: Frame(frame) };
+        assert_eq!(cargo.query_device(3, sequence, 1).0, expected);
+    }
+}
+
+#[test]
+fn p2_query_fences_an_actuation_in_flight() {
+    for querying_boot in [1, 2] {
+        let mut cargo = Cargo::new();
+        let delayed = cargo.prepare_release(1, 5);
+        assert_eq!(cargo.query_device(querying_boot, 5, 1).0, NotExecuted);
+        assert_eq!(cargo.deliver_request(&delayed, DEADLINE_NS - 1), 0);
+    }
+}
+
+#[test]
+fn p2_evicted_execution_is_unknown_and_never_repeated() {
+    let mut cargo = Cargo::new();
+    assert_eq!((1..=65).map(|index| cargo.release_cargo(1, 2 * index, DEADLINE_NS - 1)).sum::<usize>(), 65);
+    assert_eq!([2, 3].map(|sequence| cargo.query_device(2, sequence, 1).0), [Unknown, NotExecuted]);
+    assert_eq!(cargo.release_cargo(2, 2, DEADLINE_NS - 1), 0);
+}
+
+#[test]
+fn p1_p4_surface_takes_only_a_higher_frame_on_which_two_lanes_agree() {
+    let fly_outputs = |outputs: &[(usize, u64, u8)]| {
+        let mut airframe = create_airframe();
+        for &(lane, frame, value) in outputs {
+            let (digest, output) = (Digest([value; 16]), [f32::from(value) / 10.0; 3].into_iter().collect());
+            airframe.handle_actuation(
+                lane,
+                &SurfacesActuation { frame: Frame(frame), digest, output, deadline_ns: 1 },
+                0,
+            );
+        }
+        airframe.read_sample(Frame(50), 0)
+    };
+    let (unmoved, moved) = (fly_outputs(&[]), fly_outputs(&[(0, 10, 1), (1, 10, 1)]));
+    assert_ne!(unmoved, moved);
+    assert_eq!(fly_outputs(&[(0, 10, 1), (0, 10, 1), (1, 10, 2), (2, 11, 1)]), unmoved);
+    assert_eq!(fly_outputs(&[(2, 10, 1), (2, 11, 3), (1, 10, 2), (0, 10, 1), (1, 9, 4), (2, 9, 4)]), moved);
+}

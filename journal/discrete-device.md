@@ -1,0 +1,57 @@
+# Where a discrete command commits
+
+**Problem.** The actuator process was the commit point. Stopped between reading its clock and actuating, it released cargo
+2.2 s after a time to live of 150 ms, after a later fuel cut, and signed a receipt that said it was on time. It
+acknowledged releases that dead physics never saw. After a crash it could only say `unknown`, and a restart of its host
+refilled the hold.
+
+## Where the simulated device is
+
+The options were compared by their counterexamples; only the last was built.
+
+| Option | Counterexample |
+|---|---|
+| On the actuator's host, with its own disk | It accepts a release, and its machine is lost before the airframe hears of it, or just after. The new device can't tell which, so it has to ask the airframe anyway. With external physics the deadline has to be checked again at the airframe, so the first check decides nothing. A cut and a restart, from devices on two machines, can also reach the airframe in the wrong order. |
+| The same, with its memory replicated | Two commit points remain, with an atomic commit between them. |
+| With the airframe, in one checkpoint with the effects | A stall of that machine delays commands. It would with the others too, since a confirmation needs the effect. |
+
+A real valve is in the world that it changes, and so is this one. The deadline crosses hosts as a time on the device's
+clock: each reply carries a reading, which is a lower bound when it arrives, so the converted deadline is never late. The
+query that fetches the reading overlaps the actuator's fsync. The device compares the deadline with its clock when the
+effect starts, not with a receive timestamp: an effect that a stalled device starts late is late in the physics, however
+early the datagram came. A declined actuation costs nothing, since the channels bind the command again.
+
+## Fencing
+
+| Option | Defect |
+|---|---|
+| The device obeys the boot that asked last | Boots are random, not ordered. An old boot's delayed query takes the device back, and its delayed actuation then executes a command that is already reported as lost. |
+| A query closes its sequence number | An actuator could not retry after a lost datagram. |
+| A token that each query and each actuation replaces | None found. A delayed query costs one round trip. |
+
+The token also serves within a boot: an actuation is never retransmitted, only queried.
+
+## How much the device remembers
+
+The first plan was the last execution only. That can't settle this: A expires unseen, B executes, the actuator loses its
+disk, and the gateway asks about A, which is below B. The device keeps 64 executions, the gateway's window.
+
+"Not in the list" is proof only if the list is complete, and a device that lost everything looks like a new one. So it
+also remembers the boots that have queried it, a command names one boot, and an actuator reports ready only after its
+first reply. For any other boot the answer is "unknown".
+
+## Stale disks
+
+A checkpoint goes to the channels' hosts before its effect goes to the physics, and a starting airframe asks them. They
+were chosen because an aircraft can't fly without two of them, so waiting for one costs no flight. Replicas are not
+acknowledged: that would make commands wait for another machine, and each effect is sent twice to two or three hosts, and
+again every second. The sensors' hosts would have needed no further connection, but with one lane they are the airframe's
+own host.
+
+## What remains
+
+Version 1 of the external interface can't be asked what it has seen, so the checkpoint and the request can't be atomic.
+Syncing first leaves milliseconds in which a kill turns into a late effect after the restart. Sending first leaves a kill
+to forget an effect, exactly when an observer has just seen it. We write to the page cache, check the deadline again, send,
+and then sync. A kill in the system calls between that write and that send still delivers the effect after the restart,
+and it is reported as executed.

@@ -1,0 +1,139 @@
+//! What reaches external physics while actuators, devices and the service pause or restart.
+
+use std::net::SocketAddr;
+use std::sync::{Arc, Mutex};
+
+use gerrow_law::create_reference_law;
+use rustix::process::Signal;
+use serde_json::{Value, json};
+use tempfile::TempDir;
+
+use crate::physics::{PhysicsState, start_physics};
+use crate::service::{Service, read_process_fields, send_signal};
+use crate::wait::wait_until;
+
+struct Flight {
+    service: Service,
+    physics: Arc<Mutex<PhysicsState>>,
+    physics_address: SocketAddr,
+    directory: TempDir,
+}
+
+fn start_service(directory: &TempDir, physics_address: SocketAddr) -> Service {
+    let arguments = format!("up --aircraft 1 --listen 127.0.0.1:0 --data-directory . --airframe {physics_address}");
+    let service = Service::start_process(directory.path(), &arguments);
+    service.wait_until_healthy(None);
+    service
+}
+
+impl Flight {
+    fn start_processes() -> Self {
+        let (directory, (physics_address, physics)) = (tempfile::tempdir().unwrap(), start_physics());
+        Self { service: start_service(&directory, physics_address), physics, physics_address, directory }
+    }
+
+    fn send_signal(&self, name: &str, signal: Signal) {
+        let suffix = format!("\0{name}\0");
+        let has_name = |pid: &u32| {
+            std::fs::read(format!("/proc/{pid}/cmdline")).is_ok_and(|line| line.ends_with(suffix.as_bytes()))
+        };
+        send_signal(self.service.list_children().into_iter().find(has_name).unwrap(), signal);
+    }
+
+    fn submit_command(&self, id: &str, action: &str, ttl_ms: u32) {
+        let url = format!("http://{}/v1/aircraft/0/commands", self.service.wait_for_output("http://"));
+        ureq::post(url).send_json(json!({"id": id, "action": action, "ttl_ms": ttl_ms})).unwrap();
+    }
+
+    #[track_caller]
+    fn wait_for_state(&self, id: &str, states: &[&str]) -> Value {
+        let has_state = |command: &Value| states.iter().any(|state| command["state"] == *state);
+        self.service.wait_for_json(&format!("/v1/commands/{id}"), has_state)["state"].take()
+    }
+
+    /// Waits for a request that satisfies `predicate`, after five that may have been in flight.
+    #[track_caller]
+    fn wait_for_request(&self, predicate: impl Fn(&Value) -> bool) -> Value {
+        self.physics.lock().unwrap().requests.clear();
+        wait_until("the request", || {
+            self.physics.lock().unwrap().requests.iter().skip(5).find(|request| predicate(request)).cloned()
+        })
+    }
+
+    #[track_caller]
+    fn assert_not_released(&self, id: &str) {
+        assert_ne!(self.wait_for_state(id, &["executed", "refused", "lost"]), "executed");
+        assert_eq!(self.wait_for_request(|_| true)["release_count"], 0);
+    }
+}
+
+#[test]
+fn p5_paused_surfaces_leaves_the_safe_output() {
+    let (flight, law) = (Flight::start_processes(), create_reference_law());
+    let is_safe = |request: &Value| {
+        let mut fields = law.get_description().output_fields.iter().zip(law.get_description().safe_output.iter());
+        fields.all(|(field, &value)| request["controls"][&field.name].as_f64().unwrap() as f32 == value)
+    };
+    flight.wait_for_request(|request| !is_safe(request));
+    flight.send_signal("actuator:surfaces", Signal::STOP);
+    flight.wait_for_request(is_safe);
+}
+
+#[test]
+fn p3_release_that_reaches_the_device_after_its_expiry_has_no_effect() {
+    let flight = Flight::start_processes();
+    flight.send_signal("airframe", Signal::STOP);
+    flight.submit_command("drop", "release-cargo", 150);
+    flight.wait_for_state("drop", &["executed", "refused", "lost", "unknown"]);
+    flight.send_signal("airframe", Signal::CONT);
+    flight.assert_not_released("drop");
+}
+
+#[test]
+fn p2_dead_physics_gets_neither_an_acknowledgement_nor_a_late_effect() {
+    let flight = Flight::start_processes();
+    flight.physics.lock().unwrap().alter_reply = |reply| *reply = Value::Null;
+    flight.wait_for_request(|_| true);
+    flight.submit_command("drop", "release-cargo", 300);
+    flight.assert_not_released("drop");
+    flight.physics.lock().unwrap().alter_reply = |_| {};
+    assert_eq!(flight.service.release_cargo("second"), "executed");
+    assert_eq!(flight.wait_for_request(|_| true)["release_count"], 1);
+}
+
+#[test]
+fn p2_restarted_actuator_settles_its_commands_with_or_without_its_disk() {
+    let flight = Flight::start_processes();
+    for id in ["kept", "empty"] {
+        flight.send_signal("actuator:cargo", Signal::STOP);
+        flight.submit_command(id, "release-cargo", 10_000);
+        flight.wait_for_state(id, &["sent", "bound", "refused"]);
+        if id == "empty" {
+            let _ = std::fs::remove_dir_all(flight.directory.path().join("data/aircraft-0/actuator-cargo"));
+        }
+        flight.send_signal("actuator:cargo", Signal::KILL);
+        flight.assert_not_released(id);
+        flight.service.wait_until_healthy(None);
+    }
+}
+
+#[test]
+fn p2_restarted_service_keeps_the_effects_and_the_session() {
+    let mut flight = Flight::start_processes();
+    flight.submit_command("cut", "cut-fuel-valve", 10_000);
+    flight.wait_for_state("cut", &["executed"]);
+    for (release_count, signal) in [(1, Signal::TERM), (2, Signal::KILL)] {
+        assert_eq!(flight.service.release_cargo(&format!("drop-{release_count}")), "executed");
+        let (before, children) = (flight.wait_for_request(|_| true), flight.service.list_children());
+        send_signal(flight.service.supervisor.id(), signal);
+        flight.service.supervisor.wait().unwrap();
+        // A zombie's other threads may still hold its sockets.
+        let has_exited =
+            |&pid: &u32| read_process_fields(pid).is_none_or(|fields| fields[0] == "Z" && fields[17] == "1");
+        wait_until("the children's exit", || children.iter().all(has_exited).then_some(()));
+        flight.service = start_service(&flight.directory, flight.physics_address);
+        let after = flight.wait_for_request(|_| true);
+        assert_eq!((&after["release_count"], &after["is_fuel_cut"]), (&json!(release_count), &json!(true)));
+        assert!(after["session"] == before["session"] && after["step"].as_u64() > before["step"].as_u64());
+    }
+}
