@@ -1,0 +1,214 @@
+//! A gateway of three replicas, each under its own `gerrow host`.
+
+#[allow(dead_code)]
+#[path = "fleet/service.rs"]
+mod service;
+#[path = "support/wait.rs"]
+mod wait;
+
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::net::Ipv4Addr;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use gerrow_gateway::api::{Aircraft, Command, CommandRequest, HistoryPage};
+use gerrow_gateway::client::{Client, ClientError};
+use gerrow_record::CommandState;
+use rustix::process::Signal;
+use tempfile::TempDir;
+
+use crate::service::{Service, export_events, run_gerrow, send_signal};
+use crate::wait::wait_until;
+
+const API_PORT: u16 = 8180;
+const OUTCOME_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// Hosts 0 to 2 run the replicas, and host 3 runs one aircraft.
+struct Group {
+    services: [Option<Service>; 4],
+    hosts: [String; 4],
+    directory: TempDir,
+}
+
+impl Group {
+    fn prepare_files(test_index: u32) -> Self {
+        let first_address = 127 << 24 | (std::process::id() & 0x7_ffff) << 5 | test_index << 2;
+        let hosts = [0, 1, 2, 3].map(|index| Ipv4Addr::from_bits(first_address | index).to_string());
+        let (directory, (replicas, onboard)) = (tempfile::tempdir().unwrap(), hosts.split_at(3));
+        let text = format!(
+            "version = 2\naircraft = 1\nbase_port = 7300\nhosts = {onboard:?}\ngateway_hosts = {replicas:?}\n\
+             [[gateway]]\nhosts = {replicas:?}\nport = {API_PORT}\n"
+        );
+        fs::write(directory.path().join("fleet.toml"), text).unwrap();
+        run_gerrow(directory.path(), "keygen fleet.toml --output-directory keys", 0);
+        Self { services: Default::default(), hosts, directory }
+    }
+
+    fn start_hosts(&mut self, indexes: impl IntoIterator<Item = usize>) {
+        for index in indexes {
+            let host = &self.hosts[index];
+            let arguments =
+                format!("host fleet.toml --name {host} --key-file keys/{host}.keys --data-directory {host}");
+            self.services[index] = Some(Service::start_process(self.directory.path(), &arguments));
+        }
+        for index in self.list_running_replicas() {
+            let fetch_aircraft = || self.create_client(index).fetch_json::<Aircraft>("/v1/aircraft/0").ok();
+            wait_until("a flying aircraft", || fetch_aircraft().filter(|aircraft| aircraft.alert_reasons.is_empty()));
+            self.fetch_history(index);
+        }
+    }
+
+    fn kill_host(&mut self, index: usize) {
+        self.signal_gateway(index, Signal::STOP);
+        self.services[index] = None;
+        wait_until("the gateway's exit", || fs::File::open(self.get_journal_directory(index)).ok()?.try_lock().ok());
+    }
+
+    fn signal_gateway(&self, index: usize, signal: Signal) {
+        self.get_service(index).list_children().into_iter().for_each(|pid| send_signal(pid, signal));
+    }
+
+    fn get_service(&self, index: usize) -> &Service {
+        self.services[index].as_ref().unwrap()
+    }
+
+    fn list_running_replicas(&self) -> Vec<usize> {
+        (0..3).filter(|&index| self.services[index].is_some()).collect()
+    }
+
+    fn get_journal_directory(&self, index: usize) -> PathBuf {
+        self.directory.path().join(&self.hosts[index]).join("data/gateway-0")
+    }
+
+    fn get_url(&self, index: usize) -> String {
+        format!("http://{}:{API_PORT}", self.hosts[index])
+    }
+
+    fn create_client(&self, index: usize) -> Client {
+        Client::new(&self.get_url(index), None)
+    }
+
+    /// Returns the leader, and then the other two.
+    fn find_roles(&self) -> [usize; 3] {
+        let fetch_metrics = |index| ureq::get(self.get_url(index) + "/metrics").call()?.body_mut().read_to_string();
+        let is_leader =
+            |&index: &usize| fetch_metrics(index).is_ok_and(|text| text.contains("\ngerrow_replica_is_leader 1"));
+        let leader = wait_until("a leader", || self.list_running_replicas().into_iter().find(is_leader));
+        [0, 1, 2].map(|offset| (leader + offset) % 3)
+    }
+
+    fn submit_release(&self, index: usize, id: &str) -> Result<Command, ClientError> {
+        let request = CommandRequest {
+            id: id.into(),
+            action: "release-cargo".into(),
+            ttl_ms: Some(60_000),
+            ..Default::default()
+        };
+        self.create_client(index).submit_command(0, &request, OUTCOME_TIMEOUT)
+    }
+
+    #[track_caller]
+    fn release_cargo(&self, index: usize, id: &str) -> Command {
+        let command = wait_until(id, || self.submit_release(index, id).ok().filter(|command| command.state.is_final()));
+        assert_eq!(command.state, CommandState::Executed, "{command:?}");
+        command
+    }
+
+    /// Returns the replica's first successful answer, oldest command first.
+    fn fetch_history(&self, index: usize) -> Vec<Command> {
+        let page: HistoryPage = wait_until("the history", || self.create_client(index).fetch_json("/v1/commands").ok());
+        page.commands.into_iter().rev().collect()
+    }
+
+    fn assert_executions(mut self, commands: &[Command]) {
+        self.services[3].take().unwrap().stop_process();
+        let events = export_events(self.directory.path(), &self.hosts[3], "executed");
+        let executed_ids: Vec<_> = events.iter().map(|event| event["id"].as_str().unwrap()).collect();
+        assert_eq!(executed_ids, commands.iter().map(|command| command.id.as_str()).collect::<Vec<_>>());
+    }
+}
+
+/// P2.
+#[test]
+fn commands_flow_and_stay_known_when_the_leader_pauses_or_loses_its_disk() {
+    let mut group = Group::prepare_files(0);
+    group.start_hosts(0..4);
+    let mut commands = vec![group.release_cargo(0, "first")];
+    for fault in ["paused", "kept", "empty", "damaged"] {
+        let [leader, follower, other] = group.find_roles();
+        let events =
+            BufReader::new(ureq::get(group.get_url(other) + "/v1/events").call().unwrap().into_body().into_reader());
+        if fault == "paused" {
+            group.signal_gateway(leader, Signal::STOP)
+        } else {
+            group.kill_host(leader)
+        }
+        commands.push(group.release_cargo(follower, fault));
+        assert!(events.lines().map_while(Result::ok).any(|line| line.contains(fault) && line.contains("\"executed\"")));
+        let path = group.get_journal_directory(leader).join("journal.sqlite");
+        match fault {
+            "empty" => fs::remove_dir_all(group.get_journal_directory(leader)).unwrap(),
+            "damaged" => fs::write(&path, "").unwrap(),
+            _ => {}
+        }
+        if fault == "paused" {
+            group.signal_gateway(leader, Signal::CONT)
+        } else {
+            group.start_hosts([leader])
+        }
+        assert_eq!(group.fetch_history(leader), commands, "{fault}");
+        assert_eq!(group.release_cargo(leader, "first"), commands[0]);
+        let output = group.get_service(leader).read_output();
+        assert_eq!(output.contains("journal.sqlite is damaged"), fault == "damaged", "{output}");
+    }
+    group.assert_executions(&commands);
+}
+
+/// P2: only the aircraft and the absent replica know the first command.
+#[test]
+fn two_replicas_on_empty_disks_catch_up_from_the_aircraft_and_then_from_the_third() {
+    let mut group = Group::prepare_files(1);
+    group.start_hosts(0..4);
+    let [leader, follower, other] = group.find_roles();
+    let first = group.release_cargo(leader, "first");
+    for index in [follower, other] {
+        group.kill_host(index);
+        fs::remove_dir_all(group.get_journal_directory(index)).unwrap();
+    }
+    let error = group.submit_release(leader, "without-majority").unwrap_err().to_string();
+    assert!(error.contains("no majority: 1 of its 3 replicas"), "{error}");
+    assert!(group.create_client(leader).get_command(&first.id, Duration::ZERO).is_err());
+
+    group.kill_host(leader);
+    group.start_hosts([follower, other]);
+    assert_eq!(group.release_cargo(follower, "first").executed_frame, first.executed_frame);
+    let second = group.release_cargo(other, "second");
+    group.start_hosts([leader]);
+    assert_eq!(group.fetch_history(leader)[1], second);
+    wait_until("the operator's name", || group.fetch_history(other).remove(0).operator);
+    assert_eq!(group.fetch_history(other).len(), 2);
+    group.assert_executions(&[first, second]);
+}
+
+#[test]
+fn version_1_journal_reaches_every_replica_whether_its_host_starts_first_or_last() {
+    for (test_index, start_order) in [(2, [0, 1, 2]), (3, [2, 1, 0])] {
+        let mut group = Group::prepare_files(test_index);
+        fs::create_dir_all(group.get_journal_directory(0)).unwrap();
+        let journal = include_bytes!("../crates/gateway/fixtures/journal-v1.sqlite");
+        fs::write(group.get_journal_directory(0).join("journal.sqlite"), journal).unwrap();
+        group.start_hosts([3, start_order[0], start_order[1]]);
+        group.start_hosts([start_order[2]]);
+        for index in 0..3 {
+            let list_submitted_ids = || {
+                let submitted = group.fetch_history(index).into_iter().filter(|command| command.operator.is_some());
+                Some(submitted.map(|command| command.id.to_string()).collect::<Vec<_>>()).filter(|ids| !ids.is_empty())
+            };
+            assert_eq!(
+                wait_until("the old commands", list_submitted_ids),
+                ["climb", "drop", "Kurs Süd", "cut", "restart"]
+            );
+        }
+    }
+}
