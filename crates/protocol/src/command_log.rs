@@ -35,6 +35,15 @@ enum Stored {
     },
 }
 
+/// Decodes an entry of any version, with the log's `journal_through` at the time of its write.
+pub fn decode_stored_entry(bytes: &[u8]) -> Option<(LogEntry, Sequence)> {
+    match postcard::from_bytes(bytes).ok()? {
+        Stored::CommandV1(entry) => Some((entry.into(), Sequence(0))),
+        Stored::ConfirmationV1 => None,
+        Stored::CommandV2 { entry, journal_through } => Some((entry, journal_through)),
+    }
+}
+
 /// The replacement of the file, which has the changes up to `change_number`.
 #[derive(Clone, Debug, Default)]
 struct Compaction {
@@ -64,13 +73,11 @@ impl CommandLog {
     pub fn load_entries(stored_entries: &[Vec<u8>]) -> Self {
         let mut log = Self { file_entry_count: stored_entries.len(), ..Self::default() };
         for bytes in stored_entries {
-            match postcard::from_bytes(bytes) {
-                Ok(Stored::CommandV1(entry)) => log.insert_entry(entry.into()),
-                Ok(Stored::CommandV2 { entry, journal_through }) => {
-                    log.journal_through = journal_through;
-                    log.insert_entry(entry);
-                }
-                Ok(Stored::ConfirmationV1) | Err(_) => log.undecodable_entries.push(bytes.clone()),
+            if let Some((entry, journal_through)) = decode_stored_entry(bytes) {
+                log.journal_through = journal_through;
+                log.insert_entry(entry);
+            } else {
+                log.undecodable_entries.push(bytes.clone());
             }
         }
         if !log.undecodable_entries.is_empty() {

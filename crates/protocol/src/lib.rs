@@ -28,6 +28,7 @@ pub mod uplink;
 pub mod v1;
 pub mod wire;
 
+pub use command_log::decode_stored_entry;
 pub use gerrow_law::driver::SAFE_STATE_MISSED_FRAMES;
 pub use onboard::OnboardNode;
 

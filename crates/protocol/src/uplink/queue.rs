@@ -217,7 +217,9 @@ impl Uplink {
                     open.send_command(settled_below, send);
                 }
             }
-            open.next_send_ns
+            // The state `bound` must be withdrawn in the frame after its window.
+            let is_bound = open.record.state == CommandState::Bound;
+            open.next_send_ns.into_iter().chain(is_bound.then_some(now_ns + FRAME_NS / 2)).min()
         });
         deadlines_ns.min()
     }

@@ -8,6 +8,8 @@ mod common_failures;
 mod frame_counterexamples;
 mod gateway_restart;
 mod harness;
+mod id_memory;
 mod limits;
 mod overload;
 mod rejoin;
+mod renewal;

@@ -212,14 +212,11 @@ fn p5_surfaces_that_restarts_without_a_majority_commands_the_safe_output() {
 }
 
 #[test]
-fn p5_restarted_channel_that_gets_a_cancelled_setpoint_from_a_liar_rejoins() {
+fn p5_restarted_channel_that_gets_an_executed_setpoint_from_a_liar_rejoins() {
     let mut aircraft = Aircraft::start_flying();
-    aircraft.drop_packets(|packet| matches!(packet.message, Message::Uplink { .. }));
-    aircraft.set_altitude("cancelled", 2500.0);
-    aircraft.run_frames(2);
-    let uplink = aircraft.find_packet(|packet| matches!(packet.message, Message::Uplink { .. }));
-    let Message::Uplink { command, .. } = uplink.message else { unreachable!() };
-    aircraft.call_gateway(|uplink, _| uplink.cancel_command(&"cancelled".parse().unwrap()));
+    aircraft.set_altitude("descend", 2500.0);
+    aircraft.wait_for_state("descend", CommandState::Executed, 10);
+    let command = aircraft.history.find_record("descend").and_then(|record| record.signed.clone()).unwrap();
     aircraft.drop_packets(|packet| {
         packet.sender == CHANNEL_C && matches!(&packet.message, Message::Entry(entry) if entry.receipt.is_some())
     });
@@ -227,8 +224,6 @@ fn p5_restarted_channel_that_gets_a_cancelled_setpoint_from_a_liar_rejoins() {
     aircraft.run_frames(5);
     aircraft.send_message(CHANNEL_C, CHANNEL_A, Message::Entry(LogEntry { command, receipt: None }));
     aircraft.run_frames(5);
-    assert!(aircraft.history.count_events(|event| matches!(event, Event::Bound { .. })) > 0);
+    assert_eq!(aircraft.history.count_notes(Note::UplinkRelayed), 1);
     assert!(aircraft.history.has_voted_for_applied(CHANNEL_A));
-    // A setpoint is cancelled only by its expiry, so the relayed copy has executed.
-    aircraft.wait_for_state("cancelled", CommandState::Executed, 10);
 }

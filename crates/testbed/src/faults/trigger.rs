@@ -124,7 +124,6 @@ fn find_cut_index(point: TriggerPoint, actions: &[Action], bytes: &[u8]) -> Opti
 
 fn is_logging_binding(action: &Action) -> bool {
     let Action::Append(bytes) = action else { return false };
-    // A stored command is the variant index 0 and its entry.
-    let Ok((0_u8, LogEntry { command, receipt })) = postcard::from_bytes(bytes) else { return false };
+    let Some((LogEntry { command, receipt }, _)) = gerrow_protocol::decode_stored_entry(bytes) else { return false };
     receipt.is_none() && command.body.order.action.get_setpoint_index().is_none()
 }

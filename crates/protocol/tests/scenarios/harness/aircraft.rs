@@ -217,6 +217,12 @@ impl Aircraft {
         });
     }
 
+    /// Submits a non-repeatable command under an ID that the client has just generated.
+    pub fn submit_new_id(&mut self, id: &str, action: CommandAction) {
+        let spec = CommandSpec { id: id.parse().unwrap(), action, value: None };
+        self.submit_request(Request { spec, ttl_ms: 10_000, is_new_id: true });
+    }
+
     pub fn release_cargo(&mut self, id: &str) {
         self.submit_order(id, CommandAction::ReleaseCargo, None, 10_000);
     }

@@ -28,6 +28,8 @@ pub struct Script {
     pub traffic: Vec<Packet>,
     /// The least `last_sequence` that a starting gateway reads from its journal.
     pub first_sequence: Sequence,
+    /// Whether each gateway that starts from now on is the new leader of a replicated journal.
+    pub is_journal_replicated: bool,
     /// The law of each process that starts from now on.
     pub law: Arc<dyn Law>,
     /// The tuning of each process that starts from now on.
@@ -51,6 +53,7 @@ impl Script {
             history: History::default(),
             traffic: Vec::new(),
             first_sequence: Sequence(0),
+            is_journal_replicated: false,
             law,
             tuning: Tuning::default(),
             device_filter: Box::new(|_| vec![0]),
@@ -99,7 +102,9 @@ impl Environment for Script {
         (boot.law, boot.config.tuning) = (self.law.clone(), self.tuning);
         if let Some(journal) = &mut boot.journal {
             journal.last_sequence = journal.last_sequence.max(self.first_sequence);
-            journal.is_complete = self.history.events.iter().all(|(process, _)| *process != Process::GATEWAY);
+            journal.is_replicated = self.is_journal_replicated;
+            journal.is_complete = self.is_journal_replicated
+                || self.history.events.iter().all(|(process, _)| *process != Process::GATEWAY);
         }
         StateMachine::new(boot)
     }

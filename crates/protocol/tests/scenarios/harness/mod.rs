@@ -33,7 +33,7 @@ pub fn get_keys(process: Process) -> &'static KeyRing {
 
 pub fn get_topology_keys(topology: Topology, process: Process) -> &'static KeyRing {
     static KEY_RINGS: LazyLock<[Vec<KeyRing>; 2]> = LazyLock::new(|| {
-        [Topology::ONE_LANE, Topology::THREE_LANES].map(|topology| derive_key_rings(b"test", 0, topology))
+        [Topology::ONE_LANE, Topology::THREE_LANES].map(|topology| derive_key_rings(&[0; 32], 0, topology))
     });
     &KEY_RINGS[usize::from(topology == Topology::THREE_LANES)][process.get_index()]
 }

@@ -1,0 +1,210 @@
+//! P2: an ID and its outcome outlive the loss of any one machine's disks.
+
+use gerrow_protocol::decode_stored_entry;
+use gerrow_protocol::message::{Command, JournalEntries, LogEntry, Message, Outcome, SignedCommand};
+use gerrow_record::{CommandAction, CommandSpec, CommandState, Event, Note, Process, RejectionCause, Sequence};
+
+use crate::harness::*;
+
+const FIRST_CONTROLLER: Process = Process::CONTROLLERS[0];
+const SECOND_CONTROLLER: Process = Process::CONTROLLERS[1];
+
+/// Restarts the gateway, the first controller and the cargo actuator on empty disks, as when they share a machine.
+fn replace_machine(aircraft: &mut Aircraft) {
+    for process in [Process::GATEWAY, FIRST_CONTROLLER, Process::CARGO] {
+        aircraft.restart_process(process, Disk::Empty);
+    }
+}
+
+fn read_log(aircraft: &mut Aircraft, process: Process) -> Vec<LogEntry> {
+    let stored = aircraft.get_host(process).disk.read_entries();
+    stored.iter().filter_map(|bytes| decode_stored_entry(bytes)).map(|(entry, _)| entry).collect()
+}
+
+fn count_signatures(aircraft: &Aircraft) -> usize {
+    aircraft.history.count_events(|event| matches!(event, Event::Signed { .. }))
+}
+
+/// Returns an aircraft that refused `cargo` while two channels were paused.
+fn refuse_release() -> Aircraft {
+    let mut aircraft = Aircraft::start_flying();
+    [CHANNEL_A, CHANNEL_B].into_iter().for_each(|channel| aircraft.pause_process(channel, 3000 * MILLISECOND_NS));
+    aircraft.run_frames(50);
+    aircraft.release_cargo("cargo");
+    aircraft.wait_for_state("cargo", CommandState::Refused, 60);
+    aircraft.run_frames(100);
+    aircraft
+}
+
+fn assert_release_stays_refused(aircraft: &mut Aircraft, expected: RejectionCause) {
+    aircraft.release_cargo("cargo");
+    aircraft.run_frames(200);
+    let record = aircraft.history.find_record("cargo").unwrap();
+    assert_eq!((record.state, record.reason.clone()), (CommandState::Refused, Some(expected.to_string())));
+    assert_eq!(count_signatures(aircraft), 0);
+}
+
+/// Gives the first controller a refusal for each of `sequences`, with the sequence number as its ID.
+fn log_refusals(aircraft: &mut Aircraft, action: CommandAction, sequences: std::ops::RangeInclusive<u64>) {
+    let is_heartbeat =
+        |packet: &Packet| packet.sender == FIRST_CONTROLLER && matches!(packet.message, Message::Heartbeat(_));
+    let Message::Heartbeat(heartbeat) = aircraft.find_packet(is_heartbeat).message else { unreachable!() };
+    let keys = get_keys(Process::GATEWAY);
+    for sequence in sequences {
+        let spec = CommandSpec { id: sequence.to_string().parse().unwrap(), action, value: None };
+        let command = SignedCommand::new(keys, Command::create_tombstone(spec, Sequence(sequence)));
+        let outcome = Outcome::Rejected { cause: RejectionCause::Cancelled, bound_frame: None };
+        let entries = Box::new([LogEntry::sign_outcome(keys, command, outcome)].into_iter().collect());
+        let message = Message::JournalEntries(JournalEntries { boot: heartbeat.boot, through: Sequence(0), entries });
+        aircraft.send_message(Process::GATEWAY, FIRST_CONTROLLER, message);
+        aircraft.run_for(HOP_NS / 10);
+    }
+    aircraft.run_frames(2);
+}
+
+#[test]
+fn p2_controller_fills_a_gap_in_its_log_without_a_restart_or_the_gateway() {
+    let mut aircraft = Aircraft::start_flying();
+    aircraft.drop_packets(|packet| packet.receiver == SECOND_CONTROLLER);
+    aircraft.release_cargo("cargo");
+    aircraft.wait_for_state("cargo", CommandState::Executed, 10);
+    aircraft.run_frames(100);
+    aircraft.kill_process(Process::GATEWAY);
+    aircraft.clear_filters();
+    aircraft.run_frames(40);
+    replace_machine(&mut aircraft);
+    aircraft.release_cargo("cargo");
+    aircraft.wait_for_state("cargo", CommandState::Executed, 200);
+    assert_eq!(count_signatures(&aircraft), 1);
+}
+
+#[test]
+fn p2_id_without_proof_is_not_sent_and_ends_with_its_true_outcome() {
+    let mut aircraft = Aircraft::start_flying();
+    aircraft.release_cargo("old");
+    aircraft.run_frames(20);
+    aircraft.pause_process(SECOND_CONTROLLER, 8000 * MILLISECOND_NS);
+    replace_machine(&mut aircraft);
+    aircraft.release_cargo("old");
+    aircraft.release_cargo("typed");
+    aircraft.submit_new_id("generated", CommandAction::CutFuelValve);
+    aircraft.wait_for_state("generated", CommandState::Executed, 150);
+    aircraft.run_frames(150);
+    for id in ["old", "typed"] {
+        let record = aircraft.history.find_record(id).unwrap();
+        assert_eq!(record.state, CommandState::Unknown);
+        assert!(record.reason.as_ref().unwrap().starts_with(&format!("not sent: {}", RejectionCause::IdUnproven)));
+    }
+    aircraft.wait_for_state("typed", CommandState::Refused, 200);
+    assert_eq!(aircraft.history.get_state("old"), Some(CommandState::Executed));
+    assert_eq!(aircraft.history.list_executed_ids(), ["old", "generated"]);
+}
+
+#[test]
+fn p2_refusal_outlives_the_machine_of_the_gateway() {
+    let mut aircraft = refuse_release();
+    replace_machine(&mut aircraft);
+    assert_release_stays_refused(&mut aircraft, RejectionCause::ChannelsDown);
+}
+
+#[test]
+fn p2_gateway_refills_two_controllers_that_lost_their_disks_together() {
+    let mut aircraft = refuse_release();
+    Process::CONTROLLERS.into_iter().for_each(|controller| aircraft.restart_process(controller, Disk::Empty));
+    aircraft.run_frames(25);
+    replace_machine(&mut aircraft);
+    assert_release_stays_refused(&mut aircraft, RejectionCause::ChannelsDown);
+}
+
+#[test]
+fn p2_refusal_is_not_final_while_only_one_disk_has_it() {
+    for (is_replicated, expected) in [(false, CommandState::Unknown), (true, CommandState::Refused)] {
+        let mut aircraft = Aircraft::new_stopped();
+        aircraft.is_journal_replicated = is_replicated;
+        aircraft.start_all();
+        aircraft.drop_packets(|packet| packet.involves_process(Process::GATEWAY));
+        aircraft.run_frames(50);
+        aircraft.submit_order("cargo", CommandAction::ReleaseCargo, None, 500);
+        aircraft.run_frames(150);
+        assert_eq!(aircraft.history.get_state("cargo"), Some(expected));
+        aircraft.restart_process(Process::GATEWAY, Disk::Keep);
+        aircraft.clear_filters();
+        aircraft.run_frames(125);
+        assert_eq!(aircraft.history.get_state("cargo"), Some(CommandState::Refused));
+        aircraft.is_journal_replicated = false;
+        replace_machine(&mut aircraft);
+        assert_release_stays_refused(&mut aircraft, RejectionCause::AircraftUnreachable);
+    }
+}
+
+#[test]
+fn p2_long_log_is_copied_whole_without_a_missed_frame_and_read_again_only_from_its_end() {
+    const ENTRY_COUNT: usize = 6000;
+    let mut aircraft = Aircraft::start_flying();
+    log_refusals(&mut aircraft, CommandAction::ReleaseCargo, 1..=ENTRY_COUNT as u64);
+    assert_eq!(aircraft.run_frames(250), 0);
+    assert_eq!(read_log(&mut aircraft, SECOND_CONTROLLER).len(), ENTRY_COUNT);
+    replace_machine(&mut aircraft);
+    aircraft.release_cargo("1");
+    aircraft.release_cargo("cargo");
+    aircraft.wait_for_state("cargo", CommandState::Executed, 250);
+    assert_eq!(aircraft.history.get_state("1"), Some(CommandState::Refused));
+    assert_eq!(aircraft.history.journal.len(), ENTRY_COUNT + 1);
+
+    aircraft.traffic.clear();
+    aircraft.restart_process(Process::GATEWAY, Disk::Keep);
+    aircraft.wait_until(100, |aircraft| aircraft.get_status().accepts_commands);
+    let has_entries = |packet: &Packet| matches!(&packet.message, Message::LogPage(page) if !page.entries.is_empty());
+    assert!(!aircraft.traffic.iter().any(|packet| packet.receiver == Process::GATEWAY && has_entries(packet)));
+}
+
+#[test]
+fn p2_compaction_drops_only_old_setpoints_and_keeps_what_it_cannot_decode() {
+    let undecodable = vec![99, 1, 2, 3];
+    let mut aircraft = Aircraft::new_stopped();
+    aircraft.get_host(FIRST_CONTROLLER).disk.replace_entries(vec![undecodable.clone()]);
+    aircraft.start_all();
+    assert_eq!(aircraft.history.count_notes(Note::LogEntryUndecodable), 1);
+    aircraft.kill_process(SECOND_CONTROLLER);
+    log_refusals(&mut aircraft, CommandAction::ReleaseCargo, 1..=1);
+    log_refusals(&mut aircraft, CommandAction::SetHeading, 2..=2);
+    log_refusals(&mut aircraft, CommandAction::SetAltitude, 3..=25_000);
+    let sequences: Vec<_> =
+        read_log(&mut aircraft, FIRST_CONTROLLER).iter().map(|entry| entry.get_sequence().0).collect();
+    assert!(sequences.len() < 5000 && sequences.starts_with(&[1, 2]));
+    assert!(sequences.ends_with(&Vec::from_iter(25_001 - 4096..=25_000)));
+    assert!(aircraft.get_host(FIRST_CONTROLLER).disk.read_entries().contains(&undecodable));
+}
+
+/// The fixture is a controller's log that version 1 wrote under the harness's keys.
+#[test]
+fn p2_version_1_log_is_verified_by_the_peer_and_imported_by_the_gateway() {
+    let stored = postcard::from_bytes(include_bytes!("../../fixtures/controller-log-v1.postcard")).unwrap();
+    let mut aircraft = Aircraft::new_stopped();
+    aircraft.get_host(FIRST_CONTROLLER).disk.replace_entries(stored);
+    aircraft.start_all();
+    replace_machine(&mut aircraft);
+    aircraft.run_frames(150);
+    for (id, action) in [("cargo", CommandAction::ReleaseCargo), ("climb", CommandAction::SetAltitude)] {
+        let record = aircraft.history.find_record(id).unwrap();
+        assert_eq!((record.order.action, record.state), (action, CommandState::Executed));
+    }
+    assert_eq!(aircraft.get_applied_record().setpoints.altitude_m, 3500.0);
+}
+
+#[test]
+fn p2_setpoint_is_restored_in_a_history_whose_frame_numbers_are_lower() {
+    let mut aircraft = Aircraft::start_flying();
+    aircraft.set_altitude("climb", 3500.0);
+    aircraft.wait_for_state("climb", CommandState::Executed, 10);
+    // The journal of a flight whose clock was 10 minutes ahead.
+    let record = &mut aircraft.history.journal[0];
+    record.executed_frame = record.executed_frame.map(|frame| frame + 30_000);
+    aircraft.restart_process(Process::GATEWAY, Disk::Keep);
+    for process in Process::COMPUTERS.into_iter().chain([Process::SURFACES]) {
+        aircraft.restart_process(process, Disk::Empty);
+    }
+    aircraft.run_frames(80);
+    assert_ne!(aircraft.get_applied_record().setpoints.altitude_m, 3500.0);
+    aircraft.wait_until(100, |aircraft| aircraft.get_applied_record().setpoints.altitude_m == 3500.0);
+}

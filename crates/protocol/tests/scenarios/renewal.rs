@@ -1,0 +1,186 @@
+//! P3: short expiries and their renewal, times to live, and a change of the gateway's leader.
+
+use gerrow_protocol::message::Message;
+use gerrow_protocol::uplink::{MAX_OPEN_COMMANDS, Submission};
+use gerrow_record::{CommandAction, CommandSpec, CommandState, FRAME_NS, Process, RejectionCause};
+
+use crate::harness::*;
+
+const TWO_SECONDS_FRAMES: u64 = 100;
+
+fn start_with_ground_round_trip(round_trip_frames: u64) -> Aircraft {
+    let mut aircraft = Aircraft::new_stopped();
+    aircraft.rewrite_packets(move |packet| {
+        packet.delay_ns +=
+            i64::from(packet.involves_process(Process::GATEWAY)) * round_trip_frames as i64 * FRAME_NS / 2;
+    });
+    aircraft.start_all();
+    aircraft.run_frames(2 * round_trip_frames);
+    aircraft
+}
+
+fn get_rejection_cause(aircraft: &Aircraft, id: &str) -> Option<RejectionCause> {
+    aircraft.history.find_record(id)?.rejection_cause
+}
+
+#[test]
+fn p3_dead_actuator_delays_a_fuel_cut_by_at_most_2_s_and_a_round_trip() {
+    for round_trip_frames in [0, 30] {
+        for (action, value) in [(CommandAction::ReleaseCargo, None), (CommandAction::SetAltitude, Some(3500.0))] {
+            for gap_frames in [0, 45] {
+                let mut aircraft = start_with_ground_round_trip(round_trip_frames);
+                aircraft.kill_process(action.get_actuator());
+                ["0", "1", "2"].into_iter().for_each(|id| aircraft.submit_order(id, action, value, 120_000));
+                aircraft.run_frames(gap_frames);
+                aircraft.submit_order("cut", CommandAction::CutFuelValve, None, 10_000);
+                // Any command takes one round trip.
+                aircraft.wait_for_state("cut", CommandState::Executed, TWO_SECONDS_FRAMES + 2 * round_trip_frames);
+                assert_eq!(get_rejection_cause(&aircraft, "2"), Some(RejectionCause::Overtaken));
+            }
+        }
+    }
+}
+
+#[test]
+fn p3_paused_actuator_delays_a_fuel_cut_by_at_most_2_s_across_a_gateway_restart() {
+    for (is_replicated, disk) in [(false, Disk::Keep), (false, Disk::Empty), (true, Disk::Keep)] {
+        let mut aircraft = Aircraft::start_flying();
+        aircraft.pause_process(Process::CARGO, 5000 * MILLISECOND_NS);
+        aircraft.submit_order("cargo", CommandAction::ReleaseCargo, None, 120_000);
+        aircraft.run_frames(45);
+        aircraft.is_journal_replicated = is_replicated;
+        aircraft.restart_process(Process::GATEWAY, disk);
+        aircraft.submit_order("cut", CommandAction::CutFuelValve, None, 10_000);
+        aircraft.wait_for_state("cut", CommandState::Executed, TWO_SECONDS_FRAMES);
+        aircraft.wait_until(250, |aircraft| aircraft.history.get_state("cargo").is_some_and(CommandState::is_final));
+        assert_eq!(aircraft.history.list_executed_ids(), ["cut"]);
+    }
+}
+
+#[test]
+fn p2_unknown_commands_do_not_fill_the_queue_and_end_with_the_fault() {
+    let mut aircraft = Aircraft::start_flying();
+    aircraft.drop_packets(|packet| {
+        packet.receiver == Process::CARGO
+            && matches!(packet.message, Message::CommandDelivery(_) | Message::Inquiry { .. })
+    });
+    for index in 0..MAX_OPEN_COMMANDS + 50 {
+        aircraft.submit_order(&index.to_string(), CommandAction::ReleaseCargo, None, 100);
+        aircraft.run_frames(1);
+    }
+    aircraft.run_frames(250);
+    assert!(aircraft.history.journal.iter().all(|record| record.state == CommandState::Unknown));
+    aircraft.submit_order("cut", CommandAction::CutFuelValve, None, 10_000);
+    aircraft.wait_for_state("cut", CommandState::Executed, 5);
+    aircraft.clear_filters();
+    aircraft.wait_until(100, |aircraft| aircraft.history.journal.iter().all(|record| record.state.is_final()));
+}
+
+#[test]
+fn p3_pipelined_commands_outlast_a_fade_that_is_longer_than_their_expiry() {
+    for is_downlink_up in [false, true] {
+        let mut aircraft = Aircraft::start_flying();
+        aircraft.drop_packets(move |packet| {
+            packet.sender == Process::GATEWAY || packet.receiver == Process::GATEWAY && !is_downlink_up
+        });
+        aircraft.release_cargo("0");
+        aircraft.set_altitude("1", 3500.0);
+        aircraft.submit_order("2", CommandAction::CutFuelValve, None, 10_000);
+        aircraft.run_frames(300);
+        aircraft.clear_filters();
+        aircraft.wait_for_state("2", CommandState::Executed, 50);
+        assert_eq!(aircraft.history.list_executed_ids(), ["0", "1", "2"]);
+    }
+}
+
+#[test]
+fn p3_lapsed_binding_is_not_shown_as_bound_and_the_first_stays_visible() {
+    let mut aircraft = Aircraft::start_flying();
+    aircraft.pause_process(Process::CARGO, 3000 * MILLISECOND_NS);
+    aircraft.release_cargo("cargo");
+    aircraft.wait_for_state("cargo", CommandState::Bound, 2);
+    let first_frame = aircraft.history.journal[0].bound_frame.unwrap();
+    aircraft.wait_until(10, |aircraft| aircraft.get_frame() > first_frame + 5);
+    let record = &aircraft.history.journal[0];
+    assert_eq!((record.state, record.bound_frame), (CommandState::Sent, None));
+    aircraft.wait_for_state("cargo", CommandState::Executed, 200);
+    let record = &aircraft.history.journal[0];
+    assert_eq!(record.first_bound_frame, Some(first_frame));
+    assert!(record.bound_frame > Some(first_frame + 140));
+}
+
+#[test]
+fn p3_time_to_live_starts_at_the_issue_time_and_an_older_setpoint_does_not_replace_a_newer() {
+    const NOW_UNIX_MS: u64 = 100_000;
+    let mut aircraft = Aircraft::start_flying();
+    for (id, value, issue_age_ms, receipt_age_ms, expected) in [
+        ("issued-long-ago", None, Some(20_000), 0, Some(RejectionCause::ExpiredInQueue)),
+        ("received-long-ago", None, None, 20_000, Some(RejectionCause::ExpiredInQueue)),
+        ("newer", Some(3500.0), Some(1000), 0, None),
+        ("older", Some(3600.0), Some(2000), 0, Some(RejectionCause::Superseded)),
+    ] {
+        let action = if value.is_some() { CommandAction::SetAltitude } else { CommandAction::ReleaseCargo };
+        let submission = Submission {
+            issued_at_ms: issue_age_ms.map(|age_ms| NOW_UNIX_MS - age_ms),
+            received_at_ms: NOW_UNIX_MS - receipt_age_ms,
+            ..Submission::new(CommandSpec { id: id.parse().unwrap(), action, value }, 10_000, NOW_UNIX_MS)
+        };
+        aircraft.call_gateway(|uplink, local_ns| uplink.submit_command(local_ns, submission)).unwrap();
+        aircraft.wait_until(25, |aircraft| aircraft.history.get_state(id).is_some_and(CommandState::is_final));
+        assert_eq!(get_rejection_cause(&aircraft, id), expected, "{id}");
+    }
+    assert_eq!(aircraft.history.list_executed_ids(), ["newer"]);
+}
+
+#[test]
+fn p2_new_leader_continues_sent_and_queued_commands_within_100_ms_and_keeps_their_deadlines() {
+    let mut aircraft = Aircraft::start_flying();
+    aircraft.kill_process(Process::CONTROLLERS[1]);
+    aircraft.drop_packets(|packet| packet.involves_process(Process::GATEWAY));
+    aircraft.release_cargo("sent");
+    aircraft.run_frames(100);
+    aircraft.submit_order("short", CommandAction::RestartEngine, None, 300);
+    aircraft.submit_order("queued", CommandAction::CutFuelValve, None, 10_000);
+    aircraft.run_frames(5);
+    assert_eq!(aircraft.history.get_state("queued"), Some(CommandState::Queued));
+    aircraft.kill_process(Process::GATEWAY);
+    aircraft.run_frames(20);
+    aircraft.clear_filters();
+    aircraft.is_journal_replicated = true;
+    aircraft.restart_process(Process::GATEWAY, Disk::Keep);
+    aircraft.wait_for_state("queued", CommandState::Executed, 5);
+    assert_eq!(aircraft.history.list_executed_ids(), ["sent", "queued"]);
+    assert_eq!(aircraft.history.get_state("short"), Some(CommandState::Refused));
+}
+
+#[test]
+fn p2_replaced_leader_cannot_execute_what_its_successor_has_refused() {
+    for (action, value) in [(CommandAction::ReleaseCargo, None), (CommandAction::SetAltitude, Some(3500.0))] {
+        let mut aircraft = Aircraft::start_flying();
+        let is_uplink = |packet: &Packet| matches!(packet.message, Message::Uplink { .. });
+        aircraft.drop_packets(is_uplink);
+        aircraft.submit_order("command", action, value, 120_000);
+        aircraft.run_frames(45);
+        let delayed: Vec<_> = aircraft.traffic.iter().filter(|packet| is_uplink(packet)).cloned().collect();
+        aircraft.is_journal_replicated = true;
+        aircraft.restart_process(Process::GATEWAY, Disk::Keep);
+        aircraft.call_gateway(|uplink, _| uplink.cancel_command(&"command".parse().unwrap()));
+        aircraft.wait_for_state("command", CommandState::Refused, TWO_SECONDS_FRAMES);
+        assert_eq!(aircraft.history.journal[0].reason.as_deref(), Some("cancelled"));
+        // The channels forget the closure.
+        Process::CHANNELS.into_iter().for_each(|channel| aircraft.restart_process(channel, Disk::Empty));
+        delayed.into_iter().for_each(|packet| aircraft.send_packet(packet));
+        aircraft.run_frames(100);
+        assert!(aircraft.history.executed_ids.is_empty());
+    }
+}
+
+#[test]
+fn p2_command_that_is_sent_as_two_channels_stop_names_that_cause() {
+    let mut aircraft = Aircraft::start_flying();
+    [CHANNEL_A, CHANNEL_B].into_iter().for_each(|channel| aircraft.kill_process(channel));
+    aircraft.submit_order("cargo", CommandAction::ReleaseCargo, None, 3000);
+    aircraft.wait_for_state("cargo", CommandState::Sent, 2);
+    aircraft.wait_for_state("cargo", CommandState::Refused, 160);
+    assert_eq!(aircraft.history.journal[0].reason.as_deref(), Some("fewer than two channels are healthy"));
+}
