@@ -12,11 +12,33 @@ A lost channel must show within 1 s with 400 aircraft, data ages change continuo
 | Apply the event stream to a local copy | Events carry no age or missed-frame updates, so polling is still needed, and an older poll can overwrite a newer event. |
 | Poll every second, and poll early on an event | Chosen. One source of state, no merge, and an event shows after one request. Requests are at least 150 ms apart. |
 
-Views are functions from the reply to nodes, and a 12-line comparison keeps unchanged nodes, because replacing a row between
+Views are functions from the reply to nodes, and a comparison by key updates the nodes in place, because replacing a row between
 mouse-down and mouse-up loses the click. `EventSource` can't send a token, so the stream is read with `fetch`.
 
 A wrong guess: that a killed channel would show as silent. `gerrow up` restarts it before the heartbeat timeout, so a
 process in a crash loop could look healthy. The page now reports a changed pid.
+
+## Rows that stay still
+
+The first comparison matched rows by index. A new command or a new alert then replaced every row below it, so the focus
+was lost and the pointer ended over another command's Cancel.
+
+| Option | Result |
+|---|---|
+| Sort by number | The aircraft that needs attention is off the screen. |
+| Stop updating under the pointer | A parked pointer shows old health as current. |
+| Update the content, and hold the order and the rows' heights | Chosen. A note says when the order is outdated, and the alert bar doesn't depend on the table. |
+
+Holding the order is not enough: an alert's text wraps and moves the rows below it. The body is therefore a grid whose
+tracks are fixed during the hold. With fractional line heights, reading the tracks back still moved the sixth row by
+0.08 px.
+
+## Replicas
+
+A paused replica accepts connections and says nothing, so trying the replicas in turn costs the whole 3 s timeout.
+Sending every request to all three triples the load. A request therefore goes to the next replica as well after 0.75 s or a
+failure, and the first reply wins. That is safe because the journal deduplicates IDs. Navigating to another replica was
+rejected: the token and the open commands are in storage that belongs to the first origin.
 
 ## 400 aircraft
 

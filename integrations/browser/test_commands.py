@@ -51,8 +51,8 @@ def test_p2_timeout_is_unknown_and_the_retry_reuses_the_id_after_a_reload(fleet,
     expect(page.locator(".submissions .badge")).to_have_text("unknown")
     wait_until(lambda: fleet.send_request(f"commands/{command_id}")["state"] == "executed", "the execution")
 
-    page.unroute("**/v1/aircraft/0/commands")
     page.reload()
+    page.unroute("**/v1/aircraft/0/commands")
     expect(page.locator(".submissions .badge")).to_have_text("unknown")
     release_button.click()
     assert confirm_release(page, 0) == command_id
@@ -109,6 +109,23 @@ def test_double_click_on_the_confirmation_shows_the_result_and_the_next_dialog_n
     get_release_button(page).press("Enter")
     expect(page.get_by_role("dialog").get_by_text("This action already executed")).to_contain_text(command_id)
     assert fleet.list_executed_ids("actuator:cargo") == [command_id]
+
+
+def test_p3_command_does_not_overtake_an_unanswered_one_for_another_action(fleet, page):
+    blocked_actions = {"set-heading"}
+    page.route(
+        "**/v1/aircraft/0/commands",
+        lambda route: route.abort() if route.request.post_data_json["action"] in blocked_actions else route.continue_(),
+    )
+    open_aircraft(page, fleet.url)
+    enter_text(page, "Heading (°)", "95")
+    get_release_button(page).click()
+    confirm_release(page, 0)
+    expect(page.locator(".submissions .badge")).to_have_text(["sending", "unknown"])
+    blocked_actions.clear()
+    expect(page.locator(".submissions .badge")).to_have_text(["executed", "executed"])
+    positions = {command["action"]: command["position"] for command in fleet.send_request("commands")["commands"]}
+    assert positions == {"set-heading": 1, "release-cargo": 2}
 
 
 def test_confirmation_names_an_execution_by_another_client(fleet, page):

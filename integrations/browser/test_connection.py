@@ -31,7 +31,6 @@ def test_issue_time_is_the_gateways_and_only_the_first_attempt_calls_the_id_new(
     start_ms = time.time() * 1000
     open_aircraft(page, fleet.url)
     enter_text(page, "Heading (°)", "95")
-    page.get_by_role("button", name="Retry").click()
     expect(page.locator(".submissions .badge")).to_have_text("executed")
     assert start_ms <= bodies[0]["issued_at_ms"] <= time.time() * 1000
     assert bodies == [bodies[0] | {"is_new_id": True}, bodies[0] | {"is_new_id": False}]

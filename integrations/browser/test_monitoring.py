@@ -132,26 +132,34 @@ def test_acknowledged_alert_returns_when_the_aircraft_gets_worse(fleet, large_fl
 
 def test_readings_stay_current_in_the_safe_state_and_end_with_the_sensors(fleet, page):
     open_aircraft(page, fleet.url)
-    reading = page.locator("[data-field=altitude_m] strong")
+    reading = page.locator("[data-field=heading_deg] strong")
+
+    def wait_for_turn():
+        start_deg = round(fleet.send_request("aircraft/0")["samples"]["heading_deg"])
+        later_readings = (f"^{heading_deg}°" for heading_deg in range(start_deg + 3, 360))
+        expect(reading).to_have_text(re.compile("|".join(later_readings)))
+
+    fleet.send_request("aircraft/0/commands", {"id": "turn", "action": "set-heading", "value": 250})
+    wait_for_turn()
     with fleet.pause_processes(0, "channel:0", "channel:1"):
         expect(page.locator("h1")).to_contain_text("safe state")
-        # With the safe output, the aircraft descends from 3000 m.
-        expect(reading).to_have_text(re.compile(r"^2(9[0-8]|[0-8]\d)\d m"))
+        # The aircraft is still banked.
+        wait_for_turn()
         with fleet.pause_processes(0, "sensor:0", "sensor:1", "sensor:2"):
             expect(reading).to_have_text("no data")
             page.reload()
-            expect(page.locator("[data-field=altitude_m] .measured")).to_have_attribute("d", re.compile("L.*L"))
+            expect(page.locator("[data-field=heading_deg] .measured")).to_have_attribute("d", re.compile("L.*L"))
 
 
 def test_lanes_are_told_apart(stopped_fleet, page):
     fleet = stopped_fleet
     fleet.start_processes("--surface-lanes", "3")
     open_aircraft(page, fleet.url)
-    with fleet.pause_processes(0, "lane:1"):
-        expect(page.locator("[data-process^='lane:'] .chip")).to_have_text(["healthy", "silent", "healthy"])
-        expect(page.locator(".summary .chip.silent")).to_have_text("lane:1")
+    with fleet.pause_processes(0, "lane:0"):
+        expect(page.locator(".summary .chip.silent")).to_have_text("lane:0")
+        expect(page.locator("[data-process='actuator:surfaces'] .chip")).to_have_text("healthy")
         page.get_by_role("link", name="Fleet").click()
-        expect(page.locator("[data-aircraft='0'] .actuators")).to_have_text("lane:1")
+        expect(page.locator("[data-aircraft='0'] .actuators")).to_have_text("lane:0")
         expect(page.locator("tbody")).not_to_contain_text("restarted")
 
 

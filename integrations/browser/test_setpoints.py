@@ -90,7 +90,7 @@ def test_p3_delayed_setpoint_cannot_undo_a_later_one(fleet, page):
     page.evaluate("""() => {
         const sendRequest = window.fetch;
         window.fetch = (url, options) => {
-            if (options.method !== "POST" || window.deliverRequest) return sendRequest(url, options);
+            if (JSON.parse(options.body ?? "{}").value !== 3100) return sendRequest(url, options);
             window.deliverRequest = () => sendRequest(url, {...options, signal: null}).then(reply => reply.status);
             return Promise.reject(new Error("timeout"));
         };

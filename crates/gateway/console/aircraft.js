@@ -6,7 +6,7 @@ import { getGatewayTimeMs, getStatus, sendRequest } from "./connection.js";
 import { createBadge, createElement, createNotFoundPanel, createPanel, formatAge, updateChildren } from "./dom.js";
 import { createHistoryTable } from "./history.js";
 import { PLOT_DURATION_MS, createPlot } from "./plot.js";
-import { PROCESS_GROUPS, createProcessChips, describeAlert, getProcessLabel } from "./processes.js";
+import { PROCESS_GROUPS, createProcessChips, describeAlert } from "./processes.js";
 import { openStoredValue } from "./storage.js";
 
 /** @typedef {import("./api.js").AircraftDetail} AircraftDetail */
@@ -14,9 +14,11 @@ import { openStoredValue } from "./storage.js";
 const RECENT_COMMAND_COUNT = 8;
 
 /** @param {import("./api.js").FrameStrip} strip @param {AircraftDetail} aircraft */
-function createFrameStrip({ process: name, lane, frames }, aircraft) {
-  const label = getProcessLabel(aircraft, { name, lane });
-  const health = aircraft.processes.find((process) => getProcessLabel(aircraft, process) === label)?.health ?? "silent";
+function createFrameStrip({ process, frames }, aircraft) {
+  // The lanes share one strip, which has the health of their majority.
+  const healths = aircraft.processes.filter(({ name }) => name === process).map(({ health }) => health);
+  const problems = healths.filter((health) => health !== "healthy");
+  const health = problems.length > healths.length / 2 ? problems[0] : "healthy";
   // The heartbeat's own frame was still in progress, so a 0 there is not a miss.
   const marks = [...(health === "silent" ? "?".repeat(frames.length) : frames.replace(/0$/, "?"))];
   const cells = marks.map((mark, index) => {
@@ -25,7 +27,13 @@ function createFrameStrip({ process: name, lane, frames }, aircraft) {
   });
   const svg = createElement("svg", { viewBox: `0 0 ${frames.length * 10} 16`, preserveAspectRatio: "none" }, ...cells);
   const status = createElement("span", { class: `chip ${health}` }, health);
-  return createElement("div", { class: "strip", "data-process": label }, createElement("code", {}, label), svg, status);
+  return createElement(
+    "div",
+    { class: "strip", "data-process": process },
+    createElement("code", {}, process),
+    svg,
+    status,
+  );
 }
 
 /** @param {AircraftDetail} aircraft */

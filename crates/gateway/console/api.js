@@ -13,12 +13,12 @@ import { sendRequest } from "./connection.js";
  *   healthy_channel_count: number, safe_state_cause: string | null, missed_frame_count: number | null,
  *   data_age_ms: number | null, processes: Process[]
  * }} Aircraft
- * @typedef {{process: string, lane?: number | null, frames: string}} FrameStrip
+ * @typedef {{process: string, frames: string}} FrameStrip
  * @typedef {Aircraft & {
  *   recent_frames: FrameStrip[], samples: Record<string, number | null>, sample_age_ms: number | null,
  *   setpoints: Record<string, number> | null, setpoint_ranges: Record<string, ValueRange>
  * }} AircraftDetail
- * @typedef {{id: string, action: string, value?: number, issued_at_ms: number}} CommandRequest
+ * @typedef {{id: string, action: string, value?: number, issued_at_ms: number, ttl_ms: number}} CommandRequest
  * @typedef {{
  *   id: string, action: string, value: number | null, aircraft: number, state: string, reason: string | null,
  *   operator: string | null, first_bound_frame: number | null, bound_frame: number | null,

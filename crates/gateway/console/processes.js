@@ -18,8 +18,8 @@ const RESTART_NOTICE_MS = 60_000;
 const knownProcesses = new Map();
 
 /** Lanes share the name `actuator:surfaces`, so an aircraft with several calls them `lane:0` to `lane:2`.
- * @param {Aircraft} aircraft @param {{name: string, lane?: number | null}} process */
-export function getProcessLabel({ processes }, { name, lane }) {
+ * @param {Aircraft} aircraft @param {import("./api.js").Process} process */
+function getProcessLabel({ processes }, { name, lane }) {
   return lane != null && processes.some((process) => process.lane) ? `lane:${lane}` : name;
 }
 

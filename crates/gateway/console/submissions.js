@@ -6,7 +6,7 @@
 
 import { HAZARD_LABELS, isFinal } from "./actions.js";
 import { getCommandPath } from "./api.js";
-import { getGatewayTimeMs, getMessage, getStatus, sendRequest } from "./connection.js";
+import { getGatewayTimeMs, getMessage, getStatus, sendRequest, waitForDelay } from "./connection.js";
 import { openStoredValue } from "./storage.js";
 
 /**
@@ -19,6 +19,8 @@ import { openStoredValue } from "./storage.js";
 
 /** A browser opens six connections to a host, and a request that waits for one is already using up its timeout. */
 const MAX_PARALLEL_REQUESTS = 3;
+const TTL_MS = 10_000;
+const RETRY_DELAY_MS = 250;
 
 /** The estimate of the gateway's clock goes back by less than this, unless that clock was stepped. */
 const MAX_CLOCK_CORRECTION_MS = 5000;
@@ -35,13 +37,20 @@ export function generateId() {
   return `console-${bytes.map((byte) => byte.toString(16).padStart(2, "0")).join("")}`;
 }
 
-/** @param {Submission[]} submissions @param {(submission: Submission) => Promise<void>} runRequest */
-async function runRequests(submissions, runRequest) {
-  const queue = submissions.values();
-  const runWorker = async () => {
-    for (const submission of queue) await runRequest(submission);
+/** Returns a function that runs at most `MAX_PARALLEL_REQUESTS` tasks at once. The newest task goes first, so that a
+ * fuel cut does not wait for a setpoint to the whole fleet. */
+function createLimiter() {
+  /** @type {((value: void) => void)[]} */
+  const waiters = [];
+  let taskCount = 0;
+  /** @template T @param {() => Promise<T>} runTask */
+  return async (runTask) => {
+    if (++taskCount > MAX_PARALLEL_REQUESTS) await new Promise((resolve) => waiters.push(resolve));
+    return runTask().finally(() => {
+      taskCount -= 1;
+      waiters.pop()?.();
+    });
   };
-  await Promise.all(Array.from({ length: MAX_PARALLEL_REQUESTS }, runWorker));
 }
 
 /** @param {import("./api.js").Operator} operator @param {() => void} handleChange */
@@ -50,6 +59,9 @@ export function createSubmissionStore(operator, handleChange) {
   /** Newest first. */
   let submissions = storage.loadValue();
   for (const { outcome } of submissions) if (!isFinal(outcome.state)) outcome.state = "unknown";
+  /** By aircraft. @type {Map<number, Promise<void>>} */
+  const lastDeliveries = new Map();
+  const runLimited = createLimiter();
 
   /** @param {Submission[]} newSubmissions */
   function storeSubmissions(newSubmissions = submissions) {
@@ -66,22 +78,45 @@ export function createSubmissionStore(operator, handleChange) {
     storeSubmissions();
   }
 
-  /** @param {Submission} submission */
-  async function sendSubmission(submission) {
+  /** Returns whether a gateway gave a definite reply. @param {Submission} submission */
+  async function sendAttempt(submission) {
     // Only the first attempt can vouch that no gateway and no aircraft has seen the ID.
     const createBody = () => {
       submission.attemptCount += 1;
       storeSubmissions();
       return { ...submission.request, is_new_id: submission.attemptCount === 1 };
     };
-    setOutcome(submission, { state: "sending", reason: null });
     try {
       setOutcome(submission, await sendRequest("POST", `aircraft/${submission.aircraft}/commands`, createBody));
+      return true;
     } catch (error) {
       // A 4xx reply proves that this attempt was not stored, but says nothing about another one.
-      const isRejected = submission.attemptCount === 1 && getStatus(error) >= 400 && getStatus(error) < 500;
-      setOutcome(submission, { state: isRejected ? "rejected" : "unknown", reason: getMessage(error) });
+      const isRejected = getStatus(error) >= 400 && getStatus(error) < 500;
+      const state = isRejected && submission.attemptCount === 1 ? "rejected" : "unknown";
+      setOutcome(submission, { state, reason: getMessage(error) });
+      return isRejected;
     }
+  }
+
+  /** @param {Submission} submission */
+  function needsRetry(submission) {
+    const isExpired = getGatewayTimeMs() > submission.request.issued_at_ms + TTL_MS;
+    return (
+      !isExpired && !submission.isSuperseded && !isFinal(submission.outcome.state) && submissions.includes(submission)
+    );
+  }
+
+  /** Parallel requests can overtake each other, so each aircraft has one in flight. @param {Submission} submission */
+  function sendSubmission(submission) {
+    setOutcome(submission, { state: "sending", reason: null });
+    const delivery = Promise.resolve(lastDeliveries.get(submission.aircraft)).then(async () => {
+      while (!(await runLimited(() => sendAttempt(submission)))) {
+        await waitForDelay(RETRY_DELAY_MS);
+        if (!needsRetry(submission)) break;
+      }
+    });
+    lastDeliveries.set(submission.aircraft, delivery);
+    return delivery;
   }
 
   /** Sends one new command to each of `targets`.
@@ -96,13 +131,13 @@ export function createSubmissionStore(operator, handleChange) {
     }
     const added = targets.map(({ aircraft, id }) => ({
       aircraft,
-      request: { id, action, value, issued_at_ms },
+      request: { id, action, value, issued_at_ms, ttl_ms: TTL_MS },
       attemptCount: 0,
       isSuperseded: false,
       outcome: { state: "sending", reason: null },
     }));
     storeSubmissions([...added, ...retained]);
-    runRequests(added, sendSubmission);
+    added.forEach(sendSubmission);
   }
 
   /** @param {Submission} submission */
@@ -121,7 +156,9 @@ export function createSubmissionStore(operator, handleChange) {
     listSubmissions: () => submissions,
     submitCommands,
     sendSubmission,
-    refreshOutcomes: () => runRequests(submissions, refreshOutcome),
+    async refreshOutcomes() {
+      await Promise.all(submissions.map((submission) => runLimited(() => refreshOutcome(submission))));
+    },
     /** @param {Command} command */
     handleCommand(command) {
       const submission = submissions.find(({ request }) => request.id === command.id);
