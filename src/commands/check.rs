@@ -1,6 +1,5 @@
 //! `gerrow check`, and what the subcommands that read a record share.
 
-use std::io::{ErrorKind, Write};
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::sync::Arc;
@@ -9,6 +8,7 @@ use anyhow::{Context, ensure};
 use gerrow_checker::{check_record, format_summary, write_report};
 use gerrow_law::Law;
 use gerrow_record::Record;
+use gerrow_runtime::{print_line, print_warning};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -17,6 +17,9 @@ pub struct Arguments {
     /// The hosts whose records were destroyed, by index. What only they recorded counts as unchecked
     #[arg(long, value_name = "I,J,...", value_delimiter = ',')]
     lost_hosts: Vec<u32>,
+    /// Receives report.json and report.html [default: the first DIR]
+    #[arg(long, value_name = "DIR")]
+    report_directory: Option<PathBuf>,
 }
 
 #[derive(clap::Args)]
@@ -50,28 +53,23 @@ pub fn run_command(arguments: Arguments, law: &Arc<dyn Law>) -> anyhow::Result<E
         "no DIR has the record of hosts {missing:?}; add their directories, or name them in --lost-hosts"
     );
     let report = check_record(&record, law)?;
-    write_report(&report, &arguments.record.directories[0])?;
-    print_text(&format_summary(&report))?;
+    let report_directory = arguments.report_directory.as_ref();
+    if let Some(directory) = report_directory {
+        std::fs::create_dir_all(directory).with_context(|| format!("cannot create {}", directory.display()))?;
+    }
+    // The verdict does not depend on the report's files, and a preserved record is often read-only.
+    if let Err(error) = write_report(&report, report_directory.unwrap_or(&arguments.record.directories[0])) {
+        print_warning!("warning: {error:#}; choose another --report-directory");
+    }
+    print_line!("{}", format_summary(&report).trim_end());
     Ok(ExitCode::from(u8::from(report.has_violations())))
 }
 
 pub fn validate_aircraft(record: &Record, aircraft: u32) -> anyhow::Result<()> {
-    let aircraft_count = record.get_manifest().aircraft_count;
+    let aircraft_count = record.get_aircraft_count();
     ensure!(
         aircraft < aircraft_count,
         "--aircraft is {aircraft}; the record has {aircraft_count} aircraft, numbered from 0"
     );
     Ok(())
-}
-
-pub fn print_text(text: &str) -> anyhow::Result<()> {
-    ignore_closed_pipe(std::io::stdout().write_all(text.as_bytes()).map_err(Into::into))
-}
-
-/// A reader such as `head` closes its end when it has enough, which is not an error.
-pub fn ignore_closed_pipe(result: anyhow::Result<()>) -> anyhow::Result<()> {
-    result.or_else(|error| {
-        let mut io_errors = error.chain().filter_map(|cause| cause.downcast_ref::<std::io::Error>());
-        if io_errors.any(|cause| cause.kind() == ErrorKind::BrokenPipe) { Ok(()) } else { Err(error) }
-    })
 }

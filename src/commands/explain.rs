@@ -3,37 +3,45 @@
 use std::process::ExitCode;
 use std::sync::Arc;
 
-use anyhow::bail;
-use gerrow_checker::{explain_command, explain_frame};
+use anyhow::{Context, bail};
+use gerrow_checker::{Timestamp, explain_command, explain_frame};
 use gerrow_law::Law;
 use gerrow_record::{CommandId, Frame};
+use gerrow_runtime::output::write_result;
 
-use super::check::{RecordArguments, print_text, validate_aircraft};
+use super::check::{RecordArguments, validate_aircraft};
 
 #[derive(clap::Args)]
 pub struct Arguments {
     #[command(flatten)]
     record: RecordArguments,
     /// Explain the command with this ID
-    #[arg(long, value_name = "ID", conflicts_with_all = ["aircraft", "frame"], allow_hyphen_values = true)]
+    #[arg(long, value_name = "ID", conflicts_with_all = ["aircraft", "frame", "time"], allow_hyphen_values = true)]
     command: Option<CommandId>,
-    /// The aircraft of --frame
+    /// The aircraft of --frame or --time
     #[arg(long, value_name = "N")]
     aircraft: Option<u32>,
     /// Explain this frame, and any exclusion in force in it
     #[arg(long, value_name = "F")]
     frame: Option<u64>,
+    /// Explain the frame at this RFC 3339 time, such as 2027-01-08T14:03:07.250Z
+    #[arg(long, value_name = "TIME", conflicts_with = "frame")]
+    time: Option<Timestamp>,
 }
 
-pub fn run_command(arguments: Arguments, _law: &Arc<dyn Law>) -> anyhow::Result<ExitCode> {
+pub fn run_command(arguments: Arguments, law: &Arc<dyn Law>) -> anyhow::Result<ExitCode> {
     let record = arguments.record.open_record()?;
-    print_text(&match (arguments.command, arguments.aircraft, arguments.frame) {
+    arguments.aircraft.map_or(Ok(()), |aircraft| validate_aircraft(&record, aircraft))?;
+    write_result(&match (arguments.command, arguments.aircraft, arguments.frame, arguments.time) {
         (Some(id), ..) => explain_command(&record, &id)?,
-        (None, Some(aircraft), Some(frame)) => {
-            validate_aircraft(&record, aircraft)?;
-            explain_frame(&record, aircraft, Frame(frame))?
+        (_, Some(aircraft), Some(frame), _) => explain_frame(&record, law, aircraft, Frame(frame))?,
+        (_, Some(aircraft), _, Some(time)) => {
+            let frame =
+                i64::try_from(time.as_nanosecond()).ok().and_then(|unix_ns| record.find_frame_at(aircraft, unix_ns));
+            let frame = frame.with_context(|| format!("the record of aircraft {aircraft} has no frame at {time}"))?;
+            explain_frame(&record, law, aircraft, frame)?
         }
-        _ => bail!("expected --command ID, or both --aircraft N and --frame F"),
+        _ => bail!("expected --command ID, or --aircraft N with --frame F or --time TIME"),
     })?;
     Ok(ExitCode::SUCCESS)
 }

@@ -1,7 +1,7 @@
 //! `gerrow export`.
 
 use std::fs::File;
-use std::io::{BufWriter, IsTerminal};
+use std::io::{BufWriter, ErrorKind, IsTerminal};
 use std::os::fd::AsFd;
 use std::process::ExitCode;
 use std::sync::Arc;
@@ -9,8 +9,9 @@ use std::sync::Arc;
 use anyhow::ensure;
 use gerrow_checker::{export_jsonl, export_mcap};
 use gerrow_law::Law;
+use gerrow_runtime::print_warning;
 
-use super::check::{RecordArguments, ignore_closed_pipe, validate_aircraft};
+use super::check::{RecordArguments, validate_aircraft};
 
 #[derive(Clone, Copy, clap::ValueEnum)]
 enum Format {
@@ -32,17 +33,28 @@ pub struct Arguments {
 pub fn run_command(arguments: Arguments, _law: &Arc<dyn Law>) -> anyhow::Result<ExitCode> {
     let record = arguments.record.open_record()?;
     arguments.aircraft.map_or(Ok(()), |aircraft| validate_aircraft(&record, aircraft))?;
-    let aircraft = arguments.aircraft.map_or(0..record.get_manifest().aircraft_count, |only| only..only + 1);
+    let aircraft = arguments.aircraft.map_or(0..record.get_aircraft_count(), |only| only..only + 1);
     // `Stdout` would search each batch for its last newline and split the write there.
     let output = File::from(std::io::stdout().as_fd().try_clone_to_owned()?);
     // With the default 64 KiB, the writer and the reader of a pipe mostly wait for each other. A file refuses this.
     let _ = rustix::pipe::fcntl_setpipe_size(&output, 1 << 20);
-    ignore_closed_pipe(match arguments.format {
+    let result = match arguments.format {
         Format::Jsonl => export_jsonl(&record, aircraft, output),
         Format::Mcap => {
             ensure!(!output.is_terminal(), "--format mcap writes binary data; redirect standard output to a file");
             export_mcap(&record, aircraft, BufWriter::new(output))
         }
-    })?;
+    };
+    ignore_closed_pipe(
+        result.map(|coverage| coverage.format_lines().iter().for_each(|line| print_warning!("warning: {line}"))),
+    )?;
     Ok(ExitCode::SUCCESS)
+}
+
+/// A reader such as `head` closes its end when it has enough, which is not an error.
+fn ignore_closed_pipe(result: anyhow::Result<()>) -> anyhow::Result<()> {
+    result.or_else(|error| {
+        let mut io_errors = error.chain().filter_map(|cause| cause.downcast_ref::<std::io::Error>());
+        if io_errors.any(|cause| cause.kind() == ErrorKind::BrokenPipe) { Ok(()) } else { Err(error) }
+    })
 }

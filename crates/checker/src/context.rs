@@ -5,8 +5,6 @@ use gerrow_record::{Conditions, FlightKind, Frame, LinkQuality, Manifest, Proces
 use crate::impairments::Impairments;
 use crate::{Difference, Promise, Report, Violation};
 
-/// Whether the protocol recognizes an ID after the gateway has lost its disk.
-pub const HAS_ID_MEMORY: bool = false;
 const MAX_LOSS: f64 = 0.01;
 const MAX_FSYNC_MS: f64 = 20.0;
 /// A frame takes four hops, so a slower bus does not connect the processes.

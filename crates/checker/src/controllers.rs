@@ -5,7 +5,6 @@ use std::collections::HashSet;
 use gerrow_record::{CommandId, Frame, Process, RecordedEvent, Role};
 
 use crate::Promise;
-use crate::commands::Ledger;
 use crate::context::Context;
 use crate::impairments::SECOND_NS;
 
@@ -48,14 +47,7 @@ impl Controllers {
         }
     }
 
-    pub fn judge_send(
-        &self,
-        context: &mut Context,
-        ledger: &Ledger,
-        event: &RecordedEvent,
-        frame: Frame,
-        id: Option<&CommandId>,
-    ) {
+    pub fn judge_send(&self, context: &mut Context, event: &RecordedEvent, frame: Frame, id: Option<&CommandId>) {
         let Some(index) = find_healthy_index(context, event) else { return };
         let (controller, confirmations) = (event.timed.process, &self.confirmations[index]);
         let Some(id) = id else {
@@ -64,7 +56,7 @@ impl Controllers {
             }
             return;
         };
-        if confirmations.ids.contains(id) && !ledger.is_forgotten(context, id, event.aligned_ns) {
+        if confirmations.ids.contains(id) {
             let detail = format!("{controller} sent command `{id}` after it saw it confirmed");
             context.add_violation(Promise::P2, frame, detail);
         }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use gerrow_record::{Event, FaultPhase, Frame, GapCause, Process, RecordedEvent};
+use gerrow_record::{AircraftReader, Event, FaultPhase, Frame, GapCause, Process, Record, RecordedEvent};
 use serde::{Deserialize, Serialize};
 
 use crate::report::{MAX_LIST_LENGTH, merge_lists, merge_maps};
@@ -21,12 +21,6 @@ pub struct Gap {
     /// `None` for the end of the flight.
     pub last_frame: Option<Frame>,
     pub cause: GapCause,
-}
-
-impl Gap {
-    pub fn overlaps_frames(&self, first: Frame, last: Frame) -> bool {
-        self.first_frame.is_none_or(|frame| frame <= last) && self.last_frame.is_none_or(|frame| frame >= first)
-    }
 }
 
 impl fmt::Display for Gap {
@@ -64,6 +58,17 @@ pub struct Coverage {
 }
 
 impl Coverage {
+    /// Returns what is known before any event is read.
+    pub(crate) fn from_record(record: &Record) -> Self {
+        Self { file_errors: record.get_file_errors().to_vec(), ..Self::default() }
+    }
+
+    pub(crate) fn retain_frames(&mut self, first: Frame, last: Frame) {
+        self.gap_counts.clear();
+        let overlaps = |gap: &Gap| gap.first_frame <= Some(last) && gap.last_frame.is_none_or(|frame| frame >= first);
+        std::mem::take(&mut self.gaps).into_iter().filter(overlaps).for_each(|gap| self.add_gap(gap));
+    }
+
     pub fn is_complete(&self) -> bool {
         self.gap_counts.is_empty() && self.file_errors.is_empty()
     }
@@ -101,6 +106,17 @@ impl Coverage {
         lines.extend(self.file_errors.iter().take(MAX_PRINTED_GAPS).cloned());
         lines
     }
+}
+
+/// Passes each of an aircraft's `events` to `visit`. Returns what they lack.
+pub(crate) fn visit_events(
+    aircraft: u32,
+    mut events: AircraftReader,
+    mut visit: impl FnMut(RecordedEvent) -> anyhow::Result<()>,
+) -> anyhow::Result<Coverage> {
+    let mut tracker = CoverageTracker::new(aircraft);
+    events.by_ref().inspect(|event| tracker.observe_event(event)).try_for_each(&mut visit)?;
+    Ok(Coverage { file_errors: events.list_file_errors(), ..tracker.finish_coverage() })
 }
 
 /// Derives one aircraft's [`Coverage`] from its events.

@@ -6,11 +6,12 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use gerrow_law::{Law, select_replay_law};
-use gerrow_record::{Event, FlightKind, Record, RecordError};
+use gerrow_record::{AircraftReader, Event, FlightKind, Frame, Record, RecordError};
 use rayon::prelude::*;
 
 use crate::html::format_html;
-use crate::{AircraftChecker, Report};
+use crate::impairments::SECOND_NS;
+use crate::{AircraftChecker, Coverage, Report};
 
 pub fn check_record(record: &Record, law: &Arc<dyn Law>) -> Result<Report, RecordError> {
     let aircraft: Vec<_> = (0..record.get_aircraft_count().max(1)).collect();
@@ -22,25 +23,35 @@ pub fn check_record(record: &Record, law: &Arc<dyn Law>) -> Result<Report, Recor
 /// Checks only `aircraft`, so `record` needs only their files. The fleet's report is the merge of such reports,
 /// followed by [`Report::apply_manifests`].
 pub fn check_aircraft_subset(record: &Record, law: &Arc<dyn Law>, aircraft: &[u32]) -> Result<Report, RecordError> {
-    let reports = aircraft.par_iter().map(|&aircraft| check_aircraft(record, law, aircraft));
+    let reports = aircraft.par_iter().map(|&aircraft| {
+        let kind = record.get_manifest().kind;
+        let window = (kind != FlightKind::Up).then(|| record.find_window(aircraft)).flatten();
+        let start_unix_ns = record.find_start_unix_ns(aircraft).filter(|_| kind != FlightKind::Sim);
+        let report = check_events(record, law, aircraft, record.read_aircraft(aircraft), window);
+        Report { start_time_unix_s: start_unix_ns.map(|time_ns| time_ns / SECOND_NS), ..report }
+    });
     let mut report = reports.reduce(Report::default, |mut report, other| {
         report.merge_report(other);
         report
     });
-    report.coverage.add_file_errors(record.get_file_errors().to_vec());
+    report.coverage.merge_coverage(Coverage::from_record(record));
     report.update_verdicts();
     Ok(report)
 }
 
-fn check_aircraft(record: &Record, law: &Arc<dyn Law>, aircraft: u32) -> Report {
+/// `window` is the first frame and the number of the frames that the report counts.
+pub(crate) fn check_events(
+    record: &Record,
+    law: &Arc<dyn Law>,
+    aircraft: u32,
+    mut events: AircraftReader,
+    window: Option<(Frame, u64)>,
+) -> Report {
     let latest = record.get_manifest();
     let (mut checker, mut current) = (AircraftChecker::new(aircraft, law.clone(), latest), latest);
-    if let Some((first_frame, frame_count)) =
-        (latest.kind != FlightKind::Up).then(|| record.find_window(aircraft)).flatten()
-    {
+    if let Some((first_frame, frame_count)) = window {
         checker.set_window(first_frame, frame_count);
     }
-    let mut events = record.read_aircraft(aircraft);
     for event in &mut events {
         // Processes that differ in these fields refuse each other, so outputs under two manifests never interleave.
         if let Event::Applied { .. } | Event::Recovered { .. } = event.timed.event

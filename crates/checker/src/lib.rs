@@ -32,5 +32,6 @@ pub use explain::{explain_command, explain_frame};
 pub use export::{export_jsonl, export_mcap};
 pub use fleet::{check_aircraft_subset, check_record, write_report};
 pub use histogram::Histogram;
+pub use jiff::Timestamp;
 pub use report::{Difference, Extent, MissCause, MissStage, Promise, Report, Violation};
 pub use summary::format_summary;

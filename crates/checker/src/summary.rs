@@ -67,8 +67,8 @@ pub(crate) fn list_figures(report: &Report) -> Vec<(&'static str, String)> {
                 (if frames.lane_missed == frames.missed { 0 } else { frames.lane_missed }, "summed over the lanes"),
             ]),
         ),
-        ("stages", stages.collect::<Vec<_>>().join(", ")),
-        ("stalls", stalls.collect::<Vec<_>>().join(", ")),
+        ("stages", join_items(stages)),
+        ("stalls", join_items(stalls)),
         (
             "unverified",
             join_counts(&[(frames.unchecked, "frames unrecorded"), (frames.not_recomputed, "outputs not recomputed")]),
@@ -92,9 +92,9 @@ pub(crate) fn list_figures(report: &Report) -> Vec<(&'static str, String)> {
             join_counts(&[
                 (totals.faults_injected, "injected"),
                 (totals.faults_skipped, "skipped"),
-                (failures.f1, "F1"),
-                (failures.f2, "F2"),
-                (failures.f3, "F3"),
+                (failures.f1, "F1 (frame skew)"),
+                (failures.f2, "F2 (switchover on a command)"),
+                (failures.f3, "F3 (input relayed)"),
             ]),
         ),
         (
@@ -130,9 +130,13 @@ pub(crate) fn list_figures(report: &Report) -> Vec<(&'static str, String)> {
     figures.into_iter().filter(|(_, text)| !text.is_empty()).collect()
 }
 
+pub(crate) fn join_items(items: impl IntoIterator<Item = impl ToString>) -> String {
+    items.into_iter().map(|item| item.to_string()).collect::<Vec<_>>().join(", ")
+}
+
 fn join_counts(counts: &[(u64, &str)]) -> String {
     let counts = counts.iter().filter(|(count, _)| *count > 0);
-    counts.map(|(count, label)| format!("{count} {label}")).collect::<Vec<_>>().join(", ")
+    join_items(counts.map(|(count, label)| format!("{count} {label}")))
 }
 
 fn format_latency(histogram_us: &Histogram) -> String {

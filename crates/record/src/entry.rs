@@ -5,7 +5,7 @@ use gerrow_law::{SensorFlags, Values};
 use crate::{Digest, Event, Frame};
 
 /// The stored index of [`Event::Applied`].
-const APPLIED_VARIANT: u32 = 12;
+const APPLIED_VARIANT: u32 = 13;
 
 /// Appends one entry to `bytes`.
 pub fn encode_entry(time_ns: i64, event: &Event, bytes: &mut Vec<u8>) {

@@ -9,7 +9,7 @@ use crate::layout::{SERIES_PREFIX, SeriesDirectory, SeriesFile, get_archive_dire
 use crate::manifest::get_manifest_paths;
 use crate::segments::{Block, BlockReader};
 use crate::series::{SeriesPart, SeriesReader, open_blocks};
-use crate::{CommandId, Frame, Manifest, RecordError, TimedEvent, get_record_directory};
+use crate::{CommandId, FlightKind, Frame, Manifest, RecordError, TimedEvent, get_record_directory};
 
 /// One monotonic clock. The `time_ns` of two events are comparable only if their clocks are equal.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -130,6 +130,13 @@ impl Record {
         self.read_selection(aircraft, &selection_ns.collect::<Vec<_>>())
     }
 
+    /// Verifies every block without decoding it, and so returns only `Unrecorded` events.
+    pub fn verify_aircraft(&self, aircraft: u32) -> AircraftReader<'_> {
+        let mut reader = self.read_aircraft(aircraft);
+        reader.series.iter_mut().for_each(|series| series.decodes_entries = false);
+        reader
+    }
+
     /// Returns the fields of the aircraft's `Window` event, from the blocks' headers.
     pub fn find_window(&self, aircraft: u32) -> Option<(Frame, u64)> {
         self.iter_block_readers(aircraft).flatten().find_map(|block| block.summary.window)
@@ -152,6 +159,10 @@ impl Record {
 
     /// Returns the frame that was current at a Unix time, by the wall clock of the host with the nearest block.
     pub fn find_frame_at(&self, aircraft: u32, unix_ns: i64) -> Option<Frame> {
+        // A simulated aircraft's Unix time is its frame time.
+        if self.manifest.kind == FlightKind::Sim {
+            return Some(Frame::from_time_ns(unix_ns));
+        }
         let candidates = self.iter_block_readers(aircraft).flatten().filter_map(|Block { header, .. }| {
             let time_ns = unix_ns.saturating_sub(header.wall_offset_ns);
             Some((
@@ -160,6 +171,12 @@ impl Record {
             ))
         });
         candidates.min().map(|(_, frame)| frame)
+    }
+
+    /// Returns the Unix time of the aircraft's earliest block.
+    pub fn find_start_unix_ns(&self, aircraft: u32) -> Option<i64> {
+        let first_blocks = self.iter_block_readers(aircraft).filter_map(|mut blocks| blocks.next());
+        first_blocks.map(|block| block.header.start_ns.saturating_add(block.header.wall_offset_ns)).min()
     }
 
     fn find_blocks(&self, aircraft: u32, is_match: impl Fn(&mut BlockReader, &Block) -> bool) -> Vec<Frame> {

@@ -77,6 +77,7 @@ enum Step {
 
 pub struct SeriesReader<'a> {
     pub blocks: BlockReader,
+    pub decodes_entries: bool,
     parts: Vec<SeriesPart<'a>>,
     clock: ClockId,
     /// The processes that this host runs for the aircraft.
@@ -104,6 +105,7 @@ impl<'a> SeriesReader<'a> {
     ) -> Self {
         Self {
             blocks: open_blocks(&parts),
+            decodes_entries: true,
             parts,
             clock: ClockId { host, ..<_>::default() },
             processes,
@@ -297,7 +299,7 @@ impl<'a> SeriesReader<'a> {
     fn queue_chunks(&mut self, block: &Block) -> Option<()> {
         let chunks = self.blocks.read_body(block)?;
         let mut chunks = chunks.as_slice();
-        while !chunks.is_empty() {
+        while self.decodes_entries && !chunks.is_empty() {
             let (process, entries) = decode_chunk(&mut chunks)?;
             let queue = &mut self.queues[process.get_index()];
             queue.bytes.drain(..std::mem::take(&mut queue.position));

@@ -10,7 +10,7 @@ use std::collections::{HashMap, VecDeque};
 
 use gerrow_record::{CommandId, CommandSpec, CommandState, Event, FRAME_NS, Frame, Process, RecordedEvent, Sequence};
 
-use crate::context::{Context, HAS_ID_MEMORY};
+use crate::context::Context;
 use crate::moment::Moment;
 
 pub const MAX_EXECUTION_FRAMES: u64 = 5;
@@ -160,10 +160,6 @@ impl Ledger {
         }
     }
 
-    pub fn is_forgotten(&self, context: &Context, id: &CommandId, time_ns: i64) -> bool {
-        self.commands.get(id).is_some_and(|command| command.is_forgotten(context, time_ns))
-    }
-
     fn get_command(&mut self, id: &CommandId) -> &mut Command {
         self.commands.entry(id.clone()).or_default()
     }
@@ -194,10 +190,6 @@ impl Command {
         self.submissions.first().zip(last).is_some_and(|(first, last)| {
             context.impairments.has_lost_disk(Process::GATEWAY, first.aligned_ns..=last.aligned_ns)
         })
-    }
-
-    fn is_forgotten(&self, context: &Context, time_ns: i64) -> bool {
-        !HAS_ID_MEMORY && self.is_resubmitted_after_disk_loss(context, time_ns)
     }
 
     /// Returns the effects that occurred.

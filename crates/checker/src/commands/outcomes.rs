@@ -19,7 +19,7 @@ impl Ledger {
             let unrecorded = command.find_unrecorded(context);
             command.judge_origin(context, id, unrecorded);
             command.judge_acknowledgements(context, id, unrecorded);
-            command.judge_outcomes(context, id);
+            command.judge_outcomes(context, id, unrecorded);
             command.count_state(context, id);
             let has_outcome = !command.acknowledgements.is_empty() || !command.outcomes.is_empty();
             // Without a runner that waits for the outcomes, the record can end while a command is in flight.
@@ -63,7 +63,7 @@ fn can_hide_effect(context: &Context, unrecorded: ProcessSet, actuator: Process)
     unrecorded.has_any(match actuator.get_lane() {
         Some(_) => context.get_device_recorders().iter().copied().collect::<ProcessSet>() | ProcessSet::CHANNELS,
         None if context.has_effects => Process::AIRFRAME.into(),
-        None => actuator.into(),
+        None => ProcessSet::from(actuator) | Process::AIRFRAME,
     })
 }
 
@@ -152,17 +152,23 @@ impl Command {
         }
     }
 
-    fn judge_outcomes(&self, context: &mut Context, id: &CommandId) {
+    fn judge_outcomes(&self, context: &mut Context, id: &CommandId, unrecorded: ProcessSet) {
         for outcome in self.outcomes.iter().filter(|outcome| outcome.state.is_final()) {
             for effect in self.iter_effects() {
                 // A refusal of another order under the same ID says nothing about this effect.
-                if !self.is_reused_since(context, effect, outcome.aligned_ns)
-                    && !self.is_forgotten(context, effect.aligned_ns.max(outcome.aligned_ns))
-                {
+                if !self.is_reused_since(context, effect, outcome.aligned_ns) {
                     let detail = format!("command `{id}` executed, and was reported {}", outcome.describe_state());
                     context.add_violation(Promise::P2, effect.frame, detail);
                 }
             }
+        }
+        if let Some(outcome) = self.outcomes.iter().find(|outcome| outcome.state == CommandState::Failed)
+            && self.executions.is_empty()
+            && !unrecorded.has_any(Process::AIRFRAME)
+        {
+            let detail =
+                format!("command `{id}` was reported {}, but its device never tried", outcome.describe_state());
+            context.add_violation(Promise::P2, outcome.frame, detail);
         }
         let is_unexecuted = self.executions.is_empty() && self.acknowledgements.is_empty();
         match self.outcomes.first().filter(|_| is_unexecuted) {
@@ -190,6 +196,7 @@ impl Command {
         match final_outcome.map(|outcome| outcome.state) {
             _ if !self.acknowledgements.is_empty() => counts.acknowledged += 1,
             Some(CommandState::Refused) => counts.refused += 1,
+            Some(CommandState::Failed) => counts.failed += 1,
             Some(CommandState::Lost) => {
                 counts.lost += 1;
                 context.report.commands.lost_ids.push(id.clone());

@@ -5,7 +5,7 @@ use gerrow_record::{CommandId, CommandState, FRAME_NS, Frame, Process, ProcessSe
 use super::{Command, Effect, Execution, Ledger, MAX_EXECUTION_FRAMES, Outcome};
 use crate::Promise;
 use crate::clocks::SYNC_TOLERANCE_NS;
-use crate::context::{Context, HAS_ID_MEMORY, get_max_delay_ns};
+use crate::context::{Context, get_max_delay_ns};
 use crate::impairments::{Kind, SECOND_NS, Span};
 
 /// How old the gateway's view of an aircraft's health can be, on top of the ground link's delay.
@@ -41,7 +41,6 @@ impl Ledger {
         }
         match command.executions.last() {
             None => command.judge_first_binding(context, id, &effect),
-            Some(_) if command.is_forgotten(context, time_ns) => {}
             Some(previous) => {
                 let detail = format!("command `{id}` executed again, after frame {}", previous.effect.frame);
                 context.add_violation(Promise::P2, frame, detail);
@@ -91,11 +90,6 @@ impl Ledger {
             if !command.was_final_by(submitted_ns) || own_ns == submitted_ns {
                 (start_ns, actuators) = (own_ns, actuators | order.action.get_actuator());
             }
-        }
-        // A restarted gateway signs nothing until it has caught up with every actuator.
-        let restart_span = start_ns.saturating_sub(MAX_TTL_NS)..=time_ns;
-        if !HAS_ID_MEMORY && context.impairments.find_affected(&[Kind::Kill], restart_span).has_any(Process::GATEWAY) {
-            actuators = Process::ACTUATORS.into_iter().collect();
         }
         let span = start_ns.saturating_sub(get_view_age_ns(context))..=time_ns;
         // A setpoint on which the law fails is in no record, so it expires, and holds up its successors until then.
@@ -147,7 +141,7 @@ impl Command {
         }
         let (span, needed) = (first.moment.aligned_ns..=effect.aligned_ns, effect.actuator.into());
         let has_stall = sum_outages_ns(context, needed, span.clone()) > 0;
-        if !has_stall && !self.is_forgotten(context, effect.aligned_ns) && were_processes_up(context, needed, span) {
+        if !has_stall && were_processes_up(context, needed, span) {
             let detail = format!("command `{id}` executed {delay_frames} frames after its first binding; expected 5");
             context.add_violation(Promise::P3, effect.frame, detail);
         } else {

@@ -22,7 +22,7 @@ use crate::impairments::Span;
 use crate::report::MissedRun;
 use crate::{Gap, Promise};
 
-const FRAMES_PER_SECOND: u64 = 50;
+pub const FRAMES_PER_SECOND: u64 = 50;
 
 #[derive(Clone)]
 pub struct Frames {
@@ -139,7 +139,7 @@ impl Frames {
                 let lanes = &self.lanes[..context.topology.get_lanes().len()];
                 lanes.iter().for_each(|lane| lane.judge_remainder(context, window.end, end_ns));
                 let has_gap = !context.impairments.find_unrecorded(end_ns).is_empty();
-                if has_gap || self.count_frames(&tail) > 1 {
+                if has_gap || self.get_frame_at(end_ns) > window.end || self.count_frames(&tail) > 1 {
                     self.count_unapplied(context, evidence, window.end, None);
                 }
             } else {

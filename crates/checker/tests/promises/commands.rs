@@ -23,7 +23,7 @@ fn create_failure(state: CommandState) -> Flight {
 fn p2_second_effect_is_a_violation_whatever_disks_were_lost() {
     let mut flight = Flight::new();
     flight.add_command(&create_release("drop"), 1, 1900);
-    for process in [Process::CARGO, CONTROLLERS[0], CONTROLLERS[1]] {
+    for process in [Process::GATEWAY, Process::CARGO, CONTROLLERS[0], CONTROLLERS[1]] {
         flight.add_fault("kill:empty", process, 1600..1610);
         assert_eq!(flight.assert_violation(P2, "executed again").commands.counts.executed_twice, 1);
     }

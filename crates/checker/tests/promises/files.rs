@@ -73,7 +73,7 @@ fn export_has_the_public_fields_and_one_line_for_each_missed_frame() {
     flight.add_event(Process::SURFACES, 2003, 0, Event::Missed { frame: Frame(2000), count: 3 });
     let reported = Event::Reported { id: create_id("\"x\n"), state: CommandState::Lost, reason: "closed".to_owned() };
     flight.add_event(Process::CLIENT, 2004, 0, reported);
-    let (directories, mut jsonl, mut mcap) = (write_flight(&flight, 1), Vec::new(), Vec::new());
+    let (directories, mut jsonl) = (write_flight(&flight, 1), Vec::new());
     let record = Record::open_directories(&directories).unwrap();
     export_jsonl(&record, 0..1, &mut jsonl).unwrap();
     let lines: Vec<Value> = str::from_utf8(&jsonl).unwrap().lines().map(|line| line.parse().unwrap()).collect();
@@ -88,11 +88,70 @@ fn export_has_the_public_fields_and_one_line_for_each_missed_frame() {
         "time_ns": get_time_ns(CLIMB_FRAME - 1, 0), "id": "climb", "action": "set-altitude", "value": 4000.0, "order": 0});
     assert!(lines.contains(&submitted));
     assert_eq!(lines.iter().filter(|line| line["event"] == "sent" && line.get("id").is_some()).count(), 1);
+    assert_eq!(list_field("applied", "lane")[0], 0);
+    assert_eq!(list_field("executed", "process"), json!(["actuator:surfaces", "actuator:cargo"]));
+}
 
-    export_mcap(&record, 0..1, &mut mcap).unwrap();
-    let messages = mcap::MessageStream::new(&mcap).unwrap();
-    let objects: Vec<Value> = messages.map(|message| serde_json::from_slice(&message.unwrap().data).unwrap()).collect();
-    assert_eq!(objects, lines);
+/// Asserts that `schema` declares every field of `value`, with only the types that Foxglove accepts.
+fn assert_described(schema: &Value, value: &Value) {
+    match (schema["type"].as_str(), value) {
+        (Some("object"), Value::Object(members)) => {
+            assert!(schema["properties"].is_object());
+            members.iter().for_each(|(name, member)| assert_described(&schema["properties"][name], member));
+        }
+        (Some("array"), Value::Array(items)) => items.iter().for_each(|item| assert_described(&schema["items"], item)),
+        (Some("number"), Value::Number(_)) | (Some("string"), Value::String(_)) | (Some("boolean"), Value::Bool(_)) => {
+        }
+        _ => panic!("{schema} does not describe {value}"),
+    }
+}
+
+#[test]
+fn mcap_is_compressed_and_has_named_fields_on_topics_of_each_aircraft() {
+    let mut flight = Flight::from_plan(Plan { topology: Topology::THREE_LANES, omitted: 1000..1010, ..<_>::default() });
+    flight.add_fault("pause", Process::CARGO, 1010..1020);
+    flight.add_fault("kill:empty", Process::CARGO, 1030..1040);
+    let (directories, mut bytes) = (write_flight(&flight, 1), Vec::new());
+    export_mcap(&Record::open_directories(&directories).unwrap(), 0..1, &mut bytes).unwrap();
+    let messages: Vec<_> = mcap::MessageStream::new(&bytes).unwrap().map(Result::unwrap).collect();
+    let parse_json = |bytes: &[u8]| serde_json::from_slice::<Value>(bytes).unwrap();
+    for message in &messages {
+        assert_described(&parse_json(&message.channel.schema.as_ref().unwrap().data), &parse_json(&message.data));
+    }
+    assert_eq!(messages.len(), flight.events.len());
+    assert!(bytes.len() * 4 < messages.iter().map(|message| message.data.len()).sum());
+    let applied = messages.iter().find(|message| message.channel.topic == "/aircraft_0/lane_2/applied").unwrap();
+    assert!(parse_json(&applied.data)["output"][&flight.manifest.law.output_fields[0].name].is_number());
+}
+
+#[test]
+fn three_lanes_on_seven_hosts_are_checked_whole_without_any_one_host() {
+    let mut directories =
+        write_flight(&Flight::from_plan(Plan { topology: Topology::THREE_LANES, ..<_>::default() }), 7);
+    assert_eq!(check_directories(&directories).verdicts[&Promise::P1].checked, Extent::All);
+    for _ in 0..directories.len() {
+        let Report { violations, frames, verdicts, .. } = check_directories(&directories[1..]);
+        assert_eq!((violations, frames.applied, frames.not_recomputed, frames.lane_missed), (vec![], 1000, 0, 0));
+        assert_eq!(verdicts[&Promise::P1].checked, Extent::Part);
+        directories.rotate_left(1);
+    }
+}
+
+#[test]
+fn explain_on_one_host_names_the_missing_hosts_and_calls_none_of_their_processes_silent() {
+    let mut flight = Flight::new();
+    flight.remove_events(&Process::CHANNELS[1..2], 1200..1201);
+    let directories = write_flight(&flight, 5);
+    let explain_hosts = |directories| {
+        explain_frame(&Record::open_directories(directories).unwrap(), &create_reference_law(), 0, Frame(1200)).unwrap()
+    };
+    assert!(explain_hosts(&directories).contains("applied after 400 us.\nNo sample, vote or output from channel:1."));
+    let text = explain_hosts(&directories[..1]);
+    assert!(text.contains("does not show.\nMissing hosts: 1, 2, 3, 4.") && !text.contains("host_down"), "{text}");
+    let times_ms: Vec<f64> = text.lines().filter_map(|line| line.split_whitespace().next()?.parse().ok()).collect();
+    assert!(!times_ms.is_empty() && times_ms.iter().all(|time_ms| time_ms.abs() < 20.0), "{text}");
+    let text = explain_command(&Record::open_directories(&directories[..1]).unwrap(), &create_id("drop")).unwrap();
+    assert!(text.contains("Missing hosts") && text.contains(" bound "), "{text}");
 }
 
 #[test]
@@ -106,7 +165,9 @@ fn explain_tells_a_commands_story_with_the_faults_that_it_met() {
     assert!(text.contains("executed by actuator:cargo in frame 1500; acknowledged"), "{text}");
     assert!(text.contains("kind=kill") && !text.contains("kind=pause"), "{text}");
     assert!(explain_command(&record, &create_id("other")).is_err());
-    assert!(explain_frame(&record, 0, Frame(5)).unwrap_err().to_string().contains("1000 to 1999"));
+    assert!(
+        explain_frame(&record, &create_reference_law(), 0, Frame(5)).unwrap_err().to_string().contains("1000 to 1999")
+    );
 }
 
 #[test]
@@ -121,7 +182,9 @@ fn explain_shows_the_stalls_that_overlap_a_frame_whenever_they_were_recorded() {
         flight.add_event(Process::PROBE, end_frame, offset_us, Event::PeerStall { subject, duration_us });
         flight.add_event(Process::CARGO, end_frame, offset_us, Event::SlowSync { duration_us });
         let directories = write_flight(&flight, 1);
-        let text = explain_frame(&Record::open_directories(&directories).unwrap(), 0, Frame(1200)).unwrap();
+        let text =
+            explain_frame(&Record::open_directories(&directories).unwrap(), &create_reference_law(), 0, Frame(1200))
+                .unwrap();
         assert_eq!([" stall ", " peer_stall ", " slow_sync "].map(|name| text.contains(name)), [expected; 3], "{text}");
     }
 }
@@ -133,7 +196,8 @@ fn explain_names_the_field_for_which_a_channel_was_excluded() {
     (*digest, output[0]) = (create_digest(1), 0.75);
     flight.add_event(Process::CONTROLLERS[0], 1200, 350, Event::Excluded { frame: Frame(1200), subject });
     let directories = write_flight(&flight, 1);
-    let text = explain_frame(&Record::open_directories(&directories).unwrap(), 0, Frame(1230)).unwrap();
+    let text = explain_frame(&Record::open_directories(&directories).unwrap(), &create_reference_law(), 0, Frame(1230))
+        .unwrap();
     let field = &flight.manifest.law.output_fields[0].name;
     assert!(
         text.contains("excluded channel:1 in frame 1200") && text.contains(&format!("`{field}` was 0.75")),
@@ -147,7 +211,7 @@ fn reports_merge_in_any_order_and_show_ids_as_text() {
     flight.add_event(Process::CLIENT, 1700, 0, Event::Submitted { order: create_release("<b>\x1b"), position: 2 });
     let (first, second) = (flight.check_events(), Flight::with_missed(1300..1310, false).check_events());
     let (mut forward, mut backward) = (first.clone(), second.clone());
-    forward.merge_report(second);
+    forward.merge_report(Report::decode_report(&second.encode_report()).unwrap());
     backward.merge_report(first);
     assert_eq!(json!(forward), json!(backward));
     assert_eq!((forward.frames.missed, forward.frames.longest_missed_run), (13, 10));

@@ -1,8 +1,10 @@
-//! `report.html`: one file with no script and no outside resource.
+//! The report's charts, as inline SVG.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use crate::summary::list_figures;
+use super::{describe_fault, escape_html, format_time};
+use crate::frames::FRAMES_PER_SECOND;
 use crate::{Histogram, Report};
 
 const LEFT: f64 = 190.0;
@@ -10,76 +12,72 @@ const PLOT_WIDTH: f64 = 690.0;
 const ROW_HEIGHT: f64 = 44.0;
 const MAX_BIN_COUNT: u64 = 230;
 const BINS_PER_DECADE: f64 = 20.0;
-const MAX_ROW_COUNT: usize = 100;
+const MAX_AIRCRAFT_ROWS: usize = 40;
 
-pub fn format_html(report: &Report) -> String {
-    let verdicts = report.verdicts.iter().map(|(promise, verdict)| {
-        let result = match verdict.violation_count {
-            0 => r#"<td class="held">held</td>"#.to_owned(),
-            count => format!(r#"<td class="violated">violated ({count})</td>"#),
-        };
-        format!("<tr><td>{promise}</td>{result}<td>{}</td></tr>", promise.get_statement())
-    });
-    let violations = report.violations.iter().map(|violation| {
-        let seed = violation.seed.map(|seed| format!("seed {seed}: ")).unwrap_or_default();
-        let (promise, aircraft, frame) = (violation.promise, violation.aircraft, violation.frame);
-        [promise.to_string(), aircraft.to_string(), frame.to_string(), seed + &violation.detail]
-    });
-    let figures = list_figures(report).into_iter().map(|(label, text)| [label.to_owned(), text]);
-    let faults = report
-        .faults
-        .iter()
-        .map(|entry| [entry.description.clone(), entry.injected.to_string(), entry.skipped.to_string()]);
-    let runs = report.missed_runs.iter().map(|run| {
-        [run.aircraft.to_string(), run.frame.to_string(), run.count.to_string(), run.cause.get_label().to_owned()]
-    });
-    let notes = report.notes.iter().map(|(note, count)| [format!("{note:?}"), count.to_string()]);
-    let counts = notes.chain(report.counters.iter().map(|(name, count)| [name.clone(), count.to_string()]));
-    let lost_ids = report.commands.lost_ids.iter().map(|id| [id.to_string()]);
-    let sections = [
-        ("Verdicts", format!("<table>{}</table>", verdicts.collect::<String>())),
-        ("Violations", format_table(["promise", "aircraft", "frame", "detail"], violations)),
-        ("Figures", format_table(["figure", "value"], figures)),
-        ("Faults and missed frames", draw_timeline(report)),
-        ("Frame latency, from the boundary to the applied output", draw_distribution(&report.frame_latency_us)),
-        ("Uplink latency, from submission to acknowledgement", draw_distribution(&report.uplink_latency_us)),
-        ("Fault entries", format_table(["entry", "injected", "skipped"], faults)),
-        ("Lost commands", format_table(["ID"], lost_ids)),
-        ("Missed frames", format_table(["aircraft", "first frame", "frames", "cause"], runs)),
-        ("Rare paths and counters", format_table(["name", "count"], counts)),
-    ];
-    let sections = sections.iter().filter(|(_, body)| !body.is_empty());
-    let body: String = sections.map(|(title, body)| format!("<h2>{title}</h2>\n{body}\n")).collect();
-    let (class, result) =
-        if report.has_violations() { ("violated", "a promise was violated") } else { ("held", "every promise held") };
-    format!(
-        "<!doctype html>\n<html lang=\"en\"><meta charset=\"utf-8\"><meta name=\"viewport\" content=\"width=device-width\">\n\
-         <title>Gerrow flight report</title><style>{}</style>\n\
-         <h1>Flight report: <span class=\"{class}\">{result}</span></h1>\n{body}</html>\n",
-        include_str!("report.css")
-    )
-}
-
-fn escape_html(text: &str) -> String {
-    text.replace('&', "&amp;").replace('<', "&lt;").replace('>', "&gt;").replace('"', "&quot;")
-}
-
-/// Returns an empty string if there are no rows.
-fn format_table<const N: usize>(headings: [&str; N], rows: impl Iterator<Item = [String; N]>) -> String {
-    let format_row = |row: [String; N]| row.map(|cell| format!("<td>{}</td>", escape_html(&cell))).concat();
-    let rows: Vec<_> = rows.map(|row| format!("<tr>{}</tr>", format_row(row))).collect();
-    if rows.is_empty() {
+/// Draws the listed faults above the missed frames, for each of the aircraft that missed the most.
+pub fn draw_aircraft(report: &Report) -> String {
+    const BAR_HEIGHT: f64 = 10.0;
+    let mut missed_counts: BTreeMap<u32, u64> =
+        report.fault_occurrences.iter().map(|fault| (fault.aircraft, 0)).collect();
+    report.missed_runs.iter().for_each(|run| *missed_counts.entry(run.aircraft).or_default() += run.count);
+    let mut rows: Vec<_> = missed_counts.keys().copied().collect();
+    rows.sort_by_key(|aircraft| Reverse(missed_counts[aircraft]));
+    rows.truncate(MAX_AIRCRAFT_ROWS);
+    // The aircraft of different seeds share their numbers.
+    if rows.is_empty() || report.flight.is_none() {
         return String::new();
     }
-    let headings = headings.map(|heading| format!("<th>{heading}</th>")).concat();
-    let remainder = if rows.len() > MAX_ROW_COUNT { "<p>report.json lists more.</p>" } else { "" };
-    format!("<table><tr>{headings}</tr>{}</table>{remainder}", rows[..rows.len().min(MAX_ROW_COUNT)].concat())
+    let (duration_s, height) = (get_duration_s(report), 3.0 * BAR_HEIGHT * rows.len() as f64);
+    let get_edges = |first: u64, count: u64| {
+        [first, first.saturating_add(count)]
+            .map(|index| get_time_x(index as f64 / FRAMES_PER_SECOND as f64, duration_s))
+    };
+    let mut shapes = draw_time_ticks(duration_s, height);
+    for (row, &aircraft) in rows.iter().enumerate() {
+        let base = 3.0 * BAR_HEIGHT * (row + 1) as f64;
+        shapes += &draw_level(base, &format!("aircraft {aircraft}"));
+        for fault in report.fault_occurrences.iter().filter(|fault| fault.aircraft == aircraft) {
+            let edges = get_edges(
+                fault.frame_index,
+                fault.duration_ms.map_or(u64::MAX, |time_ms| time_ms * FRAMES_PER_SECOND / 1000),
+            );
+            let [time, _, details @ ..] = describe_fault(fault);
+            shapes += &draw_bar(
+                "fault",
+                edges,
+                base - BAR_HEIGHT - 2.0,
+                BAR_HEIGHT,
+                &escape_html(&format!("{time}: {}", details.join(", "))),
+            );
+        }
+        for run in report.missed_runs.iter().filter(|run| run.aircraft == aircraft) {
+            let title = format!("{}: {} missed, {}", format_time(run.frame_index), run.count, run.stage.get_label());
+            shapes += &draw_bar("missed", get_edges(run.frame_index, run.count), base, BAR_HEIGHT, &title);
+        }
+    }
+    wrap_svg(height, "Upper bars: faults. Lower bars: missed frames. Point at a bar for its details.", &shapes)
+}
+
+fn get_duration_s(report: &Report) -> u64 {
+    let last_second = report.timeline.last_key_value().map_or(0, |(&second, _)| second);
+    (last_second + 1).max(report.frames.total / report.totals.aircraft.max(1) / FRAMES_PER_SECOND)
+}
+
+fn get_time_x(time_s: f64, duration_s: u64) -> f64 {
+    LEFT + PLOT_WIDTH * (time_s / duration_s as f64).min(1.0)
+}
+
+fn draw_time_ticks(duration_s: u64, height: f64) -> String {
+    let ticks = (0..=duration_s).step_by(find_tick_step(duration_s));
+    ticks.map(|time_s| draw_tick(get_time_x(time_s as f64, duration_s), height, &format!("{time_s} s"))).collect()
 }
 
 /// Draws one row of bars for each fault kind and each cause of missed frames, over one time axis.
-fn draw_timeline(report: &Report) -> String {
-    let Some((&last_second, _)) = report.timeline.last_key_value() else { return String::new() };
-    let duration_s = (last_second + 1).max(report.frames.total / report.totals.aircraft.max(1) / 50);
+pub fn draw_timeline(report: &Report) -> String {
+    if report.timeline.is_empty() {
+        return String::new();
+    }
+    let duration_s = get_duration_s(report);
     let bin_s = duration_s.div_ceil(MAX_BIN_COUNT);
     let mut rows: BTreeMap<(&str, String), BTreeMap<u64, u64>> = BTreeMap::new();
     for (index, second) in &report.timeline {
@@ -89,10 +87,9 @@ fn draw_timeline(report: &Report) -> String {
             .chain(missed)
             .for_each(|(key, count)| *rows.entry(key).or_default().entry(index / bin_s).or_default() += count);
     }
-    let get_x = |time_s: u64| LEFT + PLOT_WIDTH * time_s as f64 / duration_s as f64;
+    let get_x = |time_s: u64| get_time_x(time_s as f64, duration_s);
     let height = ROW_HEIGHT * rows.len() as f64;
-    let ticks = (0..=duration_s).step_by(find_tick_step(duration_s));
-    let mut shapes: String = ticks.map(|time_s| draw_tick(get_x(time_s), height, &format!("{time_s} s"))).collect();
+    let mut shapes = draw_time_ticks(duration_s, height);
     for (row, ((class, label), bins)) in rows.iter().enumerate() {
         let (base, peak) = (ROW_HEIGHT * (row + 1) as f64, bins.values().copied().max().unwrap_or(1));
         shapes += &draw_level(base, &format!("{class}: {label}"));
@@ -113,7 +110,7 @@ fn find_tick_step(length: u64) -> usize {
 }
 
 /// Both axes are logarithmic, because the rare slow frames are the ones that matter.
-fn draw_distribution(histogram_us: &Histogram) -> String {
+pub fn draw_distribution(histogram_us: &Histogram) -> String {
     const HEIGHT: f64 = 150.0;
     let mut bins: BTreeMap<u64, u64> = BTreeMap::new();
     for (value_us, count) in histogram_us.iter_buckets() {
@@ -155,7 +152,7 @@ fn draw_level(y: f64, label: &str) -> String {
 }
 
 fn draw_bar(class: &str, [left, right]: [f64; 2], base: f64, height: f64, title: &str) -> String {
-    let (width, height) = (right - left - 0.7, height.max(2.0));
+    let (width, height) = ((right - left - 0.7).max(2.0), height.max(2.0));
     let top = base - height;
     format!(
         r#"<rect class="{class}" x="{left:.1}" y="{top:.1}" width="{width:.1}" height="{height:.1}"><title>{title}</title></rect>"#

@@ -1,0 +1,257 @@
+//! The second stage: judges an event against the evidence that has arrived since.
+
+use gerrow_record::{
+    Digest, Event, FaultEvent, FaultPhase, Frame, GapCause, Note, Process, RecordedEvent, Role, Topology,
+};
+
+use super::AircraftChecker;
+use crate::Promise;
+use crate::clocks::judge_host_times;
+use crate::commands::{Effect, Ledger, MAX_EXECUTION_FRAMES};
+use crate::context::Context;
+use crate::coverage::describe_cause;
+use crate::evidence::{Progress, Subject};
+use crate::frames::tally::{Acceptance, Application, Tally};
+use crate::history::Snapshot;
+use crate::impairments::Kind;
+use crate::moment::Moment;
+use crate::report::{FaultOccurrence, MAX_LIST_LENGTH};
+
+impl AircraftChecker {
+    pub(super) fn judge_until(&mut self, due_ns: i64) {
+        loop {
+            let next_ns = self.delayed.front().map_or(due_ns, |event| event.aligned_ns.min(due_ns));
+            if let Some(tally) = self.tallies.pop_due(next_ns.saturating_sub(1)) {
+                self.judge_tally(tally);
+            } else if let Some(event) = self.delayed.pop_front_if(|event| event.aligned_ns <= due_ns) {
+                self.judge_event(event);
+            } else {
+                return;
+            }
+        }
+    }
+
+    fn judge_event(&mut self, event: RecordedEvent) {
+        let (process, time_ns, context) = (event.timed.process, event.aligned_ns, &mut self.context);
+        match &event.timed.event {
+            Event::Sent { frame, id } => {
+                let last = *frame + if id.is_some() { MAX_EXECUTION_FRAMES } else { 0 };
+                self.clocks.judge_own_time(context, &event, "started a send", Frame(0), last);
+                self.controllers.judge_send(context, &event, *frame, id.as_ref());
+            }
+            Event::Confirmed { frame, id } => self.controllers.add_confirmation(context, &event, *frame, id.as_ref()),
+            &Event::Applied { frame, offset_us, .. } => {
+                let Some(lane) = process.get_lane() else { return };
+                self.frames.lanes[lane].judge_applied(context, frame, time_ns);
+                self.clocks.judge_applied(context, &event, lane, frame, offset_us);
+                while let Some(tally) = self.tallies.pop_due(time_ns) {
+                    self.judge_tally(tally);
+                }
+            }
+            Event::Sample { frame, .. } => {
+                self.clocks.judge_own_time(context, &event, "sampled", *frame, Frame(u64::MAX));
+            }
+            Event::Missed { frame, count } => {
+                self.controllers.mark_disturbance(time_ns);
+                let Some(lane) = process.get_lane() else { return };
+                self.frames.lanes[lane].judge_missed(context, *frame..*frame + *count, time_ns);
+                let next = self.frames.count_marked(context, &self.evidence);
+                self.advance_evidence(next, time_ns);
+            }
+            Event::Recovered { frame, digest, output, setpoints } => {
+                let (frame, digest, output, setpoints) = (*frame, *digest, output.clone(), Some(*setpoints));
+                self.advance_evidence(frame + 1, time_ns);
+                let base = Snapshot { frame, digest, output, setpoints, state: None };
+                self.history.judge_recovery(&mut self.context, &self.evidence, base, time_ns);
+            }
+            Event::Clock { frame_time_ns } => self.clocks.set_clock(&event, *frame_time_ns),
+            Event::Started { .. } => {
+                self.forget_process_state(process);
+                self.rejoins.mark_start(process, time_ns);
+                process.get_lane().into_iter().for_each(|lane| self.frames.lanes[lane].mark_restart());
+                // A single lane that recovers no record continues from the genesis.
+                if process == Process::SURFACES && self.context.topology == Topology::ONE_LANE {
+                    self.controllers.set_active(Some(Process::CONTROLLERS[0]));
+                    self.history.add_base(Digest::GENESIS);
+                }
+            }
+            Event::Gap { event_count } => {
+                let is_byzantine = context.impairments.find_byzantine(time_ns).has_any(process);
+                let problem =
+                    (!is_byzantine).then(|| format!("the recorder dropped {event_count} events of {process}"));
+                self.judge_gap(process, problem);
+            }
+            Event::Unrecorded { cause, phase: FaultPhase::Start } => {
+                let (host, is_defect) = (event.clock.host, matches!(cause, GapCause::Damaged | GapCause::WriteFailed));
+                let is_new = self.last_gap.replace((host, time_ns)) != Some((host, time_ns));
+                let describe_gap = || format!("events of host {host} are absent: {}", describe_cause(*cause));
+                self.judge_gap(process, (is_defect && is_new).then(describe_gap));
+            }
+            &Event::Effect { ref id, action, sequence, frame, bound_frame } => {
+                let (moment, actuator) = (Moment::from_event(&event), action.get_actuator());
+                self.ledger.judge_effect(
+                    context,
+                    id,
+                    Effect { moment, actuator, frame, aligned_ns: time_ns, bound_frame },
+                );
+                self.ledger.mark_started(sequence, id);
+            }
+            Event::EffectFailed { sequence } => self.ledger.mark_failed(*sequence),
+            &Event::Executed { ref id, frame, bound_frame } if !context.has_effects && process.get_lane().is_none() => {
+                let (moment, actuator) = (Moment::from_event(&event), process);
+                self.ledger.judge_effect(
+                    context,
+                    id,
+                    Effect { moment, actuator, frame, aligned_ns: time_ns, bound_frame },
+                );
+            }
+            Event::Signed { order, .. } => {
+                Ledger::judge_signing(context, time_ns, self.frames.get_last_frame(), &order.id)
+            }
+            Event::Reported { id, state, reason } => {
+                self.ledger.add_outcome(context, time_ns, self.frames.get_last_frame(), id, *state, reason);
+            }
+            Event::LawFailed { .. } if !context.impairments.find_byzantine(time_ns).has_any(process) => {
+                if let Role::Channel(channel) = process.get_role() {
+                    self.ledger.add_law_failure(channel, time_ns);
+                }
+            }
+            _ => self.count_event(&event),
+        }
+    }
+
+    fn judge_tally(&mut self, mut tally: Tally) {
+        if !self.context.has_devices {
+            let accept = |&Application { moment, digest, .. }: &Application| Acceptance { moment, digest };
+            tally.acceptances = tally.applications.each_ref().map(|application| application.as_ref().map(accept));
+        }
+        let Tally { frame, digest, aligned_ns, .. } = tally;
+        let movement = tally.find_movement(self.context.topology.get_lane_majority());
+        self.frames.count_tally(&mut self.context, &self.evidence, &tally, movement);
+        self.advance_evidence(frame, aligned_ns);
+        self.last_tallied = Some(frame);
+
+        let (context, evidence) = (&mut self.context, &self.evidence);
+        let subject = Subject { frame, digest, aligned_ns, is_applied: true };
+        let support = evidence.judge_record(context, &subject);
+        tally.judge_agreement(context, support.vote);
+        judge_host_times(context, &tally, &support.samples);
+        let parent = tally.applications.iter().flatten().next().map(|application| application.parent);
+        let is_recomputed = self.history.judge_record(context, evidence, &subject, support.vote, parent);
+        let Some(movement) = movement else { return };
+
+        for (command, frame, aligned_ns) in self.history.judge_output(context, evidence, &subject) {
+            let (moment, actuator) = (movement.moment, Process::SURFACES);
+            self.ledger.add_application(&command, frame);
+            self.ledger.judge_effect(
+                context,
+                &command.id,
+                Effect { moment, actuator, frame, aligned_ns, bound_frame: frame },
+            );
+        }
+        let omitted_count =
+            support.vote.map_or(0, |vote| self.omissions.judge_output(context, evidence, &subject, vote));
+        if self.frames.is_counted(frame) {
+            context.report.frames.not_recomputed += u64::from(!is_recomputed);
+            context.report.frames.samples_omitted += omitted_count;
+        }
+        self.rejoins.judge_applied(context, frame, support.voters, aligned_ns);
+    }
+
+    fn advance_evidence(&mut self, next: Frame, aligned_ns: i64) {
+        let forgotten_through = self.history.get_forgotten_through();
+        self.evidence.advance_to(&Progress { next, aligned_ns, last_applied: self.last_tallied, forgotten_through });
+    }
+
+    fn judge_gap(&mut self, process: Process, problem: Option<String>) {
+        if let Some(detail) = problem {
+            self.context.add_violation(Promise::Record, self.frames.get_last_frame(), detail);
+        }
+        self.forget_process_state(process);
+        if let Some(lane) = process.get_lane() {
+            self.controllers.set_active(None);
+            self.frames.lanes[lane].mark_gap();
+        }
+    }
+
+    fn forget_process_state(&mut self, process: Process) {
+        if process == self.context.get_surface_recorder() {
+            self.frames.safe_state.mark_interruption();
+        }
+        self.clocks.forget_clock(process);
+        self.controllers.forget_confirmations(process);
+    }
+
+    /// Handles the events that only add to the report's counts.
+    fn count_event(&mut self, event: &RecordedEvent) {
+        let (process, time_ns) = (event.timed.process, event.aligned_ns);
+        let Context { report, impairments, .. } = &mut self.context;
+        match &event.timed.event {
+            Event::Counter { name, increment } => report.add_counter(name, *increment),
+            Event::Fault(fault) if fault.phase == FaultPhase::Start => self.count_fault(fault, time_ns),
+            Event::Fault(fault) => self.end_fault(fault, time_ns),
+            _ if impairments.find_byzantine(time_ns).has_any(process) => {}
+            Event::Note { note, .. } => {
+                *report.notes.entry(*note).or_default() += 1;
+                match note {
+                    Note::ClockJump => self.clocks.forget_anchor(process),
+                    Note::BecameActive => self.controllers.set_active(Some(process)),
+                    Note::RepairRequested | Note::FrameSkew => self.controllers.mark_disturbance(time_ns),
+                    _ => {}
+                }
+            }
+            Event::Switchover { subject, .. } => {
+                self.controllers.set_active(Some(*subject));
+                report.totals.switchovers += 1;
+                self.controllers.mark_disturbance(time_ns);
+            }
+            Event::Excluded { subject, frame } => {
+                // A paused controller judges the frame's votes when it resumes, which can be long after the fault.
+                let was_paused = impairments.find_affected(&[Kind::Pause], time_ns..=time_ns).has_any(process);
+                let time_ns = if was_paused { *self.frames.get_span(*frame..*frame + 1).end() } else { time_ns };
+                let is_healthy = !impairments.find_affected(&[Kind::Byzantine], time_ns..=time_ns).has_any(*subject);
+                report.totals.exclusions += 1;
+                report.totals.healthy_channels_excluded += u64::from(is_healthy);
+            }
+            Event::Readmitted { .. } => report.totals.readmissions += 1,
+            Event::DuplicateSuppressed { .. } => report.commands.counts.duplicates_suppressed += 1,
+            _ => {}
+        }
+    }
+
+    fn count_fault(&mut self, fault: &FaultEvent, time_ns: i64) {
+        let report = &mut self.context.report;
+        if let Some(point) = &fault.trigger_point {
+            *report.trigger_points.entry(point.clone()).or_default() += 1;
+        }
+        let frame = self.frames.get_frame_at(time_ns);
+        if report.fault_occurrences.len() < MAX_LIST_LENGTH {
+            let FaultEvent { target, kind, mode, entry, .. } = fault.clone();
+            let (aircraft, frame_index) = (self.context.aircraft, self.frames.get_frame_index(frame));
+            self.open_faults.push((report.fault_occurrences.len(), time_ns));
+            report.fault_occurrences.push(FaultOccurrence {
+                is_masked: false,
+                frame_index,
+                aircraft,
+                target,
+                kind,
+                mode,
+                entry,
+                duration_ms: None,
+            });
+        }
+        let index = self.frames.get_second(frame);
+        report.update_second(index, |second| *second.faults.entry(fault.kind.clone()).or_default() += 1);
+    }
+
+    fn end_fault(&mut self, fault: &FaultEvent, time_ns: i64) {
+        let occurrences = &mut self.context.report.fault_occurrences;
+        let is_start = |&mut (index, _): &mut (usize, i64)| {
+            (occurrences[index].entry, occurrences[index].target) == (fault.entry, fault.target)
+        };
+        let start = self.open_faults.extract_if(.., is_start).next();
+        if let Some((index, start_ns)) = start {
+            occurrences[index].duration_ms = Some(time_ns.abs_diff(start_ns) / 1_000_000);
+        }
+    }
+}

@@ -1,0 +1,233 @@
+//! Checks one aircraft's events as a stream.
+//!
+//! An event is judged against what other processes recorded around the same time, and the hosts' records are aligned
+//! only to within a few frames. So each event passes two stages. On arrival it is stored as evidence: votes, samples,
+//! faults. One second later, when everything near it has arrived, it is judged. Memory holds that second, a few
+//! minutes of faults, and one entry for each command ID.
+
+mod judgment;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use gerrow_law::{Law, select_replay_law};
+use gerrow_record::{ClockId, Event, Frame, GapCause, Manifest, Note, Process, RecordedEvent, Role, TimedEvent};
+
+use crate::Report;
+use crate::clocks::Clocks;
+use crate::commands::Ledger;
+use crate::context::Context;
+use crate::controllers::Controllers;
+use crate::coverage::CoverageTracker;
+use crate::evidence::{Evidence, Sample, Vote};
+use crate::frames::Frames;
+use crate::frames::tally::{Acceptance, Application, Tallies};
+use crate::history::{History, Snapshot};
+use crate::impairments::{Kind, SECOND_NS, create_span_before};
+use crate::moment::Moment;
+use crate::omissions::Omissions;
+use crate::rejoin::Rejoins;
+
+const JUDGMENT_DELAY_NS: i64 = SECOND_NS;
+
+#[derive(Clone)]
+pub struct AircraftChecker {
+    context: Context,
+    evidence: Evidence,
+    history: History,
+    frames: Frames,
+    clocks: Clocks,
+    /// The sensors' clocks as of the arriving event, since samples are not delayed.
+    sensor_clocks: Clocks,
+    controllers: Controllers,
+    rejoins: Rejoins,
+    ledger: Ledger,
+    delayed: VecDeque<RecordedEvent>,
+    omissions: Omissions,
+    coverage: CoverageTracker,
+    tallies: Tallies,
+    /// The index in the report and the start time of each listed fault that has not ended.
+    open_faults: Vec<(usize, i64)>,
+    /// The frame of the last tally that was judged.
+    last_tallied: Option<Frame>,
+    /// The host and the time of the last gap that was judged. The reader marks it for each of the host's processes.
+    last_gap: Option<(u32, i64)>,
+}
+
+impl AircraftChecker {
+    /// Uses the manifest's `version`, `kind`, `law`, `surface_lanes`, `conditions`, `host_count` and `placement`.
+    pub fn new(aircraft: u32, law: Arc<dyn Law>, manifest: &Manifest) -> Self {
+        Self {
+            context: Context::new(aircraft, manifest),
+            evidence: <_>::default(),
+            history: History::new(Some(select_replay_law(&law, &manifest.law))),
+            frames: Frames::new(),
+            clocks: <_>::default(),
+            sensor_clocks: <_>::default(),
+            controllers: <_>::default(),
+            rejoins: <_>::default(),
+            ledger: <_>::default(),
+            delayed: VecDeque::new(),
+            omissions: <_>::default(),
+            coverage: CoverageTracker::new(aircraft),
+            tallies: <_>::default(),
+            open_faults: Vec::new(),
+            last_tallied: None,
+            last_gap: None,
+        }
+    }
+
+    /// Takes the next event of a flight on one clock, in time order. The `Window` event must arrive within a second
+    /// of the start of its first frame, or earlier.
+    pub fn observe_event(&mut self, timed: TimedEvent) {
+        self.observe_recorded(RecordedEvent { clock: ClockId::default(), aligned_ns: timed.time_ns, timed });
+    }
+
+    /// As [`Self::observe_event`], for an event from a record on disk.
+    pub fn observe_recorded(&mut self, event: RecordedEvent) {
+        self.judge_until(event.aligned_ns.saturating_sub(JUDGMENT_DELAY_NS));
+        let (process, aligned_ns, moment) = (event.timed.process, event.aligned_ns, Moment::from_event(&event));
+        let previous_ns = self.coverage.get_last_time_ns(process).unwrap_or(i64::MIN);
+        self.coverage.observe_event(&event);
+        if let (Event::Sample { frame, .. }, Role::Sensor(_)) = (&event.timed.event, process.get_role())
+            && self.sensor_clocks.is_early(&event, *frame)
+        {
+            self.delayed.push_back(event.clone());
+        }
+        match (event.timed.event, process.get_role()) {
+            (Event::Vote { frame, digest, parent, inputs, output, .. }, Role::Channel(index)) => {
+                self.evidence.votes[index].push_entry(frame, aligned_ns, Vote { digest, parent, inputs, output });
+            }
+            (Event::Sample { frame, values }, Role::Sensor(index)) => {
+                self.evidence.samples[index].push_entry(frame, aligned_ns, Sample { values, moment });
+            }
+            (Event::OutputAccepted { frame, digest }, _) => {
+                self.context.has_devices = true;
+                if let Some(lane) = Process::DEVICES.iter().position(|&device| device == process) {
+                    self.tallies.add_acceptance(lane, frame, Acceptance { moment, digest });
+                }
+            }
+            (Event::Checkpoint { frame, digest, output, setpoints, state }, Role::Channel(_)) => {
+                let checkpoint = Snapshot { frame, digest, output, setpoints: Some(setpoints), state: Some(state) };
+                self.history.add_checkpoint(process, checkpoint);
+            }
+            (other, _) => {
+                let event = RecordedEvent { timed: TimedEvent { event: other, ..event.timed }, ..event };
+                self.store_evidence(&event, previous_ns);
+                self.delayed.push_back(event);
+            }
+        }
+    }
+
+    /// Judges what has arrived, and then continues under `manifest`.
+    pub(crate) fn change_manifest(&mut self, manifest: &Manifest) {
+        self.judge_until(i64::MAX);
+        self.context.change_manifest(manifest);
+    }
+
+    /// Without a `law`, the outputs from here on are not recomputed.
+    pub(crate) fn change_law(&mut self, law: Option<Arc<dyn Law>>) {
+        self.history.change_law(law);
+    }
+
+    /// Sets the measured interval ahead of its `Window` event.
+    pub fn set_window(&mut self, first_frame: Frame, frame_count: u64) {
+        self.frames.set_window(&mut self.context, first_frame..first_frame + frame_count);
+    }
+
+    pub fn finish_report(mut self) -> Report {
+        self.judge_until(i64::MAX);
+        let context = &mut self.context;
+        self.frames.judge_remainder(context, &self.evidence, self.coverage.get_end_ns().unwrap_or(i64::MAX));
+        self.rejoins.judge_remainder(context, self.frames.get_last_frame());
+        let is_interrupted = context.report.coverage.gap_counts.contains_key(&GapCause::Interrupted);
+        let client_end_ns = self.coverage.get_last_time_ns(Process::CLIENT).filter(|_| !is_interrupted);
+        self.build_report(client_end_ns)
+    }
+
+    /// As [`Self::finish_report`] for a flight that is cut short: it leaves out the clauses about the flight's end.
+    pub fn finish_safety_report(mut self) -> Report {
+        self.judge_until(i64::MAX);
+        self.build_report(None)
+    }
+
+    fn build_report(mut self, client_end_ns: Option<i64>) -> Report {
+        self.ledger.judge_remainder(&mut self.context, self.frames.get_last_frame(), client_end_ns);
+        let mut report = self.context.report;
+        report.coverage.merge_coverage(self.coverage.finish_coverage());
+        let count_notes = |note| report.notes.get(&note).copied().unwrap_or(0);
+        report.failures.f1 = count_notes(Note::FrameSkew);
+        report.failures.f3 = count_notes(Note::SampleMissed) + count_notes(Note::UplinkRelayed);
+        report.totals.aircraft = 1;
+        report.fault_occurrences.iter_mut().for_each(|fault| fault.is_masked = report.frames.missed == 0);
+        report.update_verdicts();
+        report
+    }
+
+    /// `previous_ns` is the time of the process's previous event.
+    fn store_evidence(&mut self, event: &RecordedEvent, previous_ns: i64) {
+        let (process, time_ns, context) = (event.timed.process, event.aligned_ns, &mut self.context);
+        let get_span = |duration_us| create_span_before(time_ns, duration_us);
+        match &event.timed.event {
+            Event::Window { first_frame, frame_count } => self.set_window(*first_frame, *frame_count),
+            &Event::Applied { frame, digest, parent, ref output, offset_us, .. } => {
+                let (moment, output) = (Moment::from_event(event), output.clone());
+                if let Some(lane) = process.get_lane() {
+                    self.tallies.add_application(
+                        lane,
+                        frame,
+                        Application { moment, digest, parent, output, offset_us },
+                    );
+                }
+            }
+            Event::Sent { frame, id: None } => {
+                if let Role::Controller(index) = process.get_role() {
+                    self.evidence.sends[index].push_entry(*frame, time_ns, ());
+                }
+            }
+            Event::SafeOutput { frame, entered: true } | Event::SafeState { frame, entered: true }
+                if process == context.get_surface_recorder() =>
+            {
+                self.frames.safe_state.add_entry(*frame, time_ns);
+            }
+            Event::Effect { .. } => context.has_effects = true,
+            Event::Fault(fault) => context.impairments.observe_fault(fault, context.topology, time_ns),
+            Event::Stall { duration_us } => {
+                context.impairments.add_stall(context.find_first_lane_neighbors(), get_span(*duration_us));
+            }
+            Event::PeerStall { subject, duration_us } => {
+                context.impairments.add_stall((*subject).into(), get_span(*duration_us));
+            }
+            Event::SlowSync { duration_us } => {
+                context.impairments.add_interval(process, Kind::SlowSync, get_span(*duration_us));
+            }
+            Event::Gap { .. } => {
+                // One process records a host's airframes and devices.
+                let devices = Process::DEVICES.into_iter().filter(|_| process == Process::AIRFRAME);
+                for subject in devices.chain([process]) {
+                    if process != Process::AIRFRAME || context.get_host(subject) == event.clock.host {
+                        context.impairments.add_interval(subject, Kind::Unrecorded, previous_ns..=time_ns);
+                    }
+                }
+            }
+            Event::Unrecorded { cause, phase } => {
+                context.impairments.observe_phase(process, Kind::Unrecorded, event.clock.host, *phase, time_ns);
+                if matches!(cause, GapCause::HostDown | GapCause::HostMissing) {
+                    context.impairments.add_disk_loss(process, time_ns);
+                }
+            }
+            Event::Started { .. } => {
+                self.sensor_clocks.forget_clock(process);
+                // Nothing records what happens to a disk between two boots.
+                if !context.are_faults_recorded() {
+                    context.impairments.add_disk_loss(process, time_ns);
+                }
+            }
+            Event::Clock { frame_time_ns } => self.sensor_clocks.set_clock(event, *frame_time_ns),
+            Event::Switchover { frame, .. } | Event::Note { frame, note: Note::StandbyDelivery } => {
+                self.ledger.add_takeover(*frame);
+            }
+            _ => self.ledger.observe_event(context, event),
+        }
+    }
+}

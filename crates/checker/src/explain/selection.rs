@@ -1,0 +1,112 @@
+//! Selects the events that belong in a timeline.
+
+use anyhow::Result;
+use gerrow_record::{AircraftReader, Event, FRAME_NS, FaultPhase, Frame, RecordedEvent};
+
+use crate::Coverage;
+use crate::coverage::visit_events;
+use crate::export::convert_effect;
+use crate::impairments::{Span, create_span_before, has_overlap};
+
+/// Returns the events that `is_subject` accepts, the faults and exclusions in force at the first of them, the
+/// circumstances between the first and the last, and the stalls within a frame of that interval.
+pub fn select_events(
+    aircraft: u32,
+    events: AircraftReader,
+    is_subject: impl Fn(&Event) -> bool,
+) -> Result<(Vec<RecordedEvent>, Coverage)> {
+    let (mut selected, mut length) = (Vec::<RecordedEvent>::new(), 0);
+    let coverage = visit_events(aircraft, events, |event| {
+        let event = convert_effect(event);
+        if is_subject(&event.timed.event) {
+            selected.push(event);
+            length = selected.len();
+        } else if get_stall_span(&event).is_some() {
+            selected.push(event);
+        } else if length > 0 {
+            selected.extend(is_circumstance(&event.timed.event).then_some(event));
+        } else if let Some(index) = selected.iter().position(|start| is_ended_by(start, &event)) {
+            selected.remove(index);
+        } else if is_lasting(&event.timed.event) {
+            selected.push(event);
+        }
+        Ok(())
+    })?;
+    let Some(first) = selected.iter().find(|event| is_subject(&event.timed.event)) else {
+        return Ok((Vec::new(), coverage));
+    };
+    // A stall is recorded at its end, which can precede all the events that it delayed, or follow them on another core.
+    let span = first.aligned_ns.saturating_sub(FRAME_NS)..=selected[length - 1].aligned_ns.saturating_add(FRAME_NS);
+    let is_relevant = |(index, event): &(usize, RecordedEvent)| {
+        get_stall_span(event).map_or(*index < length, |stall| has_overlap(&stall, &span))
+    };
+    Ok((selected.into_iter().enumerate().filter(is_relevant).map(|(_, event)| event).collect(), coverage))
+}
+
+/// Returns the interval of a stall of a machine or a disk.
+fn get_stall_span(event: &RecordedEvent) -> Option<Span> {
+    match event.timed.event {
+        Event::Stall { duration_us } | Event::PeerStall { duration_us, .. } | Event::SlowSync { duration_us } => {
+            Some(create_span_before(event.aligned_ns, duration_us))
+        }
+        _ => None,
+    }
+}
+
+fn is_lasting(event: &Event) -> bool {
+    match event {
+        Event::Fault(fault) => fault.phase == FaultPhase::Start,
+        _ => matches!(
+            event,
+            Event::Excluded { .. } | Event::SafeState { entered: true, .. } | Event::SafeOutput { entered: true, .. }
+        ),
+    }
+}
+
+fn is_ended_by(start: &RecordedEvent, end: &RecordedEvent) -> bool {
+    let is_same_process = start.timed.process == end.timed.process;
+    match (&start.timed.event, &end.timed.event) {
+        (Event::Fault(start), Event::Fault(end)) => {
+            end.phase == FaultPhase::End && (start.entry, start.target) == (end.entry, end.target)
+        }
+        (Event::Excluded { subject: excluded, .. }, Event::Readmitted { subject, .. }) => {
+            is_same_process && excluded == subject
+        }
+        (Event::Excluded { .. }, Event::Started { .. })
+        | (Event::SafeState { .. }, Event::SafeState { entered: false, .. })
+        | (Event::SafeOutput { .. }, Event::SafeOutput { entered: false, .. }) => is_same_process,
+        _ => false,
+    }
+}
+
+fn is_circumstance(event: &Event) -> bool {
+    use Event::*;
+    matches!(event, Fault(_) | Gap { .. } | SafeOutput { .. } | EffectFailed { .. } | Recovered { .. })
+        || matches!(event, Started { .. } | Switchover { .. } | SafeState { .. } | PeerRefused { .. })
+}
+
+pub fn has_frame(event: &Event, expected: Frame) -> bool {
+    use Event::*;
+    match *event {
+        Missed { frame, count } => (frame..frame + count).contains(&expected),
+        Sample { frame, .. }
+        | Vote { frame, .. }
+        | Bound { frame, .. }
+        | LawFailed { frame, .. }
+        | Sent { frame, .. }
+        | Confirmed { frame, .. }
+        | Switchover { frame, .. }
+        | Excluded { frame, .. }
+        | Readmitted { frame, .. }
+        | Applied { frame, .. }
+        | SafeState { frame, .. }
+        | SafeOutput { frame, .. }
+        | OutputAccepted { frame, .. }
+        | OutputDiscarded { frame, .. }
+        | RecordRefused { frame, .. }
+        | Executed { frame, .. }
+        | DuplicateSuppressed { frame, .. }
+        | Note { frame, .. } => frame == expected,
+        _ => false,
+    }
+}
