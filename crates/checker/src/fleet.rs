@@ -63,7 +63,7 @@ pub(crate) fn check_events(
             checker.change_manifest(manifest);
             if manifest.law != current.law {
                 let is_available = (&manifest.law.name, manifest.law.version) == (&latest.law.name, latest.law.version);
-                checker.change_law(is_available.then(|| select_replay_law(law, &manifest.law)));
+                checker.change_law(&manifest.law, is_available.then(|| select_replay_law(law, &manifest.law)));
             }
             current = manifest;
         }

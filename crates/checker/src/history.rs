@@ -8,7 +8,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use gerrow_law::{Law, Setpoints, Values};
+use gerrow_law::{Law, LawDescription, Setpoints, Values};
 use gerrow_record::{CommandSpec, Digest, Frame, Inputs, Process, ProcessSet};
 
 use crate::Promise;
@@ -61,10 +61,10 @@ pub struct History {
 }
 
 impl History {
-    pub fn new(law: Option<Arc<dyn Law>>) -> Self {
+    pub fn new(law: Arc<dyn Law>) -> Self {
         Self {
-            genesis: create_genesis(law.as_deref()),
-            law,
+            genesis: create_genesis(law.get_description(), Some(law.as_ref())),
+            law: Some(law),
             records: VecDeque::new(),
             last_output: (Digest::GENESIS, Frame(0), i64::MIN),
             bases: Vec::new(),
@@ -75,9 +75,9 @@ impl History {
     }
 
     /// One law can't continue from another's state.
-    pub fn change_law(&mut self, law: Option<Arc<dyn Law>>) {
+    pub fn change_law(&mut self, description: &LawDescription, law: Option<Arc<dyn Law>>) {
         self.records.iter_mut().for_each(|node| node.snapshot.state = None);
-        (self.genesis, self.checkpoints) = (create_genesis(law.as_deref()), <_>::default());
+        (self.genesis, self.checkpoints) = (create_genesis(description, law.as_deref()), <_>::default());
         self.law = law;
     }
 
@@ -298,11 +298,9 @@ fn describe_difference(law: &dyn Law, applied: &Values, recomputed: &Values) -> 
     }
 }
 
-fn create_genesis(law: Option<&dyn Law>) -> Node {
-    let snapshot = law.map(|law| {
-        let (output, setpoints) = (law.get_description().safe_output.clone(), law.get_description().initial_setpoints);
-        let state = law.initialize_state(&output, &setpoints).ok();
-        Snapshot { frame: Frame(0), digest: Digest::GENESIS, output, setpoints: Some(setpoints), state }
-    });
-    Node { snapshot: snapshot.unwrap_or_default(), ..<_>::default() }
+fn create_genesis(description: &LawDescription, law: Option<&dyn Law>) -> Node {
+    let (output, setpoints) = (description.safe_output.clone(), description.initial_setpoints);
+    let state = law.and_then(|law| law.initialize_state(&output, &setpoints).ok());
+    let snapshot = Snapshot { frame: Frame(0), digest: Digest::GENESIS, output, setpoints: Some(setpoints), state };
+    Node { snapshot, ..<_>::default() }
 }

@@ -1,5 +1,7 @@
 //! The short text that `run`, `sim` and `check` print.
 
+use gerrow_record::Note;
+
 use crate::{Histogram, Report};
 
 const MAX_PRINTED_VIOLATIONS: usize = 10;
@@ -104,6 +106,7 @@ pub(crate) fn list_figures(report: &Report) -> Vec<(&'static str, String)> {
                 (totals.exclusions, "exclusions"),
                 (totals.healthy_channels_excluded, "of a healthy channel"),
                 (totals.readmissions, "readmissions"),
+                (report.notes.get(&Note::LogEntryUndecodable).copied().unwrap_or(0), "undecodable log entries"),
                 (report.rejoin_frames.get_max(), "frames for the slowest rejoin"),
             ]),
         ),

@@ -217,7 +217,11 @@ impl<'a> SeriesReader<'a> {
         let starts_segment = previous.is_none() || self.previous_segment_index != block.segment_index;
         let failure_marker =
             previous.map(|previous| part.directory.get_path(SeriesFile::WriteFailed, previous.session));
-        Some(if starts_segment && number > 0 && number <= part.find_first_kept(&self.blocks.segments) {
+        let is_expired = match number {
+            0 => self.previous.is_none() && is_expected && self.parts.iter().any(|part| part.find_first_kept(&[]) > 0),
+            _ => starts_segment && number <= part.find_first_kept(&self.blocks.segments),
+        };
+        Some(if is_expired {
             GapCause::SizeBound
         } else if !is_expected || is_truncated {
             GapCause::Damaged

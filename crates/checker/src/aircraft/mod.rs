@@ -10,7 +10,7 @@ mod judgment;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use gerrow_law::{Law, select_replay_law};
+use gerrow_law::{Law, LawDescription, select_replay_law};
 use gerrow_record::{ClockId, Event, Frame, GapCause, Manifest, Note, Process, RecordedEvent, Role, TimedEvent};
 
 use crate::Report;
@@ -126,8 +126,8 @@ impl AircraftChecker {
     }
 
     /// Without a `law`, the outputs from here on are not recomputed.
-    pub(crate) fn change_law(&mut self, law: Option<Arc<dyn Law>>) {
-        self.history.change_law(law);
+    pub(crate) fn change_law(&mut self, description: &LawDescription, law: Option<Arc<dyn Law>>) {
+        self.history.change_law(description, law);
     }
 
     /// Sets the measured interval ahead of its `Window` event.

@@ -9,7 +9,7 @@ pub mod tally;
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use gerrow_record::{Frame, GapCause, Process};
+use gerrow_record::{Frame, GapCause, Process, ProcessSet};
 
 use self::lane::Lane;
 use self::misses::Activity;
@@ -135,10 +135,11 @@ impl Frames {
     pub fn judge_remainder(&mut self, context: &mut Context, evidence: &Evidence, end_ns: i64) {
         if let Some(window) = self.counted.clone().filter(|_| self.has_window) {
             let tail = self.next.unwrap_or_default().max(window.start)..window.end;
-            if self.get_frame_at(end_ns) + 1 >= window.end || self.count_frames(&tail) <= 1 {
+            let unrecorded = misses::find_unrecorded(context, i64::MAX..=i64::MAX) & ProcessSet::LANES;
+            let has_gap = unrecorded.count_members() as usize >= context.topology.get_lane_majority();
+            if has_gap || self.get_frame_at(end_ns) + 1 >= window.end || self.count_frames(&tail) <= 1 {
                 let lanes = &self.lanes[..context.topology.get_lanes().len()];
                 lanes.iter().for_each(|lane| lane.judge_remainder(context, window.end, end_ns));
-                let has_gap = !context.impairments.find_unrecorded(end_ns).is_empty();
                 if has_gap || self.get_frame_at(end_ns) > window.end || self.count_frames(&tail) > 1 {
                     self.count_unapplied(context, evidence, window.end, None);
                 }

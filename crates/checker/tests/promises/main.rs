@@ -1,6 +1,7 @@
 //! Each test edits a clean, synthetic flight so that it breaks one clause, or so that a stated condition excuses it.
 
 mod commands;
+mod coverage;
 mod files;
 mod flight;
 mod frames;
