@@ -22,7 +22,6 @@ pub struct Context {
     pub topology: Topology,
     /// In a version 1 record the devices wrote nothing, so the actuators' own events stand for theirs.
     pub has_devices: bool,
-    pub has_effects: bool,
     /// In a version 1 record a reset starts from its parent's output, and is optional after the safe state.
     pub resets_to_safe_output: bool,
     host_count: u32,
@@ -40,8 +39,7 @@ impl Context {
             kind,
             conditions,
             topology,
-            has_devices: false,
-            has_effects: false,
+            has_devices: manifest.version > 1,
             resets_to_safe_output: manifest.version > 1,
             host_count,
             hosts: std::array::from_fn(get_host),

@@ -54,7 +54,7 @@ pub(crate) fn check_events(
     }
     for event in &mut events {
         // Processes that differ in these fields refuse each other, so outputs under two manifests never interleave.
-        if let Event::Applied { .. } | Event::Recovered { .. } = event.timed.event
+        if let Event::Applied { .. } | Event::Recovered { .. } | Event::Executed { .. } = event.timed.event
             && let manifest = record.get_manifest_of(event.clock)
             && !std::ptr::eq(manifest, current)
             && (manifest.version, manifest.surface_lanes, &manifest.law)

@@ -18,7 +18,8 @@ use crate::moment::Moment;
 use crate::report::{FaultOccurrence, MAX_LIST_LENGTH};
 
 impl AircraftChecker {
-    pub(super) fn judge_until(&mut self, due_ns: i64) {
+    /// Judges the events up to `due_ns` now; everything near them must have arrived.
+    pub fn judge_until(&mut self, due_ns: i64) {
         loop {
             let next_ns = self.delayed.front().map_or(due_ns, |event| event.aligned_ns.min(due_ns));
             if let Some(tally) = self.tallies.pop_due(next_ns.saturating_sub(1)) {
@@ -55,7 +56,7 @@ impl AircraftChecker {
                 self.controllers.mark_disturbance(time_ns);
                 let Some(lane) = process.get_lane() else { return };
                 self.frames.lanes[lane].judge_missed(context, *frame..*frame + *count, time_ns);
-                let next = self.frames.count_marked(context, &self.evidence);
+                let next = self.frames.count_marked(context, &self.evidence, self.tallies.get_first_frame());
                 self.advance_evidence(next, time_ns);
             }
             Event::Recovered { frame, digest, output, setpoints } => {
@@ -97,7 +98,7 @@ impl AircraftChecker {
                 self.ledger.mark_started(sequence, id);
             }
             Event::EffectFailed { sequence } => self.ledger.mark_failed(*sequence),
-            &Event::Executed { ref id, frame, bound_frame } if !context.has_effects && process.get_lane().is_none() => {
+            &Event::Executed { ref id, frame, bound_frame } if !context.has_devices && process.get_lane().is_none() => {
                 let (moment, actuator) = (Moment::from_event(&event), process);
                 self.ledger.judge_effect(
                     context,

@@ -60,7 +60,7 @@ impl AircraftChecker {
         Self {
             context: Context::new(aircraft, manifest),
             evidence: <_>::default(),
-            history: History::new(Some(select_replay_law(&law, &manifest.law))),
+            history: History::new(select_replay_law(&law, &manifest.law)),
             frames: Frames::new(),
             clocks: <_>::default(),
             sensor_clocks: <_>::default(),
@@ -102,7 +102,6 @@ impl AircraftChecker {
                 self.evidence.samples[index].push_entry(frame, aligned_ns, Sample { values, moment });
             }
             (Event::OutputAccepted { frame, digest }, _) => {
-                self.context.has_devices = true;
                 if let Some(lane) = Process::DEVICES.iter().position(|&device| device == process) {
                     self.tallies.add_acceptance(lane, frame, Acceptance { moment, digest });
                 }
@@ -190,7 +189,6 @@ impl AircraftChecker {
             {
                 self.frames.safe_state.add_entry(*frame, time_ns);
             }
-            Event::Effect { .. } => context.has_effects = true,
             Event::Fault(fault) => context.impairments.observe_fault(fault, context.topology, time_ns),
             Event::Stall { duration_us } => {
                 context.impairments.add_stall(context.find_first_lane_neighbors(), get_span(*duration_us));

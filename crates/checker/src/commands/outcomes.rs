@@ -62,8 +62,8 @@ impl Effect {
 fn can_hide_effect(context: &Context, unrecorded: ProcessSet, actuator: Process) -> bool {
     unrecorded.has_any(match actuator.get_lane() {
         Some(_) => context.get_device_recorders().iter().copied().collect::<ProcessSet>() | ProcessSet::CHANNELS,
-        None if context.has_effects => Process::AIRFRAME.into(),
-        None => ProcessSet::from(actuator) | Process::AIRFRAME,
+        None if context.has_devices => Process::AIRFRAME.into(),
+        None => actuator.into(),
     })
 }
 

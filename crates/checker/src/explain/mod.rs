@@ -99,10 +99,13 @@ pub fn explain_frame(record: &Record, law: &Arc<dyn Law>, aircraft: u32, frame: 
             headings.push(format!("{} excluded {subject} in frame {excluded_frame}: {reason}.", event.timed.process));
         }
     }
-    let boundary_ns = events.iter().find_map(|event| match event.timed.event {
+    let boundaries_ns = events.iter().filter_map(|event| match event.timed.event {
         Event::Applied { offset_us, .. } => Some(event.aligned_ns.saturating_sub(i64::from(offset_us) * 1000)),
         _ => None,
     });
+    let mut boundaries_ns: Vec<_> = boundaries_ns.collect();
+    boundaries_ns.sort_unstable();
+    let boundary_ns = boundaries_ns.get(boundaries_ns.len() / 2).copied().filter(|_| report.frames.applied > 0);
     Ok(format_lines(record, headings, &coverage)
         + &format_timeline(&events, boundary_ns.unwrap_or(frame.get_start_ns()))?)
 }

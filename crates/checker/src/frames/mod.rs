@@ -121,12 +121,13 @@ impl Frames {
         (self.next, self.last_applied, self.missed_run_length) = (self.next.max(Some(frame + 1)), Some(frame), 0);
     }
 
-    /// Counts the frames that a majority of the lanes has passed. Returns the first frame without an outcome.
-    pub fn count_marked(&mut self, context: &mut Context, evidence: &Evidence) -> Frame {
+    /// Counts the frames that a majority of the lanes has passed, but not the `pending` one, which a slower lane has
+    /// still applied. Returns the first frame without an outcome.
+    pub fn count_marked(&mut self, context: &mut Context, evidence: &Evidence, pending: Option<Frame>) -> Frame {
         let mut next_frames = self.lanes.each_ref().map(Lane::get_next_frame);
         next_frames.sort_unstable();
         if let Some(end) = next_frames[next_frames.len() - context.topology.get_lane_majority()] {
-            self.count_unapplied(context, evidence, end, None);
+            self.count_unapplied(context, evidence, pending.map_or(end, |pending| pending.min(end)), None);
         }
         self.next.unwrap_or_default()
     }

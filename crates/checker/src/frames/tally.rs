@@ -116,6 +116,10 @@ impl Tallies {
         tally.acceptances[lane] = Some(acceptance);
     }
 
+    pub fn get_first_frame(&self) -> Option<Frame> {
+        self.0.front().map(|tally| tally.frame)
+    }
+
     pub fn pop_due(&mut self, due_ns: i64) -> Option<Tally> {
         self.0.pop_front_if(|tally| tally.aligned_ns <= due_ns)
     }

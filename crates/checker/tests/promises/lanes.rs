@@ -125,3 +125,11 @@ fn missed_frame_names_its_stage_and_its_silent_processes_and_stalled_hosts() {
         assert_eq!(get_run(&flight).stage, stage);
     }
 }
+
+#[test]
+fn slow_lane_may_apply_a_frame_that_its_peers_have_marked_missed() {
+    let mut flight = Flight::from_plan(create_plan());
+    mark_missed(&mut flight, &[0, 1], 1200);
+    LANES[..2].iter().for_each(|&lane| flight.get_event(lane, 1201, 0).time_ns = get_time_ns(1200, 350));
+    assert_eq!(flight.assert_clean().frames.lane_missed, 2);
+}
