@@ -54,9 +54,14 @@ impl LaneView {
         self.statuses[lane].as_ref().is_some_and(|status| status.frame >= frame)
     }
 
-    /// Returns the latest record known to be chosen.
+    /// Returns the latest record known to be chosen. A lane that has fallen silent may be the only one that knew its
+    /// lock, so only the lanes heard last count.
     pub fn get_lock(&self) -> Option<&CertifiedRecord> {
-        let locks = self.iter_statuses().filter_map(|status| Some(&status.sealed.as_ref()?.lock));
+        let newest = self.iter_statuses().map(|status| status.frame).max()?;
+        let locks = self
+            .iter_statuses()
+            .filter(|status| status.frame + 1 >= newest)
+            .filter_map(|status| Some(&status.sealed.as_ref()?.lock));
         locks.max_by_key(|lock| lock.record.frame)
     }
 

@@ -6,10 +6,10 @@
 //! | When | Its inputs |
 //! |---|---|
 //! | every expected sample is there | all that it holds |
-//! | its first round has asked the peers for the rest | two samples |
-//! | its second round has | one sample |
-//! | after a repair | also each choice that leaves out one disputed sample |
-//! | a repair has failed | also the same without a command that a peer lacks |
+//! | the peers have not supplied the rest in one round | two samples |
+//! | nor in two | one sample |
+//! | after a repair | also each choice that leaves out one sample on which a peer differs |
+//! | a repair has failed | also those without a sample or a command that a peer lacks |
 //!
 //! A faulty sensor can give the channels different samples, but they agree on the record without it.
 
@@ -158,8 +158,8 @@ impl Channel {
         let is_in_doubt =
             repair_round > 1 && inputs.command.as_ref().is_some_and(|command| !self.commands.is_agreed(command));
         let without_command = is_in_doubt.then(|| FrameInputs { command: None, ..inputs.clone() });
-        let disputed =
-            if self.parents.lanes.needs_every_path(self.frame) { self.samples.get_disputed_mask() } else { 0 };
+        let is_redundant = self.parents.lanes.needs_every_path(self.frame);
+        let disputed = if is_redundant { self.samples.get_disputed_mask(repair_round > 1) } else { 0 };
         for (inputs, note) in
             [(inputs, Note::RepairVote)].into_iter().chain(without_command.zip(Some(Note::FallbackVote)))
         {
@@ -312,8 +312,9 @@ impl Machine for Channel {
             context.send_message(missing, &Message::SampleRequest);
         }
         let is_chosen = self.parents.lanes.is_chosen(frame);
-        // Each round lowers the number of samples that the channel waits for.
-        let has_enough = |timer: &RoundTimer| is_complete || held.count_ones() + u32::from(timer.get_round(frame)) >= 3;
+        // The first round only asks, since a vote without the answer would compete with the vote that follows it.
+        let has_enough =
+            |timer: &RoundTimer| is_complete || held != 0 && held.count_ones() + u32::from(timer.get_round(frame)) > 3;
         let is_request = held != 0 && !is_chosen && !has_enough(&self.timer) && self.timer.poll_round(frame, context);
         self.send_exchange(parents[0], is_complete, is_request, context);
         if has_enough(&self.timer) {

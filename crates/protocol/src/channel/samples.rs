@@ -34,8 +34,8 @@ impl SampleSet {
 
     /// A direct sample's tag goes unchecked, since its datagram is authenticated.
     pub fn add_direct_sample(&mut self, sensor: usize, sample: Sample) {
-        self.last_heard[sensor] = self.frame;
         if sample.frame == self.frame {
+            self.last_heard[sensor] = self.frame;
             self.received_directly |= 1 << sensor;
             self.held[sensor].get_or_insert(sample);
         }
@@ -85,11 +85,14 @@ impl SampleSet {
             .is_some_and(|report| self.get_held_mask() & create_mask(|sensor| report[sensor].is_none()) != 0)
     }
 
-    /// Returns the held samples that some peer lacks or holds with other values.
-    pub fn get_disputed_mask(&self) -> SensorMask {
+    /// Returns the held samples that some peer holds with other values, or with `counts_absence` lacks.
+    pub fn get_disputed_mask(&self, counts_absence: bool) -> SensorMask {
         let values = self.get_values();
-        self.get_held_mask()
-            & create_mask(|sensor| self.peer_reports.iter().flatten().any(|report| report[sensor] != values[sensor]))
+        let is_disputed = |sensor: usize| {
+            let mut reported = self.peer_reports.iter().flatten().map(|report| &report[sensor]);
+            reported.any(|reported| *reported != values[sensor] && (counts_absence || reported.is_some()))
+        };
+        self.get_held_mask() & create_mask(is_disputed)
     }
 }
 

@@ -69,7 +69,8 @@ impl Tally {
         self.candidates.len() > 1
             && self.iter_votes(channel).any(|Candidate { record: own, .. }| {
                 agreed().any(|Candidate { record, .. }| {
-                    record.parent == own.parent && record.inputs == own.inputs && record != own
+                    (record.history, record.parent, &record.inputs) == (own.history, own.parent, &own.inputs)
+                        && record != own
                 })
             })
     }

@@ -9,6 +9,7 @@ mod frame_counterexamples;
 mod gateway_restart;
 mod harness;
 mod id_memory;
+mod lanes;
 mod limits;
 mod overload;
 mod rejoin;

@@ -1,0 +1,169 @@
+//! Three lanes: their agreement, their restarts, and the outcome of a setpoint.
+
+use gerrow_protocol::keys::Tag;
+use gerrow_protocol::message::Message;
+use gerrow_protocol::uplink::AircraftMode;
+use gerrow_record::{CommandAction, CommandState, Event, FRAME_NS, Note, Process, Refusal};
+
+use crate::harness::*;
+
+const LANES: [Process; 3] = Process::LANES;
+
+/// Returns the processes of each of the aircraft's six machines.
+fn list_machines() -> Vec<Vec<Process>> {
+    let sensing = Process::CHANNELS.into_iter().zip(Process::SENSORS);
+    let pairs = sensing.chain(Process::CONTROLLERS.into_iter().zip(LANES));
+    pairs.map(|(computer, other)| vec![computer, other]).chain([vec![LANES[2]]]).collect()
+}
+
+fn count_safe_states(aircraft: &Aircraft) -> usize {
+    aircraft.history.count_events(|event| matches!(event, Event::SafeState { entered: true, .. }))
+}
+
+fn is_applying(aircraft: &Aircraft, lane: Process) -> bool {
+    aircraft.history.events.iter().any(|(process, event)| {
+        *process == lane && matches!(event, Event::Applied { frame, .. } if *frame == aircraft.get_frame())
+    })
+}
+
+#[test]
+fn p4_machine_that_pauses_or_restarts_at_any_point_of_a_frame_costs_no_frame() {
+    for machine in list_machines() {
+        let mut aircraft = Aircraft::start_with_lanes();
+        let history = aircraft.get_applied_record().history;
+        aircraft.history.events.clear();
+        for (delay_ns, is_restart) in (19..30).flat_map(|index| [(index * 50_000, false), (index * 50_000, true)]) {
+            let context = format!("{machine:?}, delay_ns {delay_ns}, is_restart {is_restart}");
+            aircraft.run_for(delay_ns);
+            for &process in &machine {
+                if is_restart {
+                    aircraft.restart_process(process, Disk::Empty)
+                } else {
+                    aircraft.pause_process(process, 7 * FRAME_NS)
+                }
+            }
+            assert_eq!(aircraft.run_frames(10), 0, "{context}");
+            assert!(LANES.into_iter().all(|lane| is_applying(&aircraft, lane)), "{context}");
+        }
+        assert_eq!((aircraft.get_applied_record().history, count_safe_states(&aircraft)), (history, 0));
+        aircraft.run_frames(20);
+        assert_eq!(aircraft.get_status().surfaces.unwrap().missed_count, 0);
+    }
+}
+
+#[test]
+fn p3_dead_machine_costs_no_repair_and_no_setpoint() {
+    for machine in list_machines() {
+        let mut aircraft = Aircraft::start_with_lanes();
+        aircraft.history.events.clear();
+        machine.iter().for_each(|&process| aircraft.kill_process(process));
+        assert_eq!(aircraft.run_frames(100), 0, "{machine:?}");
+        aircraft.set_altitude("climb", 3500.0);
+        aircraft.wait_for_state("climb", CommandState::Executed, 1);
+        assert_eq!(aircraft.history.count_notes(Note::RepairRequested), 0, "{machine:?}");
+    }
+}
+
+#[test]
+fn p1_vote_whose_tag_only_one_lane_accepts_costs_no_frame() {
+    for valid_lane in 0..3 {
+        let mut aircraft = Aircraft::start_with_lanes();
+        aircraft.rewrite_packets(move |packet| match (packet.sender, &mut packet.message) {
+            (CHANNEL_C, Message::Vote(vote)) => {
+                (0..3).filter(|&lane| lane != valid_lane).for_each(|lane| vote.proof.0[lane] = Tag::default())
+            }
+            (CHANNEL_B, Message::Vote(_)) => packet.delay_ns = MILLISECOND_NS,
+            _ => {}
+        });
+        assert_eq!(aircraft.run_frames(50), 0);
+        let is_refusal = |event: &Event| matches!(event, Event::RecordRefused { reason: Refusal::NoQuorum, .. });
+        assert!(aircraft.history.count_events(is_refusal) >= 50);
+    }
+}
+
+#[test]
+fn p5_two_dead_lanes_give_the_safe_output_until_one_returns_empty() {
+    for (first, second) in [(0, 1), (1, 0), (0, 2), (2, 0), (1, 2), (2, 1)] {
+        let mut aircraft = Aircraft::start_with_lanes();
+        aircraft.set_altitude("climb", 3500.0);
+        aircraft.run_frames(20);
+        let before = aircraft.get_applied_record();
+        aircraft.kill_process(Process::GATEWAY);
+        [first, second].into_iter().for_each(|lane| aircraft.kill_process(LANES[lane]));
+        assert_eq!(aircraft.run_frames(50), 50);
+        assert_eq!(aircraft.history.surfaces_output, gerrow_law::create_reference_law().get_description().safe_output);
+        aircraft.restart_process(LANES[first], Disk::Empty);
+        aircraft.wait_until(12, |aircraft| aircraft.is_flying());
+        let after = aircraft.get_applied_record();
+        assert!(after.history > before.history && after.inputs.reset);
+        assert_eq!((after.parent, after.setpoints.altitude_m), (before.compute_digest(), 3500.0));
+        assert_eq!(aircraft.run_frames(50), 0);
+    }
+}
+
+#[test]
+fn p1_restarted_lane_does_not_continue_the_history_without_the_peer_that_knows_the_last_output() {
+    let mut aircraft = Aircraft::start_with_lanes();
+    aircraft.drop_packets(|packet| packet.receiver == LANES[1]);
+    assert_eq!(aircraft.run_frames(1), 0);
+    let history = aircraft.get_applied_record().history;
+    aircraft.clear_filters();
+    aircraft.kill_process(LANES[0]);
+    aircraft.restart_process(LANES[2], Disk::Empty);
+    assert_eq!(aircraft.run_frames(5), 5);
+    aircraft.wait_until(7, |aircraft| aircraft.is_flying());
+    assert!(aircraft.get_applied_record().history > history);
+}
+
+#[test]
+fn p5_lane_that_is_cut_off_from_its_peers_shows_no_safe_state() {
+    for lane in LANES {
+        let mut aircraft = Aircraft::start_with_lanes();
+        aircraft.wait_until(100, |aircraft| aircraft.get_status().mode == AircraftMode::Flying);
+        aircraft.drop_packets(move |packet| packet.receiver == lane && LANES.contains(&packet.sender));
+        for _ in 0..200 {
+            assert_eq!(aircraft.run_frames(1), 0, "{lane}");
+            assert_eq!(aircraft.get_status().mode, AircraftMode::Flying, "{lane}");
+        }
+    }
+}
+
+#[test]
+fn p3_setpoint_that_only_one_lane_applied_is_acknowledged_only_after_an_output() {
+    let mut aircraft = Aircraft::start_with_lanes();
+    aircraft
+        .drop_packets(|packet| packet.receiver == LANES[2] || packet.receiver == LANES[0] && packet.sender == LANES[1]);
+    aircraft.set_altitude("climb", 3500.0);
+    assert_eq!(aircraft.run_frames(1), 1);
+    let chosen_frame = aircraft.get_frame();
+    assert!(is_applying(&aircraft, LANES[1]));
+    assert_eq!(aircraft.run_frames(2), 2);
+    assert_ne!(aircraft.history.get_state("climb"), Some(CommandState::Executed));
+    aircraft.clear_filters();
+    aircraft.wait_for_state("climb", CommandState::Executed, 2);
+    assert_eq!(aircraft.history.find_record("climb").unwrap().executed_frame, Some(chosen_frame));
+}
+
+#[test]
+fn p2_setpoint_that_expires_in_the_safe_state_is_closed_only_on_the_word_of_every_lane() {
+    let mut aircraft = Aircraft::start_with_lanes();
+    aircraft.submit_order("climb", CommandAction::SetAltitude, Some(3500.0), 200);
+    [CHANNEL_A, CHANNEL_B].into_iter().for_each(|channel| aircraft.kill_process(channel));
+    aircraft.pause_process(LANES[2], 50 * FRAME_NS);
+    aircraft.run_frames(49);
+    assert!(!aircraft.history.get_state("climb").unwrap().is_final());
+    aircraft.wait_for_state("climb", CommandState::Refused, 20);
+}
+
+#[test]
+fn p2_single_lane_that_crashes_settles_the_setpoint_in_flight() {
+    for missed_count in [0] {
+        let mut aircraft = Aircraft::start_flying();
+        aircraft.drop_packets(|packet| matches!(packet.message, Message::Delivery(_)));
+        aircraft.set_altitude("climb", 3500.0);
+        aircraft.run_frames(missed_count);
+        aircraft.clear_filters();
+        aircraft.restart_process(Process::SURFACES, Disk::Empty);
+        aircraft.wait_for_state("climb", CommandState::Executed, 5);
+    }
+}
