@@ -72,7 +72,10 @@ impl AircraftChecker {
                 process.get_lane().into_iter().for_each(|lane| self.frames.lanes[lane].mark_restart());
                 // A single lane that recovers no record continues from the genesis.
                 if process == Process::SURFACES && self.context.topology == Topology::ONE_LANE {
-                    self.controllers.set_active(Some(Process::CONTROLLERS[0]));
+                    // In version 1 it also made the first controller the active one, with no event.
+                    if !self.context.has_devices {
+                        self.controllers.set_active(Some(Process::CONTROLLERS[0]));
+                    }
                     self.history.add_base(Digest::GENESIS);
                 }
             }
@@ -106,8 +109,8 @@ impl AircraftChecker {
                     Effect { moment, actuator, frame, aligned_ns: time_ns, bound_frame },
                 );
             }
-            Event::Signed { order, .. } => {
-                Ledger::judge_signing(context, time_ns, self.frames.get_last_frame(), &order.id)
+            Event::Signed { order, expiry, .. } => {
+                self.ledger.judge_signing(context, time_ns, self.frames.get_last_frame(), &order.id, *expiry)
             }
             Event::Reported { id, state, reason } => {
                 self.ledger.add_outcome(context, time_ns, self.frames.get_last_frame(), id, *state, reason);
@@ -197,6 +200,9 @@ impl AircraftChecker {
                 match note {
                     Note::ClockJump => self.clocks.forget_anchor(process),
                     Note::BecameActive => self.controllers.set_active(Some(process)),
+                    Note::BecameStandby => {
+                        self.controllers.set_active(Process::CONTROLLERS.into_iter().find(|&other| other != process))
+                    }
                     Note::RepairRequested | Note::FrameSkew => self.controllers.mark_disturbance(time_ns),
                     _ => {}
                 }

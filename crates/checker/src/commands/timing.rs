@@ -66,7 +66,16 @@ impl Ledger {
     }
 
     /// P5: an aircraft with one healthy channel gets no new command, once the gateway can know.
-    pub fn judge_signing(context: &mut Context, time_ns: i64, frame: Frame, id: &CommandId) {
+    pub fn judge_signing(&self, context: &mut Context, time_ns: i64, frame: Frame, id: &CommandId, expiry: Frame) {
+        // A renewal only extends a command that was already on its way.
+        if self
+            .commands
+            .get(id)
+            .and_then(|command| command.signatures.first())
+            .is_some_and(|first| first.expiry != expiry)
+        {
+            return;
+        }
         let since_ns = time_ns.saturating_sub(get_view_age_ns(context));
         let stopped = context.impairments.find_stopped(since_ns..=time_ns);
         let is_gateway_impaired = context.impairments.find_impaired(since_ns..=time_ns).has_any(Process::GATEWAY);
