@@ -6,7 +6,8 @@ use std::sync::Arc;
 use anyhow::Context;
 #[cfg(not(feature = "testbed"))]
 use gerrow_fleet::supervisor::FlightExecutor as Executor;
-use gerrow_fleet::supervisor::run_child;
+use gerrow_fleet::supervisor::{INVALID_SETTINGS_EXIT_CODE, run_child};
+use gerrow_gateway::InvalidSettings;
 use gerrow_law::Law;
 #[cfg(feature = "testbed")]
 use gerrow_testbed::runner::ScenarioExecutor as Executor;
@@ -19,6 +20,11 @@ pub struct Arguments {
 }
 
 pub fn run_command(Arguments { aircraft, process }: Arguments, law: &Arc<dyn Law>) -> anyhow::Result<ExitCode> {
-    run_child::<Executor>(law).with_context(|| format!("{process} of aircraft {aircraft}"))?;
-    Ok(ExitCode::SUCCESS)
+    match run_child::<Executor>(law).with_context(|| format!("{process} of aircraft {aircraft}")) {
+        Err(error) if error.is::<InvalidSettings>() => {
+            gerrow_runtime::print_warning!("error: {error:#}");
+            Ok(INVALID_SETTINGS_EXIT_CODE.into())
+        }
+        result => result.map(|()| ExitCode::SUCCESS),
+    }
 }

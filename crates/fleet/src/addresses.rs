@@ -4,7 +4,8 @@ use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4, ToSocketAddrs};
 
 use anyhow::{Context, bail, ensure};
 use gerrow_record::Process;
-use gerrow_runtime::{Endpoint, Peers};
+use gerrow_runtime::{Endpoint, Routes};
+use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use crate::{ApiAddress, Fleet, ProcessId};
@@ -31,36 +32,64 @@ pub struct ReplicaAddresses {
     pub api: SocketAddr,
 }
 
-/// A valid fleet with its host names resolved.
+/// Stands for every address of a host whose name has not resolved. The kernel sends nothing to port 0, so each user of
+/// an address sees such a host as one that is down.
+const UNRESOLVED_ADDRESS: SocketAddrV4 = SocketAddrV4::new(Ipv4Addr::UNSPECIFIED, 0);
+
+/// A valid fleet with the addresses of its hosts.
 #[derive(Clone, Debug)]
 pub struct AddressBook {
     pub fleet: Fleet,
-    host_addresses: Vec<Ipv4Addr>,
+    host_addresses: Vec<Option<Ipv4Addr>>,
 }
 
 impl AddressBook {
     pub fn resolve_hosts(fleet: Fleet) -> anyhow::Result<Self> {
+        let mut book = Self::create_unresolved(fleet)?;
+        book.resolve_remaining_hosts()?.into_iter().next().map_or(Ok(book), Err)
+    }
+
+    pub fn create_unresolved(fleet: Fleet) -> anyhow::Result<Self> {
         fleet.validate_ranges()?;
-        let host_addresses = fleet.hosts.iter().map(|host| resolve_host(host)).collect::<anyhow::Result<Vec<_>>>()?;
-        let is_loopback = host_addresses.iter().all(Ipv4Addr::is_loopback);
-        for (index, (host, address)) in fleet.hosts.iter().zip(&host_addresses).enumerate() {
+        Ok(Self { host_addresses: vec![None; fleet.hosts.len()], fleet })
+    }
+
+    /// Returns the errors of the lookups that failed. If the addresses contradict each other, it fails and keeps none.
+    pub fn resolve_remaining_hosts(&mut self) -> anyhow::Result<Vec<anyhow::Error>> {
+        let hosts = self.fleet.hosts.par_iter().zip(&self.host_addresses);
+        let results: Vec<_> = hosts.map(|(host, address)| address.map_or_else(|| resolve_host(host), Ok)).collect();
+        let resolved: Vec<_> = self
+            .fleet
+            .hosts
+            .iter()
+            .zip(&results)
+            .filter_map(|(host, result)| Some((host, *result.as_ref().ok()?)))
+            .collect();
+        let is_loopback = resolved.iter().all(|(_, address)| address.is_loopback());
+        for (index, (host, address)) in resolved.iter().enumerate() {
             ensure!(
                 !address.is_unspecified() && address.is_loopback() == is_loopback,
                 "host {host} resolves to {address}, which the other hosts can't reach; give its IPv4 address instead"
             );
-            if let Some(other) = host_addresses[..index].iter().position(|earlier| earlier == address) {
-                bail!("hosts {} and {host} both resolve to {address}", fleet.hosts[other]);
+            if let Some((other, _)) = resolved[..index].iter().find(|(_, earlier)| earlier == address) {
+                bail!("hosts {other} and {host} both resolve to {address}");
             }
         }
-        Ok(Self { fleet, host_addresses })
+        self.host_addresses = results.iter().map(|result| result.as_ref().ok().copied()).collect();
+        Ok(results.into_iter().filter_map(Result::err).collect())
+    }
+
+    pub fn list_unresolved_hosts(&self) -> Vec<usize> {
+        (0..self.host_addresses.len()).filter(|&host_index| self.host_addresses[host_index].is_none()).collect()
     }
 
     pub fn get_host_address(&self, host_index: usize) -> Ipv4Addr {
-        self.host_addresses[host_index]
+        *self.get_socket_address(host_index, 0).ip()
     }
 
     fn get_socket_address(&self, host_index: usize, port_offset: usize) -> SocketAddrV4 {
-        SocketAddrV4::new(self.get_host_address(host_index), self.fleet.base_port + port_offset as u16)
+        self.host_addresses[host_index]
+            .map_or(UNRESOLVED_ADDRESS, |ip| SocketAddrV4::new(ip, self.fleet.base_port + port_offset as u16))
     }
 
     /// Returns the endpoint of an onboard process, or of a gateway's replica: the one on host `own_host_index` if there
@@ -80,11 +109,12 @@ impl AddressBook {
     }
 
     /// A lane that the aircraft lacks gets the endpoint of the first.
-    pub fn get_peers(&self, aircraft: u32, own_host_index: usize) -> Peers {
-        std::array::from_fn(|index| {
+    pub fn get_routes(&self, aircraft: u32, own_host_index: usize) -> Routes {
+        let peers = std::array::from_fn(|index| {
             let process = self.fleet.topology.iter_peers().nth(index).unwrap_or(Process::SURFACES);
             self.get_endpoint(ProcessId { aircraft, process }, own_host_index)
-        })
+        });
+        Routes { peers, gateway_replicas: self.list_replicas(aircraft).iter().map(|replica| replica.link).collect() }
     }
 
     /// Returns the replicas of the aircraft's gateway.

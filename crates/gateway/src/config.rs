@@ -52,3 +52,8 @@ pub struct ReplicaLink {
     /// The key that it shares with this process.
     pub key: [u8; 32],
 }
+
+/// An error in the user's settings, which no restart fixes.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct InvalidSettings(pub String);

@@ -26,7 +26,7 @@ use anyhow::{Context, Result, bail, ensure};
 use gerrow_protocol::uplink::Uplink;
 use gerrow_record::TimedEvent;
 
-pub use config::{AircraftLink, GatewayConfig, ReplicaLink};
+pub use config::{AircraftLink, GatewayConfig, InvalidSettings, ReplicaLink};
 pub use driver::UplinkNode;
 use driver::{Committer, Driver, Effects};
 pub use handle::Gateway;

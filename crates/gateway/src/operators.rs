@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
 use utoipa::ToSchema;
 
+use crate::InvalidSettings;
 use crate::api::ApiError;
 
 const TOKEN_FILE_VERSION: u32 = 1;
@@ -184,9 +185,11 @@ impl Authenticator {
         let tokens = TokenFile::read_file(&path)?;
         ensure!(
             is_loopback || tokens.is_some(),
-            "listening beyond loopback requires operator tokens; create one with \
-             `gerrow token add NAME --rights command --token-file {}`",
-            path.display()
+            InvalidSettings(format!(
+                "listening beyond loopback requires operator tokens; create one with \
+                 `gerrow token add NAME --rights command --token-file {}`",
+                path.display()
+            ))
         );
         Ok(Self { path, cache: Mutex::new((None, tokens)) })
     }

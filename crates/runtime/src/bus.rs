@@ -228,7 +228,6 @@ fn send_batch(socket: &UdpSocket, batch: &[(SocketAddrAny, [IoSlice; 2])]) {
 
 #[cfg(test)]
 mod tests {
-    use std::io::IoSlice;
     use std::net::Ipv4Addr;
 
     use gerrow_protocol::keys::{KeyRing, derive_key_rings};

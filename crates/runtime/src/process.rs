@@ -75,10 +75,3 @@ pub fn take_inherited_files() -> io::Result<[File; 2]> {
     rustix::stdio::dup2_stdout(io::stderr())?;
     Ok(files.map(File::from))
 }
-
-/// Lowers the calling thread's real-time priority by one, if it has one.
-pub fn lower_realtime_priority() {
-    if let Some(priority) = crate::system::get_realtime_priority() {
-        let _ = set_realtime_priority(priority - 1);
-    }
-}

@@ -62,14 +62,17 @@ pub fn run_child<E: Executor>(law: &Arc<dyn Law>) -> anyhow::Result<()> {
     }
     recorder.record_event(launch.aircraft, start_ns, &Event::Started { pid: std::process::id() });
     let drivers = Drivers::open_devices(&launch, &shared_file, law.get_description())?;
-    drop(shared_file);
     let membership = launch.memberships.first().context("the process is on no aircraft's bus")?;
-    E::run_onboard(OnboardProcess { launch: &launch, membership, drivers, recorder, law })
+    let route_memory = membership.route_mailbox.clone().map(|region| SharedMemory::map_file(&shared_file, region));
+    let route_updates = route_memory.transpose()?.map(Mailbox::new);
+    drop(shared_file);
+    E::run_onboard(OnboardProcess { launch: &launch, membership, route_updates, drivers, recorder, law })
 }
 
 pub struct OnboardProcess<'a> {
     pub launch: &'a Launch,
     membership: &'a Membership,
+    route_updates: Option<Mailbox>,
     drivers: Drivers,
     recorder: Recorder,
     law: &'a Arc<dyn Law>,
@@ -88,10 +91,10 @@ impl OnboardProcess<'_> {
         wrap_node: impl FnOnce(NodeConfig, Arc<dyn Law>, &dyn Fn(NodeConfig, Arc<dyn Law>) -> OnboardNode) -> N,
         mut finish_actions: impl FnMut(&mut N),
     ) -> anyhow::Result<()> {
-        let Self { launch, membership, drivers, recorder, law } = self;
+        let Self { launch, membership, route_updates, drivers, recorder, law } = self;
         let (ring, mut config) = (recorder.get_ring().clone(), launch.create_node_config(membership)?);
         let bus = Bus::bind_endpoint(
-            Router::new(membership.keys.clone(), membership.routes.clone(), None),
+            Router::new(membership.keys.clone(), membership.routes.clone(), route_updates),
             launch.uses_plain_calls,
         )?;
         let (event_loop, stored_entries) =

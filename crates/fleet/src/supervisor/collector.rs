@@ -141,7 +141,7 @@ fn print_refusal(Entry { aircraft, process, mut bytes }: Entry<'_>, printed: &mu
     if let Some((_, Event::PeerRefused { peer, reason })) = decode_entry(&mut bytes)
         && printed.insert((peer, reason.clone()))
     {
-        gerrow_runtime::print_warning!("warning: {process} of aircraft {aircraft} refuses {peer}: {reason}");
+        super::log::log_warning(format_args!("warning: {process} of aircraft {aircraft} refuses {peer}: {reason}"));
     }
 }
 

@@ -5,7 +5,7 @@
 //! all rings keeps the supervisor's descriptor table, which every spawn copies, small.
 
 use std::fs::File;
-use std::io::{ErrorKind, Read, Seek, Write};
+use std::io::{ErrorKind, PipeWriter, Read, Seek, Write};
 use std::net::SocketAddr;
 use std::ops::Range;
 use std::os::unix::process::CommandExt;
@@ -53,6 +53,8 @@ pub struct Launch {
 pub struct Membership {
     pub keys: KeyRing,
     pub routes: Routes,
+    /// Where it gets new routes. `None` if every host name had resolved at the start.
+    pub route_mailbox: Option<Region>,
     pub clock_offset_ns: i64,
     /// Where it gets the messages of `Supervisor::post_message`. `None` outside scenarios.
     pub mailbox: Option<Region>,
@@ -70,14 +72,19 @@ pub struct GatewayLaunch {
 
 impl Launch {
     /// Starts `gerrow node` and returns its pid. The child is killed when the calling thread exits.
-    pub fn spawn_process(&self, executable: &Executable, shared_file: &File) -> anyhow::Result<u32> {
+    pub fn spawn_process(
+        &self,
+        executable: &Executable,
+        shared_file: &File,
+        output: &PipeWriter,
+    ) -> anyhow::Result<u32> {
         let mut launch_file = File::from(memfd_create("gerrow-launch", MemfdFlags::CLOEXEC)?);
         launch_file.write_all(&postcard::to_stdvec(self)?)?;
         launch_file.rewind()?;
         // A process group of its own keeps Ctrl-C from the child, so that the supervisor decides the order of stopping.
         let mut command = executable.create_command();
         command.arg0("gerrow").args(["node", &self.aircraft.to_string(), self.process.get_name()]).process_group(0);
-        command.stdin(launch_file).stdout(shared_file.try_clone()?);
+        command.stdin(launch_file).stdout(shared_file.try_clone()?).stderr(output.try_clone()?);
         // Without the capability, the resource limit may still permit the priority.
         let _ = set_priority_capability_inherited(self.priority.is_some());
         // The gateway faces operators' networks and contains C code, so its stack and heap addresses stay random.

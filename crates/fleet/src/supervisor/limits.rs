@@ -7,6 +7,7 @@ use anyhow::{Context, ensure};
 use gerrow_runtime::process::find_max_realtime_priority;
 use rustix::process::{Resource, Rlimit, getrlimit, getuid, setrlimit};
 
+use super::log::log_warning;
 use super::scheduling::MIN_FRAME_PRIORITY;
 
 /// 40 aircraft. More would saturate the core, and at real-time priority starve the rest of the machine.
@@ -61,12 +62,29 @@ pub fn prepare_machine(process_count: usize, core_count: usize, mavlink_socket_c
 pub fn check_permitted_priority() -> i32 {
     let priority = find_max_realtime_priority().unwrap_or(0);
     if priority < MIN_FRAME_PRIORITY {
-        gerrow_runtime::print_warning!(
+        log_warning(format_args!(
             "warning: real-time priority {MIN_FRAME_PRIORITY} is not permitted, so other load can cost frames; raise \
              `ulimit -Hr` to 50 (LimitRTPRIO= under systemd), or run `setcap cap_sys_nice+ep` on the executable"
-        );
+        ));
+    }
+    let [runtime_us, period_us] =
+        ["runtime", "period"].map(|name| read_field(&format!("/proc/sys/kernel/sched_rt_{name}_us"), ""));
+    if let Some(warning) = format_throttling_warning(runtime_us, period_us).filter(|_| priority > 0) {
+        log_warning(warning);
     }
     priority
+}
+
+/// `runtime_us` is `None` for -1, which turns throttling off.
+fn format_throttling_warning(runtime_us: Option<u64>, period_us: Option<u64>) -> Option<String> {
+    let (runtime_ms, period_ms) = (runtime_us? / 1000, period_us? / 1000);
+    (runtime_ms < period_ms).then(|| {
+        format!(
+            "warning: the kernel may stop a core's frames for {} ms once real-time work takes {runtime_ms} of \
+             {period_ms} ms; turn that off with `sysctl kernel.sched_rt_runtime_us=-1`",
+            period_ms - runtime_ms
+        )
+    })
 }
 
 /// Returns `address` with a free port in place of port 0, or an error if it can't be bound.
@@ -90,4 +108,16 @@ fn raise_limit(resource: Resource) -> u64 {
 pub fn read_field(path: &str, prefix: &str) -> Option<u64> {
     let text = fs::read_to_string(path).ok()?;
     text.lines().find_map(|line| line.strip_prefix(prefix)?.split_whitespace().next()?.parse().ok())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_effective_throttling_gets_a_warning() {
+        assert!(format_throttling_warning(Some(950_000), Some(1_000_000)).unwrap().contains("for 50 ms"));
+        assert_eq!(format_throttling_warning(Some(1_000_000), Some(1_000_000)), None);
+        assert_eq!(format_throttling_warning(None, Some(1_000_000)), None);
+    }
 }

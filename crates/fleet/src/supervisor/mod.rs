@@ -6,27 +6,32 @@
 mod child;
 mod collector;
 mod devices;
+mod hang;
 mod launch;
 mod limits;
+mod log;
 mod options;
 mod plan;
+mod resolver;
 mod scheduling;
 mod service;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
+use std::io::PipeWriter;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::process::ExitStatus;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::thread;
+use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use gerrow_law::LawDescription;
 use gerrow_record::{DEFAULT_MAX_RECORD_BYTES, Manifest, Process, RecordWriter};
 use gerrow_runtime::Mailbox;
+use gerrow_runtime::files::create_directory_durably;
 use gerrow_runtime::process::{ChildExit, Executable, read_cpu_time_ns, reap_child};
 use gerrow_runtime::recorder::{Progress, Ring};
 use rayon::prelude::*;
@@ -38,11 +43,13 @@ use signal_hook::consts::SIGCHLD;
 pub use self::child::{Executor, FlightExecutor, GatewayProcess, OnboardProcess, run_child};
 pub use self::collector::EventSender;
 use self::collector::{Collector, Source};
+pub use self::hang::Hang;
+use self::hang::{ObservedWork, detect_hang};
 pub use self::launch::Launch;
 pub use self::options::RuntimeOptions;
 use self::plan::Plan;
-pub use self::service::run_service;
-use crate::{Fleet, HostKeys, ProcessId};
+pub use self::service::{INVALID_SETTINGS_EXIT_CODE, run_service};
+use crate::{AddressBook, Fleet, HostKeys, ProcessId};
 
 /// A spawn mostly waits for the child's `exec`, so a large fleet starts faster with many at once.
 const SPAWNER_THREAD_COUNT: usize = 16;
@@ -114,6 +121,7 @@ struct Child {
     /// Set until the process is reaped, so it never names another process.
     pid: Option<u32>,
     start_count: u64,
+    observed_work: Option<ObservedWork>,
 }
 
 /// A method that takes a [`ProcessId`] does nothing, or returns `None`, if the process is on another host. A gateway
@@ -126,40 +134,55 @@ pub struct Supervisor {
     /// A child dies with the thread that started it, so these threads live as long as the supervisor.
     spawners: rayon::ThreadPool,
     collector: Option<Collector>,
+    /// The children's standard error, and its reader. Only `drop` removes it.
+    child_output: Option<(PipeWriter, JoinHandle<()>)>,
     has_child_signal: Arc<AtomicBool>,
+    last_hang_scan: Instant,
     reaped_cpu_time: CpuTime,
     _directory_lock: File,
 }
 
 impl Supervisor {
-    /// Checks the machine and opens the record. No process runs until [`Self::start_processes`].
-    pub fn new(config: SupervisorConfig) -> anyhow::Result<Self> {
+    /// Checks the machine and locks the directory. No process runs until [`Self::start_processes`].
+    pub fn new(config: SupervisorConfig, addresses: AddressBook) -> anyhow::Result<Self> {
         let directory_lock = lock_directory(&config.directory)?;
-        let plan = Plan::new(config)?;
+        let plan = Plan::new(config, addresses)?;
         let executable = Executable::open_own().context("cannot read this executable")?;
-        let (mut children, mut sources) = (BTreeMap::new(), Vec::new());
+        let mut children = BTreeMap::new();
         for (&id, region) in &plan.rings {
             let ring = Ring::new(plan.get_memory(region));
-            sources.push(Source { aircraft: plan.list_recorded_aircraft(id), process: id.process, ring: ring.clone() });
-            children.insert(id, Child { replies: ring.get_reply_mailbox(), ring, pid: None, start_count: 0 });
+            children.insert(
+                id,
+                Child { replies: ring.get_reply_mailbox(), ring, pid: None, start_count: 0, observed_work: None },
+            );
         }
-        let SupervisorConfig { fleet, host_index, directory, max_record_bytes, .. } = &plan.config;
-        let aircraft_count = fleet.list_aircraft(*host_index).len() as u32;
-        let writer = RecordWriter::open_directory(directory, aircraft_count, *max_record_bytes)?;
         Ok(Self {
-            collector: Some(Collector::start_threads(sources, writer, fleet.aircraft_count)?),
+            collector: None,
             plan,
             executable,
             children,
             owners: BTreeMap::new(),
             spawners: rayon::ThreadPoolBuilder::new().num_threads(SPAWNER_THREAD_COUNT).build()?,
+            child_output: Some(log::forward_child_output()?),
+            last_hang_scan: Instant::now(),
             has_child_signal: create_signal_flag(&[SIGCHLD])?,
             reaped_cpu_time: CpuTime::default(),
             _directory_lock: directory_lock,
         })
     }
 
+    /// Opens the record and starts all of the host's processes.
     pub fn start_processes(&mut self) -> anyhow::Result<()> {
+        let create_source = |(&id, child): (&ProcessId, &Child)| Source {
+            aircraft: self.plan.list_recorded_aircraft(id),
+            process: id.process,
+            ring: child.ring.clone(),
+        };
+        let sources = self.children.iter().map(create_source).collect();
+        let SupervisorConfig { fleet, host_index, directory, max_record_bytes, .. } = &self.plan.config;
+        let aircraft_count = fleet.list_aircraft(*host_index).len() as u32;
+        let writer = RecordWriter::open_directory(directory, aircraft_count, *max_record_bytes)?;
+        self.collector = Some(Collector::start_threads(sources, writer, fleet.aircraft_count)?);
         self.spawn_processes(&self.iter_processes().collect::<Vec<_>>())
     }
 
@@ -225,7 +248,7 @@ impl Supervisor {
     }
 
     pub fn get_event_sender(&self) -> EventSender {
-        self.collector.as_ref().expect("only `finish_record` removes the collector").events.clone()
+        self.collector.as_ref().expect("the processes have been started").events.clone()
     }
 
     /// Replaces the message in the process's mailbox, which outlives the process. A gateway has one for each aircraft.
@@ -274,6 +297,26 @@ impl Supervisor {
         // One call for any child would scan them all without being preemptible, and hold up a core's frames.
         let exits: Vec<_> = self.owners.keys().filter_map(|&pid| reap_child(pid)).collect();
         exits.into_iter().filter_map(|exit| Some((self.account_exit(exit)?, exit.status))).collect()
+    }
+
+    /// Sends SIGKILL to each hung process, and returns those.
+    pub fn kill_hung_processes(&mut self) -> Vec<(ProcessId, Hang)> {
+        if self.last_hang_scan.elapsed() < hang::SCAN_INTERVAL {
+            return Vec::new();
+        }
+        self.last_hang_scan = Instant::now();
+        let scan_child = |(&id, child): (&ProcessId, &mut Child)| {
+            Some((id, detect_hang(&mut child.observed_work, id.process, child.pid?, child.ring.get_work_start_ns())?))
+        };
+        let hung: Vec<_> = self.children.iter_mut().filter_map(scan_child).collect();
+        hung.iter().for_each(|&(id, _)| self.kill_process(id));
+        hung
+    }
+
+    /// Returns the processes that must be restarted to use `addresses`.
+    pub fn update_addresses(&mut self, addresses: AddressBook) -> Vec<ProcessId> {
+        self.plan.update_addresses(addresses);
+        self.iter_processes().filter(|id| !id.process.is_onboard()).collect()
     }
 
     pub fn measure_cpu_time(&self) -> CpuTime {
@@ -328,15 +371,20 @@ impl Supervisor {
 
     fn account_exit(&mut self, exit: ChildExit) -> Option<ProcessId> {
         let id = self.owners.remove(&exit.pid)?;
-        self.children.get_mut(&id)?.pid = None;
+        let child = self.children.get_mut(&id)?;
+        child.pid = None;
+        child.ring.set_work_start(None);
         self.reaped_cpu_time.add_time(id.process, exit.cpu_time_ns);
         Some(id)
     }
 
     fn spawn_processes(&mut self, ids: &[ProcessId]) -> anyhow::Result<()> {
+        let (output, _) = self.child_output.as_ref().expect("only `drop` removes the output");
         let spawn_process = |&id: &ProcessId| {
             let launch = self.plan.create_launch(id, self.children[&id].start_count);
-            launch.spawn_process(&self.executable, &self.plan.shared_file).with_context(|| format!("cannot start {id}"))
+            launch
+                .spawn_process(&self.executable, &self.plan.shared_file, output)
+                .with_context(|| format!("cannot start {id}"))
         };
         let results: Vec<_> = self.spawners.install(|| ids.par_iter().map(spawn_process).collect());
         for (&id, result) in ids.iter().zip(&results) {
@@ -360,6 +408,8 @@ impl Drop for Supervisor {
     fn drop(&mut self) {
         self.stop_processes();
         let _ = self.collector.take().map(Collector::finish_record);
+        // The children's last lines may explain an error that is about to be printed.
+        let _ = self.child_output.take().map(|(_, reader)| reader).map(JoinHandle::join);
     }
 }
 
@@ -374,7 +424,7 @@ pub fn create_signal_flag(signals: &[i32]) -> anyhow::Result<Arc<AtomicBool>> {
 
 /// Creates `directory`, and keeps other supervisors out of it until the result is dropped.
 pub fn lock_directory(directory: &Path) -> anyhow::Result<File> {
-    let open_directory = || fs::create_dir_all(directory).and_then(|()| File::open(directory));
+    let open_directory = || create_directory_durably(directory).and_then(|()| File::open(directory));
     let file = open_directory().with_context(|| format!("cannot create the directory {}", directory.display()))?;
     let is_locked = matches!(file.try_lock(), Err(fs::TryLockError::WouldBlock));
     ensure!(!is_locked, "another fleet is running in {}; stop it or choose another directory", directory.display());

@@ -14,7 +14,7 @@ use gerrow_record::{Process, Role};
 use gerrow_runtime::clock::measure_wall_offset_ns;
 use gerrow_runtime::process::list_allowed_cores;
 use gerrow_runtime::recorder::Ring;
-use gerrow_runtime::{PAGE_BYTES, Routes, SharedMemory, bind_socket};
+use gerrow_runtime::{Mailbox, PAGE_BYTES, SharedMemory, bind_socket};
 
 use super::devices::DeviceLaunch;
 use super::launch::{GatewayLaunch, Launch, Membership, Region};
@@ -29,6 +29,7 @@ const DEVICE_RING_BYTES: usize = 8 << 10;
 const GATEWAY_RING_BYTES: usize = 2 << 20;
 /// A gateway has one fault mailbox for each aircraft.
 const GATEWAY_MAILBOX_BYTES: usize = 2048;
+const ROUTE_MAILBOX_BYTES: usize = 512;
 
 pub struct Plan {
     pub config: SupervisorConfig,
@@ -41,6 +42,8 @@ pub struct Plan {
     pub gateways: BTreeMap<u32, GatewayLaunch>,
     /// Empty outside scenarios.
     pub mailboxes: BTreeMap<ProcessId, Region>,
+    /// By aircraft.
+    route_mailboxes: BTreeMap<u32, Region>,
     memory: SharedMemory,
     devices: DeviceLaunch,
     addresses: AddressBook,
@@ -51,9 +54,8 @@ pub struct Plan {
 }
 
 impl Plan {
-    pub fn new(config: SupervisorConfig) -> anyhow::Result<Self> {
+    pub fn new(config: SupervisorConfig, addresses: AddressBook) -> anyhow::Result<Self> {
         let (fleet, options) = (&config.fleet, RuntimeOptions::read_environment()?);
-        let addresses = AddressBook::resolve_hosts(fleet.clone())?;
         config.keys.validate_owners(fleet, config.host_index)?;
 
         let mut size_bytes = 0;
@@ -85,6 +87,12 @@ impl Plan {
                 };
                 mailboxes.insert(id, region);
             }
+        }
+        let mut route_mailboxes = BTreeMap::new();
+        if !addresses.list_unresolved_hosts().is_empty() {
+            let aircraft_numbers = fleet.list_aircraft(config.host_index).into_iter();
+            route_mailboxes
+                .extend(aircraft_numbers.map(|aircraft| (aircraft, allocate_region(ROUTE_MAILBOX_BYTES, 8))));
         }
 
         let mut usable_cores = list_allowed_cores()?;
@@ -124,11 +132,21 @@ impl Plan {
             assignments,
             gateways,
             mailboxes,
+            route_mailboxes,
             memory,
             devices,
             addresses,
             options,
         })
+    }
+
+    /// Gives the onboard processes their new routes. A gateway and the device process get theirs at their next start.
+    pub fn update_addresses(&mut self, addresses: AddressBook) {
+        for (&aircraft, region) in &self.route_mailboxes {
+            let routes = addresses.get_routes(aircraft, self.config.host_index);
+            Mailbox::new(self.get_memory(region)).post_message(&routes).expect("the routes fit their mailbox");
+        }
+        self.addresses = addresses;
     }
 
     pub fn get_memory(&self, region: &Region) -> SharedMemory {
@@ -163,15 +181,8 @@ impl Plan {
         let create_membership = |aircraft| {
             Some(Membership {
                 keys: config.keys.get_ring(ProcessId { aircraft, process })?.clone(),
-                routes: Routes {
-                    peers: self.addresses.get_peers(aircraft, config.host_index),
-                    gateway_replicas: self
-                        .addresses
-                        .list_replicas(aircraft)
-                        .iter()
-                        .map(|replica| replica.link)
-                        .collect(),
-                },
+                routes: self.addresses.get_routes(aircraft, config.host_index),
+                route_mailbox: self.route_mailboxes.get(&aircraft).cloned(),
                 clock_offset_ns: guess_clock_offset_ns(self.wall_offset_ns, aircraft, config.fleet.aircraft_count),
                 mailbox: self.mailboxes.get(&ProcessId { aircraft, process }).cloned(),
             })

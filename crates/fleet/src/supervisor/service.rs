@@ -1,91 +1,143 @@
 //! Keeps a host's processes running until SIGINT or SIGTERM: the body of `gerrow up` and `gerrow host`.
+//!
+//! Once they have started, no failure of a process, a disk, a name server or the terminal ends or blocks this loop.
 
 use std::collections::BTreeMap;
 use std::net::TcpStream;
 use std::os::unix::process::ExitStatusExt;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::mpsc::Receiver;
 use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::ensure;
 use gerrow_record::{FlightKind, Manifest, Process};
+use gerrow_runtime::output::BackgroundOutput;
 use signal_hook::consts::{SIGINT, SIGKILL, SIGTERM};
 
+use super::log::{log_status, log_warning};
+use super::resolver::start_resolver;
 use super::{Supervisor, SupervisorConfig, create_signal_flag};
-use crate::ProcessId;
+use crate::{AddressBook, ProcessId};
 
+/// The exit code of a process whose settings the user must change. At its first start, that ends the supervisor.
+pub const INVALID_SETTINGS_EXIT_CODE: u8 = 78;
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
-/// The least time between two starts of a process that failed by itself, so that a crash loop stays cheap.
+/// The least time between two restarts of a process that fails by itself, so that a crash loop stays cheap.
 const RESTART_INTERVAL: Duration = Duration::from_secs(1);
-/// A host whose aircraft wait for other hosts counts as started after this long.
-const START_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// Fails if a process reports an error before the host is ready, since restarting would not fix it.
 pub fn run_service(config: SupervisorConfig) -> anyhow::Result<()> {
-    let is_stopping = create_signal_flag(&[SIGINT, SIGTERM])?;
+    let _output = BackgroundOutput::start()?;
     let directory = config.directory.clone();
+    // A scenario's logs are signed with other keys.
+    ensure!(
+        !Manifest::read_file(&directory).is_ok_and(|previous| previous.kind != FlightKind::Up),
+        "{} holds the record of a scenario; choose another data directory",
+        directory.display()
+    );
+    let (addresses, address_updates) = start_resolver(config.fleet.clone(), config.host_index)?;
+    let is_stopping = create_signal_flag(&[SIGINT, SIGTERM])?;
     let mut manifest = Manifest::new(FlightKind::Up, config.law.clone(), config.fleet.aircraft_count);
-    if let Ok(previous) = Manifest::read_file(&directory) {
-        ensure!(
-            (previous.kind, previous.aircraft_count, &previous.law)
-                == (manifest.kind, manifest.aircraft_count, &manifest.law),
-            "{} holds the record of a scenario, another law or another number of aircraft ({}); choose another data \
-             directory",
-            directory.display(),
-            previous.aircraft_count
-        );
-    }
     let start = Instant::now();
-    let mut supervisor = Supervisor::new(config)?;
-    supervisor.start_processes()?;
+    let mut supervisor = Supervisor::new(config, addresses)?;
     supervisor.describe_host(&mut manifest);
+    let log_error = |error| log_warning(format_args!("warning: {error}"));
+    let may_write_manifest = manifest
+        .start_record(&directory)
+        .map(|notices| notices.iter().for_each(log_warning))
+        .map_err(log_error)
+        .is_ok();
+    let write_manifest = |manifest: &Manifest| {
+        // Otherwise the manifest on disk is that of an earlier record, which could not be moved.
+        if may_write_manifest {
+            manifest.write_file(&directory).unwrap_or_else(log_error);
+        }
+    };
+    supervisor.start_processes()?;
     let result = thread::scope(|scope| {
         // A slow or full disk must not delay a restart.
-        scope.spawn(|| {
-            manifest.write_file(&directory).unwrap_or_else(|error| gerrow_runtime::print_warning!("warning: {error}"))
-        });
-        supervise_processes(&mut supervisor, start, &is_stopping)
+        scope.spawn(|| write_manifest(&manifest));
+        supervise_processes(&mut supervisor, start, &address_updates, &is_stopping)
     });
     manifest.dropped_block_count = Some(supervisor.finish_record()?);
-    manifest.write_file(&directory)?;
+    write_manifest(&manifest);
     result
 }
 
-fn supervise_processes(supervisor: &mut Supervisor, start: Instant, is_stopping: &AtomicBool) -> anyhow::Result<()> {
-    let mut due_restarts = BTreeMap::new();
+fn supervise_processes(
+    supervisor: &mut Supervisor,
+    start: Instant,
+    address_updates: &Receiver<AddressBook>,
+    is_stopping: &AtomicBool,
+) -> anyhow::Result<()> {
+    let mut restarts = Restarts::default();
     let is_gateway = |id: &ProcessId| id.process == Process::GATEWAY;
     let mut starting_gateways: Vec<_> = supervisor.iter_processes().filter(is_gateway).collect();
     let mut is_flying = false;
-    println!("Started {} processes.", supervisor.iter_processes().len());
+    log_status(format_args!("Started {} processes.", supervisor.iter_processes().len()));
     while !is_stopping.load(Ordering::Relaxed) {
-        let now = Instant::now();
-        for (id, status) in supervisor.reap_exited() {
-            let has_failed = status.code().is_some_and(|code| code != 0);
-            let is_starting = start.elapsed() < START_TIMEOUT && !(is_flying && starting_gateways.is_empty());
-            ensure!(!(has_failed && is_starting), "{id} could not start ({status})");
-            gerrow_runtime::print_warning!("{id} ended ({status}); restarting it");
-            let was_killed = status.signal() == Some(SIGKILL);
-            due_restarts.insert(id, if was_killed || status.success() { now } else { now + RESTART_INTERVAL });
+        for id in address_updates.try_iter().flat_map(|addresses| supervisor.update_addresses(addresses)) {
+            log_warning(format_args!("{id} needs the new addresses; restarting it"));
+            restarts.schedule_restart(id);
         }
-        due_restarts.retain(|&id, due| {
-            *due > now
-                || supervisor.restart_process(id).is_err_and(|error| {
-                    gerrow_runtime::print_warning!("warning: {error:#}");
-                    *due = now + RESTART_INTERVAL;
-                    true
-                })
-        });
+        restarts.restart_failed_processes(supervisor)?;
         starting_gateways.retain(|id| !announce_gateway(supervisor, id.aircraft));
         if !is_flying && supervisor.list_inactive_aircraft().is_empty() {
             is_flying = true;
             let aircraft_count = supervisor.iter_processes().filter(|id| id.process == Process::SURFACES).count();
             if aircraft_count > 0 {
-                println!("{aircraft_count} aircraft flying after {:.1} s.", start.elapsed().as_secs_f64());
+                log_status(format_args!(
+                    "{aircraft_count} aircraft flying after {:.1} s.",
+                    start.elapsed().as_secs_f64()
+                ));
             }
         }
         thread::sleep(POLL_INTERVAL);
     }
     Ok(())
+}
+
+#[derive(Default)]
+struct Restarts {
+    deadlines: BTreeMap<ProcessId, Instant>,
+    last_attempts: BTreeMap<ProcessId, Instant>,
+}
+
+impl Restarts {
+    fn schedule_restart(&mut self, id: ProcessId) {
+        self.deadlines
+            .insert(id, self.last_attempts.get(&id).map_or_else(Instant::now, |&last| last + RESTART_INTERVAL));
+    }
+
+    fn restart_failed_processes(&mut self, supervisor: &mut Supervisor) -> anyhow::Result<()> {
+        for (id, hang) in supervisor.kill_hung_processes() {
+            log_warning(format_args!("{id} is {hang}; restarting it"));
+            self.schedule_restart(id);
+        }
+        for (id, status) in supervisor.reap_exited() {
+            if self.deadlines.contains_key(&id) {
+                continue;
+            }
+            let is_misconfigured = status.code() == Some(INVALID_SETTINGS_EXIT_CODE.into());
+            ensure!(!is_misconfigured || self.last_attempts.contains_key(&id), "{id} could not start");
+            let mut cause = status.to_string();
+            if status.signal() == Some(SIGKILL) {
+                cause += ", from another program or for lack of memory";
+                self.last_attempts.remove(&id);
+            }
+            log_warning(format_args!("{id} ended ({cause}); restarting it"));
+            self.schedule_restart(id);
+        }
+        let now = Instant::now();
+        for (id, _) in Vec::from_iter(self.deadlines.extract_if(.., |_, deadline| *deadline <= now)) {
+            self.last_attempts.insert(id, now);
+            if let Err(error) = supervisor.restart_process(id) {
+                log_warning(format_args!("warning: {error:#}"));
+                self.schedule_restart(id);
+            }
+        }
+        Ok(())
+    }
 }
 
 /// Prints the gateway's URL if it accepts connections, and returns whether it does.
@@ -94,7 +146,7 @@ fn announce_gateway(supervisor: &Supervisor, first_aircraft: u32) -> bool {
     let is_listening = TcpStream::connect_timeout(&address, POLL_INTERVAL).is_ok();
     if is_listening {
         let aircraft = supervisor.get_fleet().get_gateway_aircraft(first_aircraft);
-        println!("Gateway of aircraft {} to {}: http://{address}", aircraft.start, aircraft.end - 1);
+        log_status(format_args!("Gateway of aircraft {} to {}: http://{address}", aircraft.start, aircraft.end - 1));
     }
     is_listening
 }

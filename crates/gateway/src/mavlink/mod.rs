@@ -21,7 +21,7 @@ use self::attempts::AttemptFile;
 use self::codec::{Codec, Signing};
 use self::commands::Commander;
 use self::port::Port;
-use crate::Gateway;
+use crate::{Gateway, InvalidSettings};
 
 /// Binds one UDP port for each aircraft and spawns the adapter's tasks. It is called inside the Tokio runtime.
 pub fn start_adapter(
@@ -33,21 +33,26 @@ pub fn start_adapter(
 ) -> Result<()> {
     ensure!(
         signing_key.is_some() || listen_ip.to_canonical().is_loopback(),
-        "MAVLink on {listen_ip}, which is not a loopback address, requires a signing key"
+        InvalidSettings(format!("MAVLink on {listen_ip}, which is not a loopback address, requires a signing key"))
     );
-    ensure!(base_port > 0, "the MAVLink base port is 0; expected 1 to 65535");
+    ensure!(base_port > 0, InvalidSettings("the MAVLink base port is 0; expected 1 to 65535".to_owned()));
     let Range { start, end } = gateway.get_aircraft_range();
     ensure!(
         signing_key.is_some() || start == 0 || end <= SYSTEM_ID_COUNT,
-        "MAVLink system IDs repeat after {SYSTEM_ID_COUNT} aircraft, so several gateways require a signing key"
+        InvalidSettings(format!(
+            "MAVLink system IDs repeat after {SYSTEM_ID_COUNT} aircraft, so several gateways require a signing key"
+        ))
     );
     let copy_detectors: Vec<_> = (0..SYSTEM_ID_COUNT).map(|_| CopyDetector::default()).collect();
     for aircraft in start..end {
-        let port_number = u16::try_from(u64::from(base_port) + u64::from(aircraft))
-            .with_context(|| format!("the MAVLink base port {base_port} plus aircraft {aircraft} exceeds 65535"))?;
+        let port_number = u16::try_from(u64::from(base_port) + u64::from(aircraft)).with_context(|| {
+            InvalidSettings(format!("the MAVLink base port {base_port} plus aircraft {aircraft} exceeds 65535"))
+        })?;
         let address = SocketAddr::new(listen_ip, port_number);
         let socket = socket::bind_socket(address).with_context(|| {
-            format!("cannot bind the MAVLink port {address} of aircraft {aircraft}; choose another base port")
+            InvalidSettings(format!(
+                "cannot bind the MAVLink port {address} of aircraft {aircraft}; choose another base port"
+            ))
         })?;
         let attempts = AttemptFile::load_file(data_directory, aircraft)?;
         let signing = signing_key.map(|key| Signing::new(&key, aircraft, attempts.get_signature_timestamp()));

@@ -84,6 +84,7 @@ pub struct FaultDriver<'a> {
     due_aircraft: BTreeSet<(i64, u32)>,
     preparations: BTreeSet<(i64, Preparation)>,
     killed: HashSet<ProcessId>,
+    reported_hangs: HashSet<ProcessId>,
     pub unexpected_exit_count: u64,
     next_reap_ns: i64,
 }
@@ -105,6 +106,7 @@ impl<'a> FaultDriver<'a> {
             due_aircraft: BTreeSet::new(),
             preparations: BTreeSet::new(),
             killed: HashSet::new(),
+            reported_hangs: HashSet::new(),
             unexpected_exit_count: 0,
             next_reap_ns: i64::MIN,
         }
@@ -150,7 +152,7 @@ impl<'a> FaultDriver<'a> {
         deadlines_ns.into_iter().flatten().chain(self.announcer.as_ref().and_then(Announcer::get_deadline_ns)).min()
     }
 
-    /// Does what is due at `time_ns`, and restarts each process that exited without a fault.
+    /// Does what is due at `time_ns`, and restarts each process that hangs or has exited without a fault.
     pub fn perform_due_work(&mut self, time_ns: i64) -> anyhow::Result<()> {
         let announcements = self.announcer.as_mut().map(|announcer| announcer.exchange_announcements(time_ns));
         for Announcement { aircraft, occurrence_seed, finding } in announcements.into_iter().flatten() {
@@ -176,6 +178,16 @@ impl<'a> FaultDriver<'a> {
         }
         while let Some(&(_, aircraft)) = self.due_aircraft.first().filter(|due| due.0 <= time_ns) {
             self.poll_aircraft(aircraft, time_ns)?;
+        }
+        for (id, hang) in self.supervisor.kill_hung_processes() {
+            // A scenario's `spin` fault repeats in each boot.
+            if self.reported_hangs.insert(id) {
+                gerrow_runtime::print_warning!("{id} is {hang}; restarting it");
+            }
+            self.record_event(id.aircraft, Event::Counter { name: "hung_processes".to_owned(), increment: 1 });
+            if !self.killed.contains(&id) {
+                self.supervisor.restart_process(id)?;
+            }
         }
         if time_ns >= self.next_reap_ns { self.restart_exited_processes(time_ns) } else { Ok(()) }
     }

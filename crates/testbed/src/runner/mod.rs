@@ -146,7 +146,7 @@ pub fn run_scenario(
     if let Some(start_ns) = start_ns.filter(|&start_ns| start_ns < launch_ns && !is_resumed) {
         directory::mark_lost_history(&supervisor_config, start_ns - convert_seconds_to_ns(MAX_START_DELAY_S))?;
     }
-    let mut supervisor = Supervisor::new(supervisor_config)?;
+    let mut supervisor = Supervisor::new(supervisor_config, addresses)?;
     for id in supervisor.get_fleet().iter_processes(host_index) {
         supervisor.post_message(id, &scenario.get_link_state())?;
     }
