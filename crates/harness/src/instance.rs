@@ -33,6 +33,7 @@ pub struct Instance<N> {
     pub outbox: Outbox,
     /// The last frame that a lane's flight record shows as applied or missed.
     pub last_recorded_frame: Option<Frame>,
+    pub last_applied_frame: Option<Frame>,
     pub(super) wakes_on_background: bool,
     pub(super) device_replies: Vec<DiscreteReply>,
     pub(super) boot_count: u32,
@@ -52,6 +53,7 @@ impl<N: HarnessNode> Instance<N> {
             deadline_ns: None,
             outbox: Outbox::default(),
             last_recorded_frame: None,
+            last_applied_frame: None,
             wakes_on_background: false,
             device_replies: Vec::new(),
             boot_count: 0,

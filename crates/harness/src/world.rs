@@ -168,6 +168,7 @@ impl<N: HarnessNode> World<N> {
         let recorded_frame = match event {
             Event::Applied { frame, offset_us, .. } => {
                 self.frame_offset_ns = frame.get_start_ns() + i64::from(offset_us) * 1000 - self.now_ns;
+                self.instances[process.get_index()].last_applied_frame = Some(frame);
                 Some(frame)
             }
             Event::Missed { frame, count } => Some(frame + count - 1),

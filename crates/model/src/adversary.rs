@@ -3,15 +3,15 @@
 //! A liar keeps running its real state machine, whose datagrams the network can lose or delay. In addition it reads
 //! every datagram on the bus, and sends, without delay, what it can build from those and from its own keys.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use gerrow_protocol::keys::Tag;
 use gerrow_protocol::message::{
     Binding, CommandDelivery, Delivery, Exchange, FrameRecord, LogEntry, LogPage, LogRequest, Message, Outcome, Proof,
-    Receipt, Sample, SealedLock, SignedCommand, Vote,
+    Receipt, Sample, SealedLock, SignedCommand, Status, Vote,
 };
-use gerrow_record::{Digest, Frame, Process, Role, Sequence};
+use gerrow_record::{Digest, Frame, Process, Role, Sequence, Topology};
 
 use crate::get_codec;
 
@@ -35,22 +35,29 @@ type VotedRecord = (FrameRecord, [Option<Proof>; 3]);
 /// What has been on the bus.
 #[derive(Clone, Default, Hash)]
 pub struct Adversary {
+    topology: Topology,
     /// Of the current frame and the one before.
     votes: BTreeMap<(Frame, Digest), VotedRecord>,
     commands: BTreeMap<Sequence, LogEntry>,
     bindings: BTreeMap<(Sequence, Frame), [Option<Tag>; 3]>,
     /// The current frame's sample of `sensor:0`.
     sample: Option<Sample>,
-    oldest_confirmation: Option<SealedLock>,
-    is_recovery_requested: bool,
+    /// By lane.
+    oldest_confirmations: BTreeMap<Process, SealedLock>,
+    /// The lanes that have asked for their lock in the current frame.
+    recovering_lanes: BTreeSet<Process>,
     /// The latest that the gateway sent in the current frame.
     log_request: Option<LogRequest>,
 }
 
 impl Adversary {
+    pub fn new(topology: Topology) -> Self {
+        Self { topology, ..Self::default() }
+    }
+
     pub fn start_frame(&mut self, frame: Frame) {
         self.votes.retain(|&(voted_frame, _), _| voted_frame + 1 >= frame);
-        (self.sample, self.is_recovery_requested, self.log_request) = (None, false, None);
+        (self.sample, self.recovering_lanes, self.log_request) = Default::default();
     }
 
     /// Returns whether `message` makes a new forgery possible.
@@ -67,11 +74,11 @@ impl Adversary {
             (Role::Gateway, Message::Uplink { command, .. }) => self.observe_entry(LogEntry { command, receipt: None }),
             (Role::Gateway, Message::LogRequest(request)) => self.log_request.replace(request) != Some(request),
             (_, Message::Entry(entry)) => self.observe_entry(entry),
-            (Role::Surfaces, Message::Status(status)) if self.oldest_confirmation.is_none() => {
-                self.oldest_confirmation = status.sealed;
+            (Role::Surfaces, Message::Status(Status { sealed: Some(sealed), .. })) => {
+                self.oldest_confirmations.entry(sender).or_insert(sealed);
                 false
             }
-            (Role::Surfaces, Message::RecoveryRequest) => !std::mem::replace(&mut self.is_recovery_requested, true),
+            (Role::Surfaces, Message::RecoveryRequest) => self.recovering_lanes.insert(sender),
             _ => false,
         }
     }
@@ -116,7 +123,7 @@ impl Adversary {
         frame: Frame,
         add: &mut impl FnMut(&'static str, &[Process], Message),
     ) {
-        let keys = &get_codec(Process::CHANNELS[index]).keys;
+        let keys = &get_codec(self.topology, Process::CHANNELS[index]).keys;
         let peers = [1, 2].map(|step| [Process::CHANNELS[(index + step) % 3]]);
         let create_vote = |record: &FrameRecord, digest| {
             Message::Vote(Vote { record: record.clone(), proof: Proof::new(keys, digest), repair_round: u8::MAX })
@@ -133,6 +140,12 @@ impl Adversary {
                     add("a vote for a peer's record", &Process::CONTROLLERS, create_vote(record, digest));
                 }
                 add("a vote with an invalid tag", &Process::CONTROLLERS, create_vote(record, Digest::GENESIS));
+                for valid_lane in (0..3).filter(|_| self.topology == Topology::THREE_LANES) {
+                    let mut proof = Proof::new(keys, Digest::GENESIS);
+                    proof.0[valid_lane] = Proof::new(keys, digest).0[valid_lane];
+                    let vote = Vote { record: record.clone(), proof, repair_round: u8::MAX };
+                    add("a vote that only one lane can verify", &Process::CONTROLLERS, Message::Vote(vote));
+                }
             }
         }
         if let Some((record, _)) = self.create_wrong_record(frame) {
@@ -163,7 +176,8 @@ impl Adversary {
         frame: Frame,
         add: &mut impl FnMut(&'static str, &[Process], Message),
     ) {
-        let accomplices = Process::CHANNELS.map(|channel| liars.contains(&channel).then_some(&get_codec(channel).keys));
+        let accomplices = Process::CHANNELS
+            .map(|channel| liars.contains(&channel).then_some(&get_codec(self.topology, channel).keys));
         let records = self.votes.values().cloned().map(|vote| ("a record", vote));
         for (description, (record, proofs)) in
             records.chain(self.create_wrong_record(frame).map(|vote| ("a wrong output", vote)))
@@ -172,7 +186,8 @@ impl Adversary {
             let proofs = std::array::from_fn(|index| {
                 accomplices[index].map(|keys| Proof::new(keys, digest)).or(proofs[index].clone())
             });
-            add(description, &[Process::SURFACES], Message::Delivery(Delivery { record, proofs }));
+            let delivery = Message::Delivery(Delivery { record, proofs });
+            self.topology.get_lanes().iter().for_each(|&lane| add(description, &[lane], delivery.clone()));
         }
         for command in self.iter_discrete_commands() {
             let (sequence, actuator) = (command.body.sequence, command.get_actuator());
@@ -222,10 +237,11 @@ impl Adversary {
                 Message::Entry(LogEntry { command, receipt: None }),
             );
         }
-        if let Some(mut sealed) = self.oldest_confirmation.clone().filter(|_| self.is_recovery_requested) {
-            add("an old confirmation", &[Process::SURFACES], Message::Recovery(Some(sealed.clone())));
+        for &lane in &self.recovering_lanes {
+            let Some(mut sealed) = self.oldest_confirmations.get(&lane).cloned() else { continue };
+            add("an old confirmation", &[lane], Message::Recovery(Some(sealed.clone())));
             (sealed.lock.record.frame, sealed.lock.record.setpoints.altitude_m) = (frame + 1, 100.0);
-            add("a false confirmation", &[Process::SURFACES], Message::Recovery(Some(sealed)));
+            add("a false confirmation", &[lane], Message::Recovery(Some(sealed)));
         }
     }
 }

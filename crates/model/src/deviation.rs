@@ -1,35 +1,45 @@
 //! Every way in which a schedule can depart from the default one.
 
+use gerrow_harness::{DeviceMessage, Request};
 use gerrow_protocol::EXECUTION_WINDOW_FRAMES;
-use gerrow_record::{CommandId, CommandSpec, FRAME_NS, Process, Role};
+use gerrow_protocol::node::Action;
+use gerrow_record::{CommandId, FRAME_NS, Process, ProcessSet, Role};
 
 use crate::HOP_NS;
 use crate::adversary::Forgery;
-use crate::host::{Datagram, Disk, Host, Traffic};
-use crate::world::{Step, World};
+use crate::environment::{Links, Packet, Traffic};
+use crate::state::{State, Step};
 
 /// Outlasts a command's window and the missed frames that enter the safe state.
 const LONG_DELAY_NS: i64 = (EXECUTION_WINDOW_FRAMES as i64 + 1) * FRAME_NS;
-/// Outlasts the gateway's timeouts of 2 s.
+/// Outlasts a command's validity, and the gateway's other timeouts of under 2 s.
 pub const OUTAGE_FRAMES: u64 = 125;
-const OUTAGE_NS: i64 = OUTAGE_FRAMES as i64 * FRAME_NS;
 /// F1.
 const SHORT_PAUSE_NS: i64 = FRAME_NS * 3 / 2;
 
+/// What a restarted process finds on its disk. Writes that were not yet synced are always lost.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Disk {
+    Keep,
+    /// The newer half of the synced writes is lost too, as it is after damage in the middle of the file.
+    Stale,
+    Empty,
+}
+
 #[derive(Clone, Debug)]
 pub enum Deviation {
-    /// The arriving datagram is lost.
-    Lose,
-    Delay {
-        delay_ns: i64,
+    /// The datagram or device message that is due arrives once after each of these delays: never, late or twice.
+    Reschedule {
+        delays_ns: Vec<i64>,
     },
-    /// The datagram arrives now, and again later.
-    Duplicate {
-        delay_ns: i64,
-    },
+    FailEffect,
     /// Every datagram from or to the process is lost.
     Isolate {
         process: Process,
+        duration_ns: i64,
+    },
+    Disconnect {
+        links: Links,
         duration_ns: i64,
     },
     Pause {
@@ -41,15 +51,17 @@ pub enum Deviation {
         delay_ns: i64,
     },
     Restart(Process, Disk),
-    /// The process is polled, actuates and journals, and restarts before it has sent or synced anything.
-    RestartDuringPoll(Process, Disk),
+    /// The process is polled, and suffers `fault` after `action_count` actions. The Linux drivers have `sends_last`.
+    Interrupt {
+        process: Process,
+        sends_last: bool,
+        action_count: usize,
+        fault: Box<Deviation>,
+    },
     Forge(Box<Forgery>),
     Cancel(CommandId),
     /// Only in a scenario's script.
-    Submit {
-        order: CommandSpec,
-        ttl_ms: u32,
-    },
+    Submit(Request),
 }
 
 /// The groups of deviations from which a scenario selects.
@@ -61,105 +73,189 @@ pub enum Class {
     Isolation,
     /// An isolation of [`OUTAGE_FRAMES`].
     Outage,
+    /// A lane's link loses every retransmission too.
+    LaneLink,
     /// Pauses and slow fsyncs.
     Stall,
-    /// Of channels and `surfaces`.
-    FrameRestart,
+    /// Loss, delay and duplication between an actuator and its device, and effects that fail.
+    Device,
+    /// A pause or a restart between any two actions, if the scenario also has the class of that fault.
+    Interruption,
+    ChannelRestart,
+    LaneRestart,
     /// Of the controllers, the discrete actuators and the gateway.
     CommandRestart,
     Forgery,
+    /// Only the forgeries that are sent to lanes.
+    LaneForgery,
     Cancellation,
 }
 
-impl Deviation {
-    fn get_class(&self) -> Option<Class> {
-        Some(match self {
-            Self::Lose => Class::Loss,
-            Self::Delay { .. } | Self::Duplicate { .. } => Class::Reordering,
-            Self::Isolate { duration_ns: OUTAGE_NS, .. } => Class::Outage,
-            Self::Isolate { .. } => Class::Isolation,
-            Self::Pause { .. } | Self::DelaySync { .. } => Class::Stall,
-            Self::Restart(process, _) | Self::RestartDuringPoll(process, _) => match process.get_role() {
-                Role::Channel(_) | Role::Surfaces => Class::FrameRestart,
-                _ => Class::CommandRestart,
-            },
-            Self::Forge(_) => Class::Forgery,
-            Self::Cancel(_) => Class::Cancellation,
-            Self::Submit { .. } => return None,
-        })
-    }
+struct Listing<'a> {
+    state: &'a State<'a>,
+    deviations: Vec<Deviation>,
 }
 
-/// Returns the deviations that are possible in place of the world's next step.
-pub fn list_deviations(world: &World) -> Vec<Deviation> {
-    if !world.is_in_window() {
-        return Vec::new();
+/// Returns the deviations that are possible in place of the state's next step.
+pub fn list_deviations(state: &State) -> Vec<Deviation> {
+    let mut listing = Listing { state, deviations: Vec::new() };
+    match state.get_next_step() {
+        _ if !state.is_in_window() => {}
+        Step::Arrival => listing.add_datagram_faults(state.get_arriving_packet()),
+        Step::DeviceMessage => listing.add_device_faults(&state.world.devices.in_flight[0].1),
+        Step::Poll(process) => listing.add_poll_faults(process),
+        Step::Eavesdrop => listing.add_forgeries(),
+        Step::FrameStart => listing.add_boundary_faults(),
     }
-    let list_cancellations = || world.invariants.iter_open_ids().cloned().map(Deviation::Cancel);
-    let mut deviations = match world.get_next_step() {
-        Step::Arrival => list_datagram_faults(world.get_arriving_datagram()),
-        Step::Poll(process) => {
-            let mut deviations = list_poll_faults(world.get_host(process), world.now_ns);
-            deviations.extend(list_cancellations().filter(|_| process == Process::GATEWAY));
-            deviations
+    listing.deviations
+}
+
+fn create_rescheduling(delays_ns: &[i64]) -> Deviation {
+    Deviation::Reschedule { delays_ns: delays_ns.to_vec() }
+}
+
+fn iter_late_arrivals(delays_ns: &[i64]) -> impl Iterator<Item = Deviation> {
+    delays_ns.iter().flat_map(|&delay_ns| [create_rescheduling(&[delay_ns]), create_rescheduling(&[0, delay_ns])])
+}
+
+impl Listing<'_> {
+    fn has_class(&self, class: Class) -> bool {
+        self.state.scenario.classes.contains(&class)
+    }
+
+    fn add_class(&mut self, class: Class, deviations: impl IntoIterator<Item = Deviation>) {
+        if self.has_class(class) {
+            self.deviations.extend(deviations);
         }
-        Step::Eavesdrop => {
-            let forgeries = world.adversary.list_forgeries(world.scenario.liars, world.get_frame());
-            forgeries.into_iter().map(|forgery| Deviation::Forge(Box::new(forgery))).collect()
+    }
+
+    fn get_frame_remainder_ns(&self) -> i64 {
+        FRAME_NS - self.state.world.get_now_ns() % FRAME_NS
+    }
+
+    fn add_datagram_faults(&mut self, &Packet { sender, receiver, traffic, .. }: &Packet) {
+        let late_delays_ns: &[i64] = match traffic {
+            // The adversary already chooses whether and when to send.
+            Traffic::Clock | Traffic::Forgery => return,
+            Traffic::Frame => &[FRAME_NS],
+            Traffic::Command | Traffic::Heartbeat => &[FRAME_NS, LONG_DELAY_NS],
+        };
+        self.add_class(Class::Loss, [create_rescheduling(&[])]);
+        self.add_class(
+            Class::Reordering,
+            iter_late_arrivals(late_delays_ns).chain([create_rescheduling(&[2 * HOP_NS])]),
+        );
+        if sender.get_lane().is_some() && receiver.get_lane().is_some() {
+            let (senders, remainder_ns) = (ProcessSet::from(sender), self.get_frame_remainder_ns());
+            for links in [receiver.into(), !senders].map(|receivers| Links { senders, receivers }) {
+                let durations_ns = [remainder_ns, remainder_ns + 2 * FRAME_NS];
+                self.add_class(
+                    Class::LaneLink,
+                    durations_ns.map(|duration_ns| Deviation::Disconnect { links, duration_ns }),
+                );
+            }
         }
-        Step::FrameStart => world.hosts.iter().flat_map(list_boundary_faults).chain(list_cancellations()).collect(),
-    };
-    deviations.retain(|deviation| deviation.get_class().is_some_and(|class| world.scenario.classes.contains(&class)));
-    deviations
-}
+    }
 
-fn list_datagram_faults(datagram: &Datagram) -> Vec<Deviation> {
-    let late_delays_ns: &[i64] = match datagram.traffic {
-        // The adversary already chooses whether and when to send.
-        Traffic::Clock | Traffic::Forgery => return Vec::new(),
-        Traffic::Frame => &[FRAME_NS],
-        Traffic::Command | Traffic::Heartbeat => &[FRAME_NS, LONG_DELAY_NS],
-    };
-    let late =
-        late_delays_ns.iter().flat_map(|&delay_ns| [Deviation::Delay { delay_ns }, Deviation::Duplicate { delay_ns }]);
-    [Deviation::Lose, Deviation::Delay { delay_ns: 2 * HOP_NS }].into_iter().chain(late).collect()
-}
+    fn add_device_faults(&mut self, message: &DeviceMessage) {
+        let delays_ns = [FRAME_NS, LONG_DELAY_NS];
+        if let DeviceMessage::EffectEnd { has_failed } = message {
+            self.add_class(Class::Device, delays_ns.map(|delay_ns| create_rescheduling(&[delay_ns])));
+            self.add_class(Class::Device, (!has_failed).then_some(Deviation::FailEffect));
+        } else {
+            self.add_class(Class::Device, iter_late_arrivals(&delays_ns).chain([create_rescheduling(&[])]));
+        }
+    }
 
-/// Returns the disks that differ for the process; none for a scripted sensor, which has no state to lose.
-fn list_disks(host: &Host) -> &'static [Disk] {
-    match (host.process.get_role(), host.stored_entries.len() + host.pending_writes.len()) {
-        (Role::Sensor(_), _) => &[],
-        (Role::Surfaces, 0) | (_, 1) => &[Disk::Keep, Disk::Empty],
-        (_, 0) => &[Disk::Keep],
-        _ => &[Disk::Keep, Disk::Stale, Disk::Empty],
+    fn add_forgeries(&mut self) {
+        let State { environment, scenario, .. } = self.state;
+        for forgery in environment.adversary.list_forgeries(scenario.liars, self.state.get_frame()) {
+            let is_for_lanes = forgery.receivers.iter().all(|receiver| receiver.get_lane().is_some());
+            if self.has_class(Class::Forgery) || is_for_lanes && self.has_class(Class::LaneForgery) {
+                self.deviations.push(Deviation::Forge(Box::new(forgery)));
+            }
+        }
     }
-}
 
-/// A process that is idle has no poll at which it could fail.
-fn list_boundary_faults(host: &Host) -> impl Iterator<Item = Deviation> {
-    let process = host.process;
-    let isolations =
-        [FRAME_NS, LONG_DELAY_NS, OUTAGE_NS].map(|duration_ns| Deviation::Isolate { process, duration_ns });
-    list_disks(host).iter().map(move |&disk| Deviation::Restart(process, disk)).chain(isolations)
-}
+    fn add_cancellations(&mut self) {
+        self.add_class(
+            Class::Cancellation,
+            self.state.world.get_client().iter_open_ids().cloned().map(Deviation::Cancel),
+        );
+    }
 
-fn list_poll_faults(host: &Host, now_ns: i64) -> Vec<Deviation> {
-    let (process, disks) = (host.process, list_disks(host));
-    if disks.is_empty() {
-        return Vec::new();
+    /// Returns a restart on each disk that differs for the process; none for a sensor, which has no state to lose.
+    fn list_restarts(&self, process: Process) -> Vec<Deviation> {
+        let class = match process.get_role() {
+            Role::Sensor(_) => return Vec::new(),
+            Role::Channel(_) => Class::ChannelRestart,
+            Role::Surfaces => Class::LaneRestart,
+            _ => Class::CommandRestart,
+        };
+        let disks: &[Disk] = match self.state.world.get_instance(process).disk.count_writes() {
+            _ if !self.has_class(class) => &[],
+            0 => &[Disk::Keep],
+            1 => &[Disk::Keep, Disk::Empty],
+            _ => &[Disk::Keep, Disk::Stale, Disk::Empty],
+        };
+        disks.iter().map(|&disk| Deviation::Restart(process, disk)).collect()
     }
-    let mut deviations =
-        Vec::from([SHORT_PAUSE_NS, LONG_DELAY_NS].map(|duration_ns| Deviation::Pause { process, duration_ns }));
-    if !host.is_isolated(now_ns) {
-        deviations.push(Deviation::Isolate { process, duration_ns: FRAME_NS - now_ns % FRAME_NS });
+
+    /// A process that is idle has no poll at which it could fail.
+    fn add_boundary_faults(&mut self) {
+        for process in self.state.scenario.topology.iter_peers() {
+            let create_isolation = |duration_ns| Deviation::Isolate { process, duration_ns };
+            self.deviations.extend(self.list_restarts(process));
+            self.add_class(Class::Isolation, [FRAME_NS, LONG_DELAY_NS].map(create_isolation));
+            self.add_class(Class::Outage, [create_isolation(OUTAGE_FRAMES as i64 * FRAME_NS)]);
+        }
+        self.add_cancellations();
     }
-    deviations.extend(disks.iter().map(|&disk| Deviation::Restart(process, disk)));
-    // A computer's poll has no effect but datagrams and writes.
-    if !process.is_computer() {
-        deviations.extend(disks.iter().map(|&disk| Deviation::RestartDuringPoll(process, disk)));
+
+    fn add_poll_faults(&mut self, process: Process) {
+        if Process::SENSORS.contains(&process) {
+            return;
+        }
+        if process == Process::GATEWAY {
+            self.add_cancellations();
+        }
+        self.add_class(Class::Isolation, [Deviation::Isolate { process, duration_ns: self.get_frame_remainder_ns() }]);
+        let world = &self.state.world;
+        if world.get_instance(process).disk.get_fsync_end_ns().is_some_and(|end_ns| end_ns <= world.get_now_ns()) {
+            self.add_class(
+                Class::Stall,
+                [FRAME_NS, LONG_DELAY_NS].map(|delay_ns| Deviation::DelaySync { process, delay_ns }),
+            );
+        }
+        let mut faults = self.list_restarts(process);
+        if self.has_class(Class::Stall) {
+            faults.extend([SHORT_PAUSE_NS, LONG_DELAY_NS].map(|duration_ns| Deviation::Pause { process, duration_ns }));
+        }
+        // A computer's poll has no effect but datagrams and writes.
+        if !faults.is_empty() && (self.has_class(Class::Interruption) || !process.is_computer()) {
+            self.add_interruptions(process, &faults);
+        }
+        self.deviations.extend(faults);
     }
-    if host.pending_writes.front().is_some_and(|&(sync_ns, _)| sync_ns <= now_ns) {
-        deviations.extend([FRAME_NS, LONG_DELAY_NS].map(|delay_ns| Deviation::DelaySync { process, delay_ns }));
+
+    /// Every scenario has the restart after the process has acted and before it has sent anything.
+    fn add_interruptions(&mut self, process: Process, faults: &[Deviation]) {
+        let State { mut world, mut environment, .. } = self.state.clone();
+        world.poll_process(process, &mut environment);
+        let actions = &world.get_instance(process).outbox.actions;
+        let local_count = actions.iter().filter(|action| !matches!(action, Action::Send { .. })).count();
+        let cut_count = if self.has_class(Class::Interruption) { actions.len() } else { 0 };
+        for fault in faults {
+            let before_sends =
+                (local_count > 0 && matches!(fault, Deviation::Restart(..))).then_some((true, local_count));
+            for (sends_last, action_count) in (0..cut_count).map(|count| (false, count)).chain(before_sends) {
+                self.deviations.push(Deviation::Interrupt {
+                    process,
+                    sends_last,
+                    action_count,
+                    fault: Box::new(fault.clone()),
+                });
+            }
+        }
     }
-    deviations
 }

@@ -2,20 +2,21 @@
 //!
 //! An aircraft has one default schedule, in which nothing fails. A *deviation* departs from it once: a datagram is
 //! lost, a process restarts, a Byzantine computer sends a forgery. [`explore_scenario`] runs every schedule with up
-//! to a given number of deviations, and checks the safety clauses of P1 to P4 after each action.
+//! to a given number of deviations, and has the checker judge each by the promises' safety clauses.
 //! `docs/model-check.md` states the bounds.
 
 #![forbid(unsafe_code)]
 
 mod adversary;
 mod deviation;
-mod host;
-mod invariants;
+mod environment;
+mod event_log;
+mod goals;
+mod node;
 mod scenario;
 mod search;
-mod sensor;
+mod state;
 mod trace;
-mod world;
 
 use std::hash::{Hash, Hasher};
 use std::sync::LazyLock;
@@ -23,22 +24,21 @@ use std::sync::LazyLock;
 use gerrow_protocol::config::Fingerprint;
 use gerrow_protocol::keys::derive_key_rings;
 use gerrow_protocol::wire::Codec;
-use gerrow_record::Process;
-pub use invariants::Goal;
+use gerrow_record::{Process, Topology};
+pub use goals::Goal;
 pub use scenario::{Scenario, list_scenarios};
 pub use search::{Counterexample, Report, explore_scenario};
 
 /// The default delay of every datagram and of every fsync.
 const HOP_NS: i64 = 500_000;
 
-fn get_codec(process: Process) -> &'static Codec {
-    static CODECS: LazyLock<Vec<Codec>> = LazyLock::new(|| {
-        derive_key_rings(b"model", 0, gerrow_record::Topology::ONE_LANE)
-            .into_iter()
-            .map(|keys| Codec { keys, fingerprint: Fingerprint::default() })
-            .collect()
+fn get_codec(topology: Topology, process: Process) -> &'static Codec {
+    static CODECS: LazyLock<[Vec<Codec>; 2]> = LazyLock::new(|| {
+        let create_codec = |keys| Codec { keys, fingerprint: Fingerprint::default() };
+        [Topology::ONE_LANE, Topology::THREE_LANES]
+            .map(|topology| derive_key_rings(b"model", 0, topology).into_iter().map(create_codec).collect())
     });
-    &CODECS[process.get_index()]
+    &CODECS[usize::from(topology == Topology::THREE_LANES)][process.get_index()]
 }
 
 /// Returns a hash that is wide enough to stand for `value`: 10^9 values collide with a probability below 10^-20.

@@ -2,26 +2,32 @@
 
 use std::ops::Range;
 
-use gerrow_record::{CommandAction, CommandSpec, CommandState, Note, Process, Refusal};
+use gerrow_harness::Request;
+use gerrow_record::{CommandAction, CommandSpec, CommandState, FRAME_NS, Note, Process, ProcessSet, Refusal, Topology};
 
-use crate::deviation::{Class, Deviation};
-use crate::host::Disk;
-use crate::invariants::Goal;
+use crate::deviation::{Class, Deviation, Disk, OUTAGE_FRAMES};
+use crate::environment::Links;
+use crate::goals::Goal;
 use crate::search::Report;
 
 /// More than the fault model allows. One forgery then does the work of several.
 const ACCOMPLICES: &[Process] = &[Process::CHANNELS[0], Process::CONTROLLERS[1]];
-/// All but `Class::Outage`, whose schedules are ten times as long.
+/// `Outage` makes schedules ten times as long, and `Interruption` and `Device` several times as many.
 const SHORT_CLASSES: &[Class] = &[
     Class::Loss,
     Class::Reordering,
     Class::Isolation,
     Class::Stall,
-    Class::FrameRestart,
+    Class::ChannelRestart,
+    Class::LaneRestart,
+    Class::LaneLink,
     Class::CommandRestart,
     Class::Forgery,
     Class::Cancellation,
 ];
+
+const LANE_CLASSES: &[Class] = &[Class::LaneLink, Class::LaneRestart, Class::LaneForgery];
+const SHORT_TAIL_FRAMES: u64 = 10;
 
 const COMMON_GOALS: &[(usize, Goal)] = &[
     (1, Goal::MissedFrame),
@@ -44,17 +50,14 @@ const COMMON_GOALS: &[(usize, Goal)] = &[
     (1, Goal::Noted(Note::StandbyDelivery)),
     (1, Goal::RecordRefused(Refusal::Late)),
     (1, Goal::RecordRefused(Refusal::WrongParent)),
-    (1, Goal::RecordRefused(Refusal::InvalidCommand)),
     (1, Goal::RecordRefused(Refusal::Starting)),
     (1, Goal::Reported(CommandState::Executed)),
     (1, Goal::Reported(CommandState::Refused)),
     (1, Goal::Reported(CommandState::Lost)),
-    (1, Goal::Reported(CommandState::Unknown)),
     (2, Goal::Noted(Note::FallbackVote)),
     (2, Goal::Noted(Note::ResetVote)),
     (2, Goal::Noted(Note::IntentOverrun)),
     (2, Goal::Noted(Note::SetpointRestored)),
-    (2, Goal::ResubmissionForgotten),
 ];
 
 #[derive(Clone)]
@@ -64,11 +67,14 @@ pub struct Scenario {
     pub small_bound: usize,
     /// The most deviations in a full check.
     pub large_bound: usize,
+    pub(crate) topology: Topology,
     pub(crate) liars: &'static [Process],
     /// What the default schedule does at the start of a frame. These don't count as deviations.
     pub(crate) script: Vec<(u64, Deviation)>,
     /// The frames in which a schedule may deviate.
     pub(crate) window: Range<u64>,
+    /// The most frames that a schedule continues after the window.
+    pub(crate) tail_frames: u64,
     pub(crate) classes: &'static [Class],
     /// The goals that must be reached, with the number of deviations that they need.
     pub(crate) goals: Vec<(usize, Goal)>,
@@ -82,29 +88,34 @@ impl Scenario {
     }
 }
 
-fn create_submission(action: CommandAction, ttl_ms: u32) -> Deviation {
+fn create_submission(action: CommandAction, ttl_ms: u32) -> (u64, Deviation) {
     let id = action.get_name().parse().expect("an action's name has 1 to 64 bytes");
     let value = (action == CommandAction::SetAltitude).then_some(3500.0);
-    Deviation::Submit { order: CommandSpec { id, action, value }, ttl_ms }
+    (0, Deviation::Submit(Request { spec: CommandSpec { id, action, value }, ttl_ms, is_new_id: true }))
 }
 
 pub fn list_scenarios() -> Vec<Scenario> {
+    [list_one_lane_scenarios(), list_three_lane_scenarios()].concat()
+}
+
+fn list_one_lane_scenarios() -> Vec<Scenario> {
     use Goal::*;
-    let release_cargo = (0, create_submission(CommandAction::ReleaseCargo, 10_000));
-    let set_altitude = (0, create_submission(CommandAction::SetAltitude, 10_000));
+    let release_cargo = create_submission(CommandAction::ReleaseCargo, 10_000);
+    let set_altitude = create_submission(CommandAction::SetAltitude, 10_000);
     // It expires after frame 1, in which it executes by default.
-    let cut_fuel = (0, create_submission(CommandAction::CutFuelValve, 50));
-    let restart_engine = (0, create_submission(CommandAction::RestartEngine, 10_000));
+    let cut_fuel = create_submission(CommandAction::CutFuelValve, 50);
+    let restart_engine = create_submission(CommandAction::RestartEngine, 10_000);
     let erase_gateway = (1, Deviation::Restart(Process::GATEWAY, Disk::Empty));
     let erase_channels = Process::CHANNELS.map(|channel| (2, Deviation::Restart(channel, Disk::Empty)));
     let base = Scenario {
         name: "lying-channel",
         small_bound: 1,
         large_bound: 2,
-        // The default tuning routes the third channel's samples through this one.
+        topology: Topology::ONE_LANE,
         liars: &[Process::CHANNELS[1]],
         script: vec![release_cargo.clone(), set_altitude.clone(), cut_fuel.clone(), restart_engine],
         window: 0..3,
+        tail_frames: SHORT_TAIL_FRAMES,
         classes: SHORT_CLASSES,
         goals: vec![(1, LiarInQuorum), (1, Exclusion), (2, RecordRefused(Refusal::NoQuorum))],
     };
@@ -122,36 +133,45 @@ pub fn list_scenarios() -> Vec<Scenario> {
             name: "resubmission",
             liars: ACCOMPLICES,
             script: vec![release_cargo.clone(), set_altitude.clone(), erase_gateway.clone()],
-            goals: vec![(0, ResubmissionRecognized), (1, Reported(CommandState::Unknown)), (2, ResubmissionForgotten)],
-            ..base.clone()
+            tail_frames: OUTAGE_FRAMES,
+            goals: vec![(0, ResubmissionRecognized), (1, Reported(CommandState::Unknown))],
+            ..base
         },
         Scenario {
             name: "reset",
             liars: ACCOMPLICES,
             script: [set_altitude.clone()].into_iter().chain(erase_channels).collect(),
-            window: 7..8,
+            window: 7..9,
             goals: vec![(0, Noted(Note::ResetVote)), (1, LiarInQuorum), (2, OlderRecordRecovered)],
             ..base
         },
         Scenario {
             name: "recovery",
-            small_bound: 1,
-            large_bound: 2,
             liars: ACCOMPLICES,
             script: vec![set_altitude.clone(), (1, Deviation::Restart(Process::SURFACES, Disk::Empty))],
             window: 1..3,
-            classes: SHORT_CLASSES,
             goals: vec![(1, RecordRefused(Refusal::Starting)), (1, Noted(Note::RepairRequested))],
+            ..base
         },
         Scenario {
             name: "stalls",
             small_bound: 2,
-            large_bound: 2,
             liars: &[],
-            script: vec![(0, create_submission(CommandAction::ReleaseCargo, 200))],
+            script: vec![create_submission(CommandAction::ReleaseCargo, 200)],
             window: 0..2,
+            tail_frames: OUTAGE_FRAMES + SHORT_TAIL_FRAMES,
             classes: &[Class::Stall, Class::Outage],
             goals: vec![(2, Noted(Note::IntentOverrun)), (1, Reported(CommandState::Unknown))],
+            ..base
+        },
+        Scenario {
+            name: "devices",
+            liars: &[],
+            script: vec![create_submission(CommandAction::ReleaseCargo, 90), cut_fuel.clone()],
+            window: 0..2,
+            classes: &[Class::Device, Class::Interruption, Class::Stall, Class::CommandRestart, Class::Cancellation],
+            goals: vec![(1, OutputDiscarded), (1, Reported(CommandState::Failed)), (1, Reported(CommandState::Lost))],
+            ..base
         },
         Scenario {
             name: "quorums",
@@ -161,32 +181,111 @@ pub fn list_scenarios() -> Vec<Scenario> {
             script: vec![set_altitude.clone(), release_cargo.clone()],
             window: 0..2,
             classes: &[Class::Loss, Class::Forgery],
-            goals: vec![(2, LiarInQuorum), (2, CompetingRecords), (1, DuplicateSuppressed), (1, Switchover)],
+            goals: vec![(2, LiarInQuorum), (2, CompetingRecords), (1, DuplicateSuppressed)],
+            ..base
         },
         Scenario {
             name: "restarts",
             small_bound: 2,
             large_bound: 3,
             liars: &[],
-            script: vec![release_cargo.clone(), set_altitude.clone()],
+            script: vec![release_cargo.clone(), set_altitude],
             window: 0..2,
             classes: &[Class::CommandRestart],
-            goals: vec![(1, ResubmissionRecognized), (1, Reported(CommandState::Unknown))],
+            goals: vec![(1, ResubmissionRecognized), (1, Reported(CommandState::Lost))],
+            ..base
         },
         Scenario {
             name: "outages",
-            small_bound: 1,
             large_bound: 3,
             liars: &[],
             script: vec![release_cargo, cut_fuel, erase_gateway],
             window: 1..2,
+            tail_frames: OUTAGE_FRAMES + SHORT_TAIL_FRAMES,
             classes: &[Class::Outage, Class::CommandRestart],
-            goals: vec![
-                (1, ResubmissionRecognized),
-                (1, Reported(CommandState::Unknown)),
-                (3, ResubmissionForgotten),
-                (3, ResubmissionUnreachable),
+            goals: vec![(1, ResubmissionRecognized), (1, Reported(CommandState::Unknown))],
+            ..base
+        },
+    ]
+}
+
+fn list_three_lane_scenarios() -> Vec<Scenario> {
+    use Goal::*;
+    let set_altitude = create_submission(CommandAction::SetAltitude, 10_000);
+    let erase_lane = |lane: usize| (1, Deviation::Restart(Process::LANES[lane], Disk::Empty));
+    let disconnect = |senders, receivers, duration_ns| {
+        (0, Deviation::Disconnect { links: Links { senders, receivers }, duration_ns })
+    };
+    let base = Scenario {
+        name: "lanes-lying-channel",
+        small_bound: 1,
+        large_bound: 2,
+        topology: Topology::THREE_LANES,
+        liars: &[Process::CHANNELS[1]],
+        script: vec![create_submission(CommandAction::SetAltitude, 90)],
+        window: 0..3,
+        tail_frames: 2 * SHORT_TAIL_FRAMES,
+        classes: SHORT_CLASSES,
+        goals: vec![(1, LiarInQuorum), (1, Exclusion), (2, CompetingRecords), (2, Reported(CommandState::Lost))],
+    };
+    vec![
+        base.clone(),
+        Scenario {
+            name: "lanes-lying-controller",
+            liars: &[Process::CONTROLLERS[0]],
+            goals: vec![(1, RecordRefused(Refusal::NoQuorum)), (1, MissedFrame), (2, SafeState)],
+            ..base.clone()
+        },
+        // `channel:2` lacks a sample, so frame 0 has two certificates before any honest controller can deliver one.
+        Scenario {
+            name: "lanes-two-certificates",
+            small_bound: 2,
+            large_bound: 3,
+            liars: ACCOMPLICES,
+            script: vec![
+                set_altitude.clone(),
+                disconnect(ProcessSet::CHANNELS | Process::SENSORS[0], Process::CHANNELS[2].into(), FRAME_NS),
+                disconnect(ProcessSet::CONTROLLERS, ProcessSet::LANES, FRAME_NS / 2),
             ],
+            window: 0..2,
+            classes: LANE_CLASSES,
+            goals: vec![(1, CompetingRecords), (1, LiarInQuorum), (2, AppliedRecordBypassed)],
+            ..base
+        },
+        Scenario {
+            name: "lanes-recovery",
+            small_bound: 1,
+            large_bound: 2,
+            liars: ACCOMPLICES,
+            script: vec![set_altitude.clone(), erase_lane(1)],
+            window: 0..4,
+            classes: LANE_CLASSES,
+            goals: vec![(1, RecordRefused(Refusal::Starting)), (2, SafeState)],
+            ..base
+        },
+        // The third lane is behind, so every output depends on both of the others.
+        Scenario {
+            name: "lanes-restarts",
+            small_bound: 2,
+            large_bound: 3,
+            liars: &[],
+            script: vec![
+                set_altitude.clone(),
+                disconnect(!ProcessSet::default(), Process::LANES[2].into(), 2 * FRAME_NS),
+            ],
+            window: 0..3,
+            classes: &[Class::LaneLink, Class::LaneRestart],
+            goals: vec![(2, OlderRecordRecovered), (2, AppliedRecordBypassed)],
+            ..base
+        },
+        Scenario {
+            name: "lanes-interruptions",
+            liars: &[],
+            script: vec![set_altitude],
+            window: 0..2,
+            classes: &[Class::Interruption, Class::Stall, Class::LaneRestart],
+            goals: vec![(1, OutputDiscarded), (2, SafeState)],
+            ..base
         },
     ]
 }

@@ -11,9 +11,11 @@ use std::sync::{Mutex, OnceLock};
 use std::{fmt, thread};
 
 use crate::deviation::{Deviation, list_deviations};
-use crate::invariants::{Goal, Verdict};
+use crate::event_log::{LogItem, Verdict};
+use crate::goals::{Goal, find_reached_goals};
 use crate::scenario::Scenario;
-use crate::world::{Step, World};
+use crate::state::{State, Step};
+use crate::trace::{describe_item, describe_step};
 
 const TABLE_SHARD_COUNT: usize = 256;
 /// A level with fewer schedules than this divides the branches of each among several tasks.
@@ -69,7 +71,7 @@ struct Search<'a> {
 /// One thread's share of one level.
 struct Worker<'a> {
     search: &'a Search<'a>,
-    initial_world: World<'a>,
+    initial_state: State<'a>,
     keeps_schedules: bool,
     schedules: Vec<Schedule>,
     schedule_count: u64,
@@ -82,7 +84,7 @@ pub fn explore_scenario(
     max_deviations: usize,
     thread_count: usize,
 ) -> Result<Report, Counterexample> {
-    World::start_scenario(scenario).map_err(|violation| Counterexample {
+    State::start_scenario(scenario).map_err(|violation| Counterexample {
         violation,
         deviation_count: 0,
         trace: Vec::new(),
@@ -120,10 +122,10 @@ pub fn explore_scenario(
 
 impl<'a> Worker<'a> {
     fn new(search: &'a Search<'a>, keeps_schedules: bool) -> Self {
-        let initial_world = World::start_scenario(search.scenario).expect("the scenario has started before");
+        let initial_state = State::start_scenario(search.scenario).expect("the scenario has started before");
         Self {
             search,
-            initial_world,
+            initial_state,
             keeps_schedules,
             schedules: Vec::new(),
             schedule_count: 0,
@@ -136,7 +138,7 @@ impl<'a> Worker<'a> {
         let take_task = || next_task.fetch_add(1, Ordering::Relaxed);
         let Some(parents) = parents else {
             if take_task() == 0 {
-                self.run_schedule(self.initial_world.clone(), Vec::new(), None);
+                self.run_schedule(self.initial_state.clone(), Vec::new(), None);
             }
             return;
         };
@@ -151,46 +153,46 @@ impl<'a> Worker<'a> {
 
     /// Runs each schedule that adds one deviation to `parent`, at every `stride`th step from `first_step` on.
     fn branch_schedule(&mut self, parent: &Schedule, first_step: usize, stride: usize) {
-        let mut world = self.initial_world.clone();
-        replay_choices(&mut world, &parent.choices).expect("the parent schedule has no violation");
+        let mut state = self.initial_state.clone();
+        replay_choices(&mut state, &parent.choices, false);
         for step_count in 0..parent.final_step_count {
-            if !world.is_in_window() {
+            if !state.is_in_window() {
                 break;
             }
-            world.invariants.goals.clear();
             if step_count as usize % stride == first_step {
-                for (deviation_index, deviation) in list_deviations(&world).iter().enumerate() {
+                for (deviation_index, deviation) in list_deviations(&state).iter().enumerate() {
                     let choices = [&parent.choices[..], &[Choice { step_count, deviation_index }]].concat();
-                    self.run_schedule(world.clone(), choices, Some(deviation));
+                    self.run_schedule(state.clone(), choices, Some(deviation));
                 }
             }
-            world.take_step().expect("the parent schedule has no violation");
+            state.take_step();
         }
     }
 
     fn create_counterexample(&self, violation: String, choices: &[Choice], final_step_count: u32) -> Counterexample {
-        let mut world = self.initial_world.clone();
-        world.trace = Some(Vec::new());
+        let mut state = self.initial_state.clone();
         _ = catch_violation(|| {
-            replay_choices(&mut world, choices)?;
-            (0..=final_step_count).try_for_each(|_| world.take_step())
+            replay_choices(&mut state, choices, true);
+            (0..=final_step_count).for_each(|_| state.take_step());
+            Ok(())
         });
-        Counterexample { violation, deviation_count: choices.len(), trace: world.trace.unwrap_or_default() }
+        let trace = state.environment.log.iter_items().filter_map(describe_item).collect();
+        Counterexample { violation, deviation_count: choices.len(), trace }
     }
 
     /// Takes `deviation`, the last of `choices`, and then default steps until the state is known or final.
-    fn run_schedule(&mut self, mut world: World, choices: Vec<Choice>, deviation: Option<&Deviation>) {
-        let (mut final_step_count, start_frame) = (0, world.get_frame());
+    fn run_schedule(&mut self, mut state: State, choices: Vec<Choice>, deviation: Option<&Deviation>) {
+        let (mut final_step_count, start_frame) = (0, state.get_frame());
         let verdict = catch_violation(|| {
-            deviation.map_or(Ok(()), |deviation| world.take_deviation(deviation))?;
+            deviation.into_iter().for_each(|deviation| state.take_deviation(deviation));
             loop {
-                if world.get_next_step() == Step::FrameStart
-                    && world.get_frame() > start_frame
-                    && (!self.insert_state(&world) || world.is_finished())
+                if state.get_next_step() == Step::FrameStart
+                    && state.get_frame() > start_frame
+                    && (!self.insert_state(&state) || state.is_finished())
                 {
-                    return Ok(());
+                    return state.environment.log.check_safety();
                 }
-                world.take_step()?;
+                state.take_step();
                 final_step_count += 1;
             }
         });
@@ -201,7 +203,7 @@ impl<'a> Worker<'a> {
         }
         self.schedule_count += 1;
         self.report.step_count += u64::from(final_step_count);
-        for goal in world.invariants.goals.into_iter().collect::<HashSet<_>>() {
+        for goal in find_reached_goals(&state.environment.log, self.search.scenario.liars) {
             *self.report.goal_counts.entry(goal).or_default() += 1;
         }
         if self.keeps_schedules {
@@ -210,8 +212,8 @@ impl<'a> Worker<'a> {
     }
 
     /// Returns whether the state is new.
-    fn insert_state(&mut self, world: &World) -> bool {
-        let hash = world.compute_state_hash();
+    fn insert_state(&mut self, state: &State) -> bool {
+        let hash = state.compute_state_hash();
         let shard = &self.search.visited[hash as usize % TABLE_SHARD_COUNT];
         let is_new = shard.lock().expect("no thread panics with the lock").insert(hash);
         self.report.state_count += u64::from(is_new);
@@ -219,12 +221,16 @@ impl<'a> Worker<'a> {
     }
 }
 
-/// Takes `world` to just after the last of `choices`.
-fn replay_choices(world: &mut World, choices: &[Choice]) -> Verdict {
-    choices.iter().try_for_each(|choice| {
-        (0..choice.step_count).try_for_each(|_| world.take_step())?;
-        world.take_deviation(&list_deviations(world)[choice.deviation_index])
-    })
+/// Takes `state` to just after the last of `choices`.
+fn replay_choices(state: &mut State, choices: &[Choice], is_traced: bool) {
+    for choice in choices {
+        (0..choice.step_count).for_each(|_| state.take_step());
+        let deviation = &list_deviations(state)[choice.deviation_index];
+        if is_traced {
+            state.environment.log.push_item(LogItem::Deviation(format!("{}: {deviation:?}", describe_step(state))));
+        }
+        state.take_deviation(deviation);
+    }
 }
 
 /// A panic of a state machine is a violation too.

@@ -1,0 +1,102 @@
+//! The states that the search must reach, or else the promises would hold vacuously.
+
+use std::collections::{BTreeMap, HashSet};
+
+use gerrow_protocol::uplink::CommandRecord;
+use gerrow_record::{CommandState, Digest, Event, Frame, Note, Process, ProcessSet, Refusal, TimedEvent};
+
+use crate::event_log::{EventLog, LogItem};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Goal {
+    Noted(Note),
+    RecordRefused(Refusal),
+    Reported(CommandState),
+    MissedFrame,
+    SafeState,
+    Switchover,
+    Exclusion,
+    /// A lane applied one of several records that healthy channels had voted for.
+    CompetingRecords,
+    /// A lane applied a record with one healthy channel's vote and the liar's.
+    LiarInQuorum,
+    /// A restarted lane continued from a record before the last applied one.
+    OlderRecordRecovered,
+    /// A lane applied a record that does not descend from one that a lane had applied before.
+    AppliedRecordBypassed,
+    /// A lane's device discarded a late output.
+    OutputDiscarded,
+    DuplicateSuppressed,
+    ExecutedAfterBoundFrame,
+    ExecutedDespiteCancellation,
+    ClosedByCancellation,
+    ClosedAfterExpiry,
+    /// A gateway that had lost an executed ID accepted it again, and acknowledged the first execution.
+    ResubmissionRecognized,
+}
+
+pub fn find_reached_goals(log: &EventLog, liars: &[Process]) -> HashSet<Goal> {
+    let mut goals = HashSet::new();
+    let mut voters = BTreeMap::<(Frame, Digest), ProcessSet>::new();
+    let mut applications = Vec::<(Frame, Digest, Digest)>::new();
+    let mut accepted_ids = Vec::new();
+    for item in log.iter_items() {
+        let (process, event) = match item {
+            LogItem::Event(TimedEvent { process, event, .. }) if !liars.contains(process) => (*process, event),
+            LogItem::Record(record) => {
+                accepted_ids.push((&record.order.id, record.issued_at_ms));
+                let is_resubmitted = accepted_ids
+                    .iter()
+                    .any(|&(id, issued_at_ms)| *id == record.order.id && issued_at_ms != record.issued_at_ms);
+                goals
+                    .extend(find_record_goal(record, is_resubmitted).into_iter().chain([Goal::Reported(record.state)]));
+                continue;
+            }
+            _ => continue,
+        };
+        let goal = match *event {
+            Event::Vote { frame, digest, .. } => {
+                let channels = voters.entry((frame, digest)).or_default();
+                *channels = *channels | process;
+                continue;
+            }
+            Event::Applied { frame, digest, parent, .. } => {
+                let voter_count = voters.get(&(frame, digest)).map_or(0, |channels| channels.count_members());
+                let has_competitor = voters.keys().any(|&other| other.0 == frame && other.1 != digest);
+                let has_sibling = applications.iter().any(|other| other.2 == parent && other.1 != digest);
+                applications.push((frame, digest, parent));
+                goals.extend((voter_count == 1).then_some(Goal::LiarInQuorum));
+                goals.extend(has_competitor.then_some(Goal::CompetingRecords));
+                goals.extend(has_sibling.then_some(Goal::AppliedRecordBypassed));
+                continue;
+            }
+            Event::Recovered { frame, .. } if applications.iter().any(|other| other.0 > frame) => {
+                Goal::OlderRecordRecovered
+            }
+            Event::Effect { frame, bound_frame, .. } if frame > bound_frame => Goal::ExecutedAfterBoundFrame,
+            Event::Missed { .. } => Goal::MissedFrame,
+            Event::Excluded { .. } => Goal::Exclusion,
+            Event::Note { note, .. } => Goal::Noted(note),
+            Event::RecordRefused { reason, .. } => Goal::RecordRefused(reason),
+            Event::SafeOutput { entered: true, .. } => Goal::SafeState,
+            Event::Switchover { .. } => Goal::Switchover,
+            Event::DuplicateSuppressed { .. } => Goal::DuplicateSuppressed,
+            Event::OutputDiscarded { .. } => Goal::OutputDiscarded,
+            _ => continue,
+        };
+        goals.insert(goal);
+    }
+    goals
+}
+
+fn find_record_goal(record: &CommandRecord, is_resubmitted: bool) -> Option<Goal> {
+    match record.state {
+        CommandState::Executed if record.cancel_requested => Some(Goal::ExecutedDespiteCancellation),
+        CommandState::Executed if is_resubmitted => Some(Goal::ResubmissionRecognized),
+        CommandState::Refused | CommandState::Lost if record.cancel_requested => Some(Goal::ClosedByCancellation),
+        CommandState::Refused | CommandState::Lost => {
+            record.signed.as_ref().filter(|command| !command.body.is_tombstone()).map(|_| Goal::ClosedAfterExpiry)
+        }
+        _ => None,
+    }
+}
