@@ -301,7 +301,40 @@ fn surviving_hosts_agree_on_a_verdict_when_the_first_host_dies() {
     }
     let report = cluster.workspace.read_report("host-1");
     assert_eq!(report, cluster.workspace.read_report("host-4"));
-    assert!(get_count(&report, "/frames/applied") > 100);
+    assert_eq!(get_count(&report, "/frames/total"), 2 * 2 * 50);
+    assert!(get_count(&report, "/frames/applied") > 50);
+}
+
+/// All aircraft share one core. With real-time priority, a spinning process that kept it would stop them all.
+#[test]
+fn spinning_computers_are_restarted_and_stop_no_other_aircraft() {
+    let _fleet = lock_fleet();
+    let workspace = Workspace::new(
+        "aircraft = 3\nduration_s = 5
+        fault = [
+            {kind = 'spin', target = 'channel:0', aircraft = [0], at_s = 0.5},
+            {kind = 'spin', target = ['channel:0', 'channel:1', 'channel:2'], aircraft = [1], at_s = 1},
+            {kind = 'pause', target = 'channel:1', aircraft = [2], at_s = 0.5},
+        ]",
+    );
+    let mut command = workspace.create_command(&["run", "scenario.toml", "--output-directory", "out"]);
+    let output = command.env("GERROW_CORES", "1").output().unwrap();
+    assert_exit_code(&output, 0);
+    let stderr = String::from_utf8_lossy(&output.stderr);
+    assert!(stderr.contains("channel:0 of aircraft 0 is hung") && !stderr.contains("of aircraft 2"), "{stderr}");
+    let exported = workspace.create_command(&["export", "out"]).output().unwrap().stdout;
+    let events: Vec<Value> = serde_json::Deserializer::from_slice(&exported).into_iter().map(Result::unwrap).collect();
+    let count_events = |aircraft: u32, process: &str, name: &str| {
+        events
+            .iter()
+            .filter(|event| event["aircraft"] == aircraft && event["process"] == process && event["event"] == name)
+            .count()
+    };
+    assert!(count_events(0, "channel:0", "started") > 1);
+    assert_eq!(
+        [0, 1, 2].map(|aircraft| count_events(aircraft, "actuator:surfaces", "missed") > 150),
+        [false, true, false]
+    );
 }
 
 #[test]

@@ -1,6 +1,8 @@
 //! `gerrow up`, `keygen` and `host` on real processes, with faults from outside.
 
+mod containment;
 mod devices;
+mod host_loss;
 #[path = "../support/physics.rs"]
 mod physics;
 mod service;
@@ -23,14 +25,22 @@ fn list_executed_ids(directory: &Path, records: &str) -> Vec<String> {
     events.iter().map(|event| event["id"].as_str().unwrap().to_owned()).collect()
 }
 
-/// Writes a fleet file and its keys. The loopback addresses are unique to this process and `test_index`.
-fn prepare_fleet(directory: &Path, test_index: u32, host_count: u32) -> Vec<String> {
-    let get_address =
-        |index| Ipv4Addr::from_bits(127 << 24 | (std::process::id() & 0x7_ffff) << 5 | test_index << 3 | index);
-    let hosts: Vec<_> = (0..host_count).map(|index| get_address(index).to_string()).collect();
-    let text = format!("aircraft = 2\nhosts = {hosts:?}\n[[gateway]]\nlisten = \"127.0.0.1:0\"\n");
+/// Returns up to 8 loopback addresses that are unique to this process and `test_index`, which is below 8.
+fn list_hosts(test_index: u32, host_count: u32) -> Vec<String> {
+    let first_address = 127 << 24 | (1 + std::process::id() % 0x3_fff0) << 6 | test_index << 3;
+    (0..host_count).map(|index| Ipv4Addr::from_bits(first_address | index).to_string()).collect()
+}
+
+/// Writes the fleet file and its keys.
+fn write_fleet(directory: &Path, text: &str) {
     fs::write(directory.join("fleet.toml"), text).unwrap();
     run_gerrow(directory, "keygen fleet.toml --output-directory keys", 0);
+}
+
+/// Writes a fleet file of version 1.
+fn prepare_fleet(directory: &Path, test_index: u32, host_count: u32) -> Vec<String> {
+    let hosts = list_hosts(test_index, host_count);
+    write_fleet(directory, &format!("aircraft = 2\nhosts = {hosts:?}\n[[gateway]]\nlisten = \"127.0.0.1:0\"\n"));
     hosts
 }
 
@@ -118,9 +128,7 @@ fn no_process_outlives_a_killed_supervisor() {
     assert_eq!(children.len(), 14);
 
     service.supervisor.kill().unwrap();
-    for pid in children {
-        wait_until("a child to exit", || read_process_fields(pid).is_none_or(|fields| fields[0] == "Z").then_some(()));
-    }
+    children.into_iter().for_each(service::wait_for_exit);
 }
 
 /// P2, P4: six hosts whose wall clocks differ by up to 75 ms, one of which is restarted.

@@ -41,16 +41,23 @@ pub fn read_process_fields(pid: u32) -> Option<Vec<String>> {
     Some(text.rsplit_once(") ")?.1.split(' ').map(str::to_owned).collect())
 }
 
+pub fn wait_for_exit(pid: u32) {
+    wait_until("a process to exit", || read_process_fields(pid).is_none_or(|fields| fields[0] == "Z").then_some(()));
+}
+
 /// Dropping it kills the supervisor, and with it the fleet.
 pub struct Service {
     pub supervisor: Child,
-    log_path: PathBuf,
+    pub log_path: PathBuf,
 }
 
 impl Service {
     pub fn start_process(directory: &Path, arguments: &str) -> Self {
+        Self::start_command(directory, create_command(directory, arguments))
+    }
+
+    pub fn start_command(directory: &Path, mut command: Command) -> Self {
         let (log, log_path): (File, _) = tempfile::NamedTempFile::new_in(directory).unwrap().keep().unwrap();
-        let mut command = create_command(directory, arguments);
         Self { supervisor: command.stdout(log.try_clone().unwrap()).stderr(log).spawn().unwrap(), log_path }
     }
 
@@ -98,8 +105,19 @@ impl Service {
     /// Submits `release-cargo` to aircraft 0, and returns its final state.
     #[track_caller]
     pub fn release_cargo(&self, id: &str) -> Value {
+        self.submit_command(json!({"id": id, "action": "release-cargo"}))
+    }
+
+    #[track_caller]
+    pub fn set_heading(&self, id: &str) -> Value {
+        self.submit_command(json!({"id": id, "action": "set-heading", "value": 10}))
+    }
+
+    #[track_caller]
+    fn submit_command(&self, body: Value) -> Value {
+        let id = body["id"].as_str().unwrap();
         let url = format!("http://{}/v1/aircraft/0/commands", self.wait_for_output("http://"));
-        ureq::post(url).send_json(json!({"id": id, "action": "release-cargo"})).unwrap();
+        ureq::post(url).send_json(&body).unwrap();
         let is_final = |command: &Value| matches!(command["state"].as_str(), Some("executed" | "refused" | "lost"));
         self.wait_for_json(&format!("/v1/commands/{id}"), is_final)["state"].take()
     }

@@ -8,6 +8,7 @@ pub mod supervisor;
 
 use std::fmt;
 use std::net::{Ipv4Addr, SocketAddr};
+use std::ops::Range;
 use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
@@ -115,6 +116,27 @@ pub struct HostAllocation {
     pub airframe_host_count: Option<usize>,
 }
 
+impl HostAllocation {
+    pub fn get_topology(&self, host_count: usize, gateway_count: u32) -> Topology {
+        self.topology.unwrap_or(get_default_topology(self.get_gateway_hosts(host_count, gateway_count).start))
+    }
+
+    fn count_replicas(&self, host_count: usize) -> usize {
+        self.replica_count.unwrap_or(get_default_replica_count(host_count))
+    }
+
+    /// Returns the hosts that run only gateways. The onboard hosts precede them, and the airframe hosts follow.
+    fn get_gateway_hosts(&self, host_count: usize, gateway_count: u32) -> Range<usize> {
+        let total_replica_count = gateway_count as usize * self.count_replicas(host_count);
+        // A sixth of the hosts, while six remain. The airframes come first, since physics stops with its machine.
+        let reserved_count = (host_count / 6).min(host_count.saturating_sub(6));
+        let default_count = if total_replica_count < reserved_count { total_replica_count } else { 0 };
+        let count = self.gateway_host_count.unwrap_or(default_count);
+        let end = host_count.saturating_sub(self.airframe_host_count.unwrap_or(reserved_count.saturating_sub(count)));
+        end.saturating_sub(count)..end
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Fleet {
     pub aircraft_count: u32,
@@ -149,46 +171,29 @@ impl Fleet {
         Self { base_port: LOCAL_BASE_PORT, ..Self::create_for_hosts(hosts, aircraft_count, gateway_count, allocation) }
     }
 
-    /// Returns a fleet whose gateways have their API on a free loopback port. The onboard hosts come first in `hosts`,
-    /// then those of the gateways, then those of the airframes.
+    /// Returns a fleet whose gateways have their API on a free loopback port.
     pub fn create_for_hosts(
         hosts: Vec<String>,
         aircraft_count: u32,
         gateway_count: u32,
         allocation: HostAllocation,
     ) -> Self {
-        let (host_count, gateway_count) = (hosts.len(), gateway_count as usize);
-        let replica_count = allocation.replica_count.unwrap_or(get_default_replica_count(host_count));
-        let total_replica_count = gateway_count.saturating_mul(replica_count);
-        // A sixth of the hosts, while six remain. The airframes come first, since physics stops with its machine.
-        let reserved_count = (host_count / 6).min(host_count.saturating_sub(6));
-        let gateway_host_count = (allocation.gateway_host_count).unwrap_or(if total_replica_count < reserved_count {
-            total_replica_count
-        } else {
-            0
-        });
-        let airframe_host_count =
-            allocation.airframe_host_count.unwrap_or(reserved_count.saturating_sub(gateway_host_count));
-        let first_airframe_host = host_count.saturating_sub(airframe_host_count);
-        let onboard_host_count = first_airframe_host.saturating_sub(gateway_host_count);
-        let (first_candidate, candidate_count) = if gateway_host_count > 0 {
-            (onboard_host_count, gateway_host_count)
-        } else {
-            (0, onboard_host_count.max(1))
-        };
+        let (host_count, replica_count) = (hosts.len(), allocation.count_replicas(hosts.len()));
+        let gateway_hosts = allocation.get_gateway_hosts(host_count, gateway_count);
+        let onboard_host_count = gateway_hosts.start;
+        let candidates = if gateway_hosts.is_empty() { 0..onboard_host_count } else { gateway_hosts.clone() };
         let create_gateway = |index| {
-            let replicas = index * replica_count..(index + 1) * replica_count;
-            let host_indexes = replicas.map(|replica| first_candidate + replica % candidate_count).collect();
+            let host_indexes = candidates.clone().cycle().skip(index * replica_count).take(replica_count).collect();
             GatewaySettings::new(host_indexes, ApiAddress::LoopbackPort(0))
         };
         Self {
             aircraft_count,
             hosts,
             onboard_host_count,
-            airframe_host_indexes: (first_airframe_host..host_count).collect(),
-            topology: allocation.topology.unwrap_or(get_default_topology(onboard_host_count)),
+            airframe_host_indexes: (gateway_hosts.end..host_count).collect(),
+            topology: allocation.get_topology(host_count, gateway_count),
             base_port: DEFAULT_BASE_PORT,
-            gateways: (0..gateway_count).map(create_gateway).collect(),
+            gateways: (0..gateway_count as usize).map(create_gateway).collect(),
             tuning: Tuning::default(),
         }
     }

@@ -154,7 +154,7 @@ impl Scenario {
     }
 
     pub fn get_topology(&self) -> Topology {
-        self.surface_lanes.unwrap_or_default()
+        self.get_host_allocation().get_topology(self.host_count, self.gateway_count)
     }
 
     /// Returns a fleet that has the placement of a run on `host_count` hosts.
@@ -168,10 +168,10 @@ impl Scenario {
 
     fn get_host_allocation(&self) -> HostAllocation {
         HostAllocation {
-            topology: Some(self.get_topology()),
-            replica_count: Some(self.gateway_replicas.unwrap_or(1).into()),
+            topology: self.surface_lanes,
+            replica_count: self.gateway_replicas.map(usize::from),
             gateway_host_count: self.gateway_hosts,
-            airframe_host_count: Some(self.airframe_hosts.unwrap_or(0)),
+            airframe_host_count: self.airframe_hosts,
         }
     }
 

@@ -1,0 +1,139 @@
+//! One failure must not stop more than itself.
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::path::Path;
+use std::process::Command;
+
+use rustix::process::Signal;
+use tempfile::tempdir;
+
+use crate::service::{Service, create_command, find_pid, run_gerrow, send_signal};
+use crate::wait::wait_until;
+use crate::{UP, format_host_command, list_executed_ids, list_hosts, write_fleet};
+
+fn fly_and_release(directory: &Path, arguments: &str, ids: &[&str]) -> String {
+    let service = Service::start_process(directory, arguments);
+    service.wait_until_healthy(None);
+    ids.iter().for_each(|id| assert_eq!(service.release_cargo(id), "executed"));
+    let output = service.read_output();
+    service.stop_process();
+    output
+}
+
+/// P2.
+#[test]
+fn damaged_files_are_named_and_kept_and_no_id_executes_again() {
+    const NAMES: [&str; 4] = [
+        "data/aircraft-0/controller-1/entries",
+        "data/gateway-0/journal.sqlite",
+        "record/manifest.json",
+        "fleet.secret",
+    ];
+    let directory = tempdir().unwrap();
+    fly_and_release(directory.path(), UP, &["first"]);
+    for damage in ["truncated", "flipped", "unreadable"] {
+        let damage_file = |name| {
+            let path = directory.path().join("data").join(name);
+            let mut bytes = fs::read(&path).unwrap();
+            bytes[15] ^= 1;
+            match damage {
+                "truncated" => fs::write(&path, &bytes[..10]).unwrap(),
+                "flipped" => fs::write(&path, bytes).unwrap(),
+                // Root can't read a directory either.
+                _ => fs::remove_file(&path).and_then(|()| fs::create_dir(&path)).unwrap(),
+            }
+            File::open(path).unwrap()
+        };
+        let damaged_files = NAMES.map(damage_file);
+        let output = fly_and_release(directory.path(), UP, &["first", damage]);
+        for (name, file) in NAMES.into_iter().zip(damaged_files) {
+            assert!(output.contains(name), "{damage} {name}: {output}");
+            assert!(rustix::fs::fstat(file).unwrap().st_nlink > 0, "{damage} {name} was deleted");
+        }
+    }
+    assert_eq!(list_executed_ids(directory.path(), "data"), ["first", "truncated", "flipped", "unreadable"]);
+}
+
+/// The full disk is a file system in a mount namespace. Where none is permitted, the test has nothing to run.
+#[test]
+fn fleet_starts_on_a_full_disk_and_executes_commands_once_it_has_space() {
+    let directory = tempdir().unwrap();
+    let create_namespace = |script: &str| {
+        let mut command = Command::new("unshare");
+        command.current_dir(directory.path()).args(["--user", "--map-root-user", "--mount", "sh", "-c"]);
+        command.arg(format!("mount -t tmpfs -o size=8m tmpfs data && {script}")).arg(env!("CARGO_BIN_EXE_gerrow"));
+        command
+    };
+    fly_and_release(directory.path(), "up --listen 127.0.0.1:0 --data-directory saved", &["first"]);
+    fs::create_dir(directory.path().join("data")).unwrap();
+    if !create_namespace("true").output().is_ok_and(|output| output.status.success()) {
+        return eprintln!("skipped: this user can't mount a file system");
+    }
+    let script = format!("cp -a saved/. data && cat /dev/zero > data/filler; exec \"$0\" {UP}");
+    let service = Service::start_command(directory.path(), create_namespace(&script));
+    service.wait_for_output("aircraft flying");
+    service.wait_for_output("entries: No space left on device");
+    fs::remove_file(format!("/proc/{}/cwd/data/filler", service.supervisor.id())).unwrap();
+    service.wait_until_healthy(None);
+    assert_eq!(service.release_cargo("second"), "executed");
+}
+
+/// P2.
+#[test]
+fn larger_fleet_starts_a_new_record_and_remembers_its_commands() {
+    let directory = tempdir().unwrap();
+    fly_and_release(directory.path(), UP, &["first"]);
+    let output = fly_and_release(directory.path(), &format!("{UP} --aircraft 2"), &["first", "second"]);
+    assert!(output.contains("earlier-records"), "{output}");
+    assert_eq!(list_executed_ids(directory.path(), "data"), ["first", "second"]);
+}
+
+#[test]
+fn blocked_output_does_not_stop_restarts() {
+    let directory = tempdir().unwrap();
+    let (_reader, mut writer) = std::io::pipe().unwrap();
+    writer.write_all(&vec![0; rustix::pipe::fcntl_getpipe_size(&writer).unwrap()]).unwrap();
+    let supervisor = create_command(directory.path(), UP).stdout(writer.try_clone().unwrap()).stderr(writer).spawn();
+    let service = Service { supervisor: supervisor.unwrap(), log_path: "/dev/null".into() };
+    let is_channel = |pid| fs::read(format!("/proc/{pid}/cmdline")).is_ok_and(|line| line.ends_with(b"channel:0\0"));
+    let mut killed_pid = None;
+    for _ in 0..3 {
+        let find_new_channel =
+            || service.list_children().into_iter().find(|&pid| is_channel(pid) && Some(pid) != killed_pid);
+        let pid = wait_until("a new channel:0", find_new_channel);
+        send_signal(pid, Signal::KILL);
+        killed_pid = Some(pid);
+    }
+    service.stop_process();
+}
+
+#[test]
+fn restart_is_logged_with_its_time_and_cause() {
+    let directory = tempdir().unwrap();
+    let service = Service::start_process(directory.path(), UP);
+    send_signal(find_pid(&service.wait_until_healthy(None), "channel:1"), Signal::KILL);
+    assert!(service.wait_for_output("Z channel:1 of aircraft 0 ended").contains("SIGKILL"));
+}
+
+/// The name has an empty label, so its lookup fails without a query to a name server.
+#[test]
+fn aircraft_flies_while_the_name_of_one_host_does_not_resolve() {
+    let (directory, mut hosts) = (tempdir().unwrap(), list_hosts(6, 5));
+    hosts[1] = "absent..invalid".to_owned();
+    write_fleet(directory.path(), &format!("aircraft = 1\nhosts = {hosts:?}\n[[gateway]]\nlisten = '127.0.0.1:0'"));
+    let services = [0, 2, 3, 4]
+        .map(|index| Service::start_process(directory.path(), &format_host_command("fleet.toml", &hosts[index])));
+    services[0].wait_for_output("cannot resolve host absent..invalid");
+    services[0].wait_for_aircraft(|aircraft| aircraft["mode"] == "flying" && aircraft["accepts_commands"] == true);
+    assert_eq!(services[0].release_cargo("cargo"), "executed");
+}
+
+#[test]
+fn keygen_refuses_a_missing_secret_file() {
+    let directory = tempdir().unwrap();
+    write_fleet(directory.path(), "aircraft = 1\nhosts = ['a']");
+    let output =
+        run_gerrow(directory.path(), "keygen fleet.toml --output-directory new --secret-file keys/flet.secret", 2);
+    assert!(output.contains("keys/flet.secret") && !directory.path().join("new").exists(), "{output}");
+}
