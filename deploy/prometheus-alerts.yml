@@ -44,6 +44,12 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: One journal commit in a hundred takes longer than a frame
+      - alert: GatewayRedundancyLost
+        expr: gerrow_healthy_replicas < gerrow_replicas
+        for: 10s
+        labels: { severity: warning }
+        annotations:
+          summary: The gateway {{ $labels.instance }} misses one of its replicas
       - alert: GatewayDown
         expr: up{job="gerrow"} == 0
         for: 10s

@@ -4,6 +4,9 @@ import pytest
 
 from fleet import Fleet
 
+# pymavlink reads this when it is imported. It cannot sign without it.
+os.environ["MAVLINK20"] = "1"
+
 
 @pytest.fixture
 def stopped_fleet(tmp_path):

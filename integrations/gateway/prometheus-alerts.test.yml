@@ -82,3 +82,11 @@ tests:
     promql_expr_test:
       - { expr: *firing, eval_time: 0s, exp_samples: [] }
       - { expr: *firing, eval_time: 20s, exp_samples: [{ labels: '{alertname="GatewayDown"}', value: 1 }] }
+  - name: a replica that stays away warns
+    interval: 5s
+    input_series:
+      - { series: gerrow_replicas, values: 3x5 }
+      - { series: gerrow_healthy_replicas, values: 2 3 2 2 2 }
+    promql_expr_test:
+      - { expr: *firing, eval_time: 0s, exp_samples: [] }
+      - { expr: *firing, eval_time: 20s, exp_samples: [{ labels: '{alertname="GatewayRedundancyLost"}', value: 1 }] }

@@ -1,4 +1,4 @@
-"""Tells schemathesis the three rules of a valid request that JSON Schema can't state."""
+"""Tells schemathesis the rules of the API that OpenAPI can't state."""
 
 import re
 import time
@@ -6,11 +6,14 @@ from typing import Any
 from urllib.parse import unquote
 
 import schemathesis
-from schemathesis.openapi.checks import RejectedPositiveData
+from schemathesis.openapi.checks import RejectedPositiveData, UseAfterFree
 
 
 def filter_failure(_context: Any, failure: Exception, case: Any, response: Any) -> bool:
-    """Returns false for the rejection of a request that matches the schema and breaks one of those rules."""
+    """Returns false for a reply that one of those rules requires."""
+    # DELETE cancels a command, which stays in the history.
+    if isinstance(failure, UseAfterFree):
+        return not (response.json()["cancel_requested"] or response.json()["state"] in ("refused", "lost", "failed"))
     if not isinstance(failure, RejectedPositiveData):
         return True
     body, error = case.body if isinstance(case.body, dict) else {}, response.json()["error"]

@@ -1,12 +1,8 @@
-import os
 import select
 import socket
 import threading
 
 import pytest
-
-# pymavlink reads this when it is imported. It cannot sign without it.
-os.environ["MAVLINK20"] = "1"
 
 COMMAND_LONG_ID = 76
 COMMAND_ACK_ID = 77

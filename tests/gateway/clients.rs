@@ -103,6 +103,7 @@ fn safe_state_shows_current_values_and_its_missed_frames_stay_counted() {
     let fleet = Fleet::start_processes(1);
     let wait_for_mode = |mode| wait_until("the mode", || (fleet.get_aircraft(0).mode == mode).then_some(()));
     let fetch_detail = || fleet.client.fetch_json::<Value>("/v1/aircraft/0").unwrap();
+    fleet.run_uplink(0, "a", "release-cargo", None);
     let pause = fleet.pause_processes(0, &Process::CHANNELS[..2]);
     wait_for_mode(AircraftMode::SafeState);
     let first = fetch_detail();
@@ -123,7 +124,8 @@ fn safe_state_shows_current_values_and_its_missed_frames_stay_counted() {
     wait_for_mode(AircraftMode::Unreachable);
     assert_not_lower();
     fleet.replace_gateway(|_| {});
-    assert!(!fleet.send_request("GET /metrics", "", "").1.contains("missed_frames_total{"));
+    let (_, metrics) = fleet.send_request("GET /metrics", "", "");
+    assert!(!metrics.contains("missed_frames_total{") && metrics.contains("commands_total{state=\"executed\"} 1\n"));
     kill_process(pid, Signal::KILL).unwrap();
     fleet.wait_until_flying();
     assert_not_lower();

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use gerrow_law::Setpoints;
 use gerrow_protocol::uplink::{AircraftMode, DEFAULT_TTL_MS, Health, MAX_TTL_MS};
 use gerrow_record::{CommandAction, CommandId, CommandSpec, CommandState, InvalidCommand, Process};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, de};
 use utoipa::{IntoParams, ToSchema};
 
 /// Why a request failed. Only `Unavailable` leaves open whether a command was stored.
@@ -53,17 +53,26 @@ pub struct CommandRequest {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub value: Option<f32>,
     /// How long after `issued_at_ms` the command may execute: 1 to 120000, by default 10000.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[serde(default, skip_serializing_if = "Option::is_none", deserialize_with = "deserialize_integer")]
     #[schema(minimum = 1, maximum = 120000)]
     pub ttl_ms: Option<u32>,
     /// The Unix time of the client's first attempt, on the gateway's clock. The time to live starts there, and
     /// otherwise at the acceptance. It is not part of the body's comparison. More than 1000 ms ahead is an error.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[serde(default, skip_serializing_if = "Option::is_none", deserialize_with = "deserialize_integer")]
     pub issued_at_ms: Option<u64>,
     /// True if the client has just generated the ID, and no earlier attempt can have reached a gateway. It is not part
     /// of the body's comparison.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_new_id: bool,
+}
+
+/// JSON Schema counts `5.0` as an integer, and serde does not.
+fn deserialize_integer<'de, D: Deserializer<'de>, T: TryFrom<u64>>(deserializer: D) -> Result<Option<T>, D::Error> {
+    let convert_number = |number: f64| {
+        let integer = T::try_from(number as u64).ok().filter(|_| number >= 0.0 && number.fract() == 0.0);
+        integer.ok_or_else(|| de::Error::custom(format!("{number} is negative, fractional or too large")))
+    };
+    Option::deserialize(deserializer)?.map(convert_number).transpose()
 }
 
 /// How far `issued_at_ms` may be ahead of the gateway's clock.
@@ -74,16 +83,15 @@ pub fn read_unix_time_ms() -> u64 {
 }
 
 impl CommandRequest {
-    /// Returns how much of the time to live has passed.
-    pub fn get_age_ms(&self) -> Result<u32, ApiError> {
-        let now_ms = read_unix_time_ms();
+    /// A time in the future would extend the time to live.
+    pub fn validate_issue_time(&self, now_ms: u64) -> Result<(), ApiError> {
         let issued_at_ms = self.issued_at_ms.unwrap_or(now_ms);
         if issued_at_ms > now_ms + MAX_CLOCK_LEAD_MS {
             return Err(ApiError::Invalid(format!(
                 "issued_at_ms is {issued_at_ms}; expected at most {MAX_CLOCK_LEAD_MS} ms after the gateway's {now_ms}"
             )));
         }
-        Ok(now_ms.saturating_sub(issued_at_ms).try_into().unwrap_or(u32::MAX))
+        Ok(())
     }
 
     /// Returns what the client asks for. The range of the value depends on the aircraft, and is not checked here.
@@ -186,7 +194,7 @@ pub struct Stage {
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub struct HistoryQuery {
-    /// The start of the ID, case-sensitive.
+    /// The start of the ID. This and `operator` ignore surrounding spaces and the case of ASCII letters.
     pub search: Option<String>,
     pub aircraft: Option<u32>,
     #[param(value_type = Option<String>)]
@@ -194,6 +202,10 @@ pub struct HistoryQuery {
     #[param(value_type = Option<String>)]
     pub action: Option<CommandAction>,
     pub operator: Option<String>,
+    /// The earliest Unix time of the first stage, included.
+    pub since_ms: Option<u64>,
+    /// The latest Unix time of the first stage, included.
+    pub until_ms: Option<u64>,
     /// The `next` of the previous page.
     pub before: Option<u64>,
     /// 1 to 500, by default 50.

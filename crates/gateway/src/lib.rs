@@ -50,7 +50,8 @@ pub fn run_gateway<N: UplinkNode>(
     let first_aircraft = *numbers.peek().context("a gateway needs at least one aircraft")?;
     ensure!(numbers.zip(first_aircraft..).all(|(number, expected)| number == expected), "aircraft must be consecutive");
     let listen_ip = config.listen_address.ip();
-    let authenticator = Authenticator::new(config.token_file, listen_ip.to_canonical().is_loopback())?;
+    let authenticator =
+        Authenticator::new(config.token_file, listen_ip.to_canonical().is_loopback(), config.replicas.len() > 1)?;
     let SocketAddr::V4(link_address) = config.link_address else {
         bail!("link_address is {}; expected an IPv4 address", config.link_address);
     };

@@ -12,7 +12,7 @@ use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 
 use crate::api::Aircraft;
-use crate::journal::{Committed, get_state_name};
+use crate::journal::{Committed, StageCounts, get_state_name};
 
 type Label<T> = [(&'static str, T); 1];
 
@@ -28,8 +28,6 @@ const AIRCRAFT_GAUGES: [AircraftGauge; 5] = [
 ];
 
 pub struct Metrics {
-    stages: Family<Label<&'static str>, Counter>,
-    restored_setpoints: Counter,
     acknowledgement_seconds: Histogram,
     pub commit_seconds: Histogram,
     responses: Family<Label<u16>, Counter>,
@@ -43,20 +41,7 @@ pub struct Metrics {
 
 impl Default for Metrics {
     fn default() -> Self {
-        let stages = Family::default();
-        // Prometheus sees no increase in a series that first appears with the value 1.
-        for state in [
-            CommandState::Executed,
-            CommandState::Refused,
-            CommandState::Lost,
-            CommandState::Failed,
-            CommandState::Unknown,
-        ] {
-            drop(stages.get_or_create(&[("state", get_state_name(state))]));
-        }
         Self {
-            stages,
-            restored_setpoints: Counter::default(),
             acknowledgement_seconds: Histogram::new(exponential_buckets(0.005, 2.0, 12)),
             commit_seconds: Histogram::new(exponential_buckets(0.000_312_5, 2.0, 14)),
             responses: Family::default(),
@@ -75,13 +60,10 @@ impl Metrics {
         self.responses.get_or_create(&[("status", status)]).inc();
     }
 
-    pub fn count_stages(&self, committed: &[Committed]) {
+    pub fn observe_latencies(&self, committed: &[Committed]) {
         for Committed { command, first_new_stage } in committed {
             for stage in &command.stages[*first_new_stage..] {
-                self.stages.get_or_create(&[("state", get_state_name(stage.state))]).inc();
-                if stage.state == CommandState::Executed && command.restores.is_some() {
-                    self.restored_setpoints.inc();
-                } else if stage.state == CommandState::Executed && command.position.is_some() {
+                if stage.state == CommandState::Executed && command.restores.is_none() && command.position.is_some() {
                     let latency_us = stage.time_unix_us.saturating_sub(command.stages[0].time_unix_us);
                     self.acknowledgement_seconds.observe(latency_us as f64 / 1e6);
                 }
@@ -89,12 +71,20 @@ impl Metrics {
         }
     }
 
-    /// Returns the metrics in the OpenMetrics text format.
-    pub fn encode_text(&self, fleet: &[Aircraft]) -> String {
+    /// Returns the metrics in the OpenMetrics text format. `counts` is `None` while the journal can't be read.
+    pub fn encode_text(&self, fleet: &[Aircraft], counts: Option<StageCounts>) -> String {
         let mut registry = Registry::with_prefix("gerrow");
-        registry.register("commands", "Commands that entered each state", self.stages.clone());
+        if let Some(counts) = counts {
+            let (stages, restored) = (Family::<Label<&str>, Counter>::default(), Counter::<u64>::default());
+            // Prometheus sees no increase in a series that first appears with the value 1, so each state has one.
+            for name in CommandState::ALL.map(get_state_name) {
+                stages.get_or_create(&[("state", name)]).inc_by(counts.by_state.get(name).copied().unwrap_or(0));
+            }
+            restored.inc_by(counts.restored_setpoint_count);
+            registry.register("commands", "Commands that entered each state", stages);
+            registry.register("restored_setpoints", "Reverted setpoints restored", restored);
+        }
         registry.register("commands_in_flight", "Commands without an outcome", self.commands_in_flight.clone());
-        registry.register("restored_setpoints", "Reverted setpoints restored", self.restored_setpoints.clone());
         registry.register("acknowledgement_seconds", "Acceptance to receipt", self.acknowledgement_seconds.clone());
         registry.register("journal_commit_seconds", "Duration of a transaction", self.commit_seconds.clone());
         registry.register("journal_failing", "1 while the journal can't be written", self.journal_failing.clone());

@@ -100,7 +100,7 @@ impl<N: UplinkNode> Driver<'_, N> {
 
     pub(super) fn handle_applied(&mut self, applied: Applied) {
         let (metrics, commit) = (self.gateway.get_metrics(), self.effects.committer.finish_commit());
-        metrics.count_stages(&applied.commands);
+        metrics.observe_latencies(&applied.commands);
         if let Some((batch, start_time)) = &commit {
             for Committed { command, first_new_stage } in &applied.commands {
                 self.effects.record_client_events(command, *first_new_stage);

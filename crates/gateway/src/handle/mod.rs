@@ -141,7 +141,7 @@ impl Gateway {
         operator: &Operator,
     ) -> Result<Command, ApiError> {
         let (spec, ttl_ms, received_at_ms) = (request.parse_spec()?, request.get_ttl_ms()?, read_unix_time_ms());
-        request.get_age_ms()?;
+        request.validate_issue_time(received_at_ms)?;
         operator.authorize_action(spec.action)?;
         self.validate_setpoint(aircraft, &spec).await?;
         let CommandRequest { issued_at_ms, is_new_id, .. } = *request;

@@ -64,6 +64,10 @@ pub async fn identify_operator(
     mut request: Request,
     next: Next,
 ) -> Result<Response, ApiError> {
+    // A replica's file may be stale. Reads go on without a majority, so that its metrics can say so.
+    if request.method() != Method::GET || authenticate_headers(&authenticator, request.headers()).is_err() {
+        authenticator.wait_until_current().await?;
+    }
     let operator = authenticate_headers(&authenticator, request.headers())?;
     request.extensions_mut().insert(operator);
     Ok(next.run(request).await)

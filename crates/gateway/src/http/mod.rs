@@ -47,7 +47,9 @@ pub fn start_server(address: SocketAddr, gateway: Gateway, authenticator: Authen
         _ => anyhow!("cannot listen on {address}: {error}"),
     })?;
     let bound_address = listener.local_addr()?;
-    tokio::spawn(accept_connections(listener, routes::create_router(gateway, Arc::new(authenticator))));
+    let authenticator = Arc::new(authenticator);
+    tokio::spawn(authenticator.clone().replicate_tokens(gateway.clone()));
+    tokio::spawn(accept_connections(listener, routes::create_router(gateway, authenticator)));
     Ok(bound_address)
 }
 

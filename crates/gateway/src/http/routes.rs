@@ -21,6 +21,7 @@ use crate::api::{
     ActionInfo, AircraftDetail, ApiError, Command, CommandRequest, ErrorBody, Fleet, GatewayInfo, HistoryPage,
     HistoryQuery, read_unix_time_ms,
 };
+use crate::journal::StageCounts;
 use crate::operators::{Authenticator, Operator};
 use crate::setpoints::compute_range;
 use crate::{Gateway, console};
@@ -209,7 +210,8 @@ async fn get_operator(Extension(operator): Extension<Operator>) -> Json<Operator
 #[utoipa::path(get, path = "/metrics",
     responses((status = 200, description = "OpenMetrics", content_type = "application/openmetrics-text", body = String)))]
 async fn get_metrics(State(gateway): State<Gateway>) -> impl IntoResponse {
-    let text = gateway.get_metrics().encode_text(&gateway.list_aircraft());
+    let counts = gateway.get_local_value(StageCounts::KEY).await.ok().map(Option::unwrap_or_default);
+    let text = gateway.get_metrics().encode_text(&gateway.list_aircraft(), counts);
     ([(CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], text)
 }
 

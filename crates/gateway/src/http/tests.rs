@@ -49,7 +49,7 @@ fn start_test_server(writer: JournalWriter, is_loopback: bool) -> ((Runtime, Rep
     let membership = Membership { replicas: Vec::new(), own_index: 0, group_name: String::new() };
     let (group, threads) = start_replica(membership, writer, driver).unwrap();
     let gateway = Gateway::new(0, std::iter::repeat_n(status, AIRCRAFT_COUNT), law, directory.clone(), group);
-    let authenticator = Authenticator::new(directory.join(TOKEN_FILE_NAME), is_loopback).unwrap();
+    let authenticator = Authenticator::new(directory.join(TOKEN_FILE_NAME), is_loopback, false).unwrap();
     let runtime = Runtime::new().unwrap();
     let address = runtime.block_on(async { start_server(([127, 0, 0, 1], 0).into(), gateway, authenticator).unwrap() });
     ((runtime, threads), address)

@@ -11,7 +11,7 @@ use rusqlite::{OptionalExtension, params_from_iter};
 
 use super::checksum::decode_row;
 use super::{Entry, JournalReader, get_state_name};
-use crate::api::{HistoryPage, HistoryQuery};
+use crate::api::{Command, HistoryPage, HistoryQuery};
 
 pub(super) const MAX_EXAMINED_ROWS: i64 = 10_000;
 
@@ -24,14 +24,14 @@ struct Condition {
 
 fn list_conditions(query: &HistoryQuery) -> Vec<Condition> {
     let convert_text = |text: &str| Value::from(text.to_owned());
-    let prefix = query.search.as_deref().filter(|prefix| !prefix.is_empty());
+    let prefix = query.search.as_deref().map(str::trim).filter(|prefix| !prefix.is_empty());
     let candidates = [
         // No UTF-8 text contains the byte FF.
-        ("by_id", "id >= ?V AND id < ?V || x'FF'", prefix.map(convert_text)),
+        ("by_folded_id", "id COLLATE NOCASE >= ?V AND id COLLATE NOCASE < ?V || x'FF'", prefix.map(convert_text)),
         ("by_aircraft", "aircraft = ?V", query.aircraft.map(Value::from)),
         ("by_state", "state = ?V", query.state.map(get_state_name).map(convert_text)),
         ("by_action", "action = ?V", query.action.map(|action| convert_text(action.get_name()))),
-        ("by_operator", "operator = ?V", query.operator.as_deref().map(convert_text)),
+        ("by_operator", "operator COLLATE NOCASE = ?V", query.operator.as_deref().map(str::trim).map(convert_text)),
     ];
     candidates.into_iter().filter_map(|(index, sql, value)| Some(Condition { index, sql, value: value? })).collect()
 }
@@ -53,18 +53,25 @@ impl JournalReader {
         }
 
         let mut sql = format!("SELECT entry, number FROM commands {access} WHERE number >= ?1 AND number < ?2");
-        let mut values = vec![Value::from(lowest), before.into(), limit.into()];
+        let mut values = vec![Value::from(lowest), before.into()];
         for condition in conditions {
             values.push(condition.value);
             sql += &format!(" AND {}", condition.sql.replace("?V", &format!("?{}", values.len())));
         }
-        let mut statement = self.connection.prepare_cached(&(sql + " ORDER BY number DESC LIMIT ?3"))?;
+        let mut statement = self.connection.prepare_cached(&(sql + " ORDER BY number DESC"))?;
         let mut rows = statement.query(params_from_iter(values))?;
         let mut commands = Vec::new();
         while let Some(row) = rows.next()? {
-            commands.push(decode_row::<Entry>(row)?.into());
+            let command = Command::from(decode_row::<Entry>(row)?);
+            let time_ms = command.stages.first().map_or(0, |stage| stage.time_unix_us / 1000);
+            if query.since_ms.is_none_or(|since_ms| since_ms <= time_ms)
+                && query.until_ms.is_none_or(|until_ms| time_ms <= until_ms)
+            {
+                commands.push(command);
+            }
             if commands.len() == limit as usize {
                 lowest = row.get(1)?;
+                break;
             }
         }
         Ok(HistoryPage { commands, next: (lowest > 1).then_some(lowest as u64) })
@@ -74,7 +81,7 @@ impl JournalReader {
     /// `None` if the index can't be used.
     fn measure_reach(&self, condition: &Condition, before: i64) -> Result<Option<i64>> {
         // The ID index is not in the order of numbers, so it helps only if the budget covers all matches.
-        let is_ordered = condition.index != "by_id";
+        let is_ordered = condition.index != "by_folded_id";
         let sql = format!(
             "SELECT number FROM commands INDEXED BY {} WHERE {} {} LIMIT 1 OFFSET {MAX_EXAMINED_ROWS}",
             condition.index,

@@ -5,6 +5,7 @@
 
 mod checkpoint;
 mod checksum;
+mod counts;
 mod history;
 mod raft_log;
 mod reader;
@@ -30,6 +31,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::api::{Command, Stage};
 pub use checksum::is_damage;
+pub use counts::StageCounts;
 pub use raft_log::{LogPosition, LogWrite, StoredLog};
 pub use reader::JournalReader;
 pub use rebuild::mark_as_damaged;

@@ -39,7 +39,7 @@ pub const INDEXES: &str = "
     CREATE INDEX by_folded_id ON commands (id COLLATE NOCASE);
     CREATE INDEX by_aircraft ON commands (aircraft);
     CREATE INDEX by_action ON commands (action);
-    CREATE INDEX by_operator ON commands (operator);
+    CREATE INDEX by_operator ON commands (operator COLLATE NOCASE);
     CREATE INDEX by_state ON commands (state);
     CREATE INDEX by_event ON commands (event_id);
     CREATE INDEX by_sequence ON commands (aircraft, action, sequence);

@@ -102,6 +102,7 @@ pub fn apply_transaction(
         }
         commands.push(Committed { command: entry.into(), first_new_stage });
     }
+    super::counts::count_stages(connection, &commands)?;
     let edit_results = transaction.edits.iter().map(|edit| apply_edit(connection, edit)).collect::<Result<_>>()?;
     Ok(Applied { commands, edit_results })
 }

@@ -4,27 +4,34 @@
 //! number, the command ID is a function of it, and only a re-arm increases it. Every repeat then names the same ID,
 //! and the journal and the actuator deduplicate it like any other (P2), with no timeout and across restarts.
 
-use std::fs::{self, File};
-use std::io::{self, ErrorKind, Write};
-use std::path::{Path, PathBuf};
+use std::collections::BTreeMap;
+use std::io::ErrorKind;
+use std::path::Path;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use gerrow_record::{CommandAction, CommandId};
+use gerrow_runtime::print_warning;
 use serde::{Deserialize, Serialize};
 
+use super::transactions::Caller;
 use crate::Gateway;
 use crate::api::{ApiError, Command};
 
-const FILE_VERSION: u32 = 1;
-
-#[derive(Clone, Copy, Serialize, Deserialize)]
+/// One aircraft's replicated value. Version 1 was a file beside the journal.
+#[derive(Clone, Serialize, Deserialize)]
 struct Contents {
     version: u32,
     /// In the order of `CommandAction::NON_REPEATABLE`.
     attempt_numbers: [u32; 3],
-    /// The highest signature timestamp of an accepted command.
+    /// The highest signature timestamp of a command that was accepted under version 1.
     signature_timestamp: u64,
+    /// The same since then, by the sender's `SYSTEM/COMPONENT`.
+    #[serde(default)]
+    sender_timestamps: BTreeMap<String, u64>,
 }
+
+const INITIAL_CONTENTS: Contents =
+    Contents { version: 2, attempt_numbers: [1; 3], signature_timestamp: 0, sender_timestamps: BTreeMap::new() };
 
 /// The armed attempt of one action.
 pub struct Attempt {
@@ -34,37 +41,35 @@ pub struct Attempt {
     pub command: Option<Command>,
 }
 
-/// What one port keeps across restarts.
-pub struct AttemptFile {
+/// What an aircraft's ports on all replicas keep across restarts.
+pub struct AttemptStore {
     aircraft: u32,
-    path: PathBuf,
-    contents: Contents,
+    key: String,
+    /// Applies until the value is first written.
+    initial: Contents,
 }
 
-impl AttemptFile {
-    pub fn load_file(data_directory: &Path, aircraft: u32) -> Result<Self> {
+impl AttemptStore {
+    pub fn new(data_directory: &Path, aircraft: u32) -> Self {
         let path = data_directory.join(format!("mavlink-{aircraft}.json"));
-        let read_contents = || {
-            let contents: Contents = match fs::read(&path) {
-                Err(error) if error.kind() == ErrorKind::NotFound => {
-                    Contents { version: FILE_VERSION, attempt_numbers: [1; 3], signature_timestamp: 0 }
-                }
-                bytes => serde_json::from_slice(&bytes?)?,
-            };
-            ensure!(contents.version == FILE_VERSION, "its version is {}; expected {FILE_VERSION}", contents.version);
-            Ok(contents)
-        };
-        let contents = read_contents().with_context(|| format!("cannot use the MAVLink state {}", path.display()))?;
-        Ok(Self { aircraft, path, contents })
+        let initial = read_version_1(&path).unwrap_or_else(|error| {
+            print_warning!(
+                "gateway: cannot use {} ({error}); an unused MAVLink re-arm must be repeated",
+                path.display()
+            );
+            INITIAL_CONTENTS
+        });
+        Self { aircraft, key: format!("mavlink/{aircraft}"), initial }
     }
 
     pub fn get_signature_timestamp(&self) -> u64 {
-        self.contents.signature_timestamp
+        self.initial.signature_timestamp
     }
 
     /// Returns the armed attempt of `CommandAction::NON_REPEATABLE[action_index]`.
     pub async fn find_attempt(&self, gateway: &Gateway, action_index: usize) -> Result<Attempt, ApiError> {
-        let mut attempt = self.load_attempt(gateway, action_index, self.contents.attempt_numbers[action_index]).await?;
+        let contents = gateway.get_value(&self.key).await?.unwrap_or_else(|| self.initial.clone());
+        let mut attempt = self.load_attempt(gateway, action_index, contents.attempt_numbers[action_index]).await?;
         // After a restart on a stale or empty disk, the journal has learned later attempts from the aircraft.
         loop {
             let next = self.load_attempt(gateway, action_index, attempt.number + 1).await?;
@@ -88,32 +93,56 @@ impl AttemptFile {
         }
     }
 
-    pub async fn store_attempt_number(&mut self, action_index: usize, number: u32) -> Result<(), ApiError> {
-        let mut contents = self.contents;
-        contents.attempt_numbers[action_index] = number;
-        self.store_contents(contents).await
+    pub async fn store_attempt_number(
+        &self,
+        gateway: &Gateway,
+        action_index: usize,
+        number: u32,
+    ) -> Result<(), ApiError> {
+        self.update_contents(gateway, |contents| {
+            contents.attempt_numbers[action_index] = number.max(contents.attempt_numbers[action_index]);
+            Ok(())
+        })
+        .await
     }
 
-    pub async fn store_signature_timestamp(&mut self, timestamp: u64) -> Result<(), ApiError> {
-        let signature_timestamp = timestamp.max(self.contents.signature_timestamp);
-        self.store_contents(Contents { signature_timestamp, ..self.contents }).await
+    /// Fails for a frame that another replica or an earlier boot has accepted.
+    pub async fn store_signature_timestamp(
+        &self,
+        gateway: &Gateway,
+        caller: Caller,
+        timestamp: u64,
+    ) -> Result<(), ApiError> {
+        self.update_contents(gateway, |contents| {
+            let sender = format!("{}/{}", caller.system_id, caller.component_id);
+            match contents.sender_timestamps.insert(sender, timestamp) {
+                Some(last) if last >= timestamp => {
+                    Err(ApiError::Unavailable(format!("signature timestamp is {timestamp}; expected above {last}")))
+                }
+                _ => Ok(()),
+            }
+        })
+        .await
     }
 
-    async fn store_contents(&mut self, contents: Contents) -> Result<(), ApiError> {
-        let path = self.path.clone();
-        let result = tokio::task::spawn_blocking(move || replace_file(&path, &contents)).await;
-        let result = result.map_err(io::Error::other).flatten();
-        result.map_err(|error| ApiError::Unavailable(format!("cannot store the MAVLink state: {error}")))?;
-        self.contents = contents;
-        Ok(())
+    async fn update_contents(
+        &self,
+        gateway: &Gateway,
+        change: impl Fn(&mut Contents) -> Result<(), ApiError>,
+    ) -> Result<(), ApiError> {
+        let update = |stored: Option<Contents>| {
+            let mut contents = stored.unwrap_or_else(|| self.initial.clone());
+            change(&mut contents).map(|()| contents)
+        };
+        gateway.update_value(&self.key, update).await.map(drop)
     }
 }
 
-fn replace_file(path: &Path, contents: &Contents) -> io::Result<()> {
-    let temporary_path = path.with_added_extension("new");
-    let mut file = File::create(&temporary_path)?;
-    file.write_all(&serde_json::to_vec(contents)?)?;
-    file.sync_all()?;
-    fs::rename(temporary_path, path)?;
-    File::open(path.with_file_name("."))?.sync_all()
+fn read_version_1(path: &Path) -> Result<Contents> {
+    let contents: Contents = match std::fs::read(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(INITIAL_CONTENTS),
+        bytes => serde_json::from_slice(&bytes?)?,
+    };
+    ensure!(contents.version == 1, "its version is {}; expected 1", contents.version);
+    Ok(Contents { version: INITIAL_CONTENTS.version, ..contents })
 }

@@ -6,7 +6,7 @@ use gerrow_protocol::uplink::DEFAULT_TTL_MS;
 use gerrow_record::{CommandAction, CommandId, CommandState};
 use mavlink::dialects::common::MavResult;
 
-use super::attempts::AttemptFile;
+use super::attempts::AttemptStore;
 use super::request::Request;
 use super::transactions::{Call, Reply};
 use crate::api::{ApiError, Command, CommandRequest, HistoryQuery};
@@ -61,18 +61,18 @@ impl From<ApiError> for Reply {
 pub struct Commander {
     pub gateway: Gateway,
     pub aircraft: u32,
-    pub attempts: AttemptFile,
+    pub attempts: AttemptStore,
 }
 
 impl Commander {
     pub async fn start_request(
-        &mut self,
+        &self,
         call: &Call,
         request: Request,
         signature_timestamp: Option<u64>,
     ) -> Result<Progress, ApiError> {
         if let Some(timestamp) = signature_timestamp {
-            self.attempts.store_signature_timestamp(timestamp).await?;
+            self.attempts.store_signature_timestamp(&self.gateway, call.caller, timestamp).await?;
         }
         match request {
             Request::Setpoint { action, value } => {
@@ -150,7 +150,7 @@ impl Commander {
     }
 
     /// The request names the attempt that it arms, so a duplicate of it never arms a further one.
-    async fn rearm_action(&mut self, action_index: usize, number: u32) -> Result<Progress, ApiError> {
+    async fn rearm_action(&self, action_index: usize, number: u32) -> Result<Progress, ApiError> {
         let attempt = self.attempts.find_attempt(&self.gateway, action_index).await?;
         let next_number = attempt.number + u32::from(attempt.command.is_some());
         if number != next_number {
@@ -159,7 +159,7 @@ impl Commander {
         if attempt.command.is_some_and(|command| !command.has_outcome()) {
             return Err(ApiError::Overloaded(format!("{} is still in flight", attempt.id)));
         }
-        self.attempts.store_attempt_number(action_index, number).await?;
+        self.attempts.store_attempt_number(&self.gateway, action_index, number).await?;
         let text = format!("{} attempt {number} is armed", CommandAction::NON_REPEATABLE[action_index]);
         Ok(Progress::Finished(Reply::new(MavResult::MAV_RESULT_ACCEPTED, text)))
     }

@@ -17,7 +17,7 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 
 use self::addressing::{CopyDetector, SYSTEM_ID_COUNT};
-use self::attempts::AttemptFile;
+use self::attempts::AttemptStore;
 use self::codec::{Codec, Signing};
 use self::commands::Commander;
 use self::port::Port;
@@ -54,7 +54,7 @@ pub fn start_adapter(
                 "cannot bind the MAVLink port {address} of aircraft {aircraft}; choose another base port"
             ))
         })?;
-        let attempts = AttemptFile::load_file(data_directory, aircraft)?;
+        let attempts = AttemptStore::new(data_directory, aircraft);
         let signing = signing_key.map(|key| Signing::new(&key, aircraft, attempts.get_signature_timestamp()));
         // A signed message is valid for one aircraft only.
         let id_index = aircraft % SYSTEM_ID_COUNT;

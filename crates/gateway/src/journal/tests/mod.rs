@@ -85,6 +85,7 @@ pub fn list_queries() -> Vec<HistoryQuery> {
         {}, {"aircraft": 0}, {"aircraft": 7}, {"state": "lost"}, {"state": "executed", "action": "set-heading"},
         {"search": "op-"}, {"search": "op-0"}, {"search": "op-0a1"}, {"search": "op-000000000000"}, {"search": "%"},
         {"search": "' OR 1=1 --"}, {"operator": "night"}, {"operator": "day", "aircraft": 7, "search": "op-1"},
+        {"search": " OP-0A1 "}, {"operator": "Night "},
         // Each condition matches many commands, and together they match few.
         {"aircraft": 0, "action": "set-heading", "state": "executed", "operator": "day", "search": "op-"},
     ]);
@@ -187,11 +188,12 @@ fn pages_of_a_search_equal_a_full_scan() {
     let commands = reader.query_commands("SELECT entry FROM commands ORDER BY number DESC", []).unwrap();
     for mut query in list_queries() {
         let is_match = |command: &&Command| {
-            query.search.as_ref().is_none_or(|prefix| command.id.as_str().starts_with(prefix))
+            query.search.as_ref().is_none_or(|prefix| command.id.as_str().starts_with(&prefix.trim().to_lowercase()))
                 && query.aircraft.is_none_or(|aircraft| aircraft == command.aircraft)
                 && query.state.is_none_or(|state| state == command.state)
                 && query.action.is_none_or(|action| action == command.action)
-                && (query.operator.is_none() || query.operator == command.operator)
+                && (query.operator.is_none()
+                    || query.operator.as_ref().map(|name| name.trim().to_lowercase()) == command.operator)
         };
         let expected: Vec<_> = commands.iter().filter(is_match).cloned().collect();
         let mut found = Vec::new();

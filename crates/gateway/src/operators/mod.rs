@@ -2,22 +2,24 @@
 //!
 //! A token is 256 random bits, so a plain hash protects it and no key stretching is needed.
 
+mod authenticator;
+
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{ErrorKind, Write};
 use std::os::unix::fs::{MetadataExt, fchown};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::str::FromStr;
-use std::sync::Mutex;
 use std::{fmt, io};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use gerrow_record::CommandAction;
 use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
 use utoipa::ToSchema;
 
-use crate::InvalidSettings;
 use crate::api::ApiError;
+pub(crate) use authenticator::Authenticator;
 
 const TOKEN_FILE_VERSION: u32 = 1;
 
@@ -70,19 +72,30 @@ impl Operator {
     }
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 struct TokenEntry {
     #[serde(flatten)]
     operator: Operator,
-    #[serde(with = "hex")]
-    token_hash: [u8; 32],
+    token_hash: TokenHash,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+struct TokenHash(#[serde(with = "hex")] [u8; 32]);
+
 /// The contents of a token file.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct TokenFile {
     version: u32,
     operators: Vec<TokenEntry>,
+    /// Kept so that an old copy of the file on another replica can't bring a token back.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    revoked: BTreeSet<TokenHash>,
+}
+
+impl Default for TokenFile {
+    fn default() -> Self {
+        Self { version: TOKEN_FILE_VERSION, operators: Vec::new(), revoked: BTreeSet::new() }
+    }
 }
 
 impl TokenFile {
@@ -126,7 +139,7 @@ impl TokenFile {
             lock_file.lock().map(|()| lock_file)
         };
         let _lock_file = acquire_lock().with_context(describe_failure)?;
-        let mut tokens = Self::read_file(&path)?.unwrap_or(Self { version: TOKEN_FILE_VERSION, operators: Vec::new() });
+        let mut tokens = Self::read_file(&path)?.unwrap_or_default();
         let result = change(&mut tokens)?;
         let write_file = || {
             let mut file = create_file()?;
@@ -148,16 +161,31 @@ impl TokenFile {
         let mut secret = [0; 32];
         getrandom::fill(&mut secret).map_err(|error| anyhow::anyhow!("cannot draw a token: {error}"))?;
         let token = format!("gerrow_{}", hex::encode(secret));
-        self.operators.push(TokenEntry { operator, token_hash: blake3::hash(token.as_bytes()).into() });
+        self.operators.push(TokenEntry { operator, token_hash: TokenHash(blake3::hash(token.as_bytes()).into()) });
         Ok(token)
     }
 
     pub fn revoke_operator(&mut self, name: &str) -> Result<()> {
-        let Some(index) = self.iter_operators().position(|operator| operator.name == name) else {
-            bail!("the token file has no operator {name}");
-        };
-        self.operators.remove(index);
+        ensure!(self.iter_operators().any(|operator| operator.name == name), "the token file has no operator {name}");
+        let entries = self.operators.extract_if(.., |entry| entry.operator.name == name);
+        self.revoked.extend(entries.map(|entry| entry.token_hash));
         Ok(())
+    }
+
+    /// Returns the union. A revocation wins, and so do the lower rights, so the order of merges does not matter.
+    fn merge_with(mut self, other: Self) -> Self {
+        self.revoked.extend(other.revoked);
+        self.operators.extend(other.operators);
+        self.operators.retain(|entry| !self.revoked.contains(&entry.token_hash));
+        self.operators.sort_by_key(|entry| (entry.token_hash, entry.operator.rights, entry.operator.name.clone()));
+        self.operators.dedup_by_key(|entry| entry.token_hash);
+        self
+    }
+
+    /// Revokes the tokens that an edit has removed from `previous`.
+    fn revoke_missing(&mut self, previous: &Self) {
+        let hashes = previous.operators.iter().map(|entry| entry.token_hash);
+        self.revoked.extend(hashes.filter(|&hash| self.operators.iter().all(|entry| entry.token_hash != hash)));
     }
 
     pub fn iter_operators(&self) -> impl Iterator<Item = &Operator> {
@@ -167,77 +195,6 @@ impl TokenFile {
     fn find_operator(&self, token: &str) -> Option<&Operator> {
         // `blake3::Hash` compares in constant time.
         let hash = blake3::hash(token.as_bytes());
-        self.operators.iter().find(|entry| hash == entry.token_hash).map(|entry| &entry.operator)
-    }
-}
-
-/// The inode number and the change time of a file.
-type FileVersion = (u64, i64, i64);
-
-/// Checks tokens against the current token file, so that a revocation needs no restart.
-pub(crate) struct Authenticator {
-    path: PathBuf,
-    cache: Mutex<(Option<FileVersion>, Option<TokenFile>)>,
-}
-
-impl Authenticator {
-    pub fn new(path: PathBuf, is_loopback: bool) -> Result<Self> {
-        let tokens = TokenFile::read_file(&path)?;
-        ensure!(
-            is_loopback || tokens.is_some(),
-            InvalidSettings(format!(
-                "listening beyond loopback requires operator tokens; create one with \
-                 `gerrow token add NAME --rights command --token-file {}`",
-                path.display()
-            ))
-        );
-        Ok(Self { path, cache: Mutex::new((None, tokens)) })
-    }
-
-    pub fn requires_token(&self) -> bool {
-        self.authenticate_token(None).is_err()
-    }
-
-    pub fn authenticate_token(&self, token: Option<&str>) -> Result<Operator, ApiError> {
-        let version = fs::metadata(&self.path).ok().map(|file| (file.ino(), file.ctime(), file.ctime_nsec()));
-        let (cached_version, tokens) = &mut *self.cache.lock().expect("no holder panics");
-        if version != *cached_version {
-            let current =
-                TokenFile::read_file(&self.path).map_err(|error| ApiError::Unavailable(format!("{error:#}")))?;
-            // A deleted file revokes every token. It must not open the gateway to everyone.
-            *tokens = current.or(Some(TokenFile { version: TOKEN_FILE_VERSION, operators: Vec::new() }));
-            *cached_version = version;
-        }
-        let Some(tokens) = tokens else {
-            return Ok(Operator { name: "loopback".into(), rights: Rights::Hazardous });
-        };
-        let missing = || ApiError::Unauthenticated("this gateway requires a token (Authorization: Bearer)".into());
-        let operator = tokens.find_operator(token.ok_or_else(missing)?);
-        operator.cloned().ok_or_else(|| ApiError::Unauthenticated("the token is unknown or revoked".into()))
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use std::os::unix::fs::PermissionsExt;
-
-    use super::*;
-
-    #[test]
-    fn listening_beyond_loopback_needs_a_private_token_file() {
-        let directory = tempfile::tempdir().unwrap();
-        let path = directory.path().join(TOKEN_FILE_NAME);
-        let get_error = || format!("{:#}", Authenticator::new(path.clone(), false).err().unwrap());
-        assert!(get_error().contains("requires operator tokens"));
-
-        let operator = Operator { name: "dispatch".into(), rights: Rights::View };
-        let token = TokenFile::update_file(&path, |tokens| tokens.add_operator(operator.clone())).unwrap();
-        assert!(TokenFile::update_file(&path, |tokens| tokens.add_operator(operator.clone())).is_err());
-        let authenticator = Authenticator::new(path.clone(), false).unwrap();
-        assert_eq!(authenticator.authenticate_token(Some(&token)), Ok(operator));
-        assert!(authenticator.authenticate_token(None).is_err());
-
-        fs::set_permissions(&path, fs::Permissions::from_mode(0o644)).unwrap();
-        assert!(get_error().contains("chmod 600"));
+        self.operators.iter().find(|entry| hash == entry.token_hash.0).map(|entry| &entry.operator)
     }
 }

@@ -1,0 +1,114 @@
+"""The clients of a gateway with three replicas, each under its own `gerrow host` on a loopback address."""
+
+import json
+import os
+import random
+import shutil
+import socket
+import subprocess
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+from pymavlink import mavutil
+from pymavlink.dialects.v20 import common as mavlink
+
+from fleet import TIMEOUT_S, find_free_ports, wait_until
+
+BINARY = os.environ["GERROW_BINARY"]
+
+
+class Group:
+    def __init__(self, directory: Path) -> None:
+        self.directory = directory
+        prefix = f"127.{random.randint(1, 250)}.{random.randint(1, 250)}"
+        self.hosts = [f"{prefix}.{index + 1}" for index in range(3)]
+        port, self.mavlink_port = find_free_ports(socket.SOCK_STREAM, 1), 8120
+        self.urls = [f"http://{host}:{port}" for host in self.hosts]
+        self.supervisors: dict[int, subprocess.Popen[bytes]] = {}
+        (directory / "fleet.toml").write_text(f"""
+            version = 2
+            aircraft = 1
+            hosts = ["{prefix}.4"]
+            gateway_hosts = {json.dumps(self.hosts)}
+            [[gateway]]
+            hosts = {json.dumps(self.hosts)}
+            port = {port}
+            mavlink_base_port = {self.mavlink_port}
+        """)
+        self.hosts.append(f"{prefix}.4")
+        self.run_subcommand("keygen fleet.toml --output-directory keys").check_returncode()
+
+    def run_subcommand(self, arguments: str) -> subprocess.CompletedProcess[str]:
+        return subprocess.run([BINARY, *arguments.split()], cwd=self.directory, capture_output=True, text=True)
+
+    def start_host(self, index: int) -> None:
+        name = self.hosts[index]
+        arguments = f"host fleet.toml --name {name} --key-file keys/{name}.keys --data-directory {index}"
+        self.supervisors[index] = subprocess.Popen([BINARY, *arguments.split()], cwd=self.directory)
+
+    def stop_host(self, index: int) -> None:
+        self.supervisors[index].terminate()
+        self.supervisors.pop(index).wait(TIMEOUT_S)
+
+    def wait_for_status(self, index: int, token: str, expected_text: str) -> None:
+        def has_text() -> bool:
+            result = self.run_subcommand(f"status --gateway {self.urls[index]} --token {token}")
+            return expected_text in result.stdout + result.stderr
+
+        wait_until(has_text, f"{expected_text!r} from replica {index}")
+
+    def send_mavlink(self, index: int, command: int, *parameters: int) -> int:
+        link = mavutil.mavlink_connection(f"udpout:{self.hosts[index]}:{self.mavlink_port}")
+        link.mav.command_long_send(1, 1, command, 0, *(parameters + (0,) * 7)[:7])
+        return int(link.recv_match(type="COMMAND_ACK", blocking=True, timeout=TIMEOUT_S).result)
+
+
+@pytest.fixture
+def group(tmp_path: Path) -> Iterator[Group]:
+    group = Group(tmp_path)
+    try:
+        for index in range(4):
+            group.start_host(index)
+        for index in range(3):
+            group.wait_for_status(index, "unused", "0: flying")
+        yield group
+    finally:
+        for index in list(group.supervisors):
+            group.stop_host(index)
+
+
+def test_tokens_and_revocations_reach_every_replica_and_outlast_a_stale_disk(group: Group, tmp_path: Path) -> None:
+    kept, revoked = (
+        group.run_subcommand(f"token add {name} --rights hazardous --token-file 0/tokens.json").stdout
+        for name in ("ada", "grace")
+    )
+    group.wait_for_status(1, revoked, "0: flying")
+    wait_until(lambda: "grace" in group.run_subcommand("token list --token-file 1/tokens.json").stdout, "the listing")
+    shutil.copy(tmp_path / "0/tokens.json", tmp_path / "stale.json")
+    group.run_subcommand("token revoke grace --token-file 1/tokens.json").check_returncode()
+    group.wait_for_status(2, revoked, "unknown or revoked")
+
+    group.stop_host(0)
+    release = f"uplink 0 release-cargo --yes --gateway {','.join(group.urls)} --token"
+    assert group.run_subcommand(f"{release} {kept}").returncode == 0
+    shutil.rmtree(tmp_path / "0/data")
+    shutil.copy(tmp_path / "stale.json", tmp_path / "0/tokens.json")
+    group.start_host(0)
+    group.wait_for_status(0, kept, "aircraft 0")
+    assert "unknown or revoked" in group.run_subcommand(f"{release} {revoked}").stderr
+
+
+def test_p2_mavlink_attempts_are_shared_by_the_replicas(group: Group) -> None:
+    def send_release(index: int) -> int:
+        return group.send_mavlink(index, mavlink.MAV_CMD_DO_GRIPPER, 1)
+
+    def has_executed(attempt_number: int) -> bool:
+        arguments = f"cancel mavlink-0-release-cargo-{attempt_number} --gateway {group.urls[1]}"
+        return group.run_subcommand(arguments).stdout.startswith("executed")
+
+    results = [send_release(0), send_release(1), group.send_mavlink(0, mavlink.MAV_CMD_USER_2, 1, 2)]
+    assert [has_executed(1), has_executed(2)] == [True, False]
+    group.stop_host(0)
+    assert [*results, send_release(2), send_release(1)] == [mavlink.MAV_RESULT_ACCEPTED] * 5
+    assert [has_executed(2), has_executed(3)] == [True, False]
