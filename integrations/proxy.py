@@ -19,9 +19,7 @@ class Proxy:
 
 
 @contextlib.contextmanager
-def run_proxy(
-    directory: Path, upstream_url: str, *, use_tls: bool, path_prefix: str = "", directives: str = ""
-) -> Iterator[Proxy]:
+def run_proxy(directory: Path, upstream_url: str, *, use_tls: bool, path_prefix: str = "") -> Iterator[Proxy]:
     """Creates `directory`. With `use_tls`, it gets the self-signed `certificate.pem`."""
     executable = shutil.which("nginx", path=f"{os.environ['PATH']}:/usr/sbin")
     if not executable:
@@ -40,7 +38,7 @@ def run_proxy(
         events {{}}
         http {{
             access_log off; {" ".join(temporary_paths)}
-            server {{ {listener}; location {path_prefix}/ {{ proxy_pass {upstream_url}/; {directives} }} }}
+            server {{ {listener}; location {path_prefix}/ {{ proxy_pass {upstream_url}/; }} }}
         }}
     """)
     with subprocess.Popen([executable, "-p", directory, "-c", "nginx.conf", "-e", "stderr"]) as process:

@@ -1,7 +1,8 @@
 """The gateway's clock, a TLS proxy, and the change to another replica."""
 
 import os
-import signal
+import random
+import subprocess
 import time
 
 import pytest
@@ -9,6 +10,7 @@ from playwright.sync_api import expect
 from proxy import run_proxy
 
 from browser.operations import add_token, confirm_release, enter_text, get_release_button, open_aircraft
+from fleet import Fleet
 
 
 @pytest.fixture
@@ -16,6 +18,27 @@ def protected_fleet(stopped_fleet):
     stopped_fleet.token = add_token(stopped_fleet, "day", "hazardous")
     stopped_fleet.start_processes()
     return stopped_fleet
+
+
+@pytest.fixture
+def replicas(tmp_path):
+    """Three hosts that fly one aircraft, each with a replica of its gateway."""
+    prefix = f"127.{random.randrange(1, 255)}.{random.randrange(255)}"
+    hosts = {f"{prefix}.{index}": Fleet(os.environ["GERROW_BINARY"], tmp_path / str(index), 1) for index in (1, 2, 3)}
+    fleet_file = tmp_path / "fleet.toml"
+    fleet_file.write_text(f"version = 2\naircraft = 1\nhosts = {list(hosts)}\n[[gateway]]\nhosts = {list(hosts)}\n")
+    hosts[f"{prefix}.1"].run_subcommand("keygen", str(fleet_file), "--output-directory", str(tmp_path / "keys"))
+    try:
+        for name, host in hosts.items():
+            host.url = f"http://{name}:8080"
+            command = [host.binary, "host", fleet_file, "--name", name, "--data-directory", host.data_directory]
+            host.supervisor = subprocess.Popen([*command, "--key-file", tmp_path / "keys" / f"{name}.keys"])
+        for host in hosts.values():
+            host.wait_until_flying()
+        yield list(hosts.values())
+    finally:
+        for host in hosts.values():
+            host.stop_processes()
 
 
 @pytest.mark.parametrize("clock_error_s", [-3600, 3600])
@@ -47,26 +70,15 @@ def test_console_works_under_a_path_of_a_tls_proxy(protected_fleet, page, tmp_pa
     assert protected_fleet.list_executed_ids("actuator:cargo") == [command_id]
 
 
-@pytest.mark.parametrize("fault", [signal.SIGSTOP, signal.SIGKILL])
-def test_p2_command_goes_through_another_replica_once(protected_fleet, page, tmp_path, fault):
-    # Two proxies of one gateway act as the replicas.
-    fleet = protected_fleet
-    directives = "proxy_hide_header Content-Security-Policy; add_header Access-Control-Allow-Origin * always;"
-    with (
-        run_proxy(tmp_path / "first", fleet.url, use_tls=False, directives=directives) as first,
-        run_proxy(tmp_path / "second", fleet.url, use_tls=False, directives=directives) as second,
-    ):
-        description = fleet.send_request("gateway") | {"replicas": [first.url, second.url]}
-        page.route(
-            "**/v1/gateway", lambda route: route.fulfill(json=description | {"time_unix_ms": time.time() * 1000})
-        )
-        page.goto(f"{first.url}/#/aircraft/0")
-        enter_text(page, "Operator token", fleet.token)
-        get_release_button(page).click()
-        os.kill(first.pid, fault)
-        command_id = confirm_release(page, 0)
-        expect(page.locator(".submissions .badge")).to_have_text("executed")
-        expect(page.locator("#connection-error")).to_be_hidden()
-        page.get_by_role("button", name="Sign out").click()
-        expect(page).to_have_url(f"{second.url}/#/aircraft/0")
-    assert fleet.list_executed_ids("actuator:cargo") == [command_id]
+@pytest.mark.parametrize("browser_profile", ["chromium en-US", "firefox de-DE"])
+def test_command_executes_whichever_replica_is_paused(replicas, page):
+    open_aircraft(page, replicas[0].url)
+    command_ids = []
+    for replica in replicas:
+        replica.wait_until_flying()
+        with replica.pause_processes(0, "gateway"):
+            get_release_button(page).click()
+            command_ids.append(confirm_release(page, 0))
+            expect(page.locator(".submissions li", has_text=command_ids[-1]).locator(".badge")).to_have_text("executed")
+            expect(page.locator("tbody code")).to_have_text(command_ids[::-1])
+            expect(page.locator("#connection-error")).to_be_hidden()

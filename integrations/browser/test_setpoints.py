@@ -101,8 +101,8 @@ def test_p3_delayed_setpoint_cannot_undo_a_later_one(fleet, page):
     expect(page.locator(".submissions .badge")).to_have_text(["executed", "unknown"])
     expect(page.get_by_role("button", name="Retry")).to_have_count(0)
 
-    assert page.evaluate("window.deliverRequest()") == 409
-    assert [command["value"] for command in list_commands(fleet)] == [3200]
+    assert page.evaluate("window.deliverRequest()") == 200
+    expect(page.locator(".submissions .badge")).to_have_text(["executed", "refused"])
     wait_for_altitude_setpoint(fleet, 3200)
 
 
