@@ -1,0 +1,50 @@
+# One round timer
+
+**Problem.** Commit 41f8a46 had one mechanism for each slow run that it had met: a TCP-like repair timer with a fast and a slow path, the channels' own
+rounds, a postponement, two backoffs, a rotating reserve channel and nine switches. The reserve channel broke P1, since a lying predecessor could keep a
+restarted sensor out for good. That commit holds all of these designs; [repair-timer.md](repair-timer.md), [overload.md](overload.md) and
+[separate-machines.md](separate-machines.md) have their measurements.
+
+## What replaced what
+
+| Removed | Now | Why it suffices |
+|---|---|---|
+| Measured repair timeout, fast and slow paths, the channels' own rounds | `RoundTimer`, the same in channels and lanes: hops × a stated hop delay | A channel repairs a lost sample with its peers, two hops before a lane would notice. |
+| Postponement, backoff after misses, backoff under congestion | Each round lengthens the timeout by 1/4 and each frame shortens it by 1/128 | The timeout settles at the delay that 96.5% of frames keep, whatever causes it. |
+| Reserve channel, `sample_receivers`, the yield, the third vote on the background socket | Every sensor sends to every channel | Three more datagrams, and 9% of frames no longer recompute a parent. |
+| `redundant_through` and its doubling | Each computer uses every path for 16 frames after a repair | A lasting fault costs one repair in 17 frames. |
+| `standby_delivers`, `vote_to_standby`, `duplicate_deliveries`, `exchange_receivers` | They follow from the number of lanes | |
+| `agree_before_computing`, `confirm_to_channels`, `sign_votes`, `use_background_lane` | Nothing | None had a measured gain. |
+
+## Who starts a repair
+
+The aim was to take the timer out of `surfaces`. These costs are estimates from the 18 µs of a wake-up in [frame-cost.md](frame-cost.md).
+
+| Option | Cost in a normal frame |
+|---|---|
+| The active controller repeats its delivery until it is confirmed | A wake-up for the confirmation, 5% of the CPU, and it can't notice its own death. |
+| The standby watches each frame | A wake-up, and the active one needs the first option too while the standby is down. |
+| Each receiver times its own input | Nothing: the timer is cancelled by the datagram that wakes it anyway. |
+
+The third was chosen. So a lane still asks when it has no record, but with the timer that the channels use, and it no longer steers anybody's
+message pattern.
+
+## The active controller
+
+| Option | Assessment |
+|---|---|
+| Controller 0 whenever it delivers | No state, but a restart switches back within 100 ms, and a flapping controller takes the role each time. |
+| The standby claims the role | A liar claims it in every frame, and then withholds. |
+| The lanes report each controller's run of deliveries, and everybody takes the older run | Chosen. A liar holds the role only by delivering. |
+
+The first form ended a run after two silent frames and continued it across one. In the frame between, the answer depended on which delivery the lane had read
+first, and the role flapped. One number now serves both tests.
+
+## The clock
+
+`surfaces` broke ties between clusters, and the sensors followed it. Some tie-breaker is needed: when two pairs of computers disagree and the fifth echoes
+each prober, each pair sees three against two. "The later clock wins" would let a liar and one stepped clock move the aircraft by an hour. So a computer that
+sees two pairs asks all sensors and actuators, which are an odd number. Sensors follow the computers, like every other process.
+
+Three rules for wide readings became one: a round is repeated if its readings are over twice as wide as usual, and "usual" rises by at most 1 ms each time.
+Seven triggers of hints became two, a datagram from the future and an awaited one that is too old. A hint that comes too soon is deferred and no longer dropped.
