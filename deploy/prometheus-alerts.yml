@@ -38,6 +38,11 @@ groups:
         labels: { severity: page }
         annotations:
           summary: The gateway can't write its journal and refuses commands
+      - alert: RecordFailing
+        expr: count(gerrow_aircraft_record_failing == 1) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: A host can't write its flight record; free space on its disk
       - alert: JournalSlow
         expr: histogram_quantile(0.99, rate(gerrow_journal_commit_seconds_bucket[5m])) > 0.02
         for: 5m

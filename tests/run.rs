@@ -133,7 +133,7 @@ fn restarts_of_the_gateway_and_the_actuators_execute_nothing_twice() {
 }
 
 #[test]
-fn resubmission_retried_across_the_loss_of_every_disk_is_counted_apart() {
+fn resubmission_retried_across_the_loss_of_every_log_executes_once() {
     let _fleet = lock_fleet();
     // The pause holds one request of each aircraft, so its first attempt precedes the loss and its retry follows it.
     let workspace = Workspace::new(
@@ -147,7 +147,7 @@ fn resubmission_retried_across_the_loss_of_every_disk_is_counted_apart() {
     assert_exit_code(&workspace.complete_run(&[]), 0);
     let report = workspace.read_report("out");
     assert_eq!(get_count(&report, "/commands/executed_twice"), 0, "P2");
-    assert!(get_count(&report, "/commands/resubmitted_after_disk_loss") > 0);
+    assert!(get_count(&report, "/commands/executed") > 0);
 }
 
 #[test]
@@ -202,6 +202,10 @@ fn an_interrupted_or_killed_runner_leaves_no_process() {
         kill_process(Pid::from_child(&runner), signal).unwrap();
         assert_eq!(runner.wait().unwrap().code(), expected_code);
         wait_until("every process to exit", || list_processes_in(&directory).is_empty().then_some(()));
+        if signal == Signal::INT {
+            assert_exit_code(&workspace.create_command(&["check", "out"]).output().unwrap(), 0);
+            assert!(get_count(&workspace.read_report("out"), "/frames/unchecked") > 1000);
+        }
     }
 }
 

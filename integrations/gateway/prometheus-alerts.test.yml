@@ -66,6 +66,13 @@ tests:
     promql_expr_test:
       - { expr: *firing, eval_time: 0s, exp_samples: [] }
       - { expr: *firing, eval_time: 5s, exp_samples: [{ labels: '{alertname="JournalFailing"}', value: 1 }] }
+  - name: a failing flight record warns
+    interval: 5s
+    input_series:
+      - { series: 'gerrow_aircraft_record_failing{aircraft="0"}', values: 0 1 }
+    promql_expr_test:
+      - { expr: *firing, eval_time: 0s, exp_samples: [] }
+      - { expr: *firing, eval_time: 5s, exp_samples: [{ labels: '{alertname="RecordFailing"}', value: 1 }] }
   - name: slow commits warn after 5 minutes
     interval: 5s
     input_series:

@@ -5,6 +5,7 @@ mod devices;
 mod host_loss;
 #[path = "../support/physics.rs"]
 mod physics;
+mod record;
 mod service;
 #[path = "../support/wait.rs"]
 mod wait;

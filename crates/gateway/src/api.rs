@@ -280,6 +280,8 @@ pub struct Aircraft {
     pub missed_frame_count: Option<u64>,
     /// The time since the last report of `actuator:surfaces`, the source of the mode and the counts.
     pub data_age_ms: Option<u64>,
+    /// Whether the events of some process are not reaching the flight record.
+    pub record_failing: bool,
     pub processes: Vec<ProcessState>,
 }
 

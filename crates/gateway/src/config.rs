@@ -30,6 +30,8 @@ pub struct GatewayConfig {
     /// Aircraft N speaks MAVLink on this port plus N.
     pub mavlink_base_port: Option<u16>,
     pub mavlink_signing_key: Option<[u8; 32]>,
+    /// The ring that receives the gateway's events, which tells whether they reach the flight record.
+    pub recorder_ring: Option<gerrow_runtime::recorder::Ring>,
     /// Also record `Submitted`, `Acknowledged` and `Reported` as [`Process::CLIENT`], for clients without a recorder.
     pub record_client_events: bool,
     /// Set it, from a signal handler for example, to stop the gateway within 100 ms.

@@ -81,7 +81,14 @@ pub fn run_gateway<N: UplinkNode>(
 
     let records_client_events = config.record_client_events;
     let committer = Committer::default();
-    let effects = Effects { socket, group, committer, recorder: &mut record_event, records_client_events };
+    let effects = Effects {
+        socket,
+        group,
+        committer,
+        recorder: &mut record_event,
+        recorder_ring: config.recorder_ring,
+        records_client_events,
+    };
     let driver = Driver::new(&gateway, config.aircraft, &mut wrap_uplink, effects, reader);
     match driver.run_until_stopped(&inbox, &verification_results, &config.stop_requested) {
         Ok(true) => replica_threads.stop_threads(),

@@ -19,7 +19,8 @@ type Label<T> = [(&'static str, T); 1];
 /// A name, a description, and the aircraft's value if it has one.
 type AircraftGauge = (&'static str, &'static str, fn(&Aircraft) -> Option<f64>);
 
-const AIRCRAFT_GAUGES: [AircraftGauge; 5] = [
+const AIRCRAFT_GAUGES: [AircraftGauge; 6] = [
+    ("record_failing", "1 while the flight record loses events", |aircraft| Some(aircraft.record_failing.into())),
     ("alert_level", "0: none, 1: warning, 2: critical", |aircraft| Some(f64::from(aircraft.alert as u8))),
     ("healthy_channels", "Healthy channels", |aircraft| Some(aircraft.healthy_channel_count.into())),
     ("safe_state", "1 in the safe state", |aircraft| Some((aircraft.mode == AircraftMode::SafeState).into())),

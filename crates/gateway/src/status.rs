@@ -14,6 +14,7 @@ use crate::setpoints::compute_range;
 pub fn has_changed(previous: &AircraftStatus, current: &AircraftStatus) -> bool {
     let get_key = |status: &ProcessStatus| (status.health, status.pid, status.active, status.mismatch.clone());
     (previous.mode, previous.accepts_commands) != (current.mode, current.accepts_commands)
+        || previous.unrecorded != current.unrecorded
         || previous.processes.iter().map(get_key).ne(current.processes.iter().map(get_key))
 }
 
@@ -40,6 +41,7 @@ pub fn summarize_aircraft(number: u32, status: &AircraftStatus) -> Aircraft {
         active_controller: (0..2).find(|&index| get_process(status, Process::CONTROLLERS[usize::from(index)]).active),
         safe_state_cause,
         missed_frame_count: status.missed_frame_count,
+        record_failing: !status.unrecorded.is_empty(),
         data_age_ms: get_report_age_ms(status),
         processes: status.processes.iter().map(describe_process).collect(),
     }
@@ -163,6 +165,10 @@ fn list_alerts(status: &AircraftStatus) -> Vec<(AlertLevel, String)> {
         let lane = process.get_lane().filter(|_| iter_lanes(status).count() > 1);
         let lane = lane.map(|lane| format!(" lane {lane}")).unwrap_or_default();
         alerts.push((level, format!("{}{lane} {problem}", process.get_name())));
+    }
+    if let [first, others @ ..] = &status.unrecorded[..] {
+        let others = if others.is_empty() { String::new() } else { format!(" and {} more", others.len()) };
+        alerts.push((AlertLevel::Warning, format!("the flight record of {first}{others} is not being written")));
     }
     alerts
 }

@@ -22,6 +22,9 @@ pub trait Node {
     /// Passes a discrete actuator its device's reply to an [`Actuation::Discrete`].
     fn handle_device_reply(&mut self, _now_ns: i64, _reply: DiscreteReply, _outbox: &mut Outbox) {}
 
+    /// Says whether the flight recorder loses this node's events, which an onboard node reports in its heartbeats.
+    fn set_record_failing(&mut self, _is_failing: bool) {}
+
     /// Acts on the inputs so far and on expired timers.
     fn poll(&mut self, now_ns: i64, outbox: &mut Outbox) -> Wakeup;
 

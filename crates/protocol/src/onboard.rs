@@ -51,6 +51,7 @@ pub struct OnboardNode {
     endpoint: Endpoint,
     machine: AnyMachine,
     pid: u32,
+    is_record_failing: bool,
     heartbeat_count: u64,
     heartbeat_period: Option<u64>,
     challenge_nonce: u64,
@@ -87,6 +88,7 @@ impl OnboardNode {
             endpoint,
             machine,
             pid: config.pid,
+            is_record_failing: false,
             heartbeat_count: 0,
             heartbeat_period: None,
             challenge_nonce: 0,
@@ -160,6 +162,10 @@ impl Node for OnboardNode {
         self.machine.as_machine().handle_device_reply(reply, &mut Context::new(&mut self.endpoint, now_ns, outbox));
     }
 
+    fn set_record_failing(&mut self, is_failing: bool) {
+        self.is_record_failing = is_failing;
+    }
+
     fn poll(&mut self, now_ns: i64, outbox: &mut Outbox) -> Wakeup {
         let mut context = Context::new(&mut self.endpoint, now_ns, outbox);
         let was_synchronized = context.get_clock().is_synchronized();
@@ -185,6 +191,7 @@ impl Node for OnboardNode {
                 counter: self.heartbeat_count,
                 nonce: self.challenge_nonce,
                 pid: self.pid,
+                is_record_failing: self.is_record_failing,
                 synchronized: synchronized && self.machine.as_machine().is_ready(),
                 report: self.machine.as_machine().create_report(frame),
             };

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use zstd::bulk::Compressor;
 
@@ -19,6 +19,8 @@ pub const DEFAULT_MAX_RECORD_BYTES: u64 = 16 << 30;
 
 /// Deleting one segment then loses an eighth of an aircraft's history.
 const SEGMENTS_PER_SERIES: u64 = 8;
+/// The bound reserves two segments for the current one, and each exceeds its nominal size by up to a block.
+const MIN_KEPT_SEGMENTS: u64 = SEGMENTS_PER_SERIES - 3;
 const COMPRESSION_LEVEL: i32 = 1;
 /// A chunk whose first entries show no frame time is not decoded any further.
 const PEEKED_ENTRY_COUNT: usize = 3;
@@ -48,6 +50,7 @@ struct Series {
     pending: Pending,
     /// Why the latest block could not be written.
     write_error: Option<RecordError>,
+    written_bytes: u64,
 }
 
 /// Writes one host's record. A write that fails drops its block, and the next block that is written marks the gap.
@@ -124,6 +127,13 @@ impl RecordWriter {
         self.series.get(&aircraft)?.write_error.as_ref()
     }
 
+    /// Returns the least time that the size bound retains of every aircraft, given that this writer has run for `elapsed`.
+    pub fn estimate_retention(&self, elapsed: Duration) -> Option<Duration> {
+        let written_bytes = self.series.values().map(|series| series.written_bytes).max()?;
+        let kept_bytes = self.max_series_bytes / SEGMENTS_PER_SERIES * MIN_KEPT_SEGMENTS;
+        Duration::try_from_secs_f64(elapsed.as_secs_f64() * kept_bytes as f64 / written_bytes as f64).ok()
+    }
+
     fn list_aircraft(&self) -> Vec<u32> {
         self.series.keys().copied().collect()
     }
@@ -137,6 +147,7 @@ impl RecordWriter {
         let result = self.compressor.compress_to_buffer(&series.pending.chunks, &mut self.compressed);
         let result = result.map_err(RecordError::from_io(&self.directory)).and_then(|_| {
             encode_block(&header, &mut series.pending.summary, &self.compressed, &mut self.scratch);
+            series.written_bytes += self.scratch.len() as u64;
             series.current.append_block(&self.scratch)
         });
         series.header.index += 1;
@@ -207,6 +218,7 @@ impl Series {
             header: BlockHeader { session, ..<_>::default() },
             pending: Pending { summary, ..<_>::default() },
             write_error: None,
+            written_bytes: 0,
         }
     }
 

@@ -118,6 +118,7 @@ impl EventLoop {
                     node.handle_device_reply(now_ns, reply, outbox);
                 }
             }
+            node.set_record_failing(self.recorder.get_ring().is_record_failing());
             let wakeup = (!has_more || batch_count == MAX_BATCH_COUNT).then(|| node.poll(now_ns, outbox));
             self.perform_actions(now_ns, node, finish_actions)?;
             if let Some(wakeup) = wakeup {

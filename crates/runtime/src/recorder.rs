@@ -31,6 +31,7 @@ const PREVIOUS_OUTCOME_FRAME: usize = 7;
 const TAIL: usize = 8;
 /// See [`crate::watchdog`].
 const WORK_START_NS: usize = 9;
+const IS_RECORD_FAILING: usize = 10;
 const REPLY_MAILBOX: usize = 16;
 const MAILBOX: usize = 32;
 const HEADER_WORDS: usize = PAGE_BYTES / 8;
@@ -89,6 +90,16 @@ impl Ring {
     /// Returns the mailbox from the supervisor to the process.
     pub fn get_mailbox(&self) -> Mailbox {
         Mailbox::new(self.memory.slice_words(MAILBOX..HEADER_WORDS))
+    }
+
+    /// Tells the process whether the supervisor fails to store its events.
+    pub fn set_record_failing(&self, is_failing: bool) {
+        self.memory[IS_RECORD_FAILING].store(is_failing.into(), Relaxed);
+    }
+
+    /// Returns whether events are being lost, on the disk or because this ring is full.
+    pub fn is_record_failing(&self) -> bool {
+        [IS_RECORD_FAILING, DROPPED_COUNT].into_iter().any(|index| self.memory[index].load(Relaxed) != 0)
     }
 
     pub fn get_progress(&self) -> Progress {

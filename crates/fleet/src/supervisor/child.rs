@@ -139,6 +139,7 @@ impl GatewayProcess<'_> {
             token_file: gateway.token_file.clone(),
             mavlink_base_port: gateway.mavlink_base_port,
             mavlink_signing_key: gateway.mavlink_signing_key,
+            recorder_ring: Some(recorder.get_ring().clone()),
             record_client_events: mailboxes.is_empty(),
             stop_requested: create_signal_flag(&[SIGTERM])?,
         };

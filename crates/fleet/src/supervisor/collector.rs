@@ -15,6 +15,8 @@ use gerrow_record::{Event, Process, RecordWriter, TimedEvent, decode_entry, enco
 use gerrow_runtime::clock::read_monotonic_ns;
 use gerrow_runtime::recorder::{ALL_AIRCRAFT, Entry, Recorder, Ring};
 
+use super::record_monitor::RecordMonitor;
+
 const DRAIN_INTERVAL: Duration = Duration::from_millis(200);
 /// An aircraft's block covers this many drains. The aircraft's blocks are staggered, which spreads the work.
 const DRAINS_PER_BLOCK: u32 = 5;
@@ -33,6 +35,7 @@ impl EventSender {
 }
 
 /// A ring with its writer and the aircraft that it serves.
+#[derive(Clone)]
 pub struct Source {
     pub aircraft: Vec<u32>,
     pub process: Process,
@@ -73,10 +76,11 @@ impl Collector {
         // Batches are reused, since fresh memory costs page faults.
         let (empty_sender, empty_batches) = mpsc::channel();
         let refusal = postcard::to_stdvec(&Event::PeerRefused { peer: Process::GATEWAY, reason: String::new() })?;
+        let monitor = RecordMonitor::new(sources.clone());
         let drainer = Drainer { sources, own_events, refusal_variant: refusal[0], printed_refusals: HashSet::new() };
         let drain = move || drainer.run_drains(&stop_receiver, &empty_batches, &full_sender);
         thread::Builder::new().name("drain".into()).spawn(drain)?;
-        let write = move || write_batches(writer, aircraft_count, full_batches, &empty_sender);
+        let write = move || write_batches(writer, monitor, aircraft_count, full_batches, &empty_sender);
         let writer_thread = thread::Builder::new().name("record".into()).spawn(write)?;
         Ok(Self { events: EventSender(events), stop_signal, writer_thread })
     }
@@ -147,6 +151,7 @@ fn print_refusal(Entry { aircraft, process, mut bytes }: Entry<'_>, printed: &mu
 
 fn write_batches(
     mut writer: RecordWriter,
+    mut monitor: RecordMonitor,
     aircraft_count: u32,
     batches: Receiver<Batch>,
     empty_batches: &Sender<Batch>,
@@ -158,6 +163,7 @@ fn write_batches(
         for aircraft in (drain_index..aircraft_count).step_by(DRAINS_PER_BLOCK as usize) {
             writer.write_block(aircraft, batch.start_ns);
         }
+        monitor.observe_writer(&writer);
         batch.bytes.clear();
         let _ = empty_batches.send(batch);
     }

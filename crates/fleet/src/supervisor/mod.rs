@@ -12,6 +12,7 @@ mod limits;
 mod log;
 mod options;
 mod plan;
+mod record_monitor;
 mod resolver;
 mod scheduling;
 mod service;

@@ -23,6 +23,7 @@ use gerrow_protocol::uplink::{AircraftStatus, Uplink};
 use gerrow_protocol::wire::{MAX_DATAGRAM_BYTES, peek_header};
 use gerrow_record::{CommandId, Event, Process, TimedEvent};
 use gerrow_runtime::clock::read_monotonic_ns;
+use gerrow_runtime::recorder::Ring;
 use gerrow_runtime::watchdog;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
@@ -79,6 +80,7 @@ pub struct Effects<'a> {
     pub group: Group,
     pub committer: Committer,
     pub recorder: &'a mut dyn FnMut(u32, TimedEvent),
+    pub recorder_ring: Option<Ring>,
     pub records_client_events: bool,
 }
 
@@ -212,7 +214,10 @@ impl<'a, N: UplinkNode> Driver<'a, N> {
         if self.term.is_some() && self.statuses.observe_own_statuses(self.slots.iter().map(Slot::get_status), now_ns) {
             self.effects.group.resign_leadership();
         }
-        let statuses = self.statuses.list_statuses(now_ns);
+        let mut statuses = self.statuses.list_statuses(now_ns);
+        if self.effects.recorder_ring.as_ref().is_some_and(Ring::is_record_failing) {
+            statuses.iter_mut().for_each(|status| status.unrecorded.push(Process::GATEWAY));
+        }
         if self.term.is_some() {
             self.effects.group.broadcast_statuses(&statuses);
         }

@@ -36,6 +36,7 @@ fn start_test_server(writer: JournalWriter, is_loopback: bool) -> ((Runtime, Rep
         processes,
         surfaces: None,
         missed_frame_count: None,
+        unrecorded: Vec::new(),
     };
     let law = gerrow_law::create_reference_law().get_description().clone();
     let (driver, inbox) = crate::driver::create_inbox().unwrap();

@@ -25,6 +25,7 @@ pub struct Heartbeat {
     /// The nonce of the latest challenge, which proves that `boot` was current after the gateway chose it.
     pub nonce: u64,
     pub pid: u32,
+    pub is_record_failing: bool,
     pub synchronized: bool,
     pub report: RoleReport,
 }

@@ -242,6 +242,9 @@ impl Monitor {
             Some(report) if report.has_flown && is_caught_up => AircraftMode::Flying,
             _ => AircraftMode::Starting,
         };
+        let is_unrecorded = |&process: &Process| {
+            self.get_recent(process, now_ns).is_some_and(|heard| heard.heartbeat.is_record_failing)
+        };
         AircraftStatus {
             mode,
             frame_time_ns: self.estimate_frame_time_ns(now_ns),
@@ -249,6 +252,7 @@ impl Monitor {
             processes: self.topology.iter_onboard().map(|process| self.get_process_status(process, now_ns)).collect(),
             surfaces: surfaces.cloned(),
             missed_frame_count: self.missed_frame_count,
+            unrecorded: self.topology.iter_onboard().filter(is_unrecorded).collect(),
         }
     }
 }

@@ -142,4 +142,6 @@ pub struct AircraftStatus {
     pub surfaces: Option<SurfacesReport>,
     /// The highest count that a lane has reported. It stays while the aircraft is unreachable.
     pub missed_frame_count: Option<u64>,
+    /// The processes whose events are not reaching the flight record.
+    pub unrecorded: Vec<Process>,
 }
