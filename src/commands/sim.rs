@@ -22,7 +22,7 @@ pub struct Arguments {
     /// One seed, or A..B for the seeds from A to B - 1 [default: the scenario's seed, or 0..100]
     #[arg(long, value_name = "A..B", value_parser = parse_seeds)]
     seeds: Option<Range<u64>>,
-    /// Receives report.json, and the record of the only seed or of the lowest failing one
+    /// Receives report.json, failures.json, and the record of the only seed or of the lowest failing one
     #[arg(long, value_name = "DIR")]
     output_directory: PathBuf,
     /// Replace a key of the scenario, such as bus.loss=0.05 or aircraft=10
@@ -61,6 +61,9 @@ pub fn run_command(arguments: Arguments, law: &Arc<dyn Law>) -> anyhow::Result<E
     progress.finish_and_clear();
 
     write_report(&result.report, directory)?;
+    let (path, failures) = (directory.join("failures.json"), Vec::from_iter(result.failures.values()));
+    std::fs::write(&path, serde_json::to_vec_pretty(&failures)?)
+        .with_context(|| format!("cannot write {}", path.display()))?;
     println!("{}", format_summary(&result.report).trim_end());
     println!(
         "Simulated {} aircraft-frames in {:.1} s; seeds: {}, failing: {}",
