@@ -1,18 +1,58 @@
 # Connecting the airframe to sensors and actuators
 
 **Problem.** The airframe is a test fixture, but it runs for every aircraft in every frame, and counts in the CPU figure.
-Its neighbors are killed and stopped at arbitrary instructions. The options were compared by counting, not timed.
+Its neighbors are killed and stopped at arbitrary instructions. The first design was one process for each aircraft, on one
+shared page with its sensors and actuators. It took whatever `surfaces` wrote, whenever that was: a 10 s pause of `surfaces`
+in a turn rolled the aircraft to 80°. It also tied all sensors and actuators to one machine, which three lanes must not.
 
-| Option | Cost for each frame | Defect |
+## From a lane to its device
+
+The device has to know when an output arrived, even if the lane or the device pauses at any instruction. The options were
+compared by counting, not timed.
+
+| Option | Cost for each lane and frame | Defect |
 |---|---|---|
-| UDP | four datagrams and up to two wake-ups | none, but the cost |
-| A model inside `actuator:surfaces` | nothing | the physics stop, or restart, with a faulted process |
-| Shared page with a sequence lock | one wake-up | a writer that is stopped mid-write blocks every reader |
-| Shared page with two slots and a version | one wake-up | none found |
+| Shared memory, with the time read before the write | nothing | a pause between the two makes a late output look timely |
+| A datagram to a device that wakes for it | about 20 µs | the device's own delay makes a timely output late |
+| A datagram with the kernel's receive timestamp, read in batches | about 5 µs, and its receive | the timestamp is on the wall clock, and a step between arrival and reading can't be placed |
+| Shared memory, with the time read after the write | one clock reading | none found |
 
-We chose the last. The airframe process wakes at the frame boundary, with the sensors, so it needs no timer interrupt of
-its own. That would race with their reads, so it publishes one frame ahead, into a mailbox chosen by the frame's parity.
-The price is one more frame of delay in the control loop.
+We chose the last. A reading after the write is an upper bound of the arrival. If the lane stops before it stores the
+reading, the device takes its own, which is one too. A pause can thus cost an output that was on time, but never passes a
+late one. The quantities go the other way through two slots and a version, since under a sequence lock a writer that is
+stopped mid-write blocks every reader.
+
+## One process for each host
+
+It wakes twice a frame and serves every aircraft. Once a frame would halve the wake-ups, but add up to 10 ms at each of the
+three steps from an output to the next sample. The physics steps when the surface takes an output, so it needs no frame
+clock of its own.
+
+CPU in µs for each aircraft-frame, from `schedstat`, with 30 aircraft of `gerrow up` on three cores of a busy machine, in
+three alternating runs of 8 s. The old build was a release build and the new one a development build.
+
+| | One process for each aircraft | One for the host |
+|---|---|---|
+| Airframes and devices | 12.6, 13.2, 10.9 | 6.4, 6.7, 7.0 |
+| Supervisor, which now also stores the devices' events and had other changes | 6.0, 4.8, 4.7 | 7.4, 7.3, 7.2 |
+
+With 1, 10 and 60 aircraft the process took 133, 180 and 335 µs a frame, so one more aircraft costs 3.4 µs, of which the
+checkpoints are 0.4. We had expected more from this change: the old processes were only 3% of that run's total.
+
+## Between hosts
+
+Each tick sends a peer one datagram with all its aircraft's outputs or quantities, up to an Ethernet frame. That socket is
+read only at a tick, so more peers add no wake-ups. A datagram counts only if it echoes a recent time of its receiver, which
+rejects replays across restarts of either side with no stored counter and no wall clock.
+
+Sensors repeat the last quantities for 2 s. Extrapolating with a copy of the model on each host would give better samples,
+but external physics has no copy. The airframe's timeouts run on a clock that stands still during its own stall; on the
+host's clock, a stall of 1 s would look like dead external physics and silence the sensors when it ends.
+
+Six aircraft flew on six loopback hosts and an airframe host. Four stops of the airframes for 1.2 s, two of another host's
+device process, two of all of another host's processes, and two restarts of the airframe host cost no frame.
+
+## Physics
 
 Cargo releases are a counter. The fuel valve is a level, because two counters lose the order of a cut and a restart that
 fall between two steps.

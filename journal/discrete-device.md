@@ -29,7 +29,8 @@ early the datagram came. A declined actuation costs nothing, since the channels 
 | A query closes its sequence number | An actuator could not retry after a lost datagram. |
 | A token that each query and each actuation replaces | None found. A delayed query costs one round trip. |
 
-The token also serves within a boot: an actuation is never retransmitted, only queried.
+A used token also makes a retransmitted actuation harmless. At first a timeout sent a query in its place, which could
+overtake and fence its own actuation.
 
 ## How much the device remembers
 
@@ -47,6 +48,17 @@ were chosen because an aircraft can't fly without two of them, so waiting for on
 acknowledged: that would make commands wait for another machine, and each effect is sent twice to two or three hosts, and
 again every second. The sensors' hosts would have needed no further connection, but with one lane they are the airframe's
 own host.
+
+## Result
+
+Three aircraft on five loopback hosts took discrete commands for 90 s, with times to live of 0.15 to 10 s, while actuators
+were paused and killed, device processes were paused for up to 1 s, and one host at a time was killed and restarted on a
+kept, stale, empty or damaged disk. External physics compared each effect with the acknowledged commands, in order.
+
+| Lanes | Faults | Commands | Executed, and effects seen | Late, repeated, reordered or undone | `unknown` | Sessions for each aircraft |
+|---|---|---|---|---|---|---|
+| 1 | 92 | 6,585 | 6,544 | 0 | 0 | 1 |
+| 3 | 87 | 6,500 | 6,439 | 0 | 0 | 1 |
 
 ## What remains
 

@@ -86,7 +86,8 @@ impl DiscreteDevices {
         let (is_fencing, command_boot) = match request.operation {
             DiscreteOperation::Query { command_boot, actuated_through } => {
                 self.memory.register_boot(actuator, id.boot, actuated_through);
-                (connection.is_none_or(|connection| connection.last_request != id), command_boot)
+                let is_repeated = |last: RequestId| last.boot == id.boot && last.number >= id.number;
+                (!connection.is_some_and(|connection| is_repeated(connection.last_request)), command_boot)
             }
             DiscreteOperation::Execute(ref actuation) => (actuation.fencing_token == fencing_token, id.boot),
         };

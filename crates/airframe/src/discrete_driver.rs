@@ -65,12 +65,11 @@ impl AsFd for UdpDiscreteDriver {
 }
 
 impl DiscreteDriver for UdpDiscreteDriver {
-    /// A request that can't be sent counts as lost. The actuator's next query then brings a new reading.
     fn send_request(&mut self, request: &DiscreteRequest) {
         let mut request = request.clone();
         if let DiscreteOperation::Execute(actuation) = &mut request.operation {
-            let Some(deadline_ns) = self.convert_deadline_ns(actuation) else { return };
-            actuation.deadline_ns = deadline_ns;
+            // Without a reading, the earliest deadline makes the device decline, and its reply brings one.
+            actuation.deadline_ns = self.convert_deadline_ns(actuation).unwrap_or(i64::MIN);
         }
         self.request = self.request.filter(|(id, _)| *id == request.id).or(Some((request.id, read_monotonic_ns())));
         let (mut items, header) = (Vec::new(), Header::Actuator { aircraft: self.aircraft, process: self.process });

@@ -55,12 +55,7 @@ impl DeviceClient {
             return false;
         }
         let Some(outstanding) = self.outstanding.take() else { return true };
-        match outstanding.request.operation {
-            DiscreteOperation::Query { .. } => self.send_request(outstanding, context),
-            DiscreteOperation::Execute(_) => {
-                self.send_query(outstanding.request.sequence, context.endpoint.boot, context)
-            }
-        }
+        self.send_request(outstanding, context);
         false
     }
 

@@ -5,6 +5,7 @@ mod clock_errors;
 mod clocks;
 mod command_counterexamples;
 mod common_failures;
+mod devices;
 mod frame_counterexamples;
 mod gateway_restart;
 mod harness;

@@ -1,0 +1,106 @@
+//! A discrete actuator and its device, under pauses, restarts and lost replies.
+
+use gerrow_harness::DeviceMessage;
+use gerrow_law::driver::{DiscreteOperation, DiscreteRequest};
+use gerrow_record::{CommandAction, CommandState, FRAME_NS, Process};
+
+use crate::harness::*;
+
+fn is_actuation(message: &DeviceMessage) -> bool {
+    matches!(
+        message,
+        DeviceMessage::Request(Process::CARGO, DiscreteRequest { operation: DiscreteOperation::Execute(_), .. })
+    )
+}
+
+fn is_effect_end(message: &DeviceMessage) -> bool {
+    matches!(message, DeviceMessage::EffectEnd { .. })
+}
+
+fn start_with_delay(predicate: fn(&DeviceMessage) -> bool, delay_ns: i64) -> Aircraft {
+    let mut aircraft = Aircraft::start_flying();
+    aircraft.device_filter = Box::new(move |message| vec![if predicate(message) { delay_ns } else { 0 }]);
+    aircraft
+}
+
+fn run_until_in_flight(aircraft: &mut Aircraft, predicate: fn(&DeviceMessage) -> bool) {
+    let is_in_flight = |_| {
+        aircraft.run_for(MILLISECOND_NS / 10);
+        aircraft.world.devices.in_flight.iter().any(|(_, message)| predicate(message))
+    };
+    assert!((0..1000).any(is_in_flight));
+}
+
+#[test]
+fn p3_actuator_that_pauses_between_its_check_and_its_actuation_releases_nothing_late() {
+    let pause_ns = 3000 * MILLISECOND_NS;
+    let mut aircraft = start_with_delay(is_actuation, pause_ns);
+    aircraft.submit_order("drop", CommandAction::ReleaseCargo, None, 150);
+    run_until_in_flight(&mut aircraft, is_actuation);
+    aircraft.pause_process(Process::CARGO, pause_ns);
+    aircraft.submit_order("cut", CommandAction::CutFuelValve, None, 10_000);
+    aircraft.wait_for_state("cut", CommandState::Executed, 100);
+    aircraft.wait_for_state("drop", CommandState::Lost, 300);
+    assert_eq!(aircraft.history.list_executed_ids(), ["cut"]);
+}
+
+#[test]
+fn p2_restarted_actuator_reports_what_the_device_did_with_an_actuation_in_flight() {
+    for disk in [Disk::Keep, Disk::Empty] {
+        for (delay_ns, expected) in [(MILLISECOND_NS / 5, CommandState::Executed), (4 * FRAME_NS, CommandState::Lost)] {
+            let mut aircraft = start_with_delay(is_actuation, delay_ns);
+            aircraft.release_cargo("drop");
+            run_until_in_flight(&mut aircraft, is_actuation);
+            aircraft.restart_process(Process::CARGO, disk);
+            aircraft.wait_for_state("drop", expected, 20);
+            aircraft.run_frames(20);
+            assert_eq!(aircraft.history.discrete_actuation_count, usize::from(expected == CommandState::Executed));
+        }
+    }
+}
+
+#[test]
+fn p3_confirmation_after_the_expiry_and_a_cancellation_is_an_execution_in_order() {
+    let mut aircraft = start_with_delay(is_effect_end, 1000 * MILLISECOND_NS);
+    aircraft.submit_order("cut", CommandAction::CutFuelValve, None, 150);
+    aircraft.submit_order("restart", CommandAction::RestartEngine, None, 10_000);
+    run_until_in_flight(&mut aircraft, is_effect_end);
+    aircraft.call_gateway(|uplink, _| uplink.cancel_command(&"cut".parse().unwrap()));
+    aircraft.run_frames(45);
+    assert_eq!(aircraft.history.list_executed_ids(), ["cut"]);
+    assert!(!aircraft.history.get_state("cut").unwrap().is_final());
+    aircraft.wait_for_state("cut", CommandState::Executed, 10);
+    aircraft.wait_for_state("restart", CommandState::Executed, 60);
+}
+
+#[test]
+fn p2_failed_effect_is_final_and_is_not_repeated() {
+    let mut aircraft = Aircraft::start_flying();
+    aircraft.device_filter = Box::new(|message| {
+        if let DeviceMessage::EffectEnd { has_failed } = message {
+            *has_failed = true;
+        }
+        vec![0]
+    });
+    for _ in 0..2 {
+        aircraft.release_cargo("drop");
+        aircraft.wait_for_state("drop", CommandState::Failed, 300);
+        aircraft.run_frames(5);
+        aircraft.restart_process(Process::GATEWAY, Disk::Empty);
+    }
+    assert_eq!(aircraft.history.discrete_actuation_count, 1);
+}
+
+#[test]
+fn p2_lost_duplicated_and_reordered_device_messages_repeat_and_lose_nothing() {
+    let (mut aircraft, mut draws) = (Aircraft::start_flying(), (0..).map(hash_integer));
+    aircraft.device_filter = Box::new(move |message| {
+        // The end of an effect is not a datagram.
+        let copy_count = if is_effect_end(message) { 1 } else { draws.next().unwrap() as usize % 4 };
+        draws.by_ref().take(copy_count).map(|draw| (draw % 8) as i64 * MILLISECOND_NS).collect()
+    });
+    let ids: Vec<_> = (0..40).map(|index| format!("drop-{index}")).collect();
+    ids.iter().for_each(|id| aircraft.release_cargo(id));
+    ids.iter().for_each(|id| aircraft.wait_for_state(id, CommandState::Executed, 100));
+    assert_eq!(aircraft.history.list_executed_ids(), ids);
+}
