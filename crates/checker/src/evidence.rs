@@ -47,7 +47,7 @@ pub struct Recent<T> {
     pending: VecDeque<(Frame, i64, T)>,
     /// Of past frames that no lane applied. A record of such a frame can still be a parent.
     unapplied: VecDeque<(Frame, i64, T)>,
-    /// The frame of the last entry that `unapplied` dropped because it was full.
+    /// The highest frame that `unapplied` dropped because it was full.
     dropped_through: Option<Frame>,
 }
 
@@ -75,21 +75,22 @@ impl<T> Recent<T> {
             frame < progress.next && lead_ns > -SECOND_NS / 4 || lead_ns > MAX_LEAD_NS
         };
         while let Some(entry) = self.pending.pop_front_if(is_past) {
-            if Some(entry.0) != progress.last_applied {
+            if entry.0 < progress.next && Some(entry.0) != progress.last_applied {
                 self.unapplied.push_back(entry);
             }
         }
         while self.unapplied.pop_front_if(|(frame, ..)| Some(*frame) <= progress.forgotten_through).is_some() {}
         let excess_count = self.unapplied.len().saturating_sub(MAX_ENTRY_COUNT);
-        if excess_count > 0 {
-            self.dropped_through = self.unapplied.drain(..excess_count).next_back().map(|(frame, ..)| frame);
-        }
+        let dropped = self.unapplied.drain(..excess_count).map(|(frame, ..)| frame);
+        self.dropped_through = dropped.chain(self.dropped_through).max();
     }
 
     /// A process whose clock jumped back repeats a frame, so a match from before the frame yields to a later one.
     pub fn find_entry(&self, subject: &Subject, is_match: impl Fn(&T) -> bool) -> Option<&T> {
-        let entries = if subject.is_applied { &self.pending } else { &self.unapplied };
-        let mut matches = entries.iter().filter(|(frame, _, entry)| *frame == subject.frame && is_match(entry));
+        // A past entry stays pending behind one of a future frame.
+        let entries =
+            self.unapplied.range(..if subject.is_applied { 0 } else { self.unapplied.len() }).chain(&self.pending);
+        let mut matches = entries.filter(|(frame, _, entry)| *frame == subject.frame && is_match(entry));
         let first = matches.next()?;
         let is_timely = first.1 >= subject.aligned_ns.saturating_sub(SYNC_TOLERANCE_NS);
         Some(if is_timely { &first.2 } else { &matches.next_back().unwrap_or(first).2 })
@@ -138,7 +139,8 @@ impl Evidence {
     /// Finds a record that no lane applied, by a healthy channel's vote for it.
     pub fn find_unapplied(&self, context: &Context, digest: Digest) -> Option<Subject> {
         let mut votes = Process::CHANNELS.into_iter().zip(&self.votes).filter_map(|(channel, votes)| {
-            let &(frame, aligned_ns, _) = votes.unapplied.iter().rfind(|(.., vote)| vote.digest == digest)?;
+            let &(frame, aligned_ns, _) =
+                votes.unapplied.iter().chain(&votes.pending).rfind(|(.., vote)| vote.digest == digest)?;
             let is_healthy = !context.impairments.find_byzantine(aligned_ns).has_any(channel);
             is_healthy.then_some(Subject { frame, digest, aligned_ns, is_applied: false })
         });

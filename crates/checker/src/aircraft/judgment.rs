@@ -1,8 +1,6 @@
 //! The second stage: judges an event against the evidence that has arrived since.
 
-use gerrow_record::{
-    Digest, Event, FaultEvent, FaultPhase, Frame, GapCause, Note, Process, RecordedEvent, Role, Topology,
-};
+use gerrow_record::{Digest, Event, FaultEvent, FaultPhase, Frame, GapCause, Note, Process, RecordedEvent, Role};
 
 use super::AircraftChecker;
 use crate::Promise;
@@ -69,15 +67,7 @@ impl AircraftChecker {
             Event::Started { .. } => {
                 self.forget_process_state(process);
                 self.rejoins.mark_start(process, time_ns);
-                process.get_lane().into_iter().for_each(|lane| self.frames.lanes[lane].mark_restart());
-                // A single lane that recovers no record continues from the genesis.
-                if process == Process::SURFACES && self.context.topology == Topology::ONE_LANE {
-                    // In version 1 it also made the first controller the active one, with no event.
-                    if !self.context.has_devices {
-                        self.controllers.set_active(Some(Process::CONTROLLERS[0]));
-                    }
-                    self.history.add_base(Digest::GENESIS);
-                }
+                process.get_lane().into_iter().for_each(|lane| self.mark_lane_restart(lane));
             }
             Event::Gap { event_count } => {
                 let is_byzantine = context.impairments.find_byzantine(time_ns).has_any(process);
@@ -121,6 +111,19 @@ impl AircraftChecker {
                 }
             }
             _ => self.count_event(&event),
+        }
+    }
+
+    fn mark_lane_restart(&mut self, lane: usize) {
+        self.frames.lanes[lane].mark_restart();
+        // Restarted lanes that recover no record continue from the genesis, with no `Recovered` event.
+        let lanes = &self.frames.lanes[..self.context.topology.get_lanes().len()];
+        if lanes.iter().filter(|lane| lane.is_recovering()).count() >= self.context.topology.get_lane_majority() {
+            self.history.add_base(Digest::GENESIS);
+        }
+        // In version 1 a restart also made the first controller the active one.
+        if !self.context.has_devices {
+            self.controllers.set_active(Some(Process::CONTROLLERS[0]));
         }
     }
 

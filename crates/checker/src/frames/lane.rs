@@ -17,11 +17,13 @@ pub struct Lane {
     /// Since the last outcome.
     has_gap: bool,
     has_restarted: bool,
+    /// It has applied no output since it last started.
+    is_recovering: bool,
 }
 
 impl Lane {
     pub fn new(process: Process) -> Self {
-        Self { process, next: None, first_due: None, has_gap: false, has_restarted: false }
+        Self { process, next: None, first_due: None, has_gap: false, has_restarted: false, is_recovering: true }
     }
 
     pub fn get_next_frame(&self) -> Option<Frame> {
@@ -37,10 +39,15 @@ impl Lane {
     }
 
     pub fn mark_restart(&mut self) {
-        self.has_restarted = true;
+        (self.has_restarted, self.is_recovering) = (true, true);
+    }
+
+    pub fn is_recovering(&self) -> bool {
+        self.is_recovering
     }
 
     pub fn judge_applied(&mut self, context: &mut Context, frame: Frame, time_ns: i64) {
+        self.is_recovering = false;
         self.next = self.next.or(self.first_due.map(|first| first.min(frame)));
         self.judge_outcome(context, frame..frame + 1, "applied", time_ns);
     }

@@ -32,9 +32,12 @@ impl SafeState {
     pub fn judge_outage(&mut self, context: &mut Context, missed: Range<Frame>, span: Span) -> Option<Frame> {
         // An entry's frame is above that of a later output if the frame clock was set back.
         let oldest_ns = span.end().saturating_sub(SECOND_NS / 2);
-        let pop_entry = || self.entries.pop_front_if(|(frame, time_ns)| *frame <= missed.end || *time_ns < oldest_ns);
+        let pop_entry =
+            || self.entries.pop_front_if(|(frame, time_ns)| *frame <= missed.end + 1 || *time_ns < oldest_ns);
         let entry = std::iter::from_fn(pop_entry).map(|(frame, _)| frame).min();
-        let expected = Some(missed.start + SAFE_STATE_MISS_COUNT).filter(|&frame| frame <= missed.end);
+        // Clocks differ, so the fifth frame can end at the surface just before a device accepts its output.
+        let expected = Some(missed.start + SAFE_STATE_MISS_COUNT)
+            .filter(|&frame| frame <= missed.end || entry.is_some() && frame == missed.end + 1);
         if std::mem::take(&mut self.is_interrupted) || entry == expected {
             return entry;
         }

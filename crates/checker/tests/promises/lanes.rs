@@ -133,3 +133,12 @@ fn slow_lane_may_apply_a_frame_that_its_peers_have_marked_missed() {
     LANES[..2].iter().for_each(|&lane| flight.get_event(lane, 1201, 0).time_ns = get_time_ns(1200, 350));
     assert_eq!(flight.assert_clean().frames.lane_missed, 2);
 }
+
+#[test]
+fn sample_of_a_future_frame_hides_no_evidence_of_an_unapplied_parent() {
+    let mut flight = Flight::from_plan(create_plan());
+    mark_missed(&mut flight, &[0, 1, 2], 1200);
+    flight.add_fault("byzantine:forge", Process::SENSORS[0], 1190..1192);
+    flight.add_event(Process::SENSORS[0], 1191, 0, Event::Sample { frame: Frame(9000), values: <_>::default() });
+    assert_eq!(flight.assert_clean().frames.not_recomputed, 0);
+}
