@@ -1,169 +1,190 @@
 #!/usr/bin/env python3
-"""Checks that the simulator catches each planted bug of mutations/protocol.toml.
+"""Checks that the simulator and the model check catch each planted bug of mutations/protocol.toml.
 
-Each mutation is applied to a temporary copy of the working tree, built, and simulated from seed 0 on. A seed counts
-only if the unmodified build passes it. Exit 0: all were caught. 1: one survived, or no longer applies or builds.
+All bugs are compiled into one temporary copy of the working tree, each behind a test of an environment variable, so
+there is one build. A seed or a scenario counts only if it passes with no bug enabled.
+Exit 0: all were caught. 1: one survived, or no longer applies or builds.
 """
 
 import argparse
+import filecmp
+import functools
 import json
 import os
-import queue
 import re
 import shutil
 import subprocess
 import sys
 import tempfile
 import tomllib
-from concurrent.futures import ThreadPoolExecutor
+from collections import defaultdict
 from dataclasses import dataclass
+from itertools import pairwise
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parent.parent
-SOURCE_DIRECTORY = Path("crates/protocol/src")
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
+VARIABLE_NAME = "GERROW_MUTATION"
+# Every mutated crate depends on this one.
+SWITCH_PATH = Path("crates/law/src/lib.rs")
+SWITCH_SOURCE = f"""
+pub fn is_mutated(name: &str) -> bool {{
+    static ENABLED: std::sync::OnceLock<String> = std::sync::OnceLock::new();
+    ENABLED.get_or_init(|| std::env::var("{VARIABLE_NAME}").unwrap_or_default()) == name
+}}
+"""
 
 
 class MutationError(Exception):
-    """A mutation does not apply, does not build, or survives."""
+    """A mutation does not apply or does not build, or a check can't run."""
 
 
 @dataclass(frozen=True)
 class Mutation:
     name: str
+    bug: str
     edits: list[list[str]]
-
-    def apply_edits(self, tree: Path) -> dict[Path, str]:
-        """Returns the mutated text of each edited file, by its path relative to `tree`."""
-        texts: dict[Path, str] = {}
-        for file_name, search, replacement in self.edits:
-            path = SOURCE_DIRECTORY / file_name
-            if not (tree / path).is_file():
-                raise MutationError(f"{path} does not exist")
-            parts = re.split(r"\s+".join(map(re.escape, search.split())), texts.get(path) or (tree / path).read_text())
-            if len(parts) != 2:
-                raise MutationError(f"{path} contains `{search}` {len(parts) - 1} times; expected once")
-            texts[path] = replacement.join(parts)
-        return texts
+    model: str | None = None
+    simulator: bool = True
 
 
-@dataclass(frozen=True)
-class Workspace:
-    """A copy of the working tree with its own build directory."""
-
-    tree: Path
-    core_count: int
-
-    def build_binary(self) -> Path:
-        command = ["cargo", "build", "--quiet", "--jobs", str(self.core_count), "--target-dir", "target"]
-        result = subprocess.run(command, cwd=self.tree, capture_output=True, text=True, check=False)
-        if result.returncode != 0:
-            raise MutationError(f"the build failed:\n{result.stderr}")
-        return self.tree / "target/debug/gerrow"
-
-    def find_violation(self, binary: Path, seeds: range) -> tuple[int, str] | None:
-        """Returns the lowest failing seed among `seeds`, with its first violation."""
-        output_directory = self.tree / "output"
-        shutil.rmtree(output_directory, ignore_errors=True)
-        arguments = ["--seeds", f"{seeds.start}..{seeds.stop}", "--output-directory", str(output_directory)]
-        environment = os.environ | {"RAYON_NUM_THREADS": str(self.core_count)}
-        command = [str(binary), "sim", "--stop-at-failure", *arguments]
-        result = subprocess.run(command, env=environment, capture_output=True, text=True, check=False)
-        if result.returncode not in (0, 1):
-            raise MutationError(f"gerrow sim exited with {result.returncode}:\n{result.stderr}")
-        violations = json.loads((output_directory / "report.json").read_text())["violations"]
-        first = min(violations, key=lambda violation: violation["seed"], default=None)
-        return None if first is None else (first["seed"], f"{first['promise']}: {first['detail']}")
-
-    def catch_mutation(self, mutation: Mutation, baseline_binary: Path, seed_count: int) -> tuple[int, str]:
-        texts = mutation.apply_edits(self.tree)
-        originals = {path: (self.tree / path).read_text() for path in texts}
-        try:
-            self.write_files(texts)
-            binary = self.build_binary()
-        finally:
-            self.write_files(originals)
-        seeds = range(seed_count)
-        while seeds and (failure := self.find_violation(binary, seeds)):
-            seed = failure[0]
-            if self.find_violation(baseline_binary, range(seed, seed + 1)) is None:
-                return failure
-            print(f"warning: seed {seed} fails without a mutation", file=sys.stderr)
-            seeds = range(seed + 1, seed_count)
-        raise MutationError(f"it survived {seed_count} seeds")
-
-    def write_files(self, texts: dict[Path, str]) -> None:
-        for path, text in texts.items():
-            (self.tree / path).write_text(text)
-
-
-def load_mutations(names: list[str]) -> list[Mutation]:
+def load_mutations() -> list[Mutation]:
     table = tomllib.loads((ROOT / "mutations/protocol.toml").read_text(encoding="utf-8-sig"))
     if (version := table.pop("version", None)) != FORMAT_VERSION:
         raise MutationError(f"mutations/protocol.toml has version {version}; expected {FORMAT_VERSION}")
-    if unknown_names := set(names) - table.keys():
-        raise MutationError(f"unknown mutations {sorted(unknown_names)}; expected any of {list(table)}")
-    return [Mutation(name, table[name]["edits"]) for name in names or table]
+    return [Mutation(name, **fields) for name, fields in table.items()]
 
 
-def copy_working_tree(destination: Path) -> None:
+def find_expression(path: Path, expression: str) -> tuple[int, int]:
+    """Returns the start and the end of the only occurrence of `expression`."""
+    text = (ROOT / path).read_text() if (ROOT / path).is_file() else ""
+    matches = list(re.finditer(r"\s+".join(map(re.escape, expression.split())), text))
+    if len(matches) != 1:
+        raise MutationError(f"{path} contains `{expression}` {len(matches)} times; expected once")
+    return matches[0].span()
+
+
+def mutate_sources(mutations: list[Mutation]) -> dict[Path, str]:
+    """Returns the text of each edited file, by its path relative to the root."""
+    branches: dict[Path, dict[tuple[int, int], str]] = defaultdict(lambda: defaultdict(str))
+    for mutation in mutations:
+        for file_name, expression, replacement in mutation.edits:
+            path = Path("crates", file_name)
+            branch = f'if gerrow_law::is_mutated("{mutation.name}") {{ {replacement} }} else '
+            branches[path][find_expression(path, expression)] += branch
+    texts = {SWITCH_PATH: (ROOT / SWITCH_PATH).read_text() + SWITCH_SOURCE}
+    for path, spans in branches.items():
+        if any(first[1] > second[0] for first, second in pairwise(sorted(spans))):
+            raise MutationError(f"two different expressions overlap in {path}")
+        text = (ROOT / path).read_text()
+        for (start, end), conditions in sorted(spans.items(), reverse=True):
+            text = f"{text[:start]}({conditions}{{ {text[start:end]} }}){text[end:]}"
+        texts[path] = text
+    return texts
+
+
+def build_tree(tree: Path, texts: dict[Path, str]) -> None:
+    """Copies the working tree with `texts` in place of its own, and builds it. Unchanged files keep their times."""
     command = ["git", "ls-files", "-z", "--cached", "--others", "--exclude-standard"]
-    for name in subprocess.run(command, cwd=ROOT, capture_output=True, text=True, check=True).stdout.split("\0"):
-        if (ROOT / name).is_file():
-            (destination / name).parent.mkdir(parents=True, exist_ok=True)
-            shutil.copy2(ROOT / name, destination / name)
+    names = subprocess.run(command, cwd=ROOT, capture_output=True, text=True, check=True).stdout.split("\0")
+    for path in (Path(name) for name in names if (ROOT / name).is_file()):
+        copy = tree / path
+        copy.parent.mkdir(parents=True, exist_ok=True)
+        if path in texts:
+            if not copy.exists() or copy.read_text() != texts[path]:
+                copy.write_text(texts[path])
+        elif not copy.exists() or not filecmp.cmp(ROOT / path, copy, shallow=False):
+            shutil.copy(ROOT / path, copy)
+    command = ["cargo", "build", "--quiet", "--release", "--workspace", "--bins", "--target-dir", "target"]
+    result = subprocess.run(command, cwd=tree, capture_output=True, text=True, check=False)
+    if result.returncode != 0:
+        raise MutationError(f"the build failed:\n{result.stderr}")
 
 
-def run_mutations(mutations: list[Mutation], seed_count: int, worker_count: int, core_count: int) -> bool:
-    """Prints one table row for each mutation, and returns whether all were caught."""
-    with tempfile.TemporaryDirectory(prefix="gerrow-mutations-") as directory:
-        baseline = Workspace(Path(directory, "baseline"), core_count)
-        copy_working_tree(baseline.tree)
-        baseline_binary = baseline.build_binary()
-        idle_workspaces: queue.Queue[Workspace] = queue.Queue()
-        for index in range(worker_count):
-            # The copy includes the built dependencies.
-            tree = shutil.copytree(baseline.tree, Path(directory, f"worker-{index}"))
-            idle_workspaces.put(Workspace(tree, max(1, core_count // worker_count)))
+def run_binary(tree: Path, mutation_name: str, binary_name: str, *arguments: str) -> str:
+    command = [str(tree / "target/release" / binary_name), *arguments]
+    environment = os.environ | {VARIABLE_NAME: mutation_name}
+    result = subprocess.run(command, env=environment, capture_output=True, text=True, check=False)
+    if result.returncode not in (0, 1):
+        raise MutationError(f"{binary_name} exited with {result.returncode}:\n{result.stderr}")
+    return result.stdout
 
-        def run_mutation(mutation: Mutation) -> bool:
-            workspace = idle_workspaces.get()
-            try:
-                seed, violation = workspace.catch_mutation(mutation, baseline_binary, seed_count)
-                print(f"| {mutation.name} | {seed} | {violation} |", flush=True)
-                return True
-            except MutationError as error:
-                print(f"| {mutation.name} | NOT CAUGHT | {error} |", flush=True)
-                return False
-            finally:
-                idle_workspaces.put(workspace)
 
-        print("| Mutation | First seed | Violation |\n|---|---|---|", flush=True)
-        with ThreadPoolExecutor(worker_count) as executor:
-            return all(list(executor.map(run_mutation, mutations)))
+@functools.cache
+def find_failing_seed(tree: Path, mutation_name: str, seeds: range) -> tuple[int, str] | None:
+    """Returns the lowest failing seed among `seeds`, with its first violation."""
+    with tempfile.TemporaryDirectory(dir=tree) as output_directory:
+        arguments = ["--seeds", f"{seeds.start}..{seeds.stop}", "--output-directory", output_directory]
+        run_binary(tree, mutation_name, "gerrow", "sim", "--stop-at-failure", *arguments)
+        failures = json.loads(Path(output_directory, "failures.json").read_text())
+    return (failures[0]["seed"], f"{failures[0]['promise']}: {failures[0]['detail']}") if failures else None
+
+
+def catch_in_simulator(tree: Path, mutation_name: str, seed_count: int) -> str | None:
+    seeds = range(seed_count)
+    while seeds and (failure := find_failing_seed(tree, mutation_name, seeds)):
+        seed, violation = failure
+        if find_failing_seed(tree, "", range(seed, seed + 1)) is None:
+            return f"seed {seed}: {violation}"
+        print(f"warning: seed {seed} fails without a mutation", file=sys.stderr)
+        seeds = range(seed + 1, seed_count)
+    return None
+
+
+@functools.cache
+def find_counterexample(tree: Path, mutation_name: str, *arguments: str) -> re.Match[str] | None:
+    output = run_binary(tree, mutation_name, "gerrow-model", *arguments)
+    return re.search(r"^.*: VIOLATION: .* \(deviations: (\d+)\)$", output, re.MULTILINE)
+
+
+def catch_in_model(tree: Path, mutation_name: str, scenario: str) -> str | None:
+    counterexample = find_counterexample(tree, mutation_name, scenario)
+    if counterexample and find_counterexample(tree, "", scenario, "--deviations", counterexample[1]):
+        raise MutationError(f"the scenario {scenario} fails without a mutation")
+    return counterexample[0] if counterexample else None
+
+
+def check_mutation(tree: Path, mutation: Mutation, checks: list[str], seed_count: int) -> bool:
+    """Prints one table row for each check that applies, and returns whether all caught the bug."""
+    results: dict[str, str | None] = {}
+    if mutation.model and "model" in checks:
+        results["model"] = catch_in_model(tree, mutation.name, mutation.model)
+    if mutation.simulator and "simulator" in checks:
+        results["simulator"] = catch_in_simulator(tree, mutation.name, seed_count)
+    for check, result in results.items():
+        print(f"| {mutation.name} | {check} | {result or 'NOT CAUGHT'} |", flush=True)
+    return all(results.values())
 
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("names", nargs="*", metavar="NAME", help="the mutations to run (default: all)")
+    parser.add_argument("--only", choices=["model", "simulator"], help="run only this check")
     parser.add_argument("--seed-count", type=int, default=2000, help="the seeds that a mutation must not survive")
-    parser.add_argument("--workers", type=int, default=1, help="the mutations that are built at once")
-    parser.add_argument("--cores", type=int, default=len(os.sched_getaffinity(0)), help="for all workers together")
+    parser.add_argument("--build-directory", type=Path, help="keep the copy here, to reuse its build")
     parser.add_argument("--apply-only", action="store_true", help="only check that every edit still applies")
     arguments = parser.parse_args()
-    if min(arguments.seed_count, arguments.workers, arguments.cores) < 1:
-        parser.error("--seed-count, --workers and --cores must be at least 1")
+    if arguments.seed_count < 1:
+        parser.error("--seed-count must be at least 1")
     try:
-        mutations = load_mutations(arguments.names)
-        if not arguments.apply_only:
-            return int(not run_mutations(mutations, arguments.seed_count, arguments.workers, arguments.cores))
-        for mutation in mutations:
-            mutation.apply_edits(ROOT)
+        mutations = load_mutations()
+        if unknown_names := set(arguments.names) - {mutation.name for mutation in mutations}:
+            parser.error(f"mutations/protocol.toml has none of {sorted(unknown_names)}")
+        texts = mutate_sources(mutations)
+        if arguments.apply_only:
+            print(f"{len(mutations)} mutations apply")
+            return 0
+        checks = [arguments.only] if arguments.only else ["model", "simulator"]
+        selected = [mutation for mutation in mutations if not arguments.names or mutation.name in arguments.names]
+        with tempfile.TemporaryDirectory(prefix="gerrow-mutations-") as directory:
+            tree = Path(arguments.build_directory or directory, "mutated-tree").resolve()
+            build_tree(tree, texts)
+            print("| Mutation | Check | Result |\n|---|---|---|", flush=True)
+            results = [check_mutation(tree, mutation, checks, arguments.seed_count) for mutation in selected]
+        return int(not all(results))
     except MutationError as error:
         print(f"error: {error}", file=sys.stderr)
         return 1
-    print(f"{len(mutations)} mutations apply")
-    return 0
 
 
 if __name__ == "__main__":

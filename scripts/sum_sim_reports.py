@@ -2,7 +2,8 @@
 """Adds up the report.json files of disjoint seed ranges, and writes the sum to standard output.
 
 Counts add up, maxima keep the largest value and violations are concatenated. Percentiles can't be combined, so they
-are left out. Exit 0: no violation. 1: a violation. 2: bad input.
+are left out. `failures` has the first violation of every failing seed, from the failures.json beside each report.
+Exit 0: no violation. 1: a violation. 2: bad input.
 """
 
 import argparse
@@ -11,8 +12,10 @@ import sys
 from pathlib import Path
 from typing import Any
 
-REPORT_VERSION = 1
-OMITTED_KEYS = {"p50", "p99", "p999", "version", "faults", "timeline", "missed_runs", "first_difference"}
+REPORT_VERSION = 2
+PERCENTILE_KEYS = {"p50", "p99", "p999"}
+SINGLE_FLIGHT_KEYS = {"flight", "faults", "fault_occurrences", "timeline", "missed_runs", "first_difference"}
+OMITTED_KEYS = {"version"} | PERCENTILE_KEYS | SINGLE_FLIGHT_KEYS
 
 
 def add_values(key: str, total: Any, value: Any) -> Any:
@@ -25,6 +28,8 @@ def add_values(key: str, total: Any, value: Any) -> Any:
         return total | added
     if total is None:
         return value
+    if isinstance(value, str):
+        return value if value == total else "mixed"
     if isinstance(value, bool):
         return total and value
     return max(total, value) if key.endswith("max") or key.startswith("longest") else total + value
@@ -34,7 +39,7 @@ def read_report(path: Path) -> dict[str, Any]:
     report: dict[str, Any] = json.loads(path.read_text(encoding="utf-8-sig"))
     if not isinstance(report, dict) or report.get("version") != REPORT_VERSION:
         raise ValueError(f"expected a report of version {REPORT_VERSION}")
-    return report
+    return report | {"failures": json.loads(path.with_name("failures.json").read_text(encoding="utf-8-sig"))}
 
 
 def main() -> int:

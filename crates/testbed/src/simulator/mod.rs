@@ -185,7 +185,7 @@ fn remove_simulated_record(directory: &Path) -> anyhow::Result<()> {
     if path.exists() {
         let is_simulated = Manifest::read_file(directory).is_ok_and(|manifest| manifest.kind == FlightKind::Sim);
         ensure!(is_simulated, "{} is not a simulation's record; choose another --output-directory", path.display());
-        fs::remove_dir_all(&path).with_context(|| format!("cannot replace {}", path.display()))?;
+        crate::runner::remove_record(directory).with_context(|| format!("cannot replace {}", path.display()))?;
     }
     Ok(())
 }
