@@ -16,7 +16,7 @@ use crate::{EXECUTION_WINDOW_FRAMES, MILLISECOND_NS};
 
 const EXPIRY_WAIT_NS: i64 = (VALIDITY_FRAMES + EXECUTION_WINDOW_FRAMES) as i64 * FRAME_NS;
 const RETRY_NS: i64 = 100 * MILLISECOND_NS;
-/// How long a log that is not essential is awaited after the latest controller's.
+/// How long a log that is not essential is awaited after the latest controller's, if its process is running.
 const SOURCE_TIMEOUT_NS: i64 = 1000 * MILLISECOND_NS;
 
 #[derive(Clone, Debug, Hash)]
@@ -155,7 +155,8 @@ impl CatchUp {
         let has_controller_log = Process::CONTROLLERS.into_iter().any(|controller| self.has_log_of(controller));
         let is_waiting = has_controller_log && !self.has_source_timed_out && !self.is_finished();
         let mut timeout_ns = self.controller_read_ns.filter(|_| is_waiting).map(|read_ns| read_ns + SOURCE_TIMEOUT_NS);
-        if timeout_ns.take_if(|timeout_ns| now_ns >= *timeout_ns).is_some() {
+        let has_running_source = self.unread_sources.iter().any(|source| is_running(source.process));
+        if timeout_ns.take_if(|timeout_ns| now_ns >= *timeout_ns || !has_running_source).is_some() {
             (self.has_source_timed_out, self.has_changed) = (true, true);
         }
         let sources =

@@ -39,13 +39,20 @@ impl GatewayApi {
         Self { agent: config.build().into(), base_url: format!("http://{address}/v1") }
     }
 
-    pub fn submit_order(&self, aircraft: u32, order: &CommandSpec, ttl_ms: u32) -> Result<CommandReport, ureq::Error> {
+    pub fn submit_order(
+        &self,
+        aircraft: u32,
+        order: &CommandSpec,
+        ttl_ms: u32,
+        is_new_id: bool,
+    ) -> Result<CommandReport, ureq::Error> {
         let CommandSpec { id, action, value } = order;
         let body = CommandRequest {
             id: id.to_string(),
             action: action.to_string(),
             value: *value,
             ttl_ms: Some(ttl_ms),
+            is_new_id,
             ..Default::default()
         };
         self.agent

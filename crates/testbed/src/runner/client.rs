@@ -154,8 +154,12 @@ impl ClientState {
     fn submit_until_accepted(&self, aircraft: u32, order: &CommandSpec) {
         while self.is_running() {
             // A retry can reach a gateway that has since lost the ID with its disk. The checker must see that resubmission.
-            self.update_ledger(aircraft, |ledger| Some(ledger.register_submission(order)));
-            match self.api.submit_order(aircraft, order, self.ttl_ms) {
+            let mut is_new_id = false;
+            self.update_ledger(aircraft, |ledger| {
+                is_new_id = !ledger.has_submission(&order.id);
+                Some(ledger.register_submission(order))
+            });
+            match self.api.submit_order(aircraft, order, self.ttl_ms, is_new_id) {
                 Ok(report) => return self.observe_report(&report),
                 // A retry gets the same answer. The command is left without an outcome, which the checker reports.
                 Err(ureq::Error::StatusCode(status @ (400..=407 | 409..=428))) => {
