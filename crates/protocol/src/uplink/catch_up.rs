@@ -87,6 +87,10 @@ impl CatchUp {
         self.unread_sources.is_empty()
     }
 
+    pub fn has_source_timed_out(&self) -> bool {
+        self.has_source_timed_out
+    }
+
     fn has_log_of(&self, process: Process) -> bool {
         self.unread_sources.iter().all(|source| source.process != process)
     }

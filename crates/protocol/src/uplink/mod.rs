@@ -61,6 +61,10 @@ pub struct Uplink {
     /// The actuators whose receipt two channels have reported as overdue, until one arrives.
     stalled_actuators: BTreeSet<Process>,
     last_sequence: Sequence,
+    /// `last_sequence` at the start.
+    journal_last_sequence: Sequence,
+    /// The highest sequence number of an execution's receipt or an imported entry.
+    last_observed_sequence: Sequence,
     has_numbered: bool,
     complete_through: Sequence,
     setpoints: LatestSetpoints,
@@ -90,6 +94,8 @@ impl Uplink {
             unresolved_timers: BTreeSet::new(),
             stalled_actuators: BTreeSet::new(),
             last_sequence: journal.last_sequence,
+            journal_last_sequence: journal.last_sequence,
+            last_observed_sequence: Sequence(0),
             has_numbered: false,
             complete_through: journal.complete_through,
             setpoints: LatestSetpoints::new(&journal),
@@ -189,7 +195,8 @@ impl Uplink {
             |process| self.monitor.is_running(process, now_ns),
             |receiver, request| send_message(&self.codec, &[receiver], request, outbox),
         );
-        self.last_sequence = self.last_sequence.max(self.catch_up.get_last_held_sequence());
+        self.last_observed_sequence = self.last_observed_sequence.max(self.catch_up.get_last_held_sequence());
+        self.last_sequence = self.last_sequence.max(self.last_observed_sequence);
         self.catch_up.take_entries().iter().for_each(|entry| self.import_entry(entry, now_ns, outbox));
         deadline_ns
     }

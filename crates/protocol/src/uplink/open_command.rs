@@ -29,7 +29,7 @@ pub struct OpenCommand {
     pub deadline_ns: i64,
     pub is_new_id: bool,
     /// Whether `record` is from a journal that may be stale, or from a log. A forgotten boot may then have signed,
-    /// renewed or rejected the command, so this one must not sign it.
+    /// renewed or rejected the command, so this one must not sign it before the logs rule that out.
     pub may_be_stale: bool,
     /// Since when the aircraft has been reachable and unable to take it.
     pub blocked_since_ns: Option<i64>,

@@ -51,6 +51,9 @@ impl Uplink {
         open.handle_entry(&entry, now_ns);
         let record = open.record.clone();
         self.setpoints.observe_record(&record);
+        if matches!(record.state, CommandState::Executed | CommandState::Failed) {
+            self.last_observed_sequence = self.last_observed_sequence.max(entry.get_sequence());
+        }
         let entry = if is_conclusive(&entry) { Some(entry) } else { record.create_final_entry(&self.codec.keys) };
         entry.into_iter().for_each(|entry| self.replicate_entry(&entry, now_ns));
     }

@@ -76,6 +76,14 @@ impl Uplink {
         (open.is_dirty, open.signed_ns, open.next_send_ns) = (true, Some(now_ns), None);
     }
 
+    /// Returns whether the logs show that no forgotten boot ended the command or let a later one overtake it.
+    fn is_resumable(&self, open: &OpenCommand, now_ns: i64) -> bool {
+        now_ns < open.deadline_ns
+            && self.catch_up.has_both_controller_logs()
+            && self.check_signable(open, now_ns).is_ok()
+            && self.last_observed_sequence <= open.record.get_sequence().unwrap_or(self.journal_last_sequence)
+    }
+
     /// Returns why the gateway must stop trying to execute the command, if it must.
     fn find_rejection_cause(&self, open: &OpenCommand, now_ns: i64) -> Option<RejectionCause> {
         // A command is closed only in its last version, or once any later one has expired.
@@ -84,7 +92,9 @@ impl Uplink {
         } else if open.record.cancel_requested {
             Some(RejectionCause::Cancelled)
         } else if open.may_be_stale {
-            Some(RejectionCause::GatewayRestarted)
+            let may_resume =
+                now_ns < open.deadline_ns && !self.catch_up.is_finished() && !self.catch_up.has_source_timed_out();
+            (!may_resume).then_some(RejectionCause::GatewayRestarted)
         } else if now_ns < open.deadline_ns {
             None
         } else if open.get_sent().is_none() {
@@ -150,6 +160,8 @@ impl Uplink {
     pub(super) fn advance_queue(&mut self, now_ns: i64, outbox: &mut Outbox) {
         let (mut index, mut predecessor, mut is_behind_unsigned) = (0, None, false);
         while let Some(open) = self.queue.get(index) {
+            self.queue[index].may_be_stale = open.may_be_stale && !self.is_resumable(open, now_ns);
+            let open = &self.queue[index];
             let is_active = !open.is_rejected() && !open.has_receipt();
             if is_active && let Some(cause) = self.find_rejection_cause(open, now_ns) {
                 self.queue[index].reject_command(cause, now_ns);

@@ -184,3 +184,39 @@ fn p2_command_that_is_sent_as_two_channels_stop_names_that_cause() {
     aircraft.wait_for_state("cargo", CommandState::Refused, 160);
     assert_eq!(aircraft.history.journal[0].reason.as_deref(), Some("fewer than two channels are healthy"));
 }
+
+#[test]
+fn p2_single_gateway_resumes_its_open_commands_when_the_logs_show_nothing_forgotten() {
+    let mut aircraft = Aircraft::start_flying();
+    aircraft.drop_packets(|packet| packet.involves_process(Process::GATEWAY));
+    aircraft.release_cargo("sent");
+    aircraft.run_frames(100);
+    aircraft.set_altitude("queued", 3500.0);
+    aircraft.run_frames(5);
+    aircraft.restart_process(Process::GATEWAY, Disk::Keep);
+    aircraft.clear_filters();
+    aircraft.wait_for_state("queued", CommandState::Executed, TWO_SECONDS_FRAMES);
+    assert_eq!(aircraft.history.list_executed_ids(), ["sent", "queued"]);
+}
+
+#[test]
+fn p3_stale_journal_does_not_revive_a_command_that_was_overtaken() {
+    for is_successor_in_backup in [false, true] {
+        let mut aircraft = Aircraft::start_flying();
+        aircraft.drop_packets(|packet| {
+            packet.receiver == Process::CARGO
+                && matches!(packet.message, Message::CommandDelivery(_) | Message::Inquiry { .. })
+        });
+        aircraft.submit_order("cargo", CommandAction::ReleaseCargo, None, 120_000);
+        aircraft.submit_order("cut", CommandAction::CutFuelValve, None, 10_000);
+        aircraft.run_frames(1);
+        let backup = aircraft.history.journal[..=usize::from(is_successor_in_backup)].to_vec();
+        aircraft.wait_for_state("cut", CommandState::Executed, TWO_SECONDS_FRAMES);
+        aircraft.history.journal = backup;
+        aircraft.restart_process(Process::GATEWAY, Disk::Keep);
+        // The channels forget that the release was settled.
+        Process::CHANNELS.into_iter().for_each(|channel| aircraft.restart_process(channel, Disk::Empty));
+        aircraft.clear_filters();
+        aircraft.wait_for_state("cargo", CommandState::Lost, TWO_SECONDS_FRAMES);
+    }
+}
