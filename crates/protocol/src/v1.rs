@@ -75,18 +75,25 @@ pub struct CommandRecordV1 {
     restores: Option<CommandId>,
 }
 
-impl From<CommandRecordV1> for CommandRecord {
-    fn from(record: CommandRecordV1) -> Self {
-        Self {
-            state: record.state,
-            bound_frame: record.bound_frame,
-            first_bound_frame: record.bound_frame,
-            executed_frame: record.executed_frame,
-            reason: record.reason,
-            signed: record.signed.map(SignedCommand::from),
-            cancel_requested: record.cancel_requested,
-            restores: record.restores,
-            ..Self::new(record.spec.0, record.ttl_ms)
+impl CommandRecordV1 {
+    /// `position` is the command's index among its aircraft's submissions. Version 1 gave a refusal no sequence number,
+    /// and the controllers' logs need one, so it gets its position, which is far below any number in use.
+    pub fn migrate_record(self, position: Option<u64>) -> CommandRecord {
+        let tombstone = position.filter(|_| self.state == CommandState::Refused).map(|position| SignedCommand {
+            body: Command::create_tombstone(self.spec.0.clone(), Sequence(position)),
+            // The gateway's signature on the outcome authenticates it.
+            signature: SignatureBytes(Default::default()),
+        });
+        CommandRecord {
+            state: self.state,
+            bound_frame: self.bound_frame,
+            first_bound_frame: self.bound_frame,
+            executed_frame: self.executed_frame,
+            reason: self.reason,
+            signed: self.signed.map(SignedCommand::from).or(tombstone),
+            cancel_requested: self.cancel_requested,
+            restores: self.restores,
+            ..CommandRecord::new(self.spec.0, self.ttl_ms)
         }
     }
 }

@@ -124,7 +124,7 @@ fn decode_version_1_row(row: &Row) -> Result<Entry> {
     let fields = postcard::from_bytes(&row.get::<_, Vec<u8>>(0)?);
     let (aircraft, record, position, operator, cancelled_by, stages, event_id): (_, CommandRecordV1, _, _, _, _, _) =
         fields.map_err(|error| Damage(format!("a row can't be decoded: {error}")))?;
-    Ok(Entry { aircraft, record: record.into(), position, operator, cancelled_by, stages, event_id })
+    Ok(Entry { aircraft, record: record.migrate_record(position), position, operator, cancelled_by, stages, event_id })
 }
 
 fn salvage_rows(path: &Path) -> Result<(Vec<Entry>, Vec<StoredValue>)> {

@@ -181,6 +181,12 @@ impl CommandDispatcher {
             return;
         }
         self.log_binding(&binding.command, context);
+        let is_executed = |entry: &LogEntry| matches!(entry.get_outcome(), Some(Outcome::Executed { .. }));
+        if self.log.iter_entries_with_id(&binding.command.body.order.id).any(is_executed) {
+            // The gateway has taken an old ID for a new one, and the actuator's receipt will tell it so.
+            let actuator = binding.command.get_actuator();
+            return context.send_message([actuator], &Message::Inquiry { command: binding.command, close: false });
+        }
         let delivery = CommandDelivery { frame: binding.frame, command: binding.command, tags };
         let timer_ns = Some(context.get_now_ns() + get_takeover_delay_ns(context));
         let sequence = delivery.command.body.sequence;

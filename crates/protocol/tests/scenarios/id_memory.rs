@@ -2,6 +2,7 @@
 
 use gerrow_protocol::decode_stored_entry;
 use gerrow_protocol::message::{Command, JournalEntries, LogEntry, Message, Outcome, SignedCommand};
+use gerrow_protocol::v1::CommandRecordV1;
 use gerrow_record::{CommandAction, CommandSpec, CommandState, Event, Note, Process, RejectionCause, Sequence};
 
 use crate::harness::*;
@@ -190,6 +191,18 @@ fn p2_version_1_log_is_verified_by_the_peer_and_imported_by_the_gateway() {
         assert_eq!((record.order.action, record.state), (action, CommandState::Executed));
     }
     assert_eq!(aircraft.get_applied_record().setpoints.altitude_m, 3500.0);
+}
+
+#[test]
+fn p2_version_1_refusal_is_copied_to_the_controllers() {
+    // The ID, action 3, no value, no ttl_ms, state 4, and six empty fields.
+    let stored: CommandRecordV1 = postcard::from_bytes(b"\x05cargo\x03\0\0\x04\0\0\0\0\0\0").unwrap();
+    let mut aircraft = Aircraft::start_flying();
+    aircraft.history.journal.push(stored.migrate_record(Some(1)));
+    aircraft.restart_process(Process::GATEWAY, Disk::Keep);
+    aircraft.run_frames(10);
+    replace_machine(&mut aircraft);
+    assert_release_stays_refused(&mut aircraft, RejectionCause::GatewayRestarted);
 }
 
 #[test]
