@@ -1,6 +1,6 @@
 //! The clauses about a command that need its whole story.
 
-use gerrow_record::{CommandId, CommandState, FRAME_NS, Frame, Process, ProcessSet};
+use gerrow_record::{CommandId, CommandState, FRAME_NS, Frame, Process, ProcessSet, RejectionCause};
 
 use super::timing::MAX_TTL_NS;
 use super::{Claim, Command, Effect, Execution, Ledger, MAX_EXECUTION_FRAMES};
@@ -156,7 +156,8 @@ impl Command {
         for outcome in self.outcomes.iter().filter(|outcome| outcome.state.is_final()) {
             for effect in self.iter_effects() {
                 // A refusal of another order under the same ID says nothing about this effect.
-                if !self.is_reused_since(context, effect, outcome.aligned_ns) {
+                let is_conflict = !self.reuses.is_empty() && outcome.reason == RejectionCause::IdConflict.to_string();
+                if !is_conflict && !self.is_reused_since(context, effect, outcome.aligned_ns) {
                     let detail = format!("command `{id}` executed, and was reported {}", outcome.describe_state());
                     context.add_violation(Promise::P2, effect.frame, detail);
                 }

@@ -220,3 +220,12 @@ fn p3_stale_journal_does_not_revive_a_command_that_was_overtaken() {
         aircraft.wait_for_state("cargo", CommandState::Lost, TWO_SECONDS_FRAMES);
     }
 }
+
+#[test]
+fn p2_commands_execute_over_the_longest_supported_round_trip() {
+    let mut aircraft = start_with_ground_round_trip(70);
+    for index in 0..10 {
+        aircraft.release_cargo(&index.to_string());
+        aircraft.wait_for_state(&index.to_string(), CommandState::Executed, 72);
+    }
+}
