@@ -10,6 +10,7 @@ mod frame_counterexamples;
 mod gateway_restart;
 mod harness;
 mod id_memory;
+mod id_memory_under_load;
 mod lanes;
 mod limits;
 mod overload;
