@@ -158,6 +158,7 @@ impl RealTimeAirframe {
         if reply.step > self.step {
             // The checkpoint was stale, and the server ignores requests until they pass its step.
             (self.step, self.effect) = (reply.step, None);
+            self.devices.memory.forget_boots();
         } else if physics.accept_reply(reply, running_ns) {
             actions.push(AirframeAction::PublishQuantities(Some(reply.quantities)));
             if matches!(self.effect, Some(EffectState::Requested { first_step }) if reply.step >= first_step) {
@@ -249,5 +250,107 @@ impl RealTimeAirframe {
             }
             None => AirframeAction::PublishQuantities(Some(self.model.get_quantities())),
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::RefCell;
+
+    use gerrow_law::create_reference_law;
+    use gerrow_law::driver::{DiscreteActuation, DiscreteOperation, ExecutionStatus, RequestId};
+    use gerrow_record::{Sequence, Topology};
+    use serde_json::json;
+
+    use super::*;
+    use crate::checkpoint::StoredCheckpoint;
+    use crate::recovery::Recovery;
+
+    fn create_checkpoint() -> Checkpoint {
+        Checkpoint::create_initial(create_reference_law().get_description(), 1, 0)
+    }
+
+    fn resume_airframe(checkpoint: Checkpoint) -> RealTimeAirframe {
+        let physics = ExternalPhysics::new(0, create_reference_law().get_description().initial_setpoints, 0);
+        RealTimeAirframe::resume_from(checkpoint, Surface::new(Topology::ONE_LANE, <_>::default()), Some(physics), 0)
+    }
+
+    fn answer_step(airframe: &mut RealTimeAirframe, step: u64) {
+        let reply = json!({"version": 1, "session": 0, "step": step, "quantities": Quantities::default()});
+        airframe.handle_physics_reply(&serde_json::from_value(reply).unwrap(), 0, &mut Vec::new());
+    }
+
+    fn create_request(number: u64, operation: DiscreteOperation) -> DiscreteRequest {
+        DiscreteRequest { id: RequestId { boot: [1; 8], number }, sequence: Sequence(5), operation }
+    }
+
+    fn query_device(airframe: &mut RealTimeAirframe, number: u64, actuated_through: u64) -> DiscreteReply {
+        let query = DiscreteOperation::Query { command_boot: [1; 8], actuated_through: Sequence(actuated_through) };
+        airframe.devices.handle_request(Process::CARGO, &create_request(number, query), 0, true).0
+    }
+
+    fn get_status(airframe: &mut RealTimeAirframe) -> ExecutionStatus {
+        query_device(airframe, 3, 5).status
+    }
+
+    /// Returns the airframe, its actions and the last checkpoint that it wrote ahead.
+    fn release_cargo(is_write_timely: bool) -> (RealTimeAirframe, Vec<AirframeAction>, Checkpoint) {
+        let (mut airframe, mut actions, written) =
+            (resume_airframe(create_checkpoint()), Vec::new(), RefCell::new(None));
+        answer_step(&mut airframe, 0);
+        let actuation = DiscreteActuation {
+            fencing_token: query_device(&mut airframe, 1, 0).fencing_token,
+            command_id: "drop".to_owned(),
+            action: "release-cargo".to_owned(),
+            bound_frame: Frame(1),
+            last_frame: Frame(1),
+            deadline_ns: 1,
+        };
+        let write_ahead = |checkpoint: &Checkpoint| {
+            written.replace(Some(checkpoint.clone()));
+            is_write_timely
+        };
+        let request = create_request(2, DiscreteOperation::Execute(actuation));
+        airframe.handle_request((Process::CARGO, &request), (0, 0), write_ahead, &mut actions);
+        (airframe, actions, written.take().unwrap())
+    }
+
+    #[test]
+    fn p3_effect_whose_deadline_passes_during_its_write_is_withdrawn_from_the_disk_too() {
+        let (mut airframe, actions, written) = release_cargo(false);
+        assert!(actions.is_empty(), "{actions:?}");
+        assert_eq!(get_status(&mut airframe), ExecutionStatus::NotExecuted);
+        assert_eq!(get_status(&mut resume_airframe(written)), ExecutionStatus::NotExecuted);
+    }
+
+    #[test]
+    fn p2_confirmation_needs_the_sync_and_the_physics_also_after_a_kill() {
+        for (is_killed, is_sync_first) in [(false, false), (false, true), (true, false), (true, true)] {
+            let (airframe, mut actions, written) = release_cargo(true);
+            let mut airframe = if is_killed { resume_airframe(written) } else { airframe };
+            airframe.poll_timers(0, &mut actions);
+            let (step, revision) = (airframe.step, airframe.devices.memory.revision);
+            answer_step(&mut airframe, step - 1);
+            airframe.handle_synced(revision - 1, &mut actions);
+            for is_sync in [is_sync_first, !is_sync_first] {
+                assert_eq!(get_status(&mut airframe), ExecutionStatus::InProgress);
+                if is_sync { airframe.handle_synced(revision, &mut actions) } else { answer_step(&mut airframe, step) }
+            }
+            assert!(matches!(get_status(&mut airframe), ExecutionStatus::Executed { .. }));
+            assert_eq!(airframe.devices.memory.effects.release_count, 1);
+        }
+    }
+
+    #[test]
+    fn p2_checkpoint_that_may_be_stale_denies_no_effect() {
+        let (_, _, checkpoint) = release_cargo(false);
+        for (is_damaged, silent_hosts, physics_step) in [(true, vec![], 0), (false, vec![1], 0), (false, vec![], 1000)]
+        {
+            let stored = StoredCheckpoint { newest: Some(checkpoint.clone()), is_damaged };
+            let mut airframe =
+                resume_airframe(Recovery::new(stored, silent_hosts, 0).take_checkpoint(create_checkpoint(), 0));
+            answer_step(&mut airframe, physics_step);
+            assert_eq!(get_status(&mut airframe), ExecutionStatus::Unknown);
+        }
     }
 }

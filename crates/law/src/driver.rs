@@ -1,7 +1,7 @@
 //! The interfaces between the onboard processes and their devices.
 //!
 //! A process can pause between its last check and its action, so it can neither enforce a deadline nor prove an
-//! effect. The device does both. Every `deadline_ns` that a driver gets is on the host's `CLOCK_MONOTONIC`. No method
+//! effect. The device does both. Every `deadline_ns` that a driver gets is on the host's `CLOCK_BOOTTIME`. No method
 //! may block.
 
 use std::os::fd::AsFd;
@@ -65,7 +65,7 @@ pub struct DiscreteRequest {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum DiscreteOperation {
     /// Asks whether the sequence number has executed. The device first replaces its fencing token, so that no actuation
-    /// in flight, of this boot or an earlier one, can falsify the reply.
+    /// in flight, of this boot or an earlier one, can falsify the reply. A repeated query leaves the token as it is.
     ///
     /// Only a device that can lose its memory needs the fields. It knows every execution of a boot above the
     /// `actuated_through` of the first query that it remembers from that boot.
