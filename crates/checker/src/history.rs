@@ -52,7 +52,9 @@ pub struct History {
     records: VecDeque<Node>,
     /// The digest, frame and time of the record that last moved the surface.
     last_output: (Digest, Frame, i64),
-    /// The records on which a lane started a new history since then.
+    /// The frame in which the history of that output began, if it is recorded.
+    last_history: Option<Frame>,
+    /// The records from which a lane has continued since then.
     bases: Vec<Digest>,
     /// `records` holds every record applied after this frame.
     forgotten_through: Option<Frame>,
@@ -67,6 +69,7 @@ impl History {
             law: Some(law),
             records: VecDeque::new(),
             last_output: (Digest::GENESIS, Frame(0), i64::MIN),
+            last_history: None,
             bases: Vec::new(),
             forgotten_through: None,
             checkpoints: <_>::default(),
@@ -131,6 +134,13 @@ impl History {
         let parent = parent.or(vote.map(|vote| vote.parent));
         parent.into_iter().for_each(|parent| self.add_unapplied(context, evidence, parent));
         self.add_record(context, subject, vote, parent)
+    }
+
+    /// Names the history of the next output. Only the first output of a new history may descend from a base.
+    pub fn set_history(&mut self, history: Option<Frame>) {
+        if std::mem::replace(&mut self.last_history, history) == history && history.is_some() {
+            self.bases.clear();
+        }
     }
 
     /// Judges the ancestry of a record that moved the surface. Returns the commands that thereby took effect, in order.

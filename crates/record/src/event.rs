@@ -166,7 +166,7 @@ pub enum Event {
     Missed { frame: Frame, count: u64 },
     /// `actuator:surfaces`: `frame` is the first frame in, or out of, the safe state.
     SafeState { frame: Frame, entered: bool },
-    /// `actuator:surfaces`, once a boot: the record from which this boot's history continues.
+    /// A lane, after `HistoryJoined`: the record from which it continues, unless that is the genesis.
     Recovered { frame: Frame, digest: Digest, output: Values, setpoints: Setpoints },
     /// `actuator:surfaces`, once for each frame and reason.
     RecordRefused { frame: Frame, controller: u8, reason: Refusal },
@@ -213,6 +213,8 @@ pub enum Event {
     Effect { id: CommandId, action: CommandAction, sequence: Sequence, frame: Frame, bound_frame: Frame },
     /// The airframe: the effect that started last did not occur.
     EffectFailed { sequence: Sequence },
+    /// A lane, once a boot and at each change: its later outputs are of the history that began in frame `history`.
+    HistoryJoined { history: Frame },
 }
 
 impl Event {

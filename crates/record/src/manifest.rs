@@ -179,10 +179,7 @@ impl Manifest {
                     Some(field) => format!("{field} has changed"),
                     None => {
                         self.has_predecessor = previous.has_predecessor;
-                        return Ok(error
-                            .iter()
-                            .map(|error| format!("{error}; it is restored from its copy"))
-                            .collect());
+                        return error.into_iter().filter_map(|error| keep_damaged_file(&error).transpose()).collect();
                     }
                 }
             }
@@ -254,6 +251,17 @@ impl Manifest {
         }
         Ok(manifest)
     }
+}
+
+/// Renames the manifest file of `error`, if it exists, so that the next write does not replace it. Returns a message.
+fn keep_damaged_file(error: &RecordError) -> Result<Option<String>, RecordError> {
+    let (RecordError::Io { path, .. } | RecordError::Invalid { path, .. }) = error;
+    let mut kept_paths = (0..).map(|number| path.with_added_extension(format!("damaged-{number}")));
+    let Some(kept_path) = kept_paths.find(|kept_path| !kept_path.exists()).filter(|_| path.exists()) else {
+        return Ok(None);
+    };
+    fs::rename(path, &kept_path).map_err(RecordError::from_io(path))?;
+    Ok(Some(format!("{error}; it is kept as {} and written anew", kept_path.display())))
 }
 
 pub(crate) fn get_manifest_paths(directory: &Path) -> [PathBuf; 2] {

@@ -147,6 +147,7 @@ impl AircraftChecker {
         let is_recomputed = self.history.judge_record(context, evidence, &subject, support.vote, parent);
         let Some(movement) = movement else { return };
 
+        self.history.set_history(tally.applications.iter().flatten().find_map(|application| application.history));
         for (command, frame, aligned_ns) in self.history.judge_output(context, evidence, &subject) {
             let (moment, actuator) = (movement.moment, Process::SURFACES);
             self.ledger.add_application(&command, frame);

@@ -46,6 +46,8 @@ pub struct AircraftChecker {
     omissions: Omissions,
     coverage: CoverageTracker,
     tallies: Tallies,
+    /// Each lane's history as of the arriving event.
+    lane_histories: [Option<Frame>; 3],
     /// The index in the report and the start time of each listed fault that has not ended.
     open_faults: Vec<(usize, i64)>,
     /// The frame of the last tally that was judged.
@@ -72,6 +74,7 @@ impl AircraftChecker {
             coverage: CoverageTracker::new(aircraft),
             tallies: <_>::default(),
             open_faults: Vec::new(),
+            lane_histories: [None; 3],
             last_tallied: None,
             last_gap: None,
         }
@@ -166,6 +169,11 @@ impl AircraftChecker {
     /// `previous_ns` is the time of the process's previous event.
     fn store_evidence(&mut self, event: &RecordedEvent, previous_ns: i64) {
         let (process, time_ns, context) = (event.timed.process, event.aligned_ns, &mut self.context);
+        match (&event.timed.event, process.get_lane()) {
+            (Event::HistoryJoined { history }, Some(lane)) => self.lane_histories[lane] = Some(*history),
+            (Event::Gap { .. } | Event::Unrecorded { .. }, Some(lane)) => self.lane_histories[lane] = None,
+            _ => {}
+        }
         let get_span = |duration_us| create_span_before(time_ns, duration_us);
         match &event.timed.event {
             Event::Window { first_frame, frame_count } => self.set_window(*first_frame, *frame_count),
@@ -175,7 +183,7 @@ impl AircraftChecker {
                     self.tallies.add_application(
                         lane,
                         frame,
-                        Application { moment, digest, parent, output, offset_us },
+                        Application { moment, digest, parent, output, offset_us, history: self.lane_histories[lane] },
                     );
                 }
             }

@@ -18,6 +18,8 @@ pub struct Application {
     pub parent: Digest,
     pub output: Values,
     pub offset_us: u32,
+    /// `None` if the lane's last `HistoryJoined` event may be unrecorded.
+    pub history: Option<Frame>,
 }
 
 impl Application {

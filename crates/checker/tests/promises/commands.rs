@@ -63,6 +63,7 @@ fn p2_controller_never_sends_what_it_saw_confirmed() {
 fn p2_standby_sends_no_command_unless_disturbed() {
     let mut flight = Flight::new();
     let sent = Event::Sent { frame: Frame(DROP_FRAME), id: Some(create_id("drop")) };
+    flight.add_event(CONTROLLERS[1], 999, 0, Event::Note { frame: Frame(999), note: Note::BecameStandby });
     flight.add_event(CONTROLLERS[1], DROP_FRAME, 320, sent);
     flight.add_event(
         CONTROLLERS[1],

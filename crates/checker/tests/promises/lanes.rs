@@ -142,3 +142,19 @@ fn sample_of_a_future_frame_hides_no_evidence_of_an_unapplied_parent() {
     flight.add_event(Process::SENSORS[0], 1191, 0, Event::Sample { frame: Frame(9000), values: <_>::default() });
     assert_eq!(flight.assert_clean().frames.not_recomputed, 0);
 }
+
+#[test]
+fn p1_only_a_new_history_may_drop_an_output() {
+    let mut flight = Flight::from_plan(Plan { childless: Some(1050), ..create_plan() });
+    let Event::Applied { frame, digest, output, .. } = flight.get_event(LANES[0], 1049, 400).event.clone() else {
+        panic!()
+    };
+    let setpoints = flight.manifest.law.initial_setpoints;
+    for lane in LANES {
+        flight.add_event(lane, 999, 0, Event::HistoryJoined { history: Frame(999) });
+        flight.add_event(lane, 1051, 10, Event::Recovered { frame, digest, output: output.clone(), setpoints });
+    }
+    flight.assert_violation(P1, "does not descend from");
+    LANES.into_iter().for_each(|lane| flight.add_event(lane, 1051, 5, Event::HistoryJoined { history: Frame(1051) }));
+    flight.assert_clean();
+}

@@ -291,6 +291,7 @@ impl Lane {
         if self.recorded_history.replace(history) == Some(history) {
             return;
         }
+        context.record_event(Event::HistoryJoined { history });
         context.endpoint.is_heartbeat_due = true;
         if let Some(CertifiedRecord { record, digest, .. }) = self.agreement.get_lock().cloned() {
             let FrameRecord { frame, output, setpoints, .. } = record;
