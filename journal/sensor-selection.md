@@ -42,6 +42,9 @@ The hold ends after 25 frames, because constant inputs are worse than biased one
 judgement, not a measurement. The first version failed its test of a 10 s outage: the prediction had followed the suspect,
 so the healthy sensor became a suspect too in its second frame back. The prediction now restarts from the returning sensor.
 
+In the simulator, the same faults now end within 2 m of the setpoint on each of 8 seeds. One healthy sensor alone, with 5%
+loss, turns and a descent, became a suspect in none of 15,095 frames.
+
 **Old records.** A record must replay bit for bit, so its manifest names the revision of the selection, and revision 0
 skips the monitor. The monitor's bytes follow the law's state, and only while it holds a verdict, so old checkpoints decode
 and a fault-free flight has the same digests in both revisions.

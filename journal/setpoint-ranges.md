@@ -15,5 +15,8 @@ to 0.5 s old, so the gateway also remembers the last executed altitude. An altit
 setpoint: that altitude is flown, and a climb should not wait for a second command. The range can change between a
 submission and its retry, so a value out of range is looked up in the journal before it is refused.
 
+The envelope describes the law, not the thrust. Told to fly 15,000 m, the built-in airframe was at 10,461 m after 2,000 s.
+That ceiling moves with the cargo, the fuel valve and the physics, so no constant of the law can state it.
+
 Every client goes through `Gateway::submit_command`, and the command line leaves the range to it. Checking there first
 printed the protocol's range for 999 m/s and the law's for 251.

@@ -6,8 +6,9 @@ import urllib.request
 from http.client import HTTPSConnection
 from pathlib import Path
 
-from fleet import TIMEOUT_S, Fleet
 from proxy import run_proxy
+
+from fleet import TIMEOUT_S, Fleet
 
 DIRECTORY = Path(__file__).parent
 

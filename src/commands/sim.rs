@@ -9,6 +9,7 @@ use std::time::Instant;
 use anyhow::{Context, ensure};
 use gerrow_checker::{format_summary, write_report};
 use gerrow_law::Law;
+use gerrow_runtime::print_line;
 use gerrow_testbed::scenario::{Overrides, Scenario};
 use gerrow_testbed::simulator::{Campaign, CampaignResult};
 use indicatif::{ProgressBar, ProgressStyle};
@@ -64,8 +65,8 @@ pub fn run_command(arguments: Arguments, law: &Arc<dyn Law>) -> anyhow::Result<E
     let (path, failures) = (directory.join("failures.json"), Vec::from_iter(result.failures.values()));
     std::fs::write(&path, serde_json::to_vec_pretty(&failures)?)
         .with_context(|| format!("cannot write {}", path.display()))?;
-    println!("{}", format_summary(&result.report).trim_end());
-    println!(
+    print_line!("{}", format_summary(&result.report).trim_end());
+    print_line!(
         "Simulated {} aircraft-frames in {:.1} s; seeds: {}, failing: {}",
         result.report.frames.total,
         start_time.elapsed().as_secs_f64(),
@@ -79,15 +80,15 @@ pub fn run_command(arguments: Arguments, law: &Arc<dyn Law>) -> anyhow::Result<E
 fn print_failures(arguments: &Arguments, result: &CampaignResult) {
     for (seed, violation) in result.failures.iter().take(MAX_PRINTED_FAILURES) {
         let (promise, aircraft, frame) = (violation.promise, violation.aircraft, violation.frame);
-        println!("  seed {seed}: {promise}, aircraft {aircraft}, frame {frame}: {}", violation.detail);
+        print_line!("  seed {seed}: {promise}, aircraft {aircraft}, frame {frame}: {}", violation.detail);
     }
     let (Some(seed), Some(directory)) = (result.failures.keys().next(), &result.recorded_directory) else { return };
     let mut words = vec!["gerrow".to_owned(), "sim".to_owned()];
     words.extend(arguments.scenario.iter().map(|path| quote_word(&path.to_string_lossy())));
     words.extend(arguments.assignments.iter().map(|assignment| format!("--set {}", quote_word(assignment))));
     let directory = quote_word(&directory.to_string_lossy());
-    println!("The record of seed {seed} is in {directory}. To replay it:");
-    println!("  {} --seeds {seed} --output-directory {directory}", words.join(" "));
+    print_line!("The record of seed {seed} is in {directory}. To replay it:");
+    print_line!("  {} --seeds {seed} --output-directory {directory}", words.join(" "));
 }
 
 /// Returns `word` as one argument of a POSIX shell.

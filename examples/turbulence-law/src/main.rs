@@ -3,16 +3,16 @@
 
 use std::process::ExitCode;
 
-use gerrow::{ControlLaw, FRAME_S, SensorFlags, Setpoints, define_fields, libm, subtract_wrapping};
+use gerrow::{ControlLaw, Envelope, FRAME_S, SensorFlags, Setpoints, define_fields, libm, subtract_wrapping};
 use serde::{Deserialize, Serialize};
 
 const WINDOW_FRAME_COUNT: usize = 4096;
 
 define_fields! {
     struct Sensors {
-        altitude_m: -500.0..=25_000.0,
-        heading_deg: 0.0..=360.0 wrapping,
-        airspeed_m_s: 0.0..=400.0,
+        altitude_m: -500.0..=25_000.0; tolerance 10.0,
+        heading_deg: 0.0..=360.0 wrapping; tolerance 2.0,
+        airspeed_m_s: 0.0..=400.0; tolerance 3.0,
         climb_rate_m_s: -400.0..=400.0,
         roll_deg: -180.0..=180.0 wrapping,
         load_factor: -10.0..=10.0,
@@ -54,6 +54,11 @@ impl ControlLaw for TurbulenceLaw {
     const VERSION: u32 = 1;
     const SAFE_OUTPUT: Output = Output { throttle: 0.35, elevator: 0.0, aileron: 0.0 };
     const INITIAL_SETPOINTS: Setpoints = Setpoints { altitude_m: 2000.0, heading_deg: 180.0, airspeed_m_s: 150.0 };
+    const ENVELOPE: Envelope = Envelope {
+        min: Setpoints { airspeed_m_s: 110.0, ..Envelope::WIDEST.min },
+        max: Setpoints { airspeed_m_s: 220.0, ..Envelope::WIDEST.max },
+        ..Envelope::WIDEST
+    };
 
     type State = State;
     type Sensors = Sensors;
@@ -75,7 +80,8 @@ impl ControlLaw for TurbulenceLaw {
         let roll_deg = agility * (1.5 * heading_error_deg).clamp(-25.0, 25.0);
 
         let climb_rate_error = climb_rate_m_s - sensors.climb_rate_m_s;
-        let airspeed_error = setpoints.airspeed_m_s.clamp(110.0, 220.0) - sensors.airspeed_m_s;
+        let Envelope { min, max, .. } = Self::ENVELOPE;
+        let airspeed_error = setpoints.airspeed_m_s.clamp(min.airspeed_m_s, max.airspeed_m_s) - sensors.airspeed_m_s;
         state.elevator_trim = (state.elevator_trim + 0.01 * climb_rate_error * FRAME_S).clamp(-0.5, 0.5);
         state.throttle_trim = (state.throttle_trim + 0.005 * airspeed_error * FRAME_S).clamp(0.0, 1.0);
         Output {

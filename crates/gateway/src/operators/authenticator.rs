@@ -102,10 +102,12 @@ impl Authenticator {
         Ok(cache)
     }
 
-    /// Returns at once for a gateway that is not replicated.
     pub async fn replicate_tokens(self: Arc<Self>, gateway: Gateway) {
+        if !self.is_replicated {
+            return;
+        }
         let mut last_failure = None;
-        while self.is_replicated {
+        loop {
             // An outage of the group is reported elsewhere.
             if let Ok(Some(tokens)) = self.merge_with_group(&gateway).await {
                 let failure =
