@@ -56,6 +56,8 @@ pub struct History {
     last_history: Option<Frame>,
     /// The records from which a lane has continued since then.
     bases: Vec<Digest>,
+    /// The `Recovered` events that are not yet judged, with their times.
+    recoveries: Vec<(Snapshot, i64)>,
     /// `records` holds every record applied after this frame.
     forgotten_through: Option<Frame>,
     checkpoints: [Option<Snapshot>; 3],
@@ -71,6 +73,7 @@ impl History {
             last_output: (Digest::GENESIS, Frame(0), i64::MIN),
             last_history: None,
             bases: Vec::new(),
+            recoveries: Vec::new(),
             forgotten_through: None,
             checkpoints: <_>::default(),
             spare_state: Vec::new(),
@@ -98,8 +101,14 @@ impl History {
         }
     }
 
-    /// Judges the base of a new history, which a lane recorded at `aligned_ns`.
-    pub fn judge_recovery(&mut self, context: &mut Context, evidence: &Evidence, base: Snapshot, aligned_ns: i64) {
+    /// A lane can name a record before another host's events about it are due, so it is judged with the next record.
+    pub fn add_recovery(&mut self, base: Snapshot, aligned_ns: i64) {
+        if self.recoveries.iter().all(|(other, _)| *other != base) {
+            self.recoveries.push((base, aligned_ns));
+        }
+    }
+
+    fn judge_recovery(&mut self, context: &mut Context, evidence: &Evidence, base: Snapshot, aligned_ns: i64) {
         let Snapshot { frame, digest, .. } = base;
         self.add_unapplied(context, evidence, digest);
         self.add_base(digest);
@@ -131,6 +140,14 @@ impl History {
         vote: Option<&Vote>,
         parent: Option<Digest>,
     ) -> bool {
+        let is_due = |(base, time_ns): &mut (Snapshot, i64)| {
+            base.frame < subject.frame
+                || Some(base.digest) == parent
+                || subject.aligned_ns.saturating_sub(*time_ns) > SECOND_NS
+        };
+        for (base, aligned_ns) in self.recoveries.extract_if(.., is_due).collect::<Vec<_>>() {
+            self.judge_recovery(context, evidence, base, aligned_ns);
+        }
         let parent = parent.or(vote.map(|vote| vote.parent));
         parent.into_iter().for_each(|parent| self.add_unapplied(context, evidence, parent));
         self.add_record(context, subject, vote, parent)

@@ -293,10 +293,11 @@ impl Pending {
 fn estimate_frame_time_ns(event: &Event) -> Option<i64> {
     match event {
         Event::Clock { frame_time_ns } => Some(*frame_time_ns),
+        Event::Applied { frame, offset_us, .. } => {
+            Some(frame.get_start_ns().saturating_add(i64::from(*offset_us) * 1000))
+        }
         Event::Sample { frame, .. }
         | Event::Vote { frame, .. }
-        | Event::Applied { frame, .. }
-        | Event::OutputAccepted { frame, .. }
         | Event::SafeOutput { frame, entered: false }
         | Event::Effect { frame, .. }
         | Event::Sent { frame, id: None } => Some(frame.get_start_ns()),

@@ -59,9 +59,8 @@ impl AircraftChecker {
             }
             Event::Recovered { frame, digest, output, setpoints } => {
                 let (frame, digest, output, setpoints) = (*frame, *digest, output.clone(), Some(*setpoints));
-                self.advance_evidence(frame + 1, time_ns);
                 let base = Snapshot { frame, digest, output, setpoints, state: None };
-                self.history.judge_recovery(&mut self.context, &self.evidence, base, time_ns);
+                self.history.add_recovery(base, time_ns);
             }
             Event::Clock { frame_time_ns } => self.clocks.set_clock(&event, *frame_time_ns),
             Event::Started { .. } => {

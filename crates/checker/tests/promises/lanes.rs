@@ -158,3 +158,14 @@ fn p1_only_a_new_history_may_drop_an_output() {
     LANES.into_iter().for_each(|lane| flight.add_event(lane, 1051, 5, Event::HistoryJoined { history: Frame(1051) }));
     flight.assert_clean();
 }
+
+#[test]
+fn lane_on_a_host_that_is_aligned_early_may_recover_the_current_record() {
+    let mut flight = Flight::from_plan(create_plan());
+    let Event::Applied { frame, digest, output, .. } = flight.get_event(LANES[0], 1050, 400).event.clone() else {
+        panic!()
+    };
+    let setpoints = flight.manifest.law.initial_setpoints;
+    flight.add_event(LANES[2], 1049, 10, Event::Recovered { frame, digest, output, setpoints });
+    assert_eq!(flight.assert_clean().frames.not_recomputed, 0);
+}
