@@ -79,7 +79,7 @@ async def submit_command(replicas: list[Replica], aircraft: int, body: Json, att
         if "error" in reply:
             errors.append(reply["error"])
             replicas = replicas[1:] + replicas[:1]
-            await asyncio.sleep(min(0.01 * len(errors), 0.1))
+        await asyncio.sleep(0.1 if reply.get("state") == "unknown" else min(0.01 * len(errors), 0.1))
 
 
 async def count_mismatches(replica: Replica, commands: list[Json]) -> int:

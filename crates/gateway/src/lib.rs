@@ -58,7 +58,12 @@ pub fn run_gateway<N: UplinkNode>(
     let socket = gerrow_runtime::bind_socket(link_address)?;
 
     let directory = config.data_directory;
-    let describe_failure = || format!("cannot use the journal in {}", directory.display());
+    let describe_failure = || {
+        format!(
+            "cannot use {} (if its disk is full or failing, free space or repair it)",
+            directory.join("journal.sqlite").display()
+        )
+    };
     let (writer, verification_results) = JournalWriter::open_journal(&directory).with_context(describe_failure)?;
     let reader = JournalReader::open_journal(&directory).with_context(describe_failure)?;
     let (inbox_sender, inbox) = driver::create_inbox()?;

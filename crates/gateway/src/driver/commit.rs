@@ -1,12 +1,12 @@
 //! Group commit, and what waits for it.
 //!
 //! A signed command must be on a majority's disks before the aircraft can see it, and a state before a client can. The
-//! driver must not wait for that, though. So one batch is replicated while the next collects, and each batch holds the
-//! datagrams and the requests that depend on it. An aircraft without writes in either batch waits for nothing.
+//! driver must not wait for that, though. So a few batches are replicated while the next collects, and each holds the
+//! datagrams and the requests that depend on it. An aircraft without writes in any batch waits for nothing.
 //!
 //! A leader that has been replaced commits nothing, so nothing that it signs leaves its memory.
 
-use std::collections::HashSet;
+use std::collections::{HashSet, VecDeque};
 use std::mem;
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
@@ -18,6 +18,10 @@ use crate::journal::{Change, Transaction, ValueEdit, Write, read_unix_time_us};
 
 /// How long the state `bound` waits to share a transaction with the receipt, which would otherwise queue behind its fsync.
 const BINDING_DELAY: Duration = Duration::from_millis(5);
+
+/// A commit takes a round trip and an fsync, so the next one starts before it ends, but not for every write.
+const PIPELINE_INTERVAL: Duration = Duration::from_millis(2);
+const MAX_PIPELINED_COMMITS: usize = 8;
 
 /// Bounds the memory behind a hung disk. The state machines resend what is dropped.
 const MAX_HELD_DATAGRAMS: usize = 65_536;
@@ -45,8 +49,8 @@ pub struct Committer {
     /// When `transaction` must be committed, unless it is empty.
     due_time: Option<Instant>,
     collecting: Batch,
-    /// With the start of its commit.
-    committing: Option<(Batch, Instant)>,
+    /// Oldest first, each with the start of its commit.
+    committing: VecDeque<(Batch, Instant)>,
 }
 
 impl Committer {
@@ -80,23 +84,25 @@ impl Committer {
     }
 
     pub fn is_idle(&self) -> bool {
-        self.due_time.is_none() && self.committing.is_none()
+        self.due_time.is_none() && self.committing.is_empty()
     }
 
-    /// Returns the next transaction, if it is due and the previous one has committed.
+    /// Returns the next transaction, if it is due.
     pub fn start_commit(&mut self) -> Option<Transaction> {
-        self.due_time.take_if(|time| self.committing.is_none() && *time <= Instant::now())?;
-        self.committing = Some((mem::take(&mut self.collecting), Instant::now()));
+        let may_start = self.committing.len() < MAX_PIPELINED_COMMITS
+            && self.committing.back().is_none_or(|(_, start_time)| start_time.elapsed() >= PIPELINE_INTERVAL);
+        self.due_time.take_if(|time| may_start && *time <= Instant::now())?;
+        self.committing.push_back((mem::take(&mut self.collecting), Instant::now()));
         Some(Transaction { time_unix_us: read_unix_time_us(), ..mem::take(&mut self.transaction) })
     }
 
     /// Returns what waited for the transaction that has committed, and when the commit started.
     pub fn finish_commit(&mut self) -> Option<(Batch, Instant)> {
-        self.committing.take()
+        self.committing.pop_front()
     }
 
-    /// Returns the batches, the later one first.
+    /// Returns the batches, the latest first.
     pub fn iter_batches(&mut self) -> impl Iterator<Item = &mut Batch> {
-        [&mut self.collecting].into_iter().chain(self.committing.as_mut().map(|(batch, _)| batch))
+        [&mut self.collecting].into_iter().chain(self.committing.iter_mut().rev().map(|(batch, _)| batch))
     }
 }

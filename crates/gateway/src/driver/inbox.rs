@@ -23,8 +23,8 @@ pub enum Input {
     Applied(Applied),
     /// The journal may have been replaced with the leader's.
     Reloaded,
-    /// From the leader, for each aircraft.
-    Statuses(Vec<AircraftStatus>),
+    /// From the leader, each with its aircraft's index.
+    Statuses(Vec<(usize, AircraftStatus)>),
     /// Why the journal can't be written, or `None` when it can again.
     WriteFailure(Option<String>),
     /// The gateway stops if this shows damage.

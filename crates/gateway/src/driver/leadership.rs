@@ -53,11 +53,12 @@ impl<N: UplinkNode> Driver<'_, N> {
                 Some(StartupHold { deadline_ns: read_monotonic_ns() + HOLD_TIMEOUT_NS, requests: Vec::new() });
         }
         // The last leader may have died between a commit and its events. A client may see a state twice, too.
-        for command in self.reader.list_last_transaction()? {
+        for command in self.reader.list_unrecorded_changes()? {
             if self.gateway.get_aircraft_range().contains(&command.aircraft) {
                 self.effects.record_client_events(&command, 0);
             }
         }
+        self.recorded_event_id = self.reader.get_last_event_id()?;
         self.statuses.start_leadership(read_monotonic_ns());
         if is_replicated {
             print_warning!("gateway: this replica is now the leader");

@@ -27,7 +27,7 @@ use gerrow_runtime::recorder::Ring;
 use gerrow_runtime::watchdog;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
-use crate::journal::{Change, JournalReader, is_damage};
+use crate::journal::{Change, JournalReader, Transaction, is_damage};
 use crate::replication::Group;
 use crate::{AircraftLink, Gateway};
 pub use commit::Committer;
@@ -42,6 +42,8 @@ const MAX_IDLE_INTERVAL_NS: i64 = 10_000_000;
 /// One aircraft sends about 100 heartbeats in this time, which a socket buffer of the default size holds.
 const BUFFERED_HEARTBEATS_NS: i64 = 4_000_000_000;
 const STATUS_INTERVAL_NS: i64 = 100_000_000;
+/// Followers get a status whose mode and health have not changed once in this many intervals.
+const STATUS_RELAY_PERIOD: i64 = 4;
 /// Keeps a flood of datagrams from starving timers and requests.
 const MAX_PASS_DATAGRAMS: usize = 1024;
 const FINAL_COMMIT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -114,6 +116,7 @@ pub struct Driver<'a, N> {
     startup_hold: Option<StartupHold>,
     statuses: StatusTable,
     write_failure: Option<String>,
+    recorded_event_id: u64,
 }
 
 impl<'a, N: UplinkNode> Driver<'a, N> {
@@ -138,6 +141,7 @@ impl<'a, N: UplinkNode> Driver<'a, N> {
             ids_in_flight: HashSet::new(),
             startup_hold: None,
             write_failure: None,
+            recorded_event_id: 0,
         }
     }
 
@@ -167,7 +171,7 @@ impl<'a, N: UplinkNode> Driver<'a, N> {
             self.poll_startup_hold();
             self.start_commit();
             if now_ns >= status_deadline_ns {
-                status_deadline_ns = now_ns + STATUS_INTERVAL_NS;
+                status_deadline_ns = (now_ns / STATUS_INTERVAL_NS + 1) * STATUS_INTERVAL_NS;
                 anyhow::ensure!(self.effects.group.is_running(), "the journal's replica has stopped");
                 if let Ok(Err(error)) = verification_results.try_recv() {
                     self.handle_input(Input::ReadFailure(error))?;
@@ -206,7 +210,9 @@ impl<'a, N: UplinkNode> Driver<'a, N> {
 
     fn start_commit(&mut self) {
         if let Some((term, transaction)) = self.term.zip(self.effects.committer.start_commit()) {
-            self.effects.group.propose_transaction(term, &transaction);
+            self.effects
+                .group
+                .propose_transaction(term, &Transaction { recorded_event_id: self.recorded_event_id, ..transaction });
         }
     }
 
@@ -218,11 +224,15 @@ impl<'a, N: UplinkNode> Driver<'a, N> {
         if self.effects.recorder_ring.as_ref().is_some_and(Ring::is_record_failing) {
             statuses.iter_mut().for_each(|status| status.unrecorded.push(Process::GATEWAY));
         }
-        if self.term.is_some() {
-            self.effects.group.broadcast_statuses(&statuses);
+        let mut relayed = Vec::new();
+        for (aircraft, (index, status)) in self.gateway.get_aircraft_range().zip(statuses.into_iter().enumerate()) {
+            let is_due = (now_ns / STATUS_INTERVAL_NS + index as i64) % STATUS_RELAY_PERIOD == 0;
+            if self.gateway.publish_status(aircraft, &status) || is_due {
+                relayed.push((index, status));
+            }
         }
-        for (aircraft, status) in self.gateway.get_aircraft_range().zip(statuses) {
-            self.gateway.publish_status(aircraft, status);
+        if self.term.is_some() {
+            self.effects.group.broadcast_statuses(relayed);
         }
         let (metrics, group) = (self.gateway.get_metrics(), &self.effects.group);
         metrics.is_leader.set(self.term.is_some().into());

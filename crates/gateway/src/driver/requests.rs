@@ -104,6 +104,7 @@ impl<N: UplinkNode> Driver<'_, N> {
         if let Some((batch, start_time)) = &commit {
             for Committed { command, first_new_stage } in &applied.commands {
                 self.effects.record_client_events(command, *first_new_stage);
+                self.recorded_event_id = command.event_id;
             }
             for (address, datagram) in &batch.datagrams {
                 self.effects.send_datagram(*address, datagram);

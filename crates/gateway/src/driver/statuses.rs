@@ -12,7 +12,7 @@ const HANDOVER_NS: i64 = 500 * MILLISECOND_NS;
 const STALENESS_NS: i64 = 2000 * MILLISECOND_NS;
 /// A leader that hears no aircraft for this long resigns, since the fault may be in its own link. The time doubles
 /// with each resignation, since the whole fleet may be down instead.
-const CONTACT_TIMEOUT_NS: i64 = 750 * MILLISECOND_NS;
+const CONTACT_TIMEOUT_NS: i64 = 1000 * MILLISECOND_NS;
 const MAX_CONTACT_TIMEOUT_NS: i64 = 16 * CONTACT_TIMEOUT_NS;
 
 pub fn create_initial_status(link: &AircraftLink) -> AircraftStatus {
@@ -56,11 +56,13 @@ impl StatusTable {
         is_isolated
     }
 
-    pub fn observe_leader_statuses(&mut self, statuses: Vec<AircraftStatus>, now_ns: i64) {
-        if statuses.iter().any(|status| status.accepts_commands) {
-            self.contact_timeout_ns = CONTACT_TIMEOUT_NS;
+    pub fn observe_leader_statuses(&mut self, statuses: Vec<(usize, AircraftStatus)>, now_ns: i64) {
+        for (index, status) in statuses {
+            if status.accepts_commands {
+                self.contact_timeout_ns = CONTACT_TIMEOUT_NS;
+            }
+            self.statuses[index] = (status, now_ns);
         }
-        self.statuses = statuses.into_iter().map(|status| (status, now_ns)).collect();
     }
 
     pub fn list_statuses(&self, now_ns: i64) -> Vec<AircraftStatus> {

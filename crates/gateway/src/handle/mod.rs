@@ -300,13 +300,16 @@ impl Gateway {
         let _ = self.0.updates.send(Update::Command(command));
     }
 
-    pub(crate) fn publish_status(&self, aircraft: u32, current: AircraftStatus) {
-        let Ok(slot) = self.get_slot(aircraft) else { return };
+    /// Returns whether subscribers were told of a change.
+    pub(crate) fn publish_status(&self, aircraft: u32, current: &AircraftStatus) -> bool {
+        let Ok(slot) = self.get_slot(aircraft) else { return false };
         let mut published = acquire_lock(&slot.status);
-        if status::has_changed(&published, &current) {
-            let _ = self.0.updates.send(Update::Aircraft(Arc::new(status::summarize_aircraft(aircraft, &current))));
+        let has_changed = status::has_changed(&published, current);
+        if has_changed {
+            let _ = self.0.updates.send(Update::Aircraft(Arc::new(status::summarize_aircraft(aircraft, current))));
         }
-        *published = current;
+        published.clone_from(current);
+        has_changed
     }
 
     fn get_slot(&self, aircraft: u32) -> Result<&AircraftSlot, ApiError> {

@@ -8,7 +8,7 @@ use gerrow_record::{CommandAction, CommandId, CommandState, Sequence};
 use rusqlite::{Connection, Params, params};
 
 use super::checksum::{Damage, decode_row};
-use super::transaction::{encode_sequence, find_entry};
+use super::transaction::{RECORDED_EVENT_KEY, encode_sequence, find_entry};
 use super::{Entry, FILE_NAME, open_connection, query_rows};
 use crate::api::Command;
 
@@ -53,16 +53,10 @@ impl JournalReader {
         Ok(self.query_commands(sql, [])?.pop().map_or(0, |command| command.event_id))
     }
 
-    /// Returns the commands that the last transaction changed.
-    pub fn list_last_transaction(&self) -> Result<Vec<Command>> {
-        let mut commands = Vec::new();
-        for event_id in (0..=self.get_last_event_id()? as i64).rev() {
-            let sql = "SELECT entry FROM commands WHERE event_id = ?";
-            let Some(command) = self.query_commands(sql, [event_id])?.pop() else { break };
-            commands.push(command);
-        }
-        commands.reverse();
-        Ok(commands)
+    /// Returns the changes that an earlier leader may have committed without writing them to its flight record.
+    pub fn list_unrecorded_changes(&self) -> Result<Vec<Command>> {
+        let Some(event_id) = self.find_value(RECORDED_EVENT_KEY)? else { return Ok(Vec::new()) };
+        self.list_changes(event_id.parse()?, u32::MAX)
     }
 
     pub fn read_summary(&self, aircraft: u32) -> Result<JournalSummary> {

@@ -15,11 +15,14 @@ use super::values::{delete_values, find_value, insert_value};
 use super::{Entry, StoredValue, get_state_name, query_rows};
 use crate::api::{Command, Stage};
 
+pub const RECORDED_EVENT_KEY: &str = "record/last-event-id";
 pub const COLUMN_NAMES: &str = "id, aircraft, action, operator, position, state, sequence, event_id";
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Transaction {
     pub time_unix_us: u64,
+    /// The last change whose client events were in the leader's flight record when it proposed this.
+    pub recorded_event_id: u64,
     pub writes: Vec<Write>,
     pub edits: Vec<ValueEdit>,
 }
@@ -78,8 +81,7 @@ pub fn apply_transaction(
     last_event_id: &mut u64,
 ) -> Result<Applied> {
     // Event IDs follow the leader's clock, so that a gateway with a stale disk does not reuse one that a client holds.
-    // Those of one transaction are consecutive, and a gap separates them from the previous transaction's.
-    *last_event_id = (*last_event_id + 1).max(transaction.time_unix_us);
+    *last_event_id = transaction.time_unix_us.max(*last_event_id);
     let mut commands = Vec::new();
     for writes in group_by_command(&transaction.writes) {
         let mut entry = find_entry(connection, writes[0].aircraft, &writes[0].id)?;
@@ -103,6 +105,10 @@ pub fn apply_transaction(
         commands.push(Committed { command: entry.into(), first_new_stage });
     }
     super::counts::count_stages(connection, &commands)?;
+    insert_value(
+        connection,
+        &StoredValue { key: RECORDED_EVENT_KEY.into(), json: transaction.recorded_event_id.to_string() },
+    )?;
     let edit_results = transaction.edits.iter().map(|edit| apply_edit(connection, edit)).collect::<Result<_>>()?;
     Ok(Applied { commands, edit_results })
 }

@@ -186,9 +186,9 @@ impl Group {
         self.events.send_event(Event::Resign);
     }
 
-    pub fn broadcast_statuses(&self, statuses: &[AircraftStatus]) {
+    pub fn broadcast_statuses(&self, statuses: Vec<(usize, AircraftStatus)>) {
         if self.is_replicated() {
-            self.events.send_event(Event::Statuses(statuses.to_vec()));
+            self.events.send_event(Event::Statuses(statuses));
         }
     }
 

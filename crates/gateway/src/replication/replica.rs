@@ -91,6 +91,7 @@ pub struct Replica {
     peers: Vec<Peer>,
     announced_term: u64,
     next_campaign_ns: i64,
+    last_stored_number: u64,
     /// Acknowledgements, each with the number of the write that it waits for.
     unsynced_messages: VecDeque<(u64, Message)>,
     /// Confirmed reads, each as the log index that it waits for and its number.
@@ -128,6 +129,7 @@ impl Replica {
             peers: vec![Peer::default(); config.replica_count],
             announced_term: 0,
             next_campaign_ns: now_ns,
+            last_stored_number: 0,
             unsynced_messages: VecDeque::new(),
             reads: Vec::new(),
             outputs: Vec::new(),
@@ -235,6 +237,7 @@ impl Replica {
 
     /// Takes the result of the writes up to `number`, after which the journal has applied `applied_index`.
     pub fn handle_stored(&mut self, number: u64, applied_index: u64) {
+        self.last_stored_number = number;
         self.node.on_persist_ready(number);
         self.node.advance_apply_to(applied_index);
         while let Some((_, message)) = self.unsynced_messages.pop_front_if(|(awaited, _)| *awaited <= number) {
@@ -352,8 +355,16 @@ impl Replica {
         let applied_index = self.node.raft.raft_log.applied;
         self.node.mut_store().append_entries(&entries);
         let base = self.node.mut_store().compact_entries(applied_index, max_bytes);
-        self.outputs.push(Output::Store(LogWrite { number, term, base, entries, committed }));
+        let needs_disk = ready.must_sync() || !committed.is_empty() || self.last_stored_number + 1 < number;
         self.node.advance_append_async(ready);
+        if needs_disk {
+            self.outputs.push(Output::Store(LogWrite { number, term, base, entries, committed }));
+        } else {
+            self.handle_stored(number, applied_index);
+        }
+        // While several entries are in flight, the next append or heartbeat carries the commit index.
+        let log = &self.node.raft.raft_log;
+        self.node.skip_bcast_commit(log.last_index() > log.committed + 2);
     }
 
     fn send_raft_message(&mut self, message: &Message) {

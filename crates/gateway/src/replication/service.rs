@@ -42,7 +42,7 @@ pub enum Event {
         data: Vec<u8>,
     },
     Resign,
-    Statuses(Vec<AircraftStatus>),
+    Statuses(Vec<(usize, AircraftStatus)>),
     Read(oneshot::Sender<()>),
     /// A request for a peer that leads. It is dropped unanswered if that leader's term ends.
     Call {

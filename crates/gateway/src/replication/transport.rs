@@ -42,8 +42,8 @@ pub enum PeerMessage {
         id: u64,
         result: Option<Result<Reply, ApiError>>,
     },
-    /// The leader's view of each aircraft.
-    Statuses(Vec<AircraftStatus>),
+    /// The leader's view of some aircraft, each with its index.
+    Statuses(Vec<(usize, AircraftStatus)>),
 }
 
 /// The first frame of a connection.

@@ -37,7 +37,13 @@ impl JournalWriter {
     }
 
     fn commit_writes(&mut self, writes: &[Write]) -> Result<Vec<Committed>> {
-        Ok(self.commit_transaction(&Transaction { writes: writes.to_vec(), ..Transaction::default() })?.commands)
+        Ok(self
+            .commit_transaction(&Transaction {
+                writes: writes.to_vec(),
+                recorded_event_id: self.state.last_event_id,
+                ..Transaction::default()
+            })?
+            .commands)
     }
 }
 
@@ -129,14 +135,14 @@ fn positions_and_summary_survive_a_restart() {
     assert_eq!(summary.open, [CommandRecord::new(open, Some(500))]);
     assert_eq!(summary.last_sequence, Sequence(u64::MAX));
     assert_eq!(summary.executed_setpoints.map(|record| record.map(|record| record.order)), [None, Some(new), None]);
-    assert_eq!(reader.list_last_transaction().unwrap().len(), writes.len() - 1);
+    assert_eq!(reader.list_unrecorded_changes().unwrap().len(), writes.len() - 1);
 
     let mut writer = JournalWriter::open_journal(directory.path()).unwrap().0;
     let last_event_id = reader.get_last_event_id().unwrap();
     let command = writer.commit_writes(&[create_submission(1, &later, "day")]).unwrap().remove(0).command;
     assert_eq!(command.position, Some(3));
-    assert_eq!(reader.list_last_transaction().unwrap(), reader.list_changes(last_event_id, 10).unwrap());
-    assert_eq!(reader.list_last_transaction().unwrap(), [command]);
+    assert_eq!(reader.list_unrecorded_changes().unwrap(), reader.list_changes(last_event_id, 10).unwrap());
+    assert_eq!(reader.list_unrecorded_changes().unwrap(), [command]);
 }
 
 #[test]
