@@ -103,7 +103,8 @@ impl DiscreteDevices {
             }
             _ => None,
         };
-        (DiscreteReply { id, status: self.memory.get_status(actuator, sequence, command_boot), fencing_token }, event)
+        let status = self.memory.get_status(actuator, sequence, command_boot);
+        (DiscreteReply { id, status, fencing_token, last_sequence: self.memory.get_last_sequence(actuator) }, event)
     }
 
     /// Ends the unconfirmed effect. Returns the reply for its actuator, if that is waiting, and an event if it failed.
@@ -120,7 +121,8 @@ impl DiscreteDevices {
         memory.revision += 1;
         let waiting = self.connections.iter().find(|(_, connection)| connection.sequence == sequence);
         let reply = waiting.map(|(&actuator, &Connection { fencing_token, last_request: id, .. })| {
-            (actuator, DiscreteReply { id, status: memory.get_status(actuator, sequence, id.boot), fencing_token })
+            let status = memory.get_status(actuator, sequence, id.boot);
+            (actuator, DiscreteReply { id, status, fencing_token, last_sequence: Some(sequence) })
         });
         (reply, has_failed.then_some(Event::EffectFailed { sequence }))
     }
@@ -131,6 +133,10 @@ impl DiscreteMemory {
     pub fn forget_boots(&mut self) {
         self.devices.values_mut().for_each(|device| device.boots.clear());
         self.revision += 1;
+    }
+
+    fn get_last_sequence(&self, actuator: Process) -> Option<Sequence> {
+        self.devices.get(&actuator).map(|device| device.executed_through).filter(|&sequence| sequence > Sequence(0))
     }
 
     fn register_boot(&mut self, actuator: Process, boot: [u8; 8], actuated_through: Sequence) {

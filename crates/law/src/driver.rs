@@ -109,6 +109,8 @@ pub struct DiscreteReply {
     pub status: ExecutionStatus,
     /// For the next actuation.
     pub fencing_token: u64,
+    /// The highest sequence number that the device has started. It shows a gateway that every log has lost a command.
+    pub last_sequence: Option<Sequence>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

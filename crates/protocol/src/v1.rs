@@ -79,11 +79,9 @@ impl CommandRecordV1 {
     /// `position` is the command's index among its aircraft's submissions. Version 1 gave a refusal no sequence number,
     /// and the controllers' logs need one, so it gets its position, which is far below any number in use.
     pub fn migrate_record(self, position: Option<u64>) -> CommandRecord {
-        let tombstone = position.filter(|_| self.state == CommandState::Refused).map(|position| SignedCommand {
-            body: Command::create_tombstone(self.spec.0.clone(), Sequence(position)),
-            // The gateway's signature on the outcome authenticates it.
-            signature: SignatureBytes(Default::default()),
-        });
+        let tombstone = position
+            .filter(|_| self.state == CommandState::Refused)
+            .map(|position| SignedCommand::create_unsigned_tombstone(self.spec.0.clone(), Sequence(position)));
         CommandRecord {
             state: self.state,
             bound_frame: self.bound_frame,

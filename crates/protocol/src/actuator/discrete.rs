@@ -54,7 +54,7 @@ pub struct DiscreteActuator {
 impl DiscreteActuator {
     pub fn new(config: &NodeConfig) -> Self {
         let ledger = Ledger::new(config);
-        let intents = ledger.log.iter_entries().filter(|entry| entry.receipt.is_none());
+        let intents = ledger.log.iter_entries().filter(|entry| entry.receipt.is_none() && !entry.is_gap_marker());
         let pending =
             intents.map(|entry| (entry.get_sequence(), PendingCommand::new(entry.command.clone(), true))).collect();
         Self { ledger, device: DeviceClient::default(), pending, synced_write_count: 0 }
@@ -173,7 +173,9 @@ impl Machine for DiscreteActuator {
                     );
                 }
             }
-            Message::LogRequest(request) if is_gateway => self.ledger.log.send_pages(sender, request, context),
+            Message::LogRequest(request) if is_gateway && self.device.has_replied() => {
+                self.ledger.log.send_pages(sender, request, context)
+            }
             _ => {}
         }
     }
@@ -185,6 +187,7 @@ impl Machine for DiscreteActuator {
     fn handle_device_reply(&mut self, reply: DiscreteReply, context: &mut Context) {
         context.endpoint.is_heartbeat_due |= !self.device.has_replied();
         let Some(sequence) = self.device.handle_reply(reply) else { return };
+        reply.last_sequence.into_iter().for_each(|last_sequence| self.ledger.mark_gap(last_sequence, context));
         let Some(pending) = self.pending.get_mut(&sequence).filter(|pending| pending.is_unconfirmed) else { return };
         pending.is_unconfirmed = false;
         let outcome = match reply.status {

@@ -3,7 +3,7 @@
 //! A disk can come back stale or empty, so a sequence number's single execution doesn't rest on it, but on the device.
 //! The log adds the IDs, by which a resubmission under a new sequence number is recognized, and the receipts.
 
-use gerrow_record::{Note, Process, Sequence};
+use gerrow_record::{CommandAction, CommandSpec, Note, Process, Sequence};
 
 use crate::command_log::CommandLog;
 use crate::config::NodeConfig;
@@ -24,7 +24,10 @@ impl Ledger {
 
     /// Returns whether `command` is the gateway's and is meant for this actuator.
     pub fn verify_command(&self, sender: Process, command: &SignedCommand, context: &mut Context) -> bool {
-        let is_logged = self.log.get_entry(command.body.sequence).is_some_and(|entry| entry.command == *command);
+        let is_logged = self
+            .log
+            .get_entry(command.body.sequence)
+            .is_some_and(|entry| entry.command == *command && !entry.is_gap_marker());
         command.get_actuator() == context.get_process()
             && (is_logged || context.verify_entry(sender, &LogEntry { command: command.clone(), receipt: None }))
     }
@@ -52,6 +55,19 @@ impl Ledger {
             }
         }
         outcome
+    }
+
+    /// Marks the device's latest command if the log lacks it. A gateway that finds it in no other log can't tell an old ID
+    /// from a new one.
+    pub fn mark_gap(&mut self, sequence: Sequence, context: &mut Context) {
+        if self.log.get_entry(sequence).is_none()
+            && let Some(action) =
+                CommandAction::ALL.into_iter().find(|action| action.get_actuator() == context.get_process())
+        {
+            let spec = CommandSpec { id: "gap".parse().expect("1 to 64 bytes"), action, value: None };
+            let command = SignedCommand::create_unsigned_tombstone(spec, sequence);
+            self.log.append_entry(LogEntry { command, receipt: None }, context.outbox);
+        }
     }
 
     pub fn issue_receipt(&mut self, command: SignedCommand, outcome: Outcome, context: &mut Context) {

@@ -67,6 +67,11 @@ impl SignedCommand {
         Self { signature: keys.sign_digest(Purpose::Command, body.compute_digest(())), body }
     }
 
+    /// Returns a tombstone that only its receipt or its sender can authenticate.
+    pub fn create_unsigned_tombstone(spec: CommandSpec, sequence: Sequence) -> Self {
+        Self { body: Command::create_tombstone(spec, sequence), signature: SignatureBytes(Default::default()) }
+    }
+
     pub fn verify_signature(&self, keys: &KeyRing) -> bool {
         keys.verify_signature(Process::GATEWAY, Purpose::Command, self.body.compute_digest(()), &self.signature)
     }
@@ -158,6 +163,11 @@ impl LogEntry {
 
     pub fn get_sequence(&self) -> Sequence {
         self.command.body.sequence
+    }
+
+    /// Returns whether the entry only says that its device has started a sequence number that the actuator's log lacks.
+    pub fn is_gap_marker(&self) -> bool {
+        self.command.body.is_tombstone() && self.receipt.is_none()
     }
 
     pub fn get_outcome(&self) -> Option<Outcome> {

@@ -2,7 +2,8 @@
 //!
 //! It first waits until every command that an earlier boot signed has expired. A log that it reads to the end after
 //! that lacks no command that its process will ever see executed. One controller may lie or may have lost its disk
-//! with the gateway's, so only both controllers' logs prove that an ID is new.
+//! with the gateway's, so only both controllers' logs prove that an ID is new. If every copy is lost, a discrete device
+//! still knows its last sequence number, and nothing proves an ID new for that device while no log has that command.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -41,6 +42,8 @@ pub struct CatchUp {
     has_changed: bool,
     /// The commands whose outcome has been imported, so that another log's copy needs no signature check.
     imported: BTreeSet<Sequence>,
+    /// The commands that a device has started and that no log read so far has, each with its actuator.
+    gaps: BTreeMap<Sequence, Process>,
 }
 
 impl CatchUp {
@@ -54,6 +57,7 @@ impl CatchUp {
             entries: BTreeMap::new(),
             has_changed: false,
             imported: BTreeSet::new(),
+            gaps: BTreeMap::new(),
         }
     }
 
@@ -84,7 +88,7 @@ impl CatchUp {
     }
 
     pub fn is_finished(&self) -> bool {
-        self.unread_sources.is_empty()
+        self.unread_sources.is_empty() && self.gaps.is_empty()
     }
 
     pub fn has_source_timed_out(&self) -> bool {
@@ -101,7 +105,7 @@ impl CatchUp {
 
     /// Returns whether both controllers' logs have been read, and that of every actuator that answers.
     pub fn has_reachable_logs(&self) -> bool {
-        self.is_finished() || self.has_both_controller_logs() && self.has_source_timed_out
+        self.is_finished() || self.has_both_controller_logs() && self.has_source_timed_out && self.gaps.is_empty()
     }
 
     /// Returns whether the logs that decide about the commands of `actuator` have been read.
@@ -109,7 +113,9 @@ impl CatchUp {
         if actuator == Process::SURFACES {
             self.has_both_controller_logs() || self.has_source_timed_out
         } else {
-            self.has_both_controller_logs() && self.has_log_of(actuator)
+            self.has_both_controller_logs()
+                && self.has_log_of(actuator)
+                && self.gaps.values().all(|&other| other != actuator)
         }
     }
 
@@ -125,6 +131,12 @@ impl CatchUp {
         let cursor = &mut self.unread_sources[index].cursor;
         cursor.handle_page(page, |entry| {
             let sequence = entry.get_sequence();
+            if entry.is_gap_marker() {
+                if sender.is_actuator() {
+                    self.gaps.insert(sequence, sender);
+                }
+                return true;
+            }
             if self.imported.contains(&sequence)
                 || self.entries.get(&sequence).is_some_and(|known| !entry.supersedes(known))
             {
@@ -132,6 +144,7 @@ impl CatchUp {
             }
             verify(&entry).then(|| self.entries.insert(sequence, entry)).is_some()
         });
+        self.gaps.retain(|sequence, _| !self.imported.contains(sequence) && !self.entries.contains_key(sequence));
         self.has_changed = true;
         if cursor.is_at_end() {
             if sender.is_computer() {
@@ -190,7 +203,7 @@ impl CatchUp {
         let mut entries: Vec<_> = importable.map(|(_, entry)| entry).collect();
         self.entries = held;
         self.imported.extend(entries.iter().filter(|entry| is_conclusive(entry)).map(LogEntry::get_sequence));
-        if self.is_finished() {
+        if self.unread_sources.is_empty() {
             self.imported.clear();
         }
         // Of two inconclusive entries with one ID, only the later can have executed.
@@ -200,7 +213,7 @@ impl CatchUp {
 
     /// Returns the highest sequence number that has been read and not imported.
     pub fn get_last_held_sequence(&self) -> Sequence {
-        self.entries.keys().next_back().copied().unwrap_or_default()
+        self.entries.keys().next_back().max(self.gaps.keys().next_back()).copied().unwrap_or_default()
     }
 }
 

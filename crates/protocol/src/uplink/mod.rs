@@ -2,6 +2,7 @@
 //! is proven, keeps the controllers' logs and the journal complete, and restores setpoints that a new history reverted.
 
 mod catch_up;
+mod latency;
 mod monitor;
 mod open_command;
 mod outcomes;
@@ -15,6 +16,7 @@ use std::hash::{Hash, Hasher};
 
 use catch_up::CatchUp;
 use gerrow_record::{CommandId, Event, Process, RejectionCause, Role, Sequence};
+use latency::LatencyEstimate;
 use monitor::Monitor;
 use open_command::OpenCommand;
 pub use records::{
@@ -50,6 +52,8 @@ pub struct Uplink {
     started_unix_ms: u64,
     next_clock_record_ns: i64,
     monitor: Monitor,
+    binding_latency: LatencyEstimate,
+    receipt_latency: LatencyEstimate,
     catch_up: CatchUp,
     replications: [Replication; 2],
     is_replicated: bool,
@@ -82,6 +86,8 @@ impl Uplink {
             started_ns: now_ns,
             started_unix_ms: journal.now_unix_ms,
             next_clock_record_ns: now_ns,
+            binding_latency: LatencyEstimate::BINDING,
+            receipt_latency: LatencyEstimate::RECEIPT,
             catch_up: if journal.is_complete {
                 CatchUp::create_finished(now_ns)
             } else {
@@ -274,8 +280,11 @@ impl Node for Uplink {
         match (sender.get_role(), message) {
             (_, Message::Heartbeat(heartbeat)) => self.monitor.handle_heartbeat(sender, heartbeat, sent_ns, now_ns),
             (Role::Channel(channel), Message::Binding(binding)) => {
-                if let Some(open) = self.queue.iter_mut().find(|open| open.has_version(&binding.command)) {
-                    open.handle_binding(channel, binding.frame, now_ns);
+                if let Some(open) = self.queue.iter_mut().find(|open| open.has_version(&binding.command))
+                    && open.handle_binding(channel, binding.frame, self.receipt_latency.get_timeout_ns(), now_ns)
+                    && let Some(signed_ns) = open.signed_ns
+                {
+                    self.binding_latency.add_sample(now_ns - signed_ns);
                 }
             }
             (Role::Channel(channel), Message::ReceiptOverdue(sequence)) => {

@@ -3,18 +3,15 @@
 //! A final state needs proof: the actuator's receipt, or the fact that no boot has sent the command. Timeouts prove
 //! nothing, and lead to `unknown`.
 
+use arrayvec::ArrayVec;
 use gerrow_record::{CommandId, CommandState, Frame, Process, RejectionCause, Sequence};
 
+use super::latency::{MAX_RETRY_NS, MIN_BINDING_TIMEOUT_NS};
 use super::{CommandRecord, MAX_TTL_MS};
 use crate::message::{Command, LogEntry, Message, Outcome, SignedCommand};
 use crate::node::{Action, Outbox};
 use crate::{EXECUTION_WINDOW_FRAMES, MILLISECOND_NS};
 
-/// A setpoint waits up to a frame for its binding, so an earlier resend would be the rule.
-const FIRST_RETRY_NS: i64 = 22 * MILLISECOND_NS;
-/// The receipt follows the binding by an fsync at most. It is one datagram, so it is the likeliest to be lost.
-const RECEIPT_RETRY_NS: i64 = 5 * MILLISECOND_NS;
-const MAX_RETRY_NS: i64 = 160 * MILLISECOND_NS;
 /// How long after its rejection a command without proof is reported as `unknown`. A cancelled setpoint expires sooner.
 const PROOF_TIMEOUT_NS: i64 = 2000 * MILLISECOND_NS;
 /// How many times the controllers are asked for the receipt of a command whose actuator can't know the outcome.
@@ -35,13 +32,15 @@ pub struct OpenCommand {
     pub blocked_since_ns: Option<i64>,
     /// When this boot last signed it.
     pub signed_ns: Option<i64>,
+    /// When this boot saw its first binding.
+    pub bound_ns: Option<i64>,
     /// Which channels have reported that its receipt is overdue.
     pub overdue_reports: [bool; 3],
     /// When each controller acknowledged its refusal.
     pub stored_ns: [Option<i64>; 2],
     /// `None` when a send is due at once.
     pub next_send_ns: Option<i64>,
-    retry_ns: i64,
+    pub retry_ns: i64,
     has_been_sent: bool,
     /// The frames of each channel's last two bindings.
     bindings: [[Option<Frame>; 2]; 3],
@@ -65,10 +64,11 @@ impl OpenCommand {
             may_be_stale: false,
             blocked_since_ns: None,
             signed_ns: None,
+            bound_ns: None,
             overdue_reports: [false; 3],
             stored_ns: [None; 2],
             next_send_ns: None,
-            retry_ns: FIRST_RETRY_NS,
+            retry_ns: MIN_BINDING_TIMEOUT_NS,
             bindings: Default::default(),
             remaining_inquiries: None,
         }
@@ -119,19 +119,23 @@ impl OpenCommand {
     pub fn reject_command(&mut self, cause: RejectionCause, now_ns: i64) {
         if !self.is_rejected() && !self.record.state.is_final() {
             (self.record.rejection_cause, self.is_dirty, self.deadline_ns) = (Some(cause), true, now_ns);
-            (self.next_send_ns, self.retry_ns) = (None, FIRST_RETRY_NS);
+            (self.next_send_ns, self.retry_ns) = (None, MIN_BINDING_TIMEOUT_NS);
         }
     }
 
-    pub fn handle_binding(&mut self, channel: usize, frame: Frame, now_ns: i64) {
+    /// Returns whether this is the first binding on which two channels agree.
+    pub fn handle_binding(&mut self, channel: usize, frame: Frame, receipt_timeout_ns: i64, now_ns: i64) -> bool {
         self.bindings[channel] = [Some(frame), self.bindings[channel][0]];
         let channel_count = self.bindings.iter().filter(|frames| frames.contains(&Some(frame))).count();
-        if channel_count >= 2 && self.record.state == CommandState::Sent && self.record.first_bound_frame.is_none() {
-            (self.record.bound_frame, self.record.first_bound_frame) = (Some(frame), Some(frame));
+        let is_first =
+            channel_count >= 2 && self.record.state == CommandState::Sent && self.record.first_bound_frame.is_none();
+        if is_first {
+            (self.record.bound_frame, self.record.first_bound_frame, self.bound_ns) =
+                (Some(frame), Some(frame), Some(now_ns));
             self.set_state(CommandState::Bound, None);
-            self.next_send_ns = self.next_send_ns.min(Some(now_ns + RECEIPT_RETRY_NS));
-            self.retry_ns = RECEIPT_RETRY_NS;
+            (self.next_send_ns, self.retry_ns) = (Some(now_ns + receipt_timeout_ns), receipt_timeout_ns);
         }
+        is_first
     }
 
     /// P3: `bound` promises an execution within the window, so the state is withdrawn once `frame` is past that.
@@ -205,10 +209,14 @@ impl OpenCommand {
         is_due
     }
 
-    /// Sends the command to the channels. A resend also asks the actuator, whose receipt may have been lost.
+    /// Sends the command to the channels that may lack it. A resend also asks the actuator for its receipt.
     pub fn send_command(&mut self, settled_below: Sequence, mut send: impl FnMut(&[Process], &Message)) {
         let Some(command) = self.record.signed.clone() else { return };
-        send(&Process::CHANNELS, &Message::Uplink { command: command.clone(), settled_below });
+        let has_command = |&channel: &Process| {
+            self.record.state == CommandState::Bound && self.bindings[channel.get_index()][0].is_some()
+        };
+        let channels: ArrayVec<_, 3> = Process::CHANNELS.into_iter().filter(|channel| !has_command(channel)).collect();
+        send(&channels, &Message::Uplink { command: command.clone(), settled_below });
         if std::mem::replace(&mut self.has_been_sent, true) {
             send(&[self.get_actuator()], &Message::Inquiry { command, close: false });
         }

@@ -49,7 +49,8 @@ impl Uplink {
             return;
         }
         open.handle_entry(&entry, now_ns);
-        let record = open.record.clone();
+        let (record, bound_ns) = (open.record.clone(), open.bound_ns.take());
+        bound_ns.into_iter().for_each(|bound_ns| self.receipt_latency.add_sample(now_ns - bound_ns));
         self.setpoints.observe_record(&record);
         if matches!(record.state, CommandState::Executed | CommandState::Failed) {
             self.last_observed_sequence = self.last_observed_sequence.max(entry.get_sequence());

@@ -176,6 +176,7 @@ impl Uplink {
                     let (order, sequence) = (self.queue[index].record.order.clone(), self.allocate_sequence(now_ns));
                     let body = Command { order, sequence, expiry, predecessor, actuator_boot, v1_earlier_expiry: None };
                     self.sign_version(index, body, now_ns, outbox);
+                    self.queue[index].retry_ns = self.binding_latency.get_timeout_ns();
                     self.queue[index].record.complete_through = self.complete_through;
                     self.queue[index].set_state(CommandState::Sent, None);
                 }

@@ -102,6 +102,24 @@ fn p2_id_without_proof_is_not_sent_and_ends_with_its_true_outcome() {
 }
 
 #[test]
+fn p2_device_keeps_an_id_from_executing_again_after_the_loss_of_every_log() {
+    let mut aircraft = Aircraft::start_flying();
+    aircraft.release_cargo("old");
+    aircraft.run_frames(20);
+    aircraft.restart_process(SECOND_CONTROLLER, Disk::Empty);
+    replace_machine(&mut aircraft);
+    aircraft.submit_new_id("generated", CommandAction::ReleaseCargo);
+    aircraft.wait_for_state("generated", CommandState::Executed, 100);
+    aircraft.run_frames(20);
+    // Every log now has the device's latest command.
+    [Process::GATEWAY, Process::CARGO].into_iter().for_each(|process| aircraft.restart_process(process, Disk::Keep));
+    aircraft.release_cargo("old");
+    aircraft.submit_order("cut", CommandAction::CutFuelValve, None, 10_000);
+    aircraft.wait_for_state("old", CommandState::Unknown, 300);
+    assert_eq!(aircraft.history.list_executed_ids(), ["old", "generated", "cut"]);
+}
+
+#[test]
 fn p2_refusal_outlives_the_machine_of_the_gateway() {
     let mut aircraft = refuse_release();
     replace_machine(&mut aircraft);

@@ -229,3 +229,19 @@ fn p2_commands_execute_over_the_longest_supported_round_trip() {
         aircraft.wait_for_state(&index.to_string(), CommandState::Executed, 72);
     }
 }
+
+#[test]
+fn command_is_not_resent_on_a_link_that_is_only_slow() {
+    let mut aircraft = start_with_ground_round_trip(2);
+    aircraft.get_host(Process::CARGO).fsync_ns = 10 * MILLISECOND_NS;
+    for index in 0..10 {
+        aircraft.traffic.clear();
+        aircraft.release_cargo(&index.to_string());
+        aircraft.wait_for_state(&index.to_string(), CommandState::Executed, 5);
+    }
+    let sent = aircraft.traffic.iter().filter(|packet| packet.sender == Process::GATEWAY);
+    assert_eq!(
+        sent.filter(|packet| matches!(packet.message, Message::Uplink { .. } | Message::Inquiry { .. })).count(),
+        3
+    );
+}

@@ -1,0 +1,35 @@
+//! Retransmission timeouts that follow the measured latency, as in RFC 6298. With fixed ones, a loaded fleet resends
+//! every command, which adds to the load.
+
+use crate::MILLISECOND_NS;
+
+/// A setpoint waits up to a frame for its binding, so an earlier resend would be the rule.
+pub const MIN_BINDING_TIMEOUT_NS: i64 = 22 * MILLISECOND_NS;
+/// The receipt follows the binding by an fsync at most. It is one datagram, so it is the likeliest to be lost.
+const MIN_RECEIPT_TIMEOUT_NS: i64 = 5 * MILLISECOND_NS;
+/// Below a satellite link's round trip, so that a loss there costs less than another round trip.
+pub const MAX_RETRY_NS: i64 = 160 * MILLISECOND_NS;
+
+#[derive(Clone, Copy, Debug)]
+pub struct LatencyEstimate {
+    min_timeout_ns: i64,
+    mean_ns: i64,
+    deviation_ns: i64,
+}
+
+impl LatencyEstimate {
+    /// From a command's signing to its binding.
+    pub const BINDING: Self = Self { min_timeout_ns: MIN_BINDING_TIMEOUT_NS, mean_ns: 0, deviation_ns: 0 };
+    /// From a command's binding to its receipt.
+    pub const RECEIPT: Self = Self { min_timeout_ns: MIN_RECEIPT_TIMEOUT_NS, ..Self::BINDING };
+
+    pub fn add_sample(&mut self, latency_ns: i64) {
+        let error_ns = latency_ns.min(MAX_RETRY_NS) - self.mean_ns;
+        self.deviation_ns += (error_ns.abs() - self.deviation_ns) / 4;
+        self.mean_ns += error_ns / 8;
+    }
+
+    pub fn get_timeout_ns(&self) -> i64 {
+        (self.mean_ns + 4 * self.deviation_ns).clamp(self.min_timeout_ns, MAX_RETRY_NS)
+    }
+}
