@@ -52,7 +52,7 @@ rejected: the token and the open commands are in storage that belongs to the fir
 The background load differed between the two runs, so the table doesn't isolate the gain of either change. Of the second
 row's delay, 500 to 700 ms is the heartbeat timeout (3.5 intervals of 200 ms), and up to 100 ms the gateway's status interval.
 
-The page has since grown from 8 to 21 modules, and its rows have become grids. With 48 aircraft, and the fleet and the browser
+The page has since grown from 8 to 22 modules, and its rows have become grids. With 48 aircraft, and the fleet and the browser
 on 3 shared cores, three alternating runs of 4 loads gave these medians:
 
 | Version | Load | Lost channel |
