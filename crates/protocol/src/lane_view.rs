@@ -50,8 +50,11 @@ impl LaneView {
         self.iter_statuses().filter(|status| status.frame >= frame).count()
     }
 
-    pub fn has_heard_since(&self, lane: usize, frame: Frame) -> bool {
-        self.statuses[lane].as_ref().is_some_and(|status| status.frame >= frame)
+    /// Returns whether `lane` has stopped confirming frames without reporting a miss, or has long been silent.
+    pub fn is_silent(&self, lane: usize, frame: Frame) -> bool {
+        let is_overdue =
+            |status: &Status| frame > status.frame + if status.is_confirmation() { 1 } else { REDUNDANT_FRAMES };
+        self.statuses[lane].as_ref().is_none_or(is_overdue)
     }
 
     /// Returns the latest record known to be chosen. A lane that has fallen silent may be the only one that knew its
@@ -72,6 +75,11 @@ impl LaneView {
 
     pub fn get_active_controller(&self) -> usize {
         self.deliveries.get_active_controller()
+    }
+
+    /// Returns how many lanes have said that the frame after the lock had no record.
+    pub fn count_miss_reports(&self) -> usize {
+        self.count_heard_since(self.get_lock().map_or(Frame(0), |lock| lock.record.frame + 2))
     }
 
     pub fn is_chosen(&self, frame: Frame) -> bool {

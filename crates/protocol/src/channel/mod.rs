@@ -8,8 +8,8 @@
 //! | every expected sample is there | all that it holds |
 //! | the peers have not supplied the rest in one round | two samples |
 //! | nor in two | one sample |
-//! | after a repair | also each choice that leaves out one sample on which a peer differs |
-//! | a repair has failed | also those without a sample or a command that a peer lacks |
+//! | both peers dispute a sample | also the others alone |
+//! | a repair has failed | also those without a command that a peer lacks |
 //!
 //! A faulty sensor can give the channels different samples, but they agree on the record without it.
 
@@ -26,7 +26,7 @@ use commands::CommandQueue;
 use gerrow_law::{Law, LawError};
 use gerrow_record::{Digest, Event, FRAME_NS, Frame, Inputs, Note, Process, Role};
 use parent::{Parent, ParentTracker};
-use samples::SampleSet;
+use samples::{SampleSet, create_mask};
 use states::Computed;
 
 use crate::config::MAX_CLOCK_LEAD_NS;
@@ -58,7 +58,6 @@ pub struct Channel {
     parents: ParentTracker,
     commands: CommandQueue,
     attempts: Vec<Attempt>,
-    has_ordinary_vote: bool,
     timer: RoundTimer,
     last_repair_round: u8,
     /// For each peer, the repair round of the last exchange that it was sent in this frame.
@@ -79,7 +78,6 @@ impl Channel {
             parents: ParentTracker::default(),
             commands: CommandQueue::default(),
             attempts: Vec::new(),
-            has_ordinary_vote: false,
             timer: RoundTimer::new(1),
             last_repair_round: 0,
             last_exchanges: [None; 3],
@@ -102,8 +100,7 @@ impl Channel {
         if frame > self.frame + 1 && !self.attempts.is_empty() {
             context.record_note(Note::FrameSkew);
         }
-        (self.frame, self.last_exchanges, self.has_requested, self.has_ordinary_vote) =
-            (frame, [None; 3], [false; 3], false);
+        (self.frame, self.last_exchanges, self.has_requested) = (frame, [None; 3], [false; 3]);
         self.last_repair_round = 0;
         self.attempts.clear();
         self.samples.start_frame(frame);
@@ -111,25 +108,33 @@ impl Channel {
     }
 
     /// Sends the exchange to the next channel once the samples are complete. It goes to both peers when it asks for
-    /// samples or every path is needed, and to a peer that has asked when there is something new for it.
+    /// samples, the peers may hold others or a repair has failed, and to a peer that has asked when there is something new for it.
     fn send_exchange(&mut self, parent: Option<Parent>, is_complete: bool, is_request: bool, context: &mut Context) {
         let (lanes, frame) = (&self.parents.lanes, self.frame);
         let (held, repair_round) = (self.samples.get_held_mask(), lanes.get_repair_round(frame));
+        let parent = parent.and_then(|parent| self.parents.get_base(parent)?.record);
+        let may_peers_differ = self.samples.has_recent_conflict()
+            || lanes.needs_every_path(frame) && self.samples.get_relayed_mask() != 0
+            || parent.is_some_and(|parent| held & create_mask(|sensor| parent.inputs.samples[sensor].is_none()) != 0);
         let mut message = None;
         for (step, peer) in [1, 2].map(|step| (step, (self.index + step) % 3)) {
             let is_reply = self.has_requested[peer] && self.samples.has_more_than(peer);
             let is_due = match self.last_exchanges[peer] {
-                None => is_complete && (step == 1 || lanes.needs_every_path(frame)),
-                Some(round) => round < repair_round,
+                None => is_complete && (step == 1 || may_peers_differ) || repair_round > 1,
+                Some(round) => round.max(1) < repair_round,
             };
             if held == 0 || !(is_request || is_reply || is_due) {
                 continue;
             }
-            self.last_exchanges[peer] = Some(repair_round);
+            self.last_exchanges[peer] = (is_complete || repair_round > 0).then_some(repair_round);
             self.has_requested[peer] &= !is_reply;
             let message = message.get_or_insert_with(|| {
-                let parent = parent.and_then(|parent| self.parents.get_base(parent)?.record.cloned());
-                Message::Exchange(Exchange { frame, parent, samples: self.samples.get_samples().clone(), is_request })
+                Message::Exchange(Exchange {
+                    frame,
+                    parent: parent.cloned(),
+                    samples: self.samples.get_samples().clone(),
+                    is_request,
+                })
             });
             // A peer that lacks something wakes for the background socket too.
             let class = if is_request { TrafficClass::Prompt } else { TrafficClass::Background };
@@ -158,8 +163,7 @@ impl Channel {
         let is_in_doubt =
             repair_round > 1 && inputs.command.as_ref().is_some_and(|command| !self.commands.is_agreed(command));
         let without_command = is_in_doubt.then(|| FrameInputs { command: None, ..inputs.clone() });
-        let is_redundant = self.parents.lanes.needs_every_path(self.frame);
-        let disputed = if is_redundant { self.samples.get_disputed_mask(repair_round > 1) } else { 0 };
+        let disputed = self.samples.get_disputed_mask();
         for (inputs, note) in
             [(inputs, Note::RepairVote)].into_iter().chain(without_command.zip(Some(Note::FallbackVote)))
         {
@@ -243,12 +247,9 @@ impl Channel {
         if let Some(command) = command {
             self.commands.announce_binding(frame, (**command).clone(), context);
         }
-        // The lanes announce every record but an ordinary one.
-        if !self.has_ordinary_vote || record.is_ordinary && self.attempts.iter().all(|attempt| attempt.parent != parent)
-        {
+        if record.is_ordinary {
             self.parents.remember_vote(frame, digest);
         }
-        self.has_ordinary_vote |= record.is_ordinary;
         self.recent_votes.insert_frame(frame);
         self.parents.states.insert_computed(computed);
         Some(digest)
@@ -315,17 +316,18 @@ impl Machine for Channel {
         // The first round only asks, since a vote without the answer would compete with the vote that follows it.
         let has_enough =
             |timer: &RoundTimer| is_complete || held != 0 && held.count_ones() + u32::from(timer.get_round(frame)) > 3;
-        let is_request = held != 0 && !is_chosen && !has_enough(&self.timer) && self.timer.poll_round(frame, context);
+        let is_request =
+            held != 0 && !is_chosen && !has_enough(&self.timer) && self.timer.poll_round(frame, 1, context);
         self.send_exchange(parents[0], is_complete, is_request, context);
         if has_enough(&self.timer) {
             parents.into_iter().flatten().for_each(|parent| self.cast_votes(parent, context));
         }
         self.commands.bind_discrete_command(context);
-        let is_settled = self.attempts.len() == 1 && self.has_ordinary_vote && repair_round == 0;
-        self.parents.request_status(frame, is_settled, context);
+        self.parents.request_status(frame, context);
         self.parents.fetch_state(self.index, frame, context);
-        context.wakes_on_background =
-            !is_chosen && (!is_complete || !is_settled || self.parents.lanes.needs_every_path(frame));
+        let is_done =
+            held.count_ones() == 3 && !self.attempts.is_empty() && !self.parents.lanes.needs_every_path(frame);
+        context.wakes_on_background = !is_chosen && !is_done;
         context.wake_in_frame(frame + 1, FRAME_NS / 2);
     }
 

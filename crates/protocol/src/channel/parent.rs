@@ -12,6 +12,7 @@ use super::transfer::Transfer;
 use crate::context::Context;
 use crate::lane_view::LaneView;
 use crate::message::{FrameRecord, Message, StateChunk, Status};
+use crate::rounds::LeakyBucket;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Parent {
@@ -25,13 +26,14 @@ pub struct Parent {
 #[derive(Clone, Debug, Default, Hash)]
 pub struct ParentTracker {
     pub states: StateCache,
-    /// The vote that is likeliest to be chosen, in the current frame and the one before.
+    /// This channel's ordinary vote in the current frame and the one before.
     own_votes: [Option<(Frame, Digest)>; 2],
     /// The frame of each peer's latest exchange and the parent that it named; `None` if that could not be recomputed.
     peer_parents: [Option<(Frame, Option<Digest>)>; 3],
     transfer: Option<Box<Transfer>>,
-    /// The frame of the latest status request, and whether it asked for that frame's own record.
-    last_request: Option<(Frame, bool)>,
+    /// The frame of the latest status request.
+    last_request: Option<Frame>,
+    requests: LeakyBucket,
     pub lanes: LaneView,
 }
 
@@ -91,12 +93,12 @@ impl ParentTracker {
     /// Returns the parent that the channel assumes for `frame`, and another if a lane has named it. One lane of three may
     /// merely be behind, so it takes a majority to end the assumption.
     pub fn list_parents(&self, frame: Frame, context: &Context) -> [Option<Parent>; 2] {
-        let heard_count = self.lanes.count_heard_since(frame);
-        if self.lanes.is_chosen(frame - 1) || heard_count >= context.get_topology().get_lane_majority() {
+        let report_count = self.lanes.count_miss_reports();
+        if self.lanes.is_chosen(frame - 1) || report_count >= context.get_topology().get_lane_majority() {
             return [self.get_stated_parent(frame), None];
         }
         let assumed = self.guess_parent(frame).and_then(|guess| self.continue_from(guess));
-        let stated = (heard_count > 0).then(|| self.get_stated_parent(frame)).flatten();
+        let stated = self.get_stated_parent(frame).filter(|_| report_count > 0);
         [assumed.or(stated), stated.filter(|_| assumed.is_some() && assumed != stated)]
     }
 
@@ -119,28 +121,21 @@ impl ParentTracker {
         self.states.get_computed(digest)
     }
 
+    /// The lanes announce every record but an ordinary one, so without news any other vote was not chosen.
     fn guess_parent(&self, frame: Frame) -> Option<&Computed> {
-        self.get_own_vote(frame - 1)
-            .or_else(|| self.states.find_computed(|computed| computed.record.frame == frame - 1))
+        let is_ordinary = |computed: &Computed| computed.record.frame == frame - 1 && computed.record.is_ordinary;
+        self.get_own_vote(frame - 1).or_else(|| self.states.find_computed(is_ordinary))
     }
 
-    /// Asks the lanes for their lock if the parent of `frame` is in doubt, and again near the frame's end if its own
-    /// record is, which `is_settled` denies.
-    pub fn request_status(&mut self, frame: Frame, is_settled: bool, context: &mut Context) {
-        let is_for_next = !is_settled && !self.lanes.is_chosen(frame) && context.wait_in_frame(frame, 3 * FRAME_NS / 4);
-        let is_in_doubt = || {
-            !self.lanes.is_chosen(frame - 1)
-                && self.lanes.count_heard_since(frame) == 0
-                && self.get_own_vote(frame - 1).is_none_or(|vote| self.is_contradicted(vote, frame))
-        };
-        if (is_for_next || is_in_doubt())
-            && self.last_request.replace((frame, is_for_next)) != Some((frame, is_for_next))
-        {
+    /// Asks a majority of the lanes for their lock, if the parent of `frame` is in doubt.
+    pub fn request_status(&mut self, frame: Frame, context: &mut Context) {
+        let is_in_doubt = !self.lanes.is_chosen(frame - 1)
+            && self.lanes.count_heard_since(frame) == 0
+            && self.get_own_vote(frame - 1).is_none_or(|vote| self.is_contradicted(vote, frame));
+        if is_in_doubt && self.last_request.replace(frame) != Some(frame) && self.requests.admit_requests(1, frame) {
             let topology = context.get_topology();
-            context.send_message(
-                topology.get_lanes()[..topology.get_lane_majority()].iter().copied(),
-                &Message::StatusRequest,
-            );
+            let lanes = &topology.get_lanes()[..topology.get_lane_majority()];
+            context.send_message(lanes.iter().copied(), &Message::StatusRequest);
         }
     }
 

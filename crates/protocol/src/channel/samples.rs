@@ -22,6 +22,7 @@ pub struct SampleSet {
     /// What each peer last said that it holds.
     peer_reports: [Option<Samples>; 3],
     last_heard: [Frame; 3],
+    follows_conflict: bool,
 }
 
 impl SampleSet {
@@ -29,7 +30,12 @@ impl SampleSet {
         if frame != self.frame + 1 {
             self.last_heard = [frame; 3];
         }
-        *self = Self { frame, last_heard: self.last_heard, ..Self::default() };
+        *self = Self {
+            frame,
+            last_heard: self.last_heard,
+            follows_conflict: self.get_conflicting_mask() != 0,
+            ..Self::default()
+        };
     }
 
     /// A direct sample's tag goes unchecked, since its datagram is authenticated.
@@ -85,14 +91,26 @@ impl SampleSet {
             .is_some_and(|report| self.get_held_mask() & create_mask(|sensor| report[sensor].is_none()) != 0)
     }
 
-    /// Returns the held samples that some peer holds with other values, or with `counts_absence` lacks.
-    pub fn get_disputed_mask(&self, counts_absence: bool) -> SensorMask {
-        let values = self.get_values();
-        let is_disputed = |sensor: usize| {
-            let mut reported = self.peer_reports.iter().flatten().map(|report| &report[sensor]);
-            reported.any(|reported| *reported != values[sensor] && (counts_absence || reported.is_some()))
+    /// Returns whether a peer has reported other values, in this frame or the last.
+    pub fn has_recent_conflict(&self) -> bool {
+        self.follows_conflict || self.get_conflicting_mask() != 0
+    }
+
+    /// Returns the held samples that some peer holds with other values.
+    fn get_conflicting_mask(&self) -> SensorMask {
+        create_mask(|sensor| {
+            let mut reported = self.peer_reports.iter().flatten().filter_map(|report| report[sensor].as_ref());
+            self.held[sensor].as_ref().is_some_and(|held| reported.any(|values| *values != held.values))
+        })
+    }
+
+    /// Returns the conflicting samples that neither peer shares. P1: one peer's word is not enough to leave one out.
+    pub fn get_disputed_mask(&self) -> SensorMask {
+        let is_unshared = |sensor: usize| {
+            let held = self.held[sensor].as_ref().map(|sample| &sample.values);
+            self.peer_reports.iter().flatten().filter(|report| report[sensor].as_ref() != held).count() == 2
         };
-        self.get_held_mask() & create_mask(is_disputed)
+        self.get_conflicting_mask() & create_mask(is_unshared)
     }
 }
 

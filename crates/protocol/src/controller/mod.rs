@@ -79,7 +79,7 @@ impl Controller {
     fn list_receivers(&self, repair_round: u8, context: &Context) -> impl Iterator<Item = Process> + use<> {
         let lanes = context.get_topology().get_lanes();
         let own = self.index % lanes.len();
-        let needs_others = repair_round > 0 || !self.lanes.has_heard_since(own, context.get_frame() - 1);
+        let needs_others = repair_round > 0 || self.lanes.is_silent(own, context.get_frame());
         [lanes[own]; 2].into_iter().chain(lanes.iter().copied().filter(move |&lane| needs_others && lane != lanes[own]))
     }
 
@@ -99,7 +99,8 @@ impl Controller {
                 self.commands.log_binding(command, context);
             }
             // A partial record would compete with the whole one at the other controller, and could split the lanes.
-            let waits_for_repair = self.tallies[slot].is_partial(record)
+            let waits_for_repair = self.lanes.count_miss_reports() == 0
+                && self.tallies[slot].is_partial(record, self.lanes.get_lock().map(|lock| &lock.record))
                 || record.inputs.command.is_some()
                     && self.is_active != Some(true)
                     && !self.lanes.needs_every_path(frame);

@@ -51,10 +51,11 @@ impl Tally {
         rounds[1]
     }
 
-    /// Returns whether the record leaves out a sample that its parent's sensors and some other vote suggest exists.
-    pub fn is_partial(&self, record: &FrameRecord) -> bool {
+    /// Returns whether `record` has fewer samples than both `lock` and some other vote.
+    pub fn is_partial(&self, record: &FrameRecord, lock: Option<&FrameRecord>) -> bool {
         let count_samples = |record: &FrameRecord| record.inputs.samples.iter().flatten().count();
-        !record.is_ordinary && self.candidates.iter().any(|other| count_samples(&other.record) > count_samples(record))
+        lock.is_none_or(|lock| count_samples(lock) > count_samples(record))
+            && self.candidates.iter().any(|other| count_samples(&other.record) > count_samples(record))
     }
 
     fn iter_votes(&self, channel: usize) -> impl Iterator<Item = &Candidate> {

@@ -28,6 +28,9 @@ use crate::node::{Action, Actuation, SurfacesActuation, TrafficClass};
 use crate::role::Machine;
 use crate::rounds::RoundTimer;
 
+/// While frames are being missed, the repairs may be the cause.
+const ROUND_WEIGHT_AFTER_MISS: i64 = 3;
+
 #[derive(Clone, Debug, Hash)]
 pub struct Lane {
     index: usize,
@@ -45,7 +48,7 @@ pub struct Lane {
     requesters: ProcessSet,
     /// For each peer, the latest frame in which it had recovered and had no open acceptance, and its lock's frame then.
     idle_peers: [(Frame, Frame); 3],
-    recorded_history: Option<Frame>,
+    announced_history: Option<Frame>,
     /// The refusals recorded in one frame, as a bit for each reason.
     refusals: (Frame, u8),
     next_floor_ns: Option<i64>,
@@ -69,7 +72,7 @@ impl Lane {
             shared_frame: Frame(0),
             requesters: ProcessSet::default(),
             idle_peers: Default::default(),
-            recorded_history: None,
+            announced_history: None,
             refusals: Default::default(),
             next_floor_ns: None,
         };
@@ -172,11 +175,10 @@ impl Lane {
         self.outputs.mark_applied(frame, context);
     }
 
-    fn create_status(&self, context: &Context) -> Message {
-        let frame = context.get_frame();
+    fn create_status(&self, repair_round: u8, context: &Context) -> Message {
         Message::Status(Status {
-            frame,
-            repair_round: self.timer.get_round(frame),
+            frame: context.get_frame(),
+            repair_round,
             history: self.agreement.get_history(),
             sealed: self.seal_lock(context),
             deliveries: self.deliveries,
@@ -230,13 +232,12 @@ impl Lane {
         // After an ordinary frame each channel assumes, rightly, that its own vote was chosen. The periodic status
         // corrects one that missed some news.
         let is_assumed = record.is_ordinary
-            && self.timer.get_round(record.frame) == 0
-            && current.1 == self.reported.1
+            && current == (self.reported.0 + 1, self.reported.1)
             && !record.frame.0.is_multiple_of(REDUNDANT_FRAMES);
         let has_peers = context.get_topology().get_lanes().len() > 1;
         let own_controller = Process::CONTROLLERS.get(if has_peers { self.index } else { current.1 });
         let receivers = self.list_computers(context).filter(|computer| !is_assumed || Some(computer) == own_controller);
-        context.send_in_class(receivers, TrafficClass::Background, &self.create_status(context));
+        context.send_in_class(receivers, TrafficClass::Background, &self.create_status(0, context));
         if record.setpoint_origins.iter().any(|origin| origin.frame > self.reported.0)
             && let Some(sealed) = self.seal_lock(context)
         {
@@ -281,18 +282,18 @@ impl Lane {
             }
         }
         (self.recovery, self.reported.0) = (None, lock_frame);
-        self.send_state(ProcessSet::LANES, false, context);
-        context.send_message(self.list_computers(context), &self.create_status(context));
     }
 
-    /// Records the base of a history that this boot has begun or joined.
-    fn record_history(&mut self, context: &mut Context) {
+    /// Announces a history that this boot has begun or joined, and records its base.
+    fn announce_history(&mut self, context: &mut Context) {
         let history = self.agreement.get_history();
-        if self.recorded_history.replace(history) == Some(history) {
+        if self.announced_history.replace(history) == Some(history) {
             return;
         }
         context.record_event(Event::HistoryJoined { history });
         context.endpoint.is_heartbeat_due = true;
+        self.send_state(ProcessSet::LANES, false, context);
+        context.send_message(self.list_computers(context), &self.create_status(0, context));
         if let Some(CertifiedRecord { record, digest, .. }) = self.agreement.get_lock().cloned() {
             let FrameRecord { frame, output, setpoints, .. } = record;
             context.record_event(Event::Recovered { frame, digest, output, setpoints });
@@ -316,15 +317,17 @@ impl Lane {
             return context.wake_in_frame(frame + 1, self.timer.compute_offset_ns(frame + 1, context));
         }
         context.wake_in_frame(frame + 1, 0);
-        if !self.timer.poll_round(frame, context) {
+        let follows_miss = self.agreement.get_lock_frame() + 1 < frame;
+        if !self.timer.poll_round(frame, if follows_miss { ROUND_WEIGHT_AFTER_MISS } else { 1 }, context) {
             return;
         }
         self.send_state(ProcessSet::LANES, true, context);
         if !self.agreement.has_record_of(frame) {
-            if self.timer.get_round(frame) == 1 {
+            let round = self.timer.get_round(frame);
+            if round == 1 {
                 context.record_note(Note::RepairRequested);
             }
-            context.send_message(self.list_computers(context), &self.create_status(context));
+            context.send_message(self.list_computers(context), &self.create_status(round, context));
         }
     }
 }
@@ -344,7 +347,7 @@ impl Machine for Lane {
             }
             (Role::Surfaces, Message::LaneState(state)) => self.handle_peer_state(sender, *state, context),
             (Role::Channel(_), Message::StatusRequest) if !is_recovering && context.admit_costly_operation(sender) => {
-                context.send_message([sender], &self.create_status(context));
+                context.send_message([sender], &self.create_status(0, context));
             }
             (Role::Channel(_) | Role::Controller(_), Message::Recovery(sealed)) if is_recovering => {
                 self.recovery.iter_mut().for_each(|recovery| recovery.count_answer(sender));
@@ -353,6 +356,9 @@ impl Machine for Lane {
                 }
             }
             (Role::Gateway, Message::Inquiry { command, close }) if !is_recovering => {
+                if close && self.outputs.safe_state {
+                    self.send_state(ProcessSet::LANES, true, context);
+                }
                 self.confirm_setpoints(context);
                 self.setpoints.answer_inquiry(command, close, self.compute_certainty(context), context);
             }
@@ -362,10 +368,11 @@ impl Machine for Lane {
 
     fn poll(&mut self, context: &mut Context) {
         self.poll_recovery(context);
+        let was_flying = self.outputs.get_marked_through() <= self.agreement.get_lock_frame();
         let has_missed = self.outputs.mark_missed_before(context.get_clock().get_certain_frame(), context);
         self.raise_clock_floor(context);
         if self.recovery.is_none() {
-            self.record_history(context);
+            self.announce_history(context);
             let has_new_lock = self.report_lock(context);
             let latest_frame = self.agreement.get_latest().map_or(Frame(0), |latest| latest.record.frame);
             // A peer that has this lane's acceptance needs nothing more, unless it owes a receipt.
@@ -375,9 +382,9 @@ impl Machine for Lane {
                 self.send_state(ProcessSet::LANES, false, context);
             }
             self.confirm_setpoints(context);
-            if has_missed && self.agreement.get_lock_frame() + 1 < context.get_frame() {
+            if was_flying && has_missed && self.agreement.get_lock_frame() + 1 < context.get_frame() {
                 // The channels would build on their votes for the missed frame, and this frame would need a repair too.
-                context.send_message(self.list_computers(context), &self.create_status(context));
+                context.send_message(self.list_computers(context), &self.create_status(0, context));
                 self.send_state(ProcessSet::LANES, true, context);
             }
             self.request_input(context);

@@ -40,7 +40,7 @@ impl SealedLock {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Status {
     pub frame: Frame,
-    /// How many times the lane has asked for a record in this frame.
+    /// The round in which the lane asks for a record; 0 if it does not ask.
     pub repair_round: u8,
     /// The history to which the next record must belong.
     pub history: Frame,
@@ -60,7 +60,7 @@ impl Status {
     }
 
     pub fn is_repair_request(&self) -> bool {
-        self.repair_round > 0 && !self.is_confirmation()
+        self.repair_round > 0
     }
 }
 

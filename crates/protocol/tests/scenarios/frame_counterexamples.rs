@@ -57,14 +57,22 @@ fn p1_input_handed_to_one_channel_just_before_the_cutoff_costs_no_frame() {
 
 #[test]
 fn p1_sensor_with_three_values_that_cannot_be_relayed_costs_no_frame() {
-    for dead_channel in [None, Some(CHANNEL_C)] {
-        let mut aircraft = Aircraft::start_flying();
-        dead_channel.into_iter().for_each(|channel| aircraft.kill_process(channel));
-        send_three_sample_values(&mut aircraft);
-        assert_eq!(aircraft.run_frames(100), 0);
-        assert_eq!(aircraft.get_applied_record().inputs.samples[2], None);
-        assert!(!Process::CHANNELS.into_iter().any(|channel| aircraft.history.is_excluded_ever(channel)));
-    }
+    let mut aircraft = Aircraft::start_flying();
+    send_three_sample_values(&mut aircraft);
+    assert_eq!(aircraft.run_frames(100), 0);
+    assert_eq!(aircraft.get_applied_record().inputs.samples[2], None);
+    assert!(!Process::CHANNELS.into_iter().any(|channel| aircraft.history.is_excluded_ever(channel)));
+}
+
+/// Neither channel can tell this from a peer that lies about a healthy sensor.
+#[test]
+fn p1_disputed_sample_is_not_left_out_on_the_word_of_the_only_peer() {
+    let mut aircraft = Aircraft::start_flying();
+    aircraft.kill_process(CHANNEL_C);
+    send_three_sample_values(&mut aircraft);
+    assert_eq!(aircraft.run_frames(100), 100);
+    aircraft.clear_filters();
+    assert_eq!(aircraft.run_frames(10), 0);
 }
 
 #[test]
@@ -261,10 +269,8 @@ fn p1_invalid_number_that_reaches_all_three_channels_stops_none() {
 
 #[test]
 fn p3_fallback_without_a_setpoint_does_not_beat_the_record_with_it() {
-    // With all channels up, the peers are known to hold the command. On the slow path, no real repair has begun.
-    for (hop_ns, dead_channel) in [(HOP_NS, None), (SLOW_HOP_NS, Some(CHANNEL_C))] {
+    for hop_ns in [HOP_NS, SLOW_HOP_NS] {
         let mut aircraft = Aircraft::start_with_hop(hop_ns);
-        dead_channel.into_iter().for_each(|channel| aircraft.kill_process(channel));
         send_three_sample_values(&mut aircraft);
         aircraft.rewrite_packets(|packet| {
             if matches!(&packet.message, Message::Vote(vote) if vote.record.inputs.command.is_some()) {

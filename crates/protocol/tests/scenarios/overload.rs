@@ -23,20 +23,20 @@ fn p4_repairs_become_rare_while_every_first_attempt_is_late() {
             packet.delay_ns = 9 * MILLISECOND_NS;
         }
     });
-    assert_eq!(aircraft.run_frames(5), 0);
+    assert_eq!(aircraft.run_frames(50), 0);
     aircraft.traffic.clear();
     assert_eq!(aircraft.run_frames(500), 0);
-    assert!((1..=25).contains(&count_repair_requests(&aircraft)), "{}", count_repair_requests(&aircraft));
+    assert!((1..=75).contains(&count_repair_requests(&aircraft)), "{}", count_repair_requests(&aircraft));
 }
 
 #[test]
 fn p4_repairs_that_do_not_help_yield_to_first_attempts() {
     let mut aircraft = Aircraft::start_flying();
     aircraft.drop_packets(|packet| matches!(packet.message, Message::Delivery(_)));
-    aircraft.run_frames(8);
+    aircraft.run_frames(20);
     aircraft.traffic.clear();
     aircraft.run_frames(40);
-    assert!((1..=120).contains(&count_repair_requests(&aircraft)), "{}", count_repair_requests(&aircraft));
+    assert!((1..=3).contains(&count_repair_requests(&aircraft)), "{}", count_repair_requests(&aircraft));
     aircraft.clear_filters();
     aircraft.wait_until(1, |aircraft| aircraft.is_flying());
 }
