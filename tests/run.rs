@@ -293,6 +293,26 @@ fn hosts_inject_or_skip_each_triggered_fault_once() {
 }
 
 #[test]
+fn commands_flow_while_a_gateway_replica_is_down_and_lanes_and_hosts_fail() {
+    let _fleet = lock_fleet();
+    let cluster = Cluster::new(
+        "aircraft = 1\nduration_s = 9\nuplinks.ttl_ms = 3000
+        command = [{aircraft = 0, at_s = 3, action = 'set-heading', value = 10}]
+        fault = [
+            {kind = 'kill', target = 'gateway', at_s = 0.5, overlap = true},
+            {kind = 'kill', target = 'lane', at_s = 1, duration_ms = 300, overlap = true},
+            {kind = 'pause', target = 'host:3', at_s = 7, duration_ms = 300, overlap = true},
+        ]",
+    );
+    let report = cluster.complete_and_check(std::array::from_fn(|index| cluster.start_host(index)));
+    assert_eq!(list_fault_counts(&report), [[1, 0]; 3]);
+    assert_eq!(get_count(&report, "/commands/executed"), 1);
+    // The killed replica returns 6 s after the submission.
+    assert!(get_count(&report, "/uplink_latency_us/max") < 6_000_000);
+    assert!(get_count(&report, "/frames/lane_missed") >= 28);
+}
+
+#[test]
 fn surviving_hosts_agree_on_a_verdict_when_the_first_host_dies() {
     let _fleet = lock_fleet();
     let cluster = Cluster::new("aircraft = 2\nduration_s = 2\nuplinks.ttl_ms = 100");

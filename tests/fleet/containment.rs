@@ -73,7 +73,8 @@ fn fleet_starts_on_a_full_disk_and_executes_commands_once_it_has_space() {
     let script = format!("cp -a saved/. data && cat /dev/zero > data/filler; exec \"$0\" {UP}");
     let service = Service::start_command(directory.path(), create_namespace(&script));
     service.wait_for_output("aircraft flying");
-    service.wait_for_output("entries: No space left on device");
+    service.wait_for_output("No space left on device");
+    service.wait_for_output("data/gateway-0");
     fs::remove_file(format!("/proc/{}/cwd/data/filler", service.supervisor.id())).unwrap();
     service.wait_until_healthy(None);
     assert_eq!(service.release_cargo("second"), "executed");

@@ -17,7 +17,6 @@ use std::path::Path;
 use rustix::process::Signal;
 use service::{Service, export_events, find_pid, read_process_fields, run_gerrow, send_signal};
 use tempfile::tempdir;
-use wait::wait_until;
 
 const UP: &str = "up --listen 127.0.0.1:0 --data-directory data";
 

@@ -9,7 +9,7 @@ use std::time::Duration;
 use gerrow_record::Process;
 
 pub const SCAN_INTERVAL: Duration = Duration::from_millis(100);
-const MAX_ONBOARD_CPU_TIME: Duration = Duration::from_millis(250);
+const MAX_ONBOARD_CPU_TIME: Duration = Duration::from_millis(100);
 /// The limit on blocked time, and on the CPU time of a process that serves many aircraft. Blocked time is counted in
 /// scans, so that a pause of the whole host doesn't count.
 const MAX_WORK_TIME: Duration = Duration::from_secs(3);

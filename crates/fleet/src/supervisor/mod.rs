@@ -5,6 +5,7 @@
 
 mod child;
 mod collector;
+mod config;
 mod devices;
 mod hang;
 mod launch;
@@ -18,21 +19,19 @@ mod scheduling;
 mod service;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs::{self, File};
+use std::fs::File;
 use std::io::PipeWriter;
 use std::net::SocketAddr;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::ExitStatus;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, ensure};
-use gerrow_law::LawDescription;
-use gerrow_record::{DEFAULT_MAX_RECORD_BYTES, Manifest, Process, RecordWriter};
+use anyhow::Context;
+use gerrow_record::{Manifest, Process, RecordWriter};
 use gerrow_runtime::Mailbox;
-use gerrow_runtime::files::create_directory_durably;
 use gerrow_runtime::process::{ChildExit, Executable, read_cpu_time_ns, reap_child};
 use gerrow_runtime::recorder::{Progress, Ring};
 use rayon::prelude::*;
@@ -44,62 +43,19 @@ use signal_hook::consts::SIGCHLD;
 pub use self::child::{Executor, FlightExecutor, GatewayProcess, OnboardProcess, run_child};
 pub use self::collector::EventSender;
 use self::collector::{Collector, Source};
+pub use self::config::{SupervisorConfig, lock_directory};
 pub use self::hang::Hang;
 use self::hang::{ObservedWork, detect_hang};
 pub use self::launch::Launch;
 pub use self::options::RuntimeOptions;
 use self::plan::Plan;
 pub use self::service::{INVALID_SETTINGS_EXIT_CODE, run_service};
-use crate::{AddressBook, Fleet, HostKeys, ProcessId};
+use crate::{AddressBook, Fleet, ProcessId};
 
 /// A spawn mostly waits for the child's `exec`, so a large fleet starts faster with many at once.
 const SPAWNER_THREAD_COUNT: usize = 16;
 /// How long processes have after SIGTERM until SIGKILL.
 const STOP_TIMEOUT: Duration = Duration::from_secs(5);
-
-pub struct SupervisorConfig {
-    pub fleet: Fleet,
-    pub host_index: usize,
-    pub keys: HostKeys,
-    pub law: LawDescription,
-    /// Gets the flight record, and each process's data directory under `data/`.
-    pub directory: PathBuf,
-    /// Seeds the turbulence, the sensor noise and the injected faults.
-    pub seed: u64,
-    /// Set for a scenario. Without mailboxes no process can be told to misbehave, and the gateway records its
-    /// clients' events.
-    pub has_mailboxes: bool,
-    pub external_airframe: Option<SocketAddr>,
-    /// Added to the wall clock, to test several hosts on one machine.
-    pub wall_clock_offset_ns: i64,
-    pub max_record_bytes: u64,
-}
-
-impl SupervisorConfig {
-    pub fn new(fleet: Fleet, host_index: usize, keys: HostKeys, law: LawDescription, directory: PathBuf) -> Self {
-        Self {
-            fleet,
-            host_index,
-            keys,
-            law,
-            directory,
-            seed: 0,
-            has_mailboxes: false,
-            external_airframe: None,
-            wall_clock_offset_ns: 0,
-            max_record_bytes: DEFAULT_MAX_RECORD_BYTES,
-        }
-    }
-
-    pub fn get_data_directory(&self, id: ProcessId) -> PathBuf {
-        let root = self.directory.join("data");
-        if id.process == Process::GATEWAY {
-            root.join(format!("gateway-{}", self.fleet.get_gateway_index(id.aircraft)))
-        } else {
-            root.join(format!("aircraft-{}", id.aircraft)).join(id.process.get_label().replace(':', "-"))
-        }
-    }
-}
 
 /// User plus system time since the start, with that of exited processes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -189,6 +145,10 @@ impl Supervisor {
 
     pub fn get_fleet(&self) -> &Fleet {
         &self.plan.config.fleet
+    }
+
+    pub fn get_addresses(&self) -> &AddressBook {
+        &self.plan.addresses
     }
 
     /// Returns the host's operating-system processes; a gateway appears under its first aircraft.
@@ -421,13 +381,4 @@ pub fn create_signal_flag(signals: &[i32]) -> anyhow::Result<Arc<AtomicBool>> {
         signal_hook::flag::register(signal, Arc::clone(&flag))?;
     }
     Ok(flag)
-}
-
-/// Creates `directory`, and keeps other supervisors out of it until the result is dropped.
-pub fn lock_directory(directory: &Path) -> anyhow::Result<File> {
-    let open_directory = || create_directory_durably(directory).and_then(|()| File::open(directory));
-    let file = open_directory().with_context(|| format!("cannot create the directory {}", directory.display()))?;
-    let is_locked = matches!(file.try_lock(), Err(fs::TryLockError::WouldBlock));
-    ensure!(!is_locked, "another fleet is running in {}; stop it or choose another directory", directory.display());
-    Ok(file)
 }

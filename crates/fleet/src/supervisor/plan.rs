@@ -46,7 +46,7 @@ pub struct Plan {
     route_mailboxes: BTreeMap<u32, Region>,
     memory: SharedMemory,
     devices: DeviceLaunch,
-    addresses: AddressBook,
+    pub addresses: AddressBook,
     options: RuntimeOptions,
     fingerprint: Fingerprint,
     /// Measured once, so that the timers of an aircraft's processes coincide and share one interrupt.

@@ -161,8 +161,12 @@ impl TokenFile {
         let mut secret = [0; 32];
         getrandom::fill(&mut secret).map_err(|error| anyhow::anyhow!("cannot draw a token: {error}"))?;
         let token = format!("gerrow_{}", hex::encode(secret));
-        self.operators.push(TokenEntry { operator, token_hash: TokenHash(blake3::hash(token.as_bytes()).into()) });
+        self.insert_token(operator, &token);
         Ok(token)
+    }
+
+    pub fn insert_token(&mut self, operator: Operator, token: &str) {
+        self.operators.push(TokenEntry { operator, token_hash: TokenHash(blake3::hash(token.as_bytes()).into()) });
     }
 
     pub fn revoke_operator(&mut self, name: &str) -> Result<()> {

@@ -1,14 +1,26 @@
-//! The requests that the runner makes to one gateway's public HTTP API.
+//! The requests that the runner makes to the gateways' public HTTP API.
 
 use std::io::{BufRead, BufReader};
 use std::net::SocketAddr;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use anyhow::Context;
+use gerrow_fleet::ApiAddress;
+use gerrow_fleet::supervisor::Supervisor;
 use gerrow_gateway::api::{CommandRequest, Fleet};
+use gerrow_gateway::operators::{Operator, Rights, TOKEN_FILE_NAME, TokenFile};
 use gerrow_record::{CommandId, CommandSpec, CommandState, Frame};
 use serde::Deserialize;
-use ureq::Agent;
+use tempfile::TempDir;
+use ureq::http::header::AUTHORIZATION;
+use ureq::http::{HeaderValue, Request};
+use ureq::middleware::MiddlewareNext;
+use ureq::{Agent, SendBody};
 
+/// Enough for 2,000 submissions a second at 30 ms each.
+pub const MAX_CONNECTION_COUNT: usize = 64;
 /// A paused gateway accepts connections and never answers.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -22,31 +34,95 @@ pub struct CommandReport {
     pub reason: Option<String>,
 }
 
+/// Lets the client reach every replica of a gateway. Those listen on their hosts' addresses, which needs a token.
+pub struct ApiAccess {
+    token: String,
+    /// Holds the token file.
+    _directory: TempDir,
+}
+
+impl ApiAccess {
+    /// Gives each replicated gateway of `fleet` a token file, and a TCP port after the runner's.
+    pub fn configure_gateways(fleet: &mut gerrow_fleet::Fleet, secret: &[u8]) -> anyhow::Result<Self> {
+        let token = blake3::Hash::from(blake3::derive_key("gerrow runner token, version 1", secret)).to_string();
+        let directory = TempDir::new()?;
+        let (path, operator) =
+            (directory.path().join(TOKEN_FILE_NAME), Operator { name: "runner".to_owned(), rights: Rights::Hazardous });
+        TokenFile::update_file(&path, |tokens| {
+            tokens.insert_token(operator, &token);
+            Ok(())
+        })?;
+        let ports = usize::from(fleet.base_port) + fleet.count_ports() + 1..;
+        for (gateway, port) in fleet.gateways.iter_mut().filter(|gateway| gateway.host_indexes.len() > 1).zip(ports) {
+            gateway.api_address =
+                ApiAddress::HostPort(port.try_into().context("--base-port leaves no port for a gateway")?);
+            gateway.token_file = Some(path.clone());
+        }
+        Ok(Self { token, _directory: directory })
+    }
+
+    /// Returns the API of the aircraft's gateway, if this host has one of its replicas.
+    pub fn connect_gateway(&self, supervisor: &Supervisor, aircraft: u32) -> Option<GatewayApi> {
+        let local_address = supervisor.get_gateway_address(aircraft)?;
+        Some(match &supervisor.get_addresses().list_replicas(aircraft)[..] {
+            [_] => GatewayApi::new(vec![local_address], None),
+            replicas => GatewayApi::new(replicas.iter().map(|replica| replica.api).collect(), Some(&self.token)),
+        })
+    }
+}
+
 pub struct GatewayApi {
     agent: Agent,
-    base_url: String,
+    replicas: Vec<SocketAddr>,
+    /// The replica that gets requests, until one fails.
+    current_index: AtomicUsize,
 }
 
 impl GatewayApi {
-    pub fn new(address: SocketAddr, connection_count: usize) -> Self {
+    fn new(replicas: Vec<SocketAddr>, token: Option<&str>) -> Self {
+        let authorization =
+            token.map(|token| HeaderValue::try_from(format!("Bearer {token}")).expect("a token is ASCII"));
+        let add_token = move |mut request: Request<SendBody>, next: MiddlewareNext| {
+            request.headers_mut().extend(authorization.clone().map(|value| (AUTHORIZATION, value)));
+            next.handle(request)
+        };
         // A timeout that covers name resolution would cost a thread for each request.
         let config = Agent::config_builder()
             .proxy(None)
+            .middleware(add_token)
             .timeout_connect(Some(REQUEST_TIMEOUT))
             .timeout_recv_response(Some(REQUEST_TIMEOUT))
-            .max_idle_connections(connection_count)
-            .max_idle_connections_per_host(connection_count);
-        Self { agent: config.build().into(), base_url: format!("http://{address}/v1") }
+            .max_idle_connections(MAX_CONNECTION_COUNT)
+            .max_idle_connections_per_host(MAX_CONNECTION_COUNT);
+        Self { agent: config.build().into(), replicas, current_index: AtomicUsize::new(0) }
     }
 
-    pub fn submit_order(
+    pub fn count_replicas(&self) -> usize {
+        self.replicas.len()
+    }
+
+    /// Calls `send` with the URL of `path`. After a failure of the replica, the caller's retry goes to the next one.
+    fn send_request<T>(
+        &self,
+        path: &str,
+        send: impl FnOnce(String) -> Result<T, ureq::Error>,
+    ) -> Result<T, ureq::Error> {
+        let index = self.current_index.load(Relaxed);
+        send(format!("http://{}/v1/{path}", self.replicas[index])).inspect_err(|error| {
+            if !matches!(error, ureq::Error::StatusCode(400..500)) {
+                let _ = self.current_index.compare_exchange(index, (index + 1) % self.replicas.len(), Relaxed, Relaxed);
+            }
+        })
+    }
+
+    pub fn submit_command(
         &self,
         aircraft: u32,
-        order: &CommandSpec,
+        spec: &CommandSpec,
         ttl_ms: u32,
         is_new_id: bool,
     ) -> Result<CommandReport, ureq::Error> {
-        let CommandSpec { id, action, value } = order;
+        let CommandSpec { id, action, value } = spec;
         let body = CommandRequest {
             id: id.to_string(),
             action: action.to_string(),
@@ -55,26 +131,27 @@ impl GatewayApi {
             is_new_id,
             ..Default::default()
         };
-        self.agent
-            .post(format!("{}/aircraft/{aircraft}/commands", self.base_url))
-            .send_json(body)?
-            .body_mut()
-            .read_json()
+        self.send_request(&format!("aircraft/{aircraft}/commands"), |url| {
+            self.agent.post(url).send_json(body)?.body_mut().read_json()
+        })
     }
 
     pub fn fetch_command(&self, id: &CommandId) -> Result<CommandReport, ureq::Error> {
         let encoded_id: String = id.as_str().bytes().map(|byte| format!("%{byte:02X}")).collect();
-        self.agent.get(format!("{}/commands/{encoded_id}", self.base_url)).call()?.body_mut().read_json()
+        self.send_request(&format!("commands/{encoded_id}"), |url| self.agent.get(url).call()?.body_mut().read_json())
     }
 
     pub fn fetch_fleet(&self) -> Result<Fleet, ureq::Error> {
-        let mut response = self.agent.get(format!("{}/aircraft", self.base_url)).call()?;
+        let mut response = self.send_request("aircraft", |url| self.agent.get(url).call())?;
         response.body_mut().with_config().limit(u64::MAX).read_json()
     }
 
-    /// Returns each change of a command from now on, until the gateway closes the stream.
-    pub fn follow_commands(&self) -> Result<impl Iterator<Item = CommandReport> + use<>, ureq::Error> {
-        let request = self.agent.get(format!("{}/events", self.base_url));
+    /// Returns each change of a command from now on, until the replica closes the stream.
+    pub fn follow_commands(
+        &self,
+        replica_index: usize,
+    ) -> Result<impl Iterator<Item = CommandReport> + use<>, ureq::Error> {
+        let request = self.agent.get(format!("http://{}/v1/events", self.replicas[replica_index]));
         let stream = request.config().timeout_recv_response(None).build().call()?.into_body().into_reader();
         let mut is_command = false;
         Ok(BufReader::new(stream).lines().map_while(Result::ok).filter_map(move |line| {

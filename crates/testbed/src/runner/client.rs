@@ -5,7 +5,6 @@
 //! from the event stream; a poll of the open commands covers what the stream lost while the gateway was down.
 
 use std::collections::{BTreeMap, HashSet, VecDeque};
-use std::net::SocketAddr;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{self, Receiver, Sender};
@@ -17,12 +16,10 @@ use gerrow_fleet::supervisor::EventSender;
 use gerrow_record::{CommandId, CommandSpec, Event, Process};
 use gerrow_runtime::clock::read_monotonic_ns;
 
-use super::api::{CommandReport, GatewayApi};
+use super::api::{CommandReport, GatewayApi, MAX_CONNECTION_COUNT};
 use super::sleep_until;
 use crate::scenario::{ClientLedger, Submission};
 
-/// Enough for 2,000 submissions a second at 30 ms each.
-const MAX_WORKER_COUNT: usize = 64;
 const RETRY_INTERVAL: Duration = Duration::from_millis(50);
 const POLL_INTERVAL: Duration = Duration::from_millis(1000);
 
@@ -35,7 +32,7 @@ pub struct ClientPlan {
 struct AircraftQueue {
     ledger: ClientLedger,
     /// The submissions that are due. The first stays here until the gateway has accepted it.
-    due_orders: VecDeque<CommandSpec>,
+    due_commands: VecDeque<CommandSpec>,
     unaccepted_count: usize,
 }
 
@@ -53,7 +50,7 @@ pub struct Client(Arc<ClientState>);
 impl Client {
     /// `start_ns` is the monotonic time at which the measured interval starts.
     pub fn start_workers(
-        address: SocketAddr,
+        api: GatewayApi,
         plans: BTreeMap<u32, ClientPlan>,
         ttl_ms: u32,
         start_ns: i64,
@@ -64,13 +61,14 @@ impl Client {
         let mut worker_count = 0;
         for (aircraft, ClientPlan { ledger, submissions }) in plans {
             let unaccepted_count = submissions.len();
-            worker_count = MAX_WORKER_COUNT.min(worker_count + usize::from(unaccepted_count > 0));
-            queues
-                .insert(aircraft, Mutex::new(AircraftQueue { ledger, due_orders: VecDeque::new(), unaccepted_count }));
+            worker_count = MAX_CONNECTION_COUNT.min(worker_count + usize::from(unaccepted_count > 0));
+            queues.insert(
+                aircraft,
+                Mutex::new(AircraftQueue { ledger, due_commands: VecDeque::new(), unaccepted_count }),
+            );
             timeline.extend(submissions.into_iter().map(|next| (start_ns + next.time_ns, aircraft, next.order)));
         }
         timeline.sort_by_key(|&(time_ns, ..)| time_ns);
-        let api = GatewayApi::new(address, worker_count + 1);
         let state = Arc::new(ClientState { api, ttl_ms, queues, events, is_stopped: AtomicBool::new(false) });
         let (ready_sender, ready_receiver) = mpsc::channel();
         let ready_receiver = Arc::new(Mutex::new(ready_receiver));
@@ -79,7 +77,10 @@ impl Client {
             spawn_task(&state, move |state| state.serve_ready_aircraft(&ready_receiver));
         }
         spawn_task(&state, move |state| state.dispatch_submissions(timeline, &ready_sender));
-        spawn_task(&state, ClientState::follow_event_stream);
+        // The stream of a paused replica stays open and silent.
+        for replica_index in 0..state.api.count_replicas() {
+            spawn_task(&state, move |state| state.follow_event_stream(replica_index));
+        }
         spawn_task(&state, ClientState::poll_open_commands);
         Self(state)
     }
@@ -127,11 +128,11 @@ impl ClientState {
     }
 
     fn dispatch_submissions(&self, timeline: Vec<(i64, u32, CommandSpec)>, ready_sender: &Sender<u32>) {
-        for (time_ns, aircraft, order) in timeline.into_iter().take_while(|_| self.is_running()) {
+        for (time_ns, aircraft, spec) in timeline.into_iter().take_while(|_| self.is_running()) {
             sleep_until(time_ns);
             let mut queue = lock_mutex(&self.queues[&aircraft]);
-            queue.due_orders.push_back(order);
-            if queue.due_orders.len() == 1 && ready_sender.send(aircraft).is_err() {
+            queue.due_commands.push_back(spec);
+            if queue.due_commands.len() == 1 && ready_sender.send(aircraft).is_err() {
                 return;
             }
         }
@@ -140,32 +141,32 @@ impl ClientState {
     fn serve_ready_aircraft(&self, ready_receiver: &Mutex<Receiver<u32>>) {
         loop {
             let Ok(aircraft) = lock_mutex(ready_receiver).recv() else { return };
-            let mut next_order = lock_mutex(&self.queues[&aircraft]).due_orders.front().cloned();
-            while let Some(order) = next_order {
-                self.submit_until_accepted(aircraft, &order);
+            let mut next_spec = lock_mutex(&self.queues[&aircraft]).due_commands.front().cloned();
+            while let Some(spec) = next_spec {
+                self.submit_until_accepted(aircraft, &spec);
                 let mut queue = lock_mutex(&self.queues[&aircraft]);
                 queue.unaccepted_count -= 1;
-                queue.due_orders.pop_front();
-                next_order = queue.due_orders.front().cloned();
+                queue.due_commands.pop_front();
+                next_spec = queue.due_commands.front().cloned();
             }
         }
     }
 
-    fn submit_until_accepted(&self, aircraft: u32, order: &CommandSpec) {
+    fn submit_until_accepted(&self, aircraft: u32, spec: &CommandSpec) {
         while self.is_running() {
             // A retry can reach a gateway that has since lost the ID with its disk. The checker must see that resubmission.
             let mut is_new_id = false;
             self.update_ledger(aircraft, |ledger| {
-                is_new_id = !ledger.has_submission(&order.id);
-                Some(ledger.register_submission(order))
+                is_new_id = !ledger.has_submission(&spec.id);
+                Some(ledger.register_submission(spec))
             });
-            match self.api.submit_order(aircraft, order, self.ttl_ms, is_new_id) {
+            match self.api.submit_command(aircraft, spec, self.ttl_ms, is_new_id) {
                 Ok(report) => return self.observe_report(&report),
                 // A retry gets the same answer. The command is left without an outcome, which the checker reports.
                 Err(ureq::Error::StatusCode(status @ (400..=407 | 409..=428))) => {
                     return gerrow_runtime::print_warning!(
                         "warning: the gateway answered command {} with status {status}",
-                        order.id
+                        spec.id
                     );
                 }
                 Err(_) => thread::sleep(RETRY_INTERVAL),
@@ -173,9 +174,9 @@ impl ClientState {
         }
     }
 
-    fn follow_event_stream(&self) {
+    fn follow_event_stream(&self, replica_index: usize) {
         while self.is_running() {
-            let reports = self.api.follow_commands().into_iter().flatten();
+            let reports = self.api.follow_commands(replica_index).into_iter().flatten();
             reports.take_while(|_| self.is_running()).for_each(|report| self.observe_report(&report));
             thread::sleep(RETRY_INTERVAL);
         }
@@ -204,7 +205,7 @@ impl ClientState {
         let mut open = HashSet::new();
         for (&aircraft, queue) in &self.queues {
             let queue = lock_mutex(queue);
-            let id_in_flight = queue.due_orders.front().map(|order| &order.id);
+            let id_in_flight = queue.due_commands.front().map(|spec| &spec.id);
             open.extend(
                 queue.ledger.iter_open_ids().filter(|&id| Some(id) != id_in_flight).map(|id| (aircraft, id.clone())),
             );

@@ -12,7 +12,7 @@ use gerrow_runtime::process::{read_cpu_time_ns, set_realtime_priority};
 use rayon::prelude::*;
 
 use super::announcer::Announcer;
-use super::api::GatewayApi;
+use super::api::{ApiAccess, GatewayApi};
 use super::client::{Client, ClientPlan};
 use super::directory::{History, read_history};
 use super::driver::FaultDriver;
@@ -40,6 +40,7 @@ const DRIVER_PRIORITY: i32 = 1;
 
 pub struct Flight<'a> {
     pub config: &'a RunConfig,
+    pub api_access: &'a ApiAccess,
     pub is_interrupted: &'a AtomicBool,
     pub report_phase: &'a dyn Fn(Phase),
     pub launch_ns: i64,
@@ -103,8 +104,7 @@ impl Flight<'_> {
     /// Returns how long after the launch the host's aircraft were flying, or `None` if the common start time came first.
     fn wait_until_flying(&self, supervisor: &mut Supervisor) -> anyhow::Result<Option<i64>> {
         let gateways = supervisor.iter_processes().filter(|id| id.process == Process::GATEWAY);
-        let addresses = gateways.filter_map(|id| supervisor.get_gateway_address(id.aircraft));
-        let apis: Vec<_> = addresses.map(|address| GatewayApi::new(address, 1)).collect();
+        let apis: Vec<_> = gateways.filter_map(|id| self.api_access.connect_gateway(supervisor, id.aircraft)).collect();
         let has_contact = |api: &GatewayApi| {
             api.fetch_fleet().is_ok_and(|fleet| fleet.aircraft.iter().all(|aircraft| aircraft.accepts_commands))
         };
@@ -187,19 +187,20 @@ impl Flight<'_> {
             }
             occurrences.retain(|occurrence| occurrence.start_ns >= join_ns);
             driver.add_aircraft(aircraft, occurrences);
-            if let Some(address) = driver.get_supervisor().get_gateway_address(aircraft)
-                && driver.get_supervisor().is_primary_host(ProcessId { aircraft, process: Process::GATEWAY })
-            {
+            let gateway = driver.get_supervisor().normalize_id(ProcessId { aircraft, process: Process::GATEWAY });
+            if driver.get_supervisor().is_primary_host(gateway) {
                 plans
-                    .entry(address)
+                    .entry(gateway.aircraft)
                     .or_default()
                     .insert(aircraft, create_client_plan(submissions, client_events, join_ns));
             }
         }
         let events = driver.get_supervisor().get_event_sender();
-        let start_client =
-            |(address, plans)| Client::start_workers(address, plans, scenario.uplinks.ttl_ms, start_ns, events.clone());
-        Ok(plans.into_iter().map(start_client).collect())
+        let start_client = |(first_aircraft, plans)| {
+            let api = self.api_access.connect_gateway(driver.get_supervisor(), first_aircraft)?;
+            Some(Client::start_workers(api, plans, scenario.uplinks.ttl_ms, start_ns, events.clone()))
+        };
+        Ok(plans.into_iter().filter_map(start_client).collect())
     }
 
     /// Runs `driver` until `is_done`, or until `end_ns` after the start of the measured interval.

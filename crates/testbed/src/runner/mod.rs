@@ -29,9 +29,11 @@ use gerrow_fleet::{AddressBook, Fleet, HostKeys};
 use gerrow_law::Law;
 use gerrow_record::FlightKind;
 use gerrow_runtime::clock::{measure_wall_offset_ns, read_monotonic_ns};
+use gerrow_runtime::output::BackgroundOutput;
 use signal_hook::consts::{SIGINT, SIGTERM};
 
 use self::announcer::Announcer;
+use self::api::ApiAccess;
 use self::directory::DataInventory;
 pub use self::directory::{get_excerpt_directory, remove_record};
 pub use self::executor::ScenarioExecutor;
@@ -97,6 +99,7 @@ pub fn run_scenario(
     for (key, probability) in [("loss", scenario.bus.loss), ("corrupt", scenario.bus.corrupt)] {
         ensure!(probability < 1.0, "bus.{key} is {probability}, so no aircraft can start; expected less than 1");
     }
+    let _output = BackgroundOutput::start()?;
     let is_interrupted = create_signal_flag(&[SIGINT, SIGTERM])?;
     // Once the processes have stopped, a signal ends the program at once again.
     let is_finished = Arc::new(AtomicBool::new(false));
@@ -109,7 +112,8 @@ pub fn run_scenario(
         Some(share) => [share.secret.as_slice(), &share.start_time_unix_s.to_le_bytes()].concat(),
         None => rand::random::<[u8; 32]>().to_vec(),
     };
-    let supervisor_config = create_supervisor_config(config, &secret)?;
+    let mut supervisor_config = create_supervisor_config(config, &secret)?;
+    let api_access = ApiAccess::configure_gateways(&mut supervisor_config.fleet, &secret)?;
     let mut schedule = Schedule::new(scenario, &law.initial_setpoints);
     if supervisor_config.fleet.hosts.len() > 1 {
         schedule.advance_triggers();
@@ -153,7 +157,15 @@ pub fn run_scenario(
     supervisor.start_processes()?;
     supervisor.describe_host(&mut manifest);
     manifest.write_file(output_directory)?;
-    let flight = Flight { config, is_interrupted: &is_interrupted, report_phase, launch_ns, start_ns, is_resumed };
+    let flight = Flight {
+        config,
+        api_access: &api_access,
+        is_interrupted: &is_interrupted,
+        report_phase,
+        launch_ns,
+        start_ns,
+        is_resumed,
+    };
     let result = flight.fly_schedule(&mut supervisor, announcer, schedule, &mut manifest);
     manifest.dropped_block_count = Some(supervisor.finish_record()?);
     inventory.inspect(DataInventory::write_file);

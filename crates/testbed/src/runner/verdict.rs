@@ -155,17 +155,14 @@ impl FleetChecker {
         Ok(directory)
     }
 
-    fn fetch_aircraft(&self, aircraft: u32, live_hosts: &[usize], root: &Path) -> anyhow::Result<Vec<PathBuf>> {
+    fn check_aircraft(&self, aircraft: u32, live_hosts: &[usize]) -> anyhow::Result<Report> {
         let mut hosts = self.fleet.list_hosts(aircraft);
         hosts.retain(|host| live_hosts.contains(host));
         // Its manifest describes the flight even if all of the aircraft's hosts are lost.
         hosts.insert(self.host_index);
-        hosts.into_iter().map(|host| self.fetch_files(host, aircraft, root)).collect()
-    }
-
-    fn check_aircraft(&self, aircraft: u32, live_hosts: &[usize]) -> anyhow::Result<Report> {
         let root = tempfile::tempdir()?;
-        let record = Record::open_directories(&self.fetch_aircraft(aircraft, live_hosts, root.path())?)?;
+        let directories = hosts.into_iter().map(|host| self.fetch_files(host, aircraft, root.path()));
+        let record = Record::open_directories(&directories.collect::<anyhow::Result<Vec<_>>>()?)?;
         Ok(check_aircraft_subset(&record, &self.law, &[aircraft])?)
     }
 
@@ -190,7 +187,9 @@ impl FleetChecker {
 
         let violating_aircraft: BTreeSet<_> = report.violations.iter().map(|violation| violation.aircraft).collect();
         let excerpt_directory = get_excerpt_directory(&self.directory);
-        let is_copied = |&aircraft: &u32| self.fetch_aircraft(aircraft, &live_hosts, &excerpt_directory).is_ok();
+        let is_copied = |&aircraft: &u32| {
+            live_hosts.iter().all(|&host| self.fetch_files(host, aircraft, &excerpt_directory).is_ok())
+        };
         let excerpt_aircraft =
             violating_aircraft.into_iter().take(MAX_EXCERPT_AIRCRAFT_COUNT).filter(is_copied).collect();
         Ok(Verdict {

@@ -1,0 +1,65 @@
+//! What a supervisor is given, and the layout of its directory.
+
+use std::fs::{self, File};
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, ensure};
+use gerrow_law::LawDescription;
+use gerrow_record::{DEFAULT_MAX_RECORD_BYTES, Process};
+use gerrow_runtime::files::create_directory_durably;
+
+use crate::{Fleet, HostKeys, ProcessId};
+
+pub struct SupervisorConfig {
+    pub fleet: Fleet,
+    pub host_index: usize,
+    pub keys: HostKeys,
+    pub law: LawDescription,
+    /// Gets the flight record, and each process's data directory under `data/`.
+    pub directory: PathBuf,
+    /// Seeds the turbulence, the sensor noise and the injected faults.
+    pub seed: u64,
+    /// Set for a scenario. Without mailboxes no process can be told to misbehave, and the gateway records its
+    /// clients' events.
+    pub has_mailboxes: bool,
+    pub external_airframe: Option<SocketAddr>,
+    /// Added to the wall clock, to test several hosts on one machine.
+    pub wall_clock_offset_ns: i64,
+    pub max_record_bytes: u64,
+}
+
+impl SupervisorConfig {
+    pub fn new(fleet: Fleet, host_index: usize, keys: HostKeys, law: LawDescription, directory: PathBuf) -> Self {
+        Self {
+            fleet,
+            host_index,
+            keys,
+            law,
+            directory,
+            seed: 0,
+            has_mailboxes: false,
+            external_airframe: None,
+            wall_clock_offset_ns: 0,
+            max_record_bytes: DEFAULT_MAX_RECORD_BYTES,
+        }
+    }
+
+    pub fn get_data_directory(&self, id: ProcessId) -> PathBuf {
+        let root = self.directory.join("data");
+        if id.process == Process::GATEWAY {
+            root.join(format!("gateway-{}", self.fleet.get_gateway_index(id.aircraft)))
+        } else {
+            root.join(format!("aircraft-{}", id.aircraft)).join(id.process.get_label().replace(':', "-"))
+        }
+    }
+}
+
+/// Creates `directory`, and keeps other supervisors out of it until the result is dropped.
+pub fn lock_directory(directory: &Path) -> anyhow::Result<File> {
+    let open_directory = || create_directory_durably(directory).and_then(|()| File::open(directory));
+    let file = open_directory().with_context(|| format!("cannot create the directory {}", directory.display()))?;
+    let is_locked = matches!(file.try_lock(), Err(fs::TryLockError::WouldBlock));
+    ensure!(!is_locked, "another fleet is running in {}; stop it or choose another directory", directory.display());
+    Ok(file)
+}
