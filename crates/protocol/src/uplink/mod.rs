@@ -91,7 +91,11 @@ impl Uplink {
             catch_up: if journal.is_complete {
                 CatchUp::create_finished(now_ns)
             } else {
-                CatchUp::new(config.boot, journal.complete_through, now_ns)
+                // A forgotten boot may have ended a command that this one could resume.
+                let resumable = journal.open.iter().filter(|record| record.rejection_cause.is_none());
+                let known_through =
+                    resumable.filter_map(|record| Some(Sequence(record.get_sequence()?.0.saturating_sub(1))));
+                CatchUp::new(config.boot, known_through.fold(journal.complete_through, Ord::min), now_ns)
             },
             replications: Process::CONTROLLERS.map(|controller| Replication::new(controller, now_ns)),
             is_replicated: journal.is_replicated,

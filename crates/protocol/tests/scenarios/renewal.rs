@@ -245,3 +245,22 @@ fn command_is_not_resent_on_a_link_that_is_only_slow() {
         3
     );
 }
+
+#[test]
+fn p2_stale_journal_does_not_revive_a_setpoint_that_was_cancelled() {
+    let mut aircraft = Aircraft::start_flying();
+    aircraft.drop_packets(|packet| {
+        Process::CHANNELS.contains(&packet.receiver)
+            && matches!(packet.message, Message::Uplink { .. } | Message::Entry(_))
+    });
+    aircraft.set_altitude("climb", 3500.0);
+    aircraft.run_frames(1);
+    let backup = aircraft.history.journal.clone();
+    aircraft.call_gateway(|uplink, _| uplink.cancel_command(&"climb".parse().unwrap()));
+    aircraft.wait_for_state("climb", CommandState::Refused, TWO_SECONDS_FRAMES);
+    aircraft.history.journal = backup;
+    aircraft.restart_process(Process::GATEWAY, Disk::Keep);
+    aircraft.clear_filters();
+    aircraft.run_frames(2 * TWO_SECONDS_FRAMES);
+    assert_eq!(aircraft.history.get_state("climb"), Some(CommandState::Refused));
+}
