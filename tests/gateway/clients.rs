@@ -73,7 +73,12 @@ fn command_line_fails_over_from_replicas_that_are_down_or_paused() {
 fn exit_code_tells_the_outcome_when_the_output_cannot_be_written() {
     let fleet = Fleet::start_processes(1);
     let uplink = ["uplink", "0", "release-cargo", "--yes", "--gateway", &fleet.address];
-    for arguments in [&uplink[..], &["determinism", "--frames", "10"]] {
+    let directory = tempfile::tempdir().unwrap();
+    let [scenario, output_directory] =
+        ["a.toml", "output"].map(|name| directory.path().join(name).display().to_string());
+    std::fs::write(&scenario, "aircraft = 1\nduration_s = 1\n").unwrap();
+    let simulation = ["sim", &scenario, "--output-directory", &output_directory];
+    for arguments in [&uplink[..], &simulation, &["determinism", "--frames", "10"]] {
         assert_eq!(create_unwritable_outputs().map(|output| run_with_output(arguments, output)), [Some(0); 2]);
     }
     assert_eq!(fleet.check_record()["commands"]["executed"], 2);

@@ -22,7 +22,7 @@ use crate::api::{Command, CommandRequest, ErrorBody, GatewayInfo};
 /// How long the gateway may take beyond the time for which a request asks it to wait.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(3);
 /// The same for the first of several replicas. A paused one accepts connections and never replies.
-const FAILOVER_TIMEOUT: Duration = Duration::from_secs(1);
+const FAILOVER_TIMEOUT: Duration = Duration::from_millis(500);
 
 #[derive(Debug, thiserror::Error)]
 pub enum ClientError {

@@ -26,6 +26,16 @@ use crate::operators::Authenticator;
 /// How often the stream sends a comment and checks its token again.
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(2);
 
+/// The fields of one server-sent event.
+#[derive(utoipa::ToSchema)]
+#[expect(dead_code, reason = "it only describes the stream")]
+struct StreamEvent {
+    event: String,
+    /// A JSON object.
+    data: String,
+    id: Option<String>,
+}
+
 /// Follow commands and aircraft
 ///
 /// Server-sent events. `command` holds a `Command` after each change. `restored` holds the `Command` with which the
@@ -33,7 +43,7 @@ const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(2);
 /// `ready` ends the catch-up.
 #[utoipa::path(get, path = "/v1/events",
     params(("Last-Event-ID" = Option<u64>, Header, description = "Resume after this event; 0 replays every command")),
-    responses((status = 200, description = "The stream", content_type = "text/event-stream", body = String)))]
+    responses((status = 200, description = "The stream", content_type = "text/event-stream", body = StreamEvent)))]
 pub async fn stream_events(
     State(gateway): State<Gateway>,
     Extension(authenticator): Extension<Arc<Authenticator>>,

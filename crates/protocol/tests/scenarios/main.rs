@@ -16,3 +16,4 @@ mod limits;
 mod overload;
 mod rejoin;
 mod renewal;
+mod sensor_health;

@@ -1,0 +1,29 @@
+//! What the gateway learns about faulty sensors.
+
+use gerrow_protocol::message::{Message, Sample};
+use gerrow_protocol::uplink::Health;
+use gerrow_record::Process;
+
+use crate::harness::{Aircraft, get_keys};
+
+const SENSOR: Process = Process::SENSORS[1];
+
+#[test]
+fn sensor_that_disagrees_or_freezes_is_the_only_faulty_process() {
+    let distortions: [fn(&mut [f32]); 2] = [|values| values[0] += 20.0, |values| values.fill(1.0)];
+    for distort_values in distortions {
+        let mut aircraft = Aircraft::start_flying();
+        aircraft.rewrite_packets(move |packet| {
+            if let (SENSOR, Message::Sample(sample)) = (packet.sender, &mut packet.message) {
+                distort_values(&mut sample.values);
+                *sample = Sample::new(get_keys(SENSOR), sample.frame, sample.values.clone());
+            }
+        });
+        assert_eq!(aircraft.run_frames(50), 0);
+        let unhealthy = aircraft.get_status().processes.into_iter().filter(|status| status.health != Health::Healthy);
+        assert_eq!(
+            unhealthy.map(|status| (status.process, status.health)).collect::<Vec<_>>(),
+            [(SENSOR, Health::Faulty)]
+        );
+    }
+}
