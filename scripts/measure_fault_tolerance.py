@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Measures the missed frames in simulation for each way in which one computer or sensor can fail.
 
-Each seed of each case is 100,000 aircraft-frames. Exit 1: a promise was violated, or the single faults together missed
+Each seed of a single fault is 100,000 aircraft-frames. Exit 1: a promise was violated, or the single faults together missed
 1 frame in a million or more, or one of them missed two frames in a row. The other cases are only reported.
 """
 
@@ -24,9 +24,9 @@ BENIGN_FAULTS = {
     "clock step": 'kind = "clock", step_ms = 3600000',
     "clock drift": 'kind = "clock", drift_ppm = 50000',
 }
-COMPUTER_MODES = ["wrong_output", "corrupt_state", "equivocate", "forge", "replay", "late", "babble", "random"]
+COMPUTER_MODES = ["wrong_output", "corrupt_state", "equivocate", "forge", "replay", "late", "babble", "omit", "random"]
 SENSOR_MODES = [*COMPUTER_MODES, "stuck", "bias", "nan"]
-MULTIPLE_FAULT_SCENARIOS = ["channel-and-controller-down", "burst-loss", "overlapping-faults"]
+OTHER_SCENARIOS = ["channel-and-controller-down", "burst-loss", "overlapping-faults", "machine-down"]
 
 
 @dataclass(frozen=True)
@@ -37,7 +37,7 @@ class Case:
 
     @property
     def is_single_fault(self) -> bool:
-        return self.scenario_name not in MULTIPLE_FAULT_SCENARIOS
+        return self.scenario_name not in OTHER_SCENARIOS
 
 
 def iter_cases() -> Iterator[Case]:
@@ -46,7 +46,7 @@ def iter_cases() -> Iterator[Case]:
         for name, keys in faults.items():
             assignment = f'fault = [{{ {keys}, target = "{target}", aircraft = "all", at_s = 0 }}]'
             yield Case(f"{target}: {name}", "one-faulty", (assignment,))
-    for name in MULTIPLE_FAULT_SCENARIOS:
+    for name in OTHER_SCENARIOS:
         yield Case(name, name)
 
 

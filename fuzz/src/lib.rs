@@ -13,10 +13,11 @@ static ALLOCATOR: Cap<System> = Cap::new(System, usize::MAX);
 
 /// Drops each state machine, and returns the bytes that it held. No other thread may allocate meanwhile.
 pub fn measure_heaps(mut aircraft: harness::Aircraft) -> Vec<(Process, usize)> {
+    let topology = aircraft.world.get_topology();
     let measure_heap = |process| {
         let allocated_bytes = ALLOCATOR.allocated();
-        aircraft.get_host(process).machine = None;
+        aircraft.get_host(process).node = None;
         (process, allocated_bytes - ALLOCATOR.allocated())
     };
-    Process::iter_peers().map(measure_heap).collect()
+    topology.iter_peers().map(measure_heap).collect()
 }

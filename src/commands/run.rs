@@ -86,8 +86,10 @@ pub fn run_command(arguments: Arguments, law: &Arc<dyn Law>) -> anyhow::Result<E
         return Ok(ExitCode::SUCCESS);
     }
     let config = create_config(arguments, law)?;
-    if config.scenario.disk != DiskConditions::default() {
-        print_warning!("note: [disk] applies only to `gerrow sim`");
+    if (&config.scenario.disk, config.scenario.machines, config.scenario.devices)
+        != (&DiskConditions::default(), <_>::default(), <_>::default())
+    {
+        print_warning!("note: [disk], [machines] and [devices] apply only to `gerrow sim`");
     }
     let (measurements, verdict) = match fly_with_progress_bar(&config) {
         Err(error) if error.is::<Interrupted>() => {

@@ -12,6 +12,8 @@ use gerrow_testbed::simulator::{Campaign, Simulation};
 use rayon::prelude::*;
 
 const ONE_AIRCRAFT: &str = "seed = 3\naircraft = 1\nduration_s = 4\n";
+/// Each follows [`ONE_AIRCRAFT`].
+const PLACEMENTS: [&str; 3] = ["", "surface_lanes = 3\n", "hosts = 6\nmachines.hop_ms = [0.7, 2.2]\n"];
 const UPLINKS: &str = "[uplinks]\nper_hour = 14400\nnon_repeatable = 0.4\n";
 
 fn create_simulation(text: &str, law: Arc<dyn Law>) -> Simulation {
@@ -114,41 +116,53 @@ fn drawn_conditions_violate_no_promise_and_reach_the_rare_paths() {
 
 #[test]
 fn p1_no_byzantine_channel_changes_a_bit_of_any_output() {
-    let expected = Trace::record_flight(ONE_AIRCRAFT).list_outputs();
-    list_channel_faults().into_par_iter().for_each(|(mode, fault)| {
-        let trace = Trace::record_flight(&[ONE_AIRCRAFT, &fault].concat());
-        trace.assert_mode_altered_messages(mode);
-        assert!(trace.list_outputs() == expected, "the outputs differ with {fault}");
-    });
+    for placement in PLACEMENTS {
+        let expected = Trace::record_flight(&[ONE_AIRCRAFT, placement].concat()).list_outputs();
+        list_channel_faults().into_par_iter().for_each(|(mode, fault)| {
+            let trace = Trace::record_flight(&[ONE_AIRCRAFT, placement, &fault].concat());
+            trace.assert_mode_altered_messages(mode);
+            assert!(trace.list_outputs() == expected, "the outputs differ with {placement}{fault}");
+        });
+    }
 }
 
 #[test]
 fn p1_with_uplinks_the_outputs_equal_a_fault_free_flight_with_the_same_binding_frames() {
-    let fault_free = Trace::record_flight(&[ONE_AIRCRAFT, UPLINKS].concat());
-    assert!(fault_free.list_outputs() == fault_free.compute_reference_outputs());
-    assert!(fault_free.list_outputs() != Trace::record_flight(ONE_AIRCRAFT).list_outputs());
-    assert!(!fault_free.discrete_actions.is_empty());
-    list_channel_faults().into_par_iter().for_each(|(mode, fault)| {
-        let trace = Trace::record_flight(&[ONE_AIRCRAFT, UPLINKS, &fault].concat());
-        trace.assert_mode_altered_messages(mode);
-        assert_eq!(trace.report.commands.counts.executed, fault_free.report.commands.counts.submitted, "{fault}");
-        assert!(trace.list_outputs() == trace.compute_reference_outputs(), "the outputs differ with {fault}");
-    });
+    for placement in PLACEMENTS {
+        let fault_free = Trace::record_flight(&[ONE_AIRCRAFT, placement, UPLINKS].concat());
+        assert!(fault_free.list_outputs() == fault_free.compute_reference_outputs());
+        assert!(fault_free.list_outputs() != Trace::record_flight(&[ONE_AIRCRAFT, placement].concat()).list_outputs());
+        assert!(!fault_free.discrete_actions.is_empty());
+        list_channel_faults().into_par_iter().for_each(|(mode, fault)| {
+            let trace = Trace::record_flight(&[ONE_AIRCRAFT, placement, UPLINKS, &fault].concat());
+            trace.assert_mode_altered_messages(mode);
+            assert_eq!(
+                trace.report.commands.counts.executed, fault_free.report.commands.counts.submitted,
+                "{placement}{fault}"
+            );
+            assert!(
+                trace.list_outputs() == trace.compute_reference_outputs(),
+                "the outputs differ with {placement}{fault}"
+            );
+        });
+    }
 }
 
 #[test]
 fn f3_one_faulty_computer_or_sensor_costs_no_frame_and_no_command_at_1_percent_loss() {
-    let mut faults = Vec::new();
-    for process in Process::COMPUTERS.into_iter().chain(Process::SENSORS) {
-        let benign = ["kill", "pause", "partition"].map(|kind| format!("kind = \"{kind}\""));
-        let keys = benign.into_iter().chain(list_modes(process).map(format_byzantine_keys));
-        faults.extend(keys.map(|keys| format_fault(&keys, &format!("\"{process}\""))));
+    for placement in PLACEMENTS {
+        let mut faults = Vec::new();
+        for process in Process::COMPUTERS.into_iter().chain(Process::SENSORS) {
+            let benign = ["kill", "pause", "partition"].map(|kind| format!("kind = \"{kind}\""));
+            let keys = benign.into_iter().chain(list_modes(process).map(format_byzantine_keys));
+            faults.extend(keys.map(|keys| format_fault(&keys, &format!("\"{process}\""))));
+        }
+        faults.into_par_iter().for_each(|fault| {
+            let report = check_scenario(&[ONE_AIRCRAFT, placement, "[bus]\nloss = 0.01\n", UPLINKS, &fault].concat());
+            assert_eq!((report.frames.applied, report.totals.faults_injected), (200, 1), "{placement}{fault}");
+            assert_eq!(report.commands.counts.acknowledged, report.commands.counts.submitted, "{placement}{fault}");
+        });
     }
-    faults.into_par_iter().for_each(|fault| {
-        let report = check_scenario(&[ONE_AIRCRAFT, "[bus]\nloss = 0.01\n", UPLINKS, &fault].concat());
-        assert_eq!((report.frames.applied, report.totals.faults_injected), (200, 1), "{fault}");
-        assert_eq!(report.commands.counts.acknowledged, report.commands.counts.submitted, "{fault}");
-    });
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::ops::Range;
 use gerrow_fleet::ProcessId;
 use gerrow_protocol::keys::derive_key_rings;
 use gerrow_protocol::node::Action;
-use gerrow_record::{Event, FRAME_NS, Process, ProcessSet, TimedEvent};
+use gerrow_record::{Event, FRAME_NS, FaultPhase, GapCause, Process, ProcessSet, TimedEvent};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
@@ -241,11 +241,18 @@ impl<'a> SimulatedAircraft<'a> {
         self.update_suspension(process);
     }
 
+    /// A machine that replaces another has no flight record from which a lane could learn its last frame.
+    pub fn lose_flight_record(&mut self, lane: Process, phase: FaultPhase) {
+        self.world.get_instance_mut(lane).last_recorded_frame = None;
+        self.world.record_event(lane, Event::Unrecorded { cause: GapCause::HostDown, phase }, &mut self.environment);
+    }
+
     pub fn restart_process(&mut self, process: Process, restart_disk: RestartDisk) {
         let (now_ns, instance) = (self.world.get_now_ns(), self.world.get_instance_mut(process));
         let (disk, random) = (&mut instance.disk, &mut self.environment.random);
         match restart_disk {
             RestartDisk::Keep => {}
+            _ if process == Process::GATEWAY && self.environment.simulation.is_journal_replicated() => {}
             RestartDisk::Stale => {
                 // Log-uniform, since a copy that lacks only the last few writes is the hardest to tell from a good one.
                 let lost_count = libm::pow(disk.count_writes() as f64 + 1.0, random.random()) as usize;

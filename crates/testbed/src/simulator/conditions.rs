@@ -39,7 +39,7 @@ const SINGLE_TARGETS: [&str; 12] = [
     r#""gateway""#,
 ];
 
-const HOST: &str = r#""host""#;
+const HOST_TARGETS: [&str; 3] = [r#""host""#, r#""host""#, r#"["host", "gateway"]"#];
 const TWO_CHANNELS: &str = r#"["channel", "channel"]"#;
 const BOTH_CONTROLLERS: &str = r#"["controller:0", "controller:1"]"#;
 const DISCRETE_ACTUATORS: &str = r#"["actuator:cargo", "actuator:engine", "actuator:fuel"]"#;
@@ -173,6 +173,7 @@ impl Drawing {
         self.host_count = self.draw_choice(if self.has_three_lanes { &[1, 3, 5, 6, 6, 7] } else { &[1, 1, 1, 5] });
         self.write_key("surface_lanes", if self.has_three_lanes { 3 } else { 1 });
         self.write_key("hosts", self.host_count);
+        self.draw_choice_key("gateway_replicas", if self.host_count >= 3 { &["1", "3"] } else { &["1"] });
         if self.host_count > 1 {
             self.write_table("[machines]");
             match self.random.random_range(0..4) {
@@ -265,7 +266,7 @@ impl Drawing {
                 Some(self.draw_choice(&kinds)).filter(|&kind| kind != "pause" || self.draw_bool(0.8)).unwrap_or("spin");
             let is_group = kind != "clock" && self.draw_bool(0.3);
             let targets: &[&str] = match is_group {
-                _ if self.host_count > 1 && self.draw_bool(0.3) => &[HOST],
+                _ if self.host_count > 1 && self.draw_bool(0.3) => &HOST_TARGETS,
                 true if self.has_three_lanes && self.draw_bool(0.4) => &THREE_LANE_TARGETS,
                 true => &GROUP_TARGETS,
                 false => &SINGLE_TARGETS,
@@ -301,7 +302,10 @@ impl Drawing {
         // One entry's faults are in progress for about a quarter of the time at most, so that the aircraft flies.
         let per_minute = self.draw_magnitude(1.0, 120.0).min((15_000.0 / duration_ms).ceil());
         // A host's fault hits several aircraft at once.
-        self.write_key("per_minute", per_minute * if targets == [HOST] { 1.0 } else { f64::from(self.aircraft_count) });
+        self.write_key(
+            "per_minute",
+            per_minute * if targets == HOST_TARGETS { 1.0 } else { f64::from(self.aircraft_count) },
+        );
         self.write_key("overlap", overlap);
         if is_triggered {
             self.write_key("trigger", r#""command""#);

@@ -45,6 +45,9 @@ impl Environment for RandomEnvironment<'_> {
         let (process, host_ns, seed) = (boot.config.keys.get_process(), boot.host_ns, self.random.random());
         let (aircraft, aircraft_count) = (boot.config.keys.get_aircraft(), self.simulation.scenario.aircraft_count);
         boot.config.clock_offset_ns = guess_clock_offset_ns(boot.config.clock_offset_ns, aircraft, aircraft_count);
+        if let Some(journal) = &mut boot.journal {
+            [journal.is_replicated, journal.is_complete] = [self.simulation.is_journal_replicated(); 2];
+        }
         let mut node = match process {
             Process::GATEWAY => FaultyNode::new(StateMachine::new(boot), process, seed),
             _ => FaultyNode::new_onboard(boot.config, boot.law, seed, |config, law| {

@@ -9,7 +9,7 @@ use super::Simulation;
 use super::aircraft::{Interruption, SimulatedAircraft};
 use super::conditions::draw_cancellations;
 use crate::faults::{CommandTrigger, FaultState, TriggerSignal};
-use crate::scenario::{FaultAction, FaultInjector, Observation, convert_milliseconds_to_ns};
+use crate::scenario::{FaultAction, FaultInjector, FaultKind, Observation, RestartDisk, convert_milliseconds_to_ns};
 use gerrow_harness::Request;
 
 const START_TIMEOUT_NS: i64 = 20_000_000_000;
@@ -193,6 +193,13 @@ impl<'a, 'w> Flight<'a, 'w> {
                 FaultAction::Restart(process, restart_disk) => self.aircraft.restart_process(process, restart_disk),
                 FaultAction::Record(_, mut event) => {
                     event.frame = self.aircraft.world.get_frame();
+                    let fault = &self.simulation.scenario.faults[event.entry as usize];
+                    let is_replacement = self.simulation.is_drawn
+                        && fault.hits_host()
+                        && fault.kind == FaultKind::Kill { disk: RestartDisk::Empty };
+                    if is_replacement && event.target.get_lane().is_some() {
+                        self.aircraft.lose_flight_record(event.target, event.phase);
+                    }
                     self.aircraft.record_event(Event::Fault(event));
                 }
                 FaultAction::Count { entry, is_injected, .. } => {

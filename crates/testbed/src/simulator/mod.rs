@@ -84,6 +84,11 @@ impl Simulation {
         )?)
     }
 
+    /// A replicated journal is simulated as one disk that loses nothing durable, and a new leader as a restart.
+    fn is_journal_replicated(&self) -> bool {
+        self.fleet.gateways[0].host_indexes.len() > 1
+    }
+
     /// Flies and checks every aircraft.
     pub fn check_fleet(&self) -> Report {
         let aircraft = (0..self.scenario.aircraft_count).into_par_iter();
