@@ -40,12 +40,9 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     segment.extend_from_slice(input);
     fs::write(get_record_directory(DIRECTORY.path()).join("aircraft-0/00000000.segment"), segment).unwrap();
     let record = Record::open_directories(&[DIRECTORY.path()]).unwrap();
-    for reader in [record.read_aircraft(0), record.read_frames(0, Frame(1)..=Frame(9))].into_iter().flatten() {
+    for reader in [record.read_aircraft(0), record.read_frames(0, &[Frame(1)..=Frame(9)])] {
         // Each event takes input bytes, and each block adds at most two gap markers for each process.
         let max_event_count = 100 * (input.len() + 1);
-        assert!(
-            reader.map_while(Result::ok).take(max_event_count).count() < max_event_count,
-            "the reader does not end"
-        );
+        assert!(reader.take(max_event_count).count() < max_event_count, "the reader does not end");
     }
 });

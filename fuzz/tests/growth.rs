@@ -14,7 +14,8 @@ fn measure_after_flood(liar: Process, round_count: u32) -> Vec<(Process, usize)>
         input[0] = liar.get_index() as u8;
         send_mutated_messages(&mut aircraft, &input);
         // The search for a template is linear, so only the varied start and the latest frames are kept.
-        aircraft.traffic.drain(template_count..aircraft.traffic.len().saturating_sub(200).max(template_count));
+        let traffic = &mut aircraft.traffic;
+        traffic.drain(template_count..traffic.len().saturating_sub(200).max(template_count));
     }
     measure_heaps(aircraft)
 }

@@ -13,7 +13,7 @@ use gerrow_protocol::config::{BootId, Fingerprint, NodeConfig, Tuning};
 use gerrow_protocol::keys::KeyRing;
 use gerrow_protocol::node::TrafficClass;
 use gerrow_protocol::uplink::{CommandRecord, JournalSummary, Uplink};
-use gerrow_record::{CommandId, Event, FRAME_NS, Frame, Process, ProcessSet, Role, TimedEvent, Topology};
+use gerrow_record::{CommandId, Event, Frame, Process, ProcessSet, Role, TimedEvent, Topology};
 
 use crate::journal::Journal;
 use crate::{Boot, Client, Datagram, DeviceMessage, Devices, Environment, HarnessNode, Instance, Request};
@@ -138,8 +138,7 @@ impl<N: HarnessNode> World<N> {
     /// Does nothing if `time_ns` has passed.
     pub fn advance_time(&mut self, time_ns: i64, environment: &mut impl Environment) {
         self.now_ns = self.now_ns.max(time_ns);
-        // A lane whose clock is behind can still complete the previous frame's majority.
-        let frame = Frame::from_time_ns(self.now_ns + self.frame_offset_ns - FRAME_NS / 2);
+        let frame = self.get_frame();
         if mem::replace(&mut self.checked_frame, frame) != frame {
             self.devices.get_airframe().check_timeout(frame);
             self.record_device_events(environment);

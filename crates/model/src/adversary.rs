@@ -240,7 +240,8 @@ impl Adversary {
         for &lane in &self.recovering_lanes {
             let Some(mut sealed) = self.oldest_confirmations.get(&lane).cloned() else { continue };
             add("an old confirmation", &[lane], Message::Recovery(Some(sealed.clone())));
-            (sealed.lock.record.frame, sealed.lock.record.setpoints.altitude_m) = (frame + 1, 100.0);
+            (sealed.lock.record.frame, sealed.lock.record.setpoints.altitude_m) = (frame, 100.0);
+            sealed.lock.digest = sealed.lock.record.compute_digest();
             add("a false confirmation", &[lane], Message::Recovery(Some(sealed)));
         }
     }

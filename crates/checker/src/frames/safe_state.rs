@@ -34,14 +34,16 @@ impl SafeState {
         let oldest_ns = span.end().saturating_sub(SECOND_NS / 2);
         let pop_entry =
             || self.entries.pop_front_if(|(frame, time_ns)| *frame <= missed.end + 1 || *time_ns < oldest_ns);
-        let entry = std::iter::from_fn(pop_entry).map(|(frame, _)| frame).min();
+        let (entry, entry_ns) = std::iter::from_fn(pop_entry).min().unzip();
         // Clocks differ, so the fifth frame can end at the surface just before a device accepts its output.
         let expected = Some(missed.start + SAFE_STATE_MISS_COUNT)
             .filter(|&frame| frame <= missed.end || entry.is_some() && frame == missed.end + 1);
         if std::mem::take(&mut self.is_interrupted) || entry == expected {
             return entry;
         }
-        let (impairments, span) = (&context.impairments, span.start().saturating_sub(SECOND_NS)..=*span.end());
+        // If backward clock steps hid a pause, the entry long precedes the times of the missed frames.
+        let start_ns = entry_ns.into_iter().fold(*span.start(), i64::min);
+        let (impairments, span) = (&context.impairments, start_ns.saturating_sub(SECOND_NS)..=*span.end());
         if impairments.find_impaired(span.clone()).has_any(context.get_surface_recorder())
             || !impairments.are_clocks_bounded(ProcessSet::LANES, span)
         {

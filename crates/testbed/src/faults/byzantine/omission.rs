@@ -7,7 +7,7 @@ use super::{Adversary, Envelope, Episode, Treatment};
 
 impl Adversary {
     /// A channel denies having one sensor's sample, a sensor leaves out one channel, and a controller serves only one
-    /// lane of three and denies having its log.
+    /// lane of three. No computer admits to holding a command or a lock.
     pub(super) fn omit_input(&mut self, episode: Episode, envelope: &mut Envelope) -> Treatment {
         let index = episode.variant as usize % 3;
         match &mut envelope.message {
@@ -22,6 +22,8 @@ impl Adversary {
             Message::Delivery(_) if self.get_lanes().len() == 1 => return Treatment::Withheld,
             Message::Delivery(_) => envelope.receiver = Process::LANES[index],
             Message::LogPage(page) => page.entries.clear(),
+            Message::Recovery(sealed) => *sealed = None,
+            Message::Entry(_) | Message::JournalAck(_) => return Treatment::Withheld,
             _ => return Treatment::Unchanged,
         }
         Treatment::Altered

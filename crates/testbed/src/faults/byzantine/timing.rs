@@ -4,7 +4,7 @@ use gerrow_protocol::EXECUTION_WINDOW_FRAMES;
 use gerrow_protocol::message::{Delivery, LogRequest, Message, Proof, Sample};
 use gerrow_protocol::node::{Action, Outbox};
 use gerrow_protocol::wire::MAX_DATAGRAM_BYTES;
-use gerrow_record::{FRAME_NS, Process, Role, Sequence};
+use gerrow_record::{FRAME_NS, Role};
 use rand::Rng;
 use rand::seq::IteratorRandom;
 
