@@ -19,7 +19,9 @@ class Proxy:
 
 
 @contextlib.contextmanager
-def run_proxy(directory: Path, upstream_url: str, *, use_tls: bool, path_prefix: str = "") -> Iterator[Proxy]:
+def run_proxy(
+    directory: Path, upstream_url: str, *, use_tls: bool, path_prefix: str = "", directives: str = ""
+) -> Iterator[Proxy]:
     """Creates `directory`. With `use_tls`, it gets the self-signed `certificate.pem`."""
     executable = shutil.which("nginx", path=f"{os.environ['PATH']}:/usr/sbin")
     if not executable:
@@ -38,7 +40,7 @@ def run_proxy(directory: Path, upstream_url: str, *, use_tls: bool, path_prefix:
         events {{}}
         http {{
             access_log off; {" ".join(temporary_paths)}
-            server {{ {listener}; location {path_prefix}/ {{ proxy_pass {upstream_url}/; }} }}
+            server {{ {listener}; location {path_prefix}/ {{ proxy_pass {upstream_url}/; {directives} }} }}
         }}
     """)
     with subprocess.Popen([executable, "-p", directory, "-c", "nginx.conf", "-e", "stderr"]) as process:
