@@ -5,6 +5,7 @@
 
 mod connection;
 mod log;
+mod messages;
 mod recovery;
 mod replica;
 mod service;

@@ -6,9 +6,9 @@ use std::mem;
 use protobuf::Message as _;
 use raft::eraftpb::{Message, MessageType};
 use raft::{Config, INVALID_ID, Progress, RawNode, StateRole};
-use serde::{Deserialize, Serialize};
 
 use super::log::MemoryLog;
+use super::messages::{Body, Download, Envelope, Output};
 use super::recovery::{Phase, Status, get_epoch, plan_recovery};
 use crate::MILLISECOND_NS;
 use crate::journal::{LogPosition, LogWrite, StoredLog};
@@ -31,45 +31,6 @@ pub struct ReplicaConfig {
     pub replica_count: usize,
     /// How much of the applied log is kept for peers that lag.
     pub retained_bytes: usize,
-}
-
-/// The boot IDs keep a message to or from an earlier boot from counting for this one.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Envelope {
-    sender_boot: u64,
-    receiver_boot: Option<u64>,
-    body: Body,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-enum Body {
-    Status(Status),
-    Raft(Vec<u8>),
-    /// The log of the leader of `term` does not continue the receiver's.
-    DownloadRequired {
-        term: u64,
-        applied: LogPosition,
-    },
-}
-
-pub struct Download {
-    pub source: usize,
-    /// A copy that ends earlier is from a boot of `source` that has lost data since.
-    pub min_applied: LogPosition,
-    pub may_have_diverged: bool,
-}
-
-pub enum Output {
-    Send {
-        receiver: usize,
-        envelope: Envelope,
-    },
-    /// Perform it after all earlier ones, and then call [`Replica::handle_stored`].
-    Store(LogWrite),
-    /// Replace the journal, and then create a new [`Replica`].
-    Download(Download),
-    /// The journal holds everything that was committed before [`Replica::request_read`] was called with this number.
-    Readable(u64),
 }
 
 #[derive(Clone, Copy, Default)]

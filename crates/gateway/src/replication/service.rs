@@ -11,7 +11,8 @@ use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender};
 use tokio::sync::{oneshot, watch};
 use tokio::time::{Instant, MissedTickBehavior};
 
-use super::replica::{Output, Replica, ReplicaConfig, TICK_NS};
+use super::messages::Output;
+use super::replica::{Replica, ReplicaConfig, TICK_NS};
 use super::storage::Job;
 use super::transport::{PeerMessage, Transport};
 use super::{GroupView, Leader};

@@ -8,7 +8,7 @@ use gerrow_runtime::print_warning;
 use tokio::runtime::Handle;
 
 use super::Membership;
-use super::replica::Download;
+use super::messages::Download;
 use super::service::{Event, EventSender};
 use super::transport::download_journal;
 use crate::driver::{InboxSender, Input};

@@ -2,11 +2,15 @@
 
 use std::collections::{HashMap, VecDeque};
 
+use protobuf::Message as _;
+use raft::eraftpb::{Message, MessageType};
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
 use super::connection::{AuthenticationFailure, Connection};
-use super::replica::{Download, Envelope, Output, Replica, TICK_NS};
+use super::messages::{Body, Download, Envelope, Output};
+use super::recovery::Status;
+use super::replica::{Replica, TICK_NS};
 use super::*;
 use crate::MILLISECOND_NS;
 use crate::journal::{LogPosition, LogWrite, StoredLog};
@@ -260,6 +264,28 @@ fn leader_on_an_empty_disk_rejoins_without_a_new_epoch() {
         simulation.end_faults();
     }
     assert_eq!(read_epoch(&simulation), epoch);
+}
+
+#[test]
+fn restarted_replica_does_not_vote_again_in_a_term_that_it_may_have_forgotten() {
+    let config = ReplicaConfig { index: 0, replica_count: 3, retained_bytes: 0 };
+    let mut replica = Replica::new(config, StoredLog::default(), 1, 0);
+    let create_envelope = |body| Envelope { sender_boot: 2, receiver_boot: Some(1), body };
+    let (last, committed) = Default::default();
+    let status = Status { phase: Phase::Member, term: 7, last, committed, sent_ns: 0, echoed_ns: None };
+    (1..3).for_each(|sender| replica.handle_envelope(sender, create_envelope(Body::Status(status)), 0));
+    replica.handle_tick(0, 0);
+    for (term, is_rejected) in [(7, true), (8, false)] {
+        let request = Message { msg_type: MessageType::MsgRequestVote, from: 2, to: 1, term, ..Message::default() };
+        replica.handle_envelope(1, create_envelope(Body::Raft(request.write_to_bytes().unwrap())), 0);
+        let response = replica.take_outputs(0).into_iter().find_map(|output| match output {
+            Output::Send { envelope: Envelope { body: Body::Raft(bytes), .. }, .. } => {
+                Message::parse_from_bytes(&bytes).ok()
+            }
+            _ => None,
+        });
+        assert_eq!(response.unwrap().reject, is_rejected, "term {term}");
+    }
 }
 
 #[tokio::test]

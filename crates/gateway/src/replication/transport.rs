@@ -14,7 +14,7 @@ use tokio::sync::{Semaphore, mpsc};
 
 use super::Membership;
 use super::connection::{AuthenticationFailure, Connection};
-use super::replica::Envelope;
+use super::messages::Envelope;
 use super::service::{Event, EventSender};
 use crate::api::ApiError;
 use crate::driver::{Operation, Reply};
