@@ -95,6 +95,10 @@ impl Uplink {
             let may_resume =
                 now_ns < open.deadline_ns && !self.catch_up.is_finished() && !self.catch_up.has_source_timed_out();
             (!may_resume).then_some(RejectionCause::GatewayRestarted)
+        } else if let Some(body) = open.get_sent()
+            && self.monitor.get_boot(open.get_actuator(), now_ns).is_some_and(|boot| boot != body.actuator_boot)
+        {
+            Some(RejectionCause::ActuatorRestarted)
         } else if now_ns < open.deadline_ns {
             None
         } else if open.get_sent().is_none() {

@@ -264,3 +264,15 @@ fn p2_stale_journal_does_not_revive_a_setpoint_that_was_cancelled() {
     aircraft.run_frames(2 * TWO_SECONDS_FRAMES);
     assert_eq!(aircraft.history.get_state("climb"), Some(CommandState::Refused));
 }
+
+#[test]
+fn p3_setpoint_of_an_earlier_history_does_not_hold_up_the_next_for_its_time_to_live() {
+    let mut aircraft = Aircraft::start_with_lanes();
+    Process::LANES.into_iter().for_each(|lane| aircraft.kill_process(lane));
+    aircraft.submit_order("old", CommandAction::SetAltitude, Some(3500.0), 120_000);
+    aircraft.run_frames(10);
+    Process::LANES.into_iter().for_each(|lane| aircraft.restart_process(lane, Disk::Empty));
+    aircraft.run_frames(25);
+    aircraft.set_altitude("new", 3600.0);
+    aircraft.wait_for_state("new", CommandState::Executed, TWO_SECONDS_FRAMES);
+}
