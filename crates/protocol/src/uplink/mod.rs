@@ -329,6 +329,7 @@ impl Node for Uplink {
         self.record_frame_time(now_ns, outbox);
         // These requests depend on no write, so they go before the writes that would hold them.
         let request_deadlines_ns = [self.poll_monitor(now_ns, outbox), self.poll_catch_up(now_ns, outbox)];
+        self.find_unidentified_setpoints(now_ns);
         self.restore_setpoints(now_ns, outbox);
         self.advance_queue(now_ns, outbox);
         let send_deadlines_ns = [

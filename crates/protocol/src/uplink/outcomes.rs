@@ -33,11 +33,9 @@ impl Uplink {
 
     /// Returns whether no forgotten boot can have given the command's ID an outcome that must be kept.
     pub(super) fn is_id_proven_new(&self, open: &OpenCommand, now_ns: i64) -> bool {
-        // With one controller's log, a setpoint's ID could be that of a superseded command, but not of the current one.
         open.is_new_id
             || self.catch_up.has_logs_for(open.get_actuator())
-                && (self.catch_up.has_both_controller_logs()
-                    || self.knows_current_setpoint(open.record.order.action, now_ns))
+                && !self.setpoints.has_unidentified_command(open.record.order.action)
     }
 
     /// Takes in a verified receipt for a version of an open command.
@@ -79,13 +77,15 @@ impl Uplink {
         let record = match self.find_open(&spec.id) {
             None => CommandRecord::new(spec.clone(), None),
             Some(open) if open.has_version(&entry.command) => return self.handle_receipt(entry.clone(), now_ns),
-            // The journal keeps an ID's accepted action and value, so another command under that ID is not imported.
+            // The journal keeps an ID's accepted action and value, so another command under that ID is not journaled.
             Some(open) if open.record.order != *spec => {
                 if open.get_sent().is_none() {
                     open.reject_command(RejectionCause::IdConflict, now_ns);
                     open.record.rejection_cause = Some(RejectionCause::IdConflict);
                 }
-                return;
+                let mut other = OpenCommand::new(CommandRecord::new(spec.clone(), None), 0, now_ns);
+                other.handle_entry(entry, now_ns);
+                return self.setpoints.observe_record(&other.record);
             }
             Some(open) => {
                 let is_later = is_conclusive(entry) || Some(entry.get_sequence()) > open.record.get_sequence();

@@ -1,6 +1,6 @@
 //! Keeps each setpoint at the value that an operator issued last.
 
-use gerrow_record::{CommandAction, CommandSpec, CommandState, Event, Note, Process};
+use gerrow_record::{CommandAction, CommandSpec, CommandState, Event, Note, Process, Sequence};
 
 use super::open_command::OpenCommand;
 use super::{CommandRecord, DEFAULT_TTL_MS, JournalSummary, Submission, Uplink};
@@ -14,6 +14,8 @@ const RESTORE_INTERVAL_NS: i64 = 2000 * MILLISECOND_NS;
 pub struct LatestSetpoints {
     executed: [Option<CommandRecord>; 3],
     issued_at_ms: [Option<u64>; 3],
+    /// The command of an earlier boot that the lanes report as executed, until a log or a receipt shows its ID.
+    unidentified: [Option<Sequence>; 3],
     last_restore_ns: Option<i64>,
 }
 
@@ -34,12 +36,18 @@ impl LatestSetpoints {
         if record.restores.is_none() {
             self.issued_at_ms[index] = self.issued_at_ms[index].max(record.issued_at_ms);
         }
+        self.unidentified[index].take_if(|&mut sequence| record.get_sequence() == Some(sequence));
         let latest = &mut self.executed[index];
         if record.state == CommandState::Executed
             && latest.as_ref().and_then(CommandRecord::get_sequence) < record.get_sequence()
         {
             *latest = Some(record.clone());
         }
+    }
+
+    /// Returns whether a command for `action` has executed whose ID neither the journal nor a log has shown.
+    pub fn has_unidentified_command(&self, action: CommandAction) -> bool {
+        action.get_setpoint_index().is_some_and(|index| self.unidentified[index].is_some())
     }
 
     /// Returns whether a command for the same setpoint that was issued later has been accepted. An issue time in the
@@ -54,13 +62,15 @@ impl LatestSetpoints {
 }
 
 impl Uplink {
-    /// Returns whether the journal holds the command that set the value of `action` that the aircraft flies.
-    pub(super) fn knows_current_setpoint(&self, action: CommandAction, now_ns: i64) -> bool {
-        let applied = self.monitor.get_surfaces_report(now_ns).and_then(|report| report.applied.as_ref());
-        action.get_setpoint_index().zip(applied).is_some_and(|(index, applied)| {
+    /// Compares the lanes' setpoints with the journal's, until this boot's own commands can have changed them.
+    pub(super) fn find_unidentified_setpoints(&mut self, now_ns: i64) {
+        let report = self.monitor.get_surfaces_report(now_ns).filter(|_| !self.has_numbered);
+        let Some(applied) = report.and_then(|report| report.applied.as_ref()) else { return };
+        self.setpoints.unidentified = std::array::from_fn(|index| {
             let known = self.setpoints.executed[index].as_ref().and_then(CommandRecord::get_sequence);
-            applied.setpoint_sequences[index] <= known.unwrap_or_default()
-        })
+            Some(applied.setpoint_sequences[index])
+                .filter(|&sequence| sequence > known.unwrap_or_default().max(self.complete_through))
+        });
     }
 
     /// Repeats each acknowledged setpoint that the lanes' current history doesn't have.

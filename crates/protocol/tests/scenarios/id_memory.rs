@@ -2,6 +2,7 @@
 
 use gerrow_protocol::decode_stored_entry;
 use gerrow_protocol::message::{Command, JournalEntries, LogEntry, Message, Outcome, SignedCommand};
+use gerrow_protocol::uplink::CommandRecord;
 use gerrow_protocol::v1::CommandRecordV1;
 use gerrow_record::{CommandAction, CommandSpec, CommandState, Event, Note, Process, RejectionCause, Sequence};
 
@@ -117,6 +118,24 @@ fn p2_device_keeps_an_id_from_executing_again_after_the_loss_of_every_log() {
     aircraft.submit_order("cut", CommandAction::CutFuelValve, None, 10_000);
     aircraft.wait_for_state("old", CommandState::Unknown, 300);
     assert_eq!(aircraft.history.list_executed_ids(), ["old", "generated", "cut"]);
+}
+
+#[test]
+fn p2_setpoint_that_only_the_lanes_remember_is_neither_refused_nor_repeated() {
+    for disk in [Disk::Keep, Disk::Empty] {
+        let mut aircraft = Aircraft::start_flying();
+        aircraft.set_altitude("climb", 3500.0);
+        aircraft.run_frames(20);
+        aircraft.history.journal[0] = CommandRecord::new(aircraft.history.journal[0].order.clone(), Some(10_000));
+        Process::CONTROLLERS.into_iter().for_each(|controller| aircraft.restart_process(controller, Disk::Empty));
+        aircraft.restart_process(Process::GATEWAY, disk);
+        aircraft.set_altitude("climb", 3500.0);
+        aircraft.run_frames(650);
+        assert_eq!(
+            (aircraft.history.get_state("climb"), count_signatures(&aircraft)),
+            (Some(CommandState::Unknown), 1)
+        );
+    }
 }
 
 #[test]
