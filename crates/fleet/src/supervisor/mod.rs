@@ -274,10 +274,10 @@ impl Supervisor {
         hung
     }
 
-    /// Returns the processes that must be restarted to use `addresses`.
+    /// Sends SIGKILL to each process that must be restarted to use `addresses`, and returns those.
     pub fn update_addresses(&mut self, addresses: AddressBook) -> Vec<ProcessId> {
         self.plan.update_addresses(addresses);
-        self.iter_processes().filter(|id| !id.process.is_onboard()).collect()
+        self.iter_processes().filter(|id| !id.process.is_onboard()).inspect(|&id| self.kill_process(id)).collect()
     }
 
     pub fn measure_cpu_time(&self) -> CpuTime {

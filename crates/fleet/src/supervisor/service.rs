@@ -128,8 +128,11 @@ impl Restarts {
             log_warning(format_args!("{id} ended ({cause}); restarting it"));
             self.schedule_restart(id);
         }
+        // A killed process that waits for its disk can take any time to exit, so this loop never waits for one.
         let now = Instant::now();
-        for (id, _) in Vec::from_iter(self.deadlines.extract_if(.., |_, deadline| *deadline <= now)) {
+        for (id, _) in Vec::from_iter(
+            self.deadlines.extract_if(.., |&id, deadline| *deadline <= now && supervisor.get_pid(id).is_none()),
+        ) {
             self.last_attempts.insert(id, now);
             if let Err(error) = supervisor.restart_process(id) {
                 log_warning(format_args!("warning: {error:#}"));

@@ -84,6 +84,8 @@ pub struct FaultDriver<'a> {
     due_aircraft: BTreeSet<(i64, u32)>,
     preparations: BTreeSet<(i64, Preparation)>,
     killed: HashSet<ProcessId>,
+    /// Killed for a hang, and not yet reaped.
+    hung: HashSet<ProcessId>,
     reported_hangs: HashSet<ProcessId>,
     pub unexpected_exit_count: u64,
     next_reap_ns: i64,
@@ -106,6 +108,7 @@ impl<'a> FaultDriver<'a> {
             due_aircraft: BTreeSet::new(),
             preparations: BTreeSet::new(),
             killed: HashSet::new(),
+            hung: HashSet::new(),
             reported_hangs: HashSet::new(),
             unexpected_exit_count: 0,
             next_reap_ns: i64::MIN,
@@ -185,11 +188,13 @@ impl<'a> FaultDriver<'a> {
                 gerrow_runtime::print_warning!("{id} is {hang}; restarting it");
             }
             self.record_event(id.aircraft, Event::Counter { name: "hung_processes".to_owned(), increment: 1 });
-            if !self.killed.contains(&id) {
-                self.supervisor.restart_process(id)?;
-            }
+            self.hung.insert(id);
         }
-        if time_ns >= self.next_reap_ns { self.restart_exited_processes(time_ns) } else { Ok(()) }
+        if time_ns >= self.next_reap_ns || !self.hung.is_empty() {
+            self.restart_exited_processes(time_ns)
+        } else {
+            Ok(())
+        }
     }
 
     fn restart_exited_processes(&mut self, time_ns: i64) -> anyhow::Result<()> {
@@ -197,12 +202,16 @@ impl<'a> FaultDriver<'a> {
         for (id, status) in self.supervisor.reap_exited() {
             // A controller may have killed itself at a trigger point since the last poll.
             self.poll_aircraft(id.aircraft, time_ns)?;
-            if !self.killed.contains(&id) && self.supervisor.get_pid(id).is_none() {
+            let was_hung = self.hung.remove(&id);
+            if self.killed.contains(&id) || self.supervisor.get_pid(id).is_some() {
+                continue;
+            }
+            if !was_hung {
                 gerrow_runtime::print_warning!("warning: {id} ended without a fault ({status}); restarting it");
                 self.unexpected_exit_count += 1;
                 self.record_event(id.aircraft, Event::Counter { name: "unexpected_exits".to_owned(), increment: 1 });
-                self.supervisor.restart_process(id)?;
             }
+            self.supervisor.restart_process(id)?;
         }
         Ok(())
     }
@@ -283,6 +292,7 @@ impl<'a> FaultDriver<'a> {
             }
             FaultAction::Restart(_, disk) if self.killed.remove(&id) => {
                 self.supervisor.kill_and_reap(id);
+                self.hung.remove(&id);
                 prepare_restart_disk(&self.supervisor.get_data_directory(id), disk)?;
                 self.supervisor.restart_process(id)?;
             }
