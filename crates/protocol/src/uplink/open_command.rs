@@ -218,7 +218,12 @@ impl OpenCommand {
         let channels: ArrayVec<_, 3> = Process::CHANNELS.into_iter().filter(|channel| !has_command(channel)).collect();
         send(&channels, &Message::Uplink { command: command.clone(), settled_below });
         if std::mem::replace(&mut self.has_been_sent, true) {
-            send(&[self.get_actuator()], &Message::Inquiry { command, close: false });
+            let inquiry = Message::Inquiry { command, close: false };
+            send(&[self.get_actuator()], &inquiry);
+            if self.retry_ns == MAX_RETRY_NS {
+                // The path to the actuator may have faded, and the controllers hold the receipt too.
+                send(&Process::CONTROLLERS, &inquiry);
+            }
         }
     }
 
