@@ -9,7 +9,9 @@ use super::Simulation;
 use super::aircraft::{Interruption, SimulatedAircraft};
 use super::conditions::draw_cancellations;
 use crate::faults::{CommandTrigger, FaultState, TriggerSignal};
-use crate::scenario::{FaultAction, FaultInjector, FaultKind, Observation, RestartDisk, convert_milliseconds_to_ns};
+use crate::scenario::{
+    Fault, FaultAction, FaultInjector, FaultKind, Observation, RestartDisk, convert_milliseconds_to_ns,
+};
 use gerrow_harness::Request;
 
 const START_TIMEOUT_NS: i64 = 20_000_000_000;
@@ -98,7 +100,7 @@ impl<'a, 'w> Flight<'a, 'w> {
         })
     }
 
-    /// Requires that a command for each actuator executes, although its client has no proof that its ID is new.
+    /// Requires that a command for each actuator executes.
     fn submit_probes(&mut self) -> Result<(), Failure> {
         // The gateway's view of the aircraft lags, and a command for an actuator's earlier boot can't execute.
         let settled_ns = self.aircraft.world.get_now_ns() + 100 * FRAME_NS;
@@ -107,13 +109,16 @@ impl<'a, 'w> Flight<'a, 'w> {
         let actions = CommandAction::NON_REPEATABLE.map(|action| (action, None));
         // Long enough to outlive the expiry of any earlier command that is still `unknown`.
         let ttl_ms = self.simulation.scenario.uplinks.ttl_ms + DEFAULT_TTL_MS;
+        // Otherwise the gateway's journal can prove that an ID is new.
+        let loses_journal = |fault: &Fault| {
+            fault.stops_gateway() && matches!(fault.kind, FaultKind::Kill { disk } if disk != RestartDisk::Keep)
+        };
+        let is_new_id = self.simulation.scenario.faults.iter().any(loses_journal);
         for (action, value) in actions.into_iter().chain([(CommandAction::SetAltitude, Some(altitude_m))]) {
             let id = format!("probe-{}-{action}", self.number).try_into().expect("the ID has under 64 bytes");
             let spec = CommandSpec { id, action, value };
             self.aircraft.environment.monitor.open_probe_ids.insert(spec.id.clone());
-            self.aircraft
-                .world
-                .submit_command(Request { spec, ttl_ms, is_new_id: false }, &mut self.aircraft.environment);
+            self.aircraft.world.submit_command(Request { spec, ttl_ms, is_new_id }, &mut self.aircraft.environment);
         }
         self.wait_until("its submission", convert_milliseconds_to_ns(ttl_ms.into()), |aircraft| {
             aircraft
