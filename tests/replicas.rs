@@ -15,7 +15,7 @@ use std::time::Duration;
 use gerrow_gateway::api::{Aircraft, Command, CommandRequest, HistoryPage};
 use gerrow_gateway::client::{Client, ClientError};
 use gerrow_record::CommandState;
-use rustix::process::Signal;
+use rustix::process::{Pid, Resource, Rlimit, Signal, prlimit};
 use tempfile::TempDir;
 
 use crate::service::{Service, export_events, run_gerrow, send_signal};
@@ -50,7 +50,11 @@ impl Group {
             let host = &self.hosts[index];
             let arguments =
                 format!("host fleet.toml --name {host} --key-file keys/{host}.keys --data-directory {host}");
-            self.services[index] = Some(Service::start_process(self.directory.path(), &arguments));
+            // With SIGXFSZ ignored, a file size limit fails writes as a full disk does.
+            let mut command = std::process::Command::new("sh");
+            command.args(["-c", &format!("trap '' XFSZ; exec \"$0\" {arguments}"), env!("CARGO_BIN_EXE_gerrow")]);
+            command.current_dir(&self.directory);
+            self.services[index] = Some(Service::start_command(self.directory.path(), command));
         }
         for index in self.list_running_replicas() {
             let fetch_aircraft = || self.create_client(index).fetch_json::<Aircraft>("/v1/aircraft/0").ok();
@@ -162,6 +166,22 @@ fn commands_flow_and_stay_known_when_the_leader_pauses_or_loses_its_disk() {
         let output = group.get_service(leader).read_output();
         assert_eq!(output.contains("journal.sqlite is damaged"), fault == "damaged", "{output}");
     }
+    group.assert_executions(&commands);
+}
+
+#[test]
+fn leader_with_a_full_disk_resigns_and_later_catches_up() {
+    let mut group = Group::prepare_files(4);
+    group.start_hosts(0..4);
+    let [leader, follower, _] = group.find_roles();
+    let pid = Pid::from_raw(group.get_service(leader).list_children()[0] as i32);
+    let first = group.release_cargo(follower, "first");
+    prlimit(pid, Resource::Fsize, Rlimit { current: Some(0), maximum: None }).unwrap();
+    let commands = [first, group.release_cargo(follower, "second")];
+    let error = group.create_client(leader).get_command(&commands[1].id, Duration::ZERO).unwrap_err();
+    assert!(matches!(error, ClientError::Status { status: 503, .. }), "{error}");
+    prlimit(pid, Resource::Fsize, Rlimit { current: None, maximum: None }).unwrap();
+    assert_eq!(group.fetch_history(leader), commands);
     group.assert_executions(&commands);
 }
 
