@@ -1,5 +1,8 @@
 # A gateway that may have forgotten
 
+The fence and the import that this entry describes were replaced; see [short-expiry.md](short-expiry.md) and [id-memory.md](id-memory.md).
+Commit 41f8a46 has them.
+
 **Problem.** A gateway that starts on a stale or empty journal may have signed commands that it no longer knows. It must
 not reuse their numbers, let them run after newer commands, or sign their IDs again.
 

@@ -1,0 +1,50 @@
+# Remembering an ID for good
+
+**Problem.** Judged by physical effects, under pauses and lost disks, 26 IDs executed twice and 6 refused ones executed. A controller copied its
+peer's log only at its start, logs dropped old entries, one controller's log counted as proof, and refusals were only in the journal.
+
+## What the client is told without proof
+
+| Option | Result |
+|---|---|
+| `refused` at once | Wrong if the missing log then shows an execution: the operator has been told that the cargo is on board. |
+| Stay `queued` | Blocks later commands, and gives no answer. |
+| Never send it; show `unknown`, then the old outcome or `refused` | Chosen. |
+
+A refusal on one disk has the same flaw, since a restored backup takes it back. So a single gateway shows it only after both controllers have
+logged it, or one has for 300 ms. Requiring both would let a dead or lying controller keep every refusal open. A refusal is a command that has always
+been expired, with a receipt that the gateway signs, so the logs needed no second kind of entry.
+
+## Filling gaps
+
+| Option | Result |
+|---|---|
+| Resume at a sequence number | The old design. It misses gaps and later receipts below that number. |
+| Compare digests of ranges | Not built. Commands in flight make the digests differ most of the time. |
+| Follow each boot's change numbers | Chosen between the controllers: one request in 32 frames when idle, and 32 entries a frame when behind. |
+
+The gateway pushes final records. Each side stores how far its copy reaches inside its own entries (`journal_through`, `complete_through`), so a
+stale disk brings back a matching mark. A restart with a good journal reads no old entries. In virtual time, 6,000 entries reach an empty controller
+within 5 s. Compaction encodes 64 entries with each write, because both controllers would reach the threshold in the same frame.
+
+Setpoints are logged too, since lanes keep no IDs. Each keeps its newest 4,096, so a busy heading doesn't evict the current altitude.
+
+## Wrong guesses
+
+- "Two empty logs prove that an ID is new." With the gateway, both controllers and the actuators emptied together, 7 of 73 retried IDs executed
+  again. A device still knows its last sequence number, and the lanes know each setpoint's. If no log identifies that command, only generated IDs are
+  accepted for that device or setpoint. The actuator logs the gap, so that a later command doesn't hide it.
+- "A gateway that may be stale must close what it inherits." That loses commands at an ordinary restart, so it resumes them if the logs show nothing later.
+  The first version read the logs only above `complete_through`, missed the closure of the inherited command itself, and executed a cancelled setpoint.
+
+## Measured
+
+Real processes on five loopback hosts, one gateway, two aircraft, and 40% retries of any earlier ID. One fault at a time: a process paused or killed, or a
+host restarted on a kept, stale or empty disk. Releases were counted at external physics.
+
+| Lanes | IDs | Faults | Releases; acknowledged | Final states that changed | Still `unknown` |
+|---|---|---|---|---|---|
+| 3 | 6,302 | 53 | 3,717; 3,717 | 0 | 0 |
+| 1 | 5,840 | 54 | 3,356; 3,356 | 0 | 15 setpoints, open when the lane began a new history |
+
+A lane could settle those if its device reported the last output that it accepted. That is not built.
