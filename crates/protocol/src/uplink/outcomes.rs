@@ -32,7 +32,7 @@ impl Uplink {
     }
 
     /// Returns whether no forgotten boot can have given the command's ID an outcome that must be kept.
-    pub(super) fn is_id_proven_new(&self, open: &OpenCommand, now_ns: i64) -> bool {
+    pub(super) fn is_id_proven_new(&self, open: &OpenCommand) -> bool {
         open.is_new_id
             || self.catch_up.has_logs_for(open.get_actuator())
                 && !self.setpoints.has_unidentified_command(open.record.order.action)
@@ -115,7 +115,7 @@ impl Uplink {
     /// Refuses a rejected command that was never sent, once no loss of one machine's disk can take that back. Until its ID
     /// is proven new, an earlier execution may still turn up.
     fn advance_refusal(&mut self, open: &mut OpenCommand, is_send_due: bool, now_ns: i64) {
-        let is_proven = self.catch_up.is_ready() && self.is_id_proven_new(open, now_ns);
+        let is_proven = self.catch_up.is_ready() && self.is_id_proven_new(open);
         let Some(cause) = open.record.rejection_cause.filter(|_| is_proven) else { return };
         let is_first = open.record.signed.is_none();
         let tombstone = open.record.signed.get_or_insert_with(|| {

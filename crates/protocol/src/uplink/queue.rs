@@ -46,7 +46,7 @@ impl Uplink {
     /// Returns the actuator's boot, or why the queued command can't be signed now.
     fn check_signable(&self, open: &OpenCommand, now_ns: i64) -> Result<BootId, RejectionCause> {
         let boot = self.check_path(open.get_actuator(), now_ns)?;
-        self.is_id_proven_new(open, now_ns).then_some(boot).ok_or(RejectionCause::IdUnproven)
+        self.is_id_proven_new(open).then_some(boot).ok_or(RejectionCause::IdUnproven)
     }
 
     /// Returns the next sequence number. The caller journals its record before it takes another.
@@ -147,9 +147,7 @@ impl Uplink {
                 self.catch_up.have_earlier_commands_expired()
             }
             // A long import may still bring the proof, so the command waits unless it delays one that needs none.
-            Err(RejectionCause::IdUnproven) => {
-                self.queue.range(index + 1..).any(|later| self.is_id_proven_new(later, now_ns))
-            }
+            Err(RejectionCause::IdUnproven) => self.queue.range(index + 1..).any(|later| self.is_id_proven_new(later)),
             _ => false,
         };
         let open = &mut self.queue[index];
