@@ -138,13 +138,8 @@ impl Node for OnboardNode {
                     && !context.get_clock().is_verified() => {}
             message => {
                 context.sender_lead_ns = sent_ns.saturating_sub(context.get_clock().get_frame_time_ns());
-                // A late sensor and a computer that is ahead send nothing from the future, so only the age shows them.
-                let is_awaited = match &message {
-                    Message::Status(status) => status.is_repair_request(),
-                    message => matches!(message, Message::Sample(_)),
-                };
                 if sender.is_onboard()
-                    && context.get_clock().is_implausible(context.sender_lead_ns, is_awaited)
+                    && context.get_clock().is_from_future(context.sender_lead_ns)
                     && context.endpoint.clock.accept_hint()
                 {
                     context.send_message([sender], &Message::ClockHint);

@@ -7,7 +7,7 @@
 //! |---|---|
 //! | every expected sample is there | all that it holds |
 //! | the peers have not supplied the rest in one round | two samples |
-//! | nor in two | one sample |
+//! | and a lane asks for repair | one sample |
 //! | both peers dispute a sample | also the others alone |
 //! | a repair has failed | also those without a command that a peer lacks |
 //!
@@ -26,7 +26,7 @@ use commands::CommandQueue;
 use gerrow_law::{Law, LawError};
 use gerrow_record::{Digest, Event, FRAME_NS, Frame, Inputs, Note, Process, Role};
 use parent::{Parent, ParentTracker};
-use samples::{SampleSet, create_mask};
+use samples::{SampleSet, create_mask, iter_sensors};
 use states::Computed;
 
 use crate::config::MAX_CLOCK_LEAD_NS;
@@ -104,6 +104,9 @@ impl Channel {
         self.last_repair_round = 0;
         self.attempts.clear();
         self.samples.start_frame(frame);
+        for sensor in iter_sensors(self.samples.take_late_mask()) {
+            context.send_message([sensor], &Message::ClockHint);
+        }
         self.parents.states.prune_records(frame);
     }
 
@@ -269,6 +272,9 @@ impl Machine for Channel {
             (Role::Sensor(sensor), Message::Sample(sample)) => {
                 self.advance_frame(sample.frame, context);
                 self.samples.add_direct_sample(sensor, sample);
+                if context.sender_lead_ns >= -MAX_HOP_DELAY_NS {
+                    self.samples.mark_timely(sensor);
+                }
             }
             (Role::Channel(peer), Message::Exchange(Exchange { frame, parent, samples, is_request })) => {
                 self.advance_frame(frame, context);
@@ -309,17 +315,17 @@ impl Machine for Channel {
         let is_complete = held != 0 && self.samples.get_expected_mask(parent_samples) & !held == 0;
         let repair_round = self.parents.lanes.get_repair_round(frame);
         if std::mem::replace(&mut self.last_repair_round, repair_round) < repair_round {
-            let missing = (0..3).filter(|sensor| held & (1 << sensor) == 0).map(|sensor| Process::SENSORS[sensor]);
-            context.send_message(missing, &Message::SampleRequest);
+            context.send_message(iter_sensors(!held), &Message::SampleRequest);
         }
         let is_chosen = self.parents.lanes.is_chosen(frame);
         // The first round only asks, since a vote without the answer would compete with the vote that follows it.
+        let min_count = if repair_round > 0 { 1 } else { 2 };
         let has_enough =
-            |timer: &RoundTimer| is_complete || held != 0 && held.count_ones() + u32::from(timer.get_round(frame)) > 3;
+            |timer: &RoundTimer| is_complete || held.count_ones() >= min_count && timer.get_round(frame) > 1;
         let is_request =
             held != 0 && !is_chosen && !has_enough(&self.timer) && self.timer.poll_round(frame, 1, context);
         self.send_exchange(parents[0], is_complete, is_request, context);
-        if has_enough(&self.timer) {
+        if has_enough(&self.timer) && (!is_chosen || is_complete) {
             parents.into_iter().flatten().for_each(|parent| self.cast_votes(parent, context));
         }
         self.commands.bind_discrete_command(context);

@@ -6,11 +6,18 @@ use gerrow_record::{Frame, Process};
 use crate::keys::KeyRing;
 use crate::message::Sample;
 
+/// Longer than a queue in the network lasts.
+const LATE_SENSOR_FRAMES: u64 = 25;
+
 /// A set of sensors: bit N stands for `sensor:N`.
 pub type SensorMask = u8;
 
 pub fn create_mask(contains: impl Fn(usize) -> bool) -> SensorMask {
     (0..3).map(|sensor| u8::from(contains(sensor)) << sensor).sum()
+}
+
+pub fn iter_sensors(mask: SensorMask) -> impl Iterator<Item = Process> {
+    (0..3).filter(move |sensor| mask & (1 << sensor) != 0).map(|sensor| Process::SENSORS[sensor])
 }
 
 #[derive(Clone, Debug, Default, Hash)]
@@ -22,6 +29,7 @@ pub struct SampleSet {
     /// What each peer last said that it holds.
     peer_reports: [Option<Samples>; 3],
     last_heard: [Frame; 3],
+    last_timely: [Frame; 3],
     follows_conflict: bool,
 }
 
@@ -33,6 +41,7 @@ impl SampleSet {
         *self = Self {
             frame,
             last_heard: self.last_heard,
+            last_timely: self.last_timely,
             follows_conflict: self.get_conflicting_mask() != 0,
             ..Self::default()
         };
@@ -77,6 +86,17 @@ impl SampleSet {
         create_mask(|sensor| {
             self.frame <= self.last_heard[sensor] + 1 || parent_samples.is_none_or(|samples| samples[sensor].is_some())
         })
+    }
+
+    /// Returns the sensors of which no sample has come in time for a while, as if their clocks were behind.
+    pub fn take_late_mask(&mut self) -> SensorMask {
+        let mask = create_mask(|sensor| self.last_timely[sensor].0.abs_diff(self.frame.0) > LATE_SENSOR_FRAMES);
+        (0..3).filter(|sensor| mask & (1 << sensor) != 0).for_each(|sensor| self.mark_timely(sensor));
+        mask
+    }
+
+    pub fn mark_timely(&mut self, sensor: usize) {
+        self.last_timely[sensor] = self.frame;
     }
 
     /// Returns the sensors whose sample came only through a peer.

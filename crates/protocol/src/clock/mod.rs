@@ -182,11 +182,9 @@ impl FrameClock {
         self.time.convert_deadline(self.expected_wakeup_ns)
     }
 
-    /// Returns whether a datagram whose send time is `lead_ns` ahead suggests that its sender's clock or this one is
-    /// wrong. Only one that `is_awaited` can be too old, since the others may wait in a queue.
-    pub fn is_implausible(&self, lead_ns: i64, is_awaited: bool) -> bool {
-        let is_too_old = is_awaited && lead_ns < -self.get_round_trip_ns() - CLUSTER_RADIUS_NS;
-        self.is_synchronized() && (lead_ns > self.get_round_trip_ns() / 4 + MILLISECOND_NS || is_too_old)
+    /// Returns whether a datagram whose send time is `lead_ns` ahead proves that its sender's clock or this one is wrong.
+    pub fn is_from_future(&self, lead_ns: i64) -> bool {
+        self.is_synchronized() && lead_ns > self.get_round_trip_ns() / 4 + MILLISECOND_NS
     }
 
     /// Starts a round soon. Returns false if an earlier hint is still waiting for one.
@@ -210,7 +208,7 @@ impl FrameClock {
 
     /// A computer that is starting, or has found no time among the computers, also asks the sensors and actuators.
     fn asks_followers(&self) -> bool {
-        let is_repeated = self.round.as_ref().is_some_and(|round| round.attempt_count > 1);
+        let is_repeated = self.round.as_ref().is_some_and(|round| round.attempt_count > 2);
         self.process.is_computer() && (is_repeated || !self.is_synchronized())
     }
 
@@ -243,14 +241,8 @@ impl FrameClock {
     /// Completes a round, or starts a round or its next attempt.
     pub fn poll_round(&mut self, outbox: &mut Outbox) -> Option<ClockOutput> {
         let now_ns = self.get_now_ns();
-        if let Some(bounds) = self.take_readings().and_then(|readings| self.find_bounds(readings)) {
-            let correction_ns = bounds.compute_correction_ns(self.get_round_trip_ns());
-            return match self.process.get_role() {
-                Role::Sensor(_) => {
-                    self.apply_correction(correction_ns.min(bounds.lower_ns + MAX_SENSOR_LEAD_NS), outbox)
-                }
-                _ => self.apply_correction(correction_ns, outbox),
-            };
+        if let Some(correction_ns) = self.evaluate_round() {
+            return self.apply_correction(correction_ns, outbox);
         }
         if now_ns < self.get_timer_ns() {
             return None;
@@ -268,8 +260,8 @@ impl FrameClock {
         Some(ClockOutput::Probe(now_ns as u64 ^ self.nonce_mask))
     }
 
-    /// Returns the round's readings once all are in or overdue, unless they are unusually wide.
-    fn take_readings(&mut self) -> Option<Readings> {
+    /// Returns the correction once the round's readings are all in or overdue, if they suffice.
+    fn evaluate_round(&mut self) -> Option<i64> {
         let evaluation_ns = self.round.as_ref()?.evaluation_ns?;
         let (now_ns, witness_count) = (self.get_now_ns(), self.iter_witnesses().count());
         let round = self.round.as_mut()?;
@@ -281,13 +273,20 @@ impl FrameClock {
         readings.sort_by_key(Reading::get_width_ns);
         let (width_ns, typical_ns) = (readings.get(1)?.get_width_ns(), self.round_trip_ns + MILLISECOND_NS);
         self.round_trip_ns = width_ns.min(typical_ns);
+        let bounds = self.find_bounds(readings)?;
+        let correction_ns = bounds.compute_correction_ns(self.get_round_trip_ns());
+        if correction_ns == 0 && self.is_verified() {
+            return Some(0);
+        }
         if width_ns > 2 * typical_ns {
+            let round = self.round.as_mut()?;
             // A pause widens the readings at one end, and would leave the clock off by up to that much (P4).
             *round = Round { started_ns: now_ns, attempt_count: round.attempt_count - 1, ..Round::default() };
             self.timer_ns = now_ns;
             return None;
         }
-        Some(readings)
+        let is_sensor = matches!(self.process.get_role(), Role::Sensor(_));
+        Some(if is_sensor { correction_ns.min(bounds.lower_ns + MAX_SENSOR_LEAD_NS) } else { correction_ns })
     }
 
     fn find_bounds(&self, mut readings: Readings) -> Option<Bounds> {
