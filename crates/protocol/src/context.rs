@@ -3,7 +3,7 @@
 use gerrow_record::{Event, Frame, Note, Process, Topology};
 
 use crate::clock::FrameClock;
-use crate::config::{BootId, Tuning};
+use crate::config::{BootId, MAX_CLOCK_LEAD_NS, Tuning};
 use crate::keys::KeyRing;
 use crate::message::{LogEntry, Message};
 use crate::node::{Outbox, TrafficClass};
@@ -65,6 +65,11 @@ impl<'a> Context<'a> {
 
     pub fn get_process(&self) -> Process {
         self.get_keys().get_process()
+    }
+
+    /// Returns whether the clock of the message's sender is further ahead of this one than a healthy clock can be.
+    pub fn is_sender_ahead(&self) -> bool {
+        self.sender_lead_ns > self.get_clock().get_round_trip_ns() + MAX_CLOCK_LEAD_NS
     }
 
     pub fn get_topology(&self) -> Topology {

@@ -29,7 +29,7 @@ use parent::{Parent, ParentTracker};
 use samples::{SampleSet, create_mask, iter_sensors};
 use states::Computed;
 
-use crate::config::MAX_CLOCK_LEAD_NS;
+use crate::config::{MAX_CLOCK_LEAD_NS, MAX_HOP_DELAY_NS};
 use crate::context::Context;
 use crate::frame_sets::RecentFrames;
 use crate::message::{Exchange, FrameInputs, MAX_VOTES_PER_FRAME, Message, Proof, RoleReport, SignedCommand, Vote};
@@ -54,6 +54,7 @@ pub struct Channel {
     index: usize,
     law: Arc<dyn Law>,
     frame: Frame,
+    jump_count: u8,
     samples: SampleSet,
     parents: ParentTracker,
     commands: CommandQueue,
@@ -74,6 +75,7 @@ impl Channel {
             index,
             law,
             frame: Frame(0),
+            jump_count: 0,
             samples: SampleSet::default(),
             parents: ParentTracker::default(),
             commands: CommandQueue::default(),
@@ -91,7 +93,9 @@ impl Channel {
     fn advance_frame(&mut self, message_frame: Frame, context: &mut Context) {
         let upcoming = Frame::from_time_ns(context.get_clock().get_frame_time_ns() + MAX_CLOCK_LEAD_NS);
         let frame = if [message_frame, self.frame].contains(&upcoming) { upcoming } else { context.get_frame() };
-        if frame == self.frame {
+        // P4: by the new time, what came before a jump of the clock may have preceded its frame.
+        let jump_count = context.get_clock().get_jump_count();
+        if (frame, jump_count) == (self.frame, std::mem::replace(&mut self.jump_count, jump_count)) {
             return;
         }
         if self.samples.get_relayed_mask() != 0 {
@@ -269,7 +273,7 @@ impl Hash for Channel {
 impl Machine for Channel {
     fn handle_message(&mut self, sender: Process, message: Message, context: &mut Context) {
         match (sender.get_role(), message) {
-            (Role::Sensor(sensor), Message::Sample(sample)) => {
+            (Role::Sensor(sensor), Message::Sample(sample)) if !context.is_sender_ahead() => {
                 self.advance_frame(sample.frame, context);
                 self.samples.add_direct_sample(sensor, sample);
                 if context.sender_lead_ns >= -MAX_HOP_DELAY_NS {
@@ -310,8 +314,8 @@ impl Machine for Channel {
     fn poll(&mut self, context: &mut Context) {
         self.advance_frame(self.frame, context);
         let (frame, held) = (self.frame, self.samples.get_held_mask());
-        let parents = self.parents.list_parents(frame, context);
-        let parent_samples = parents[0].and_then(|parent| Some(&self.parents.get_base(parent)?.record?.inputs.samples));
+        let parent = self.parents.find_parent(frame, context);
+        let parent_samples = parent.and_then(|parent| Some(&self.parents.get_base(parent)?.record?.inputs.samples));
         let is_complete = held != 0 && self.samples.get_expected_mask(parent_samples) & !held == 0;
         let repair_round = self.parents.lanes.get_repair_round(frame);
         if std::mem::replace(&mut self.last_repair_round, repair_round) < repair_round {
@@ -324,9 +328,9 @@ impl Machine for Channel {
             |timer: &RoundTimer| is_complete || held.count_ones() >= min_count && timer.get_round(frame) > 1;
         let is_request =
             held != 0 && !is_chosen && !has_enough(&self.timer) && self.timer.poll_round(frame, 1, context);
-        self.send_exchange(parents[0], is_complete, is_request, context);
-        if has_enough(&self.timer) && (!is_chosen || is_complete) {
-            parents.into_iter().flatten().for_each(|parent| self.cast_votes(parent, context));
+        self.send_exchange(parent, is_complete, is_request, context);
+        if let Some(parent) = parent.filter(|_| is_complete || !is_chosen && has_enough(&self.timer)) {
+            self.cast_votes(parent, context);
         }
         self.commands.bind_discrete_command(context);
         self.parents.request_status(frame, context);

@@ -5,7 +5,7 @@
 //! and never a wrong output.
 
 use gerrow_law::Law;
-use gerrow_record::{Digest, FRAME_NS, Frame, Note, Process};
+use gerrow_record::{Digest, Frame, Note, Process};
 
 use super::states::{Base, Computed, MAX_PARENT_AGE_FRAMES, StateCache};
 use super::transfer::Transfer;
@@ -30,6 +30,7 @@ pub struct ParentTracker {
     own_votes: [Option<(Frame, Digest)>; 2],
     /// The frame of each peer's latest exchange and the parent that it named; `None` if that could not be recomputed.
     peer_parents: [Option<(Frame, Option<Digest>)>; 3],
+    peer_parent_frame: Frame,
     transfer: Option<Box<Transfer>>,
     /// The frame of the latest status request.
     last_request: Option<Frame>,
@@ -70,7 +71,7 @@ impl ParentTracker {
             context.record_note(Note::ParentRecomputed);
             digest = self.states.find_digest(parent);
         }
-        self.peer_parents[peer] = Some((frame, digest));
+        (self.peer_parents[peer], self.peer_parent_frame) = (Some((frame, digest)), parent.frame);
     }
 
     pub fn handle_chunk(&mut self, peer: usize, chunk: &StateChunk, law: &dyn Law, context: &mut Context) {
@@ -90,16 +91,17 @@ impl ParentTracker {
         }
     }
 
-    /// Returns the parent that the channel assumes for `frame`, and another if a lane has named it. One lane of three may
-    /// merely be behind, so it takes a majority to end the assumption.
-    pub fn list_parents(&self, frame: Frame, context: &Context) -> [Option<Parent>; 2] {
-        let report_count = self.lanes.count_miss_reports();
-        if self.lanes.is_chosen(frame - 1) || report_count >= context.get_topology().get_lane_majority() {
-            return [self.get_stated_parent(frame), None];
+    /// Returns the parent for `frame`. One lane of three may merely be behind, so it takes a majority to end the assumption.
+    pub fn find_parent(&self, frame: Frame, context: &Context) -> Option<Parent> {
+        if self.is_parent_stated(frame, context) {
+            self.get_stated_parent(frame)
+        } else {
+            self.continue_from(self.guess_parent(frame)?)
         }
-        let assumed = self.guess_parent(frame).and_then(|guess| self.continue_from(guess));
-        let stated = self.get_stated_parent(frame).filter(|_| report_count > 0);
-        [assumed.or(stated), stated.filter(|_| assumed.is_some() && assumed != stated)]
+    }
+
+    fn is_parent_stated(&self, frame: Frame, context: &Context) -> bool {
+        self.lanes.is_chosen(frame - 1) || self.lanes.count_miss_reports() >= context.get_topology().get_lane_majority()
     }
 
     fn continue_from(&self, parent: &Computed) -> Option<Parent> {
@@ -127,15 +129,21 @@ impl ParentTracker {
         self.get_own_vote(frame - 1).or_else(|| self.states.find_computed(is_ordinary))
     }
 
-    /// Asks a majority of the lanes for their lock, if the parent of `frame` is in doubt.
+    /// Asks the lanes for their lock, if the parent of `frame` is in doubt.
     pub fn request_status(&mut self, frame: Frame, context: &mut Context) {
-        let is_in_doubt = !self.lanes.is_chosen(frame - 1)
-            && self.lanes.count_heard_since(frame) == 0
-            && self.get_own_vote(frame - 1).is_none_or(|vote| self.is_contradicted(vote, frame));
+        let is_in_doubt = match self.get_own_vote(frame - 1) {
+            // In a run of missed frames, only a peer can show that the news of its end was lost.
+            _ if self.is_parent_stated(frame, context) => {
+                !self.lanes.is_chosen(frame - 1) && self.peer_parent_frame + 1 == frame
+            }
+            Some(vote) => {
+                self.is_contradicted(vote, frame)
+                    || self.lanes.count_miss_reports() > 0 && self.lanes.get_repair_round(frame) > 0
+            }
+            None => true,
+        };
         if is_in_doubt && self.last_request.replace(frame) != Some(frame) && self.requests.admit_requests(1, frame) {
-            let topology = context.get_topology();
-            let lanes = &topology.get_lanes()[..topology.get_lane_majority()];
-            context.send_message(lanes.iter().copied(), &Message::StatusRequest);
+            context.send_message(context.get_topology().get_lanes().iter().copied(), &Message::StatusRequest);
         }
     }
 

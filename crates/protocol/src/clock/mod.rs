@@ -68,6 +68,7 @@ pub struct FrameClock {
     time: MonotonicTime,
     offset_ns: i64,
     state: State,
+    jump_count: u8,
     /// The frame that had begun, or was about to, when the clock last jumped back by less than a few frames.
     rewound_frame: Option<Frame>,
     expected_wakeup_ns: i64,
@@ -92,6 +93,7 @@ impl FrameClock {
             time: MonotonicTime::new(now_ns),
             offset_ns,
             state: State::Unset,
+            jump_count: 0,
             rewound_frame: None,
             expected_wakeup_ns: now_ns,
             round: None,
@@ -135,6 +137,11 @@ impl FrameClock {
 
     pub fn is_verified(&self) -> bool {
         self.state == State::Verified
+    }
+
+    /// Returns a number that changes at each jump.
+    pub fn get_jump_count(&self) -> u8 {
+        self.jump_count
     }
 
     pub fn has_stepped_back(&self) -> bool {
@@ -318,6 +325,7 @@ impl FrameClock {
         self.offset_ns += correction_ns;
         outbox.record_event(Event::Clock { frame_time_ns: self.get_frame_time_ns() });
         if is_jump {
+            self.jump_count = self.jump_count.wrapping_add(1);
             (self.next_hint_ns, self.hint_interval_ns) = (self.get_now_ns(), MIN_INTERVAL_NS);
             outbox.record_event(Event::Note { frame: self.get_frame(), note: Note::ClockJump });
         }

@@ -22,6 +22,7 @@ pub struct Controller {
     /// The votes of the last frame, since its third vote may still be queued, of this one, and of the next, since a
     /// channel's clock may be slightly ahead.
     tallies: [Tally; 3],
+    jump_count: u8,
     exclusions: Exclusions,
     /// `None` until a lane has been heard.
     is_active: Option<bool>,
@@ -34,6 +35,7 @@ impl Controller {
         Self {
             index,
             tallies: Default::default(),
+            jump_count: 0,
             exclusions: Exclusions::default(),
             is_active: None,
             lanes: LaneView::default(),
@@ -44,6 +46,11 @@ impl Controller {
     /// Judges the frames that are over, and starts the tallies around the current frame.
     fn advance_tallies(&mut self, context: &mut Context) {
         let frame = context.get_frame();
+        // P4: by the new time, what came before a jump of the clock may have preceded its frame.
+        let jump_count = context.get_clock().get_jump_count();
+        if std::mem::replace(&mut self.jump_count, jump_count) != jump_count {
+            self.tallies = Default::default();
+        }
         for frame in [frame - 1, frame, frame + 1] {
             let tally = &mut self.tallies[frame.0 as usize % 3];
             if tally.frame != frame {
@@ -130,7 +137,7 @@ impl Controller {
 impl Machine for Controller {
     fn handle_message(&mut self, sender: Process, message: Message, context: &mut Context) {
         match (sender.get_role(), message) {
-            (Role::Channel(channel), Message::Vote(vote)) => {
+            (Role::Channel(channel), Message::Vote(vote)) if !context.is_sender_ahead() => {
                 self.advance_tallies(context);
                 if let Some(tally) = self.tallies.iter_mut().find(|tally| tally.frame == vote.record.frame) {
                     tally.add_vote(channel, vote);

@@ -17,7 +17,7 @@ use setpoints::{Certainty, SetpointOutcomes};
 use storage::LockFile;
 
 use crate::SAFE_STATE_MISSED_FRAMES;
-use crate::config::{MAX_CLOCK_LEAD_NS, NodeConfig};
+use crate::config::NodeConfig;
 use crate::context::Context;
 use crate::frame_sets::DeliveryRuns;
 use crate::lane_view::REDUNDANT_FRAMES;
@@ -94,7 +94,7 @@ impl Lane {
             Err(Refusal::Starting)
         } else if frame < clock.get_frame() || frame <= self.outputs.get_marked_through() || clock.is_prolonged(frame) {
             Err(Refusal::Late)
-        } else if frame > clock.get_frame() || context.sender_lead_ns > clock.get_round_trip_ns() + MAX_CLOCK_LEAD_NS {
+        } else if frame > clock.get_frame() || context.is_sender_ahead() {
             // If the sender's clock is right and this one is behind, the deadline may have passed.
             Err(Refusal::Early)
         } else {
@@ -145,6 +145,7 @@ impl Lane {
         state.lock.into_iter().for_each(|lock| self.agreement.learn_chosen(lock));
         self.outputs.merge_tally(state.outputs);
         self.outputs.merge_applications(state.applied);
+        self.outputs.merge_confirmation(state.confirmed, state.confirmed_output);
         self.deliveries.merge_runs(state.deliveries);
         if let Some(accepted) = accepted.filter(|accepted| accepted.record.frame + 1 >= context.get_frame()) {
             let digest = accepted.digest;
@@ -185,6 +186,12 @@ impl Lane {
         })
     }
 
+    /// Sends the status to the channels too, which need a majority's word that a frame had no record.
+    fn announce_status(&self, context: &mut Context) {
+        let controllers = self.list_computers(context).filter(|computer| Process::CONTROLLERS.contains(computer));
+        context.send_message(Process::CHANNELS.into_iter().chain(controllers), &self.create_status(0, context));
+    }
+
     fn seal_lock(&self, context: &Context) -> Option<SealedLock> {
         Some(SealedLock::new(context.get_keys(), self.agreement.get_lock()?.clone(), self.outputs.tally))
     }
@@ -214,6 +221,8 @@ impl Lane {
             lock: self.agreement.get_lock().cloned(),
             accepted: self.agreement.get_accepted().cloned(),
             applied: self.outputs.applied,
+            confirmed: self.outputs.confirmed,
+            confirmed_output: self.outputs.confirmed_output,
             outputs: self.outputs.tally,
             deliveries: self.deliveries,
         };
@@ -221,12 +230,12 @@ impl Lane {
         context.send_message(receivers, &Message::LaneState(Box::new(state)));
     }
 
-    /// Tells the computers and the disk of a new lock. Returns whether there was one.
-    fn report_lock(&mut self, context: &mut Context) -> bool {
+    /// Tells the computers and the disk of a new lock.
+    fn report_lock(&mut self, context: &mut Context) {
         let current = (self.agreement.get_lock_frame(), self.deliveries.get_active_controller());
         let Some(CertifiedRecord { record, .. }) = self.agreement.get_lock().filter(|_| current.0 != self.reported.0)
         else {
-            return false;
+            return;
         };
         self.setpoints.observe_chosen(record);
         // After an ordinary frame each channel assumes, rightly, that its own vote was chosen. The periodic status
@@ -244,7 +253,6 @@ impl Lane {
             self.file.store_lock(&sealed, context.outbox);
         }
         self.reported = current;
-        true
     }
 
     fn compute_certainty(&self, context: &Context) -> Certainty {
@@ -261,11 +269,7 @@ impl Lane {
 
     fn confirm_setpoints(&mut self, context: &mut Context) {
         if let Some(lock) = self.agreement.get_lock() {
-            self.setpoints.confirm_executions(
-                &lock.record,
-                self.outputs.get_last_output().unwrap_or_default(),
-                context,
-            );
+            self.setpoints.confirm_executions(&lock.record, self.outputs.confirmed_output, context);
         }
     }
 
@@ -293,7 +297,7 @@ impl Lane {
         context.record_event(Event::HistoryJoined { history });
         context.endpoint.is_heartbeat_due = true;
         self.send_state(ProcessSet::LANES, false, context);
-        context.send_message(self.list_computers(context), &self.create_status(0, context));
+        self.announce_status(context);
         if let Some(CertifiedRecord { record, digest, .. }) = self.agreement.get_lock().cloned() {
             let FrameRecord { frame, output, setpoints, .. } = record;
             context.record_event(Event::Recovered { frame, digest, output, setpoints });
@@ -373,18 +377,21 @@ impl Machine for Lane {
         self.raise_clock_floor(context);
         if self.recovery.is_none() {
             self.announce_history(context);
-            let has_new_lock = self.report_lock(context);
+            self.report_lock(context);
+            let origins = self.agreement.get_lock().map(|lock| lock.record.setpoint_origins).unwrap_or_default();
+            let owes_receipt = origins
+                .iter()
+                .any(|origin| origin.frame.max(self.agreement.get_history()) > self.outputs.confirmed_output);
+            let has_confirmed = owes_receipt && self.outputs.confirm_application(context);
             let latest_frame = self.agreement.get_latest().map_or(Frame(0), |latest| latest.record.frame);
-            // A peer that has this lane's acceptance needs nothing more, unless it owes a receipt.
-            if std::mem::replace(&mut self.shared_frame, latest_frame) != latest_frame
-                || has_new_lock && self.setpoints.is_pending()
-            {
+            // A peer that has this lane's acceptance needs nothing more, unless a receipt is due.
+            if std::mem::replace(&mut self.shared_frame, latest_frame) != latest_frame || has_confirmed {
                 self.send_state(ProcessSet::LANES, false, context);
             }
             self.confirm_setpoints(context);
             if was_flying && has_missed && self.agreement.get_lock_frame() + 1 < context.get_frame() {
                 // The channels would build on their votes for the missed frame, and this frame would need a repair too.
-                context.send_message(self.list_computers(context), &self.create_status(0, context));
+                self.announce_status(context);
                 self.send_state(ProcessSet::LANES, true, context);
             }
             self.request_input(context);

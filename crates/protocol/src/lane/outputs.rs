@@ -15,6 +15,11 @@ pub struct Outputs {
     peers_applied: RecentFrames,
     /// `None` before the aircraft's first output.
     pub tally: Option<OutputTally>,
+    /// The latest application that certainly reached the device in time, and the latest for which a majority's did.
+    pub confirmed: Frame,
+    pub confirmed_output: Frame,
+    peers_confirmed: Frame,
+    applied_ns: i64,
     pub safe_state: bool,
     /// In how many frames since its last application this lane has run and marked a miss.
     observed_miss_count: u64,
@@ -51,9 +56,33 @@ impl Outputs {
     pub fn mark_applied(&mut self, frame: Frame, context: &mut Context) {
         (self.marked_through, self.observed_miss_count) = (Some(frame), 0);
         self.applied.insert_frame(frame);
+        self.applied_ns = context.get_now_ns();
         let is_majority = context.get_topology().get_lane_majority() == 1;
         self.merge_applications(if is_majority { self.applied } else { self.peers_applied });
         self.set_safe_state(frame, false, context);
+    }
+
+    /// The process can pause or die before it actuates, so only a later reading of the clock that is still inside the
+    /// frame confirms an application. Asks to be polled for that, and returns whether this call has confirmed one.
+    pub fn confirm_application(&mut self, context: &mut Context) -> bool {
+        let frame = self.applied.get_latest();
+        if frame == self.confirmed || frame != context.get_frame() || context.get_clock().is_prolonged(frame) {
+            return false;
+        }
+        if context.get_now_ns() == self.applied_ns {
+            context.wake_at(self.applied_ns);
+            return false;
+        }
+        self.confirmed = frame;
+        let is_majority = context.get_topology().get_lane_majority() == 1;
+        self.merge_confirmation(if is_majority { frame } else { Frame(0) }, Frame(0));
+        true
+    }
+
+    pub fn merge_confirmation(&mut self, peer_confirmed: Frame, confirmed_output: Frame) {
+        self.peers_confirmed = self.peers_confirmed.max(peer_confirmed);
+        let own_output = if self.peers_confirmed == self.confirmed { self.confirmed } else { Frame(0) };
+        self.confirmed_output = self.confirmed_output.max(confirmed_output).max(own_output);
     }
 
     /// Returns whether there was a frame to mark.

@@ -31,11 +31,6 @@ pub struct SetpointOutcomes {
 }
 
 impl SetpointOutcomes {
-    /// Returns whether a receipt waits for the news that a peer has applied a record.
-    pub fn is_pending(&self) -> bool {
-        !self.pending.is_empty()
-    }
-
     pub fn observe_chosen(&mut self, record: &FrameRecord) {
         if let Some(command) = &record.inputs.command {
             self.pending.retain(|(_, held)| held.body.sequence < command.body.sequence);
@@ -45,7 +40,7 @@ impl SetpointOutcomes {
 
     /// Takes the setpoints of `lock` as executed if they came in by `last_output`, from which `lock` descends.
     pub fn confirm_executions(&mut self, lock: &FrameRecord, last_output: Frame, context: &mut Context) {
-        if self.is_final && self.locked == lock.setpoint_sequences && !self.is_pending() {
+        if self.is_final && self.locked == lock.setpoint_sequences && self.pending.is_empty() {
             return;
         }
         (self.locked, self.is_final) = (lock.setpoint_sequences, false);

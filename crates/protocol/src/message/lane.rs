@@ -77,6 +77,9 @@ pub struct LaneState {
     pub accepted: Option<CertifiedRecord>,
     /// The frames that the sender applied to its device.
     pub applied: RecentFrames,
+    /// The latest of those that certainly reached the device in time, and the latest for which a majority's did.
+    pub confirmed: Frame,
+    pub confirmed_output: Frame,
     pub outputs: Option<OutputTally>,
     pub deliveries: DeliveryRuns,
 }
