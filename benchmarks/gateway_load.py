@@ -68,7 +68,8 @@ class Outcome:
 
 
 async def submit_command(replicas: list[Replica], aircraft: int, body: Json, attempt_timeout_s: float) -> Outcome:
-    start_unix_s, errors = time.time(), []
+    start_unix_s = time.time()
+    errors: list[str] = []
     body = body | {"id": uuid.uuid4().hex, "is_new_id": True}
     path = f"/v1/aircraft/{aircraft}/commands?wait_ms={round(attempt_timeout_s * 800)}"
     while True:

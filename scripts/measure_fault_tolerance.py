@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Measures the missed frames in simulation for each way in which one computer or sensor can fail.
 
-Each seed of a single fault is 100,000 aircraft-frames. Exit 1: a promise was violated, or the single faults together missed
-1 frame in a million or more, or one of them missed two frames in a row. The other cases are only reported.
+Each seed of a single fault is 100,000 aircraft-frames. Exit 1: a promise was violated, or the single faults together
+missed 1 frame in a million or more, or one of them missed two frames in a row. The other cases are only reported.
 """
 
 import argparse

@@ -21,6 +21,7 @@ pub use lane::{CertifiedRecord, LaneState, SealedLock, Status};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "a box would allocate in every frame")]
 pub enum Message {
     /// Sensor to channel.
     Sample(Sample),

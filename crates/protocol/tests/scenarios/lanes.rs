@@ -157,13 +157,10 @@ fn p2_setpoint_that_expires_in_the_safe_state_is_closed_only_on_the_word_of_ever
 
 #[test]
 fn p2_single_lane_that_crashes_settles_the_setpoint_in_flight() {
-    for missed_count in [0] {
-        let mut aircraft = Aircraft::start_flying();
-        aircraft.drop_packets(|packet| matches!(packet.message, Message::Delivery(_)));
-        aircraft.set_altitude("climb", 3500.0);
-        aircraft.run_frames(missed_count);
-        aircraft.clear_filters();
-        aircraft.restart_process(Process::SURFACES, Disk::Empty);
-        aircraft.wait_for_state("climb", CommandState::Executed, 5);
-    }
+    let mut aircraft = Aircraft::start_flying();
+    aircraft.drop_packets(|packet| matches!(packet.message, Message::Delivery(_)));
+    aircraft.set_altitude("climb", 3500.0);
+    aircraft.clear_filters();
+    aircraft.restart_process(Process::SURFACES, Disk::Empty);
+    aircraft.wait_for_state("climb", CommandState::Executed, 5);
 }
