@@ -25,7 +25,7 @@ levels were not tried. Aircraft share nothing, so a series for each also makes `
   second for each aircraft.
 - **A side index in place of a block index.** Reading one aircraft's 180 s takes tens of milliseconds, so `explain` only
   has to find the aircraft of an ID. Copying `submitted` and `signed` entries to a small file does that: 0.22 s on the
-  run above.
+  run above. It grew with the flight and could be lost, so version 2 [moved it into the blocks](record-coverage.md).
 - **Hosts are aligned by the median frame offset of their first 64 blocks.** Merging by each event's own frame number
   would let one stepped or lying clock hold back its host's whole stream.
 

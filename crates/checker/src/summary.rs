@@ -73,7 +73,11 @@ pub(crate) fn list_figures(report: &Report) -> Vec<(&'static str, String)> {
         ("stalls", join_items(stalls)),
         (
             "unverified",
-            join_counts(&[(frames.unchecked, "frames unrecorded"), (frames.not_recomputed, "outputs not recomputed")]),
+            join_counts(&[
+                (frames.unchecked, "frames unrecorded"),
+                (frames.not_recomputed, "outputs not recomputed"),
+                (commands.acknowledged.saturating_sub(commands.executed), "acknowledged without a recorded effect"),
+            ]),
         ),
         ("latency", format_latency(&report.frame_latency_us)),
         (

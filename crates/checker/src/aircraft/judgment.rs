@@ -5,7 +5,7 @@ use gerrow_record::{Digest, Event, FaultEvent, FaultPhase, Frame, GapCause, Note
 use super::AircraftChecker;
 use crate::Promise;
 use crate::clocks::judge_host_times;
-use crate::commands::{Effect, Ledger, MAX_EXECUTION_FRAMES};
+use crate::commands::{Effect, MAX_EXECUTION_FRAMES};
 use crate::context::Context;
 use crate::coverage::describe_cause;
 use crate::evidence::{Progress, Subject};

@@ -114,6 +114,7 @@ fn remove_nulls(value: &mut Value) {
 
 /// A topic's schema comes from its first message, which may lack fields that later ones have.
 fn add_optional_fields(example: &mut Value, law: &LawDescription) {
+    example["lane"] = 0.into();
     let sample = vec![0; law.sensor_fields.len()];
     let mut optional = match get_event_name(example) {
         "sample" => json!({"values": sample}),
