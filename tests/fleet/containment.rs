@@ -138,3 +138,11 @@ fn keygen_refuses_a_missing_secret_file() {
         run_gerrow(directory.path(), "keygen fleet.toml --output-directory new --secret-file keys/flet.secret", 2);
     assert!(output.contains("keys/flet.secret") && !directory.path().join("new").exists(), "{output}");
 }
+
+#[test]
+fn systemd_unit_overrides_the_defaults_that_leave_a_host_down() {
+    let unit = include_str!("../../deploy/gerrow.service");
+    for setting in ["StartLimitIntervalSec=0", "Restart=always", "OOMPolicy=continue"] {
+        assert!(unit.lines().any(|line| line == setting), "{setting}");
+    }
+}
