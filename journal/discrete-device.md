@@ -60,10 +60,30 @@ kept, stale, empty or damaged disk. External physics compared each effect with t
 | 1 | 92 | 6,585 | 6,544 | 0 | 0 | 1 |
 | 3 | 87 | 6,500 | 6,439 | 0 | 0 | 1 |
 
+## A single copy
+
+Without replicas, a starting airframe took its own disk for current. From a stale one it answered "not executed" for a
+release that the sensors had shown, and the client saw `lost`. An empty replica's reply counted as evidence too.
+
+| Option | Consequence |
+|---|---|
+| Trust a checkpoint that a clean stop wrote | A backup of a stopped fleet is exactly that. |
+| Compare with the actuator's log | It is on the same disk. |
+| Never trust a single copy | Safe, but after any restart of the device process, an idle actuator's boot is forgotten, and its next crash leaves `unknown`. |
+| Trust it if the supervisor's shared memory has no later revision | Chosen. That memory outlives the process and is on no disk. |
+
+## A kill between the write and the send
+
+The checkpoint and the request to external physics can't be atomic. We write to the page cache, check the deadline again,
+send, and then sync. A kill before the send delivered the effect after the restart, past its expiry, as `executed`.
+
+We had assumed that version 1 of the interface can't be asked what it has seen. It can: a request with an old step changes
+nothing, and the reply has the model's step. So the first write names the effect's step, and a second write after the send
+clears it. A restart that finds the step asks, and holds the physics until the result is synced, since a second kill would
+otherwise take the later steps for the effect's. Asking after every restart would save the second write, but a server that
+has restarted too can't answer, and each effect in progress would become `unknown`.
+
 ## What remains
 
-Version 1 of the external interface can't be asked what it has seen, so the checkpoint and the request can't be atomic.
-Syncing first leaves milliseconds in which a kill turns into a late effect after the restart. Sending first leaves a kill
-to forget an effect, exactly when an observer has just seen it. We write to the page cache, check the deadline again, send,
-and then sync. A kill in the system calls between that write and that send still delivers the effect after the restart,
-and it is reported as executed.
+A pause between the last reading of the clock and the `send` call still makes the request late. Only the physics could
+close that, and version 1 has no deadline.

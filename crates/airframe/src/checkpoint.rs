@@ -35,6 +35,8 @@ pub(crate) struct Checkpoint {
     /// Stays in its initial state with external physics.
     pub model: Model,
     pub devices: DiscreteMemory,
+    /// The step of the request that is about to carry the unconfirmed effect to external physics.
+    pub unsent_step: Option<u64>,
 }
 
 impl Checkpoint {
@@ -53,13 +55,6 @@ pub(crate) enum Slot {
     WriteAhead,
 }
 
-/// What a file held at the start.
-pub(crate) struct StoredCheckpoint {
-    pub newest: Option<Checkpoint>,
-    /// Whether a slot failed its checksum, so that `newest` may be stale.
-    pub is_damaged: bool,
-}
-
 #[derive(Clone, Debug)]
 pub(crate) struct CheckpointFile(pub PathBuf);
 
@@ -68,8 +63,9 @@ impl CheckpointFile {
         Self(data_directory.join(FILE_NAME))
     }
 
-    /// Fails only for a file of another format version. An unreadable file counts as damaged.
-    pub fn read_checkpoint(&self) -> anyhow::Result<StoredCheckpoint> {
+    /// Returns the newest valid slot. Fails only for a file of another format version.
+    /// An unreadable file counts as damaged.
+    pub fn read_checkpoint(&self) -> anyhow::Result<Option<Checkpoint>> {
         let (bytes, mut is_damaged) = match fs::read(&self.0) {
             Ok(bytes) => (bytes, false),
             Err(error) => (Vec::new(), error.kind() != ErrorKind::NotFound),
@@ -87,7 +83,7 @@ impl CheckpointFile {
                 Err(error) => print_warning!("warning: {path} is damaged, and cannot be renamed: {error}"),
             }
         }
-        Ok(StoredCheckpoint { newest: checkpoints.into_iter().max_by_key(Checkpoint::get_rank), is_damaged })
+        Ok(checkpoints.into_iter().max_by_key(Checkpoint::get_rank))
     }
 
     pub fn write_slot(&self, slot: Slot, checkpoint: &Checkpoint) -> io::Result<File> {

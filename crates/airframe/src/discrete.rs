@@ -135,6 +135,19 @@ impl DiscreteMemory {
         self.revision += 1;
     }
 
+    pub fn get_confirmed_effects(&self) -> Discretes {
+        self.effects_before.unwrap_or(self.effects)
+    }
+
+    /// Removes the unconfirmed execution. Its sequence number stays used, so it never starts again.
+    pub fn withdraw_effect(&mut self) {
+        if let Some(effects_before) = self.effects_before.take() {
+            self.effects = Discretes { effect_count: self.effects.effect_count, ..effects_before };
+            self.executions.pop_back();
+            self.revision += 1;
+        }
+    }
+
     fn get_last_sequence(&self, actuator: Process) -> Option<Sequence> {
         self.devices.get(&actuator).map(|device| device.executed_through).filter(|&sequence| sequence > Sequence(0))
     }

@@ -11,7 +11,7 @@ use crate::signals::{Controls, Discretes, Quantities};
 
 const INTERFACE_VERSION: u32 = 1;
 /// After this many unanswered frames, a discrete device starts nothing.
-const MAX_UNANSWERED_FRAMES: u64 = 3;
+pub(crate) const MAX_UNANSWERED_FRAMES: u64 = 3;
 /// After this long without a reply, the sensors fall silent and the aircraft enters the safe state.
 const REPLY_TIMEOUT_NS: i64 = 1_000_000_000;
 

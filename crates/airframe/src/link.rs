@@ -33,8 +33,10 @@ const SLOT_COUNT: u64 = 128;
 const SLOT_WORD_COUNT: usize = 5 + Controls::RANGES.len();
 const RING_WORD_COUNT: usize = RING_HEADER_WORD_COUNT + SLOT_COUNT as usize * SLOT_WORD_COUNT;
 
+const REVISION_INDEX: usize = QuantitiesMailbox::WORD_COUNT + Process::LANES.len() * RING_WORD_COUNT;
+
 /// The size of a link's memory.
-pub const LINK_BYTES: usize = 8 * (QuantitiesMailbox::WORD_COUNT + Process::LANES.len() * RING_WORD_COUNT);
+pub const LINK_BYTES: usize = 8 * (REVISION_INDEX + 1);
 
 /// What a lane's device finds in its ring.
 pub(crate) enum Arrival {
@@ -85,6 +87,15 @@ impl AirframeLink {
         let expiry_ns = now_ns + if quantities.is_some() { MAX_QUANTITIES_AGE_NS } else { 0 };
         let quantities = quantities.unwrap_or_default();
         self.get_mailbox().write_words([expiry_ns as u64].into_iter().chain(encode_fields(&quantities)));
+    }
+
+    /// Notes that a checkpoint below `revision` is stale. The supervisor keeps the link while the device process restarts.
+    pub(crate) fn write_revision(&self, revision: u64) {
+        self.memory[REVISION_INDEX].store(revision, Ordering::SeqCst);
+    }
+
+    pub(crate) fn read_revision(&self) -> Option<u64> {
+        Some(self.memory[REVISION_INDEX].load(Ordering::SeqCst)).filter(|&revision| revision > 0)
     }
 
     /// Removes the oldest output of `lane`.

@@ -1,36 +1,43 @@
 //! How a starting airframe catches up. It can't tell a stale disk from a good one, so it first asks the hosts that keep
-//! a replica of its checkpoint.
+//! a replica of its checkpoint. Without evidence that its checkpoint is current, its devices deny no earlier actuation.
 
-use crate::checkpoint::{Checkpoint, StoredCheckpoint};
+use crate::checkpoint::Checkpoint;
 
 /// The replicas are on the channels' hosts, so an aircraft that waits for all of them could hardly fly.
 const FIRST_REPLY_TIMEOUT_NS: i64 = 10_000_000_000;
 const OTHER_REPLIES_TIMEOUT_NS: i64 = 200_000_000;
 
 pub(crate) struct Recovery {
-    stored: StoredCheckpoint,
+    newest: Option<Checkpoint>,
     /// The hosts that have not replied.
     pub awaited_hosts: Vec<usize>,
-    has_reply: bool,
+    is_current: bool,
     deadline_ns: i64,
 }
 
 impl Recovery {
-    pub fn new(stored: StoredCheckpoint, replica_hosts: Vec<usize>, running_ns: i64) -> Self {
+    /// `last_revision` is that of the last effect or start, if the host's shared memory has outlived the process.
+    pub fn new(
+        stored: Option<Checkpoint>,
+        last_revision: Option<u64>,
+        replica_hosts: Vec<usize>,
+        running_ns: i64,
+    ) -> Self {
+        let is_current =
+            stored.as_ref().zip(last_revision).is_some_and(|(stored, last)| stored.devices.revision >= last);
         Self {
-            stored,
+            newest: stored,
             awaited_hosts: replica_hosts,
-            has_reply: false,
+            is_current,
             deadline_ns: running_ns + FIRST_REPLY_TIMEOUT_NS,
         }
     }
 
     pub fn handle_reply(&mut self, host_index: usize, replica: Option<Checkpoint>, running_ns: i64) {
         self.awaited_hosts.retain(|&awaited| awaited != host_index);
-        self.has_reply = true;
         self.deadline_ns = self.deadline_ns.min(running_ns + OTHER_REPLIES_TIMEOUT_NS);
-        self.stored.is_damaged &= replica.is_none();
-        self.stored.newest = replica.into_iter().chain(self.stored.newest.take()).max_by_key(Checkpoint::get_rank);
+        self.is_current |= replica.is_some();
+        self.newest = replica.into_iter().chain(self.newest.take()).max_by_key(Checkpoint::get_rank);
     }
 
     pub fn is_complete(&self, running_ns: i64) -> bool {
@@ -39,8 +46,8 @@ impl Recovery {
 
     /// Returns the newest checkpoint that any host has, or else `initial`.
     pub fn take_checkpoint(&mut self, initial: Checkpoint, unix_time_us: u64) -> Checkpoint {
-        let mut checkpoint = self.stored.newest.take().unwrap_or(initial);
-        if self.stored.is_damaged || !(self.has_reply || self.awaited_hosts.is_empty()) {
+        let mut checkpoint = self.newest.take().unwrap_or(initial);
+        if !self.is_current {
             checkpoint.devices.forget_boots();
         }
         // A replica that was away may have a higher revision, and must not replace this history when it returns.

@@ -65,9 +65,14 @@ impl ServedAircraft {
         let file = CheckpointFile::new(&placement.data_directory);
         let stored = file.read_checkpoint()?;
         let state = if airframe_host == own_index {
-            AirframeState::Recovering(Box::new(Recovery::new(stored, replica_hosts.clone(), io.running_ns)))
+            AirframeState::Recovering(Box::new(Recovery::new(
+                stored,
+                link.read_revision(),
+                replica_hosts.clone(),
+                io.running_ns,
+            )))
         } else {
-            AirframeState::Remote { replica: stored.newest.map(Box::new) }
+            AirframeState::Remote { replica: stored.map(Box::new) }
         };
         let local_lanes = (0..lanes.len()).filter(|&lane| placement.hosts[&lanes[lane]] == own_index).collect();
         let sensor_hosts = placement.list_hosts(&Process::SENSORS);
@@ -128,11 +133,17 @@ impl ServedAircraft {
 
     pub fn handle_request(&mut self, actuator: Process, request: &DiscreteRequest, io: &mut ProcessIo) {
         let AirframeState::Running(airframe) = &mut self.state else { return };
+        let (times_ns, mut actions) = ((io.now_ns, io.running_ns), std::mem::take(&mut io.actions));
         let write_ahead = |checkpoint: &Checkpoint| {
-            self.file.write_slot(Slot::WriteAhead, checkpoint).is_ok()
+            let is_written = self.file.write_slot(Slot::WriteAhead, checkpoint).is_ok();
+            self.link.write_revision(checkpoint.devices.revision);
+            io.queue_item(&self.replica_hosts, self.number, &Item::Checkpoint(Some(Box::new(checkpoint.clone()))));
+            io.flush_connections();
+            is_written
                 && matches!(&request.operation, DiscreteOperation::Execute(actuation) if read_monotonic_ns() < actuation.deadline_ns)
         };
-        airframe.handle_request((actuator, request), (io.now_ns, io.running_ns), write_ahead, &mut io.actions);
+        airframe.handle_request((actuator, request), times_ns, write_ahead, &mut actions);
+        io.actions = actions;
         self.perform_actions(io);
     }
 
@@ -185,6 +196,8 @@ impl ServedAircraft {
                 AirframeAction::PublishQuantities(quantities) => self.publish_quantities(quantities, io),
                 AirframeAction::RequestPhysics(request) => io.send_physics_request(&request),
                 AirframeAction::Reply(actuator, reply) => io.send_reply(self.number, actuator, reply),
+                // The synced write that follows reports a failing disk.
+                AirframeAction::WriteAhead(checkpoint) => _ = self.file.write_slot(Slot::WriteAhead, &checkpoint),
                 AirframeAction::Store { checkpoint, is_synced } => self.store_checkpoint(checkpoint, is_synced, io),
             }
         }
@@ -199,7 +212,8 @@ impl ServedAircraft {
     fn store_checkpoint(&self, checkpoint: Box<Checkpoint>, is_synced: bool, io: &mut ProcessIo) {
         io.queue_item(&self.replica_hosts, self.number, &Item::Checkpoint(Some(checkpoint.clone())));
         if is_synced {
-            // An effect must leave for the replicas before it leaves for the physics.
+            // A restart must find evidence of an effect that the sensors have shown.
+            self.link.write_revision(checkpoint.devices.revision);
             io.flush_connections();
         }
         self.queue_write(checkpoint, is_synced, io);

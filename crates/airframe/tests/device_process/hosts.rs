@@ -72,6 +72,11 @@ impl Host {
     /// Starts with new shared memory, as after a restart of the service.
     pub fn start_process(&mut self) {
         self.link = create_link();
+        self.resume_process();
+    }
+
+    /// Starts with the same shared memory, as under a running supervisor.
+    pub fn resume_process(&mut self) {
         let is_stopping = Arc::new(AtomicBool::new(false));
         let (config, link, ring, flag) =
             (self.config.clone(), self.link.clone(), self.ring.clone(), is_stopping.clone());

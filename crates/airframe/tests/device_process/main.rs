@@ -13,7 +13,7 @@ use gerrow_law::driver::ExecutionStatus::{Executed, Failed, InProgress, NotExecu
 use gerrow_law::driver::SensorDriver;
 use gerrow_record::CommandAction::{CutFuelValve, ReleaseCargo, RestartEngine};
 use gerrow_record::{Digest, Event, Frame};
-use hosts::{AIRCRAFT, AIRFRAME_HOST, start_hosts};
+use hosts::{AIRCRAFT, AIRFRAME_HOST, Host, start_hosts};
 use physics::start_physics;
 use serde_json::{Value, json};
 use wait::wait_until;
@@ -114,6 +114,24 @@ fn p2_device_that_lost_its_only_copy_does_not_deny_an_effect() {
     fs::remove_file(host.get_checkpoint_path()).unwrap();
     host.start_process();
     assert_eq!(host.start_actuator(ReleaseCargo).query_device(1, actuator.id.boot).status, Unknown);
+}
+
+#[test]
+fn p2_only_copy_settles_commands_if_it_is_current_and_denies_no_effect_if_it_is_stale() {
+    for restart_process in [Host::resume_process, Host::start_process] {
+        let [mut host] = start_hosts(None);
+        let (mut actuator, path) = (host.start_actuator(ReleaseCargo), host.get_checkpoint_path());
+        actuator.execute_command(1);
+        host.stop_process();
+        let stale_bytes = fs::read(&path).unwrap();
+        host.resume_process();
+        assert_eq!(host.start_actuator(ReleaseCargo).query_device(2, actuator.id.boot).status, NotExecuted);
+        assert!(matches!(actuator.execute_command(2), Executed { .. }));
+        host.stop_process();
+        fs::write(&path, stale_bytes).unwrap();
+        restart_process(&mut host);
+        assert_eq!(host.start_actuator(ReleaseCargo).query_device(2, actuator.id.boot).status, Unknown);
+    }
 }
 
 #[test]

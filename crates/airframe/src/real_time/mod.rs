@@ -10,7 +10,7 @@ use gerrow_record::{Event, FRAME_NS, Frame, Process};
 
 use crate::checkpoint::Checkpoint;
 use crate::discrete::{DiscreteDevices, DiscreteMemory};
-use crate::external::{ExternalPhysics, PhysicsReply, PhysicsRequest};
+use crate::external::{ExternalPhysics, MAX_UNANSWERED_FRAMES, PhysicsReply, PhysicsRequest};
 use crate::model::Model;
 use crate::noise::NoiseStream;
 use crate::signals::Quantities;
@@ -31,6 +31,8 @@ pub(crate) enum AirframeAction {
     PublishQuantities(Option<Quantities>),
     RequestPhysics(PhysicsRequest),
     Reply(Process, DiscreteReply),
+    /// Write the checkpoint where a restart finds it, before the next action.
+    WriteAhead(Box<Checkpoint>),
     /// Write the checkpoint and send it to the replicas. A synced write ends in [`RealTimeAirframe::handle_synced`].
     Store {
         checkpoint: Box<Checkpoint>,
@@ -58,6 +60,10 @@ pub(crate) struct RealTimeAirframe {
     surface: Surface,
     devices: DiscreteDevices,
     effect: Option<EffectState>,
+    /// As in [`Checkpoint`]. After a restart, it stays until the physics has shown whether it got that request.
+    unsent_step: Option<u64>,
+    /// Until that result is on the disk, requests have this step. The physics has passed it, and so only replies.
+    probe_step: Option<u64>,
     /// The revision that must be on the disk before an effect is confirmed.
     unsynced_revision: Option<u64>,
     /// The frame of the next step. `None` until the first output, while the aircraft is held.
@@ -70,7 +76,14 @@ impl Checkpoint {
     /// Returns the state of a new aircraft, in level flight at the law's initial setpoints.
     pub fn create_initial(law: &LawDescription, seed: u64, aircraft: u32) -> Self {
         let model = Model::new(NoiseStream::for_turbulence(seed, aircraft), &law.initial_setpoints);
-        Self { session: rand::random(), step: 0, is_final: true, model, devices: DiscreteMemory::default() }
+        Self {
+            session: rand::random(),
+            step: 0,
+            is_final: true,
+            model,
+            devices: DiscreteMemory::default(),
+            unsent_step: None,
+        }
     }
 }
 
@@ -81,7 +94,8 @@ impl RealTimeAirframe {
         external: Option<ExternalPhysics>,
         running_ns: i64,
     ) -> Self {
-        let Checkpoint { session, step, is_final, model, devices } = checkpoint;
+        let Checkpoint { session, step, is_final, model, devices, unsent_step } = checkpoint;
+        let unsent_step = unsent_step.filter(|_| external.is_some());
         let mut airframe = Self {
             session,
             step,
@@ -91,6 +105,8 @@ impl RealTimeAirframe {
             unsynced_revision: Some(devices.revision),
             devices: DiscreteDevices::new(devices, rand::random()),
             effect: None,
+            unsent_step,
+            probe_step: unsent_step.map(|step| step.saturating_sub(MAX_UNANSWERED_FRAMES + 1)),
             frame: None,
             next_step_ns: running_ns,
             next_checkpoint_ns: running_ns,
@@ -100,8 +116,8 @@ impl RealTimeAirframe {
     }
 
     pub fn create_checkpoint(&self, is_final: bool) -> Box<Checkpoint> {
-        let Self { session, step, model, .. } = *self;
-        Box::new(Checkpoint { session, step, is_final, model, devices: self.devices.memory.clone() })
+        let Self { session, step, model, unsent_step, .. } = *self;
+        Box::new(Checkpoint { session, step, is_final, model, devices: self.devices.memory.clone(), unsent_step })
     }
 
     /// Takes an output that the device of `lane` accepted.
@@ -132,14 +148,15 @@ impl RealTimeAirframe {
         &mut self,
         (actuator, request): (Process, &DiscreteRequest),
         (host_ns, running_ns): (i64, i64),
-        write_ahead: impl Fn(&Checkpoint) -> bool,
+        mut write_ahead: impl FnMut(&Checkpoint) -> bool,
         actions: &mut Vec<AirframeAction>,
     ) {
         let mut memory_before = self.devices.memory.clone();
         let is_physics_ready = self.external.as_ref().is_none_or(|physics| physics.is_ready(self.step, running_ns));
         let (reply, effect) = self.devices.handle_request(actuator, request, host_ns, is_physics_ready);
         if let Some(effect) = effect {
-            if self.external.is_some() && !write_ahead(&self.create_checkpoint(false)) {
+            let unsent = Checkpoint { unsent_step: Some(self.step + 1), ..*self.create_checkpoint(false) };
+            if self.external.is_some() && !write_ahead(&unsent) {
                 memory_before.revision = self.devices.memory.revision + 1;
                 self.devices.memory = memory_before;
                 write_ahead(&self.create_checkpoint(false));
@@ -154,6 +171,9 @@ impl RealTimeAirframe {
     }
 
     pub fn handle_physics_reply(&mut self, reply: &PhysicsReply, running_ns: i64, actions: &mut Vec<AirframeAction>) {
+        if let Some(probe_step) = self.probe_step {
+            return self.resolve_unsent_effect(probe_step, reply.step, actions);
+        }
         let Some(physics) = &mut self.external else { return };
         if reply.step > self.step {
             // The checkpoint was stale, and the server ignores requests until they pass its step.
@@ -169,14 +189,31 @@ impl RealTimeAirframe {
         }
     }
 
+    /// P3: an effect that the physics did not get before the restart is past its deadline, and must not be sent now.
+    fn resolve_unsent_effect(&mut self, probe_step: u64, physics_step: u64, actions: &mut Vec<AirframeAction>) {
+        let Some(unsent_step) = self.unsent_step.take() else { return };
+        let memory = &mut self.devices.memory;
+        if physics_step < unsent_step {
+            memory.withdraw_effect();
+        }
+        if physics_step <= probe_step {
+            // The physics may have restarted too, and forgotten the request.
+            memory.forget_boots();
+        }
+        memory.revision += 1;
+        self.unsynced_revision = Some(memory.revision);
+        self.store_checkpoint(actions);
+    }
+
     pub fn handle_synced(&mut self, revision: u64, actions: &mut Vec<AirframeAction>) {
         self.unsynced_revision.take_if(|unsynced_revision| revision >= *unsynced_revision);
+        self.probe_step.take_if(|_| self.unsent_step.is_none() && self.unsynced_revision.is_none());
         self.confirm_effect(actions);
     }
 
     /// Returns true if the external physics has just timed out.
     pub fn poll_timers(&mut self, running_ns: i64, actions: &mut Vec<AirframeAction>) -> bool {
-        if self.devices.has_unconfirmed_effect() && self.effect.is_none() {
+        if self.devices.has_unconfirmed_effect() && self.effect.is_none() && self.probe_step.is_none() {
             self.start_effect(actions);
         }
         if running_ns >= self.next_checkpoint_ns {
@@ -201,13 +238,20 @@ impl RealTimeAirframe {
     /// An effect gets a step of its own: a server acts only on a higher step, and its reply names nothing else.
     fn start_effect(&mut self, actions: &mut Vec<AirframeAction>) {
         self.advance_model(1);
-        self.effect = Some(match self.external {
-            Some(_) => EffectState::Requested { first_step: self.step },
-            None => EffectState::Answered { has_failed: false },
-        });
+        self.devices.memory.revision += 1;
         self.unsynced_revision = Some(self.devices.memory.revision);
-        self.store_checkpoint(actions);
-        self.publish_step(self.frame.unwrap_or_default(), actions);
+        let frame = self.frame.unwrap_or_default();
+        if self.external.is_some() {
+            self.effect = Some(EffectState::Requested { first_step: self.step });
+            // A checkpoint without `unsent_step` states that the request has left.
+            self.publish_step(frame, actions);
+            actions.push(AirframeAction::WriteAhead(self.create_checkpoint(false)));
+            self.store_checkpoint(actions);
+        } else {
+            self.effect = Some(EffectState::Answered { has_failed: false });
+            self.store_checkpoint(actions);
+            self.publish_step(frame, actions);
+        }
     }
 
     fn confirm_effect(&mut self, actions: &mut Vec<AirframeAction>) {
@@ -243,10 +287,14 @@ impl RealTimeAirframe {
 
     /// Publishes the result of the last steps, which had the controls of `frame`, or asks the external physics for it.
     fn publish_step(&self, frame: Frame, actions: &mut Vec<AirframeAction>) {
-        let (controls, effects) = (*self.surface.get_controls(frame), self.devices.memory.effects);
+        let (controls, memory) = (*self.surface.get_controls(frame), &self.devices.memory);
+        let (step, effects) = match self.probe_step {
+            Some(probe_step) => (probe_step, memory.get_confirmed_effects()),
+            None => (self.step, memory.effects),
+        };
         actions.push(match &self.external {
             Some(physics) => {
-                AirframeAction::RequestPhysics(physics.create_request(self.session, self.step, controls, effects))
+                AirframeAction::RequestPhysics(physics.create_request(self.session, step, controls, effects))
             }
             None => AirframeAction::PublishQuantities(Some(self.model.get_quantities())),
         });
@@ -254,103 +302,4 @@ impl RealTimeAirframe {
 }
 
 #[cfg(test)]
-mod tests {
-    use std::cell::RefCell;
-
-    use gerrow_law::create_reference_law;
-    use gerrow_law::driver::{DiscreteActuation, DiscreteOperation, ExecutionStatus, RequestId};
-    use gerrow_record::{Sequence, Topology};
-    use serde_json::json;
-
-    use super::*;
-    use crate::checkpoint::StoredCheckpoint;
-    use crate::recovery::Recovery;
-
-    fn create_checkpoint() -> Checkpoint {
-        Checkpoint::create_initial(create_reference_law().get_description(), 1, 0)
-    }
-
-    fn resume_airframe(checkpoint: Checkpoint) -> RealTimeAirframe {
-        let physics = ExternalPhysics::new(0, create_reference_law().get_description().initial_setpoints, 0);
-        RealTimeAirframe::resume_from(checkpoint, Surface::new(Topology::ONE_LANE, <_>::default()), Some(physics), 0)
-    }
-
-    fn answer_step(airframe: &mut RealTimeAirframe, step: u64) {
-        let reply = json!({"version": 1, "session": 0, "step": step, "quantities": Quantities::default()});
-        airframe.handle_physics_reply(&serde_json::from_value(reply).unwrap(), 0, &mut Vec::new());
-    }
-
-    fn create_request(number: u64, operation: DiscreteOperation) -> DiscreteRequest {
-        DiscreteRequest { id: RequestId { boot: [1; 8], number }, sequence: Sequence(5), operation }
-    }
-
-    fn query_device(airframe: &mut RealTimeAirframe, number: u64, actuated_through: u64) -> DiscreteReply {
-        let query = DiscreteOperation::Query { command_boot: [1; 8], actuated_through: Sequence(actuated_through) };
-        airframe.devices.handle_request(Process::CARGO, &create_request(number, query), 0, true).0
-    }
-
-    fn get_status(airframe: &mut RealTimeAirframe) -> ExecutionStatus {
-        query_device(airframe, 3, 5).status
-    }
-
-    /// Returns the airframe, its actions and the last checkpoint that it wrote ahead.
-    fn release_cargo(is_write_timely: bool) -> (RealTimeAirframe, Vec<AirframeAction>, Checkpoint) {
-        let (mut airframe, mut actions, written) =
-            (resume_airframe(create_checkpoint()), Vec::new(), RefCell::new(None));
-        answer_step(&mut airframe, 0);
-        let actuation = DiscreteActuation {
-            fencing_token: query_device(&mut airframe, 1, 0).fencing_token,
-            command_id: "drop".to_owned(),
-            action: "release-cargo".to_owned(),
-            bound_frame: Frame(1),
-            last_frame: Frame(1),
-            deadline_ns: 1,
-        };
-        let write_ahead = |checkpoint: &Checkpoint| {
-            written.replace(Some(checkpoint.clone()));
-            is_write_timely
-        };
-        let request = create_request(2, DiscreteOperation::Execute(actuation));
-        airframe.handle_request((Process::CARGO, &request), (0, 0), write_ahead, &mut actions);
-        (airframe, actions, written.take().unwrap())
-    }
-
-    #[test]
-    fn p3_effect_whose_deadline_passes_during_its_write_is_withdrawn_from_the_disk_too() {
-        let (mut airframe, actions, written) = release_cargo(false);
-        assert!(actions.is_empty(), "{actions:?}");
-        assert_eq!(get_status(&mut airframe), ExecutionStatus::NotExecuted);
-        assert_eq!(get_status(&mut resume_airframe(written)), ExecutionStatus::NotExecuted);
-    }
-
-    #[test]
-    fn p2_confirmation_needs_the_sync_and_the_physics_also_after_a_kill() {
-        for (is_killed, is_sync_first) in [(false, false), (false, true), (true, false), (true, true)] {
-            let (airframe, mut actions, written) = release_cargo(true);
-            let mut airframe = if is_killed { resume_airframe(written) } else { airframe };
-            airframe.poll_timers(0, &mut actions);
-            let (step, revision) = (airframe.step, airframe.devices.memory.revision);
-            answer_step(&mut airframe, step - 1);
-            airframe.handle_synced(revision - 1, &mut actions);
-            for is_sync in [is_sync_first, !is_sync_first] {
-                assert_eq!(get_status(&mut airframe), ExecutionStatus::InProgress);
-                if is_sync { airframe.handle_synced(revision, &mut actions) } else { answer_step(&mut airframe, step) }
-            }
-            assert!(matches!(get_status(&mut airframe), ExecutionStatus::Executed { .. }));
-            assert_eq!(airframe.devices.memory.effects.release_count, 1);
-        }
-    }
-
-    #[test]
-    fn p2_checkpoint_that_may_be_stale_denies_no_effect() {
-        let (_, _, checkpoint) = release_cargo(false);
-        for (is_damaged, silent_hosts, physics_step) in [(true, vec![], 0), (false, vec![1], 0), (false, vec![], 1000)]
-        {
-            let stored = StoredCheckpoint { newest: Some(checkpoint.clone()), is_damaged };
-            let mut airframe =
-                resume_airframe(Recovery::new(stored, silent_hosts, 0).take_checkpoint(create_checkpoint(), 0));
-            answer_step(&mut airframe, physics_step);
-            assert_eq!(get_status(&mut airframe), ExecutionStatus::Unknown);
-        }
-    }
-}
+mod tests;
