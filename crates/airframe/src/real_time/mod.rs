@@ -132,7 +132,9 @@ impl RealTimeAirframe {
             return;
         }
         let frame = self.frame.filter(|_| !self.surface.has_timed_out()).unwrap_or(output.frame);
-        // A longer gap without a timeout is a stall of this process, during which the physics stands still.
+        // P5: the timer runs late after a delayed output or a stall, so the gap may show only in the frame number.
+        actions.extend(self.surface.check_timeout(output.frame).map(AirframeAction::Record));
+        // A longer gap that the timer has missed is a stall of this process, during which the physics stands still.
         self.advance_frames(output.frame.count_since(frame).min(SAFE_STATE_MISSED_FRAMES), actions);
         self.frame = Some(frame.max(output.frame));
         actions.extend(self.surface.apply_output(output).map(AirframeAction::Record));

@@ -2,7 +2,7 @@ use std::cell::RefCell;
 
 use gerrow_law::create_reference_law;
 use gerrow_law::driver::{DiscreteActuation, DiscreteOperation, ExecutionStatus, RequestId};
-use gerrow_record::{Sequence, Topology};
+use gerrow_record::{Digest, Sequence, Topology};
 use serde_json::json;
 
 use super::*;
@@ -135,4 +135,18 @@ fn p2_checkpoint_denies_an_effect_only_with_evidence_that_it_is_current() {
         answer_step(&mut airframe, physics_step);
         assert_eq!(get_status(&mut airframe), expected, "{last_revision:?}");
     }
+}
+
+#[test]
+fn p5_gap_of_five_frames_enters_the_safe_output_also_before_the_timer_runs() {
+    let (mut airframe, mut actions) = (resume_airframe(create_checkpoint()), Vec::new());
+    for frame in [10, 15, 21, 100] {
+        let output = LaneOutput { frame: Frame(frame), digest: Digest::GENESIS, controls: <_>::default() };
+        airframe.handle_output(0, output, 0, &mut actions);
+    }
+    let changes = actions.iter().filter_map(|action| match action {
+        AirframeAction::Record(Event::SafeOutput { frame, entered }) => Some((frame.0, *entered)),
+        _ => None,
+    });
+    assert_eq!(changes.collect::<Vec<_>>(), [(10, false), (21, true), (21, false), (27, true), (100, false)]);
 }
