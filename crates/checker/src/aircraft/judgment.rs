@@ -219,7 +219,10 @@ impl AircraftChecker {
                 // A paused controller judges the frame's votes when it resumes, which can be long after the fault.
                 let was_paused = impairments.find_affected(&[Kind::Pause], time_ns..=time_ns).has_any(process);
                 let time_ns = if was_paused { *self.frames.get_span(*frame..*frame + 1).end() } else { time_ns };
-                let is_healthy = !impairments.find_affected(&[Kind::Byzantine], time_ns..=time_ns).has_any(*subject);
+                // A fault is recorded on its target's host, so a gap there can hide it.
+                let is_healthy = !impairments
+                    .find_affected(&[Kind::Byzantine, Kind::Unrecorded], time_ns..=time_ns)
+                    .has_any(*subject);
                 report.totals.exclusions += 1;
                 report.totals.healthy_channels_excluded += u64::from(is_healthy);
             }

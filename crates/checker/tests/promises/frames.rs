@@ -246,6 +246,8 @@ fn exclusion_of_a_channel_with_no_byzantine_fault_is_counted() {
     }
     let totals = flight.assert_clean().totals;
     assert_eq!((totals.exclusions, totals.healthy_channels_excluded), (2, 1));
+    add_gap(&mut flight, GapCause::HostDown, 1190..1210);
+    assert_eq!(flight.assert_clean().totals.healthy_channels_excluded, 0);
 }
 
 #[test]
