@@ -1,0 +1,23 @@
+# Damage in the gateway's journal
+
+**Problem.** One flipped bit made the gateway sign 875 m for a stored 3,500 m. SQLite has no checksums in its database file.
+
+| Option | Result |
+|---|---|
+| SQLite's `cksumvfs` | Not built: it covers every page, but is a C extension outside the bundled source, and needs `unsafe`. |
+| A hash of the file, written at each stop | Not built: there is none after a crash. |
+| A checksum in each row | Covers no index, and a damaged index makes a known ID look new. |
+| That, a second index for each absent ID, and a check of the whole file | Chosen. |
+
+The check compares the schema, each row's checksum and its indexed columns, and then runs `integrity_check`. For a million
+commands it took 14.8 s in the dev profile, so a start waits only 1 s for it. In the rest of that time, a damaged index other
+than the IDs' can go unnoticed. A test flips a bit in every header byte and in every 61st byte after it: each flip is detected,
+or changes no command that is read back. The version is stored twice, since a flipped one looked like a newer format.
+
+**Repair.** An empty journal would cost a single gateway its operators' names and its superseded setpoints for one bit. So
+the intact rows go into a new file, as in the migration from version 1. That file gets a log position below any group's, and
+`complete_through` 0. The existing paths then fill it: a copy from the leader, or the import from the aircraft. Damage that a
+running gateway finds takes the same path through a restart. A rebuild holds all rows in memory.
+
+**Not covered.** SQLite takes a damaged frame of its write-ahead log for the log's end. The disk is then stale, which every
+start assumes, but no message names it. A version 1 row has no checksum, so the migration finds only rows that don't decode.
