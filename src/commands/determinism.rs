@@ -1,4 +1,4 @@
-//! `gerrow determinism`: flies the law in two processes and compares every frame, bit for bit.
+//! `gerrow determinism`: flies the law in two processes and on several threads, and compares every frame, bit for bit.
 
 use std::io::{BufReader, BufWriter, Read, Write};
 use std::path::PathBuf;
@@ -6,7 +6,7 @@ use std::process::{Command, ExitCode, Stdio};
 use std::sync::Arc;
 
 use anyhow::Context;
-use gerrow_airframe::{TraceFrame, TraceRecorder};
+use gerrow_airframe::{TraceFrame, TraceRecorder, find_concurrent_difference};
 use gerrow_law::Law;
 use gerrow_runtime::print_line;
 
@@ -52,6 +52,11 @@ pub fn run_command(arguments: Arguments, law: &Arc<dyn Law>) -> anyhow::Result<E
     let title = format!("{} version {}", description.name, description.version);
     if let Some(failure) = failure? {
         print_line!("{title}: {failure}");
+        return Ok(ExitCode::FAILURE);
+    }
+    if let Some(difference) = find_concurrent_difference(&**law, seed)? {
+        print_line!("{title}: calls on several threads interfere: {difference}");
+        print_line!("a law that works on global variables must set HAS_GLOBAL_STATE");
         return Ok(ExitCode::FAILURE);
     }
     let durations = &mut recorder.step_durations;

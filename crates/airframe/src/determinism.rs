@@ -1,6 +1,8 @@
 //! A law's trace over a seeded flight, and the first difference between two traces.
 
 use std::io::{Read, Write};
+use std::sync::Barrier;
+use std::thread;
 use std::time::{Duration, Instant};
 
 use gerrow_law::{Law, LawError, Samples, Setpoints, Values};
@@ -18,6 +20,11 @@ const TRACE_VERSION: u32 = 1;
 const COMMAND_PROBABILITY: f64 = 0.002;
 const RESET_PROBABILITY: f64 = 0.0002;
 const ABSENCE_PROBABILITY: f64 = 0.02;
+
+const THREAD_COUNT: u64 = 4;
+const CONCURRENT_FRAME_COUNT: usize = 500;
+/// On one core, calls overlap only when a thread is preempted in one, which takes many time slices.
+const CONCURRENT_DURATION: Duration = Duration::from_secs(2);
 
 /// What a law computed in one frame.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -168,4 +175,29 @@ impl<'a> TraceRecorder<'a> {
             None => self.airframe.apply_action(self.frame, action),
         }
     }
+}
+
+/// Flies several aircraft in turn, and then repeatedly on one thread each. Describes a frame that differs.
+pub fn find_concurrent_difference(law: &dyn Law, seed: u64) -> anyhow::Result<Option<String>> {
+    let record_trace = |index: u64| {
+        let mut recorder = TraceRecorder::new(law, seed.wrapping_add(index), false)?;
+        anyhow::Ok((0..CONCURRENT_FRAME_COUNT).map(move |_| recorder.record_frame()))
+    };
+    let traces = (0..THREAD_COUNT).map(|index| Ok((index, record_trace(index)?.collect())));
+    let traces: Vec<(u64, Vec<_>)> = traces.collect::<anyhow::Result<_>>()?;
+    let barrier = Barrier::new(traces.len());
+    let compare_flights = |(index, expected): &(u64, Vec<TraceFrame>)| {
+        barrier.wait();
+        let (start, mut difference) = (Instant::now(), None);
+        while difference.is_none() && start.elapsed() < CONCURRENT_DURATION {
+            let mut frames = expected.iter().zip(record_trace(*index)?);
+            difference = frames.find_map(|(expected, actual)| expected.describe_difference(&actual, law));
+        }
+        Ok(difference)
+    };
+    thread::scope(|scope| {
+        let threads: Vec<_> = traces.iter().map(|trace| scope.spawn(|| compare_flights(trace))).collect();
+        let mut results = threads.into_iter().map(|thread| thread.join().expect("the law's panics are caught"));
+        results.find_map(Result::transpose).transpose()
+    })
 }

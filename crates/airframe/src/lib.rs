@@ -23,7 +23,7 @@ mod signals;
 mod simulated;
 mod surface;
 
-pub use determinism::{TraceFrame, TraceRecorder};
+pub use determinism::{TraceFrame, TraceRecorder, find_concurrent_difference};
 pub use discrete_driver::{DiscreteDriverConfig, UdpDiscreteDriver};
 pub use link::{AirframeLink, LINK_BYTES};
 pub use network::DeviceKey;

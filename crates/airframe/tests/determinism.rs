@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::sync::atomic::{AtomicU32, Ordering};
 
-use gerrow_airframe::{TraceFrame, TraceRecorder};
+use gerrow_airframe::{TraceFrame, TraceRecorder, find_concurrent_difference};
 use gerrow_law::{Autopilot, AutopilotOutput, AutopilotSensors, ControlLaw, SensorFlags, Setpoints, create_law};
 use serde::{Deserialize, Serialize};
 
@@ -84,4 +84,36 @@ fn state_field_is_named() {
 fn hash_map_order_is_detected() {
     let (frame, text) = find_difference(|state, _, _| state.table.extend((0..50).map(|key| (key, 0)))).unwrap();
     assert!(frame == 70 && text.contains("HashMap"), "frame {frame}: {text}");
+}
+
+/// Copies its state through one shared variable.
+#[derive(Default)]
+struct GlobalLaw<const IS_DECLARED: bool>(AtomicU32);
+
+impl<const IS_DECLARED: bool> ControlLaw for GlobalLaw<IS_DECLARED> {
+    const NAME: &'static str = "global";
+    const VERSION: u32 = 1;
+    const SAFE_OUTPUT: AutopilotOutput = Autopilot::SAFE_OUTPUT;
+    const INITIAL_SETPOINTS: Setpoints = Autopilot::INITIAL_SETPOINTS;
+    const HAS_GLOBAL_STATE: bool = IS_DECLARED;
+    type State = u32;
+    type Sensors = AutopilotSensors;
+    type Output = AutopilotOutput;
+
+    fn initialize_state(&self, _: &AutopilotOutput, _: &Setpoints) -> u32 {
+        0
+    }
+
+    fn compute_output(&self, state: &mut u32, _: &AutopilotSensors, _: SensorFlags, _: &Setpoints) -> AutopilotOutput {
+        self.0.store(*state, Ordering::Relaxed);
+        std::thread::sleep(std::time::Duration::from_micros(1));
+        *state = self.0.load(Ordering::Relaxed) + 1;
+        Self::SAFE_OUTPUT
+    }
+}
+
+#[test]
+fn global_state_is_detected_unless_it_is_declared() {
+    assert!(find_concurrent_difference(&*create_law(GlobalLaw::<false>::default()), 1).unwrap().is_some());
+    assert_eq!(find_concurrent_difference(&*create_law(GlobalLaw::<true>::default()), 1).unwrap(), None);
 }

@@ -1,7 +1,7 @@
 //! The trait that users implement, and its adapter to the byte-level [`Law`].
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, PoisonError};
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -26,6 +26,9 @@ pub trait ControlLaw: Send + Sync + 'static {
     const INITIAL_SETPOINTS: Setpoints;
     /// The setpoints that the law flies. The gateway refuses the others.
     const ENVELOPE: Envelope = Envelope::WIDEST;
+    /// Set it if the methods copy `State` into global variables and back, as generated C needs. A process then makes one
+    /// call at a time.
+    const HAS_GLOBAL_STATE: bool = false;
 
     /// Everything that the law keeps between frames, at most [`MAX_LAW_STATE_BYTES`] when serialized.
     type State: Serialize + DeserializeOwned;
@@ -81,8 +84,9 @@ impl<L: ControlLaw> Law for Adapter<L> {
             LawError::Failed(format!("last_output has {} fields; expected {expected_count}", last_output.len()))
         })?;
         contain_panic(|| {
+            let law_state = call_law::<L, _>(|| self.law.initialize_state(&last_output, setpoints));
             let mut state = Vec::new();
-            encode_state(&Selector::default(), &self.law.initialize_state(&last_output, setpoints), &mut state)?;
+            encode_state(&Selector::default(), &law_state, &mut state)?;
             Ok(state)
         })
     }
@@ -98,7 +102,9 @@ impl<L: ControlLaw> Law for Adapter<L> {
             let (mut selector, mut law_state) = decode_state::<L::State>(state)?;
             let (sensors, sensor_flags) =
                 selector.select_values(samples, self.description.selection_version).ok_or(LawError::NoValidSample)?;
-            let output = validate_output(&self.law.compute_output(&mut law_state, &sensors, sensor_flags, setpoints))?;
+            let output =
+                call_law::<L, _>(|| self.law.compute_output(&mut law_state, &sensors, sensor_flags, setpoints));
+            let output = validate_output(&output)?;
             encode_state(&selector, &law_state, next_state)?;
             Ok(Step { output, sensor_flags })
         })
@@ -113,6 +119,14 @@ impl<L: ControlLaw> Law for Adapter<L> {
         let description = LawDescription { selection_version, ..self.description.clone() };
         (selection_version <= SELECTION_VERSION).then(|| Arc::new(Self { law: self.law.clone(), description }) as _)
     }
+}
+
+/// The simulator and the checker call one law from many threads.
+fn call_law<L: ControlLaw, T>(call: impl FnOnce() -> T) -> T {
+    static GLOBAL_STATE: Mutex<()> = Mutex::new(());
+    // Each call first overwrites what a panic may have left.
+    let _guard = L::HAS_GLOBAL_STATE.then(|| GLOBAL_STATE.lock().unwrap_or_else(PoisonError::into_inner));
+    call()
 }
 
 /// Identical channels would all abort on the same input, so a panic must cost only its frame.
