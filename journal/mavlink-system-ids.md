@@ -15,6 +15,11 @@ Signing needs nothing more, since each port has its own key. Without it, the fir
 that neither executes; executing the first would release an arbitrary one of the two. Copies are compared by content and
 not by bytes, because a retransmission has another sequence number and may be the only copy that reaches the second port.
 
+**Replicas.** The recent commands were first kept in memory, so copies that reached two replicas both executed. Requiring a
+signing key would have excluded MAVSDK's Python API. They are now a replicated value for each system ID, changed by
+compare-and-swap, which costs those aircraft's commands one more commit. The source IP address is no longer compared, since
+it can differ between a client's links.
+
 **Acknowledgements.** A `COMMAND_ACK` names only the `MAV_CMD`. A denial was sent at once and overtook the `ACCEPTED` of the
 command before it, so the client swapped their results. Replies now wait in order for each client and `MAV_CMD`. One queue
 for a whole client would hold a fuel cut's acknowledgement behind a cargo release for up to 15 s.

@@ -6,8 +6,11 @@ import random
 import shutil
 import socket
 import subprocess
+import time
+import urllib.request
 from collections.abc import Iterator
 from pathlib import Path
+from typing import Any
 
 import pytest
 from pymavlink import mavutil
@@ -19,7 +22,7 @@ BINARY = os.environ["GERROW_BINARY"]
 
 
 class Group:
-    def __init__(self, directory: Path) -> None:
+    def __init__(self, directory: Path, aircraft_count: int = 1) -> None:
         self.directory = directory
         prefix = f"127.{random.randint(1, 250)}.{random.randint(1, 250)}"
         self.hosts = [f"{prefix}.{index + 1}" for index in range(3)]
@@ -28,7 +31,7 @@ class Group:
         self.supervisors: dict[int, subprocess.Popen[bytes]] = {}
         (directory / "fleet.toml").write_text(f"""
             version = 2
-            aircraft = 1
+            aircraft = {aircraft_count}
             hosts = ["{prefix}.4"]
             gateway_hosts = {json.dumps(self.hosts)}
             [[gateway]]
@@ -58,8 +61,12 @@ class Group:
 
         wait_until(has_text, f"{expected_text!r} from replica {index}")
 
-    def send_mavlink(self, index: int, command: int, *parameters: int) -> int:
-        link = mavutil.mavlink_connection(f"udpout:{self.hosts[index]}:{self.mavlink_port}")
+    def fetch_commands(self, url: str) -> Any:
+        with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(f"{url}/v1/commands") as response:
+            return json.load(response)["commands"]
+
+    def send_mavlink(self, index: int, command: int, *parameters: int, aircraft: int = 0) -> int:
+        link = mavutil.mavlink_connection(f"udpout:{self.hosts[index]}:{self.mavlink_port + aircraft}")
         link.mav.command_long_send(1, 1, command, 0, *(parameters + (0,) * 7)[:7])
         return int(link.recv_match(type="COMMAND_ACK", blocking=True, timeout=TIMEOUT_S).result)
 
@@ -112,3 +119,22 @@ def test_p2_mavlink_attempts_are_shared_by_the_replicas(group: Group) -> None:
     group.stop_host(0)
     assert [*results, send_release(2), send_release(1)] == [mavlink.MAV_RESULT_ACCEPTED] * 5
     assert [has_executed(2), has_executed(3)] == [True, False]
+
+
+def test_copy_of_a_message_is_denied_on_another_replica(tmp_path: Path) -> None:
+    group = Group(tmp_path, aircraft_count=251)
+    try:
+        for index in range(3):
+            group.start_host(index)
+        for index in range(3):
+            wait_until(lambda url=group.urls[index]: group.fetch_commands(url) == [], "a leader")
+        link = mavutil.mavlink_connection(f"udpout:{group.hosts[0]}:{group.mavlink_port}")
+        link.mav.command_long_send(1, 1, mavlink.MAV_CMD_DO_GRIPPER, 0, 1, 0, 0, 0, 0, 0, 0)
+        # The copy comes too late to stop the first aircraft's command.
+        time.sleep(1)
+        assert group.send_mavlink(1, mavlink.MAV_CMD_DO_GRIPPER, 1, aircraft=250) == mavlink.MAV_RESULT_DENIED
+        commands = wait_until(lambda: group.fetch_commands(group.urls[2]), "a submission")
+        assert [command["aircraft"] for command in commands] == [0]
+    finally:
+        for index in list(group.supervisors):
+            group.stop_host(index)

@@ -16,7 +16,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 
-use self::addressing::{CopyDetector, SYSTEM_ID_COUNT};
+use self::addressing::SYSTEM_ID_COUNT;
 use self::attempts::AttemptStore;
 use self::codec::{Codec, Signing};
 use self::commands::Commander;
@@ -43,7 +43,6 @@ pub fn start_adapter(
             "MAVLink system IDs repeat after {SYSTEM_ID_COUNT} aircraft, so several gateways require a signing key"
         ))
     );
-    let copy_detectors: Vec<_> = (0..SYSTEM_ID_COUNT).map(|_| CopyDetector::default()).collect();
     for aircraft in start..end {
         let port_number = u16::try_from(u64::from(base_port) + u64::from(aircraft)).with_context(|| {
             InvalidSettings(format!("the MAVLink base port {base_port} plus aircraft {aircraft} exceeds 65535"))
@@ -59,9 +58,8 @@ pub fn start_adapter(
         // A signed message is valid for one aircraft only.
         let id_index = aircraft % SYSTEM_ID_COUNT;
         let is_ambiguous = signing.is_none() && id_index + SYSTEM_ID_COUNT < end;
-        let copy_detector = is_ambiguous.then(|| copy_detectors[id_index as usize].clone());
         let commander = Commander { gateway: gateway.clone(), aircraft, attempts };
-        let port = Port::new(commander, socket, Codec::new(aircraft, signing), copy_detector);
+        let port = Port::new(commander, socket, Codec::new(aircraft, signing), is_ambiguous);
         tokio::spawn(port.serve_clients());
     }
     Ok(())

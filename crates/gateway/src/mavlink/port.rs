@@ -12,7 +12,7 @@ use tokio::net::UdpSocket;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior};
 
-use super::addressing::{COPY_DELAY, CopyDetector};
+use super::addressing::check_single_receiver;
 use super::codec::{Codec, Received, Rejection};
 use super::commands::{Commander, Progress};
 use super::request::{Denial, Request, parse_request};
@@ -38,8 +38,8 @@ pub struct Port {
     commander: Commander,
     socket: UdpSocket,
     codec: Codec,
-    /// Present if a message for this aircraft is valid for another one too.
-    copy_detector: Option<CopyDetector>,
+    /// Whether a message for this aircraft is valid for another one too.
+    is_ambiguous: bool,
     clients: Vec<Client>,
     transactions: Transactions,
     /// By the number of their transaction.
@@ -50,12 +50,12 @@ pub struct Port {
 }
 
 impl Port {
-    pub fn new(commander: Commander, socket: UdpSocket, codec: Codec, copy_detector: Option<CopyDetector>) -> Self {
+    pub fn new(commander: Commander, socket: UdpSocket, codec: Codec, is_ambiguous: bool) -> Self {
         Self {
             commander,
             socket,
             codec,
-            copy_detector,
+            is_ambiguous,
             clients: Vec::new(),
             transactions: Transactions::default(),
             replies: JoinSet::new(),
@@ -144,16 +144,8 @@ impl Port {
         request: Request,
         timestamp: Option<u64>,
     ) -> Result<Progress, ApiError> {
-        if let Some(detector) = &self.copy_detector {
-            let find_other_receiver = || detector.find_other_receiver(self.commander.aircraft, call, request);
-            if find_other_receiver().is_none() {
-                tokio::time::sleep(COPY_DELAY).await;
-            }
-            if let Some(other) = find_other_receiver() {
-                return Err(ApiError::Invalid(format!(
-                    "aircraft {other} has the same system ID and got the same command; use another source ID for it"
-                )));
-            }
+        if self.is_ambiguous {
+            check_single_receiver(&self.commander.gateway, self.commander.aircraft, call, request).await?;
         }
         self.commander.start_request(call, request, timestamp).await
     }

@@ -5,6 +5,7 @@
 
 use gerrow_record::CommandAction;
 use mavlink::dialects::common::{MavCmd, MavResult};
+use serde::{Deserialize, Serialize};
 
 use super::addressing::{COMPONENT_ID, get_system_id};
 
@@ -37,7 +38,7 @@ pub struct CommandMessage {
 }
 
 /// `action_index` is an index of `CommandAction::NON_REPEATABLE`.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Request {
     Setpoint { action: CommandAction, value: f32 },
     NonRepeatable { action_index: usize },
