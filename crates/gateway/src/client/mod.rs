@@ -188,8 +188,8 @@ impl Client {
 fn convert_error(url: &str, method: &Method, error: ureq::Error) -> ClientError {
     use ureq::Error::{BadUri, ConnectionFailed, HostNotFound, Http, Io, Timeout};
     let advice = match &error {
-        Io(error) if is_certificate_error(error) => {
-            "its certificate must be valid for this name, and the system or --ca-file must trust it or its issuer"
+        Io(error) if error.get_ref().is_some_and(|cause| cause.is::<tls::HandshakeError>()) => {
+            "it must serve TLS with a certificate for this name, and the system or --ca-file must trust that or its issuer"
         }
         Timeout(_) => return ClientError::NoReply(error.to_string()),
         _ if method == Method::GET
@@ -201,10 +201,6 @@ fn convert_error(url: &str, method: &Method, error: ureq::Error) -> ClientError 
         _ => return ClientError::NoReply(error.to_string()),
     };
     ClientError::Unreachable { url: url.to_owned(), cause: error.to_string(), advice }
-}
-
-fn is_certificate_error(error: &std::io::Error) -> bool {
-    matches!(error.get_ref().and_then(|cause| cause.downcast_ref()), Some(rustls::Error::InvalidCertificate(_)))
 }
 
 fn format_command_path(id: &CommandId) -> String {

@@ -16,17 +16,19 @@ use ureq::unversioned::transport::{
     Buffers, ConnectionDetails, Connector, Either, LazyBuffers, NextTimeout, Transport, TransportAdapter,
 };
 
+/// No request has been sent.
+#[derive(Debug, thiserror::Error)]
+#[error("the TLS handshake failed: {0}")]
+pub struct HandshakeError(std::io::Error);
+
 #[derive(Debug)]
 pub struct TlsConnector(Arc<ClientConfig>);
 
 impl TlsConnector {
     pub fn new(trusted: Vec<CertificateDer<'static>>) -> Self {
-        #[expect(deprecated, reason = "the alternative, aws-lc, would be linked into every flight process")]
-        let provider = Arc::new(rustls::crypto::ring::default_provider());
-        let mut roots = RootCertStore::empty();
-        roots.add_parsable_certificates(trusted.iter().cloned());
-        let builder = ClientConfig::builder_with_provider(provider.clone()).with_safe_default_protocol_versions();
-        let verifier = Arc::new(Verifier { trusted, roots, provider });
+        let verifier = Arc::new(Verifier::new(trusted));
+        let builder =
+            ClientConfig::builder_with_provider(verifier.provider.clone()).with_safe_default_protocol_versions();
         let builder = builder.expect("ring supports the default versions").dangerous();
         Self(Arc::new(builder.with_custom_certificate_verifier(verifier).with_no_client_auth()))
     }
@@ -45,7 +47,7 @@ impl<In: Transport> Connector<In> for TlsConnector {
         let mut connection = ClientConnection::new(self.0.clone(), name).map_err(std::io::Error::other)?;
         let mut socket = TransportAdapter::new(Box::new(transport) as _, details.current_time.clone());
         socket.set_timeout(details.timeout);
-        connection.complete_io(&mut socket)?;
+        connection.complete_io(&mut socket).map_err(|error| std::io::Error::other(HandshakeError(error)))?;
         let buffers = LazyBuffers::new(details.config.input_buffer_size(), details.config.output_buffer_size());
         Ok(Some(Either::B(TlsTransport { buffers, stream: StreamOwned::new(connection, socket) })))
     }
@@ -97,6 +99,16 @@ struct Verifier {
     provider: Arc<CryptoProvider>,
 }
 
+impl Verifier {
+    fn new(trusted: Vec<CertificateDer<'static>>) -> Self {
+        #[expect(deprecated, reason = "the alternative, aws-lc, would be linked into every flight process")]
+        let provider = Arc::new(rustls::crypto::ring::default_provider());
+        let mut roots = RootCertStore::empty();
+        roots.add_parsable_certificates(trusted.iter().cloned());
+        Self { trusted, roots, provider }
+    }
+}
+
 impl ServerCertVerifier for Verifier {
     fn verify_server_cert(
         &self,
@@ -138,5 +150,34 @@ impl ServerCertVerifier for Verifier {
 
     fn supported_verify_schemes(&self) -> Vec<rustls::SignatureScheme> {
         self.provider.signature_verification_algorithms.supported_schemes()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use rustls::pki_types::pem::PemObject;
+
+    use super::*;
+
+    /// The exception depends on the order of webpki's checks, which a new release could change.
+    #[test]
+    fn self_signed_certificate_must_be_trusted_current_and_for_the_name() {
+        // Both have one subject and are for 127.0.0.1. They are valid from before 2030 until after 2100.
+        let pem = include_bytes!("../../fixtures/self-signed-certificates.pem");
+        let certificates: Vec<_> = CertificateDer::pem_slice_iter(pem).map(Result::unwrap).collect();
+        let verifier = Verifier::new(vec![certificates[0].clone()]);
+        for (index, name, year, expected) in [
+            (0, "127.0.0.1", 2050, true),
+            (1, "127.0.0.1", 2050, false),
+            (0, "127.0.0.2", 2050, false),
+            (0, "127.0.0.1", 2000, false),
+            (0, "127.0.0.1", 2200, false),
+        ] {
+            let now = UnixTime::since_unix_epoch(Duration::from_hours((year - 1970) * 365 * 24));
+            let result = verifier.verify_server_cert(&certificates[index], &[], &name.try_into().unwrap(), &[], now);
+            assert_eq!(result.is_ok(), expected, "certificate {index} for {name} in {year}");
+        }
     }
 }
