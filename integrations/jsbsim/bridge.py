@@ -107,7 +107,8 @@ class Aircraft:
         if request.release_count > self.release_count:
             released_lb = (request.release_count - self.release_count) * PALLET_MASS_KG / POUND_KG
             physics[self.tank_property] = max(0.0, physics[self.tank_property] - released_lb)
-            self.release_count = request.release_count
+        # The total goes back after a failed effect or a stale checkpoint.
+        self.release_count = request.release_count
         if request.is_fuel_cut != self.is_fuel_cut:
             # The valve belongs to the second engine. For `set-running`, the value is the engine's index.
             physics["propulsion/active_engine"] = 1
