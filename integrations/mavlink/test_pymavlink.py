@@ -105,7 +105,7 @@ def test_zeroed_and_invalid_parameters_submit_nothing(fleet, connect_client):
         (CHANGE_ALTITUDE, 50),
         (CHANGE_ALTITUDE, 3300, 0, 5),
         (mavlink.MAV_CMD_CONDITION_YAW, 10, 30),
-        (mavlink.MAV_CMD_DO_CHANGE_SPEED, mavlink.SPEED_TYPE_AIRSPEED, 100, -1),
+        (mavlink.MAV_CMD_DO_CHANGE_SPEED, mavlink.SPEED_TYPE_AIRSPEED, 90, -1),
         (mavlink.MAV_CMD_DO_CHANGE_SPEED, mavlink.SPEED_TYPE_AIRSPEED, 140, 80),
         (mavlink.MAV_CMD_DO_REPOSITION, -1, 0, 0, 0, 0, 0, 3300),
         (*RESTART_ENGINE, 1),

@@ -30,17 +30,25 @@ fn value_that_the_law_will_not_fly_is_refused_with_the_range() {
         let output = fleet.run_client(&["uplink", "0", action, value]);
         assert!(output.status.code() == Some(2) && format_output(&output).contains(cause), "{output:?}");
     };
-    assert_refused("set-altitude", "3.500", "outside 100 to 15000 m");
+    assert_refused("set-altitude", "3.500", "outside 100 to 10000 m");
+    assert_refused("set-altitude", "15000", "outside 100 to 10000 m");
     assert_refused("set-airspeed", "999", "outside 105 to 250 m/s");
     assert_refused("set-airspeed", "251", "outside 105 to 250 m/s");
-    assert_refused("set-airspeed", "104", "outside 105 to 250 m/s");
+    assert_refused("set-airspeed", "90", "outside 105 to 250 m/s");
     for text in ["22,5", "27O", "3.5km", "250 kt", ""] {
         assert_refused("set-heading", text, "expected a number");
     }
     let first = fleet.run_uplink(0, "a", "set-airspeed", Some(105.0));
     assert_eq!(first.state, CommandState::Executed);
-    fleet.run_uplink(0, "b", "set-altitude", Some(10_000.0));
-    assert_refused("set-airspeed", "105", "outside 140 to 250 m/s");
+    let assert_conflict = |id, action, value, range| {
+        let command = fleet.run_uplink(0, id, action, Some(value));
+        assert_eq!(command.state, CommandState::Refused);
+        assert!(command.reason.as_ref().unwrap().contains(range), "{command:?}");
+    };
+    assert_conflict("b", "set-altitude", 3001.0, "outside 100 to 3000 m");
+    assert_eq!(fleet.run_uplink(0, "c", "set-airspeed", Some(140.0)).state, CommandState::Executed);
+    assert_eq!(fleet.run_uplink(0, "d", "set-altitude", Some(10_000.0)).state, CommandState::Executed);
+    assert_conflict("e", "set-airspeed", 139.0, "outside 140 to 250 m/s");
     assert_eq!(fleet.run_uplink(0, "a", "set-airspeed", Some(105.0)), first);
 }
 

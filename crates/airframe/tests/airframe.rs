@@ -203,3 +203,16 @@ fn unknown_field_is_named() {
         "the airframe has no output field `flaps`; expected one of elevator, aileron, rudder, throttle"
     );
 }
+
+#[test]
+fn loaded_airframe_flies_each_corner_of_the_envelope() {
+    let envelope = create_reference_law().get_description().envelope;
+    for altitude_m in [envelope.min.altitude_m, envelope.max.altitude_m] {
+        for airspeed_m_s in [envelope.compute_min_airspeed_m_s(altitude_m), envelope.max.airspeed_m_s] {
+            let mut flight = Flight::new(8, ORIGIN);
+            flight.setpoints = Setpoints { altitude_m, airspeed_m_s, ..MANEUVER };
+            flight.fly_for(2500);
+            flight.assert_settled();
+        }
+    }
+}

@@ -79,9 +79,8 @@ pub fn describe_aircraft(number: u32, status: &AircraftStatus, law: &LawDescript
         Some((field.name.clone(), *values.get(values.len() / 2)?))
     };
     let setpoints = record.map(|record| record.setpoints);
-    let altitude_m = setpoints.unwrap_or(law.initial_setpoints).altitude_m;
-    let name_range =
-        |action: CommandAction| Some((action.to_string(), compute_range(&law.envelope, action, altitude_m)?));
+    let current = setpoints.or(Some(law.initial_setpoints));
+    let name_range = |action: CommandAction| Some((action.to_string(), compute_range(&law.envelope, action, current)?));
     let output = match status.mode {
         AircraftMode::SafeState => Some(&*law.safe_output),
         _ => record.map(|record| &*record.output),

@@ -79,7 +79,8 @@ impl ControlLaw for Autopilot {
     const INITIAL_SETPOINTS: Setpoints = Setpoints { altitude_m: 3000.0, heading_deg: 90.0, airspeed_m_s: 150.0 };
     const ENVELOPE: Envelope = Envelope {
         min: Setpoints { altitude_m: 100.0, heading_deg: 0.0, airspeed_m_s: 90.0 },
-        max: Setpoints { altitude_m: 15_000.0, heading_deg: 360.0, airspeed_m_s: 250.0 },
+        // The loaded built-in airframe stops climbing at 10,460 m.
+        max: Setpoints { altitude_m: 10_000.0, heading_deg: 360.0, airspeed_m_s: 250.0 },
         min_airspeed_m_s_per_m: 0.005,
     };
 

@@ -25,6 +25,13 @@ impl Envelope {
     pub fn compute_min_airspeed_m_s(&self, altitude_m: f32) -> f32 {
         self.min.airspeed_m_s + self.min_airspeed_m_s_per_m * altitude_m
     }
+
+    pub fn compute_max_altitude_m(&self, airspeed_m_s: f32) -> f32 {
+        match self.min_airspeed_m_s_per_m {
+            0.0 => self.max.altitude_m,
+            slope => ((airspeed_m_s - self.min.airspeed_m_s) / slope).min(self.max.altitude_m),
+        }
+    }
 }
 
 impl Default for Envelope {

@@ -32,4 +32,8 @@ pub enum RejectionCause {
     IdConflict,
     #[error("there was no proof that its ID is new: the gateway had restarted, and an onboard log was unreachable")]
     IdUnproven,
+    #[error("its value is outside {min_m_s} to {max_m_s} m/s, the range at the altitude setpoint; descend first")]
+    AirspeedTooLow { min_m_s: u16, max_m_s: u16 },
+    #[error("its value is outside {min_m} to {max_m} m, the range at the airspeed setpoint; raise the airspeed first")]
+    AltitudeTooHigh { min_m: u16, max_m: u16 },
 }

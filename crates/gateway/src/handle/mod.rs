@@ -11,9 +11,9 @@ use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
-use gerrow_law::LawDescription;
+use gerrow_law::{LawDescription, Setpoints};
 use gerrow_protocol::uplink::{AircraftStatus, Submission};
-use gerrow_record::{CommandAction, CommandId, CommandSpec, CommandState};
+use gerrow_record::{CommandId, CommandSpec, CommandState};
 use tokio::sync::broadcast::error::RecvError;
 use tokio::sync::{Semaphore, broadcast, watch};
 use tokio::time::{Instant, timeout, timeout_at};
@@ -58,8 +58,6 @@ struct Shared {
 
 struct AircraftSlot {
     status: Mutex<AircraftStatus>,
-    /// The frame and the value of the last executed `set-altitude`, which the status shows up to a heartbeat later.
-    executed_altitude: Mutex<Option<(u64, f32)>>,
     /// Each command that gets an outcome.
     outcomes: broadcast::Sender<Arc<Command>>,
     /// When the requests admitted so far would have ended at one each [`REQUEST_INTERVAL`].
@@ -67,12 +65,8 @@ struct AircraftSlot {
 }
 
 impl AircraftSlot {
-    fn get_altitude_setpoint_m(&self) -> Option<f32> {
-        let status = acquire_lock(&self.status);
-        let record = status.surfaces.as_ref().and_then(|report| report.applied.as_ref());
-        let reported = record.map(|record| (record.frame.0, record.setpoints.altitude_m));
-        let executed = *acquire_lock(&self.executed_altitude);
-        reported.into_iter().chain(executed).max_by_key(|&(frame, _)| frame).map(|(_, altitude_m)| altitude_m)
+    fn get_setpoints(&self) -> Option<Setpoints> {
+        Some(acquire_lock(&self.status).surfaces.as_ref()?.applied.as_ref()?.setpoints)
     }
 }
 
@@ -91,7 +85,6 @@ impl Gateway {
     ) -> Self {
         let create_slot = |status| AircraftSlot {
             status: Mutex::new(status),
-            executed_altitude: Mutex::default(),
             outcomes: broadcast::Sender::new(OUTCOME_BUFFER_CAPACITY),
             admitted_until: Mutex::new(Instant::now()),
         };
@@ -145,15 +138,16 @@ impl Gateway {
         operator.authorize_action(spec.action)?;
         self.validate_setpoint(aircraft, &spec).await?;
         let CommandRequest { issued_at_ms, is_new_id, .. } = *request;
-        let submission = Submission { issued_at_ms, is_new_id, ..Submission::new(spec, ttl_ms, received_at_ms) };
+        let envelope = Some((self.0.law.envelope, self.0.law.initial_setpoints));
+        let submission =
+            Submission { issued_at_ms, is_new_id, envelope, ..Submission::new(spec, ttl_ms, received_at_ms) };
         self.write_command(aircraft, Operation::Submit { aircraft, submission, operator: operator.name.clone() }).await
     }
 
-    /// A resubmission stays valid when the range has changed since.
+    /// A resubmission stays valid when the law has changed since.
     async fn validate_setpoint(&self, aircraft: u32, spec: &CommandSpec) -> Result<(), ApiError> {
-        let altitude_m = self.get_slot(aircraft)?.get_altitude_setpoint_m();
-        let altitude_m = altitude_m.unwrap_or(self.0.law.initial_setpoints.altitude_m);
-        let Err(error) = setpoints::check_range(&self.0.law.envelope, spec, altitude_m) else { return Ok(()) };
+        let current = self.get_slot(aircraft)?.get_setpoints().unwrap_or(self.0.law.initial_setpoints);
+        let Err(error) = setpoints::check_range(&self.0.law.envelope, spec, current) else { return Ok(()) };
         match self.get_command(&spec.id).await {
             Ok(stored) if stored.get_order() == *spec => Ok(()),
             Ok(_) | Err(ApiError::NotFound(_)) => Err(error),
@@ -290,11 +284,6 @@ impl Gateway {
     pub(crate) fn publish_command(&self, command: Command) {
         let command = Arc::new(command);
         if let Some(slot) = self.get_slot(command.aircraft).ok().filter(|_| command.has_outcome()) {
-            if let (CommandAction::SetAltitude, Some(executed)) =
-                (command.action, command.executed_frame.zip(command.value))
-            {
-                *acquire_lock(&slot.executed_altitude) = Some(executed);
-            }
             let _ = slot.outcomes.send(command.clone());
         }
         let _ = self.0.updates.send(Update::Command(command));

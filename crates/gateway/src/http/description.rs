@@ -31,7 +31,7 @@ pub fn complete_description(mut description: OpenApi, gateway: &Gateway) -> Valu
 
 fn describe_action(gateway: &Gateway, action: CommandAction) -> Value {
     let envelope = &gateway.get_law().envelope;
-    let (value, required) = match compute_range(envelope, action, envelope.min.altitude_m) {
+    let (value, required) = match compute_range(envelope, action, None) {
         Some(range) => {
             let value =
                 json!({"type": "number", "minimum": range.min, "maximum": range.max, "description": range.unit});

@@ -12,7 +12,7 @@ use axum::middleware::{from_fn_with_state, map_response_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
-use gerrow_record::CommandAction;
+use gerrow_record::{CommandAction, CommandId};
 use serde::Deserialize;
 use utoipa::{IntoParams, OpenApi};
 
@@ -124,6 +124,10 @@ impl WaitQuery {
     }
 }
 
+fn parse_path_id(text: &str) -> Result<CommandId, ApiError> {
+    text.parse().map_err(|error| ApiError::NotFound(format!("no command has this ID: {error}")))
+}
+
 /// Get a command
 #[utoipa::path(get, path = "/v1/commands/{id}", params(("id" = String, Path), WaitQuery),
     responses(
@@ -135,7 +139,7 @@ async fn get_command(
     id: PathResult<String>,
     query: QueryResult<WaitQuery>,
 ) -> Reply<Command> {
-    gateway.wait_for_outcome(&id?.parse()?, query?.get_timeout()?).await.map(Json)
+    gateway.wait_for_outcome(&parse_path_id(&id?)?, query?.get_timeout()?).await.map(Json)
 }
 
 /// Cancel a command
@@ -154,7 +158,7 @@ async fn cancel_command(
     Extension(operator): Extension<Operator>,
     id: PathResult<String>,
 ) -> Reply<Command> {
-    gateway.cancel_command(&id?.parse()?, &operator).await.map(Json)
+    gateway.cancel_command(&parse_path_id(&id?)?, &operator).await.map(Json)
 }
 
 /// Search the command history
@@ -187,7 +191,7 @@ async fn get_gateway(State(gateway): State<Gateway>) -> Json<GatewayInfo> {
     let actions = CommandAction::ALL.map(|name| ActionInfo {
         name,
         is_repeatable: !CommandAction::NON_REPEATABLE.contains(&name),
-        range: compute_range(&envelope, name, envelope.min.altitude_m),
+        range: compute_range(&envelope, name, None),
     });
     Json(GatewayInfo {
         time_unix_ms: read_unix_time_ms(),

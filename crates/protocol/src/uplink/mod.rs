@@ -140,6 +140,8 @@ impl Uplink {
             open.reject_command(RejectionCause::ExpiredInQueue, now_ns);
         } else if self.setpoints.is_superseded(&submission) {
             open.reject_command(RejectionCause::Superseded, now_ns);
+        } else if let Some(cause) = self.find_envelope_violation(&submission) {
+            open.reject_command(cause, now_ns);
         } else {
             self.setpoints.observe_record(&open.record);
         }

@@ -1,6 +1,6 @@
 //! What the uplink state machine exchanges with the gateway's journal and API.
 
-use gerrow_law::Values;
+use gerrow_law::{Envelope, Setpoints, Values};
 use gerrow_record::{CommandAction, CommandSpec, CommandState, Frame, Process, Sequence};
 use serde::{Deserialize, Serialize};
 
@@ -33,12 +33,22 @@ pub struct Submission {
     pub now_unix_ms: u64,
     /// Whether the client generated the ID for this attempt, which proves that no earlier command has it.
     pub is_new_id: bool,
+    /// The law's envelope and initial setpoints, if the altitude and the airspeed are to be checked against each other.
+    pub envelope: Option<(Envelope, Setpoints)>,
 }
 
 impl Submission {
     /// Returns a submission that arrives at `now_unix_ms`, with no `issued_at_ms` and no proof that its ID is new.
     pub fn new(spec: CommandSpec, ttl_ms: u32, now_unix_ms: u64) -> Self {
-        Self { spec, ttl_ms, issued_at_ms: None, received_at_ms: now_unix_ms, now_unix_ms, is_new_id: false }
+        Self {
+            spec,
+            ttl_ms,
+            issued_at_ms: None,
+            received_at_ms: now_unix_ms,
+            now_unix_ms,
+            is_new_id: false,
+            envelope: None,
+        }
     }
 }
 

@@ -1,6 +1,6 @@
 //! Keeps each setpoint at the value that an operator issued last.
 
-use gerrow_record::{CommandAction, CommandSpec, CommandState, Event, Note, Process, Sequence};
+use gerrow_record::{CommandAction, CommandSpec, CommandState, Event, Note, Process, RejectionCause, Sequence};
 
 use super::open_command::OpenCommand;
 use super::{CommandRecord, DEFAULT_TTL_MS, JournalSummary, Submission, Uplink};
@@ -62,6 +62,39 @@ impl LatestSetpoints {
 }
 
 impl Uplink {
+    /// Checks an altitude against every airspeed with which it may be flown, and an airspeed against every altitude.
+    pub(super) fn find_envelope_violation(&self, submission: &Submission) -> Option<RejectionCause> {
+        let ((envelope, initial), value) = submission.envelope.zip(submission.spec.value)?;
+        match submission.spec.action {
+            CommandAction::SetAirspeed => {
+                let altitudes_m = self.iter_possible_values(CommandAction::SetAltitude, initial.altitude_m);
+                let min_m_s = envelope.compute_min_airspeed_m_s(altitudes_m.reduce(f32::max)?);
+                let max_m_s = envelope.max.airspeed_m_s as u16;
+                (value < min_m_s).then_some(RejectionCause::AirspeedTooLow { min_m_s: min_m_s.ceil() as u16, max_m_s })
+            }
+            CommandAction::SetAltitude => {
+                let airspeeds_m_s = self.iter_possible_values(CommandAction::SetAirspeed, initial.airspeed_m_s);
+                let max_m = envelope.compute_max_altitude_m(airspeeds_m_s.reduce(f32::min)?);
+                let min_m = envelope.min.altitude_m.ceil() as u16;
+                (value > max_m).then_some(RejectionCause::AltitudeTooHigh { min_m, max_m: max_m as u16 })
+            }
+            _ => None,
+        }
+    }
+
+    /// Returns the setpoint of `action`, and the value of each command that may still replace it.
+    fn iter_possible_values(&self, action: CommandAction, initial: f32) -> impl Iterator<Item = f32> {
+        let executed =
+            action.get_setpoint_index().and_then(|index| self.setpoints.executed[index].as_ref()?.order.value);
+        let may_execute = move |open: &&OpenCommand| {
+            open.record.order.action == action
+                && !open.record.state.is_final()
+                && (!open.is_rejected() || open.get_sent().is_some())
+        };
+        let open_commands = self.queue.iter().chain(self.unresolved.values()).filter(may_execute);
+        open_commands.filter_map(|open| open.record.order.value).chain([executed.unwrap_or(initial)])
+    }
+
     /// Compares the lanes' setpoints with the journal's, until this boot's own commands can have changed them.
     pub(super) fn find_unidentified_setpoints(&mut self, now_ns: i64) {
         let report = self.monitor.get_surfaces_report(now_ns).filter(|_| !self.has_numbered);
