@@ -1,9 +1,7 @@
 """Tells schemathesis the rules of the API that OpenAPI can't state."""
 
-import re
 import time
 from typing import Any
-from urllib.parse import unquote
 
 import schemathesis
 from schemathesis.openapi.checks import RejectedPositiveData, UseAfterFree
@@ -17,12 +15,10 @@ def filter_failure(_context: Any, failure: Exception, case: Any, response: Any) 
     if not isinstance(failure, RejectedPositiveData):
         return True
     body, error = case.body if isinstance(case.body, dict) else {}, response.json()["error"]
-    command_id = body.get("id", unquote(str(case.path_parameters.get("id", ""))))
-    min_airspeed = re.search(r"outside ([\d.]+) to .* at the altitude setpoint", error)
+    command_id = body.get("id", "")
     return not (
         (len(command_id.encode()) > 64 and "expected 1 to 64" in error)
         or ((body.get("issued_at_ms") or 0) > time.time() * 1000 and "issued_at_ms" in error)
-        or (min_airspeed and body["value"] < float(min_airspeed[1]))
     )
 
 
