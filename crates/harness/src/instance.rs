@@ -65,6 +65,11 @@ impl<N: HarnessNode> Instance<N> {
         now_ns + self.clock_step_ns + now_ns * self.drift_ppm / 1_000_000
     }
 
+    /// Forgets what a lane's supervisor knows of its earlier boots, as a restart of their machine does.
+    pub fn clear_progress(&mut self) {
+        (self.last_recorded_frame, self.last_applied_frame) = (None, None);
+    }
+
     /// Makes a running process due for a poll.
     pub fn request_poll(&mut self, now_ns: i64) {
         if self.node.is_some() {
@@ -96,7 +101,8 @@ impl<N: HarnessNode> Instance<N> {
 /// Covers what the node's future depends on, given that the clocks and the fsync time are constant.
 impl<N: Hash> Hash for Instance<N> {
     fn hash<H: Hasher>(&self, hasher: &mut H) {
-        (&self.node, &self.disk, &self.inbox, self.pause, self.deadline_ns, self.last_recorded_frame).hash(hasher);
+        (&self.node, &self.disk, &self.inbox, self.pause, self.deadline_ns).hash(hasher);
+        (self.last_recorded_frame, self.last_applied_frame).hash(hasher);
         (self.wakes_on_background, &self.device_replies, self.boot_count).hash(hasher);
         if !self.outbox.actions.is_empty() {
             // An action can hold floating-point values, so it does not implement `Hash`.

@@ -248,6 +248,7 @@ impl<N: HarnessNode> World<N> {
             clock_offset_ns: wall_ns - host_ns,
             stored_entries: instance.disk.read_entries(),
             last_recorded_frame: instance.last_recorded_frame,
+            last_applied_frame: instance.last_applied_frame,
         };
         let law = Arc::clone(&settings.law);
         instance.node = Some(environment.create_node(Boot { config, law, journal, sensor_driver, host_ns }));

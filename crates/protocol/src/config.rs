@@ -38,6 +38,8 @@ pub struct NodeConfig {
     pub stored_entries: Vec<Vec<u8>>,
     /// A lane only: the last frame that its flight record shows as applied or missed.
     pub last_recorded_frame: Option<Frame>,
+    /// A lane only: the last frame that an earlier boot can have passed to its device, if that is known.
+    pub last_applied_frame: Option<Frame>,
 }
 
 /// Returns the first guess at frame time minus local time: the wall clock, delayed by the aircraft's phase so that

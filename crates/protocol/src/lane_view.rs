@@ -4,6 +4,7 @@ use gerrow_record::{Frame, Process};
 
 use crate::context::Context;
 use crate::frame_sets::DeliveryRuns;
+use crate::intent_log::IntentLog;
 use crate::message::{CertifiedRecord, Message, Status};
 
 /// A repair may be the start of a fault that lasts, so this many frames after it use every path.
@@ -16,6 +17,7 @@ pub struct LaneView {
     repair: Option<(Frame, u8)>,
     /// Each lane's newest status.
     statuses: [Option<Status>; 3],
+    pub intents: IntentLog,
 }
 
 impl LaneView {
@@ -26,6 +28,9 @@ impl LaneView {
         let Some(lane) = sender.get_lane().filter(|_| is_plausible(&status)) else { return };
         if !self.iter_statuses().all(is_plausible) {
             *self = Self::default();
+        }
+        if self.get_history() != Some(status.history) {
+            self.intents.open_summary(status.history, frame);
         }
         self.deliveries.merge_runs(status.deliveries);
         self.repair = self.repair.max(status.is_repair_request().then_some((status.frame, status.repair_round)));

@@ -15,6 +15,7 @@ pub mod config;
 mod context;
 mod controller;
 pub mod frame_sets;
+mod intent_log;
 pub mod keys;
 mod lane;
 mod lane_view;

@@ -301,6 +301,12 @@ impl Machine for Channel {
                 self.parents.handle_status(sender, status, &*self.law, context);
                 self.advance_frame(frame, context);
             }
+            (Role::Surfaces, Message::Intent(intent)) => {
+                self.parents.lanes.intents.handle_intent(sender, intent, context)
+            }
+            (Role::Surfaces, Message::IntentQuery(query)) => {
+                self.parents.lanes.intents.answer_query(sender, query, context)
+            }
             (Role::Surfaces, Message::RecoveryRequest) => self.parents.lanes.send_recovery(sender, context),
             (Role::Gateway, Message::Uplink { command, settled_below }) => {
                 self.commands.handle_uplink(command, settled_below, context)

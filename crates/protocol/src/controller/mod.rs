@@ -144,6 +144,8 @@ impl Machine for Controller {
                 }
             }
             (Role::Surfaces, Message::Status(status)) => self.handle_status(sender, status, context),
+            (Role::Surfaces, Message::Intent(intent)) => self.lanes.intents.handle_intent(sender, intent, context),
+            (Role::Surfaces, Message::IntentQuery(query)) => self.lanes.intents.answer_query(sender, query, context),
             (Role::Surfaces, Message::RecoveryRequest) => self.lanes.send_recovery(sender, context),
             (_, message) => self.commands.handle_message(sender, message, context),
         }

@@ -12,7 +12,7 @@
 
 use gerrow_record::{Digest, Frame, Refusal};
 
-use crate::message::CertifiedRecord;
+use crate::message::{CertifiedRecord, FrameRecord};
 
 #[derive(Clone, Debug, Default, Hash)]
 pub struct Agreement {
@@ -54,14 +54,19 @@ impl Agreement {
         self.history = self.history.max(history);
     }
 
-    pub fn accept_record(&mut self, candidate: CertifiedRecord, majority: usize) -> Result<(), Refusal> {
-        if self.has_record_of(candidate.record.frame) {
+    pub fn check_record(&self, record: &FrameRecord) -> Result<(), Refusal> {
+        if self.has_record_of(record.frame) {
             return Err(Refusal::Late);
         }
         let parent = self.lock.as_ref().map_or(Digest::GENESIS, |lock| lock.digest);
-        if candidate.record.parent != parent || candidate.record.history != self.history {
+        if record.parent != parent || record.history != self.history {
             return Err(Refusal::WrongParent);
         }
+        Ok(())
+    }
+
+    pub fn accept_record(&mut self, candidate: CertifiedRecord, majority: usize) -> Result<(), Refusal> {
+        self.check_record(&candidate.record)?;
         if majority == 1 {
             self.learn_chosen(candidate);
         } else {

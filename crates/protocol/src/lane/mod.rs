@@ -4,6 +4,7 @@
 //! a peer's word for the votes, and a liar can't split them with a tag that only one can verify.
 
 mod agreement;
+mod intents;
 mod outputs;
 mod recovery;
 mod setpoints;
@@ -11,6 +12,7 @@ mod storage;
 
 use agreement::Agreement;
 use gerrow_record::{Event, FRAME_NS, Frame, Note, Process, ProcessSet, Refusal, Role};
+use intents::IntentWriter;
 use outputs::Outputs;
 use recovery::{Progress, Recovery};
 use setpoints::{Certainty, SetpointOutcomes};
@@ -37,6 +39,7 @@ pub struct Lane {
     agreement: Agreement,
     outputs: Outputs,
     setpoints: SetpointOutcomes,
+    intents: IntentWriter,
     recovery: Option<Recovery>,
     timer: RoundTimer,
     deliveries: DeliveryRuns,
@@ -64,7 +67,8 @@ impl Lane {
             agreement: Agreement::default(),
             outputs: Outputs::new(config.last_recorded_frame),
             setpoints: SetpointOutcomes::default(),
-            recovery: Some(Recovery::new(config.last_recorded_frame)),
+            intents: IntentWriter::default(),
+            recovery: Some(Recovery::new(config.last_applied_frame)),
             // The third lane has no controller beside it, and hears of a record from its peers.
             timer: RoundTimer::new(if index < Process::CONTROLLERS.len() { 3 } else { 4 }),
             deliveries: DeliveryRuns::new(config.keys.get_topology()),
@@ -109,10 +113,19 @@ impl Lane {
             self.check_frame(frame, context)?;
             let digest = delivery.verify_votes(context.get_keys()).ok_or(Refusal::NoQuorum)?;
             let candidate = CertifiedRecord { record: delivery.record, digest, controller: controller as u8 };
-            self.agreement.accept_record(candidate, context.get_topology().get_lane_majority())?;
-            self.apply_lock(context);
+            self.agreement.check_record(&candidate.record)?;
+            if let Some(candidate) = self.intents.admit_record(candidate, context) {
+                self.accept_record(candidate, context)?;
+            }
         }
         self.deliveries.insert_delivery(controller, frame);
+        Ok(())
+    }
+
+    fn accept_record(&mut self, candidate: CertifiedRecord, context: &mut Context) -> Result<(), Refusal> {
+        self.check_frame(candidate.record.frame, context)?;
+        self.agreement.accept_record(candidate, context.get_topology().get_lane_majority())?;
+        self.apply_lock(context);
         Ok(())
     }
 
@@ -281,6 +294,7 @@ impl Lane {
             Some(Progress::Waiting { asks_peers: true }) => return self.send_state(ProcessSet::LANES, true, context),
             Some(Progress::SameHistory) => {}
             Some(Progress::NewHistory) => {
+                self.agreement.get_lock().inspect(|base| self.setpoints.begin_history(&base.record, context));
                 let last_used = self.agreement.get_history().max(lock_frame);
                 self.agreement.join_history(context.get_frame().max(last_used + 1));
             }
@@ -326,7 +340,9 @@ impl Lane {
             return;
         }
         self.send_state(ProcessSet::LANES, true, context);
-        if !self.agreement.has_record_of(frame) {
+        if self.intents.is_deferring(frame) {
+            self.intents.send_intent(context);
+        } else if !self.agreement.has_record_of(frame) {
             let round = self.timer.get_round(frame);
             if round == 1 {
                 context.record_note(Note::RepairRequested);
@@ -358,6 +374,19 @@ impl Machine for Lane {
                 if let Some(sealed) = sealed.filter(|sealed| sealed.verify_seal(context.get_keys())) {
                     self.restore_lock(sealed);
                 }
+            }
+            (Role::Channel(_) | Role::Controller(_), Message::IntentAck(intent)) => {
+                if let Some(candidate) = self.intents.handle_ack(sender, intent) {
+                    // The record is checked against its controller's clock, and a liar could put this message's ahead.
+                    context.sender_lead_ns = 0;
+                    _ = self.accept_record(candidate, context);
+                }
+            }
+            (Role::Channel(_) | Role::Controller(_), Message::IntentReply(query, summary)) => {
+                self.setpoints
+                    .previous_history
+                    .iter_mut()
+                    .for_each(|reader| reader.handle_reply(sender, query, summary));
             }
             (Role::Gateway, Message::Inquiry { command, close }) if !is_recovering => {
                 if close && self.outputs.safe_state {

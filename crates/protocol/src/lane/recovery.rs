@@ -26,8 +26,8 @@ pub enum Progress {
 pub struct Recovery {
     /// The first frame in which no earlier boot can have acted; `None` until the clock is set.
     first_frame: Option<Frame>,
-    /// The last frame that the previous boot applied or marked missed, if its supervisor has outlived it.
-    last_recorded_frame: Option<Frame>,
+    /// The last frame that an earlier boot applied, if its supervisor has outlived it.
+    last_applied_frame: Option<Frame>,
     answered: ProcessSet,
     /// The peers that sent their lock from `first_frame` on, and were not recovering.
     complete_peers: ProcessSet,
@@ -35,8 +35,8 @@ pub struct Recovery {
 }
 
 impl Recovery {
-    pub fn new(last_recorded_frame: Option<Frame>) -> Self {
-        Self { last_recorded_frame, ..Self::default() }
+    pub fn new(last_applied_frame: Option<Frame>) -> Self {
+        Self { last_applied_frame, ..Self::default() }
     }
 
     pub fn count_answer(&mut self, sender: Process) {
@@ -58,7 +58,7 @@ impl Recovery {
         self.first_frame = Some(first_frame);
         if context.get_clock().is_verified() && context.wait_in_frame(first_frame, 0) {
             let has_every_output = match topology.get_lanes() {
-                [_] => self.last_recorded_frame == Some(lock_frame),
+                [_] => self.last_applied_frame == Some(lock_frame),
                 // A record that was chosen without this lane descends from every earlier output.
                 _ => self.complete_peers.count_members() == 2 || (first_frame..=frame).contains(&lock_frame),
             };

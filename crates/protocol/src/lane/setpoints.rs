@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 
 use gerrow_record::{Event, Frame, Note, Process, Sequence};
 
+use super::intents::IntentReader;
 use crate::context::Context;
 use crate::message::{FrameRecord, LogEntry, Message, Outcome, Receipt, SetpointOrigin, SignedCommand};
 
@@ -28,9 +29,15 @@ pub struct SetpointOutcomes {
     /// The sequence numbers in the lock when it was last read.
     locked: [Sequence; 3],
     is_final: bool,
+    pub previous_history: Option<Box<IntentReader>>,
 }
 
 impl SetpointOutcomes {
+    pub fn begin_history(&mut self, base: &FrameRecord, context: &mut Context) {
+        self.previous_history =
+            IntentReader::new(base, context).inspect(|reader| reader.send_query(context)).map(Box::new);
+    }
+
     pub fn observe_chosen(&mut self, record: &FrameRecord) {
         if let Some(command) = &record.inputs.command {
             self.pending.retain(|(_, held)| held.body.sequence < command.body.sequence);
@@ -65,16 +72,20 @@ impl SetpointOutcomes {
     /// Sends the receipt of `command` if its outcome is known. Only with `close` will it not be signed again.
     pub fn answer_inquiry(&self, command: SignedCommand, close: bool, certainty: Certainty, context: &mut Context) {
         let (sequence, expiry) = (command.body.sequence, command.body.expiry);
-        let is_current = command.body.actuator_boot == certainty.history.into();
+        let is_decided_by_lock = command.body.actuator_boot == certainty.history.into()
+            || self.previous_history.as_ref().is_some_and(|reader| reader.is_decided_by_base(&command.body));
+        if let Some(reader) = self.previous_history.as_ref().filter(|_| !is_decided_by_lock) {
+            reader.send_query(context);
+        }
         let outcome = match self.executed.range(sequence..).next() {
             Some((&executed, origin)) if executed == sequence => {
                 Outcome::Executed { bound_frame: origin.frame, executed_frame: origin.frame }
             }
             _ if !close || context.get_clock().get_certain_frame() <= expiry => return,
-            Some((_, origin)) if is_current && origin.previous < sequence => Outcome::Closed,
+            Some((_, origin)) if is_decided_by_lock && origin.previous < sequence => Outcome::Closed,
             Some(_) => Outcome::Indeterminate,
             None if !self.is_final && self.locked.iter().any(|&locked| locked >= sequence) => return,
-            None if !is_current => Outcome::Indeterminate,
+            None if !is_decided_by_lock => Outcome::Indeterminate,
             None if certainty.complete_through >= expiry => Outcome::Closed,
             None => return,
         };

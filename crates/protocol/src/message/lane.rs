@@ -1,9 +1,10 @@
 //! What a lane tells the computers and the other lanes.
 
-use gerrow_record::{Digest, Frame};
+use gerrow_record::{Digest, Frame, Sequence};
 use serde::{Deserialize, Serialize};
 
 use super::frame::FrameRecord;
+use crate::config::BootId;
 use crate::frame_sets::{DeliveryRuns, OutputTally, RecentFrames};
 use crate::keys::{KeyRing, Purpose, Tag};
 
@@ -82,4 +83,26 @@ pub struct LaneState {
     pub confirmed_output: Frame,
     pub outputs: Option<OutputTally>,
     pub deliveries: DeliveryRuns,
+}
+
+/// A single lane's notice that it may apply the setpoint command `sequence` from `frame` on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Intent {
+    pub history: Frame,
+    pub frame: Frame,
+    pub sequence: Sequence,
+}
+
+/// The request of a lane's `boot` for the intents of an earlier history.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct IntentQuery {
+    pub boot: BootId,
+    pub history: Frame,
+}
+
+/// The highest sequence number among the intents of one history that a computer has acknowledged since `first_frame`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct IntentSummary {
+    pub first_frame: Frame,
+    pub last_sequence: Option<Sequence>,
 }

@@ -17,7 +17,7 @@ pub use frame::{
 use gerrow_record::{Digest, Frame, Sequence};
 pub(crate) use heartbeat::get_heartbeat_interval_frames;
 pub use heartbeat::{Heartbeat, RoleReport, SurfacesReport};
-pub use lane::{CertifiedRecord, LaneState, SealedLock, Status};
+pub use lane::{CertifiedRecord, Intent, IntentQuery, IntentSummary, LaneState, SealedLock, Status};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -99,4 +99,10 @@ pub enum Message {
     /// Gateway to controller.
     JournalEntries(JournalEntries),
     JournalAck(JournalAck),
+    /// A single lane to computer.
+    Intent(Intent),
+    IntentAck(Intent),
+    /// A single lane that has begun a new history to computer.
+    IntentQuery(IntentQuery),
+    IntentReply(IntentQuery, IntentSummary),
 }

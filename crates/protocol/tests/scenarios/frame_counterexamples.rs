@@ -144,7 +144,7 @@ fn p4_actuator_that_restarts_within_a_frame_does_not_apply_it_again() {
             sealed.clone_from(&previous_seal);
         }
     });
-    aircraft.get_host(Process::SURFACES).last_recorded_frame = None;
+    aircraft.get_host(Process::SURFACES).clear_progress();
     aircraft.restart_process(Process::SURFACES, Disk::Empty);
     for _ in 0..30 {
         aircraft.send_packet(delivery.clone());

@@ -243,7 +243,7 @@ impl<'a> SimulatedAircraft<'a> {
 
     /// A machine that replaces another has no flight record from which a lane could learn its last frame.
     pub fn lose_flight_record(&mut self, lane: Process, phase: FaultPhase) {
-        self.world.get_instance_mut(lane).last_recorded_frame = None;
+        self.world.get_instance_mut(lane).clear_progress();
         self.world.record_event(lane, Event::Unrecorded { cause: GapCause::HostDown, phase }, &mut self.environment);
     }
 
