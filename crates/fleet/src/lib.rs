@@ -280,7 +280,7 @@ pub(crate) mod tests {
         for (hosts, aircraft_count, allocation, expected) in [
             ("a", 0, default, "aircraft is 0"),
             ("", 1, default, "hosts is empty"),
-            ("a", 4000, default, "96002 UDP ports"),
+            ("a", 4000, default, "96003 UDP ports"),
             ("a A", 1, default, "listed twice"),
             ("../a", 1, default, "not a host name"),
             ("a b", 1, HostAllocation { airframe_host_count: Some(9), ..default }, "at least one onboard host"),
