@@ -13,6 +13,7 @@ mod id_memory;
 mod id_memory_under_load;
 mod lanes;
 mod limits;
+mod new_history;
 mod overload;
 mod rejoin;
 mod renewal;
