@@ -60,6 +60,7 @@ class Case:
 
 CASES = {
     "reference": Case(measures_record_commands=True),
+    "delayed-bus": Case("delayed-bus"),
     "channel-dead": Case("channel-dead"),
     "sensor-dead": Case("sensor-dead"),
     "fleet-800": Case(aircraft_per_32_cores=800),
