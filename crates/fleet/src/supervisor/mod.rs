@@ -13,6 +13,7 @@ mod limits;
 mod log;
 mod options;
 mod plan;
+mod promotion;
 mod record_monitor;
 mod resolver;
 mod scheduling;
@@ -49,6 +50,7 @@ use self::hang::{ObservedWork, detect_hang};
 pub use self::launch::Launch;
 pub use self::options::RuntimeOptions;
 use self::plan::Plan;
+use self::promotion::{Promoter, ScheduledAircraft, SharedPid};
 pub use self::service::{INVALID_SETTINGS_EXIT_CODE, run_service};
 use crate::{AddressBook, Fleet, ProcessId};
 
@@ -75,8 +77,7 @@ impl CpuTime {
 struct Child {
     ring: Ring,
     replies: Mailbox,
-    /// Set until the process is reaped, so it never names another process.
-    pid: Option<u32>,
+    pid: SharedPid,
     start_count: u64,
     observed_work: Option<ObservedWork>,
 }
@@ -91,6 +92,7 @@ pub struct Supervisor {
     /// A child dies with the thread that started it, so these threads live as long as the supervisor.
     spawners: rayon::ThreadPool,
     collector: Option<Collector>,
+    promoter: Promoter,
     /// The children's standard error, and its reader. Only `drop` removes it.
     child_output: Option<(PipeWriter, JoinHandle<()>)>,
     has_child_signal: Arc<AtomicBool>,
@@ -110,11 +112,18 @@ impl Supervisor {
             let ring = Ring::new(plan.get_memory(region));
             children.insert(
                 id,
-                Child { replies: ring.get_reply_mailbox(), ring, pid: None, start_count: 0, observed_work: None },
+                Child {
+                    replies: ring.get_reply_mailbox(),
+                    ring,
+                    pid: SharedPid::default(),
+                    start_count: 0,
+                    observed_work: None,
+                },
             );
         }
         Ok(Self {
             collector: None,
+            promoter: Promoter::default(),
             plan,
             executable,
             children,
@@ -140,7 +149,21 @@ impl Supervisor {
         let aircraft_count = fleet.list_aircraft(*host_index).len() as u32;
         let writer = RecordWriter::open_directory(directory, aircraft_count, *max_record_bytes)?;
         self.collector = Some(Collector::start_threads(sources, writer, fleet.aircraft_count)?);
+        self.promoter = Promoter::start_threads(self.iter_scheduled_aircraft())?;
         self.spawn_processes(&self.iter_processes().collect::<Vec<_>>())
+    }
+
+    fn iter_scheduled_aircraft(&self) -> impl Iterator<Item = ScheduledAircraft> {
+        self.plan.assignments.iter().filter_map(|(&aircraft, &assignment)| {
+            let get_child = |process| self.children.get(&ProcessId { aircraft, process });
+            let children = self.get_fleet().topology.iter_onboard().filter_map(get_child);
+            Some(ScheduledAircraft {
+                assignment,
+                phase_offset_ns: self.plan.guess_clock_offset_ns(aircraft),
+                lane_ring: get_child(Process::SURFACES)?.ring.clone(),
+                pids: children.map(|child| child.pid.clone()).collect(),
+            })
+        })
     }
 
     pub fn get_fleet(&self) -> &Fleet {
@@ -194,7 +217,7 @@ impl Supervisor {
     }
 
     pub fn get_pid(&self, id: ProcessId) -> Option<u32> {
-        self.children.get(&self.normalize_id(id))?.pid
+        self.children.get(&self.normalize_id(id))?.pid.get_pid()
     }
 
     pub fn get_progress(&self, id: ProcessId) -> Option<Progress> {
@@ -267,7 +290,15 @@ impl Supervisor {
         }
         self.last_hang_scan = Instant::now();
         let scan_child = |(&id, child): (&ProcessId, &mut Child)| {
-            Some((id, detect_hang(&mut child.observed_work, id.process, child.pid?, child.ring.get_work_start_ns())?))
+            Some((
+                id,
+                detect_hang(
+                    &mut child.observed_work,
+                    id.process,
+                    child.pid.get_pid()?,
+                    child.ring.get_work_start_ns(),
+                )?,
+            ))
         };
         let hung: Vec<_> = self.children.iter_mut().filter_map(scan_child).collect();
         hung.iter().for_each(|&(id, _)| self.kill_process(id));
@@ -333,7 +364,7 @@ impl Supervisor {
     fn account_exit(&mut self, exit: ChildExit) -> Option<ProcessId> {
         let id = self.owners.remove(&exit.pid)?;
         let child = self.children.get_mut(&id)?;
-        child.pid = None;
+        child.pid.set_pid(None);
         child.ring.set_work_start(None);
         self.reaped_cpu_time.add_time(id.process, exit.cpu_time_ns);
         Some(id)
@@ -350,7 +381,8 @@ impl Supervisor {
         let results: Vec<_> = self.spawners.install(|| ids.par_iter().map(spawn_process).collect());
         for (&id, result) in ids.iter().zip(&results) {
             if let (Some(child), &Ok(pid)) = (self.children.get_mut(&id), result) {
-                (child.pid, child.start_count) = (Some(pid), child.start_count + 1);
+                child.pid.set_pid(Some(pid));
+                child.start_count += 1;
                 self.owners.insert(pid, id);
             }
         }

@@ -167,6 +167,10 @@ impl Plan {
         }
     }
 
+    pub fn guess_clock_offset_ns(&self, aircraft: u32) -> i64 {
+        guess_clock_offset_ns(self.wall_offset_ns, aircraft, self.config.fleet.aircraft_count)
+    }
+
     /// `id` must be a key of `rings`.
     pub fn create_launch(&self, id: ProcessId, start_count: u64) -> Launch {
         let (config, ProcessId { aircraft, process }) = (&self.config, id);
@@ -177,13 +181,15 @@ impl Plan {
             Process::AIRFRAME => self.assignments.values().max_by_key(|assignment| assignment.priority),
             _ => self.assignments.get(&aircraft),
         };
-        let priority = assignment.map_or(MIN_FRAME_PRIORITY, |assignment| assignment.priority);
+        let priority = assignment.map_or(MIN_FRAME_PRIORITY, |assignment| {
+            if process == Process::AIRFRAME { assignment.promoted_priority } else { assignment.priority }
+        });
         let create_membership = |aircraft| {
             Some(Membership {
                 keys: config.keys.get_ring(ProcessId { aircraft, process })?.clone(),
                 routes: self.addresses.get_routes(aircraft, config.host_index),
                 route_mailbox: self.route_mailboxes.get(&aircraft).cloned(),
-                clock_offset_ns: guess_clock_offset_ns(self.wall_offset_ns, aircraft, config.fleet.aircraft_count),
+                clock_offset_ns: self.guess_clock_offset_ns(aircraft),
                 mailbox: self.mailboxes.get(&ProcessId { aircraft, process }).cloned(),
             })
         };

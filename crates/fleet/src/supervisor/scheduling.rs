@@ -17,6 +17,8 @@ const MAX_FRAME_PRIORITY: i32 = 49;
 pub struct Assignment {
     pub core: usize,
     pub priority: i32,
+    /// Above every `priority` of the core, unless its aircraft share one. See [`super::promotion`].
+    pub promoted_priority: i32,
 }
 
 /// Assigns the aircraft to `cores` in the order of their phases, so each core's are evenly spread.
@@ -33,13 +35,16 @@ pub fn assign_aircraft(
     }
     // The highest permitted priority is the stall probe's. Between hosts, datagrams don't arrive in the order of phases.
     let max_priority = if fleet.onboard_host_count > 1 { 0 } else { MAX_FRAME_PRIORITY.min(permitted_priority - 1) };
-    let level_count = (max_priority - MIN_FRAME_PRIORITY).max(0) + 1;
+    // Half of the range is for promoted aircraft, and `max_priority` for the thread that promotes them.
+    let max_level_count = ((max_priority - MIN_FRAME_PRIORITY) / 2).max(1);
     let mut assignments = BTreeMap::new();
     for (core, aircraft_numbers) in aircraft_by_core {
         let aircraft_count = aircraft_numbers.len() as i32;
+        let level_count = max_level_count.min(aircraft_count);
         for (rank, aircraft) in (0..).zip(aircraft_numbers.into_iter().rev()) {
-            let priority = MIN_FRAME_PRIORITY + rank * level_count.min(aircraft_count) / aircraft_count;
-            assignments.insert(aircraft, Assignment { core, priority });
+            let priority = MIN_FRAME_PRIORITY + rank * level_count / aircraft_count;
+            let promoted_priority = if level_count > 1 { priority + level_count } else { priority };
+            assignments.insert(aircraft, Assignment { core, priority, promoted_priority });
         }
     }
     assignments
@@ -67,9 +72,9 @@ mod tests {
     #[test]
     fn earlier_phase_outranks_a_later_one_within_the_permitted_range() {
         assert_eq!(list_priorities(1, 8, 99), [14, 13, 12, 11]);
-        assert_eq!(list_priorities(1, 8, 13), [12, 12, 11, 11]);
+        assert_eq!(list_priorities(1, 8, 16), [12, 12, 11, 11]);
         assert_eq!(list_priorities(1, 8, 11), [11; 4]);
-        assert_eq!(list_priorities(1, 80, 99)[0], MAX_FRAME_PRIORITY);
+        assert_eq!(list_priorities(1, 80, 99)[0], 29);
         assert_eq!(list_priorities(5, 8, 99), [11; 4]);
     }
 }

@@ -23,9 +23,21 @@ pub fn set_scheduling_priority(priority: Option<i32>) -> io::Result<()> {
 
 /// Returns the calling thread's real-time priority, if it has one.
 pub fn get_realtime_priority() -> Option<i32> {
+    read_priority(0)
+}
+
+/// Gives the main thread of `pid` the real-time priority `new`, if it has the priority `old`.
+pub fn replace_realtime_priority(pid: u32, old: i32, new: i32) {
+    if read_priority(pid) == Some(old) {
+        // SAFETY: the kernel only reads the parameter.
+        unsafe { libc::sched_setparam(pid as i32, &libc::sched_param { sched_priority: new }) };
+    }
+}
+
+fn read_priority(pid: u32) -> Option<i32> {
     let mut parameter = libc::sched_param { sched_priority: 0 };
     // SAFETY: the call writes only to `parameter`.
-    unsafe { libc::sched_getparam(0, &mut parameter) };
+    unsafe { libc::sched_getparam(pid as i32, &mut parameter) };
     Some(parameter.sched_priority).filter(|&priority| priority > 0)
 }
 

@@ -1,0 +1,113 @@
+//! Completes the fixed priorities of [`super::scheduling`] to earliest deadline first.
+//!
+//! Priorities fall in the order of a core's phases, which is the order of the deadlines except where one *cycle* of
+//! phases follows another. So a thread on each core *promotes* the aircraft whose frame of the previous cycle is
+//! unfinished above all others, until their next frame begins. Without a backlog it changes nothing
+//! (journal/deadline-order.md).
+
+use std::collections::BTreeMap;
+use std::io;
+use std::num::NonZeroU32;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
+use std::time::Duration;
+
+use gerrow_record::{FRAME_NS, Frame};
+use gerrow_runtime::clock::{WAKEUP_LATENCY_NS, read_monotonic_ns};
+use gerrow_runtime::process::{enter_frame_scheduling, replace_realtime_priority};
+use gerrow_runtime::recorder::Ring;
+
+use super::scheduling::Assignment;
+
+/// The time from the start of a cycle to the promotions, in which the last frame of the previous cycle normally ends.
+const PROMOTION_DELAY_NS: i64 = FRAME_NS / 10;
+
+/// A child's pid. It is set until the process is reaped, so it never names another process.
+#[derive(Clone, Default)]
+pub struct SharedPid(Arc<AtomicU32>);
+
+impl SharedPid {
+    pub fn get_pid(&self) -> Option<u32> {
+        NonZeroU32::new(self.0.load(Relaxed)).map(u32::from)
+    }
+
+    pub fn set_pid(&self, pid: Option<u32>) {
+        self.0.store(pid.unwrap_or(0), Relaxed);
+    }
+}
+
+pub struct ScheduledAircraft {
+    pub assignment: Assignment,
+    /// Frame time minus host time, at the phase for which the priority was assigned.
+    pub phase_offset_ns: i64,
+    pub lane_ring: Ring,
+    pub pids: Vec<SharedPid>,
+}
+
+impl ScheduledAircraft {
+    /// Returns the host time until which the aircraft is to be promoted, if it is at `now_ns`.
+    fn find_promotion_end_ns(&self, cycle: Frame, now_ns: i64) -> Option<i64> {
+        let end_ns = cycle.get_start_ns() - self.phase_offset_ns - WAKEUP_LATENCY_NS;
+        let progress = (now_ns < end_ns).then(|| self.lane_ring.get_progress())?;
+        let frame = Frame::from_time_ns(now_ns.saturating_add(progress.clock_offset_ns?));
+        (progress.last_recorded_frame? < frame).then_some(end_ns)
+    }
+
+    fn set_promoted(&self, is_promoted: bool) {
+        let Assignment { priority, promoted_priority, .. } = self.assignment;
+        let (old, new) = if is_promoted { (priority, promoted_priority) } else { (promoted_priority, priority) };
+        // A process that is starting, or that its watchdog has lowered, has neither priority and keeps its own.
+        self.pids.iter().filter_map(SharedPid::get_pid).for_each(|pid| replace_realtime_priority(pid, old, new));
+    }
+}
+
+/// Dropping it ends the threads.
+#[derive(Default)]
+pub struct Promoter {
+    stop_senders: Vec<Sender<()>>,
+}
+
+impl Promoter {
+    /// `aircraft` is in the order of the phases.
+    pub fn start_threads(aircraft: impl Iterator<Item = ScheduledAircraft>) -> io::Result<Self> {
+        let mut aircraft_by_core: BTreeMap<usize, Vec<_>> = BTreeMap::new();
+        for aircraft in aircraft.filter(|aircraft| aircraft.assignment.promoted_priority > aircraft.assignment.priority)
+        {
+            aircraft_by_core.entry(aircraft.assignment.core).or_default().push(aircraft);
+        }
+        let mut promoter = Self::default();
+        for aircraft in aircraft_by_core.into_values() {
+            let (stop_sender, stop) = mpsc::channel();
+            std::thread::Builder::new().name("promoter".into()).spawn(move || promote_backlog(&aircraft, &stop))?;
+            promoter.stop_senders.push(stop_sender);
+        }
+        Ok(promoter)
+    }
+}
+
+/// Runs for the aircraft of one core, until `stop` disconnects.
+fn promote_backlog(aircraft: &[ScheduledAircraft], stop: &Receiver<()>) {
+    let ScheduledAircraft { assignment, phase_offset_ns, .. } = aircraft[0];
+    // On the core itself, so that it runs first after a stall and no other core's stall delays it.
+    enter_frame_scheduling(Some(assignment.core), Some(assignment.promoted_priority + 1));
+    let cycle_offset_ns = phase_offset_ns - PROMOTION_DELAY_NS;
+    let mut promoted_flags = vec![false; aircraft.len()];
+    loop {
+        let now_ns = read_monotonic_ns();
+        let cycle = Frame::from_time_ns(now_ns + cycle_offset_ns);
+        let mut deadline_ns = (cycle + 1).get_start_ns() - cycle_offset_ns;
+        for (aircraft, is_promoted) in aircraft.iter().zip(&mut promoted_flags) {
+            let end_ns = aircraft.find_promotion_end_ns(cycle, now_ns);
+            if std::mem::replace(is_promoted, end_ns.is_some()) != *is_promoted {
+                aircraft.set_promoted(*is_promoted);
+            }
+            deadline_ns = end_ns.map_or(deadline_ns, |end_ns| end_ns.min(deadline_ns));
+        }
+        let timeout = Duration::from_nanos((deadline_ns - read_monotonic_ns()).max(0) as u64);
+        if stop.recv_timeout(timeout) == Err(RecvTimeoutError::Disconnected) {
+            return;
+        }
+    }
+}
