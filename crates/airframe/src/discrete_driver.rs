@@ -1,6 +1,6 @@
 //! A discrete actuator's driver for a simulated device, which is on the airframe's host.
 
-use std::net::{Ipv4Addr, SocketAddrV4, UdpSocket};
+use std::net::{SocketAddrV4, UdpSocket};
 use std::os::fd::{AsFd, BorrowedFd};
 
 use gerrow_law::FRAME_NS;
@@ -19,7 +19,7 @@ const DRIFT_DIVISOR: i64 = 1000;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct DiscreteDriverConfig {
-    pub local_ip: Ipv4Addr,
+    pub local_address: SocketAddrV4,
     pub device_address: SocketAddrV4,
     /// From [`DeviceKey::derive_actuator_key`].
     pub key: DeviceKey,
@@ -46,7 +46,9 @@ pub struct UdpDiscreteDriver {
 
 impl UdpDiscreteDriver {
     pub fn bind_socket(config: DiscreteDriverConfig, aircraft: u32, process: Process) -> anyhow::Result<Self> {
-        let socket = bind_socket(SocketAddrV4::new(config.local_ip, 0))?;
+        let socket = bind_socket(config.local_address)?;
+        // The kernel then drops a flood from any other address. This fails only while the device has no route.
+        let _ = socket.connect(config.device_address);
         Ok(Self { config, aircraft, process, socket, request: None, reading: None })
     }
 

@@ -1,4 +1,4 @@
-//! A process's two UDP sockets.
+//! A process's UDP sockets.
 
 use std::io::IoSlice;
 use std::net::{SocketAddrV4, UdpSocket};
@@ -63,13 +63,12 @@ pub fn bind_socket(address: SocketAddrV4) -> anyhow::Result<UdpSocket> {
 
 pub struct Bus {
     prompt: UdpSocket,
-    background: UdpSocket,
-    /// Also ends a wait. Only a process that doesn't read the background socket has one.
+    /// Only computers are sent anything in the background class.
+    background: Option<UdpSocket>,
+    /// Also ends a wait. Only a process without a background socket has one.
     device: Option<OwnedFd>,
     router: Router,
     own_address: SocketAddrV4,
-    /// Only computers are sent anything on the background socket.
-    reads_background: bool,
     uses_plain_calls: bool,
     limiter: RateLimiter,
     /// The muted sources that the attached filter drops; with none there is no filter.
@@ -98,10 +97,9 @@ impl Bus {
             may_have_more: false,
             answered_wait_ns: None,
             max_receive_ns: ((RECEIVE_TIMEOUT_NS - 1) / tick_ns + 2) * tick_ns,
-            background: bind_socket(endpoint.background)?,
+            background: router.get_process().is_computer().then(|| bind_socket(endpoint.background)).transpose()?,
             device: None,
             own_address: endpoint.prompt,
-            reads_background: router.get_process().is_computer(),
             router,
             uses_plain_calls,
             limiter: RateLimiter::new(read_monotonic_ns()),
@@ -129,7 +127,7 @@ impl Bus {
         let deadline_ns =
             self.limiter.get_deadline_ns().map_or(wakeup.deadline_ns, |unmute_ns| unmute_ns.min(wakeup.deadline_ns));
         let timeout_ns = deadline_ns.saturating_sub(now_ns + WAKEUP_LATENCY_NS);
-        let background = (wakeup.on_background && self.reads_background).then(|| self.background.as_fd());
+        let background = self.background.as_ref().filter(|_| wakeup.on_background).map(AsFd::as_fd);
         let second_source = self.device.as_ref().map(AsFd::as_fd).or(background);
         let is_periodic = self.answered_wait_ns.is_some_and(|start_ns| now_ns - start_ns < RECEIVE_TIMEOUT_NS);
         self.prompt_state = if is_periodic
@@ -158,8 +156,8 @@ impl Bus {
         if !matches!(state, PromptState::Received { .. }) {
             self.batch.clear_datagrams();
         }
-        if self.reads_background {
-            self.batch.receive_from(&self.background, self.uses_plain_calls);
+        if let Some(background) = &self.background {
+            self.batch.receive_from(background, self.uses_plain_calls);
         }
         if state == PromptState::Unknown {
             self.batch.receive_from(&self.prompt, self.uses_plain_calls);
@@ -183,7 +181,7 @@ impl Bus {
     #[cold]
     fn replace_filter(&mut self) -> u32 {
         let muted_sources = self.limiter.get_muted_sources();
-        for socket in [&self.prompt, &self.background].map(SockRef::from) {
+        for socket in self.background.iter().chain([&self.prompt]).map(SockRef::from) {
             // If the kernel refuses the filter, the limiter still drops the datagrams after they are received.
             if muted_sources == 0 || socket.attach_filter(&self.router.build_filter(&self.limiter)).is_err() {
                 let _ = socket.detach_filter();

@@ -121,7 +121,8 @@ impl Host {
         let (process, device_address) = (action.get_actuator(), self.config.get_endpoint().prompt);
         let host_index = self.config.aircraft[&AIRCRAFT].hosts[&process];
         let key = self.config.peers[&host_index].key.derive_actuator_key(AIRCRAFT, process);
-        let config = DiscreteDriverConfig { local_ip: *device_address.ip(), device_address, key };
+        let config =
+            DiscreteDriverConfig { local_address: SocketAddrV4::new(*device_address.ip(), 0), device_address, key };
         let driver = UdpDiscreteDriver::bind_socket(config, AIRCRAFT, process).unwrap();
         Actuator { driver, action, id: RequestId { boot: rand::random(), number: 0 } }
     }

@@ -81,7 +81,8 @@ impl DeviceLaunch {
     }
 
     /// Returns `None` for a process without a device.
-    pub fn create_driver_launch(&self, ProcessId { aircraft, process }: ProcessId) -> Option<DriverLaunch> {
+    pub fn create_driver_launch(&self, id: ProcessId, addresses: &AddressBook) -> Option<DriverLaunch> {
+        let ProcessId { aircraft, process } = id;
         let (config, link) = (&self.config, self.links.get(&aircraft)?.clone());
         match process.get_role() {
             Role::Sensor(index) => Some(DriverLaunch::Sensor { index, link }),
@@ -89,7 +90,8 @@ impl DeviceLaunch {
             Role::DiscreteActuator => {
                 let device_host = &config.peers[&config.aircraft[&aircraft].airframe_host];
                 Some(DriverLaunch::Discrete(DiscreteDriverConfig {
-                    local_ip: *config.get_endpoint().prompt.ip(),
+                    // The bus leaves this port unused. An ephemeral one could be that of a process which is not running.
+                    local_address: addresses.get_endpoint(id, config.host_index).background,
                     device_address: device_host.endpoint.prompt,
                     key: device_host.key.derive_actuator_key(aircraft, process),
                 }))

@@ -203,7 +203,7 @@ impl Plan {
             start_count,
             data_directory: config.get_data_directory(id),
             ring: self.rings[&id].clone(),
-            driver: self.devices.create_driver_launch(id),
+            driver: self.devices.create_driver_launch(id, &self.addresses),
             devices: (process == Process::AIRFRAME).then(|| self.devices.clone()),
             core: assignment.map(|assignment| assignment.core),
             priority: (self.options.uses_realtime && !is_gateway).then_some(priority),
