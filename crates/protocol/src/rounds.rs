@@ -71,10 +71,21 @@ impl RoundTimer {
         stated_ns + (MAX_HOP_DELAY_NS - stated_ns) * self.bucket.compute_level(frame) / LeakyBucket::FULL_LEVEL
     }
 
+    /// A stage that runs late has waited for its core. With one lane the earlier stages normally share that core, so
+    /// their datagrams are still to come (journal/deadline-order.md).
+    fn postpone_first_round(&mut self, frame: Frame, offset_ns: i64, context: &Context) {
+        let lateness_ns = offset_ns - self.compute_offset_ns(frame, context);
+        if self.frame != frame && lateness_ns > 0 && context.get_topology().get_lanes().len() == 1 {
+            let max_delay_ns = (self.hop_count * context.get_hop_delay_ns()).min((FRAME_NS - offset_ns) / 3);
+            (self.frame, self.round, self.next_offset_ns) = (frame, 0, offset_ns + max_delay_ns.min(4 * lateness_ns));
+        }
+    }
+
     /// Starts a round of `frame` if one is due, and asks to be polled for the next. Returns whether the caller is to
     /// send its request, which counts as `request_count`.
     pub fn poll_round(&mut self, frame: Frame, request_count: i64, context: &mut Context) -> bool {
         let offset_ns = context.get_clock().get_frame_time_ns() - frame.get_start_ns();
+        self.postpone_first_round(frame, offset_ns, context);
         let is_due = context.wait_in_frame(frame, self.compute_offset_ns(frame, context));
         if !is_due || offset_ns + context.get_hop_delay_ns() >= FRAME_NS {
             return false;
