@@ -1,5 +1,6 @@
 //! Keeps each setpoint at the value that an operator issued last.
 
+use gerrow_law::Setpoints;
 use gerrow_record::{CommandAction, CommandSpec, CommandState, Event, Note, Process, RejectionCause, Sequence};
 
 use super::open_command::OpenCommand;
@@ -67,13 +68,13 @@ impl Uplink {
         let ((envelope, initial), value) = submission.envelope.zip(submission.spec.value)?;
         match submission.spec.action {
             CommandAction::SetAirspeed => {
-                let altitudes_m = self.iter_possible_values(CommandAction::SetAltitude, initial.altitude_m);
+                let altitudes_m = self.iter_possible_values(CommandAction::SetAltitude, initial);
                 let min_m_s = envelope.compute_min_airspeed_m_s(altitudes_m.reduce(f32::max)?);
                 let max_m_s = envelope.max.airspeed_m_s as u16;
                 (value < min_m_s).then_some(RejectionCause::AirspeedTooLow { min_m_s: min_m_s.ceil() as u16, max_m_s })
             }
             CommandAction::SetAltitude => {
-                let airspeeds_m_s = self.iter_possible_values(CommandAction::SetAirspeed, initial.airspeed_m_s);
+                let airspeeds_m_s = self.iter_possible_values(CommandAction::SetAirspeed, initial);
                 let max_m = envelope.compute_max_altitude_m(airspeeds_m_s.reduce(f32::min)?);
                 let min_m = envelope.min.altitude_m.ceil() as u16;
                 (value > max_m).then_some(RejectionCause::AltitudeTooHigh { min_m, max_m: max_m as u16 })
@@ -83,16 +84,25 @@ impl Uplink {
     }
 
     /// Returns the setpoint of `action`, and the value of each command that may still replace it.
-    fn iter_possible_values(&self, action: CommandAction, initial: f32) -> impl Iterator<Item = f32> {
+    fn iter_possible_values(&self, action: CommandAction, initial: Setpoints) -> impl Iterator<Item = f32> {
         let executed =
             action.get_setpoint_index().and_then(|index| self.setpoints.executed[index].as_ref()?.order.value);
+        // The lanes show a setpoint that a stale journal lacks.
+        let applied =
+            self.monitor.get_surfaces_report(self.time.get_now_ns()).and_then(|report| report.applied.as_ref());
+        let unidentified = applied.filter(|_| self.setpoints.has_unidentified_command(action));
+        let get_value = |setpoints: Setpoints| match action {
+            CommandAction::SetAltitude => setpoints.altitude_m,
+            _ => setpoints.airspeed_m_s,
+        };
+        let current = unidentified.map(|applied| get_value(applied.setpoints)).or(executed);
         let may_execute = move |open: &&OpenCommand| {
             open.record.order.action == action
                 && !open.record.state.is_final()
                 && (!open.is_rejected() || open.get_sent().is_some())
         };
         let open_commands = self.queue.iter().chain(self.unresolved.values()).filter(may_execute);
-        open_commands.filter_map(|open| open.record.order.value).chain([executed.unwrap_or(initial)])
+        open_commands.filter_map(|open| open.record.order.value).chain([current.unwrap_or(get_value(initial))])
     }
 
     /// Compares the lanes' setpoints with the journal's, until this boot's own commands can have changed them.
