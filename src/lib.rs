@@ -10,6 +10,10 @@ pub use gerrow_law::*;
 
 /// Runs the subcommand that the process's arguments name, with `law` in every channel.
 pub fn run_command_line(law: impl ControlLaw) -> ExitCode {
-    gerrow_runtime::process::restrict_name_lookup();
-    commands::run_subcommand(&create_law(law))
+    commands::run_subcommand(&create_law(law), None)
+}
+
+/// Like [`run_command_line`], but `up` and `host` use `drivers`. Scenarios inject faults, so they keep simulated devices.
+pub fn run_command_line_with_drivers(law: impl ControlLaw, drivers: impl driver::DriverFactory) -> ExitCode {
+    commands::run_subcommand(&create_law(law), Some(&drivers))
 }

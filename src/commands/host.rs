@@ -28,7 +28,7 @@ pub struct Arguments {
     service: ServiceArguments,
 }
 
-pub fn run_command(arguments: Arguments, law: &Arc<dyn Law>) -> anyhow::Result<ExitCode> {
+pub fn run_command(arguments: Arguments, law: &Arc<dyn Law>, has_user_drivers: bool) -> anyhow::Result<ExitCode> {
     let fleet = Fleet::read_file(&arguments.fleet_file)?;
     let host_index = fleet.find_host(&arguments.name).with_context(|| {
         format!("--name is {}; expected one of the fleet's hosts: {}", arguments.name, fleet.hosts.join(", "))
@@ -36,6 +36,7 @@ pub fn run_command(arguments: Arguments, law: &Arc<dyn Law>) -> anyhow::Result<E
     let keys = HostKeys::read_file(&arguments.key_file)?;
     let mut config = arguments.service.create_config(fleet, host_index, keys, law.as_ref());
     config.wall_clock_offset_ns = i64::from(arguments.clock_offset_ms) * 1_000_000;
+    config.has_user_drivers = has_user_drivers;
     run_service(config)?;
     Ok(ExitCode::SUCCESS)
 }

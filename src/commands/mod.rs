@@ -24,6 +24,7 @@ use std::sync::Arc;
 
 use clap::Parser;
 use gerrow_law::Law;
+use gerrow_law::driver::DriverFactory;
 
 /// Triple-redundant flight control for a fleet of autonomous cargo aircraft.
 #[derive(Parser)]
@@ -65,7 +66,8 @@ enum Subcommand {
 }
 
 /// Runs the subcommand that the process's arguments name. An error gives exit code 2.
-pub fn run_subcommand(law: &Arc<dyn Law>) -> ExitCode {
+pub fn run_subcommand(law: &Arc<dyn Law>, drivers: Option<&dyn DriverFactory>) -> ExitCode {
+    gerrow_runtime::process::restrict_name_lookup();
     let result = match Subcommand::parse() {
         #[cfg(feature = "testbed")]
         Subcommand::Run(arguments) => run::run_command(arguments, law),
@@ -75,15 +77,15 @@ pub fn run_subcommand(law: &Arc<dyn Law>) -> ExitCode {
         Subcommand::Export(arguments) => export::run_command(arguments, law),
         Subcommand::Replay(arguments) => replay::run_command(arguments, law),
         Subcommand::Explain(arguments) => explain::run_command(arguments, law),
-        Subcommand::Up(arguments) => up::run_command(arguments, law),
+        Subcommand::Up(arguments) => up::run_command(arguments, law, drivers.is_some()),
         Subcommand::Uplink(arguments) => uplink::run_command(arguments, law),
         Subcommand::Status(arguments) => status::run_command(arguments, law),
         Subcommand::Cancel(arguments) => cancel::run_command(arguments, law),
         Subcommand::Token(arguments) => token::run_command(arguments, law),
         Subcommand::Keygen(arguments) => keygen::run_command(arguments, law),
-        Subcommand::Host(arguments) => host::run_command(arguments, law),
+        Subcommand::Host(arguments) => host::run_command(arguments, law, drivers.is_some()),
         Subcommand::Determinism(arguments) => determinism::run_command(arguments, law),
-        Subcommand::Node(arguments) => node::run_command(arguments, law),
+        Subcommand::Node(arguments) => node::run_command(arguments, law, drivers),
     };
     result.unwrap_or_else(|error| {
         gerrow_runtime::print_warning!("error: {error:#}");

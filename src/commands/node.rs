@@ -9,6 +9,7 @@ use gerrow_fleet::supervisor::FlightExecutor as Executor;
 use gerrow_fleet::supervisor::{INVALID_SETTINGS_EXIT_CODE, run_child};
 use gerrow_gateway::InvalidSettings;
 use gerrow_law::Law;
+use gerrow_law::driver::DriverFactory;
 #[cfg(feature = "testbed")]
 use gerrow_testbed::runner::ScenarioExecutor as Executor;
 
@@ -19,8 +20,12 @@ pub struct Arguments {
     process: String,
 }
 
-pub fn run_command(Arguments { aircraft, process }: Arguments, law: &Arc<dyn Law>) -> anyhow::Result<ExitCode> {
-    match run_child::<Executor>(law).with_context(|| format!("{process} of aircraft {aircraft}")) {
+pub fn run_command(
+    Arguments { aircraft, process }: Arguments,
+    law: &Arc<dyn Law>,
+    drivers: Option<&dyn DriverFactory>,
+) -> anyhow::Result<ExitCode> {
+    match run_child::<Executor>(law, drivers).with_context(|| format!("{process} of aircraft {aircraft}")) {
         Err(error) if error.is::<InvalidSettings>() => {
             gerrow_runtime::print_warning!("error: {error:#}");
             Ok(INVALID_SETTINGS_EXIT_CODE.into())

@@ -64,7 +64,7 @@ impl ServiceArguments {
     }
 }
 
-pub fn run_command(arguments: Arguments, law: &Arc<dyn Law>) -> anyhow::Result<ExitCode> {
+pub fn run_command(arguments: Arguments, law: &Arc<dyn Law>, has_user_drivers: bool) -> anyhow::Result<ExitCode> {
     let mut fleet = Fleet::create_local(arguments.aircraft, 1, Some(Topology::try_from(arguments.surface_lanes)?));
     fleet.base_port = arguments.base_port.unwrap_or(fleet.base_port);
     fleet.gateways = vec![GatewaySettings {
@@ -79,6 +79,9 @@ pub fn run_command(arguments: Arguments, law: &Arc<dyn Law>) -> anyhow::Result<E
     fs::create_dir_all(directory).with_context(|| format!("cannot create the directory {}", directory.display()))?;
     // The stored commands and receipts are signed, so a later start in this directory needs the same keys.
     let keys = HostKeys::derive_for_host(&fleet, 0, &read_mirrored_secret(&directory.join("fleet.secret"))?)?;
-    run_service(arguments.service.create_config(fleet, 0, keys, law.as_ref()))?;
+    run_service(SupervisorConfig {
+        has_user_drivers,
+        ..arguments.service.create_config(fleet, 0, keys, law.as_ref())
+    })?;
     Ok(ExitCode::SUCCESS)
 }

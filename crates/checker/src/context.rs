@@ -20,8 +20,10 @@ pub struct Context {
     pub kind: FlightKind,
     pub conditions: Conditions,
     pub topology: Topology,
-    /// In a version 1 record the devices wrote nothing, so the actuators' own events stand for theirs.
+    /// A user's devices, and those of version 1, write nothing, so the actuators' own events stand for theirs.
     pub has_devices: bool,
+    /// In version 1, a restart of the lane made the first controller the active one.
+    pub restart_resets_controller: bool,
     /// In a version 1 record a reset starts from its parent's output, and is optional after the safe state.
     pub resets_to_safe_output: bool,
     host_count: u32,
@@ -39,7 +41,8 @@ impl Context {
             kind,
             conditions,
             topology,
-            has_devices: manifest.version > 1,
+            has_devices: manifest.has_device_events(),
+            restart_resets_controller: manifest.version == 1,
             resets_to_safe_output: manifest.version > 1,
             host_count,
             hosts: std::array::from_fn(get_host),

@@ -57,8 +57,8 @@ pub(crate) fn check_events(
         if let Event::Applied { .. } | Event::Recovered { .. } | Event::Executed { .. } = event.timed.event
             && let manifest = record.get_manifest_of(event.clock)
             && !std::ptr::eq(manifest, current)
-            && (manifest.version, manifest.surface_lanes, &manifest.law)
-                != (current.version, current.surface_lanes, &current.law)
+            && (manifest.version, manifest.has_user_drivers, manifest.surface_lanes, &manifest.law)
+                != (current.version, current.has_user_drivers, current.surface_lanes, &current.law)
         {
             checker.change_manifest(manifest);
             if manifest.law != current.law {

@@ -4,6 +4,7 @@
 //! effect. The device does both. Every `deadline_ns` that a driver gets is on the host's `CLOCK_BOOTTIME`. No method
 //! may block.
 
+use std::io;
 use std::os::fd::AsFd;
 
 use serde::{Deserialize, Serialize};
@@ -12,6 +13,17 @@ use crate::{Digest, FRAME_NS, Frame, Sequence, Values};
 
 /// P5: after this many frames in a row without an output, the surface goes to the safe output.
 pub const SAFE_STATE_MISSED_FRAMES: u64 = 5;
+
+/// Opens an aircraft's own devices. Each sensor or actuator process calls one method, once, as it starts. An error ends
+/// that process, which the supervisor starts again.
+pub trait DriverFactory {
+    fn open_sensor(&self, aircraft: u32, sensor_index: usize) -> io::Result<Box<dyn SensorDriver>>;
+
+    fn open_surfaces(&self, aircraft: u32, lane: usize) -> io::Result<Box<dyn SurfacesDriver>>;
+
+    /// `actuator` is the process's name, such as `actuator:cargo`.
+    fn open_discrete(&self, aircraft: u32, actuator: &str) -> io::Result<Box<dyn DiscreteDriver>>;
+}
 
 /// One sensor's connection to its transducers.
 pub trait SensorDriver {

@@ -88,6 +88,9 @@ pub struct Manifest {
     /// The flight began in an earlier record of the same directory.
     #[serde(default)]
     pub has_predecessor: bool,
+    /// The devices were the user's own, and so recorded nothing.
+    #[serde(default)]
+    pub has_user_drivers: bool,
 }
 
 impl Manifest {
@@ -113,6 +116,7 @@ impl Manifest {
             cpu_total_us: 0,
             dropped_block_count: None,
             has_predecessor: false,
+            has_user_drivers: false,
         }
     }
 
@@ -126,12 +130,19 @@ impl Manifest {
         hosts.get(process.get_index()).or(hosts.get(Process::SURFACES.get_index())).map_or(0, |&host| host)
     }
 
+    pub fn has_device_events(&self) -> bool {
+        self.version > 1 && !self.has_user_drivers
+    }
+
     /// Returns the processes of `aircraft` whose events the checker needs, each with the host that records them.
     pub(crate) fn iter_recorders(&self, aircraft: u32) -> impl Iterator<Item = (Process, u32)> {
         let lane_count = self.surface_lanes.get_lanes().len();
         let devices = Process::DEVICES.into_iter().take(lane_count).chain([Process::AIRFRAME]);
-        let processes =
-            self.surface_lanes.iter_peers().chain([Process::CLIENT]).chain(devices.filter(|_| self.version > 1));
+        let processes = self
+            .surface_lanes
+            .iter_peers()
+            .chain([Process::CLIENT])
+            .chain(devices.filter(|_| self.has_device_events()));
         let replicas = self.gateway_hosts.get(aircraft as usize).into_iter().flatten();
         let replicas = replicas.filter(move |&&host| host != self.get_host(aircraft, Process::GATEWAY));
         // Without a runner, each replica records its own clients.
@@ -147,6 +158,7 @@ impl Manifest {
     pub(crate) fn find_different_field(&self, other: &Self) -> Option<&'static str> {
         let comparisons = [
             ("version", self.version == other.version),
+            ("drivers", self.has_user_drivers == other.has_user_drivers),
             ("kind", self.kind == other.kind),
             ("law", self.law == other.law),
             ("aircraft_count", self.aircraft_count == other.aircraft_count),

@@ -120,8 +120,7 @@ impl AircraftChecker {
         if lanes.iter().filter(|lane| lane.is_recovering()).count() >= self.context.topology.get_lane_majority() {
             self.history.add_base(Digest::GENESIS);
         }
-        // In version 1 a restart also made the first controller the active one.
-        if !self.context.has_devices {
+        if self.context.restart_resets_controller {
             self.controllers.set_active(Some(Process::CONTROLLERS[0]));
         }
     }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use anyhow::Context;
 use gerrow_gateway::{AircraftLink, GatewayConfig, UplinkNode, run_gateway};
 use gerrow_law::Law;
+use gerrow_law::driver::DriverFactory;
 use gerrow_protocol::OnboardNode;
 use gerrow_protocol::config::NodeConfig;
 use gerrow_protocol::node::Node;
@@ -40,7 +41,7 @@ impl Executor for FlightExecutor {
 }
 
 /// Runs the process that the supervisor describes on standard input, until SIGTERM.
-pub fn run_child<E: Executor>(law: &Arc<dyn Law>) -> anyhow::Result<()> {
+pub fn run_child<E: Executor>(law: &Arc<dyn Law>, factory: Option<&dyn DriverFactory>) -> anyhow::Result<()> {
     let start_ns = read_monotonic_ns();
     let [launch_file, shared_file] = take_inherited_files()?;
     let launch = Launch::read_file(launch_file)?;
@@ -61,7 +62,7 @@ pub fn run_child<E: Executor>(law: &Arc<dyn Law>) -> anyhow::Result<()> {
         return devices.run_process(&launch, shared_file, recorder, law.get_description());
     }
     recorder.record_event(launch.aircraft, start_ns, &Event::Started { pid: std::process::id() });
-    let drivers = Drivers::open_devices(&launch, &shared_file, law.get_description())?;
+    let drivers = Drivers::open_devices(&launch, &shared_file, law.get_description(), factory)?;
     let membership = launch.memberships.first().context("the process is on no aircraft's bus")?;
     let route_memory = membership.route_mailbox.clone().map(|region| SharedMemory::map_file(&shared_file, region));
     let route_updates = route_memory.transpose()?.map(Mailbox::new);

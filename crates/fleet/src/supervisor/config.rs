@@ -23,6 +23,8 @@ pub struct SupervisorConfig {
     /// Set for a scenario. Without mailboxes no process can be told to misbehave, and the gateway records its
     /// clients' events.
     pub has_mailboxes: bool,
+    /// The program's own drivers replace the simulated devices and airframes.
+    pub has_user_drivers: bool,
     pub external_airframe: Option<SocketAddr>,
     /// Added to the wall clock, to test several hosts on one machine.
     pub wall_clock_offset_ns: i64,
@@ -39,6 +41,7 @@ impl SupervisorConfig {
             directory,
             seed: 0,
             has_mailboxes: false,
+            has_user_drivers: false,
             external_airframe: None,
             wall_clock_offset_ns: 0,
             max_record_bytes: DEFAULT_MAX_RECORD_BYTES,

@@ -29,6 +29,10 @@ const RESTART_INTERVAL: Duration = Duration::from_secs(1);
 pub fn run_service(config: SupervisorConfig) -> anyhow::Result<()> {
     let _output = BackgroundOutput::start()?;
     let directory = config.directory.clone();
+    ensure!(
+        !config.has_user_drivers || config.external_airframe.is_none(),
+        "--airframe needs simulated devices, and this program has its own drivers"
+    );
     // A scenario's logs are signed with other keys.
     ensure!(
         !Manifest::read_file(&directory).is_ok_and(|previous| previous.kind != FlightKind::Up),
@@ -38,6 +42,7 @@ pub fn run_service(config: SupervisorConfig) -> anyhow::Result<()> {
     let (addresses, address_updates) = start_resolver(config.fleet.clone(), config.host_index)?;
     let is_stopping = create_signal_flag(&[SIGINT, SIGTERM])?;
     let mut manifest = Manifest::new(FlightKind::Up, config.law.clone(), config.fleet.aircraft_count);
+    manifest.has_user_drivers = config.has_user_drivers;
     let start = Instant::now();
     let mut supervisor = Supervisor::new(config, addresses)?;
     supervisor.describe_host(&mut manifest);

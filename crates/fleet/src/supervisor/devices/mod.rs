@@ -1,23 +1,27 @@
-//! Connects a host's sensors and actuators to their simulated devices, and starts the process that serves those.
+//! Connects a host's sensors and actuators to their devices, and starts the process that serves simulated ones.
+
+mod recording;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::rc::Rc;
 
+use anyhow::Context;
 use gerrow_airframe::{
     AircraftPlacement, AirframeLink, DeviceKey, DeviceProcess, DeviceProcessConfig, DiscreteDriverConfig, PeerHost,
     UdpDiscreteDriver,
 };
 use gerrow_law::LawDescription;
-use gerrow_law::driver::SensorDriver;
+use gerrow_law::driver::{DriverFactory, SensorDriver};
 use gerrow_record::{Event, Process, Role};
 use gerrow_runtime::clock::read_monotonic_ns;
 use gerrow_runtime::process::enter_frame_scheduling;
-use gerrow_runtime::recorder::Recorder;
+use gerrow_runtime::recorder::{Recorder, Ring};
 use gerrow_runtime::{ActuatorDriver, SharedMemory};
 use serde::{Deserialize, Serialize};
 use signal_hook::consts::SIGTERM;
 
+use self::recording::RecordingDriver;
 use super::launch::{Launch, Region};
 use super::{SupervisorConfig, create_signal_flag};
 use crate::{AddressBook, ProcessId};
@@ -28,14 +32,23 @@ pub struct DeviceLaunch {
     pub config: DeviceProcessConfig,
     /// By aircraft.
     pub links: BTreeMap<u32, Region>,
+    has_user_drivers: bool,
 }
 
 /// How a sensor or an actuator reaches its device.
 #[derive(Serialize, Deserialize)]
 pub enum DriverLaunch {
-    Sensor { index: usize, link: Region },
-    Surfaces { lane: usize, link: Region },
+    Sensor {
+        index: usize,
+        link: Region,
+    },
+    Surfaces {
+        lane: usize,
+        link: Region,
+    },
     Discrete(DiscreteDriverConfig),
+    /// From the program's [`DriverFactory`].
+    User,
 }
 
 #[derive(Default)]
@@ -47,8 +60,9 @@ pub struct Drivers {
 impl DeviceLaunch {
     /// `allocate_link` returns the shared memory for one more aircraft.
     pub fn new(config: &SupervisorConfig, addresses: &AddressBook, mut allocate_link: impl FnMut() -> Region) -> Self {
-        let (fleet, own_index) = (&config.fleet, config.host_index);
-        let ids = fleet.iter_processes(own_index).filter(|id| id.process != Process::GATEWAY);
+        let (fleet, own_index, has_user_drivers) = (&config.fleet, config.host_index, config.has_user_drivers);
+        let ids =
+            fleet.iter_processes(own_index).filter(|id| id.process != Process::GATEWAY && !config.has_user_drivers);
         let aircraft_numbers: BTreeSet<_> = ids.map(|id| id.aircraft).collect();
         let create_placement = |&aircraft: &u32| {
             let get_host = |process| fleet.get_host(ProcessId { aircraft, process });
@@ -72,10 +86,14 @@ impl DeviceLaunch {
             peers: (0..fleet.hosts.len()).filter_map(create_peer).collect(),
             aircraft: aircraft_numbers.iter().map(create_placement).collect(),
         };
-        Self { config, links: aircraft_numbers.into_iter().map(|aircraft| (aircraft, allocate_link())).collect() }
+        Self {
+            config,
+            links: aircraft_numbers.into_iter().map(|aircraft| (aircraft, allocate_link())).collect(),
+            has_user_drivers,
+        }
     }
 
-    /// Returns `None` on a host that has only gateways.
+    /// Returns `None` on a host without simulated devices.
     pub fn get_process_id(&self) -> Option<ProcessId> {
         self.links.keys().next().map(|&aircraft| ProcessId { aircraft, process: Process::AIRFRAME })
     }
@@ -83,6 +101,9 @@ impl DeviceLaunch {
     /// Returns `None` for a process without a device.
     pub fn create_driver_launch(&self, id: ProcessId, addresses: &AddressBook) -> Option<DriverLaunch> {
         let ProcessId { aircraft, process } = id;
+        if self.has_user_drivers {
+            return Some(DriverLaunch::User);
+        }
         let (config, link) = (&self.config, self.links.get(&aircraft)?.clone());
         match process.get_role() {
             Role::Sensor(index) => Some(DriverLaunch::Sensor { index, link }),
@@ -124,7 +145,12 @@ impl DeviceLaunch {
 }
 
 impl Drivers {
-    pub fn open_devices(launch: &Launch, shared_file: &File, law: &LawDescription) -> anyhow::Result<Self> {
+    pub fn open_devices(
+        launch: &Launch,
+        shared_file: &File,
+        law: &LawDescription,
+        factory: Option<&dyn DriverFactory>,
+    ) -> anyhow::Result<Self> {
         let mut drivers = Self::default();
         match &launch.driver {
             Some(DriverLaunch::Sensor { index, link }) => {
@@ -140,7 +166,30 @@ impl Drivers {
                 let driver = UdpDiscreteDriver::bind_socket(config.clone(), launch.aircraft, launch.process)?;
                 drivers.actuator = Some(ActuatorDriver::Discrete(Box::new(driver)));
             }
+            Some(DriverLaunch::User) => {
+                let factory = factory.context("this program has no drivers of its own")?;
+                return Self::open_user_devices(launch, shared_file, factory).context("cannot open the driver");
+            }
             None => {}
+        }
+        Ok(drivers)
+    }
+
+    fn open_user_devices(launch: &Launch, shared_file: &File, factory: &dyn DriverFactory) -> anyhow::Result<Self> {
+        let (aircraft, process, mut drivers) = (launch.aircraft, launch.process, Self::default());
+        match (process.get_role(), process.get_lane()) {
+            (Role::Sensor(index), _) => drivers.sensor = Some(factory.open_sensor(aircraft, index)?.into()),
+            (_, Some(lane)) => {
+                drivers.actuator = Some(ActuatorDriver::Surfaces(factory.open_surfaces(aircraft, lane)?))
+            }
+            (Role::DiscreteActuator, _) => {
+                let recorder =
+                    Recorder::new(Ring::new(SharedMemory::map_file(shared_file, launch.ring.clone())?), process);
+                let driver =
+                    RecordingDriver::new(factory.open_discrete(aircraft, &process.to_string())?, aircraft, recorder);
+                drivers.actuator = Some(ActuatorDriver::Discrete(Box::new(driver)));
+            }
+            _ => {}
         }
         Ok(drivers)
     }
