@@ -29,7 +29,7 @@ impl Traffic {
         use Message::*;
         match message {
             ClockProbe { .. } | ClockReply { .. } | ClockFloor(_) | ClockHint => Self::Clock,
-            Heartbeat(_) | Challenge { .. } => Self::Heartbeat,
+            Heartbeat(_) | Challenge { .. } | ObservationRequest { .. } => Self::Heartbeat,
             Sample(_) | SampleRequest | Exchange(_) | Vote(_) | Delivery(_) | LaneState(_) => Self::Frame,
             Status(_) | StatusRequest | RecoveryRequest | Recovery(_) | StateRequest { .. } | StateChunk(_) => {
                 Self::Frame

@@ -21,6 +21,7 @@ mod lane;
 mod lane_view;
 pub mod message;
 pub mod node;
+mod observer;
 mod onboard;
 mod role;
 mod rounds;

@@ -25,6 +25,9 @@ pub trait Node {
     /// Says whether the flight recorder loses this node's events, which an onboard node reports in its heartbeats.
     fn set_record_failing(&mut self, _is_failing: bool) {}
 
+    /// Says whether the process's file can't be written, and whether it was damaged at the start. Both are only reported.
+    fn set_storage_health(&mut self, _is_failing: bool, _was_damaged: bool) {}
+
     /// Acts on the inputs so far and on expired timers.
     fn poll(&mut self, now_ns: i64, outbox: &mut Outbox) -> Wakeup;
 

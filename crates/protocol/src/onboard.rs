@@ -14,8 +14,9 @@ use crate::config::NodeConfig;
 use crate::context::{Context, Endpoint};
 use crate::controller::Controller;
 use crate::lane::Lane;
-use crate::message::{Heartbeat, Message, get_heartbeat_interval_frames};
+use crate::message::{Condition, Heartbeat, Message, get_heartbeat_interval_frames};
 use crate::node::{DiscreteReply, Node, Outbox, SensorDriver, Wakeup};
+use crate::observer::Observer;
 use crate::role::Machine;
 use crate::sensor::Sensor;
 use crate::wire::{Authenticated, Codec, record_refusal};
@@ -50,6 +51,7 @@ impl AnyMachine {
 pub struct OnboardNode {
     endpoint: Endpoint,
     machine: AnyMachine,
+    observer: Observer,
     pid: u32,
     is_record_failing: bool,
     heartbeat_count: u64,
@@ -87,6 +89,7 @@ impl OnboardNode {
         Self {
             endpoint,
             machine,
+            observer: Observer::new(process, topology),
             pid: config.pid,
             is_record_failing: false,
             heartbeat_count: 0,
@@ -98,7 +101,7 @@ impl OnboardNode {
 }
 
 /// Covers the role's state and the boot, by which a model checker recognizes a state that it has seen. It leaves out
-/// the clock, the heartbeats and the rate limits.
+/// the clock, the heartbeats, the observations and the rate limits.
 impl Hash for OnboardNode {
     fn hash<H: Hasher>(&self, hasher: &mut H) {
         (&self.machine, self.endpoint.boot).hash(hasher);
@@ -113,8 +116,10 @@ impl Node for OnboardNode {
             Err(rejection) => return record_refusal(rejection, &mut self.refused_peers, context.outbox),
         };
         let synchronized = context.get_clock().is_synchronized();
+        let action_count = context.outbox.actions.len();
+        self.observer.observe_message(sender, &message, context.get_frame());
         match message {
-            Message::ClockProbe { nonce } => {
+            Message::ClockProbe { nonce, .. } => {
                 context.send_message([sender], &Message::ClockReply { nonce, synchronized });
             }
             Message::ClockHint => _ = context.endpoint.clock.accept_hint(),
@@ -127,6 +132,11 @@ impl Node for OnboardNode {
             Message::Challenge { nonce } if sender == Process::GATEWAY => {
                 self.challenge_nonce = nonce;
                 context.endpoint.is_heartbeat_due = true;
+            }
+            Message::ObservationRequest { boot, first_index } => {
+                if sender == Process::GATEWAY && boot == context.endpoint.boot {
+                    self.observer.rewind_pages(first_index);
+                }
             }
             // The backlog of a long pause is of no use, and would hold the core for several milliseconds.
             Message::Sample(_)
@@ -147,6 +157,7 @@ impl Node for OnboardNode {
                 self.machine.as_machine().handle_message(sender, message, context);
             }
         }
+        self.observer.observe_actions(&context.outbox.actions[action_count..]);
     }
 
     fn handle_synced(&mut self, _now_ns: i64, write_count: u64, _outbox: &mut Outbox) {
@@ -159,6 +170,12 @@ impl Node for OnboardNode {
 
     fn set_record_failing(&mut self, is_failing: bool) {
         self.is_record_failing = is_failing;
+        self.observer.set_own_condition(Condition::RecordFailing, is_failing);
+    }
+
+    fn set_storage_health(&mut self, is_failing: bool, was_damaged: bool) {
+        self.observer.set_own_condition(Condition::StorageFailing, is_failing);
+        self.observer.set_own_condition(Condition::StorageDamaged, was_damaged);
     }
 
     fn poll(&mut self, now_ns: i64, outbox: &mut Outbox) -> Wakeup {
@@ -167,7 +184,10 @@ impl Node for OnboardNode {
         send_clock_output(context.endpoint.clock.poll_round(context.outbox), &mut context);
         let synchronized = context.get_clock().is_synchronized();
         if synchronized {
+            let action_count = context.outbox.actions.len();
             self.machine.as_machine().poll(&mut context);
+            self.observer.observe_frame(context.get_frame(), context.endpoint.boot);
+            self.observer.observe_actions(&context.outbox.actions[action_count..]);
         }
 
         // An aircraft's heartbeats share a frame, so the gateway reads them in one wake-up. The timer is half a frame
@@ -179,7 +199,11 @@ impl Node for OnboardNode {
         let period = (frame.0 + stagger_frames) / interval_frames;
         context.wake_in_frame(Frame((period + 1) * interval_frames - stagger_frames), FRAME_NS / 2);
         let is_requested = std::mem::take(&mut context.endpoint.is_heartbeat_due) || synchronized != was_synchronized;
-        if self.heartbeat_period.replace(period) != Some(period) || is_requested {
+        let is_new_period = self.heartbeat_period.replace(period) != Some(period);
+        if is_new_period {
+            self.observer.finish_interval(interval_frames as u16);
+        }
+        if is_new_period || is_requested {
             self.heartbeat_count += 1;
             let heartbeat = Heartbeat {
                 boot: context.endpoint.boot,
@@ -189,6 +213,7 @@ impl Node for OnboardNode {
                 is_record_failing: self.is_record_failing,
                 synchronized: synchronized && self.machine.as_machine().is_ready(),
                 report: self.machine.as_machine().create_report(frame),
+                observations: self.observer.take_page(),
             };
             context.send_message([Process::GATEWAY], &Message::Heartbeat(heartbeat));
         }
@@ -204,7 +229,8 @@ impl Node for OnboardNode {
 fn send_clock_output(output: Option<ClockOutput>, context: &mut Context) {
     match output {
         Some(ClockOutput::Probe(nonce)) => {
-            context.send_message(context.get_clock().iter_witnesses(), &Message::ClockProbe { nonce })
+            let probe = Message::ClockProbe { nonce, boot: context.endpoint.boot };
+            context.send_message(context.get_clock().iter_witnesses(), &probe)
         }
         // The aircraft's time may have changed, and an idle actuator would not notice.
         Some(ClockOutput::Jump) if context.get_process().is_computer() => {

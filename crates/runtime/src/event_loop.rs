@@ -119,6 +119,7 @@ impl EventLoop {
                 }
             }
             node.set_record_failing(self.recorder.get_ring().is_record_failing());
+            node.set_storage_health(self.storage.is_failing(), self.storage.was_damaged());
             let wakeup = (!has_more || batch_count == MAX_BATCH_COUNT).then(|| node.poll(now_ns, outbox));
             self.perform_actions(now_ns, node, finish_actions)?;
             if let Some(wakeup) = wakeup {

@@ -9,7 +9,7 @@ use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -47,12 +47,14 @@ struct Completions {
     synced_count: AtomicU64,
     /// The longest unreported write of at least [`SLOW_SYNC`], or 0.
     slow_sync_us: AtomicU64,
+    is_failing: AtomicBool,
 }
 
 pub struct Storage {
     completions: Arc<Completions>,
     writes: mpsc::Sender<Write>,
     unstarted_writer: Option<Box<Writer>>,
+    was_damaged: bool,
 }
 
 impl Storage {
@@ -93,7 +95,8 @@ impl Storage {
             unsynced_since: None,
             affinity: sched_getaffinity(None)?,
         };
-        let mut storage = Self { completions, writes, unstarted_writer: Some(Box::new(writer)) };
+        let mut storage =
+            Self { completions, writes, unstarted_writer: Some(Box::new(writer)), was_damaged: is_damaged };
         if is_damaged {
             storage.queue_write(WriteKind::Repair, entries.clone())?;
         }
@@ -111,6 +114,16 @@ impl Storage {
     /// Returns how many writes of this boot are durable.
     pub fn get_synced_count(&self) -> u64 {
         self.completions.synced_count.load(Ordering::Acquire)
+    }
+
+    /// Returns whether the latest attempt to write failed.
+    pub fn is_failing(&self) -> bool {
+        self.completions.is_failing.load(Ordering::Relaxed)
+    }
+
+    /// Returns whether the file was damaged when it was opened.
+    pub fn was_damaged(&self) -> bool {
+        self.was_damaged
     }
 
     /// Returns the duration of the longest slow write that completed since the last call.
@@ -250,6 +263,7 @@ impl Writer {
                 }
                 Err(_) => {}
             }
+            self.completions.is_failing.store(result.is_err(), Ordering::Relaxed);
             oldest_queued_at = result.err().map(|_| start);
         }
     }

@@ -4,7 +4,7 @@ use gerrow_law::Values;
 use gerrow_record::{Frame, Process, Role};
 use serde::{Deserialize, Serialize};
 
-use super::FrameRecord;
+use super::{FrameRecord, ObservationPage};
 use crate::config::BootId;
 
 /// Returns the frames between two heartbeats of `process`. The gateway's decision to refuse commands rests on the
@@ -28,6 +28,7 @@ pub struct Heartbeat {
     pub is_record_failing: bool,
     pub synchronized: bool,
     pub report: RoleReport,
+    pub observations: ObservationPage,
 }
 
 /// In each `recent_*` mask, bit N stands for the frame N before the heartbeat's.

@@ -4,6 +4,7 @@ mod command;
 mod frame;
 mod heartbeat;
 mod lane;
+mod observation;
 
 pub(crate) use command::V1_ACTION_NAMES;
 pub use command::{
@@ -18,7 +19,10 @@ use gerrow_record::{Digest, Frame, Sequence};
 pub(crate) use heartbeat::get_heartbeat_interval_frames;
 pub use heartbeat::{Heartbeat, RoleReport, SurfacesReport};
 pub use lane::{CertifiedRecord, Intent, IntentQuery, IntentSummary, LaneState, SealedLock, Status};
+pub use observation::{Condition, Observation, ObservationPage, ObservedChange};
 use serde::{Deserialize, Serialize};
+
+use crate::config::BootId;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[expect(clippy::large_enum_variant, reason = "a box would allocate in every frame")]
@@ -71,9 +75,10 @@ pub enum Message {
     /// Gateway or controller to actuator or controller.
     LogRequest(LogRequest),
     LogPage(LogPage),
-    /// Between onboard processes.
+    /// Between onboard processes. By `boot`, a computer observes a restart.
     ClockProbe {
         nonce: u64,
+        boot: BootId,
     },
     /// The header's `sent_ns` is the clock reading.
     ClockReply {
@@ -105,4 +110,9 @@ pub enum Message {
     /// A single lane that has begun a new history to computer.
     IntentQuery(IntentQuery),
     IntentReply(IntentQuery, IntentSummary),
+    /// Gateway to onboard process: asks for the observations of `boot` from `first_index` on, in the next heartbeats.
+    ObservationRequest {
+        boot: BootId,
+        first_index: u64,
+    },
 }

@@ -30,7 +30,7 @@ use crate::MILLISECOND_NS;
 use crate::clock::MonotonicTime;
 pub use crate::command_record::CommandRecord;
 use crate::config::{BootId, NodeConfig};
-use crate::message::{LogEntry, Message};
+use crate::message::{Heartbeat, LogEntry, Message};
 use crate::node::{Node, Outbox, TrafficClass, Wakeup};
 use crate::wire::{Authenticated, Codec, Rejection, record_refusal};
 
@@ -190,6 +190,16 @@ impl Uplink {
             status.mode = AircraftMode::Unreachable;
         }
         status
+    }
+
+    /// Returns the latest heartbeat of the current boot of `process`.
+    pub fn get_heartbeat(&self, process: Process) -> Option<&Heartbeat> {
+        self.monitor.get_heartbeat(process)
+    }
+
+    pub fn request_observations(&self, process: Process, boot: BootId, first_index: u64, outbox: &mut Outbox) {
+        let request = Message::ObservationRequest { boot, first_index };
+        self.codec.send_message(0, [process], TrafficClass::Prompt, &request, outbox);
     }
 
     fn handle_overdue_receipt(&mut self, channel: usize, sequence: Sequence) {

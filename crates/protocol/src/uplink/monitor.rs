@@ -103,6 +103,10 @@ impl Monitor {
         deadlines_ns.min()
     }
 
+    pub fn get_heartbeat(&self, process: Process) -> Option<&Heartbeat> {
+        Some(&self.peers.get(process.get_index())?.heard.as_ref()?.heartbeat)
+    }
+
     pub fn is_running(&self, process: Process, now_ns: i64) -> bool {
         self.get_recent(process, now_ns).is_some()
     }

@@ -62,7 +62,7 @@ fn cold_start_converges_while_a_liar_confirms_each_clock() {
         let mut aircraft = Aircraft::new_stopped();
         let liar = Process::COMPUTERS[seed as usize % 5];
         aircraft.add_filter(move |packet| match packet.message {
-            Message::ClockProbe { nonce } if packet.receiver == liar => {
+            Message::ClockProbe { nonce, .. } if packet.receiver == liar => {
                 let message = Message::ClockReply { nonce, synchronized: true };
                 vec![Packet { sender: liar, receiver: packet.sender, message, ..packet }]
             }

@@ -14,6 +14,7 @@ mod id_memory_under_load;
 mod lanes;
 mod limits;
 mod new_history;
+mod observations;
 mod overload;
 mod rejoin;
 mod renewal;

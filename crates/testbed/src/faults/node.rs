@@ -149,6 +149,14 @@ impl<N: Node> Node for FaultyNode<N> {
         });
     }
 
+    fn set_record_failing(&mut self, is_failing: bool) {
+        self.inner.set_record_failing(is_failing);
+    }
+
+    fn set_storage_health(&mut self, is_failing: bool, was_damaged: bool) {
+        self.inner.set_storage_health(is_failing, was_damaged);
+    }
+
     fn poll(&mut self, host_ns: i64, outbox: &mut Outbox) -> Wakeup {
         let wakeup = self.call_inner(host_ns, None, outbox, N::poll);
         let local_deadline_ns = wakeup.deadline_ns.min(self.adversary_deadline_ns.unwrap_or(i64::MAX));

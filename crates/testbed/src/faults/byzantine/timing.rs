@@ -1,6 +1,7 @@
 //! The modes that lie by when and how often they send: `late`, `replay` and `babble`.
 
 use gerrow_protocol::EXECUTION_WINDOW_FRAMES;
+use gerrow_protocol::config::BootId;
 use gerrow_protocol::message::{Delivery, LogRequest, Message, Proof, Sample};
 use gerrow_protocol::node::{Action, Outbox};
 use gerrow_protocol::wire::MAX_DATAGRAM_BYTES;
@@ -107,7 +108,7 @@ impl Adversary {
                 (2 | 3, Role::Channel(_)) => Message::StateRequest { state_digest, chunk_mask: u64::MAX },
                 (2, Role::Surfaces) => Message::StatusRequest,
                 (2 | 3, _) => Message::LogRequest(LogRequest { nonce, ..LogRequest::default() }),
-                (4, _) => Message::ClockProbe { nonce },
+                (4, _) => Message::ClockProbe { nonce, boot: BootId(nonce.to_le_bytes()) },
                 _ => self.observations.sent.back().map_or(Message::StatusRequest, |envelope| envelope.message.clone()),
             };
             self.send_message(&[receiver], message, outbox);

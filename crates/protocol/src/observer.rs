@@ -1,0 +1,237 @@
+//! Derives a process's [`Observation`]s from its traffic and its recorded events, and retains the latest.
+//!
+//! A heartbeat carries each observation once. A gateway that finds a gap in the indexes asks for the rest again, so a
+//! lost heartbeat, a link outage and an empty gateway are one case (journal/stored-events.md).
+
+use std::collections::VecDeque;
+
+use gerrow_record::{Event, Frame, Process, ProcessSet, Role, Topology};
+
+use crate::config::BootId;
+use crate::message::{Condition, Message, Observation, ObservationPage, ObservedChange};
+use crate::node::Action;
+
+const RETAINED_OBSERVATIONS: usize = 256;
+const PAGE_OBSERVATIONS: usize = 16;
+/// For a peer that sends in every frame. It exceeds a 30 ms pause, and every silence that causes the safe state reaches it.
+const STREAM_TIMEOUT_FRAMES: u16 = 5;
+/// For any other peer: three of the longest intervals between its clock probes.
+const PROBE_TIMEOUT_FRAMES: u16 = 1250;
+/// Missed frames that are at most this far apart form one run.
+const RUN_GAP_FRAMES: u64 = 50;
+const MAX_RUN_FRAMES: u64 = 3000;
+/// A peer causes this many observations at once, and then one in each interval, so a liar can't evict the others.
+const BURST_OBSERVATIONS: u16 = 32;
+const OBSERVATION_INTERVAL_FRAMES: u16 = 500;
+
+#[derive(Clone, Debug)]
+pub struct Observer {
+    process: Process,
+    topology: Topology,
+    /// `None` until the clock is synchronized.
+    frame: Option<Frame>,
+    /// The latest frame in which the streaming peers were due.
+    counted_frame: Frame,
+    unheard_frames: [u16; Process::PEER_COUNT],
+    /// The subjects of each condition.
+    subjects: [ProcessSet; Condition::COUNT],
+    /// The first frame, the frame after the last, and the number of missed frames.
+    missed_run: Option<(Frame, Frame, u64)>,
+    /// Before the aircraft's first output, neither a missed frame nor the safe state is abnormal.
+    has_flown: bool,
+    unreported_safe_frame: Option<Frame>,
+    boots: [Option<BootId>; Process::PEER_COUNT],
+    /// A leaky bucket for each subject, which loses 1 in each frame.
+    bucket_levels: [u16; Process::PEER_COUNT],
+    retained: VecDeque<Observation>,
+    oldest_index: u64,
+    unsent_index: u64,
+}
+
+impl Observer {
+    pub fn new(process: Process, topology: Topology) -> Self {
+        Self {
+            process,
+            topology,
+            frame: None,
+            counted_frame: Frame(0),
+            unheard_frames: Default::default(),
+            subjects: Default::default(),
+            missed_run: None,
+            has_flown: false,
+            unreported_safe_frame: None,
+            boots: Default::default(),
+            bucket_levels: Default::default(),
+            retained: VecDeque::new(),
+            oldest_index: 0,
+            unsent_index: 0,
+        }
+    }
+
+    pub fn observe_message(&mut self, sender: Process, message: &Message, frame: Frame) {
+        self.frame = self.frame.and(Some(frame));
+        match message {
+            Message::ClockProbe { boot, .. } if self.process.is_computer() => {
+                let is_restart = self.boots[sender.get_index()].replace(*boot).is_some_and(|known| known != *boot);
+                if is_restart && self.admit_observation(sender) {
+                    self.add_observation(frame, sender, ObservedChange::Booted(*boot));
+                }
+            }
+            Message::Status(status) if sender.get_role() == Role::Surfaces && status.is_repair_request() => {
+                self.count_streaming_frame(frame);
+            }
+            _ => {}
+        }
+        self.unheard_frames[sender.get_index()] = 0;
+        self.set_condition(Condition::Silent, sender, false, frame);
+    }
+
+    /// Called in each poll while the clock is synchronized.
+    pub fn observe_frame(&mut self, frame: Frame, boot: BootId) {
+        if self.frame.replace(frame).is_none() {
+            self.add_observation(frame, self.process, ObservedChange::Booted(boot));
+        }
+        if matches!(self.process.get_role(), Role::Channel(_)) {
+            self.count_streaming_frame(frame);
+        }
+    }
+
+    pub fn observe_actions(&mut self, actions: &[Action]) {
+        for action in actions {
+            let Action::Record(event) = action else { continue };
+            match *event {
+                Event::Sent { frame, id: None } => self.count_streaming_frame(frame),
+                Event::Switchover { frame, subject } => {
+                    self.add_observation(frame, subject, ObservedChange::Switchover)
+                }
+                Event::Excluded { frame, subject } => self.set_condition(Condition::Excluded, subject, true, frame),
+                Event::Readmitted { frame, subject } => self.set_condition(Condition::Excluded, subject, false, frame),
+                Event::LawFailed { .. } => self.set_own_condition(Condition::LawFailing, true),
+                Event::Vote { .. } => self.set_own_condition(Condition::LawFailing, false),
+                Event::SafeState { frame, entered } if !self.has_flown => {
+                    self.unreported_safe_frame = entered.then_some(frame);
+                }
+                Event::Recovered { .. } => {
+                    self.has_flown = true;
+                    if let Some(frame) = self.unreported_safe_frame.take() {
+                        self.set_condition(Condition::SafeState, self.process, true, frame);
+                    }
+                }
+                Event::SafeState { frame, entered } => {
+                    self.set_condition(Condition::SafeState, self.process, entered, frame);
+                }
+                Event::Missed { frame, count } => {
+                    let (first, _, earlier_count) = self.missed_run.unwrap_or((frame, frame, 0));
+                    self.missed_run = Some((first, frame + count, earlier_count.saturating_add(count)));
+                }
+                Event::Applied { frame, sensor_flags, .. } => {
+                    if !std::mem::replace(&mut self.has_flown, true) {
+                        self.missed_run = None;
+                    }
+                    for (condition, mask) in [
+                        (Condition::SensorInvalid, sensor_flags.invalid),
+                        (Condition::SensorFrozen, sensor_flags.frozen),
+                        (Condition::SensorDisagreeing, sensor_flags.disagreeing),
+                    ] {
+                        for (index, sensor) in Process::SENSORS.into_iter().enumerate() {
+                            self.set_condition(condition, sensor, mask >> index & 1 == 1, frame);
+                        }
+                    }
+                }
+                _ => {}
+            }
+        }
+    }
+
+    pub fn set_own_condition(&mut self, condition: Condition, is_active: bool) {
+        if let Some(frame) = self.frame {
+            self.set_condition(condition, self.process, is_active, frame);
+        }
+    }
+
+    /// Called once in each heartbeat interval in which the process runs, so that its own pause accuses no peer.
+    pub fn finish_interval(&mut self, interval_frames: u16) {
+        let Some(frame) = self.frame else { return };
+        self.bucket_levels.iter_mut().for_each(|level| *level = level.saturating_sub(interval_frames));
+        let is_over =
+            |&mut (first, end, _): &mut (Frame, Frame, u64)| frame > (end + RUN_GAP_FRAMES).min(first + MAX_RUN_FRAMES);
+        if let Some((first, end, count)) = self.missed_run.take_if(|run| self.has_flown && is_over(run)) {
+            let change = ObservedChange::MissedFrames { count, span: end.count_since(first) };
+            self.add_observation(first, self.process, change);
+        }
+        for peer in self.topology.iter_onboard() {
+            if self.process.is_computer() && peer != self.process && !self.get_streaming_peers().contains(&peer) {
+                self.count_unheard_frames(peer, interval_frames, PROBE_TIMEOUT_FRAMES, frame);
+            }
+        }
+    }
+
+    /// Makes the next heartbeats repeat the observations from `first_index` on.
+    pub fn rewind_pages(&mut self, first_index: u64) {
+        self.unsent_index = self.unsent_index.min(first_index);
+    }
+
+    pub fn take_page(&mut self) -> ObservationPage {
+        let first_index = self.unsent_index.max(self.oldest_index);
+        let unsent = self.retained.iter().skip((first_index - self.oldest_index) as usize);
+        let observations: Vec<_> = unsent.take(PAGE_OBSERVATIONS).copied().collect();
+        self.unsent_index = first_index + observations.len() as u64;
+        let has_more = self.unsent_index < self.oldest_index + self.retained.len() as u64;
+        ObservationPage { first_index, is_oldest: first_index == self.oldest_index, has_more, observations }
+    }
+
+    /// Returns the peers that send to this process in every frame in which it works.
+    fn get_streaming_peers(&self) -> &'static [Process] {
+        match self.process.get_role() {
+            Role::Channel(_) => &Process::SENSORS,
+            Role::Controller(_) => &Process::CHANNELS,
+            _ => &[],
+        }
+    }
+
+    fn count_streaming_frame(&mut self, frame: Frame) {
+        if std::mem::replace(&mut self.counted_frame, frame) != frame {
+            for &peer in self.get_streaming_peers() {
+                self.count_unheard_frames(peer, 1, STREAM_TIMEOUT_FRAMES, frame);
+            }
+        }
+    }
+
+    fn count_unheard_frames(&mut self, peer: Process, frame_count: u16, timeout_frames: u16, frame: Frame) {
+        let unheard_frames = self.unheard_frames[peer.get_index()].saturating_add(frame_count);
+        self.unheard_frames[peer.get_index()] = unheard_frames;
+        if unheard_frames >= timeout_frames {
+            self.set_condition(Condition::Silent, peer, true, frame - u64::from(unheard_frames - 1));
+        }
+    }
+
+    fn set_condition(&mut self, condition: Condition, subject: Process, is_active: bool, frame: Frame) {
+        let subjects = self.subjects[condition as usize];
+        if subjects.has_any(subject) == is_active {
+            return;
+        }
+        if !is_active {
+            self.subjects[condition as usize] = subjects & !ProcessSet::from(subject);
+            self.add_observation(frame, subject, ObservedChange::Left(condition));
+        } else if condition == Condition::SafeState || self.admit_observation(subject) {
+            self.subjects[condition as usize] = subjects | subject;
+            self.add_observation(frame, subject, ObservedChange::Entered(condition));
+        }
+    }
+
+    fn admit_observation(&mut self, subject: Process) -> bool {
+        let level = &mut self.bucket_levels[subject.get_index()];
+        let is_admitted = self.frame.is_some() && *level <= (BURST_OBSERVATIONS - 1) * OBSERVATION_INTERVAL_FRAMES;
+        *level += u16::from(is_admitted) * OBSERVATION_INTERVAL_FRAMES;
+        is_admitted
+    }
+
+    #[cold]
+    fn add_observation(&mut self, frame: Frame, subject: Process, change: ObservedChange) {
+        if self.retained.len() == RETAINED_OBSERVATIONS {
+            self.retained.pop_front();
+            self.oldest_index += 1;
+        }
+        self.retained.push_back(Observation { frame, subject, change });
+    }
+}

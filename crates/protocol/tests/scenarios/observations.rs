@@ -1,0 +1,94 @@
+//! What the onboard processes observe and report in their heartbeats.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use gerrow_protocol::config::BootId;
+use gerrow_protocol::message::ObservedChange::{Booted, Entered, Left, MissedFrames};
+use gerrow_protocol::message::{Condition, Message, ObservedChange};
+use gerrow_record::Process;
+
+use crate::harness::*;
+
+/// The observer, the subject and the change.
+type Reports = Rc<RefCell<Vec<(Process, Process, ObservedChange)>>>;
+
+fn collect_reports(aircraft: &mut Aircraft) -> Reports {
+    let reports = Reports::default();
+    let filter_reports = Rc::clone(&reports);
+    aircraft.rewrite_packets(move |packet| {
+        if let Message::Heartbeat(heartbeat) = &packet.message {
+            let observations = heartbeat.observations.observations.iter();
+            filter_reports.borrow_mut().extend(observations.map(|entry| (packet.sender, entry.subject, entry.change)));
+        }
+    });
+    reports
+}
+
+fn request_all_observations(aircraft: &mut Aircraft, process: Process) {
+    let boot = aircraft.call_gateway(|uplink, _| uplink.get_heartbeat(process).unwrap().boot);
+    aircraft.send_message(Process::GATEWAY, process, Message::ObservationRequest { boot, first_index: 0 });
+}
+
+#[test]
+fn normal_flight_reports_only_each_process_s_own_boot() {
+    let mut aircraft = Aircraft::new_stopped();
+    let reports = collect_reports(&mut aircraft);
+    aircraft.start_all();
+    aircraft.run_frames(1500);
+    aircraft.pause_process(CHANNEL_A, 30 * MILLISECOND_NS);
+    aircraft.run_frames(100);
+    let reports = reports.take();
+    assert!(
+        reports.iter().all(|(observer, subject, change)| observer == subject && matches!(change, Booted(_))),
+        "{reports:?}"
+    );
+    assert_eq!(reports.len(), Process::ONBOARD_COUNT);
+}
+
+#[test]
+fn safe_state_and_its_cause_are_repeated_on_request() {
+    for mut aircraft in [Aircraft::start_flying(), Aircraft::start_with_lanes()] {
+        aircraft.drop_packets(|packet| packet.involves_process(Process::GATEWAY));
+        aircraft.kill_process(CHANNEL_A);
+        aircraft.pause_process(CHANNEL_B, 150 * MILLISECOND_NS);
+        aircraft.run_frames(30);
+        aircraft.restart_process(CHANNEL_A, Disk::Empty);
+        aircraft.run_frames(200);
+        aircraft.clear_filters();
+        aircraft.run_frames(100);
+
+        let reports = collect_reports(&mut aircraft);
+        let [lane, controller] = [Process::SURFACES, Process::CONTROLLERS[1]];
+        [lane, controller].into_iter().for_each(|process| request_all_observations(&mut aircraft, process));
+        aircraft.run_frames(50);
+        let reports = reports.take();
+        for expected in [
+            (lane, lane, Entered(Condition::SafeState)),
+            (lane, lane, Left(Condition::SafeState)),
+            (controller, CHANNEL_A, Entered(Condition::Silent)),
+            (controller, CHANNEL_B, Entered(Condition::Silent)),
+            (controller, CHANNEL_B, Left(Condition::Silent)),
+        ] {
+            assert!(reports.contains(&expected), "{expected:?} is not in {reports:?}");
+        }
+        assert!(reports.iter().any(|report| matches!(report, (_, CHANNEL_A, Booted(_)))));
+        assert!(reports.iter().any(|report| matches!(report, (_, _, MissedFrames { count: 5..=12, .. }))));
+        assert!(reports.iter().all(|&(_, subject, _)| subject != CHANNEL_C), "{reports:?}");
+    }
+}
+
+#[test]
+fn liar_that_claims_many_boots_evicts_no_observation() {
+    let mut aircraft = Aircraft::start_flying();
+    let controller = Process::CONTROLLERS[0];
+    for nonce in 0..1000_u64 {
+        aircraft.send_message(CHANNEL_A, controller, Message::ClockProbe { nonce, boot: BootId(nonce.to_le_bytes()) });
+        aircraft.run_frames(1);
+    }
+    aircraft.run_frames(50);
+    let reports = collect_reports(&mut aircraft);
+    request_all_observations(&mut aircraft, controller);
+    aircraft.run_frames(400);
+    assert!(reports.take().iter().any(|&(observer, subject, _)| (observer, subject) == (controller, controller)));
+}
