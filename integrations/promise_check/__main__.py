@@ -8,8 +8,8 @@ from collections.abc import Iterable, Iterator
 from pathlib import Path
 
 from promise_check import live, runs
+from promise_check.clock import RecoveryTimeoutError
 from promise_check.flight import Violation
-from promise_check.injector import RecoveryTimeoutError
 
 MAX_AIRCRAFT_COUNT = 12
 PRINTED_PER_CLAUSE = 3
@@ -28,16 +28,15 @@ def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="promise_check", description="Checks gerrow's promises from outside.")
     parser.add_argument("binary", help="the gerrow executable")
     parser.add_argument("--strict-timing", action="store_true", help="also fail on what a host stall can cause")
-    parser.set_defaults(short=False)
     modes = parser.add_subparsers(dest="mode", required=True)
-    all_parser = modes.add_parser("all", help="`live`, `hosts`, `scenarios`, then `simulated`")
-    all_parser.set_defaults(files=[])
-    live_parser = modes.add_parser("live", help="fail the processes of `gerrow up` under load")
-    live_parser.add_argument("--short", action="store_true", help="2 aircraft and 12 faults")
-    hosts_parser = modes.add_parser("hosts", help="as `live`, on six `gerrow host` with external physics")
-    live_parsers = (all_parser, live_parser, hosts_parser)
+    all_parser = modes.add_parser("all", help="`campaigns`, `scenarios`, then `simulated`")
+    all_parser.set_defaults(files=[], names=[], short=False)
+    campaigns_parser = modes.add_parser("campaigns", help="fail processes and machines under load")
+    campaigns_parser.add_argument("names", nargs="*", help=f"by default, all of {', '.join(live.PLANS)}")
+    campaigns_parser.add_argument("--short", action="store_true", help="2 aircraft, 300 IDs and 16 faults")
+    live_parsers = (all_parser, campaigns_parser)
     for mode_parser in live_parsers:
-        mode_parser.add_argument("--seed", type=int, default=0, help="selects the load and the order of the faults")
+        mode_parser.add_argument("--seed", type=int, default=0, help="selects the load and the faults")
     scenarios_parser = modes.add_parser("scenarios", help="fly scenario files with `gerrow run`")
     simulated_parser = modes.add_parser("simulated", help="fly scenario files with `gerrow sim`, with strict timing")
     for mode_parser in (scenarios_parser, simulated_parser):
@@ -64,10 +63,11 @@ def print_verdict(name: Path, violations: Iterable[Violation], is_timing_strict:
 
 
 def check_directory(binary: str, directory: Path) -> Iterable[Violation]:
-    if not (directory / live.HISTORY_FILE_NAME).exists():
+    if not live.list_fleet_directories(directory):
         return runs.check_run_directory(binary, directory)
-    print(live.describe_history(live.read_history(directory)))
-    return live.check_live_directory(binary, directory)
+    violations, counts = live.check_campaign(binary, directory)
+    print(", ".join(f"{count} {name}" for name, count in counts.items()))
+    return violations
 
 
 def list_own_scenarios() -> list[Path]:
@@ -85,11 +85,13 @@ def generate_checks(arguments: argparse.Namespace) -> Iterator[tuple[Path, Itera
             yield directory, check_directory(binary, directory)
         return
     arguments.output_directory.mkdir(parents=True)
-    live_plan = live.SHORT_PLAN if arguments.short else live.FULL_PLAN
-    for mode, plan in (("live", live_plan), ("hosts", live.HOSTS_PLAN)):
-        if arguments.mode in ("all", mode):
-            directory = arguments.output_directory / mode
-            live.fly_fleet(binary, directory, plan, arguments.seed)
+    if arguments.mode in ("all", "campaigns"):
+        if unknown_names := set(arguments.names) - live.PLANS.keys():
+            raise ValueError(f"unknown campaigns {sorted(unknown_names)}; expected any of {list(live.PLANS)}")
+        for name in arguments.names or live.PLANS:
+            directory = arguments.output_directory / name
+            plan = live.shorten_plan(live.PLANS[name]) if arguments.short else live.PLANS[name]
+            live.run_campaign(binary, directory, plan, arguments.seed, 1 if arguments.short else live.FLEET_COUNT)
             yield directory, check_directory(binary, directory)
     if arguments.mode in ("all", "scenarios"):
         for file in arguments.files or list_default_scenarios():

@@ -1,74 +1,18 @@
-"""External physics that record what the actuators did to each airframe, and the clauses about those effects."""
+"""Judges what external physics received, and makes its effects the executions that the other clauses judge."""
 
 import bisect
 import itertools
-import json
-import socket
 import struct
-import threading
 from collections.abc import Iterable, Iterator
-from dataclasses import dataclass
+from dataclasses import replace
 
-from promise_check.clock import read_host_time_ns
-from promise_check.flight import FRAME_NS, SURFACES, Flight, Violation
+from promise_check.flight import ACTUATOR_OF_ACTION, AIRFRAME, FRAME_NS, SURFACES, Flight, Violation, get_time_ns
+from promise_check.physics import PhysicsRequest
 
-CONTROL_NAMES = ("elevator", "aileron", "throttle")
 SAFE_OUTPUT = (0.0, 0.0, 0.35)
-# 5 missed frames, 2 for the airframe to see the output, and 3 for this process to receive its request.
-SAFE_OUTPUT_DELAY_NS = 10 * FRAME_NS
+# The rest of the output's frame, 5 missed frames, and 2 for the airframe's step and request.
+SAFE_OUTPUT_DELAY_NS = 8 * FRAME_NS
 MAX_STALL_REQUEST_COUNT = 25
-CARGO = "actuator:cargo"
-CONSTANT_QUANTITIES = {"load_factor": 1, "mass_kg": 60_000, "running_engine_count": 2} | dict.fromkeys(
-    ("climb_rate_m_s", "pitch_deg", "roll_deg", "north_m", "east_m", "roll_rate_deg_s"), 0
-)
-
-
-@dataclass(frozen=True)
-class Effect:
-    """One request of an airframe process. `time_ns` is when it was received, on the host's monotonic clock."""
-
-    aircraft: int
-    time_ns: int
-    controls: list[float]
-    release_count: int
-
-
-class PhysicsServer:
-    """Holds every aircraft in its initial state. The sensors' noise and the setpoints still vary the outputs."""
-
-    def __init__(self) -> None:
-        self.effects: list[Effect] = []
-        self.socket = socket.socket(type=socket.SOCK_DGRAM)
-        self.socket.bind(("127.0.0.1", 0))
-        self.socket.settimeout(0.1)
-        self.address = f"127.0.0.1:{self.socket.getsockname()[1]}"
-        self.stop_event = threading.Event()
-        self.thread = threading.Thread(target=self.serve_requests)
-
-    def __enter__(self) -> "PhysicsServer":
-        self.thread.start()
-        return self
-
-    def __exit__(self, *_: object) -> None:
-        self.stop_event.set()
-        self.thread.join()
-        self.socket.close()
-
-    def serve_requests(self) -> None:
-        while not self.stop_event.is_set():
-            try:
-                datagram, sender = self.socket.recvfrom(4096)
-            except TimeoutError:
-                continue
-            request = json.loads(datagram)
-            if request["step"] > 0:
-                controls = [request["controls"][name] for name in CONTROL_NAMES]
-                self.effects.append(
-                    Effect(request["aircraft"], read_host_time_ns(), controls, request["release_count"])
-                )
-            reply = {name: request[name] for name in ("version", "session", "step")}
-            reply["quantities"] = request["initial"] | CONSTANT_QUANTITIES
-            self.socket.sendto(json.dumps(reply).encode(), sender)
 
 
 def encode_output(values: Iterable[float]) -> bytes:
@@ -76,59 +20,68 @@ def encode_output(values: Iterable[float]) -> bytes:
     return struct.pack("3f", *values)
 
 
-def check_controls(flight: Flight, effects: list[Effect]) -> Iterator[Violation]:
-    """The airframe sees a subsequence of the applied outputs, and the safe output between them."""
-    outputs = [encode_output(event["output"]) for event in flight.applied]
+def check_controls(flight: Flight, requests: list[PhysicsRequest]) -> Iterator[Violation]:
+    """The physics see a subsequence of the outputs, and the safe output between them."""
+    outputs = [encode_output(event["output"]) for event in flight.outputs]
     index = 0
-    for effect in effects:
-        if (controls := encode_output(effect.controls)) == encode_output(SAFE_OUTPUT):
+    for request in requests:
+        if (controls := encode_output(request.controls)) == encode_output(SAFE_OUTPUT):
             continue
-        end_index = bisect.bisect_right(flight.applied, effect.time_ns, key=lambda event: event["time_ns"])
         try:
-            index = outputs.index(controls, index, end_index)
+            index = outputs.index(controls, index, bisect.bisect(flight.outputs, request.time_ns, key=get_time_ns))
         except ValueError:
-            yield flight.report_violation("P1.controls", f"not applied since {flight.applied_frames[index]}: {effect}")
+            yield flight.report_violation("P1.controls", f"no output since {flight.output_frames[index]}: {request}")
 
 
-def is_safe_output_due(flight: Flight, time_ns: int) -> bool:
-    """Returns whether `surfaces` has run for `SAFE_OUTPUT_DELAY_NS` without an output."""
-    start_ns = time_ns - SAFE_OUTPUT_DELAY_NS
-    index = bisect.bisect_right(flight.applied, time_ns, key=lambda event: event["time_ns"])
-    if index == 0 or flight.applied[index - 1]["time_ns"] > start_ns:
-        return False
-    starts_ns = [event["time_ns"] for event in flight.by_name["started"] if event["process"] == SURFACES]
-    for fault in flight.faults:
-        if fault.target == SURFACES and fault.kind in ("pause", "kill") and fault.start_ns <= time_ns:
-            restart_ns = min((ns for ns in starts_ns if ns > fault.start_ns), default=fault.end_ns)
-            if (restart_ns if fault.kind == "kill" else fault.end_ns) > start_ns:
-                return False
-    return True
+def check_safe_output(flight: Flight, requests: list[PhysicsRequest]) -> Iterator[Violation]:
+    """The safe output is due without outputs, and only then."""
+
+    def is_wrong(request: PhysicsRequest) -> bool:
+        start_ns, end_ns = request.time_ns - SAFE_OUTPUT_DELAY_NS, request.time_ns
+        first, last = (bisect.bisect(flight.outputs, ns, key=get_time_ns) for ns in (start_ns, end_ns))
+        if encode_output(request.controls) != encode_output(SAFE_OUTPUT):
+            return first == last
+        is_flying = last - first >= SAFE_OUTPUT_DELAY_NS // FRAME_NS
+        return is_flying and all(fault.target != AIRFRAME for fault in flight.list_faults(start_ns, end_ns))
+
+    for wrong in (list(group) for key, group in itertools.groupby(requests, is_wrong) if key):
+        detail = f"the controls of {len(wrong)} requests contradict the outputs, from {wrong[0]}"
+        yield flight.report_violation("P5.safe_output", detail, len(wrong) < MAX_STALL_REQUEST_COUNT)
 
 
-def check_safe_output(flight: Flight, effects: list[Effect]) -> Iterator[Violation]:
-    def is_overdue(effect: Effect) -> bool:
-        is_safe = encode_output(effect.controls) == encode_output(SAFE_OUTPUT)
-        return not is_safe and is_safe_output_due(flight, effect.time_ns)
-
-    for overdue in (list(group) for key, group in itertools.groupby(effects, is_overdue) if key):
-        detail = f"{len(overdue)} requests without an output or the safe output, from {overdue[0]}"
-        yield flight.report_violation("P5.safe_output", detail, len(overdue) < MAX_STALL_REQUEST_COUNT)
-
-
-def check_releases(flight: Flight, effects: list[Effect]) -> Iterator[Violation]:
-    """A kill can separate an execution's event from its effect."""
-    times_ns = [event["time_ns"] for event in flight.by_name["executed"] if event["process"] == CARGO]
-    kills_ns = [fault.start_ns for fault in flight.faults if (fault.target, fault.kind) == (CARGO, "kill")]
-    interrupted_count = sum(any(abs(time_ns - kill_ns) < FRAME_NS for time_ns in times_ns) for kill_ns in kills_ns)
-    if not len(times_ns) - interrupted_count <= effects[-1].release_count <= len(times_ns):
-        detail = f"release_count is {effects[-1].release_count} after {len(times_ns)} executions"
-        yield flight.report_violation("P2.effect", detail)
+def identify_action(before: PhysicsRequest, after: PhysicsRequest) -> str | None:
+    """Returns the action whose one effect explains the change, if there is one."""
+    if after.session != before.session or after.effect_count != before.effect_count + 1:
+        return None
+    if after.release_count == before.release_count:
+        return "cut-fuel-valve" if after.is_fuel_cut else "restart-engine"
+    is_release = (after.release_count, after.is_fuel_cut) == (before.release_count + 1, before.is_fuel_cut)
+    return "release-cargo" if is_release else None
 
 
-def check_airframe(flight: Flight, all_effects: list[Effect]) -> Iterator[Violation]:
-    effects = [effect for effect in all_effects if effect.aircraft == flight.aircraft]
-    if not effects or not flight.applied:
-        yield flight.report_violation("P1.controls", "the airframe got no output")
-        return
-    for check in (check_controls, check_safe_output, check_releases):
-        yield from check(flight, effects)
+def adopt_effects(flight: Flight, requests: list[PhysicsRequest]) -> list[Violation]:
+    """Replaces the recorded discrete executions by the physical effects, with their times and actions.
+
+    A request names no ID, so the latest recorded execution lends its own. A false one can't hide a wrong result: the
+    effect must still lie between that ID's submission and its acknowledgement, once, in order and before its expiry.
+    """
+    recorded = [event for event in flight.executions if event["process"] != SURFACES]
+    executions = [event for event in flight.executions if event["process"] == SURFACES]
+    violations = []
+    initial = replace(requests[0], effect_count=0, release_count=0, is_fuel_cut=False)
+    for before, after in itertools.pairwise([initial, *requests]):
+        if replace(before, time_ns=after.time_ns, controls=after.controls) == after:
+            continue
+        count = bisect.bisect(recorded, after.time_ns, key=get_time_ns)
+        if (action := identify_action(before, after)) and count:
+            executions.append(recorded[count - 1] | {"time_ns": after.time_ns, "process": ACTUATOR_OF_ACTION[action]})
+        else:
+            violations.append(flight.report_violation("P2.effect", f"no execution changes {before} to {after}"))
+    flight.set_executions(executions)
+    return violations
+
+
+def check_airframe(flight: Flight, requests: list[PhysicsRequest]) -> list[Violation]:
+    if not requests or not flight.outputs:
+        return [flight.report_violation("P1.controls", "the physics got no output")]
+    return [*adopt_effects(flight, requests), *check_controls(flight, requests), *check_safe_output(flight, requests)]

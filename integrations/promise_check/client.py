@@ -9,17 +9,20 @@ import time
 import urllib.parse
 from dataclasses import dataclass
 
-from promise_check.clock import read_host_time_ns
-from promise_check.flight import Json
+from promise_check.clock import RECOVERY_TIMEOUT_S, read_host_time_ns
+from promise_check.flight import MILLISECOND_NS, Json
 
-REQUEST_TIMEOUT_S = 15.0
-TTL_MS = 3000
+# Shorter than the long pauses, so that abandoned requests wait in a stopped gateway's socket.
+REPLY_TIMEOUT_S = 2.0
+MAX_IDLE_S = 4.0
+TTLS_MS = (150, 1000, 3000, 3000, 6000, 6000)
 FINAL_STATES = ("executed", "refused", "lost")
-# `set-airspeed` is left to the fault injector, which uses it to see that a setpoint survives each fault.
+# `set-airspeed` is left to the campaign, which uses it to see that a setpoint survives each fault.
 LOAD_ACTIONS = ("set-altitude", "set-heading", "release-cargo", "restart-engine", "cut-fuel-valve")
 VALUE_RANGES = {"set-altitude": (2800, 3200), "set-heading": (60, 120)}
 # IDs are any text, so some need percent-encoding in a path and escaping in JSON.
 ID_SUFFIXES = ("", "", "", " /?#%", '"\\<b>', "é✈")
+BURST_SIZES = (1, 1, 1, 1, 1, 1, 2, 8)
 
 
 @dataclass(frozen=True)
@@ -27,6 +30,7 @@ class Exchange:
     """One request and its reply. `status` is None if no reply arrived, in which case it may still have had effect."""
 
     method: str
+    replica: int
     aircraft: int
     command_id: str
     body: Json | None
@@ -37,63 +41,78 @@ class Exchange:
 
 
 class Client:
-    def __init__(self, address: str) -> None:
-        self.address = address
+    """Sends each request to the next replica."""
+
+    def __init__(self, addresses: list[str]) -> None:
+        self.addresses = addresses
+        self.replicas = itertools.cycle(range(len(addresses)))
+        # The connection of each thread to each replica, and when it was last used.
+        self.connections: dict[tuple[int, int], tuple[http.client.HTTPConnection, float]] = {}
         self.history: list[Exchange] = []
 
-    def send_request(self, method: str, path: str, body: Json | None = None) -> tuple[int | None, Json]:
-        connection = http.client.HTTPConnection(self.address, timeout=REQUEST_TIMEOUT_S)
+    def send_request(self, replica: int, method: str, path: str, body: Json | None = None) -> tuple[int | None, Json]:
+        key = threading.get_ident(), replica
+        connection, used_s = self.connections.get(key) or (
+            http.client.HTTPConnection(self.addresses[replica], timeout=REPLY_TIMEOUT_S),
+            0.0,
+        )
+        if time.monotonic() - used_s > MAX_IDLE_S:
+            connection.close()
+        self.connections[key] = connection, time.monotonic()
         try:
             connection.request(method, path, json.dumps(body) if body else None, {"Content-Type": "application/json"})
             response = connection.getresponse()
             return response.status, json.loads(response.read())
         except (OSError, http.client.HTTPException):
-            return None, {}
-        finally:
             connection.close()
+            return None, {}
 
     def record_request(self, method: str, aircraft: int, body: Json, wait_ms: int = 0) -> Exchange:
         """Submits (POST), reads (GET) or cancels (DELETE) the command that `body` describes."""
-        is_post = method == "POST"
+        is_post, replica = method == "POST", next(self.replicas)
         quoted_id = urllib.parse.quote(body["id"], safe="")
         path = f"/v1/aircraft/{aircraft}/commands" if is_post else f"/v1/commands/{quoted_id}"
         sent_body = body if is_post else None
         start_ns = read_host_time_ns()
-        status, reply = self.send_request(method, f"{path}?wait_ms={wait_ms}" if wait_ms else path, sent_body)
-        exchange = Exchange(method, aircraft, body["id"], sent_body, start_ns, read_host_time_ns(), status, reply)
+        result = self.send_request(replica, method, f"{path}?wait_ms={wait_ms}" if wait_ms else path, sent_body)
+        exchange = Exchange(method, replica, aircraft, body["id"], sent_body, start_ns, read_host_time_ns(), *result)
         self.history.append(exchange)
         return exchange
 
-    def submit_command(self, aircraft: int, body: Json, wait_ms: int = 0) -> Exchange:
-        """Retries under the same ID until the gateway gives a definite reply."""
-        deadline = time.monotonic() + REQUEST_TIMEOUT_S
-        while (exchange := self.record_request("POST", aircraft, body, wait_ms)).status in (None, 429, 503):
-            if time.monotonic() > deadline:
-                break
-            time.sleep(0.05)
+    def submit_command(self, aircraft: int, body: Json, wait_ms: int = 0, is_new_id: bool = False) -> Exchange:
+        """Retries under the same ID until a replica gives a definite reply."""
+        deadline = time.monotonic() + RECOVERY_TIMEOUT_S
+        exchange = self.record_request("POST", aircraft, body | {"is_new_id": True} if is_new_id else body, wait_ms)
+        while exchange.status in (None, 429, 503) and time.monotonic() < deadline:
+            time.sleep(0.02)
+            exchange = self.record_request("POST", aircraft, body, wait_ms)
         return exchange
 
 
 class Operator:
-    """One thread's commands to one aircraft. Several operators of an aircraft race with each other."""
+    """Commands to one aircraft. Several operators of an aircraft race with each other."""
 
-    def __init__(self, client: Client, aircraft: int, name: str, seed: int) -> None:
-        self.client = client
-        self.aircraft = aircraft
-        self.name = name
-        self.random = random.Random(f"{seed} {name}")
-        self.accepted_bodies: list[Json] = []
+    def __init__(self, client: Client, aircraft: int, name: str, seed: str) -> None:
+        self.client, self.aircraft, self.name = client, aircraft, f"{name}-{aircraft}"
+        self.random = random.Random(f"{seed} {self.name}")
+        self.indexes = itertools.count()
+        self.bodies: list[Json] = []
         self.open_bodies: list[Json] = []
 
-    def create_body(self, index: int) -> Json:
-        action = self.random.choice(LOAD_ACTIONS)
-        body: Json = {"id": f"{self.name}-{index}{self.random.choice(ID_SUFFIXES)}", "action": action, "ttl_ms": TTL_MS}
+    def submit_new_command(self, action: str, wait_ms: int = 0, **fields: float) -> Exchange:
+        """Half of the commands lack `issued_at_ms`, so that no expiry keeps a retry from executing again."""
+        command_id = f"{self.name}-{next(self.indexes)}{self.random.choice(ID_SUFFIXES)}"
+        body: Json = {"id": command_id, "action": action, "ttl_ms": self.random.choice(TTLS_MS), **fields}
         if action in VALUE_RANGES:
             body["value"] = self.random.randint(*VALUE_RANGES[action])
-        return body
+        if self.random.random() < 0.5:
+            body["issued_at_ms"] = time.time_ns() // MILLISECOND_NS
+        self.bodies.append(body)
+        self.open_bodies.append(body)
+        return self.client.submit_command(self.aircraft, body, wait_ms, is_new_id=self.random.random() < 0.5)
 
     def poll_open_commands(self) -> None:
-        for body in self.open_bodies[:8]:
+        for body in self.open_bodies[:12]:
             self.open_bodies.remove(body)
             exchange = self.client.record_request("GET", self.aircraft, body)
             if exchange.status == 404:
@@ -103,32 +122,37 @@ class Operator:
 
     def submit_conflict(self) -> None:
         """Changes only a setpoint's value or the `ttl_ms`, so that the ID keeps its actuator if this is accepted."""
-        body = self.random.choice(self.accepted_bodies[-20:])
-        change = {"value": body["value"] + 0.5} if "value" in body else {"ttl_ms": TTL_MS - 1}
+        body = self.random.choice(self.bodies[-20:])
+        change = {"value": body["value"] + 0.5} if "value" in body else {"ttl_ms": body["ttl_ms"] - 1}
         self.client.record_request("POST", self.aircraft, body | change)
 
-    def run_load(self, stop_event: threading.Event) -> None:
-        for index in itertools.count():
-            if stop_event.wait(self.random.expovariate(4)):
-                return
-            body = self.create_body(index)
-            self.client.submit_command(self.aircraft, body)
-            self.accepted_bodies.append(body)
-            self.open_bodies.append(body)
-            if self.random.random() < 0.15:
-                self.client.record_request("DELETE", self.aircraft, body)
-            if self.random.random() < 0.15:
-                self.submit_conflict()
-            for candidates in (self.accepted_bodies[-3:], self.accepted_bodies):
-                if self.random.random() < 0.25:
-                    self.client.submit_command(self.aircraft, old_body := self.random.choice(candidates))
-                    if old_body not in self.open_bodies:
-                        self.open_bodies.append(old_body)
+    def run_load(self, commands_per_s: float, stop_event: threading.Event) -> None:
+        bursts_per_s = commands_per_s * len(BURST_SIZES) / sum(BURST_SIZES)
+        due_s = time.monotonic()
+        while not stop_event.wait((due_s := due_s + self.random.expovariate(bursts_per_s)) - time.monotonic()):
             self.poll_open_commands()
+            for _ in range(self.random.choice(BURST_SIZES)):
+                self.submit_new_command(self.random.choice(LOAD_ACTIONS), wait_ms=self.random.choice((0, 0, 50)))
+                if self.random.random() < 0.1:
+                    self.client.record_request("DELETE", self.aircraft, self.bodies[-1])
+                if self.random.random() < 0.1:
+                    self.submit_conflict()
+                for candidates in (self.bodies[-3:], self.bodies):
+                    if self.random.random() < 0.25:
+                        exchange = self.client.submit_command(self.aircraft, body := self.random.choice(candidates))
+                        if exchange.reply.get("state") not in FINAL_STATES and body not in self.open_bodies:
+                            self.open_bodies.append(body)
 
     def collect_outcomes(self) -> None:
-        """Submits every ID once more, as a client that lost its own state would, and waits for its outcome."""
-        for body in self.accepted_bodies:
-            self.client.submit_command(self.aircraft, body)
-        for body in self.accepted_bodies:
-            self.client.record_request("GET", self.aircraft, body, wait_ms=2 * TTL_MS)
+        """Submits every ID once more, as a client that lost its own state would, and waits for its final state."""
+        self.open_bodies = []
+        for body in self.bodies:
+            exchange = self.client.submit_command(self.aircraft, body)
+            if exchange.status not in (200, 409):
+                break
+            if exchange.reply.get("state") not in FINAL_STATES:
+                self.open_bodies.append(body)
+        deadline = time.monotonic() + RECOVERY_TIMEOUT_S
+        while self.open_bodies and time.monotonic() < deadline:
+            self.poll_open_commands()
+            time.sleep(0.25)

@@ -1,22 +1,23 @@
 """The promises about commands, P2 and P3, judged from what a client saw and what the actuators did.
 
 The client's side is a `Command`. It comes from this package's own requests and replies (history.py), or from the
-`client` events of a `gerrow run`. The actuators' side always comes from the export.
+`client` events of a `gerrow run`. The executions come from external physics (airframe.py), or from the export.
 """
 
 import itertools
 from collections import defaultdict
 from collections.abc import Iterator
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 
 from promise_check.flight import (
     ACTUATOR_OF_ACTION,
-    ACTUATORS,
     CHANNELS,
     CONTROLLERS,
+    DISCRETE_ACTUATORS,
     FRAME_NS,
     GATEWAY,
     SECOND_NS,
+    SURFACES,
     Flight,
     Json,
     Violation,
@@ -24,8 +25,10 @@ from promise_check.flight import (
 
 WINDOW_FRAME_COUNT = 5
 OUTCOMES = ("executed", "refused", "lost", "unknown")
-# A starting gateway gives its known commands 2 s to finish before it signs new ones.
+# A starting gateway signs nothing for 1.8 s, and then reads and refills the aircraft's logs.
 GATEWAY_CATCH_UP_NS = 3 * SECOND_NS
+# An unreachable actuator delays the others' commands by about 2 s, which this time to live outlasts.
+INDEPENDENT_TTL_NS = 5 * SECOND_NS
 
 
 @dataclass(frozen=True)
@@ -49,6 +52,8 @@ class Command:
     last_request_ns: int
     order: int | None
     is_cancelled: bool = False
+    has_issue_time: bool = False
+    is_replaced: bool = False
     observations: list[Observation] = field(default_factory=list)
 
 
@@ -69,37 +74,47 @@ def read_client_events(flight: Flight, ttl_ns: int) -> list[Command]:
     return list(commands.values())
 
 
-def is_forgotten(flight: Flight, command: Command, holders: list[str], until_ns: int) -> bool:
-    """Returns whether the disks of all `holders` were lost after the submission, and a resubmission could follow."""
-    end_ns = min(until_ns, command.last_request_ns)
-    return command.last_request_ns > command.first_request_ns and (
-        flight.has_lost_disks([GATEWAY], command.first_request_ns, end_ns)
-        and flight.has_lost_disks(holders, command.first_request_ns, until_ns)
-    )
+def may_forget_outcome(flight: Flight, start_ns: int, end_ns: int) -> bool:
+    """Returns whether the journal and both controllers' logs were lost together in the interval."""
+    for loss in flight.list_journal_losses(start_ns, end_ns):
+        interval = max(start_ns, loss.start_ns - GATEWAY_CATCH_UP_NS), loss.end_ns + GATEWAY_CATCH_UP_NS
+        if flight.list_lost_disks(*interval).issuperset(CONTROLLERS):
+            return True
+    return False
+
+
+def get_last_acceptance(flight: Flight, command: Command, until_ns: int) -> Command:
+    """An open command that is lost with the journal is accepted anew by its retry, with another position."""
+    losses = flight.list_journal_losses(command.first_request_ns, min(until_ns, command.last_request_ns))
+    if not losses:
+        return command
+    loss_ns = max(loss.end_ns for loss in losses)
+    accepted_ns = min((o.time_ns for o in command.observations if o.time_ns > loss_ns), default=until_ns)
+    return replace(command, accepted_ns=accepted_ns, order=None)
 
 
 def check_effects(flight: Flight, command: Command) -> Iterator[Violation]:
-    executions = flight.by_id["executed", command.id]
+    executions = flight.executions_by_id[command.id]
     actuator = ACTUATOR_OF_ACTION[command.action]
     for execution in executions:
+        time_ns = execution["time_ns"]
         if execution["process"] != actuator:
             yield flight.report_violation("P2.target", f"{command.action} was executed as {execution}")
-        if execution["time_ns"] < command.first_request_ns - SECOND_NS:
+        if time_ns < command.first_request_ns:
             yield flight.report_violation("P2.target", f"executed before it was submitted: {execution}")
-        late_ns = execution["time_ns"] - command.accepted_ns - command.ttl_ns
-        if late_ns > FRAME_NS and not is_forgotten(flight, command, [], execution["time_ns"]):
+        accepted_ns = get_last_acceptance(flight, command, time_ns).accepted_ns
+        late_ns = time_ns - (command.first_request_ns if command.has_issue_time else accepted_ns) - command.ttl_ns
+        if late_ns > FRAME_NS:
             yield flight.report_violation("P3.expiry", f"executed {late_ns} ns after its ttl_ms: {execution}")
-    for repeat in executions[1:]:
-        if not is_forgotten(flight, command, [actuator, *CONTROLLERS], repeat["time_ns"]):
+    for first, repeat in itertools.pairwise(executions):
+        interval = first["time_ns"], repeat["time_ns"]
+        has_lost_ledger = actuator == SURFACES or actuator in flight.list_lost_disks(*interval)
+        if not (has_lost_ledger and may_forget_outcome(flight, *interval)):
             yield flight.report_violation("P2.once", f"executed {len(executions)} times: {executions}")
     for observation in command.observations:
         if observation.state in ("refused", "lost") and executions:
-            # Only the gateway holds a refused command for certain. A lost one was closed by its actuator.
-            holders = [actuator] if observation.state == "lost" else []
-            is_later = executions[0]["time_ns"] > observation.time_ns
-            if is_later and is_forgotten(flight, command, holders, executions[0]["time_ns"]):
-                continue
-            if is_later or not is_forgotten(flight, command, [actuator, *CONTROLLERS], observation.time_ns):
+            interval = command.first_request_ns, max(executions[0]["time_ns"], observation.time_ns)
+            if not may_forget_outcome(flight, *interval):
                 yield flight.report_violation("P2.final", f"{executions[0]} contradicts {observation}")
                 break
     if not command.observations or command.observations[-1].state not in OUTCOMES:
@@ -114,24 +129,25 @@ def check_acknowledgements(flight: Flight, command: Command) -> Iterator[Violati
         if frame is None or len(flight.list_binding_channels(command.id, frame, time_ns)) < 2:
             yield flight.report_violation("P3.binding", f"two channels had not bound {command.id}: {observation}")
         elif observation.state == "executed" and not any(
-            execution["time_ns"] <= time_ns
+            max(execution.get("output_ns", 0), execution["time_ns"]) <= time_ns
             and 0 <= execution["frame"] - frame <= WINDOW_FRAME_COUNT
             and observation.executed_frame in (None, execution["frame"])
-            for execution in flight.by_id["executed", command.id]
+            for execution in flight.executions_by_id[command.id]
         ):
             yield flight.report_violation("P3.window", f"no execution of {command.id} matches {observation}")
 
 
 def check_command_liveness(flight: Flight, command: Command) -> Iterator[Violation]:
-    if command.is_cancelled or not command.observations or command.ttl_ns < 2 * SECOND_NS:
+    if command.is_cancelled or command.is_replaced or not command.observations or command.ttl_ns < 2 * SECOND_NS:
         return
     outcomes = [observation for observation in command.observations if observation.state in OUTCOMES]
     if not outcomes or outcomes[-1].state == "executed":
         return
-    # A command also waits for the earlier ones, which may need any actuator and live for as long.
-    start_ns = command.first_request_ns - command.ttl_ns - GATEWAY_CATCH_UP_NS
-    if flight.is_liveness_promised(start_ns, outcomes[-1].time_ns, [GATEWAY, *ACTUATORS]):
-        yield flight.report_violation("liveness.commands", f"{command.id} ended as {outcomes[-1]}")
+    is_independent = command.ttl_ns >= INDEPENDENT_TTL_NS
+    actuators = [ACTUATOR_OF_ACTION[command.action]] if is_independent else [SURFACES, *DISCRETE_ACTUATORS]
+    end_ns = min(outcomes[0].time_ns, command.accepted_ns + command.ttl_ns)
+    if flight.is_liveness_promised(command.first_request_ns - GATEWAY_CATCH_UP_NS, end_ns, [GATEWAY, *actuators]):
+        yield flight.report_violation("liveness.commands", f"{command.id} ended as {outcomes[0]}")
 
 
 def check_refusal_without_majority(flight: Flight, command: Command) -> Iterator[Violation]:
@@ -142,7 +158,9 @@ def check_refusal_without_majority(flight: Flight, command: Command) -> Iterator
         for fault in flight.faults
         if fault.kind in ("pause", "kill") and fault.start_ns < start_ns and end_ns < fault.end_ns
     }
-    has_gateway_fault = any(fault.target == GATEWAY for fault in flight.list_faults(start_ns, end_ns))
+    if stopped_processes:
+        stopped_processes -= {e["process"] for e in flight.by_name["started"] if start_ns < e["time_ns"] < end_ns}
+    has_gateway_fault = any(fault.target in flight.gateways for fault in flight.list_faults(start_ns, end_ns))
     if len(stopped_processes.intersection(CHANNELS)) >= 2 and flight.has_good_links and not has_gateway_fault:
         states = [observation.state for observation in command.observations]
         if "refused" not in states:
@@ -150,12 +168,10 @@ def check_refusal_without_majority(flight: Flight, command: Command) -> Iterator
 
 
 def check_order(flight: Flight, commands: list[Command]) -> Iterator[Violation]:
-    """A command that the gateway forgot and accepted again has a new position, so it is left out."""
     executed = [
-        (executions[0]["time_ns"], command)
+        (executions[0]["time_ns"], get_last_acceptance(flight, command, executions[0]["time_ns"]))
         for command in commands
-        if (executions := flight.by_id["executed", command.id])
-        and not is_forgotten(flight, command, [], executions[0]["time_ns"])
+        if (executions := flight.executions_by_id[command.id])
     ]
     executed.sort(key=lambda pair: pair[0])
     latest_requested = None
@@ -168,7 +184,7 @@ def check_order(flight: Flight, commands: list[Command]) -> Iterator[Violation]:
     for (_, earlier), (_, later) in itertools.pairwise(executed):
         if earlier.order is not None and later.order is not None and earlier.order >= later.order:
             times_ns = (earlier.first_request_ns, later.first_request_ns, earlier.accepted_ns, later.accepted_ns)
-            if not flight.has_lost_disks([GATEWAY], min(times_ns), max(times_ns)):
+            if not flight.list_journal_losses(min(times_ns), max(times_ns)):
                 detail = f"{earlier.id} (order {earlier.order}) executed before {later.id} (order {later.order})"
                 yield flight.report_violation("P3.order", detail)
 
@@ -183,11 +199,11 @@ def find_first_bound_frame(flight: Flight, execution: Json) -> int | None:
 
 def check_executions(flight: Flight, client_ids: set[str]) -> Iterator[Violation]:
     """Covers unacknowledged executions too, and the gateway's own commands, which restore setpoints."""
-    for execution in flight.by_name["executed"]:
+    for execution in flight.executions:
         command_id, frame, time_ns = execution["id"], execution["frame"], execution["time_ns"]
         if command_id not in client_ids and not (
             any(event["action"].startswith("set-") for event in flight.by_id["signed", command_id])
-            and len(flight.by_id["executed", command_id]) == 1
+            and len(flight.executions_by_id[command_id]) == 1
         ):
             yield flight.report_violation("P2.target", f"no client submitted {execution}")
         window = range(frame - WINDOW_FRAME_COUNT, frame + 1)
@@ -210,15 +226,14 @@ def check_controllers(flight: Flight) -> Iterator[Violation]:
         elif event["event"] == "confirmed":
             confirmed[process].add(subject)
         elif event["event"] == "sent" and subject in confirmed[process]:
-            is_new_command = "id" in event and flight.has_lost_disks([GATEWAY], 0, event["time_ns"])
-            is_new_command = is_new_command and len(flight.by_id["signed", event["id"]]) > 1
-            if not is_new_command and not flight.has_fault(process, "byzantine", event["time_ns"]):
+            is_repeat = "id" in event and len(flight.executions_by_id[event["id"]]) > 1
+            if not is_repeat and not flight.has_fault(process, "byzantine", event["time_ns"]):
                 yield flight.report_violation("P2.resend", f"sent after its confirmation: {event}")
 
 
 def check_idle_standby(flight: Flight) -> Iterator[Violation]:
     """For a flight with no fault and no loss."""
-    for execution in flight.by_name["executed"]:
+    for execution in flight.executions:
         if len({event["process"] for event in flight.by_id["sent", execution["id"]]}) > 1:
             detail = f"both controllers sent {execution['id']}"
             yield flight.report_violation("P2.standby", detail, depends_on_timing=True)

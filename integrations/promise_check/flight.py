@@ -4,7 +4,7 @@ import bisect
 import json
 import subprocess
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Any
@@ -22,6 +22,10 @@ CONTROLLERS = ("controller:0", "controller:1")
 SENSORS = ("sensor:0", "sensor:1", "sensor:2")
 SURFACES = "actuator:surfaces"
 GATEWAY = "gateway"
+AIRFRAME = "airframe"
+# Labels tell apart the processes that share a name. As in `fault` events, the first of each keeps the name.
+LANES = (SURFACES, "lane:1", "lane:2")
+GATEWAYS = (GATEWAY, "gateway:1", "gateway:2")
 ACTUATOR_OF_ACTION = {
     "set-altitude": SURFACES,
     "set-heading": SURFACES,
@@ -30,8 +34,7 @@ ACTUATOR_OF_ACTION = {
     "restart-engine": "actuator:engine",
     "cut-fuel-valve": "actuator:fuel",
 }
-ACTUATORS = tuple(dict.fromkeys(ACTUATOR_OF_ACTION.values()))
-PROCESSES = CHANNELS + CONTROLLERS + SENSORS + ACTUATORS
+DISCRETE_ACTUATORS = ("actuator:cargo", "actuator:engine", "actuator:fuel")
 
 
 @dataclass(frozen=True)
@@ -56,15 +59,21 @@ class Fault:
     end_ns: int
 
 
+def get_time_ns(event: Json) -> int:
+    return int(event["time_ns"])
+
+
+def get_label(name: str, lane: int | None) -> str:
+    return LANES[lane or 0] if name == SURFACES else name
+
+
 def list_host_directories(directory: Path) -> list[str]:
     return [str(path) for path in sorted(directory.glob("host-*")) or [directory]]
 
 
 def export_events(binary: str, directory: Path, aircraft: int) -> list[Json]:
     command = [binary, "export", *list_host_directories(directory), "--aircraft", str(aircraft)]
-    return [
-        json.loads(line) for line in subprocess.run(command, check=True, stdout=subprocess.PIPE).stdout.splitlines()
-    ]
+    return [json.loads(line) for line in subprocess.run(command, check=True, capture_output=True).stdout.splitlines()]
 
 
 def pair_fault_events(events: Iterable[Json]) -> list[Fault]:
@@ -82,17 +91,40 @@ def pair_fault_events(events: Iterable[Json]) -> list[Fault]:
     return faults
 
 
-class Flight:
-    """`has_good_links` says that the links meet the conditions under which the timing clauses are promised."""
+def find_quorum_events(events: list[Json], quorum: int) -> Iterator[Json]:
+    """Yields each event with which `quorum` distinct processes have named one record."""
+    labels: dict[tuple[object, ...], set[str]] = defaultdict(set)
+    for event in events:
+        named = labels[event["frame"], event["digest"], event["parent"], *event["output"]]
+        if event["label"] not in named:
+            named.add(event["label"])
+            if len(named) == quorum:
+                yield event
 
-    def __init__(self, aircraft: int, events: list[Json], faults: Iterable[Fault], has_good_links: bool) -> None:
+
+class Flight:
+    """`has_good_links` says that the links meet the conditions under which the timing clauses are promised.
+
+    An *output* is the `applied` event that gives its record a majority of the lanes' devices.
+    """
+
+    def __init__(
+        self,
+        aircraft: int,
+        events: list[Json],
+        faults: Iterable[Fault],
+        gateway_count: int = 1,
+        has_good_links: bool = True,
+    ) -> None:
         self.aircraft = aircraft
         self.events = events
         self.has_good_links = has_good_links
         self.by_name: dict[str, list[Json]] = defaultdict(list)
         self.by_id: dict[tuple[str, str], list[Json]] = defaultdict(list)
         self.by_frame: dict[tuple[str, int], list[Json]] = defaultdict(list)
-        for event in events:
+        # The export aligns hosts by frame time, but here they all share one clock.
+        for event in sorted(events, key=get_time_ns):
+            event["label"] = get_label(event["process"], event.get("lane"))
             self.by_name[event["event"]].append(event)
             if "id" in event:
                 self.by_id[event["event"], event["id"]].append(event)
@@ -100,15 +132,66 @@ class Flight:
                 self.by_frame[event["event"], event["frame"]].append(event)
         self.faults = [fault for fault in faults if fault.aircraft == aircraft]
         self.faults += pair_fault_events(self.by_name["fault"])
-        self.applied = self.by_name["applied"]
-        self.applied_frames = [event["frame"] for event in self.applied]
+        self.disk_losses = [fault for fault in self.faults if fault.mode in ("stale", "empty", "damaged")]
+        self.gateways = GATEWAYS[:gateway_count]
+        self.lanes = LANES if any(event.get("lane") for event in self.by_name["started"]) else LANES[:1]
+        self.outputs = self.find_outputs()
+        self.output_frames = [event["frame"] for event in self.outputs]
+        for output in self.outputs:
+            self.by_frame["output", output["frame"]].append(output)
+        self.records = self.find_certified_records()
+        discrete_executions = [event for event in self.by_name["executed"] if event["process"] != SURFACES]
+        self.set_executions(discrete_executions + self.find_setpoint_executions())
+
+    def find_outputs(self) -> list[Json]:
+        """Gives each `applied` event its `arrival_ns` at the device."""
+        arrivals = {
+            (e["lane"], e["frame"]): e for e in self.by_name["output_accepted"] + self.by_name["output_discarded"]
+        }
+        accepted = []
+        for event in self.by_name["applied"]:
+            if (arrival := arrivals.get((event["lane"], event["frame"]), event))["event"] != "output_discarded":
+                accepted.append(event)
+                event["arrival_ns"] = arrival["time_ns"]
+        accepted.sort(key=lambda event: event["arrival_ns"])
+        return list(find_quorum_events(accepted, len(self.lanes) // 2 + 1))
+
+    def find_certified_records(self) -> dict[str, Json]:
+        """Returns the second channel's vote by digest."""
+        return {vote["digest"]: vote for vote in find_quorum_events(self.by_name["vote"], 2)}
+
+    def iterate_ancestry(self, digest: str) -> Iterator[Json]:
+        """Yields the record and its ancestors, newest first."""
+        frame = None
+        while (record := self.records.get(digest)) and (frame is None or record["frame"] < frame):
+            yield record
+            digest, frame = record["parent"], record["frame"]
+
+    def find_setpoint_executions(self) -> list[Json]:
+        """A setpoint executes if its record or a descendant is an output, whatever the lanes report."""
+        executions, visited = [], set()
+        for output in self.outputs:
+            for record in self.iterate_ancestry(output["digest"]):
+                if record["digest"] in visited:
+                    break
+                visited.add(record["digest"])
+                if command := record["inputs"]["command"]:
+                    times = {"time_ns": record["time_ns"], "output_ns": output["time_ns"]}
+                    executions.append({"id": command["id"], "process": SURFACES, "frame": record["frame"], **times})
+        return executions
+
+    def set_executions(self, executions: list[Json]) -> None:
+        self.executions = sorted(executions, key=get_time_ns)
+        self.executions_by_id: dict[str, list[Json]] = defaultdict(list)
+        for execution in self.executions:
+            self.executions_by_id[execution["id"]].append(execution)
 
     def report_violation(self, clause: str, detail: str, depends_on_timing: bool = False) -> Violation:
         return Violation(clause, self.aircraft, detail, depends_on_timing)
 
     def get_frame_start_ns(self, frame: int) -> int:
         """Returns the host's time at the boundary of `frame`, extrapolated from the latest output up to it."""
-        applied = self.applied[max(bisect.bisect_right(self.applied_frames, frame) - 1, 0)]
+        applied = self.outputs[max(bisect.bisect_right(self.output_frames, frame) - 1, 0)]
         return int(applied["time_ns"] - applied["offset_us"] * 1000 + (frame - applied["frame"]) * FRAME_NS)
 
     def list_faults(self, start_ns: int, end_ns: int) -> list[Fault]:
@@ -121,23 +204,33 @@ class Flight:
         return any(fault.target == process and fault.kind == kind for fault in faults)
 
     def is_liveness_promised(self, start_ns: int, end_ns: int, needed_processes: Iterable[str]) -> bool:
-        """Returns whether two channels, a controller, two sensors and `needed_processes` had no fault."""
+        """Returns whether two channels, a controller, two sensors and `needed_processes` had no fault.
+
+        The lanes and the gateway need a majority.
+        """
         faults = self.list_faults(start_ns, end_ns)
         targets = {fault.target for fault in faults}
+        groups = [{SURFACES: self.lanes, GATEWAY: self.gateways}.get(name, (name,)) for name in needed_processes]
         return (
             self.has_good_links
             and all(len(targets.intersection(group)) <= 1 for group in (CHANNELS, CONTROLLERS, SENSORS))
             and len({fault.target for fault in faults if fault.kind == "byzantine"}) <= 1
-            and targets.isdisjoint(needed_processes)
+            and all(len(targets.intersection(group)) <= len(group) // 2 for group in (*groups, (AIRFRAME,)))
         )
 
-    def has_lost_disks(self, processes: Iterable[str], start_ns: int, end_ns: int) -> bool:
-        """Returns whether each of `processes` restarted on a stale or empty disk in the interval."""
-        return set(processes) <= {
-            fault.target
-            for fault in self.faults
-            if fault.mode in ("stale", "empty") and fault.start_ns <= end_ns and start_ns <= fault.end_ns
-        }
+    def list_lost_disks(self, start_ns: int, end_ns: int) -> set[str]:
+        """Returns the processes that restarted on a stale, empty or damaged disk in the interval."""
+        return {fault.target for fault in self.disk_losses if fault.start_ns <= end_ns and start_ns <= fault.end_ns}
+
+    def list_journal_losses(self, start_ns: int, end_ns: int) -> list[Fault]:
+        """Returns the faults in the interval in which a majority of the gateway's replicas lost their disks."""
+        return [
+            fault
+            for fault in self.disk_losses
+            if fault.target in self.gateways and fault.start_ns <= end_ns and start_ns <= fault.end_ns
+            if len(self.list_lost_disks(fault.start_ns - RECOVERY_NS, fault.end_ns).intersection(self.gateways))
+            > len(self.gateways) // 2
+        ]
 
     def list_binding_channels(self, command_id: str, frame: int, until_ns: int) -> set[str]:
         bindings = self.by_id["bound", command_id]

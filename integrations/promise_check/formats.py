@@ -4,12 +4,23 @@ import re
 from collections.abc import Iterator
 from typing import Any
 
-from promise_check.flight import PROCESSES, Flight, Json, Violation
+from promise_check.flight import (
+    CHANNELS,
+    CONTROLLERS,
+    DISCRETE_ACTUATORS,
+    LANES,
+    SENSORS,
+    Flight,
+    Json,
+    Violation,
+    get_label,
+)
 
 Fields = dict[str, Any]
 
 NUMBER = int | float
-STATES = ("queued", "sent", "bound", "executed", "refused", "lost", "unknown")
+STATES = ("queued", "sent", "bound", "executed", "refused", "lost", "failed", "unknown")
+PROCESSES_BUT_LANES = CHANNELS + CONTROLLERS + SENSORS + DISCRETE_ACTUATORS
 MODES = ("starting", "flying", "safe_state", "unreachable")
 
 COMMON_FIELDS: Fields = {"event": str, "aircraft": int, "process": str, "host": int, "time_ns": int}
@@ -20,8 +31,8 @@ OUTCOME: Fields = {"id": str, "reason": str}
 EVENT_FORMATS: dict[str, tuple[str, Fields]] = {
     "sample": ("sensor:", FRAME | {"values": list}),
     "vote": ("channel:", RECORD | {"round": int, "inputs": dict}),
-    "applied": ("actuator:surfaces", RECORD | {"controller": int, "offset_us": int}),
-    "missed": ("actuator:surfaces", FRAME),
+    "applied": ("actuator:surfaces", RECORD | {"lane": int, "controller": int, "offset_us": int}),
+    "missed": ("actuator:surfaces", FRAME | {"lane": int}),
     "safe_state": ("actuator:surfaces", FRAME | {"entered": bool}),
     "submitted": ("client", {"id": str, "action": str, "value": NUMBER | None, "order": int}),
     "bound": ("channel:", FRAME | {"id": str}),
@@ -75,11 +86,11 @@ def check_event_formats(flight: Flight) -> Iterator[Violation]:
             yield flight.report_violation("format.event", f"wrong process or aircraft in {event}")
         elif "digest" in fields and not re.fullmatch("[0-9a-f]+", event["digest"] + event["parent"]):
             yield flight.report_violation("format.event", f"digest or parent is not hexadecimal in {event}")
-        elif event["time_ns"] < latest_time_ns.get((event["host"], event["process"]), 0):
+        elif event["time_ns"] < latest_time_ns.get((event["host"], event["label"]), 0):
             yield flight.report_violation("format.event", f"time_ns decreases at {event}")
         else:
-            latest_time_ns[event["host"], event["process"]] = event["time_ns"]
-    if silent_processes := set(PROCESSES) - {event["process"] for event in flight.by_name["started"]}:
+            latest_time_ns[event["host"], event["label"]] = event["time_ns"]
+    if silent_processes := {*PROCESSES_BUT_LANES, *flight.lanes} - {e["label"] for e in flight.by_name["started"]}:
         yield flight.report_violation("format.event", f"no `started` event from {sorted(silent_processes)}")
     for event in flight.by_name["gap"]:
         yield flight.report_violation("format.event", f"the record is incomplete: {event}")
@@ -89,7 +100,7 @@ def is_valid_command(command: Json) -> bool:
     return not list_invalid_fields(command, COMMAND_FIELDS) and command["state"] in STATES
 
 
-def is_valid_status(aircraft: Json) -> bool:
+def is_valid_status(aircraft: Json, lane_count: int) -> bool:
     if list_invalid_fields(aircraft, {"number": int, "mode": str, "frame": int | None, "processes": list}):
         return False
     fields: Fields = {"name": str, "pid": int | None, "health": str, "active": bool}
@@ -97,7 +108,8 @@ def is_valid_status(aircraft: Json) -> bool:
     return (
         aircraft["mode"] in MODES
         and not any(list_invalid_fields(process, fields) for process in processes)
-        and sorted(process["name"] for process in processes) == sorted(PROCESSES)
+        and sorted(get_label(process["name"], process.get("lane")) for process in processes)
+        == sorted(PROCESSES_BUT_LANES + LANES[:lane_count])
     )
 
 

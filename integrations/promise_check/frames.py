@@ -12,12 +12,14 @@ from promise_check.flight import (
     END_OF_TIME_NS,
     FRAME_NS,
     MILLISECOND_NS,
+    RECOVERY_NS,
     SECOND_NS,
     SENSORS,
     SURFACES,
     Flight,
     Json,
     Violation,
+    get_time_ns,
 )
 
 SAFE_STATE_MISS_COUNT = 5
@@ -34,8 +36,10 @@ def list_matching_votes(flight: Flight, applied: Json) -> list[Json]:
 
 
 def check_majority(flight: Flight) -> Iterator[Violation]:
-    for applied in flight.applied:
+    for applied in flight.by_name["applied"]:
         frame = applied["frame"]
+        if applied["digest"] != flight.by_frame["applied", frame][0]["digest"]:
+            yield flight.report_violation("P1.lanes", f"the lanes applied different records in frame {frame}")
         votes = [vote for vote in list_matching_votes(flight, applied) if vote["time_ns"] <= applied["time_ns"]]
         if len(voters := {vote["process"] for vote in votes}) < 2:
             yield flight.report_violation("P1.majority", f"frame {frame} was applied with votes from {voters}")
@@ -57,68 +61,86 @@ def check_majority(flight: Flight) -> Iterator[Violation]:
 
 def check_lockstep(flight: Flight) -> Iterator[Violation]:
     """Identical inputs on one parent give identical records, so a healthy voter shows what the law computes."""
-    for applied in flight.applied:
+    for applied in flight.outputs:
         results: dict[tuple[str, str], tuple[str, list[float]]] = {}
         for vote in flight.by_frame["vote", applied["frame"]]:
-            result = (vote["digest"], vote["output"])
+            # A digest also covers the record's history, which the export omits and which changes only with a reset.
+            result = ("" if vote["inputs"]["reset"] else vote["digest"], vote["output"])
             is_different = results.setdefault((vote["parent"], json.dumps(vote["inputs"])), result) != result
             if is_different and not any(flight.has_fault(name, "byzantine", vote["time_ns"]) for name in CHANNELS):
                 yield flight.report_violation("P1.lockstep", f"healthy channels diverge in frame {vote['frame']}")
 
 
+def has_lane_restart(flight: Flight, earlier: Json, later: Json) -> bool:
+    """Returns whether a lane began a new history between two outputs, which only a restart of a lane permits."""
+    joins = [event for event in flight.by_name["history_joined"] if event["time_ns"] <= later["time_ns"]]
+    starts = [event for event in flight.by_name["started"] if event["process"] == SURFACES]
+    return any(join["history"] > earlier["frame"] for join in joins) and any(
+        earlier["time_ns"] - RECOVERY_NS < start["time_ns"] < later["time_ns"] for start in starts
+    )
+
+
 def check_history(flight: Flight) -> Iterator[Violation]:
-    """Follows `surfaces` through its boots: the chain of parents, the safe state, and resets."""
-    applied_digests: set[str] = set()
-    last_digest = None
-    is_safe = False
-    miss_count = 0
+    for earlier, later in itertools.pairwise(flight.outputs):
+        frame, records = later["frame"], []
+        for record in flight.iterate_ancestry(later["digest"]):
+            if record["frame"] <= earlier["frame"]:
+                break
+            records.append(record)
+        if records and records[-1]["parent"] != earlier["digest"] and not has_lane_restart(flight, earlier, later):
+            yield flight.report_violation("P1.history", f"frame {frame} does not descend from {earlier['frame']}")
+        if records and records[-1]["parent"] not in flight.records and int(records[-1]["parent"], 16):
+            yield flight.report_violation("P1.history", f"frame {frame} descends from a record without a majority")
+        miss_count = frame - earlier["frame"] - 1
+        is_reset = any(record["inputs"]["reset"] for record in records)
+        if is_reset and miss_count < SAFE_STATE_MISS_COUNT and not has_lane_restart(flight, earlier, later):
+            yield flight.report_violation("P1.history", f"frame {frame} resets the law after {miss_count} misses")
+        if not is_reset and miss_count > SAFE_STATE_MISS_COUNT:
+            yield flight.report_violation("P5.safe_state", f"frame {frame} is no reset after {miss_count} misses")
+
+
+def check_safe_state_entries(flight: Flight) -> Iterator[Violation]:
+    """A lane's boot starts in the safe state, as if it had already missed enough frames."""
+    miss_counts: Counter[str] = Counter()
     for event in flight.events:
-        if event["process"] != SURFACES:
-            continue
-        if event["event"] == "started":
-            # A boot starts in the safe state, as if it had already missed enough frames.
-            last_digest, miss_count = None, SAFE_STATE_MISS_COUNT
-        elif event["event"] == "missed":
-            miss_count += 1
-        elif event["event"] == "safe_state":
-            is_safe = event["entered"]
-            if is_safe and miss_count < SAFE_STATE_MISS_COUNT:
-                yield flight.report_violation("P5.safe_state", f"entered after {miss_count} missed frames: {event}")
-            if not is_safe and not flight.by_frame["applied", event["frame"]]:
-                yield flight.report_violation("P5.safe_state", f"left without an output: {event}")
-        elif event["event"] == "applied":
-            frame, parent = event["frame"], event["parent"]
-            is_first_of_boot = last_digest is None and (parent in applied_digests or int(parent, 16) == 0)
-            if parent != last_digest and not is_first_of_boot:
-                yield flight.report_violation("P1.history", f"frame {frame} has parent {parent}, not {last_digest}")
-            if not is_safe and any(vote["inputs"]["reset"] for vote in list_matching_votes(flight, event)):
-                yield flight.report_violation("P1.history", f"frame {frame} resets the law outside the safe state")
-            if is_safe != (miss_count >= SAFE_STATE_MISS_COUNT):
-                detail = f"the safe state is {is_safe} before frame {frame}, after {miss_count} missed frames"
-                yield flight.report_violation("P5.safe_state", detail)
-            applied_digests.add(event["digest"])
-            last_digest, miss_count = event["digest"], 0
+        name, lane = event["event"], event["label"]
+        if name == "started" or (name == "applied" and flight.by_frame["output", event["frame"]]):
+            miss_counts[lane] = SAFE_STATE_MISS_COUNT * (name == "started")
+        elif name in ("missed", "applied"):
+            miss_counts[lane] += 1
+        elif name == "safe_state" and event["entered"] and miss_counts[lane] < SAFE_STATE_MISS_COUNT:
+            yield flight.report_violation("P5.safe_state", f"entered after {miss_counts[lane]} misses: {event}")
 
 
 def check_frame_accounting(flight: Flight) -> Iterator[Violation]:
-    counts = Counter(event["frame"] for event in flight.applied + flight.by_name["missed"])
-    for frame in range(flight.applied_frames[0], max(counts) + 1):
-        if counts[frame] != 1:
-            yield flight.report_violation("P4.once", f"frame {frame} is applied or missed {counts[frame]} times")
-    for earlier, later in itertools.pairwise(flight.applied_frames):
-        if later <= earlier:
-            yield flight.report_violation("P4.order", f"frame {later} was applied after frame {earlier}")
+    """Nobody records the frames of a lane whose whole machine is down."""
+    for lane in flight.lanes:
+        events = [event for event in flight.by_name["applied"] + flight.by_name["missed"] if event["label"] == lane]
+        outages = [event for event in flight.by_name["unrecorded"] if event["label"] == lane]
+        outages_ns = [event["time_ns"] for event in outages if event["cause"] == "host_down"]
+        for earlier, later in itertools.pairwise(sorted(events, key=lambda event: event["frame"])):
+            if later["frame"] == earlier["frame"]:
+                yield flight.report_violation("P4.once", f"{lane} applied or missed frame {later['frame']} twice")
+            elif later["frame"] > max(earlier["frame"] + 1, flight.output_frames[0]) and not any(
+                earlier["time_ns"] <= time_ns <= later["time_ns"] for time_ns in outages_ns
+            ):
+                detail = f"{lane} neither applied nor missed the frames between {earlier['frame']} and {later['frame']}"
+                yield flight.report_violation("P4.once", detail)
+    for earlier_frame, later_frame in itertools.pairwise(flight.output_frames):
+        if later_frame <= earlier_frame:
+            yield flight.report_violation("P4.order", f"frame {later_frame} was applied after frame {earlier_frame}")
 
 
 def has_adopted_wall_clock(flight: Flight, start_ns: int, end_ns: int) -> bool:
-    """Returns whether every holder of the frame time restarted in the interval, on hosts with separate wall clocks."""
-    starts = [event for event in flight.by_name["started"] if start_ns < event["time_ns"] < end_ns]
-    has_cold_start = {*CHANNELS, *CONTROLLERS, SURFACES} <= {event["process"] for event in starts}
-    return has_cold_start and len({event["host"] for event in starts}) > 1
+    """Returns whether a restart found no running holder of the frame time, on hosts with separate wall clocks."""
+    faults = [fault for fault in flight.faults if fault.start_ns < end_ns and start_ns < fault.end_ns]
+    stopped = {fault.target for fault in faults if fault.kind in ("kill", "pause")}
+    has_cold_start = {*CHANNELS, *CONTROLLERS, *flight.lanes} <= stopped and any(f.kind == "kill" for f in faults)
+    return has_cold_start and len({event["host"] for event in flight.by_name["started"]}) > 1
 
 
 def has_clock_fault(flight: Flight, event: Json) -> bool:
-    return any(flight.has_fault(name, "clock", event["time_ns"]) for name in (SURFACES, event["process"]))
+    return any(flight.has_fault(name, "clock", event["time_ns"]) for name in (*flight.lanes, event["label"]))
 
 
 def is_exempt(flight: Flight, event: Json) -> bool:
@@ -126,12 +148,13 @@ def is_exempt(flight: Flight, event: Json) -> bool:
 
 
 def check_deadlines(flight: Flight) -> Iterator[Violation]:
-    reference = flight.applied[0]
-    for previous, applied in itertools.pairwise([reference, *flight.applied]):
-        if has_adopted_wall_clock(flight, previous["time_ns"], applied["time_ns"]):
-            reference = applied
+    reference = flight.outputs[0]
+    for applied in flight.by_name["applied"]:
         if not 0 <= applied["offset_us"] * 1000 < FRAME_NS:
             yield flight.report_violation("P4.deadline", f"offset_us is outside the frame: {applied}")
+    for previous, applied in itertools.pairwise([reference, *flight.outputs]):
+        if has_adopted_wall_clock(flight, previous["time_ns"], applied["time_ns"]):
+            reference = applied
         elapsed_ns = flight.get_frame_start_ns(applied["frame"]) - flight.get_frame_start_ns(reference["frame"])
         error_ns = elapsed_ns - (applied["frame"] - reference["frame"]) * FRAME_NS
         if abs(error_ns) > FRAME_NS and not has_clock_fault(flight, applied):
@@ -139,10 +162,10 @@ def check_deadlines(flight: Flight) -> Iterator[Violation]:
             yield flight.report_violation("P4.clock", detail)
         if abs(error_ns) > FRAME_NS or elapsed_ns > 10 * SECOND_NS:
             reference = applied
-    for sent in flight.by_name["sent"]:
+    for sent in flight.by_name["sent"] + flight.by_name["output_accepted"]:
         late_ns = sent["time_ns"] - flight.get_frame_start_ns(sent["frame"] + 1)
         if "id" not in sent and late_ns > CLOCK_ERROR_NS and not is_exempt(flight, sent):
-            yield flight.report_violation("P4.deadline", f"sent {late_ns} ns after the deadline: {sent}")
+            yield flight.report_violation("P4.deadline", f"{late_ns} ns after the deadline: {sent}")
 
 
 def get_frame_time_ns(event: Json) -> int:
@@ -157,11 +180,12 @@ def check_sample_times(flight: Flight) -> Iterator[Violation]:
 
     An older output is no reference after a `clock` event: frame time may move by milliseconds during an outage.
     """
-    references = [e for e in flight.events if e["process"] == SURFACES and e["event"] in ("applied", "clock")]
+    clocks = [event for event in flight.by_name["clock"] if event["process"] == SURFACES]
+    references = sorted(clocks + flight.outputs, key=get_time_ns)
     reference_times_ns = [reference["time_ns"] for reference in references]
     for sample in flight.by_name["sample"]:
         count = bisect.bisect_right(reference_times_ns, sample["time_ns"])
-        for reference in flight.by_frame["applied", sample["frame"]] or references[count - 1 : count]:
+        for reference in flight.by_frame["output", sample["frame"]] or references[count - 1 : count]:
             sampled_ns = get_frame_time_ns(reference) + sample["time_ns"] - reference["time_ns"]
             early_ns = sample["frame"] * FRAME_NS - sampled_ns
             if (
@@ -173,10 +197,10 @@ def check_sample_times(flight: Flight) -> Iterator[Violation]:
 
 
 def check_boots(flight: Flight) -> Iterator[Violation]:
-    """`surfaces` skips its boot frame and the next, so its first output is at least a frame after its start."""
-    for started in flight.by_name["started"]:
-        index = bisect.bisect_right(flight.applied, started["time_ns"], key=lambda event: event["time_ns"])
-        for applied in flight.applied[index : index + 1] if started["process"] == SURFACES else []:
+    """A lane skips its boot frame and the next, so its first output is at least a frame after its start."""
+    for started in (event for event in flight.by_name["started"] if event["process"] == SURFACES):
+        index = bisect.bisect_right(flight.by_name["applied"], started["time_ns"], key=get_time_ns)
+        for applied in (e for e in flight.by_name["applied"][index : index + 9] if e["label"] == started["label"]):
             if applied["time_ns"] - started["time_ns"] < FRAME_NS and not has_clock_fault(flight, applied):
                 yield flight.report_violation("P4.boot", f"frame {applied['frame']} is within a frame of {started}")
 
@@ -190,7 +214,7 @@ def check_rejoins(flight: Flight) -> Iterator[Violation]:
         faults = [fault for fault in flight.faults if fault.target == channel]
         later_faults = [fault for fault in faults if fault.end_ns > start_ns + 5 * FRAME_NS]
         end_ns = min((fault.start_ns for fault in later_faults), default=END_OF_TIME_NS)
-        outputs = [event for event in flight.applied if start_ns < event["time_ns"] < end_ns][:REJOIN_FRAME_COUNT]
+        outputs = [event for event in flight.outputs if start_ns < event["time_ns"] < end_ns][:REJOIN_FRAME_COUNT]
         has_rejoined = any(
             vote["process"] == channel for event in outputs for vote in list_matching_votes(flight, event)
         )
@@ -224,8 +248,8 @@ def check_readmissions(flight: Flight) -> Iterator[Violation]:
 
 def check_frame_liveness(flight: Flight) -> Iterator[Violation]:
     """A stall of the host can cost a few frames, but a second without an output is the product's failure."""
-    end_frame = max(event["frame"] for event in flight.applied + flight.by_name["missed"]) + 1
-    for earlier, later in itertools.pairwise([*flight.applied_frames, end_frame]):
+    end_frame = max(event["frame"] for event in flight.outputs + flight.by_name["missed"]) + 1
+    for earlier, later in itertools.pairwise([*flight.output_frames, end_frame]):
         start_times_ns = (flight.get_frame_start_ns(frame) for frame in range(earlier + 1, later))
         miss_count = sum(flight.is_liveness_promised(ns, ns + FRAME_NS, [SURFACES]) for ns in start_times_ns)
         if miss_count:
@@ -236,13 +260,14 @@ def check_frame_liveness(flight: Flight) -> Iterator[Violation]:
 
 
 def check_frames(flight: Flight) -> Iterator[Violation]:
-    if not flight.applied:
+    if not flight.outputs:
         yield flight.report_violation("liveness.frames", "the record has no applied frame")
         return
     for check in (
         check_majority,
         check_lockstep,
         check_history,
+        check_safe_state_entries,
         check_frame_accounting,
         check_deadlines,
         check_sample_times,

@@ -1,7 +1,6 @@
 """Checks the gateway's replies against each other, and turns them into the client's view of each command.
 
-Requests overlap, so one reply counts as earlier than another only if it arrived before the other was requested. A
-gateway that lost its disk in between may have forgotten the command, which excuses most differences between them.
+Requests overlap, so one reply counts as earlier than another only if it arrived before the other was requested.
 """
 
 import itertools
@@ -9,13 +8,19 @@ from collections import defaultdict
 from collections.abc import Iterator
 
 from promise_check.client import FINAL_STATES, Exchange
-from promise_check.commands import Command, Observation
-from promise_check.flight import GATEWAY, MILLISECOND_NS, Flight, Violation
+from promise_check.commands import Command, Observation, may_forget_outcome
+from promise_check.flight import FRAME_NS, MILLISECOND_NS, SECOND_NS, Flight, Json, Violation
 from promise_check.formats import is_valid_command
 
 EXPECTED_STATUSES = {"POST": (200, 409, 429), "GET": (200, 404), "DELETE": (200, 404, 409, 429)}
-PROGRESS = {"queued": 0, "sent": 1, "bound": 2}
-FINAL_FIELDS = ("state", "bound_frame", "executed_frame", "position")
+# A binding lapses after 5 frames, and the command is then `sent` again.
+PROGRESS = {"queued": 0, "sent": 1, "bound": 1}
+OUTCOME_FIELDS = ("action", "value", "state", "executed_frame")
+JOURNAL_FIELDS = ("bound_frame", "first_bound_frame", "position")
+# After its start, a gateway whose journal may be stale holds requests for this long.
+GATEWAY_HOLD_NS = 5 * SECOND_NS
+LONGEST_OUTAGE_NS = 12 * SECOND_NS
+INTERRUPTED_SETPOINT_CLAUSE = "P2.settled_setpoint"
 
 
 def group_by_id(flight: Flight, history: list[Exchange]) -> dict[str, list[Exchange]]:
@@ -28,9 +33,10 @@ def group_by_id(flight: Flight, history: list[Exchange]) -> dict[str, list[Excha
 
 def check_reply(flight: Flight, exchange: Exchange) -> Iterator[Violation]:
     reply = exchange.reply
-    if exchange.status is None:
-        if not any(fault.target == GATEWAY for fault in flight.list_faults(exchange.start_ns, exchange.end_ns)):
-            yield flight.report_violation("api.reply", f"no reply from a healthy gateway: {exchange}")
+    if exchange.status in (None, 503):
+        faults = flight.list_faults(exchange.start_ns - GATEWAY_HOLD_NS, exchange.end_ns)
+        if not any(fault.target in flight.gateways for fault in faults):
+            yield flight.report_violation("api.reply", f"no result from a healthy gateway: {exchange}")
     elif exchange.status not in EXPECTED_STATUSES[exchange.method]:
         yield flight.report_violation("api.reply", f"unexpected status: {exchange}")
     elif exchange.status == 200:
@@ -38,24 +44,41 @@ def check_reply(flight: Flight, exchange: Exchange) -> Iterator[Violation]:
             yield flight.report_violation("api.reply", f"not the requested command: {exchange}")
         elif exchange.body and any(reply[field] != exchange.body.get(field) for field in ("action", "value")):
             yield flight.report_violation("api.idempotence", f"200 for a command with another body: {exchange}")
-    elif exchange.method == "DELETE" and exchange.status == 409 and not flight.by_id["executed", exchange.command_id]:
+    elif exchange.method == "DELETE" and exchange.status == 409 and not flight.executions_by_id[exchange.command_id]:
         yield flight.report_violation("api.reply", f"409 for cancelling a command that never executed: {exchange}")
+
+
+def get_compared_fields(body: Json) -> list[object]:
+    return [body.get(field) for field in ("action", "value", "ttl_ms")]
+
+
+def find_changed_outcome(earlier: Exchange, later: Exchange) -> tuple[str, str] | None:
+    """As `find_contradiction`, across a loss of the journal. The aircraft then has only the final states."""
+    if earlier.reply["state"] not in FINAL_STATES:
+        return None
+    if later.status == 404:
+        return "api.durability", "the outcome was forgotten"
+    if later.status == 200 and any(earlier.reply[field] != later.reply[field] for field in OUTCOME_FIELDS):
+        return "api.durability", "the outcome changed"
+    return None
 
 
 def find_contradiction(earlier: Exchange, later: Exchange) -> tuple[str, str] | None:
     """Returns the clause and the reason, for two replies from one journal of which the earlier is a 200."""
     if later.status == 404:
         return "api.durability", "the command was forgotten"
-    if earlier.body and later.body and later.status == (409 if earlier.body == later.body else 200):
+    if earlier.body and later.body:
+        is_same = get_compared_fields(earlier.body) == get_compared_fields(later.body)
         # A command imported from the aircraft has no ttl_ms that a body could conflict with.
-        if earlier.reply["ttl_ms"] is not None or later.status == 409:
+        if later.status == (409 if is_same else 200) and (is_same or earlier.reply["ttl_ms"] is not None):
             return "api.idempotence", "expected 200 for the same body and 409 for another"
     if later.status != 200:
         return None
     if any(earlier.reply[field] != later.reply[field] for field in ("action", "value")):
         return "api.idempotence", "the command's body changed"
     states = earlier.reply["state"], later.reply["state"]
-    if states[0] in FINAL_STATES and any(earlier.reply[field] != later.reply[field] for field in FINAL_FIELDS):
+    has_changed = any(earlier.reply[field] != later.reply[field] for field in OUTCOME_FIELDS + JOURNAL_FIELDS)
+    if states[0] in FINAL_STATES and has_changed:
         return "api.durability", "a final state changed"
     if all(state in PROGRESS for state in states) and PROGRESS[states[1]] < PROGRESS[states[0]]:
         return "api.durability", "the state went backwards"
@@ -70,19 +93,50 @@ def check_replies(flight: Flight, history: list[Exchange]) -> Iterator[Violation
             if earlier.status != 200 or later.start_ns < earlier.end_ns:
                 continue
             contradiction = find_contradiction(earlier, later)
-            if contradiction and not flight.has_lost_disks([GATEWAY], earlier.start_ns, later.end_ns):
+            if contradiction and flight.list_journal_losses(earlier.start_ns, later.end_ns):
+                is_exempt = may_forget_outcome(flight, earlier.start_ns, later.end_ns)
+                contradiction = None if is_exempt else find_changed_outcome(earlier, later)
+            if contradiction:
                 yield flight.report_violation(contradiction[0], f"{contradiction[1]}: {earlier}, then {later}")
                 break
 
 
 def check_applied_values(flight: Flight, history: list[Exchange]) -> Iterator[Violation]:
     """A value reaches a record only from a request that the gateway did not reject."""
-    values = {(e.command_id, e.body.get("value")) for e in history if e.body and e.status in (200, None)}
+    values = {(e.command_id, e.body.get("value")) for e in history if e.body and e.status in (200, 503, None)}
     client_ids = {exchange.command_id for exchange in history}
     for vote in flight.by_name["vote"]:
         command = vote["inputs"]["command"]
         if command and command["id"] in client_ids and (command["id"], command["value"]) not in values:
             yield flight.report_violation("P1.inputs", f"no accepted request has the value of {command}")
+
+
+def check_settlement(flight: Flight, commands: list[Command]) -> Iterator[Violation]:
+    """For a flight whose faults have ended. Setpoints that met a new history of the lanes have their own clause."""
+    history_starts_ns = {event["history"]: event["time_ns"] for event in reversed(flight.by_name["history_joined"])}
+    for command in commands:
+        if command.observations and (last := command.observations[-1]).state == "unknown":
+            detail = f"{command.action} {command.id}, first requested at {command.first_request_ns}, stays {last}"
+            start_ns, end_ns = command.first_request_ns - SECOND_NS, command.accepted_ns + LONGEST_OUTAGE_NS
+            has_met_history = any(start_ns < time_ns < end_ns for time_ns in history_starts_ns.values())
+            is_interrupted = command.action.startswith("set-") and has_met_history
+            yield flight.report_violation(INTERRUPTED_SETPOINT_CLAUSE if is_interrupted else "P2.settled", detail)
+
+
+def is_replaced(command: Command, commands: list[Command]) -> bool:
+    """Returns whether a setpoint was refused for one that was issued later, and such a one did race with it."""
+    refusal = next((o for o in command.observations if "issued later" in (o.reason or "")), None)
+    return (
+        refusal is not None
+        and command.has_issue_time
+        and any(
+            other.action == command.action
+            and other is not command
+            and command.first_request_ns - FRAME_NS < other.accepted_ns
+            and other.first_request_ns < refusal.time_ns
+            for other in commands
+        )
+    )
 
 
 def read_commands(flight: Flight, history: list[Exchange]) -> list[Command]:
@@ -100,10 +154,13 @@ def read_commands(flight: Flight, history: list[Exchange]) -> list[Command]:
             accepted_ns=accepted.end_ns,
             last_request_ns=posts[-1].start_ns,
             order=accepted.reply.get("position"),
+            has_issue_time="issued_at_ms" in body,
             is_cancelled=any(exchange.method == "DELETE" for exchange in exchanges),
         )
         for exchange in replies:
             fields = (exchange.reply[field] for field in ("state", "bound_frame", "executed_frame", "reason"))
             command.observations.append(Observation(exchange.end_ns, *fields))
         commands.append(command)
+    for command in commands:
+        command.is_replaced = is_replaced(command, commands)
     return commands

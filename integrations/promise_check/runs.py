@@ -1,6 +1,7 @@
 """Checks the directory of a `gerrow run`, and compares its report.json with counts taken from the export."""
 
 import json
+import re
 import subprocess
 import tomllib
 from collections import Counter
@@ -23,22 +24,29 @@ def has_good_links(conditions: Json) -> bool:
     )
 
 
+def get_latency_us(output: Json) -> int:
+    return int(output["offset_us"] + (output["arrival_ns"] - output["time_ns"]) // 1000)
+
+
 def count_report_fields(flight: Flight, commands: list[Command]) -> Counter[str]:
     counts: Counter[str] = Counter()
     (window,) = flight.by_name["window"]
     missed_run = 0
     for frame in range(window["first_frame"], window["first_frame"] + window["frame_count"]):
-        outputs = flight.by_frame["applied", frame]
+        outputs = flight.by_frame["output", frame]
         missed_run = 0 if outputs else missed_run + 1
         counts["frames.total"] += 1
         counts["frames.applied"] += len(outputs)
-        counts["frames.missed"] += len(flight.by_frame["missed", frame])
+        counts["frames.missed"] += not outputs
+        counts["frames.lane_missed"] += len(
+            flight.by_frame["missed", frame] + flight.by_frame["output_discarded", frame]
+        )
         counts["frames.longest_missed_run"] = max(counts["frames.longest_missed_run"], missed_run)
-        counts["frame_latency_us.max"] = max([counts["frame_latency_us.max"], *(e["offset_us"] for e in outputs)])
+        counts["frame_latency_us.max"] = max([counts["frame_latency_us.max"], *map(get_latency_us, outputs)])
     for command in commands:
         last_state = command.observations[-1].state if command.observations else None
         counts["commands.submitted"] += 1
-        counts["commands.executed"] += bool(flight.by_id["executed", command.id])
+        counts["commands.executed"] += bool(flight.executions_by_id[command.id])
         counts["commands.acknowledged"] += bool(flight.by_id["acknowledged", command.id])
         for state in ("refused", "lost", "unknown"):
             counts[f"commands.{state}"] += last_state == state
@@ -61,7 +69,10 @@ def check_product_verdicts(binary: str, directory: Path) -> Iterator[Violation]:
     for subcommand, clause in (("replay", "P1.law"), ("check", "report.verdict")):
         result = subprocess.run([binary, subcommand, *list_host_directories(directory)], capture_output=True, text=True)
         if result.returncode != 0:
-            detail = f"`gerrow {subcommand}` exited with {result.returncode}: {result.stdout}{result.stderr}"
+            findings = re.findall(r"^(?:P[1-5]|record): .*", result.stdout, re.MULTILINE)
+            detail = (
+                f"`gerrow {subcommand}` exited with {result.returncode}: {findings or result.stdout}{result.stderr}"
+            )
             yield Violation(clause, None, detail)
 
 
@@ -73,7 +84,7 @@ def check_run_directory(binary: str, directory: Path) -> Iterator[Violation]:
     totals: Counter[str] = Counter()
     lost_ids: set[str] = set()
     for aircraft in range(manifest["aircraft_count"]):
-        flight = Flight(aircraft, export_events(binary, directory, aircraft), [], has_good_links(conditions))
+        flight = Flight(aircraft, export_events(binary, directory, aircraft), [], 1, has_good_links(conditions))
         commands = read_client_events(flight, ttl_ns)
         yield from check_event_formats(flight)
         yield from check_frames(flight)

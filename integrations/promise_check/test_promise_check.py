@@ -1,6 +1,5 @@
 """Runs the short promise check, then corrupts its history and its export to show that each clause can fail."""
 
-import itertools
 import json
 import os
 import pickle
@@ -11,11 +10,22 @@ from pathlib import Path
 import pytest
 
 from promise_check import live, runs
-from promise_check.airframe import SAFE_OUTPUT, check_airframe
+from promise_check.airframe import SAFE_OUTPUT
+from promise_check.campaign import Plan, fly_fleet, read_exchanges, read_summary
 from promise_check.fleet import check_placement
-from promise_check.flight import CHANNELS, FRAME_NS, MILLISECOND_NS, SECOND_NS, SURFACES, Fault, Flight, export_events
+from promise_check.flight import (
+    CHANNELS,
+    FRAME_NS,
+    GATEWAYS,
+    MILLISECOND_NS,
+    SECOND_NS,
+    SURFACES,
+    Fault,
+    Flight,
+    export_events,
+)
 from promise_check.frames import check_sample_times
-from promise_check.injector import HOST_STEPS, SAFE_OUTPUT_STEPS
+from promise_check.physics import read_requests
 
 BINARY = os.environ["GERROW_BINARY"]
 
@@ -24,32 +34,31 @@ def list_failures(violations):
     return [violation for violation in violations if not violation.depends_on_timing]
 
 
-@pytest.fixture(scope="module")
-def live_directory(tmp_path_factory):
-    directory = tmp_path_factory.mktemp("promise-check") / "live"
-    live.fly_fleet(BINARY, directory, live.SHORT_PLAN, seed=0)
-    return directory
-
-
-def test_p1_to_p5_hold_while_processes_fail_under_load(live_directory):
-    assert list_failures(live.check_live_directory(BINARY, live_directory)) == []
-    exchanges = live.read_history(live_directory).exchanges
-    assert {"executed", "refused"} <= {exchange.reply.get("state") for exchange in exchanges}
-    assert {("POST", 409), ("DELETE", 200)} <= {(exchange.method, exchange.status) for exchange in exchanges}
+@pytest.mark.parametrize("name", ["redundant", "one-gateway", "overlapping-single"])
+def test_p1_to_p5_hold_while_processes_and_machines_fail_under_load(tmp_path, name):
+    live.run_campaign(BINARY, tmp_path, live.shorten_plan(live.PLANS[name]), seed=0, fleet_count=1)
+    violations, counts = live.check_campaign(BINARY, tmp_path)
+    assert list_failures(violations) == []
+    assert all(counts[key] for key in ("effects", "executed", "refused", "machine faults", "actuator faults"))
 
 
 class Evidence:
-    """The events and exchanges of an aircraft, to corrupt. It has no fault, so that none excuses a corruption."""
+    """What one aircraft recorded, replied and did, to corrupt. It has no fault that could excuse a corruption."""
 
-    def __init__(self, events, exchanges):
-        self.events, self.exchanges, self.faults = events, exchanges, []
+    def __init__(self, events, exchanges=(), requests=(), faults=()):
+        self.events, self.exchanges, self.requests, self.faults = events, exchanges, requests, faults
 
     def list_events(self, name, **fields):
         return [event for event in self.events if event["event"] == name and fields.items() <= event.items()]
 
     def get_applied(self):
-        applied = self.list_events("applied")
-        return applied[len(applied) // 2]
+        return Flight(0, self.events, []).outputs[200]
+
+    def list_lane_events(self):
+        return self.list_events("applied", frame=self.get_applied()["frame"])
+
+    def change_requests(self, start_ns, end_ns, **fields):
+        self.requests = [replace(r, **fields) if start_ns <= r.time_ns < end_ns else r for r in self.requests]
 
     def get_execution(self, index=0):
         return self.list_events("executed", process="actuator:cargo")[index]
@@ -71,15 +80,22 @@ class Evidence:
         self.exchanges.append(replace(last, start_ns=last.end_ns + 1, end_ns=last.end_ns + 2, reply=reply, **fields))
 
     def list_violated_clauses(self):
-        flight = Flight(0, self.events, self.faults, has_good_links=True)
-        return {violation.clause for violation in list_failures(live.check_flight(flight, self.exchanges))}
+        flight = Flight(0, self.events, self.faults, gateway_count=3)
+        violations = [*live.check_flight(flight, self.exchanges, self.requests), *check_placement(flight)]
+        return {violation.clause for violation in list_failures(violations)}
 
 
 @pytest.fixture(scope="module")
 def pickled_evidence(tmp_path_factory):
     directory = tmp_path_factory.mktemp("promise-check") / "no-faults"
-    live.fly_fleet(BINARY, directory, live.Plan(1, [], [], [], final_load_s=8), seed=0)
-    return pickle.dumps(Evidence(export_events(BINARY, directory, 0), live.read_history(directory).exchanges))
+    plan = Plan(replace(live.REDUNDANT, aircraft_count=1), min_fault_count=0, min_id_count=120, commands_per_s=15)
+    fly_fleet(BINARY, directory, plan, seed="0")
+    histories = export_events(BINARY, directory, 0), read_exchanges(directory, 0), read_requests(directory, 0)
+    return pickle.dumps(Evidence(*histories, read_summary(directory).faults))
+
+
+def split_lanes(evidence):
+    evidence.list_lane_events()[-1]["digest"] = "ab"
 
 
 def change_output(evidence):
@@ -106,7 +122,7 @@ def add_divergent_vote(evidence):
 
 
 def fork_history(evidence):
-    for event in evidence.list_events("vote", frame=evidence.get_applied()["frame"]) + [evidence.get_applied()]:
+    for event in evidence.list_events("vote", frame=evidence.get_applied()["frame"]) + evidence.list_lane_events():
         event["parent"] = evidence.list_events("applied")[0]["digest"]
 
 
@@ -115,16 +131,43 @@ def reset_in_flight(evidence):
         vote["inputs"]["reset"] = True
 
 
-def execute_twice(evidence):
-    evidence.insert_event(evidence.get_execution())
+def add_effect(evidence, effect_count=1):
+    last = evidence.requests[-1]
+    counts = {"effect_count": last.effect_count + effect_count, "release_count": last.release_count + 1}
+    evidence.requests.append(replace(last, **counts))
 
 
-def execute_on_other_actuator(evidence):
-    evidence.get_execution()["process"] = "actuator:fuel"
+def execute_twice_after_every_journal_was_lost(evidence):
+    time_ns = evidence.requests[-2].time_ns
+    evidence.faults += [Fault(0, gateway, "kill", "empty", time_ns, time_ns) for gateway in GATEWAYS]
+    add_effect(evidence)
+
+
+def execute_setpoint_twice(evidence):
+    execution = evidence.list_events("executed", process=SURFACES)[0]
+    commands = [vote["inputs"]["command"] for vote in evidence.list_events("vote", frame=execution["frame"])]
+    for vote in evidence.list_events("vote", frame=execution["frame"] + 50):
+        vote["inputs"]["command"] = next(filter(None, commands))
+
+
+def release_without_effect_number(evidence):
+    add_effect(evidence, effect_count=0)
+
+
+def refill_hold(evidence):
+    evidence.requests.append(replace(evidence.requests[-1], release_count=0))
+
+
+def swap_cut_and_restart(evidence):
+    evidence.requests = [replace(r, is_fuel_cut=not r.is_fuel_cut) for r in evidence.requests]
 
 
 def execute_unsubmitted_command(evidence):
-    evidence.insert_event(evidence.get_execution(), id="invented")
+    evidence.get_execution()["id"] = "invented"
+
+
+def leave_unknown(evidence):
+    evidence.repeat_last_exchange({"state": "unknown"})
 
 
 def report_executed_command_lost(evidence):
@@ -137,14 +180,8 @@ def withhold_outcome(evidence):
 
 
 def lose_command(evidence):
-    for exchange in evidence.list_exchanges(command_id := get_uncancelled_id(evidence)):
+    for exchange in evidence.exchanges:
         exchange.reply["state"] = "lost"
-    evidence.remove_events(evidence.list_events("executed", id=command_id))
-
-
-def get_uncancelled_id(evidence):
-    cancelled_ids = {exchange.command_id for exchange in evidence.exchanges if exchange.method == "DELETE"}
-    return next(event["id"] for event in evidence.list_events("executed") if event["id"] not in cancelled_ids)
 
 
 def resend_confirmed_command(evidence):
@@ -160,17 +197,17 @@ def execute_six_frames_late(evidence):
     evidence.get_execution()["frame"] = evidence.get_execution()["bound_frame"] + 6
 
 
-def acknowledge_without_execution(evidence):
-    evidence.remove_events([evidence.get_execution()])
+def acknowledge_without_effect(evidence):
+    evidence.change_requests(0, 2**62, effect_count=0, release_count=0, is_fuel_cut=False)
 
 
-def execute_after_expiry(evidence):
-    evidence.get_execution()["time_ns"] += 10 * SECOND_NS
+def delay_effects_past_expiry(evidence):
+    evidence.requests = [replace(request, time_ns=request.time_ns + 10 * SECOND_NS) for request in evidence.requests]
 
 
 def swap_executions(evidence):
     first, second = evidence.get_execution(0), evidence.get_execution(1)
-    first["time_ns"], second["time_ns"] = second["time_ns"], first["time_ns"]
+    first["id"], second["id"] = second["id"], first["id"]
 
 
 def drop_frame(evidence):
@@ -181,9 +218,9 @@ def miss_applied_frame(evidence):
     evidence.insert_event(evidence.get_applied(), event="missed")
 
 
-def swap_frames(evidence):
-    first, second = evidence.list_events("applied")[50:52]
-    first["frame"], second["frame"] = second["frame"], first["frame"]
+def apply_earlier_frame(evidence):
+    for applied in evidence.list_lane_events():
+        applied["frame"] -= 2
 
 
 def apply_after_deadline(evidence):
@@ -195,7 +232,8 @@ def send_after_deadline(evidence):
 
 
 def apply_late_by_host_clock(evidence):
-    evidence.get_applied()["time_ns"] += 2 * FRAME_NS
+    for applied in evidence.list_lane_events():
+        applied["time_ns"] += 2 * FRAME_NS
 
 
 def sample_early(evidence):
@@ -203,7 +241,7 @@ def sample_early(evidence):
 
 
 def miss_frames(evidence):
-    for applied in evidence.list_events("applied")[50:110]:
+    for applied in evidence.list_events("applied")[150:350]:
         applied["event"] = "missed"
 
 
@@ -230,11 +268,31 @@ def exclude_channel_permanently(evidence):
 
 
 def apply_in_frame_after_boot(evidence):
-    evidence.list_events("started", process=SURFACES)[0]["time_ns"] = evidence.list_events("applied")[0]["time_ns"] - 1
+    evidence.list_events("started", lane=0)[0]["time_ns"] = evidence.list_events("applied", lane=0)[0]["time_ns"] - 1
 
 
 def forget_command(evidence):
     evidence.repeat_last_exchange(status=404)
+
+
+def forget_command_with_every_journal(evidence):
+    forget_command(evidence)
+    time_ns = evidence.exchanges[-1].start_ns
+    evidence.faults += [Fault(0, gateway, "kill", "empty", time_ns, time_ns) for gateway in GATEWAYS]
+
+
+def invent_controls(evidence):
+    evidence.requests[100].controls[0] = 0.123
+
+
+def hold_safe_output(evidence):
+    start_ns = evidence.requests[100].time_ns
+    evidence.change_requests(start_ns, start_ns + 2 * SECOND_NS, controls=SAFE_OUTPUT)
+
+
+def share_host(evidence):
+    for event in evidence.list_events("started", process=SURFACES):
+        event["host"] = 0
 
 
 def replace_body(evidence):
@@ -259,30 +317,36 @@ CORRUPTIONS = {
     "P1.inputs": [change_samples, change_setpoint],
     "P1.lockstep": [add_divergent_vote],
     "P1.history": [fork_history, reset_in_flight],
-    "P2.once": [execute_twice],
-    "P2.target": [execute_on_other_actuator, execute_unsubmitted_command],
+    "P1.lanes": [split_lanes],
+    "P1.controls": [invent_controls],
+    "P2.once": [add_effect, execute_twice_after_every_journal_was_lost, execute_setpoint_twice],
+    "P2.effect": [release_without_effect_number, refill_hold],
+    "P2.settled": [leave_unknown],
+    "P2.target": [swap_cut_and_restart, execute_unsubmitted_command],
     "P2.final": [report_executed_command_lost],
     "P2.outcome": [withhold_outcome],
     "P2.resend": [resend_confirmed_command],
     "P3.binding": [keep_one_binding],
-    "P3.window": [execute_six_frames_late, acknowledge_without_execution],
-    "P3.expiry": [execute_after_expiry],
+    "P3.window": [execute_six_frames_late, acknowledge_without_effect],
+    "P3.expiry": [delay_effects_past_expiry],
     "P3.order": [swap_executions],
     "P4.once": [drop_frame, miss_applied_frame],
-    "P4.order": [swap_frames],
+    "P4.order": [apply_earlier_frame],
     "P4.deadline": [apply_after_deadline, send_after_deadline],
     "P4.clock": [apply_late_by_host_clock, sample_early],
     "P4.boot": [apply_in_frame_after_boot],
     "P5.safe_state": [miss_frames, enter_safe_state_early],
+    "P5.safe_output": [miss_frames, hold_safe_output],
     "P5.rejoin": [silence_started_channel],
     "P5.refusal": [execute_with_two_channels_stopped],
     "F1.exclusion": [exclude_healthy_channel],
     "F1.readmission": [exclude_channel_permanently],
     "liveness.frames": [miss_frames],
     "liveness.commands": [lose_command],
-    "api.durability": [forget_command, report_executed_command_lost],
+    "api.durability": [forget_command, forget_command_with_every_journal, report_executed_command_lost],
     "api.idempotence": [replace_body, reject_identical_body],
     "api.reply": [reply_with_server_error],
+    "hosts.placement": [share_host],
     "format.event": [mistype_field],
 }
 
@@ -313,6 +377,7 @@ def test_p4_sample_is_compared_with_the_latest_clock_of_surfaces(clock_events, o
     """The sample of frame 200 is taken 5 ms before the boundary that the output of frame 10 predicts."""
     sampled_ns = 200 * FRAME_NS - 5 * MILLISECOND_NS
     output = {"event": "applied", "process": SURFACES, "frame": 10, "offset_us": 0, "time_ns": 10 * FRAME_NS}
+    output |= {"lane": 0, "digest": "1", "parent": "0", "output": []}
     events = [output, {"event": "sample", "process": "sensor:0", "frame": 200, "time_ns": sampled_ns}]
     for process, delay_ms, sample_lead_ms in clock_events:
         time_ns = sampled_ns + delay_ms * MILLISECOND_NS
@@ -321,7 +386,7 @@ def test_p4_sample_is_compared_with_the_latest_clock_of_surfaces(clock_events, o
     if output_offset_us is not None:
         time_ns = 200 * FRAME_NS + output_offset_us * 1000
         events.append(output | {"frame": 200, "offset_us": output_offset_us, "time_ns": time_ns})
-    flight = Flight(0, sorted(events, key=lambda event: event["time_ns"]), [], has_good_links=True)
+    flight = Flight(0, sorted(events, key=lambda event: event["time_ns"]), [])
     assert [violation.clause for violation in check_sample_times(flight)] == ["P4.clock"] * is_violation
 
 
@@ -334,64 +399,15 @@ def test_p1_successive_outages_of_each_channel_cost_no_frame(tmp_path):
 
 def test_one_missed_frame_is_a_violation_under_virtual_time(tmp_path, monkeypatch):
     def export_with_missed_frame(*arguments):
-        evidence = Evidence(export_events(*arguments), [])
+        evidence = Evidence(export_events(*arguments))
         evidence.get_applied()["event"] = "missed"
         return evidence.events
 
     monkeypatch.setattr(runs, "export_events", export_with_missed_frame)
     scenario = tmp_path / "scenario.toml"
-    scenario.write_text("aircraft = 1\nduration_s = 3\n")
+    scenario.write_text("aircraft = 1\nduration_s = 6\n")
     violations = list_failures(runs.simulate_scenario(BINARY, scenario, tmp_path / "simulated"))
     assert "liveness.frames" in {violation.clause for violation in violations}
-
-
-@pytest.fixture(scope="module")
-def hosts_directory(tmp_path_factory):
-    directory = tmp_path_factory.mktemp("promise-check") / "hosts"
-    plan = live.Plan(1, SAFE_OUTPUT_STEPS[:1], [], [], host_steps=HOST_STEPS[1:])
-    live.fly_fleet(BINARY, directory, plan, seed=0)
-    return directory
-
-
-def test_p1_to_p5_hold_on_several_hosts_while_each_fails(hosts_directory):
-    assert list_failures(live.check_live_directory(BINARY, hosts_directory)) == []
-
-
-def invent_controls(events, effects):
-    effects[-1].controls[0] = 0.123
-
-
-def hold_last_output(events, effects):
-    for previous, effect in itertools.pairwise(effects):
-        if effect.controls == pytest.approx(SAFE_OUTPUT):
-            effect.controls[:] = previous.controls
-
-
-def repeat_release(events, effects):
-    effects.append(replace(effects[-1], release_count=effects[-1].release_count + 1))
-
-
-def share_host(events, effects):
-    for event in events:
-        if event["process"] in CHANNELS:
-            event["host"] = 0
-
-
-@pytest.mark.parametrize(
-    ("clause", "corrupt"),
-    [
-        ("P1.controls", invent_controls),
-        ("P5.safe_output", hold_last_output),
-        ("P2.effect", repeat_release),
-        ("hosts.placement", share_host),
-    ],
-)
-def test_corruption_on_several_hosts_violates_its_clause(hosts_directory, clause, corrupt):
-    events, history = export_events(BINARY, hosts_directory, 0), live.read_history(hosts_directory)
-    corrupt(events, history.effects)
-    flight = Flight(0, events, history.faults, has_good_links=True)
-    violations = [*check_airframe(flight, history.effects), *check_placement(flight)]
-    assert {violation.clause for violation in list_failures(violations)} == {clause}
 
 
 def test_run_directory_holds_until_its_report_is_changed(tmp_path):

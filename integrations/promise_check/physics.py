@@ -1,0 +1,82 @@
+"""External physics that store every request. They run in their own process, so that the load does not delay them."""
+
+import json
+import multiprocessing
+import os
+import socket
+import struct
+import time
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager, suppress
+from dataclasses import dataclass
+from pathlib import Path
+
+from promise_check.clock import read_host_time_ns
+from promise_check.flight import SECOND_NS
+
+# From <asm-generic/socket.h>; the `socket` module lacks it.
+SO_TIMESTAMPNS = 35
+TIMESPEC = struct.Struct("ll")
+CONTROL_NAMES = ("elevator", "aileron", "throttle")
+STORED_KEYS = ("session", "effect_count", "release_count", "is_fuel_cut")
+CONSTANT_QUANTITIES = {"load_factor": 1, "mass_kg": 60_000, "running_engine_count": 2} | dict.fromkeys(
+    ("climb_rate_m_s", "pitch_deg", "roll_deg", "north_m", "east_m", "roll_rate_deg_s"), 0
+)
+
+
+@dataclass(frozen=True)
+class PhysicsRequest:
+    """`time_ns` is the kernel's receive timestamp, on the clock of the flight record."""
+
+    time_ns: int
+    controls: list[float]
+    session: int
+    effect_count: int
+    release_count: int
+    is_fuel_cut: bool
+
+
+def get_request_path(directory: Path, aircraft: int) -> Path:
+    return directory / f"physics-{aircraft}.jsonl"
+
+
+def read_requests(directory: Path, aircraft: int) -> list[PhysicsRequest]:
+    with get_request_path(directory, aircraft).open() as file:
+        return [PhysicsRequest(*json.loads(line)) for line in file]
+
+
+def serve_requests(server: socket.socket, directory: Path, aircraft_count: int) -> None:
+    """Holds every aircraft in its initial state until an empty datagram arrives. Noise and setpoints vary outputs."""
+    # Like the fleet's processes, where permitted: without replies, no effect starts.
+    with suppress(PermissionError):
+        os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(1))
+    # The narrowest of several readings, since this process can pause between the two clocks.
+    clock_offset_ns = max(read_host_time_ns() - time.time_ns() for _ in range(100))
+    with ExitStack() as stack:
+        files = [stack.enter_context(get_request_path(directory, n).open("w")) for n in range(aircraft_count)]
+        while (message := server.recvmsg(4096, socket.CMSG_SPACE(TIMESPEC.size)))[0]:
+            datagram, ((_, _, timestamp),), _, sender = message
+            request = json.loads(datagram)
+            reply = {name: request[name] for name in ("version", "session", "step")}
+            server.sendto(json.dumps(reply | {"quantities": request["initial"] | CONSTANT_QUANTITIES}).encode(), sender)
+            if request["step"] or request["effect_count"]:
+                seconds, nanoseconds = TIMESPEC.unpack(timestamp)
+                controls = [request["controls"][name] for name in CONTROL_NAMES]
+                row = [seconds * SECOND_NS + nanoseconds + clock_offset_ns, controls, *map(request.get, STORED_KEYS)]
+                print(json.dumps(row), file=files[request["aircraft"]])
+
+
+@contextmanager
+def run_physics(directory: Path, aircraft_count: int) -> Iterator[str]:
+    """Yields the server's address."""
+    with socket.socket(type=socket.SOCK_DGRAM) as server:
+        server.setsockopt(socket.SOL_SOCKET, SO_TIMESTAMPNS, 1)
+        server.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 22)
+        server.bind(("127.0.0.1", 0))
+        process = multiprocessing.Process(target=serve_requests, args=(server, directory, aircraft_count))
+        process.start()
+        try:
+            yield "{}:{}".format(*server.getsockname())
+        finally:
+            server.sendto(b"", server.getsockname())
+            process.join()

@@ -1,0 +1,83 @@
+"""Draws the faults. The steps of a *wave* run at once, and the fleet recovers after each *round* of waves."""
+
+import itertools
+import random
+from collections.abc import Iterator, Sequence
+from typing import TypeVar
+
+from promise_check.faults import DISKS, RECORD_FLUSH_S, Placement, Step, Target
+from promise_check.fleet import Layout
+from promise_check.flight import AIRFRAME, CHANNELS, CONTROLLERS, DISCRETE_ACTUATORS, GATEWAYS, LANES, SENSORS
+
+Item = TypeVar("Item")
+Wave = list[Step]
+
+PAUSE_OR_DISKS = (None, None, *DISKS)
+# The longest outlasts the signature of a command, and leaves time to refuse one.
+STOP_TIMES_S = (0.03, 0.03, 0.03, 0.12, 0.3, 0.3, 1.1, 1.1, 4.5)
+MACHINE_STOP_TIMES_S = (0.03, 0.3, RECORD_FLUSH_S, RECORD_FLUSH_S, 3.0)
+
+
+def shuffle_repeatedly(items: Sequence[Item], generator: random.Random) -> Iterator[Item]:
+    """Yields every item before it repeats one."""
+    while True:
+        yield from generator.sample(items, len(items))
+
+
+class Schedule:
+    def __init__(self, layout: Layout, placement: Placement, seed: str) -> None:
+        self.layout, self.placement = layout, placement
+        self.random = generator = random.Random(seed)
+        lanes = LANES[: layout.lane_count]
+        holders = CONTROLLERS + lanes + DISCRETE_ACTUATORS
+        singles = [((label,), disk) for label in CHANNELS + holders for disk in PAUSE_OR_DISKS]
+        singles += [((label,), disk) for label in SENSORS for disk in (None, "keep")]
+        groups = [CONTROLLERS, CHANNELS[:2], CHANNELS, (CHANNELS[2], CONTROLLERS[0]), lanes[-2:], lanes, holders]
+        groups += [(*CHANNELS[1:], CONTROLLERS[0]), CHANNELS + CONTROLLERS, CHANNELS + SENSORS + holders]
+        groups += itertools.product(CONTROLLERS, DISCRETE_ACTUATORS[:2])
+        self.single_faults = shuffle_repeatedly(singles, generator)
+        self.group_faults = shuffle_repeatedly(list(itertools.product(groups, PAUSE_OR_DISKS)), generator)
+        self.stop_times_s = shuffle_repeatedly(STOP_TIMES_S, generator)
+        self.gateways = [Target(placement[0, label], 0, label) for label in GATEWAYS[: layout.gateway_count]]
+        # A separate airframe host is the test rig, and stays free of faults.
+        airframe_hosts = sorted({host for (_, label), host in placement.items() if label == AIRFRAME})
+        airframes = [] if layout.has_airframe_host else [Target(host, 0, AIRFRAME) for host in airframe_hosts]
+        classes = [self.gateways]
+        if layout.onboard_host_count:
+            machines = [Target(host) for host in range(layout.onboard_host_count)]
+            classes += [[Target(gateway.host) for gateway in self.gateways], machines, machines]
+        fleet_faults = list(itertools.product(classes, PAUSE_OR_DISKS[1:]))
+        fleet_faults += [(airframes, disk) for disk in (None, "keep") if airframes]
+        self.fleet_faults = shuffle_repeatedly(fleet_faults, generator)
+
+    def create_targets(self, aircraft: int, labels: tuple[str, ...]) -> tuple[Target, ...]:
+        return tuple(Target(self.placement[aircraft, label], aircraft, label) for label in labels)
+
+    def draw_fleet_step(self, max_target_count: int = 1) -> Step:
+        targets, disk = next(self.fleet_faults)
+        count = self.random.randint(1, min(max_target_count, len(targets)))
+        return Step(tuple(self.random.sample(targets, count)), self.random.choice(MACHINE_STOP_TIMES_S), disk)
+
+    def draw_process_wave(self) -> Wave:
+        stop_s = next(self.stop_times_s)
+        faults = enumerate(itertools.islice(self.single_faults, self.layout.aircraft_count))
+        return [Step(self.create_targets(aircraft, labels), stop_s, disk) for aircraft, (labels, disk) in faults]
+
+    def draw_overlapping_wave(self) -> Wave:
+        """Fails up to three gateways or machines and, on each aircraft, a group of processes and one more."""
+        wave = [self.draw_fleet_step(max_target_count=3)] if self.random.random() < 0.7 else []
+        stop_s = next(self.stop_times_s)
+        for aircraft in range(self.layout.aircraft_count):
+            for (labels, disk), share in ((next(self.group_faults), 1), (next(self.single_faults), 0.1)):
+                used = {target for step in wave for target in step.targets}
+                targets = [t for t in self.create_targets(aircraft, labels) if used.isdisjoint((t, Target(t.host)))]
+                wave.append(Step(tuple(targets), stop_s * share, disk, delay_s=self.random.uniform(0, 0.5)))
+        return [step for step in wave if step.targets]
+
+    def generate_rounds(self, is_overlapping: bool) -> Iterator[list[Wave]]:
+        while True:
+            if is_overlapping:
+                yield [self.draw_overlapping_wave() for _ in range(self.random.randint(1, 2))]
+            else:
+                yield from ([self.draw_process_wave()], [[self.draw_fleet_step()]])
+                yield from ([self.draw_process_wave()] for _ in range(2))
