@@ -89,7 +89,8 @@ impl DiscreteActuator {
         if Process::CHANNELS.into_iter().zip(tags).filter(is_valid).count() < 2 {
             return;
         }
-        if !(frame..=frame + EXECUTION_WINDOW_FRAMES).contains(&context.get_frame()) {
+        let is_in_window = (frame..=frame + EXECUTION_WINDOW_FRAMES).contains(&context.get_frame());
+        if !is_in_window {
             // The delivery is late, or this clock is wrong.
             context.endpoint.clock.request_verification();
         }
@@ -107,6 +108,8 @@ impl DiscreteActuator {
             }
         } else if let Some(Outcome::Executed { .. } | Outcome::Duplicate { .. }) =
             self.ledger.get_settled_entry(sequence).and_then(LogEntry::get_outcome)
+            // The late deliveries that queue up during a pause would overflow the recorder's ring.
+            && is_in_window
         {
             context.record_event(Event::DuplicateSuppressed { id: command.body.order.id, frame: context.get_frame() });
         }

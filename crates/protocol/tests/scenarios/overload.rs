@@ -42,6 +42,22 @@ fn p4_repairs_that_do_not_help_yield_to_first_attempts() {
 }
 
 #[test]
+fn actuator_does_not_record_each_late_delivery_of_a_long_pause() {
+    let mut aircraft = Aircraft::start_flying();
+    aircraft.pause_process(Process::CARGO, 50 * FRAME_NS);
+    aircraft.release_cargo("cargo");
+    aircraft.wait_for_state("cargo", CommandState::Executed, 60);
+    let is_delivery = |packet: &&Packet| matches!(packet.message, Message::CommandDelivery(_));
+    let backlog: Vec<_> = aircraft.traffic.iter().filter(is_delivery).cloned().collect();
+    assert!(backlog.len() > 200, "{}", backlog.len());
+    aircraft.history.events.clear();
+    backlog.into_iter().for_each(|packet| aircraft.send_packet(packet));
+    aircraft.run_frames(1);
+    let event_count = aircraft.history.count_events(|event| matches!(event, Event::DuplicateSuppressed { .. }));
+    assert!((1..=50).contains(&event_count), "{event_count}");
+}
+
+#[test]
 fn f1_controller_discards_the_backlog_of_a_long_pause() {
     let mut aircraft = Aircraft::start_flying();
     let paused = aircraft.get_active_controller();
