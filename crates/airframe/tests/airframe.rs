@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use gerrow_airframe::{Quantities, SimulatedAirframe};
-use gerrow_law::{AutopilotSensors, Fields, Law, Samples, Setpoints, Values, create_reference_law, subtract_wrapping};
+use gerrow_law::{
+    AutopilotSensors, Envelope, Fields, Law, Samples, Setpoints, Values, create_reference_law, subtract_wrapping,
+};
 use gerrow_record::{CommandAction, Frame, Topology};
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
@@ -207,9 +209,15 @@ fn unknown_field_is_named() {
 #[test]
 fn loaded_airframe_flies_each_corner_of_the_envelope() {
     let envelope = create_reference_law().get_description().envelope;
-    for altitude_m in [envelope.min.altitude_m, envelope.max.altitude_m] {
-        for airspeed_m_s in [envelope.compute_min_airspeed_m_s(altitude_m), envelope.max.airspeed_m_s] {
+    let Envelope { min, max, .. } = envelope;
+    for (altitude_m, max_airspeed_m_s, is_fuel_cut) in
+        [(min.altitude_m, max.airspeed_m_s, false), (max.altitude_m, max.airspeed_m_s, false), (5000.0, 210.0, true)]
+    {
+        for airspeed_m_s in [envelope.compute_min_airspeed_m_s(altitude_m), max_airspeed_m_s] {
             let mut flight = Flight::new(8, ORIGIN);
+            if is_fuel_cut {
+                flight.execute_action(CommandAction::CutFuelValve);
+            }
             flight.setpoints = Setpoints { altitude_m, airspeed_m_s, ..MANEUVER };
             flight.fly_for(2500);
             flight.assert_settled();

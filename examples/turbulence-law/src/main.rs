@@ -56,7 +56,7 @@ impl ControlLaw for TurbulenceLaw {
     const INITIAL_SETPOINTS: Setpoints = Setpoints { altitude_m: 2000.0, heading_deg: 180.0, airspeed_m_s: 150.0 };
     const ENVELOPE: Envelope = Envelope {
         min: Setpoints { airspeed_m_s: 110.0, ..Envelope::WIDEST.min },
-        max: Setpoints { airspeed_m_s: 220.0, ..Envelope::WIDEST.max },
+        max: Setpoints { altitude_m: 6000.0, airspeed_m_s: 220.0, ..Envelope::WIDEST.max },
         ..Envelope::WIDEST
     };
 
