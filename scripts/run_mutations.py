@@ -87,6 +87,9 @@ def build_tree(tree: Path, texts: dict[Path, str]) -> None:
     """Copies the working tree with `texts` in place of its own, and builds it. Unchanged files keep their times."""
     command = ["git", "ls-files", "-z", "--cached", "--others", "--exclude-standard"]
     names = subprocess.run(command, cwd=ROOT, capture_output=True, text=True, check=True).stdout.split("\0")
+    for copy in [*tree.glob("crates/**/*.rs"), *tree.glob("src/**/*.rs")]:
+        if not (ROOT / copy.relative_to(tree)).exists():
+            copy.unlink()
     for path in (Path(name) for name in names if (ROOT / name).is_file()):
         copy = tree / path
         copy.parent.mkdir(parents=True, exist_ok=True)
@@ -96,6 +99,7 @@ def build_tree(tree: Path, texts: dict[Path, str]) -> None:
         elif not copy.exists() or not filecmp.cmp(ROOT / path, copy, shallow=False):
             shutil.copy(ROOT / path, copy)
     command = ["cargo", "build", "--quiet", "--release", "--workspace", "--bins", "--target-dir", "target"]
+    command += ["--message-format", "short"]
     result = subprocess.run(command, cwd=tree, capture_output=True, text=True, check=False)
     if result.returncode != 0:
         raise MutationError(f"the build failed:\n{result.stderr}")

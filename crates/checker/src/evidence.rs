@@ -14,8 +14,9 @@ use crate::moment::Moment;
 
 /// Bounds how long an entry of a far-off frame waits for judgment.
 const MAX_LEAD_NS: i64 = 5 * SECOND_NS;
-/// Bounds each of a process's two queues.
-const MAX_ENTRY_COUNT: usize = 8192;
+const MAX_PENDING_COUNT: usize = 8192;
+/// Several minutes of repairs, in which records can be chosen without moving the surface.
+const MAX_UNAPPLIED_COUNT: usize = 65_536;
 
 #[derive(Clone, PartialEq)]
 pub struct Vote {
@@ -59,7 +60,7 @@ impl<T> Default for Recent<T> {
 
 impl<T> Recent<T> {
     pub fn push_entry(&mut self, frame: Frame, aligned_ns: i64, entry: T) {
-        if self.pending.len() == MAX_ENTRY_COUNT {
+        if self.pending.len() == MAX_PENDING_COUNT {
             self.pending.pop_front();
         }
         self.pending.push_back((frame, aligned_ns, entry));
@@ -80,7 +81,7 @@ impl<T> Recent<T> {
             }
         }
         while self.unapplied.pop_front_if(|(frame, ..)| Some(*frame) <= progress.forgotten_through).is_some() {}
-        let excess_count = self.unapplied.len().saturating_sub(MAX_ENTRY_COUNT);
+        let excess_count = self.unapplied.len().saturating_sub(MAX_UNAPPLIED_COUNT);
         let dropped = self.unapplied.drain(..excess_count).map(|(frame, ..)| frame);
         self.dropped_through = dropped.chain(self.dropped_through).max();
     }

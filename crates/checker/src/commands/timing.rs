@@ -150,7 +150,12 @@ impl Command {
         }
         let (span, needed) = (first.moment.aligned_ns..=effect.aligned_ns, effect.actuator.into());
         let has_stall = sum_outages_ns(context, needed, span.clone()) > 0;
-        if !has_stall && were_processes_up(context, needed, span) {
+        // A version that expires inside the window needs the gateway's renewal.
+        let window = first.frame..first.frame + MAX_EXECUTION_FRAMES;
+        let renewal_span = span.start().saturating_sub(get_view_age_ns(context))..=*span.end();
+        let lacks_renewal = self.signatures.iter().any(|signature| window.contains(&signature.expiry))
+            && !(context.is_ground_link_timely() && were_processes_up(context, Process::GATEWAY.into(), renewal_span));
+        if !has_stall && !lacks_renewal && were_processes_up(context, needed, span) {
             let detail = format!("command `{id}` executed {delay_frames} frames after its first binding; expected 5");
             context.add_violation(Promise::P3, effect.frame, detail);
         } else {

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use gerrow_record::{Frame, ProcessSet};
+use gerrow_record::{FRAME_NS, Frame, ProcessSet};
 
 use crate::Promise;
 use crate::context::Context;
@@ -17,6 +17,8 @@ pub struct SafeState {
     entries: VecDeque<(Frame, i64)>,
     /// Since the last output, frames were unchecked, or the process that records the entries restarted.
     is_interrupted: bool,
+    /// The start of the frame of the last output.
+    last_output_ns: Option<i64>,
 }
 
 impl SafeState {
@@ -30,14 +32,26 @@ impl SafeState {
 
     /// Judges the frames between two outputs, which lasted for `span`. Returns the first frame in the safe state.
     pub fn judge_outage(&mut self, context: &mut Context, missed: Range<Frame>, span: Span) -> Option<Frame> {
-        // An entry's frame is above that of a later output if the frame clock was set back.
+        // If the frame clock was set back or hid a pause, the surface times out although fewer frame numbers were missed.
+        let timeout_frame = missed.start + SAFE_STATE_MISS_COUNT;
+        let timeout_ns = self
+            .last_output_ns
+            .replace(*span.end())
+            .map(|last_ns| last_ns.saturating_add(SAFE_STATE_MISS_COUNT as i64 * FRAME_NS));
+        let is_due_by_time = |&(frame, time_ns): &(Frame, i64)| {
+            frame == timeout_frame
+                && timeout_ns
+                    .is_some_and(|timeout_ns| (timeout_ns..=span.end().saturating_add(FRAME_NS)).contains(&time_ns))
+        };
         let oldest_ns = span.end().saturating_sub(SECOND_NS / 2);
-        let pop_entry =
-            || self.entries.pop_front_if(|(frame, time_ns)| *frame <= missed.end + 1 || *time_ns < oldest_ns);
-        let (entry, entry_ns) = std::iter::from_fn(pop_entry).min().unzip();
+        let pop_entry = || {
+            self.entries.pop_front_if(|entry| entry.0 <= missed.end + 1 || entry.1 < oldest_ns || is_due_by_time(entry))
+        };
+        let first = std::iter::from_fn(pop_entry).min();
+        let (entry, entry_ns) = first.unzip();
         // Clocks differ, so the fifth frame can end at the surface just before a device accepts its output.
-        let expected = Some(missed.start + SAFE_STATE_MISS_COUNT)
-            .filter(|&frame| frame <= missed.end || entry.is_some() && frame == missed.end + 1);
+        let is_allowed = first.is_some_and(|first| timeout_frame == missed.end + 1 || is_due_by_time(&first));
+        let expected = (timeout_frame <= missed.end || is_allowed).then_some(timeout_frame);
         if std::mem::take(&mut self.is_interrupted) || entry == expected {
             return entry;
         }
