@@ -69,7 +69,7 @@ impl Default for Tuning {
 }
 
 impl Tuning {
-    pub const SEVERAL_HOSTS: Self = Self { hop_delay_us: 2500 };
+    pub const SEVERAL_HOSTS: Self = Self { hop_delay_us: 3000 };
 
     pub fn validate_ranges(&self) -> Result<(), String> {
         let (delay_us, max_us) = (i64::from(self.hop_delay_us), MAX_HOP_DELAY_NS / 1000);

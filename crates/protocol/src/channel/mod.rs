@@ -162,6 +162,14 @@ impl Channel {
     fn cast_votes(&mut self, parent: Parent, context: &mut Context) {
         let repair_round = self.parents.lanes.get_repair_round(self.frame);
         let command = match self.attempts.iter().find(|attempt| attempt.parent == parent) {
+            // Two channels have voted without a late sample, and another record would only compete with theirs.
+            Some(first)
+                if repair_round == 0
+                    && !self.parents.lanes.needs_every_path(self.frame)
+                    && self.samples.is_shared_by_peer(&first.inputs.samples) =>
+            {
+                return;
+            }
             // A record with the command would compete with the one that is already on its way.
             Some(first) if repair_round == 0 => first.inputs.command.clone(),
             _ => self.find_setpoint(parent).cloned().map(Box::new),
@@ -276,7 +284,7 @@ impl Machine for Channel {
             (Role::Sensor(sensor), Message::Sample(sample)) if !context.is_sender_ahead() => {
                 self.advance_frame(sample.frame, context);
                 self.samples.add_direct_sample(sensor, sample);
-                if context.sender_lead_ns >= -MAX_HOP_DELAY_NS {
+                if context.sender_lead_ns >= -MAX_HOP_DELAY_NS.max(context.get_clock().get_round_trip_ns()) {
                     self.samples.mark_timely(sensor);
                 }
             }

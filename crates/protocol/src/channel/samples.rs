@@ -28,20 +28,20 @@ pub struct SampleSet {
     received_directly: SensorMask,
     /// What each peer last said that it holds.
     peer_reports: [Option<Samples>; 3],
-    last_heard: [Frame; 3],
     last_timely: [Frame; 3],
+    last_late: [Frame; 3],
     follows_conflict: bool,
 }
 
 impl SampleSet {
     pub fn start_frame(&mut self, frame: Frame) {
         if frame != self.frame + 1 {
-            self.last_heard = [frame; 3];
+            self.last_timely = [frame; 3];
         }
         *self = Self {
             frame,
-            last_heard: self.last_heard,
             last_timely: self.last_timely,
+            last_late: self.last_late,
             follows_conflict: self.get_conflicting_mask() != 0,
             ..Self::default()
         };
@@ -50,7 +50,6 @@ impl SampleSet {
     /// A direct sample's tag goes unchecked, since its datagram is authenticated.
     pub fn add_direct_sample(&mut self, sensor: usize, sample: Sample) {
         if sample.frame == self.frame {
-            self.last_heard[sensor] = self.frame;
             self.received_directly |= 1 << sensor;
             self.held[sensor].get_or_insert(sample);
         }
@@ -63,7 +62,7 @@ impl SampleSet {
                 && let Some(sample) = sample
                     .filter(|sample| sample.frame == self.frame && sample.verify_tag(keys, Process::SENSORS[sensor]))
             {
-                (self.held[sensor], self.last_heard[sensor]) = (Some(sample), self.frame);
+                self.held[sensor] = Some(sample);
             }
         }
     }
@@ -80,18 +79,20 @@ impl SampleSet {
         create_mask(|sensor| self.held[sensor].is_some())
     }
 
-    /// Returns the sensors that are worth waiting for: those heard in the last frame, and those that the parent used.
+    /// Returns the sensors that are worth waiting for: those that were on time in the last frame, and those that the parent used.
     /// P1: every channel hears each sensor directly, so no peer can talk it out of waiting.
     pub fn get_expected_mask(&self, parent_samples: Option<&Samples>) -> SensorMask {
         create_mask(|sensor| {
-            self.frame <= self.last_heard[sensor] + 1 || parent_samples.is_none_or(|samples| samples[sensor].is_some())
+            self.frame <= self.last_timely[sensor] + 1 || parent_samples.is_none_or(|samples| samples[sensor].is_some())
         })
     }
 
     /// Returns the sensors of which no sample has come in time for a while, as if their clocks were behind.
     pub fn take_late_mask(&mut self) -> SensorMask {
-        let mask = create_mask(|sensor| self.last_timely[sensor].0.abs_diff(self.frame.0) > LATE_SENSOR_FRAMES);
-        (0..3).filter(|sensor| mask & (1 << sensor) != 0).for_each(|sensor| self.mark_timely(sensor));
+        let mask = create_mask(|sensor| {
+            self.last_timely[sensor].max(self.last_late[sensor]).0.abs_diff(self.frame.0) > LATE_SENSOR_FRAMES
+        });
+        (0..3).filter(|sensor| mask & (1 << sensor) != 0).for_each(|sensor| self.last_late[sensor] = self.frame);
         mask
     }
 
@@ -109,6 +110,11 @@ impl SampleSet {
         self.peer_reports[peer]
             .as_ref()
             .is_some_and(|report| self.get_held_mask() & create_mask(|sensor| report[sensor].is_none()) != 0)
+    }
+
+    /// Returns whether a peer last said that it holds exactly `samples`.
+    pub fn is_shared_by_peer(&self, samples: &Samples) -> bool {
+        self.peer_reports.iter().flatten().any(|report| report == samples)
     }
 
     /// Returns whether a peer has reported other values, in this frame or the last.

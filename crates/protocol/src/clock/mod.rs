@@ -298,9 +298,8 @@ impl FrameClock {
 
     fn find_bounds(&self, mut readings: Readings) -> Option<Bounds> {
         if !self.process.is_computer() {
-            // P4: after a cold start two computers can share a wrong time, and a sensor would then sample early.
-            let min_size = if self.process.is_actuator() { 2 } else { 3 };
-            return convergence::follow_majority(&readings, min_size).filter(|_| readings.len() >= 3);
+            // P4: after a cold start two computers can share a wrong time. No frame succeeds with fewer than three.
+            return convergence::follow_majority(&readings, 3);
         }
         let (synchronized, attempt_count) = (self.is_synchronized(), self.round.as_ref()?.attempt_count);
         readings.push(Reading { witness: self.process, lower_ns: 0, upper_ns: 0, synchronized });

@@ -94,7 +94,7 @@ impl Lane {
     /// P4: returns whether the deadline of `frame` is known not to have passed.
     fn check_frame(&self, frame: Frame, context: &Context) -> Result<(), Refusal> {
         let clock = context.get_clock();
-        if self.recovery.is_some() {
+        if self.recovery.is_some() || !clock.is_verified() {
             Err(Refusal::Starting)
         } else if frame < clock.get_frame() || frame <= self.outputs.get_marked_through() || clock.is_prolonged(frame) {
             Err(Refusal::Late)

@@ -13,6 +13,9 @@ use crate::message::{LaneState, Message};
 /// P4: the previous boot may have acted in the boot frame, or in the next one if its clock was ahead.
 const SKIPPED_FRAMES: u64 = 2;
 
+/// P4: at a cold start, clocks that were set from different witnesses need a few rounds to agree.
+const COLD_START_FRAMES: u64 = 15;
+
 pub enum Progress {
     /// `asks_peers` is set when the other lanes are to be asked for their state.
     Waiting {
@@ -71,7 +74,8 @@ impl Recovery {
                 if is_peer_overdue { topology.get_lane_majority() } else { topology.get_lanes().len() };
             let min_computer_count = if frame > first_frame { 3 } else { 5 };
             let computer_count = (self.answered & ProcessSet::COMPUTERS).count_members();
-            if lane_count >= min_lane_count && computer_count >= min_computer_count {
+            let is_time_settled = lock_frame > Frame(0) || frame >= first_frame + COLD_START_FRAMES;
+            if is_time_settled && lane_count >= min_lane_count && computer_count >= min_computer_count {
                 return Progress::NewHistory;
             }
         }

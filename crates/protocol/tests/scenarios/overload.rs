@@ -43,7 +43,8 @@ fn p4_repairs_that_do_not_help_yield_to_first_attempts() {
 
 #[test]
 fn actuator_does_not_record_each_late_delivery_of_a_long_pause() {
-    let mut aircraft = Aircraft::start_flying();
+    // With one lane, a controller that has become the standby gets too few statuses for a backlog.
+    let mut aircraft = Aircraft::start_with_lanes();
     aircraft.pause_process(Process::CARGO, 50 * FRAME_NS);
     aircraft.release_cargo("cargo");
     aircraft.wait_for_state("cargo", CommandState::Executed, 60);
@@ -59,7 +60,8 @@ fn actuator_does_not_record_each_late_delivery_of_a_long_pause() {
 
 #[test]
 fn f1_controller_discards_the_backlog_of_a_long_pause() {
-    let mut aircraft = Aircraft::start_flying();
+    // With one lane, a controller that has become the standby gets too few statuses for a backlog.
+    let mut aircraft = Aircraft::start_with_lanes();
     let paused = aircraft.get_active_controller();
     aircraft.pause_process(paused, 100 * FRAME_NS);
     aircraft.history.events.clear();
