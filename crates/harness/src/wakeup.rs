@@ -73,6 +73,7 @@ impl<N: HarnessNode> World<N> {
                 }
                 Action::Append(entry) => instance.disk.push_write(Write::Append(entry)),
                 Action::Rewrite(entries) => instance.disk.push_write(Write::Rewrite(entries)),
+                Action::Sync => {}
                 Action::Journal(record) => {
                     if Rc::make_mut(&mut self.journal).store_record(&record) {
                         instance.disk.push_write(Write::Journal(record));

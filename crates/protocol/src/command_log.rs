@@ -63,7 +63,8 @@ pub struct CommandLog {
     pub journal_through: Sequence,
     /// Stored entries that this build can't decode. They stay in the file, for a build that can.
     undecodable_entries: Vec<Vec<u8>>,
-    has_reported_undecodable: bool,
+    /// When the process began to fill the log.
+    started_ns: Option<i64>,
     compaction: Option<Compaction>,
     file_entry_count: usize,
     write_count: u64,
@@ -86,9 +87,10 @@ impl CommandLog {
         log
     }
 
-    /// Records, once, each stored entry that could not be decoded.
-    pub fn report_undecodable_entries(&mut self, context: &mut Context) {
-        if !std::mem::replace(&mut self.has_reported_undecodable, true) {
+    /// On its first call, notes the time and records each stored entry that could not be decoded.
+    pub fn record_start(&mut self, context: &mut Context) {
+        if self.started_ns.is_none() {
+            self.started_ns = Some(context.get_now_ns());
             self.undecodable_entries.iter().for_each(|_| context.record_note(Note::LogEntryUndecodable));
         }
     }
@@ -122,6 +124,15 @@ impl CommandLog {
         self.file_entry_count += 1;
         outbox.actions.push(self.advance_compaction().map_or(Action::Append(encoded), Action::Rewrite));
         self.write_count += 1;
+        self.write_count
+    }
+
+    /// Returns the write count at which the logged `entry` is durable. An earlier boot may have left it unsynced.
+    pub fn sync_entry(&mut self, entry: LogEntry, outbox: &mut Outbox) -> u64 {
+        if self.write_count == 0 {
+            self.append_entry(entry, outbox);
+        }
+        outbox.actions.push(Action::Sync);
         self.write_count
     }
 
@@ -188,6 +199,7 @@ impl CommandLog {
         let changes = self.changes.range((Excluded(start), Unbounded));
         let mut remaining = changes.filter(|&(_, &sequence)| Some(sequence) > above).peekable();
         let mut after = request.after;
+        let uptime_ns = self.started_ns.map_or(0, |started_ns| context.get_now_ns() - started_ns);
         for _ in 0..get_burst_page_count(receiver) {
             if !context.admit_costly_operation(receiver) {
                 break;
@@ -201,7 +213,7 @@ impl CommandLog {
             let end =
                 LogPosition { boot, change_number: next_number.map_or(self.last_change_number, |number| number - 1) };
             let is_last = next_number.is_none();
-            let page = LogPage { nonce: request.nonce, after, end, entries: Box::new(entries), is_last };
+            let page = LogPage { nonce: request.nonce, after, end, entries: Box::new(entries), is_last, uptime_ns };
             context.send_message([receiver], &Message::LogPage(page));
             after = end;
             if is_last {

@@ -16,6 +16,7 @@ mod context;
 mod controller;
 pub mod frame_sets;
 mod intent_log;
+mod journal_acks;
 pub mod keys;
 mod lane;
 mod lane_view;

@@ -34,6 +34,8 @@ enum WriteKind {
     Replace,
     /// A replacement that the node did not request, and so does not count.
     Repair,
+    /// Has no entries, and does not count either.
+    Sync,
 }
 
 struct Write {
@@ -103,8 +105,8 @@ impl Storage {
         Ok((storage, entries))
     }
 
-    /// For a process that never waits for a write: writes still reach the kernel at once, but are synced once a second
-    /// and not reported. Each sync delays those of the actuators on the same disk.
+    /// For a process that rarely waits for a write: writes still reach the kernel at once, but are synced once a second
+    /// and reported only after [`Self::request_sync`]. Each sync delays those of the actuators on the same disk.
     pub fn defer_syncs(&mut self) {
         if let Some(writer) = &mut self.unstarted_writer {
             writer.defers_syncs = true;
@@ -139,6 +141,10 @@ impl Storage {
     pub fn replace_entries(&mut self, entries: Vec<Vec<u8>>) -> anyhow::Result<()> {
         self.queue_write(WriteKind::Replace, entries)?;
         self.start_writer()
+    }
+
+    pub fn request_sync(&mut self) -> anyhow::Result<()> {
+        self.queue_write(WriteKind::Sync, Vec::new())
     }
 
     #[cold]
@@ -224,6 +230,7 @@ impl Writer {
         // Done now so that the first command need not wait for it. A write tries again.
         self.is_directory_durable = self.valid_bytes > 0 || create_directory_durably(&self.directory).is_ok();
         let (mut pending, mut write_count, mut oldest_queued_at) = (Vec::new(), 0, None);
+        let mut is_deferred = self.defers_syncs;
         loop {
             let is_failing = oldest_queued_at.is_some();
             let sync_timeout =
@@ -233,9 +240,10 @@ impl Writer {
                 result => result.ok(),
             };
             for write in first.into_iter().chain(self.writes.try_iter()) {
-                write_count += u64::from(write.kind != WriteKind::Repair);
+                write_count += u64::from(matches!(write.kind, WriteKind::Append | WriteKind::Replace));
+                is_deferred &= write.kind != WriteKind::Sync;
                 oldest_queued_at.get_or_insert(write.queued_at);
-                if write.kind != WriteKind::Append {
+                if matches!(write.kind, WriteKind::Replace | WriteKind::Repair) {
                     pending.clear();
                     self.valid_bytes = 0;
                 }
@@ -244,10 +252,15 @@ impl Writer {
                 }
             }
             let start = oldest_queued_at.unwrap_or_else(Instant::now);
-            let result = if self.valid_bytes == 0 { self.replace_file(&pending) } else { self.append_bytes(&pending) };
+            let result = if self.valid_bytes == 0 {
+                self.replace_file(&pending)
+            } else {
+                self.append_bytes(&pending, is_deferred)
+            };
             match &result {
-                Ok(()) if self.defers_syncs => pending.clear(),
+                Ok(()) if is_deferred => pending.clear(),
                 Ok(()) => {
+                    is_deferred = self.defers_syncs;
                     pending.clear();
                     if start.elapsed() >= SLOW_SYNC {
                         self.completions.slow_sync_us.fetch_max(start.elapsed().as_micros() as u64, Ordering::Relaxed);
@@ -269,7 +282,7 @@ impl Writer {
     }
 
     /// After a failure the file is opened and truncated again: a failed fsync may have discarded the written pages.
-    fn append_bytes(&mut self, bytes: &[u8]) -> io::Result<()> {
+    fn append_bytes(&mut self, bytes: &[u8], is_deferred: bool) -> io::Result<()> {
         let file = match self.file.take() {
             Some(file) => file,
             None => {
@@ -279,7 +292,7 @@ impl Writer {
             }
         };
         file.write_all_at(bytes, self.valid_bytes)?;
-        if !self.defers_syncs || self.unsynced_since.get_or_insert_with(Instant::now).elapsed() >= DEFERRED_SYNC {
+        if !is_deferred || self.unsynced_since.get_or_insert_with(Instant::now).elapsed() >= DEFERRED_SYNC {
             self.unsynced_since = None;
             file.sync_data()?;
         }
@@ -323,6 +336,20 @@ mod tests {
             wakeups.recv_timeout(Duration::from_secs(60)).unwrap();
         }
         entries
+    }
+
+    #[test]
+    fn deferred_writes_are_reported_after_a_requested_sync() {
+        let (directory, (sender, receiver)) = (tempfile::tempdir().unwrap(), mpsc::channel());
+        let (mut storage, _) = Storage::open_directory(directory.path(), move || _ = sender.send(())).unwrap();
+        storage.defer_syncs();
+        for write_count in 1..=2 {
+            storage.append_entry(vec![1]).unwrap();
+            storage.request_sync().unwrap();
+            receiver.recv_timeout(Duration::from_secs(60)).unwrap();
+            assert_eq!(storage.get_synced_count(), write_count);
+        }
+        assert_eq!(Storage::open_directory(directory.path(), || {}).unwrap().1, [[1], [1]]);
     }
 
     #[test]

@@ -333,7 +333,7 @@ impl<'a, N: UplinkNode> Driver<'a, N> {
                 Action::Journal(record) => {
                     self.effects.committer.add_write(aircraft, record.order.id.clone(), Change::Record(record));
                 }
-                Action::Actuate(_) | Action::Append(_) | Action::Rewrite(_) => {}
+                Action::Actuate(_) | Action::Append(_) | Action::Rewrite(_) | Action::Sync => {}
             }
         }
         self.outbox.clear();

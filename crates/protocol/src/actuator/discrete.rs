@@ -13,8 +13,11 @@ use super::ledger::Ledger;
 use crate::EXECUTION_WINDOW_FRAMES;
 use crate::config::NodeConfig;
 use crate::context::Context;
+use crate::journal_acks::JournalAcks;
 use crate::keys::Purpose;
-use crate::message::{CommandDelivery, LogEntry, Message, Outcome, RoleReport, SignedCommand};
+use crate::message::{
+    CommandDelivery, JournalAck, JournalEntries, LogEntry, Message, Outcome, RoleReport, SignedCommand,
+};
 use crate::role::Machine;
 
 /// A command without a receipt.
@@ -48,7 +51,7 @@ pub struct DiscreteActuator {
     ledger: Ledger,
     device: DeviceClient,
     pending: BTreeMap<Sequence, PendingCommand>,
-    synced_write_count: u64,
+    acks: JournalAcks,
 }
 
 impl DiscreteActuator {
@@ -57,7 +60,7 @@ impl DiscreteActuator {
         let intents = ledger.log.iter_entries().filter(|entry| entry.receipt.is_none() && !entry.is_gap_marker());
         let pending =
             intents.map(|entry| (entry.get_sequence(), PendingCommand::new(entry.command.clone(), true))).collect();
-        Self { ledger, device: DeviceClient::default(), pending, synced_write_count: 0 }
+        Self { ledger, device: DeviceClient::default(), pending, acks: JournalAcks::default() }
     }
 
     /// Returns a verified command's state, unless it has a receipt. An old receipt goes to `sender`, and a new one to all.
@@ -148,7 +151,7 @@ impl DiscreteActuator {
                 continue;
             }
             if let Some(fencing_token) = self.device.fetch_token(pending.command.body.sequence, context)
-                && pending.durable_at_write_count.is_some_and(|write_count| write_count <= self.synced_write_count)
+                && pending.durable_at_write_count.is_some_and(|write_count| write_count <= self.acks.synced_write_count)
                 && context.wait_in_frame(bound_frame, 0)
             {
                 pending.is_unconfirmed = true;
@@ -176,6 +179,17 @@ impl Machine for DiscreteActuator {
                     );
                 }
             }
+            Message::JournalEntries(JournalEntries { boot, through, entries })
+                if is_gateway && boot == context.endpoint.boot =>
+            {
+                let (log, sequences) = (&mut self.ledger.log, entries.iter().map(LogEntry::get_sequence).collect());
+                for refusal in *entries {
+                    if log.is_new(&refusal) {
+                        log.append_entry(refusal, context.outbox);
+                    }
+                }
+                self.acks.acknowledge_entries(JournalAck { boot, through, sequences }, log, context);
+            }
             Message::LogRequest(request) if is_gateway && self.device.has_replied() => {
                 self.ledger.log.send_pages(sender, request, context)
             }
@@ -184,7 +198,7 @@ impl Machine for DiscreteActuator {
     }
 
     fn handle_synced(&mut self, write_count: u64) {
-        self.synced_write_count = write_count;
+        self.acks.synced_write_count = write_count;
     }
 
     fn handle_device_reply(&mut self, reply: DiscreteReply, context: &mut Context) {
@@ -210,7 +224,8 @@ impl Machine for DiscreteActuator {
     }
 
     fn poll(&mut self, context: &mut Context) {
-        self.ledger.log.report_undecodable_entries(context);
+        self.ledger.log.record_start(context);
+        self.acks.send_durable_acks(context);
         if !self.device.poll_request(context) {
             return;
         }

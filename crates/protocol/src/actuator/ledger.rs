@@ -3,7 +3,7 @@
 //! A disk can come back stale or empty, so a sequence number's single execution doesn't rest on it, but on the device.
 //! The log adds the IDs, by which a resubmission under a new sequence number is recognized, and the receipts.
 
-use gerrow_record::{CommandAction, CommandSpec, Note, Process, Sequence};
+use gerrow_record::{CommandAction, Note, Process, Sequence};
 
 use crate::command_log::CommandLog;
 use crate::config::NodeConfig;
@@ -64,9 +64,7 @@ impl Ledger {
             && let Some(action) =
                 CommandAction::ALL.into_iter().find(|action| action.get_actuator() == context.get_process())
         {
-            let spec = CommandSpec { id: "gap".parse().expect("1 to 64 bytes"), action, value: None };
-            let command = SignedCommand::create_unsigned_tombstone(spec, sequence);
-            self.log.append_entry(LogEntry { command, receipt: None }, context.outbox);
+            self.log.append_entry(LogEntry::create_gap_marker(action, sequence), context.outbox);
         }
     }
 

@@ -11,6 +11,7 @@ use gerrow_record::{Event, FRAME_NS, Note, Process, Role, Sequence};
 use crate::command_log::{CommandLog, LogCursor};
 use crate::config::NodeConfig;
 use crate::context::Context;
+use crate::journal_acks::JournalAcks;
 use crate::message::{
     Binding, CommandDelivery, JournalAck, JournalEntries, LogEntry, LogPage, Message, Outcome, SignedCommand,
 };
@@ -45,6 +46,7 @@ struct OpenCommand {
 pub struct CommandDispatcher {
     peer: Process,
     log: CommandLog,
+    pub acks: JournalAcks,
     /// Follows the peer's log, since this disk may be stale or empty and any shared entry may be lost.
     peer_cursor: LogCursor,
     last_log_request_ns: Option<i64>,
@@ -59,6 +61,7 @@ impl CommandDispatcher {
         Self {
             peer,
             log: CommandLog::load_entries(&config.stored_entries),
+            acks: JournalAcks::default(),
             peer_cursor: LogCursor::new(config.keys.get_process(), u64::from_le_bytes(config.boot.0), None),
             last_log_request_ns: None,
             log_request_interval_frames: 1,
@@ -93,7 +96,7 @@ impl CommandDispatcher {
                 let sequences = entries.iter().map(LogEntry::get_sequence).collect();
                 self.log_new_entries(*entries, context);
                 let ack = JournalAck { boot, through: self.log.journal_through, sequences };
-                context.send_message([sender], &Message::JournalAck(ack));
+                self.acks.acknowledge_entries(ack, &mut self.log, context);
             }
             _ => {}
         }
@@ -213,7 +216,8 @@ impl CommandDispatcher {
             }
             context.wake_at(open.timer_ns.unwrap_or(i64::MAX));
         }
-        self.log.report_undecodable_entries(context);
+        self.log.record_start(context);
+        self.acks.send_durable_acks(context);
         self.request_peer_log(context);
     }
 }

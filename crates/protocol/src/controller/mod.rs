@@ -151,6 +151,10 @@ impl Machine for Controller {
         }
     }
 
+    fn handle_synced(&mut self, write_count: u64) {
+        self.commands.acks.synced_write_count = write_count;
+    }
+
     fn poll(&mut self, context: &mut Context) {
         self.advance_tallies(context);
         self.exclusions.expire_evidence(context.get_frame(), context.outbox);

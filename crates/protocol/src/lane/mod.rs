@@ -260,7 +260,7 @@ impl Lane {
         let own_controller = Process::CONTROLLERS.get(if has_peers { self.index } else { current.1 });
         let receivers = self.list_computers(context).filter(|computer| !is_assumed || Some(computer) == own_controller);
         context.send_in_class(receivers, TrafficClass::Background, &self.create_status(0, context));
-        if record.setpoint_origins.iter().any(|origin| origin.frame > self.reported.0)
+        if !self.file.has_setpoints_of(record)
             && let Some(sealed) = self.seal_lock(context)
         {
             self.file.store_lock(&sealed, context.outbox);

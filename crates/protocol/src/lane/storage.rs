@@ -4,7 +4,7 @@ use gerrow_law::{Samples, Setpoints, Values};
 use gerrow_record::{Digest, Frame, Sequence};
 
 use crate::keys::{KeyRing, Purpose, Tag, hash_bytes};
-use crate::message::{CertifiedRecord, FrameInputs, FrameRecord, SealedLock};
+use crate::message::{CertifiedRecord, FrameInputs, FrameRecord, SealedLock, SetpointOrigin};
 use crate::node::{Action, Outbox};
 
 /// An entry's first byte. Version 1 also logged the setpoint commands (0), which the controllers hold too.
@@ -20,6 +20,7 @@ type CommandV1 = ((String, u8, Option<f32>), Sequence, Frame, Option<Sequence>, 
 #[derive(Clone, Debug, Hash)]
 pub struct LockFile {
     entry_count: usize,
+    setpoint_origins: [SetpointOrigin; 3],
 }
 
 impl LockFile {
@@ -32,11 +33,18 @@ impl LockFile {
             (&CONFIRMATION_V1, bytes) => migrate_confirmation(bytes, keys),
             _ => None,
         });
-        (Self { entry_count: entries.len() }, sealed)
+        let setpoint_origins = sealed.as_ref().map(|sealed| sealed.lock.record.setpoint_origins).unwrap_or_default();
+        (Self { entry_count: entries.len(), setpoint_origins }, sealed)
+    }
+
+    /// A setpoint that drops out of the history is a change too, or a restart would bring it back after its closure.
+    pub fn has_setpoints_of(&self, record: &FrameRecord) -> bool {
+        self.setpoint_origins == record.setpoint_origins
     }
 
     pub fn store_lock(&mut self, sealed: &SealedLock, outbox: &mut Outbox) {
         let entry = postcard::to_stdvec(&(LOCK_V2, sealed)).expect("encoding to a vector can't fail");
+        self.setpoint_origins = sealed.lock.record.setpoint_origins;
         let is_full = self.entry_count >= MAX_ENTRY_COUNT;
         self.entry_count = if is_full { 1 } else { self.entry_count + 1 };
         outbox.actions.push(if is_full { Action::Rewrite(vec![entry]) } else { Action::Append(entry) });

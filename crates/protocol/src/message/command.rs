@@ -1,7 +1,7 @@
 //! The messages of an uplinked command.
 
 use arrayvec::ArrayVec;
-use gerrow_record::{CommandSpec, Digest, Frame, Process, RejectionCause, Sequence};
+use gerrow_record::{CommandAction, CommandSpec, Digest, Frame, Process, RejectionCause, Sequence};
 use serde::{Deserialize, Serialize};
 
 use crate::config::BootId;
@@ -161,11 +161,16 @@ impl LogEntry {
         Self { receipt: Some(Receipt::new(keys, &command, outcome)), command }
     }
 
+    pub fn create_gap_marker(action: CommandAction, sequence: Sequence) -> Self {
+        let spec = CommandSpec { id: "gap".parse().expect("1 to 64 bytes"), action, value: None };
+        Self { command: SignedCommand::create_unsigned_tombstone(spec, sequence), receipt: None }
+    }
+
     pub fn get_sequence(&self) -> Sequence {
         self.command.body.sequence
     }
 
-    /// Returns whether the entry only says that its device has started a sequence number that the actuator's log lacks.
+    /// Returns whether the entry only says that a device or the lanes know a sequence number that a log lacks.
     pub fn is_gap_marker(&self) -> bool {
         self.command.body.is_tombstone() && self.receipt.is_none()
     }
@@ -227,9 +232,11 @@ pub struct LogPage {
     pub end: LogPosition,
     pub entries: Box<ArrayVec<LogEntry, LOG_PAGE_ENTRIES>>,
     pub is_last: bool,
+    /// How long the sender has been running. What it logged before that, a stale disk may lack.
+    pub uptime_ns: i64,
 }
 
-/// Final records of the gateway's journal, for the controller's `boot`, which has acknowledged those up to `through`.
+/// Final records of the gateway's journal, for the receiver's `boot`, which has acknowledged those up to `through`.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct JournalEntries {
     pub boot: BootId,
@@ -237,7 +244,7 @@ pub struct JournalEntries {
     pub entries: Box<ArrayVec<LogEntry, LOG_PAGE_ENTRIES>>,
 }
 
-/// The controller's `boot` has logged the entries `sequences`, and the journal's final records up to `through`.
+/// The sender's `boot` has logged the entries `sequences`, and the journal's final records up to `through`.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct JournalAck {
     pub boot: BootId,

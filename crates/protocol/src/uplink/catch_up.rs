@@ -3,13 +3,14 @@
 //! It first waits until every command that an earlier boot signed has expired. A log that it reads to the end after
 //! that lacks no command that its process will ever see executed. One controller may lie or may have lost its disk
 //! with the gateway's, so only both controllers' logs prove that an ID is new. If every copy is lost, a discrete device
-//! still knows its last sequence number, and nothing proves an ID new for that device while no log has that command.
+//! still knows its last sequence number, as do the lanes, and nothing proves an ID new for that actuator while neither
+//! the journal nor a log has that command.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use gerrow_record::{FRAME_NS, Process, RejectionCause, Sequence};
 
-use super::VALIDITY_FRAMES;
+use super::{VALIDITY_FRAMES, iter_log_holders};
 use crate::command_log::LogCursor;
 use crate::config::BootId;
 use crate::message::{LogEntry, LogPage, Message, Outcome};
@@ -42,8 +43,15 @@ pub struct CatchUp {
     has_changed: bool,
     /// The commands whose outcome has been imported, so that another log's copy needs no signature check.
     imported: BTreeSet<Sequence>,
-    /// The commands that a device has started and that no log read so far has, each with its actuator.
+    /// The commands that have executed and that no log read so far has, each with its actuator.
     gaps: BTreeMap<Sequence, Process>,
+    complete_through: Sequence,
+    /// The later commands seen in the journal while a gap can still be found.
+    journaled: BTreeSet<Sequence>,
+    /// Whether the setpoints of the lanes' lock have been compared with the journal and the logs.
+    pub has_checked_lock: bool,
+    /// The earlier start of the controllers whose logs have been read.
+    controller_start_ns: Option<i64>,
 }
 
 impl CatchUp {
@@ -58,20 +66,24 @@ impl CatchUp {
             has_changed: false,
             imported: BTreeSet::new(),
             gaps: BTreeMap::new(),
+            complete_through: Sequence(0),
+            journaled: BTreeSet::new(),
+            has_checked_lock: true,
+            controller_start_ns: None,
         }
     }
 
     pub fn new(boot: BootId, complete_through: Sequence, now_ns: i64) -> Self {
         let above = (complete_through > Sequence(0)).then_some(complete_through);
         let cursor = LogCursor::new(Process::GATEWAY, u64::from_le_bytes(boot.0), above);
-        let discrete_actuators = Process::ACTUATORS.into_iter().filter(|&actuator| actuator != Process::SURFACES);
-        let processes = Process::CONTROLLERS.into_iter().chain(discrete_actuators);
         Self {
             expiry_wait_end_ns: Some(now_ns + EXPIRY_WAIT_NS),
-            unread_sources: processes
+            unread_sources: iter_log_holders()
                 .map(|process| Source { process, cursor: cursor.clone(), last_request_ns: None })
                 .collect(),
             controller_read_ns: None,
+            complete_through,
+            has_checked_lock: false,
             ..Self::create_finished(now_ns)
         }
     }
@@ -113,10 +125,32 @@ impl CatchUp {
         if actuator == Process::SURFACES {
             self.has_both_controller_logs() || self.has_source_timed_out
         } else {
-            self.has_both_controller_logs()
-                && self.has_log_of(actuator)
-                && self.gaps.values().all(|&other| other != actuator)
+            self.has_both_controller_logs() && self.has_log_of(actuator) && !self.has_gap(actuator)
         }
+    }
+
+    /// Returns whether a command of `actuator` may have executed that is neither in the journal nor in a log.
+    pub fn has_gap(&self, actuator: Process) -> bool {
+        self.gaps.values().any(|&other| other == actuator) || actuator == Process::SURFACES && !self.has_checked_lock
+    }
+
+    /// Returns false if the journal has the command, which is then no gap.
+    pub fn insert_gap(&mut self, sequence: Sequence, actuator: Process) -> bool {
+        let is_gap = !self.journaled.contains(&sequence);
+        self.gaps.extend(is_gap.then_some((sequence, actuator)));
+        is_gap
+    }
+
+    pub fn mark_journaled(&mut self, sequence: Sequence) {
+        self.has_changed |= self.gaps.remove(&sequence).is_some();
+        if !self.unread_sources.is_empty() || !self.has_checked_lock {
+            self.journaled.insert(sequence);
+        }
+    }
+
+    /// Returns whether a controller's log holds what it has received since `time_ns`, whatever happened to its disk.
+    pub fn has_log_since(&self, time_ns: i64) -> bool {
+        self.has_both_controller_logs() && self.controller_start_ns.is_some_and(|start_ns| start_ns <= time_ns)
     }
 
     /// `verify` tells whether an entry is authentic.
@@ -129,11 +163,16 @@ impl CatchUp {
     ) {
         let Some(index) = self.unread_sources.iter().position(|source| source.process == sender) else { return };
         let cursor = &mut self.unread_sources[index].cursor;
+        let start_ns = now_ns.saturating_sub(page.uptime_ns);
         cursor.handle_page(page, |entry| {
             let sequence = entry.get_sequence();
             if entry.is_gap_marker() {
-                if sender.is_actuator() {
-                    self.gaps.insert(sequence, sender);
+                // A liar could make a marker from a refusal by removing its receipt, but a refused setpoint has a value.
+                let actuator = entry.command.get_actuator();
+                let is_genuine = sender == actuator
+                    || actuator == Process::SURFACES && entry.command.body.order.value.is_none() && verify(&entry);
+                if is_genuine && sequence > self.complete_through && !self.journaled.contains(&sequence) {
+                    self.gaps.insert(sequence, actuator);
                 }
                 return true;
             }
@@ -152,6 +191,8 @@ impl CatchUp {
             }
             if self.have_earlier_commands_expired() {
                 self.unread_sources.remove(index);
+                let start_ns = sender.is_computer().then_some(start_ns);
+                self.controller_start_ns = self.controller_start_ns.into_iter().chain(start_ns).min();
             }
         }
     }

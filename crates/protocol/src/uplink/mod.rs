@@ -55,7 +55,7 @@ pub struct Uplink {
     binding_latency: LatencyEstimate,
     receipt_latency: LatencyEstimate,
     catch_up: CatchUp,
-    replications: [Replication; 2],
+    replications: Vec<Replication>,
     is_replicated: bool,
     /// The commands that may still execute, in the order of acceptance. The signed ones come first.
     queue: VecDeque<OpenCommand>,
@@ -97,7 +97,7 @@ impl Uplink {
                     resumable.filter_map(|record| Some(Sequence(record.get_sequence()?.0.saturating_sub(1))));
                 CatchUp::new(config.boot, known_through.fold(journal.complete_through, Ord::min), now_ns)
             },
-            replications: Process::CONTROLLERS.map(|controller| Replication::new(controller, now_ns)),
+            replications: iter_log_holders().map(|receiver| Replication::new(receiver, now_ns)).collect(),
             is_replicated: journal.is_replicated,
             queue: VecDeque::new(),
             unresolved: BTreeMap::new(),
@@ -115,6 +115,12 @@ impl Uplink {
         for record in journal.open {
             let mut open = OpenCommand::new(record, journal.now_unix_ms, now_ns);
             (open.is_dirty, open.may_be_stale) = (false, !journal.is_complete);
+            open.record.get_sequence().inspect(|&sequence| uplink.catch_up.mark_journaled(sequence));
+            if open.may_be_stale && open.record.signed.is_none() && open.get_actuator() == Process::SURFACES {
+                let age_ms =
+                    open.record.issued_at_ms.map(|issued_at_ms| journal.now_unix_ms.saturating_sub(issued_at_ms));
+                open.inherited_issue_ns = age_ms.map(|age_ms| now_ns - age_ms as i64 * MILLISECOND_NS);
+            }
             if open.record.first_bound_frame.is_some() && open.record.bound_frame.is_none() {
                 uplink.stalled_actuators.insert(open.get_actuator());
             }
@@ -172,6 +178,10 @@ impl Uplink {
     pub fn handle_journal_page(&mut self, after: Sequence, records: &[CommandRecord]) {
         let now_ns = self.time.get_now_ns();
         let entries: Vec<_> = records.iter().filter_map(|record| record.create_final_entry(&self.codec.keys)).collect();
+        records
+            .iter()
+            .filter_map(CommandRecord::get_sequence)
+            .for_each(|sequence| self.catch_up.mark_journaled(sequence));
         let next_after = records.get(JOURNAL_PAGE_RECORDS - 1).and_then(CommandRecord::get_sequence);
         for replication in &mut self.replications {
             if replication.get_journal_request(now_ns) == Some(after) {
@@ -225,9 +235,9 @@ impl Uplink {
 
     fn poll_replications(&mut self, now_ns: i64, outbox: &mut Outbox) -> Option<i64> {
         let deadlines_ns = self.replications.iter_mut().filter_map(|replication| {
-            let controller = replication.controller;
-            let boot = self.monitor.get_boot(controller, now_ns)?;
-            replication.poll_sends(boot, now_ns, |message| send_message(&self.codec, &[controller], message, outbox))
+            let receiver = replication.receiver;
+            let boot = self.monitor.get_boot(receiver, now_ns)?;
+            replication.poll_sends(boot, now_ns, |message| send_message(&self.codec, &[receiver], message, outbox))
         });
         deadlines_ns.min()
     }
@@ -248,6 +258,11 @@ impl Uplink {
             outbox.record_event(Event::Clock { frame_time_ns });
         }
     }
+}
+
+/// Returns the processes that keep a command log.
+fn iter_log_holders() -> impl Iterator<Item = Process> {
+    Process::CONTROLLERS.into_iter().chain(Process::ACTUATORS).filter(|&process| process != Process::SURFACES)
 }
 
 /// Sends to each of `receivers`, where `Process::SURFACES` stands for all lanes.
@@ -327,7 +342,7 @@ impl Node for Uplink {
                     verify_entry(&self.codec, sender, entry, distrusted_until_ns, now_ns)
                 });
             }
-            (Role::Controller(index), Message::JournalAck(ack)) => self.handle_journal_ack(index, &ack, now_ns),
+            (_, Message::JournalAck(ack)) => self.handle_journal_ack(sender, &ack, now_ns),
             _ => {}
         }
     }

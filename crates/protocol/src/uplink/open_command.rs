@@ -4,7 +4,7 @@
 //! nothing, and lead to `unknown`.
 
 use arrayvec::ArrayVec;
-use gerrow_record::{CommandId, CommandState, Frame, Process, RejectionCause, Sequence};
+use gerrow_record::{CommandId, CommandState, Frame, Process, ProcessSet, RejectionCause, Sequence};
 
 use super::latency::{MAX_RETRY_NS, MIN_BINDING_TIMEOUT_NS};
 use super::{CommandRecord, MAX_TTL_MS};
@@ -36,8 +36,11 @@ pub struct OpenCommand {
     pub bound_ns: Option<i64>,
     /// Which channels have reported that its receipt is overdue.
     pub overdue_reports: [bool; 3],
-    /// When each controller acknowledged its refusal.
-    pub stored_ns: [Option<i64>; 2],
+    /// The processes that have its refusal on disk, and when the first controller said so.
+    pub refusal_holders: ProcessSet,
+    pub stored_ns: Option<i64>,
+    /// When it was issued, if it is a setpoint that a journal which may be stale holds as unsigned.
+    pub inherited_issue_ns: Option<i64>,
     /// `None` when a send is due at once.
     pub next_send_ns: Option<i64>,
     pub retry_ns: i64,
@@ -66,7 +69,9 @@ impl OpenCommand {
             signed_ns: None,
             bound_ns: None,
             overdue_reports: [false; 3],
-            stored_ns: [None; 2],
+            refusal_holders: ProcessSet::default(),
+            stored_ns: None,
+            inherited_issue_ns: None,
             next_send_ns: None,
             retry_ns: MIN_BINDING_TIMEOUT_NS,
             bindings: Default::default(),

@@ -1,18 +1,23 @@
 //! P2: brings each command to its final state, from a receipt, a log's entry, or a refusal that the aircraft has stored.
 
-use gerrow_record::{CommandId, CommandState, RejectionCause};
+use gerrow_record::{CommandId, CommandState, Process, RejectionCause};
 
 use super::catch_up::is_conclusive;
 use super::open_command::OpenCommand;
-use super::{CommandRecord, Uplink, send_message};
+use super::{CommandRecord, Uplink, iter_log_holders, send_message};
 use crate::MILLISECOND_NS;
 use crate::message::{Command, JournalAck, LogEntry, Outcome, SignedCommand};
 use crate::node::Outbox;
 
-/// How long a refusal that one controller has stored waits for the other.
+/// How long a refusal that one controller has stored waits for the other, and for its discrete actuator.
 const SECOND_COPY_TIMEOUT_NS: i64 = 300 * MILLISECOND_NS;
 /// The unresolved commands of one aircraft are retried at most this often together, however many there are.
 const UNRESOLVED_SEND_INTERVAL_NS: i64 = 5 * MILLISECOND_NS;
+
+/// Returns whether the log of `process` gets the gateway's final entry for `command`.
+fn needs_copy(process: Process, command: &SignedCommand) -> bool {
+    process.is_computer() || process == command.get_actuator() && command.body.is_tombstone()
+}
 
 impl Uplink {
     pub(super) fn insert_unresolved(&mut self, open: OpenCommand, now_ns: i64) {
@@ -35,7 +40,8 @@ impl Uplink {
     pub(super) fn is_id_proven_new(&self, open: &OpenCommand) -> bool {
         open.is_new_id
             || self.catch_up.has_logs_for(open.get_actuator())
-                && !self.setpoints.has_unidentified_command(open.record.order.action)
+                && !self.catch_up.has_gap(open.get_actuator())
+                && open.inherited_issue_ns.is_none_or(|issue_ns| self.catch_up.has_log_since(issue_ns))
     }
 
     /// Takes in a verified receipt for a version of an open command.
@@ -57,22 +63,30 @@ impl Uplink {
         entry.into_iter().for_each(|entry| self.replicate_entry(&entry, now_ns));
     }
 
-    fn replicate_entry(&mut self, entry: &LogEntry, now_ns: i64) {
-        self.replications.iter_mut().for_each(|replication| replication.push_entry(entry.clone(), now_ns));
+    pub(super) fn replicate_entry(&mut self, entry: &LogEntry, now_ns: i64) {
+        let replications =
+            self.replications.iter_mut().filter(|replication| needs_copy(replication.receiver, &entry.command));
+        replications.for_each(|replication| replication.push_entry(entry.clone(), now_ns));
     }
 
-    pub(super) fn handle_journal_ack(&mut self, controller_index: usize, ack: &JournalAck, now_ns: i64) {
-        for entry in self.replications[controller_index].handle_ack(ack, now_ns) {
+    pub(super) fn handle_journal_ack(&mut self, sender: Process, ack: &JournalAck, now_ns: i64) {
+        let Some(replication) = self.replications.iter_mut().find(|replication| replication.receiver == sender) else {
+            return;
+        };
+        for entry in replication.handle_ack(ack, now_ns) {
             if entry.command.body.is_tombstone()
                 && let Some(open) = self.find_open(&entry.command.body.order.id)
+                && open.has_version(&entry.command)
             {
-                open.stored_ns[controller_index].get_or_insert(now_ns);
+                open.refusal_holders = open.refusal_holders | sender;
+                open.stored_ns = open.stored_ns.or(sender.is_computer().then_some(now_ns));
             }
         }
     }
 
     /// Takes in a command that the aircraft's logs hold and the journal may have forgotten.
     pub(super) fn import_entry(&mut self, entry: &LogEntry, now_ns: i64, outbox: &mut Outbox) {
+        self.catch_up.mark_journaled(entry.get_sequence());
         let (spec, complete_through) = (&entry.command.body.order, self.complete_through);
         let record = match self.find_open(&spec.id) {
             None => CommandRecord::new(spec.clone(), None),
@@ -115,7 +129,9 @@ impl Uplink {
     /// Refuses a rejected command that was never sent, once no loss of one machine's disk can take that back. Until its ID
     /// is proven new, an earlier execution may still turn up.
     fn advance_refusal(&mut self, open: &mut OpenCommand, is_send_due: bool, now_ns: i64) {
-        let is_proven = self.catch_up.is_ready() && self.is_id_proven_new(open);
+        let is_proven = self.catch_up.is_ready()
+            && self.is_id_proven_new(open)
+            && (open.is_new_id || self.catch_up.has_both_controller_logs());
         let Some(cause) = open.record.rejection_cause.filter(|_| is_proven) else { return };
         let is_first = open.record.signed.is_none();
         let tombstone = open.record.signed.get_or_insert_with(|| {
@@ -123,11 +139,12 @@ impl Uplink {
             (open.record.complete_through, open.is_dirty) = (self.complete_through, true);
             SignedCommand::new(&self.codec.keys, body)
         });
-        let is_stored = match open.stored_ns {
-            [Some(_), Some(_)] => true,
-            [Some(stored_ns), None] | [None, Some(stored_ns)] => now_ns >= stored_ns + SECOND_COPY_TIMEOUT_NS,
-            [None, None] => false,
-        };
+        let has_every_copy = iter_log_holders().all(|process| {
+            let is_awaited = process.is_computer() || self.monitor.is_running(process, now_ns);
+            open.refusal_holders.has_any(process) || !(is_awaited && needs_copy(process, tombstone))
+        });
+        let is_stored =
+            has_every_copy || open.stored_ns.is_some_and(|stored_ns| now_ns >= stored_ns + SECOND_COPY_TIMEOUT_NS);
         if is_first || self.is_replicated || is_send_due && self.monitor.is_link_up(now_ns) {
             let outcome = Outcome::Rejected { cause, bound_frame: None };
             self.replicate_entry(&LogEntry::sign_outcome(&self.codec.keys, tombstone.clone(), outcome), now_ns);

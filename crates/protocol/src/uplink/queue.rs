@@ -4,7 +4,7 @@
 //! can execute. The gateway says so only of a command that has a receipt, or that has expired and whose rejection is in
 //! the journal. Any other command can therefore be renewed, by this boot or by the next leader.
 
-use gerrow_record::{CommandAction, CommandState, Event, FRAME_NS, Frame, Process, RejectionCause, Sequence};
+use gerrow_record::{CommandState, Event, FRAME_NS, Frame, Process, RejectionCause, Sequence};
 
 use super::open_command::OpenCommand;
 use super::{Uplink, VALIDITY_FRAMES, send_message};
@@ -55,9 +55,8 @@ impl Uplink {
         // If the aircraft's frame numbers have gone back, only this gap separates the boot from a forgotten one.
         let step = if std::mem::replace(&mut self.has_numbered, true) { 1 } else { SEQUENCES_PER_FRAME };
         self.last_sequence = Sequence(frame.0.saturating_mul(SEQUENCES_PER_FRAME).max(self.last_sequence.0 + step));
-        let has_unidentified =
-            CommandAction::SETPOINTS.into_iter().any(|action| self.setpoints.has_unidentified_command(action));
-        if self.catch_up.is_finished() && !has_unidentified {
+        self.catch_up.mark_journaled(self.last_sequence);
+        if self.catch_up.is_finished() && self.catch_up.has_checked_lock {
             self.complete_through = self.last_sequence;
         }
         self.last_sequence

@@ -2,6 +2,8 @@
 //!
 //! A record is sent when it becomes final. The controller stores with its entries how far its copy of the journal
 //! reaches, so after its restart on any disk, or the gateway's, the copy resumes from the journal at that point.
+//!
+//! A discrete actuator gets only its commands' refusals, as they happen. It has logged every other outcome itself.
 
 use std::collections::BTreeMap;
 
@@ -31,7 +33,7 @@ enum Phase {
 
 #[derive(Clone, Debug, Hash)]
 pub struct Replication {
-    pub controller: Process,
+    pub receiver: Process,
     boot: Option<BootId>,
     phase: Phase,
     /// When the next probe or the next read of the journal is due.
@@ -42,9 +44,9 @@ pub struct Replication {
 }
 
 impl Replication {
-    pub fn new(controller: Process, now_ns: i64) -> Self {
+    pub fn new(receiver: Process, now_ns: i64) -> Self {
         Self {
-            controller,
+            receiver,
             boot: None,
             phase: Phase::Probing,
             next_step_ns: now_ns,
@@ -55,7 +57,7 @@ impl Replication {
 
     pub fn push_entry(&mut self, entry: LogEntry, now_ns: i64) {
         if self.pending.len() >= MAX_PENDING_ENTRIES {
-            *self = Self::new(self.controller, now_ns);
+            *self = Self::new(self.receiver, now_ns);
         }
         self.pending.insert(entry.get_sequence(), (entry, now_ns));
     }
@@ -96,10 +98,11 @@ impl Replication {
         self.pending.keys().next().map_or(read_through, |first| read_through.min(Sequence(first.0.saturating_sub(1))))
     }
 
-    /// Sends what is due to the controller's running `boot`, and returns the next deadline.
+    /// Sends what is due to the receiver's running `boot`, and returns the next deadline.
     pub fn poll_sends(&mut self, boot: BootId, now_ns: i64, mut send: impl FnMut(&Message)) -> Option<i64> {
         if self.boot.replace(boot) != Some(boot) {
-            (self.phase, self.next_step_ns, self.last_acknowledged) = (Phase::Probing, now_ns, Sequence(0));
+            let phase = if self.receiver.is_actuator() { Phase::Following } else { Phase::Probing };
+            (self.phase, self.next_step_ns, self.last_acknowledged) = (phase, now_ns, Sequence(0));
         }
         let through = self.get_copied_through();
         let mut send_entries = |entries: ArrayVec<_, _>| {

@@ -6,6 +6,7 @@ use gerrow_record::{CommandAction, CommandSpec, CommandState, Event, Note, Proce
 use super::open_command::OpenCommand;
 use super::{CommandRecord, DEFAULT_TTL_MS, JournalSummary, Submission, Uplink};
 use crate::MILLISECOND_NS;
+use crate::message::{LogEntry, SignedCommand};
 use crate::node::Outbox;
 
 const RESTORE_INTERVAL_NS: i64 = 2000 * MILLISECOND_NS;
@@ -15,8 +16,6 @@ const RESTORE_INTERVAL_NS: i64 = 2000 * MILLISECOND_NS;
 pub struct LatestSetpoints {
     executed: [Option<CommandRecord>; 3],
     issued_at_ms: [Option<u64>; 3],
-    /// The command of an earlier boot that the lanes report as executed, until a log or a receipt shows its ID.
-    unidentified: [Option<Sequence>; 3],
     last_restore_ns: Option<i64>,
 }
 
@@ -37,18 +36,12 @@ impl LatestSetpoints {
         if record.restores.is_none() {
             self.issued_at_ms[index] = self.issued_at_ms[index].max(record.issued_at_ms);
         }
-        self.unidentified[index].take_if(|&mut sequence| record.get_sequence() == Some(sequence));
         let latest = &mut self.executed[index];
         if record.state == CommandState::Executed
             && latest.as_ref().and_then(CommandRecord::get_sequence) < record.get_sequence()
         {
             *latest = Some(record.clone());
         }
-    }
-
-    /// Returns whether a command for `action` has executed whose ID neither the journal nor a log has shown.
-    pub fn has_unidentified_command(&self, action: CommandAction) -> bool {
-        action.get_setpoint_index().is_some_and(|index| self.unidentified[index].is_some())
     }
 
     /// Returns whether a command for the same setpoint that was issued later has been accepted. An issue time in the
@@ -90,7 +83,11 @@ impl Uplink {
         // The lanes show a setpoint that a stale journal lacks.
         let applied =
             self.monitor.get_surfaces_report(self.time.get_now_ns()).and_then(|report| report.applied.as_ref());
-        let unidentified = applied.filter(|_| self.setpoints.has_unidentified_command(action));
+        let unidentified = applied.filter(|applied| {
+            action
+                .get_setpoint_index()
+                .is_some_and(|index| self.is_unidentified(index, applied.setpoint_sequences[index]))
+        });
         let get_value = |setpoints: Setpoints| match action {
             CommandAction::SetAltitude => setpoints.altitude_m,
             _ => setpoints.airspeed_m_s,
@@ -105,15 +102,27 @@ impl Uplink {
         open_commands.filter_map(|open| open.record.order.value).chain([current.unwrap_or(get_value(initial))])
     }
 
-    /// Compares the lanes' setpoints with the journal's, until this boot's own commands can have changed them.
+    /// Returns whether `sequence` is later than every execution of setpoint `index` that the gateway knows.
+    fn is_unidentified(&self, index: usize, sequence: Sequence) -> bool {
+        let known = self.setpoints.executed[index].as_ref().and_then(CommandRecord::get_sequence);
+        sequence > known.unwrap_or_default().max(self.complete_through)
+    }
+
+    /// Looks, once, for setpoint commands that the lanes know and neither the journal nor a log has. Later commands
+    /// would hide such a gap from the next boot, so the controllers log a marker.
     pub(super) fn find_unidentified_setpoints(&mut self, now_ns: i64) {
-        let report = self.monitor.get_surfaces_report(now_ns).filter(|_| !self.has_numbered);
-        let Some(applied) = report.and_then(|report| report.applied.as_ref()) else { return };
-        self.setpoints.unidentified = std::array::from_fn(|index| {
-            let known = self.setpoints.executed[index].as_ref().and_then(CommandRecord::get_sequence);
-            Some(applied.setpoint_sequences[index])
-                .filter(|&sequence| sequence > known.unwrap_or_default().max(self.complete_through))
-        });
+        let is_due = !self.catch_up.has_checked_lock && self.catch_up.has_logs_for(Process::SURFACES);
+        let report = self.monitor.get_surfaces_report(now_ns).filter(|report| is_due && report.history.is_some());
+        let Some(report) = report else { return };
+        let sequences = report.applied.as_ref().map(|applied| applied.setpoint_sequences).unwrap_or_default();
+        for (index, sequence) in sequences.into_iter().enumerate() {
+            if self.is_unidentified(index, sequence) && self.catch_up.insert_gap(sequence, Process::SURFACES) {
+                let marker = LogEntry::create_gap_marker(CommandAction::SETPOINTS[index], sequence);
+                let command = SignedCommand::new(&self.codec.keys, marker.command.body);
+                self.replicate_entry(&LogEntry { command, ..marker }, now_ns);
+            }
+        }
+        self.catch_up.has_checked_lock = true;
     }
 
     /// Repeats each acknowledged setpoint that the lanes' current history doesn't have.

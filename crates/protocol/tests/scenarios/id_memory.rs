@@ -138,6 +138,77 @@ fn p2_setpoint_that_only_the_lanes_remember_is_neither_refused_nor_repeated() {
     }
 }
 
+fn empty_gateway_and_controllers(aircraft: &mut Aircraft) {
+    for process in [FIRST_CONTROLLER, SECOND_CONTROLLER, Process::GATEWAY] {
+        aircraft.restart_process(process, Disk::Empty);
+    }
+}
+
+#[test]
+fn p2_later_setpoint_does_not_hide_that_every_log_has_lost_one() {
+    let mut aircraft = Aircraft::start_flying();
+    aircraft.set_altitude("old", 3500.0);
+    aircraft.run_frames(20);
+    empty_gateway_and_controllers(&mut aircraft);
+    let spec =
+        CommandSpec { id: "generated".parse().unwrap(), action: CommandAction::SetAltitude, value: Some(2500.0) };
+    aircraft.submit_request(gerrow_harness::Request { spec, ttl_ms: 10_000, is_new_id: true });
+    aircraft.wait_for_state("generated", CommandState::Executed, 120);
+    aircraft.restart_process(Process::GATEWAY, Disk::Keep);
+    aircraft.set_altitude("old", 3500.0);
+    aircraft.run_frames(650);
+    assert_eq!((aircraft.history.get_state("old"), count_signatures(&aircraft)), (Some(CommandState::Unknown), 2));
+}
+
+#[test]
+fn p2_setpoint_that_a_stale_journal_holds_as_queued_needs_a_controller_that_has_run_since() {
+    let mut aircraft = Aircraft::start_flying();
+    aircraft.set_altitude("climb", 3500.0);
+    aircraft.run_frames(20);
+    let record = &mut aircraft.history.journal[0];
+    *record =
+        CommandRecord { issued_at_ms: record.issued_at_ms, ..CommandRecord::new(record.order.clone(), Some(10_000)) };
+    for process in Process::COMPUTERS.into_iter().chain([Process::SURFACES]) {
+        aircraft.restart_process(process, Disk::Empty);
+    }
+    aircraft.restart_process(Process::GATEWAY, Disk::Keep);
+    aircraft.run_frames(650);
+    assert_eq!((aircraft.history.get_state("climb"), count_signatures(&aircraft)), (Some(CommandState::Unknown), 1));
+}
+
+#[test]
+fn p2_command_that_only_the_journal_has_is_no_gap() {
+    let mut aircraft = Aircraft::new_stopped();
+    aircraft.drop_packets(|packet| packet.sender == Process::CARGO && matches!(packet.message, Message::LogPage(_)));
+    aircraft.start_all();
+    aircraft.submit_new_id("generated", CommandAction::ReleaseCargo);
+    aircraft.wait_for_state("generated", CommandState::Executed, 10);
+    aircraft.restart_process(Process::CARGO, Disk::Empty);
+    aircraft.clear_filters();
+    aircraft.run_frames(50);
+    aircraft.release_cargo("typed");
+    aircraft.wait_for_state("typed", CommandState::Executed, 10);
+}
+
+#[test]
+fn p2_refusal_outlives_the_disks_of_the_gateway_and_both_controllers() {
+    let mut aircraft = refuse_release();
+    empty_gateway_and_controllers(&mut aircraft);
+    assert_release_stays_refused(&mut aircraft, RejectionCause::ChannelsDown);
+}
+
+#[test]
+fn p2_refusal_outlives_a_power_loss_of_the_aircraft_during_a_slow_fsync() {
+    let mut aircraft = Aircraft::start_flying();
+    let log_holders = [FIRST_CONTROLLER, SECOND_CONTROLLER, Process::CARGO];
+    log_holders.into_iter().for_each(|process| aircraft.get_host(process).fsync_ns = 1000 * MILLISECOND_NS);
+    aircraft.submit_order("cargo", CommandAction::ReleaseCargo, None, 0);
+    aircraft.wait_for_state("cargo", CommandState::Refused, 60);
+    log_holders.into_iter().for_each(|process| aircraft.restart_process(process, Disk::Keep));
+    aircraft.restart_process(Process::GATEWAY, Disk::Empty);
+    assert_release_stays_refused(&mut aircraft, RejectionCause::ExpiredInQueue);
+}
+
 #[test]
 fn p2_refusal_outlives_the_machine_of_the_gateway() {
     let mut aircraft = refuse_release();
