@@ -17,6 +17,11 @@ CRITICAL_STATUS = {
 }
 
 
+def raise_alert(aircraft):
+    alert = {"aircraft": aircraft["number"], "time_unix_us": 0, "end_time_unix_us": None}
+    aircraft |= CRITICAL_STATUS | {"unacknowledged_alert": alert | {"reasons": CRITICAL_STATUS["alert_reasons"]}}
+
+
 @pytest.fixture
 def large_fleet(fleet, page):
     """The 400 statuses that the page gets in place of the fleet's, for the test to change."""
@@ -68,7 +73,7 @@ def test_large_fleet_shows_the_worst_rows_and_the_rest_on_request(fleet, large_f
 
     page.reload()
     page.locator("tr[data-aircraft='398']").scroll_into_view_if_needed()
-    large_fleet[7] |= CRITICAL_STATUS
+    raise_alert(large_fleet[7])
     expect(page.locator("#alerts").get_by_role("link", name="Aircraft 7")).to_be_in_viewport()
 
 
@@ -119,15 +124,14 @@ def test_critical_alert_stays_on_every_view_until_it_is_acknowledged(fleet, page
     expect(page.locator("#alerts li")).to_have_text("No critical alert")
 
 
-def test_acknowledged_alert_returns_when_the_aircraft_gets_worse(fleet, large_fleet, page):
-    for number in (8, 9):
-        large_fleet[number] |= {"alert": "critical", "alert_reasons": ["actuator:cargo is silent"]}
+def test_acknowledged_alert_returns_when_the_aircraft_gets_worse(fleet, page):
     page.goto(fleet.url)
-    page.get_by_role("button", name="2 alerts").click()
-    page.get_by_role("button", name="Acknowledge all").click()
-    expect(page.locator("#alerts li")).to_have_text("Still critical: aircraft 8, 9")
-    large_fleet[9] |= CRITICAL_STATUS
-    expect(page.locator("#alerts.unacknowledged li", has_text="Aircraft 9")).to_contain_text("safe state")
+    with fleet.pause_processes(0, "actuator:cargo"), fleet.pause_processes(1, "actuator:cargo"):
+        page.get_by_role("button", name="2 alerts").click()
+        page.get_by_role("button", name="Acknowledge all").click()
+        expect(page.locator("#alerts li")).to_have_text(["Still critical: aircraft 0, 1"])
+        with fleet.pause_processes(1, "channel:0", "channel:1"):
+            expect(page.locator("#alerts.unacknowledged li", has_text="Aircraft 1")).to_contain_text("safe state")
 
 
 def test_readings_stay_current_in_the_safe_state_and_end_with_the_sensors(fleet, page):
@@ -165,13 +169,15 @@ def test_lanes_are_told_apart(stopped_fleet, page):
 
 def test_every_view_fits_phones_and_tablets(fleet, large_fleet, page):
     for number in (8, 9):
-        large_fleet[number] |= CRITICAL_STATUS
+        raise_alert(large_fleet[number])
     fleet.send_request("aircraft/0/commands", {"id": "W" * 64, "action": "set-heading", "value": 95})
     list_overflows = """elements => elements
         .filter(element => element.getBoundingClientRect().right > innerWidth
             || element.scrollWidth > element.clientWidth + 1)
         .map(element => element.textContent)"""
-    for path, selector in (("", "td.cause"), ("aircraft/0", ".aircraft-view td"), ("commands", ".filters ~ * td")):
+    past_path = time.strftime("aircraft/0?time=%FT%T", time.gmtime())
+    views = {"": "td.cause", "aircraft/0": ".aircraft-view td", "commands": ".filters ~ .history td"}
+    for path, selector in (views | {"events": ".filters ~ .events td", past_path: ".past td"}).items():
         page.goto(f"{fleet.url}/#/{path}")
         for width in (320, 390, 768, 1024, 1180):
             page.set_viewport_size({"width": width, "height": 800})

@@ -4,6 +4,7 @@ mod cancel;
 mod check;
 mod client;
 mod determinism;
+mod events;
 mod explain;
 mod export;
 mod host;
@@ -50,6 +51,8 @@ enum Subcommand {
     Uplink(uplink::Arguments),
     /// Show each aircraft's mode and each process's health
     Status(status::Arguments),
+    /// List past restarts, safe states and other events, with their causes
+    Events(events::Arguments),
     /// Cancel a command that has not executed
     Cancel(cancel::Arguments),
     /// Manage operator tokens
@@ -80,6 +83,7 @@ pub fn run_subcommand(law: &Arc<dyn Law>, drivers: Option<&dyn DriverFactory>) -
         Subcommand::Up(arguments) => up::run_command(arguments, law, drivers.is_some()),
         Subcommand::Uplink(arguments) => uplink::run_command(arguments, law),
         Subcommand::Status(arguments) => status::run_command(arguments, law),
+        Subcommand::Events(arguments) => events::run_command(arguments, law),
         Subcommand::Cancel(arguments) => cancel::run_command(arguments, law),
         Subcommand::Token(arguments) => token::run_command(arguments, law),
         Subcommand::Keygen(arguments) => keygen::run_command(arguments, law),

@@ -60,7 +60,7 @@ fn tokens_limit_actions_and_name_the_sender() {
     events.find(|event| event.name == "ready").unwrap();
     run_token(&["revoke", "hazardous"]);
     assert_eq!(get_statuses(Some(&tokens[2])), [401; 3]);
-    assert!(events.all(|event| event.name == "aircraft"), "the stream of a revoked token ends");
+    assert!(events.all(|event| matches!(&*event.name, "aircraft" | "event")), "the stream of a revoked token ends");
     fs::remove_file(&path).unwrap();
     assert_eq!(get_statuses(None), [401; 3]);
 }

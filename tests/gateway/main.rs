@@ -7,6 +7,7 @@ mod commands;
 mod disks;
 mod events;
 mod fleet;
+mod history;
 mod limits;
 #[path = "../support/wait.rs"]
 mod wait;

@@ -1,17 +1,18 @@
-// The aircraft view: its processes, recent frames, flight plots and commands.
+// The aircraft view: its processes, recent frames, flight plots, commands and events.
 
 import { QUANTITIES } from "./actions.js";
 import { createCommandPanel } from "./command.js";
 import { getGatewayTimeMs, getStatus, sendRequest } from "./connection.js";
 import { createBadge, createElement, createNotFoundPanel, createPanel, formatAge, updateChildren } from "./dom.js";
+import { createEventTable } from "./events.js";
 import { createHistoryTable } from "./history.js";
-import { PLOT_DURATION_MS, createPlot } from "./plot.js";
+import { createPlot } from "./plot.js";
 import { PROCESS_GROUPS, createProcessChips, describeAlert } from "./processes.js";
-import { openStoredValue } from "./storage.js";
+import { createLiveTelemetry } from "./telemetry.js";
 
 /** @typedef {import("./api.js").AircraftDetail} AircraftDetail */
 
-const RECENT_COMMAND_COUNT = 8;
+const RECENT_ROW_COUNT = 8;
 
 /** @param {import("./api.js").FrameStrip} strip @param {AircraftDetail} aircraft */
 function createFrameStrip({ process, frames }, aircraft) {
@@ -57,26 +58,6 @@ function createSummary(aircraft) {
   ];
 }
 
-/** The points of the plots. Those of the aircraft that was viewed last survive a reload.
- * @param {import("./api.js").Operator} operator @param {number} number */
-function createTelemetryBuffer(operator, number) {
-  const storage = openStoredValue(operator, "plot", {
-    number,
-    points: /** @type {import("./plot.js").Point[]} */ ([]),
-  });
-  const stored = storage.loadValue();
-  let points = stored.number === number ? stored.points : [];
-  return {
-    /** Returns the points, oldest first. @param {AircraftDetail} aircraft @param {number} nowMs */
-    addPoint({ samples, setpoints, sample_age_ms }, nowMs) {
-      if (sample_age_ms !== null) points.push({ timeMs: nowMs - sample_age_ms, samples, setpoints });
-      points = points.filter(({ timeMs }) => nowMs - timeMs <= PLOT_DURATION_MS);
-      storage.storeValue({ number, points });
-      return points;
-    },
-  };
-}
-
 /** @param {import("./main.js").Session} session @param {number} number @returns {import("./main.js").View} */
 export function createAircraftView(session, number) {
   const summary = createElement("section", { class: "panel summary" });
@@ -89,7 +70,9 @@ export function createAircraftView(session, number) {
   let detail;
   const commandPanel = createCommandPanel(session, number, () => detail);
   const history = createHistoryTable(session.operator);
-  const telemetry = createTelemetryBuffer(session.operator, number);
+  const telemetry = createLiveTelemetry(number);
+  const events = createEventTable();
+  const eventsLink = createElement("a", { href: `#/events?aircraft=${number}` }, "Show all");
   commandPanel.element.classList.add("controls");
   const content = createElement(
     "div",
@@ -99,6 +82,7 @@ export function createAircraftView(session, number) {
     commandPanel.element,
     createPanel("Last 64 frames", strips, legend),
     createPanel("Recent commands", history.element),
+    createPanel("Recent events", events.element, createElement("footer", {}, eventsLink)),
   );
   const notFoundPanel = createNotFoundPanel(`This gateway has no aircraft ${number}.`);
   // The controls appear only once the gateway has confirmed that the aircraft exists.
@@ -124,13 +108,14 @@ export function createAircraftView(session, number) {
 
   async function refreshView() {
     try {
-      renderAircraft(await sendRequest("GET", `aircraft/${number}`));
+      const loading = telemetry.loadMissingPoints(getGatewayTimeMs());
+      renderAircraft((await Promise.all([sendRequest("GET", `aircraft/${number}`), loading]))[0]);
     } catch (error) {
       if (getStatus(error) !== 404) throw error;
       showContent(notFoundPanel);
       return;
     }
-    await history.loadPage({ aircraft: number, limit: RECENT_COMMAND_COUNT });
+    await Promise.all([history, events].map((table) => table.loadPage({ aircraft: number, limit: RECENT_ROW_COUNT })));
   }
 
   return { element, poll: { periodMs: 250, sendRequests: refreshView }, renderSession: commandPanel.renderOutcomes };

@@ -1,30 +1,35 @@
-// The alert bar, which every view shows. A critical aircraft stays in it until the operator acknowledges it, also if
-// the aircraft has recovered by then (journal/console-alerts.md).
+// The alert bar, which every view shows. The gateway keeps a critical aircraft's alert until an operator acknowledges
+// it, also if the aircraft has recovered by then (journal/console-alerts.md).
 
-import { getGatewayTimeMs } from "./connection.js";
+import { getMessage, getStatus, sendRequest } from "./connection.js";
 import {
   addButtonListener,
   createAircraftLink,
   createElement,
   findElement,
   formatTime,
+  getFlightUrl,
   updateChildren,
 } from "./dom.js";
-import { openStoredValue } from "./storage.js";
+import { notifyPolls } from "./polling.js";
 
-/**
- * @typedef {{aircraft: number, timeMs: number, mode: string, reasons: string[], isActive: boolean,
- *   isAcknowledged: boolean}} Alert
- */
+/** @typedef {import("./api.js").Alert} Alert */
 
-/** @param {Alert} alert */
-function createAlertItem({ aircraft, timeMs, reasons, isActive }) {
-  const text = `${formatTime(timeMs).slice(11)} UTC${isActive ? "" : ", now ended"}: ${reasons.join("; ")}`;
-  const attributes = { name: "acknowledge", value: aircraft, "aria-label": `Acknowledge aircraft ${aircraft}` };
+/** @param {Alert} alert @param {boolean} disabled */
+function createAlertItem({ aircraft, time_unix_us, end_time_unix_us, reasons }, disabled) {
+  const timeMs = time_unix_us / 1000;
+  const timeLink = createElement("a", { href: getFlightUrl(aircraft, timeMs) }, `${formatTime(timeMs).slice(11)} UTC`);
+  const text = `${end_time_unix_us === null ? "" : ", now ended"}: ${reasons.join("; ")}`;
+  const attributes = {
+    name: "acknowledge",
+    value: aircraft,
+    disabled,
+    "aria-label": `Acknowledge aircraft ${aircraft}`,
+  };
   return createElement(
     "li",
     { "data-key": aircraft },
-    createElement("p", { title: text }, createAircraftLink(aircraft), ` at ${text}`),
+    createElement("p", { title: reasons.join("; ") }, createAircraftLink(aircraft), " at ", timeLink, text),
     createElement("button", attributes, "Acknowledge"),
   );
 }
@@ -32,56 +37,66 @@ function createAlertItem({ aircraft, timeMs, reasons, isActive }) {
 /** @param {import("./api.js").Operator} operator */
 export function createAlertBar(operator) {
   const bar = findElement("#alerts", HTMLElement);
-  const storage = openStoredValue(operator, "alerts", /** @type {Alert[]} */ ([]));
-  /** Oldest first, so that a new alert never takes the position of a button that is about to be pressed. */
-  const alerts = new Map(storage.loadValue().map((alert) => [alert.aircraft, alert]));
-  let isExpanded = false;
+  const disabled = operator.rights === "view";
+  /** In the order in which they appeared, so that none takes the position of a button that is about to be pressed.
+   * @type {Map<number, Alert>} */
+  const alerts = new Map();
+  /** @type {number[]} */
+  let criticalNumbers = [];
+  let [isExpanded, errorText] = [false, ""];
 
   function renderAlerts() {
-    for (const alert of alerts.values()) if (alert.isAcknowledged && !alert.isActive) alerts.delete(alert.aircraft);
-    storage.storeValue([...alerts.values()]);
-    const pending = [...alerts.values()].filter(({ isAcknowledged }) => !isAcknowledged);
-    isExpanded &&= pending.length > 1;
-    const idleText = alerts.size ? `Still critical: aircraft ${[...alerts.keys()].join(", ")}` : "No critical alert";
-    const items = pending.slice(0, isExpanded ? undefined : 1).map(createAlertItem);
-    if (!pending.length) items.push(createElement("li", {}, createElement("p", {}, idleText)));
-    const expandAttributes = { name: "expand", hidden: pending.length < 2, "aria-expanded": String(isExpanded) };
+    isExpanded &&= alerts.size > 1;
+    const idleText = criticalNumbers.length
+      ? `Still critical: aircraft ${criticalNumbers.join(", ")}`
+      : "No critical alert";
+    const note = alerts.size ? errorText : idleText;
+    const items = [...alerts.values()]
+      .slice(0, isExpanded ? undefined : 1)
+      .map((alert) => createAlertItem(alert, disabled));
+    if (note) items.push(createElement("li", {}, createElement("p", {}, note)));
+    const expandAttributes = { name: "expand", hidden: alerts.size < 2, "aria-expanded": String(isExpanded) };
     updateChildren(bar, [
       createElement("ul", { "aria-live": "assertive" }, ...items),
-      createElement("button", expandAttributes, `${pending.length} alerts`),
-      createElement("button", { name: "acknowledge-all", hidden: !isExpanded }, "Acknowledge all"),
+      createElement("button", expandAttributes, `${alerts.size} alerts`),
+      createElement("button", { name: "acknowledge-all", hidden: !isExpanded, disabled }, "Acknowledge all"),
     ]);
-    bar.className = pending.length ? "unacknowledged" : alerts.size ? "critical" : "";
-    document.title = pending.length ? `(${pending.length}) Gerrow` : "Gerrow";
+    bar.className = alerts.size ? "unacknowledged" : criticalNumbers.length ? "critical" : "";
+    document.title = alerts.size ? `(${alerts.size}) Gerrow` : "Gerrow";
   }
 
-  /** @param {import("./api.js").Aircraft} aircraft @returns {boolean} whether its alert changed */
-  function updateAlert({ number, alert: level, mode, alert_reasons: reasons }) {
-    const alert = alerts.get(number);
-    if (level !== "critical") {
-      if (!alert?.isActive) return false;
-      alert.isActive = false;
-      return true;
+  /** Sends one request at a time, so that hundreds leave the other connections to commands. @param {Alert[]} shown */
+  async function acknowledgeAlerts(shown) {
+    errorText = "";
+    for (const { aircraft, time_unix_us } of shown) {
+      await sendRequest("POST", `aircraft/${aircraft}/alerts/${time_unix_us}/acknowledgement`).catch((error) => {
+        // With 404 a later alert has replaced this one, and stays.
+        if (getStatus(error) !== 404) errorText = `The acknowledgement is not confirmed: ${getMessage(error)}.`;
+      });
+      notifyPolls("aircraft");
+      if (errorText) return renderAlerts();
     }
-    if (alert?.isActive && alert.mode === mode && alert.reasons.length >= reasons.length) return false;
-    if (alert?.isAcknowledged) alerts.delete(number);
-    const timeMs = getGatewayTimeMs();
-    alerts.set(number, { aircraft: number, timeMs, mode, reasons, isActive: true, isAcknowledged: false });
-    return true;
   }
 
-  addButtonListener(bar, "acknowledge", (number) => {
-    const alert = alerts.get(Number(number));
-    if (alert) alert.isAcknowledged = true;
+  addButtonListener(bar, "acknowledge", (number) =>
+    acknowledgeAlerts([...alerts.values()].filter(({ aircraft }) => aircraft === Number(number))),
+  );
+  addButtonListener(bar, "acknowledge-all", () => acknowledgeAlerts([...alerts.values()]));
+  addButtonListener(bar, "expand", () => {
+    isExpanded = !isExpanded;
+    renderAlerts();
   });
-  addButtonListener(bar, "acknowledge-all", () => alerts.forEach((alert) => (alert.isAcknowledged = true)));
-  addButtonListener(bar, "expand", () => (isExpanded = !isExpanded));
-  bar.addEventListener("click", renderAlerts);
 
   return {
-    /** @param {import("./api.js").Aircraft[]} aircraft */
-    handleAircraft(aircraft) {
-      if (aircraft.filter(updateAlert).length || !bar.hasChildNodes()) renderAlerts();
+    /** @param {import("./api.js").Aircraft[]} fleet */
+    showFleet(fleet) {
+      const current = fleet.flatMap(({ unacknowledged_alert }) => unacknowledged_alert ?? []);
+      current.sort((first, second) => first.time_unix_us - second.time_unix_us);
+      for (const { number, unacknowledged_alert } of fleet) if (!unacknowledged_alert) alerts.delete(number);
+      for (const alert of current) alerts.set(alert.aircraft, alert);
+      criticalNumbers = fleet.filter(({ alert }) => alert === "critical").map(({ number }) => number);
+      if (!alerts.size) errorText = "";
+      renderAlerts();
     },
   };
 }

@@ -11,7 +11,7 @@ import { sendRequest } from "./connection.js";
  * @typedef {{
  *   number: number, mode: string, alert: "none" | "warning" | "critical", alert_reasons: string[],
  *   healthy_channel_count: number, safe_state_cause: string | null, missed_frame_count: number | null,
- *   data_age_ms: number | null, processes: Process[]
+ *   data_age_ms: number | null, processes: Process[], unacknowledged_alert: Alert | null
  * }} Aircraft
  * @typedef {{process: string, frames: string}} FrameStrip
  * @typedef {Aircraft & {
@@ -26,6 +26,13 @@ import { sendRequest } from "./connection.js";
  *   stages: {state: string, time_unix_us: number}[]
  * }} Command
  * @typedef {Pick<Command, "state" | "reason"> & Partial<Command>} Outcome
+ * @typedef {{aircraft: number, time_unix_us: number, end_time_unix_us: number | null, reasons: string[]}} Alert
+ * @typedef {{
+ *   time_unix_us: number, aircraft: number, kind: string, process: string, lane: number | null, cause: string,
+ *   frame: number | null
+ * }} AircraftEvent
+ * @typedef {{time_unix_ms: number} & Pick<AircraftDetail, "samples" | "setpoints">} Point
+ * @typedef {Record<string, string | number>} Query
  */
 
 /** @param {string} id */
@@ -33,8 +40,23 @@ export function getCommandPath(id) {
   return `commands/${encodeURIComponent(id)}`;
 }
 
-/** @param {Record<string, string | number>} query @returns {Promise<{commands: Command[], next: number | null}>} */
-export function searchHistory(query) {
+/** @param {string} path @param {Query} query */
+function sendQuery(path, query) {
   const entries = Object.entries(query).map(([name, value]) => [name, String(value)]);
-  return sendRequest("GET", `commands?${new URLSearchParams(entries)}`);
+  return sendRequest("GET", `${path}?${new URLSearchParams(entries)}`);
+}
+
+/** @param {Query} query @returns {Promise<{commands: Command[], next: number | null}>} */
+export function searchHistory(query) {
+  return sendQuery("commands", query);
+}
+
+/** @param {Query} query @returns {Promise<{events: AircraftEvent[], next: number | null}>} */
+export function searchEvents(query) {
+  return sendQuery("history/events", query);
+}
+
+/** @param {number} aircraft @param {Query} query @returns {Promise<{points: Point[], retention_s: number}>} */
+export function fetchTelemetry(aircraft, query) {
+  return sendQuery(`aircraft/${aircraft}/telemetry`, query);
 }

@@ -111,9 +111,14 @@ export function createAircraftLink(number) {
   return createElement("a", { href: `#/aircraft/${number}` }, `Aircraft ${number}`);
 }
 
-/** @param {string} state an aircraft's mode or a command's state */
+/** Returns the URL of the flight around a past time. @param {number} number @param {number} timeUnixMs */
+export function getFlightUrl(number, timeUnixMs) {
+  return `#/aircraft/${number}?time=${formatTime(timeUnixMs).replace(" ", "T")}`;
+}
+
+/** @param {string} state an aircraft's mode, a command's state or an event's kind */
 export function createBadge(state) {
-  return createElement("span", { class: `badge ${state}` }, state.replace("_", " "));
+  return createElement("span", { class: `badge ${state}` }, state.replaceAll("_", " "));
 }
 
 /** @param {string} title @param {Child[]} children */

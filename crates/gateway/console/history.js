@@ -2,7 +2,7 @@
 
 import { HAZARD_LABELS, QUANTITIES, describeOutcome, describeRequest, isFinal, isPermitted } from "./actions.js";
 import { getCommandPath, searchHistory } from "./api.js";
-import { getMessage, getStatus, sendRequest } from "./connection.js";
+import { getMessage, sendRequest } from "./connection.js";
 import {
   addButtonListener,
   createAircraftLink,
@@ -11,9 +11,7 @@ import {
   formatTime,
   updateChildren,
 } from "./dom.js";
-import { InputError, parseAircraftNumber, parseTimeInterval } from "./input.js";
-import { notifyPolls } from "./polling.js";
-import { bindFilterForm, getRoute, storeParameters } from "./route.js";
+import { createFilterInput, createFilterSelect, createSearchView } from "./search.js";
 import { createRow, createTable } from "./table.js";
 
 /** @typedef {import("./api.js").Command} Command @typedef {import("./api.js").Operator} Operator */
@@ -95,79 +93,12 @@ export function createHistoryTable(operator) {
   return { element: createElement("div", { class: "history" }, table.element, emptyText, cancelError), loadPage };
 }
 
-/** Converts the URL's parameters to the API's. @param {URLSearchParams} parameters */
-function parseFilters(parameters) {
-  const getText = (/** @type {string} */ name) => parameters.getAll(name).at(-1)?.trim() ?? "";
-  /** @type {Record<string, string | number>} */
-  const query = {};
-  for (const name of ["search", "action", "state", "operator", "before"].filter(getText)) query[name] = getText(name);
-  if (getText("aircraft")) query.aircraft = parseAircraftNumber(getText("aircraft"));
-  if (getText("since")) query.since_ms = parseTimeInterval(getText("since")).firstMs;
-  if (getText("until")) query.until_ms = parseTimeInterval(getText("until")).lastMs;
-  return query;
-}
-
-function createFilterForm() {
-  /** @param {string} label @param {string} name @param {Record<string, string>} [attributes] */
-  const createInput = (label, name, attributes) =>
-    createElement("label", {}, label, createElement("input", { name, autocomplete: "off", ...attributes }));
-  /** @param {string} label @param {string} name @param {string[]} values */
-  const createSelect = (label, name, values) => {
-    const options = ["", ...values].map((value) => createElement("option", { value }, value || "any"));
-    return createElement("label", {}, label, createElement("select", { name }, ...options));
-  };
-  const placeholder = "YYYY-MM-DD HH:MM";
-  return createElement(
-    "form",
-    { class: "filters", role: "search" },
-    createInput("ID starts with", "search", { type: "search" }),
-    createInput("Aircraft", "aircraft", { inputmode: "numeric" }),
-    createSelect("Action", "action", ACTIONS),
-    createSelect("State", "state", STATES),
-    createInput("From (UTC)", "since", { placeholder }),
-    createInput("To (UTC)", "until", { placeholder }),
-    createInput("Operator", "operator"),
-  );
-}
-
-/** @param {import("./main.js").Session} session @returns {import("./main.js").View} */
+/** @param {import("./main.js").Session} session */
 export function createHistoryView({ operator }) {
-  const table = createHistoryTable(operator);
-  const form = createFilterForm();
-  const filterError = createElement("p", { class: "alert warning", role: "status" });
-  const pager = createElement("footer");
-
-  async function refreshView() {
-    const { parameters } = getRoute();
-    let next = null;
-    try {
-      next = await table.loadPage(parseFilters(parameters));
-      filterError.textContent = "";
-    } catch (error) {
-      if (!(error instanceof InputError) && getStatus(error) !== 400) throw error;
-      filterError.textContent = `Invalid filter: ${getMessage(error)}.`;
-    }
-    table.element.toggleAttribute("hidden", Boolean(filterError.textContent));
-    // The URL has the `before` of each page after the first, up to the one shown.
-    const filters = [...parameters].filter(([name]) => name !== "before");
-    const cursors = [...parameters].filter(([name]) => name === "before");
-    /** @param {string} label @param {string[][]} pageCursors @param {boolean} disabled */
-    const createButton = (label, pageCursors, disabled) => {
-      const value = String(new URLSearchParams([...filters, ...pageCursors]));
-      return createElement("button", { name: "page", value, disabled }, label);
-    };
-    updateChildren(pager, [
-      createButton("Newer", cursors.slice(0, -1), !cursors.length),
-      createButton("Older", [...cursors, ["before", String(next)]], next === null),
-    ]);
-  }
-
-  const requestRefresh = () => notifyPolls("command");
-  bindFilterForm(form, requestRefresh);
-  addButtonListener(pager, "page", (parameters) => {
-    storeParameters(new URLSearchParams(parameters));
-    requestRefresh();
-  });
-  const element = createElement("section", { class: "panel" }, form, filterError, table.element, pager);
-  return { element, poll: { periodMs: 1000, eventType: "command", sendRequests: refreshView } };
+  return createSearchView(createHistoryTable(operator), "command", [
+    createFilterInput("ID starts with", "search", { type: "search" }),
+    createFilterSelect("Action", "action", ACTIONS),
+    createFilterSelect("State", "state", STATES),
+    createFilterInput("Operator", "operator"),
+  ]);
 }

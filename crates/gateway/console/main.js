@@ -15,12 +15,14 @@ import {
 } from "./connection.js";
 import { closeConfirmation } from "./dialog.js";
 import { createNotFoundPanel, findElement, ignoreMisdirectedClicks } from "./dom.js";
+import { createEventView } from "./events.js";
 import { createFleetView } from "./fleet.js";
 import { createHistoryView } from "./history.js";
 import { notifyPolls, pollUntilAborted, showConnectionError } from "./polling.js";
-import { recordPids } from "./processes.js";
+import { refreshRestarts } from "./processes.js";
 import { getRoute } from "./route.js";
 import { createSubmissionStore } from "./submissions.js";
+import { createPastFlightView } from "./telemetry.js";
 
 /**
  * @typedef {{operator: import("./api.js").Operator, store: import("./submissions.js").SubmissionStore,
@@ -62,10 +64,13 @@ async function authenticateOperator() {
 
 /** @returns {View} */
 function createView() {
-  const { path } = getRoute();
+  const { path, parameters } = getRoute();
+  const time = parameters.get("time")?.trim();
   const aircraftNumber = path.match(/^\/aircraft\/(\d{1,9})$/)?.[1];
+  if (aircraftNumber && time) return createPastFlightView(Number(aircraftNumber), time);
   if (aircraftNumber) return createAircraftView(session, Number(aircraftNumber));
   if (path === "/commands") return createHistoryView(session);
+  if (path === "/events") return createEventView();
   return path === "/" ? createFleetView(session) : { element: createNotFoundPanel(`There is no view ${path}.`) };
 }
 
@@ -105,20 +110,13 @@ function scheduleRender() {
 /** @param {string} type @param {any} data */
 function handleEvent(type, data) {
   if (type === "command") session.store.handleCommand(data);
-  if (type === "aircraft") {
-    // A safe state can begin and end between two polls.
-    alertBar.handleAircraft([data]);
-    changedDuringPoll.add(data.number);
-  }
   notifyPolls(type);
 }
 
 async function refreshFleet() {
-  changedDuringPoll.clear();
   /** @type {import("./api.js").Aircraft[]} */
   const fleet = (await sendRequest("GET", "aircraft")).aircraft;
-  fleet.forEach(recordPids);
-  alertBar.handleAircraft(fleet.filter(({ number }) => !changedDuringPoll.has(number)));
+  alertBar.showFleet(fleet);
   session.fleet = fleet;
   scheduleRender();
 }
@@ -132,8 +130,6 @@ const session = {
   store: createSubmissionStore(operator, scheduleRender),
   fleet: null,
 };
-/** The aircraft whose latest event may be newer than the reply to the poll in progress. @type {Set<number>} */
-const changedDuringPoll = new Set();
 /** @type {View} */
 let view;
 let viewController = new AbortController();
@@ -158,5 +154,6 @@ ignoreMisdirectedClicks();
 showView();
 restartEventStream();
 pollUntilAborted({ periodMs: POLL_PERIOD_MS, eventType: "aircraft", sendRequests: refreshFleet });
+pollUntilAborted({ periodMs: POLL_PERIOD_MS, sendRequests: refreshRestarts });
 pollUntilAborted({ periodMs: POLL_PERIOD_MS, sendRequests: refreshGateway });
 pollUntilAborted({ periodMs: POLL_PERIOD_MS, sendRequests: session.store.refreshOutcomes });

@@ -1,14 +1,15 @@
 // A plot of one measured quantity against its setpoint.
 
 import { formatQuantity, getDifference } from "./actions.js";
-import { createElement } from "./dom.js";
+import { createElement, formatTime } from "./dom.js";
 
-/** @typedef {{timeMs: number} & Pick<import("./api.js").AircraftDetail, "samples" | "setpoints">} Point */
+/** @typedef {import("./api.js").Point} Point */
 
 export const PLOT_DURATION_MS = 60_000;
 
-/** A longer interval without data is drawn as a gap, and an older sample is not shown as the current value. */
-const MAX_POINT_GAP_MS = 1500;
+/** A longer interval without data is drawn as a gap. */
+export const MAX_POINT_GAP_MS = 2000;
+const MAX_READING_AGE_MS = 1500;
 const [LEFT, RIGHT, TOP, BOTTOM] = [42, 400, 8, 138];
 
 /** Shifts each angle by whole periods to the one nearest its predecessor, so that 359 to 1 is a small step.
@@ -19,12 +20,15 @@ function unwrapAngles(values, start, period) {
   return values.map((value) => (previous += getDifference(value, previous, period)));
 }
 
-/** @param {import("./actions.js").Quantity} quantity @param {Point[]} allPoints oldest first @param {number} nowMs */
-export function createPlot(quantity, allPoints, nowMs) {
+/**
+ * @param {import("./actions.js").Quantity} quantity @param {Point[]} allPoints oldest first
+ * @param {number} endMs the time at the right edge @param {number} readingMs the time of the reading, if it is earlier
+ */
+export function createPlot(quantity, allPoints, endMs, readingMs = endMs) {
   const { field, label, unit } = quantity;
   const points = allPoints.filter(({ samples }) => samples[field] != null);
-  const latest = points.at(-1);
-  const isCurrent = latest && nowMs - latest.timeMs < MAX_POINT_GAP_MS;
+  const latest = points.filter(({ time_unix_ms }) => time_unix_ms <= readingMs).at(-1);
+  const isCurrent = latest && readingMs - latest.time_unix_ms < MAX_READING_AGE_MS;
   const reading = isCurrent ? formatQuantity(Math.round(Number(latest.samples[field])), unit) : "no data";
   const setpoint = isCurrent ? latest.setpoints?.[field] : undefined;
   const legend = `setpoint ${setpoint === undefined ? "unknown" : formatQuantity(setpoint, unit)}`;
@@ -38,12 +42,35 @@ export function createPlot(quantity, allPoints, nowMs) {
     "section",
     { class: "panel plot", "data-field": field },
     createElement("div", {}, ...heading),
-    createElement("svg", svgAttributes, ...(latest ? drawPoints(quantity, points, nowMs) : [])),
+    createElement(
+      "svg",
+      svgAttributes,
+      ...drawTimeAxis(endMs, readingMs),
+      ...(points.length ? drawPoints(quantity, points, endMs) : []),
+    ),
   );
 }
 
-/** @param {import("./actions.js").Quantity} quantity @param {Point[]} points at least one @param {number} nowMs */
-function drawPoints({ field, minSpan, period }, points, nowMs) {
+/** @param {number} ageMs the time before the right edge */
+function getX(ageMs) {
+  return (RIGHT - (ageMs / PLOT_DURATION_MS) * (RIGHT - LEFT)).toFixed(1);
+}
+
+/** @param {number} endMs @param {number} readingMs */
+function drawTimeAxis(endMs, readingMs) {
+  const isLive = readingMs === endMs;
+  const [start, end] = isLive
+    ? [`−${PLOT_DURATION_MS / 1000} s`, "now"]
+    : [endMs - PLOT_DURATION_MS, endMs].map((timeMs) => formatTime(timeMs).slice(11));
+  return [
+    createElement("text", { x: LEFT, y: BOTTOM + 16 }, start),
+    createElement("text", { x: RIGHT, y: BOTTOM + 16, "text-anchor": "end" }, end),
+    !isLive && createElement("path", { class: "marker", d: `M${getX(endMs - readingMs)} ${TOP}V${BOTTOM}` }),
+  ];
+}
+
+/** @param {import("./actions.js").Quantity} quantity @param {Point[]} points at least one @param {number} endMs */
+function drawPoints({ field, minSpan, period }, points, endMs) {
   const start = Number(points[0].samples[field]);
   const measured = unwrapAngles(
     points.map(({ samples }) => Number(samples[field])),
@@ -61,11 +88,11 @@ function drawPoints({ field, minSpan, period }, points, nowMs) {
 
   /** @param {string} className @param {number[]} values */
   const createLine = (className, values) => {
-    const segments = points.map(({ timeMs }, index) => {
+    const segments = points.map(({ time_unix_ms: timeMs }, index) => {
       if (!Number.isFinite(values[index])) return "";
-      const x = RIGHT - ((nowMs - timeMs) / PLOT_DURATION_MS) * (RIGHT - LEFT);
-      const isConnected = Number.isFinite(values[index - 1]) && timeMs - points[index - 1].timeMs < MAX_POINT_GAP_MS;
-      return `${isConnected ? "L" : "M"}${x.toFixed(1)} ${getY(values[index])}`;
+      const isConnected =
+        Number.isFinite(values[index - 1]) && timeMs - points[index - 1].time_unix_ms < MAX_POINT_GAP_MS;
+      return `${isConnected ? "L" : "M"}${getX(endMs - timeMs)} ${getY(values[index])}`;
     });
     return createElement("path", { class: className, d: segments.join("") });
   };
@@ -78,7 +105,5 @@ function drawPoints({ field, minSpan, period }, points, nowMs) {
     axes.push(createElement("path", { class: "grid", d: `M${LEFT} ${getY(value)}H${RIGHT}` }));
     axes.push(createElement("text", { x: LEFT - 6, y: getY(value), dy: 4, "text-anchor": "end" }, text));
   }
-  axes.push(createElement("text", { x: LEFT, y: BOTTOM + 16 }, `−${PLOT_DURATION_MS / 1000} s`));
-  axes.push(createElement("text", { x: RIGHT, y: BOTTOM + 16, "text-anchor": "end" }, "now"));
   return [...axes, createLine("setpoint", setpoints), createLine("measured", measured)];
 }

@@ -1,5 +1,7 @@
 // How the fleet view and the aircraft view show an aircraft's processes.
 
+import { searchEvents } from "./api.js";
+import { getGatewayTimeMs } from "./connection.js";
 import { createElement } from "./dom.js";
 
 /** @typedef {import("./api.js").Aircraft} Aircraft */
@@ -14,31 +16,27 @@ export const PROCESS_GROUPS = {
 
 const RESTART_NOTICE_MS = 60_000;
 
-/** By aircraft number and process label. @type {Map<string, {pid: number, restartTimeMs: number}>} */
-const knownProcesses = new Map();
+/** @type {Map<number, import("./api.js").AircraftEvent[]>} */
+let restartsByAircraft = new Map();
 
 /** Lanes share the name `actuator:surfaces`, so an aircraft with several calls them `lane:0` to `lane:2`.
- * @param {Aircraft} aircraft @param {import("./api.js").Process} process */
+ * @param {Aircraft} aircraft @param {Pick<import("./api.js").Process, "name" | "lane">} process */
 function getProcessLabel({ processes }, { name, lane }) {
   return lane != null && processes.some((process) => process.lane) ? `lane:${lane}` : name;
 }
 
-/** A process that is restarted at once raises no alert, so the page notices its new pid. @param {Aircraft} aircraft */
-export function recordPids(aircraft) {
-  for (const process of aircraft.processes) {
-    const key = `${aircraft.number}/${getProcessLabel(aircraft, process)}`;
-    const known = knownProcesses.get(key);
-    if (process.pid === null || process.pid === known?.pid) continue;
-    knownProcesses.set(key, { pid: process.pid, restartTimeMs: known ? performance.now() : -Infinity });
-  }
+/** A process that is restarted at once raises no alert, so its aircraft shows the restart for a while. */
+export async function refreshRestarts() {
+  const { events } = await searchEvents({ kind: "restarted", since_ms: getGatewayTimeMs() - RESTART_NOTICE_MS });
+  restartsByAircraft = new Map();
+  for (const event of events)
+    restartsByAircraft.set(event.aircraft, [...(restartsByAircraft.get(event.aircraft) ?? []), event]);
 }
 
 /** @param {Aircraft} aircraft */
 export function listRecentRestarts(aircraft) {
-  const startMs = performance.now() - RESTART_NOTICE_MS;
-  return aircraft.processes
-    .map((process) => getProcessLabel(aircraft, process))
-    .filter((label) => (knownProcesses.get(`${aircraft.number}/${label}`)?.restartTimeMs ?? -Infinity) > startMs);
+  const events = restartsByAircraft.get(aircraft.number) ?? [];
+  return [...new Set(events.map(({ process, lane }) => getProcessLabel(aircraft, { name: process, lane })))];
 }
 
 /** @param {Aircraft} aircraft @param {string} group a key of `PROCESS_GROUPS` */

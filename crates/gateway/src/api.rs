@@ -9,6 +9,9 @@ use gerrow_record::{CommandAction, CommandId, CommandSpec, CommandState, Invalid
 use serde::{Deserialize, Deserializer, Serialize, de};
 use utoipa::{IntoParams, ToSchema};
 
+pub use crate::events::{AircraftEvent, Alert, EventKind, EventPage, EventQuery};
+pub use crate::telemetry::{Telemetry, TelemetryPoint, TelemetryQuery};
+
 /// Why a request failed. Only `Unavailable` leaves open whether a command was stored.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum ApiError {
@@ -271,6 +274,8 @@ pub struct Aircraft {
     pub frame: Option<u64>,
     pub alert: AlertLevel,
     pub alert_reasons: Vec<String>,
+    /// The latest critical condition, past or present, until an operator acknowledges it.
+    pub unacknowledged_alert: Option<Alert>,
     pub accepts_commands: bool,
     pub healthy_channel_count: u32,
     pub active_controller: Option<u8>,
@@ -358,7 +363,9 @@ pub struct SensorState {
 pub enum Update {
     /// A durable change of a command.
     Command(Arc<Command>),
-    /// A change of an aircraft's mode, or of a process's health, pid or activity.
+    /// A new stored event.
+    Event(Arc<AircraftEvent>),
+    /// A change of an aircraft's mode or unacknowledged alert, or of a process's health, pid or activity.
     Aircraft(Arc<Aircraft>),
     /// The journal has been replaced with the leader's, so any command may have changed.
     Reload,

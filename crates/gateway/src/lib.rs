@@ -10,6 +10,7 @@ pub mod client;
 mod config;
 mod console;
 mod driver;
+mod events;
 mod handle;
 mod http;
 mod journal;
@@ -19,6 +20,7 @@ pub mod operators;
 mod replication;
 mod setpoints;
 mod status;
+mod telemetry;
 
 use std::net::SocketAddr;
 
@@ -83,6 +85,7 @@ pub fn run_gateway<N: UplinkNode>(
     http::start_server(config.listen_address, gateway.clone(), authenticator)?;
 
     tokio::spawn(gateway.clone().merge_diverged_copies());
+    tokio::spawn(telemetry::store_telemetry(gateway.clone(), directory.clone()));
 
     let records_client_events = config.record_client_events;
     let committer = Committer::default();

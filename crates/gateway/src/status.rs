@@ -20,8 +20,7 @@ pub fn has_changed(previous: &AircraftStatus, current: &AircraftStatus) -> bool 
 
 pub fn summarize_aircraft(number: u32, status: &AircraftStatus) -> Aircraft {
     let safe_state_cause = (status.mode == AircraftMode::SafeState).then(|| explain_safe_state(status).to_owned());
-    let mut alerts = list_alerts(status);
-    alerts.sort_by_key(|&(level, _)| std::cmp::Reverse(level));
+    let alerts = list_alerts(status);
     let describe_process = |process: &ProcessStatus| ProcessState {
         name: process.process.get_lane().map_or(process.process, |_| Process::SURFACES),
         lane: process.process.get_lane(),
@@ -36,6 +35,7 @@ pub fn summarize_aircraft(number: u32, status: &AircraftStatus) -> Aircraft {
         frame: status.frame_time_ns.map(|time_ns| Frame::from_time_ns(time_ns).0),
         alert: alerts.first().map_or(AlertLevel::None, |&(level, _)| level),
         alert_reasons: alerts.into_iter().map(|(_, reason)| reason).collect(),
+        unacknowledged_alert: None,
         accepts_commands: status.accepts_commands,
         healthy_channel_count: count_healthy(status, &Process::CHANNELS),
         active_controller: (0..2).find(|&index| get_process(status, Process::CONTROLLERS[usize::from(index)]).active),
@@ -47,7 +47,7 @@ pub fn summarize_aircraft(number: u32, status: &AircraftStatus) -> Aircraft {
     }
 }
 
-pub fn describe_aircraft(number: u32, status: &AircraftStatus, law: &LawDescription) -> AircraftDetail {
+pub fn describe_aircraft(summary: Aircraft, status: &AircraftStatus, law: &LawDescription) -> AircraftDetail {
     let create_strip = |process, mask: u64| FrameStrip {
         process,
         frames: format!("{mask:064b}"),
@@ -87,7 +87,7 @@ pub fn describe_aircraft(number: u32, status: &AircraftStatus, law: &LawDescript
     };
     let sample_age_ns = status.frame_time_ns.zip(sample_frame).map(|(now_ns, frame)| now_ns - frame.get_start_ns());
     AircraftDetail {
-        summary: summarize_aircraft(number, status),
+        summary,
         recent_frames,
         applied_frame: record.map(|record| record.frame.0),
         sample_frame: sample_frame.map(|frame| frame.0),
@@ -139,7 +139,8 @@ fn describe_fault(status: &AircraftStatus, process: Process) -> &'static str {
     }
 }
 
-fn list_alerts(status: &AircraftStatus) -> Vec<(AlertLevel, String)> {
+/// Returns the most severe first.
+pub fn list_alerts(status: &AircraftStatus) -> Vec<(AlertLevel, String)> {
     let mut alerts = Vec::new();
     match status.mode {
         AircraftMode::Flying => {}
@@ -169,6 +170,7 @@ fn list_alerts(status: &AircraftStatus) -> Vec<(AlertLevel, String)> {
         let others = if others.is_empty() { String::new() } else { format!(" and {} more", others.len()) };
         alerts.push((AlertLevel::Warning, format!("the flight record of {first}{others} is not being written")));
     }
+    alerts.sort_by_key(|&(level, _)| std::cmp::Reverse(level));
     alerts
 }
 

@@ -15,6 +15,9 @@ const RETAINED_OBSERVATIONS: usize = 256;
 const PAGE_OBSERVATIONS: usize = 16;
 /// For a peer that sends in every frame. It exceeds a 30 ms pause, and every silence that causes the safe state reaches it.
 const STREAM_TIMEOUT_FRAMES: u16 = 5;
+/// After a request for repair, the channels vote to both controllers for longer than this. The requests themselves
+/// end after a few missed frames.
+const REPAIR_FRAMES: u64 = 8;
 /// For any other peer: three of the longest intervals between its clock probes.
 const PROBE_TIMEOUT_FRAMES: u16 = 1250;
 /// Missed frames that are at most this far apart form one run.
@@ -32,7 +35,9 @@ pub struct Observer {
     frame: Option<Frame>,
     /// The latest frame in which the streaming peers were due.
     counted_frame: Frame,
+    repair_frame: Frame,
     unheard_frames: [u16; Process::PEER_COUNT],
+    first_unheard_frames: [Frame; Process::PEER_COUNT],
     /// The subjects of each condition.
     subjects: [ProcessSet; Condition::COUNT],
     /// The first frame, the frame after the last, and the number of missed frames.
@@ -55,7 +60,9 @@ impl Observer {
             topology,
             frame: None,
             counted_frame: Frame(0),
+            repair_frame: Frame(0),
             unheard_frames: Default::default(),
+            first_unheard_frames: Default::default(),
             subjects: Default::default(),
             missed_run: None,
             has_flown: false,
@@ -78,7 +85,11 @@ impl Observer {
                 }
             }
             Message::Status(status) if sender.get_role() == Role::Surfaces && status.is_repair_request() => {
+                self.repair_frame = frame;
                 self.count_streaming_frame(frame);
+            }
+            Message::Vote(_) if frame.0.abs_diff(self.repair_frame.0) <= REPAIR_FRAMES => {
+                self.count_streaming_frame(frame)
             }
             _ => {}
         }
@@ -200,8 +211,11 @@ impl Observer {
     fn count_unheard_frames(&mut self, peer: Process, frame_count: u16, timeout_frames: u16, frame: Frame) {
         let unheard_frames = self.unheard_frames[peer.get_index()].saturating_add(frame_count);
         self.unheard_frames[peer.get_index()] = unheard_frames;
+        if unheard_frames == frame_count {
+            self.first_unheard_frames[peer.get_index()] = frame;
+        }
         if unheard_frames >= timeout_frames {
-            self.set_condition(Condition::Silent, peer, true, frame - u64::from(unheard_frames - 1));
+            self.set_condition(Condition::Silent, peer, true, self.first_unheard_frames[peer.get_index()]);
         }
     }
 

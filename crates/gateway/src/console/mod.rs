@@ -38,8 +38,9 @@ pub fn create_router() -> Router<Gateway> {
         "text/css; charset=utf-8": "style.css";
         "text/javascript; charset=utf-8":
             "actions.js", "aircraft.js", "alerts.js", "api.js", "command.js", "connection.js", "dialog.js", "dom.js",
-            "fleet.js", "hazards.js", "history.js", "input.js", "main.js", "outcomes.js", "plot.js", "polling.js",
-            "processes.js", "route.js", "setpoints.js", "storage.js", "submissions.js", "table.js";
+            "events.js", "fleet.js", "hazards.js", "history.js", "input.js", "main.js", "outcomes.js", "plot.js",
+            "polling.js", "processes.js", "route.js", "search.js", "setpoints.js", "storage.js", "submissions.js",
+            "table.js", "telemetry.js";
     };
     assets.into_iter().chain([page]).fold(Router::new(), |router, (path, content_type, contents)| {
         let serve_asset = async move |State(gateway): State<Gateway>| {

@@ -14,6 +14,7 @@ use std::time::{Duration, Instant};
 use gerrow_record::{CommandId, CommandState};
 
 use super::inbox::{ReplySender, Request};
+use crate::api::{AircraftEvent, Alert};
 use crate::journal::{Change, Transaction, ValueEdit, Write, read_unix_time_us};
 
 /// How long the state `bound` waits to share a transaction with the receipt, which would otherwise queue behind its fsync.
@@ -67,6 +68,15 @@ impl Committer {
         self.due_time = Some(Instant::now());
         self.collecting.edit_replies.push(reply);
         self.transaction.edits.push(edit);
+    }
+
+    /// No datagram waits for these.
+    pub fn add_events(&mut self, events: Vec<AircraftEvent>, alert: Option<Alert>) {
+        if !events.is_empty() || alert.is_some() {
+            self.due_time = Some(Instant::now());
+            self.transaction.events.extend(events);
+            self.transaction.alerts.extend(alert);
+        }
     }
 
     /// Takes the datagram if `aircraft` has writes that are not durable, and returns whether it did.

@@ -54,6 +54,11 @@ pub enum Operation {
     Find(CommandId),
     Edit(ValueEdit),
     Merge(Vec<Entry>),
+    Acknowledge {
+        aircraft: u32,
+        time_unix_us: u64,
+        operator: String,
+    },
 }
 
 impl Operation {

@@ -10,8 +10,10 @@ use gerrow_protocol::uplink::{JournalSummary, Uplink};
 use gerrow_runtime::clock::read_monotonic_ns;
 use gerrow_runtime::print_warning;
 
+use super::events::format_state_key;
 use super::{Committer, Driver, Request, Slot, UplinkNode};
 use crate::api::read_unix_time_ms;
+use crate::events::{AlertLatch, Collector};
 use crate::journal::{StoredValue, ValueEdit};
 use crate::replication::get_epoch;
 
@@ -46,7 +48,11 @@ impl<N: UplinkNode> Driver<'_, N> {
             let boot = BootId(getrandom::u64().map_err(anyhow::Error::msg)?.to_le_bytes());
             let uplink = Uplink::new(NodeConfig { boot, ..link.node.clone() }, summary, read_monotonic_ns());
             self.timers.insert((0, self.slots.len()));
-            self.slots.push(Slot { node: (self.wrap_uplink)(aircraft, uplink), deadline_ns: 0, is_complete });
+            let state = self.reader.decode_value(&format_state_key(aircraft))?.unwrap_or_default();
+            let collector = Collector::new(aircraft, link.node.keys.get_topology(), state);
+            let alert = AlertLatch::new(aircraft, self.reader.find_alert(aircraft)?);
+            let node = (self.wrap_uplink)(aircraft, uplink);
+            self.slots.push(Slot { node, deadline_ns: 0, is_complete, collector, alert });
         }
         if !has_marker(HOLD_MARKER)? {
             self.startup_hold =

@@ -5,6 +5,7 @@
 //! has collected in one pass. The interval is short while a receipt is due, and requests and commits end it at once.
 
 mod commit;
+mod events;
 mod inbox;
 mod leadership;
 mod requests;
@@ -27,6 +28,7 @@ use gerrow_runtime::recorder::Ring;
 use gerrow_runtime::watchdog;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
+use crate::events::{AlertLatch, Collector};
 use crate::journal::{Change, JournalReader, Transaction, is_damage};
 use crate::replication::Group;
 use crate::{AircraftLink, Gateway};
@@ -64,6 +66,8 @@ struct Slot<N> {
     deadline_ns: i64,
     /// Whether the journal has imported this aircraft's logs in the current epoch.
     is_complete: bool,
+    collector: Collector,
+    alert: AlertLatch,
 }
 
 impl<N: UplinkNode> Slot<N> {
@@ -115,6 +119,7 @@ pub struct Driver<'a, N> {
     ids_in_flight: HashSet<CommandId>,
     startup_hold: Option<StartupHold>,
     statuses: StatusTable,
+    collection_timer: events::CollectionTimer,
     write_failure: Option<String>,
     recorded_event_id: u64,
 }
@@ -140,6 +145,7 @@ impl<'a, N: UplinkNode> Driver<'a, N> {
             reader,
             ids_in_flight: HashSet::new(),
             startup_hold: None,
+            collection_timer: Default::default(),
             write_failure: None,
             recorded_event_id: 0,
         }
@@ -156,6 +162,7 @@ impl<'a, N: UplinkNode> Driver<'a, N> {
             let event = Event::Started { pid: std::process::id() };
             self.effects.record_event(aircraft, Process::GATEWAY, read_monotonic_ns(), event);
         }
+        self.publish_stored_alerts()?;
         let mut status_deadline_ns = 0;
         let mut indexes = Vec::new();
         while !stop_requested.load(Ordering::Relaxed) {
@@ -194,6 +201,7 @@ impl<'a, N: UplinkNode> Driver<'a, N> {
             Input::Applied(applied) => self.handle_applied(applied),
             Input::Reloaded => {
                 self.ids_in_flight.clear();
+                self.publish_stored_alerts()?;
                 self.gateway.publish_reload();
             }
             Input::Statuses(statuses) => {
@@ -217,7 +225,9 @@ impl<'a, N: UplinkNode> Driver<'a, N> {
     }
 
     fn publish_statuses(&mut self, now_ns: i64) {
-        if self.term.is_some() && self.statuses.observe_own_statuses(self.slots.iter().map(Slot::get_status), now_ns) {
+        let own_statuses: Vec<_> = self.slots.iter().map(Slot::get_status).collect();
+        self.collect_events(&own_statuses, now_ns);
+        if self.term.is_some() && self.statuses.observe_own_statuses(own_statuses.into_iter(), now_ns) {
             self.effects.group.resign_leadership();
         }
         let mut statuses = self.statuses.list_statuses(now_ns);
@@ -255,6 +265,7 @@ impl<'a, N: UplinkNode> Driver<'a, N> {
             {
                 let index = self.get_index(header.aircraft);
                 self.call_node(index, |node, now_ns, outbox| node.handle_datagram(now_ns, datagram, outbox));
+                self.collect_observations(index, header.sender);
                 indexes.push(index);
             }
         }

@@ -48,6 +48,11 @@ impl<N: UplinkNode> Driver<'_, N> {
             Operation::Submit { submission, .. } => &submission.spec.id,
             Operation::Cancel { id, .. } | Operation::Find(id) => id,
             Operation::Edit(edit) => return self.check_journal().map(|()| Progress::Editing(edit.clone())),
+            &Operation::Acknowledge { aircraft, time_unix_us, ref operator } => {
+                self.check_journal()?;
+                self.acknowledge_alert(aircraft, time_unix_us, operator)?;
+                return Ok(Progress::Editing(ValueEdit::Put(Vec::new())));
+            }
             Operation::Merge(entries) => {
                 self.check_journal()?;
                 for entry in entries.iter().cloned().map(Box::new) {
@@ -120,6 +125,8 @@ impl<N: UplinkNode> Driver<'_, N> {
             self.gateway.publish_command(command);
         }
         metrics.commands_in_flight.set(self.ids_in_flight.len() as i64);
+        applied.events.into_iter().for_each(|event| self.gateway.publish_event(event));
+        applied.alerts.into_iter().for_each(|alert| self.gateway.publish_alert(alert.aircraft, Some(alert)));
         if !applied.edit_results.is_empty() {
             self.gateway.publish_value_change();
         }

@@ -3,6 +3,7 @@
 //! Submissions and cancellations go to the leader's driver. Everything else reads the local journal or the published
 //! statuses, so no amount of reading delays a command.
 
+mod events;
 mod merge;
 mod values;
 
@@ -19,7 +20,8 @@ use tokio::sync::{Semaphore, broadcast, watch};
 use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::api::{
-    Aircraft, AircraftDetail, ApiError, Command, CommandRequest, HistoryPage, HistoryQuery, Update, read_unix_time_ms,
+    Aircraft, AircraftDetail, Alert, ApiError, Command, CommandRequest, HistoryPage, HistoryQuery, Update,
+    read_unix_time_ms,
 };
 use crate::driver::{Input, Operation, Reply};
 use crate::journal::JournalReader;
@@ -32,7 +34,7 @@ use crate::{setpoints, status};
 const REQUEST_INTERVAL: Duration = Duration::from_millis(2);
 const MAX_REQUEST_BURST: u32 = 1000;
 const READ_QUEUE_TIMEOUT: Duration = Duration::from_secs(1);
-pub(crate) const MAX_PAGE_COMMANDS: u32 = 500;
+pub(crate) const MAX_PAGE_ROWS: u32 = 500;
 /// A subscriber that falls further behind gets `RecvError::Lagged`.
 const UPDATE_BUFFER_CAPACITY: usize = 16_384;
 const OUTCOME_BUFFER_CAPACITY: usize = 16;
@@ -58,6 +60,7 @@ struct Shared {
 
 struct AircraftSlot {
     status: Mutex<AircraftStatus>,
+    unacknowledged_alert: Mutex<Option<Alert>>,
     /// Each command that gets an outcome.
     outcomes: broadcast::Sender<Arc<Command>>,
     /// When the requests admitted so far would have ended at one each [`REQUEST_INTERVAL`].
@@ -75,6 +78,13 @@ fn acquire_lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
+fn validate_limit(limit: u32) -> Result<u32, ApiError> {
+    match limit {
+        1..=MAX_PAGE_ROWS => Ok(limit),
+        _ => Err(ApiError::Invalid(format!("limit is {limit}; expected 1 to {MAX_PAGE_ROWS}"))),
+    }
+}
+
 impl Gateway {
     pub(crate) fn new(
         first_aircraft: u32,
@@ -85,6 +95,7 @@ impl Gateway {
     ) -> Self {
         let create_slot = |status| AircraftSlot {
             status: Mutex::new(status),
+            unacknowledged_alert: Mutex::default(),
             outcomes: broadcast::Sender::new(OUTCOME_BUFFER_CAPACITY),
             admitted_until: Mutex::new(Instant::now()),
         };
@@ -232,18 +243,15 @@ impl Gateway {
     }
 
     pub async fn search_history(&self, query: HistoryQuery) -> Result<HistoryPage, ApiError> {
-        let limit = query.limit.unwrap_or(50);
-        if !(1..=MAX_PAGE_COMMANDS).contains(&limit) {
-            return Err(ApiError::Invalid(format!("limit is {limit}; expected 1 to {MAX_PAGE_COMMANDS}")));
-        }
+        let limit = validate_limit(query.limit.unwrap_or(50))?;
         self.0.group.wait_until_current().await?;
         self.read_journal(&self.0.search_permits, move |reader| reader.search_history(&query, limit)).await
     }
 
-    /// Returns the next commands whose latest change is after `event_id`, in the order of those changes.
-    pub(crate) async fn list_changes(&self, event_id: u64) -> Result<Vec<Command>, ApiError> {
+    /// Returns the next changed commands and stored events after `event_id`, in the order of their IDs.
+    pub(crate) async fn list_updates(&self, event_id: u64) -> Result<Vec<Update>, ApiError> {
         self.0.group.wait_until_current().await?;
-        self.read_journal(&self.0.lookup_permits, move |reader| reader.list_changes(event_id, MAX_PAGE_COMMANDS)).await
+        self.read_journal(&self.0.lookup_permits, move |reader| reader.list_updates(event_id, MAX_PAGE_ROWS)).await
     }
 
     pub(crate) async fn get_last_event_id(&self) -> Result<u64, ApiError> {
@@ -253,12 +261,13 @@ impl Gateway {
 
     pub fn list_aircraft(&self) -> Vec<Aircraft> {
         let slots = self.get_aircraft_range().zip(&self.0.aircraft);
-        slots.map(|(number, slot)| status::summarize_aircraft(number, &acquire_lock(&slot.status))).collect()
+        slots.map(|(number, slot)| slot.summarize_aircraft(number, &acquire_lock(&slot.status))).collect()
     }
 
     pub fn get_aircraft_detail(&self, aircraft: u32) -> Result<AircraftDetail, ApiError> {
-        let status = acquire_lock(&self.get_slot(aircraft)?.status).clone();
-        Ok(status::describe_aircraft(aircraft, &status, &self.0.law))
+        let slot = self.get_slot(aircraft)?;
+        let status = acquire_lock(&slot.status).clone();
+        Ok(status::describe_aircraft(slot.summarize_aircraft(aircraft, &status), &status, &self.0.law))
     }
 
     pub fn subscribe_updates(&self) -> broadcast::Receiver<Update> {
@@ -295,7 +304,7 @@ impl Gateway {
         let mut published = acquire_lock(&slot.status);
         let has_changed = status::has_changed(&published, current);
         if has_changed {
-            let _ = self.0.updates.send(Update::Aircraft(Arc::new(status::summarize_aircraft(aircraft, current))));
+            let _ = self.0.updates.send(Update::Aircraft(Arc::new(slot.summarize_aircraft(aircraft, current))));
         }
         published.clone_from(current);
         has_changed

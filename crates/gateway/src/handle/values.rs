@@ -11,10 +11,6 @@ use crate::api::ApiError;
 use crate::driver::{Operation, Reply};
 use crate::journal::{StoredValue, ValueEdit};
 
-fn encode_value(key: String, value: &impl Serialize) -> StoredValue {
-    StoredValue { key, json: serde_json::to_string(value).expect("stored types have string keys") }
-}
-
 fn decode_value<T: DeserializeOwned>(key: &str, json: &str) -> Result<T, ApiError> {
     serde_json::from_str(json)
         .map_err(|error| ApiError::Unavailable(format!("cannot decode the journal's {key}: {error}")))
@@ -49,7 +45,7 @@ impl Gateway {
     }
 
     pub async fn put_values<T: Serialize>(&self, values: Vec<(String, T)>) -> Result<(), ApiError> {
-        let values = values.into_iter().map(|(key, value)| encode_value(key, &value)).collect();
+        let values = values.into_iter().map(|(key, value)| StoredValue::encode_json(key, &value)).collect();
         self.commit_edit(ValueEdit::Put(values)).await.map(drop)
     }
 
@@ -68,7 +64,7 @@ impl Gateway {
             self.0.group.wait_until_current().await?;
             let expected_json = self.read_json(key).await?;
             let updated = update(expected_json.as_ref().map(|json| decode_value(key, json)).transpose()?)?;
-            let value = encode_value(key.to_owned(), &updated);
+            let value = StoredValue::encode_json(key.to_owned(), &updated);
             if expected_json.as_ref() == Some(&value.json)
                 || self.commit_edit(ValueEdit::CompareAndSwap { expected_json, value }).await?
             {

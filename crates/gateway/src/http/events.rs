@@ -1,7 +1,7 @@
 //! The event stream.
 //!
 //! The journal is its own event log: each row holds the ID of its latest change, and all of its stages. A reader that
-//! resumes, or falls behind, gets the rows that changed after its last ID. Aircraft are state, not history, so such a
+//! resumes, or falls behind, gets the commands and events after its last ID. Aircraft are state, not history, so such a
 //! reader gets the current state of each. Nothing is stored for the stream, and no ID ever expires.
 
 use std::collections::VecDeque;
@@ -15,7 +15,6 @@ use axum::response::sse::{Event, Sse};
 use gerrow_record::CommandState;
 use serde::Serialize;
 use tokio::sync::broadcast::Receiver;
-use tokio::sync::broadcast::error::RecvError;
 use tokio::time::{Interval, MissedTickBehavior};
 
 use super::access::authenticate_headers;
@@ -40,9 +39,9 @@ struct StreamEvent {
 ///
 /// Server-sent events. `command` holds a `Command` after each change. `restored` holds the `Command` with which the
 /// gateway restored a reverted setpoint. `aircraft` holds an `Aircraft`: each one at the start, then after each change.
-/// `ready` ends the catch-up.
+/// `event` holds a stored `AircraftEvent`. `ready` ends the catch-up.
 #[utoipa::path(get, path = "/v1/events",
-    params(("Last-Event-ID" = Option<u64>, Header, description = "Resume after this event; 0 replays every command")),
+    params(("Last-Event-ID" = Option<u64>, Header, description = "Resume after this event; 0 replays every command and event")),
     responses((status = 200, description = "The stream", content_type = "text/event-stream", body = StreamEvent)))]
 pub async fn stream_events(
     State(gateway): State<Gateway>,
@@ -98,11 +97,7 @@ impl Subscription {
                 }
                 // Another replica may have the changes that this one no longer gets.
                 error = self.gateway.get_group().wait_for_outage() => return Err(error),
-                update = self.updates.recv() => match update {
-                    Ok(Update::Command(command)) => self.queue_command(&command),
-                    Ok(Update::Aircraft(aircraft)) => return Ok(create_event("aircraft", &*aircraft)),
-                    Ok(Update::Reload) | Err(RecvError::Lagged(_) | RecvError::Closed) => self.is_behind = true,
-                },
+                update = self.updates.recv() => self.queue_update(&update.unwrap_or(Update::Reload)),
             }
         }
     }
@@ -110,14 +105,27 @@ impl Subscription {
     async fn read_changes(&mut self) -> Result<(), ApiError> {
         // Subscribing first leaves no gap between the journal and the live updates; the IDs remove the overlap.
         self.updates = self.gateway.subscribe_updates();
-        let commands = self.gateway.list_changes(self.last_event_id).await?;
-        commands.iter().for_each(|command| self.queue_command(command));
-        if commands.len() < crate::handle::MAX_PAGE_COMMANDS as usize {
+        let updates = self.gateway.list_updates(self.last_event_id).await?;
+        updates.iter().for_each(|update| self.queue_update(update));
+        if updates.len() < crate::handle::MAX_PAGE_ROWS as usize {
             self.is_behind = false;
             self.queue.extend(self.gateway.list_aircraft().iter().map(|aircraft| create_event("aircraft", aircraft)));
             self.queue.push_back(Event::default().event("ready").data("{}").id(self.last_event_id.to_string()));
         }
         Ok(())
+    }
+
+    fn queue_update(&mut self, update: &Update) {
+        match update {
+            Update::Command(command) => self.queue_command(command),
+            Update::Event(event) if event.event_id > self.last_event_id => {
+                self.last_event_id = event.event_id;
+                self.queue.push_back(create_event("event", &**event).id(event.event_id.to_string()));
+            }
+            Update::Event(_) => {}
+            Update::Aircraft(aircraft) => self.queue.push_back(create_event("aircraft", &**aircraft)),
+            Update::Reload => self.is_behind = true,
+        }
     }
 
     fn queue_command(&mut self, command: &Command) {

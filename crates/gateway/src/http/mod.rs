@@ -3,9 +3,10 @@
 mod access;
 mod description;
 mod events;
+mod history;
 mod routes;
 #[cfg(test)]
-mod tests;
+pub mod tests;
 
 use std::collections::HashMap;
 use std::io::{ErrorKind, Write};

@@ -16,7 +16,7 @@ use gerrow_record::{CommandAction, CommandId};
 use serde::Deserialize;
 use utoipa::{IntoParams, OpenApi};
 
-use super::{access, description, events};
+use super::{access, description, events, history};
 use crate::api::{
     ActionInfo, AircraftDetail, ApiError, Command, CommandRequest, ErrorBody, Fleet, GatewayInfo, HistoryPage,
     HistoryQuery, read_unix_time_ms,
@@ -30,16 +30,17 @@ const MAX_BODY_BYTES: usize = 4096;
 const BODY_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_WAIT_MS: u64 = 60_000;
 
-type Reply<T> = Result<Json<T>, ApiError>;
-type PathResult<T> = Result<Path<T>, PathRejection>;
-type QueryResult<T> = Result<Query<T>, QueryRejection>;
+pub type Reply<T> = Result<Json<T>, ApiError>;
+pub type PathResult<T> = Result<Path<T>, PathRejection>;
+pub type QueryResult<T> = Result<Query<T>, QueryRejection>;
 
 #[derive(OpenApi)]
 #[openapi(
     info(title = "Gerrow ground gateway"),
     paths(
         submit_command, get_command, cancel_command, search_history, list_aircraft, get_aircraft, get_operator,
-        get_gateway, get_metrics, events::stream_events
+        get_gateway, get_metrics, events::stream_events, history::search_events, history::get_telemetry,
+        history::acknowledge_alert
     ),
     security((), ("token" = []))
 )]
@@ -50,6 +51,9 @@ pub fn create_router(gateway: Gateway, authenticator: Arc<Authenticator>) -> Rou
         .route("/v1/aircraft", get(list_aircraft))
         .route("/v1/aircraft/{aircraft}", get(get_aircraft))
         .route("/v1/aircraft/{aircraft}/commands", post(submit_command))
+        .route("/v1/aircraft/{aircraft}/telemetry", get(history::get_telemetry))
+        .route("/v1/aircraft/{aircraft}/alerts/{time_unix_us}/acknowledgement", post(history::acknowledge_alert))
+        .route("/v1/history/events", get(history::search_events))
         .route("/v1/commands", get(search_history))
         // An ID may contain slashes, encoded or not, so nothing can follow it in a path.
         .route("/v1/commands/{*id}", get(get_command).delete(cancel_command))

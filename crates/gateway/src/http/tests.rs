@@ -15,9 +15,7 @@ use crate::replication::{Membership, ReplicaThreads, start_replica};
 
 const AIRCRAFT_COUNT: usize = 400;
 
-/// The server applies the rules for an address beyond loopback if `is_loopback` is false.
-fn start_test_server(writer: JournalWriter, is_loopback: bool) -> ((Runtime, ReplicaThreads), SocketAddr) {
-    let directory = writer.get_directory().to_owned();
+pub fn create_healthy_status() -> AircraftStatus {
     let create_process_status = |process| ProcessStatus {
         process,
         pid: Some(100_000),
@@ -29,7 +27,7 @@ fn start_test_server(writer: JournalWriter, is_loopback: bool) -> ((Runtime, Rep
         mismatch: None,
     };
     let processes = Process::iter_onboard().map(create_process_status).collect();
-    let status = AircraftStatus {
+    AircraftStatus {
         mode: AircraftMode::Flying,
         frame_time_ns: Some(1),
         accepts_commands: true,
@@ -37,7 +35,13 @@ fn start_test_server(writer: JournalWriter, is_loopback: bool) -> ((Runtime, Rep
         surfaces: None,
         missed_frame_count: None,
         unrecorded: Vec::new(),
-    };
+    }
+}
+
+/// The server applies the rules for an address beyond loopback if `is_loopback` is false.
+fn start_test_server(writer: JournalWriter, is_loopback: bool) -> ((Runtime, ReplicaThreads), SocketAddr) {
+    let directory = writer.get_directory().to_owned();
+    let status = create_healthy_status();
     let law = gerrow_law::create_reference_law().get_description().clone();
     let (driver, inbox) = crate::driver::create_inbox().unwrap();
     std::thread::spawn(move || {
@@ -82,6 +86,9 @@ fn every_api_route_needs_a_token_beyond_loopback_whatever_the_host_header() {
         ("GET /v1/aircraft", Some(200)),
         ("GET /v1/aircraft/0", Some(200)),
         ("GET /v1/commands", Some(200)),
+        ("GET /v1/history/events", Some(200)),
+        ("GET /v1/aircraft/0/telemetry", Some(200)),
+        ("POST /v1/aircraft/0/alerts/1/acknowledgement", Some(403)),
         ("GET /v1/operator", Some(200)),
         ("GET /metrics", Some(200)),
         ("GET /v1/commands/a", Some(404)),

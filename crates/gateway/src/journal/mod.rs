@@ -1,4 +1,4 @@
-//! One replica's durable state: a SQLite file with the Raft log, one row for each command, and small values.
+//! One replica's durable state: a SQLite file with the Raft log, one row for each command and event, and small values.
 //!
 //! A transaction changes the rows only after a majority has it in its log on disk, so a reader sees nothing that the
 //! loss of a machine could take back.
@@ -6,6 +6,7 @@
 mod checkpoint;
 mod checksum;
 mod counts;
+mod events;
 mod history;
 mod raft_log;
 mod reader;
@@ -17,6 +18,7 @@ pub mod tests;
 mod transaction;
 mod values;
 mod verification;
+mod write_ahead_log;
 mod writer;
 
 use std::path::Path;

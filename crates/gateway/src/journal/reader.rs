@@ -1,5 +1,6 @@
 //! The journal's point queries. Each uses an index, so none slows down as the journal grows.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 
 use anyhow::{Result, ensure};
@@ -10,7 +11,7 @@ use rusqlite::{Connection, Params, params};
 use super::checksum::{Damage, decode_row};
 use super::transaction::{RECORDED_EVENT_KEY, encode_sequence, find_entry};
 use super::{Entry, FILE_NAME, open_connection, query_rows};
-use crate::api::Command;
+use crate::api::{AircraftEvent, Command, Update};
 
 pub struct JournalReader {
     pub(super) connection: Connection,
@@ -47,10 +48,23 @@ impl JournalReader {
         self.query_commands(sql, params![i64::try_from(event_id).unwrap_or(i64::MAX), limit])
     }
 
-    /// Returns the ID of the latest change, or 0.
+    /// Like [`Self::list_changes`], with the stored events in between.
+    pub fn list_updates(&self, event_id: u64, limit: u32) -> Result<Vec<Update>> {
+        let _snapshot = self.connection.unchecked_transaction()?;
+        let commands = self.list_changes(event_id, limit)?.into_iter();
+        let events = self.list_events(event_id, limit)?.into_iter();
+        let mut updates: BTreeMap<_, _> = events.map(|event| (event.event_id, Update::Event(event.into()))).collect();
+        updates.extend(commands.map(|command| (command.event_id, Update::Command(command.into()))));
+        Ok(updates.into_values().take(limit as usize).collect())
+    }
+
+    /// Returns the ID of the latest change or event, or 0.
     pub fn get_last_event_id(&self) -> Result<u64> {
         let sql = "SELECT entry FROM commands ORDER BY event_id DESC LIMIT 1";
-        Ok(self.query_commands(sql, [])?.pop().map_or(0, |command| command.event_id))
+        let command_event_id = self.query_commands(sql, [])?.pop().map_or(0, |command| command.event_id);
+        let sql = "SELECT entry FROM events ORDER BY event_id DESC LIMIT 1";
+        let event = query_rows::<AircraftEvent>(&self.connection, sql, [])?.pop();
+        Ok(event.map_or(0, |event| event.event_id).max(command_event_id))
     }
 
     /// Returns the changes that an earlier leader may have committed without writing them to its flight record.

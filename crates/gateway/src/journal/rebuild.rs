@@ -23,7 +23,8 @@ use super::raft_log::ReplicaState;
 use super::schema::{VERSION, read_version, store_version};
 use super::snapshot::{SnapshotChunk, load_chunks};
 use super::verification::{verify_journal, verify_pages};
-use super::{Entry, FILE_NAME, LogPosition, StoredValue, open_connection};
+use super::{Entry, FILE_NAME, LogPosition, StoredValue, open_connection, write_ahead_log};
+use crate::api::AircraftEvent;
 
 /// A start waits this long for the check of the whole file, which then goes on beside the gateway.
 const VERIFICATION_TIMEOUT: Duration = Duration::from_secs(1);
@@ -31,6 +32,13 @@ const VERIFICATION_INTERVAL: Duration = Duration::from_hours(24);
 const MARKER_FILE_NAME: &str = "journal-damage.txt";
 /// The database's own file comes last, since a write-ahead log without it would be applied to its successor.
 const FILE_SUFFIXES: [&str; 3] = ["-wal", "-shm", ""];
+
+#[derive(Default)]
+struct Rows {
+    entries: Vec<Entry>,
+    values: Vec<StoredValue>,
+    events: Vec<AircraftEvent>,
+}
 
 /// Makes the next start rebuild the journal.
 pub fn mark_as_damaged(data_directory: &Path, cause: &anyhow::Error) -> Result<()> {
@@ -42,16 +50,17 @@ pub fn prepare_file(data_directory: &Path) -> Result<Receiver<Result<()>>> {
     let (path, marker_path) = (data_directory.join(FILE_NAME), data_directory.join(MARKER_FILE_NAME));
     let new_path = path.with_added_extension("new");
     if path.try_exists()? {
+        write_ahead_log::keep_if_damaged(&add_suffix(&path, "-wal"));
         let kept_path = match inspect_file(&path, &marker_path) {
             Ok(Inspection::Current(results)) => return Ok(results),
             Ok(Inspection::Version1(entries)) => {
-                build_file(&new_path, entries, Vec::new())?;
+                build_file(&new_path, Rows { entries, ..Rows::default() })?;
                 path.with_added_extension("version-1")
             }
             Err(error) if is_damage(&error) => {
-                let (entries, values) = salvage_rows(&path).unwrap_or_default();
-                let command_count = entries.len();
-                build_file(&new_path, entries, values)?;
+                let rows = salvage_rows(&path).unwrap_or_default();
+                let command_count = rows.entries.len();
+                build_file(&new_path, rows)?;
                 let kept_path = find_quarantine_path(&path);
                 print_warning!(
                     "gateway: {} is damaged ({error:#}). It is kept as {}. A new journal has its {command_count} intact \
@@ -67,7 +76,7 @@ pub fn prepare_file(data_directory: &Path) -> Result<Receiver<Result<()>>> {
             fs::rename(add_suffix(&path, suffix), add_suffix(&kept_path, suffix))?;
         }
     } else if !new_path.try_exists()? {
-        build_file(&new_path, Vec::new(), Vec::new())?;
+        build_file(&new_path, Rows::default())?;
     }
     // SQLite too discards a write-ahead log that has no database.
     for obsolete_path in [marker_path, add_suffix(&path, "-wal")].into_iter().filter(|path| path.exists()) {
@@ -127,7 +136,7 @@ fn decode_version_1_row(row: &Row) -> Result<Entry> {
     Ok(Entry { aircraft, record: record.migrate_record(position), position, operator, cancelled_by, stages, event_id })
 }
 
-fn salvage_rows(path: &Path) -> Result<(Vec<Entry>, Vec<StoredValue>)> {
+fn salvage_rows(path: &Path) -> Result<Rows> {
     let connection = Connection::open_with_flags(path, OpenFlags::SQLITE_OPEN_READ_ONLY)?;
     // With this setting SQLite tolerates a truncated file and a damaged schema.
     connection.pragma_update(None, "writable_schema", true)?;
@@ -138,17 +147,20 @@ fn salvage_rows(path: &Path) -> Result<(Vec<Entry>, Vec<StoredValue>)> {
     let (mut values, mut keys) =
         (salvage_table::<StoredValue>(&connection, "stored_values", decode_row), HashSet::new());
     values.retain(|value| keys.insert(value.key.clone()));
-    Ok((entries, values))
+    let (mut events, mut keys) = (salvage_table::<AircraftEvent>(&connection, "events", decode_row), HashSet::new());
+    events.retain(|event| keys.insert(event.event_id));
+    Ok(Rows { entries, values, events })
 }
 
 /// After a page that can't be read, the scan starts again further on, in growing steps.
 fn salvage_table<T>(connection: &Connection, table: &str, decode: fn(&Row) -> Result<T>) -> Vec<T> {
     let (mut intact_rows, mut last_number) = (Vec::new(), 0_i64);
     let mut scan_rows = |last_number: &mut i64| {
-        let mut statement = connection.prepare(&format!("SELECT entry FROM {table} WHERE number > ?"))?;
+        let mut statement = connection.prepare(&format!("SELECT entry, number FROM {table} WHERE number > ?"))?;
         let mut rows = statement.query([*last_number])?;
         while let Some(row) = rows.next()? {
-            *last_number += 1;
+            // Retention deletes a table's first rows. Later numbers are counted, since one may be damaged.
+            *last_number = if *last_number == 0 { row.get::<_, u32>(1).unwrap_or(1).into() } else { *last_number + 1 };
             intact_rows.extend(decode(row));
         }
         rusqlite::Result::Ok(())
@@ -164,11 +176,12 @@ fn salvage_table<T>(connection: &Connection, table: &str, decode: fn(&Row) -> Re
 }
 
 /// `path` appears only when it is complete.
-fn build_file(path: &Path, entries: Vec<Entry>, values: Vec<StoredValue>) -> Result<()> {
+fn build_file(path: &Path, Rows { entries, values, events }: Rows) -> Result<()> {
     // Event IDs follow the clock, so of several rebuilt journals the newest is the most advanced.
-    let last_event_id = entries.iter().map(|entry| entry.event_id).max().unwrap_or(values.len() as u64);
+    let event_ids = entries.iter().map(|entry| entry.event_id).chain(events.iter().map(|event| event.event_id));
+    let last_event_id = event_ids.max().unwrap_or(values.len() as u64);
     let applied = LogPosition { term: last_event_id, index: u64::from(last_event_id > 0) };
-    let chunks = [SnapshotChunk::Commands(entries), SnapshotChunk::Values(values)];
+    let chunks = [SnapshotChunk::Commands(entries), SnapshotChunk::Values(values), SnapshotChunk::Events(events)];
     let mut chunks = chunks.into_iter();
     let read_chunk = || Ok(chunks.next().unwrap_or(SnapshotChunk::End { applied, last_event_id }));
 

@@ -11,7 +11,7 @@ pub const VERSION: u32 = 2;
 /// `application_id` is this plus the version, which tells a damaged version number from a newer one.
 const APPLICATION_ID_BASE: u32 = u32::from_be_bytes(*b"GRW\0");
 
-pub const TABLE_NAMES: [&str; 4] = ["commands", "stored_values", "raft_log", "replica_state"];
+pub const TABLE_NAMES: [&str; 5] = ["commands", "events", "stored_values", "raft_log", "replica_state"];
 
 /// A command's `number` is the order of acceptance, and ends every index implicitly.
 pub const TABLES: &str = "
@@ -24,6 +24,14 @@ pub const TABLES: &str = "
         position INTEGER,
         state TEXT NOT NULL,
         sequence INTEGER,
+        event_id INTEGER NOT NULL,
+        entry BLOB NOT NULL
+    ) STRICT;
+    CREATE TABLE events (
+        number INTEGER PRIMARY KEY,
+        time_unix_us INTEGER NOT NULL,
+        aircraft INTEGER NOT NULL,
+        kind INTEGER NOT NULL,
         event_id INTEGER NOT NULL,
         entry BLOB NOT NULL
     ) STRICT;
@@ -43,6 +51,10 @@ pub const INDEXES: &str = "
     CREATE INDEX by_state ON commands (state);
     CREATE INDEX by_event ON commands (event_id);
     CREATE INDEX by_sequence ON commands (aircraft, action, sequence);
+    CREATE INDEX events_by_time ON events (time_unix_us);
+    CREATE INDEX events_by_aircraft ON events (aircraft, time_unix_us, kind);
+    CREATE INDEX events_by_kind ON events (kind, time_unix_us);
+    CREATE INDEX events_by_id ON events (event_id);
     CREATE UNIQUE INDEX by_key ON stored_values (key);
 ";
 

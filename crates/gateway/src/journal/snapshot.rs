@@ -9,11 +9,13 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::checksum::decode_row;
+use super::events::insert_event;
 use super::raft_log::{ReplicaState, read_state, store_state};
 use super::schema::{INDEXES, TABLE_NAMES, TABLES};
 use super::transaction::store_entry;
 use super::values::insert_value;
 use super::{Entry, JournalReader, JournalWriter, LogPosition, StoredValue};
+use crate::api::AircraftEvent;
 
 const CHUNK_ROW_COUNT: usize = 2048;
 const DIVERGED_EXTENSION: &str = "diverged";
@@ -23,6 +25,7 @@ pub enum SnapshotChunk {
     /// In the order of acceptance.
     Commands(Vec<Entry>),
     Values(Vec<StoredValue>),
+    Events(Vec<AircraftEvent>),
     End {
         applied: LogPosition,
         last_event_id: u64,
@@ -44,6 +47,7 @@ pub fn load_chunks(
                 entries.iter().try_for_each(|entry| store_entry(connection, entry, false))?
             }
             SnapshotChunk::Values(values) => values.iter().try_for_each(|value| insert_value(connection, value))?,
+            SnapshotChunk::Events(events) => events.iter().try_for_each(|event| insert_event(connection, event))?,
             SnapshotChunk::End { applied, last_event_id } => {
                 let row_count = connection.total_changes() - earlier_change_count;
                 // Sorting each index once is faster than inserting into it in random order.
@@ -70,6 +74,7 @@ impl JournalReader {
         let ReplicaState { applied, last_event_id, .. } = read_state(&transaction)?;
         if export_table(&transaction, "commands", |rows| send_chunk(SnapshotChunk::Commands(rows)))?
             && export_table(&transaction, "stored_values", |rows| send_chunk(SnapshotChunk::Values(rows)))?
+            && export_table(&transaction, "events", |rows| send_chunk(SnapshotChunk::Events(rows)))?
         {
             send_chunk(SnapshotChunk::End { applied, last_event_id });
         }

@@ -11,9 +11,10 @@ use rusqlite::{Connection, params, params_from_iter};
 use serde::{Deserialize, Serialize};
 
 use super::checksum::encode_row;
+use super::events::{append_event, store_alert};
 use super::values::{delete_values, find_value, insert_value};
 use super::{Entry, StoredValue, get_state_name, query_rows};
-use crate::api::{Command, Stage};
+use crate::api::{AircraftEvent, Alert, Command, Stage};
 
 pub const RECORDED_EVENT_KEY: &str = "record/last-event-id";
 pub const COLUMN_NAMES: &str = "id, aircraft, action, operator, position, state, sequence, event_id";
@@ -25,6 +26,8 @@ pub struct Transaction {
     pub recorded_event_id: u64,
     pub writes: Vec<Write>,
     pub edits: Vec<ValueEdit>,
+    pub events: Vec<AircraftEvent>,
+    pub alerts: Vec<Alert>,
 }
 
 /// One change of the command `id` of `aircraft`.
@@ -73,6 +76,9 @@ pub struct Applied {
     pub commands: Vec<Committed>,
     /// For each edit, whether it took effect.
     pub edit_results: Vec<bool>,
+    /// Their event IDs follow those of `commands`.
+    pub events: Vec<AircraftEvent>,
+    pub alerts: Vec<Alert>,
 }
 
 pub fn apply_transaction(
@@ -110,7 +116,14 @@ pub fn apply_transaction(
         &StoredValue { key: RECORDED_EVENT_KEY.into(), json: transaction.recorded_event_id.to_string() },
     )?;
     let edit_results = transaction.edits.iter().map(|edit| apply_edit(connection, edit)).collect::<Result<_>>()?;
-    Ok(Applied { commands, edit_results })
+    let mut events = transaction.events.clone();
+    for event in &mut events {
+        *last_event_id += 1;
+        event.event_id = *last_event_id;
+        append_event(connection, event)?;
+    }
+    transaction.alerts.iter().try_for_each(|alert| store_alert(connection, alert))?;
+    Ok(Applied { commands, edit_results, events, alerts: transaction.alerts.clone() })
 }
 
 pub fn find_entry(connection: &Connection, aircraft: u32, id: &CommandId) -> Result<Option<Entry>> {

@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use anyhow::Result;
 use rusqlite::{Connection, params};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::checksum::encode_row;
@@ -13,6 +14,12 @@ use super::{JournalReader, query_rows};
 pub struct StoredValue {
     pub key: String,
     pub json: String,
+}
+
+impl StoredValue {
+    pub fn encode_json(key: String, value: &impl Serialize) -> Self {
+        Self { key, json: serde_json::to_string(value).expect("stored types have string keys") }
+    }
 }
 
 pub fn find_value(connection: &Connection, key: &str) -> Result<Option<String>> {
@@ -37,6 +44,10 @@ pub fn delete_values(connection: &Connection, keys: &Range<String>) -> Result<()
 impl JournalReader {
     pub fn find_value(&self, key: &str) -> Result<Option<String>> {
         find_value(&self.connection, key)
+    }
+
+    pub fn decode_value<T: DeserializeOwned>(&self, key: &str) -> Result<Option<T>> {
+        Ok(self.find_value(key)?.map(|json| serde_json::from_str(&json)).transpose()?)
     }
 
     pub fn list_values(&self, keys: &Range<String>, is_descending: bool, limit: u32) -> Result<Vec<StoredValue>> {

@@ -4,13 +4,14 @@ use std::path::Path;
 
 use anyhow::{Result, ensure};
 use rusqlite::Connection;
-use rusqlite::types::ValueRef;
+use rusqlite::types::{Value, ValueRef};
+use serde::de::DeserializeOwned;
 
 use super::checksum::{Damage, decode_row};
 use super::raft_log::read_log;
 use super::schema::{INDEXES, TABLES};
 use super::transaction::{COLUMN_NAMES, list_columns};
-use super::{StoredValue, open_connection};
+use super::{StoredValue, events, open_connection};
 
 /// Checks the structure of every page, and that each index matches its table.
 pub fn verify_pages(connection: &Connection) -> Result<()> {
@@ -27,18 +28,28 @@ pub fn verify_journal(path: &Path) -> Result<()> {
     ensure!(read_schema(&transaction)? == read_schema(&expected)?, Damage("its schema has changed".into()));
     ensure!(!transaction.is_readonly(rusqlite::MAIN_DB)?, Damage("its header forbids writing".into()));
     read_log(&transaction)?;
-    let mut statement = transaction.prepare(&format!("SELECT entry, {COLUMN_NAMES} FROM commands"))?;
-    let commands = statement.query_and_then([], |row| {
-        let columns = list_columns(&decode_row(row)?);
-        anyhow::Ok(columns.iter().zip(1..).all(|(expected, index)| row.get_ref(index) == Ok(ValueRef::from(expected))))
-    })?;
-    let mut statement = transaction.prepare("SELECT entry, key FROM stored_values")?;
-    let values =
-        statement.query_and_then([], |row| Ok(decode_row::<StoredValue>(row)?.key == row.get::<_, String>(1)?))?;
-    for is_consistent in commands.chain(values) {
-        ensure!(is_consistent?, Damage("a row's columns differ from its entry".into()));
-    }
+    verify_columns(&transaction, "commands", COLUMN_NAMES, list_columns)?;
+    verify_columns(&transaction, "stored_values", "key", |value: &StoredValue| [value.key.clone().into()])?;
+    verify_columns(&transaction, "events", events::COLUMN_NAMES, events::list_columns)?;
     verify_pages(&transaction)
+}
+
+fn verify_columns<T: DeserializeOwned, const N: usize>(
+    connection: &Connection,
+    table: &str,
+    column_names: &str,
+    list_columns: fn(&T) -> [Value; N],
+) -> Result<()> {
+    let mut statement = connection.prepare(&format!("SELECT entry, {column_names} FROM {table}"))?;
+    let mut rows = statement.query([])?;
+    while let Some(row) = rows.next()? {
+        let columns = list_columns(&decode_row(row)?);
+        ensure!(
+            columns.iter().zip(1..).all(|(expected, index)| row.get_ref(index) == Ok(ValueRef::from(expected))),
+            Damage("a row's columns differ from its entry".into())
+        );
+    }
+    Ok(())
 }
 
 fn read_schema(connection: &Connection) -> Result<Vec<[String; 4]>> {

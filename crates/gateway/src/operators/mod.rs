@@ -64,6 +64,10 @@ impl Operator {
     pub fn authorize_action(&self, action: CommandAction) -> Result<(), ApiError> {
         let required =
             if CommandAction::NON_REPEATABLE.contains(&action) { Rights::Hazardous } else { Rights::Command };
+        self.require_rights(required, action.get_name())
+    }
+
+    pub(crate) fn require_rights(&self, required: Rights, action: &str) -> Result<(), ApiError> {
         if self.rights >= required {
             return Ok(());
         }

@@ -73,7 +73,7 @@ fn damaged_file_is_kept_and_only_intact_rows_carry_over() {
     let cases: [(&str, DamageFile, usize); 6] = [
         ("a row's bit", flip_row_bit, COMMAND_COUNT - 1),
         ("the version's bit", |bytes| bytes[63] ^= 1, COMMAND_COUNT),
-        ("an index page", |bytes| bytes[5 * 4096..6 * 4096].fill(0), COMMAND_COUNT),
+        ("an index page", |bytes| bytes[6 * 4096..7 * 4096].fill(0), COMMAND_COUNT),
         ("the last page", |bytes| bytes.truncate(bytes.len() - 4096), COMMAND_COUNT / 2),
         ("the header", |bytes| bytes[0] ^= 1, 0),
         ("everything", Vec::clear, 0),
@@ -92,6 +92,51 @@ fn damaged_file_is_kept_and_only_intact_rows_carry_over() {
         assert!(fs::read(kept_path).unwrap() == bytes, "{name}");
         verify_journal(&path).unwrap();
     }
+}
+
+#[test]
+fn damaged_write_ahead_log_is_kept_and_an_intact_or_reused_one_is_not() {
+    const FRAME_BYTES: usize = 24 + 4096;
+    let (source, mut writer, _reader) = create_journal();
+    fill_journal(&mut writer, 20 * COMMAND_COUNT as u64);
+    run_checkpoint(&writer.connection, "RESTART").unwrap();
+    events::fill_events(&mut writer, 10, 1_000_000);
+    let end = 32 + run_checkpoint(&writer.connection, "NOOP").unwrap() as usize * FRAME_BYTES;
+    let intact = fs::read(source.path().join("journal.sqlite-wal")).unwrap();
+    assert!(intact.len() > end + FRAME_BYTES);
+    let change_bytes = |change: &dyn Fn(&mut Vec<u8>)| {
+        let mut bytes = intact.clone();
+        change(&mut bytes);
+        bytes
+    };
+    let offsets = (0..60).step_by(4).chain([end - FRAME_BYTES + 8, end - 1, end + 100]);
+    let flips = offsets.map(|offset| (change_bytes(&|bytes| bytes[offset] ^= 1), offset < end));
+    let others = [
+        (intact.clone(), false),
+        (change_bytes(&|bytes| bytes.truncate(end - 100)), true),
+        (change_bytes(&|bytes| bytes[32 + FRAME_BYTES..][..FRAME_BYTES].fill(0)), true),
+    ];
+    for (index, (bytes, is_damaged)) in flips.chain(others).enumerate() {
+        let directory = tempfile::tempdir().unwrap();
+        fs::copy(writer.get_path(), directory.path().join(FILE_NAME)).unwrap();
+        fs::write(directory.path().join("journal.sqlite-wal"), &bytes).unwrap();
+        assert_eq!(read_contents(&reopen_journal(&directory)).unwrap().0.len(), 20 * COMMAND_COUNT);
+        let kept = fs::read(directory.path().join("journal.sqlite-wal.damaged-1")).ok();
+        assert!(kept == is_damaged.then_some(bytes), "case {index}");
+    }
+}
+
+#[test]
+fn events_survive_a_rebuild_and_a_snapshot() {
+    let (directory, mut writer, reader) = create_journal();
+    events::fill_events(&mut writer, 10, 1_000_000);
+    let expected = reader.list_events(0, 99).unwrap();
+    drop((writer, reader));
+    mark_as_damaged(directory.path(), &anyhow::anyhow!("found by a reader")).unwrap();
+    let ((_copy_directory, mut copy, reader), (sender, chunks)) = (create_journal(), std::sync::mpsc::channel());
+    reopen_journal(&directory).export_snapshot(|chunk| sender.send(chunk).is_ok()).unwrap();
+    copy.import_snapshot(|| Ok(chunks.recv()?)).unwrap();
+    assert_eq!((reader.list_events(0, 99).unwrap(), copy.state.last_event_id), (expected, 10));
 }
 
 #[test]

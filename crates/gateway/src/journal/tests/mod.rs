@@ -1,4 +1,5 @@
 mod damage;
+mod events;
 
 use std::time::Instant;
 

@@ -1,0 +1,90 @@
+// A view that searches stored commands or events. The URL holds its filters and its page.
+
+import { getMessage, getStatus } from "./connection.js";
+import { addButtonListener, createElement, updateChildren } from "./dom.js";
+import { InputError, parseAircraftNumber, parseTimeInterval } from "./input.js";
+import { notifyPolls } from "./polling.js";
+import { bindFilterForm, getRoute, storeParameters } from "./route.js";
+
+/** @typedef {import("./api.js").Query} Query @typedef {{name: string, element: Element}} Filter */
+
+const PAGE_ROW_COUNT = 50;
+
+/** Converts the URL's parameters to the API's.
+ * @param {URLSearchParams} parameters @param {string[]} names those that both have in the same form */
+function parseFilters(parameters, names) {
+  const getText = (/** @type {string} */ name) => parameters.getAll(name).at(-1)?.trim() ?? "";
+  /** @type {Query} */
+  const query = { limit: PAGE_ROW_COUNT };
+  for (const name of [...names, "before"].filter(getText)) query[name] = getText(name);
+  if (getText("aircraft")) query.aircraft = parseAircraftNumber(getText("aircraft"));
+  if (getText("since")) query.since_ms = parseTimeInterval(getText("since")).firstMs;
+  if (getText("until")) query.until_ms = parseTimeInterval(getText("until")).lastMs;
+  return query;
+}
+
+/** @param {string} label @param {string} name @param {Record<string, string>} [attributes] @returns {Filter} */
+export function createFilterInput(label, name, attributes) {
+  const input = createElement("input", { name, autocomplete: "off", ...attributes });
+  return { name, element: createElement("label", {}, label, input) };
+}
+
+/** @param {string} label @param {string} name @param {string[]} values @returns {Filter} */
+export function createFilterSelect(label, name, values) {
+  const options = ["", ...values].map((value) =>
+    createElement("option", { value }, value.replaceAll("_", " ") || "any"),
+  );
+  return { name, element: createElement("label", {}, label, createElement("select", { name }, ...options)) };
+}
+
+/**
+ * @param {{element: Element, loadPage: (query: Query) => Promise<number | null>}} table
+ * @param {string} eventType the stream's event after which the table is loaded again
+ * @param {Filter[]} ownFilters those besides the aircraft and the times @returns {import("./main.js").View}
+ */
+export function createSearchView(table, eventType, ownFilters) {
+  const [names, placeholder] = [ownFilters.map(({ name }) => name), "YYYY-MM-DD HH:MM"];
+  const filters = [
+    createFilterInput("Aircraft", "aircraft", { inputmode: "numeric" }),
+    ...ownFilters,
+    createFilterInput("From (UTC)", "since", { placeholder }),
+    createFilterInput("To (UTC)", "until", { placeholder }),
+  ];
+  const form = createElement("form", { class: "filters", role: "search" }, ...filters.map(({ element }) => element));
+  const filterError = createElement("p", { class: "alert warning", role: "status" });
+  const pager = createElement("footer");
+
+  async function refreshView() {
+    const { parameters } = getRoute();
+    let next = null;
+    try {
+      next = await table.loadPage(parseFilters(parameters, names));
+      filterError.textContent = "";
+    } catch (error) {
+      if (!(error instanceof InputError) && getStatus(error) !== 400) throw error;
+      filterError.textContent = `Invalid filter: ${getMessage(error)}.`;
+    }
+    table.element.toggleAttribute("hidden", Boolean(filterError.textContent));
+    // The URL has the `before` of each page after the first, up to the one shown.
+    const filters = [...parameters].filter(([name]) => name !== "before");
+    const cursors = [...parameters].filter(([name]) => name === "before");
+    /** @param {string} label @param {string[][]} pageCursors @param {boolean} disabled */
+    const createButton = (label, pageCursors, disabled) => {
+      const value = String(new URLSearchParams([...filters, ...pageCursors]));
+      return createElement("button", { name: "page", value, disabled }, label);
+    };
+    updateChildren(pager, [
+      createButton("Newer", cursors.slice(0, -1), !cursors.length),
+      createButton("Older", [...cursors, ["before", String(next)]], next === null),
+    ]);
+  }
+
+  const requestRefresh = () => notifyPolls(eventType);
+  bindFilterForm(form, requestRefresh);
+  addButtonListener(pager, "page", (parameters) => {
+    storeParameters(new URLSearchParams(parameters));
+    requestRefresh();
+  });
+  const element = createElement("section", { class: "panel" }, form, filterError, table.element, pager);
+  return { element, poll: { periodMs: 1000, eventType, sendRequests: refreshView } };
+}

@@ -1,0 +1,205 @@
+//! Gathers the observations of one aircraft's processes without gaps, and passes them on in the order of their frames.
+//!
+//! The position in each process's observations is committed with the events that they caused. A new leader, or a gateway
+//! on a stale or empty disk, therefore asks the aircraft for exactly what its journal lacks.
+
+use std::collections::VecDeque;
+
+use gerrow_protocol::config::BootId;
+use gerrow_protocol::message::{Condition, Observation, ObservationPage, ObservedChange};
+use gerrow_protocol::uplink::{AircraftMode, AircraftStatus, Health};
+use gerrow_record::{Frame, Process, ProcessSet, Topology};
+use serde::{Deserialize, Serialize};
+
+use super::causes::format_process;
+use super::correlator::{Correlator, Finding};
+use super::{AircraftEvent, EventKind};
+use crate::MILLISECOND_NS;
+
+/// An observation waits this long for those of the other processes. The end of a run of missed frames takes 1.4 s.
+const REORDER_DELAY_NS: i64 = 1600 * MILLISECOND_NS;
+/// The same while some process has more to send. Its longest backlog takes 13 s, and a liar's never ends.
+const BACKLOG_TIMEOUT_NS: i64 = 15_000 * MILLISECOND_NS;
+/// Exceeds the longest heartbeat interval.
+const HEARTBEAT_TIMEOUT_NS: i64 = 1000 * MILLISECOND_NS;
+/// Shorter than the time after which a process counts as silent.
+const CONTACT_TIMEOUT_NS: i64 = 450 * MILLISECOND_NS;
+/// After the ground link's return, every running process has answered a challenge within this time.
+const STABLE_CONTACT_NS: i64 = 1500 * MILLISECOND_NS;
+/// Bound the memory and the share of the journal that a lying process can take.
+const MAX_PENDING_OBSERVATIONS: usize = 512;
+const OBSERVATION_INTERVAL_NS: i64 = 500 * MILLISECOND_NS;
+
+/// A boot, and the index of its next observation.
+type Position = (BootId, u64);
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct CollectorState {
+    positions: [Option<Position>; Process::PEER_COUNT],
+    correlator: Correlator,
+    is_unreachable: bool,
+}
+
+struct Pending {
+    observation: Observation,
+    next_position: Option<Position>,
+    /// How many observations directly before this one their process had discarded.
+    discarded_count: u64,
+    received_ns: i64,
+}
+
+#[derive(Default)]
+struct Source {
+    position: Option<Position>,
+    pending: VecDeque<Pending>,
+    admitted_until_ns: i64,
+}
+
+pub struct Collector {
+    aircraft: u32,
+    topology: Topology,
+    state: CollectorState,
+    /// By process index. The gateway is a source too: it observes missing heartbeats.
+    sources: [Source; Process::PEER_COUNT],
+    silent: ProcessSet,
+    backlog_ns: Option<i64>,
+    contact_since_ns: Option<i64>,
+    /// The monotonic time minus the aircraft's frame time.
+    offset_ns: Option<i64>,
+}
+
+impl Collector {
+    pub fn new(aircraft: u32, topology: Topology, state: CollectorState) -> Self {
+        let sources = state.positions.map(|position| Source { position, ..Source::default() });
+        let silent = state.correlator.list_subjects(Process::GATEWAY);
+        Self { aircraft, topology, state, sources, silent, backlog_ns: None, contact_since_ns: None, offset_ns: None }
+    }
+
+    /// Takes the page of a heartbeat of the current `boot`, and returns the index to ask for, if there is a gap.
+    pub fn handle_page(&mut self, process: Process, boot: BootId, page: &ObservationPage, now_ns: i64) -> Option<u64> {
+        let source = &mut self.sources[process.get_index()];
+        let next_index = source.position.filter(|&(known, _)| known == boot).map_or(0, |(_, index)| index);
+        let end_index = page.first_index.checked_add(page.observations.len() as u64)?;
+        let burst_ns = MAX_PENDING_OBSERVATIONS as i64 * OBSERVATION_INTERVAL_NS;
+        let is_limited =
+            source.pending.len() >= MAX_PENDING_OBSERVATIONS || source.admitted_until_ns > now_ns + burst_ns;
+        if end_index <= next_index || is_limited {
+            return None;
+        }
+        let mut discarded_count = page.first_index.saturating_sub(next_index);
+        if discarded_count > 0 || page.has_more {
+            self.backlog_ns = Some(now_ns);
+        }
+        if discarded_count > 0 && !page.is_oldest {
+            return Some(next_index);
+        }
+        for (index, &observation) in (page.first_index..end_index).zip(&page.observations) {
+            if index >= next_index {
+                source.position = Some((boot, index + 1));
+                source.admitted_until_ns = source.admitted_until_ns.max(now_ns) + OBSERVATION_INTERVAL_NS;
+                let (next_position, discarded_count) = (source.position, std::mem::take(&mut discarded_count));
+                source.pending.push_back(Pending { observation, next_position, discarded_count, received_ns: now_ns });
+            }
+        }
+        None
+    }
+
+    /// Returns whether every running process has had the time to be heard.
+    pub fn has_stable_contact(&self, now_ns: i64) -> bool {
+        self.contact_since_ns.is_some_and(|since_ns| now_ns - since_ns >= STABLE_CONTACT_NS)
+    }
+
+    /// For a gateway that has been paused: the heartbeats in its socket are old.
+    pub fn reset_contact(&mut self) {
+        self.contact_since_ns = None;
+    }
+
+    pub fn observe_status(&mut self, status: &AircraftStatus, now_ns: i64) {
+        let has_contact =
+            status.processes.iter().flat_map(|process| process.age_ns).any(|age| age < CONTACT_TIMEOUT_NS);
+        self.contact_since_ns = has_contact.then(|| self.contact_since_ns.unwrap_or(now_ns));
+        self.offset_ns = status.frame_time_ns.map(|time_ns| now_ns.saturating_sub(time_ns)).or(self.offset_ns);
+        let Some(frame_time_ns) = status.frame_time_ns.filter(|_| self.has_stable_contact(now_ns)) else { return };
+        let silent = status.processes.iter().filter(|process| process.health == Health::Silent);
+        let previous = std::mem::replace(&mut self.silent, silent.map(|process| process.process).collect());
+        for process in &status.processes {
+            let change = match (previous.has_any(process.process), self.silent.has_any(process.process)) {
+                (false, true) => ObservedChange::Entered(Condition::Silent),
+                (true, false) => ObservedChange::Left(Condition::Silent),
+                _ => continue,
+            };
+            let frame = Frame::from_time_ns(frame_time_ns - process.age_ns.unwrap_or(STABLE_CONTACT_NS));
+            let observation = Observation { frame, subject: process.process, change };
+            let pending = Pending { observation, next_position: None, discarded_count: 0, received_ns: now_ns };
+            self.sources[Process::GATEWAY.get_index()].pending.push_back(pending);
+        }
+    }
+
+    /// Returns the events that are due, and the state to commit with them, unless that is unchanged.
+    pub fn take_events(
+        &mut self,
+        status: &AircraftStatus,
+        now_ns: i64,
+        now_unix_us: u64,
+    ) -> Option<(Vec<AircraftEvent>, &CollectorState)> {
+        let (previous, mut events) = (self.state.clone(), Vec::new());
+        if let Some(offset_ns) = self.offset_ns {
+            for Finding { frame, kind, process, cause } in self.correlate_due(status, now_ns, offset_ns) {
+                let age_ns = now_ns.saturating_sub(offset_ns).saturating_sub(frame.get_start_ns());
+                let time_unix_us = now_unix_us.saturating_sub(age_ns.max(0) as u64 / 1000);
+                let event = AircraftEvent::new(time_unix_us, self.aircraft, kind, process, cause);
+                events.push(AircraftEvent { frame: Some(frame.0), ..event });
+            }
+        }
+        let is_unreachable = status.mode == AircraftMode::Unreachable;
+        if status.mode != AircraftMode::Starting && is_unreachable != self.state.is_unreachable {
+            self.state.is_unreachable = is_unreachable;
+            let (kind, cause) = match (is_unreachable, self.contact_since_ns) {
+                (true, None) => (EventKind::Unreachable, "the gateway hears no process"),
+                (true, Some(_)) => (EventKind::Unreachable, "the gateway gets no report from actuator:surfaces"),
+                (false, _) => (EventKind::Reachable, "actuator:surfaces reports to the gateway again"),
+            };
+            events.push(AircraftEvent::new(now_unix_us, self.aircraft, kind, Process::GATEWAY, cause.into()));
+        }
+        (self.state != previous || !events.is_empty()).then_some((events, &self.state))
+    }
+
+    fn correlate_due(&mut self, status: &AircraftStatus, now_ns: i64, offset_ns: i64) -> Vec<Finding> {
+        let is_complete = self.backlog_ns.is_none_or(|backlog_ns| now_ns - backlog_ns > HEARTBEAT_TIMEOUT_NS)
+            && (self.contact_since_ns.is_none() || self.has_stable_contact(now_ns));
+        let convert_time = |time_ns: i64| Frame::from_time_ns(time_ns.saturating_sub(offset_ns));
+        // The estimate of the frame time lags by the ground link's delay, and a liar may name any frame.
+        let get_frame =
+            |pending: &Pending| pending.observation.frame.min(convert_time(pending.received_ns + CONTACT_TIMEOUT_NS));
+        let is_due = |pending: &mut Pending| {
+            is_complete && get_frame(pending) < convert_time(now_ns - REORDER_DELAY_NS)
+                || now_ns - pending.received_ns > BACKLOG_TIMEOUT_NS
+        };
+        let (mut due, mut findings) = (Vec::new(), Vec::new());
+        for observer in self.topology.iter_peers() {
+            // A process dates a silence or a run at its start, and its own order must still be kept.
+            let mut sort_key = (Frame(0), false);
+            while let Some(pending) = self.sources[observer.get_index()].pending.pop_front_if(is_due) {
+                let Observation { subject, change, .. } = pending.observation;
+                let frame = get_frame(&pending);
+                self.state.positions[observer.get_index()] = pending.next_position;
+                // Within a frame, the peers have seen a process's boot before the process reports it.
+                sort_key = sort_key.max((frame, subject == observer));
+                due.push((sort_key, observer, Observation { frame, subject, change }));
+                if pending.discarded_count > 0 {
+                    let name = format_process(self.topology, observer);
+                    let cause = format!("{name} discarded {} earlier observations unread", pending.discarded_count);
+                    findings.push(Finding { frame, kind: EventKind::EventsLost, process: observer, cause });
+                }
+            }
+        }
+        due.sort_by_key(|&(sort_key, ..)| sort_key);
+        for (_, observer, observation) in due {
+            self.state.correlator.handle_observation(self.topology, observer, observation, &mut findings);
+        }
+        if is_complete && self.sources.iter().all(|source| source.pending.is_empty()) {
+            self.state.correlator.expire_reports(self.topology, status, convert_time(now_ns), &mut findings);
+        }
+        findings
+    }
+}

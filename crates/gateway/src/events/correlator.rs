@@ -1,0 +1,231 @@
+//! Turns the observations of an aircraft's processes into one event for each occurrence.
+//!
+//! A computer or a sensor may lie. It is believed about itself and its own decisions, and about another process only
+//! together with a second computer. The lanes and the gateway are believed alone.
+
+use gerrow_protocol::SAFE_STATE_MISSED_FRAMES;
+use gerrow_protocol::config::BootId;
+use gerrow_protocol::message::{Condition, Observation, ObservedChange};
+use gerrow_protocol::uplink::{AircraftMode, AircraftStatus, Health};
+use gerrow_record::{Frame, Process, ProcessSet, Role, Topology};
+use serde::{Deserialize, Serialize};
+
+use super::EventKind;
+use super::causes::{describe_condition, describe_restart, explain_missed_frames, format_process};
+
+pub struct Finding {
+    pub frame: Frame,
+    pub kind: EventKind,
+    pub process: Process,
+    pub cause: String,
+}
+
+/// A condition of a process. The safe state belongs to the first lane, and an exclusion to one controller.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Key {
+    condition: Condition,
+    subject: Process,
+    controller: Option<Process>,
+}
+
+/// An observer's statement that a condition holds.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+struct Report {
+    key: Key,
+    observer: Process,
+    frame: Frame,
+    /// Whether its observer has since restarted or been silent, and so may never withdraw it.
+    is_orphaned: bool,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Correlator {
+    reports: Vec<Report>,
+    /// The conditions whose start has an event, and whose end has none yet.
+    confirmed: Vec<Key>,
+    /// By process index: the latest two boots that have an event.
+    boots: [[Option<BootId>; 2]; Process::PEER_COUNT],
+    /// The subject, the observer and the boot of each restart that only one computer has reported.
+    unconfirmed_boots: Vec<(Process, Process, BootId)>,
+    /// By process index: the end of its latest silence, or of a lane's latest outage.
+    resumed_frames: [Frame; Process::PEER_COUNT],
+}
+
+fn can_observe(observer: Process, Observation { subject, change, .. }: Observation) -> bool {
+    use Condition::*;
+    let roles = (observer.get_role(), subject.get_role());
+    match change {
+        ObservedChange::Booted(_) => observer == subject || observer.is_computer(),
+        ObservedChange::Switchover => observer == subject && matches!(roles.0, Role::Controller(_)),
+        ObservedChange::MissedFrames { .. } => observer == subject && roles.0 == Role::Surfaces,
+        ObservedChange::Entered(condition) | ObservedChange::Left(condition) => match condition {
+            Silent => observer.is_computer() || observer == Process::GATEWAY,
+            Excluded => matches!(roles, (Role::Controller(_), Role::Channel(_))),
+            SensorInvalid | SensorFrozen | SensorDisagreeing => matches!(roles, (Role::Surfaces, Role::Sensor(_))),
+            SafeState => roles.0 == Role::Surfaces,
+            LawFailing | RecordFailing | StorageFailing | StorageDamaged => observer == subject,
+        },
+    }
+}
+
+impl Correlator {
+    pub fn list_subjects(&self, observer: Process) -> ProcessSet {
+        self.reports.iter().filter(|report| report.observer == observer).map(|report| report.key.subject).collect()
+    }
+
+    pub fn handle_observation(
+        &mut self,
+        topology: Topology,
+        observer: Process,
+        observation: Observation,
+        findings: &mut Vec<Finding>,
+    ) {
+        let Observation { frame, subject, change } = observation;
+        if !subject.is_onboard() || !topology.has_peer(subject) || !can_observe(observer, observation) {
+            return;
+        }
+        let create_key = |condition| Key {
+            condition,
+            subject: if condition == Condition::SafeState { Process::SURFACES } else { subject },
+            controller: (condition == Condition::Excluded).then_some(observer),
+        };
+        let name = format_process(topology, subject);
+        let mut add_finding = |kind, cause| findings.push(Finding { frame, kind, process: subject, cause });
+        match change {
+            ObservedChange::Entered(condition) => {
+                let key = create_key(condition);
+                self.reports.retain(|report| (report.key, report.observer) != (key, observer));
+                self.reports.push(Report { key, observer, frame, is_orphaned: false });
+            }
+            ObservedChange::Left(condition) => {
+                let key = create_key(condition);
+                self.reports.retain(|report| report.key != key || report.observer != observer && !report.is_orphaned);
+                if condition == Condition::Silent && observer != Process::GATEWAY && subject.get_lane().is_none() {
+                    self.resumed_frames[subject.get_index()] = frame;
+                }
+            }
+            ObservedChange::Booted(boot) => match self.confirm_boot(subject, observer, boot) {
+                Some(EventKind::Restarted) => {
+                    let silence = create_key(Condition::Silent);
+                    let silent_frame = self.iter_reports(silence).map(|report| report.frame).max();
+                    add_finding(EventKind::Restarted, describe_restart(&name, silent_frame, frame));
+                    self.reports.retain(|report| report.key != silence);
+                    self.orphan_reports(subject);
+                    self.resumed_frames[subject.get_index()] = frame;
+                }
+                Some(kind) => add_finding(kind, format!("{name} started")),
+                None => {}
+            },
+            ObservedChange::Switchover => {
+                let peer = Process::CONTROLLERS[usize::from(subject == Process::CONTROLLERS[0])];
+                add_finding(EventKind::Switchover, format!("{name} is active, since {peer} missed a delivery"));
+            }
+            ObservedChange::MissedFrames { count, span } => {
+                add_finding(EventKind::FramesMissed, format!("{name} missed {count} of {span} frames"));
+                if count >= SAFE_STATE_MISSED_FRAMES.max(span / 2) {
+                    self.resumed_frames[subject.get_index()] = frame + span;
+                }
+            }
+        }
+        self.update_confirmed(topology, frame, findings);
+    }
+
+    /// Drops the orphaned reports that the current `status` contradicts.
+    pub fn expire_reports(
+        &mut self,
+        topology: Topology,
+        status: &AircraftStatus,
+        frame: Frame,
+        findings: &mut Vec<Finding>,
+    ) {
+        let is_contradicted = |Key { condition, subject, .. }| match condition {
+            Condition::SafeState => status.mode == AircraftMode::Flying,
+            _ => status.processes.iter().any(|process| (process.process, process.health) == (subject, Health::Healthy)),
+        };
+        self.reports.retain(|report| !report.is_orphaned || !is_contradicted(report.key));
+        self.update_confirmed(topology, frame, findings);
+    }
+
+    /// Returns the kind of the boot's event, once.
+    fn confirm_boot(&mut self, subject: Process, observer: Process, boot: BootId) -> Option<EventKind> {
+        let known = &mut self.boots[subject.get_index()];
+        if known.contains(&Some(boot)) {
+            return None;
+        }
+        self.unconfirmed_boots.retain(|entry| (entry.0, entry.1) != (subject, observer));
+        let witness_count =
+            self.unconfirmed_boots.extract_if(.., |entry| (entry.0, entry.2) == (subject, boot)).count();
+        if witness_count == 0 && observer != subject {
+            self.unconfirmed_boots.push((subject, observer, boot));
+            return None;
+        }
+        *known = [Some(boot), known[0]];
+        Some(if witness_count > 0 || known[1].is_some() { EventKind::Restarted } else { EventKind::Started })
+    }
+
+    fn orphan_reports(&mut self, observer: Process) {
+        self.reports.iter_mut().for_each(|report| report.is_orphaned |= report.observer == observer);
+    }
+
+    fn iter_reports(&self, key: Key) -> impl Iterator<Item = &Report> {
+        self.reports.iter().filter(move |report| report.key == key)
+    }
+
+    /// Returns the processes that were reported as silent or down in `frame` or later.
+    fn list_absent(&self, topology: Topology, frame: Frame, keys: impl Iterator<Item = Key>) -> ProcessSet {
+        let resumed = topology.iter_onboard().filter(|process| self.resumed_frames[process.get_index()] >= frame);
+        keys.filter(|key| key.condition == Condition::Silent).map(|key| key.subject).chain(resumed).collect()
+    }
+
+    /// Returns the first frame and the observers of a condition, if they suffice.
+    fn find_proof(&self, topology: Topology, key: Key) -> Option<(Frame, ProcessSet)> {
+        let observers: ProcessSet = self.iter_reports(key).map(|report| report.observer).collect();
+        let frame = self.iter_reports(key).map(|report| report.frame).max()?;
+        let is_proven = match key.condition {
+            Condition::Silent => observers.has_any(Process::GATEWAY) || observers.count_members() >= 2,
+            // A lane that is cut off believes in a safe state while the other two fly on.
+            Condition::SafeState => {
+                let absent = self.list_absent(topology, frame, self.confirmed.iter().copied());
+                (observers | absent & ProcessSet::LANES).count_members() as usize >= topology.get_lane_majority()
+            }
+            _ => true,
+        };
+        is_proven.then_some((frame, observers))
+    }
+
+    fn update_confirmed(&mut self, topology: Topology, frame: Frame, findings: &mut Vec<Finding>) {
+        let mut keys: Vec<_> = self.reports.iter().map(|report| report.key).chain(self.confirmed.clone()).collect();
+        // The safe state comes last, since it depends on the silences.
+        keys.sort_by_key(|key| key.condition);
+        for key @ Key { condition, subject, controller } in keys {
+            let (frame, (kind, cause)) = match (self.find_proof(topology, key), self.confirmed.contains(&key)) {
+                (Some((frame, observers)), false) => {
+                    self.confirmed.push(key);
+                    let (kind, mut cause) = describe_condition(topology, condition, subject, observers, true);
+                    if condition == Condition::SafeState {
+                        let reported = self.reports.iter().map(|report| report.key);
+                        let absent = self.list_absent(topology, frame - SAFE_STATE_MISSED_FRAMES, reported);
+                        cause = explain_missed_frames(topology, absent, self.list_failing_channels()).unwrap_or(cause);
+                    }
+                    (frame, (kind, cause))
+                }
+                (None, true) => {
+                    self.confirmed.retain(|&confirmed| confirmed != key);
+                    (frame, describe_condition(topology, condition, subject, controller.into_iter().collect(), false))
+                }
+                _ => continue,
+            };
+            if kind == EventKind::Silent {
+                // Its reports about itself stay true or false until it returns.
+                let is_about_peer = |report: &Report| report.observer == subject && report.key.subject != subject;
+                self.reports.iter_mut().for_each(|report| report.is_orphaned |= is_about_peer(report));
+            }
+            findings.push(Finding { frame, kind, process: subject, cause });
+        }
+    }
+
+    fn list_failing_channels(&self) -> ProcessSet {
+        let is_failing = |key: &&Key| matches!(key.condition, Condition::LawFailing | Condition::Excluded);
+        self.confirmed.iter().filter(is_failing).map(|key| key.subject).collect()
+    }
+}

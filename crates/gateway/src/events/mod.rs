@@ -1,0 +1,13 @@
+//! Stored events and alerts: the leader derives them from the aircraft's observations and statuses.
+
+mod alerts;
+mod causes;
+mod collector;
+mod correlator;
+#[cfg(test)]
+mod tests;
+mod types;
+
+pub use alerts::AlertLatch;
+pub use collector::Collector;
+pub use types::{AircraftEvent, Alert, EventKind, EventPage, EventQuery};

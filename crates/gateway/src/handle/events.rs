@@ -1,0 +1,65 @@
+//! Stored events, alerts and telemetry.
+
+use std::sync::Arc;
+
+use gerrow_protocol::uplink::AircraftStatus;
+
+use super::{AircraftSlot, Gateway, MAX_PAGE_ROWS, acquire_lock, validate_limit};
+use crate::api::{
+    Aircraft, AircraftEvent, Alert, ApiError, EventPage, EventQuery, Telemetry, TelemetryQuery, Update,
+    read_unix_time_ms,
+};
+use crate::driver::Operation;
+use crate::operators::{Operator, Rights};
+use crate::{status, telemetry};
+
+impl AircraftSlot {
+    pub(super) fn summarize_aircraft(&self, number: u32, status: &AircraftStatus) -> Aircraft {
+        let unacknowledged_alert = acquire_lock(&self.unacknowledged_alert).clone();
+        Aircraft { unacknowledged_alert, ..status::summarize_aircraft(number, status) }
+    }
+}
+
+impl Gateway {
+    pub async fn search_events(&self, query: EventQuery) -> Result<EventPage, ApiError> {
+        let limit = validate_limit(query.limit.unwrap_or(MAX_PAGE_ROWS))?;
+        self.0.group.wait_until_current().await?;
+        self.read_journal(&self.0.search_permits, move |reader| reader.search_events(&query, limit)).await
+    }
+
+    /// Returns once the acknowledgement is durable.
+    pub async fn acknowledge_alert(
+        &self,
+        aircraft: u32,
+        time_unix_us: u64,
+        operator: Operator,
+    ) -> Result<(), ApiError> {
+        operator.require_rights(Rights::Command, "an acknowledgement")?;
+        self.admit_request(aircraft)?;
+        self.0.group.call_leader(Operation::Acknowledge { aircraft, time_unix_us, operator: operator.name }).await?;
+        self.0.group.wait_until_current().await
+    }
+
+    pub async fn read_telemetry(&self, aircraft: u32, query: TelemetryQuery) -> Result<Telemetry, ApiError> {
+        self.get_slot(aircraft)?;
+        let (times_ms, directory) = (query.resolve_times_ms(read_unix_time_ms())?, self.0.data_directory.clone());
+        let read_points = move |_: &_| Ok(telemetry::read_points(&directory, aircraft, times_ms));
+        let points = self.read_journal(&self.0.search_permits, read_points).await?;
+        let points = points.map_err(|error| ApiError::Unavailable(format!("cannot read the telemetry: {error:#}")))?;
+        Ok(Telemetry { points, retention_s: telemetry::RETENTION_S })
+    }
+
+    pub(crate) fn publish_event(&self, event: AircraftEvent) {
+        let _ = self.0.updates.send(Update::Event(Arc::new(event)));
+    }
+
+    pub(crate) fn publish_alert(&self, aircraft: u32, alert: Option<Alert>) {
+        let Ok(slot) = self.get_slot(aircraft) else { return };
+        let alert = alert.filter(|alert| alert.acknowledged_by.is_none());
+        let previous = std::mem::replace(&mut *acquire_lock(&slot.unacknowledged_alert), alert.clone());
+        if previous != alert {
+            let summary = slot.summarize_aircraft(aircraft, &acquire_lock(&slot.status));
+            let _ = self.0.updates.send(Update::Aircraft(Arc::new(summary)));
+        }
+    }
+}
