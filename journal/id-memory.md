@@ -47,4 +47,22 @@ host restarted on a kept, stale or empty disk. Releases were counted at external
 | 3 | 6,302 | 53 | 3,717; 3,717 | 0 | 0 |
 | 1 | 5,840 | 54 | 3,356; 3,356 | 0 | 15 setpoints, open when the lane began a new history |
 
-A lane could settle those if its device reported the last output that it accepted. That is not built.
+[setpoint-intents.md](setpoint-intents.md) settles those.
+
+## Found by the simulator's campaign, and by reading
+
+| Defect | Fix |
+|---|---|
+| The gateway compared the lanes' lock with the logs only until it numbered a command, even if no lane had reported. A later setpoint hid the gap from the next boot. | The comparison is part of the proof, and the controllers log a signed marker of the gap. |
+| A stale journal held an executed setpoint as `queued`, and both controllers had lost their disks since. | A log page carries its process's uptime. One controller must have run since the command was issued. |
+| A setpoint was refused on one controller's log, and the other's then showed its execution. | A refusal needs both. |
+| A command that only the journal had counted as a gap, and blocked typed IDs. | The journal closes gaps too. |
+| A controller acknowledged a refusal up to a second before its fsync. | That acknowledgement asks for an fsync and waits for it. Other writes are still deferred. |
+| A refusal was lost with the gateway's and both controllers' disks. | Its discrete actuator logs it too. |
+| An import of 6,000 IDs took 10 s on saturated cores, and the gateway took absent IDs for new after 5 s. | Its timeouts count from the last new entry. |
+
+The first version of the uptime rule had no exception for a restart of the whole aircraft. It would have left each queued setpoint `unknown` after an
+ordinary restart of a single machine.
+
+Not fixed: a setpoint that the journal, both controllers and the lanes' lock all lose leaves no trace, although the discrete actuators keep their disks. A copy
+on those would cost three fsyncs for each setpoint, on the disks that non-repeatable commands wait for.

@@ -26,3 +26,7 @@ is the gain of the intents alone.
 |---|---|---|---|
 | Before | 398 | 38 | 5.8 ms |
 | After | 2 | 34 | 8.3 ms |
+
+On real processes, with the load and the 54 faults of [id-memory.md](id-memory.md), 6 of 5,937 IDs stayed `unknown` before both changes, and 0 of 5,900 after.
+
+A lane that dies between its intent and its status leaves that one setpoint `unknown`. Only the surface knows whether it moved.

@@ -17,8 +17,9 @@ Locks are compared by frame alone. A record of an old history can't be chosen af
 Lanes need no disk for safety. A restarted lane is also recovered as soon as it sees a record that was chosen after its boot: the other two chose it, so it
 descends from every output. That keeps a lane that can hear only one peer from starting a history for no reason.
 
-A single lane continues its history if the lock that the computers return is the last frame that it recorded. The recorder's ring outlives the
-process and is written before the actuation. Without this, every crash of a single lane left the setpoints in flight `unknown`.
+A single lane continues its history if the lock that the computers return is the last frame that it applied. The recorder's ring outlives the
+process and is written before the actuation. Without this, every crash of a single lane left the setpoints in flight `unknown`. For a restart of
+its machine, see [setpoint-intents.md](setpoint-intents.md).
 
 ## Setpoints
 

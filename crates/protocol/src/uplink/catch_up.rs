@@ -8,7 +8,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use gerrow_record::{FRAME_NS, Process, RejectionCause, Sequence};
+use gerrow_record::{FRAME_NS, Process, ProcessSet, RejectionCause, Sequence};
 
 use super::{VALIDITY_FRAMES, iter_log_holders};
 use crate::command_log::LogCursor;
@@ -18,8 +18,11 @@ use crate::{EXECUTION_WINDOW_FRAMES, MILLISECOND_NS};
 
 const EXPIRY_WAIT_NS: i64 = (VALIDITY_FRAMES + EXECUTION_WINDOW_FRAMES) as i64 * FRAME_NS;
 const RETRY_NS: i64 = 100 * MILLISECOND_NS;
-/// How long a log that is not essential is awaited after the latest controller's, if its process is running.
+/// How long a log that is not essential is awaited after the latest controller's and the latest new entry, if its
+/// process is running.
 const SOURCE_TIMEOUT_NS: i64 = 1000 * MILLISECOND_NS;
+/// Outlasts a stall of the gateway, after which it takes every process for silent until the next heartbeat.
+const PROGRESS_TIMEOUT_NS: i64 = 3000 * MILLISECOND_NS;
 
 #[derive(Clone, Debug, Hash)]
 struct Source {
@@ -50,8 +53,10 @@ pub struct CatchUp {
     journaled: BTreeSet<Sequence>,
     /// Whether the setpoints of the lanes' lock have been compared with the journal and the logs.
     pub has_checked_lock: bool,
-    /// The earlier start of the controllers whose logs have been read.
-    controller_start_ns: Option<i64>,
+    /// When each process started whose log has been read.
+    source_starts_ns: Vec<(Process, i64)>,
+    /// When a log last brought a command that was not yet known.
+    progress_ns: Option<i64>,
 }
 
 impl CatchUp {
@@ -69,7 +74,8 @@ impl CatchUp {
             complete_through: Sequence(0),
             journaled: BTreeSet::new(),
             has_checked_lock: true,
-            controller_start_ns: None,
+            source_starts_ns: Vec::new(),
+            progress_ns: None,
         }
     }
 
@@ -148,9 +154,18 @@ impl CatchUp {
         }
     }
 
-    /// Returns whether a controller's log holds what it has received since `time_ns`, whatever happened to its disk.
+    /// Returns whether the controllers' logs reach back to `time_ns`. They may not if both have restarted since, perhaps on
+    /// stale disks. After a restart of the whole aircraft there is nothing but the disks to go by.
     pub fn has_log_since(&self, time_ns: i64) -> bool {
-        self.has_both_controller_logs() && self.controller_start_ns.is_some_and(|start_ns| start_ns <= time_ns)
+        let running = self.source_starts_ns.iter().filter(|&&(_, start_ns)| start_ns <= time_ns);
+        let running: ProcessSet = running.map(|&(process, _)| process).collect();
+        self.has_both_controller_logs()
+            && (self.unread_sources.is_empty() || self.has_source_timed_out)
+            && (running.is_empty() || running.has_any(ProcessSet::COMPUTERS))
+    }
+
+    pub fn is_progressing(&self, now_ns: i64) -> bool {
+        self.progress_ns.is_some_and(|progress_ns| now_ns < progress_ns + PROGRESS_TIMEOUT_NS)
     }
 
     /// `verify` tells whether an entry is authentic.
@@ -181,7 +196,12 @@ impl CatchUp {
             {
                 return true;
             }
-            verify(&entry).then(|| self.entries.insert(sequence, entry)).is_some()
+            let is_authentic = verify(&entry);
+            let is_unknown = sequence > self.complete_through && !self.journaled.contains(&sequence);
+            if is_authentic && self.entries.insert(sequence, entry).is_none() && is_unknown {
+                self.progress_ns = Some(now_ns);
+            }
+            is_authentic
         });
         self.gaps.retain(|sequence, _| !self.imported.contains(sequence) && !self.entries.contains_key(sequence));
         self.has_changed = true;
@@ -191,8 +211,7 @@ impl CatchUp {
             }
             if self.have_earlier_commands_expired() {
                 self.unread_sources.remove(index);
-                let start_ns = sender.is_computer().then_some(start_ns);
-                self.controller_start_ns = self.controller_start_ns.into_iter().chain(start_ns).min();
+                self.source_starts_ns.push((sender, start_ns));
             }
         }
     }
@@ -212,7 +231,11 @@ impl CatchUp {
         }
         let has_controller_log = Process::CONTROLLERS.into_iter().any(|controller| self.has_log_of(controller));
         let is_waiting = has_controller_log && !self.has_source_timed_out && !self.is_finished();
-        let mut timeout_ns = self.controller_read_ns.filter(|_| is_waiting).map(|read_ns| read_ns + SOURCE_TIMEOUT_NS);
+        let mut timeout_ns = self
+            .controller_read_ns
+            .max(self.progress_ns)
+            .filter(|_| is_waiting)
+            .map(|read_ns| read_ns + SOURCE_TIMEOUT_NS);
         let has_running_source = self.unread_sources.iter().any(|source| is_running(source.process));
         if timeout_ns.take_if(|timeout_ns| now_ns >= *timeout_ns || !has_running_source).is_some() {
             (self.has_source_timed_out, self.has_changed) = (true, true);

@@ -116,11 +116,6 @@ impl Uplink {
             let mut open = OpenCommand::new(record, journal.now_unix_ms, now_ns);
             (open.is_dirty, open.may_be_stale) = (false, !journal.is_complete);
             open.record.get_sequence().inspect(|&sequence| uplink.catch_up.mark_journaled(sequence));
-            if open.may_be_stale && open.record.signed.is_none() && open.get_actuator() == Process::SURFACES {
-                let age_ms =
-                    open.record.issued_at_ms.map(|issued_at_ms| journal.now_unix_ms.saturating_sub(issued_at_ms));
-                open.inherited_issue_ns = age_ms.map(|age_ms| now_ns - age_ms as i64 * MILLISECOND_NS);
-            }
             if open.record.first_bound_frame.is_some() && open.record.bound_frame.is_none() {
                 uplink.stalled_actuators.insert(open.get_actuator());
             }
@@ -166,6 +161,11 @@ impl Uplink {
     /// journal by the last poll. Once those writes are durable, the journal is complete.
     pub fn has_imported_logs(&self) -> bool {
         self.catch_up.has_reachable_logs()
+    }
+
+    /// Returns whether the logs are still bringing commands that the journal may lack.
+    pub fn is_importing_logs(&self) -> bool {
+        self.catch_up.is_progressing(self.time.get_now_ns())
     }
 
     /// Returns a sequence number above which a controller lacks the journal's records. The driver asks after each poll,

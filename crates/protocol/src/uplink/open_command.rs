@@ -39,8 +39,6 @@ pub struct OpenCommand {
     /// The processes that have its refusal on disk, and when the first controller said so.
     pub refusal_holders: ProcessSet,
     pub stored_ns: Option<i64>,
-    /// When it was issued, if it is a setpoint that a journal which may be stale holds as unsigned.
-    pub inherited_issue_ns: Option<i64>,
     /// `None` when a send is due at once.
     pub next_send_ns: Option<i64>,
     pub retry_ns: i64,
@@ -71,7 +69,6 @@ impl OpenCommand {
             overdue_reports: [false; 3],
             refusal_holders: ProcessSet::default(),
             stored_ns: None,
-            inherited_issue_ns: None,
             next_send_ns: None,
             retry_ns: MIN_BINDING_TIMEOUT_NS,
             bindings: Default::default(),

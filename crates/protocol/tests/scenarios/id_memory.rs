@@ -268,6 +268,22 @@ fn p2_long_log_is_copied_whole_without_a_missed_frame_and_read_again_only_from_i
 }
 
 #[test]
+fn p2_slow_import_is_awaited_while_it_brings_new_commands() {
+    let mut aircraft = Aircraft::start_flying();
+    aircraft
+        .drop_packets(|packet| packet.involves_process(FIRST_CONTROLLER) && packet.involves_process(SECOND_CONTROLLER));
+    log_refusals(&mut aircraft, CommandAction::ReleaseCargo, 1..=4000);
+    aircraft.rewrite_packets(|packet| {
+        packet.delay_ns += i64::from(packet.receiver == Process::GATEWAY) * 90 * MILLISECOND_NS
+    });
+    aircraft.restart_process(Process::GATEWAY, Disk::Empty);
+    aircraft.run_frames(260);
+    assert!(aircraft.call_gateway(|uplink, _| uplink.is_importing_logs()) && !aircraft.get_status().accepts_commands);
+    aircraft.wait_until(500, |aircraft| !aircraft.call_gateway(|uplink, _| uplink.is_importing_logs()));
+    assert_eq!(aircraft.history.journal.len(), 4000);
+}
+
+#[test]
 fn p2_compaction_drops_only_old_setpoints_and_keeps_what_it_cannot_decode() {
     let undecodable = vec![99, 1, 2, 3];
     let mut aircraft = Aircraft::new_stopped();
