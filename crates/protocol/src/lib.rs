@@ -14,6 +14,8 @@ mod command_record;
 pub mod config;
 mod context;
 mod controller;
+#[cfg(test)]
+mod fixtures;
 pub mod frame_sets;
 mod intent_log;
 mod journal_acks;
@@ -27,6 +29,8 @@ mod onboard;
 mod role;
 mod rounds;
 mod sensor;
+#[cfg(test)]
+mod tests;
 pub mod uplink;
 pub mod v1;
 pub mod wire;

@@ -6,3 +6,6 @@ mod discrete;
 mod ledger;
 
 pub use discrete::DiscreteActuator;
+
+#[cfg(test)]
+mod tests;

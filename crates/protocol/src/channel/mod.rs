@@ -359,3 +359,6 @@ impl Machine for Channel {
         RoleReport::Channel { recent_votes: self.recent_votes.get_mask(frame), law_failed: self.law_failed }
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -342,3 +342,6 @@ impl FrameClock {
         is_jump.then_some(ClockOutput::Jump)
     }
 }
+
+#[cfg(test)]
+mod tests;

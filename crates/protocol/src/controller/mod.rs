@@ -167,3 +167,6 @@ impl Machine for Controller {
         RoleReport::Controller { excluded_channels }
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -450,3 +450,6 @@ impl Machine for Lane {
         }))
     }
 }
+
+#[cfg(test)]
+mod tests;

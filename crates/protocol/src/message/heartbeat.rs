@@ -4,7 +4,8 @@ use gerrow_law::Values;
 use gerrow_record::{Frame, Process, Role};
 use serde::{Deserialize, Serialize};
 
-use super::{FrameRecord, ObservationPage};
+use super::frame::FrameRecord;
+use super::observation::ObservationPage;
 use crate::config::BootId;
 
 /// Returns the frames between two heartbeats of `process`. The gateway's decision to refuse commands rests on the

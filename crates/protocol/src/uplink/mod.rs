@@ -371,3 +371,6 @@ impl Node for Uplink {
 
     fn shut_down(&mut self, _now_ns: i64, _outbox: &mut Outbox) {}
 }
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,76 @@
+//! P2 and P3: which command is eligible.
+
+use gerrow_record::CommandAction::{ReleaseCargo, SetAltitude};
+use gerrow_record::Sequence;
+
+use super::*;
+use crate::message::{Command, LogEntry, MAX_IN_FLIGHT_COMMANDS, Outcome};
+
+/// Returns an entry for the successor of the command `sequence - 1`.
+fn create_successor(sequence: u64, outcome: Option<Outcome>) -> LogEntry {
+    create_entry(
+        Command { predecessor: Some(Sequence(sequence - 1)), ..create_command(sequence, ReleaseCargo) },
+        outcome,
+    )
+}
+
+/// Returns the sequence number that is eligible in [`FRAME`] after `sender` has sent `entries`.
+fn find_eligible(sender: Process, entries: impl IntoIterator<Item = LogEntry>) -> Option<u64> {
+    let (mut channel, mut process) = start_channel();
+    entries.into_iter().for_each(|entry| channel.commands.handle_entry(sender, entry, &mut process.create_context()));
+    channel.commands.find_eligible(FRAME).map(|command| command.body.sequence.0)
+}
+
+#[test]
+fn command_is_eligible_only_after_its_predecessor_s_execution() {
+    for (outcome, expected) in
+        [(create_execution(FRAME), Some(2)), (create_execution(FRAME + 1), None), (Outcome::Closed, None)]
+    {
+        assert_eq!(find_eligible(PEER, [create_successor(1, Some(outcome)), create_successor(2, None)]), expected);
+    }
+}
+
+#[test]
+fn command_is_not_eligible_after_a_later_one_s_execution() {
+    let entries =
+        [create_entry(create_command(1, ReleaseCargo), None), create_successor(3, Some(create_execution(FRAME)))];
+    assert_eq!(find_eligible(PEER, entries.clone()), None);
+    assert_eq!(find_eligible(PEER, entries.into_iter().rev()), None);
+}
+
+#[test]
+fn command_that_is_expired_forged_or_out_of_range_is_not_eligible() {
+    let create = |expiry| create_entry(Command { expiry, ..create_command(1, SetAltitude) }, None);
+    assert_eq!(find_eligible(PEER, [create(FRAME)]), Some(1));
+    let mut entry = create(FRAME - 1);
+    assert_eq!(find_eligible(PEER, [entry.clone()]), None);
+    entry.command.body.expiry = FRAME;
+    assert_eq!(find_eligible(PEER, [entry.clone()]), None);
+    entry.command.body.order.value = Some(f32::MAX);
+    assert_eq!(find_eligible(Process::GATEWAY, [entry]), None);
+}
+
+#[test]
+fn queue_evicts_its_oldest_entry_past_the_limit() {
+    let max_count = 8 * MAX_IN_FLIGHT_COMMANDS as u64;
+    for (entry_count, expected) in [(max_count, Some(1)), (max_count + 1, None)] {
+        let successors = (2..=entry_count).map(|sequence| create_successor(sequence, None));
+        let entries = [create_entry(create_command(1, ReleaseCargo), None)].into_iter().chain(successors);
+        assert_eq!(find_eligible(Process::GATEWAY, entries), expected);
+    }
+}
+
+#[test]
+fn record_carries_a_setpoint_only_if_it_is_newer_than_the_parent_s_and_names_its_history() {
+    for (sequence, history, expected) in
+        [(6, HISTORY, true), (5, HISTORY, false), (4, HISTORY, false), (6, FRAME, false)]
+    {
+        let ((mut channel, mut process), mut computed) = (start_channel(), compute_record(None, FRAME - 1));
+        computed.record.setpoint_sequences[2] = Sequence(5);
+        let parent = Parent { digest: computed.digest, history, needs_reset: false };
+        channel.parents.states.insert_computed(computed);
+        let entry = create_entry(create_command(sequence, SetAltitude), None);
+        process.deliver_message(&mut channel, PEER, Message::Entry(entry));
+        assert_eq!(channel.find_setpoint(parent).is_some(), expected, "sequence {sequence}, history {history}");
+    }
+}

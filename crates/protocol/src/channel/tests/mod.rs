@@ -1,0 +1,25 @@
+//! What a channel may bind, and what it takes from a sensor or a peer.
+
+mod commands;
+mod inputs;
+
+use gerrow_law::create_reference_law;
+
+use super::*;
+use crate::fixtures::*;
+
+const PEER: Process = Process::CHANNELS[1];
+
+fn start_channel() -> (Channel, TestProcess) {
+    (Channel::new(0, create_reference_law()), TestProcess::new(Process::CHANNELS[0]))
+}
+
+/// Runs the law on one sample.
+fn compute_record(parent: Option<&Computed>, frame: Frame) -> Computed {
+    let law = create_reference_law();
+    let values = law.get_description().sensor_fields.iter().map(|field| field.min.midpoint(field.max)).collect();
+    let inputs = FrameInputs { samples: [Some(values), None, None], ..FrameInputs::default() };
+    let genesis = states::Base { digest: Digest::GENESIS, record: None, state: None };
+    let base = parent.map_or(genesis, states::Base::continue_from);
+    base.compute_record(&*law, (frame, HISTORY), inputs, Vec::new()).unwrap()
+}

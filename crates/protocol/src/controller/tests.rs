@@ -1,0 +1,130 @@
+//! What a controller delivers, logs and takes as evidence against a channel.
+
+use gerrow_record::CommandAction::ReleaseCargo;
+use gerrow_record::{Digest, Sequence};
+
+use super::*;
+use crate::fixtures::*;
+use crate::message::{
+    Binding, Command, FrameRecord, LogEntry, LogPage, LogRequest, MAX_VOTES_PER_FRAME, Outcome, Proof, Vote,
+};
+
+const PEER: Process = Process::CONTROLLERS[1];
+
+/// Returns the active controller.
+fn start_controller() -> (Controller, TestProcess) {
+    let mut controller = Controller::new(0, &create_config(Process::CONTROLLERS[0]));
+    let mut process = TestProcess::new(Process::CONTROLLERS[0]);
+    process.deliver_message(&mut controller, Process::SURFACES, Message::Status(create_status(FRAME, None)));
+    (controller, process)
+}
+
+fn create_vote(record: FrameRecord) -> Vote {
+    Vote { record, proof: Proof::default(), repair_round: 0 }
+}
+
+fn create_result(output: f32) -> FrameRecord {
+    FrameRecord { output: [output].into_iter().collect(), ..create_record(FRAME, Digest::GENESIS) }
+}
+
+fn read_log(controller: &mut Controller, process: &mut TestProcess) -> Vec<LogEntry> {
+    process.deliver_message(controller, Process::GATEWAY, Message::LogRequest(LogRequest::default()));
+    let Some(Message::LogPage(page)) = process.take_messages(Process::GATEWAY).pop() else { panic!("expected a page") };
+    page.entries.to_vec()
+}
+
+#[test]
+fn p4_vote_counts_neither_from_a_clock_that_is_ahead_nor_from_before_a_jump() {
+    for (sender_lead_ns, correction_ns, is_delivered) in [(0, 0, true), (FRAME_NS, 0, false), (0, FRAME_NS / 2, false)]
+    {
+        let (mut controller, mut process) = start_controller();
+        let (mut context, vote) = (process.create_context(), Message::Vote(create_vote(create_result(0.0))));
+        context.sender_lead_ns = sender_lead_ns;
+        controller.handle_message(Process::CHANNELS[0], vote.clone(), &mut context);
+        correct_clock(&mut process.endpoint.clock, correction_ns);
+        process.deliver_message(&mut controller, Process::CHANNELS[1], vote);
+        let deliveries = process.take_messages(Process::SURFACES);
+        assert_eq!(!deliveries.is_empty(), is_delivered, "lead {sender_lead_ns} ns, correction {correction_ns} ns");
+    }
+}
+
+#[test]
+fn one_channel_can_neither_grow_a_tally_without_bound_nor_start_a_repair() {
+    let mut tally = Tally::default();
+    (0..50).for_each(|index| tally.add_vote(0, Vote { repair_round: 9, ..create_vote(create_result(index as f32)) }));
+    assert_eq!((tally.candidates.len(), tally.get_repair_round()), (MAX_VOTES_PER_FRAME, 0));
+    tally.add_vote(1, Vote { repair_round: 2, ..create_vote(create_result(-1.0)) });
+    assert_eq!((tally.candidates.len(), tally.get_repair_round()), (MAX_VOTES_PER_FRAME + 1, 2));
+}
+
+#[test]
+fn f1_channel_is_excluded_only_if_both_others_agree_on_another_result_of_its_inputs() {
+    let other_inputs = FrameRecord { history: FRAME, ..create_result(1.0) };
+    for (records, is_excluded) in [
+        ([1.0, 0.0, 0.0].map(create_result), true),
+        ([1.0, 0.0, 2.0].map(create_result), false),
+        ([other_inputs, create_result(0.0), create_result(0.0)], false),
+    ] {
+        for suspect in 0..3 {
+            let (mut tally, mut exclusions) = (Tally::default(), Exclusions::default());
+            (0..3).for_each(|index| tally.add_vote((suspect + index) % 3, create_vote(records[index].clone())));
+            exclusions.judge_frame(&tally, &mut Default::default());
+            let excluded: Vec<_> = (0..3).filter(|&channel| exclusions.is_excluded(channel)).collect();
+            assert_eq!(excluded, is_excluded.then_some(suspect).as_slice());
+        }
+    }
+}
+
+#[test]
+fn p2_command_is_logged_and_delivered_only_if_two_channels_bind_it_to_one_plausible_frame() {
+    for (bindings, expected) in [
+        ([(0, FRAME + 1, 1), (1, FRAME + 1, 1)], 1),
+        ([(0, FRAME + 2, 1), (1, FRAME + 2, 1)], 0),
+        ([(0, FRAME, 1), (0, FRAME, 1)], 0),
+        ([(0, FRAME, 1), (1, FRAME - 1, 1)], 0),
+        ([(0, FRAME, 1), (1, FRAME, 2)], 0),
+    ] {
+        let (mut controller, mut process) = start_controller();
+        for (index, frame, sequence) in bindings {
+            let channel = Process::CHANNELS[index];
+            let binding = Binding::new(get_keys(channel), frame, sign_command(create_command(sequence, ReleaseCargo)));
+            process.deliver_message(&mut controller, channel, Message::Binding(binding));
+        }
+        let counts = [read_log(&mut controller, &mut process).len(), process.take_messages(Process::CARGO).len()];
+        assert_eq!(counts, [expected; 2], "{bindings:?}");
+    }
+}
+
+#[test]
+fn p3_command_is_not_delivered_after_its_window_or_its_expiry() {
+    for (frame, expiry, expected) in
+        [(FRAME - 5, FRAME, true), (FRAME - 6, FRAME, false), (FRAME - 1, FRAME - 1, false)]
+    {
+        let (mut controller, mut process) = start_controller();
+        let command = sign_command(Command { expiry, ..create_command(1, ReleaseCargo) });
+        for channel in Process::CHANNELS {
+            let binding = Binding::new(get_keys(channel), frame, command.clone());
+            process.deliver_message(&mut controller, channel, Message::Binding(binding));
+        }
+        let is_delivered = matches!(process.take_messages(Process::CARGO)[..], [Message::CommandDelivery(_)]);
+        assert_eq!(is_delivered, expected, "frame {frame}, expiry {expiry}");
+    }
+}
+
+#[test]
+fn p2_peer_can_neither_forge_a_log_entry_nor_remove_its_receipt() {
+    let entry = create_entry(create_command(1, ReleaseCargo), Some(Outcome::Closed));
+    let mut forged = entry.clone();
+    forged.command.body.sequence = Sequence(2);
+    let create_page = |entry| {
+        let (nonce, entries) = (u64::from_le_bytes(BOOT.0), Box::new([entry].into_iter().collect()));
+        Message::LogPage(LogPage { nonce, entries, ..LogPage::default() })
+    };
+    for create_message in [Message::Entry, create_page] {
+        let (mut controller, mut process) = start_controller();
+        for sent in [entry.clone(), LogEntry { receipt: None, ..entry.clone() }, forged.clone()] {
+            process.deliver_message(&mut controller, PEER, create_message(sent));
+        }
+        assert_eq!(read_log(&mut controller, &mut process), std::slice::from_ref(&entry));
+    }
+}

@@ -1,0 +1,181 @@
+//! A gateway whose aircraft the test plays.
+
+mod catch_up;
+mod monitor;
+mod outcomes;
+mod queue;
+mod setpoints;
+
+use gerrow_record::CommandAction::{CutFuelValve, ReleaseCargo, SetAltitude};
+use gerrow_record::{CommandAction, CommandState, Digest, FRAME_NS, Frame};
+
+use super::*;
+use crate::fixtures::*;
+use crate::message::{Command, LogPage, LogRequest, Outcome, RoleReport, SurfacesReport};
+use crate::node::Action;
+
+const CARGO_LOGS: [Process; 3] = [Process::CONTROLLERS[0], Process::CONTROLLERS[1], Process::CARGO];
+
+/// Its local time, its Unix time and frame time are equal.
+struct TestGateway {
+    uplink: Uplink,
+    outbox: Outbox,
+    now_ns: i64,
+    journal: BTreeMap<String, CommandRecord>,
+    /// What each running process sends in every frame.
+    heartbeats: BTreeMap<Process, Heartbeat>,
+    /// The log of each process that replies to a request for it.
+    logs: BTreeMap<Process, Vec<LogEntry>>,
+    /// When a process started, if before `FRAME - 1`.
+    starts_ns: BTreeMap<Process, i64>,
+    /// The messages to which the aircraft has not replied.
+    sent: Vec<(Process, Message)>,
+}
+
+fn create_heartbeat(process: Process) -> Heartbeat {
+    let surfaces = SurfacesReport {
+        frame: FRAME,
+        history: Some(HISTORY),
+        applied: Some(create_record(FRAME, Digest::GENESIS)),
+        has_flown: true,
+        safe_state: false,
+        active_controller: 0,
+        recent_applied: 0,
+        missed_count: 0,
+    };
+    Heartbeat {
+        boot: BOOT,
+        counter: 0,
+        nonce: 0,
+        pid: 0,
+        is_record_failing: false,
+        synchronized: true,
+        report: process.get_lane().map_or(RoleReport::DiscreteActuator, |_| RoleReport::Surfaces(Box::new(surfaces))),
+        observations: Default::default(),
+    }
+}
+
+impl TestGateway {
+    /// Returns a gateway in [`FRAME`] that knows the boot of every process.
+    fn new(journal: JournalSummary) -> Self {
+        let now_ns = (FRAME - 2).get_start_ns();
+        let records = journal.open.iter().map(|record| (record.order.id.to_string(), record.clone())).collect();
+        let journal = JournalSummary { now_unix_ms: (now_ns / MILLISECOND_NS) as u64, ..journal };
+        let mut gateway = Self {
+            uplink: Uplink::new(create_config(Process::GATEWAY), journal, now_ns),
+            outbox: Outbox::default(),
+            now_ns,
+            journal: records,
+            heartbeats: Process::iter_onboard()
+                .chain(Process::LANES)
+                .map(|process| (process, create_heartbeat(process)))
+                .collect(),
+            logs: BTreeMap::new(),
+            starts_ns: BTreeMap::new(),
+            sent: Vec::new(),
+        };
+        gateway.run_frames(2);
+        gateway
+    }
+
+    fn with_complete_journal() -> Self {
+        Self::new(JournalSummary { is_complete: true, ..JournalSummary::default() })
+    }
+
+    fn get_unix_ms(&self) -> u64 {
+        (self.now_ns / MILLISECOND_NS) as u64
+    }
+
+    fn get_signed(&self, id: &str) -> Option<Command> {
+        self.journal[id].signed.clone().map(|command| command.body).filter(|body| !body.is_tombstone())
+    }
+
+    fn get_heartbeat(&mut self, process: Process) -> &mut Heartbeat {
+        self.heartbeats.get_mut(&process).unwrap()
+    }
+
+    fn update_lanes(&mut self, update_report: impl Fn(usize, &mut SurfacesReport)) {
+        for (index, lane) in Process::LANES.into_iter().enumerate() {
+            let RoleReport::Surfaces(report) = &mut self.get_heartbeat(lane).report else { unreachable!() };
+            update_report(index, report);
+        }
+    }
+
+    fn add_empty_logs(&mut self, processes: impl IntoIterator<Item = Process>) {
+        processes.into_iter().for_each(|process| _ = self.logs.entry(process).or_default());
+    }
+
+    fn create_submission(&self, id: &str, action: CommandAction) -> Submission {
+        Submission::new(create_spec(id, action), DEFAULT_TTL_MS, self.get_unix_ms())
+    }
+
+    fn submit_action(&mut self, id: &str, action: CommandAction) {
+        self.submit_command(self.create_submission(id, action));
+    }
+
+    fn submit_command(&mut self, submission: Submission) {
+        self.uplink.submit_command(self.now_ns, submission).unwrap();
+        self.poll_uplink();
+    }
+
+    fn receive_message(&mut self, sender: Process, message: &Message) {
+        let datagram = encode_datagram(sender, Process::GATEWAY, self.now_ns, message);
+        self.uplink.handle_datagram(self.now_ns, &datagram, &mut self.outbox);
+    }
+
+    fn poll_uplink(&mut self) {
+        _ = self.uplink.poll(self.now_ns, &mut self.outbox);
+        let mut outbox = std::mem::take(&mut self.outbox);
+        for process in get_keys(Process::GATEWAY).get_topology().iter_onboard() {
+            for message in take_messages(&mut outbox, process) {
+                match (message, self.heartbeats.get_mut(&process), self.logs.get(&process)) {
+                    (Message::Challenge { nonce }, Some(heartbeat), _) => heartbeat.nonce = nonce,
+                    (Message::LogRequest(LogRequest { nonce, above, .. }), _, Some(log)) => {
+                        let entries = log.iter().filter(|entry| Some(entry.get_sequence()) > above).cloned().collect();
+                        let uptime_ns =
+                            self.now_ns - self.starts_ns.get(&process).unwrap_or(&(FRAME - 1).get_start_ns());
+                        let page = LogPage {
+                            nonce,
+                            uptime_ns,
+                            entries: Box::new(entries),
+                            is_last: true,
+                            ..LogPage::default()
+                        };
+                        self.receive_message(process, &Message::LogPage(page));
+                    }
+                    (message, ..) => self.sent.push((process, message)),
+                }
+            }
+        }
+        for action in outbox.actions {
+            if let Action::Journal(record) = action
+                && self.journal.get(record.order.id.as_str()).is_none_or(|stored| record.supersedes(stored))
+            {
+                self.journal.insert(record.order.id.to_string(), *record);
+            }
+        }
+    }
+
+    fn run_frames(&mut self, frame_count: u64) {
+        for _ in 0..frame_count {
+            self.now_ns += FRAME_NS;
+            self.heartbeats.values_mut().for_each(|heartbeat| heartbeat.counter += 1);
+            for (process, heartbeat) in self.heartbeats.clone() {
+                self.receive_message(process, &Message::Heartbeat(heartbeat));
+            }
+            self.poll_uplink();
+        }
+    }
+
+    /// Returns the number of frames after which `condition` first holds, or `None` if that is over 600.
+    fn wait_until(&mut self, condition: impl Fn(&Self) -> bool) -> Option<u64> {
+        (0..=600).find(|&frame_count| {
+            self.run_frames(frame_count.min(1));
+            condition(self)
+        })
+    }
+
+    fn wait_for_rejection(&mut self, id: &str) -> Option<(u64, RejectionCause)> {
+        self.wait_until(|gateway| gateway.journal[id].rejection_cause.is_some()).zip(self.journal[id].rejection_cause)
+    }
+}

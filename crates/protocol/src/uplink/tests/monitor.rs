@@ -1,0 +1,95 @@
+//! P5: what the gateway concludes from heartbeats.
+
+use super::*;
+
+fn get_status(gateway: &TestGateway) -> AircraftStatus {
+    gateway.uplink.get_status(gateway.now_ns)
+}
+
+#[test]
+fn repeated_heartbeat_does_not_keep_a_process_healthy() {
+    let (mut gateway, channel) = (TestGateway::with_complete_journal(), Process::CHANNELS[0]);
+    let heartbeat = Message::Heartbeat(gateway.heartbeats.remove(&channel).unwrap());
+    for (frame_count, expected) in [(34, Health::Healthy), (1, Health::Silent)] {
+        gateway.run_frames(frame_count);
+        gateway.receive_message(channel, &heartbeat);
+        assert_eq!(get_status(&gateway).processes[0].health, expected);
+    }
+    assert_eq!(get_status(&gateway).processes[0].age_ns, Some(35 * FRAME_NS));
+}
+
+#[test]
+fn heartbeat_of_another_boot_proves_no_boot_without_a_new_nonce() {
+    let mut gateway = TestGateway::with_complete_journal();
+    let delayed = Heartbeat { boot: BootId([1; 8]), ..gateway.heartbeats[&Process::CARGO].clone() };
+    for _ in 0..2 {
+        gateway.receive_message(Process::CARGO, &Message::Heartbeat(delayed.clone()));
+        assert_eq!(gateway.uplink.monitor.get_boot(Process::CARGO, gateway.now_ns), None);
+    }
+    gateway.run_frames(2);
+    assert_eq!(gateway.uplink.monitor.get_boot(Process::CARGO, gateway.now_ns), Some(BOOT));
+}
+
+#[test]
+fn history_is_known_only_from_a_majority_of_the_lanes() {
+    for (lane_count, expected) in [(1, None), (2, Some(BOOT))] {
+        let mut gateway = TestGateway::with_complete_journal();
+        gateway.update_lanes(|index, report| report.history = report.history.filter(|_| index < lane_count));
+        gateway.run_frames(1);
+        assert_eq!(gateway.uplink.monitor.get_boot(Process::SURFACES, gateway.now_ns), expected);
+    }
+}
+
+#[test]
+fn safe_state_is_reported_unless_a_lane_has_flown_in_the_last_500_ms() {
+    let mut gateway = TestGateway::with_complete_journal();
+    gateway.update_lanes(|index, report| report.safe_state = index > 0);
+    gateway.heartbeats.retain(|&process, _| process != Process::SURFACES && !Process::CHANNELS.contains(&process));
+    for (frame_count, expected) in [(24, (AircraftMode::Flying, true)), (1, (AircraftMode::SafeState, false))] {
+        gateway.run_frames(frame_count);
+        let status = get_status(&gateway);
+        assert_eq!((status.mode, status.accepts_commands), expected);
+    }
+    gateway.heartbeats.clear();
+    assert_eq!(gateway.wait_until(|gateway| get_status(gateway).mode == AircraftMode::Unreachable), Some(70));
+}
+
+#[test]
+fn aircraft_is_starting_until_it_has_flown_and_its_logs_are_read() {
+    for (is_complete, has_flown) in [(false, true), (true, false)] {
+        let mut gateway = TestGateway::new(JournalSummary { is_complete, ..JournalSummary::default() });
+        gateway.update_lanes(|_, report| (report.has_flown, report.safe_state) = (has_flown, !has_flown));
+        gateway.run_frames(600);
+        assert_eq!(get_status(&gateway).mode, AircraftMode::Starting);
+    }
+}
+
+#[test]
+fn aircraft_is_unreachable_after_5_s_without_a_first_heartbeat_or_10_s_without_a_lane_s() {
+    let start_ns = FRAME.get_start_ns();
+    let uplink = Uplink::new(create_config(Process::GATEWAY), JournalSummary::default(), start_ns);
+    for (offset_ns, expected) in [(-1, AircraftMode::Starting), (1, AircraftMode::Unreachable)] {
+        assert_eq!(uplink.get_status(start_ns + 5000 * MILLISECOND_NS + offset_ns).mode, expected);
+        assert_eq!(uplink.monitor.get_status(true, start_ns + 10_000 * MILLISECOND_NS + offset_ns).mode, expected);
+    }
+}
+
+#[test]
+fn status_names_the_faulty_processes_by_the_active_controller_s_report() {
+    let mut gateway = TestGateway::with_complete_journal();
+    let mut applied = create_record(FRAME, Digest::GENESIS);
+    applied.sensor_flags.invalid = 0b010;
+    gateway.update_lanes(|_, report| (report.active_controller, report.applied) = (1, Some(applied.clone())));
+    gateway.get_heartbeat(Process::CHANNELS[0]).report = RoleReport::Channel { recent_votes: 0, law_failed: true };
+    gateway.get_heartbeat(Process::CONTROLLERS[0]).report = RoleReport::Controller { excluded_channels: 0b010 };
+    gateway.get_heartbeat(Process::CONTROLLERS[1]).report = RoleReport::Controller { excluded_channels: 0b100 };
+    gateway.get_heartbeat(Process::CARGO).synchronized = false;
+    gateway.run_frames(1);
+    let list_processes = |predicate: fn(&ProcessStatus) -> bool| -> Vec<_> {
+        get_status(&gateway).processes.into_iter().filter(predicate).map(|status| status.process).collect()
+    };
+    let expected = [Process::CHANNELS[0], Process::CHANNELS[2], Process::SENSORS[1]];
+    assert_eq!(list_processes(|status| status.health == Health::Faulty), expected);
+    assert_eq!(list_processes(|status| status.health == Health::Starting), [Process::CARGO]);
+    assert_eq!(list_processes(|status| status.active), [Process::CONTROLLERS[1]]);
+}

@@ -1,0 +1,118 @@
+//! P3: when the gateway signs, renews and rejects a command.
+
+use super::*;
+use crate::message::MAX_IN_FLIGHT_COMMANDS;
+
+#[test]
+fn command_without_a_path_is_rejected_unsigned_with_the_cause() {
+    for (stopped, expected) in [
+        (Process::CHANNELS[1..].to_vec(), (50, RejectionCause::ChannelsDown)),
+        (vec![Process::CARGO], (50, RejectionCause::ActuatorDown)),
+        (Process::iter_onboard().chain(Process::LANES).collect(), (500, RejectionCause::AircraftUnreachable)),
+    ] {
+        let mut gateway = TestGateway::with_complete_journal();
+        gateway.heartbeats.retain(|process, _| !stopped.contains(process));
+        gateway.run_frames(140);
+        gateway.submit_action("cargo", ReleaseCargo);
+        assert_eq!((gateway.wait_for_rejection("cargo"), gateway.get_signed("cargo")), (Some(expected), None));
+    }
+}
+
+#[test]
+fn no_version_is_valid_past_the_validity_period_or_the_time_to_live() {
+    let mut gateway = TestGateway::with_complete_journal();
+    let issued_at_ms = Some(gateway.get_unix_ms() - 6000);
+    gateway.submit_command(Submission { issued_at_ms, ..gateway.create_submission("cargo", ReleaseCargo) });
+    assert_eq!(gateway.get_signed("cargo").unwrap().expiry, FRAME + VALIDITY_FRAMES);
+    assert_eq!(gateway.wait_for_rejection("cargo"), Some((200, RejectionCause::Expired)));
+    assert_eq!(gateway.get_signed("cargo").unwrap().expiry, FRAME + 199);
+}
+
+#[test]
+fn sequence_numbers_start_above_those_of_the_current_frame_and_well_above_the_journal_s() {
+    for (last_sequence, expected) in [(0, 1024 * FRAME.0), (1 << 40, (1 << 40) + 1024)] {
+        let last_sequence = Sequence(last_sequence);
+        let mut gateway = TestGateway::new(JournalSummary { is_complete: true, last_sequence, ..Default::default() });
+        for (id, expected) in [("first", expected), ("second", expected + 1)] {
+            gateway.submit_action(id, ReleaseCargo);
+            let record = &gateway.journal[id];
+            assert_eq!([record.get_sequence().unwrap(), record.complete_through], [Sequence(expected); 2]);
+        }
+    }
+}
+
+#[test]
+fn command_is_not_signed_before_an_earlier_one_is_signed_or_rejected() {
+    let mut gateway = TestGateway::with_complete_journal();
+    gateway.get_heartbeat(Process::CARGO).synchronized = false;
+    gateway.run_frames(1);
+    gateway.submit_action("cargo", ReleaseCargo);
+    gateway.submit_action("fuel", CutFuelValve);
+    assert_eq!(gateway.wait_until(|gateway| gateway.get_signed("fuel").is_some()), Some(50));
+    assert_eq!(gateway.journal["cargo"].rejection_cause, Some(RejectionCause::ActuatorDown));
+}
+
+#[test]
+fn open_commands_and_signed_commands_are_limited() {
+    let mut gateway = TestGateway::with_complete_journal();
+    (0..MAX_OPEN_COMMANDS).for_each(|index| gateway.submit_action(&index.to_string(), ReleaseCargo));
+    assert_eq!(gateway.journal.values().filter(|record| record.signed.is_some()).count(), MAX_IN_FLIGHT_COMMANDS);
+    let submission = gateway.create_submission("excess", ReleaseCargo);
+    assert_eq!(gateway.uplink.submit_command(gateway.now_ns, submission), Err(QueueFull));
+}
+
+#[test]
+fn cancelled_command_is_not_sent_again_and_is_settled_two_frames_after_its_expiry() {
+    let mut gateway = TestGateway::with_complete_journal();
+    gateway.submit_action("cargo", ReleaseCargo);
+    gateway.submit_action("fuel", CutFuelValve);
+    let cancelled = gateway.get_signed("cargo").unwrap();
+    assert!(gateway.uplink.cancel_command(&cancelled.order.id));
+    gateway.sent.clear();
+    let is_settling = |(_, message): &(Process, Message)| {
+        let Message::Uplink { command, settled_below } = message else { return false };
+        assert_ne!(command.body.sequence, cancelled.sequence);
+        *settled_below > cancelled.sequence
+    };
+    assert_eq!(gateway.wait_until(|gateway| gateway.sent.iter().any(is_settling)), Some(VALIDITY_FRAMES + 2));
+}
+
+#[test]
+fn command_is_overtaken_only_on_two_channels_reports_and_by_another_actuator_s_command() {
+    let (overtaken, expired) = ((VALIDITY_FRAMES + 2, RejectionCause::Overtaken), (500, RejectionCause::Expired));
+    for (channels, sequence_error, action, expected) in [
+        ([0, 1], 0, CutFuelValve, overtaken),
+        ([0, 0], 0, CutFuelValve, expired),
+        ([0, 1], 9, CutFuelValve, expired),
+        ([0, 1], 0, ReleaseCargo, expired),
+    ] {
+        let mut gateway = TestGateway::with_complete_journal();
+        gateway.submit_action("first", ReleaseCargo);
+        gateway.submit_action("second", action);
+        let report =
+            Message::ReceiptOverdue(Sequence(gateway.get_signed("first").unwrap().sequence.0 + sequence_error));
+        channels.into_iter().for_each(|index| gateway.receive_message(Process::CHANNELS[index], &report));
+        assert_eq!(gateway.wait_for_rejection("first"), Some(expected), "{channels:?}, {sequence_error}, {action}");
+    }
+}
+
+#[test]
+fn signed_command_is_rejected_once_another_boot_of_its_actuator_has_replied_to_a_challenge() {
+    let mut gateway = TestGateway::with_complete_journal();
+    gateway.submit_action("cargo", ReleaseCargo);
+    gateway.get_heartbeat(Process::CARGO).boot = BootId([1; 8]);
+    assert_eq!(gateway.wait_for_rejection("cargo"), Some((2, RejectionCause::ActuatorRestarted)));
+}
+
+#[test]
+fn renewal_names_the_latest_earlier_command_that_can_still_execute() {
+    let mut gateway = TestGateway::with_complete_journal();
+    let [first, second, third] = ["first", "second", "third"].map(|id| {
+        gateway.submit_action(id, ReleaseCargo);
+        gateway.get_signed(id).unwrap()
+    });
+    assert_eq!(third.predecessor, Some(second.sequence));
+    gateway.receive_message(Process::CARGO, &Message::Entry(create_entry(second, Some(Outcome::Closed))));
+    gateway.run_frames(VALIDITY_FRAMES);
+    assert_eq!(gateway.get_signed("third").unwrap().predecessor, Some(first.sequence));
+}
