@@ -45,7 +45,7 @@ class Mutation:
     bug: str
     edits: list[list[str]]
     model: str | None = None
-    simulator: bool = True
+    scenario: str | None = None
 
 
 def load_mutations() -> list[Mutation]:
@@ -115,20 +115,21 @@ def run_binary(tree: Path, mutation_name: str, binary_name: str, *arguments: str
 
 
 @functools.cache
-def find_failing_seed(tree: Path, mutation_name: str, seeds: range) -> tuple[int, str] | None:
+def find_failing_seed(tree: Path, mutation_name: str, scenario: str | None, seeds: range) -> tuple[int, str] | None:
     """Returns the lowest failing seed among `seeds`, with its first violation."""
     with tempfile.TemporaryDirectory(dir=tree) as output_directory:
         arguments = ["--seeds", f"{seeds.start}..{seeds.stop}", "--output-directory", output_directory]
+        arguments += [str(tree / f"mutations/scenarios/{scenario}.toml")] if scenario else []
         run_binary(tree, mutation_name, "gerrow", "sim", "--stop-at-failure", *arguments)
         failures = json.loads(Path(output_directory, "failures.json").read_text())
     return (failures[0]["seed"], f"{failures[0]['promise']}: {failures[0]['detail']}") if failures else None
 
 
-def catch_in_simulator(tree: Path, mutation_name: str, seed_count: int) -> str | None:
+def catch_in_simulator(tree: Path, mutation: Mutation, seed_count: int) -> str | None:
     seeds = range(seed_count)
-    while seeds and (failure := find_failing_seed(tree, mutation_name, seeds)):
+    while seeds and (failure := find_failing_seed(tree, mutation.name, mutation.scenario, seeds)):
         seed, violation = failure
-        if find_failing_seed(tree, "", range(seed, seed + 1)) is None:
+        if find_failing_seed(tree, "", mutation.scenario, range(seed, seed + 1)) is None:
             return f"seed {seed}: {violation}"
         print(f"warning: seed {seed} fails without a mutation", file=sys.stderr)
         seeds = range(seed + 1, seed_count)
@@ -153,8 +154,8 @@ def check_mutation(tree: Path, mutation: Mutation, checks: list[str], seed_count
     results: dict[str, str | None] = {}
     if mutation.model and "model" in checks:
         results["model"] = catch_in_model(tree, mutation.name, mutation.model)
-    if mutation.simulator and "simulator" in checks:
-        results["simulator"] = catch_in_simulator(tree, mutation.name, seed_count)
+    if "simulator" in checks:
+        results["simulator"] = catch_in_simulator(tree, mutation, seed_count)
     for check, result in results.items():
         print(f"| {mutation.name} | {check} | {result or 'NOT CAUGHT'} |", flush=True)
     return all(results.values())

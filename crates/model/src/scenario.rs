@@ -239,7 +239,6 @@ fn list_three_lane_scenarios() -> Vec<Scenario> {
         // `channel:2` lacks a sample, so frame 0 has two certificates before any honest controller can deliver one.
         Scenario {
             name: "lanes-two-certificates",
-            small_bound: 2,
             large_bound: 3,
             liars: ACCOMPLICES,
             script: vec![
@@ -266,7 +265,6 @@ fn list_three_lane_scenarios() -> Vec<Scenario> {
         // The third lane is behind, so every output depends on both of the others.
         Scenario {
             name: "lanes-restarts",
-            small_bound: 2,
             large_bound: 3,
             liars: &[],
             script: vec![

@@ -10,7 +10,7 @@ fn check_scenario(scenario: &Scenario, thread_count: usize) -> Report {
 #[test]
 fn p1_to_p4_hold_and_every_goal_is_reached() {
     for scenario in list_scenarios() {
-        let report = check_scenario(&scenario, 2);
+        let report = check_scenario(&scenario, std::thread::available_parallelism().map_or(1, usize::from));
         assert_eq!(scenario.list_missing_goals(&report), [], "{} did not reach these goals", scenario.name);
     }
 }
