@@ -63,3 +63,16 @@ acknowledgement. A binary layout would be cheaper, but this path serves a few ai
 **In the simulator**, advancing the model whenever a sensor reads it would let a sensor with a fast clock change the
 flight, and the bit-for-bit test of P1 would fail for a reason outside the protocol. Only actuations advance it; a sensor
 extrapolates a private copy.
+
+## The safe output on busy machines
+
+On 30 separate machines, a run had 81 violations of P5, all gaps of 5 to 7 frames. There were three causes.
+
+| Cause | Fix |
+|---|---|
+| The surface's timer starts at the last output's arrival, so a delay hid a gap. | It also compares frame numbers at each output. |
+| A stalled device process dropped accepted outputs older than 5 frames, also for its own airframe, which had stood still with it. | A local surface takes the whole backlog. |
+| For a remote surface those outputs must be dropped, or it would move late. It then holds the safe output through two outages, and the checker expected two entries. | The checker follows the exits too, and counts this with the early entries. |
+
+Pausing both controllers for 80 to 180 ms at a time, and independently the device process for 50 to 250 ms, gave 8 such
+violations in 12 s on one machine after the first fix, and none in two runs after the second.

@@ -20,7 +20,8 @@ use crate::recovery::Recovery;
 use crate::signals::{Controls, Quantities};
 use crate::surface::{LaneOutput, Surface};
 
-/// After a stall of this process, an older output would move the surface back from the safe output.
+/// After a stall of this process, an older output would move a remote surface back from the safe output. A local one
+/// stood still too, and takes them all.
 const MAX_OUTPUT_AGE_NS: i64 = SAFE_STATE_MISSED_FRAMES as i64 * FRAME_NS;
 
 #[expect(clippy::large_enum_variant, reason = "the largest variant is the one that each frame uses")]
@@ -171,7 +172,8 @@ impl ServedAircraft {
             Some(Arrival::Overrun { event_count, next_arrival_ns }) => (next_arrival_ns, Event::Gap { event_count }),
             Some(Arrival::Output { output, deadline_ns, arrival_ns }) => {
                 let (is_accepted, event) = output.check_arrival(deadline_ns, arrival_ns);
-                if is_accepted && io.now_ns - arrival_ns < MAX_OUTPUT_AGE_NS {
+                let is_local = matches!(self.state, AirframeState::Running(_));
+                if is_accepted && (is_local || io.now_ns - arrival_ns < MAX_OUTPUT_AGE_NS) {
                     self.handle_output(lane, output, io);
                 }
                 (arrival_ns, event)

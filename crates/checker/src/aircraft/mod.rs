@@ -197,6 +197,7 @@ impl AircraftChecker {
             {
                 self.frames.safe_state.add_entry(*frame, time_ns);
             }
+            Event::SafeOutput { frame, entered: false } => self.frames.safe_state.add_exit(*frame),
             Event::Fault(fault) => context.impairments.observe_fault(fault, context.topology, time_ns),
             Event::Stall { duration_us } => {
                 context.impairments.add_stall(context.find_first_lane_neighbors(), get_span(*duration_us));

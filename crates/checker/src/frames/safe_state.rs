@@ -15,6 +15,10 @@ pub const SAFE_STATE_MISS_COUNT: u64 = 5;
 pub struct SafeState {
     /// The recorded entries that no outage has claimed yet, with their times.
     entries: VecDeque<(Frame, i64)>,
+    /// The frames in which the surface left the safe output, and that are not yet judged.
+    exits: VecDeque<Frame>,
+    /// Whether the surface has not left the safe output since the last entry that an outage claimed.
+    is_held: bool,
     /// Since the last output, frames were unchecked, or the process that records the entries restarted.
     is_interrupted: bool,
     /// The start of the frame of the last output.
@@ -24,6 +28,10 @@ pub struct SafeState {
 impl SafeState {
     pub fn add_entry(&mut self, frame: Frame, aligned_ns: i64) {
         self.entries.push_back((frame, aligned_ns));
+    }
+
+    pub fn add_exit(&mut self, frame: Frame) {
+        self.exits.push_back(frame);
     }
 
     pub fn mark_interruption(&mut self) {
@@ -49,6 +57,12 @@ impl SafeState {
         };
         let first = std::iter::from_fn(pop_entry).min();
         let (entry, entry_ns) = first.unzip();
+        while self.exits.pop_front_if(|frame| *frame < missed.start).is_some() {
+            self.is_held = false;
+        }
+        // None of the outputs since an earlier outage has reached the surface.
+        let is_still_held = self.is_held && entry.is_none();
+        self.is_held |= entry.is_some();
         // Clocks differ, so the fifth frame can end at the surface just before a device accepts its output.
         let is_allowed = first.is_some_and(|first| timeout_frame == missed.end + 1 || is_due_by_time(&first));
         let expected = (timeout_frame <= missed.end || is_allowed).then_some(timeout_frame);
@@ -70,7 +84,7 @@ impl SafeState {
                 format!("{count} consecutive frames were missed without entering the safe state")
             }
         };
-        let is_early = entry.is_some_and(|frame| frame < missed.start + SAFE_STATE_MISS_COUNT);
+        let is_early = is_still_held || entry.is_some_and(|frame| frame < missed.start + SAFE_STATE_MISS_COUNT);
         // A real network can lose what the devices accepted on its way to a simulated airframe. The lane of a version 1
         // record entered the safe state only when it next ran.
         let is_overrun =

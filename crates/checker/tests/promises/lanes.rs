@@ -1,7 +1,7 @@
 //! The clauses about three lanes, their devices and the sensors.
 
 use gerrow_checker::MissStage;
-use gerrow_checker::Promise::{P1, P2, P4};
+use gerrow_checker::Promise::{P1, P2, P4, P5};
 use gerrow_record::*;
 
 use crate::flight::*;
@@ -168,4 +168,17 @@ fn lane_on_a_host_that_is_aligned_early_may_recover_the_current_record() {
     let setpoints = flight.manifest.law.initial_setpoints;
     flight.add_event(LANES[2], 1049, 10, Event::Recovered { frame, digest, output, setpoints });
     assert_eq!(flight.assert_clean().frames.not_recomputed, 0);
+}
+
+#[test]
+fn p5_outage_needs_no_entry_while_a_remote_surface_still_holds_the_safe_output() {
+    let mut flight = Flight::with_missed(1200..1212, true);
+    flight.manifest.host_count = 2;
+    for frame in 1214..1220 {
+        flight.get_event(Process::DEVICES[0], frame, 400).event =
+            Event::OutputDiscarded { frame: Frame(frame), late_us: 1 };
+    }
+    assert_eq!(flight.assert_clean().overruns.safe_state, 1);
+    flight.add_event(Process::AIRFRAME, 1213, 500, Event::SafeOutput { frame: Frame(1213), entered: false });
+    flight.assert_violation(P5, "without entering the safe state");
 }
