@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 use tempfile::TempDir;
 
 use crate::physics::{PhysicsState, start_physics};
-use crate::service::{Service, read_process_fields, send_signal};
+use crate::service::{Service, read_process_fields, run_gerrow, send_signal};
 use crate::wait::wait_until;
 
 struct Flight {
@@ -136,4 +136,23 @@ fn p2_restarted_service_keeps_the_effects_and_the_session() {
         assert_eq!((&after["release_count"], &after["is_fuel_cut"]), (&json!(release_count), &json!(true)));
         assert!(after["session"] == before["session"] && after["step"].as_u64() > before["step"].as_u64());
     }
+}
+
+#[test]
+fn p5_stalled_device_process_enters_the_safe_output_at_the_right_frame() {
+    let flight = Flight::start_processes();
+    let wait_for_frames = |frame_count: u64| {
+        let get_frame = |aircraft: &Value| aircraft["frame"].as_u64().unwrap();
+        let end = get_frame(&flight.service.wait_for_aircraft(|_| true)) + frame_count;
+        flight.service.wait_for_aircraft(|aircraft| get_frame(aircraft) >= end);
+    };
+    flight.send_signal("airframe", Signal::STOP);
+    for signal in [Signal::CONT, Signal::STOP, Signal::CONT] {
+        ["controller:0", "controller:1"].into_iter().for_each(|name| flight.send_signal(name, signal));
+        wait_for_frames(8);
+    }
+    flight.send_signal("airframe", Signal::CONT);
+    flight.wait_for_request(|_| true);
+    flight.service.stop_process();
+    run_gerrow(flight.directory.path(), "check .", 0);
 }
