@@ -17,7 +17,7 @@ use crate::events::{AlertLatch, Collector};
 use crate::journal::{StoredValue, ValueEdit};
 use crate::replication::get_epoch;
 
-/// Covers the 2 s in which commands in flight finish, and the 2 s for which a silent log is awaited.
+/// Covers the 2 s in which commands in flight finish, and the 2 s for which a silent log is awaited. An import extends it.
 const HOLD_TIMEOUT_NS: i64 = 5_000_000_000;
 const HOLD_MARKER: &str = "epoch/hold-ended";
 
@@ -88,6 +88,7 @@ impl<N: UplinkNode> Driver<'_, N> {
         let Some(hold) = self.startup_hold.take_if(|hold| {
             self.slots.iter().all(|slot| slot.node.borrow().has_imported_logs())
                 || read_monotonic_ns() >= hold.deadline_ns
+                    && !self.slots.iter().any(|slot| slot.node.borrow().is_importing_logs())
         }) else {
             return;
         };
