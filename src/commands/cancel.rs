@@ -27,7 +27,7 @@ pub fn run_command(arguments: Arguments, _law: &Arc<dyn Law>) -> anyhow::Result<
     let command = client.get_command(id, Duration::ZERO)?;
     let timeout = Duration::from_millis(arguments.timeout_ms.into());
     let mut is_requested = false;
-    let command = follow_command(command.aircraft, command.get_order(), Some(command), timeout, |wait| {
+    let command = follow_command(command.aircraft, command.get_spec(), Some(command), timeout, |wait| {
         if is_requested {
             return client.get_command(id, wait);
         }

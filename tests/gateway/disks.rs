@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 use std::thread;
 
-use gerrow_record::{CommandState, Process};
+use gerrow_record::{CommandState, Process, Topology};
 
 use crate::fleet::{Fleet, TIMEOUT, create_request, get_http_status};
 use crate::wait::wait_until;
@@ -45,10 +45,10 @@ fn forgotten_id_with_another_body_or_aircraft_is_a_conflict() {
 
 /// P2: the aircraft is unreachable for the whole hold, so the gateway accepts the ID.
 #[test]
-fn accepted_order_is_refused_when_a_late_import_shows_its_id_with_another_body() {
+fn accepted_command_is_refused_when_a_late_import_shows_its_id_with_another_body() {
     let fleet = Fleet::start_processes(1);
     fleet.run_uplink(0, "drop", "release-cargo", None);
-    let pause = fleet.pause_processes(0, &Process::iter_onboard().collect::<Vec<_>>());
+    let pause = fleet.pause_processes(0, &Topology::ONE_LANE.iter_onboard().collect::<Vec<_>>());
     fleet.replace_gateway(remove_directory);
     let body = r#"{"id": "drop", "action": "cut-fuel-valve", "ttl_ms": 60000}"#;
     assert_eq!(fleet.send_request("POST /v1/aircraft/0/commands", "", body).0, 200);

@@ -174,7 +174,7 @@ impl Command {
         }
     }
 
-    pub fn get_order(&self) -> CommandSpec {
+    pub fn get_spec(&self) -> CommandSpec {
         CommandSpec { id: self.id.clone(), action: self.action, value: self.value }
     }
 

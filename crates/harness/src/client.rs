@@ -105,7 +105,7 @@ impl Client {
 
     /// Returns the client's event if the durable `record` holds a new outcome.
     pub(super) fn observe_record(&mut self, record: &CommandRecord) -> Option<Event> {
-        let id = &record.order.id;
+        let id = &record.spec.id;
         self.unanswered.retain(|attempt| attempt.request.spec.id != *id);
         let event = self.ledger.observe_state(id, record.state, record.bound_frame, record.reason.as_deref())?;
         self.unreported_ids.remove(id);

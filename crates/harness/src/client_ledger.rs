@@ -26,9 +26,9 @@ impl ClientLedger {
         let mut ledger = Self::default();
         for event in events {
             match event {
-                Event::Submitted { order, position } => {
+                Event::Submitted { spec, position } => {
                     ledger.next_position = position;
-                    ledger.register_submission(&order);
+                    ledger.register_submission(&spec);
                 }
                 Event::Acknowledged { id, .. } => drop(ledger.observe_state(&id, CommandState::Executed, None, None)),
                 Event::Reported { id, state, .. } => drop(ledger.observe_state(&id, state, None, None)),
@@ -44,13 +44,13 @@ impl ClientLedger {
 
     /// Returns the `Submitted` event of a submission or a resubmission. The client must deliver an aircraft's
     /// submissions to the gateway in the order of these calls.
-    pub fn register_submission(&mut self, order: &CommandSpec) -> Event {
-        let entry = self.entries.entry(order.id.clone()).or_insert_with(|| {
-            self.open_ids.insert(order.id.clone());
+    pub fn register_submission(&mut self, spec: &CommandSpec) -> Event {
+        let entry = self.entries.entry(spec.id.clone()).or_insert_with(|| {
+            self.open_ids.insert(spec.id.clone());
             self.next_position += 1;
             LedgerEntry { position: self.next_position - 1, outcome: None }
         });
-        Event::Submitted { order: order.clone(), position: entry.position }
+        Event::Submitted { spec: spec.clone(), position: entry.position }
     }
 
     /// Returns the event for a state that the gateway reported, if it is a new outcome of a submitted command.

@@ -31,7 +31,7 @@ pub fn create_fault_event(kind: &str, mode: Option<&str>, target: Process, phase
 pub fn describe_message(message: &Message) -> Option<Event> {
     Some(match message {
         Message::Sample(sample) => Event::Sample { frame: sample.frame, values: sample.values.clone() },
-        Message::Binding(binding) => Event::Bound { id: binding.command.body.order.id.clone(), frame: binding.frame },
+        Message::Binding(binding) => Event::Bound { id: binding.command.body.spec.id.clone(), frame: binding.frame },
         Message::Vote(Vote { record, repair_round, .. }) => Event::Vote {
             frame: record.frame,
             round: *repair_round,
@@ -39,7 +39,7 @@ pub fn describe_message(message: &Message) -> Option<Event> {
             parent: record.parent,
             inputs: Inputs {
                 samples: record.inputs.samples.clone(),
-                command: record.inputs.command.as_ref().map(|command| command.body.order.clone()),
+                command: record.inputs.command.as_ref().map(|command| command.body.spec.clone()),
                 reset: record.inputs.reset,
             },
             output: record.output.clone(),

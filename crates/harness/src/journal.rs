@@ -46,7 +46,7 @@ impl Journal {
 
     /// Returns whether `record` changed the journal.
     pub fn store_record(&mut self, record: &CommandRecord) -> bool {
-        let (id, index) = (&record.order.id, self.rows.len());
+        let (id, index) = (&record.spec.id, self.rows.len());
         match self.rows.get_mut(id) {
             Some(row) if !record.supersedes(&row.latest) => return false,
             Some(row) => row.latest.clone_from(record),
@@ -56,7 +56,7 @@ impl Journal {
     }
 
     pub fn commit_record(&mut self, record: &CommandRecord) {
-        self.rows.get_mut(&record.order.id).expect("the record was stored").committed = Some(record.clone());
+        self.rows.get_mut(&record.spec.id).expect("the record was stored").committed = Some(record.clone());
     }
 
     pub fn list_records(&self) -> Vec<CommandRecord> {

@@ -44,10 +44,10 @@ pub fn find_reached_goals(log: &EventLog, liars: &[Process]) -> HashSet<Goal> {
         let (process, event) = match item {
             LogItem::Event(TimedEvent { process, event, .. }) if !liars.contains(process) => (*process, event),
             LogItem::Record(record) => {
-                accepted_ids.push((&record.order.id, record.issued_at_ms));
+                accepted_ids.push((&record.spec.id, record.issued_at_ms));
                 let is_resubmitted = accepted_ids
                     .iter()
-                    .any(|&(id, issued_at_ms)| *id == record.order.id && issued_at_ms != record.issued_at_ms);
+                    .any(|&(id, issued_at_ms)| *id == record.spec.id && issued_at_ms != record.issued_at_ms);
                 goals
                     .extend(find_record_goal(record, is_resubmitted).into_iter().chain([Goal::Reported(record.state)]));
                 continue;

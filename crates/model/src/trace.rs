@@ -25,7 +25,7 @@ pub fn describe_item(item: &LogItem) -> Option<String> {
     let TimedEvent { process, time_ns, event } = match item {
         LogItem::Event(event) => event,
         LogItem::Record(record) => {
-            let (id, sequence) = (&record.order.id, record.get_sequence());
+            let (id, sequence) = (&record.spec.id, record.get_sequence());
             return Some(format!("gateway: journals {id} as {:?}, {sequence:?}, {:?}", record.state, record.reason));
         }
         LogItem::Deviation(description) => return Some(format!("DEVIATION at {description}")),

@@ -111,7 +111,7 @@ impl CommandLog {
     pub fn is_new(&self, entry: &LogEntry) -> bool {
         let sequence = entry.get_sequence();
         let retained =
-            entry.command.body.order.action.get_setpoint_index().and_then(|index| self.setpoint_sequences.get(&index));
+            entry.command.body.spec.action.get_setpoint_index().and_then(|index| self.setpoint_sequences.get(&index));
         let is_evicted = retained
             .is_some_and(|retained| retained.len() == MAX_SETPOINT_ENTRIES && Some(&sequence) < retained.first());
         self.get_entry(sequence).map_or(!is_evicted, |known| entry.supersedes(known))
@@ -142,7 +142,7 @@ impl CommandLog {
     }
 
     fn insert_entry(&mut self, entry: LogEntry) {
-        let (sequence, spec) = (entry.get_sequence(), &entry.command.body.order);
+        let (sequence, spec) = (entry.get_sequence(), &entry.command.body.spec);
         self.remove_entry(sequence);
         self.last_change_number += 1;
         self.changes.insert(self.last_change_number, sequence);
@@ -161,7 +161,7 @@ impl CommandLog {
     fn remove_entry(&mut self, sequence: Sequence) {
         let Some((change_number, entry)) = self.entries.remove(&sequence) else { return };
         self.changes.remove(&change_number);
-        self.sequences_by_id.remove(&(entry.command.body.order.id, sequence));
+        self.sequences_by_id.remove(&(entry.command.body.spec.id, sequence));
         self.setpoint_sequences.values_mut().for_each(|retained| _ = retained.remove(&sequence));
     }
 

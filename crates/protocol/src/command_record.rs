@@ -10,7 +10,7 @@ use crate::message::{LogEntry, Outcome, SignedCommand};
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct CommandRecord {
     #[serde(with = "gerrow_record::named_spec")]
-    pub order: CommandSpec,
+    pub spec: CommandSpec,
     /// `None` for a command that the gateway learned from the aircraft's logs.
     pub ttl_ms: Option<u32>,
     /// The Unix time at which `ttl_ms` starts.
@@ -35,9 +35,9 @@ pub struct CommandRecord {
 
 impl CommandRecord {
     /// Returns the record of a queued command.
-    pub fn new(order: CommandSpec, ttl_ms: Option<u32>) -> Self {
+    pub fn new(spec: CommandSpec, ttl_ms: Option<u32>) -> Self {
         Self {
-            order,
+            spec,
             ttl_ms,
             issued_at_ms: None,
             state: CommandState::Queued,
@@ -56,7 +56,7 @@ impl CommandRecord {
     /// Returns whether the journal must replace `stored`, which has the same ID, with this record. An ID never
     /// changes its action or value, since a client would take the other command's outcome for its own.
     pub fn supersedes(&self, stored: &Self) -> bool {
-        !stored.state.is_final() && self.order == stored.order && self != stored
+        !stored.state.is_final() && self.spec == stored.spec && self != stored
     }
 
     /// Returns the log entry, signed by the gateway, that holds the record's final state.

@@ -36,7 +36,7 @@ impl From<SignedCommandV1> for SignedCommand {
     fn from(command: SignedCommandV1) -> Self {
         let SignedCommandV1 { spec, sequence, expiry, predecessor, earlier_expiry, actuator_boot, signature } = command;
         let body = Command {
-            order: spec.0,
+            spec: spec.0,
             sequence,
             expiry,
             predecessor,

@@ -175,9 +175,9 @@ pub enum Event {
     /// An actuator that refused a repeated delivery.
     DuplicateSuppressed { id: CommandId, frame: Frame },
     /// The gateway, when it signs a command: a client's, or its own that restores a setpoint.
-    Signed { order: CommandSpec, sequence: Sequence, expiry: Frame },
+    Signed { spec: CommandSpec, sequence: Sequence, expiry: Frame },
     /// The client. `position` counts its aircraft's accepted submissions; a resubmission repeats it.
-    Submitted { order: CommandSpec, position: u64 },
+    Submitted { spec: CommandSpec, position: u64 },
     /// The client. `frame` is the bound frame.
     Acknowledged { id: CommandId, frame: Frame },
     /// The client, on learning the state `refused`, `lost` or `unknown`.
@@ -222,7 +222,7 @@ impl Event {
     pub fn get_command_id(&self) -> Option<&CommandId> {
         use Event::*;
         match self {
-            Submitted { order, .. } | Signed { order, .. } => Some(&order.id),
+            Submitted { spec, .. } | Signed { spec, .. } => Some(&spec.id),
             Sent { id, .. } | Confirmed { id, .. } => id.as_ref(),
             Bound { id, .. } | Executed { id, .. } | Effect { id, .. } | DuplicateSuppressed { id, .. } => Some(id),
             Acknowledged { id, .. } | Reported { id, .. } | Cancelled { id } => Some(id),

@@ -79,24 +79,12 @@ impl Process {
     /// The device of each lane, on that lane's host.
     pub const DEVICES: [Self; 3] = [Self(20), Self(21), Self(22)];
 
-    /// The processes on the bus of an aircraft with one lane have the indexes below this.
-    pub const ONBOARD_COUNT: usize = 12;
     /// The onboard processes and the gateway have the indexes below this.
     pub const PEER_COUNT: usize = 15;
     pub const COUNT: usize = NAMES.len();
 
     pub fn from_index(index: usize) -> Option<Self> {
         (index < Self::COUNT).then_some(Self(index as u8))
-    }
-
-    /// Returns the channels, controllers, sensors and actuators of an aircraft with one lane.
-    pub fn iter_onboard() -> impl Iterator<Item = Self> + Clone {
-        (0..Self::ONBOARD_COUNT as u8).map(Self)
-    }
-
-    /// Returns the onboard processes and the gateway of an aircraft with one lane.
-    pub fn iter_peers() -> impl Iterator<Item = Self> + Clone {
-        crate::Topology::ONE_LANE.iter_peers()
     }
 
     pub fn get_index(self) -> usize {

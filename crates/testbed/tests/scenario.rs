@@ -138,9 +138,9 @@ fn the_reference_schedule_keeps_the_overlap_rule_and_skips_under_five_percent() 
                 if let Some(trigger) = &occurrence.trigger {
                     free_from_ns += trigger.timeout_ns;
                     let command =
-                        aircraft.submissions.iter().find(|submission| submission.order.id == trigger.id).unwrap();
+                        aircraft.submissions.iter().find(|submission| submission.spec.id == trigger.id).unwrap();
                     assert!((0..=MAX_HOST_SKEW_NS).contains(&(command.time_ns - occurrence.start_ns)));
-                    assert_eq!(command.order.value, None);
+                    assert_eq!(command.spec.value, None);
                 }
             }
         }
@@ -156,15 +156,15 @@ fn uplinks_follow_the_seed_and_the_rates() {
     let schedule = Schedule::new(&scenario, &SETPOINTS);
     assert!(schedule == Schedule::new(&scenario, &SETPOINTS));
     assert!(schedule != Schedule::new(&Scenario { seed: 2, ..scenario }, &SETPOINTS));
-    let mut orders = HashSet::new();
+    let mut specs = HashSet::new();
     let mut resubmission_count = 0;
     for submission in schedule.aircraft.iter().flat_map(|aircraft| &aircraft.submissions) {
-        submission.order.validate_value().unwrap();
-        assert_eq!(orders.insert(&submission.order), !submission.is_resubmission);
+        submission.spec.validate_value().unwrap();
+        assert_eq!(specs.insert(&submission.spec), !submission.is_resubmission);
         resubmission_count += usize::from(submission.is_resubmission);
     }
-    assert!((29_300..30_700).contains(&orders.len()));
-    assert!((8600..9400).contains(&orders.iter().filter(|order| order.value.is_none()).count()));
+    assert!((29_300..30_700).contains(&specs.len()));
+    assert!((8600..9400).contains(&specs.iter().filter(|spec| spec.value.is_none()).count()));
     assert!((1350..1650).contains(&resubmission_count));
     assert!(schedule.aircraft[0].submissions.len() > 8 * schedule.aircraft[9].submissions.len());
 }
@@ -243,16 +243,13 @@ fn a_triggered_fault_starts_when_it_fires_and_is_skipped_otherwise() {
 
 #[test]
 fn the_client_records_each_outcome_once_and_proof_replaces_unknown() {
-    let create_order =
+    let create_spec =
         |id: &str| CommandSpec { id: id.parse().unwrap(), action: "release-cargo".parse().unwrap(), value: None };
     let mut ledger = ClientLedger::default();
     for (id, position) in [("a", 0), ("b", 1), ("a", 0)] {
-        assert_eq!(
-            ledger.register_submission(&create_order(id)),
-            Event::Submitted { order: create_order(id), position }
-        );
+        assert_eq!(ledger.register_submission(&create_spec(id)), Event::Submitted { spec: create_spec(id), position });
     }
-    let id = create_order("a").id;
+    let id = create_spec("a").id;
     let states = [
         CommandState::Bound,
         CommandState::Unknown,
@@ -264,5 +261,5 @@ fn the_client_records_each_outcome_once_and_proof_replaces_unknown() {
         states.into_iter().filter_map(|state| ledger.observe_state(&id, state, Some(Frame(7)), None)).collect();
     let unknown = Event::Reported { id: id.clone(), state: CommandState::Unknown, reason: String::new() };
     assert_eq!(events, [unknown, Event::Acknowledged { id, frame: Frame(7) }]);
-    assert!(ledger.iter_open_ids().eq([&create_order("b").id]));
+    assert!(ledger.iter_open_ids().eq([&create_spec("b").id]));
 }

@@ -90,7 +90,7 @@ impl Trace {
             // A sensor may still be starting before the measured interval.
             let is_running = |sensor: usize| frame >= self.first_frame || inputs.samples[sensor].is_some();
             let samples = [0, 1, 2].map(|sensor| is_running(sensor).then(|| airframe.read_sample(frame, sensor)));
-            inputs.command.iter().for_each(|order| order.apply_to(&mut setpoints));
+            inputs.command.iter().for_each(|spec| spec.apply_to(&mut setpoints));
             let output = law.compute_step(&state.clone(), &samples, &setpoints, &mut state).unwrap().output;
             airframe.apply_output(frame, &output);
             for &(_, action) in self.discrete_actions.iter().filter(|(executed_frame, _)| *executed_frame == frame) {

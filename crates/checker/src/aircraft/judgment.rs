@@ -98,8 +98,8 @@ impl AircraftChecker {
                     Effect { moment, actuator, frame, aligned_ns: time_ns, bound_frame },
                 );
             }
-            Event::Signed { order, expiry, .. } => {
-                self.ledger.judge_signing(context, time_ns, self.frames.get_last_frame(), &order.id, *expiry)
+            Event::Signed { spec, expiry, .. } => {
+                self.ledger.judge_signing(context, time_ns, self.frames.get_last_frame(), &spec.id, *expiry)
             }
             Event::Reported { id, state, reason } => {
                 self.ledger.add_outcome(context, time_ns, self.frames.get_last_frame(), id, *state, reason);

@@ -17,7 +17,7 @@ pub const MAX_EXECUTION_FRAMES: u64 = 5;
 
 #[derive(Clone)]
 struct Signature {
-    order: CommandSpec,
+    spec: CommandSpec,
     expiry: Frame,
 }
 
@@ -69,10 +69,10 @@ struct Outcome {
 
 #[derive(Clone, Default)]
 struct Command {
-    /// The first submission's order, and its rank in the gateway's order of acceptance.
+    /// The first submission's command, and its rank in the gateway's order of acceptance.
     accepted: Option<(CommandSpec, u64)>,
     submissions: Vec<Moment>,
-    /// Each submission that changes the order, with its time. Only a gateway that has lost its disk accepts one.
+    /// Each submission that changes the command, with its time. Only a gateway that has lost its disk accepts one.
     reuses: Vec<(i64, CommandSpec)>,
     /// When the client first asked to cancel it.
     cancelled_ns: Option<i64>,
@@ -104,23 +104,23 @@ impl Ledger {
     pub fn observe_event(&mut self, context: &Context, event: &RecordedEvent) {
         let (process, aligned_ns, moment) = (event.timed.process, event.aligned_ns, Moment::from_event(event));
         match &event.timed.event {
-            Event::Submitted { order, position } => {
+            Event::Submitted { spec, position } => {
                 // A gateway that writes the client's events does so in its order of acceptance, across restarts.
                 let rank = if context.are_faults_recorded() { *position } else { self.submitted_ids.len() as u64 };
-                let command = self.get_command(&order.id);
+                let command = self.get_command(&spec.id);
                 command.submissions.push(moment);
-                if command.get_order_at(aligned_ns).is_some_and(|current| current != order) {
-                    command.reuses.push((aligned_ns, order.clone()));
+                if command.get_spec_at(aligned_ns).is_some_and(|current| current != spec) {
+                    command.reuses.push((aligned_ns, spec.clone()));
                 }
                 if command.accepted.is_none() {
-                    command.accepted = Some((order.clone(), rank));
-                    self.submitted_ids.push(order.id.clone());
+                    command.accepted = Some((spec.clone(), rank));
+                    self.submitted_ids.push(spec.id.clone());
                 }
             }
             Event::Cancelled { id } => _ = self.get_command(id).cancelled_ns.get_or_insert(aligned_ns),
-            Event::Signed { order, expiry, .. } => {
-                let signature = Signature { order: order.clone(), expiry: *expiry };
-                self.get_command(&order.id).signatures.push(signature);
+            Event::Signed { spec, expiry, .. } => {
+                let signature = Signature { spec: spec.clone(), expiry: *expiry };
+                self.get_command(&spec.id).signatures.push(signature);
             }
             Event::Bound { id, frame } => {
                 self.get_command(id).bindings.push(Binding { frame: *frame, channel: process, moment });
@@ -144,8 +144,8 @@ impl Ledger {
         self.law_failures_ns[channel] = Some(aligned_ns);
     }
 
-    pub fn add_application(&mut self, order: &CommandSpec, frame: Frame) {
-        self.get_command(&order.id).applications.push((frame, order.clone()));
+    pub fn add_application(&mut self, spec: &CommandSpec, frame: Frame) {
+        self.get_command(&spec.id).applications.push((frame, spec.clone()));
     }
 
     pub fn mark_started(&mut self, sequence: Sequence, id: &CommandId) {
@@ -166,20 +166,20 @@ impl Ledger {
 }
 
 impl Command {
-    /// Returns the order that the client last submitted under this ID, by `time_ns`.
-    fn get_order_at(&self, time_ns: i64) -> Option<&CommandSpec> {
-        let reuse = self.reuses.iter().rfind(|(reused_ns, _)| *reused_ns <= time_ns).map(|(_, order)| order);
-        reuse.or(self.accepted.as_ref().map(|(order, _)| order))
+    /// Returns the command that the client last submitted under this ID, by `time_ns`.
+    fn get_spec_at(&self, time_ns: i64) -> Option<&CommandSpec> {
+        let reuse = self.reuses.iter().rfind(|(reused_ns, _)| *reused_ns <= time_ns).map(|(_, spec)| spec);
+        reuse.or(self.accepted.as_ref().map(|(spec, _)| spec))
     }
 
-    /// Returns whether the ID names another order at `time_ns` than the one that `effect` carried out. A runner
+    /// Returns whether the ID names another command at `time_ns` than the one that `effect` carried out. A runner
     /// also records submissions that got 409, so only a gateway's own record of its clients proves that.
     fn is_reused_since(&self, context: &Context, effect: &Effect, time_ns: i64) -> bool {
-        let is_other = |order: &CommandSpec| {
-            order.action.get_actuator() != effect.actuator
-                || self.applications.iter().any(|(frame, applied)| *frame == effect.frame && applied != order)
+        let is_other = |spec: &CommandSpec| {
+            spec.action.get_actuator() != effect.actuator
+                || self.applications.iter().any(|(frame, applied)| *frame == effect.frame && applied != spec)
         };
-        !context.are_faults_recorded() && !self.reuses.is_empty() && self.get_order_at(time_ns).is_some_and(is_other)
+        !context.are_faults_recorded() && !self.reuses.is_empty() && self.get_spec_at(time_ns).is_some_and(is_other)
     }
 
     /// Returns whether the client submitted the ID again, by `time_ns`, to a gateway that had lost its disk.

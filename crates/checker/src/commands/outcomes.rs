@@ -83,7 +83,7 @@ impl Command {
 
     /// Returns the command's actuator, or all if no submission is recorded.
     fn iter_actuators(&self) -> impl Iterator<Item = Process> {
-        let own = self.get_order_at(i64::MAX).map(|order| order.action.get_actuator());
+        let own = self.get_spec_at(i64::MAX).map(|spec| spec.action.get_actuator());
         Process::ACTUATORS.into_iter().filter(move |&actuator| own.is_none_or(|own| own == actuator))
     }
 
@@ -96,11 +96,11 @@ impl Command {
     fn judge_origin(&self, context: &mut Context, id: &CommandId, unrecorded: ProcessSet) {
         let is_signing_recorded = !unrecorded.has_any(Process::GATEWAY);
         let is_resubmitted = self.is_resubmitted_after_disk_loss(context, i64::MAX);
-        for (frame, order) in &self.applications {
-            let is_submitted = is_resubmitted || self.accepted.as_ref().is_none_or(|(accepted, _)| accepted == order);
-            let is_signed = self.signatures.iter().any(|signature| signature.order == *order);
+        for (frame, spec) in &self.applications {
+            let is_submitted = is_resubmitted || self.accepted.as_ref().is_none_or(|(accepted, _)| accepted == spec);
+            let is_signed = self.signatures.iter().any(|signature| signature.spec == *spec);
             if !is_submitted || !is_signed && is_signing_recorded {
-                let detail = format!("the applied record contains {order:?}, which was not submitted and signed");
+                let detail = format!("the applied record contains {spec:?}, which was not submitted and signed");
                 context.add_violation(Promise::P1, *frame, detail);
             }
         }
@@ -114,7 +114,7 @@ impl Command {
         }
         for execution in self.executions.iter().filter(|_| is_signing_recorded) {
             let Effect { actuator, frame, .. } = execution.effect;
-            let signatures = self.signatures.iter().filter(|signed| signed.order.action.get_actuator() == actuator);
+            let signatures = self.signatures.iter().filter(|signed| signed.spec.action.get_actuator() == actuator);
             match signatures.map(|signature| signature.expiry).max() {
                 None => {
                     let detail = format!("{actuator} executed command `{id}`, which the gateway never signed for it");
@@ -135,7 +135,7 @@ impl Command {
             let problem = match self.iter_effects().find(|effect| effect.bound_frame == frame) {
                 Some(effect) if effect.moment.bound_since_ns(moment) > 0 => "before it executed".to_owned(),
                 Some(effect) if self.is_reused_since(context, effect, moment.aligned_ns) => {
-                    "in which another order with that ID executed".to_owned()
+                    "in which another command with that ID executed".to_owned()
                 }
                 Some(_) => continue,
                 None if self.iter_actuators().any(|actuator| can_hide_effect(context, unrecorded, actuator)) => {
@@ -155,7 +155,7 @@ impl Command {
     fn judge_outcomes(&self, context: &mut Context, id: &CommandId, unrecorded: ProcessSet) {
         for outcome in self.outcomes.iter().filter(|outcome| outcome.state.is_final()) {
             for effect in self.iter_effects() {
-                // A refusal of another order under the same ID says nothing about this effect.
+                // A refusal of another command under the same ID says nothing about this effect.
                 let is_conflict = !self.reuses.is_empty() && outcome.reason == RejectionCause::IdConflict.to_string();
                 if !is_conflict && !self.is_reused_since(context, effect, outcome.aligned_ns) {
                     let detail = format!("command `{id}` executed, and was reported {}", outcome.describe_state());

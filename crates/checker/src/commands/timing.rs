@@ -92,12 +92,12 @@ impl Ledger {
         let (mut start_ns, mut actuators) = (submitted_ns, ProcessSet::default());
         let earlier_ids = self.submitted_ids.iter().rev().skip_while(|&other| other != id);
         for command in earlier_ids.map(|id| &self.commands[id]) {
-            let (Some(own_ns), Some((order, _))) = (command.get_submitted_ns(), &command.accepted) else { continue };
+            let (Some(own_ns), Some((spec, _))) = (command.get_submitted_ns(), &command.accepted) else { continue };
             if own_ns < submitted_ns.saturating_sub(MAX_TTL_NS) {
                 break;
             }
             if !command.was_final_by(submitted_ns) || own_ns == submitted_ns {
-                (start_ns, actuators) = (own_ns, actuators | order.action.get_actuator());
+                (start_ns, actuators) = (own_ns, actuators | spec.action.get_actuator());
             }
         }
         let span = start_ns.saturating_sub(get_view_age_ns(context))..=time_ns;

@@ -201,7 +201,7 @@ fn format_timeline(events: &[RecordedEvent], origin_ns: i64) -> Result<String> {
         let (name, fields) = match &event.timed.event {
             Event::Vote { frame, round, digest, parent, inputs, output } => {
                 let sensors: Vec<_> = (0..3).filter(|&index| inputs.samples[index].is_some()).collect();
-                let command = inputs.command.as_ref().map(|order| format!(" command={}", order.id)).unwrap_or_default();
+                let command = inputs.command.as_ref().map(|spec| format!(" command={}", spec.id)).unwrap_or_default();
                 let (reset, output) = (if inputs.reset { " reset" } else { "" }, &**output);
                 let fields = format!(
                     "frame={frame} round={round} digest={digest:.8} parent={parent:.8} sensors={sensors:?}{command}{reset} output={output:?}"

@@ -109,14 +109,14 @@ fn serialize_tagged(event: &Event, index: u64, tagged: &mut Vec<u8>) -> serde_js
         Event::Sent { frame, id: None } => write!(tagged, r#"{{"sent":{{"frame":{frame}}}}}"#),
         Event::Confirmed { frame, id: None } => write!(tagged, r#"{{"confirmed":{{"frame":{frame}}}}}"#),
         Event::Missed { frame, .. } => write!(tagged, r#"{{"missed":{{"frame":{}}}}}"#, *frame + index),
-        Event::Submitted { order, position } => {
+        Event::Submitted { spec, position } => {
             // Through text, because `json!` would widen the value to 64 bits and show digits that it does not have.
-            let (id, value) = (json!(order.id), serde_json::to_string(&order.value)?);
-            let action = order.action;
+            let (id, value) = (json!(spec.id), serde_json::to_string(&spec.value)?);
+            let action = spec.action;
             write!(tagged, r#"{{"submitted":{{"id":{id},"action":"{action}","value":{value},"order":{position}}}}}"#)
         }
-        Event::Signed { order, sequence, expiry } => {
-            let (id, action, sequence) = (json!(order.id), order.action, sequence.0);
+        Event::Signed { spec, sequence, expiry } => {
+            let (id, action, sequence) = (json!(spec.id), spec.action, sequence.0);
             write!(tagged, r#"{{"signed":{{"id":{id},"action":"{action}","sequence":{sequence},"expiry":{expiry}}}}}"#)
         }
         Event::Reported { id, state, reason } => {

@@ -14,7 +14,7 @@ fn create_report(id: &str, state: CommandState) -> Event {
 /// Adds a command that is submitted in frame 1700 and reported as `state` in 1750.
 fn create_failure(state: CommandState) -> Flight {
     let mut flight = Flight::new();
-    flight.add_event(Process::CLIENT, 1700, 0, Event::Submitted { order: create_release("late"), position: 2 });
+    flight.add_event(Process::CLIENT, 1700, 0, Event::Submitted { spec: create_release("late"), position: 2 });
     flight.add_event(Process::CLIENT, 1750, 0, create_report("late", state));
     flight
 }
@@ -147,8 +147,8 @@ fn p2_loss_clause_needs_low_loss_fast_disks_and_recorded_faults() {
 fn p2_setpoint_may_expire_only_when_the_law_failed_on_two_channels() {
     let create_flight = |action, value| {
         let mut flight = create_failure(CommandState::Refused);
-        let order = CommandSpec { id: create_id("late"), action, value };
-        flight.get_event(Process::CLIENT, 1700, 0).event = Event::Submitted { order, position: 2 };
+        let spec = CommandSpec { id: create_id("late"), action, value };
+        flight.get_event(Process::CLIENT, 1700, 0).event = Event::Submitted { spec, position: 2 };
         flight
     };
     let add_law_failure = |flight: &mut Flight, channel: usize, frame| {
@@ -176,17 +176,17 @@ fn p2_command_may_be_refused_after_its_cancellation() {
 }
 
 #[test]
-fn p3_reused_id_is_not_acknowledged_for_the_earlier_order() {
+fn p3_reused_id_is_not_acknowledged_for_the_earlier_command() {
     let mut flight = Flight::new();
     flight.manifest.kind = FlightKind::Up;
     flight.add_event(Process::GATEWAY, 1600, 0, Event::Started { pid: 2 });
-    let order = CommandSpec { action: CommandAction::CutFuelValve, ..create_release("drop") };
-    flight.add_event(Process::CLIENT, 1700, 0, Event::Submitted { order, position: 1 });
+    let spec = CommandSpec { action: CommandAction::CutFuelValve, ..create_release("drop") };
+    flight.add_event(Process::CLIENT, 1700, 0, Event::Submitted { spec, position: 1 });
     flight.add_event(Process::CLIENT, 1750, 0, create_report("drop", CommandState::Refused));
     flight.assert_clean();
     flight.get_event(Process::CLIENT, 1750, 0).event =
         Event::Acknowledged { id: create_id("drop"), frame: Frame(DROP_FRAME) };
-    flight.assert_violation(P3, "another order with that ID executed");
+    flight.assert_violation(P3, "another command with that ID executed");
 }
 
 #[test]
@@ -281,7 +281,7 @@ fn p5_gateway_signs_nothing_for_one_healthy_channel() {
     let mut flight = Flight::with_missed(1600..1900, true);
     Process::CHANNELS[..2].iter().for_each(|&channel| flight.add_fault("pause", channel, 1600..1900));
     flight.assert_clean();
-    let signed = Event::Signed { order: create_release("blind"), sequence: Sequence(9), expiry: Frame(1900) };
+    let signed = Event::Signed { spec: create_release("blind"), sequence: Sequence(9), expiry: Frame(1900) };
     flight.add_event(Process::GATEWAY, 1850, 0, signed);
     flight.assert_violation(P5, "while two channels were stopped");
 }

@@ -208,7 +208,7 @@ fn explain_names_the_field_for_which_a_channel_was_excluded() {
 #[test]
 fn reports_merge_in_any_order_and_show_ids_as_text() {
     let mut flight = Flight::with_missed(1200..1203, false);
-    flight.add_event(Process::CLIENT, 1700, 0, Event::Submitted { order: create_release("<b>\x1b"), position: 2 });
+    flight.add_event(Process::CLIENT, 1700, 0, Event::Submitted { spec: create_release("<b>\x1b"), position: 2 });
     let (first, second) = (flight.check_events(), Flight::with_missed(1300..1310, false).check_events());
     let (mut forward, mut backward) = (first.clone(), second.clone());
     forward.merge_report(Report::decode_report(&second.encode_report()).unwrap());

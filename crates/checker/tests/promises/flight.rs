@@ -102,7 +102,7 @@ impl Flight {
             if inputs.reset {
                 state = law.initialize_state(&description.safe_output, &setpoints).unwrap();
             }
-            inputs.command.iter().for_each(|order| order.apply_to(&mut setpoints));
+            inputs.command.iter().for_each(|spec| spec.apply_to(&mut setpoints));
             let step = law.compute_step(&state.clone(), &inputs.samples, &setpoints, &mut state).unwrap();
             output = step.output;
             for channel in Process::CHANNELS {
@@ -142,18 +142,18 @@ impl Flight {
     }
 
     /// Adds the whole life of a command that is bound to `number` and executes in it.
-    pub fn add_command(&mut self, order: &CommandSpec, position: u64, number: u64) {
-        let (id, frame) = (order.id.clone(), Frame(number));
-        self.add_event(Process::CLIENT, number - 1, 0, Event::Submitted { order: order.clone(), position });
-        let signed = Event::Signed { order: order.clone(), sequence: Sequence(number), expiry: frame + 100 };
+    pub fn add_command(&mut self, spec: &CommandSpec, position: u64, number: u64) {
+        let (id, frame) = (spec.id.clone(), Frame(number));
+        self.add_event(Process::CLIENT, number - 1, 0, Event::Submitted { spec: spec.clone(), position });
+        let signed = Event::Signed { spec: spec.clone(), sequence: Sequence(number), expiry: frame + 100 };
         self.add_event(Process::GATEWAY, number - 1, 100, signed);
         for channel in Process::CHANNELS {
             self.add_event(channel, number, 210, Event::Bound { id: id.clone(), frame });
         }
-        if order.value.is_none() {
+        if spec.value.is_none() {
             let effect = Event::Effect {
                 id: id.clone(),
-                action: order.action,
+                action: spec.action,
                 sequence: Sequence(number),
                 frame,
                 bound_frame: frame,

@@ -342,7 +342,7 @@ impl<'a, N: UplinkNode> Driver<'a, N> {
                 }
                 Action::Record(event) => self.effects.record_event(aircraft, Process::GATEWAY, now_ns, event),
                 Action::Journal(record) => {
-                    self.effects.committer.add_write(aircraft, record.order.id.clone(), Change::Record(record));
+                    self.effects.committer.add_write(aircraft, record.spec.id.clone(), Change::Record(record));
                 }
                 Action::Actuate(_) | Action::Append(_) | Action::Rewrite(_) | Action::Sync => {}
             }

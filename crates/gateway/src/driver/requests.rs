@@ -58,7 +58,7 @@ impl<N: UplinkNode> Driver<'_, N> {
                 for entry in entries.iter().cloned().map(Box::new) {
                     self.effects.committer.add_write(
                         entry.aircraft,
-                        entry.record.order.id.clone(),
+                        entry.record.spec.id.clone(),
                         Change::Merged(entry),
                     );
                 }
@@ -180,7 +180,7 @@ impl Effects<'_> {
         let id = command.id.clone();
         // The API counts positions from 1, and the record from 0.
         let position = position - 1;
-        let submission = (first_stage == 0).then(|| Event::Submitted { order: command.get_order(), position });
+        let submission = (first_stage == 0).then(|| Event::Submitted { spec: command.get_spec(), position });
         let outcome = match (command.state, command.bound_frame) {
             _ if first_stage == command.stages.len() || !command.has_outcome() => None,
             (CommandState::Executed, Some(frame)) => Some(Event::Acknowledged { id, frame: Frame(frame) }),
@@ -192,8 +192,8 @@ impl Effects<'_> {
     }
 }
 
-fn check_resubmission(stored: &Command, aircraft: u32, order: &CommandSpec, ttl_ms: u32) -> Result<(), ApiError> {
-    if stored.aircraft == aircraft && stored.get_order() == *order && stored.ttl_ms.is_none_or(|ttl| ttl == ttl_ms) {
+fn check_resubmission(stored: &Command, aircraft: u32, spec: &CommandSpec, ttl_ms: u32) -> Result<(), ApiError> {
+    if stored.aircraft == aircraft && stored.get_spec() == *spec && stored.ttl_ms.is_none_or(|ttl| ttl == ttl_ms) {
         return Ok(());
     }
     let value = stored.value.map(|value| format!(" {value}")).unwrap_or_default();

@@ -160,7 +160,7 @@ impl Gateway {
         let current = self.get_slot(aircraft)?.get_setpoints().unwrap_or(self.0.law.initial_setpoints);
         let Err(error) = setpoints::check_range(&self.0.law.envelope, spec, current) else { return Ok(()) };
         match self.get_command(&spec.id).await {
-            Ok(stored) if stored.get_order() == *spec => Ok(()),
+            Ok(stored) if stored.get_spec() == *spec => Ok(()),
             Ok(_) | Err(ApiError::NotFound(_)) => Err(error),
             Err(lookup_error) => Err(lookup_error),
         }

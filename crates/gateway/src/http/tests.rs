@@ -4,7 +4,7 @@ use std::io::Read;
 use std::time::Instant;
 
 use gerrow_protocol::uplink::{AircraftMode, AircraftStatus, Health, ProcessStatus};
-use gerrow_record::Process;
+use gerrow_record::Topology;
 use tokio::runtime::Runtime;
 
 use super::*;
@@ -26,7 +26,7 @@ pub fn create_healthy_status() -> AircraftStatus {
         sample: None,
         mismatch: None,
     };
-    let processes = Process::iter_onboard().map(create_process_status).collect();
+    let processes = Topology::ONE_LANE.iter_onboard().map(create_process_status).collect();
     AircraftStatus {
         mode: AircraftMode::Flying,
         frame_time_ns: Some(1),

@@ -61,10 +61,10 @@ impl From<Entry> for Command {
     fn from(entry: Entry) -> Self {
         let Entry { aircraft, record, position, operator, cancelled_by, stages, event_id } = entry;
         Self {
-            id: record.order.id,
+            id: record.spec.id,
             aircraft,
-            action: record.order.action,
-            value: record.order.value,
+            action: record.spec.action,
+            value: record.spec.value,
             ttl_ms: record.ttl_ms,
             state: record.state,
             bound_frame: record.bound_frame.map(|frame| frame.0),

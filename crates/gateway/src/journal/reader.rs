@@ -112,11 +112,11 @@ impl JournalReader {
 
     /// Returns the commands with an outcome that `other` lacks, or holds with another outcome or operator.
     pub fn list_differing_entries(&self, other: &Self) -> Result<Vec<Entry>> {
-        let get_key = |entry: &Entry| (entry.record.state, entry.record.order.clone(), entry.operator.clone());
+        let get_key = |entry: &Entry| (entry.record.state, entry.record.spec.clone(), entry.operator.clone());
         let mut differing = Vec::new();
         for entry in self.connection.prepare("SELECT entry FROM commands")?.query_and_then([], decode_row::<Entry>)? {
             let entry = entry?;
-            let counterpart = find_entry(&other.connection, entry.aircraft, &entry.record.order.id)?;
+            let counterpart = find_entry(&other.connection, entry.aircraft, &entry.record.spec.id)?;
             let is_differing = match counterpart {
                 Some(counterpart) => entry.record.state.is_final() && get_key(&entry) != get_key(&counterpart),
                 None => entry.record.state.is_final() || entry.record.state == CommandState::Unknown,

@@ -142,7 +142,7 @@ fn salvage_rows(path: &Path) -> Result<Rows> {
     connection.pragma_update(None, "writable_schema", true)?;
     let decode_entry = if matches!(read_version(&connection), Ok(1)) { decode_version_1_row } else { decode_row };
     let (mut entries, mut keys) = (salvage_table(&connection, "commands", decode_entry), HashSet::new());
-    entries.retain(|entry| keys.insert((entry.aircraft, entry.record.order.id.clone())));
+    entries.retain(|entry| keys.insert((entry.aircraft, entry.record.spec.id.clone())));
     entries.iter_mut().for_each(|entry| entry.record.complete_through = Sequence(0));
     let (mut values, mut keys) =
         (salvage_table::<StoredValue>(&connection, "stored_values", decode_row), HashSet::new());

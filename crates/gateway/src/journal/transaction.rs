@@ -188,7 +188,7 @@ fn apply_write(connection: &Connection, slot: &mut Option<Entry>, write: &Write)
             *slot = Some(Entry { record, position: None, ..(**merged).clone() });
         }
         (Change::Merged(merged), Some(entry))
-            if entry.operator.is_none() && entry.record.order == merged.record.order =>
+            if entry.operator.is_none() && entry.record.spec == merged.record.spec =>
         {
             (entry.operator, entry.cancelled_by) = (merged.operator.clone(), merged.cancelled_by.clone());
         }
@@ -201,9 +201,9 @@ fn apply_write(connection: &Connection, slot: &mut Option<Entry>, write: &Write)
 pub fn list_columns(entry: &Entry) -> [Value; 8] {
     let record = &entry.record;
     [
-        record.order.id.as_str().to_owned().into(),
+        record.spec.id.as_str().to_owned().into(),
         entry.aircraft.into(),
-        record.order.action.get_name().to_owned().into(),
+        record.spec.action.get_name().to_owned().into(),
         entry.operator.clone().into(),
         entry.position.map(|position| position as i64).into(),
         get_state_name(record.state).to_owned().into(),

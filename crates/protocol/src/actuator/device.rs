@@ -83,8 +83,8 @@ impl DeviceClient {
     ) {
         let actuation = DiscreteActuation {
             fencing_token,
-            command_id: command.order.id.to_string(),
-            action: command.order.action.to_string(),
+            command_id: command.spec.id.to_string(),
+            action: command.spec.action.to_string(),
             bound_frame,
             last_frame,
             deadline_ns: context.compute_device_deadline_ns(last_frame),

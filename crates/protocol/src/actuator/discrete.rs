@@ -114,7 +114,7 @@ impl DiscreteActuator {
             // The late deliveries that queue up during a pause would overflow the recorder's ring.
             && is_in_window
         {
-            context.record_event(Event::DuplicateSuppressed { id: command.body.order.id, frame: context.get_frame() });
+            context.record_event(Event::DuplicateSuppressed { id: command.body.spec.id, frame: context.get_frame() });
         }
     }
 
@@ -130,7 +130,7 @@ impl DiscreteActuator {
     fn find_settled_command(&self) -> Option<(Sequence, Outcome)> {
         self.pending.iter().find_map(|(&sequence, PendingCommand { command, is_closing, .. })| {
             let outcome = self.ledger.find_outcome(&command.body, *is_closing)?;
-            let has_same_id = |other: &SignedCommand| other.body.order.id == command.body.order.id;
+            let has_same_id = |other: &SignedCommand| other.body.spec.id == command.body.spec.id;
             (!self.iter_unconfirmed().any(has_same_id)).then_some((sequence, outcome))
         })
     }

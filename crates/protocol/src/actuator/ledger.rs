@@ -38,15 +38,15 @@ impl Ledger {
 
     /// Returns the outcome of a command that has not executed, or `None` if it still may.
     pub fn find_outcome(&self, command: &Command, is_closing: bool) -> Option<Outcome> {
-        let is_closed = is_closing || command.sequence < self.closed_below || command.order.validate_value().is_err();
+        let is_closed = is_closing || command.sequence < self.closed_below || command.spec.validate_value().is_err();
         let mut outcome = is_closed.then_some(Outcome::Closed);
         // A gateway that lost its journal signs a resubmitted ID under a new sequence number.
-        for entry in self.log.iter_entries_with_id(&command.order.id) {
+        for entry in self.log.iter_entries_with_id(&command.spec.id) {
             match entry.get_outcome() {
                 Some(
                     Outcome::Executed { bound_frame, executed_frame }
                     | Outcome::Duplicate { bound_frame, executed_frame },
-                ) if entry.command.body.order == command.order => {
+                ) if entry.command.body.spec == command.spec => {
                     return Some(Outcome::Duplicate { bound_frame, executed_frame });
                 }
                 Some(earlier @ (Outcome::Failed | Outcome::Indeterminate)) => outcome = Some(earlier),

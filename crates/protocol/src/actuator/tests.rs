@@ -71,7 +71,7 @@ fn executed_id_is_a_duplicate_only_with_the_same_action() {
     ledger.issue_receipt(executed, create_execution(FRAME), &mut process.create_context());
     let duplicate = Outcome::Duplicate { bound_frame: FRAME, executed_frame: FRAME };
     for (action, expected) in [(ReleaseCargo, duplicate), (CutFuelValve, Outcome::Closed)] {
-        let resubmission = Command { order: create_spec("1", action), ..create_command(2, action) };
+        let resubmission = Command { spec: create_spec("1", action), ..create_command(2, action) };
         assert_eq!(ledger.find_outcome(&resubmission, false), Some(expected));
     }
 }

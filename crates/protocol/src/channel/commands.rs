@@ -44,7 +44,7 @@ impl CommandQueue {
         }
         let is_new =
             sequence >= self.settled_below && self.entries.get(&sequence).is_none_or(|known| entry.supersedes(known));
-        if !is_new || body.order.validate_value().is_err() || !context.verify_entry(sender, &entry) {
+        if !is_new || body.spec.validate_value().is_err() || !context.verify_entry(sender, &entry) {
             return;
         }
         match entry.get_outcome() {
@@ -139,7 +139,7 @@ impl CommandQueue {
         if std::mem::replace(&mut self.last_binding, binding) == binding {
             return;
         }
-        context.record_event(Event::Bound { id: command.body.order.id.clone(), frame });
+        context.record_event(Event::Bound { id: command.body.spec.id.clone(), frame });
         let controllers = if command.get_actuator() == Process::SURFACES { &[][..] } else { &Process::CONTROLLERS };
         let message = Message::Binding(Binding::new(context.get_keys(), frame, command));
         context.send_message(controllers.iter().copied().chain([Process::GATEWAY]), &message);

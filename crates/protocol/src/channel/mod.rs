@@ -241,7 +241,7 @@ impl Channel {
         let round = self.attempts.iter().filter(|attempt| attempt.digest.is_some()).count() as u8;
         let inputs = Inputs {
             samples: samples.clone(),
-            command: command.as_ref().map(|command| command.body.order.clone()),
+            command: command.as_ref().map(|command| command.body.spec.clone()),
             reset,
         };
         context.record_event(Event::Vote {

@@ -55,9 +55,9 @@ impl<'a> Base<'a> {
         let (mut setpoint_sequences, mut setpoint_origins) =
             self.record.map(|parent| (parent.setpoint_sequences, parent.setpoint_origins)).unwrap_or_default();
         if let Some(command) = &inputs.command
-            && let Some(index) = command.body.order.action.get_setpoint_index()
+            && let Some(index) = command.body.spec.action.get_setpoint_index()
         {
-            command.body.order.apply_to(&mut setpoints);
+            command.body.spec.apply_to(&mut setpoints);
             setpoint_origins[index] =
                 SetpointOrigin { frame, previous: setpoint_sequences.into_iter().fold(Sequence(0), Sequence::max) };
             setpoint_sequences[index] = command.body.sequence;

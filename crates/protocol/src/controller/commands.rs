@@ -146,8 +146,7 @@ impl CommandDispatcher {
 
     fn log_entry(&mut self, entry: LogEntry, is_shared: bool, context: &mut Context) {
         if let Some(Outcome::Executed { bound_frame, .. }) = entry.get_outcome() {
-            context
-                .record_event(Event::Confirmed { frame: bound_frame, id: Some(entry.command.body.order.id.clone()) });
+            context.record_event(Event::Confirmed { frame: bound_frame, id: Some(entry.command.body.spec.id.clone()) });
         }
         if entry.receipt.is_some() {
             self.open.remove(&entry.get_sequence());
@@ -185,7 +184,7 @@ impl CommandDispatcher {
         }
         self.log_binding(&binding.command, context);
         let is_executed = |entry: &LogEntry| matches!(entry.get_outcome(), Some(Outcome::Executed { .. }));
-        if self.log.iter_entries_with_id(&binding.command.body.order.id).any(is_executed) {
+        if self.log.iter_entries_with_id(&binding.command.body.spec.id).any(is_executed) {
             // The gateway has taken an old ID for a new one, and the actuator's receipt will tell it so.
             let actuator = binding.command.get_actuator();
             return context.send_message([actuator], &Message::Inquiry { command: binding.command, close: false });
@@ -238,7 +237,7 @@ impl OpenCommand {
             if std::mem::replace(&mut self.stage, Stage::Delivering) == Stage::Asking {
                 context.record_note(Note::StandbyDelivery);
             }
-            context.record_event(Event::Sent { frame: *frame, id: Some(command.body.order.id.clone()) });
+            context.record_event(Event::Sent { frame: *frame, id: Some(command.body.spec.id.clone()) });
             context.send_message([actuator], &Message::CommandDelivery(self.delivery.clone()));
         }
         get_takeover_delay_ns(context)

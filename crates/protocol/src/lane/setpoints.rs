@@ -63,7 +63,7 @@ impl SetpointOutcomes {
         }
         for (frame, command) in self.pending.extract_if(.., |(frame, _)| *frame <= last_output) {
             if self.executed.get(&command.body.sequence).is_some_and(|origin| origin.frame == frame) {
-                context.record_event(Event::Executed { id: command.body.order.id.clone(), frame, bound_frame: frame });
+                context.record_event(Event::Executed { id: command.body.spec.id.clone(), frame, bound_frame: frame });
                 send_receipt(command, Outcome::Executed { bound_frame: frame, executed_frame: frame }, context);
             }
         }

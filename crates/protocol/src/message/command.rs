@@ -21,7 +21,7 @@ pub const V1_ACTION_NAMES: [&str; 6] =
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Command {
     #[serde(with = "gerrow_record::named_spec")]
-    pub order: CommandSpec,
+    pub spec: CommandSpec,
     pub sequence: Sequence,
     /// The last frame in which this version may execute.
     pub expiry: Frame,
@@ -37,9 +37,9 @@ impl Command {
     pub const TOMBSTONE_EXPIRY: Frame = Frame(0);
 
     /// Returns a command that has always been expired. It gives a refusal its entry in the logs.
-    pub fn create_tombstone(order: CommandSpec, sequence: Sequence) -> Self {
+    pub fn create_tombstone(spec: CommandSpec, sequence: Sequence) -> Self {
         let (expiry, actuator_boot) = (Self::TOMBSTONE_EXPIRY, BootId::default());
-        Self { order, sequence, expiry, predecessor: None, actuator_boot, v1_earlier_expiry: None }
+        Self { spec, sequence, expiry, predecessor: None, actuator_boot, v1_earlier_expiry: None }
     }
 
     pub fn is_tombstone(&self) -> bool {
@@ -48,7 +48,7 @@ impl Command {
 
     /// Returns the digest of the command followed by `suffix`, in the encoding in which it was signed.
     fn compute_digest(&self, suffix: impl Serialize) -> Digest {
-        let Self { order: spec, sequence, expiry, predecessor, actuator_boot, v1_earlier_expiry } = self;
+        let Self { spec, sequence, expiry, predecessor, actuator_boot, v1_earlier_expiry } = self;
         let Some(earlier_expiry) = v1_earlier_expiry else { return hash_value(&(self, suffix)) };
         let action_index = V1_ACTION_NAMES.iter().take_while(|&&name| name != spec.action.get_name()).count();
         let spec = (&spec.id, action_index, spec.value);
@@ -77,7 +77,7 @@ impl SignedCommand {
     }
 
     pub fn get_actuator(&self) -> Process {
-        self.body.order.action.get_actuator()
+        self.body.spec.action.get_actuator()
     }
 
     /// Returns the digest that a channel tags to bind this command to `frame`.

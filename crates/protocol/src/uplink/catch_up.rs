@@ -185,7 +185,7 @@ impl CatchUp {
                 // A liar could make a marker from a refusal by removing its receipt, but a refused setpoint has a value.
                 let actuator = entry.command.get_actuator();
                 let is_genuine = sender == actuator
-                    || actuator == Process::SURFACES && entry.command.body.order.value.is_none() && verify(&entry);
+                    || actuator == Process::SURFACES && entry.command.body.spec.value.is_none() && verify(&entry);
                 if is_genuine && sequence > self.complete_through && !self.journaled.contains(&sequence) {
                     self.gaps.insert(sequence, actuator);
                 }

@@ -322,7 +322,7 @@ impl Node for Uplink {
                 self.handle_overdue_receipt(channel, sequence)
             }
             (_, Message::Entry(entry)) if entry.receipt.is_some() => {
-                let open = self.find_open(&entry.command.body.order.id);
+                let open = self.find_open(&entry.command.body.spec.id);
                 if open.is_some_and(|open| open.has_version(&entry.command) && !open.record.state.is_final())
                     && verify_entry(
                         &self.codec,

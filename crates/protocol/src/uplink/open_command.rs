@@ -77,11 +77,11 @@ impl OpenCommand {
     }
 
     pub fn get_id(&self) -> &CommandId {
-        &self.record.order.id
+        &self.record.spec.id
     }
 
     pub fn get_actuator(&self) -> Process {
-        self.record.order.action.get_actuator()
+        self.record.spec.action.get_actuator()
     }
 
     /// Returns the latest version that was signed for execution.
@@ -90,7 +90,7 @@ impl OpenCommand {
     }
 
     pub fn has_version(&self, command: &SignedCommand) -> bool {
-        self.record.get_sequence() == Some(command.body.sequence) && self.record.order == command.body.order
+        self.record.get_sequence() == Some(command.body.sequence) && self.record.spec == command.body.spec
     }
 
     pub fn is_rejected(&self) -> bool {

@@ -54,7 +54,7 @@ impl Uplink {
     /// Takes in a verified receipt for a version of an open command.
     pub(super) fn handle_receipt(&mut self, entry: LogEntry, now_ns: i64) {
         let has_logs = self.catch_up.has_logs_for(entry.command.get_actuator());
-        let Some(open) = self.find_open(&entry.command.body.order.id) else { return };
+        let Some(open) = self.find_open(&entry.command.body.spec.id) else { return };
         // A forgotten boot may have signed this ID again, so a closure is no proof before the logs are in.
         if open.record.state.is_final() || open.may_be_stale && !has_logs && !is_conclusive(&entry) {
             return;
@@ -82,7 +82,7 @@ impl Uplink {
         };
         for entry in replication.handle_ack(ack, now_ns) {
             if entry.command.body.is_tombstone()
-                && let Some(open) = self.find_open(&entry.command.body.order.id)
+                && let Some(open) = self.find_open(&entry.command.body.spec.id)
                 && open.has_version(&entry.command)
             {
                 open.refusal_holders = open.refusal_holders | sender;
@@ -94,12 +94,12 @@ impl Uplink {
     /// Takes in a command that the aircraft's logs hold and the journal may have forgotten.
     pub(super) fn import_entry(&mut self, entry: &LogEntry, now_ns: i64, outbox: &mut Outbox) {
         self.catch_up.mark_journaled(entry.get_sequence());
-        let (spec, complete_through) = (&entry.command.body.order, self.complete_through);
+        let (spec, complete_through) = (&entry.command.body.spec, self.complete_through);
         let record = match self.find_open(&spec.id) {
             None => CommandRecord::new(spec.clone(), None),
             Some(open) if open.has_version(&entry.command) => return self.handle_receipt(entry.clone(), now_ns),
             // The journal keeps an ID's accepted action and value, so another command under that ID is not journaled.
-            Some(open) if open.record.order != *spec => {
+            Some(open) if open.record.spec != *spec => {
                 if open.get_sent().is_none() {
                     open.reject_command(RejectionCause::IdConflict, now_ns);
                     open.record.rejection_cause = Some(RejectionCause::IdConflict);
@@ -142,7 +142,7 @@ impl Uplink {
         let Some(cause) = open.record.rejection_cause.filter(|_| is_proven) else { return };
         let is_first = open.record.signed.is_none();
         let tombstone = open.record.signed.get_or_insert_with(|| {
-            let body = Command::create_tombstone(open.record.order.clone(), self.allocate_sequence(now_ns));
+            let body = Command::create_tombstone(open.record.spec.clone(), self.allocate_sequence(now_ns));
             (open.record.complete_through, open.is_dirty) = (self.complete_through, true);
             SignedCommand::new(&self.codec.keys, body)
         });

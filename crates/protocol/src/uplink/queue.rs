@@ -71,7 +71,7 @@ impl Uplink {
     }
 
     fn sign_version(&mut self, index: usize, body: Command, now_ns: i64, outbox: &mut Outbox) {
-        outbox.record_event(Event::Signed { order: body.order.clone(), sequence: body.sequence, expiry: body.expiry });
+        outbox.record_event(Event::Signed { spec: body.spec.clone(), sequence: body.sequence, expiry: body.expiry });
         let open = &mut self.queue[index];
         open.record.signed = Some(SignedCommand::new(&self.codec.keys, body));
         (open.is_dirty, open.signed_ns, open.next_send_ns) = (true, Some(now_ns), None);
@@ -176,8 +176,8 @@ impl Uplink {
                     && index < MAX_IN_FLIGHT_COMMANDS
                     && let Some(expiry) = self.compute_expiry(&self.queue[index], now_ns)
                 {
-                    let (order, sequence) = (self.queue[index].record.order.clone(), self.allocate_sequence(now_ns));
-                    let body = Command { order, sequence, expiry, predecessor, actuator_boot, v1_earlier_expiry: None };
+                    let (spec, sequence) = (self.queue[index].record.spec.clone(), self.allocate_sequence(now_ns));
+                    let body = Command { spec, sequence, expiry, predecessor, actuator_boot, v1_earlier_expiry: None };
                     self.sign_version(index, body, now_ns, outbox);
                     self.queue[index].retry_ns = self.binding_latency.get_timeout_ns();
                     self.queue[index].record.complete_through = self.complete_through;

@@ -88,7 +88,7 @@ impl JournalSummary {
         let last = records.clone().max_by_key(|record| record.get_sequence());
         let find_executed = |action| {
             let executed = records.clone().filter(|record| record.state == CommandState::Executed);
-            executed.filter(|record| record.order.action == action).max_by_key(|record| record.get_sequence()).cloned()
+            executed.filter(|record| record.spec.action == action).max_by_key(|record| record.get_sequence()).cloned()
         };
         Self {
             open: records.clone().filter(|record| !record.state.is_final()).cloned().collect(),

@@ -32,7 +32,7 @@ impl LatestSetpoints {
     }
 
     pub fn observe_record(&mut self, record: &CommandRecord) {
-        let Some(index) = record.order.action.get_setpoint_index() else { return };
+        let Some(index) = record.spec.action.get_setpoint_index() else { return };
         if record.restores.is_none() {
             self.issued_at_ms[index] = self.issued_at_ms[index].max(record.issued_at_ms);
         }
@@ -79,7 +79,7 @@ impl Uplink {
     /// Returns the setpoint of `action`, and the value of each command that may still replace it.
     fn iter_possible_values(&self, action: CommandAction, initial: Setpoints) -> impl Iterator<Item = f32> {
         let executed =
-            action.get_setpoint_index().and_then(|index| self.setpoints.executed[index].as_ref()?.order.value);
+            action.get_setpoint_index().and_then(|index| self.setpoints.executed[index].as_ref()?.spec.value);
         // The lanes show a setpoint that a stale journal lacks.
         let applied =
             self.monitor.get_surfaces_report(self.time.get_now_ns()).and_then(|report| report.applied.as_ref());
@@ -94,12 +94,12 @@ impl Uplink {
         };
         let current = unidentified.map(|applied| get_value(applied.setpoints)).or(executed);
         let may_execute = move |open: &&OpenCommand| {
-            open.record.order.action == action
+            open.record.spec.action == action
                 && !open.record.state.is_final()
                 && (!open.is_rejected() || open.get_sent().is_some())
         };
         let open_commands = self.queue.iter().chain(self.unresolved.values()).filter(may_execute);
-        open_commands.filter_map(|open| open.record.order.value).chain([current.unwrap_or(get_value(initial))])
+        open_commands.filter_map(|open| open.record.spec.value).chain([current.unwrap_or(get_value(initial))])
     }
 
     /// Returns whether `sequence` is later than every execution of setpoint `index` that the gateway knows.
@@ -142,13 +142,13 @@ impl Uplink {
             };
             let Some(reverted) = self.setpoints.executed[index].as_ref().filter(is_reverted) else { continue };
             if self.monitor.get_boot(Process::SURFACES, now_ns) != Some(history)
-                || self.queue.iter().any(|open| open.record.order.action == reverted.order.action)
+                || self.queue.iter().any(|open| open.record.spec.action == reverted.spec.action)
             {
                 continue;
             }
             let id = format!("restore-{}-{frame}-{index}", self.codec.keys.get_aircraft());
-            let spec = CommandSpec { id: id.try_into().expect("below 64 bytes"), ..reverted.order.clone() };
-            let restores = reverted.restores.clone().or_else(|| Some(reverted.order.id.clone()));
+            let spec = CommandSpec { id: id.try_into().expect("below 64 bytes"), ..reverted.spec.clone() };
+            let restores = reverted.restores.clone().or_else(|| Some(reverted.spec.id.clone()));
             let now_unix_ms = self.started_unix_ms + ((now_ns - self.started_ns) / MILLISECOND_NS) as u64;
             let record =
                 CommandRecord { restores, ..CommandRecord::from(&Submission::new(spec, DEFAULT_TTL_MS, now_unix_ms)) };

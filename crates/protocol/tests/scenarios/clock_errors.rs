@@ -33,7 +33,7 @@ fn p3_idle_actuator_whose_clock_is_ahead_executes_within_5_frames() {
     for ttl_ms in [200, 10_000] {
         let mut aircraft = start_with_settled_clocks();
         aircraft.step_clock(Process::CARGO, 15 * FRAME_NS);
-        aircraft.submit_order("cargo", CommandAction::ReleaseCargo, None, ttl_ms);
+        aircraft.submit_command("cargo", CommandAction::ReleaseCargo, None, ttl_ms);
         aircraft.wait_for_state("cargo", CommandState::Executed, 5);
     }
 }

@@ -1,7 +1,7 @@
 //! Frame clock synchronization without a shared wall clock.
 
 use gerrow_protocol::message::Message;
-use gerrow_record::{CommandState, Event, FRAME_NS, Process};
+use gerrow_record::{CommandState, Event, FRAME_NS, Process, Topology};
 
 use crate::harness::*;
 
@@ -35,7 +35,7 @@ fn assert_synchronized(aircraft: &mut Aircraft, context: &str) {
 fn start_in_random_order(aircraft: &mut Aircraft, seed: u64) {
     let draw_number =
         |process: Process, salt: u64| hash_integer((seed * 16 + process.get_index() as u64) * 4 + salt) as i64;
-    let mut processes: Vec<_> = Process::iter_peers().collect();
+    let mut processes: Vec<_> = Topology::ONE_LANE.iter_peers().collect();
     processes.sort_by_key(|&process| draw_number(process, 0));
     for process in processes {
         aircraft.get_host(process).wall_clock_error_ns = draw_number(process, 1) % (5 * HOUR_NS);
@@ -77,7 +77,7 @@ fn cold_start_converges_while_a_liar_confirms_each_clock() {
 fn p4_second_cold_start_flies_above_the_frames_of_the_first() {
     for surfaces_delay_frames in [0, 50] {
         let mut aircraft = Aircraft::start_flying();
-        for process in Process::iter_onboard() {
+        for process in Topology::ONE_LANE.iter_onboard() {
             aircraft.kill_process(process);
             aircraft.get_host(process).wall_clock_error_ns = -HOUR_NS;
         }
@@ -92,7 +92,7 @@ fn p4_second_cold_start_flies_above_the_frames_of_the_first() {
 #[test]
 fn p4_drift_of_200_ppm_on_every_clock_costs_no_frame() {
     let mut aircraft = Aircraft::new_stopped();
-    for process in Process::iter_peers() {
+    for process in Topology::ONE_LANE.iter_peers() {
         aircraft.get_host(process).drift_ppm = [200, -200, 70][process.get_index() % 3];
     }
     aircraft.start_all();
@@ -103,7 +103,7 @@ fn p4_drift_of_200_ppm_on_every_clock_costs_no_frame() {
 
 #[test]
 fn p4_clock_step_on_any_process_but_surfaces_costs_no_frame() {
-    for process in Process::iter_peers().filter(|&process| process != Process::SURFACES) {
+    for process in Topology::ONE_LANE.iter_peers().filter(|&process| process != Process::SURFACES) {
         for step_ns in iter_signed_steps() {
             let mut aircraft = Aircraft::start_flying();
             let context = format!("{process} stepped by {step_ns} ns");

@@ -13,7 +13,7 @@ fn is_command_delivery(packet: &Packet) -> bool {
 fn execute_without_receipt() -> Aircraft {
     let mut aircraft = Aircraft::start_flying();
     aircraft.drop_packets(|packet| packet.sender == Process::CARGO && !matches!(packet.message, Message::Heartbeat(_)));
-    aircraft.submit_order("cargo", CommandAction::ReleaseCargo, None, 2000);
+    aircraft.submit_command("cargo", CommandAction::ReleaseCargo, None, 2000);
     aircraft.wait_until(5, |aircraft| aircraft.history.list_executed_ids() == ["cargo"]);
     aircraft.clear_filters();
     aircraft
@@ -59,9 +59,9 @@ fn p2_actuator_that_restarts_empty_with_an_earlier_clock_does_not_execute_again(
 fn p3_successor_of_an_expired_command_waits_for_the_one_before() {
     let mut aircraft = Aircraft::start_flying();
     aircraft.drop_packets(|packet| packet.receiver == Process::CARGO && is_command_delivery(packet));
-    aircraft.submit_order("c0", CommandAction::ReleaseCargo, None, 5000);
-    aircraft.submit_order("c1", CommandAction::RestartEngine, None, 100);
-    aircraft.submit_order("c2", CommandAction::CutFuelValve, None, 10_000);
+    aircraft.submit_command("c0", CommandAction::ReleaseCargo, None, 5000);
+    aircraft.submit_command("c1", CommandAction::RestartEngine, None, 100);
+    aircraft.submit_command("c2", CommandAction::CutFuelValve, None, 10_000);
     aircraft.wait_for_state("c1", CommandState::Refused, 50);
     aircraft.run_frames(50);
     aircraft.clear_filters();
@@ -83,7 +83,7 @@ fn p2_actuator_that_restarts_empty_does_not_close_what_it_executed() {
 fn p3_window_and_expiry_are_checked_again_after_a_slow_fsync() {
     let mut aircraft = Aircraft::start_flying();
     aircraft.get_host(Process::CARGO).fsync_ns = 500 * MILLISECOND_NS;
-    aircraft.submit_order("short", CommandAction::ReleaseCargo, None, 200);
+    aircraft.submit_command("short", CommandAction::ReleaseCargo, None, 200);
     aircraft.wait_for_state("short", CommandState::Lost, 200);
     aircraft.run_frames(100);
     assert_eq!(aircraft.history.count_notes(Note::IntentOverrun), 1);
@@ -146,7 +146,7 @@ fn p2_id_that_executed_with_another_value_is_refused() {
         aircraft.set_altitude("climb", 3600.0);
         aircraft.wait_until(200, |aircraft| aircraft.history.get_state("climb").is_some_and(CommandState::is_final));
         let record = aircraft.history.find_record("climb").unwrap();
-        assert_eq!((record.order.value, record.executed_frame), (Some(3600.0), None));
+        assert_eq!((record.spec.value, record.executed_frame), (Some(3600.0), None));
         assert_eq!(record.rejection_cause, Some(RejectionCause::IdConflict));
         assert_eq!(aircraft.get_applied_record().setpoints.altitude_m, 3500.0);
     }
@@ -176,7 +176,7 @@ fn p2_executed_id_is_not_refused_by_a_gateway_whose_earlier_boot_missed_its_log(
     aircraft.drop_packets(|packet| packet.involves_process(Process::CARGO));
     Process::CONTROLLERS.into_iter().for_each(|controller| aircraft.restart_process(controller, Disk::Empty));
     aircraft.restart_process(Process::GATEWAY, Disk::Empty);
-    aircraft.submit_order("climb", CommandAction::SetAltitude, Some(3500.0), 4000);
+    aircraft.submit_command("climb", CommandAction::SetAltitude, Some(3500.0), 4000);
     aircraft.wait_for_state("climb", CommandState::Executed, 100);
     aircraft.clear_filters();
     aircraft.restart_process(Process::GATEWAY, Disk::Keep);
@@ -234,7 +234,7 @@ fn p3_receipt_that_only_one_channel_holds_releases_the_successor() {
         has_receipt && is_hidden
     });
     aircraft.release_cargo("c0");
-    aircraft.submit_order("c1", CommandAction::CutFuelValve, None, 10_000);
+    aircraft.submit_command("c1", CommandAction::CutFuelValve, None, 10_000);
     aircraft.wait_until(10, |aircraft| aircraft.history.list_executed_ids() == ["c0", "c1"]);
 }
 
@@ -254,7 +254,7 @@ fn p3_closures_that_only_one_channel_holds_do_not_delay_the_successor() {
     let mut aircraft = Aircraft::start_flying();
     aircraft.kill_process(CHANNEL_C);
     aircraft.drop_packets(|packet| match &packet.message {
-        Message::Binding(binding) => binding.command.body.order.id.as_str() != "last",
+        Message::Binding(binding) => binding.command.body.spec.id.as_str() != "last",
         Message::Entry(_) => packet.receiver == CHANNEL_B && packet.sender != CHANNEL_A,
         _ => false,
     });

@@ -31,7 +31,7 @@ fn f2_switchover_in_the_frame_of_a_command_loses_and_repeats_nothing() {
         for delay_ns in (0..80).map(|index| index * 50_000) {
             let mut aircraft = Aircraft::start_flying();
             let active = aircraft.get_active_controller();
-            aircraft.submit_order("command", action, value, 10_000);
+            aircraft.submit_command("command", action, value, 10_000);
             aircraft.run_for(delay_ns);
             if is_kill {
                 aircraft.kill_process(active);
@@ -74,7 +74,7 @@ fn f3_loss_of_1_percent_costs_no_frame_and_no_command() {
     for index in 0..100 {
         let action = CommandAction::ALL[index % 6];
         aircraft.run_for(index as i64 * FRAME_NS / 100);
-        aircraft.submit_order(&index.to_string(), action, action.get_value_range().map(|_| 120.0), 10_000);
+        aircraft.submit_command(&index.to_string(), action, action.get_value_range().map(|_| 120.0), 10_000);
         assert_eq!(aircraft.run_frames(30), 0);
         assert!(
             matches!(aircraft.history.count_frames_to_execution(&index.to_string()), Some(0..=5)),

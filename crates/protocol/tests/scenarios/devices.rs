@@ -35,10 +35,10 @@ fn run_until_in_flight(aircraft: &mut Aircraft, predicate: fn(&DeviceMessage) ->
 fn p3_actuator_that_pauses_between_its_check_and_its_actuation_releases_nothing_late() {
     let pause_ns = 3000 * MILLISECOND_NS;
     let mut aircraft = start_with_delay(is_actuation, pause_ns);
-    aircraft.submit_order("drop", CommandAction::ReleaseCargo, None, 150);
+    aircraft.submit_command("drop", CommandAction::ReleaseCargo, None, 150);
     run_until_in_flight(&mut aircraft, is_actuation);
     aircraft.pause_process(Process::CARGO, pause_ns);
-    aircraft.submit_order("cut", CommandAction::CutFuelValve, None, 10_000);
+    aircraft.submit_command("cut", CommandAction::CutFuelValve, None, 10_000);
     aircraft.wait_for_state("cut", CommandState::Executed, 100);
     aircraft.wait_for_state("drop", CommandState::Lost, 300);
     assert_eq!(aircraft.history.list_executed_ids(), ["cut"]);
@@ -62,8 +62,8 @@ fn p2_restarted_actuator_reports_what_the_device_did_with_an_actuation_in_flight
 #[test]
 fn p3_confirmation_after_the_expiry_and_a_cancellation_is_an_execution_in_order() {
     let mut aircraft = start_with_delay(is_effect_end, 1000 * MILLISECOND_NS);
-    aircraft.submit_order("cut", CommandAction::CutFuelValve, None, 150);
-    aircraft.submit_order("restart", CommandAction::RestartEngine, None, 10_000);
+    aircraft.submit_command("cut", CommandAction::CutFuelValve, None, 150);
+    aircraft.submit_command("restart", CommandAction::RestartEngine, None, 10_000);
     run_until_in_flight(&mut aircraft, is_effect_end);
     aircraft.call_gateway(|uplink, _| uplink.cancel_command(&"cut".parse().unwrap()));
     aircraft.run_frames(45);

@@ -258,7 +258,7 @@ fn p1_invalid_number_that_reaches_all_three_channels_stops_none() {
                 *sample = Sample::new(get_keys(SENSOR), sample.frame, sample.values.clone());
             }
         });
-        aircraft.submit_order("invalid", CommandAction::SetAltitude, Some(invalid_value), 200);
+        aircraft.submit_command("invalid", CommandAction::SetAltitude, Some(invalid_value), 200);
         aircraft.set_altitude("valid", 3500.0);
         assert_eq!(aircraft.run_frames(50), 0, "value {invalid_value}");
         assert_eq!(aircraft.history.list_executed_ids(), ["valid"]);
@@ -291,7 +291,7 @@ fn p4_queue_of_setpoints_that_the_gateway_has_forgotten_costs_no_frame() {
     let mut aircraft = Aircraft::start_with_hop(HOP_NS / 10);
     // The first setpoint releases the others only after the next boot of the gateway has begun.
     aircraft.rewrite_packets(|packet| {
-        if matches!(&packet.message, Message::Uplink { command, .. } if command.body.order.id.as_str() == "0") {
+        if matches!(&packet.message, Message::Uplink { command, .. } if command.body.spec.id.as_str() == "0") {
             packet.delay_ns = 50 * FRAME_NS;
         }
     });

@@ -26,7 +26,7 @@ fn p2_executed_command_that_a_stale_journal_shows_as_queued_is_not_refused() {
         let mut aircraft = execute_and_erase_actuator();
         aircraft.drop_packets(move |packet| packet.receiver == erased && Process::CONTROLLERS.contains(&packet.sender));
         aircraft.restart_process(erased, Disk::Empty);
-        aircraft.history.journal[0] = CommandRecord::new(aircraft.history.journal[0].order.clone(), Some(10_000));
+        aircraft.history.journal[0] = CommandRecord::new(aircraft.history.journal[0].spec.clone(), Some(10_000));
         aircraft.restart_process(Process::GATEWAY, Disk::Keep);
         aircraft.run_frames(200);
         assert_eq!(aircraft.history.get_state("cargo"), Some(CommandState::Executed));
@@ -122,7 +122,7 @@ fn p2_closure_under_an_old_sequence_number_does_not_hide_the_execution_under_a_n
             Message::Entry(_) | Message::LogPage(_) => packet.receiver != CLOSURE_HOLDER,
             _ => false,
         });
-        aircraft.submit_order("cargo", CommandAction::ReleaseCargo, None, 200);
+        aircraft.submit_command("cargo", CommandAction::ReleaseCargo, None, 200);
         aircraft.run_frames(20);
         assert_eq!(aircraft.history.count_notes(Note::CommandClosed), 1);
         let stale_journal = aircraft.history.journal.clone();

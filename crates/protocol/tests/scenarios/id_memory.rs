@@ -115,7 +115,7 @@ fn p2_device_keeps_an_id_from_executing_again_after_the_loss_of_every_log() {
     // Every log now has the device's latest command.
     [Process::GATEWAY, Process::CARGO].into_iter().for_each(|process| aircraft.restart_process(process, Disk::Keep));
     aircraft.release_cargo("old");
-    aircraft.submit_order("cut", CommandAction::CutFuelValve, None, 10_000);
+    aircraft.submit_command("cut", CommandAction::CutFuelValve, None, 10_000);
     aircraft.wait_for_state("old", CommandState::Unknown, 300);
     assert_eq!(aircraft.history.list_executed_ids(), ["old", "generated", "cut"]);
 }
@@ -126,7 +126,7 @@ fn p2_setpoint_that_only_the_lanes_remember_is_neither_refused_nor_repeated() {
         let mut aircraft = Aircraft::start_flying();
         aircraft.set_altitude("climb", 3500.0);
         aircraft.run_frames(20);
-        aircraft.history.journal[0] = CommandRecord::new(aircraft.history.journal[0].order.clone(), Some(10_000));
+        aircraft.history.journal[0] = CommandRecord::new(aircraft.history.journal[0].spec.clone(), Some(10_000));
         Process::CONTROLLERS.into_iter().for_each(|controller| aircraft.restart_process(controller, Disk::Empty));
         aircraft.restart_process(Process::GATEWAY, disk);
         aircraft.set_altitude("climb", 3500.0);
@@ -167,7 +167,7 @@ fn p2_setpoint_that_a_stale_journal_holds_as_queued_needs_a_controller_that_has_
     aircraft.run_frames(20);
     let record = &mut aircraft.history.journal[0];
     *record =
-        CommandRecord { issued_at_ms: record.issued_at_ms, ..CommandRecord::new(record.order.clone(), Some(10_000)) };
+        CommandRecord { issued_at_ms: record.issued_at_ms, ..CommandRecord::new(record.spec.clone(), Some(10_000)) };
     for process in Process::COMPUTERS.into_iter().chain([Process::SURFACES]) {
         aircraft.restart_process(process, Disk::Empty);
     }
@@ -202,7 +202,7 @@ fn p2_refusal_outlives_a_power_loss_of_the_aircraft_during_a_slow_fsync() {
     let mut aircraft = Aircraft::start_flying();
     let log_holders = [FIRST_CONTROLLER, SECOND_CONTROLLER, Process::CARGO];
     log_holders.into_iter().for_each(|process| aircraft.get_host(process).fsync_ns = 1000 * MILLISECOND_NS);
-    aircraft.submit_order("cargo", CommandAction::ReleaseCargo, None, 0);
+    aircraft.submit_command("cargo", CommandAction::ReleaseCargo, None, 0);
     aircraft.wait_for_state("cargo", CommandState::Refused, 60);
     log_holders.into_iter().for_each(|process| aircraft.restart_process(process, Disk::Keep));
     aircraft.restart_process(Process::GATEWAY, Disk::Empty);
@@ -233,7 +233,7 @@ fn p2_refusal_is_not_final_while_only_one_disk_has_it() {
         aircraft.start_all();
         aircraft.drop_packets(|packet| packet.involves_process(Process::GATEWAY));
         aircraft.run_frames(50);
-        aircraft.submit_order("cargo", CommandAction::ReleaseCargo, None, 500);
+        aircraft.submit_command("cargo", CommandAction::ReleaseCargo, None, 500);
         aircraft.run_frames(150);
         assert_eq!(aircraft.history.get_state("cargo"), Some(expected));
         aircraft.restart_process(Process::GATEWAY, Disk::Keep);
@@ -312,7 +312,7 @@ fn p2_version_1_log_is_verified_by_the_peer_and_imported_by_the_gateway() {
     aircraft.run_frames(150);
     for (id, action) in [("cargo", CommandAction::ReleaseCargo), ("climb", CommandAction::SetAltitude)] {
         let record = aircraft.history.find_record(id).unwrap();
-        assert_eq!((record.order.action, record.state), (action, CommandState::Executed));
+        assert_eq!((record.spec.action, record.state), (action, CommandState::Executed));
     }
     assert_eq!(aircraft.get_applied_record().setpoints.altitude_m, 3500.0);
 }

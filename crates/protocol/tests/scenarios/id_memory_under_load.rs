@@ -38,14 +38,14 @@ impl Flight {
     fn submit_numbered(&mut self, number: u64) {
         let action = CommandAction::ALL[hash_integer(number) as usize % CommandAction::ALL.len()];
         let ttl_ms = [100, 1500, 10_000][number as usize % 3];
-        self.aircraft.submit_order(&number.to_string(), action, action.get_value_range().map(|_| 150.0), ttl_ms);
+        self.aircraft.submit_command(&number.to_string(), action, action.get_value_range().map(|_| 150.0), ttl_ms);
     }
 
     fn run_frame(&mut self) {
         self.aircraft.run_frames(1);
         self.aircraft.traffic.clear();
         for record in self.aircraft.history.journal.iter().filter(|record| record.state.is_final()) {
-            let first = self.outcomes.entry(record.order.id.clone()).or_insert(record.state);
+            let first = self.outcomes.entry(record.spec.id.clone()).or_insert(record.state);
             assert_eq!(*first == CommandState::Executed, record.state == CommandState::Executed, "{record:?}");
         }
     }
@@ -111,7 +111,7 @@ fn p2_no_outcome_changes_and_none_stays_open_while_machines_lose_their_disks() {
 
         let history = &flight.aircraft.history;
         for record in &history.journal {
-            let effect_count = history.executed_ids.iter().filter(|&id| *id == record.order.id).count();
+            let effect_count = history.executed_ids.iter().filter(|&id| *id == record.spec.id).count();
             assert!(record.state.is_final(), "{record:?}");
             assert_eq!(effect_count, usize::from(record.state == CommandState::Executed), "{record:?}");
         }

@@ -147,7 +147,7 @@ fn p3_setpoint_that_only_one_lane_applied_is_acknowledged_only_after_an_output()
 #[test]
 fn p2_setpoint_that_expires_in_the_safe_state_is_closed_only_on_the_word_of_every_lane() {
     let mut aircraft = Aircraft::start_with_lanes();
-    aircraft.submit_order("climb", CommandAction::SetAltitude, Some(3500.0), 200);
+    aircraft.submit_command("climb", CommandAction::SetAltitude, Some(3500.0), 200);
     [CHANNEL_A, CHANNEL_B].into_iter().for_each(|channel| aircraft.kill_process(channel));
     aircraft.pause_process(LANES[2], 50 * FRAME_NS);
     aircraft.run_frames(49);

@@ -19,7 +19,7 @@ fn delay_command(aircraft: &mut Aircraft, hop_index: usize, delay_ns: i64) {
             Message::Delivery(delivery) => (2, delivery.record.inputs.command.as_deref()),
             _ => return,
         };
-        if index == hop_index && command.is_some_and(|command| command.body.order.id.as_str() == "delayed") {
+        if index == hop_index && command.is_some_and(|command| command.body.spec.id.as_str() == "delayed") {
             packet.delay_ns = delay_ns;
         }
     });
@@ -34,8 +34,8 @@ fn p3_delayed_command_never_overtakes_its_successor_or_outlives_its_expiry() {
         {
             let mut aircraft = Aircraft::start_flying();
             delay_command(&mut aircraft, hop_index, delay_frames * FRAME_NS);
-            aircraft.submit_order("delayed", action, value, 400);
-            aircraft.submit_order("successor", CommandAction::CutFuelValve, None, 10_000);
+            aircraft.submit_command("delayed", action, value, 400);
+            aircraft.submit_command("successor", CommandAction::CutFuelValve, None, 10_000);
             aircraft.run_frames(100);
             let context = format!("{action}, hop_index {hop_index}, delay_frames {delay_frames}");
             assert_eq!(aircraft.history.list_executed_ids().last(), Some(&"successor"), "{context}");
@@ -55,7 +55,7 @@ fn p2_commands_that_expire_during_a_ground_link_outage_never_execute() {
         filter_buffer.borrow_mut().extend((packet.sender == Process::GATEWAY).then(|| packet.clone()));
         packet.involves_process(Process::GATEWAY)
     });
-    aircraft.submit_order("expired", CommandAction::ReleaseCargo, None, 1000);
+    aircraft.submit_command("expired", CommandAction::ReleaseCargo, None, 1000);
     aircraft.set_altitude("first", 3500.0);
     aircraft.set_altitude("second", 2500.0);
     aircraft.run_frames(100);
@@ -80,7 +80,7 @@ fn p4_frame_and_sequence_numbers_pass_powers_of_two() {
         aircraft.start_all();
         aircraft.wait_until(50, |aircraft| aircraft.get_frame() == Frame(frame - 3));
         for (index, action) in CommandAction::ALL.into_iter().enumerate() {
-            aircraft.submit_order(&index.to_string(), action, action.get_value_range().map(|_| 120.0), 10_000);
+            aircraft.submit_command(&index.to_string(), action, action.get_value_range().map(|_| 120.0), 10_000);
         }
         aircraft.restart_process(CHANNEL_A, Disk::Empty);
         assert_eq!(aircraft.run_frames(30), 0);

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use gerrow_protocol::config::BootId;
 use gerrow_protocol::message::ObservedChange::{Booted, Entered, Left, MissedFrames};
 use gerrow_protocol::message::{Condition, Message, ObservedChange};
-use gerrow_record::Process;
+use gerrow_record::{Process, Topology};
 
 use crate::harness::*;
 
@@ -43,7 +43,7 @@ fn normal_flight_reports_only_each_process_s_own_boot() {
         reports.iter().all(|(observer, subject, change)| observer == subject && matches!(change, Booted(_))),
         "{reports:?}"
     );
-    assert_eq!(reports.len(), Process::ONBOARD_COUNT);
+    assert_eq!(reports.len(), Topology::ONE_LANE.iter_onboard().count());
 }
 
 #[test]

@@ -30,9 +30,9 @@ fn p3_dead_actuator_delays_a_fuel_cut_by_at_most_2_s_and_a_round_trip() {
             for gap_frames in [0, 45] {
                 let mut aircraft = start_with_ground_round_trip(round_trip_frames);
                 aircraft.kill_process(action.get_actuator());
-                ["0", "1", "2"].into_iter().for_each(|id| aircraft.submit_order(id, action, value, 120_000));
+                ["0", "1", "2"].into_iter().for_each(|id| aircraft.submit_command(id, action, value, 120_000));
                 aircraft.run_frames(gap_frames);
-                aircraft.submit_order("cut", CommandAction::CutFuelValve, None, 10_000);
+                aircraft.submit_command("cut", CommandAction::CutFuelValve, None, 10_000);
                 // Any command takes one round trip.
                 aircraft.wait_for_state("cut", CommandState::Executed, TWO_SECONDS_FRAMES + 2 * round_trip_frames);
                 assert_eq!(get_rejection_cause(&aircraft, "2"), Some(RejectionCause::Overtaken));
@@ -46,11 +46,11 @@ fn p3_paused_actuator_delays_a_fuel_cut_by_at_most_2_s_across_a_gateway_restart(
     for (is_replicated, disk) in [(false, Disk::Keep), (false, Disk::Empty), (true, Disk::Keep)] {
         let mut aircraft = Aircraft::start_flying();
         aircraft.pause_process(Process::CARGO, 5000 * MILLISECOND_NS);
-        aircraft.submit_order("cargo", CommandAction::ReleaseCargo, None, 120_000);
+        aircraft.submit_command("cargo", CommandAction::ReleaseCargo, None, 120_000);
         aircraft.run_frames(45);
         aircraft.is_journal_replicated = is_replicated;
         aircraft.restart_process(Process::GATEWAY, disk);
-        aircraft.submit_order("cut", CommandAction::CutFuelValve, None, 10_000);
+        aircraft.submit_command("cut", CommandAction::CutFuelValve, None, 10_000);
         aircraft.wait_for_state("cut", CommandState::Executed, TWO_SECONDS_FRAMES);
         aircraft.wait_until(250, |aircraft| aircraft.history.get_state("cargo").is_some_and(CommandState::is_final));
         assert_eq!(aircraft.history.list_executed_ids(), ["cut"]);
@@ -65,12 +65,12 @@ fn p2_unknown_commands_do_not_fill_the_queue_and_end_with_the_fault() {
             && matches!(packet.message, Message::CommandDelivery(_) | Message::Inquiry { .. })
     });
     for index in 0..MAX_OPEN_COMMANDS + 50 {
-        aircraft.submit_order(&index.to_string(), CommandAction::ReleaseCargo, None, 100);
+        aircraft.submit_command(&index.to_string(), CommandAction::ReleaseCargo, None, 100);
         aircraft.run_frames(1);
     }
     aircraft.run_frames(250);
     assert!(aircraft.history.journal.iter().all(|record| record.state == CommandState::Unknown));
-    aircraft.submit_order("cut", CommandAction::CutFuelValve, None, 10_000);
+    aircraft.submit_command("cut", CommandAction::CutFuelValve, None, 10_000);
     aircraft.wait_for_state("cut", CommandState::Executed, 5);
     aircraft.clear_filters();
     aircraft.wait_until(100, |aircraft| aircraft.history.journal.iter().all(|record| record.state.is_final()));
@@ -85,7 +85,7 @@ fn p3_pipelined_commands_outlast_a_fade_that_is_longer_than_their_expiry() {
         });
         aircraft.release_cargo("0");
         aircraft.set_altitude("1", 3500.0);
-        aircraft.submit_order("2", CommandAction::CutFuelValve, None, 10_000);
+        aircraft.submit_command("2", CommandAction::CutFuelValve, None, 10_000);
         aircraft.run_frames(300);
         aircraft.clear_filters();
         aircraft.wait_for_state("2", CommandState::Executed, 50);
@@ -139,8 +139,8 @@ fn p2_new_leader_continues_sent_and_queued_commands_within_100_ms_and_keeps_thei
     aircraft.drop_packets(|packet| packet.involves_process(Process::GATEWAY));
     aircraft.release_cargo("sent");
     aircraft.run_frames(100);
-    aircraft.submit_order("short", CommandAction::RestartEngine, None, 300);
-    aircraft.submit_order("queued", CommandAction::CutFuelValve, None, 10_000);
+    aircraft.submit_command("short", CommandAction::RestartEngine, None, 300);
+    aircraft.submit_command("queued", CommandAction::CutFuelValve, None, 10_000);
     aircraft.run_frames(5);
     assert_eq!(aircraft.history.get_state("queued"), Some(CommandState::Queued));
     aircraft.kill_process(Process::GATEWAY);
@@ -159,7 +159,7 @@ fn p2_replaced_leader_cannot_execute_what_its_successor_has_refused() {
         let mut aircraft = Aircraft::start_flying();
         let is_uplink = |packet: &Packet| matches!(packet.message, Message::Uplink { .. });
         aircraft.drop_packets(is_uplink);
-        aircraft.submit_order("command", action, value, 120_000);
+        aircraft.submit_command("command", action, value, 120_000);
         aircraft.run_frames(45);
         let delayed: Vec<_> = aircraft.traffic.iter().filter(|packet| is_uplink(packet)).cloned().collect();
         aircraft.is_journal_replicated = true;
@@ -179,7 +179,7 @@ fn p2_replaced_leader_cannot_execute_what_its_successor_has_refused() {
 fn p2_command_that_is_sent_as_two_channels_stop_names_that_cause() {
     let mut aircraft = Aircraft::start_flying();
     [CHANNEL_A, CHANNEL_B].into_iter().for_each(|channel| aircraft.kill_process(channel));
-    aircraft.submit_order("cargo", CommandAction::ReleaseCargo, None, 3000);
+    aircraft.submit_command("cargo", CommandAction::ReleaseCargo, None, 3000);
     aircraft.wait_for_state("cargo", CommandState::Sent, 2);
     aircraft.wait_for_state("cargo", CommandState::Refused, 160);
     assert_eq!(aircraft.history.journal[0].reason.as_deref(), Some("fewer than two channels are healthy"));
@@ -207,8 +207,8 @@ fn p3_stale_journal_does_not_revive_a_command_that_was_overtaken() {
             packet.receiver == Process::CARGO
                 && matches!(packet.message, Message::CommandDelivery(_) | Message::Inquiry { .. })
         });
-        aircraft.submit_order("cargo", CommandAction::ReleaseCargo, None, 120_000);
-        aircraft.submit_order("cut", CommandAction::CutFuelValve, None, 10_000);
+        aircraft.submit_command("cargo", CommandAction::ReleaseCargo, None, 120_000);
+        aircraft.submit_command("cut", CommandAction::CutFuelValve, None, 10_000);
         aircraft.run_frames(1);
         let backup = aircraft.history.journal[..=usize::from(is_successor_in_backup)].to_vec();
         aircraft.wait_for_state("cut", CommandState::Executed, TWO_SECONDS_FRAMES);
@@ -269,7 +269,7 @@ fn p2_stale_journal_does_not_revive_a_setpoint_that_was_cancelled() {
 fn p3_setpoint_of_an_earlier_history_does_not_hold_up_the_next_for_its_time_to_live() {
     let mut aircraft = Aircraft::start_with_lanes();
     Process::LANES.into_iter().for_each(|lane| aircraft.kill_process(lane));
-    aircraft.submit_order("old", CommandAction::SetAltitude, Some(3500.0), 120_000);
+    aircraft.submit_command("old", CommandAction::SetAltitude, Some(3500.0), 120_000);
     aircraft.run_frames(10);
     Process::LANES.into_iter().for_each(|lane| aircraft.restart_process(lane, Disk::Empty));
     aircraft.run_frames(25);

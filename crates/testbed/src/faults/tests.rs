@@ -201,10 +201,10 @@ fn clock_steps_once_and_keeps_its_offset_after_the_fault() {
 fn create_delivering_controller(point: TriggerPoint) -> TestNode {
     let trigger = Some(CommandTrigger { occurrence: 1, point, signal: TriggerSignal::Stop });
     let mut node = create_node(FaultState { trigger, ..FaultState::default() });
-    let order = CommandSpec { id: "cargo".parse().unwrap(), action: CommandAction::ReleaseCargo, value: None };
-    let (id, frame) = (Some(order.id.clone()), Frame(0));
+    let spec = CommandSpec { id: "cargo".parse().unwrap(), action: CommandAction::ReleaseCargo, value: None };
+    let (id, frame) = (Some(spec.id.clone()), Frame(0));
     let body = Command {
-        order,
+        spec,
         sequence: Sequence(1),
         expiry: Frame(9),
         predecessor: None,

@@ -81,7 +81,7 @@ impl Trigger {
             let (frame, id, last_frame) = match message {
                 Message::Delivery(delivery) => (delivery.record.frame, None, delivery.record.frame),
                 Message::CommandDelivery(CommandDelivery { frame, command, .. }) => {
-                    (frame, Some(command.body.order.id), command.body.expiry.min(frame + EXECUTION_WINDOW_FRAMES))
+                    (frame, Some(command.body.spec.id), command.body.expiry.min(frame + EXECUTION_WINDOW_FRAMES))
                 }
                 _ => return None,
             };
@@ -125,5 +125,5 @@ fn find_cut_index(point: TriggerPoint, actions: &[Action], bytes: &[u8]) -> Opti
 fn is_logging_binding(action: &Action) -> bool {
     let Action::Append(bytes) = action else { return false };
     let Some((LogEntry { command, receipt }, _)) = gerrow_protocol::decode_stored_entry(bytes) else { return false };
-    receipt.is_none() && command.body.order.action.get_setpoint_index().is_none()
+    receipt.is_none() && command.body.spec.action.get_setpoint_index().is_none()
 }

@@ -66,7 +66,7 @@ impl Client {
                 aircraft,
                 Mutex::new(AircraftQueue { ledger, due_commands: VecDeque::new(), unaccepted_count }),
             );
-            timeline.extend(submissions.into_iter().map(|next| (start_ns + next.time_ns, aircraft, next.order)));
+            timeline.extend(submissions.into_iter().map(|next| (start_ns + next.time_ns, aircraft, next.spec)));
         }
         timeline.sort_by_key(|&(time_ns, ..)| time_ns);
         let state = Arc::new(ClientState { api, ttl_ms, queues, events, is_stopped: AtomicBool::new(false) });

@@ -236,7 +236,7 @@ impl Flight<'_> {
 
 fn create_client_plan(mut submissions: Vec<Submission>, earlier_events: Vec<Event>, join_ns: i64) -> ClientPlan {
     let missed = submissions.iter().take_while(|submission| submission.time_ns < join_ns);
-    let missed_ids: HashSet<_> = missed.map(|submission| submission.order.id.clone()).collect();
-    submissions.retain(|submission| !missed_ids.contains(&submission.order.id));
+    let missed_ids: HashSet<_> = missed.map(|submission| submission.spec.id.clone()).collect();
+    submissions.retain(|submission| !missed_ids.contains(&submission.spec.id));
     ClientPlan { ledger: ClientLedger::restore_from_events(earlier_events, missed_ids.len() as u64), submissions }
 }

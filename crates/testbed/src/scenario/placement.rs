@@ -174,7 +174,7 @@ fn list_trigger_commands(fleet: &[AircraftSchedule], end_ns: i64) -> BTreeSet<Fr
     let mut commands = BTreeSet::new();
     for (aircraft, schedule) in (0..).zip(fleet) {
         for (index, submission) in schedule.submissions.iter().enumerate() {
-            let is_non_repeatable = submission.order.action.get_setpoint_index().is_none();
+            let is_non_repeatable = submission.spec.action.get_setpoint_index().is_none();
             if is_non_repeatable && !submission.is_resubmission && submission.time_ns < end_ns {
                 commands.insert((submission.time_ns, aircraft, index));
             }
@@ -209,7 +209,7 @@ impl Placement<'_> {
         let (aircraft, start_ns, trigger) = if arrival.fault.is_triggered {
             let (command_ns, aircraft, index) = self.take_command(arrival, choice)?;
             let trigger = Trigger {
-                id: self.fleet[aircraft as usize].submissions[index].order.id.clone(),
+                id: self.fleet[aircraft as usize].submissions[index].spec.id.clone(),
                 point: *TriggerPoint::ALL.choose(random)?,
                 command_ns,
                 timeout_ns: self.trigger_timeout_ns,

@@ -34,7 +34,7 @@ pub struct AircraftSchedule {
 #[derive(Clone, Debug, PartialEq)]
 pub struct Submission {
     pub time_ns: i64,
-    pub order: CommandSpec,
+    pub spec: CommandSpec,
     pub is_resubmission: bool,
 }
 

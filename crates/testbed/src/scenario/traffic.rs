@@ -18,9 +18,9 @@ pub(super) fn draw_submissions(scenario: &Scenario, initial_setpoints: &Setpoint
     let mut fleet = vec![Vec::new(); scenario.aircraft_count as usize];
     for (index, command) in scenario.commands.iter().enumerate() {
         let id = command.id.clone().unwrap_or_else(|| create_id(format!("scripted-{index}")));
-        let order = CommandSpec { id, action: command.action, value: command.value };
+        let spec = CommandSpec { id, action: command.action, value: command.value };
         let time_ns = convert_seconds_to_ns(command.at_s);
-        fleet[command.aircraft as usize].push(Submission { time_ns, order, is_resubmission: false });
+        fleet[command.aircraft as usize].push(Submission { time_ns, spec, is_resubmission: false });
     }
 
     let mut random = create_random_stream(scenario.seed, "uplinks", 0);
@@ -39,13 +39,13 @@ pub(super) fn draw_submissions(scenario: &Scenario, initial_setpoints: &Setpoint
             let action = *actions.choose(&mut random).expect("the action lists are not empty");
             let id = create_id(format!("uplink-{command_count}"));
             command_count += 1;
-            let order = CommandSpec { id, action, value: draw_value(action, initial_setpoints, &mut random) };
-            fleet[aircraft].push(Submission { time_ns, order: order.clone(), is_resubmission: false });
+            let spec = CommandSpec { id, action, value: draw_value(action, initial_setpoints, &mut random) };
+            fleet[aircraft].push(Submission { time_ns, spec: spec.clone(), is_resubmission: false });
             if random.random_bool(traffic.resubmit) {
                 let [shortest_ns, longest_ns] = RESUBMISSION_DELAY_NS;
                 let delay_ns = shortest_ns * libm::pow(longest_ns / shortest_ns, random.random());
                 let time_ns = (time_ns + delay_ns as i64).min(duration_ns - 1);
-                fleet[aircraft].push(Submission { time_ns, order, is_resubmission: true });
+                fleet[aircraft].push(Submission { time_ns, spec, is_resubmission: true });
             }
         }
     }

@@ -127,7 +127,7 @@ pub fn draw_cancellations(submissions: &[Submission], random: &mut Generator) ->
     let [min_ns, max_ns] = CANCELLATION_DELAY_NS;
     let draw_cancellation = |submission: &Submission| {
         let delay_ns = (min_ns * libm::pow(max_ns / min_ns, random.random())) as i64;
-        random.random_bool(share).then(|| (submission.time_ns + delay_ns, submission.order.id.clone()))
+        random.random_bool(share).then(|| (submission.time_ns + delay_ns, submission.spec.id.clone()))
     };
     let mut cancellations: Vec<_> = submissions.iter().filter_map(draw_cancellation).collect();
     cancellations.sort();

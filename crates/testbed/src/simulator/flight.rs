@@ -154,7 +154,7 @@ impl<'a, 'w> Flight<'a, 'w> {
             let (time_ns, active_controller) = (world.get_now_ns() - start_ns, environment.monitor.active_controller);
             let observation = Observation { time_ns, frame: world.get_frame(), active_controller };
             while let Some(submission) = submissions.next_if(|submission| submission.time_ns <= time_ns) {
-                let (spec, ttl_ms) = (submission.order.clone(), scenario.uplinks.ttl_ms);
+                let (spec, ttl_ms) = (submission.spec.clone(), scenario.uplinks.ttl_ms);
                 world.submit_command(Request { spec, ttl_ms, is_new_id: !submission.is_resubmission }, environment);
             }
             while let Some((_, id)) = cancellations.next_if(|&(due_ns, _)| due_ns <= time_ns) {

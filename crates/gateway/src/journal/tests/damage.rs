@@ -167,7 +167,7 @@ fn snapshot_replaces_a_journal_entirely_or_not_at_all() {
         chunks.into_iter()
     };
     let (directory, mut writer, reader) = create_journal();
-    writer.commit_writes(&[create_submission(9, &create_order("own", CommandAction::SetHeading), "day")]).unwrap();
+    writer.commit_writes(&[create_submission(9, &create_spec("own", CommandAction::SetHeading), "day")]).unwrap();
     let own_contents = read_contents(&reader).unwrap();
     for (chunk_count, expected) in [(2, own_contents), (3, expected)] {
         let mut chunks = export_chunks().take(chunk_count);

@@ -48,19 +48,19 @@ impl JournalWriter {
     }
 }
 
-fn create_order(id: &str, action: CommandAction) -> CommandSpec {
+fn create_spec(id: &str, action: CommandAction) -> CommandSpec {
     CommandSpec { id: id.parse().unwrap(), action, value: action.get_value_range().map(|range| *range.start()) }
 }
 
-fn create_submission(aircraft: u32, order: &CommandSpec, operator: &str) -> Write {
+fn create_submission(aircraft: u32, spec: &CommandSpec, operator: &str) -> Write {
     let change =
-        Change::Submitted { record: Box::new(CommandRecord::new(order.clone(), Some(500))), operator: operator.into() };
-    Write { aircraft, id: order.id.clone(), time_unix_us: 1, change }
+        Change::Submitted { record: Box::new(CommandRecord::new(spec.clone(), Some(500))), operator: operator.into() };
+    Write { aircraft, id: spec.id.clone(), time_unix_us: 1, change }
 }
 
-fn create_transition(aircraft: u32, order: &CommandSpec, state: CommandState, sequence: u64) -> Write {
+fn create_transition(aircraft: u32, spec: &CommandSpec, state: CommandState, sequence: u64) -> Write {
     let body = message::Command {
-        order: order.clone(),
+        spec: spec.clone(),
         sequence: Sequence(sequence),
         expiry: Frame(9),
         predecessor: None,
@@ -68,8 +68,8 @@ fn create_transition(aircraft: u32, order: &CommandSpec, state: CommandState, se
         actuator_boot: BootId::default(),
     };
     let signed = Some(SignedCommand { body, signature: SignatureBytes([[7; 32]; 2]) });
-    let record = CommandRecord { state, signed, ..CommandRecord::new(order.clone(), None) };
-    Write { aircraft, id: order.id.clone(), time_unix_us: 2, change: Change::Record(Box::new(record)) }
+    let record = CommandRecord { state, signed, ..CommandRecord::new(spec.clone(), None) };
+    Write { aircraft, id: spec.id.clone(), time_unix_us: 2, change: Change::Record(Box::new(record)) }
 }
 
 /// Commits `command_count` commands with skewed aircraft, and rare states and operators.
@@ -78,10 +78,10 @@ pub fn fill_journal(writer: &mut JournalWriter, command_count: u64) {
         let writes = (start..command_count.min(start + 5000)).flat_map(|index| {
             let hash = index.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 16;
             let aircraft = if hash % 2 == 0 { 0 } else { (hash / 2 % 400) as u32 };
-            let order = create_order(&format!("op-{hash:012x}"), CommandAction::ALL[(hash % 6) as usize]);
+            let spec = create_spec(&format!("op-{hash:012x}"), CommandAction::ALL[(hash % 6) as usize]);
             let state = if index % 9973 == 5 { CommandState::Lost } else { CommandState::Executed };
             let operator = if index < 3 { "night" } else { "day" };
-            [create_submission(aircraft, &order, operator), create_transition(aircraft, &order, state, index + 1)]
+            [create_submission(aircraft, &spec, operator), create_transition(aircraft, &spec, state, index + 1)]
         });
         writer.commit_writes(&writes.collect::<Vec<_>>()).unwrap();
     }
@@ -103,14 +103,14 @@ pub fn list_queries() -> Vec<HistoryQuery> {
 #[test]
 fn stages_accumulate_until_a_final_state() {
     let (_directory, mut writer, reader) = create_journal();
-    let order = create_order("a/<b>\0", CommandAction::ReleaseCargo);
+    let spec = create_spec("a/<b>\0", CommandAction::ReleaseCargo);
     let states = [CommandState::Queued, CommandState::Sent, CommandState::Unknown, CommandState::Executed];
-    writer.commit_writes(&[create_submission(3, &order, "day"), create_transition(3, &order, states[1], 1)]).unwrap();
+    writer.commit_writes(&[create_submission(3, &spec, "day"), create_transition(3, &spec, states[1], 1)]).unwrap();
     for state in [states[2], states[3], CommandState::Lost] {
-        let committed = writer.commit_writes(&[create_transition(3, &order, state, 1)]).unwrap();
+        let committed = writer.commit_writes(&[create_transition(3, &spec, state, 1)]).unwrap();
         assert_eq!(committed.len(), usize::from(state != CommandState::Lost));
     }
-    let command = reader.find_command(&order.id).unwrap().unwrap();
+    let command = reader.find_command(&spec.id).unwrap().unwrap();
     assert_eq!(command.stages.iter().map(|stage| stage.state).collect::<Vec<_>>(), states);
     assert_eq!((command.ttl_ms, command.operator.as_deref()), (Some(500), Some("day")));
 }
@@ -120,7 +120,7 @@ fn stages_accumulate_until_a_final_state() {
 fn positions_and_summary_survive_a_restart() {
     let (directory, mut writer, reader) = create_journal();
     let [old, new, open, imported, other, later] =
-        ["old", "new", "open", "imported", "other", "later"].map(|id| create_order(id, CommandAction::SetHeading));
+        ["old", "new", "open", "imported", "other", "later"].map(|id| create_spec(id, CommandAction::SetHeading));
     let writes = [
         create_submission(1, &new, "day"),
         create_transition(1, &new, CommandState::Executed, 1 << 63),
@@ -135,7 +135,7 @@ fn positions_and_summary_survive_a_restart() {
     let summary = reader.read_summary(1).unwrap();
     assert_eq!(summary.open, [CommandRecord::new(open, Some(500))]);
     assert_eq!(summary.last_sequence, Sequence(u64::MAX));
-    assert_eq!(summary.executed_setpoints.map(|record| record.map(|record| record.order)), [None, Some(new), None]);
+    assert_eq!(summary.executed_setpoints.map(|record| record.map(|record| record.spec)), [None, Some(new), None]);
     assert_eq!(reader.list_unrecorded_changes().unwrap().len(), writes.len() - 1);
 
     let mut writer = JournalWriter::open_journal(directory.path()).unwrap().0;
@@ -149,8 +149,8 @@ fn positions_and_summary_survive_a_restart() {
 #[test]
 fn full_disk_fails_the_whole_transaction_and_a_retry_succeeds() {
     let (_directory, mut writer, reader) = create_journal();
-    let orders: Vec<_> = (0..500).map(|index| create_order(&index.to_string(), CommandAction::SetHeading)).collect();
-    let writes: Vec<_> = orders.iter().map(|order| create_submission(0, order, "day")).collect();
+    let specs: Vec<_> = (0..500).map(|index| create_spec(&index.to_string(), CommandAction::SetHeading)).collect();
+    let writes: Vec<_> = specs.iter().map(|spec| create_submission(0, spec, "day")).collect();
     writer.commit_writes(&writes[..1]).unwrap();
     writer.connection.pragma_update(None, "max_page_count", 1).unwrap();
     assert!(writer.commit_writes(&writes[1..]).unwrap_err().to_string().contains("disk is full"));
@@ -165,8 +165,8 @@ fn log_is_reused_while_commits_continue() {
     writer.connection.pragma_update(None, "wal_autocheckpoint", 0).unwrap();
     let mut page_count = 0;
     let is_log_reused = |index: &u32| {
-        let order = create_order(&index.to_string(), CommandAction::SetHeading);
-        writer.commit_writes(&[create_submission(0, &order, "day")]).unwrap();
+        let spec = create_spec(&index.to_string(), CommandAction::SetHeading);
+        writer.commit_writes(&[create_submission(0, &spec, "day")]).unwrap();
         writer.advance_checkpoint();
         let previous_count = std::mem::replace(&mut page_count, run_checkpoint(&writer.connection, "NOOP").unwrap());
         if previous_count >= MIN_LOG_PAGES {
@@ -241,10 +241,10 @@ fn measure_commit_latency_at_2000_commands_a_second() {
             due_indexes.clone().flat_map(|index| steps.map(|step| (index, step))).flat_map(|(index, (age, state))| {
                 let number = u64::from(index) + 200_000 - age;
                 let hash = number.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 16;
-                let order = create_order(&format!("op-{hash:012x}"), CommandAction::ALL[(hash % 6) as usize]);
+                let spec = create_spec(&format!("op-{hash:012x}"), CommandAction::ALL[(hash % 6) as usize]);
                 let aircraft = (hash / 6 % 400) as u32;
-                let submission = (age == 0).then(|| create_submission(aircraft, &order, "day"));
-                submission.into_iter().chain([create_transition(aircraft, &order, state, number)])
+                let submission = (age == 0).then(|| create_submission(aircraft, &spec, "day"));
+                submission.into_iter().chain([create_transition(aircraft, &spec, state, number)])
             });
         if due_indexes.is_empty() {
             std::thread::sleep(COMMAND_INTERVAL / 2);

@@ -46,7 +46,7 @@ fn command_that_is_expired_forged_or_out_of_range_is_not_eligible() {
     assert_eq!(find_eligible(PEER, [entry.clone()]), None);
     entry.command.body.expiry = FRAME;
     assert_eq!(find_eligible(PEER, [entry.clone()]), None);
-    entry.command.body.order.value = Some(f32::MAX);
+    entry.command.body.spec.value = Some(f32::MAX);
     assert_eq!(find_eligible(Process::GATEWAY, [entry]), None);
 }
 

@@ -16,7 +16,7 @@ fn restart_with_command(ttl_ms: u32) -> TestGateway {
 
 /// Returns an entry for the ID `5` under another sequence number.
 fn create_resubmission(sequence: u64, action: CommandAction, outcome: Option<Outcome>) -> LogEntry {
-    create_entry(Command { order: create_spec("5", action), ..create_command(sequence, action) }, outcome)
+    create_entry(Command { spec: create_spec("5", action), ..create_command(sequence, action) }, outcome)
 }
 
 #[test]
@@ -34,7 +34,7 @@ fn new_id_is_signed_when_every_earlier_version_has_expired_and_one_controller_s_
 fn id_is_neither_signed_nor_refused_without_the_logs_of_both_controllers_and_its_actuator() {
     for missing in CARGO_LOGS {
         let mut gateway = TestGateway::new(JournalSummary::default());
-        gateway.add_empty_logs(Process::iter_onboard().filter(|&process| process != missing));
+        gateway.add_empty_logs(Topology::ONE_LANE.iter_onboard().filter(|&process| process != missing));
         gateway.submit_action("cargo", ReleaseCargo);
         assert_eq!(gateway.wait_until(|gateway| gateway.journal["cargo"].signed.is_some()), None, "{missing}");
         assert_eq!(gateway.journal["cargo"].rejection_cause, Some(RejectionCause::IdUnproven));
@@ -57,7 +57,7 @@ fn gap_in_an_actuator_s_log_blocks_its_commands_unless_another_log_fills_it() {
     for (controller_log, is_filled) in [(vec![], false), (vec![entry], true)] {
         let mut gateway = TestGateway::new(JournalSummary::default());
         gateway.logs = [(Process::CARGO, vec![marker.clone()]), (Process::CONTROLLERS[0], controller_log)].into();
-        gateway.add_empty_logs(Process::iter_onboard());
+        gateway.add_empty_logs(Topology::ONE_LANE.iter_onboard());
         gateway.run_frames(200);
         gateway.submit_action("fuel", CutFuelValve);
         gateway.submit_action("cargo", ReleaseCargo);
@@ -148,7 +148,7 @@ fn controller_s_gap_marker_counts_only_if_the_gateway_signed_it_for_a_setpoint_t
     ] {
         let mut gateway = restart_with_command(0);
         gateway.logs.insert(Process::CONTROLLERS[0], vec![entry.clone()]);
-        gateway.add_empty_logs(Process::iter_onboard());
+        gateway.add_empty_logs(Topology::ONE_LANE.iter_onboard());
         gateway.run_frames(100);
         assert_eq!(gateway.uplink.has_imported_logs(), !is_gap, "{entry:?}");
     }
@@ -163,7 +163,7 @@ fn setpoint_issued_before_this_boot_is_unproven_if_both_controllers_but_not_the_
         (1000, &[], true),
     ] {
         let mut gateway = TestGateway::new(JournalSummary::default());
-        gateway.add_empty_logs(Process::iter_onboard());
+        gateway.add_empty_logs(Topology::ONE_LANE.iter_onboard());
         gateway.starts_ns =
             continuous.iter().map(|&process| (process, gateway.now_ns - 1000 * MILLISECOND_NS)).collect();
         let issued_at_ms = Some(gateway.get_unix_ms() - age_ms);

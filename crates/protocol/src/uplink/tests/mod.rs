@@ -7,7 +7,7 @@ mod queue;
 mod setpoints;
 
 use gerrow_record::CommandAction::{CutFuelValve, ReleaseCargo, SetAltitude};
-use gerrow_record::{CommandAction, CommandState, Digest, FRAME_NS, Frame};
+use gerrow_record::{CommandAction, CommandState, Digest, FRAME_NS, Frame, Topology};
 
 use super::*;
 use crate::fixtures::*;
@@ -59,14 +59,15 @@ impl TestGateway {
     /// Returns a gateway in [`FRAME`] that knows the boot of every process.
     fn new(journal: JournalSummary) -> Self {
         let now_ns = (FRAME - 2).get_start_ns();
-        let records = journal.open.iter().map(|record| (record.order.id.to_string(), record.clone())).collect();
+        let records = journal.open.iter().map(|record| (record.spec.id.to_string(), record.clone())).collect();
         let journal = JournalSummary { now_unix_ms: (now_ns / MILLISECOND_NS) as u64, ..journal };
         let mut gateway = Self {
             uplink: Uplink::new(create_config(Process::GATEWAY), journal, now_ns),
             outbox: Outbox::default(),
             now_ns,
             journal: records,
-            heartbeats: Process::iter_onboard()
+            heartbeats: Topology::ONE_LANE
+                .iter_onboard()
                 .chain(Process::LANES)
                 .map(|process| (process, create_heartbeat(process)))
                 .collect(),
@@ -149,9 +150,9 @@ impl TestGateway {
         }
         for action in outbox.actions {
             if let Action::Journal(record) = action
-                && self.journal.get(record.order.id.as_str()).is_none_or(|stored| record.supersedes(stored))
+                && self.journal.get(record.spec.id.as_str()).is_none_or(|stored| record.supersedes(stored))
             {
-                self.journal.insert(record.order.id.to_string(), *record);
+                self.journal.insert(record.spec.id.to_string(), *record);
             }
         }
     }

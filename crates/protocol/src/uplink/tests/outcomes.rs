@@ -45,7 +45,7 @@ fn receipt_counts_only_for_its_own_command_and_not_within_a_second_of_its_sender
     let (sender, outcome) = (Process::CHANNELS[0], Outcome::Failed);
     for entry in [
         create_entry(Command { sequence: Sequence(1), ..command.clone() }, Some(outcome)),
-        create_entry(Command { order: create_spec("cargo", CutFuelValve), ..command.clone() }, Some(outcome)),
+        create_entry(Command { spec: create_spec("cargo", CutFuelValve), ..command.clone() }, Some(outcome)),
         LogEntry::sign_outcome(get_keys(sender), sign_command(command.clone()), outcome),
     ] {
         gateway.receive_message(sender, &Message::Entry(entry));
@@ -61,7 +61,7 @@ fn receipt_counts_only_for_its_own_command_and_not_within_a_second_of_its_sender
 #[test]
 fn rejected_command_without_a_receipt_is_unknown_after_2_s_until_its_receipt_arrives() {
     let (mut gateway, command) = start_with_command();
-    gateway.uplink.cancel_command(&command.order.id);
+    gateway.uplink.cancel_command(&command.spec.id);
     gateway.poll_uplink();
     let frame_count = gateway.wait_until(|gateway| gateway.journal["cargo"].state == CommandState::Unknown).unwrap();
     assert!((101..=101 + RETRY_FRAMES).contains(&frame_count), "unknown after {frame_count} frames");
@@ -120,7 +120,7 @@ fn full_journal_page_is_followed_by_a_request_for_the_next() {
     gateway.receive_message(Process::CONTROLLERS[0], &Message::JournalAck(create_ack(BOOT, &[])));
     let create_record = |sequence| {
         let command = create_command(sequence, ReleaseCargo);
-        CommandRecord { signed: Some(sign_command(command.clone())), ..CommandRecord::new(command.order, None) }
+        CommandRecord { signed: Some(sign_command(command.clone())), ..CommandRecord::new(command.spec, None) }
     };
     let records: Vec<_> = (1..=JOURNAL_PAGE_RECORDS as u64).map(create_record).collect();
     gateway.uplink.handle_journal_page(Sequence(0), &records);

@@ -8,7 +8,7 @@ fn command_without_a_path_is_rejected_unsigned_with_the_cause() {
     for (stopped, expected) in [
         (Process::CHANNELS[1..].to_vec(), (50, RejectionCause::ChannelsDown)),
         (vec![Process::CARGO], (50, RejectionCause::ActuatorDown)),
-        (Process::iter_onboard().chain(Process::LANES).collect(), (500, RejectionCause::AircraftUnreachable)),
+        (Topology::ONE_LANE.iter_onboard().chain(Process::LANES).collect(), (500, RejectionCause::AircraftUnreachable)),
     ] {
         let mut gateway = TestGateway::with_complete_journal();
         gateway.heartbeats.retain(|process, _| !stopped.contains(process));
@@ -67,7 +67,7 @@ fn cancelled_command_is_not_sent_again_and_is_settled_two_frames_after_its_expir
     gateway.submit_action("cargo", ReleaseCargo);
     gateway.submit_action("fuel", CutFuelValve);
     let cancelled = gateway.get_signed("cargo").unwrap();
-    assert!(gateway.uplink.cancel_command(&cancelled.order.id));
+    assert!(gateway.uplink.cancel_command(&cancelled.spec.id));
     gateway.sent.clear();
     let is_settling = |(_, message): &(Process, Message)| {
         let Message::Uplink { command, settled_below } = message else { return false };

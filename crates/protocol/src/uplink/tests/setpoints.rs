@@ -1,7 +1,7 @@
 //! Which setpoints the gateway refuses, and which it restores.
 
 use gerrow_law::{Envelope, Setpoints};
-use gerrow_record::CommandAction::SetAirspeed;
+use gerrow_record::{CommandAction::SetAirspeed, Topology};
 
 use super::*;
 use crate::message::FrameRecord;
@@ -11,7 +11,7 @@ fn create_journal(is_complete: bool) -> JournalSummary {
     let records = [5, 4].map(|sequence| CommandRecord {
         state: CommandState::Executed,
         signed: Some(sign_command(create_command(sequence, SetAltitude))),
-        ..CommandRecord::new(create_command(sequence, SetAltitude).order, None)
+        ..CommandRecord::new(create_command(sequence, SetAltitude).spec, None)
     });
     JournalSummary { is_complete, ..JournalSummary::from_records(records.iter(), 0) }
 }
@@ -99,7 +99,7 @@ fn restoration_repeats_neither_an_older_setpoint_nor_one_that_did_not_execute() 
 fn id_is_unproven_while_the_lanes_show_a_setpoint_that_no_record_has() {
     for (sequence, is_proven) in [(5, true), (6, false)] {
         let mut gateway = TestGateway::new(create_journal(false));
-        gateway.add_empty_logs(Process::iter_onboard());
+        gateway.add_empty_logs(Topology::ONE_LANE.iter_onboard());
         report_altitude(&mut gateway, HISTORY, sequence);
         gateway.run_frames(100);
         gateway.submit_action("airspeed", SetAirspeed);

@@ -209,7 +209,7 @@ impl Aircraft {
     }
 
     /// Submits a command under an ID that a person has typed.
-    pub fn submit_order(&mut self, id: &str, action: CommandAction, value: Option<f32>, ttl_ms: u32) {
+    pub fn submit_command(&mut self, id: &str, action: CommandAction, value: Option<f32>, ttl_ms: u32) {
         self.submit_request(Request {
             spec: CommandSpec { id: id.parse().unwrap(), action, value },
             ttl_ms,
@@ -224,11 +224,11 @@ impl Aircraft {
     }
 
     pub fn release_cargo(&mut self, id: &str) {
-        self.submit_order(id, CommandAction::ReleaseCargo, None, 10_000);
+        self.submit_command(id, CommandAction::ReleaseCargo, None, 10_000);
     }
 
     pub fn set_altitude(&mut self, id: &str, altitude_m: f32) {
-        self.submit_order(id, CommandAction::SetAltitude, Some(altitude_m), 10_000);
+        self.submit_command(id, CommandAction::SetAltitude, Some(altitude_m), 10_000);
     }
 
     pub fn get_status(&mut self) -> AircraftStatus {

@@ -53,14 +53,14 @@ impl History {
     }
 
     pub(super) fn store_record(&mut self, record: CommandRecord) {
-        match self.journal.iter_mut().find(|stored| stored.order.id == record.order.id) {
+        match self.journal.iter_mut().find(|stored| stored.spec.id == record.spec.id) {
             Some(stored) => *stored = record,
             None => self.journal.push(record),
         }
     }
 
     pub fn find_record(&self, id: &str) -> Option<&CommandRecord> {
-        self.journal.iter().find(|record| record.order.id.as_str() == id)
+        self.journal.iter().find(|record| record.spec.id.as_str() == id)
     }
 
     pub fn get_state(&self, id: &str) -> Option<CommandState> {

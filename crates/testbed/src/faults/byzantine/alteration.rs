@@ -37,7 +37,7 @@ impl Adversary {
             (ByzantineMode::WrongOutput, Message::Vote(vote)) => *vote = self.create_wrong_vote(vote),
             (ByzantineMode::WrongOutput, Message::Delivery(delivery)) => self.distort_output(&mut delivery.record),
             (ByzantineMode::WrongOutput, Message::CommandDelivery(delivery)) => {
-                delivery.command.body.order.id = self.forge_id();
+                delivery.command.body.spec.id = self.forge_id();
             }
             _ => {}
         }

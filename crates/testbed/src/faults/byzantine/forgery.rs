@@ -193,7 +193,7 @@ impl Adversary {
             2 => record.inputs.samples[self.generator.random_range(0..3)] = Some(self.forge_values()),
             3 => {
                 let command = self.forge_command();
-                command.body.order.apply_to(&mut record.setpoints);
+                command.body.spec.apply_to(&mut record.setpoints);
                 record.inputs.command = Some(Box::new(command));
             }
             4 => record.setpoint_sequences = [Sequence(u64::MAX); 3],
@@ -226,7 +226,7 @@ impl Adversary {
                 let value = action.get_value_range().map(|range| self.draw_element(&[*range.end(), f32::NAN]));
                 let next_sequence = observed.as_ref().map_or(1, |command| command.body.sequence.0.saturating_add(1));
                 let body = Command {
-                    order: CommandSpec { id: self.forge_id(), action, value },
+                    spec: CommandSpec { id: self.forge_id(), action, value },
                     sequence: Sequence(self.draw_element(&[next_sequence, u64::MAX])),
                     expiry: self.get_frame() + self.draw_element(&[500, u64::MAX]),
                     predecessor: None,
