@@ -23,6 +23,9 @@ use super::scheduling::Assignment;
 
 /// The time from the start of a cycle to the promotions, in which the last frame of the previous cycle normally ends.
 const PROMOTION_DELAY_NS: i64 = FRAME_NS / 10;
+/// Under lasting overload, pure deadline order would finish every frame too late. With this limit on a cycle's
+/// promotions, the core's last aircraft lose their frames and the others keep theirs.
+const MAX_PROMOTION_NS: i64 = FRAME_NS / 2;
 
 /// A child's pid. It is set until the process is reaped, so it never names another process.
 #[derive(Clone, Default)]
@@ -48,8 +51,8 @@ pub struct ScheduledAircraft {
 
 impl ScheduledAircraft {
     /// Returns the host time until which the aircraft is to be promoted, if it is at `now_ns`.
-    fn find_promotion_end_ns(&self, cycle: Frame, now_ns: i64) -> Option<i64> {
-        let end_ns = cycle.get_start_ns() - self.phase_offset_ns - WAKEUP_LATENCY_NS;
+    fn find_promotion_end_ns(&self, cycle: Frame, now_ns: i64, limit_ns: i64) -> Option<i64> {
+        let end_ns = limit_ns.min(cycle.get_start_ns() - self.phase_offset_ns - WAKEUP_LATENCY_NS);
         let progress = (now_ns < end_ns).then(|| self.lane_ring.get_progress())?;
         let frame = Frame::from_time_ns(now_ns.saturating_add(progress.clock_offset_ns?));
         (progress.last_recorded_frame? < frame).then_some(end_ns)
@@ -94,12 +97,16 @@ fn promote_backlog(aircraft: &[ScheduledAircraft], stop: &Receiver<()>) {
     enter_frame_scheduling(Some(assignment.core), Some(assignment.promoted_priority + 1));
     let cycle_offset_ns = phase_offset_ns - PROMOTION_DELAY_NS;
     let mut promoted_flags = vec![false; aircraft.len()];
+    let (mut last_cycle, mut limit_ns) = (None, 0);
     loop {
         let now_ns = read_monotonic_ns();
         let cycle = Frame::from_time_ns(now_ns + cycle_offset_ns);
+        if last_cycle.replace(cycle) != Some(cycle) {
+            limit_ns = now_ns + MAX_PROMOTION_NS;
+        }
         let mut deadline_ns = (cycle + 1).get_start_ns() - cycle_offset_ns;
         for (aircraft, is_promoted) in aircraft.iter().zip(&mut promoted_flags) {
-            let end_ns = aircraft.find_promotion_end_ns(cycle, now_ns);
+            let end_ns = aircraft.find_promotion_end_ns(cycle, now_ns, limit_ns);
             if std::mem::replace(is_promoted, end_ns.is_some()) != *is_promoted {
                 aircraft.set_promoted(*is_promoted);
             }
