@@ -9,11 +9,14 @@ use gerrow_record::Process;
 use rand::Rng;
 use rand::seq::IndexedMutRandom;
 
+use super::arrivals::prefix_copy;
 use super::counters::Counters;
 use super::{FaultState, Generator, LinkConditions};
 
 /// A link that holds this many datagrams drops the next, as a router's queue does.
 const MAX_DELAYED_DATAGRAMS: usize = 16_384;
+/// A datagram that is delayed for longer could reach the receiver's next boot, so the receiver can't hold it.
+const MAX_RECEIVER_DELAY_MS: f64 = 10.0;
 
 /// A datagram in flight.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -101,22 +104,29 @@ impl Links {
                 return true;
             }
             let mut duplicate = self.draw_event(conditions.duplicate).then(|| datagram.clone());
-            let is_delayed = conditions.delay_ms > 0.0 || conditions.jitter_ms > 0.0;
+            let max_delay_ms = conditions.delay_ms + conditions.jitter_ms;
+            let is_held =
+                max_delay_ms > if state.local_receivers.has_any(receiver) { MAX_RECEIVER_DELAY_MS } else { 0.0 };
             for copy in iter::once(datagram).chain(&mut duplicate) {
                 if self.draw_event(conditions.corrupt) {
                     *copy = self.corrupt_copy(copy.clone(), bytes);
                 }
-                if is_delayed {
-                    let (due_ns, bytes) =
-                        (host_ns + conditions.draw_delay_ns(&mut self.generator), bytes[copy.clone()].to_vec());
+                if max_delay_ms == 0.0 {
+                    continue;
+                }
+                let due_ns = host_ns + conditions.draw_delay_ns(&mut self.generator);
+                if is_held {
+                    let bytes = bytes[copy.clone()].to_vec();
                     let is_queued = self.delayed.push_datagram(DelayedDatagram { due_ns, receiver, class, bytes });
                     counters.dropped_datagrams += u64::from(!is_queued);
+                } else {
+                    *copy = prefix_copy(due_ns, class, copy.clone(), bytes);
                 }
             }
-            if let Some(datagram) = duplicate.filter(|_| !is_delayed) {
+            if let Some(datagram) = duplicate.filter(|_| !is_held) {
                 duplicates.push(Action::Send { receiver, class, datagram });
             }
-            is_delayed
+            is_held
         });
         removed_actions.for_each(drop);
         actions.append(&mut duplicates);

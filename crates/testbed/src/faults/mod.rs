@@ -3,6 +3,7 @@
 //! A node's actions pass through three stages: the Byzantine mode rewrites them, the command trigger may cut them
 //! short, and the link drops, damages or delays the datagrams that remain. Kills and pauses are the driver's job.
 
+mod arrivals;
 mod byzantine;
 mod clock;
 mod counters;
@@ -13,6 +14,7 @@ mod state;
 mod tests;
 mod trigger;
 
+pub use arrivals::EarlyArrivals;
 pub use node::FaultyNode;
 pub use state::{ByzantineMode, ClockFault, CommandTrigger, FaultState, LinkConditions, TriggerPoint, TriggerSignal};
 

@@ -20,6 +20,8 @@ pub struct FaultState {
     pub blocked_receivers: ProcessSet,
     /// Datagrams from these processes are dropped.
     pub blocked_senders: ProcessSet,
+    /// These processes share the host's clock and have [`super::EarlyArrivals`]. The driver sets it.
+    pub local_receivers: ProcessSet,
     pub clock_faults: Vec<ClockFault>,
     /// Ignored unless [`ByzantineMode::is_allowed_for`] the process.
     pub byzantine: Option<ByzantineMode>,

@@ -125,6 +125,30 @@ fn counters_match_the_datagrams_that_were_lost() {
 }
 
 #[test]
+fn local_receiver_gets_each_datagram_when_a_remote_one_is_sent_it() {
+    let bus =
+        LinkConditions { loss: 0.1, duplicate: 0.1, delay_ms: 0.25, jitter_ms: 0.25, ..LinkConditions::default() };
+    let local_receivers = [Process::SURFACES].into_iter().collect();
+    let (mut remote_sender, mut receiver) = (create_node_on_bus(bus), ScriptedNode::default());
+    let mut local_sender = create_node(FaultState { bus, local_receivers, ..FaultState::default() });
+    let mut arrivals = EarlyArrivals::new(Process::SURFACES);
+    for _ in 0..100 {
+        assert!(list_datagrams(&send_payload(&mut remote_sender, 0, Process::SURFACES)).is_empty());
+        let datagrams = list_datagrams(&send_payload(&mut local_sender, 0, Process::SURFACES));
+        assert!(datagrams.iter().all(|datagram| arrivals.hold_datagram(datagram)));
+    }
+    let (mut host_ns, mut sent_count) = (0, 0);
+    while host_ns < FRAME_NS {
+        let (outbox, deadline_ns) = poll_node(&mut remote_sender, host_ns);
+        sent_count += list_datagrams(&outbox).len();
+        assert_eq!(arrivals.poll_node(&mut receiver, host_ns, &mut Outbox::default()).deadline_ns, deadline_ns);
+        assert_eq!(receiver.received_count, sent_count);
+        host_ns = deadline_ns;
+    }
+    assert!(sent_count > 80 && !arrivals.hold_datagram(PAYLOAD));
+}
+
+#[test]
 fn bursts_have_the_mean_loss_and_the_mean_length() {
     let losses =
         sample_losses(LinkConditions { loss: 0.1, loss_burst_ms: 50.0, ..LinkConditions::default() }, 1_000_000);

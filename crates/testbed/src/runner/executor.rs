@@ -7,11 +7,11 @@ use gerrow_gateway::UplinkNode;
 use gerrow_protocol::OnboardNode;
 use gerrow_protocol::node::{DiscreteReply, Node, Outbox, Wakeup};
 use gerrow_protocol::uplink::Uplink;
-use gerrow_record::Process;
+use gerrow_record::{Process, ProcessSet};
 use gerrow_runtime::Mailbox;
 use rustix::process::{Signal, getpid, kill_process};
 
-use crate::faults::{FaultState, FaultyNode, TriggerSignal};
+use crate::faults::{EarlyArrivals, FaultState, FaultyNode, TriggerSignal};
 
 /// A process without a mailbox, which is any outside a scenario, runs as in a flight build.
 pub struct ScenarioExecutor;
@@ -22,10 +22,13 @@ impl Executor for ScenarioExecutor {
             return FlightExecutor::run_onboard(process);
         };
         let seed = derive_fault_seed(process.launch, process.launch.aircraft);
+        let (own_process, local_receivers) = (process.launch.process, list_local_receivers(process.launch));
         process.run_node(
             |config, law, create_node| ScenarioNode {
                 inner: FaultyNode::new_onboard(config, law, seed, create_node),
                 fault_states,
+                arrivals: EarlyArrivals::new(own_process),
+                local_receivers,
             },
             |node| apply_fired_trigger(node, &replies),
         )
@@ -39,8 +42,17 @@ impl Executor for ScenarioExecutor {
         process.run_uplinks(|aircraft, uplink| ScenarioNode {
             inner: FaultyNode::new(uplink, Process::GATEWAY, derive_fault_seed(launch, aircraft)),
             fault_states: mailboxes[(aircraft - launch.aircraft) as usize].clone(),
+            arrivals: EarlyArrivals::new(Process::GATEWAY),
+            local_receivers: ProcessSet::default(),
         })
     }
+}
+
+/// Returns the onboard processes on the host of an onboard process.
+fn list_local_receivers(launch: &Launch) -> ProcessSet {
+    let membership = &launch.memberships[0];
+    let get_ip = |process: Process| *membership.routes.peers[process.get_index()].prompt.ip();
+    membership.keys.get_topology().iter_onboard().filter(|&peer| get_ip(peer) == get_ip(launch.process)).collect()
 }
 
 /// Returns a seed that differs for each aircraft, process and start.
@@ -65,6 +77,8 @@ fn apply_fired_trigger(node: &mut ScenarioNode<OnboardNode>, replies: &Mailbox) 
 struct ScenarioNode<N> {
     inner: FaultyNode<N>,
     fault_states: Mailbox,
+    arrivals: EarlyArrivals,
+    local_receivers: ProcessSet,
 }
 
 impl<N: Node> ScenarioNode<N> {
@@ -73,7 +87,7 @@ impl<N: Node> ScenarioNode<N> {
             while state.spins {
                 state = self.fault_states.take_message().unwrap_or(state);
             }
-            self.inner.set_fault_state(now_ns, state);
+            self.inner.set_fault_state(now_ns, FaultState { local_receivers: self.local_receivers, ..state });
         }
         &mut self.inner
     }
@@ -81,7 +95,9 @@ impl<N: Node> ScenarioNode<N> {
 
 impl<N: Node> Node for ScenarioNode<N> {
     fn handle_datagram(&mut self, now_ns: i64, datagram: &[u8], outbox: &mut Outbox) {
-        self.refresh_faults(now_ns).handle_datagram(now_ns, datagram, outbox);
+        if !self.arrivals.hold_datagram(datagram) {
+            self.refresh_faults(now_ns).handle_datagram(now_ns, datagram, outbox);
+        }
     }
 
     fn handle_synced(&mut self, now_ns: i64, write_count: u64, outbox: &mut Outbox) {
@@ -93,7 +109,8 @@ impl<N: Node> Node for ScenarioNode<N> {
     }
 
     fn poll(&mut self, now_ns: i64, outbox: &mut Outbox) -> Wakeup {
-        self.refresh_faults(now_ns).poll(now_ns, outbox)
+        self.refresh_faults(now_ns);
+        self.arrivals.poll_node(&mut self.inner, now_ns, outbox)
     }
 
     fn shut_down(&mut self, now_ns: i64, outbox: &mut Outbox) {
