@@ -48,6 +48,9 @@ const STATUS_INTERVAL_NS: i64 = 100_000_000;
 const STATUS_RELAY_PERIOD: i64 = 4;
 /// Keeps a flood of datagrams from starving timers and requests.
 const MAX_PASS_DATAGRAMS: usize = 1024;
+/// A poll can challenge every process of an aircraft. The socket holds the answers of this many aircraft; any that it
+/// dropped would cause further challenges.
+const POLL_BATCH_AIRCRAFT: usize = 8;
 const FINAL_COMMIT_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// An aircraft's [`Uplink`], or a wrapper around it. The calls of [`Node`] get the host's monotonic time.
@@ -169,12 +172,17 @@ impl<'a, N: UplinkNode> Driver<'a, N> {
             watchdog::begin_work(read_monotonic_ns());
             inbox.queue.try_iter().try_for_each(|input| self.handle_input(input))?;
             self.start_commit();
-            let datagram_count = self.receive_datagrams(&mut indexes);
+            let mut datagram_count = self.receive_datagrams(&mut indexes);
             let now_ns = read_monotonic_ns();
             indexes.extend(self.timers.range(..(now_ns, usize::MAX)).map(|&(_, index)| index));
             indexes.sort_unstable();
             indexes.dedup();
-            indexes.drain(..).for_each(|index| self.poll_node(index));
+            for batch in std::mem::take(&mut indexes).chunks(POLL_BATCH_AIRCRAFT) {
+                batch.iter().for_each(|&index| self.poll_node(index));
+                if batch.len() == POLL_BATCH_AIRCRAFT {
+                    datagram_count += self.receive_datagrams(&mut indexes);
+                }
+            }
             self.poll_startup_hold();
             self.start_commit();
             if now_ns >= status_deadline_ns {
