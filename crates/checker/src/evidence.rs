@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use gerrow_law::Values;
-use gerrow_record::{Digest, Frame, Inputs, Process, ProcessSet};
+use gerrow_record::{Digest, FRAME_NS, Frame, Inputs, Process, ProcessSet};
 
 use crate::Promise;
 use crate::clocks::SYNC_TOLERANCE_NS;
@@ -76,7 +76,8 @@ impl<T> Recent<T> {
             frame < progress.next && lead_ns > -SECOND_NS / 4 || lead_ns > MAX_LEAD_NS
         };
         while let Some(entry) = self.pending.pop_front_if(is_past) {
-            if entry.0 < progress.next && Some(entry.0) != progress.last_applied {
+            // Lanes that pause together mark no frame meanwhile, and may have accepted a record of the next one.
+            if entry.0 < progress.next + (MAX_LEAD_NS / FRAME_NS) as u64 && Some(entry.0) != progress.last_applied {
                 self.unapplied.push_back(entry);
             }
         }

@@ -106,8 +106,15 @@ fn p5_two_lanes_down_hold_the_safe_output_until_one_returns() {
 #[test]
 fn p4_the_device_discards_the_output_of_a_lane_that_paused_before_its_actuation() {
     let fault = "fault = [{kind = 'pause', target = 'lane', per_minute = 600, duration_ms = 30, overlap = true}]";
-    let events = collect_events(&["aircraft = 1", "duration_s = 20", fault], 0);
+    let events = collect_events(&["aircraft = 1", "duration_s = 200", fault], 0);
     let is_discarded = |timed: &&TimedEvent| matches!(timed.event, Event::OutputDiscarded { .. });
     let devices: ProcessSet = events.iter().filter(is_discarded).map(|timed| timed.process).collect();
     assert_eq!(devices, ProcessSet::from_iter(Process::DEVICES));
+}
+
+#[test]
+fn a_sensor_that_tags_two_values_is_left_out_although_a_channel_is_down() {
+    let faults = "fault = [{kind = 'kill', target = 'channel', aircraft = 'all', at_s = 0},
+        {kind = 'byzantine', mode = 'replay', target = 'sensor', aircraft = 'all', at_s = 0, overlap = true}]";
+    assert_eq!(check_seeds(&["duration_s = 10", "bus.loss = 0", faults], 0..1).frames.safe_state, 0);
 }

@@ -26,6 +26,8 @@ pub struct SampleSet {
     /// The first authentic sample of each sensor.
     held: [Option<Sample>; 3],
     received_directly: SensorMask,
+    /// The sensors that have authenticated two different samples for this channel.
+    equivocators: SensorMask,
     /// What each peer last said that it holds.
     peer_reports: [Option<Samples>; 3],
     last_timely: [Frame; 3],
@@ -58,11 +60,14 @@ impl SampleSet {
     pub fn add_peer_samples(&mut self, peer: usize, samples: [Option<Sample>; 3], keys: &KeyRing) {
         self.peer_reports[peer] = Some(get_values(&samples));
         for (sensor, sample) in samples.into_iter().enumerate() {
-            if self.held[sensor].is_none()
-                && let Some(sample) = sample
-                    .filter(|sample| sample.frame == self.frame && sample.verify_tag(keys, Process::SENSORS[sensor]))
+            let held = &mut self.held[sensor];
+            if let Some(sample) = sample
+                && held.as_ref().is_none_or(|held| held.values != sample.values)
+                && sample.frame == self.frame
+                && sample.verify_tag(keys, Process::SENSORS[sensor])
             {
-                self.held[sensor] = Some(sample);
+                self.equivocators |= u8::from(held.is_some()) << sensor;
+                held.get_or_insert(sample);
             }
         }
     }
@@ -130,13 +135,14 @@ impl SampleSet {
         })
     }
 
-    /// Returns the conflicting samples that neither peer shares. P1: one peer's word is not enough to leave one out.
+    /// Returns the conflicting samples that neither peer shares. P1: one peer's word is not enough to leave one out,
+    /// unless the sensor's own tag proves it.
     pub fn get_disputed_mask(&self) -> SensorMask {
         let is_unshared = |sensor: usize| {
             let held = self.held[sensor].as_ref().map(|sample| &sample.values);
             self.peer_reports.iter().flatten().filter(|report| report[sensor].as_ref() != held).count() == 2
         };
-        self.get_conflicting_mask() & create_mask(is_unshared)
+        self.get_conflicting_mask() & create_mask(is_unshared) | self.equivocators
     }
 }
 

@@ -27,6 +27,8 @@ pub struct Controller {
     /// `None` until a lane has been heard.
     is_active: Option<bool>,
     lanes: LaneView,
+    /// The latest frame that was confirmed before its end. `lanes` can forget a lock.
+    confirmed_frame: Option<Frame>,
     commands: CommandDispatcher,
 }
 
@@ -39,6 +41,7 @@ impl Controller {
             exclusions: Exclusions::default(),
             is_active: None,
             lanes: LaneView::default(),
+            confirmed_frame: None,
             commands: CommandDispatcher::new(Process::CONTROLLERS[1 - index], config),
         }
     }
@@ -83,6 +86,7 @@ impl Controller {
             context.record_event(Event::Switchover { frame: context.get_frame(), subject: context.get_process() });
         }
         if let Some(frame) = get_lock_frame(&self.lanes).filter(|&frame| Some(frame) > previous) {
+            self.confirmed_frame = Some(frame).filter(|&frame| frame >= context.get_frame()).or(self.confirmed_frame);
             context.record_event(Event::Confirmed { frame, id: None });
         }
     }
@@ -101,7 +105,7 @@ impl Controller {
         let frame = context.get_frame();
         let slot = frame.0 as usize % 3;
         let repair_round = self.lanes.get_repair_round(frame).max(self.tallies[slot].get_repair_round());
-        let is_open = !self.lanes.is_chosen(frame);
+        let is_open = !self.lanes.is_chosen(frame) && self.confirmed_frame != Some(frame);
         for index in 0..self.tallies[slot].candidates.len() {
             let Candidate { record, proofs, last_delivery } = &self.tallies[slot].candidates[index];
             let proof_count = proofs.iter().flatten().count();
@@ -112,7 +116,9 @@ impl Controller {
                 self.commands.log_binding(command, context);
             }
             // A partial record would compete with the whole one at the other controller, and could split the lanes.
+            // If all three channels have voted for it, no repair can add anything.
             let waits_for_repair = self.lanes.count_miss_reports() == 0
+                && proof_count < 3
                 && self.tallies[slot].is_partial(record, self.lanes.get_lock().map(|lock| &lock.record))
                 || record.inputs.command.is_some()
                     && self.is_active != Some(true)

@@ -35,6 +35,7 @@ type Generator = rand_xoshiro::Xoshiro256PlusPlus;
 
 /// The wall clock at virtual time 0, in January 2027.
 const EPOCH_UNIX_NS: i64 = 1_800_000_000_000_000_000;
+const SCENARIO_FILE_NAME: &str = "scenario.toml";
 const BLOCK_INTERVAL_NS: i64 = 1_000_000_000;
 
 /// One scenario with one seed.
@@ -118,7 +119,7 @@ impl Simulation {
         let (report, manifest) = self.merge_reports(aircraft.map(record_aircraft).collect::<Result<_, _>>()?);
         manifest.write_file(directory)?;
         if let Some(text) = &self.scenario.text {
-            let path = get_record_directory(directory).join("scenario.toml");
+            let path = get_record_directory(directory).join(SCENARIO_FILE_NAME);
             fs::write(&path, text).with_context(|| format!("cannot write {}", path.display()))?;
         }
         Ok(report)
@@ -187,7 +188,9 @@ pub struct FlownAircraft {
 /// A simulated record can be computed again from its seed. Any other record is irreplaceable, so it is refused.
 fn remove_simulated_record(directory: &Path) -> anyhow::Result<()> {
     let path = get_record_directory(directory);
-    if path.exists() {
+    // An earlier removal leaves only this file.
+    let mut entries = fs::read_dir(&path).into_iter().flatten().flatten();
+    if entries.any(|entry| entry.file_name() != SCENARIO_FILE_NAME) {
         let is_simulated = Manifest::read_file(directory).is_ok_and(|manifest| manifest.kind == FlightKind::Sim);
         ensure!(is_simulated, "{} is not a simulation's record; choose another --output-directory", path.display());
         crate::runner::remove_record(directory).with_context(|| format!("cannot replace {}", path.display()))?;
