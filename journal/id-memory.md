@@ -59,6 +59,7 @@ host restarted on a kept, stale or empty disk. Releases were counted at external
 | A command that only the journal had counted as a gap, and blocked typed IDs. | The journal closes gaps too. |
 | A controller acknowledged a refusal up to a second before its fsync. | That acknowledgement asks for an fsync and waits for it. Other writes are still deferred. |
 | A refusal was lost with the gateway's and both controllers' disks. | Its discrete actuator logs it too. |
+| Two emptied controllers were still being refilled, at 320 entries a second, when the journal was lost. Their logs had the latest commands, and so passed for complete. | Until a refill ends, each actuator's latest entry is sent as a gap marker. |
 | An import of 6,000 IDs took 10 s on saturated cores, and the gateway took absent IDs for new after 5 s. | Its timeouts count from the last new entry. |
 
 The first version of the uptime rule had no exception for a restart of the whole aircraft. It would have left each queued setpoint `unknown` after an

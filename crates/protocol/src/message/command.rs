@@ -149,6 +149,8 @@ impl Receipt {
     }
 }
 
+const GAP_MARKER_ID: &str = "gap";
+
 /// One entry of the command log.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct LogEntry {
@@ -162,8 +164,20 @@ impl LogEntry {
     }
 
     pub fn create_gap_marker(action: CommandAction, sequence: Sequence) -> Self {
-        let spec = CommandSpec { id: "gap".parse().expect("1 to 64 bytes"), action, value: None };
+        let spec = CommandSpec { id: GAP_MARKER_ID.parse().expect("1 to 64 bytes"), action, value: None };
         Self { command: SignedCommand::create_unsigned_tombstone(spec, sequence), receipt: None }
+    }
+
+    /// Returns a gap marker that a controller can relay. `keys` are the gateway's.
+    pub fn sign_gap_marker(keys: &KeyRing, action: CommandAction, sequence: Sequence) -> Self {
+        Self {
+            command: SignedCommand::new(keys, Self::create_gap_marker(action, sequence).command.body),
+            receipt: None,
+        }
+    }
+
+    pub fn has_gap_marker_id(&self) -> bool {
+        self.command.body.spec.id.as_str() == GAP_MARKER_ID
     }
 
     pub fn get_sequence(&self) -> Sequence {

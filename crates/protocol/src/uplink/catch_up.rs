@@ -182,10 +182,9 @@ impl CatchUp {
         cursor.handle_page(page, |entry| {
             let sequence = entry.get_sequence();
             if entry.is_gap_marker() {
-                // A liar could make a marker from a refusal by removing its receipt, but a refused setpoint has a value.
+                // A liar could make a marker from a refusal by removing its receipt, but not change its ID.
                 let actuator = entry.command.get_actuator();
-                let is_genuine = sender == actuator
-                    || actuator == Process::SURFACES && entry.command.body.spec.value.is_none() && verify(&entry);
+                let is_genuine = sender == actuator || entry.has_gap_marker_id() && verify(&entry);
                 if is_genuine && sequence > self.complete_through && !self.journaled.contains(&sequence) {
                     self.gaps.insert(sequence, actuator);
                 }

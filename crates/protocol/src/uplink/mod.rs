@@ -185,7 +185,7 @@ impl Uplink {
         let next_after = records.get(JOURNAL_PAGE_RECORDS - 1).and_then(CommandRecord::get_sequence);
         for replication in &mut self.replications {
             if replication.get_journal_request(now_ns) == Some(after) {
-                replication.handle_journal_page(&entries, next_after, now_ns);
+                replication.handle_journal_page(&self.codec.keys, &entries, next_after, now_ns);
             }
         }
     }

@@ -13,6 +13,7 @@ use gerrow_record::{Process, Sequence};
 use super::JOURNAL_PAGE_RECORDS;
 use crate::MILLISECOND_NS;
 use crate::config::BootId;
+use crate::keys::KeyRing;
 use crate::message::{JournalAck, JournalEntries, LOG_PAGE_ENTRIES, LogEntry, Message};
 
 /// Also the time between two pages of the journal, whose signatures take 2 ms from the gateway's other aircraft.
@@ -41,6 +42,9 @@ pub struct Replication {
     /// The entries without an acknowledgement, each with the time of its next send.
     pending: BTreeMap<Sequence, (LogEntry, i64)>,
     last_acknowledged: Sequence,
+    /// While the journal is being read, each actuator's latest entry. The controller has a gap marker for it, so a gateway
+    /// that has lost this journal can tell that the copy was not finished.
+    withheld: BTreeMap<Process, LogEntry>,
 }
 
 impl Replication {
@@ -51,6 +55,7 @@ impl Replication {
             phase: Phase::Probing,
             next_step_ns: now_ns,
             pending: BTreeMap::new(),
+            withheld: BTreeMap::new(),
             last_acknowledged: Sequence(0),
         }
     }
@@ -68,8 +73,24 @@ impl Replication {
     }
 
     /// `next_after` is the last sequence number of a full page, and `None` at the end of the journal.
-    pub fn handle_journal_page(&mut self, entries: &[LogEntry], next_after: Option<Sequence>, now_ns: i64) {
-        entries.iter().for_each(|entry| self.push_entry(entry.clone(), now_ns));
+    pub fn handle_journal_page(
+        &mut self,
+        keys: &KeyRing,
+        entries: &[LogEntry],
+        next_after: Option<Sequence>,
+        now_ns: i64,
+    ) {
+        let mut released = Vec::from_iter(
+            entries.iter().filter_map(|entry| self.withheld.insert(entry.command.get_actuator(), entry.clone())),
+        );
+        if next_after.is_some() {
+            let bodies =
+                self.withheld.values().filter(|entry| entries.contains(entry)).map(|entry| &entry.command.body);
+            released.extend(bodies.map(|body| LogEntry::sign_gap_marker(keys, body.spec.action, body.sequence)));
+        } else {
+            released.extend(std::mem::take(&mut self.withheld).into_values());
+        }
+        released.into_iter().for_each(|entry| self.push_entry(entry, now_ns));
         self.phase = next_after.map_or(Phase::Following, |after| Phase::Reading { after });
         self.next_step_ns = now_ns + RETRY_NS;
     }
@@ -95,7 +116,8 @@ impl Replication {
             Phase::Reading { after } => after,
             Phase::Following => self.last_acknowledged,
         };
-        self.pending.keys().next().map_or(read_through, |first| read_through.min(Sequence(first.0.saturating_sub(1))))
+        let unsent = self.withheld.values().map(LogEntry::get_sequence).chain(self.pending.keys().next().copied());
+        unsent.map(|sequence| Sequence(sequence.0.saturating_sub(1))).fold(read_through, Ord::min)
     }
 
     /// Sends what is due to the receiver's running `boot`, and returns the next deadline.

@@ -6,7 +6,7 @@ use gerrow_record::{CommandAction, CommandSpec, CommandState, Event, Note, Proce
 use super::open_command::OpenCommand;
 use super::{CommandRecord, DEFAULT_TTL_MS, JournalSummary, Submission, Uplink};
 use crate::MILLISECOND_NS;
-use crate::message::{LogEntry, SignedCommand};
+use crate::message::LogEntry;
 use crate::node::Outbox;
 
 const RESTORE_INTERVAL_NS: i64 = 2000 * MILLISECOND_NS;
@@ -117,9 +117,10 @@ impl Uplink {
         let sequences = report.applied.as_ref().map(|applied| applied.setpoint_sequences).unwrap_or_default();
         for (index, sequence) in sequences.into_iter().enumerate() {
             if self.is_unidentified(index, sequence) && self.catch_up.insert_gap(sequence, Process::SURFACES) {
-                let marker = LogEntry::create_gap_marker(CommandAction::SETPOINTS[index], sequence);
-                let command = SignedCommand::new(&self.codec.keys, marker.command.body);
-                self.replicate_entry(&LogEntry { command, ..marker }, now_ns);
+                self.replicate_entry(
+                    &LogEntry::sign_gap_marker(&self.codec.keys, CommandAction::SETPOINTS[index], sequence),
+                    now_ns,
+                );
             }
         }
         self.catch_up.has_checked_lock = true;

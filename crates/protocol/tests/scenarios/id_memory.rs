@@ -268,6 +268,29 @@ fn p2_long_log_is_copied_whole_without_a_missed_frame_and_read_again_only_from_i
 }
 
 #[test]
+fn p2_logs_that_a_lost_journal_had_only_partly_refilled_prove_no_id_new() {
+    let mut aircraft = Aircraft::start_flying();
+    for index in 0..200 {
+        aircraft.release_cargo(&format!("cargo-{index}"));
+        aircraft.set_altitude(&format!("climb-{index}"), 3500.0);
+        aircraft.run_frames(3);
+    }
+    for process in [FIRST_CONTROLLER, SECOND_CONTROLLER, Process::CARGO] {
+        aircraft.restart_process(process, Disk::Empty);
+    }
+    aircraft.run_frames(10);
+    aircraft.release_cargo("last-cargo");
+    aircraft.set_altitude("last-climb", 3000.0);
+    aircraft.wait_for_state("last-climb", CommandState::Executed, 10);
+    aircraft.run_frames(2);
+    [Process::GATEWAY, Process::CARGO].into_iter().for_each(|process| aircraft.restart_process(process, Disk::Empty));
+    aircraft.release_cargo("cargo-190");
+    aircraft.set_altitude("climb-190", 3500.0);
+    aircraft.run_frames(650);
+    assert_eq!(["cargo-190", "climb-190"].map(|id| aircraft.history.get_state(id)), [Some(CommandState::Unknown); 2]);
+}
+
+#[test]
 fn p2_slow_import_is_awaited_while_it_brings_new_commands() {
     let mut aircraft = Aircraft::start_flying();
     aircraft
