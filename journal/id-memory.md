@@ -65,5 +65,7 @@ host restarted on a kept, stale or empty disk. Releases were counted at external
 The first version of the uptime rule had no exception for a restart of the whole aircraft. It would have left each queued setpoint `unknown` after an
 ordinary restart of a single machine.
 
-Not fixed: a setpoint that the journal, both controllers and the lanes' lock all lose leaves no trace, although the discrete actuators keep their disks. A copy
-on those would cost three fsyncs for each setpoint, on the disks that non-repeatable commands wait for.
+A setpoint that the journal, both controllers and the lanes' lock all lost executed twice. The discrete actuators now hold each setpoint's newest 64
+receipts, in memory. On disk that would cost three fsyncs for each setpoint, on the disks that non-repeatable commands wait for.
+
+Not fixed: a stale journal or log can close a refill's marker and still lack later commands.

@@ -17,6 +17,8 @@ use crate::v1::LogEntryV1;
 
 /// A log holds every non-repeatable command, and this many of the newest commands of each setpoint.
 const MAX_SETPOINT_ENTRIES: usize = 4096;
+/// A discrete actuator holds this many of each, in memory only.
+const MAX_CACHED_SETPOINT_ENTRIES: usize = 64;
 /// A file is compacted once it has this many entries more than twice the live ones.
 const COMPACTION_SLACK_ENTRIES: usize = 16_384;
 /// How many entries a compaction encodes with each write. Encoding a long log at once would take several frames.
@@ -134,6 +136,15 @@ impl CommandLog {
         }
         outbox.actions.push(Action::Sync);
         self.write_count
+    }
+
+    /// Holds a setpoint's `entry` without a write, which would delay the fsync of a non-repeatable command.
+    pub fn cache_setpoint(&mut self, entry: LogEntry) {
+        let Some(index) = entry.command.body.spec.action.get_setpoint_index() else { return };
+        self.insert_entry(entry);
+        if let Some(&evicted) = self.setpoint_sequences[&index].iter().nth_back(MAX_CACHED_SETPOINT_ENTRIES) {
+            self.remove_entry(evicted);
+        }
     }
 
     fn encode_entry(&self, entry: &LogEntry) -> Vec<u8> {

@@ -190,6 +190,9 @@ impl Machine for DiscreteActuator {
                 }
                 self.acks.acknowledge_entries(JournalAck { boot, through, sequences }, log, context);
             }
+            Message::Entry(entry) if sender.get_lane().is_some() && self.ledger.log.is_new(&entry) => {
+                self.ledger.log.cache_setpoint(entry)
+            }
             Message::LogRequest(request) if is_gateway && self.device.has_replied() => {
                 self.ledger.log.send_pages(sender, request, context)
             }

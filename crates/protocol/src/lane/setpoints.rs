@@ -10,6 +10,7 @@ use gerrow_record::{Event, Frame, Note, Process, Sequence};
 use super::intents::IntentReader;
 use crate::context::Context;
 use crate::message::{FrameRecord, LogEntry, Message, Outcome, Receipt, SetpointOrigin, SignedCommand};
+use crate::node::TrafficClass;
 
 /// More than can execute while the gateway waits for one receipt.
 const MAX_ORIGIN_COUNT: usize = 4096;
@@ -99,5 +100,8 @@ impl SetpointOutcomes {
 fn send_receipt(command: SignedCommand, outcome: Outcome, context: &mut Context) {
     let receipt = Some(Receipt::new(context.get_keys(), &command, outcome));
     let receivers = Process::COMPUTERS.into_iter().chain([Process::GATEWAY]);
-    context.send_message(receivers, &Message::Entry(LogEntry { command, receipt }));
+    let message = Message::Entry(LogEntry { command, receipt });
+    context.send_message(receivers, &message);
+    let discrete_actuators = Process::ACTUATORS.into_iter().filter(|&actuator| actuator != Process::SURFACES);
+    context.send_in_class(discrete_actuators, TrafficClass::Background, &message);
 }

@@ -123,7 +123,7 @@ fn p2_device_keeps_an_id_from_executing_again_after_the_loss_of_every_log() {
 #[test]
 fn p2_setpoint_that_only_the_lanes_remember_is_neither_refused_nor_repeated() {
     for disk in [Disk::Keep, Disk::Empty] {
-        let mut aircraft = Aircraft::start_flying();
+        let mut aircraft = start_without_setpoint_caches();
         aircraft.set_altitude("climb", 3500.0);
         aircraft.run_frames(20);
         aircraft.history.journal[0] = CommandRecord::new(aircraft.history.journal[0].spec.clone(), Some(10_000));
@@ -138,6 +138,25 @@ fn p2_setpoint_that_only_the_lanes_remember_is_neither_refused_nor_repeated() {
     }
 }
 
+fn start_without_setpoint_caches() -> Aircraft {
+    let mut aircraft = Aircraft::start_flying();
+    aircraft.drop_packets(|packet| packet.receiver.is_actuator() && matches!(packet.message, Message::Entry(_)));
+    aircraft
+}
+
+#[test]
+fn p2_setpoint_that_only_the_discrete_actuators_remember_is_acknowledged_and_restored() {
+    let mut aircraft = Aircraft::start_flying();
+    aircraft.set_altitude("climb", 3500.0);
+    aircraft.run_frames(20);
+    for process in Process::COMPUTERS.into_iter().chain([Process::SURFACES, Process::GATEWAY]) {
+        aircraft.restart_process(process, Disk::Empty);
+    }
+    aircraft.wait_for_state("climb", CommandState::Executed, 150);
+    aircraft.run_frames(150);
+    assert_eq!(aircraft.get_applied_record().setpoints.altitude_m, 3500.0);
+}
+
 fn empty_gateway_and_controllers(aircraft: &mut Aircraft) {
     for process in [FIRST_CONTROLLER, SECOND_CONTROLLER, Process::GATEWAY] {
         aircraft.restart_process(process, Disk::Empty);
@@ -146,7 +165,7 @@ fn empty_gateway_and_controllers(aircraft: &mut Aircraft) {
 
 #[test]
 fn p2_later_setpoint_does_not_hide_that_every_log_has_lost_one() {
-    let mut aircraft = Aircraft::start_flying();
+    let mut aircraft = start_without_setpoint_caches();
     aircraft.set_altitude("old", 3500.0);
     aircraft.run_frames(20);
     empty_gateway_and_controllers(&mut aircraft);
@@ -162,7 +181,7 @@ fn p2_later_setpoint_does_not_hide_that_every_log_has_lost_one() {
 
 #[test]
 fn p2_setpoint_that_a_stale_journal_holds_as_queued_needs_a_controller_that_has_run_since() {
-    let mut aircraft = Aircraft::start_flying();
+    let mut aircraft = start_without_setpoint_caches();
     aircraft.set_altitude("climb", 3500.0);
     aircraft.run_frames(20);
     let record = &mut aircraft.history.journal[0];
@@ -269,7 +288,7 @@ fn p2_long_log_is_copied_whole_without_a_missed_frame_and_read_again_only_from_i
 
 #[test]
 fn p2_logs_that_a_lost_journal_had_only_partly_refilled_prove_no_id_new() {
-    let mut aircraft = Aircraft::start_flying();
+    let mut aircraft = start_without_setpoint_caches();
     for index in 0..200 {
         aircraft.release_cargo(&format!("cargo-{index}"));
         aircraft.set_altitude(&format!("climb-{index}"), 3500.0);
