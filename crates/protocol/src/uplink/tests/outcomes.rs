@@ -105,7 +105,7 @@ fn controller_s_copy_of_the_journal_ends_before_its_first_unacknowledged_entry()
     replication.poll_sends(BOOT, 0, |_| ());
     replication.handle_ack(&create_ack(BOOT, &[]), 0);
     let entries = [10, 20, 30].map(|sequence| create_entry(create_command(sequence, ReleaseCargo), None));
-    replication.handle_journal_page(&entries, None, 0);
+    replication.handle_journal_page(get_keys(Process::GATEWAY), &entries, None, 0);
     replication.handle_ack(&create_ack(BOOT, &[10, 30]), 0);
     for (boot, expected) in [(BOOT, 19), (BootId([1; 8]), 0)] {
         let mut sent = Vec::new();
