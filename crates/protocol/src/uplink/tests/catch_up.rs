@@ -135,14 +135,15 @@ fn imported_id_takes_its_conclusive_entry_or_else_its_latest() {
 }
 
 #[test]
-fn controller_s_gap_marker_counts_only_if_the_gateway_signed_it_for_a_setpoint_that_the_journal_lacks() {
+fn controller_s_gap_marker_counts_only_if_the_gateway_signed_it_for_a_command_that_the_journal_lacks() {
     let create_marker = |action, sequence| LogEntry::create_gap_marker(action, Sequence(sequence));
     let sign_marker = |action, sequence| create_entry(create_marker(action, sequence).command.body, None);
     for (entry, is_gap) in [
         (sign_marker(SetAltitude, 6), true),
         (sign_marker(SetAltitude, 5), false),
         (sign_marker(SetAltitude, 4), false),
-        (sign_marker(ReleaseCargo, 6), false),
+        (sign_marker(ReleaseCargo, 6), true),
+        (create_entry(Command::create_tombstone(create_spec("refused", ReleaseCargo), Sequence(6)), None), false),
         (create_marker(SetAltitude, 6), false),
         (create_entry(Command::create_tombstone(create_spec("refused", SetAltitude), Sequence(6)), None), false),
     ] {
