@@ -153,6 +153,10 @@ impl Frames {
         }
         // The frame after the last recorded one may not have begun.
         let last_frame = self.get_last_frame();
+        if context.has_real_network() && !context.are_faults_recorded() {
+            // Hosts are stopped one after another, and the airframe's may have been the first.
+            self.safe_state.mark_interruption();
+        }
         let is_in_safe_state = self.end_outage(context, last_frame);
         let counts = &mut context.report.frames;
         counts.safe_state += u64::from(is_in_safe_state && self.is_counted(last_frame));

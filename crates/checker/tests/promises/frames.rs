@@ -226,6 +226,19 @@ fn p5_safe_state_follows_exactly_five_missed_frames() {
 }
 
 #[test]
+fn p5_last_outage_needs_no_safe_state_if_the_airframe_may_have_stopped_first() {
+    let create_flight = |missed, host_count| {
+        let mut flight = Flight::with_missed(missed, true);
+        (flight.manifest.kind, flight.manifest.host_count) = (FlightKind::Up, host_count);
+        flight.events.retain(|event| !matches!(event.event, Event::SafeOutput { .. }));
+        flight
+    };
+    create_flight(FRAMES.end - 20..FRAMES.end, 2).assert_clean();
+    create_flight(FRAMES.end - 20..FRAMES.end, 1).assert_violation(P5, "without entering the safe state");
+    create_flight(1200..1212, 2).assert_violation(P5, "without entering the safe state");
+}
+
+#[test]
 fn missed_frames_get_their_causes() {
     let mut flight = Flight::with_missed(1200..1220, true);
     flight.add_fault("pause", CHANNELS[0], 1202..1210);
