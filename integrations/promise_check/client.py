@@ -10,7 +10,7 @@ import urllib.parse
 from dataclasses import dataclass
 
 from promise_check.clock import RECOVERY_TIMEOUT_S, read_host_time_ns
-from promise_check.flight import MILLISECOND_NS, Json
+from promise_check.flight import MILLISECOND_NS, SECOND_NS, Json
 
 # Shorter than the long pauses, so that abandoned requests wait in a stopped gateway's socket.
 REPLY_TIMEOUT_S = 2.0
@@ -38,6 +38,13 @@ class Exchange:
     end_ns: int
     status: int | None
     reply: Json
+
+    def has_timed_out(self) -> bool:
+        """The gateway's timeout for a request's body, which gives 400, equals the client's for a reply."""
+        return self.status in (None, 400) and self.end_ns - self.start_ns >= REPLY_TIMEOUT_S * SECOND_NS
+
+    def is_retryable(self) -> bool:
+        return self.status in (None, 429, 503) or self.has_timed_out()
 
 
 class Client:
@@ -83,7 +90,7 @@ class Client:
         """Retries under the same ID until a replica gives a definite reply."""
         deadline = time.monotonic() + RECOVERY_TIMEOUT_S
         exchange = self.record_request("POST", aircraft, body | {"is_new_id": True} if is_new_id else body, wait_ms)
-        while exchange.status in (None, 429, 503) and time.monotonic() < deadline:
+        while exchange.is_retryable() and time.monotonic() < deadline:
             time.sleep(0.02)
             exchange = self.record_request("POST", aircraft, body, wait_ms)
         return exchange
@@ -148,7 +155,7 @@ class Operator:
         self.open_bodies = []
         for body in self.bodies:
             exchange = self.client.submit_command(self.aircraft, body)
-            if exchange.status not in (200, 409):
+            if exchange.is_retryable():
                 break
             if exchange.reply.get("state") not in FINAL_STATES:
                 self.open_bodies.append(body)

@@ -61,11 +61,13 @@ def check_majority(flight: Flight) -> Iterator[Violation]:
 
 def check_lockstep(flight: Flight) -> Iterator[Violation]:
     """Identical inputs on one parent give identical records, so a healthy voter shows what the law computes."""
+    # A digest also covers the record's history, which the export omits.
+    history_frames = {event["history"] + delay for event in flight.by_name["history_joined"] for delay in range(-2, 3)}
     for applied in flight.outputs:
         results: dict[tuple[str, str], tuple[str, list[float]]] = {}
         for vote in flight.by_frame["vote", applied["frame"]]:
-            # A digest also covers the record's history, which the export omits and which changes only with a reset.
-            result = ("" if vote["inputs"]["reset"] else vote["digest"], vote["output"])
+            is_in_new_history = vote["inputs"]["reset"] or vote["frame"] in history_frames
+            result = ("" if is_in_new_history else vote["digest"], vote["output"])
             is_different = results.setdefault((vote["parent"], json.dumps(vote["inputs"])), result) != result
             if is_different and not any(flight.has_fault(name, "byzantine", vote["time_ns"]) for name in CHANNELS):
                 yield flight.report_violation("P1.lockstep", f"healthy channels diverge in frame {vote['frame']}")

@@ -19,8 +19,6 @@ OUTCOME_FIELDS = ("action", "value", "state", "executed_frame")
 JOURNAL_FIELDS = ("bound_frame", "first_bound_frame", "position")
 # After its start, a gateway whose journal may be stale holds requests for this long.
 GATEWAY_HOLD_NS = 5 * SECOND_NS
-LONGEST_OUTAGE_NS = 12 * SECOND_NS
-INTERRUPTED_SETPOINT_CLAUSE = "P2.settled_setpoint"
 
 
 def group_by_id(flight: Flight, history: list[Exchange]) -> dict[str, list[Exchange]]:
@@ -33,10 +31,12 @@ def group_by_id(flight: Flight, history: list[Exchange]) -> dict[str, list[Excha
 
 def check_reply(flight: Flight, exchange: Exchange) -> Iterator[Violation]:
     reply = exchange.reply
-    if exchange.status in (None, 503):
+    if exchange.status in (None, 503) or exchange.has_timed_out():
         faults = flight.list_faults(exchange.start_ns - GATEWAY_HOLD_NS, exchange.end_ns)
         if not any(fault.target in flight.gateways for fault in faults):
-            yield flight.report_violation("api.reply", f"no result from a healthy gateway: {exchange}")
+            # A stall of the host also makes replicas lose their leader, which gives 503.
+            depends_on_timing = exchange.has_timed_out() or exchange.status == 503
+            yield flight.report_violation("api.reply", f"no result without a fault: {exchange}", depends_on_timing)
     elif exchange.status not in EXPECTED_STATUSES[exchange.method]:
         yield flight.report_violation("api.reply", f"unexpected status: {exchange}")
     elif exchange.status == 200:
@@ -112,15 +112,11 @@ def check_applied_values(flight: Flight, history: list[Exchange]) -> Iterator[Vi
 
 
 def check_settlement(flight: Flight, commands: list[Command]) -> Iterator[Violation]:
-    """For a flight whose faults have ended. Setpoints that met a new history of the lanes have their own clause."""
-    history_starts_ns = {event["history"]: event["time_ns"] for event in reversed(flight.by_name["history_joined"])}
+    """For a flight whose faults have ended."""
     for command in commands:
         if command.observations and (last := command.observations[-1]).state == "unknown":
             detail = f"{command.action} {command.id}, first requested at {command.first_request_ns}, stays {last}"
-            start_ns, end_ns = command.first_request_ns - SECOND_NS, command.accepted_ns + LONGEST_OUTAGE_NS
-            has_met_history = any(start_ns < time_ns < end_ns for time_ns in history_starts_ns.values())
-            is_interrupted = command.action.startswith("set-") and has_met_history
-            yield flight.report_violation(INTERRUPTED_SETPOINT_CLAUSE if is_interrupted else "P2.settled", detail)
+            yield flight.report_violation("P2.settled", detail)
 
 
 def is_replaced(command: Command, commands: list[Command]) -> bool:

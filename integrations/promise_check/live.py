@@ -1,5 +1,6 @@
 """The named campaigns: each flies several fleets at once, and then checks every aircraft's history."""
 
+import gc
 import os
 from collections import Counter
 from collections.abc import Iterator
@@ -16,13 +17,7 @@ from promise_check.fleet import Layout, check_placement
 from promise_check.flight import SURFACES, Flight, Violation, export_events
 from promise_check.formats import check_event_formats
 from promise_check.frames import check_frames
-from promise_check.history import (
-    INTERRUPTED_SETPOINT_CLAUSE,
-    check_applied_values,
-    check_replies,
-    check_settlement,
-    read_commands,
-)
+from promise_check.history import check_applied_values, check_replies, check_settlement, read_commands
 from promise_check.physics import PhysicsRequest, read_requests
 from promise_check.runs import check_product_verdicts
 
@@ -70,8 +65,8 @@ def check_aircraft(binary: str, directory: Path, aircraft: int) -> tuple[list[Vi
     flight = Flight(aircraft, export_events(binary, directory, aircraft), summary.faults, summary.layout.gateway_count)
     violations = list(check_flight(flight, exchanges, read_requests(directory, aircraft)))
     if summary.is_overlapping:
-        # These faults may leave no proof of a setpoint's outcome, and `unknown` is then the right result.
-        violations = [violation for violation in violations if violation.clause != INTERRUPTED_SETPOINT_CLAUSE]
+        # These faults may leave no proof of an outcome, and `unknown` is then the right result.
+        violations = [violation for violation in violations if violation.clause != "P2.settled"]
     violations += check_placement(flight) if summary.layout.onboard_host_count else ()
     states = {exchange.command_id: exchange.reply["state"] for exchange in exchanges if exchange.status == 200}
     effect_count = sum(execution["process"] != SURFACES for execution in flight.executions)
@@ -87,7 +82,8 @@ def check_campaign(binary: str, directory: Path) -> tuple[list[Violation], Count
     """Returns the violations, and the counts of IDs, their last states, effects and faults."""
     summaries = {path: read_summary(path) for path in list_fleet_directories(directory)}
     jobs = [(path, number) for path, summary in summaries.items() for number in range(summary.layout.aircraft_count)]
-    with ProcessPoolExecutor(min(len(jobs), len(os.sched_getaffinity(0)))) as pool:
+    # The events have no reference cycles, and the collector would scan a million of them again and again.
+    with ProcessPoolExecutor(min(len(jobs), len(os.sched_getaffinity(0))), initializer=gc.disable) as pool:
         results = list(pool.map(partial(check_aircraft, binary), *zip(*jobs, strict=True)))
     found = [(path, violations) for (path, _), (violations, _) in zip(jobs, results, strict=True)]
     counts = sum((counts for _, counts in results), Counter[str]())
