@@ -39,10 +39,10 @@ def check_safe_output(flight: Flight, requests: list[PhysicsRequest]) -> Iterato
     def is_wrong(request: PhysicsRequest) -> bool:
         start_ns, end_ns = request.time_ns - SAFE_OUTPUT_DELAY_NS, request.time_ns
         first, last = (bisect.bisect(flight.outputs, ns, key=get_time_ns) for ns in (start_ns, end_ns))
-        if encode_output(request.controls) != encode_output(SAFE_OUTPUT):
-            return first == last
-        is_flying = last - first >= SAFE_OUTPUT_DELAY_NS // FRAME_NS
-        return is_flying and all(fault.target != AIRFRAME for fault in flight.list_faults(start_ns, end_ns))
+        is_safe = encode_output(request.controls) == encode_output(SAFE_OUTPUT)
+        is_contradiction = last - first >= SAFE_OUTPUT_DELAY_NS // FRAME_NS if is_safe else first == last
+        # An airframe that resumes first integrates the steps that it is behind, each with its own output.
+        return is_contradiction and all(fault.target != AIRFRAME for fault in flight.list_faults(start_ns, end_ns))
 
     for wrong in (list(group) for key, group in itertools.groupby(requests, is_wrong) if key):
         detail = f"the controls of {len(wrong)} requests contradict the outputs, from {wrong[0]}"

@@ -141,7 +141,7 @@ def check_command_liveness(flight: Flight, command: Command) -> Iterator[Violati
     if command.is_cancelled or command.is_replaced or not command.observations or command.ttl_ns < 2 * SECOND_NS:
         return
     outcomes = [observation for observation in command.observations if observation.state in OUTCOMES]
-    if not outcomes or outcomes[-1].state == "executed":
+    if not outcomes or any(outcome.state == "executed" for outcome in outcomes):
         return
     is_independent = command.ttl_ns >= INDEPENDENT_TTL_NS
     actuators = [ACTUATOR_OF_ACTION[command.action]] if is_independent else [SURFACES, *DISCRETE_ACTUATORS]

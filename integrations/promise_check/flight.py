@@ -150,11 +150,17 @@ class Flight:
         }
         accepted = []
         for event in self.by_name["applied"]:
-            if (arrival := arrivals.get((event["lane"], event["frame"]), event))["event"] != "output_discarded":
+            arrival = arrivals.get((event["lane"], event["frame"]))
+            if arrival["event"] == "output_accepted" if arrival else not self.is_killed_at(event):
                 accepted.append(event)
-                event["arrival_ns"] = arrival["time_ns"]
+                event["arrival_ns"] = (arrival or event)["time_ns"]
         accepted.sort(key=lambda event: event["arrival_ns"])
         return list(find_quorum_events(accepted, len(self.lanes) // 2 + 1))
+
+    def is_killed_at(self, event: Json) -> bool:
+        """A lane records an output before it drives its device, so a kill can come between the two."""
+        faults = [fault for fault in self.faults if (fault.target, fault.kind) == (event["label"], "kill")]
+        return any(fault.start_ns - FRAME_NS < event["time_ns"] < fault.end_ns for fault in faults)
 
     def find_certified_records(self) -> dict[str, Json]:
         """Returns the second channel's vote by digest."""

@@ -38,8 +38,8 @@ def count_report_fields(flight: Flight, commands: list[Command]) -> Counter[str]
         counts["frames.total"] += 1
         counts["frames.applied"] += len(outputs)
         counts["frames.missed"] += not outputs
-        counts["frames.lane_missed"] += len(
-            flight.by_frame["missed", frame] + flight.by_frame["output_discarded", frame]
+        counts["frames.lane_missed"] += len(flight.lanes) - sum(
+            "arrival_ns" in e for e in flight.by_frame["applied", frame]
         )
         counts["frames.longest_missed_run"] = max(counts["frames.longest_missed_run"], missed_run)
         counts["frame_latency_us.max"] = max([counts["frame_latency_us.max"], *map(get_latency_us, outputs)])

@@ -1,0 +1,69 @@
+# Judging promises by physical effects
+
+**Problem.** The first independent check trusted the actuators' `executed` events, compared only the total of cargo releases with the
+physics, and excused whatever followed the loss of the gateway's disk. It passed on a product that released cargo twice and late.
+
+## Attributing an effect to an ID
+
+A request to the physics has counts and the valve's state, and no ID.
+
+| Option | Result |
+|---|---|
+| Compare totals | A second effect and a missing one cancel, and time and order are invisible. |
+| Search for a matching of IDs to effects within the clients' intervals | Not built. It needs no record, but a failure names no ID. |
+| Take the ID from the device's latest event, and the action and time from the physics | Chosen. The record is only a witness: the effect must still fit that ID's submission, expiry, order and acknowledgement. |
+
+Half of the commands lack `issued_at_ms`. With it, the retry of an old ID has expired, and could not show a forgotten execution.
+
+A killed supervisor loses the last second of its record, which would blind the frame clauses. So a machine's processes are stopped first,
+and the supervisor is killed 1.5 s later. To the aircraft that is the same fault.
+
+## Every full run
+
+| Seed | Campaign | IDs | Faults | Seconds | Result |
+|---|---|---|---|---|---|
+| 1, 2 | 96 and 64 aircraft at once on 11 cores | | | | Abandoned. An aircraft took 12 to 18% of a core at real-time priority, not the expected 9%, and the gateways and the physics starved. |
+| 3, 4 | four campaigns | | | | Abandoned at under half of the faults. Reading 500 files of `/proc` in each poll took seconds, since each system call released Python's lock to the load. |
+| 5 | `redundant` | 59,796 | 1,500 | 673 | No wrong result. 39 needless refusals and 199 late replies, the examined ones while compilers saturated the cores. Finding 1. |
+| 5 | `one-gateway` | 60,955 | 1,384 | 657 | Finding 2: 7 changed outcomes, and one executed ID shown as `refused`. One fleet stopped early, since its import took over 20 s. |
+| 5 | `one-lane` | 56,791 | 1,500 | 854 | No wrong command result; 74 setpoints stayed `unknown`. Overloaded cores: about 3,900 runs of missed frames, 9 late sends, and lost record tails. |
+| 5 | `overlapping` | 39,609 | 1,502 | 890 | On the same overloaded cores. Findings 3 and 4. One setpoint executed twice, and 4 executed IDs were refused. 233 `P4.deadline` and 84 `P5.refusal` results were not diagnosed. |
+| 6 | `redundant` | 50,936 | 1,734 | 318 | No wrong command result and no needless refusal. Findings 1 and 4. 202 short runs of missed frames. |
+| 6 | `overlapping-single` | 55,016 | 1,515 | 365 | Finding 5: 11 fuel cuts and 17 setpoints executed twice, and 61 executed IDs were refused. |
+| 7 | `one-gateway` | 54,004 | 1,500 | 339 | After the fix of finding 2: only record gaps. |
+| 7 | `one-lane` | 52,037 | 1,500 | 344 | No wrong result; 27 IDs stayed `unknown`. |
+
+## Findings
+
+1. Bursts overflow a process's ring. A paused discrete actuator recorded 500 late deliveries as suppressed duplicates; it now records only
+   those inside their window. A restarted controller records `confirmed` for every entry that it imports.
+2. A gateway on an empty disk held unknown IDs for 5 s, but importing 6,000 IDs took 10 s. The hold now lasts while an import advances.
+3. After a cold start on stale disks, with the wall clocks behind the frame time, two lanes continued the old history from a stale lock.
+   The gateway saw no new history, and did not restore the setpoint.
+4. A chosen record that only one lane applied restarts the channels' count of missed frames, so the surface can leave the safe output without a reset.
+5. Both controllers and an actuator lost their disks, and the gateway lost its own 7 to 10 s later, before it had refilled them. The next gateway
+   took their incomplete logs as proof that an ID was new.
+
+`gerrow check` also reported a missing safe state when the airframe's host was stopped before the others. It no longer judges that last outage.
+
+## Errors of the check itself
+
+- It counted an output that the device had discarded, or never got because the lane was killed in between.
+- It expected equal digests from equal inputs, but a digest also covers the history.
+- It called the refusal of a replaced setpoint needless. It now requires the competing setpoint in the clients' history.
+- It expected the safe output from an airframe that was catching up after a pause.
+
+## The earlier series, on one lane and one gateway
+
+Every mode ran once on a release build of commit `f9f7784`, and no clause was violated. Up to four flights ran at a time on 20 cores
+of a 32-core virtual machine, without `--strict-timing`. Other work used about 12 of the 32 cores during the first 3 of the 6.5 minutes.
+The scenario files were copies that differed only in `seed`.
+
+| Mode | Seeds | Faults or files | Commands executed | Result | Timing overruns |
+|---|---|---|---|---|---|
+| `live` | 8201 | 443 process faults | 3,460 | held | none |
+| `hosts` | 8202 | 751 process faults | 5,335 | held | 2 `liveness.frames` |
+| `scenarios` | 8101 to 8115 | all 15 files, 257,200 frames | 6,595 | held | 2 `liveness.frames`, in `gateway-restarts.toml` |
+| `simulated` | 8107 to 8115 | all 9 files, 68,200 frames | 4,397 | held | none |
+
+Each overrun is one missed frame, just after processes of another flight on the same cores resumed from a pause of 2 s.
