@@ -29,6 +29,7 @@ pub enum Progress {
 pub struct Recovery {
     /// The first frame in which no earlier boot can have acted; `None` until the clock is set.
     first_frame: Option<Frame>,
+    jump_count: u8,
     /// The last frame that an earlier boot applied, if its supervisor has outlived it.
     last_applied_frame: Option<Frame>,
     answered: ProcessSet,
@@ -57,6 +58,11 @@ impl Recovery {
 
     pub fn poll(&mut self, lock_frame: Frame, context: &mut Context) -> Progress {
         let (frame, topology) = (context.get_frame(), context.get_topology());
+        // P1: by the time before a jump forward, a stale lock would seem to be chosen after this boot began.
+        let jump_count = context.get_clock().get_jump_count();
+        if self.jump_count != jump_count {
+            *self = Self { jump_count, ..Self::new(self.last_applied_frame) };
+        }
         let first_frame = self.first_frame.map_or(frame + SKIPPED_FRAMES, |first| first.min(frame + SKIPPED_FRAMES));
         self.first_frame = Some(first_frame);
         if context.get_clock().is_verified() && context.wait_in_frame(first_frame, 0) {

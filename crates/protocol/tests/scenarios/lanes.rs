@@ -3,7 +3,7 @@
 use gerrow_protocol::keys::Tag;
 use gerrow_protocol::message::Message;
 use gerrow_protocol::uplink::AircraftMode;
-use gerrow_record::{CommandAction, CommandState, Event, FRAME_NS, Note, Process, Refusal};
+use gerrow_record::{CommandAction, CommandState, Event, FRAME_NS, Note, Process, Refusal, Topology};
 
 use crate::harness::*;
 
@@ -113,6 +113,27 @@ fn p1_restarted_lane_does_not_continue_the_history_without_the_peer_that_knows_t
     assert_eq!(aircraft.run_frames(5), 5);
     aircraft.wait_until(7, |aircraft| aircraft.is_flying());
     assert!(aircraft.get_applied_record().history > history);
+}
+
+#[test]
+fn p1_cold_start_on_stale_locks_with_clocks_far_behind_begins_a_new_history() {
+    for lane_delay_frames in [0, 1, 60] {
+        let mut aircraft = Aircraft::start_with_lanes();
+        aircraft.set_altitude("stores-the-lock", 3500.0);
+        aircraft.run_frames(130);
+        let before = aircraft.get_applied_record();
+        for process in Topology::THREE_LANES.iter_onboard() {
+            aircraft.kill_process(process);
+            aircraft.get_host(process).wall_clock_error_ns = -180_000 * FRAME_NS;
+        }
+        for process in Topology::THREE_LANES.iter_onboard().filter(|process| !LANES.contains(process)) {
+            aircraft.restart_process(process, Disk::Empty);
+        }
+        aircraft.run_frames(lane_delay_frames);
+        aircraft.start_all();
+        aircraft.run_frames(100);
+        assert!(aircraft.get_applied_record().history > before.frame, "{lane_delay_frames}");
+    }
 }
 
 #[test]
