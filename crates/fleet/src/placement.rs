@@ -63,6 +63,16 @@ impl Fleet {
         self.airframe_host_indexes[rank * self.airframe_host_indexes.len() / (stride * aircraft_count)]
     }
 
+    /// Returns the aircraft's position in the order in which the fleet's frames begin. Aircraft with the same placement
+    /// are consecutive, so that a host handles their datagrams in one burst.
+    pub(crate) fn compute_phase_index(&self, aircraft: u32) -> u32 {
+        let host_count = self.onboard_host_count as u32;
+        let first_host = aircraft % host_count;
+        let preceding_count =
+            first_host * (self.aircraft_count / host_count) + first_host.min(self.aircraft_count % host_count);
+        preceding_count + aircraft / host_count
+    }
+
     /// Returns whether the host runs the process, or a replica of it.
     pub fn is_on_host(&self, id: ProcessId, host_index: usize) -> bool {
         match id.process {

@@ -44,8 +44,8 @@ pub struct NodeConfig {
 
 /// Returns the first guess at frame time minus local time: the wall clock, delayed by the aircraft's phase so that
 /// the fleet's frames are spread over the 20 ms. Clock synchronization corrects a wrong guess.
-pub fn guess_clock_offset_ns(wall_minus_local_ns: i64, aircraft: u32, aircraft_count: u32) -> i64 {
-    wall_minus_local_ns - FRAME_NS * i64::from(aircraft) / i64::from(aircraft_count.max(1))
+pub fn guess_clock_offset_ns(wall_minus_local_ns: i64, phase_index: u32, phase_count: u32) -> i64 {
+    wall_minus_local_ns - FRAME_NS * i64::from(phase_index) / i64::from(phase_count.max(1))
 }
 
 /// The longest hop for which a frame has time: three lanes need four hops, and clocks differ by up to another.
@@ -69,7 +69,8 @@ impl Default for Tuning {
 }
 
 impl Tuning {
-    pub const SEVERAL_HOSTS: Self = Self { hop_delay_us: 3000 };
+    /// Between hosts, a request for input that is only late delays other aircraft (journal/separate-machines.md).
+    pub const SEVERAL_HOSTS: Self = Self { hop_delay_us: (MAX_HOP_DELAY_NS / 1000) as u32 };
 
     pub fn validate_ranges(&self) -> Result<(), String> {
         let (delay_us, max_us) = (i64::from(self.hop_delay_us), MAX_HOP_DELAY_NS / 1000);

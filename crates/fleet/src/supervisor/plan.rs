@@ -168,7 +168,8 @@ impl Plan {
     }
 
     pub fn guess_clock_offset_ns(&self, aircraft: u32) -> i64 {
-        guess_clock_offset_ns(self.wall_offset_ns, aircraft, self.config.fleet.aircraft_count)
+        let fleet = &self.config.fleet;
+        guess_clock_offset_ns(self.wall_offset_ns, fleet.compute_phase_index(aircraft), fleet.aircraft_count)
     }
 
     /// `id` must be a key of `rings`.

@@ -22,14 +22,15 @@ pub struct Assignment {
 }
 
 /// Assigns the aircraft to `cores` in the order of their phases, so each core's are evenly spread.
-/// `ids` has one process of each aircraft, in ascending order.
+/// `ids` has one process of each aircraft.
 pub fn assign_aircraft(
     fleet: &Fleet,
-    ids: Vec<ProcessId>,
+    mut ids: Vec<ProcessId>,
     cores: &[usize],
     permitted_priority: i32,
 ) -> BTreeMap<u32, Assignment> {
     let mut aircraft_by_core: BTreeMap<usize, Vec<u32>> = BTreeMap::new();
+    ids.sort_by_key(|id| fleet.compute_phase_index(id.aircraft));
     for (index, id) in ids.into_iter().enumerate() {
         aircraft_by_core.entry(cores[index % cores.len()]).or_default().push(id.aircraft);
     }
@@ -67,6 +68,13 @@ mod tests {
             permitted_priority,
         );
         assignments.values().filter(|assignment| assignment.core == 0).map(|assignment| assignment.priority).collect()
+    }
+
+    #[test]
+    fn aircraft_with_one_placement_have_consecutive_phases() {
+        let fleet = create_fleet(6, 14, Topology::THREE_LANES);
+        let phase_indexes: Vec<_> = (0..14).map(|aircraft| fleet.compute_phase_index(aircraft)).collect();
+        assert_eq!(phase_indexes, [0, 3, 6, 8, 10, 12, 1, 4, 7, 9, 11, 13, 2, 5]);
     }
 
     #[test]

@@ -69,8 +69,7 @@ impl Lane {
             setpoints: SetpointOutcomes::default(),
             intents: IntentWriter::default(),
             recovery: Some(Recovery::new(config.last_applied_frame)),
-            // The third lane has no controller beside it, and hears of a record from its peers.
-            timer: RoundTimer::new(if index < Process::CONTROLLERS.len() { 3 } else { 4 }),
+            timer: RoundTimer::new(3),
             deliveries: DeliveryRuns::new(config.keys.get_topology()),
             reported: Default::default(),
             shared_frame: Frame(0),
