@@ -57,3 +57,17 @@ still came back. It now disables both. No promise separates 10 frames from 40, s
 | exclusion-for-other-inputs | 0 | 0 |
 
 The readmission after 10 matching frames has a unit test in `controller/tally.rs`, since the simulator doesn't catch its loss.
+
+## Lanes, devices and one build
+
+Each bug used to have its own build, and a build now takes minutes. Every edit is now a whole expression, which the script wraps in
+a test of an environment variable. So 40 bugs cost one build, and the same binary with no bug enabled is the baseline.
+
+Of the 40, drawn conditions caught 31 within 45 seeds. More seeds were not tried on the other nine, since each seed costs 1.3
+core-seconds for every survivor. Four of them had been caught by drawn conditions before, at seeds 2 to 167; the new features dilute the
+old ones, and devices and controllers' logs now mask more. Each of the nine got a scenario in `mutations/scenarios` that aims at it, and
+was caught within 10 seeds. That shows that the checker sees them. It does not show that a drawn campaign reaches them.
+
+The model check missed `seal-not-verified` at first: the edit no longer reached the seal's code, and the forged lock kept its old
+digest. `lanes-two-certificates` caught `no-parent-check` with two deviations until the frame path changed; `reset` catches it with one.
+`refusal-not-stored` survived its scenario once the discrete actuators stored refusals too, so that scenario now stops them as well.

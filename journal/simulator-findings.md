@@ -73,3 +73,24 @@ missed frame is no violation; a sweep over delays did ([repair-timer.md](repair-
 **Pattern.** None was in the 2-of-3 vote. The wrong answers were all in what a restarted gateway believes, and the losses
 of redundancy all came from messages that the lean first attempt no longer sends: a process that hears nothing can't learn
 that it is wrong. Each saving needs a slow path that tells it.
+
+## Three lanes, devices and hosts
+
+Of the first 400 seeds with these conditions, 152 failed, most by the exclusion in [one-harness.md](one-harness.md).
+
+| What happened | Fix |
+|---|---|
+| With one channel down, an omitting channel kept a healthy sensor out for good | a sample is left out only on both peers' word |
+| After that fix, a sensor that sent two values cost 1,354 of 3,000 frames while a channel was down | a second value with a valid tag is the sensor's own proof; 12 of 3,000 |
+| With the request bucket full, no repair came, and a controller held a record that all three channels had voted for: one equivocating sensor cost 712 of 16,000 frames | three votes are delivered at once; 0 of 16,000 |
+| A lane that was killed before its actuation had already recorded a setpoint as executed | a receipt follows a confirmed application |
+| A controller sent a frame that it had seen confirmed, because its view of the lanes had lost the lock | it remembers the confirmed frame |
+| A stale gateway took two empty logs as proof that a setpoint never executed | an unidentified setpoint in the lock leaves it unproven |
+| Commands for an earlier history were renewed for 10 s, and blocked the queue | they are rejected at once |
+
+The checker's false alarms were all about what it forgets: the votes of a record that was chosen minutes before the next output, or while
+all lanes were paused. It also expected five missed frame numbers before the safe state, which a clock that was set back doesn't give.
+
+Three seeds lost every clock and every flight record of an aircraft while its wall clocks were seconds behind, and frame numbers
+repeated. P4 assumes bounded clock error, and no real record would survive to show the repetition. The checker is unchanged; the simulator
+erases a lane's record only if three computers have kept the time, or no wall clock is behind.
