@@ -17,6 +17,22 @@ Loss bursts are a two-state Markov process sampled at each send from the time si
 
 When a clock fault ends, the offset stays. Undoing it would be a second step at a time when the record shows no fault.
 
+### The cost of a delay
+
+A delay of 0.25 to 0.5 ms raised an aircraft-frame from 350 to 890 µs. The sender woke once for each of a frame's 18 datagrams, which at 18 µs
+a wake-up is an estimated 320 µs, so 60% of the increase was the injector's. The rest is the product's: with jitter, its 14 prompt datagrams wake
+their receivers 14 times and not 5, and each time on an idle core.
+
+| Option | Result, in alternating runs of 400 aircraft |
+|---|---|
+| Round the due times, so that timers share an interrupt | Not built: it changes the distribution. |
+| No early timer and polling for a delay | 832, 882, 895 µs against 876, 907, 897, together with two scheduling changes; within the noise, and delays get longer |
+| The sender sends at once, with the due time, and the receiver holds the datagram (chosen) | 849, 839, 920 µs against 976, 934, 943 |
+
+The chosen option replaces 18 wake-ups by 7 early ones, so about 130 µs are still the injector's. The due times are the same. A datagram in
+flight now survives its sender's pause or death, as in the simulator. The sender still holds those for other hosts, whose clocks differ, those for
+the gateway, and any delay over 10 ms, which could span the receiver's restart.
+
 ## Liars
 
 A separate scripted liar would have to reimplement the protocol to stay plausible. The adversary instead rewrites the

@@ -111,7 +111,7 @@ fixed order and nothing was measured, so they keep one priority.
 After a stall of S at utilization U, the last aircraft waits for the whole busy period, S / (1 − U). At U = 0.5 that reaches 20 ms with
 the host's typical stall of 10 ms, which one priority just survives. So at first only a core with over 25 aircraft was ranked.
 A thread on each core that raised the last aircraft's priority when they are overdue would
-give earliest deadline first at every load; it was not built.
+give earliest deadline first at every load; [deadline-order.md](deadline-order.md) describes it.
 
 **A slow core is the other case.** With 400 aircraft, 2,000 uplinks a second and one priority, one run lost up to 11 frames in a row on one
 core and violated P3, and the probe saw no stall. Its record was lost. Taking a core away for 1.6 of every 2.6 ms, for 200 ms, gives the same

@@ -118,3 +118,33 @@ fn promote_backlog(aircraft: &[ScheduledAircraft], stop: &Receiver<()>) {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use gerrow_record::{Event, Process};
+    use gerrow_runtime::SharedMemory;
+    use gerrow_runtime::recorder::Recorder;
+
+    use super::*;
+
+    #[test]
+    fn unfinished_frame_of_the_previous_cycle_is_promoted_until_its_deadline_or_the_limit() {
+        let lane_ring = Ring::new(SharedMemory::create_private(Ring::compute_size_bytes(1)).unwrap());
+        let mut recorder = Recorder::new(lane_ring.clone(), Process::SURFACES);
+        let (assignment, phase_ns) = (Assignment { core: 0, priority: 11, promoted_priority: 13 }, FRAME_NS * 3 / 4);
+        let aircraft = ScheduledAircraft { assignment, phase_offset_ns: -phase_ns, lane_ring, pids: Vec::new() };
+        let (cycle, now_ns) = (Frame(10), Frame(10).get_start_ns() + PROMOTION_DELAY_NS);
+        let end_ns = cycle.get_start_ns() + phase_ns - WAKEUP_LATENCY_NS;
+        assert_eq!(aircraft.find_promotion_end_ns(cycle, now_ns, i64::MAX), None);
+
+        recorder.record_event(0, phase_ns, &Event::Clock { frame_time_ns: 0 });
+        recorder.record_event(0, now_ns, &Event::Missed { frame: cycle - 2, count: 1 });
+        assert_eq!(aircraft.find_promotion_end_ns(cycle, now_ns, i64::MAX), Some(end_ns));
+        assert_eq!(aircraft.find_promotion_end_ns(cycle, now_ns, now_ns + 1), Some(now_ns + 1));
+        assert_eq!(aircraft.find_promotion_end_ns(cycle, now_ns, now_ns), None);
+        assert_eq!(aircraft.find_promotion_end_ns(cycle, end_ns, i64::MAX), None);
+
+        recorder.record_event(0, now_ns, &Event::Missed { frame: cycle - 1, count: 1 });
+        assert_eq!(aircraft.find_promotion_end_ns(cycle, now_ns, i64::MAX), None);
+    }
+}

@@ -136,3 +136,16 @@ fn p1_dead_channel_on_a_path_with_2_ms_hops_and_1_percent_loss_costs_no_frame() 
     aircraft.drop_one_percent(0);
     assert_eq!(aircraft.run_frames(1000), 0);
 }
+
+#[test]
+fn p4_stall_of_the_shared_core_starts_no_repair() {
+    let mut aircraft = Aircraft::start_flying();
+    for stall_ms in [4, 9, 15] {
+        aircraft.run_for(2 * FRAME_NS - aircraft.get_frame_time_ns() % FRAME_NS - MILLISECOND_NS);
+        aircraft.traffic.clear();
+        for process in gerrow_record::Topology::ONE_LANE.iter_onboard() {
+            aircraft.pause_process(process, (1 + stall_ms) * MILLISECOND_NS);
+        }
+        assert_eq!((aircraft.run_frames(3), count_repair_requests(&aircraft)), (0, 0), "{stall_ms} ms");
+    }
+}
