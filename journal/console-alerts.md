@@ -11,7 +11,8 @@ or the list was scrolled.
 |---|---|
 | Poll the fleet in every view | Misses a safe state shorter than the period of 1 s. |
 | The event stream | A buffering proxy delays it, and hidden tabs can't keep it: a browser has six connections to a host. |
-| Both | Chosen. A poll's entry is skipped if an event for that aircraft arrived during the request, since the entry may be older. |
+| Both, merged in the tab | Used at first. A closed tab missed the alert, and each operator had to acknowledge it. |
+| The gateway latches it in the aircraft's status | Chosen. The poll alone is then complete, and the stream only makes it early. |
 
 | Presentation | Result |
 |---|---|
@@ -21,5 +22,5 @@ or the list was scrolled.
 
 Warnings are not latched. With 400 aircraft some process is often restarting, and a bar that is always red is ignored.
 
-Alerts and acknowledgements are in the tab's storage, and only `alerts.js` reads them, so a store in the gateway can replace
-that file's source. The same holds for the plots (`createTelemetryBuffer`) and for restarts (`recordPids`).
+The leader raises an alert from the live status, because a [stored event](stored-events.md) comes 2 s later. An acknowledgement
+names the alert's time, so it can't clear a later one that the operator has not seen.

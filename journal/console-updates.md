@@ -60,5 +60,13 @@ on 3 shared cores, three alternating runs of 4 loads gave these medians:
 | 41f8a46 | 485, 511, 667 ms | 710, 697, 747 ms |
 | With the alert bar, search and selection | 806, 708, 915 ms (max 1,234) | 817, 717, 797 ms |
 
-The first load is slower by about 250 ms. The cause is not isolated, since the fleet's own processes changed too, and the
-measurement with 400 aircraft has not been repeated.
+The first load was slower by about 250 ms. With 2 aircraft, so that the browser had the cores, and 8 alternating loads, these were the
+median times from the navigation's start:
+
+| Version | Last module | Fleet's reply | Painted |
+|---|---|---|---|
+| 41f8a46, 8 modules | 97 ms | 183 ms | 232 ms |
+| 25 modules | 156 ms | 232 ms | 305 ms |
+
+Fetching the modules accounts for 59 of the 73 ms. The earlier runs probably tripled that by sharing the cores with 48 aircraft. A bundler
+would save it, and would add a build step and Node.js to `cargo build`, so the modules stay.

@@ -62,8 +62,10 @@ command executed, and every replica showed it. Latency is from submission to ack
 | 6 | 1 | 26.7 / 100 | 75 / 493 |
 
 Replication adds 3 to 6 ms at a low rate. At 2,000 a second the pairs differ by +16, +27 and −20 ms, so the goal of 10 ms is not
-shown there. A commit then averaged 9 to 23 ms with either group size, and each run had 5 to 13 stalls above 150 ms. Checkpoints of
-the write-ahead log, which run every 2 s, are the suspect; that is not confirmed.
+shown there. A commit then averaged 9 to 23 ms with either group size, and each run had 5 to 13 stalls above 150 ms. The cause is not found.
+Checkpoints of the write-ahead log were the suspect. In the journal's own benchmark at that rate on a shared development machine, `strace` showed one fsync of
+the database on the commit path every 2 s, of 5 to 17 ms, and no commit's fsync above 25 ms. That run's p99 was 28 ms, and three untraced runs had
+28, 94 and 180 ms. Checkpoints therefore explain the stalls only on a much slower disk, and the virtual machines' disks were not traced.
 
 **Failover.** 30,000 commands an hour, 12 aircraft, machines of 2 cores, 17 faults of which 14 hit the leader. All 1,708 commands
 executed. The outage is from a submission until it or a later one is acknowledged; submissions are 0.12 s apart.

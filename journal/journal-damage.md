@@ -19,5 +19,8 @@ the intact rows go into a new file, as in the migration from version 1. That fil
 `complete_through` 0. The existing paths then fill it: a copy from the leader, or the import from the aircraft. Damage that a
 running gateway finds takes the same path through a restart. A rebuild holds all rows in memory.
 
-**Not covered.** SQLite takes a damaged frame of its write-ahead log for the log's end. The disk is then stale, which every
-start assumes, but no message names it. A version 1 row has no checksum, so the migration finds only rows that don't decode.
+**The write-ahead log.** SQLite takes a damaged frame for the log's end without a message, and then overwrites it. The gateway therefore
+checks the frames before SQLite opens the file. A reused log normally ends in frames of an earlier salt, so damage is a frame that has
+only one of the current salt and a valid checksum. A frame that a crash tore looks the same, and is reported too.
+
+**Not covered.** A log that is cut exactly between two frames looks like a stale disk. A version 1 row has no checksum, so the migration finds only rows that don't decode.

@@ -12,7 +12,7 @@ use std::net::Ipv4Addr;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use gerrow_gateway::api::{Aircraft, Command, CommandRequest, HistoryPage};
+use gerrow_gateway::api::{Aircraft, Command, CommandRequest, EventPage, HistoryPage, Telemetry};
 use gerrow_gateway::client::{Client, ClientError};
 use gerrow_record::CommandState;
 use rustix::process::{Pid, Resource, Rlimit, Signal, prlimit};
@@ -231,4 +231,41 @@ fn version_1_journal_reaches_every_replica_whether_its_host_starts_first_or_last
             );
         }
     }
+}
+
+#[test]
+fn events_alerts_and_telemetry_outlast_the_leader() {
+    let mut group = Group::prepare_files(7);
+    group.start_hosts(0..4);
+    let [leader, follower, other] = group.find_roles();
+    let client = group.create_client(other);
+    let fetch_aircraft = || wait_until("the aircraft", || client.fetch_json::<Aircraft>("/v1/aircraft/0").ok());
+    let wait_for_events = |kind: &str| {
+        let fetch_page = || client.fetch_json::<EventPage>(&format!("/v1/history/events?kind={kind}")).ok();
+        wait_until(kind, || fetch_page().filter(|page| !page.events.is_empty())).events
+    };
+    let channels = fetch_aircraft().processes[..2].to_vec();
+    for (signal, kind) in [(Signal::STOP, "safe_state_entered"), (Signal::CONT, "safe_state_left")] {
+        channels.iter().for_each(|channel| send_signal(channel.pid.unwrap(), signal));
+        wait_for_events(kind);
+    }
+    let (entered, alert) =
+        (wait_for_events("safe_state_entered").remove(0), fetch_aircraft().unacknowledged_alert.unwrap());
+
+    group.kill_host(leader);
+    group.release_cargo(follower, "after");
+    assert!(fetch_aircraft().unacknowledged_alert.unwrap().time_unix_us >= alert.time_unix_us);
+    // A busy machine can cause further alerts.
+    wait_until("the acknowledgement", || {
+        let Some(alert) = fetch_aircraft().unacknowledged_alert else { return Some(()) };
+        let url = format!("{}/v1/aircraft/0/alerts/{}/acknowledgement", group.get_url(follower), alert.time_unix_us);
+        ureq::post(url).send_empty().ok().and(None)
+    });
+    wait_for_events("alert_acknowledged");
+    send_signal(channels[0].pid.unwrap(), Signal::KILL);
+    wait_for_events("restarted");
+    let copies = wait_for_events("safe_state_entered").into_iter().filter(|event| event.frame == entered.frame);
+    assert_eq!(copies.count(), 1);
+    let points = client.fetch_json::<Telemetry>("/v1/aircraft/0/telemetry?duration_ms=600000").unwrap().points;
+    assert!(points.iter().any(|point| point.time_unix_ms.abs_diff(entered.time_unix_us / 1000) < 5000));
 }

@@ -33,13 +33,20 @@ impl AlertLatch {
         }
     }
 
-    /// Raises the alert for a safe state that no status showed.
+    /// Raises the alert for a safe state that no status showed, and gives its cause to one that was too short for any
+    /// process to be shown as silent.
     pub fn observe_event(&mut self, event: &AircraftEvent) {
-        let is_covered = |alert: &Alert| {
+        if event.kind != EventKind::SafeStateEntered {
+            return;
+        }
+        let is_covering = |alert: &&mut Alert| {
             alert.mode == AircraftMode::SafeState && alert.end_time_unix_us.is_none_or(|end| end >= event.time_unix_us)
         };
-        if event.kind == EventKind::SafeStateEntered && !self.alert.as_ref().is_some_and(is_covered) {
-            self.raise_alert(event.time_unix_us, AircraftMode::SafeState, vec![format!("safe state: {}", event.cause)]);
+        let reasons = vec![format!("safe state: {}", event.cause)];
+        match self.alert.as_mut().filter(is_covering) {
+            None => self.raise_alert(event.time_unix_us, AircraftMode::SafeState, reasons),
+            Some(alert) if alert.reasons.len() == 1 => (alert.reasons, self.is_dirty) = (reasons, true),
+            Some(_) => {}
         }
     }
 

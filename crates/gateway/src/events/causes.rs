@@ -5,6 +5,8 @@ use gerrow_record::{FRAME_NS, Frame, Process, ProcessSet, Topology};
 
 use super::EventKind;
 
+const UNKNOWN_CAUSE: &str = "actuator:surfaces was paused, or got no voted output from controller:0 or controller:1";
+
 pub fn format_process(topology: Topology, process: Process) -> String {
     match process.get_lane().filter(|_| topology != Topology::ONE_LANE) {
         Some(lane) => format!("lane:{lane}"),
@@ -56,7 +58,7 @@ pub fn describe_condition(
         }
         Condition::SafeState => {
             return match is_start {
-                true => (SafeStateEntered, "no voted output in time from controller:0 or controller:1".into()),
+                true => (SafeStateEntered, UNKNOWN_CAUSE.into()),
                 false => (SafeStateLeft, "actuator:surfaces applies voted outputs again".into()),
             };
         }
@@ -69,7 +71,7 @@ pub fn describe_condition(
 pub fn explain_missed_frames(topology: Topology, absent: ProcessSet, failing_channels: ProcessSet) -> Option<String> {
     let stages = [
         (ProcessSet::SENSORS, 3, "no healthy sensor"),
-        (ProcessSet::LANES, topology.get_lane_majority(), "no running majority of the lanes"),
+        (ProcessSet::LANES, topology.get_lane_majority(), "too few running lanes"),
         (ProcessSet::CHANNELS, 2, "fewer than two healthy channels"),
         (ProcessSet::CONTROLLERS, 2, "no healthy controller"),
         (ProcessSet::COMPUTERS | ProcessSet::LANES, 1, "no voted output in time"),

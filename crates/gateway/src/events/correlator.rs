@@ -49,6 +49,25 @@ pub struct Correlator {
     unconfirmed_boots: Vec<(Process, Process, BootId)>,
     /// By process index: the end of its latest silence, or of a lane's latest outage.
     resumed_frames: [Frame; Process::PEER_COUNT],
+    /// By lane: its latest run that consists mostly of missed frames.
+    missed_runs: [MissedRun; 3],
+    safe_state_end: Frame,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+struct MissedRun {
+    first: Frame,
+    end: Frame,
+    applied_count: u64,
+}
+
+impl MissedRun {
+    /// Returns their overlap, if it must have enough consecutive missed frames for the safe state.
+    fn find_outage(self, other: Self) -> Option<(Frame, Frame)> {
+        let (first, end) = (self.first.max(other.first), self.end.min(other.end));
+        let part_count = self.applied_count.saturating_add(other.applied_count).saturating_add(1);
+        (end.count_since(first) / part_count > SAFE_STATE_MISSED_FRAMES).then_some((first, end))
+    }
 }
 
 fn can_observe(observer: Process, Observation { subject, change, .. }: Observation) -> bool {
@@ -92,6 +111,7 @@ impl Correlator {
         let name = format_process(topology, subject);
         let mut add_finding = |kind, cause| findings.push(Finding { frame, kind, process: subject, cause });
         match change {
+            ObservedChange::Entered(Condition::SafeState) if frame < self.safe_state_end => {}
             ObservedChange::Entered(condition) => {
                 let key = create_key(condition);
                 self.reports.retain(|report| (report.key, report.observer) != (key, observer));
@@ -124,6 +144,8 @@ impl Correlator {
                 add_finding(EventKind::FramesMissed, format!("{name} missed {count} of {span} frames"));
                 if count >= SAFE_STATE_MISSED_FRAMES.max(span / 2) {
                     self.resumed_frames[subject.get_index()] = frame + span;
+                    let run = MissedRun { first: frame, end: frame + span, applied_count: span.saturating_sub(count) };
+                    self.infer_safe_state(topology, subject, run, findings);
                 }
             }
         }
@@ -144,6 +166,22 @@ impl Correlator {
         };
         self.reports.retain(|report| !report.is_orphaned || !is_contradicted(report.key));
         self.update_confirmed(topology, frame, findings);
+    }
+
+    /// Lanes that were all paused report no safe state, although the surface has entered it by itself.
+    fn infer_safe_state(&mut self, topology: Topology, lane: Process, run: MissedRun, findings: &mut Vec<Finding>) {
+        self.missed_runs[lane.get_lane().expect("only a lane misses frames")] = run;
+        let other_runs = Process::LANES.into_iter().zip(self.missed_runs).filter(|&(other, _)| other != lane);
+        let Some((first, end)) = other_runs.filter_map(|(_, other_run)| run.find_outage(other_run)).max() else {
+            return;
+        };
+        if self.safe_state_end <= first && self.confirmed.iter().all(|key| key.condition != Condition::SafeState) {
+            self.safe_state_end = end;
+            for (frame, is_start) in [(first + SAFE_STATE_MISSED_FRAMES, true), (end, false)] {
+                let (kind, cause) = describe_condition(topology, Condition::SafeState, lane, lane.into(), is_start);
+                findings.push(Finding { frame, kind, process: Process::SURFACES, cause });
+            }
+        }
     }
 
     /// Returns the kind of the boot's event, once.
@@ -215,7 +253,9 @@ impl Correlator {
                 }
                 _ => continue,
             };
-            if kind == EventKind::Silent {
+            if kind == EventKind::SafeStateLeft {
+                self.safe_state_end = frame;
+            } else if kind == EventKind::Silent {
                 // Its reports about itself stay true or false until it returns.
                 let is_about_peer = |report: &Report| report.observer == subject && report.key.subject != subject;
                 self.reports.iter_mut().for_each(|report| report.is_orphaned |= is_about_peer(report));

@@ -94,6 +94,20 @@ fn one_lane_proves_the_safe_state_only_if_another_was_down() {
 }
 
 #[test]
+fn paused_majority_of_lanes_gives_one_safe_state_whether_or_not_the_third_reports_it() {
+    let (lane, run) = (LANES[2], MissedFrames { count: 20, span: 20 });
+    let entries = [(105, lane, Entered(SafeState)), (120, lane, Left(SafeState)), (100, lane, run)];
+    for third_entries in [&entries[..], &entries[2..]] {
+        let mut fixture = Fixture::new(Topology::THREE_LANES);
+        LANES[..2].iter().for_each(|&paused| _ = fixture.send_page(paused, &[(100, paused, run)]));
+        fixture.send_page(lane, third_entries);
+        let events = fixture.run_frames(200).into_iter().filter(|event| event.kind != FramesMissed);
+        let events: Vec<_> = events.map(|event| (event.kind, event.frame)).collect();
+        assert_eq!(events, [(SafeStateEntered, Some(105)), (SafeStateLeft, Some(120))]);
+    }
+}
+
+#[test]
 fn one_computer_can_neither_accuse_a_process_nor_hide_its_failure() {
     let (mut fixture, liar, subject) = (Fixture::new(Topology::ONE_LANE), CHANNELS[0], CHANNELS[1]);
     let changes = [Booted(BOOT), Entered(Silent), Entered(Excluded), Entered(SafeState), Entered(StorageFailing)];
