@@ -59,4 +59,7 @@ The starting design's "vote on the pair at the cutoff" was the wrong guess: the 
 |---|---|---|
 | scenario test | A dead lane had told the channels of a lock that no live lane knew, and they built on it for ever. | Only the lanes heard last count. |
 | simulator, model check | When a history began in mid-frame, every channel voted twice on the same parent and inputs, and all three were excluded. | Evidence needs the same history. |
-| reading | One lane that is merely behind could name an old parent and stop all channels. | They vote on both parents until a majority has spoken. |
+| reading | One lane that is merely behind could name an old parent and stop all channels. | All three lanes report a miss, and it takes a majority to end a channel's assumption. Voting on both parents, the first fix, added votes just when the network was slow. |
+| simulator | A lane whose clock stepped back during a pause applied a frame 14.5 s late. | A lane applies only on a verified clock. |
+| simulator | At a cold start, clocks that were set from different witnesses disagreed about the first frames. | A follower needs three computers, and the first record waits 15 frames. |
+| promise check | After a cold start an hour behind, the clocks' jump made a stale lock look newer than the boot, so two lanes continued the old history. | A jump restarts the recovery. |

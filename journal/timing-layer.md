@@ -10,11 +10,14 @@ restarted sensor out for good. That commit holds all of these designs; [repair-t
 | Removed | Now | Why it suffices |
 |---|---|---|
 | Measured repair timeout, fast and slow paths, the channels' own rounds | `RoundTimer`, the same in channels and lanes: hops × a stated hop delay | A channel repairs a lost sample with its peers, two hops before a lane would notice. |
-| Postponement, backoff after misses, backoff under congestion | Each round lengthens the timeout by 1/4 and each frame shortens it by 1/128 | The timeout settles at the delay that 96.5% of frames keep, whatever causes it. |
+| Postponement, backoff after misses, backoff under congestion | A leaky bucket of requests: rounds start later as it fills, and ask nothing while it is full | It bounds the repair traffic, whatever makes frames late. |
 | Reserve channel, `sample_receivers`, the yield, the third vote on the background socket | Every sensor sends to every channel | Three more datagrams, and 9% of frames no longer recompute a parent. |
 | `redundant_through` and its doubling | Each computer uses every path for 16 frames after a repair | A lasting fault costs one repair in 17 frames. |
 | `standby_delivers`, `vote_to_standby`, `duplicate_deliveries`, `exchange_receivers` | They follow from the number of lanes | |
 | `agree_before_computing`, `confirm_to_channels`, `sign_votes`, `use_background_lane` | Nothing | None had a measured gain. |
+
+The first overload rule only delayed rounds: each lengthened the timeout by 1/4, and each frame shortened it by 1/128. On two-core machines it collapsed,
+with about 90% of frames missed and 185 datagrams a frame. A frame that is late at every timeout still asked, so a rule must be able to stop asking.
 
 ## Who starts a repair
 
@@ -47,4 +50,5 @@ each prober, each pair sees three against two. "The later clock wins" would let 
 sees two pairs asks all sensors and actuators, which are an odd number. Sensors follow the computers, like every other process.
 
 Three rules for wide readings became one: a round is repeated if its readings are over twice as wide as usual, and "usual" rises by at most 1 ms each time.
-Seven triggers of hints became two, a datagram from the future and an awaited one that is too old. A hint that comes too soon is deferred and no longer dropped.
+Seven triggers of hints became two, a datagram from the future and a sensor that is late for 25 frames. The second was at first any old datagram, which a queue
+in the network also causes, and the probes then lengthened the queue. A hint that comes too soon is deferred and no longer dropped.
