@@ -38,8 +38,8 @@ A lane that is cut off believes in a safe state that the aircraft is not in, so 
 ## Where things are stored
 
 Events are a table of the replicated journal, so they share its order with commands in the stream, its checksums and its repair.
-They add at most ten commits a second, and no datagram waits for one. The reference scenario's rates on 20 aircraft with one lane gave 19
-events in 40 s after the start-up, which extrapolates to 0.8 million a day for 400. The journal keeps 2 million, which took 356 MB.
+They add at most ten commits a second, and no datagram waits for one. The reference scenario's rates on 20 aircraft with one lane gave 21
+events in 40 s after the start-up, which extrapolates to 0.9 million a day for 400. The journal keeps 2 million, which took 356 MB.
 
 Telemetry in the journal would be 400 rows a second on the commands' commit path, and 35 million rows in each copy to a replica.
 Each replica already has every status, so it writes one 12.8 KB block a second to its own file. A point's offset follows from its
