@@ -1,7 +1,7 @@
 //! P2 and P3: when a discrete actuator passes a command to its device, and which receipt it signs.
 
 use gerrow_law::driver::{DiscreteOperation, DiscreteReply, ExecutionStatus};
-use gerrow_record::CommandAction::{CutFuelValve, ReleaseCargo};
+use gerrow_record::CommandAction::{CutFuelValve, ReleaseCargo, SetAltitude};
 use gerrow_record::{Frame, Process, Sequence};
 
 use super::DiscreteActuator;
@@ -19,12 +19,17 @@ fn create_delivery(frame: Frame, channel_count: usize) -> Message {
     Message::CommandDelivery(CommandDelivery { frame, command, tags })
 }
 
-/// Returns the deadline of the actuation that `message` causes, given a device that has executed nothing.
+/// Returns the deadline of the actuation that `message` causes.
 fn find_deadline_ns(sender: Process, message: Message) -> Option<i64> {
     let mut actuator = DiscreteActuator::new(&create_config(Process::CARGO));
     let mut process = TestProcess::new(Process::CARGO);
     process.deliver_message(&mut actuator, sender, message);
     actuator.handle_synced(1);
+    run_device(&mut actuator, &mut process)
+}
+
+/// Replies to each query that nothing has executed, and returns the deadline of the first actuation.
+fn run_device(actuator: &mut DiscreteActuator, process: &mut TestProcess) -> Option<i64> {
     loop {
         let Actuation::Discrete(request) = process.take_actuations().pop()? else { unreachable!() };
         if matches!(request.operation, DiscreteOperation::Execute(_)) {
@@ -107,4 +112,30 @@ fn binding_covers_the_frame_and_the_command() {
     for forged in [CommandDelivery { frame: FRAME, ..delivery.clone() }, CommandDelivery { command, ..delivery }] {
         assert_eq!(find_deadline_ns(Process::CONTROLLERS[0], Message::CommandDelivery(forged)), None);
     }
+}
+
+#[test]
+fn log_is_not_served_before_the_device_has_reported_its_last_sequence_number() {
+    let mut actuator = DiscreteActuator::new(&create_config(Process::CARGO));
+    let mut process = TestProcess::new(Process::CARGO);
+    process.deliver_message(&mut actuator, Process::GATEWAY, Message::LogRequest(Default::default()));
+    assert_eq!(process.take_messages(Process::GATEWAY), []);
+}
+
+#[test]
+fn setpoint_s_receipt_is_served_only_if_a_lane_sent_it_and_nothing_stronger_is_known() {
+    let mut actuator = DiscreteActuator::new(&create_config(Process::CARGO));
+    let mut process = TestProcess::new(Process::CARGO);
+    let create = |outcome| create_entry(create_command(1, SetAltitude), Some(outcome));
+    for (sender, outcome) in [
+        (Process::SURFACES, Outcome::Closed),
+        (Process::SURFACES, Outcome::Indeterminate),
+        (Process::CONTROLLERS[0], Outcome::Failed),
+    ] {
+        process.deliver_message(&mut actuator, sender, Message::Entry(create(outcome)));
+    }
+    assert_eq!(run_device(&mut actuator, &mut process), None);
+    process.deliver_message(&mut actuator, Process::GATEWAY, Message::LogRequest(Default::default()));
+    let [Message::LogPage(page)] = &process.take_messages(Process::GATEWAY)[..] else { panic!("expected one page") };
+    assert_eq!(page.entries[..], [create(Outcome::Closed)]);
 }

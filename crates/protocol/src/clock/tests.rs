@@ -194,3 +194,29 @@ fn correction_discards_both_extremes_and_ends_inside_the_bounds() {
         assert_eq!(Bounds { lower_ns, upper_ns }.compute_correction_ns(20), expected_ns, "{lower_ns} to {upper_ns}");
     }
 }
+
+#[test]
+fn cluster_leads_by_having_two_computers_then_by_its_followers_then_by_its_distance() {
+    let find_leader_ns = |computer_offsets_ns: &[_], sensor_count| {
+        let mut readings = create_computer_readings(computer_offsets_ns);
+        readings.extend(Process::SENSORS[..sensor_count].iter().map(|&sensor| create_reading(sensor, SECOND_NS, true)));
+        convergence::follow_majority(&readings, 2).unwrap().lower_ns
+    };
+    assert_eq!(find_leader_ns(&[0, 0, SECOND_NS], 3), 0);
+    assert_eq!(find_leader_ns(&[0, 0, 0, SECOND_NS, SECOND_NS], 1), SECOND_NS);
+    assert_eq!(find_leader_ns(&[0, 0, SECOND_NS, SECOND_NS], 0), 0);
+}
+
+#[test]
+fn unsynchronized_computers_set_the_time_only_after_the_cold_start_attempts() {
+    let readings = Process::CHANNELS.map(|channel| create_reading(channel, SECOND_NS, false));
+    let attempt_count = (1..10).find(|&count| find_correction_ns(State::Unset, count, &readings).is_some());
+    assert_eq!(attempt_count, Some(COLD_START_ATTEMPTS));
+}
+
+#[test]
+fn local_deadline_follows_a_backward_step() {
+    let mut time = MonotonicTime::new(1000);
+    time.advance_to(400);
+    assert_eq!(time.convert_deadline(1050), 450);
+}

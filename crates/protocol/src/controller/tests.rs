@@ -1,6 +1,6 @@
 //! What a controller delivers, logs and takes as evidence against a channel.
 
-use gerrow_record::CommandAction::ReleaseCargo;
+use gerrow_record::CommandAction::{ReleaseCargo, SetAltitude};
 use gerrow_record::{Digest, Sequence};
 
 use super::*;
@@ -126,5 +126,44 @@ fn p2_peer_can_neither_forge_a_log_entry_nor_remove_its_receipt() {
             process.deliver_message(&mut controller, PEER, create_message(sent));
         }
         assert_eq!(read_log(&mut controller, &mut process), std::slice::from_ref(&entry));
+    }
+}
+
+#[test]
+fn p2_bindings_of_a_setpoint_cause_no_delivery() {
+    let (mut controller, mut process) = start_controller();
+    for channel in Process::CHANNELS {
+        let binding = Binding::new(get_keys(channel), FRAME, sign_command(create_command(1, SetAltitude)));
+        process.deliver_message(&mut controller, channel, Message::Binding(binding));
+    }
+    assert_eq!(process.take_messages(Process::SURFACES), []);
+}
+
+#[test]
+fn p1_report_names_a_channel_whose_wrong_vote_arrives_a_frame_late() {
+    let (mut controller, mut process) = start_controller();
+    for (index, frame, output) in [(0, FRAME - 1, 0.0), (1, FRAME, 0.0), (2, FRAME + 1, 1.0)] {
+        process.set_frame(frame);
+        let vote = Message::Vote(create_vote(create_result(output)));
+        process.deliver_message(&mut controller, Process::CHANNELS[index], vote);
+    }
+    process.set_frame(FRAME + 2);
+    controller.poll(&mut process.create_context());
+    assert_eq!(controller.create_report(FRAME + 2), RoleReport::Controller { excluded_channels: 0b100 });
+}
+
+#[test]
+fn frame_that_was_confirmed_before_its_end_is_not_delivered_when_its_lock_is_forgotten() {
+    for (confirmation_frame, is_delivered) in [(FRAME, false), (FRAME + 1, true)] {
+        let (mut controller, mut process) = start_controller();
+        process.set_frame(confirmation_frame);
+        let status = Message::Status(create_status(FRAME, Some(create_result(0.0))));
+        process.deliver_message(&mut controller, Process::SURFACES, status);
+        controller.lanes = LaneView::default();
+        process.set_frame(FRAME);
+        for channel in Process::CHANNELS {
+            process.deliver_message(&mut controller, channel, Message::Vote(create_vote(create_result(0.0))));
+        }
+        assert_eq!(!process.take_messages(Process::SURFACES).is_empty(), is_delivered);
     }
 }

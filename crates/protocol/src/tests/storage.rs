@@ -9,7 +9,10 @@ use crate::command_record::CommandRecord;
 use crate::config::{BootId, NodeConfig};
 use crate::controller::Controller;
 use crate::fixtures::*;
-use crate::message::{Command, JournalEntries, LogEntry, LogPosition, LogRequest, Message, Outcome, SignedCommand};
+use crate::journal_acks::JournalAcks;
+use crate::message::{
+    Command, JournalAck, JournalEntries, LogEntry, LogPosition, LogRequest, Message, Outcome, SignedCommand,
+};
 use crate::node::{Action, Outbox};
 use crate::role::Machine;
 use crate::v1::CommandRecordV1;
@@ -167,4 +170,30 @@ fn refusal_is_acknowledged_only_from_the_gateway_for_this_boot_and_after_its_fsy
         assert_eq!(count_acks(Controller::new(0, &config), sender, boot), expected, "{sender}, {boot:?}");
         assert_eq!(count_acks(DiscreteActuator::new(&config), sender, boot), expected, "{sender}, {boot:?}");
     }
+}
+
+#[test]
+fn each_acknowledgement_waits_for_its_own_write_and_at_most_256_wait() {
+    let (mut log, mut acks) = (CommandLog::default(), JournalAcks::default());
+    let mut process = TestProcess::new(Process::CARGO);
+    for sequence in 0..300 {
+        log.append_entry(create_unsigned_entry(sequence, ReleaseCargo), &mut process.outbox);
+        let ack =
+            JournalAck { boot: BOOT, through: Sequence(0), sequences: [Sequence(sequence)].into_iter().collect() };
+        acks.acknowledge_entries(ack, &mut log, &mut process.create_context());
+    }
+    for (write_count, ack_count) in [(1, 1), (300, 255)] {
+        acks.synced_write_count = write_count;
+        acks.send_durable_acks(&mut process.create_context());
+        assert_eq!(process.take_messages(Process::GATEWAY).len(), ack_count);
+    }
+}
+
+#[test]
+fn log_page_has_the_time_since_its_process_started() {
+    let (mut log, mut process) = (CommandLog::default(), TestProcess::new(Process::CARGO));
+    log.record_start(&mut process.create_context());
+    process.now_ns += 7;
+    log.send_pages(Process::GATEWAY, LogRequest::default(), &mut process.create_context());
+    assert!(matches!(&process.take_messages(Process::GATEWAY)[..], [Message::LogPage(page)] if page.uptime_ns == 7));
 }

@@ -74,3 +74,34 @@ fn record_carries_a_setpoint_only_if_it_is_newer_than_the_parent_s_and_names_its
         assert_eq!(channel.find_setpoint(parent).is_some(), expected, "sequence {sequence}, history {history}");
     }
 }
+
+#[test]
+fn entry_is_not_taken_from_a_sensor_which_has_no_rate_limit() {
+    let (mut channel, mut process) = start_channel();
+    let entry = create_entry(create_command(1, ReleaseCargo), None);
+    process.deliver_message(&mut channel, Process::SENSORS[0], Message::Entry(entry));
+    assert_eq!(channel.commands.find_eligible(FRAME), None);
+}
+
+#[test]
+fn peer_that_relays_a_settled_command_gets_its_receipt() {
+    for (sequence, expected) in [(1, &[][..]), (2, &[(2, Outcome::Closed)])] {
+        let (mut channel, mut process) = start_channel();
+        process.deliver_message(
+            &mut channel,
+            Process::CARGO,
+            Message::Entry(create_successor(2, Some(Outcome::Closed))),
+        );
+        process.deliver_message(&mut channel, PEER, Message::Entry(create_successor(sequence, None)));
+        assert_eq!(process.take_receipts(PEER), expected);
+    }
+}
+
+#[test]
+fn command_is_agreed_only_if_both_peers_have_relayed_it() {
+    let ((mut channel, mut process), entry) = (start_channel(), create_successor(1, None));
+    for (peer, expected) in [(PEER, false), (Process::CHANNELS[2], true)] {
+        process.deliver_message(&mut channel, peer, Message::Entry(entry.clone()));
+        assert_eq!(channel.commands.is_agreed(&entry.command), expected);
+    }
+}

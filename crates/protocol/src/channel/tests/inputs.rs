@@ -39,14 +39,22 @@ fn relayed_sample_needs_its_sensor_s_tag_for_the_current_frame() {
 }
 
 #[test]
-fn sample_is_disputed_only_if_neither_peer_has_it_and_one_has_another() {
-    for (peer_values, expected_mask) in [([Some(1.0), None], 1), ([Some(1.0), Some(0.0)], 0), ([None, None], 0)] {
+fn conflicting_sample_is_disputed_only_if_neither_peer_has_it_or_its_sensor_has_tagged_another() {
+    for (tagging_sensor, peer_values, expected_mask) in [
+        (0, [Some(1.0), None], 0b10),
+        (0, [Some(1.0), Some(0.0)], 0),
+        (0, [None, None], 0),
+        (1, [Some(1.0), None], 0b10),
+        (1, [Some(1.0), Some(0.0)], 0b10),
+        (1, [Some(0.0), Some(0.0)], 0),
+    ] {
         let (mut samples, keys) = (create_sample_set(), get_keys(Process::CHANNELS[0]));
-        samples.add_direct_sample(0, create_sample(0, FRAME, 0.0));
+        samples.add_direct_sample(1, create_sample(1, FRAME, 0.0));
         for (peer, value) in (1..).zip(peer_values) {
-            samples.add_peer_samples(peer, [value.map(|value| create_sample(0, FRAME, value)), None, None], keys);
+            let sample = value.map(|value| create_sample(tagging_sensor, FRAME, value));
+            samples.add_peer_samples(peer, [None, sample, None], keys);
         }
-        assert_eq!(samples.get_disputed_mask(), expected_mask, "{peer_values:?}");
+        assert_eq!(samples.get_disputed_mask(), expected_mask, "sensor {tagging_sensor}, {peer_values:?}");
     }
 }
 
@@ -127,4 +135,24 @@ fn largest_state_is_transferred_whole_and_at_most_three_times_in_a_frame() {
     (0..20).for_each(|_| channel.handle_message(PEER, request.clone(), &mut process.create_context()));
     let is_last = |message: &_| matches!(message, Message::StateChunk(chunk) if transfer.add_chunk(0, chunk).is_some());
     assert_eq!(process.take_messages(PEER).into_iter().filter(is_last).count(), 3);
+}
+
+#[test]
+fn cache_keeps_only_the_records_that_can_be_a_parent() {
+    let mut cache = states::StateCache::default();
+    let records = [FRAME - 7, FRAME - 6, FRAME + 1, FRAME + 2].map(|frame| compute_record(None, frame));
+    records.iter().for_each(|computed| cache.insert_computed(computed.clone()));
+    cache.prune_records(FRAME);
+    assert_eq!(records.map(|computed| cache.get_computed(computed.digest).is_some()), [false, true, true, false]);
+}
+
+#[test]
+fn transfer_alternates_between_the_peers_so_that_one_cannot_block_it() {
+    let mut transfer = transfer::Transfer::new(create_record(FRAME, Digest::GENESIS));
+    let mut process = TestProcess::new(Process::CHANNELS[0]);
+    for expected in [[0, 1, 0], [0, 0, 1], [0, 1, 0]] {
+        (0..2).for_each(|_| transfer.request_chunks(0, &mut process.create_context()));
+        assert_eq!(Process::CHANNELS.map(|channel| process.take_messages(channel).len()), expected);
+        process.now_ns += FRAME_NS;
+    }
 }

@@ -5,10 +5,11 @@ mod outputs;
 mod recovery;
 mod setpoints;
 
-use gerrow_record::Digest;
+use gerrow_record::{Digest, Topology};
 
 use super::*;
 use crate::fixtures::*;
+use crate::keys::derive_key_rings;
 use crate::message::Proof;
 
 const PEERS: [Process; 2] = [Process::LANES[1], Process::LANES[2]];
@@ -46,4 +47,11 @@ fn create_first_record(frame: Frame) -> CertifiedRecord {
 fn create_delivery(certified: CertifiedRecord) -> Message {
     let proofs = Process::CHANNELS.map(|channel| Some(Proof::new(get_keys(channel), certified.digest)));
     Message::Delivery(Delivery { record: certified.record, proofs })
+}
+
+fn create_single_lane() -> TestProcess {
+    let mut process = TestProcess::new(Process::SURFACES);
+    process.endpoint.codec.keys =
+        derive_key_rings(&[0; 32], 0, Topology::ONE_LANE).remove(Process::SURFACES.get_index());
+    process
 }

@@ -53,3 +53,19 @@ fn paused_lane_does_not_enter_the_safe_state_before_its_peers_can_reply() {
     assert!(outputs.mark_missed_before(FRAME + 50, &mut process.create_context()));
     assert!(!outputs.safe_state);
 }
+
+#[test]
+fn report_counts_a_frame_as_missed_once_it_is_over_without_a_majority_s_output() {
+    let summarize_report = |lane: &Lane, frame| {
+        let RoleReport::Surfaces(report) = lane.create_report(frame) else { unreachable!() };
+        (report.has_flown, report.recent_applied & 0b1111, report.missed_count)
+    };
+    let (mut lane, _) = start_lane();
+    assert_eq!(summarize_report(&lane, FRAME), (false, 0, 0));
+    (lane.outputs, _) = apply_output();
+    assert_eq!(summarize_report(&lane, FRAME + 1), (true, 0b10, 0));
+    assert_eq!(summarize_report(&lane, FRAME + 2), (true, 0, 0));
+    (lane.outputs.tally, lane.outputs.safe_state) = (Some(OutputTally::start_at(FRAME)), true);
+    assert_eq!(summarize_report(&lane, FRAME + 1), (true, 0b1110, 0));
+    assert_eq!(summarize_report(&lane, FRAME + 8), (true, 0, 7));
+}

@@ -93,3 +93,23 @@ fn first_history_waits_15_frames_for_the_clocks_to_converge() {
     let recovering = LaneState { is_recovering: true, ..create_state(FRAME) };
     assert_eq!(run_recovery(Frame(0), &[recovering.clone(), recovering], 5), Some((2 + 15, false)));
 }
+
+#[test]
+fn single_lane_keeps_its_history_only_if_its_lock_is_its_last_output() {
+    for (last_applied_frame, expected) in [(Some(FRAME - 1), true), (Some(FRAME), false), (None, false)] {
+        let (mut recovery, mut process) = (Recovery::new(last_applied_frame), create_single_lane());
+        let [_, progress] = [FRAME, FRAME + 2].map(|frame| {
+            process.set_frame(frame);
+            recovery.poll(FRAME - 1, &mut process.create_context())
+        });
+        assert_eq!(matches!(progress, Progress::SameHistory), expected, "{last_applied_frame:?}");
+    }
+}
+
+#[test]
+fn file_is_rewritten_at_16384_entries() {
+    let (keys, mut outbox) = (get_keys(Process::SURFACES), Default::default());
+    let (mut file, _) = LockFile::load_entries(&vec![Vec::new(); 16_383], keys);
+    (0..3).for_each(|_| file.store_lock(&SealedLock::new(keys, create_first_record(FRAME), None), &mut outbox));
+    assert!(matches!(outbox.actions[..], [Action::Append(_), Action::Rewrite(_), Action::Append(_)]));
+}

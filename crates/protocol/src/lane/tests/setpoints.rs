@@ -1,12 +1,11 @@
 //! P2: the evidence that a lane needs for each receipt of a setpoint.
 
 use gerrow_record::CommandAction::SetAltitude;
-use gerrow_record::{Sequence, Topology};
+use gerrow_record::Sequence;
 
 use super::super::intents::IntentReader;
 use super::*;
 use crate::frame_sets::OutputTally;
-use crate::keys::derive_key_rings;
 use crate::message::{Command, Intent, IntentQuery, IntentSummary, Outcome, SetpointOrigin};
 
 /// The expiry of every command of the fixtures.
@@ -19,13 +18,6 @@ fn create_setpoint_record(frame: Frame, sequence: u64, previous: u64) -> FrameRe
     record.setpoint_sequences[0] = Sequence(sequence);
     record.setpoint_origins[0] = SetpointOrigin { frame, previous: Sequence(previous) };
     record
-}
-
-fn create_single_lane() -> TestProcess {
-    let mut process = TestProcess::new(Process::SURFACES);
-    process.endpoint.codec.keys =
-        derive_key_rings(&[0; 32], 0, Topology::ONE_LANE).remove(Process::SURFACES.get_index());
-    process
 }
 
 #[test]
@@ -164,4 +156,17 @@ fn setpoint_of_the_previous_history_is_decided_only_by_the_base_or_by_four_compl
     assert!(!is_decided(command(), FRAME.into(), FRAME - 6, 6));
     assert!(!is_decided(Command { actuator_boot: FRAME.into(), ..command() }, BOOT, FRAME - 6, 6));
     assert!(is_decided(create_command(5, SetAltitude), BOOT, FRAME, 7));
+}
+
+#[test]
+fn lock_whose_setpoints_are_all_unconfirmed_closes_none_of_them() {
+    let (mut outcomes, mut process) = (SetpointOutcomes::default(), TestProcess::new(Process::SURFACES));
+    let mut lock = create_setpoint_record(FRAME, 7, 0);
+    lock.setpoint_origins = [lock.setpoint_origins[0]; 3];
+    process.set_frame(EXPIRY + 1);
+    let (context, certainty) =
+        (&mut process.create_context(), Certainty { history: HISTORY, complete_through: EXPIRY });
+    outcomes.confirm_executions(&lock, HISTORY, context);
+    outcomes.answer_inquiry(sign_command(create_command(7, SetAltitude)), true, certainty, context);
+    assert_eq!(process.outbox.actions, []);
 }

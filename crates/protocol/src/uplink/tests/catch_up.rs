@@ -187,3 +187,62 @@ fn setpoint_is_signed_but_not_refused_with_only_one_controller_s_log() {
     assert_eq!(["expired", "valid"].map(|id| gateway.journal[id].signed.is_some()), [false, true]);
     assert!(!gateway.uplink.catch_up.has_log_since(0));
 }
+
+#[test]
+fn controller_s_uptime_proves_a_setpoint_only_if_it_reaches_back_to_the_issue_time() {
+    for (age_ms, is_proven) in [(1000, true), (1001, false)] {
+        let mut gateway = TestGateway::new(JournalSummary::default());
+        gateway.add_empty_logs(iter_log_holders());
+        gateway.starts_ns =
+            [(Process::CARGO, 0), (Process::CONTROLLERS[0], gateway.now_ns - 1000 * MILLISECOND_NS)].into();
+        let issued_at_ms = Some(gateway.get_unix_ms() - age_ms);
+        gateway.submit_command(Submission { issued_at_ms, ..gateway.create_submission("altitude", SetAltitude) });
+        gateway.run_frames(100);
+        assert_eq!(gateway.get_signed("altitude").is_some(), is_proven);
+    }
+}
+
+#[test]
+fn neither_a_setpoint_s_id_nor_the_journal_s_completeness_is_proven_while_the_lanes_recover() {
+    let mut gateway = TestGateway::new(JournalSummary::default());
+    gateway.add_empty_logs(iter_log_holders());
+    gateway.update_lanes(|_, report| report.history = None);
+    gateway.run_frames(100);
+    gateway.submit_action("cargo", ReleaseCargo);
+    gateway.submit_command(Submission { ttl_ms: 0, ..gateway.create_submission("expired", SetAltitude) });
+    assert_eq!(["cargo", "expired"].map(|id| gateway.journal[id].signed.is_some()), [true, false]);
+    assert_eq!(gateway.journal["cargo"].complete_through, Sequence(0));
+}
+
+#[test]
+fn import_is_in_progress_for_3_s_after_an_entry_that_the_journal_lacks() {
+    for (sequence, expected) in [(5, 0), (6, 150)] {
+        let mut gateway = restart_with_command(0);
+        gateway.logs.insert(Process::CARGO, vec![create_entry(create_command(sequence, ReleaseCargo), None)]);
+        gateway.wait_until(|gateway| gateway.uplink.catch_up.get_last_held_sequence().0 == sequence).unwrap();
+        assert_eq!(gateway.wait_until(|gateway| !gateway.uplink.is_importing_logs()), Some(expected));
+    }
+}
+
+#[test]
+fn logged_cancellation_of_the_journal_s_version_is_final() {
+    let mut gateway = restart_with_command(MAX_TTL_MS);
+    let outcome = Outcome::Rejected { cause: RejectionCause::Cancelled, bound_frame: None };
+    gateway.logs.insert(Process::CARGO, vec![create_resubmission(5, ReleaseCargo, Some(outcome))]);
+    gateway.run_frames(10);
+    assert_eq!((gateway.journal["5"].state, gateway.journal["5"].cancel_requested), (CommandState::Refused, true));
+    assert!(!gateway.uplink.cancel_command(&"5".parse().unwrap()), "the command is still open");
+}
+
+#[test]
+fn log_that_omits_a_receipt_does_not_hide_it_in_either_order() {
+    for outcomes in [[None, Some(Outcome::Closed)], [Some(Outcome::Closed), None]] {
+        let mut gateway = restart_with_command(MAX_TTL_MS);
+        gateway.add_empty_logs([Process::CARGO]);
+        for (controller, outcome) in Process::CONTROLLERS.into_iter().zip(outcomes) {
+            gateway.logs.insert(controller, vec![create_resubmission(5, ReleaseCargo, outcome)]);
+        }
+        gateway.run_frames(100);
+        assert_eq!(gateway.journal["5"].state, CommandState::Refused, "{outcomes:?}");
+    }
+}

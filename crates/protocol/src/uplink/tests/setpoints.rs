@@ -77,7 +77,7 @@ fn executed_setpoint_is_restored_once_and_only_if_another_history_flies_without_
         let records = || gateway.uplink.queue.iter().map(|open| &open.record);
         let restored: Vec<_> = records().map(|record| record.restores.as_ref().unwrap().as_str()).collect();
         assert_eq!(restored, expected, "{is_complete}, history {history}, sequence {sequence}, {safe_state}");
-        assert!(records().all(|record| record.issued_at_ms == issued_at_ms));
+        assert!(records().all(|record| record.issued_at_ms == issued_at_ms && record.spec.id.as_str() != "5"));
     }
 }
 
@@ -107,4 +107,10 @@ fn id_is_unproven_while_the_lanes_show_a_setpoint_that_no_record_has() {
         let is_journal_complete = gateway.journal["airspeed"].complete_through > Sequence(0);
         assert_eq!([gateway.get_signed("altitude").is_some(), is_journal_complete], [is_proven; 2]);
     }
+}
+
+#[test]
+fn journal_summary_has_the_latest_execution_of_each_setpoint() {
+    let sequences = create_journal(true).executed_setpoints.map(|record| record?.get_sequence());
+    assert_eq!(sequences, [Some(Sequence(5)), None, None]);
 }
