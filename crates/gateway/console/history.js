@@ -3,14 +3,7 @@
 import { HAZARD_LABELS, QUANTITIES, describeOutcome, describeRequest, isFinal, isPermitted } from "./actions.js";
 import { getCommandPath, searchHistory } from "./api.js";
 import { getMessage, sendRequest } from "./connection.js";
-import {
-  addButtonListener,
-  createAircraftLink,
-  createBadge,
-  createElement,
-  formatTime,
-  updateChildren,
-} from "./dom.js";
+import { addButtonListener, createAircraftLink, createBadge, createElement, formatTime } from "./dom.js";
 import { createFilterInput, createFilterSelect, createSearchView } from "./search.js";
 import { createRow, createTable } from "./table.js";
 

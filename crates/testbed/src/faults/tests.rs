@@ -250,9 +250,9 @@ fn create_delivering_controller(point: TriggerPoint) -> TestNode {
         sensor_flags: SensorFlags::default(),
     };
     let (codec, script) = (create_codec(SENDER), get_script(&mut node));
-    script.actions.push(Action::Append(
-        postcard::to_stdvec(&(0_u8, LogEntry { command: command.clone(), receipt: None })).unwrap(),
-    ));
+    // The variant index and the fields of the protocol's private `Stored::CommandV2`.
+    let stored_entry = (2_u8, LogEntry { command: command.clone(), receipt: None }, Sequence(0));
+    script.actions.push(Action::Append(postcard::to_stdvec(&stored_entry).unwrap()));
     script.record_event(Event::Sent { frame, id });
     let message = Message::CommandDelivery(CommandDelivery { frame, command, tags: [None; 3] });
     codec.send_message(0, [Process::CARGO], TrafficClass::Prompt, &message, script);
