@@ -13,7 +13,8 @@ use crate::config::BootId;
 use crate::message::{Command, MAX_IN_FLIGHT_COMMANDS, SignedCommand};
 use crate::node::Outbox;
 
-const RENEWAL_INTERVAL_NS: i64 = VALIDITY_FRAMES as i64 * FRAME_NS / 2;
+/// A version arrives with its validity less the ground round trip, of up to 1.4 s, and must last until the next one does.
+const RENEWAL_INTERVAL_NS: i64 = VALIDITY_FRAMES as i64 * FRAME_NS / 6;
 /// Covers the clock error between the processes that report the frame and a command's actuator.
 const EXPIRY_GUARD_FRAMES: u64 = 1;
 /// How long a command waits for a missing process. It outlasts a restart or a short fade.
