@@ -4,6 +4,7 @@ use gerrow_law::Samples;
 use gerrow_record::{Frame, Process};
 
 use crate::keys::KeyRing;
+use crate::lane_view::REDUNDANT_FRAMES;
 use crate::message::Sample;
 
 /// Longer than a queue in the network lasts.
@@ -26,6 +27,7 @@ pub struct SampleSet {
     /// The first authentic sample of each sensor.
     held: [Option<Sample>; 3],
     received_directly: SensorMask,
+    received_in_last_frame: SensorMask,
     /// The sensors that have authenticated two different samples for this channel.
     equivocators: SensorMask,
     /// What each peer last said that it holds.
@@ -44,6 +46,7 @@ impl SampleSet {
             frame,
             last_timely: self.last_timely,
             last_late: self.last_late,
+            received_in_last_frame: self.received_directly,
             follows_conflict: self.get_conflicting_mask() != 0,
             ..Self::default()
         };
@@ -85,11 +88,15 @@ impl SampleSet {
     }
 
     /// Returns the sensors that are worth waiting for: those that were on time in the last frame, and those that the parent used.
-    /// P1: every channel hears each sensor directly, so no peer can talk it out of waiting.
+    /// P1: every channel hears each sensor directly, so no peer can talk it out of waiting. All channels periodically
+    /// wait for a late sensor in the same frame, so that it doesn't stay left out.
     pub fn get_expected_mask(&self, parent_samples: Option<&Samples>) -> SensorMask {
-        create_mask(|sensor| {
-            self.frame <= self.last_timely[sensor] + 1 || parent_samples.is_none_or(|samples| samples[sensor].is_some())
-        })
+        let late_mask = if self.frame.0.is_multiple_of(REDUNDANT_FRAMES) { self.received_in_last_frame } else { 0 };
+        late_mask
+            | create_mask(|sensor| {
+                self.frame <= self.last_timely[sensor] + 1
+                    || parent_samples.is_none_or(|samples| samples[sensor].is_some())
+            })
     }
 
     /// Returns the sensors of which no sample has come in time for a while, as if their clocks were behind.

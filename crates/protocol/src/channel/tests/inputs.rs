@@ -68,6 +68,18 @@ fn timely_sensor_of_the_last_frame_is_expected_even_if_the_parent_omits_it() {
 }
 
 #[test]
+fn late_sensor_is_expected_in_one_of_16_frames_and_a_silent_one_never() {
+    let mut samples = create_sample_set();
+    samples.start_frame(FRAME + 1);
+    let expected_masks = (1..=32).map(|offset| {
+        samples.add_direct_sample(1, create_sample(1, FRAME + offset, 0.0));
+        samples.start_frame(FRAME + offset + 1);
+        samples.get_expected_mask(Some(&Default::default()))
+    });
+    assert_eq!(expected_masks.filter(|&mask| mask != 0).collect::<Vec<_>>(), [0b010; 2]);
+}
+
+#[test]
 fn peer_s_parent_is_taken_only_if_it_is_recent_recomputable_and_within_the_rate_limit() {
     let base = compute_record(None, FRAME - 8);
     let compute_child = |frame| compute_record(Some(&base), frame).record;
