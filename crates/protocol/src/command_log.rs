@@ -11,7 +11,7 @@ use gerrow_record::{CommandId, Note, Process, Sequence};
 use serde::{Deserialize, Serialize};
 
 use crate::context::Context;
-use crate::message::{LOG_PAGE_ENTRIES, LogEntry, LogPage, LogPosition, LogRequest, Message};
+use crate::message::{LOG_PAGE_ENTRIES, LogCoverage, LogEntry, LogPage, LogPosition, LogRequest, Message};
 use crate::node::{Action, Outbox};
 use crate::v1::LogEntryV1;
 
@@ -35,13 +35,21 @@ enum Stored {
         entry: LogEntry,
         journal_through: Sequence,
     },
+    /// The `journal_end` of a partial copy, or `None` once the copy is complete.
+    CoverageV2(Option<Sequence>),
+}
+
+impl Stored {
+    fn encode_bytes(&self) -> Vec<u8> {
+        postcard::to_stdvec(self).expect("encoding to a vector can't fail")
+    }
 }
 
 /// Decodes an entry of any version, with the log's `journal_through` at the time of its write.
 pub fn decode_stored_entry(bytes: &[u8]) -> Option<(LogEntry, Sequence)> {
     match postcard::from_bytes(bytes).ok()? {
         Stored::CommandV1(entry) => Some((entry.into(), Sequence(0))),
-        Stored::ConfirmationV1 => None,
+        Stored::ConfirmationV1 | Stored::CoverageV2(_) => None,
         Stored::CommandV2 { entry, journal_through } => Some((entry, journal_through)),
     }
 }
@@ -63,6 +71,7 @@ pub struct CommandLog {
     setpoint_sequences: BTreeMap<usize, BTreeSet<Sequence>>,
     /// A controller only: the gateway has sent its journal's records up to this sequence number.
     pub journal_through: Sequence,
+    coverage: LogCoverage,
     /// Stored entries that this build can't decode. They stay in the file, for a build that can.
     undecodable_entries: Vec<Vec<u8>>,
     /// When the process began to fill the log.
@@ -79,6 +88,9 @@ impl CommandLog {
             if let Some((entry, journal_through)) = decode_stored_entry(bytes) {
                 log.journal_through = journal_through;
                 log.insert_entry(entry);
+            } else if let Ok(Stored::CoverageV2(journal_end)) = postcard::from_bytes(bytes) {
+                log.coverage =
+                    journal_end.map_or(LogCoverage::Unverified, |journal_end| LogCoverage::Partial { journal_end });
             } else {
                 log.undecodable_entries.push(bytes.clone());
             }
@@ -123,6 +135,26 @@ impl CommandLog {
     pub fn append_entry(&mut self, entry: LogEntry, outbox: &mut Outbox) -> u64 {
         let encoded = self.encode_entry(&entry);
         self.insert_entry(entry);
+        self.write_bytes(encoded, outbox)
+    }
+
+    pub fn get_coverage(&self) -> LogCoverage {
+        self.coverage
+    }
+
+    pub fn raise_coverage(&mut self, coverage: LogCoverage, outbox: &mut Outbox) {
+        let stored_end = self.coverage.get_journal_end();
+        self.coverage = self.coverage.max(coverage);
+        if self.coverage.get_journal_end() != stored_end {
+            self.write_bytes(self.encode_coverage(), outbox);
+        }
+    }
+
+    fn encode_coverage(&self) -> Vec<u8> {
+        Stored::CoverageV2(self.coverage.get_journal_end()).encode_bytes()
+    }
+
+    fn write_bytes(&mut self, encoded: Vec<u8>, outbox: &mut Outbox) -> u64 {
         self.file_entry_count += 1;
         outbox.actions.push(self.advance_compaction().map_or(Action::Append(encoded), Action::Rewrite));
         self.write_count += 1;
@@ -148,8 +180,7 @@ impl CommandLog {
     }
 
     fn encode_entry(&self, entry: &LogEntry) -> Vec<u8> {
-        let stored = Stored::CommandV2 { entry: entry.clone(), journal_through: self.journal_through };
-        postcard::to_stdvec(&stored).expect("encoding to a vector can't fail")
+        Stored::CommandV2 { entry: entry.clone(), journal_through: self.journal_through }.encode_bytes()
     }
 
     fn insert_entry(&mut self, entry: LogEntry) {
@@ -190,6 +221,7 @@ impl CommandLog {
             return None;
         }
         compaction.encoded_entries.extend_from_slice(&self.undecodable_entries);
+        compaction.encoded_entries.extend(self.coverage.get_journal_end().map(|_| self.encode_coverage()));
         self.file_entry_count = compaction.encoded_entries.len();
         Some(compaction.encoded_entries)
     }
@@ -224,7 +256,15 @@ impl CommandLog {
             let end =
                 LogPosition { boot, change_number: next_number.map_or(self.last_change_number, |number| number - 1) };
             let is_last = next_number.is_none();
-            let page = LogPage { nonce: request.nonce, after, end, entries: Box::new(entries), is_last, uptime_ns };
+            let page = LogPage {
+                nonce: request.nonce,
+                after,
+                end,
+                entries: Box::new(entries),
+                is_last,
+                uptime_ns,
+                coverage: self.coverage,
+            };
             context.send_message([receiver], &Message::LogPage(page));
             after = end;
             if is_last {
@@ -238,7 +278,7 @@ impl CommandLog {
 impl Hash for CommandLog {
     fn hash<H: Hasher>(&self, hasher: &mut H) {
         self.iter_entries().for_each(|entry| entry.hash(hasher));
-        self.write_count.hash(hasher);
+        (self.write_count, self.coverage).hash(hasher);
     }
 }
 
@@ -257,7 +297,8 @@ pub struct LogCursor {
     expected_page_count: usize,
     /// Pages that may have overtaken the next one.
     received_pages: Vec<LogPage>,
-    is_at_end: bool,
+    /// The coverage of the log, if the latest page was its last.
+    end_coverage: Option<LogCoverage>,
 }
 
 impl LogCursor {
@@ -267,13 +308,18 @@ impl LogCursor {
             burst_page_count: get_burst_page_count(reader),
             expected_page_count: 0,
             received_pages: Vec::new(),
-            is_at_end: false,
+            end_coverage: None,
         }
     }
 
     /// Returns whether the latest page was the log's last.
     pub fn is_at_end(&self) -> bool {
-        self.is_at_end
+        self.end_coverage.is_some()
+    }
+
+    /// Returns the coverage that the entries read so far are known to have.
+    pub fn get_coverage(&self) -> LogCoverage {
+        self.end_coverage.unwrap_or_default()
     }
 
     pub fn is_burst_over(&self) -> bool {
@@ -282,7 +328,7 @@ impl LogCursor {
 
     /// Ignores the answers to all earlier requests, so that the next end of the log is one from after this call.
     pub fn invalidate_requests(&mut self) {
-        (self.request.nonce, self.is_at_end) = (self.request.nonce.wrapping_add(1), false);
+        (self.request.nonce, self.end_coverage) = (self.request.nonce.wrapping_add(1), None);
         self.received_pages.clear();
     }
 
@@ -309,7 +355,7 @@ impl LogCursor {
                 break;
             }
             has_entries |= !is_empty;
-            (self.request.after, self.is_at_end) = (page.end, page.is_last);
+            (self.request.after, self.end_coverage) = (page.end, page.is_last.then_some(page.coverage));
             self.expected_page_count -= 1;
         }
         has_entries

@@ -179,7 +179,7 @@ impl Machine for DiscreteActuator {
                     );
                 }
             }
-            Message::JournalEntries(JournalEntries { boot, through, entries })
+            Message::JournalEntries(JournalEntries { boot, through, coverage, entries })
                 if is_gateway && boot == context.endpoint.boot =>
             {
                 let (log, sequences) = (&mut self.ledger.log, entries.iter().map(LogEntry::get_sequence).collect());
@@ -188,7 +188,7 @@ impl Machine for DiscreteActuator {
                         log.append_entry(refusal, context.outbox);
                     }
                 }
-                self.acks.acknowledge_entries(JournalAck { boot, through, sequences }, log, context);
+                self.acks.acknowledge_entries(JournalAck { boot, through, coverage, sequences }, log, context);
             }
             Message::Entry(entry) if sender.get_lane().is_some() && self.ledger.log.is_new(&entry) => {
                 self.ledger.log.cache_setpoint(entry)

@@ -76,6 +76,7 @@ impl CommandDispatcher {
             (Role::Controller(_) | Role::Surfaces | Role::DiscreteActuator, Message::Entry(entry))
                 if self.log.is_new(&entry) && context.verify_entry(sender, &entry) =>
             {
+                record_confirmation(&entry, context);
                 self.log_entry(entry, sender != self.peer, context);
             }
             (Role::DiscreteActuator, Message::InquiryReply { sequence, in_progress }) => {
@@ -89,13 +90,19 @@ impl CommandDispatcher {
                 self.log.send_pages(sender, request, context)
             }
             (Role::Controller(_), Message::LogPage(page)) => self.handle_page(page, context),
-            (Role::Gateway, Message::JournalEntries(JournalEntries { boot, through, entries }))
+            (Role::Gateway, Message::JournalEntries(JournalEntries { boot, through, coverage, entries }))
                 if boot == context.endpoint.boot =>
             {
                 self.log.journal_through = self.log.journal_through.max(through);
                 let sequences = entries.iter().map(LogEntry::get_sequence).collect();
                 self.log_new_entries(*entries, context);
-                let ack = JournalAck { boot, through: self.log.journal_through, sequences };
+                self.log.raise_coverage(coverage, context.outbox);
+                let ack = JournalAck {
+                    boot,
+                    through: self.log.journal_through,
+                    coverage: self.log.get_coverage(),
+                    sequences,
+                };
                 self.acks.acknowledge_entries(ack, &mut self.log, context);
             }
             _ => {}
@@ -112,11 +119,16 @@ impl CommandDispatcher {
             self.log_request_interval_frames = 1;
         }
         self.log_new_entries(new_entries, context);
+        self.log.raise_coverage(self.peer_cursor.get_coverage(), context.outbox);
     }
 
     fn log_new_entries(&mut self, entries: impl IntoIterator<Item = LogEntry>, context: &mut Context) {
         for entry in entries {
             if self.log.is_new(&entry) {
+                // An event for each entry of a long copy would overflow the recorder's ring.
+                if self.open.contains_key(&entry.get_sequence()) {
+                    record_confirmation(&entry, context);
+                }
                 self.log_entry(entry, false, context);
             }
         }
@@ -145,9 +157,6 @@ impl CommandDispatcher {
     }
 
     fn log_entry(&mut self, entry: LogEntry, is_shared: bool, context: &mut Context) {
-        if let Some(Outcome::Executed { bound_frame, .. }) = entry.get_outcome() {
-            context.record_event(Event::Confirmed { frame: bound_frame, id: Some(entry.command.body.spec.id.clone()) });
-        }
         if entry.receipt.is_some() {
             self.open.remove(&entry.get_sequence());
         }
@@ -241,6 +250,12 @@ impl OpenCommand {
             context.send_message([actuator], &Message::CommandDelivery(self.delivery.clone()));
         }
         get_takeover_delay_ns(context)
+    }
+}
+
+fn record_confirmation(entry: &LogEntry, context: &mut Context) {
+    if let Some(Outcome::Executed { bound_frame, .. }) = entry.get_outcome() {
+        context.record_event(Event::Confirmed { frame: bound_frame, id: Some(entry.command.body.spec.id.clone()) });
     }
 }
 

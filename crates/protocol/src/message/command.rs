@@ -238,6 +238,25 @@ pub struct LogRequest {
     pub above: Option<Sequence>,
 }
 
+/// What a controller knows about its copy of the gateway's journal. Within a boot it only increases.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum LogCoverage {
+    /// Nothing has been compared with the disk from which this boot started.
+    #[default]
+    Unverified,
+    /// A journal reached `journal_end`, and the log may lack any record up to that sequence number.
+    Partial { journal_end: Sequence },
+    /// This boot has copied a complete journal, or the other controller's complete log.
+    Complete,
+}
+
+impl LogCoverage {
+    pub fn get_journal_end(self) -> Option<Sequence> {
+        let Self::Partial { journal_end } = self else { return None };
+        Some(journal_end)
+    }
+}
+
 /// The entries whose latest change is between `after` and `end`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct LogPage {
@@ -248,6 +267,7 @@ pub struct LogPage {
     pub is_last: bool,
     /// How long the sender has been running. What it logged before that, a stale disk may lack.
     pub uptime_ns: i64,
+    pub coverage: LogCoverage,
 }
 
 /// Final records of the gateway's journal, for the receiver's `boot`, which has acknowledged those up to `through`.
@@ -255,6 +275,7 @@ pub struct LogPage {
 pub struct JournalEntries {
     pub boot: BootId,
     pub through: Sequence,
+    pub coverage: LogCoverage,
     pub entries: Box<ArrayVec<LogEntry, LOG_PAGE_ENTRIES>>,
 }
 
@@ -263,5 +284,6 @@ pub struct JournalEntries {
 pub struct JournalAck {
     pub boot: BootId,
     pub through: Sequence,
+    pub coverage: LogCoverage,
     pub sequences: ArrayVec<Sequence, LOG_PAGE_ENTRIES>,
 }

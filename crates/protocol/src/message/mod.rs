@@ -8,8 +8,8 @@ mod observation;
 
 pub(crate) use command::V1_ACTION_NAMES;
 pub use command::{
-    Binding, Command, CommandDelivery, JournalAck, JournalEntries, LOG_PAGE_ENTRIES, LogEntry, LogPage, LogPosition,
-    LogRequest, MAX_IN_FLIGHT_COMMANDS, Outcome, Receipt, SignedCommand,
+    Binding, Command, CommandDelivery, JournalAck, JournalEntries, LOG_PAGE_ENTRIES, LogCoverage, LogEntry, LogPage,
+    LogPosition, LogRequest, MAX_IN_FLIGHT_COMMANDS, Outcome, Receipt, SignedCommand,
 };
 pub use frame::{
     Delivery, Exchange, FrameInputs, FrameRecord, MAX_VOTES_PER_FRAME, Proof, STATE_CHUNK_BYTES, Sample,

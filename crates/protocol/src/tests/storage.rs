@@ -147,7 +147,8 @@ fn create_refusal() -> LogEntry {
 fn count_acks(mut machine: impl Machine, sender: Process, boot: BootId) -> [usize; 2] {
     let mut process = TestProcess::new(Process::CARGO);
     let entries = Box::new([create_refusal()].into_iter().collect());
-    let message = Message::JournalEntries(JournalEntries { boot, through: Sequence(0), entries });
+    let message =
+        Message::JournalEntries(JournalEntries { boot, through: Sequence(0), coverage: Default::default(), entries });
     machine.handle_message(sender, message, &mut process.create_context());
     [0, 1].map(|write_count| {
         machine.handle_synced(write_count);
@@ -178,8 +179,12 @@ fn each_acknowledgement_waits_for_its_own_write_and_at_most_256_wait() {
     let mut process = TestProcess::new(Process::CARGO);
     for sequence in 0..300 {
         log.append_entry(create_unsigned_entry(sequence, ReleaseCargo), &mut process.outbox);
-        let ack =
-            JournalAck { boot: BOOT, through: Sequence(0), sequences: [Sequence(sequence)].into_iter().collect() };
+        let ack = JournalAck {
+            boot: BOOT,
+            through: Sequence(0),
+            coverage: Default::default(),
+            sequences: [Sequence(sequence)].into_iter().collect(),
+        };
         acks.acknowledge_entries(ack, &mut log, &mut process.create_context());
     }
     for (write_count, ack_count) in [(1, 1), (300, 255)] {

@@ -4,16 +4,17 @@
 //! that lacks no command that its process will ever see executed. One controller may lie or may have lost its disk
 //! with the gateway's, so only both controllers' logs prove that an ID is new. If every copy is lost, a discrete device
 //! still knows its last sequence number, as do the lanes, and nothing proves an ID new for that actuator while neither
-//! the journal nor a log has that command.
+//! the journal nor a log has that command. Nothing proves any ID new if the journal lacks records that were still being
+//! copied to both controllers.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use gerrow_record::{FRAME_NS, Process, ProcessSet, RejectionCause, Sequence};
 
-use super::{VALIDITY_FRAMES, iter_log_holders};
+use super::{JournalSummary, VALIDITY_FRAMES, iter_log_holders};
 use crate::command_log::LogCursor;
 use crate::config::BootId;
-use crate::message::{LogEntry, LogPage, Message, Outcome};
+use crate::message::{LogCoverage, LogEntry, LogPage, Message, Outcome};
 use crate::{EXECUTION_WINDOW_FRAMES, MILLISECOND_NS};
 
 const EXPIRY_WAIT_NS: i64 = (VALIDITY_FRAMES + EXECUTION_WINDOW_FRAMES) as i64 * FRAME_NS;
@@ -48,6 +49,11 @@ pub struct CatchUp {
     imported: BTreeSet<Sequence>,
     /// The commands that have executed and that no log read so far has, each with its actuator.
     gaps: BTreeMap<Sequence, Process>,
+    /// The highest coverage of the controllers' logs that have been read, except a partial one that the journal completes.
+    coverage: LogCoverage,
+    /// The journal had every command up to this sequence number at the start.
+    journal_complete_through: Sequence,
+    /// The logs are read above this sequence number.
     complete_through: Sequence,
     /// The later commands seen in the journal while a gap can still be found.
     journaled: BTreeSet<Sequence>,
@@ -71,6 +77,8 @@ impl CatchUp {
             has_changed: false,
             imported: BTreeSet::new(),
             gaps: BTreeMap::new(),
+            coverage: LogCoverage::Unverified,
+            journal_complete_through: Sequence(0),
             complete_through: Sequence(0),
             journaled: BTreeSet::new(),
             has_checked_lock: true,
@@ -79,7 +87,11 @@ impl CatchUp {
         }
     }
 
-    pub fn new(boot: BootId, complete_through: Sequence, now_ns: i64) -> Self {
+    pub fn new(boot: BootId, journal: &JournalSummary, now_ns: i64) -> Self {
+        // A forgotten boot may have ended a command that this one could resume.
+        let resumable = journal.open.iter().filter(|record| record.rejection_cause.is_none());
+        let known_through = resumable.filter_map(|record| Some(Sequence(record.get_sequence()?.0.saturating_sub(1))));
+        let complete_through = known_through.fold(journal.complete_through, Ord::min);
         let above = (complete_through > Sequence(0)).then_some(complete_through);
         let cursor = LogCursor::new(Process::GATEWAY, u64::from_le_bytes(boot.0), above);
         Self {
@@ -88,6 +100,7 @@ impl CatchUp {
                 .map(|process| Source { process, cursor: cursor.clone(), last_request_ns: None })
                 .collect(),
             controller_read_ns: None,
+            journal_complete_through: journal.complete_through,
             complete_through,
             has_checked_lock: false,
             ..Self::create_finished(now_ns)
@@ -106,7 +119,21 @@ impl CatchUp {
     }
 
     pub fn is_finished(&self) -> bool {
-        self.unread_sources.is_empty() && self.gaps.is_empty()
+        self.unread_sources.is_empty() && !self.has_any_gap()
+    }
+
+    fn has_any_gap(&self) -> bool {
+        !self.gaps.is_empty() || self.get_lost_journal_end().is_some()
+    }
+
+    /// Returns the last sequence number of a journal that was lost before either controller had copied it.
+    pub fn get_lost_journal_end(&self) -> Option<Sequence> {
+        self.coverage.get_journal_end()
+    }
+
+    /// Returns each gap that neither controller's log fills, with its actuator.
+    pub fn iter_gaps(&self) -> impl Iterator<Item = (Sequence, Process)> {
+        self.gaps.iter().filter(|_| self.has_both_controller_logs()).map(|(&sequence, &actuator)| (sequence, actuator))
     }
 
     pub fn has_source_timed_out(&self) -> bool {
@@ -123,7 +150,7 @@ impl CatchUp {
 
     /// Returns whether both controllers' logs have been read, and that of every actuator that answers.
     pub fn has_reachable_logs(&self) -> bool {
-        self.is_finished() || self.has_both_controller_logs() && self.has_source_timed_out && self.gaps.is_empty()
+        self.is_finished() || self.has_both_controller_logs() && self.has_source_timed_out && !self.has_any_gap()
     }
 
     /// Returns whether the logs that decide about the commands of `actuator` have been read.
@@ -137,14 +164,14 @@ impl CatchUp {
 
     /// Returns whether a command of `actuator` may have executed that is neither in the journal nor in a log.
     pub fn has_gap(&self, actuator: Process) -> bool {
-        self.gaps.values().any(|&other| other == actuator) || actuator == Process::SURFACES && !self.has_checked_lock
+        self.get_lost_journal_end().is_some()
+            || self.gaps.values().any(|&other| other == actuator)
+            || actuator == Process::SURFACES && !self.has_checked_lock
     }
 
-    /// Returns false if the journal has the command, which is then no gap.
-    pub fn insert_gap(&mut self, sequence: Sequence, actuator: Process) -> bool {
-        let is_gap = !self.journaled.contains(&sequence);
-        self.gaps.extend(is_gap.then_some((sequence, actuator)));
-        is_gap
+    /// Does nothing if the journal has the command.
+    pub fn insert_gap(&mut self, sequence: Sequence, actuator: Process) {
+        self.gaps.extend((!self.journaled.contains(&sequence)).then_some((sequence, actuator)));
     }
 
     pub fn mark_journaled(&mut self, sequence: Sequence) {
@@ -205,10 +232,14 @@ impl CatchUp {
         self.gaps.retain(|sequence, _| !self.imported.contains(sequence) && !self.entries.contains_key(sequence));
         self.has_changed = true;
         if cursor.is_at_end() {
+            let coverage = cursor.get_coverage();
             if sender.is_computer() {
                 self.controller_read_ns = Some(now_ns);
             }
             if self.have_earlier_commands_expired() {
+                if coverage.get_journal_end().is_none_or(|end| end > self.journal_complete_through) {
+                    self.coverage = self.coverage.max(coverage);
+                }
                 self.unread_sources.remove(index);
                 self.source_starts_ns.push((sender, start_ns));
             }

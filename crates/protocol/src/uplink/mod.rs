@@ -23,7 +23,7 @@ pub use records::{
     AircraftMode, AircraftStatus, DEFAULT_TTL_MS, Health, JOURNAL_PAGE_RECORDS, JournalSummary, MAX_OPEN_COMMANDS,
     MAX_TTL_MS, ProcessStatus, QueueFull, Submission,
 };
-use replication::Replication;
+use replication::{JournalExtent, Replication};
 use setpoints::LatestSetpoints;
 
 use crate::MILLISECOND_NS;
@@ -91,11 +91,7 @@ impl Uplink {
             catch_up: if journal.is_complete {
                 CatchUp::create_finished(now_ns)
             } else {
-                // A forgotten boot may have ended a command that this one could resume.
-                let resumable = journal.open.iter().filter(|record| record.rejection_cause.is_none());
-                let known_through =
-                    resumable.filter_map(|record| Some(Sequence(record.get_sequence()?.0.saturating_sub(1))));
-                CatchUp::new(config.boot, known_through.fold(journal.complete_through, Ord::min), now_ns)
+                CatchUp::new(config.boot, &journal, now_ns)
             },
             replications: iter_log_holders().map(|receiver| Replication::new(receiver, now_ns)).collect(),
             is_replicated: journal.is_replicated,
@@ -185,7 +181,7 @@ impl Uplink {
         let next_after = records.get(JOURNAL_PAGE_RECORDS - 1).and_then(CommandRecord::get_sequence);
         for replication in &mut self.replications {
             if replication.get_journal_request(now_ns) == Some(after) {
-                replication.handle_journal_page(&self.codec.keys, &entries, next_after, now_ns);
+                replication.handle_journal_page(&entries, next_after, now_ns);
             }
         }
     }
@@ -234,10 +230,16 @@ impl Uplink {
     }
 
     fn poll_replications(&mut self, now_ns: i64, outbox: &mut Outbox) -> Option<i64> {
+        let extent = match self.catch_up.get_lost_journal_end() {
+            None if self.catch_up.has_both_controller_logs() => JournalExtent::Exact(self.last_sequence),
+            lost_end => JournalExtent::AtLeast(lost_end.unwrap_or(self.complete_through)),
+        };
         let deadlines_ns = self.replications.iter_mut().filter_map(|replication| {
             let receiver = replication.receiver;
             let boot = self.monitor.get_boot(receiver, now_ns)?;
-            replication.poll_sends(boot, now_ns, |message| send_message(&self.codec, &[receiver], message, outbox))
+            replication.observe_boot(boot, now_ns);
+            replication.push_gap_markers(&self.codec.keys, self.catch_up.iter_gaps(), now_ns);
+            replication.poll_sends(extent, now_ns, |message| send_message(&self.codec, &[receiver], message, outbox))
         });
         deadlines_ns.min()
     }

@@ -2,19 +2,21 @@
 //!
 //! A record is sent when it becomes final. The controller stores with its entries how far its copy of the journal
 //! reaches, so after its restart on any disk, or the gateway's, the copy resumes from the journal at that point.
+//! Until the copy ends, the controller also stores where the journal ends, so a gateway that has lost that journal can
+//! tell that records are missing.
 //!
 //! A discrete actuator gets only its commands' refusals, as they happen. It has logged every other outcome itself.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use arrayvec::ArrayVec;
-use gerrow_record::{Process, Sequence};
+use gerrow_record::{CommandAction, Process, Sequence};
 
 use super::JOURNAL_PAGE_RECORDS;
 use crate::MILLISECOND_NS;
 use crate::config::BootId;
 use crate::keys::KeyRing;
-use crate::message::{JournalAck, JournalEntries, LOG_PAGE_ENTRIES, LogEntry, Message};
+use crate::message::{JournalAck, JournalEntries, LOG_PAGE_ENTRIES, LogCoverage, LogEntry, Message};
 
 /// Also the time between two pages of the journal, whose signatures take 2 ms from the gateway's other aircraft.
 const RETRY_NS: i64 = 200 * MILLISECOND_NS;
@@ -32,6 +34,14 @@ enum Phase {
     Following,
 }
 
+/// The highest sequence number that a complete log must reach.
+#[derive(Clone, Copy, Debug)]
+pub enum JournalExtent {
+    /// The journal may lack records, so a copy of it stays partial.
+    AtLeast(Sequence),
+    Exact(Sequence),
+}
+
 #[derive(Clone, Debug, Hash)]
 pub struct Replication {
     pub receiver: Process,
@@ -42,9 +52,11 @@ pub struct Replication {
     /// The entries without an acknowledgement, each with the time of its next send.
     pending: BTreeMap<Sequence, (LogEntry, i64)>,
     last_acknowledged: Sequence,
-    /// While the journal is being read, each actuator's latest entry. The controller has a gap marker for it, so a gateway
-    /// that has lost this journal can tell that the copy was not finished.
-    withheld: BTreeMap<Process, LogEntry>,
+    /// The first exact extent of the journal in the receiver's boot. Later records are sent as they become final.
+    journal_end: Option<Sequence>,
+    acknowledged_coverage: LogCoverage,
+    /// The gaps whose markers have been queued for the receiver's boot.
+    marked_gaps: BTreeSet<Sequence>,
 }
 
 impl Replication {
@@ -55,7 +67,9 @@ impl Replication {
             phase: Phase::Probing,
             next_step_ns: now_ns,
             pending: BTreeMap::new(),
-            withheld: BTreeMap::new(),
+            journal_end: None,
+            acknowledged_coverage: LogCoverage::Unverified,
+            marked_gaps: BTreeSet::new(),
             last_acknowledged: Sequence(0),
         }
     }
@@ -67,30 +81,26 @@ impl Replication {
         self.pending.insert(entry.get_sequence(), (entry, now_ns));
     }
 
+    /// Has each boot of a controller log the `gaps`, which later commands would hide from the gateway's next boot.
+    pub fn push_gap_markers(&mut self, keys: &KeyRing, gaps: impl Iterator<Item = (Sequence, Process)>, now_ns: i64) {
+        for (sequence, actuator) in gaps {
+            if self.receiver.is_computer()
+                && self.marked_gaps.insert(sequence)
+                && let Some(action) = CommandAction::ALL.into_iter().find(|action| action.get_actuator() == actuator)
+            {
+                self.pending.entry(sequence).or_insert((LogEntry::sign_gap_marker(keys, action, sequence), now_ns));
+            }
+        }
+    }
+
     pub fn get_journal_request(&self, now_ns: i64) -> Option<Sequence> {
         let Phase::Reading { after } = self.phase else { return None };
         (now_ns >= self.next_step_ns && self.pending.len() < JOURNAL_PAGE_RECORDS).then_some(after)
     }
 
     /// `next_after` is the last sequence number of a full page, and `None` at the end of the journal.
-    pub fn handle_journal_page(
-        &mut self,
-        keys: &KeyRing,
-        entries: &[LogEntry],
-        next_after: Option<Sequence>,
-        now_ns: i64,
-    ) {
-        let mut released = Vec::from_iter(
-            entries.iter().filter_map(|entry| self.withheld.insert(entry.command.get_actuator(), entry.clone())),
-        );
-        if next_after.is_some() {
-            let bodies =
-                self.withheld.values().filter(|entry| entries.contains(entry)).map(|entry| &entry.command.body);
-            released.extend(bodies.map(|body| LogEntry::sign_gap_marker(keys, body.spec.action, body.sequence)));
-        } else {
-            released.extend(std::mem::take(&mut self.withheld).into_values());
-        }
-        released.into_iter().for_each(|entry| self.push_entry(entry, now_ns));
+    pub fn handle_journal_page(&mut self, entries: &[LogEntry], next_after: Option<Sequence>, now_ns: i64) {
+        entries.iter().for_each(|entry| self.push_entry(entry.clone(), now_ns));
         self.phase = next_after.map_or(Phase::Following, |after| Phase::Reading { after });
         self.next_step_ns = now_ns + RETRY_NS;
     }
@@ -103,6 +113,7 @@ impl Replication {
         if self.phase == Phase::Probing {
             (self.phase, self.next_step_ns) = (Phase::Reading { after: ack.through }, now_ns);
         }
+        self.acknowledged_coverage = self.acknowledged_coverage.max(ack.coverage);
         let acknowledged: Vec<_> =
             ack.sequences.iter().filter_map(|sequence| Some(self.pending.remove(sequence)?.0)).collect();
         self.last_acknowledged = acknowledged.iter().map(LogEntry::get_sequence).fold(self.last_acknowledged, Ord::max);
@@ -116,21 +127,41 @@ impl Replication {
             Phase::Reading { after } => after,
             Phase::Following => self.last_acknowledged,
         };
-        let unsent = self.withheld.values().map(LogEntry::get_sequence).chain(self.pending.keys().next().copied());
-        unsent.map(|sequence| Sequence(sequence.0.saturating_sub(1))).fold(read_through, Ord::min)
+        let first_pending = self.pending.keys().next();
+        first_pending.map_or(read_through, |sequence| read_through.min(Sequence(sequence.0.saturating_sub(1))))
     }
 
-    /// Sends what is due to the receiver's running `boot`, and returns the next deadline.
-    pub fn poll_sends(&mut self, boot: BootId, now_ns: i64, mut send: impl FnMut(&Message)) -> Option<i64> {
-        if self.boot.replace(boot) != Some(boot) {
-            let phase = if self.receiver.is_actuator() { Phase::Following } else { Phase::Probing };
-            (self.phase, self.next_step_ns, self.last_acknowledged) = (phase, now_ns, Sequence(0));
-        }
-        let through = self.get_copied_through();
-        let mut send_entries = |entries: ArrayVec<_, _>| {
-            send(&Message::JournalEntries(JournalEntries { boot, through, entries: Box::new(entries) }));
+    fn update_coverage(&mut self, extent: JournalExtent) -> LogCoverage {
+        let journal_end = match extent {
+            _ if self.receiver.is_actuator() => return LogCoverage::Unverified,
+            JournalExtent::AtLeast(end) => end,
+            JournalExtent::Exact(end) => *self.journal_end.get_or_insert(end),
         };
-        if self.phase == Phase::Probing && now_ns >= self.next_step_ns {
+        let is_copied = self.phase == Phase::Following && self.pending.range(..=journal_end).next().is_none();
+        match extent {
+            JournalExtent::Exact(_) if is_copied => LogCoverage::Complete,
+            _ if journal_end == Sequence(0) => LogCoverage::Unverified,
+            _ => LogCoverage::Partial { journal_end },
+        }
+    }
+
+    /// Starts the copy again if the receiver's running `boot` is a new one.
+    pub fn observe_boot(&mut self, boot: BootId, now_ns: i64) {
+        if self.boot != Some(boot) {
+            let phase = if self.receiver.is_actuator() { Phase::Following } else { Phase::Probing };
+            let pending = std::mem::take(&mut self.pending);
+            *self = Self { boot: Some(boot), phase, pending, ..Self::new(self.receiver, now_ns) };
+        }
+    }
+
+    /// Sends what is due, and returns the next deadline.
+    pub fn poll_sends(&mut self, extent: JournalExtent, now_ns: i64, mut send: impl FnMut(&Message)) -> Option<i64> {
+        let (boot, through, coverage) = (self.boot?, self.get_copied_through(), self.update_coverage(extent));
+        let mut send_entries = |entries: ArrayVec<_, _>| {
+            send(&Message::JournalEntries(JournalEntries { boot, through, coverage, entries: Box::new(entries) }));
+        };
+        let is_idle = self.phase == Phase::Following && self.acknowledged_coverage >= coverage;
+        if !is_idle && !matches!(self.phase, Phase::Reading { .. }) && now_ns >= self.next_step_ns {
             self.next_step_ns = now_ns + RETRY_NS;
             send_entries(ArrayVec::new());
         }
@@ -145,7 +176,7 @@ impl Replication {
         // A page that the driver passes in after this poll is sent at the next.
         let step_ns =
             if self.get_journal_request(now_ns).is_some() { now_ns + MILLISECOND_NS } else { self.next_step_ns };
-        let step_ns = Some(step_ns).filter(|&step_ns| self.phase != Phase::Following && step_ns > now_ns);
+        let step_ns = Some(step_ns).filter(|&step_ns| !is_idle && step_ns > now_ns);
         self.pending.values().take(JOURNAL_PAGE_RECORDS).map(|&(_, next_send_ns)| next_send_ns).chain(step_ns).min()
     }
 }

@@ -6,7 +6,6 @@ use gerrow_record::{CommandAction, CommandSpec, CommandState, Event, Note, Proce
 use super::open_command::OpenCommand;
 use super::{CommandRecord, DEFAULT_TTL_MS, JournalSummary, Submission, Uplink};
 use crate::MILLISECOND_NS;
-use crate::message::LogEntry;
 use crate::node::Outbox;
 
 const RESTORE_INTERVAL_NS: i64 = 2000 * MILLISECOND_NS;
@@ -108,19 +107,15 @@ impl Uplink {
         sequence > known.unwrap_or_default().max(self.complete_through)
     }
 
-    /// Looks, once, for setpoint commands that the lanes know and neither the journal nor a log has. Later commands
-    /// would hide such a gap from the next boot, so the controllers log a marker.
+    /// Looks, once, for setpoint commands that the lanes know and neither the journal nor a log has.
     pub(super) fn find_unidentified_setpoints(&mut self, now_ns: i64) {
         let is_due = !self.catch_up.has_checked_lock && self.catch_up.has_logs_for(Process::SURFACES);
         let report = self.monitor.get_surfaces_report(now_ns).filter(|report| is_due && report.history.is_some());
         let Some(report) = report else { return };
         let sequences = report.applied.as_ref().map(|applied| applied.setpoint_sequences).unwrap_or_default();
         for (index, sequence) in sequences.into_iter().enumerate() {
-            if self.is_unidentified(index, sequence) && self.catch_up.insert_gap(sequence, Process::SURFACES) {
-                self.replicate_entry(
-                    &LogEntry::sign_gap_marker(&self.codec.keys, CommandAction::SETPOINTS[index], sequence),
-                    now_ns,
-                );
+            if self.is_unidentified(index, sequence) {
+                self.catch_up.insert_gap(sequence, Process::SURFACES);
             }
         }
         self.catch_up.has_checked_lock = true;

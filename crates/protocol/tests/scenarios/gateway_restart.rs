@@ -20,16 +20,26 @@ fn drop_log_pages(aircraft: &mut Aircraft, senders: &'static [Process]) {
     aircraft.drop_packets(|packet| senders.contains(&packet.sender) && matches!(packet.message, Message::LogPage(_)));
 }
 
+/// Returns the state that `cargo` reaches.
+fn restart_gateway_with_cargo_queued(aircraft: &mut Aircraft) -> Option<CommandState> {
+    aircraft.history.journal[0] = CommandRecord::new(aircraft.history.journal[0].spec.clone(), Some(10_000));
+    aircraft.restart_process(Process::GATEWAY, Disk::Keep);
+    aircraft.run_frames(200);
+    aircraft.history.get_state("cargo")
+}
+
 #[test]
 fn p2_executed_command_that_a_stale_journal_shows_as_queued_is_not_refused() {
+    for (disk, expected) in [(Disk::Keep, CommandState::Executed), (Disk::Empty, CommandState::Unknown)] {
+        let mut aircraft = execute_and_erase_actuator();
+        Process::CONTROLLERS.into_iter().for_each(|controller| aircraft.restart_process(controller, disk));
+        assert_eq!(restart_gateway_with_cargo_queued(&mut aircraft), Some(expected));
+    }
     for erased in Process::CONTROLLERS {
         let mut aircraft = execute_and_erase_actuator();
         aircraft.drop_packets(move |packet| packet.receiver == erased && Process::CONTROLLERS.contains(&packet.sender));
         aircraft.restart_process(erased, Disk::Empty);
-        aircraft.history.journal[0] = CommandRecord::new(aircraft.history.journal[0].spec.clone(), Some(10_000));
-        aircraft.restart_process(Process::GATEWAY, Disk::Keep);
-        aircraft.run_frames(200);
-        assert_eq!(aircraft.history.get_state("cargo"), Some(CommandState::Executed));
+        assert_eq!(restart_gateway_with_cargo_queued(&mut aircraft), Some(CommandState::Executed));
     }
 }
 

@@ -57,7 +57,12 @@ fn log_refusals(aircraft: &mut Aircraft, action: CommandAction, sequences: std::
         let command = SignedCommand::new(keys, Command::create_tombstone(spec, Sequence(sequence)));
         let outcome = Outcome::Rejected { cause: RejectionCause::Cancelled, bound_frame: None };
         let entries = Box::new([LogEntry::sign_outcome(keys, command, outcome)].into_iter().collect());
-        let message = Message::JournalEntries(JournalEntries { boot: heartbeat.boot, through: Sequence(0), entries });
+        let message = Message::JournalEntries(JournalEntries {
+            boot: heartbeat.boot,
+            through: Sequence(0),
+            coverage: Default::default(),
+            entries,
+        });
         aircraft.send_message(Process::GATEWAY, FIRST_CONTROLLER, message);
         aircraft.run_for(HOP_NS / 10);
     }

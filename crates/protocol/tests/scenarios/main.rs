@@ -13,6 +13,7 @@ mod id_memory;
 mod id_memory_under_load;
 mod lanes;
 mod limits;
+mod log_refill;
 mod new_history;
 mod observations;
 mod overload;

@@ -14,7 +14,12 @@ fn start_with_command() -> (TestGateway, Command) {
 }
 
 fn create_ack(boot: BootId, sequences: &[u64]) -> JournalAck {
-    JournalAck { boot, through: Sequence(0), sequences: sequences.iter().copied().map(Sequence).collect() }
+    JournalAck {
+        boot,
+        through: Sequence(0),
+        coverage: Default::default(),
+        sequences: sequences.iter().copied().map(Sequence).collect(),
+    }
 }
 
 #[test]
@@ -102,14 +107,15 @@ fn refusal_is_final_when_both_controllers_and_its_actuator_have_stored_it_or_300
 #[test]
 fn controller_s_copy_of_the_journal_ends_before_its_first_unacknowledged_entry() {
     let mut replication = Replication::new(Process::CONTROLLERS[0], 0);
-    replication.poll_sends(BOOT, 0, |_| ());
+    replication.observe_boot(BOOT, 0);
     replication.handle_ack(&create_ack(BOOT, &[]), 0);
     let entries = [10, 20, 30].map(|sequence| create_entry(create_command(sequence, ReleaseCargo), None));
-    replication.handle_journal_page(get_keys(Process::GATEWAY), &entries, None, 0);
+    replication.handle_journal_page(&entries, None, 0);
     replication.handle_ack(&create_ack(BOOT, &[10, 30]), 0);
     for (boot, expected) in [(BOOT, 19), (BootId([1; 8]), 0)] {
         let mut sent = Vec::new();
-        replication.poll_sends(boot, 0, |message| sent.push(message.clone()));
+        replication.observe_boot(boot, 0);
+        replication.poll_sends(JournalExtent::AtLeast(Sequence(0)), 0, |message| sent.push(message.clone()));
         assert!(matches!(&sent[..], [Message::JournalEntries(page)] if page.through.0 == expected), "{sent:?}");
     }
 }
