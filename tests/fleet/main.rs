@@ -158,7 +158,7 @@ fn mismatched_configuration_is_refused_with_its_reason() {
     let directory = tempdir().unwrap();
     let hosts = prepare_fleet(directory.path(), 1, 2);
     let text = fs::read_to_string(directory.path().join("fleet.toml")).unwrap();
-    let changed_value = gerrow_protocol::config::Tuning::SEVERAL_HOSTS.hop_delay_us + 1;
+    let changed_value = gerrow_protocol::config::Tuning::SEVERAL_HOSTS.hop_delay_us - 1;
     fs::write(directory.path().join("other.toml"), format!("{text}[tuning]\nhop_delay_us = {changed_value}\n"))
         .unwrap();
     let services = [("fleet.toml", &hosts[0]), ("other.toml", &hosts[1])]
