@@ -32,6 +32,22 @@ The aim was to take the timer out of `surfaces`. These costs are estimates from 
 The third was chosen. So a lane still asks when it has no record, but with the timer that the channels use, and it no longer steers anybody's
 message pattern.
 
+## Rounds that fit a frame
+
+With a stated hop of 4 ms, a lane's rounds were at 12 and 14.5 ms only, and two simulator tests failed: 2 of 180,000 frames missed with a machine down,
+and 1 of 200 with an equivocating sensor. A hop of 3 or 3.5 ms missed none, but on real machines a first round at 9 ms missed 10 to 100 times more
+than one at 12 ms. So the first round stays, and more follow it. These are missed frames in the simulator on other seeds, at 1% loss and 0.7 to 2.2 ms a hop.
+
+| No round in the frame's last | Longest interval | Machine down, of 600,000 | Equivocating sensor, of 54,000 |
+|---|---|---|---|
+| hop | 2.5 ms | 0 | 9 |
+| half hop | 2.5 ms | 2 | 6 |
+| half hop | 2 ms (chosen) | 0 | 1 |
+| half hop | 1.5 ms | 0 | 0 |
+
+The interval is also how long a channel waits for its peers' samples, and rounds add load, so the smaller change was chosen.
+The intervals were not compared on real machines.
+
 ## The active controller
 
 | Option | Assessment |

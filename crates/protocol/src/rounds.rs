@@ -11,7 +11,7 @@ use gerrow_record::{FRAME_NS, Frame};
 use crate::config::MAX_HOP_DELAY_NS;
 use crate::context::Context;
 
-const MAX_ROUND_INTERVAL_NS: i64 = FRAME_NS / 8;
+const MAX_ROUND_INTERVAL_NS: i64 = FRAME_NS / 10;
 /// In requests. With the leak, this sustains one request in five frames.
 const BUCKET_CAPACITY: i64 = 48;
 /// Each frame takes this fraction of the level.
@@ -87,7 +87,8 @@ impl RoundTimer {
         let offset_ns = context.get_clock().get_frame_time_ns() - frame.get_start_ns();
         self.postpone_first_round(frame, offset_ns, context);
         let is_due = context.wait_in_frame(frame, self.compute_offset_ns(frame, context));
-        if !is_due || offset_ns + context.get_hop_delay_ns() >= FRAME_NS {
+        // The stated hop delay is an upper bound, so a request can still arrive in half of it.
+        if !is_due || offset_ns + context.get_hop_delay_ns() / 2 >= FRAME_NS {
             return false;
         }
         let interval_ns = self.compute_hop_ns(frame, context) << self.get_round(frame).min(8);
