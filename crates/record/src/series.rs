@@ -7,17 +7,14 @@ use std::collections::VecDeque;
 use std::fs;
 use std::ops::RangeInclusive;
 
+use crate::alignment::{
+    BackwardSteps, MAX_SLEW_NS, OffsetStep, STEP_CONFIRMATION_COUNT, estimate_first_offset_ns, is_within_drift,
+};
 use crate::block::{BlockHeader, decode_chunk};
 use crate::entry::{migrate_entries, peek_time_ns};
 use crate::layout::{SeriesDirectory, SeriesFile};
 use crate::segments::{Block, BlockReader, Segment};
 use crate::{ClockId, Event, FaultPhase, GapCause, Manifest, Process, RecordedEvent, TimedEvent, decode_entry};
-
-/// A session's offset is the median over this many blocks, so that a clock's cold start or fault does not set it.
-const ALIGNMENT_BLOCK_COUNT: usize = 64;
-/// With several hosts, the offset follows their drift by this much a block, and ignores larger differences as steps.
-const MAX_SLEW_NS: i64 = 1_000_000;
-const MAX_DRIFT_NS: u64 = 500_000_000;
 
 /// One aircraft's share of one of a host's successive records.
 pub struct SeriesPart<'a> {
@@ -87,6 +84,8 @@ pub struct SeriesReader<'a> {
     previous: Option<BlockHeader>,
     previous_segment_index: usize,
     offset_ns: i64,
+    offset_step: Option<OffsetStep>,
+    backward_steps: BackwardSteps,
     queues: [EntryQueue; Process::COUNT],
     /// The time of each queue's first entry; `i64::MAX` if it is empty.
     head_times_ns: [i64; Process::COUNT],
@@ -103,8 +102,11 @@ impl<'a> SeriesReader<'a> {
         processes: Vec<Process>,
         selection_ns: Vec<RangeInclusive<i64>>,
     ) -> Self {
+        let blocks = open_blocks(&parts);
+        let has_other_hosts = parts.iter().any(|part| part.manifest.host_count > 1);
         Self {
-            blocks: open_blocks(&parts),
+            backward_steps: if has_other_hosts { BackwardSteps::from_blocks(blocks.clone()) } else { <_>::default() },
+            blocks,
             decodes_entries: true,
             parts,
             clock: ClockId { host, ..<_>::default() },
@@ -113,6 +115,7 @@ impl<'a> SeriesReader<'a> {
             selection_ns,
             previous: None,
             offset_ns: 0,
+            offset_step: None,
             queues: <_>::default(),
             head_times_ns: [i64::MAX; Process::COUNT],
             watermark_ns: i64::MIN,
@@ -148,6 +151,7 @@ impl<'a> SeriesReader<'a> {
 
     fn read_block(&mut self) {
         let next = self.blocks.next();
+        self.backward_steps.count_block();
         let cause = next.as_ref().map_or_else(|| self.find_tail_gap(), |block| self.find_gap_before(block));
         if cause == Some(GapCause::Damaged) && self.blocks.errors.is_empty() {
             self.report_missing_blocks();
@@ -267,13 +271,24 @@ impl<'a> SeriesReader<'a> {
         let (clock, host_count) =
             (ClockId { part: part.index, session: header.session, ..self.clock }, part.manifest.host_count);
         if self.previous.replace(header).is_none() || clock != self.clock {
-            self.offset_ns = self.estimate_session_offset_ns(block);
+            (self.offset_ns, self.offset_step) = (self.estimate_session_offset_ns(block), None);
         }
         (self.clock, self.previous_segment_index) = (clock, block.segment_index);
-        let own_offset_ns = header.frame_offset_ns.unwrap_or(self.offset_ns);
-        if host_count > 1 && own_offset_ns.abs_diff(self.offset_ns) < MAX_DRIFT_NS {
-            self.offset_ns += (own_offset_ns - self.offset_ns).clamp(-MAX_SLEW_NS, MAX_SLEW_NS);
+        let Some(offset_ns) = header.frame_offset_ns.filter(|_| host_count > 1) else { return };
+        if is_within_drift(offset_ns, self.offset_ns) {
+            self.offset_ns += (offset_ns - self.offset_ns).clamp(-MAX_SLEW_NS, MAX_SLEW_NS);
+        } else if self.offset_step.is_none_or(|step| !is_within_drift(offset_ns, step.offset_ns))
+            && self.is_step_confirmed(block, offset_ns)
+        {
+            self.offset_step = Some(OffsetStep { offset_ns, end_ns: header.end_ns });
         }
+    }
+
+    /// A host that has only the airframe may never show its offset again. A delay can't cause a forward step.
+    fn is_step_confirmed(&self, block: &Block, offset_ns: i64) -> bool {
+        let later_ns: Vec<_> = self.iter_later_offsets_ns(block).take(STEP_CONFIRMATION_COUNT).collect();
+        later_ns.iter().all(|&later_ns| is_within_drift(later_ns, offset_ns))
+            && (later_ns.len() == STEP_CONFIRMATION_COUNT || offset_ns > self.offset_ns && !block.header.is_last)
     }
 
     /// If the body is damaged, the gap starts at `start_ns`.
@@ -289,14 +304,17 @@ impl<'a> SeriesReader<'a> {
         }
     }
 
-    fn estimate_session_offset_ns(&self, first: &Block) -> i64 {
+    /// Returns the offsets that the blocks after `first` show in its session.
+    fn iter_later_offsets_ns(&self, first: &Block) -> impl Iterator<Item = i64> {
         let get_session = |block: &Block| (self.blocks.segments[block.segment_index].part, block.header.session);
-        let later = self.blocks.clone().take_while(|block| get_session(block) == get_session(first));
-        let headers = [first.header].into_iter().chain(later.map(|block| block.header));
-        let mut offsets_ns: Vec<_> =
-            headers.filter_map(|header| header.frame_offset_ns).take(ALIGNMENT_BLOCK_COUNT).collect();
-        offsets_ns.sort_unstable();
-        offsets_ns.get(offsets_ns.len() / 2).copied().unwrap_or(first.header.wall_offset_ns)
+        let later = self.blocks.clone().take_while(move |block| get_session(block) == get_session(first));
+        later.filter_map(|block| block.header.frame_offset_ns)
+    }
+
+    fn estimate_session_offset_ns(&self, first: &Block) -> i64 {
+        let offsets_ns = first.header.frame_offset_ns.into_iter().chain(self.iter_later_offsets_ns(first));
+        estimate_first_offset_ns(offsets_ns, self.get_part(first.segment_index).manifest.host_count > 1)
+            .unwrap_or(first.header.wall_offset_ns)
     }
 
     /// Returns `None` if the block's body is damaged.
@@ -326,13 +344,16 @@ impl<'a> SeriesReader<'a> {
         });
         queue.position = queue.bytes.len() - bytes.len();
         self.head_times_ns[index] = queue.get_head_time_ns();
+        if let Some(step) = self.offset_step.take_if(|step| step.applies_to(time_ns, &event)) {
+            self.offset_ns = step.offset_ns;
+        }
         self.locate_event(Process::from_index(index).expect("there is one queue for each process"), time_ns, event)
     }
 
     fn locate_event(&self, process: Process, time_ns: i64, event: Event) -> RecordedEvent {
         RecordedEvent {
             clock: self.clock,
-            aligned_ns: time_ns.saturating_add(self.offset_ns),
+            aligned_ns: self.backward_steps.align_time_ns(time_ns, self.offset_ns),
             timed: TimedEvent { process, time_ns, event },
         }
     }

@@ -136,6 +136,39 @@ fn host_restart_after_a_torn_tail_continues_on_a_new_clock() {
 }
 
 #[test]
+fn alignment_of_several_hosts_follows_a_new_frame_time_but_no_short_clock_fault() {
+    const STEP_FRAMES: u64 = 180_000;
+    let directory = tempdir().unwrap();
+    let mut writer = RecordWriter::open_directory(directory.path(), 1, 1 << 30).unwrap();
+    write_samples(&mut writer, 0..10, 0);
+    write_samples(&mut writer, 18_010..18_012, STEP_FRAMES);
+    write_samples(&mut writer, 12..70, 0);
+    write_samples(&mut writer, 18_070..18_075, STEP_FRAMES);
+    let dropped_block_count = Some(writer.finish_record(1000 * BLOCK_NS));
+    Manifest { dropped_block_count, host_count: 2, ..create_manifest() }.write_file(directory.path()).unwrap();
+    let events = read_events(&[directory.path()]);
+    let samples = events.iter().filter(|event| matches!(event.timed.event, Event::Sample { .. }));
+    let offsets: Vec<_> = samples.map(|event| (event.aligned_ns - event.timed.time_ns) / FRAME_NS).collect();
+    assert_eq!(offsets, [vec![0; 700], vec![STEP_FRAMES as i64; 50]].concat());
+}
+
+#[test]
+fn event_before_a_backward_step_of_frame_time_is_not_aligned_after_it() {
+    let directory = tempdir().unwrap();
+    let mut writer = RecordWriter::open_directory(directory.path(), 1, 1 << 30).unwrap();
+    write_samples(&mut writer, 100..105, 1000);
+    writer.append_event(0, &TimedEvent { event: Event::Started { pid: 1 }, ..create_sample(0, 290 * FRAME_NS) });
+    writer.write_blocks(291 * FRAME_NS);
+    write_samples(&mut writer, 110..120, 800);
+    let dropped_block_count = Some(writer.finish_record(1000 * BLOCK_NS));
+    Manifest { dropped_block_count, host_count: 2, ..create_manifest() }.write_file(directory.path()).unwrap();
+    let events = read_events(&[directory.path()]);
+    assert!(events.is_sorted_by_key(|event| event.aligned_ns));
+    let samples = events.iter().filter(|event| matches!(event.timed.event, Event::Sample { .. }));
+    assert!(samples.map(|event| event.aligned_ns / FRAME_NS).eq((1000..1050).chain(1100..1200)));
+}
+
+#[test]
 fn seeking_skips_the_blocks_of_other_frames() {
     let directory = create_record(20, 1 << 30);
     let record = Record::open_directories(&[directory.path()]).unwrap();
