@@ -154,6 +154,7 @@ impl AircraftChecker {
     }
 
     fn build_report(mut self, client_end_ns: Option<i64>) -> Report {
+        self.frames.safe_state.judge_remainder(&mut self.context);
         self.ledger.judge_remainder(&mut self.context, self.frames.get_last_frame(), client_end_ns);
         let mut report = self.context.report;
         report.coverage.merge_coverage(self.coverage.finish_coverage());
@@ -195,7 +196,7 @@ impl AircraftChecker {
             Event::SafeOutput { frame, entered: true } | Event::SafeState { frame, entered: true }
                 if process == context.get_surface_recorder() =>
             {
-                self.frames.safe_state.add_entry(*frame, time_ns);
+                self.frames.safe_state.add_entry(context, *frame, time_ns);
             }
             Event::SafeOutput { frame, entered: false } => self.frames.safe_state.add_exit(*frame),
             Event::Fault(fault) => context.impairments.observe_fault(fault, context.topology, time_ns),
@@ -225,6 +226,9 @@ impl AircraftChecker {
             }
             Event::Started { .. } => {
                 self.sensor_clocks.forget_clock(process);
+                if process == Process::AIRFRAME {
+                    self.frames.safe_state.mark_start();
+                }
                 // Nothing records what happens to a disk between two boots.
                 if !context.are_faults_recorded() {
                     context.impairments.add_disk_loss(process, time_ns);

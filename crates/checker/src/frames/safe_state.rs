@@ -17,8 +17,10 @@ pub struct SafeState {
     entries: VecDeque<(Frame, i64)>,
     /// The frames in which the surface left the safe output, and that are not yet judged.
     exits: VecDeque<Frame>,
-    /// Whether the surface has not left the safe output since the last entry that an outage claimed.
+    /// Whether the surface has not left the safe output since its start, or since the last entry that an outage claimed.
     is_held: bool,
+    /// The outages without an entry. A remote airframe that stalls records the entry after the outage is judged.
+    unmatched_outages: Vec<Range<Frame>>,
     /// Since the last output, frames were unchecked, or the process that records the entries restarted.
     is_interrupted: bool,
     /// The start of the frame of the last output.
@@ -26,8 +28,23 @@ pub struct SafeState {
 }
 
 impl SafeState {
-    pub fn add_entry(&mut self, frame: Frame, aligned_ns: i64) {
-        self.entries.push_back((frame, aligned_ns));
+    pub fn add_entry(&mut self, context: &mut Context, frame: Frame, aligned_ns: i64) {
+        let is_match = |missed: &mut Range<Frame>| missed.start + SAFE_STATE_MISS_COUNT == frame;
+        if self.unmatched_outages.extract_if(.., is_match).next().is_some() {
+            context.report.overruns.safe_state += 1;
+        } else {
+            self.entries.push_back((frame, aligned_ns));
+        }
+    }
+
+    /// A surface starts in the safe output, and records no entry for that.
+    pub fn mark_start(&mut self) {
+        self.is_held = true;
+        self.exits.clear();
+    }
+
+    pub fn judge_remainder(&mut self, context: &mut Context) {
+        self.unmatched_outages.drain(..).for_each(|missed| report_violation(context, missed, None));
     }
 
     pub fn add_exit(&mut self, frame: Frame) {
@@ -77,13 +94,6 @@ impl SafeState {
         {
             return entry;
         }
-        let detail = match entry.map(|frame| frame.count_since(missed.start)) {
-            Some(count) => format!("the safe state was entered after {count} missed frames; expected 5"),
-            None => {
-                let count = missed.end.count_since(missed.start);
-                format!("{count} consecutive frames were missed without entering the safe state")
-            }
-        };
         let is_early = is_still_held || entry.is_some_and(|frame| frame < missed.start + SAFE_STATE_MISS_COUNT);
         // A real network can lose what the devices accepted on its way to a simulated airframe. The lane of a version 1
         // record entered the safe state only when it next ran.
@@ -91,9 +101,21 @@ impl SafeState {
             if context.has_devices { is_early && context.has_real_network() } else { !is_early && entry.is_some() };
         if is_overrun {
             context.report.overruns.safe_state += 1;
+        } else if entry.is_none() && context.has_real_network() {
+            self.unmatched_outages.push(missed);
         } else {
-            context.add_violation(Promise::P5, entry.unwrap_or(missed.end), detail);
+            report_violation(context, missed, entry);
         }
         entry
     }
+}
+
+fn report_violation(context: &mut Context, missed: Range<Frame>, entry: Option<Frame>) {
+    let frame = entry.unwrap_or(missed.end);
+    let count = frame.count_since(missed.start);
+    let detail = match entry {
+        Some(_) => format!("the safe state was entered after {count} missed frames; expected 5"),
+        None => format!("{count} consecutive frames were missed without entering the safe state"),
+    };
+    context.add_violation(Promise::P5, frame, detail);
 }

@@ -182,3 +182,32 @@ fn p5_outage_needs_no_entry_while_a_remote_surface_still_holds_the_safe_output()
     flight.add_event(Process::AIRFRAME, 1213, 500, Event::SafeOutput { frame: Frame(1213), entered: false });
     flight.assert_violation(P5, "without entering the safe state");
 }
+
+/// Returns a flight on two hosts whose airframe records nothing during an outage of 13 frames.
+fn create_outage_without_entry() -> Flight {
+    let mut flight = Flight::with_missed(1002..1015, true);
+    flight.manifest.host_count = 2;
+    flight.events.retain(|event| !matches!(event.event, Event::SafeOutput { .. }));
+    flight
+}
+
+#[test]
+fn p5_outage_needs_no_entry_before_the_first_output_reaches_a_remote_surface() {
+    let mut flight = create_outage_without_entry();
+    flight.add_event(Process::AIRFRAME, 900, 0, Event::Started { pid: 1 });
+    let report = flight.assert_clean();
+    assert_eq!((report.frames.missed, report.overruns.safe_state), (13, 1));
+    flight.add_event(Process::AIRFRAME, 1001, 500, Event::SafeOutput { frame: Frame(1001), entered: false });
+    flight.assert_violation(P5, "13 consecutive frames were missed");
+}
+
+#[test]
+fn p5_entry_of_a_stalled_remote_airframe_counts_only_in_the_exact_frame() {
+    let create_flight = |frame| {
+        let mut flight = create_outage_without_entry();
+        flight.add_event(Process::AIRFRAME, 1100, 0, Event::SafeOutput { frame: Frame(frame), entered: true });
+        flight
+    };
+    assert_eq!(create_flight(1007).assert_clean().overruns.safe_state, 1);
+    create_flight(1008).assert_violation(P5, "13 consecutive frames were missed");
+}
