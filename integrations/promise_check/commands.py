@@ -17,6 +17,7 @@ from promise_check.flight import (
     FRAME_NS,
     GATEWAY,
     SECOND_NS,
+    SENSORS,
     SURFACES,
     Flight,
     Json,
@@ -150,20 +151,34 @@ def check_command_liveness(flight: Flight, command: Command) -> Iterator[Violati
         yield flight.report_violation("liveness.commands", f"{command.id} ended as {outcomes[0]}")
 
 
+def list_stopped_processes(flight: Flight, start_ns: int, end_ns: int) -> set[str]:
+    """A fault of several machines lasts until the last is back, so a process can restart before its fault ends."""
+    stopped_processes = set()
+    for fault in flight.faults:
+        if fault.kind in ("pause", "kill") and fault.start_ns < start_ns and end_ns < fault.end_ns:
+            since_ns = fault.start_ns if fault.kind == "kill" else start_ns
+            starts = (event for event in flight.by_name["started"] if event["label"] == fault.target)
+            if not any(since_ns < event["time_ns"] < end_ns for event in starts):
+                stopped_processes.add(fault.target)
+    return stopped_processes
+
+
 def check_refusal_without_majority(flight: Flight, command: Command) -> Iterator[Violation]:
-    """The gateway gets 2 s to notice the silence, and a command may wait 1 s for a second channel."""
+    """The gateway gets 2 s to notice the silence, and a command may wait 1 s for a second channel.
+
+    An aircraft whose processes are all stopped is unreachable, and its commands wait for their `ttl_ms`.
+    """
     start_ns, end_ns = command.first_request_ns - 2 * SECOND_NS, command.accepted_ns + 2 * SECOND_NS
-    stopped_processes = {
-        fault.target
-        for fault in flight.faults
-        if fault.kind in ("pause", "kill") and fault.start_ns < start_ns and end_ns < fault.end_ns
-    }
-    if stopped_processes:
-        stopped_processes -= {e["process"] for e in flight.by_name["started"] if start_ns < e["time_ns"] < end_ns}
+    stopped_processes = list_stopped_processes(flight, start_ns, end_ns)
+    onboard_processes = {*CHANNELS, *CONTROLLERS, *SENSORS, *flight.lanes, *DISCRETE_ACTUATORS}
+    if onboard_processes <= list_stopped_processes(flight, command.first_request_ns, command.accepted_ns):
+        return
     has_gateway_fault = any(fault.target in flight.gateways for fault in flight.list_faults(start_ns, end_ns))
     if len(stopped_processes.intersection(CHANNELS)) >= 2 and flight.has_good_links and not has_gateway_fault:
         states = [observation.state for observation in command.observations]
-        if "refused" not in states:
+        # Without proof that its ID is new, a command that the gateway refuses to send is `unknown`.
+        is_unsent = "unknown" in states and not flight.by_id["signed", command.id]
+        if "refused" not in states and not is_unsent:
             yield flight.report_violation("P5.refusal", f"{command.id} went through {states} with two channels stopped")
 
 

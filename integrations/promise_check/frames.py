@@ -134,10 +134,14 @@ def check_frame_accounting(flight: Flight) -> Iterator[Violation]:
 
 
 def has_adopted_wall_clock(flight: Flight, start_ns: int, end_ns: int) -> bool:
-    """Returns whether a restart found no running holder of the frame time, on hosts with separate wall clocks."""
+    """Returns whether a restart found no running holder of the frame time, on hosts with separate wall clocks.
+
+    One computer may be faulty, so it takes two, or a lane.
+    """
     faults = [fault for fault in flight.faults if fault.start_ns < end_ns and start_ns < fault.end_ns]
     stopped = {fault.target for fault in faults if fault.kind in ("kill", "pause")}
-    has_cold_start = {*CHANNELS, *CONTROLLERS, *flight.lanes} <= stopped and any(f.kind == "kill" for f in faults)
+    has_holder = len({*CHANNELS, *CONTROLLERS} - stopped) >= 2 or not stopped.issuperset(flight.lanes)
+    has_cold_start = not has_holder and any(fault.kind == "kill" for fault in faults)
     return has_cold_start and len({event["host"] for event in flight.by_name["started"]}) > 1
 
 
@@ -147,6 +151,23 @@ def has_clock_fault(flight: Flight, event: Json) -> bool:
 
 def is_exempt(flight: Flight, event: Json) -> bool:
     return has_clock_fault(flight, event) or flight.has_fault(event["process"], "byzantine", event["time_ns"])
+
+
+def compute_deadline_ns(flight: Flight, event: Json) -> int:
+    """The outputs around a cold start have different frame times. The writer's last `clock` event selects one."""
+    index = bisect.bisect_left(flight.output_frames, event["frame"])
+    outputs = flight.outputs[max(index - 1, 0) : index + 1]
+    if (
+        flight.by_frame["output", event["frame"]]
+        or len(outputs) < 2
+        or not has_adopted_wall_clock(flight, outputs[0]["time_ns"], outputs[1]["time_ns"])
+    ):
+        return flight.get_frame_start_ns(event["frame"] + 1)
+    label = event["label"] if event["event"] == "sent" else flight.lanes[event["lane"]]
+    clocks = [e for e in flight.by_name["clock"] if e["label"] == label and e["time_ns"] <= event["time_ns"]]
+    own_offset_ns = get_offset_ns(clocks[-1] if clocks else outputs[0])
+    offset_ns = min(map(get_offset_ns, outputs), key=lambda offset_ns: abs(offset_ns - own_offset_ns))
+    return int((event["frame"] + 1) * FRAME_NS - offset_ns)
 
 
 def check_deadlines(flight: Flight) -> Iterator[Violation]:
@@ -165,7 +186,7 @@ def check_deadlines(flight: Flight) -> Iterator[Violation]:
         if abs(error_ns) > FRAME_NS or elapsed_ns > 10 * SECOND_NS:
             reference = applied
     for sent in flight.by_name["sent"] + flight.by_name["output_accepted"]:
-        late_ns = sent["time_ns"] - flight.get_frame_start_ns(sent["frame"] + 1)
+        late_ns = sent["time_ns"] - compute_deadline_ns(flight, sent)
         if "id" not in sent and late_ns > CLOCK_ERROR_NS and not is_exempt(flight, sent):
             yield flight.report_violation("P4.deadline", f"{late_ns} ns after the deadline: {sent}")
 
@@ -175,6 +196,10 @@ def get_frame_time_ns(event: Json) -> int:
     if event["event"] == "clock":
         return int(event["frame_time_ns"])
     return int(event["frame"] * FRAME_NS + event["offset_us"] * 1000)
+
+
+def get_offset_ns(event: Json) -> int:
+    return get_frame_time_ns(event) - get_time_ns(event)
 
 
 def check_sample_times(flight: Flight) -> Iterator[Violation]:

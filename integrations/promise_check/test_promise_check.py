@@ -12,19 +12,23 @@ import pytest
 from promise_check import live, runs
 from promise_check.airframe import SAFE_OUTPUT
 from promise_check.campaign import Plan, fly_fleet, read_exchanges, read_summary
+from promise_check.commands import Command, Observation, check_refusal_without_majority
 from promise_check.fleet import check_placement
 from promise_check.flight import (
     CHANNELS,
+    CONTROLLERS,
+    DISCRETE_ACTUATORS,
     FRAME_NS,
     GATEWAYS,
     MILLISECOND_NS,
     SECOND_NS,
+    SENSORS,
     SURFACES,
     Fault,
     Flight,
     export_events,
 )
-from promise_check.frames import check_sample_times
+from promise_check.frames import check_deadlines, check_sample_times
 from promise_check.physics import read_requests
 
 BINARY = os.environ["GERROW_BINARY"]
@@ -388,6 +392,44 @@ def test_p4_sample_is_compared_with_the_latest_clock_of_surfaces(clock_events, o
         events.append(output | {"frame": 200, "offset_us": output_offset_us, "time_ns": time_ns})
     flight = Flight(0, sorted(events, key=lambda event: event["time_ns"]), [])
     assert [violation.clause for violation in check_sample_times(flight)] == ["P4.clock"] * is_violation
+
+
+@pytest.mark.parametrize(
+    ("running_count", "send_offset_ms", "expected"),
+    [(0, 1, []), (1, 1, []), (1, 30, ["P4.deadline"]), (2, 1, ["P4.clock", "P4.deadline"])],
+)
+def test_p4_send_after_a_cold_start_is_judged_by_the_new_frame_time(running_count, send_offset_ms, expected):
+    """Frame time steps back by 3 frames, while `running_count` channels keep running."""
+    output = {"event": "applied", "process": SURFACES, "lane": 0, "offset_us": 0, "digest": "1", "parent": "0"}
+    controller = {"process": CONTROLLERS[0], "time_ns": 103 * FRAME_NS}
+    events = [
+        *(controller | {"event": "started", "host": host} for host in range(2)),
+        output | {"frame": 10, "time_ns": 10 * FRAME_NS, "output": []},
+        controller | {"event": "clock", "frame_time_ns": 100 * FRAME_NS},
+        controller | {"event": "sent", "frame": 150, "time_ns": 153 * FRAME_NS + send_offset_ms * MILLISECOND_NS},
+        output | {"frame": 200, "time_ns": 203 * FRAME_NS, "output": []},
+    ]
+    stopped = (*CHANNELS[running_count:], *CONTROLLERS, SURFACES)
+    flight = Flight(0, events, [Fault(0, name, "kill", "keep", 20 * FRAME_NS, 90 * FRAME_NS) for name in stopped])
+    assert [violation.clause for violation in check_deadlines(flight)] == expected
+
+
+@pytest.mark.parametrize(
+    ("is_reachable", "state", "is_signed", "is_violation"),
+    [
+        (False, "executed", True, False),
+        (True, "executed", True, True),
+        (True, "unknown", False, False),
+        (True, "unknown", True, True),
+    ],
+)
+def test_p5_refusal_is_required_only_of_a_reachable_aircraft(is_reachable, state, is_signed, is_violation):
+    stopped = (*CHANNELS, *CONTROLLERS[is_reachable:], *SENSORS, SURFACES, *DISCRETE_ACTUATORS)
+    events = [{"event": "signed", "process": "gateway", "id": "a", "time_ns": 9 * SECOND_NS}] * is_signed
+    flight = Flight(0, events, [Fault(0, name, "kill", "keep", 0, 8 * SECOND_NS) for name in stopped])
+    command = Command("a", "release-cargo", 9 * SECOND_NS, 3 * SECOND_NS, 3 * SECOND_NS, 3 * SECOND_NS, None)
+    command.observations.append(Observation(10 * SECOND_NS, state))
+    assert len(list(check_refusal_without_majority(flight, command))) == is_violation
 
 
 def test_p1_successive_outages_of_each_channel_cost_no_frame(tmp_path):
