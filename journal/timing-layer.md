@@ -68,3 +68,26 @@ sees two pairs asks all sensors and actuators, which are an odd number. Sensors 
 Three rules for wide readings became one: a round is repeated if its readings are over twice as wide as usual, and "usual" rises by at most 1 ms each time.
 Seven triggers of hints became two, a datagram from the future and a sensor that is late for 25 frames. The second was at first any old datagram, which a queue
 in the network also causes, and the probes then lengthened the queue. A hint that comes too soon is deferred and no longer dropped.
+
+## Size before and after
+
+| `crates/protocol/src` | 41f8a46 | With three lanes |
+|---|---:|---:|
+| Lines | 5,796 | 8,842 |
+| Lines of the frame path | 2,400 | 3,196 |
+| Of those, `surfaces` or the lanes, with their timers | 655 | 1,364 |
+| Timing constants | 70 | 62 |
+| Of those, in the frame path and `config.rs` | 45 | 24 |
+| Of those, in the clock | 13 | 9 |
+| Switches (fields of `Tuning` that select a message pattern) | 9 | 0 |
+| Top-level modules in an import cycle | 11 | 0 |
+| Imports of one role by another | 3 | 0 |
+| Files in an import cycle | 26 | 6, all inside `uplink` |
+| Words of `docs/protocol.md` | 2,071 | 1,886 |
+
+Lines include comments and exclude tests. The frame path is the channel and the controller without their commands, the sensor, the clock, the timers, and
+`surfaces` or the lanes. A timing constant is a `const` whose name has the unit `NS`, `MS` or `FRAMES`, or that counts rounds, attempts, inquiries or hops, or sets
+a backoff or the leaky bucket; literals inside expressions are not counted. An import is a `use` or a path, and not a `mod` declaration.
+
+The aim of half the constants was nearly met in the frame path and missed for the crate: the uplink went from 19 to 26, and the devices and the
+observations brought their own. The crate grew by over half.
