@@ -59,7 +59,7 @@ host restarted on a kept, stale or empty disk. Releases were counted at external
 | A command that only the journal had counted as a gap, and blocked typed IDs. | The journal closes gaps too. |
 | A controller acknowledged a refusal up to a second before its fsync. | That acknowledgement asks for an fsync and waits for it. Other writes are still deferred. |
 | A refusal was lost with the gateway's and both controllers' disks. | Its discrete actuator logs it too. |
-| Two emptied controllers were still being refilled, at 320 entries a second, when the journal was lost. Their logs had the latest commands, and so passed for complete. | Until a refill ends, each actuator's latest entry is sent as a gap marker. |
+| Two emptied controllers were still being refilled, at 320 entries a second, when the journal was lost. Their logs had the latest commands, and so passed for complete. | Until a refill ends, each actuator's latest entry was sent as a gap marker. That was not enough; see below. |
 | An import of 6,000 IDs took 10 s on saturated cores, and the gateway took absent IDs for new after 5 s. | Its timeouts count from the last new entry. |
 
 The first version of the uptime rule had no exception for a restart of the whole aircraft. It would have left each queued setpoint `unknown` after an
@@ -68,4 +68,26 @@ ordinary restart of a single machine.
 A setpoint that the journal, both controllers and the lanes' lock all lost executed twice. The discrete actuators now hold each setpoint's newest 64
 receipts, in memory. On disk that would cost three fsyncs for each setpoint, on the disks that non-repeatable commands wait for.
 
-Not fixed: a stale journal or log can close a refill's marker and still lack later commands.
+## A journal that is lost during a refill
+
+The refill's markers named the last entry copied so far. A stale journal or log that reached past that entry closed the marker, and still lacked
+later commands. With the markers, `overlapping-single` (seed 6, on 3 saturated cores) had 143 second executions and 189 executed IDs shown as refused or lost.
+
+| Option | Result |
+|---|---|
+| Refill faster, or newest first | Not built. It only shortens the interval, which grows with the journal. |
+| The device rejects a repeated ID | Not built. It covers neither setpoints nor a wrong `refused`. |
+| A marker at the journal's last sequence number | Not built. That entry also arrives from the actuator or the other controller, and closes the marker. |
+| The controller stores the journal's end until its copy is complete (`LogCoverage`) | Chosen. The same campaign on 11 cores: no second execution, and no final state replaced by another. |
+
+A complete log is unverified again after a restart, since the disk may be stale. A controller also takes the coverage of a peer whose log it has read
+to the end. Otherwise two single faults in a row would leave both logs partial, because the gateway's refill is five times slower than the peer's.
+A gateway that knows of lost records never calls a copy complete, so the next boot knows too.
+
+The cost is availability: nobody knows which actuators the lost records were for, so the aircraft takes only generated IDs until a complete journal is restored.
+That run left 16,382 of 67,282 IDs `unknown`, against 4,104 of 53,496.
+
+A device's gap marker was sent only once, and was lost with the disks that held it. Each boot of a controller now gets the markers of all known gaps.
+
+Not fixed, found by reading: only the logs store gaps and coverage, so losing both controllers' disks while the gateway restarts forgets them.
+Entries that a gateway imports from an actuator's log alone are not always copied to the controllers.
