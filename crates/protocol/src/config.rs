@@ -69,7 +69,7 @@ impl Default for Tuning {
 }
 
 impl Tuning {
-    /// Between hosts, a request for input that is only late delays other aircraft (journal/separate-machines.md).
+    /// Between hosts, a request for input that is only late delays other aircraft (journal/lanes-on-separate-machines.md).
     pub const SEVERAL_HOSTS: Self = Self { hop_delay_us: (MAX_HOP_DELAY_NS / 1000) as u32 };
 
     pub fn validate_ranges(&self) -> Result<(), String> {
