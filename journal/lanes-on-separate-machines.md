@@ -25,7 +25,7 @@ One run of 8 to 30 s for each figure. Short runs include aircraft that started l
 | One phase for each placement and no ring exchange; also on one core; on two cores | 3,313; 24,538; 14,750 | |
 | One phase, on three cores; on two cores with votes to the active controller only | 2,763; 1,963 | |
 | Commit 41f8a46, between these | 260; 40 | |
-| The bare pattern, between these | 158 and 1,192 with 1% loss; 100 without | |
+| The bare pattern with 1% loss, between these | 158; 1,192; 100 | |
 
 In the run of 19,050, nearly all misses came in fleet-wide bursts of 15 to 25 frames, every 2 to 5 s, and 85% with no host stalled. That fits a loop in which
 requests for late input delay other aircraft until the leaky buckets are full. The next series ran at once on a quiet and a noisy set of machines:
