@@ -23,8 +23,8 @@ from pathlib import Path
 from typing import Any
 
 ROOT = Path(__file__).resolve().parent.parent
-# The first commit that flew scenarios on real processes.
-BASELINE_COMMIT = "cd61403"
+# The last release.
+BASELINE_COMMIT = "41f8a46"
 CORE_COUNT = len(os.sched_getaffinity(0))
 FRAME_NS = 20_000_000
 EXPLAINED_AIRCRAFT_COUNT = 4
@@ -79,7 +79,7 @@ def build_package(directory: Path, name: str) -> Path:
 
 
 def build_baseline() -> Path:
-    directory = ROOT / "target/baseline"
+    directory = ROOT / f"target/baseline-{BASELINE_COMMIT}"
     directory.mkdir(parents=True, exist_ok=True)
     archive = subprocess.run(["git", "archive", BASELINE_COMMIT], cwd=ROOT, check=True, stdout=subprocess.PIPE).stdout
     subprocess.run(["tar", "--extract"], cwd=directory, check=True, input=archive)

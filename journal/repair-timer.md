@@ -52,5 +52,5 @@ simulator's missed frames rose from 214 to 848 of 32,000, so the reserve moves o
 within 32 frames of a slow path was also tried. At 2 ms it cut a dead channel's worst case from 2,108 to 427 of 64,000, but at 3 ms with the tuning
 of several hosts it raised 171 to 399, and was not kept.
 
-docs/performance.md has each switch's effect by itself on the final code. The repair rounds were later made to yield to
+[one-machine-series.md](one-machine-series.md) has each switch's effect by itself on the final code. The repair rounds were later made to yield to
 load ([overload.md](overload.md)).
