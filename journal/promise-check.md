@@ -32,17 +32,20 @@ and the supervisor is killed 1.5 s later. To the aircraft that is the same fault
 | 6 | `overlapping-single` | 55,016 | 1,515 | 365 | Finding 5: 11 fuel cuts and 17 setpoints executed twice, and 61 executed IDs were refused. |
 | 7 | `one-gateway` | 54,004 | 1,500 | 339 | After the fix of finding 2: only record gaps. |
 | 7 | `one-lane` | 52,037 | 1,500 | 344 | No wrong result; 27 IDs stayed `unknown`. |
+| 6 | `overlapping-single` | 53,496 | 1,528 | | With gap markers in refills; optimized debug build on 3 saturated cores. Finding 5 persists: 143 `P2.once`, 189 `P2.final` and 734 `api.durability`. Also 276 `liveness.commands`, 125 `P2.outcome`, 42 `P5.refusal`, 4 record gaps, 3 `P4.clock`, 3 `report.verdict`, 2 `P1.history`, 2 lost setpoints and 1 `P3.window`. |
+| 6 | `overlapping-single` | 67,282 | 1,515 | | With [log coverage](id-memory.md); optimized debug build on 11 shared cores. No `P2.once`, `P2.final` or record gap, and no final state replaced by another. 166 outcomes were forgotten, 16,382 IDs stayed `unknown`, and 2,093 were still `queued`. 1,447 `liveness.commands`, 2 lost setpoints, 3 `P4.clock` and 536 timing overruns. 240 `P5.refusal`: in the one examined the whole aircraft was stopped. 4 `P1.lockstep`: in the one examined, a channel voted another digest with the same command, perhaps another renewal of it. |
+| 6 | `overlapping-single` | | | | Release build. Abandoned after 10 minutes, at a load average of 169 on 32 cores. |
 
 ## Findings
 
 1. Bursts overflow a process's ring. A paused discrete actuator recorded 500 late deliveries as suppressed duplicates; it now records only
-   those inside their window. A restarted controller records `confirmed` for every entry that it imports.
+   those inside their window. A restarted controller recorded `confirmed` for every entry that it imported; it now does so only for a command that it is delivering.
 2. A gateway on an empty disk held unknown IDs for 5 s, but importing 6,000 IDs took 10 s. The hold now lasts while an import advances.
 3. After a cold start on stale disks, with the wall clocks behind the frame time, two lanes continued the old history from a stale lock.
    The gateway saw no new history, and did not restore the setpoint.
 4. A chosen record that only one lane applied restarts the channels' count of missed frames, so the surface can leave the safe output without a reset.
 5. Both controllers and an actuator lost their disks, and the gateway lost its own 7 to 10 s later, before it had refilled them. The next gateway
-   took their incomplete logs as proof that an ID was new.
+   took their incomplete logs as proof that an ID was new. Fixed in [id-memory.md](id-memory.md).
 
 `gerrow check` also reported a missing safe state when the airframe's host was stopped before the others. It no longer judges that last outage.
 
