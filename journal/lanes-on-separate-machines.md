@@ -52,6 +52,9 @@ cost 45 per million in the simulator, so it now asks as the others do, and a fra
 | four cores | 7,303 | | 178 | 252 |
 | two cores | 791,159 | 4,228 | 3,469 | 450 |
 
+Commit 4a38d06, with a third repair round, then missed 27,600 on the same four-core machines, and commit 41f8a46 141 directly after it. No host was stalled in
+78% of those misses. Whether the third round or the machines made it worse than 7,303 was not measured.
+
 On the two-core machines, 200 aircraft missed 5,380, and 400 missed 426,193 with every request and the ring exchange off: there the first attempts alone are too much.
 
 On four cores, in a noisier quarter of an hour, with runs of 12 s in which many aircraft started late:
@@ -72,6 +75,6 @@ It was not kept. In these runs 57 to 92% of the misses had a stalled host, and p
 
 - **Cost.** The bare pattern holds on machines where the product does not, with as many first attempts. The product's CPU for a frame and the size of its
   datagrams are the differences; neither was profiled on these machines. One packet for several aircraft and segmentation offload are untried.
-- **Feedback.** Requests still multiply the misses by about three on noisy machines. A receiver can't tell a lost datagram from a late one.
+- **Feedback.** Requests multiplied the misses by about three in one series on noisy machines. A receiver can't tell a lost datagram from a late one.
 - **Violations under overload.** Runs above reported late commands (P3), sensors left out of 50 outputs (P1), early samples (P4) and outages without a recorded
   safe state (P5). Channels now wait for a late sensor in every 16th frame, which did not end the P1 reports.
