@@ -35,6 +35,7 @@ and the supervisor is killed 1.5 s later. To the aircraft that is the same fault
 | 6 | `overlapping-single` | 53,496 | 1,528 | | With gap markers in refills; optimized debug build on 3 saturated cores. Finding 5 persists: 143 `P2.once`, 189 `P2.final` and 734 `api.durability`. Also 276 `liveness.commands`, 125 `P2.outcome`, 42 `P5.refusal`, 4 record gaps, 3 `P4.clock`, 3 `report.verdict`, 2 `P1.history`, 2 lost setpoints and 1 `P3.window`. |
 | 6 | `overlapping-single` | 67,282 | 1,515 | | With [log coverage](id-memory.md); optimized debug build on 11 shared cores. No `P2.once`, `P2.final` or record gap, and no final state replaced by another. 166 outcomes were forgotten, 16,382 IDs stayed `unknown`, and 2,093 were still `queued`. 1,447 `liveness.commands`, 2 lost setpoints, 3 `P4.clock` and 536 timing overruns. 240 `P5.refusal`: in the one examined the whole aircraft was stopped. 4 `P1.lockstep`: in the one examined, a channel voted another digest with the same command, perhaps another renewal of it. |
 | 6 | `overlapping-single` | | | | Release build. Abandoned after 10 minutes, at a load average of 169 on 32 cores. |
+| 6 | `redundant` | 70,287 | 1,500 | | Release build, under the same load. No wrong command result, `unknown` ID or record gap. Finding 4's clause failed 153 times, among 22,542 runs of missed frames. 36 `liveness.commands`, 7 `api.reply` and 3 `P1.lockstep` were not diagnosed. These four runs preceded the check's corrections for cold starts. |
 
 ## Findings
 
