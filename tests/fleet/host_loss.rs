@@ -4,6 +4,7 @@ use rustix::process::Signal;
 use tempfile::tempdir;
 
 use crate::service::{Service, export_events, run_gerrow, send_signal, wait_for_exit};
+use crate::wait::wait_until;
 use crate::{format_host_command, list_hosts, write_fleet};
 
 const ONBOARD_HOST_COUNT: usize = 6;
@@ -44,12 +45,16 @@ fn aircraft_fly_on_while_each_onboard_host_is_paused_and_killed() {
         }
     }
     let frames = first_frame..wait_for_frame(0);
-    [ground].into_iter().chain(services).chain([rig]).for_each(Service::stop_process);
-    run_gerrow(directory.path(), &format!("check {}", hosts.join(" ")), 0);
-    let events = export_events(directory.path(), &hosts.join(" "), "safe_output");
-    let entries = events.iter().filter(|event| event["entered"] == true);
-    let entry_frames: Vec<_> = entries.map(|event| event["frame"].as_u64().unwrap()).collect();
-    assert!(!entry_frames.iter().any(|frame| frames.contains(frame)), "{entry_frames:?} in {frames:?}");
+    let list_entry_frames = || -> Vec<u64> {
+        let events = export_events(directory.path(), &hosts.join(" "), "safe_output");
+        let entries = events.iter().filter(|event| event["entered"] == true);
+        entries.map(|event| event["frame"].as_u64().unwrap()).collect()
+    };
+    [ground].into_iter().chain(services).for_each(Service::stop_process);
     // The shutdown of the onboard hosts shows that the airframe records an entry.
-    assert!(entry_frames.last() >= Some(&frames.end));
+    wait_until("an entry into the safe output", || list_entry_frames().pop().filter(|&frame| frame >= frames.end));
+    rig.stop_process();
+    run_gerrow(directory.path(), &format!("check {}", hosts.join(" ")), 0);
+    let entry_frames = list_entry_frames();
+    assert!(!entry_frames.iter().any(|frame| frames.contains(frame)), "{entry_frames:?} in {frames:?}");
 }
