@@ -82,8 +82,9 @@ impl<N: UplinkNode> Driver<'_, N> {
     }
 
     pub(super) fn publish_stored_alerts(&self) -> Result<()> {
+        let view = self.reader.begin_read()?;
         for aircraft in self.gateway.get_aircraft_range() {
-            self.gateway.publish_alert(aircraft, self.reader.find_alert(aircraft)?);
+            self.gateway.publish_alert(aircraft, view.find_alert(aircraft)?);
         }
         Ok(())
     }

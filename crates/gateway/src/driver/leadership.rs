@@ -39,18 +39,18 @@ impl<N: UplinkNode> Driver<'_, N> {
         self.timers.clear();
         let Some(term) = term else { return Ok(()) };
         let is_replicated = self.effects.group.is_replicated();
-        let has_marker = |key: &str| anyhow::Ok(self.reader.find_value(key)? == Some(get_epoch(term).to_string()));
+        let view = self.reader.begin_read()?;
+        let has_marker = |key: &str| anyhow::Ok(view.find_value(key)? == Some(get_epoch(term).to_string()));
         for (link, aircraft) in self.links.iter().zip(self.gateway.get_aircraft_range()) {
             let is_complete = has_marker(&format_import_marker(aircraft))?;
             let now_unix_ms = read_unix_time_ms();
-            let summary =
-                JournalSummary { is_complete, is_replicated, now_unix_ms, ..self.reader.read_summary(aircraft)? };
+            let summary = JournalSummary { is_complete, is_replicated, now_unix_ms, ..view.read_summary(aircraft)? };
             let boot = BootId(getrandom::u64().map_err(anyhow::Error::msg)?.to_le_bytes());
             let uplink = Uplink::new(NodeConfig { boot, ..link.node.clone() }, summary, read_monotonic_ns());
             self.timers.insert((0, self.slots.len()));
-            let state = self.reader.decode_value(&format_state_key(aircraft))?.unwrap_or_default();
+            let state = view.decode_value(&format_state_key(aircraft))?.unwrap_or_default();
             let collector = Collector::new(aircraft, link.node.keys.get_topology(), state);
-            let alert = AlertLatch::new(aircraft, self.reader.find_alert(aircraft)?);
+            let alert = AlertLatch::new(aircraft, view.find_alert(aircraft)?);
             let node = (self.wrap_uplink)(aircraft, uplink);
             self.slots.push(Slot { node, deadline_ns: 0, is_complete, collector, alert });
         }
@@ -59,12 +59,12 @@ impl<N: UplinkNode> Driver<'_, N> {
                 Some(StartupHold { deadline_ns: read_monotonic_ns() + HOLD_TIMEOUT_NS, requests: Vec::new() });
         }
         // The last leader may have died between a commit and its events. A client may see a state twice, too.
-        for command in self.reader.list_unrecorded_changes()? {
+        for command in view.list_unrecorded_changes()? {
             if self.gateway.get_aircraft_range().contains(&command.aircraft) {
                 self.effects.record_client_events(&command, 0);
             }
         }
-        self.recorded_event_id = self.reader.get_last_event_id()?;
+        self.recorded_event_id = view.get_last_event_id()?;
         self.statuses.start_leadership(read_monotonic_ns());
         if is_replicated {
             print_warning!("gateway: this replica is now the leader");

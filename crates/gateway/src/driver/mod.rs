@@ -321,7 +321,8 @@ impl<'a, N: UplinkNode> Driver<'a, N> {
         let mut deadline_ns = self.call_node(index, N::poll).deadline_ns;
         let uplink: &mut Uplink = self.slots[index].node.borrow_mut();
         if let Some(after) = uplink.get_journal_request() {
-            match self.reader.list_records(self.gateway.get_aircraft_range().start + index as u32, after) {
+            let aircraft = self.gateway.get_aircraft_range().start + index as u32;
+            match self.reader.begin_read().and_then(|view| view.list_records(aircraft, after)) {
                 Ok(records) => uplink.handle_journal_page(after, &records),
                 Err(error) => drop(self.gateway.report_read_error(error)),
             }

@@ -65,7 +65,8 @@ impl<N: UplinkNode> Driver<'_, N> {
                 return Ok(Progress::Editing(ValueEdit::Put(Vec::new())));
             }
         };
-        let stored = self.reader.find_command(id).map_err(|error| self.gateway.report_read_error(error))?;
+        let stored = self.reader.begin_read().and_then(|view| view.find_command(id));
+        let stored = stored.map_err(|error| self.gateway.report_read_error(error))?;
         let is_new_id = matches!(operation, Operation::Submit { submission, .. } if submission.is_new_id);
         let (aircraft, change) = match (operation, stored) {
             (Operation::Submit { aircraft, submission, .. }, Some(stored)) => {

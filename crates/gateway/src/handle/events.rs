@@ -10,6 +10,7 @@ use crate::api::{
     read_unix_time_ms,
 };
 use crate::driver::Operation;
+use crate::journal::JournalView;
 use crate::operators::{Operator, Rights};
 use crate::{status, telemetry};
 
@@ -24,7 +25,7 @@ impl Gateway {
     pub async fn search_events(&self, query: EventQuery) -> Result<EventPage, ApiError> {
         let limit = validate_limit(query.limit.unwrap_or(MAX_PAGE_ROWS))?;
         self.0.group.wait_until_current().await?;
-        self.read_journal(&self.0.search_permits, move |reader| reader.search_events(&query, limit)).await
+        self.read_journal(&self.0.search_permits, move |view| view.search_events(&query, limit)).await
     }
 
     /// Returns once the acknowledgement is durable.
@@ -43,7 +44,7 @@ impl Gateway {
     pub async fn read_telemetry(&self, aircraft: u32, query: TelemetryQuery) -> Result<Telemetry, ApiError> {
         self.get_slot(aircraft)?;
         let (times_ms, directory) = (query.resolve_times_ms(read_unix_time_ms())?, self.0.data_directory.clone());
-        let read_points = move |_: &_| Ok(telemetry::read_points(&directory, aircraft, times_ms));
+        let read_points = move |_: &JournalView| Ok(telemetry::read_points(&directory, aircraft, times_ms));
         let points = self.read_journal(&self.0.search_permits, read_points).await?;
         let points = points.map_err(|error| ApiError::Unavailable(format!("cannot read the telemetry: {error:#}")))?;
         Ok(Telemetry { points, retention_s: telemetry::RETENTION_S })

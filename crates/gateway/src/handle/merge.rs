@@ -35,7 +35,9 @@ impl Gateway {
     async fn merge_copy(&self, path: PathBuf) -> Result<()> {
         self.0.group.wait_until_current().await?;
         let (copy, current) = (JournalReader::open_file(&path)?, JournalReader::open_journal(&self.0.data_directory)?);
-        let entries = tokio::task::spawn_blocking(move || copy.list_differing_entries(&current)).await??;
+        let entries =
+            tokio::task::spawn_blocking(move || copy.begin_read()?.list_differing_entries(&current.begin_read()?))
+                .await??;
         if entries.is_empty() {
             return Ok(fs::remove_file(path)?);
         }

@@ -24,7 +24,7 @@ use crate::api::{
     read_unix_time_ms,
 };
 use crate::driver::{Input, Operation, Reply};
-use crate::journal::JournalReader;
+use crate::journal::{JournalReader, JournalView};
 use crate::metrics::Metrics;
 use crate::operators::Operator;
 use crate::replication::Group;
@@ -182,9 +182,7 @@ impl Gateway {
     pub async fn get_command(&self, id: &CommandId) -> Result<Command, ApiError> {
         self.0.group.wait_until_current().await?;
         let key = id.clone();
-        if let Some(command) =
-            self.read_journal(&self.0.lookup_permits, move |reader| reader.find_command(&key)).await?
-        {
+        if let Some(command) = self.read_journal(&self.0.lookup_permits, move |view| view.find_command(&key)).await? {
             return Ok(command);
         }
         self.0.group.call_leader(Operation::Find(id.clone())).await.map(Reply::into_command)
@@ -245,18 +243,18 @@ impl Gateway {
     pub async fn search_history(&self, query: HistoryQuery) -> Result<HistoryPage, ApiError> {
         let limit = validate_limit(query.limit.unwrap_or(50))?;
         self.0.group.wait_until_current().await?;
-        self.read_journal(&self.0.search_permits, move |reader| reader.search_history(&query, limit)).await
+        self.read_journal(&self.0.search_permits, move |view| view.search_history(&query, limit)).await
     }
 
     /// Returns the next changed commands and stored events after `event_id`, in the order of their IDs.
     pub(crate) async fn list_updates(&self, event_id: u64) -> Result<Vec<Update>, ApiError> {
         self.0.group.wait_until_current().await?;
-        self.read_journal(&self.0.lookup_permits, move |reader| reader.list_updates(event_id, MAX_PAGE_ROWS)).await
+        self.read_journal(&self.0.lookup_permits, move |view| view.list_updates(event_id, MAX_PAGE_ROWS)).await
     }
 
     pub(crate) async fn get_last_event_id(&self) -> Result<u64, ApiError> {
         self.0.group.wait_until_current().await?;
-        self.read_journal(&self.0.lookup_permits, JournalReader::get_last_event_id).await
+        self.read_journal(&self.0.lookup_permits, |view| view.get_last_event_id()).await
     }
 
     pub fn list_aircraft(&self) -> Vec<Aircraft> {
@@ -341,7 +339,7 @@ impl Gateway {
     async fn read_journal<T: Send + 'static>(
         &self,
         permits: &Arc<Semaphore>,
-        query: impl FnOnce(&JournalReader) -> anyhow::Result<T> + Send + 'static,
+        query: impl FnOnce(&JournalView) -> anyhow::Result<T> + Send + 'static,
     ) -> Result<T, ApiError> {
         let Ok(Ok(permit)) = timeout(READ_QUEUE_TIMEOUT, permits.clone().acquire_owned()).await else {
             return Err(ApiError::Overloaded(format!("the journal's readers were busy for {READ_QUEUE_TIMEOUT:?}")));
@@ -351,7 +349,7 @@ impl Gateway {
             let _permit = permit;
             let idle_reader = acquire_lock(&shared.idle_readers).pop();
             let reader = idle_reader.map_or_else(|| JournalReader::open_journal(&shared.data_directory), Ok)?;
-            let result = query(&reader);
+            let result = reader.begin_read().and_then(|view| query(&view));
             acquire_lock(&shared.idle_readers).push(reader);
             result
         });

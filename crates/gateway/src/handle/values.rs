@@ -36,7 +36,7 @@ impl Gateway {
     ) -> Result<Vec<(String, T)>, ApiError> {
         self.0.group.wait_until_current().await?;
         let values =
-            self.read_journal(&self.0.search_permits, move |reader| reader.list_values(&keys, is_descending, limit));
+            self.read_journal(&self.0.search_permits, move |view| view.list_values(&keys, is_descending, limit));
         values
             .await?
             .into_iter()
@@ -84,7 +84,7 @@ impl Gateway {
 
     async fn read_json(&self, key: &str) -> Result<Option<String>, ApiError> {
         let key = key.to_owned();
-        self.read_journal(&self.0.lookup_permits, move |reader| reader.find_value(&key)).await
+        self.read_journal(&self.0.lookup_permits, move |view| view.find_value(&key)).await
     }
 
     async fn commit_edit(&self, edit: ValueEdit) -> Result<bool, ApiError> {

@@ -114,8 +114,9 @@ fn measure_requests_with_a_million_commands() {
     let (_directory, mut writer, reader) = create_journal();
     fill_journal(&mut writer, 1_000_000);
     let start = Instant::now();
-    (0..AIRCRAFT_COUNT as u32)
-        .for_each(|aircraft| assert_ne!(reader.read_summary(aircraft).unwrap().last_sequence.0, 0));
+    (0..AIRCRAFT_COUNT as u32).for_each(|aircraft| {
+        assert_ne!(reader.begin_read().unwrap().read_summary(aircraft).unwrap().last_sequence.0, 0)
+    });
     println!("{:.1?} for the start-up summaries", start.elapsed());
     let (_runtime, address) = start_test_server(writer, true);
     let searches = list_queries().into_iter().map(|query| {

@@ -6,7 +6,7 @@ use rusqlite::{Connection, params, params_from_iter};
 
 use super::checksum::encode_row;
 use super::values::insert_value;
-use super::{JournalReader, StoredValue, query_rows};
+use super::{JournalView, StoredValue, query_rows};
 use crate::api::{AircraftEvent, Alert, EventPage, EventQuery};
 
 const RETAINED_EVENTS: i64 = 2_000_000;
@@ -50,7 +50,7 @@ fn clamp_integer(value: u64) -> i64 {
     i64::try_from(value).unwrap_or(i64::MAX)
 }
 
-impl JournalReader {
+impl JournalView<'_> {
     /// Returns up to `limit` matching events, newest first.
     pub fn search_events(&self, query: &EventQuery, limit: u32) -> Result<EventPage> {
         let first_us = query.since_ms.unwrap_or(0).saturating_mul(1000);

@@ -10,7 +10,7 @@ use rusqlite::types::Value;
 use rusqlite::{OptionalExtension, params_from_iter};
 
 use super::checksum::decode_row;
-use super::{Entry, JournalReader, get_state_name};
+use super::{Entry, JournalView, get_state_name};
 use crate::api::{Command, HistoryPage, HistoryQuery};
 
 pub(super) const MAX_EXAMINED_ROWS: i64 = 10_000;
@@ -36,7 +36,7 @@ fn list_conditions(query: &HistoryQuery) -> Vec<Condition> {
     candidates.into_iter().filter_map(|(index, sql, value)| Some(Condition { index, sql, value: value? })).collect()
 }
 
-impl JournalReader {
+impl JournalView<'_> {
     /// Returns up to `limit` matching commands, newest first.
     pub fn search_history(&self, query: &HistoryQuery, limit: u32) -> Result<HistoryPage> {
         let sql = "SELECT coalesce(max(number), 0) + 1 FROM commands";

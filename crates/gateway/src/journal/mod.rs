@@ -35,7 +35,7 @@ use crate::api::{Command, Stage};
 pub use checksum::is_damage;
 pub use counts::StageCounts;
 pub use raft_log::{LogPosition, LogWrite, StoredLog};
-pub use reader::JournalReader;
+pub use reader::{JournalReader, JournalView};
 pub use rebuild::mark_as_damaged;
 pub use schema::VERSION;
 pub use snapshot::{SnapshotChunk, list_diverged_copies};

@@ -6,7 +6,7 @@ use std::path::Path;
 use anyhow::{Result, ensure};
 use gerrow_protocol::uplink::{CommandRecord, JOURNAL_PAGE_RECORDS, JournalSummary};
 use gerrow_record::{CommandAction, CommandId, CommandState, Sequence};
-use rusqlite::{Connection, Params, params};
+use rusqlite::{Connection, Params, Transaction, params};
 
 use super::checksum::{Damage, decode_row};
 use super::transaction::{RECORDED_EVENT_KEY, encode_sequence, find_entry};
@@ -14,7 +14,14 @@ use super::{Entry, FILE_NAME, open_connection, query_rows};
 use crate::api::{AircraftEvent, Command, Update};
 
 pub struct JournalReader {
-    pub(super) connection: Connection,
+    connection: Connection,
+}
+
+/// The journal as of one commit. Queries exist only on this type, so none can mix the rows of two commits.
+///
+/// It holds a read transaction, which keeps the write-ahead log from being reused, so drop it soon.
+pub struct JournalView<'a> {
+    pub(super) connection: Transaction<'a>,
 }
 
 impl JournalReader {
@@ -29,6 +36,13 @@ impl JournalReader {
         Ok(Self { connection })
     }
 
+    /// The view shows the last commit before its first query. It fails while another view of this reader exists.
+    pub fn begin_read(&self) -> Result<JournalView<'_>> {
+        Ok(JournalView { connection: self.connection.unchecked_transaction()? })
+    }
+}
+
+impl JournalView<'_> {
     /// P2: an ID is absent only if two indexes lack it, since no checksum covers an index.
     pub fn find_command(&self, id: &CommandId) -> Result<Option<Command>> {
         let sql = "SELECT entry FROM commands INDEXED BY by_id WHERE id = ? ORDER BY number LIMIT 1";
@@ -50,7 +64,6 @@ impl JournalReader {
 
     /// Like [`Self::list_changes`], with the stored events in between.
     pub fn list_updates(&self, event_id: u64, limit: u32) -> Result<Vec<Update>> {
-        let _snapshot = self.connection.unchecked_transaction()?;
         let commands = self.list_changes(event_id, limit)?.into_iter();
         let events = self.list_events(event_id, limit)?.into_iter();
         let mut updates: BTreeMap<_, _> = events.map(|event| (event.event_id, Update::Event(event.into()))).collect();

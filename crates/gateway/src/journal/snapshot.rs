@@ -70,7 +70,7 @@ pub fn list_diverged_copies(data_directory: &Path) -> Result<Vec<PathBuf>> {
 impl JournalReader {
     /// Passes one consistent state to `send_chunk`, until that returns false.
     pub fn export_snapshot(&self, mut send_chunk: impl FnMut(SnapshotChunk) -> bool) -> Result<()> {
-        let transaction = self.connection.unchecked_transaction()?;
+        let transaction = self.begin_read()?.connection;
         let ReplicaState { applied, last_event_id, .. } = read_state(&transaction)?;
         if export_table(&transaction, "commands", |rows| send_chunk(SnapshotChunk::Commands(rows)))?
             && export_table(&transaction, "stored_values", |rows| send_chunk(SnapshotChunk::Values(rows)))?

@@ -8,7 +8,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::checksum::encode_row;
-use super::{JournalReader, query_rows};
+use super::{JournalView, query_rows};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StoredValue {
@@ -41,7 +41,7 @@ pub fn delete_values(connection: &Connection, keys: &Range<String>) -> Result<()
     Ok(())
 }
 
-impl JournalReader {
+impl JournalView<'_> {
     pub fn find_value(&self, key: &str) -> Result<Option<String>> {
         find_value(&self.connection, key)
     }

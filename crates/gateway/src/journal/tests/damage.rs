@@ -9,7 +9,8 @@ use super::*;
 const COMMAND_COUNT: usize = 60;
 
 fn read_contents(reader: &JournalReader) -> Result<(Vec<Command>, Option<String>)> {
-    Ok((reader.list_changes(0, u32::MAX)?, reader.find_value("test/key")?))
+    let view = reader.begin_read()?;
+    Ok((view.list_changes(0, u32::MAX)?, view.find_value("test/key")?))
 }
 
 /// Returns the directory of a closed journal, and its contents.
@@ -47,10 +48,13 @@ fn flipped_bit_is_detected_or_changes_no_answer() {
                 let reader = JournalReader::open_file(&path).unwrap();
                 assert_eq!(read_contents(&reader).unwrap(), expected, "offset {offset}");
                 assert!(
-                    expected
-                        .0
-                        .iter()
-                        .all(|command| reader.find_command(&command.id).unwrap().as_ref() == Some(command))
+                    expected.0.iter().all(|command| reader
+                        .begin_read()
+                        .unwrap()
+                        .find_command(&command.id)
+                        .unwrap()
+                        .as_ref()
+                        == Some(command))
                 );
             }
             Err(error) => {
@@ -130,13 +134,13 @@ fn damaged_write_ahead_log_is_kept_and_an_intact_or_reused_one_is_not() {
 fn events_survive_a_rebuild_and_a_snapshot() {
     let (directory, mut writer, reader) = create_journal();
     events::fill_events(&mut writer, 10, 1_000_000);
-    let expected = reader.list_events(0, 99).unwrap();
+    let expected = reader.begin_read().unwrap().list_events(0, 99).unwrap();
     drop((writer, reader));
     mark_as_damaged(directory.path(), &anyhow::anyhow!("found by a reader")).unwrap();
     let ((_copy_directory, mut copy, reader), (sender, chunks)) = (create_journal(), std::sync::mpsc::channel());
     reopen_journal(&directory).export_snapshot(|chunk| sender.send(chunk).is_ok()).unwrap();
     copy.import_snapshot(|| Ok(chunks.recv()?)).unwrap();
-    assert_eq!((reader.list_events(0, 99).unwrap(), copy.state.last_event_id), (expected, 10));
+    assert_eq!((reader.begin_read().unwrap().list_events(0, 99).unwrap(), copy.state.last_event_id), (expected, 10));
 }
 
 #[test]
@@ -186,7 +190,12 @@ fn version_1_migrates_with_every_field() {
     let expected: serde_json::Value = serde_json::from_str(include_str!("../../../fixtures/journal-v1.json")).unwrap();
     let expected = expected["commands"].as_array().unwrap();
     for _ in 0..2 {
-        let commands = reopen_journal(&directory).search_history(&HistoryQuery::default(), 500).unwrap().commands;
+        let commands = reopen_journal(&directory)
+            .begin_read()
+            .unwrap()
+            .search_history(&HistoryQuery::default(), 500)
+            .unwrap()
+            .commands;
         assert_eq!(commands.len(), expected.len());
         for (command, expected) in commands.iter().zip(expected) {
             let command = serde_json::to_value(command).unwrap();

@@ -23,7 +23,7 @@ pub fn fill_events(writer: &mut JournalWriter, event_count: u64, end_time_us: u6
 fn pages_of_an_event_search_equal_a_full_scan() {
     let (_directory, mut writer, reader) = create_journal();
     fill_events(&mut writer, 4000, 200_000_000);
-    let mut events = reader.list_events(0, u32::MAX).unwrap();
+    let mut events = reader.begin_read().unwrap().list_events(0, u32::MAX).unwrap();
     events.sort_by_key(|event| std::cmp::Reverse(event.time_unix_us));
     for mask in 0..8 {
         let times_ms = (mask & 4 != 0).then(|| events[3000].time_unix_us / 1000..=events[100].time_unix_us / 1000);
@@ -42,7 +42,7 @@ fn pages_of_an_event_search_equal_a_full_scan() {
         });
         let mut found = Vec::new();
         while found.is_empty() || query.before.is_some() {
-            let page = reader.search_events(&query, 3).unwrap();
+            let page = reader.begin_read().unwrap().search_events(&query, 3).unwrap();
             assert!(!page.events.is_empty(), "{query:?}");
             found.extend(page.events);
             query.before = page.next;
@@ -57,7 +57,10 @@ fn oldest_events_are_deleted_past_the_retention() {
     fill_events(&mut writer, 3, 1_000_000);
     writer.connection.execute("UPDATE events SET number = 2000000 WHERE number = 3", []).unwrap();
     fill_events(&mut writer, 1, 2_000_000);
-    assert_eq!(reader.list_events(0, 9).unwrap().iter().map(|event| event.event_id).collect::<Vec<_>>(), [2, 3, 4]);
+    assert_eq!(
+        reader.begin_read().unwrap().list_events(0, 9).unwrap().iter().map(|event| event.event_id).collect::<Vec<_>>(),
+        [2, 3, 4]
+    );
 }
 
 #[test]

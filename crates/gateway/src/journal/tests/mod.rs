@@ -99,6 +99,35 @@ pub fn list_queries() -> Vec<HistoryQuery> {
     serde_json::from_value(queries).unwrap()
 }
 
+/// P2: a commit between the queries of the two ID indexes is not damage.
+#[test]
+fn lookup_during_the_first_commit_of_an_id_reports_no_damage() {
+    let (_directory, mut writer, reader) = create_journal();
+    let specs: Vec<_> = (0..300).map(|index| create_spec(&format!("id-{index}"), CommandAction::SetHeading)).collect();
+    let ids: Vec<_> = specs.iter().map(|spec| spec.id.clone()).collect();
+    let poller = std::thread::spawn(move || {
+        for id in ids {
+            while reader.begin_read()?.find_command(&id)?.is_none() {}
+        }
+        anyhow::Ok(())
+    });
+    for spec in &specs {
+        writer.commit_writes(&[create_submission(0, spec, "day")]).unwrap();
+    }
+    poller.join().unwrap().unwrap();
+}
+
+#[test]
+fn view_excludes_commits_after_its_first_query() {
+    let (_directory, mut writer, reader) = create_journal();
+    let (view, spec) = (reader.begin_read().unwrap(), create_spec("late", CommandAction::SetHeading));
+    assert_eq!(view.get_last_event_id().unwrap(), 0);
+    writer.commit_writes(&[create_submission(0, &spec, "day")]).unwrap();
+    assert_eq!(view.find_command(&spec.id).unwrap(), None);
+    drop(view);
+    assert!(reader.begin_read().unwrap().find_command(&spec.id).unwrap().is_some());
+}
+
 /// P2: a final state is never replaced.
 #[test]
 fn stages_accumulate_until_a_final_state() {
@@ -110,7 +139,7 @@ fn stages_accumulate_until_a_final_state() {
         let committed = writer.commit_writes(&[create_transition(3, &spec, state, 1)]).unwrap();
         assert_eq!(committed.len(), usize::from(state != CommandState::Lost));
     }
-    let command = reader.find_command(&spec.id).unwrap().unwrap();
+    let command = reader.begin_read().unwrap().find_command(&spec.id).unwrap().unwrap();
     assert_eq!(command.stages.iter().map(|stage| stage.state).collect::<Vec<_>>(), states);
     assert_eq!((command.ttl_ms, command.operator.as_deref()), (Some(500), Some("day")));
 }
@@ -132,18 +161,19 @@ fn positions_and_summary_survive_a_restart() {
     writer.commit_writes(&writes).unwrap();
     drop(writer);
 
-    let summary = reader.read_summary(1).unwrap();
+    let summary = reader.begin_read().unwrap().read_summary(1).unwrap();
     assert_eq!(summary.open, [CommandRecord::new(open, Some(500))]);
     assert_eq!(summary.last_sequence, Sequence(u64::MAX));
     assert_eq!(summary.executed_setpoints.map(|record| record.map(|record| record.spec)), [None, Some(new), None]);
-    assert_eq!(reader.list_unrecorded_changes().unwrap().len(), writes.len() - 1);
+    assert_eq!(reader.begin_read().unwrap().list_unrecorded_changes().unwrap().len(), writes.len() - 1);
 
     let mut writer = JournalWriter::open_journal(directory.path()).unwrap().0;
-    let last_event_id = reader.get_last_event_id().unwrap();
+    let last_event_id = reader.begin_read().unwrap().get_last_event_id().unwrap();
     let command = writer.commit_writes(&[create_submission(1, &later, "day")]).unwrap().remove(0).command;
     assert_eq!(command.position, Some(3));
-    assert_eq!(reader.list_unrecorded_changes().unwrap(), reader.list_changes(last_event_id, 10).unwrap());
-    assert_eq!(reader.list_unrecorded_changes().unwrap(), [command]);
+    let view = reader.begin_read().unwrap();
+    assert_eq!(view.list_unrecorded_changes().unwrap(), view.list_changes(last_event_id, 10).unwrap());
+    assert_eq!(view.list_unrecorded_changes().unwrap(), [command]);
 }
 
 #[test]
@@ -154,7 +184,7 @@ fn full_disk_fails_the_whole_transaction_and_a_retry_succeeds() {
     writer.commit_writes(&writes[..1]).unwrap();
     writer.connection.pragma_update(None, "max_page_count", 1).unwrap();
     assert!(writer.commit_writes(&writes[1..]).unwrap_err().to_string().contains("disk is full"));
-    assert_eq!(reader.list_changes(0, 500).unwrap().len(), 1);
+    assert_eq!(reader.begin_read().unwrap().list_changes(0, 500).unwrap().len(), 1);
     writer.connection.pragma_update(None, "max_page_count", 1 << 20).unwrap();
     assert_eq!(writer.commit_writes(&writes[1..]).unwrap().last().unwrap().command.position, Some(500));
 }
@@ -175,7 +205,7 @@ fn log_is_reused_while_commits_continue() {
         (0..previous_count).contains(&page_count)
     };
     let last_index = (1..3000).find(is_log_reused).expect("the log was never reused");
-    assert_eq!(reader.list_changes(0, u32::MAX).unwrap().len(), last_index as usize);
+    assert_eq!(reader.begin_read().unwrap().list_changes(0, u32::MAX).unwrap().len(), last_index as usize);
 }
 
 #[test]
@@ -192,7 +222,8 @@ fn second_writer_and_newer_version_are_refused() {
 fn pages_of_a_search_equal_a_full_scan() {
     let (_directory, mut writer, reader) = create_journal();
     fill_journal(&mut writer, 7 * MAX_EXAMINED_ROWS as u64);
-    let commands = reader.query_commands("SELECT entry FROM commands ORDER BY number DESC", []).unwrap();
+    let commands =
+        reader.begin_read().unwrap().query_commands("SELECT entry FROM commands ORDER BY number DESC", []).unwrap();
     for mut query in list_queries() {
         let is_match = |command: &&Command| {
             query.search.as_ref().is_none_or(|prefix| command.id.as_str().starts_with(&prefix.trim().to_lowercase()))
@@ -205,7 +236,7 @@ fn pages_of_a_search_equal_a_full_scan() {
         let expected: Vec<_> = commands.iter().filter(is_match).cloned().collect();
         let mut found = Vec::new();
         loop {
-            let page = reader.search_history(&query, 3001).unwrap();
+            let page = reader.begin_read().unwrap().search_history(&query, 3001).unwrap();
             found.extend(page.commands);
             query.before = page.next;
             if page.next.is_none() {
@@ -221,7 +252,7 @@ fn rare_condition_is_answered_in_one_request() {
     let (_directory, mut writer, reader) = create_journal();
     fill_journal(&mut writer, 2 * MAX_EXAMINED_ROWS as u64);
     let query = HistoryQuery { operator: Some("night".into()), search: Some("op-".into()), ..HistoryQuery::default() };
-    let page = reader.search_history(&query, 50).unwrap();
+    let page = reader.begin_read().unwrap().search_history(&query, 50).unwrap();
     assert_eq!((page.commands.len(), page.next), (3, None));
 }
 
