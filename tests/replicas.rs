@@ -45,7 +45,7 @@ impl Group {
         Self { services: Default::default(), hosts, directory }
     }
 
-    fn start_hosts(&mut self, indexes: impl IntoIterator<Item = usize>) {
+    fn spawn_hosts(&mut self, indexes: impl IntoIterator<Item = usize>) {
         for index in indexes {
             let host = &self.hosts[index];
             let arguments =
@@ -56,10 +56,29 @@ impl Group {
             command.current_dir(&self.directory);
             self.services[index] = Some(Service::start_command(self.directory.path(), command));
         }
+    }
+
+    /// Also waits until every running replica answers.
+    fn start_hosts(&mut self, indexes: impl IntoIterator<Item = usize>) {
+        self.spawn_hosts(indexes);
         for index in self.list_running_replicas() {
             let fetch_aircraft = || self.create_client(index).fetch_json::<Aircraft>("/v1/aircraft/0").ok();
             wait_until("a flying aircraft", || fetch_aircraft().filter(|aircraft| aircraft.alert_reasons.is_empty()));
             self.fetch_history(index);
+        }
+    }
+
+    /// Starts two empty replicas, and asserts that their logs and their API name the third.
+    fn start_waiting_replicas(&mut self, indexes: [usize; 2], absent_index: usize) {
+        self.spawn_hosts(indexes);
+        let expected = format!("waiting for the replica on {},", self.hosts[absent_index]);
+        for index in indexes {
+            self.get_service(index).wait_for_output(&expected);
+            wait_until("a 503 that names the absent replica", || {
+                let error = self.submit_release(index, "drop").unwrap_err();
+                (matches!(error, ClientError::Status { status: 503, .. }) && error.to_string().contains(&expected))
+                    .then_some(())
+            });
         }
     }
 
@@ -187,7 +206,7 @@ fn leader_with_a_full_disk_resigns_and_later_catches_up() {
 
 /// P2: only the aircraft and the absent replica know the first command.
 #[test]
-fn two_replicas_on_empty_disks_catch_up_from_the_aircraft_and_then_from_the_third() {
+fn two_bootstrapped_replicas_catch_up_from_the_aircraft_and_then_from_the_third() {
     let mut group = Group::prepare_files(1);
     group.start_hosts(0..4);
     let [leader, follower, other] = group.find_roles();
@@ -201,7 +220,12 @@ fn two_replicas_on_empty_disks_catch_up_from_the_aircraft_and_then_from_the_thir
     assert!(group.create_client(leader).get_command(&first.id, Duration::ZERO).is_err());
 
     group.kill_host(leader);
-    group.start_hosts([follower, other]);
+    group.start_waiting_replicas([follower, other], leader);
+    for (absent_index, exit_code) in [(other, 2), (leader, 0)] {
+        let arguments =
+            format!("bootstrap --without {} --data-directory {}", group.hosts[absent_index], group.hosts[follower]);
+        run_gerrow(group.directory.path(), &arguments, exit_code);
+    }
     assert_eq!(group.release_cargo(follower, "first").executed_frame, first.executed_frame);
     let second = group.release_cargo(other, "second");
     group.start_hosts([leader]);
@@ -213,13 +237,18 @@ fn two_replicas_on_empty_disks_catch_up_from_the_aircraft_and_then_from_the_thir
 
 #[test]
 fn version_1_journal_reaches_every_replica_whether_its_host_starts_first_or_last() {
-    for (test_index, start_order) in [(2, [0, 1, 2]), (3, [2, 1, 0])] {
+    for (test_index, is_last) in [(2, false), (3, true)] {
         let mut group = Group::prepare_files(test_index);
         fs::create_dir_all(group.get_journal_directory(0)).unwrap();
         let journal = include_bytes!("../crates/gateway/fixtures/journal-v1.sqlite");
         fs::write(group.get_journal_directory(0).join("journal.sqlite"), journal).unwrap();
-        group.start_hosts([3, start_order[0], start_order[1]]);
-        group.start_hosts([start_order[2]]);
+        if is_last {
+            group.start_waiting_replicas([1, 2], 0);
+            group.start_hosts([3, 0]);
+        } else {
+            group.start_hosts([3, 0, 1]);
+            group.start_hosts([2]);
+        }
         for index in 0..3 {
             let list_submitted_ids = || {
                 let submitted = group.fetch_history(index).into_iter().filter(|command| command.operator.is_some());
@@ -229,8 +258,56 @@ fn version_1_journal_reaches_every_replica_whether_its_host_starts_first_or_last
                 wait_until("the old commands", list_submitted_ids),
                 ["climb", "drop", "Kurs Süd", "cut", "restart"]
             );
+            let command = group.release_cargo(index, "drop");
+            assert!(command.position.is_some(), "{command:?}");
         }
+        group.assert_executions(&[]);
     }
+}
+
+/// P2: the aircraft's logs are gone, as after a change of placement, so only the late journal knows the commands.
+#[test]
+fn single_gateway_that_joins_its_new_replicas_last_loses_nothing() {
+    let mut group = Group::prepare_files(5);
+    let (root, hosts) = (group.directory.path().to_owned(), group.hosts.clone());
+    let replicated_text = fs::read_to_string(root.join("fleet.toml")).unwrap();
+    let configure_fleet = |text: &str, old_keys: &str| {
+        fs::write(root.join("fleet.toml"), text).unwrap();
+        fs::rename(root.join("keys"), root.join(old_keys)).unwrap();
+        run_gerrow(
+            &root,
+            &format!("keygen fleet.toml --output-directory keys --secret-file {old_keys}/fleet.secret"),
+            0,
+        );
+    };
+    configure_fleet(&replicated_text.replace(&format!("{:?}", &hosts[..3]), &format!("{:?}", &hosts[..1])), "keys-1");
+    group.start_hosts([0, 3]);
+    let client = group.create_client(0);
+    let request =
+        CommandRequest { id: "climb".into(), action: "set-altitude".into(), value: Some(4500.0), ..Default::default() };
+    group.release_cargo(0, "drop");
+    assert_eq!(client.submit_command(0, &request, OUTCOME_TIMEOUT).unwrap().state, CommandState::Executed);
+    let fetch_aircraft =
+        || wait_until("the aircraft", || client.fetch_json::<serde_json::Value>("/v1/aircraft/0").ok());
+    send_signal(service::find_pid(&fetch_aircraft(), "channel:0"), Signal::KILL);
+    let fetch_events = || client.fetch_json::<serde_json::Value>("/v1/history/events?kind=restarted").ok();
+    let event = wait_until("an event", || fetch_events()?["events"].get(0).cloned());
+    let commands = group.fetch_history(0);
+    [0, 3].into_iter().for_each(|index| group.services[index].take().unwrap().stop_process());
+    fs::remove_dir_all(root.join(&hosts[3])).unwrap();
+
+    configure_fleet(&replicated_text, "keys-2");
+    group.spawn_hosts([3]);
+    group.start_waiting_replicas([1, 2], 0);
+    group.start_hosts([0]);
+    for index in 0..3 {
+        assert_eq!(group.release_cargo(index, "drop"), commands[0]);
+        assert_eq!(group.fetch_history(index)[..2], commands);
+    }
+    assert!(wait_until("the events", fetch_events)["events"].as_array().unwrap().contains(&event));
+    wait_until("the restored altitude", || (fetch_aircraft()["setpoints"]["altitude_m"] == 4500.0).then_some(()));
+    group.services[3].take().unwrap().stop_process();
+    assert!(export_events(&root, &hosts[3], "executed").iter().all(|event| event["id"] != "drop"));
 }
 
 #[test]

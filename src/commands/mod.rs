@@ -1,5 +1,6 @@
 //! The subcommands, one a file.
 
+mod bootstrap;
 mod cancel;
 mod check;
 mod client;
@@ -61,6 +62,8 @@ enum Subcommand {
     Keygen(keygen::Arguments),
     /// Start and supervise this machine's share of a fleet file
     Host(host::Arguments),
+    /// Let two empty gateway replicas form a group without the third, whose journal is lost
+    Bootstrap(bootstrap::Arguments),
     /// Check that the control law gives identical bits in two runs
     Determinism(determinism::Arguments),
     /// Run one process for a supervisor
@@ -88,6 +91,7 @@ pub fn run_subcommand(law: &Arc<dyn Law>, drivers: Option<&dyn DriverFactory>) -
         Subcommand::Token(arguments) => token::run_command(arguments, law),
         Subcommand::Keygen(arguments) => keygen::run_command(arguments, law),
         Subcommand::Host(arguments) => host::run_command(arguments, law, drivers.is_some()),
+        Subcommand::Bootstrap(arguments) => bootstrap::run_command(arguments, law),
         Subcommand::Determinism(arguments) => determinism::run_command(arguments, law),
         Subcommand::Node(arguments) => node::run_command(arguments, law, drivers),
     };

@@ -47,6 +47,8 @@ pub struct AircraftLink {
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct ReplicaLink {
+    /// Its machine, as the fleet file names it.
+    pub host: String,
     /// The TCP address on which the replica listens to its peers.
     pub address: SocketAddr,
     /// The base URL of its HTTP API.

@@ -36,6 +36,7 @@ pub use journal::get_state_name;
 use journal::{JournalReader, JournalWriter};
 use operators::Authenticator;
 use replication::Membership;
+pub use replication::request_bootstrap;
 
 const MILLISECOND_NS: i64 = 1_000_000;
 

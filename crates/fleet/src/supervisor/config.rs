@@ -11,6 +11,9 @@ use gerrow_runtime::files::create_directory_durably;
 
 use crate::{Fleet, HostKeys, ProcessId};
 
+const DATA_DIRECTORY_NAME: &str = "data";
+const GATEWAY_DIRECTORY_PREFIX: &str = "gateway-";
+
 pub struct SupervisorConfig {
     pub fleet: Fleet,
     pub host_index: usize,
@@ -49,13 +52,20 @@ impl SupervisorConfig {
     }
 
     pub fn get_data_directory(&self, id: ProcessId) -> PathBuf {
-        let root = self.directory.join("data");
+        let root = self.directory.join(DATA_DIRECTORY_NAME);
         if id.process == Process::GATEWAY {
-            root.join(format!("gateway-{}", self.fleet.get_gateway_index(id.aircraft)))
+            root.join(format!("{GATEWAY_DIRECTORY_PREFIX}{}", self.fleet.get_gateway_index(id.aircraft)))
         } else {
             root.join(format!("aircraft-{}", id.aircraft)).join(id.process.get_label().replace(':', "-"))
         }
     }
+}
+
+/// Returns the data directories of the gateways that have run under the supervisor of `directory`.
+pub fn list_gateway_directories(directory: &Path) -> anyhow::Result<Vec<PathBuf>> {
+    let mut entries = fs::read_dir(directory.join(DATA_DIRECTORY_NAME))?.collect::<Result<Vec<_>, _>>()?;
+    entries.retain(|entry| entry.file_name().to_string_lossy().starts_with(GATEWAY_DIRECTORY_PREFIX));
+    Ok(entries.iter().map(fs::DirEntry::path).collect())
 }
 
 /// Creates `directory`, and keeps other supervisors out of it until the result is dropped.

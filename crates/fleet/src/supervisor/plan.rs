@@ -230,7 +230,8 @@ fn prepare_gateway(config: &SupervisorConfig, addresses: &AddressBook, aircraft:
         replicas.iter().position(|replica| replica.host_index == config.host_index).expect("this host has a replica");
     let links = replicas.iter().filter_map(|replica| {
         let key = config.keys.get_host_key(replica.host_index)?;
-        Some(ReplicaLink { address: replica.link.into(), url: format!("http://{}", replica.api), key })
+        let host = config.fleet.hosts[replica.host_index].clone();
+        Some(ReplicaLink { host, address: replica.link.into(), url: format!("http://{}", replica.api), key })
     });
     Ok(GatewayLaunch {
         listen_address: limits::probe_listen_address(replicas[replica_index].api)?,

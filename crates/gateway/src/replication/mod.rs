@@ -3,6 +3,7 @@
 //! Only the leader runs the aircraft's state machines. The other replicas forward writes to it, and answer reads from
 //! their own journal once the leader has confirmed how far that must have got. See `journal/gateway-replication.md`.
 
+mod bootstrap;
 mod connection;
 mod log;
 mod messages;
@@ -30,6 +31,7 @@ use crate::api::ApiError;
 use crate::config::ReplicaLink;
 use crate::driver::{InboxSender, Input, Operation, Reply, Request};
 use crate::journal::{JournalWriter, Transaction};
+pub use bootstrap::request_bootstrap;
 use recovery::Phase;
 pub use recovery::get_epoch;
 use replica::ReplicaConfig;
@@ -77,6 +79,8 @@ pub struct GroupView {
     change_time: Instant,
     /// By replica index, with `None` for an absent replica.
     pub phases: Vec<Option<Phase>>,
+    /// The indexes of the absent replicas without which this empty one forms no group.
+    awaited_peers: Vec<usize>,
 }
 
 /// A cloneable handle to this process's replica.
@@ -125,7 +129,8 @@ pub fn start_replica(
     let replica_count = membership.count_replicas();
     let (events, event_queue) = tokio::sync::mpsc::unbounded_channel();
     let events = EventSender(events);
-    let transport = Arc::new(Transport::start_tasks(&membership, writer.get_directory().to_owned(), &events)?);
+    let directory = writer.get_directory().to_owned();
+    let transport = Arc::new(Transport::start_tasks(&membership, directory.clone(), &events)?);
 
     let (jobs, job_queue) = mpsc::channel();
     let storage = StorageThread {
@@ -138,7 +143,8 @@ pub fn start_replica(
     let storage = thread::Builder::new().name("journal".into()).spawn(move || storage.run_jobs(job_queue))?;
 
     let phases = vec![None; replica_count];
-    let view = watch::Sender::new(GroupView { leader: None, change_time: Instant::now(), phases });
+    let view =
+        watch::Sender::new(GroupView { leader: None, change_time: Instant::now(), phases, awaited_peers: Vec::new() });
     let lease_end_ns = Arc::new(AtomicI64::new(read_monotonic_ns()));
     let retained_bytes = if replica_count > 1 { RETAINED_LOG_BYTES } else { 0 };
     let config = ReplicaConfig { index: membership.own_index, replica_count, retained_bytes };
@@ -151,6 +157,7 @@ pub fn start_replica(
     };
     let service = Service::new(config, stored, Links { transport, jobs, driver, view, lease_end_ns });
     runtime.spawn(service.handle_events(event_queue));
+    runtime.spawn(bootstrap::handle_requests(group.clone(), directory));
     Ok((group, ReplicaThreads { runtime: Some(runtime), storage: Some(storage) }))
 }
 
@@ -248,7 +255,9 @@ impl Group {
     fn describe_outage(&self) -> ApiError {
         let view = self.view.borrow();
         let (replica_count, present_count) = (view.phases.len(), view.phases.iter().flatten().count());
-        ApiError::Unavailable(if present_count <= replica_count / 2 {
+        ApiError::Unavailable(if !view.awaited_peers.is_empty() {
+            bootstrap::describe_wait(&self.membership, &view.awaited_peers)
+        } else if present_count <= replica_count / 2 {
             format!("the gateway has no majority: {present_count} of its {replica_count} replicas can be reached")
         } else if !self.is_replicated() {
             "the journal can't be written; the gateway's log has the cause".into()

@@ -8,6 +8,9 @@
 //! That restores everything if all peers are members. Otherwise a committed entry may be gone, and the replica starts a
 //! new *epoch*. The epoch is the high part of the term and follows the wall clock, so no forgotten term is reused. A
 //! leader whose epoch has no completed catch-up imports the aircraft's logs.
+//!
+//! Two empty replicas can't tell a first start from two replaced disks, or from a single gateway that gets replicas.
+//! They start no epoch without the third, whose journal they would outvote.
 
 use serde::{Deserialize, Serialize};
 
@@ -60,4 +63,12 @@ pub fn plan_recovery(own_term: u64, peers: &[Option<Status>], now_unix_ms: u64) 
         term: if is_lossless { term } else { (get_epoch(term) + 1).max(now_unix_ms) << EPOCH_SHIFT },
         required: statuses().map(|status| status.last).max().unwrap_or_default(),
     }
+}
+
+/// Returns whether an absent peer may hold the only journal. `peers` is as for [`plan_recovery`].
+pub fn is_journal_missing(own_last: LogPosition, peers: &[Option<Status>]) -> bool {
+    let empty = LogPosition::default();
+    // An empty peer reaches this phase only if it has found all replicas empty, or an operator has excluded one.
+    let is_waiting = |status: &Status| status.last == empty && status.phase != Phase::CatchingUp { required: empty };
+    own_last == empty && peers.iter().any(Option::is_none) && peers.iter().flatten().all(is_waiting)
 }

@@ -9,7 +9,7 @@ use raft::{Config, INVALID_ID, Progress, RawNode, StateRole};
 
 use super::log::MemoryLog;
 use super::messages::{Body, Download, Envelope, Output};
-use super::recovery::{Phase, Status, get_epoch, plan_recovery};
+use super::recovery::{Phase, Status, get_epoch, is_journal_missing, plan_recovery};
 use crate::MILLISECOND_NS;
 use crate::journal::{LogPosition, LogWrite, StoredLog};
 
@@ -112,6 +112,24 @@ impl Replica {
         let mut phases: Vec<_> = self.list_statuses(now_ns).into_iter().map(|status| Some(status?.phase)).collect();
         phases.insert(self.config.index, Some(self.phase));
         phases
+    }
+
+    /// Returns the absent peers without which this empty replica forms no group.
+    pub fn list_awaited_peers(&self, now_ns: i64) -> Vec<usize> {
+        let statuses = self.list_statuses(now_ns);
+        let is_waiting =
+            self.is_recovery_due(&statuses, now_ns) && is_journal_missing(self.get_last_position(), &statuses);
+        let absent = self.iter_peers().zip(statuses).filter(|(_, status)| is_waiting && status.is_none());
+        absent.map(|(index, _)| index).collect()
+    }
+
+    /// Stops waiting for the peer `index`. Returns false, with no effect, unless it is the only awaited peer.
+    pub fn bootstrap_without_peer(&mut self, index: usize, now_ns: i64, now_unix_ms: u64) -> bool {
+        let is_applicable = self.list_awaited_peers(now_ns) == [index];
+        if is_applicable {
+            self.start_catch_up(&self.list_statuses(now_ns), now_unix_ms);
+        }
+        is_applicable
     }
 
     /// Returns the time before which a peer supports no other leader.
@@ -252,18 +270,27 @@ impl Replica {
 
     fn advance_recovery(&mut self, now_ns: i64, now_unix_ms: u64) {
         let statuses = self.list_statuses(now_ns);
-        let recovery = plan_recovery(self.get_term(), &statuses, now_unix_ms);
-        let is_due = match self.phase {
+        if self.is_recovery_due(&statuses, now_ns) && !is_journal_missing(self.get_last_position(), &statuses) {
+            self.start_catch_up(&statuses, now_unix_ms);
+        }
+    }
+
+    fn is_recovery_due(&self, statuses: &[Option<Status>], now_ns: i64) -> bool {
+        match self.phase {
             Phase::Probing => statuses.iter().all(Option::is_some) || now_ns - self.started_ns >= ABSENCE_NS,
             // The only replica that had the required log has become absent, or has lost it.
-            Phase::CatchingUp { required } => recovery.required.max(self.get_last_position()) < required,
+            Phase::CatchingUp { required } => {
+                self.get_last_position() < required && statuses.iter().flatten().all(|status| status.last < required)
+            }
             Phase::Member | Phase::Downloading => false,
-        };
-        if is_due {
-            self.phase = Phase::CatchingUp { required: recovery.required };
-            self.node.raft.become_follower(recovery.term, INVALID_ID);
-            self.node.raft.vote = self.node.raft.id;
         }
+    }
+
+    fn start_catch_up(&mut self, statuses: &[Option<Status>], now_unix_ms: u64) {
+        let recovery = plan_recovery(self.get_term(), statuses, now_unix_ms);
+        self.phase = Phase::CatchingUp { required: recovery.required };
+        self.node.raft.become_follower(recovery.term, INVALID_ID);
+        self.node.raft.vote = self.node.raft.id;
     }
 
     fn handle_status(&mut self, sender: usize, status: Status, now_ns: i64) {

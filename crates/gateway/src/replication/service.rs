@@ -43,6 +43,11 @@ pub enum Event {
         data: Vec<u8>,
     },
     Resign,
+    /// An operator excludes this awaited peer. The reply says whether the replica has stopped waiting.
+    Bootstrap {
+        absent_index: usize,
+        reply: oneshot::Sender<bool>,
+    },
     Statuses(Vec<(usize, AircraftStatus)>),
     Read(oneshot::Sender<()>),
     /// A request for a peer that leads. It is dropped unanswered if that leader's term ends.
@@ -162,6 +167,10 @@ impl Service {
             Event::ReadFailure(error) => self.links.driver.send_input(Input::ReadFailure(error)),
             Event::Propose { term, data } => self.replica.propose_entry(term, data),
             Event::Resign => self.replica.resign_leadership(now_ns),
+            Event::Bootstrap { absent_index, reply } => {
+                let now_unix_ms = read_unix_time_us() / 1000;
+                let _ = reply.send(self.replica.bootstrap_without_peer(absent_index, now_ns, now_unix_ms));
+            }
             Event::Statuses(statuses) => {
                 for receiver in (0..self.config.replica_count).filter(|&index| index != self.config.index) {
                     self.links.transport.send_message(receiver, PeerMessage::Statuses(statuses.clone()));
@@ -250,5 +259,9 @@ impl Service {
         self.publish_leader(now_ns);
         let phases = self.replica.list_phases(now_ns);
         self.links.view.send_if_modified(|view| std::mem::replace(&mut view.phases, phases) != view.phases);
+        let awaited = self.replica.list_awaited_peers(now_ns);
+        self.links
+            .view
+            .send_if_modified(|view| std::mem::replace(&mut view.awaited_peers, awaited) != view.awaited_peers);
     }
 }

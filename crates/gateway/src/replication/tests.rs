@@ -266,6 +266,58 @@ fn leader_on_an_empty_disk_rejoins_without_a_new_epoch() {
     assert_eq!(read_epoch(&simulation), epoch);
 }
 
+/// Stops all hosts, and leaves only host 0 with a journal, whose values it returns.
+fn erase_two_disks(simulation: &mut Simulation) -> Vec<u64> {
+    (0..400).for_each(|_| simulation.run_step());
+    (0..3).for_each(|index| simulation.stop_host(index, false));
+    (1..3).for_each(|index| simulation.hosts[index].disk = Disk::default());
+    assert!(!simulation.hosts[0].disk.values.is_empty());
+    simulation.hosts[0].disk.values.clone()
+}
+
+/// P2: in odd seeds the journal is a migrated one, whose position is below that of any group.
+#[test]
+fn two_empty_replicas_never_outvote_the_only_journal() {
+    for seed in 0..100 {
+        let mut simulation = Simulation::new(seed, false);
+        let values = erase_two_disks(&mut simulation);
+        if seed % 2 == 1 {
+            let applied = LogPosition { term: 1, index: 1 };
+            simulation.hosts[0].disk.log = StoredLog { term: 1, base: applied, applied, entries: Vec::new() };
+        }
+        (1..3).for_each(|index| simulation.start_host(index));
+        simulation.run_for_up_to(3000);
+        // The peers may learn of the journal, which is then absent again before it can win an election.
+        simulation.start_host(0);
+        simulation.run_for_up_to(100);
+        simulation.stop_host(0, false);
+        (0..1000).for_each(|_| simulation.run_step());
+        for host in &simulation.hosts[1..] {
+            assert_eq!(host.replica.as_ref().unwrap().list_awaited_peers(simulation.now_ns), [0], "seed {seed}");
+        }
+        simulation.end_faults();
+        assert!(simulation.hosts.iter().all(|host| host.disk.values.starts_with(&values)), "seed {seed}");
+    }
+}
+
+#[test]
+fn bootstrap_applies_only_to_the_one_awaited_peer() {
+    let mut simulation = Simulation::new(1, false);
+    erase_two_disks(&mut simulation);
+    let request_bootstrap = |simulation: &mut Simulation, absent_index| {
+        (0..400).for_each(|_| simulation.run_step());
+        let (now_ns, replica) = (simulation.now_ns, simulation.hosts[1].replica.as_mut().unwrap());
+        replica.bootstrap_without_peer(absent_index, now_ns, (now_ns / MILLISECOND_NS) as u64)
+    };
+    simulation.start_host(1);
+    assert!(!request_bootstrap(&mut simulation, 0));
+    simulation.start_host(2);
+    assert!(!request_bootstrap(&mut simulation, 2));
+    assert!(request_bootstrap(&mut simulation, 0));
+    assert!(!request_bootstrap(&mut simulation, 0));
+    assert!(simulation.hosts[1..].iter().all(|host| host.replica.as_ref().unwrap().get_leader().is_some()));
+}
+
 #[test]
 fn restarted_replica_does_not_vote_again_in_a_term_that_it_may_have_forgotten() {
     let config = ReplicaConfig { index: 0, replica_count: 3, retained_bytes: 0 };
@@ -293,7 +345,12 @@ async fn replicas_connect_only_with_the_same_key_and_group_name() {
     for (key, group_name, is_accepted) in [(1, "a", true), (2, "a", false), (1, "b", false)] {
         let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
         let create_membership = |own_index, key, group_name: &str| {
-            let link = ReplicaLink { address: listener.local_addr().unwrap(), url: String::new(), key: [key; 32] };
+            let link = ReplicaLink {
+                host: String::new(),
+                address: listener.local_addr().unwrap(),
+                url: String::new(),
+                key: [key; 32],
+            };
             Membership { replicas: vec![link; 3], own_index, group_name: group_name.into() }
         };
         let (server, client) = (create_membership(0, 1, "a"), create_membership(2, key, group_name));
