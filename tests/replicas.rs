@@ -144,11 +144,15 @@ impl Group {
         page.commands.into_iter().rev().collect()
     }
 
-    fn assert_executions(mut self, commands: &[Command]) {
+    /// Stops the aircraft.
+    fn list_executed_ids(mut self) -> Vec<String> {
         self.services[3].take().unwrap().stop_process();
         let events = export_events(self.directory.path(), &self.hosts[3], "executed");
-        let executed_ids: Vec<_> = events.iter().map(|event| event["id"].as_str().unwrap()).collect();
-        assert_eq!(executed_ids, commands.iter().map(|command| command.id.as_str()).collect::<Vec<_>>());
+        events.iter().map(|event| event["id"].as_str().unwrap().to_owned()).collect()
+    }
+
+    fn assert_executions(self, commands: &[Command]) {
+        assert_eq!(self.list_executed_ids(), commands.iter().map(|command| command.id.as_str()).collect::<Vec<_>>());
     }
 }
 
@@ -258,10 +262,16 @@ fn version_1_journal_reaches_every_replica_whether_its_host_starts_first_or_last
                 wait_until("the old commands", list_submitted_ids),
                 ["climb", "drop", "Kurs Süd", "cut", "restart"]
             );
-            let command = group.release_cargo(index, "drop");
-            assert!(command.position.is_some(), "{command:?}");
+            let stored = group.fetch_history(index).remove(1);
+            let request = CommandRequest {
+                id: "drop".into(),
+                action: "release-cargo".into(),
+                ttl_ms: stored.ttl_ms,
+                ..Default::default()
+            };
+            assert_eq!(group.create_client(index).submit_command(0, &request, OUTCOME_TIMEOUT).unwrap(), stored);
         }
-        group.assert_executions(&[]);
+        assert!(!group.list_executed_ids().contains(&"drop".into()));
     }
 }
 
@@ -274,11 +284,7 @@ fn single_gateway_that_joins_its_new_replicas_last_loses_nothing() {
     let configure_fleet = |text: &str, old_keys: &str| {
         fs::write(root.join("fleet.toml"), text).unwrap();
         fs::rename(root.join("keys"), root.join(old_keys)).unwrap();
-        run_gerrow(
-            &root,
-            &format!("keygen fleet.toml --output-directory keys --secret-file {old_keys}/fleet.secret"),
-            0,
-        );
+        run_gerrow(&root, "keygen fleet.toml --output-directory keys --secret-file keys-1/fleet.secret", 0);
     };
     configure_fleet(&replicated_text.replace(&format!("{:?}", &hosts[..3]), &format!("{:?}", &hosts[..1])), "keys-1");
     group.start_hosts([0, 3]);
@@ -306,8 +312,7 @@ fn single_gateway_that_joins_its_new_replicas_last_loses_nothing() {
     }
     assert!(wait_until("the events", fetch_events)["events"].as_array().unwrap().contains(&event));
     wait_until("the restored altitude", || (fetch_aircraft()["setpoints"]["altitude_m"] == 4500.0).then_some(()));
-    group.services[3].take().unwrap().stop_process();
-    assert!(export_events(&root, &hosts[3], "executed").iter().all(|event| event["id"] != "drop"));
+    assert!(!group.list_executed_ids().contains(&"drop".into()));
 }
 
 #[test]

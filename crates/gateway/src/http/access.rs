@@ -60,13 +60,17 @@ pub async fn check_origin(
 
 /// Attaches the request's [`Operator`]. Every operator has the right to view.
 pub async fn identify_operator(
-    State(authenticator): State<Arc<Authenticator>>,
+    State((gateway, authenticator)): State<(Gateway, Arc<Authenticator>)>,
     mut request: Request,
     next: Next,
 ) -> Result<Response, ApiError> {
     // A replica's file may be stale. Reads go on without a majority, so that its metrics can say so.
     if request.method() != Method::GET || authenticate_headers(&authenticator, request.headers()).is_err() {
-        authenticator.wait_until_current().await?;
+        tokio::select! {
+            biased;
+            result = authenticator.wait_until_current() => result?,
+            outage = gateway.get_group().wait_for_outage() => return Err(outage),
+        }
     }
     let operator = authenticate_headers(&authenticator, request.headers())?;
     request.extensions_mut().insert(operator);

@@ -61,7 +61,7 @@ pub fn create_router(gateway: Gateway, authenticator: Arc<Authenticator>) -> Rou
         .route("/v1/gateway", get(get_gateway))
         .route("/v1/operator", get(get_operator))
         .route("/metrics", get(get_metrics))
-        .route_layer(from_fn_with_state(authenticator.clone(), access::identify_operator))
+        .route_layer(from_fn_with_state((gateway.clone(), authenticator.clone()), access::identify_operator))
         .route("/openapi.json", get(describe_api))
         .merge(console::create_router())
         .with_state(gateway.clone())
