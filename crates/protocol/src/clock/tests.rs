@@ -162,6 +162,31 @@ fn pair_of_computers_sets_the_time_only_as_a_majority() {
 }
 
 #[test]
+fn starting_computer_prefers_two_running_clocks_to_an_actuator_s_wall_clock() {
+    let mut readings = create_computer_readings(&[SECOND_NS, SECOND_NS]);
+    readings.extend([Process::CHANNELS[2], Process::CARGO].map(|witness| create_reading(witness, -SECOND_NS, false)));
+    assert_eq!(find_correction_ns(State::Unset, 2, &readings), Some(SECOND_NS));
+}
+
+#[test]
+fn one_lying_computer_moves_a_starting_computer_at_most_half_a_cluster_radius_from_a_healthy_clock() {
+    let healthy =
+        [create_reading(Process::CHANNELS[1], SECOND_NS, true), create_reading(Process::CARGO, SECOND_NS, false)];
+    for lie_ns in (-10..=10).map(|error_ms| SECOND_NS + error_ms * MILLISECOND_NS).chain([0, -SECOND_NS]) {
+        let readings = [healthy[0], healthy[1], create_reading(Process::CHANNELS[0], lie_ns, true)];
+        let error_ns = find_correction_ns(State::Unset, 2, &readings).unwrap() - SECOND_NS;
+        assert!(error_ns.abs() <= CLUSTER_RADIUS_NS / 2, "lie_ns {lie_ns}, error_ns {error_ns}");
+    }
+}
+
+#[test]
+fn lying_computer_and_lying_sensor_are_no_majority_at_a_cold_start() {
+    let mut readings = [Process::CHANNELS[0], Process::SENSORS[0]].map(|liar| create_reading(liar, 0, true)).to_vec();
+    readings.push(create_reading(Process::CARGO, SECOND_NS, false));
+    assert_eq!(find_correction_ns(State::Unset, 2, &readings), Some(SECOND_NS));
+}
+
+#[test]
 fn computer_that_sees_two_clusters_waits_for_the_sensors_and_actuators() {
     let readings = create_computer_readings(&[0, 0, SECOND_NS, SECOND_NS]);
     let corrections_ns = [1, 2, 3].map(|attempt_count| find_correction_ns(State::Verified, attempt_count, &readings));

@@ -56,18 +56,36 @@ fn cold_start_converges_in_any_order_with_clocks_hours_apart() {
     }
 }
 
+/// Makes `liar` answer each probe with the prober's own time.
+fn echo_clock_probes(aircraft: &mut Aircraft, liar: Process) {
+    aircraft.add_filter(move |packet| match packet.message {
+        Message::ClockProbe { nonce, .. } if packet.receiver == liar => {
+            let message = Message::ClockReply { nonce, synchronized: true };
+            vec![Packet { sender: liar, receiver: packet.sender, message, ..packet }]
+        }
+        _ => vec![packet],
+    });
+}
+
+#[test]
+fn cold_start_converges_while_a_computer_and_a_sensor_confirm_each_clock() {
+    for liar in Process::COMPUTERS {
+        let mut aircraft = Aircraft::new_stopped();
+        [liar, Process::SENSORS[0]].into_iter().for_each(|liar| echo_clock_probes(&mut aircraft, liar));
+        for (computer, hour_count) in Process::COMPUTERS.into_iter().zip(1..) {
+            aircraft.get_host(computer).wall_clock_error_ns = hour_count * HOUR_NS;
+        }
+        aircraft.start_all();
+        aircraft.run_frames(100);
+        assert_synchronized(&mut aircraft, &format!("{liar} lies"));
+    }
+}
+
 #[test]
 fn cold_start_converges_while_a_liar_confirms_each_clock() {
     for seed in 0..60 {
         let mut aircraft = Aircraft::new_stopped();
-        let liar = Process::COMPUTERS[seed as usize % 5];
-        aircraft.add_filter(move |packet| match packet.message {
-            Message::ClockProbe { nonce, .. } if packet.receiver == liar => {
-                let message = Message::ClockReply { nonce, synchronized: true };
-                vec![Packet { sender: liar, receiver: packet.sender, message, ..packet }]
-            }
-            _ => vec![packet],
-        });
+        echo_clock_probes(&mut aircraft, Process::COMPUTERS[seed as usize % 5]);
         start_in_random_order(&mut aircraft, seed);
         assert_synchronized(&mut aircraft, &format!("seed {seed}"));
     }

@@ -2,7 +2,7 @@
 
 use gerrow_protocol::message::Message;
 use gerrow_protocol::uplink::CommandRecord;
-use gerrow_record::{CommandAction, CommandState, FRAME_NS, Note, Process, Sequence};
+use gerrow_record::{CommandAction, CommandState, Event, FRAME_NS, Note, Process, Sequence, Topology};
 
 use crate::harness::*;
 
@@ -180,4 +180,58 @@ fn p2_reordered_log_pages_do_not_delay_the_catch_up() {
     };
     let [ordered_count, reordered_count] = [0, HOP_NS as u64].map(count_catch_up_frames);
     assert!(reordered_count <= ordered_count + 1, "{reordered_count} frames; {ordered_count} in order");
+}
+
+/// Restarts every process on an empty disk, and calls `submit_retry` while all are down. The devices keep their state.
+fn retry_after_loss_of_all_disks(aircraft: &mut Aircraft, submit_retry: impl FnOnce(&mut Aircraft)) {
+    Topology::ONE_LANE.iter_peers().for_each(|process| aircraft.kill_process(process));
+    submit_retry(aircraft);
+    aircraft.run_frames(25);
+    Topology::ONE_LANE.iter_onboard().for_each(|process| aircraft.restart_process(process, Disk::Empty));
+    aircraft.run_frames(50);
+    aircraft.restart_process(Process::GATEWAY, Disk::Empty);
+}
+
+#[test]
+fn p2_retry_of_a_setpoint_does_not_execute_again_after_every_copy_of_its_outcome_is_lost() {
+    let mut aircraft = Aircraft::start_flying();
+    aircraft.set_altitude("climb", 3500.0);
+    aircraft.wait_for_state("climb", CommandState::Executed, 10);
+    retry_after_loss_of_all_disks(&mut aircraft, |aircraft| aircraft.set_altitude("climb", 3500.0));
+    aircraft.run_frames(650);
+    assert_eq!(aircraft.history.count_events(|event| matches!(event, Event::Executed { .. })), 1);
+    assert_eq!(aircraft.history.get_state("climb"), Some(CommandState::Unknown));
+}
+
+#[test]
+fn p2_retry_of_a_refused_command_does_not_execute_after_every_copy_of_its_outcome_is_lost() {
+    let mut aircraft = Aircraft::start_flying();
+    aircraft.submit_command("cargo", CommandAction::ReleaseCargo, None, 0);
+    aircraft.wait_for_state("cargo", CommandState::Refused, 50);
+    retry_after_loss_of_all_disks(&mut aircraft, |aircraft| aircraft.release_cargo("cargo"));
+    aircraft.run_frames(650);
+    assert_eq!(aircraft.history.discrete_actuation_count, 0);
+    assert_eq!(aircraft.history.get_state("cargo"), Some(CommandState::Unknown));
+}
+
+#[test]
+fn p3_second_boot_on_a_stale_journal_does_not_resume_an_overtaken_command() {
+    let mut aircraft = Aircraft::start_flying();
+    aircraft.restart_process(Process::GATEWAY, Disk::Keep);
+    aircraft.set_altitude("earlier", 3500.0);
+    aircraft.run_frames(2);
+    assert_eq!(aircraft.history.get_state("earlier"), Some(CommandState::Queued));
+    let stale_journal = aircraft.history.journal.clone();
+    aircraft.restart_process(Process::GATEWAY, Disk::Empty);
+    aircraft.set_altitude("later", 2500.0);
+    aircraft.wait_for_state("later", CommandState::Executed, 150);
+    aircraft.run_frames(10);
+
+    // The first boot on the stale journal imports `later`, and ends before it has settled `earlier`.
+    aircraft.history.journal = stale_journal;
+    aircraft.restart_process(Process::GATEWAY, Disk::Keep);
+    aircraft.wait_for_state("later", CommandState::Executed, 150);
+    aircraft.restart_process(Process::GATEWAY, Disk::Keep);
+    aircraft.run_frames(650);
+    assert_eq!(aircraft.history.list_executed_ids(), ["later"]);
 }

@@ -71,6 +71,21 @@ fn p2_kept_journal_completes_a_partial_refill() {
 }
 
 #[test]
+fn p2_kept_journal_that_was_written_while_an_actuator_was_down_completes_a_partial_refill() {
+    let mut aircraft = execute_commands();
+    aircraft.kill_process(Process::CARGO);
+    aircraft.restart_process(Process::GATEWAY, Disk::Keep);
+    aircraft.set_altitude("last-climb", 3000.0);
+    aircraft.wait_for_state("last-climb", CommandState::Executed, 200);
+    Process::CONTROLLERS.into_iter().for_each(|controller| aircraft.restart_process(controller, Disk::Empty));
+    aircraft.run_frames(30);
+    aircraft.restart_process(Process::GATEWAY, Disk::Keep);
+    aircraft.restart_process(Process::CARGO, Disk::Keep);
+    aircraft.release_cargo("typed");
+    aircraft.wait_for_state("typed", CommandState::Executed, 150);
+}
+
+#[test]
 fn p2_copy_of_the_other_controllers_complete_log_proves_an_id_new() {
     let mut aircraft = execute_commands();
     aircraft.drop_packets(|packet| packet.sender == Process::GATEWAY && has_journal_records(packet));

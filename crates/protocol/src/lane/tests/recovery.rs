@@ -113,3 +113,14 @@ fn file_is_rewritten_at_16384_entries() {
     (0..3).for_each(|_| file.store_lock(&SealedLock::new(keys, create_first_record(FRAME), None), &mut outbox));
     assert!(matches!(outbox.actions[..], [Action::Append(_), Action::Rewrite(_), Action::Append(_)]));
 }
+
+#[test]
+fn newer_base_that_a_late_lane_brings_to_a_history_is_recorded() {
+    let (mut lane, mut process) = start_lane();
+    for (peer, base) in PEERS.into_iter().zip([FRAME - 10, FRAME - 5].map(create_first_record)) {
+        let state = LaneState { history: FRAME, lock: Some(base.clone()), ..create_state(FRAME) };
+        process.deliver_message(&mut lane, peer, Message::LaneState(Box::new(state)));
+        let is_base = |event: &Event| matches!(event, Event::Recovered { digest, .. } if *digest == base.digest);
+        assert!(process.take_events().iter().any(is_base), "the base of frame {} is not recorded", base.record.frame);
+    }
+}
