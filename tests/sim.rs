@@ -79,6 +79,15 @@ fn a_range_of_seeds_adds_up() {
 }
 
 #[test]
+fn a_list_of_seeds_runs_each_seed_once() {
+    let directory = create_directory();
+    run_successfully(directory.path(), 2, "sim scenario.toml --seeds 9,4..7,5,6..=7,9 --output-directory out");
+    let report = read_report(directory.path());
+    assert_eq!(report["frames"]["total"], 3750);
+    assert_eq!(report["counters"]["simulator.seeds"], 5);
+}
+
+#[test]
 fn bad_input_exits_with_2_and_keeps_a_foreign_record() {
     let directory = create_directory();
     let segment_path = directory.path().join("flown/record/segment");
@@ -87,6 +96,7 @@ fn bad_input_exits_with_2_and_keeps_a_foreign_record() {
     for (arguments, expected) in [
         ("sim --seeds 5..5 --output-directory out", "the range is empty"),
         ("sim --seeds x --output-directory out", "expected a seed"),
+        ("sim --seeds 1,,2 --output-directory out", "expected a seed"),
         ("sim missing.toml --output-directory out", "missing.toml"),
         ("sim scenario.toml --set bus.loss=2 --output-directory out", "bus.loss"),
         ("sim scenario.toml --output-directory flown", "not a simulation's record"),

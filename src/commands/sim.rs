@@ -11,7 +11,7 @@ use gerrow_checker::{format_summary, write_report};
 use gerrow_law::Law;
 use gerrow_runtime::print_line;
 use gerrow_testbed::scenario::{Overrides, Scenario};
-use gerrow_testbed::simulator::{Campaign, CampaignResult};
+use gerrow_testbed::simulator::{Campaign, CampaignResult, SeedSet};
 use indicatif::{ProgressBar, ProgressStyle};
 
 const MAX_PRINTED_FAILURES: usize = 40;
@@ -20,9 +20,10 @@ const MAX_PRINTED_FAILURES: usize = 40;
 pub struct Arguments {
     /// The scenario file; without it, each seed draws its own conditions
     scenario: Option<PathBuf>,
-    /// One seed, or A..B for the seeds from A to B - 1 [default: the scenario's seed, or 0..100]
-    #[arg(long, value_name = "A..B", value_parser = parse_seeds)]
-    seeds: Option<Range<u64>>,
+    /// One seed, A..B for the seeds from A to B - 1, or a comma-separated list of those [default: the scenario's seed,
+    /// or 0..100]
+    #[arg(long, value_name = "A..B", value_parser = parse_seeds, value_delimiter = ',')]
+    seeds: Vec<Range<u64>>,
     /// Receives report.json, failures.json, and the record of the only seed or of the lowest failing one
     #[arg(long, value_name = "DIR")]
     output_directory: PathBuf,
@@ -49,11 +50,11 @@ pub fn run_command(arguments: Arguments, law: &Arc<dyn Law>) -> anyhow::Result<E
     let overrides = Overrides { assignments: arguments.assignments.clone(), ..Overrides::default() };
     let scenario = arguments.scenario.as_ref().map(|path| Scenario::load_file(path, &overrides)).transpose()?;
     let default_seeds = scenario.as_ref().map_or(0..100, |scenario| scenario.seed..scenario.seed + 1);
-    let seeds = arguments.seeds.clone().unwrap_or(default_seeds);
+    let seeds = if arguments.seeds.is_empty() { default_seeds.into() } else { SeedSet::new(arguments.seeds.clone()) };
     let directory = &arguments.output_directory;
     std::fs::create_dir_all(directory).with_context(|| format!("cannot create {}", directory.display()))?;
 
-    let progress = ProgressBar::new(seeds.end - seeds.start);
+    let progress = ProgressBar::new(seeds.count_seeds());
     progress.set_style(ProgressStyle::with_template("{wide_bar} {pos}/{len} seeds, {eta} left")?);
     let campaign =
         Campaign { scenario, overrides, seeds, law: Arc::clone(law), stops_at_failure: arguments.stop_at_failure };

@@ -18,7 +18,8 @@ fn load_scenario(assignments: &[&str]) -> Scenario {
 
 fn check_seeds(assignments: &[&str], seeds: Range<u64>) -> Report {
     let (scenario, overrides) = (Some(load_scenario(assignments)), Overrides::default());
-    let campaign = Campaign { scenario, overrides, seeds, law: create_reference_law(), stops_at_failure: false };
+    let campaign =
+        Campaign { scenario, overrides, seeds: seeds.into(), law: create_reference_law(), stops_at_failure: false };
     let report = campaign.check_seeds(|| {}).unwrap().report;
     assert_eq!(report.violations, [], "{assignments:?}");
     report

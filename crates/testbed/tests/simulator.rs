@@ -105,7 +105,7 @@ impl Trace {
 #[test]
 fn drawn_conditions_violate_no_promise_and_reach_the_rare_paths() {
     let (overrides, law) = (Overrides::default(), create_reference_law());
-    let campaign = Campaign { scenario: None, overrides, seeds: 0..16, law, stops_at_failure: false };
+    let campaign = Campaign { scenario: None, overrides, seeds: (0..16).into(), law, stops_at_failure: false };
     let report = campaign.check_seeds(|| {}).unwrap().report;
     assert_eq!(report.violations, []);
     assert_eq!(report.frames.total, 160_000);

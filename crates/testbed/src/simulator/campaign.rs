@@ -1,4 +1,4 @@
-//! A range of seeds, on all cores.
+//! A set of seeds, on all cores.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -16,11 +16,41 @@ use crate::scenario::{Overrides, Scenario};
 /// Keeps one broken seed from filling the report's bounded list of violations.
 const MAX_VIOLATIONS_PER_SEED: usize = 3;
 
+/// Disjoint ranges of seeds, in ascending order.
+pub struct SeedSet(Vec<Range<u64>>);
+
+impl SeedSet {
+    pub fn new(mut ranges: Vec<Range<u64>>) -> Self {
+        ranges.sort_by_key(|range| range.start);
+        let mut end_seed = 0;
+        for range in &mut ranges {
+            *range = range.start.max(end_seed)..range.end.max(end_seed);
+            end_seed = range.end;
+        }
+        ranges.retain(|range| !range.is_empty());
+        Self(ranges)
+    }
+
+    pub fn count_seeds(&self) -> u64 {
+        self.0.iter().map(|range| range.end - range.start).sum()
+    }
+
+    fn iter_seeds(&self) -> impl Iterator<Item = u64> {
+        self.0.iter().cloned().flatten()
+    }
+}
+
+impl From<Range<u64>> for SeedSet {
+    fn from(range: Range<u64>) -> Self {
+        Self::new(vec![range])
+    }
+}
+
 pub struct Campaign {
     /// `None`: each seed draws its own, to which `overrides` apply.
     pub scenario: Option<Scenario>,
     pub overrides: Overrides,
-    pub seeds: Range<u64>,
+    pub seeds: SeedSet,
     pub law: Arc<dyn Law>,
     /// Start no seed above one that has failed.
     pub stops_at_failure: bool,
@@ -38,9 +68,9 @@ pub struct CampaignResult {
 impl Campaign {
     /// Runs the seeds, and records the only seed in `directory` or the lowest failing one in `directory/seed-N`.
     pub fn record_seeds(&self, directory: &Path, report_progress: impl Fn() + Sync) -> anyhow::Result<CampaignResult> {
-        if self.seeds.end - self.seeds.start == 1 {
+        if let Some(seed) = self.seeds.iter_seeds().next().filter(|_| self.seeds.count_seeds() == 1) {
             let mut result = CampaignResult { recorded_directory: Some(directory.to_owned()), ..<_>::default() };
-            result.add_report(self.seeds.start, self.create_simulation(self.seeds.start)?.record_fleet(directory)?);
+            result.add_report(seed, self.create_simulation(seed)?.record_fleet(directory)?);
             return Ok(result);
         }
         // An earlier record would not match the new report.
@@ -58,7 +88,7 @@ impl Campaign {
     pub fn check_seeds(&self, report_progress: impl Fn() + Sync) -> anyhow::Result<CampaignResult> {
         let end_seed = AtomicU64::new(u64::MAX);
         let result = Mutex::new(CampaignResult::default());
-        let seeds = self.seeds.clone().take_while(|&seed| seed < end_seed.load(Ordering::Relaxed));
+        let seeds = self.seeds.iter_seeds().take_while(|&seed| seed < end_seed.load(Ordering::Relaxed));
         seeds.par_bridge().try_for_each(|seed| -> anyhow::Result<()> {
             let mut report = self.create_simulation(seed)?.check_fleet();
             if self.stops_at_failure && report.has_violations() {

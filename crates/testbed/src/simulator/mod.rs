@@ -27,7 +27,7 @@ use gerrow_record::{
 use rayon::prelude::*;
 
 use self::aircraft::SimulatedAircraft;
-pub use self::campaign::{Campaign, CampaignResult};
+pub use self::campaign::{Campaign, CampaignResult, SeedSet};
 use self::flight::{Failure, Flight};
 use crate::scenario::{Overrides, Scenario, Schedule};
 
