@@ -107,16 +107,48 @@ fn second_start_continues_the_data_directory() {
     run_gerrow(directory.path(), "check data", 0);
 }
 
+fn has_realtime_priority(pid: u32) -> bool {
+    const POLICY_FIELD_INDEX: usize = 38;
+    const SCHED_FIFO: &str = "1";
+    read_process_fields(pid).unwrap()[POLICY_FIELD_INDEX] == SCHED_FIFO
+}
+
 /// Which of the two cases runs depends on the user's privileges.
 #[test]
 fn processes_have_realtime_priority_or_the_supervisor_warns_once() {
-    const POLICY_FIELD_INDEX: usize = 38;
-    const SCHED_FIFO: &str = "1";
     let directory = tempdir().unwrap();
     let service = Service::start_process(directory.path(), UP);
     let pid = find_pid(&service.wait_until_healthy(None), "channel:0");
-    let is_realtime = read_process_fields(pid).unwrap()[POLICY_FIELD_INDEX] == SCHED_FIFO;
-    assert_eq!(service.read_output().matches("real-time priority").count(), usize::from(!is_realtime));
+    assert_eq!(service.read_output().matches("real-time priority").count(), usize::from(!has_realtime_priority(pid)));
+}
+
+#[test]
+fn fleet_on_several_hosts_has_normal_priority_and_no_warning_about_it() {
+    let directory = tempdir().unwrap();
+    let hosts = prepare_fleet(directory.path(), 4, 2);
+    let start_host = |host: &String| Service::start_process(directory.path(), &format_host_command("fleet.toml", host));
+    let services: Vec<_> = hosts.iter().map(start_host).collect();
+    services[0].wait_until_healthy(None);
+    for service in services {
+        assert!(!service.list_children().into_iter().any(has_realtime_priority));
+        assert!(!service.read_output().contains("real-time"));
+    }
+}
+
+#[test]
+fn only_sigint_and_sigterm_stop_a_fleet() {
+    let directory = tempdir().unwrap();
+    let service = Service::start_process(directory.path(), UP);
+    service.wait_until_healthy(None);
+    let children = service.list_children();
+    children.iter().for_each(|&pid| send_signal(pid, Signal::HUP));
+    for (signal, name) in [(Signal::HUP, "SIGHUP"), (Signal::QUIT, "SIGQUIT"), (Signal::USR1, "SIGUSR1")] {
+        send_signal(service.supervisor.id(), signal);
+        service.wait_for_output(&format!("Ignored {name}"));
+    }
+    assert_eq!(service.release_cargo("after"), "executed");
+    assert_eq!(service.list_children(), children);
+    service.stop_process();
 }
 
 #[test]

@@ -57,6 +57,15 @@ pub fn set_priority_capability_inherited(is_inherited: bool) -> io::Result<()> {
     Ok(configure_capability_in_ambient_set(CapabilitySet::SYS_NICE, is_inherited)?)
 }
 
+/// Returns the signals that end a process by default and can be caught, without those that report an error of the
+/// process itself, such as SIGSEGV and SIGPIPE.
+pub fn iter_terminating_signals() -> impl Iterator<Item = i32> {
+    use libc::*;
+    let standard =
+        [SIGHUP, SIGINT, SIGQUIT, SIGUSR1, SIGUSR2, SIGALRM, SIGTERM, SIGSTKFLT, SIGVTALRM, SIGPROF, SIGIO, SIGPWR];
+    standard.into_iter().chain([SIGXCPU, SIGXFSZ]).chain(SIGRTMIN()..=SIGRTMAX())
+}
+
 /// Has the kernel send SIGKILL, which also ends a stopped process, when the thread that started this process exits.
 pub fn bind_lifetime_to_parent(parent_pid: u32) -> io::Result<()> {
     set_parent_process_death_signal(Some(Signal::KILL))?;

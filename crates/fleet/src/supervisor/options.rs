@@ -7,9 +7,14 @@ use std::str::FromStr;
 
 use anyhow::anyhow;
 
+use crate::Fleet;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct RuntimeOptions {
-    /// `GERROW_REALTIME`: take `SCHED_FIFO` where permitted.
+    /// `GERROW_REALTIME`: take `SCHED_FIFO` where permitted. It keeps other load from costing frames, and is on for a
+    /// fleet on one host. With several hosts it is off, because a process would preempt the threads that carry its
+    /// datagrams, which cost 10 to 25 times the missed frames. Turn it on there only if hardware or threads above
+    /// priority 11 carry them, with no tunnel or switch in user space (journal/normal-priority.md).
     pub uses_realtime: bool,
     /// `GERROW_PIN`: keep an aircraft's processes on one core, where a wake-up needs no inter-processor interrupt.
     pub pins_aircraft: bool,
@@ -22,9 +27,9 @@ pub struct RuntimeOptions {
 }
 
 impl RuntimeOptions {
-    pub fn read_environment() -> anyhow::Result<Self> {
+    pub fn read_environment(fleet: &Fleet) -> anyhow::Result<Self> {
         Ok(Self {
-            uses_realtime: read_variable("GERROW_REALTIME")?.unwrap_or(true),
+            uses_realtime: read_variable("GERROW_REALTIME")?.unwrap_or(fleet.hosts.len() == 1),
             pins_aircraft: read_variable("GERROW_PIN")?.unwrap_or(true),
             core_count: read_variable("GERROW_CORES")?,
             uses_plain_calls: read_variable("GERROW_PLAIN_CALLS")?.unwrap_or(false),

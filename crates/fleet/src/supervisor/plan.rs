@@ -55,7 +55,7 @@ pub struct Plan {
 
 impl Plan {
     pub fn new(config: SupervisorConfig, addresses: AddressBook) -> anyhow::Result<Self> {
-        let (fleet, options) = (&config.fleet, RuntimeOptions::read_environment()?);
+        let (fleet, options) = (&config.fleet, RuntimeOptions::read_environment(&config.fleet)?);
         config.keys.validate_owners(fleet, config.host_index)?;
 
         let mut size_bytes = 0;

@@ -5,7 +5,6 @@
 use std::collections::BTreeMap;
 use std::net::TcpStream;
 use std::os::unix::process::ExitStatusExt;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::Receiver;
 use std::thread;
 use std::time::{Duration, Instant};
@@ -13,11 +12,14 @@ use std::time::{Duration, Instant};
 use anyhow::ensure;
 use gerrow_record::{FlightKind, Manifest, Process};
 use gerrow_runtime::output::BackgroundOutput;
+use gerrow_runtime::process::iter_terminating_signals;
 use signal_hook::consts::{SIGINT, SIGKILL, SIGTERM};
+use signal_hook::iterator::Signals;
+use signal_hook::low_level::signal_name;
 
 use super::log::{log_status, log_warning};
 use super::resolver::start_resolver;
-use super::{Supervisor, SupervisorConfig, create_signal_flag};
+use super::{Supervisor, SupervisorConfig};
 use crate::{AddressBook, ProcessId};
 
 /// The exit code of a process whose settings the user must change. At its first start, that ends the supervisor.
@@ -28,6 +30,7 @@ const RESTART_INTERVAL: Duration = Duration::from_secs(1);
 
 pub fn run_service(config: SupervisorConfig) -> anyhow::Result<()> {
     let _output = BackgroundOutput::start()?;
+    let signals = Signals::new(iter_terminating_signals())?;
     let directory = config.directory.clone();
     ensure!(
         !config.has_user_drivers || config.external_airframe.is_none(),
@@ -40,7 +43,6 @@ pub fn run_service(config: SupervisorConfig) -> anyhow::Result<()> {
         directory.display()
     );
     let (addresses, address_updates) = start_resolver(config.fleet.clone(), config.host_index)?;
-    let is_stopping = create_signal_flag(&[SIGINT, SIGTERM])?;
     let mut manifest = Manifest::new(FlightKind::Up, config.law.clone(), config.fleet.aircraft_count);
     manifest.has_user_drivers = config.has_user_drivers;
     let start = Instant::now();
@@ -62,7 +64,7 @@ pub fn run_service(config: SupervisorConfig) -> anyhow::Result<()> {
     let result = thread::scope(|scope| {
         // A slow or full disk must not delay a restart.
         scope.spawn(|| write_manifest(&manifest));
-        supervise_processes(&mut supervisor, start, &address_updates, &is_stopping)
+        supervise_processes(&mut supervisor, start, &address_updates, signals)
     });
     manifest.dropped_block_count = Some(supervisor.finish_record()?);
     write_manifest(&manifest);
@@ -73,14 +75,21 @@ fn supervise_processes(
     supervisor: &mut Supervisor,
     start: Instant,
     address_updates: &Receiver<AddressBook>,
-    is_stopping: &AtomicBool,
+    mut signals: Signals,
 ) -> anyhow::Result<()> {
     let mut restarts = Restarts::default();
     let is_gateway = |id: &ProcessId| id.process == Process::GATEWAY;
     let mut starting_gateways: Vec<_> = supervisor.iter_processes().filter(is_gateway).collect();
     let mut is_flying = false;
     log_status(format_args!("Started {} processes.", supervisor.iter_processes().len()));
-    while !is_stopping.load(Ordering::Relaxed) {
+    loop {
+        for signal in signals.pending() {
+            if [SIGINT, SIGTERM].contains(&signal) {
+                return Ok(());
+            }
+            let name = signal_name(signal).map_or_else(|| format!("signal {signal}"), str::to_owned);
+            log_warning(format_args!("Ignored {name}; send SIGINT or SIGTERM to stop this host."));
+        }
         for id in address_updates.try_iter().flat_map(|addresses| supervisor.update_addresses(addresses)) {
             log_warning(format_args!("{id} needs the new addresses; restarting it"));
             restarts.schedule_restart(id);
@@ -99,7 +108,6 @@ fn supervise_processes(
         }
         thread::sleep(POLL_INTERVAL);
     }
-    Ok(())
 }
 
 #[derive(Default)]

@@ -64,9 +64,10 @@ impl Flight<'_> {
         manifest.process_count += 1;
         let start_up_ns = self.wait_until_flying(supervisor)?;
         let start_ns = self.start_ns.unwrap_or_else(|| read_monotonic_ns() + LEAD_NS);
+        let options = RuntimeOptions::read_environment(supervisor.get_fleet())?;
         let mut driver = FaultDriver::new(scenario, supervisor, announcer, start_ns);
         let clients = self.load_schedule(&mut driver, schedule, manifest.host_index as usize, start_ns)?;
-        if RuntimeOptions::read_environment()?.uses_realtime {
+        if options.uses_realtime {
             // The supervisor has warned if it is not permitted.
             let _ = set_realtime_priority(DRIVER_PRIORITY);
         }
