@@ -285,3 +285,39 @@ fn p5_gateway_signs_nothing_for_one_healthy_channel() {
     flight.add_event(Process::GATEWAY, 1850, 0, signed);
     flight.assert_violation(P5, "while two channels were stopped");
 }
+
+#[test]
+fn p2_cancellation_does_not_excuse_unknown_even_if_a_refusal_follows() {
+    let mut flight = create_failure(CommandState::Unknown);
+    flight.add_event(Process::CLIENT, 1710, 0, Event::Cancelled { id: create_id("late") });
+    flight.add_event(Process::CLIENT, 1990, 0, create_report("late", CommandState::Refused));
+    flight.assert_violation(P2, "reported unknown (expired) while all that it needed was up");
+}
+
+#[test]
+fn p3_holds_with_one_wrong_clock_and_one_partitioned_computer() {
+    let mut flight = Flight::new();
+    flight.add_fault("clock:step", Process::CHANNELS[0], 1480..1520);
+    flight.add_fault("partition", CONTROLLERS[1], 1450..1451);
+    let cut = CommandSpec { action: CommandAction::CutFuelValve, ..create_release("cut") };
+    flight.add_command(&cut, 2, DROP_FRAME - 10);
+    flight.assert_violation(P3, "`cut` executed before `drop`");
+    flight.get_event(Process::AIRFRAME, DROP_FRAME, 405).time_ns += 20 * FRAME_NS;
+    flight.assert_violation(P3, "reached its device 400 ms after its binding");
+}
+
+#[test]
+fn p2_role_that_a_controller_took_during_a_byzantine_fault_counts_afterwards() {
+    for (sender, is_standby) in [(CONTROLLERS[0], true), (CONTROLLERS[1], false)] {
+        let mut flight = Flight::new();
+        flight.add_fault("byzantine", CONTROLLERS[0], 1200..1300);
+        for (frame, note) in [(1100, Note::BecameActive), (1250, Note::BecameStandby)] {
+            flight.add_event(CONTROLLERS[0], frame, 0, Event::Note { frame: Frame(frame), note });
+        }
+        flight.get_event(CONTROLLERS[0], DROP_FRAME, 310).process = sender;
+        match is_standby {
+            true => flight.assert_violation(P2, "the standby controller:0"),
+            false => flight.assert_clean(),
+        };
+    }
+}

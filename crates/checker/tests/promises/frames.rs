@@ -282,3 +282,12 @@ fn explained_gap_is_unchecked_and_recomputation_resumes_at_two_checkpoints() {
     flight.events.retain(|event| !matches!(event.event, Event::Checkpoint { .. }) || event.process == CHANNELS[0]);
     assert_eq!(flight.assert_clean().frames.not_recomputed, 700);
 }
+
+#[test]
+fn p4_sample_from_six_seconds_before_its_frame_is_a_violation() {
+    let (mut flight, sensor) = (Flight::new(), Process::SENSORS[0]);
+    flight.get_event(sensor, 1600, 50).time_ns = get_time_ns(1300, 101);
+    flight.add_event(sensor, 1300, 100, Event::Clock { frame_time_ns: get_time_ns(1600, 100) });
+    flight.add_event(sensor, 1300, 102, Event::Clock { frame_time_ns: get_time_ns(1300, 102) });
+    flight.assert_violation(P4, "before the frame began at actuator:surfaces");
+}
