@@ -1,0 +1,102 @@
+# The seeds that still fail
+
+After [the seed fixes](seed-fixes.md), the 83 failing seeds of 7151f6f were run again, with three that failed only under the fixes'
+first form (9833, 82365, 83859). Of these 86, 11 fail. Two more pass by timing alone (83859, 69200), and two were a false alarm
+that is now fixed. Each cause was read from the seed's export. The fixes are proposals, and none has been tried.
+
+Paths are under `crates/protocol/src` unless stated, lines are those of 893e8aa, and frames omit 90,000,000,000.
+
+## Commands get no outcome
+
+**39459: a sequence number from a wrong frame locks the channels. The product is wrong.** Hosts' clocks step by 27 minutes, and for a
+moment the gateway sees frame 163062 in place of 82600. It numbers three commands from 1,024 times that (`uplink/queue.rs:58`), and its
+`settled_below` follows. They never execute, so no log has them. The gateway restarts empty and numbers from the true frame. Channels 1
+and 2 drop every lower number (`channel/commands.rs:46`), fuel cuts too, until the frames catch up. Only the restarted channel 0 binds.
+*Fix:* a channel reports its `settled_below` in its heartbeat, and the gateway numbers above the second highest report, which one liar can't raise.
+Also answer a command below it, so that the gateway signs it again under a new number.
+
+**53689: an expiry from a wrong frame blocks the queue. The product is wrong.** During such a step, the gateway renews `restore-0-…62419-0`
+with expiry 67743, 104 s ahead (`uplink/queue.rs:67`). A rejected command stays in the queue until the reported frame passes its expiry
+(`uplink/queue.rs:116` and `199`), and nothing behind it is bound. *Fix:* a channel refuses a version whose expiry is more than
+`VALIDITY_FRAMES` ahead, and a closure doesn't wait for the expiry. The refusal alone is not enough, since the version becomes valid later.
+
+## A full request bucket ends the repairs
+
+Both are the product's fault. After a few missed frames the leaky bucket is full (`rounds.rs:98`), and a lane asks for a repair about once in
+16 frames. A fault that only a repair masks then costs most frames for as long as it lasts.
+
+**97193.** Lane 1 and controller 0 can't send to the lanes. Controller 1 delivers only to lane 1, which it still hears, so it doesn't count as silent
+(`controller/mod.rs:99`). One frame in 16 is applied, and a setpoint executes 113 frames after its binding. *Fix:* deliver to every lane
+while `needs_every_path` holds or a miss is reported.
+
+**82365.** Channel 0 is cut off, and sensor 1 omits its samples to channel 1. Channel 2 has all three, but sends its exchange only to the next
+channel, which is 0 (`channel/mod.rs:130`). Channel 1's request is over budget, and the first repair round has no exchange. The two votes
+differ for 7 frames. *Fix:* send the exchange to both peers while `needs_every_path` holds or a miss is reported.
+
+## The rate limiter mutes a healthy lane
+
+**77152. The product is wrong.** The gateway resumes after 0.7 s with a backlog of `unknown` setpoints and inquires about them together. The single
+lane answers each inquiry with a receipt to all five computers (`lane/setpoints.rs:100`). That exceeds their burst of 256 datagrams, and they mute it for
+200 ms (`crates/runtime/src/muting.rs:12`). No intent is acknowledged and no status is heard: 10 missed frames and the safe state. The record only counts mutes,
+so this is inferred: in both cases examined, all computers ignore the lane for exactly 200 ms from the gateway's resumption. *Fix:* answer an inquiry to the
+gateway, and pace the copies to the computers below the limiter's rate. `poll_unresolved` should also space the timers that a pause has made due together.
+
+## A command is bound just before its expiry
+
+**85475. The product is wrong.** The ground link's round trip is 1.2 to 2.9 s, above the documented 1.4 s. The channels bind a version in its last valid frame
+(`channel/commands.rs:93`), the actuator can't execute it, and the next usable renewal arrives 28 frames later. *Fix:* bind a command for the first time only if its
+version is valid for the whole window of 5 frames.
+
+**69200**, on 7151f6f only. A cancelled setpoint is closed only after its expiry, 1.7 s later, but the proof timeout of 2 s starts at the cancellation
+(`uplink/open_command.rs:190`). Two closures didn't arrive, and it was `unknown` for 1 ms with everything up. *Fix:* start the timeout at the expiry.
+
+## A clock stays wrong and counts as verified
+
+All four are the product's fault. The checker allows 100 frames after a clock fault, but a round can be 8 s away (`clock/mod.rs:18`), and only a datagram
+from the future starts one early (`clock/mod.rs:193`).
+
+**9833.** Three steps of 35 ms put the idle `actuator:engine` 5 frames ahead. For 3 s it gets nothing that would show this. It drops the first delivery as
+too late, and executes the second in "frame 2769", really 2764. *Fix:* a delivery whose send time is too far in the past also calls `request_verification`, and waits for the round.
+
+**88616.** Two channels are down and a controller spins, so no sensor or lane finds three computers (`clock/mod.rs:302`), and all stay `Verified`. The two remaining computers
+follow the sensors, whose clocks step by 1.3 ms at a time. When the channels return, sensor 0 is 8.5 ms ahead of the lane, and its samples are applied.
+*Fix:* a round that keeps failing makes the clock suspect, so the sensor doesn't sample until one completes.
+
+**46555.** A partition separates host 0 from three computers, one of which drifts. The other two follow it by 6 ms, and sensor 1 follows them.
+After the partition the lane moves back in two corrections of 3 ms. Neither counts as a jump, so no hint goes out, and the sensor is 6.6 ms early. *Fix:* a computer whose corrections add up to
+more than 4 ms within a second sends the hints of a jump.
+
+**96225.** With 3.5 ms a hop, a reading is 7 ms wide. Sensor 2 is 2.8 ms behind the channels, inside every interval, so each hinted round corrects by 0
+(`clock/convergence.rs:68`). Its sample arrives at 6.3 ms, just after the second round, at which even every 16th frame votes. *Fix:* after a hint a sensor moves to the
+intervals' midpoint, still at most `MAX_SENSOR_LEAD_NS` above their lower end.
+
+## The simulator exceeds the fault model
+
+**94905, and 83859 under the fixes' first form.** A lane without its flight record marks frames as missed that its earlier boot had settled. P4 assumes that a clock or a
+record survives, and `is_clock_error_bounded` (`crates/testbed/src/simulator/aircraft.rs:259`) is meant to ensure it. In 94905 it is asked at the end of the disk fault, but other faults keep
+the lane down for 92 more frames, in which every computer restarts. In 83859 it counts computers that restarted inside a partition and never synchronized.
+
+The simulator's condition is wrong, and the checker is right. In 83859 the aircraft does use 130 frame numbers again, which only a frame floor outside the lanes can prevent.
+*Fix:* the gateway and the discrete devices also supply the floor, and the condition goes. A lane without a record should also start marking after its clock's jump
+past the floor, not before it (`lane/outputs.rs:91`); that alone should remove the violation of 94905.
+
+## The three that failed only with the fixes
+
+The fixes shifted each schedule onto an older fault. The exports differ from 7151f6f's long before the failure, and no failing path has a changed line.
+
+| Seed | First difference | The fault on 7151f6f |
+|---|---|---|
+| 9833 | the first clock correction | With three steps on an idle actuator, it is still 3 frames ahead after 4.6 s and executes by that clock. The violation itself needs a lead of 5 to 6 frames, and was not reproduced in 480 scripted runs or 60 seeds of the same scenario. |
+| 82365 | a controller's role in frame 18 | A cut-off channel, an omitting sensor and 1% loss fail 18 of 60 seeds, against 19 with the fixes. |
+| 83859 | a controller's role in frame 713 | 94905 has the same cause and fails with both. No running clock was left for the clock fix to choose. Scripted restarts and 60 seeds of the same scenario didn't reproduce it. |
+
+## Review of the checker's changes
+
+| Change | Verdict | Evidence |
+|---|---|---|
+| An applied record's votes and samples are also sought among the unapplied ones | as strict | A match still needs the frame and the digest or values. In 18570 all three channels had voted. A sample from 6 s before its frame was "never sent", and now violates P4; like any early sample, only on the lane's host. |
+| A cancelled command may be `unknown` if a final state follows | wider, left out | It passed a cargo release that was `unknown` for 5 s with no fault or loss: `p2_cancellation_does_not_excuse_unknown_…`. |
+| A partitioned computer counts as a wrong clock beside a clock fault | wider, left out | One partition of 20 ms and one channel's clock step passed two commands out of order, and an effect 400 ms late: `p3_holds_with_one_wrong_clock_and_one_partitioned_computer`. |
+
+**59036 and 79302 were a false alarm.** The checker dropped a role change that a controller recorded during its Byzantine fault, and took the active controller for the standby
+ever after. It now keeps every role change. The clause is still judged only outside faults, and now also catches a controller that became the standby during one.
