@@ -41,6 +41,10 @@ impl Group {
              [[gateway]]\nhosts = {replicas:?}\nport = {API_PORT}\n"
         );
         fs::write(directory.path().join("fleet.toml"), text).unwrap();
+        // The journal of version 1 is signed under a secret of zeros.
+        let secret_path = directory.path().join("keys/fleet.secret");
+        fs::create_dir(directory.path().join("keys")).and_then(|()| fs::write(&secret_path, "0".repeat(64))).unwrap();
+        fs::set_permissions(secret_path, std::os::unix::fs::PermissionsExt::from_mode(0o600)).unwrap();
         run_gerrow(directory.path(), "keygen fleet.toml --output-directory keys", 0);
         Self { services: Default::default(), hosts, directory }
     }

@@ -5,7 +5,6 @@ use std::process::ExitCode;
 use std::sync::Arc;
 
 use anyhow::Context;
-use gerrow_fleet::supervisor::run_service;
 use gerrow_fleet::{Fleet, HostKeys};
 use gerrow_law::Law;
 
@@ -37,6 +36,5 @@ pub fn run_command(arguments: Arguments, law: &Arc<dyn Law>, has_user_drivers: b
     let mut config = arguments.service.create_config(fleet, host_index, keys, law.as_ref());
     config.wall_clock_offset_ns = i64::from(arguments.clock_offset_ms) * 1_000_000;
     config.has_user_drivers = has_user_drivers;
-    run_service(config)?;
-    Ok(ExitCode::SUCCESS)
+    arguments.service.run_or_adopt(config)
 }

@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
-use gerrow_fleet::{Fleet, HostKeys, read_hexadecimal_key, read_or_create_secret};
+use gerrow_fleet::{Fleet, HostKeys, read_hexadecimal_key, read_or_create_fleet_id, read_or_create_secret};
 use gerrow_law::Law;
 use gerrow_runtime::{print_line, print_warning};
 
@@ -37,10 +37,18 @@ pub fn run_command(arguments: Arguments, _law: &Arc<dyn Law>) -> anyhow::Result<
         );
     }
     let secret = given_secret.map_or_else(|| read_or_create_secret(&secret_file), Ok)?;
+    let id_file = arguments.fleet_file.with_added_extension("id");
+    let fleet_id = read_or_create_fleet_id(&id_file, &secret)?;
     for (host_index, path) in paths.iter().enumerate() {
-        HostKeys::derive_for_host(&fleet, host_index, &secret)?.write_file(path)?;
+        let mut keys = HostKeys::derive_for_host(&fleet, host_index, &secret)?;
+        keys.fleet_id = Some(fleet_id);
+        keys.write_file(path)?;
         print_line!("{}", path.display());
     }
     print_warning!("Copy each file to its host only. Keep {} off the hosts.", secret_file.display());
+    print_warning!(
+        "The fleet ID is {fleet_id}. Keep {} beside the fleet file, and use it for no other fleet.",
+        id_file.display()
+    );
     Ok(ExitCode::SUCCESS)
 }

@@ -7,10 +7,11 @@ use std::process::ExitCode;
 use std::sync::Arc;
 
 use anyhow::Context;
-use gerrow_fleet::supervisor::{SupervisorConfig, run_service};
-use gerrow_fleet::{ApiAddress, Fleet, GatewaySettings, HostKeys, read_mirrored_secret};
+use gerrow_fleet::supervisor::{SupervisorConfig, adopt_directory, run_service};
+use gerrow_fleet::{ApiAddress, Fleet, GatewaySettings, HostKeys, read_mirrored_secret, read_or_create_fleet_id};
 use gerrow_law::Law;
 use gerrow_record::Topology;
+use gerrow_runtime::print_line;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -52,15 +53,28 @@ pub struct ServiceArguments {
     #[arg(long, value_name = "MIB", default_value_t = gerrow_record::DEFAULT_MAX_RECORD_BYTES >> 20)]
     #[arg(value_parser = clap::value_parser!(u64).range(1..1 << 40))]
     max_record_mib: u64,
+    /// Mark DIR as this fleet's and exit; only for data that this fleet wrote under an earlier secret
+    #[arg(long)]
+    adopt_data: bool,
 }
 
 impl ServiceArguments {
-    pub fn create_config(self, fleet: Fleet, host_index: usize, keys: HostKeys, law: &dyn Law) -> SupervisorConfig {
+    pub fn create_config(&self, fleet: Fleet, host_index: usize, keys: HostKeys, law: &dyn Law) -> SupervisorConfig {
         SupervisorConfig {
             external_airframe: self.airframe,
             max_record_bytes: self.max_record_mib << 20,
-            ..SupervisorConfig::new(fleet, host_index, keys, law.get_description().clone(), self.data_directory)
+            ..SupervisorConfig::new(fleet, host_index, keys, law.get_description().clone(), self.data_directory.clone())
         }
+    }
+
+    pub fn run_or_adopt(&self, config: SupervisorConfig) -> anyhow::Result<ExitCode> {
+        if self.adopt_data {
+            let fleet_id = adopt_directory(&config)?;
+            print_line!("{} now belongs to fleet {fleet_id}.", config.directory.display());
+        } else {
+            run_service(config)?;
+        }
+        Ok(ExitCode::SUCCESS)
     }
 }
 
@@ -78,10 +92,11 @@ pub fn run_command(arguments: Arguments, law: &Arc<dyn Law>, has_user_drivers: b
     let directory = &arguments.service.data_directory;
     fs::create_dir_all(directory).with_context(|| format!("cannot create the directory {}", directory.display()))?;
     // The stored commands and receipts are signed, so a later start in this directory needs the same keys.
-    let keys = HostKeys::derive_for_host(&fleet, 0, &read_mirrored_secret(&directory.join("fleet.secret"))?)?;
-    run_service(SupervisorConfig {
+    let secret = read_mirrored_secret(&directory.join("fleet.secret"))?;
+    let mut keys = HostKeys::derive_for_host(&fleet, 0, &secret)?;
+    keys.fleet_id = Some(read_or_create_fleet_id(&directory.join("fleet.id"), &secret)?);
+    arguments.service.run_or_adopt(SupervisorConfig {
         has_user_drivers,
         ..arguments.service.create_config(fleet, 0, keys, law.as_ref())
-    })?;
-    Ok(ExitCode::SUCCESS)
+    })
 }

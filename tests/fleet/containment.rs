@@ -12,7 +12,7 @@ use crate::service::{Service, create_command, find_pid, run_gerrow, send_signal}
 use crate::wait::wait_until;
 use crate::{UP, format_host_command, list_executed_ids, list_hosts, write_fleet};
 
-fn fly_and_release(directory: &Path, arguments: &str, ids: &[&str]) -> String {
+pub fn fly_and_release(directory: &Path, arguments: &str, ids: &[&str]) -> String {
     let service = Service::start_process(directory, arguments);
     service.wait_until_healthy(None);
     ids.iter().for_each(|id| assert_eq!(service.release_cargo(id), "executed"));

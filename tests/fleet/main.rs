@@ -3,6 +3,7 @@
 mod containment;
 mod devices;
 mod host_loss;
+mod identity;
 #[path = "../support/physics.rs"]
 mod physics;
 mod record;

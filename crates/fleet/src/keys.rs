@@ -6,6 +6,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use anyhow::{Context, bail, ensure};
+use gerrow_gateway::FleetId;
 use gerrow_protocol::keys::{KeyRing, KeyRingV1, derive_key_rings};
 use gerrow_record::{Process, Topology};
 use gerrow_runtime::files::find_quarantine_path;
@@ -13,11 +14,13 @@ use gerrow_runtime::print_warning;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
+use crate::identity::derive_fleet_id;
 use crate::{Fleet, ProcessId};
 
-/// Followed by the version, the hash of the rest, and `HostKeys` in postcard. Version 1 holds only the rings.
+/// Followed by the version, the hash of the rest, and `HostKeys` in postcard. Version 1 holds only the rings, and
+/// version 2 lacks the fleet ID.
 const MAGIC: &[u8] = b"gerrow keys\n";
-const VERSION: u8 = 2;
+const VERSION: u8 = 3;
 const SECRET_COPY_VERSION: u8 = 1;
 const MAX_FILE_BYTES: u64 = 1 << 30;
 
@@ -28,6 +31,8 @@ pub struct HostKeys {
     rings: Vec<KeyRing>,
     /// `None` in a key file of version 1.
     host_ring: Option<HostRing>,
+    /// `None` in a key file of version 1 or 2.
+    pub fleet_id: Option<FleetId>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -38,7 +43,7 @@ struct HostRing {
 }
 
 impl HostKeys {
-    /// Returns the keys of host `host_index` of `fleet`.
+    /// Returns the keys of host `host_index` of `fleet`, with the fleet ID that `secret` yields.
     pub fn derive_for_host(fleet: &Fleet, host_index: usize, secret: &[u8]) -> anyhow::Result<Self> {
         fleet.validate_ranges()?;
         let host_count = fleet.hosts.len();
@@ -53,6 +58,7 @@ impl HostKeys {
         Ok(Self {
             rings: rings.filter(|ring| fleet.is_on_host(get_owner(ring), host_index)).collect(),
             host_ring: Some(HostRing { host_index, shared_keys: (0..host_count).map(derive_shared_key).collect() }),
+            fleet_id: Some(derive_fleet_id(secret)),
         })
     }
 
@@ -102,11 +108,12 @@ impl HostKeys {
             ensure!((1..=VERSION).contains(&version), "its version is {version}; this build reads 1 to {VERSION}");
             let parts = rest.split_first_chunk::<32>().filter(|(hash, body)| blake3::hash(body) == **hash);
             let body = parts.context("it is damaged; copy it again")?.1;
-            if version == 1 {
-                let rings = postcard::from_bytes::<Vec<KeyRingV1>>(body)?;
-                return Ok(Self { rings: rings.into_iter().map(KeyRing::from).collect(), host_ring: None });
-            }
-            Ok(postcard::from_bytes(body)?)
+            let (rings, host_ring) = match version {
+                1 => (postcard::from_bytes::<Vec<KeyRingV1>>(body)?.into_iter().map(KeyRing::from).collect(), None),
+                2 => postcard::from_bytes(body)?,
+                _ => return Ok(postcard::from_bytes(body)?),
+            };
+            Ok(Self { rings, host_ring, fleet_id: None })
         };
         read_keys().with_context(|| format!("cannot read the key file {}", path.display()))
     }
@@ -177,7 +184,7 @@ fn read_private_file(path: &Path) -> anyhow::Result<Vec<u8>> {
     Ok(bytes)
 }
 
-fn create_private_file(path: &Path, bytes: &[u8]) -> anyhow::Result<()> {
+pub(crate) fn create_private_file(path: &Path, bytes: &[u8]) -> anyhow::Result<()> {
     let create_file = || -> anyhow::Result<()> {
         let path = std::path::absolute(path)?;
         let directory = path.parent().context("it has no parent directory")?;
@@ -218,6 +225,17 @@ mod tests {
                 );
             }
         }
+    }
+
+    /// Commit 7151f6f wrote the fixture, for the only host of one aircraft, from a secret of zeros.
+    #[test]
+    fn version_2_key_file_stays_valid_without_a_fleet_id() {
+        let directory = tempfile::tempdir().unwrap();
+        let (fleet, path) = (create_fleet(1, 1, Topology::ONE_LANE), directory.path().join("keys"));
+        create_private_file(&path, include_bytes!("../fixtures/version-2.keys")).unwrap();
+        let expected = HostKeys { fleet_id: None, ..HostKeys::derive_for_host(&fleet, 0, &[0; 32]).unwrap() };
+        let keys = HostKeys::read_file(&path).unwrap();
+        assert!(postcard::to_stdvec(&keys).unwrap() == postcard::to_stdvec(&expected).unwrap());
     }
 
     #[test]

@@ -2,6 +2,7 @@
 
 mod addresses;
 mod file;
+mod identity;
 mod keys;
 mod placement;
 pub mod supervisor;
@@ -18,6 +19,7 @@ use gerrow_record::{Process, Topology};
 
 pub use addresses::AddressBook;
 pub use file::{DisabledRelays, read_bounded_file};
+pub use identity::read_or_create_fleet_id;
 pub use keys::{HostKeys, read_hexadecimal_key, read_mirrored_secret, read_or_create_secret};
 pub use placement::compute_gateway_aircraft;
 

@@ -10,7 +10,11 @@ use gerrow_protocol::config::NodeConfig;
 use gerrow_record::Process;
 use serde::{Deserialize, Serialize};
 
+use crate::FleetId;
+
 pub struct GatewayConfig {
+    /// `None` with a key file that is older than fleet IDs.
+    pub fleet_id: Option<FleetId>,
     /// Consecutive aircraft, in ascending order.
     pub aircraft: Vec<AircraftLink>,
     /// Names the fields of samples and outputs.

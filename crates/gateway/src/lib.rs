@@ -32,7 +32,7 @@ pub use config::{AircraftLink, GatewayConfig, InvalidSettings, ReplicaLink};
 pub use driver::UplinkNode;
 use driver::{Committer, Driver, Effects};
 pub use handle::Gateway;
-pub use journal::get_state_name;
+pub use journal::{FleetId, adopt_journal, get_state_name, verify_journal_owner, verify_owner};
 use journal::{JournalReader, JournalWriter};
 use operators::Authenticator;
 use replication::Membership;
@@ -67,7 +67,14 @@ pub fn run_gateway<N: UplinkNode>(
             directory.join("journal.sqlite").display()
         )
     };
-    let (writer, verification_results) = JournalWriter::open_journal(&directory).with_context(describe_failure)?;
+    // The journal may have been replaced since the supervisor checked it.
+    let find_keys =
+        |aircraft: u32| Some(&config.aircraft.get(aircraft.checked_sub(first_aircraft)? as usize)?.node.keys);
+    verify_journal_owner(&directory, config.fleet_id, find_keys)?;
+    let (mut writer, verification_results) = JournalWriter::open_journal(&directory).with_context(describe_failure)?;
+    if let Some(Err(error)) = config.fleet_id.map(|id| writer.set_fleet_id(id)) {
+        gerrow_runtime::print_warning!("gateway: cannot store the fleet ID in the journal: {error:#}");
+    }
     let reader = JournalReader::open_journal(&directory).with_context(describe_failure)?;
     let (inbox_sender, inbox) = driver::create_inbox()?;
     let group_name =

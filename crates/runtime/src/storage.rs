@@ -105,6 +105,11 @@ impl Storage {
         Ok((storage, entries))
     }
 
+    /// Returns the valid entries in `directory`, oldest first, and changes nothing.
+    pub fn read_entries(directory: &Path) -> Vec<Vec<u8>> {
+        fs::read(directory.join(FILE_NAME)).map(|bytes| decode_file(&bytes).entries).unwrap_or_default()
+    }
+
     /// For a process that rarely waits for a write: writes still reach the kernel at once, but are synced once a second
     /// and reported only after [`Self::request_sync`]. Each sync delays those of the actuators on the same disk.
     pub fn defer_syncs(&mut self) {

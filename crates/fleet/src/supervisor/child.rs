@@ -133,6 +133,7 @@ impl GatewayProcess<'_> {
         }
         let peers = launch.memberships.first().context("the gateway has no aircraft")?.routes.peers;
         let config = GatewayConfig {
+            fleet_id: gateway.fleet_id,
             aircraft,
             law: law.get_description().clone(),
             link_address: peers[Process::GATEWAY.get_index()].prompt.into(),

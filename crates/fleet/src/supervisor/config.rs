@@ -51,8 +51,12 @@ impl SupervisorConfig {
         }
     }
 
+    pub fn get_data_root(&self) -> PathBuf {
+        self.directory.join(DATA_DIRECTORY_NAME)
+    }
+
     pub fn get_data_directory(&self, id: ProcessId) -> PathBuf {
-        let root = self.directory.join(DATA_DIRECTORY_NAME);
+        let root = self.get_data_root();
         if id.process == Process::GATEWAY {
             root.join(format!("{GATEWAY_DIRECTORY_PREFIX}{}", self.fleet.get_gateway_index(id.aircraft)))
         } else {

@@ -12,7 +12,7 @@ use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 
 use anyhow::{Context, anyhow};
-use gerrow_gateway::ReplicaLink;
+use gerrow_gateway::{FleetId, ReplicaLink};
 use gerrow_protocol::config::{BootId, Fingerprint, NodeConfig, Tuning};
 use gerrow_protocol::keys::KeyRing;
 use gerrow_record::Process;
@@ -62,6 +62,7 @@ pub struct Membership {
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct GatewayLaunch {
+    pub fleet_id: Option<FleetId>,
     pub listen_address: SocketAddr,
     pub replicas: Vec<ReplicaLink>,
     pub replica_index: usize,

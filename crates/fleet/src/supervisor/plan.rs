@@ -234,6 +234,7 @@ fn prepare_gateway(config: &SupervisorConfig, addresses: &AddressBook, aircraft:
         Some(ReplicaLink { host, address: replica.link.into(), url: format!("http://{}", replica.api), key })
     });
     Ok(GatewayLaunch {
+        fleet_id: config.keys.fleet_id,
         listen_address: limits::probe_listen_address(replicas[replica_index].api)?,
         replicas: links.collect(),
         replica_index,

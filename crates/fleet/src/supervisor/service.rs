@@ -18,6 +18,7 @@ use signal_hook::iterator::Signals;
 use signal_hook::low_level::signal_name;
 
 use super::log::{log_status, log_warning};
+use super::ownership::claim_directory;
 use super::resolver::start_resolver;
 use super::{Supervisor, SupervisorConfig};
 use crate::{AddressBook, ProcessId};
@@ -47,6 +48,7 @@ pub fn run_service(config: SupervisorConfig) -> anyhow::Result<()> {
     manifest.has_user_drivers = config.has_user_drivers;
     let start = Instant::now();
     let mut supervisor = Supervisor::new(config, addresses)?;
+    claim_directory(&supervisor.plan.config)?;
     supervisor.describe_host(&mut manifest);
     let log_error = |error| log_warning(format_args!("warning: {error}"));
     let may_write_manifest = manifest

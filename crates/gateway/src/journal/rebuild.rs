@@ -136,11 +136,15 @@ fn decode_version_1_row(row: &Row) -> Result<Entry> {
     Ok(Entry { aircraft, record: record.migrate_record(position), position, operator, cancelled_by, stages, event_id })
 }
 
+pub fn select_entry_decoder(connection: &Connection) -> fn(&Row) -> Result<Entry> {
+    if matches!(read_version(connection), Ok(1)) { decode_version_1_row } else { decode_row }
+}
+
 fn salvage_rows(path: &Path) -> Result<Rows> {
     let connection = Connection::open_with_flags(path, OpenFlags::SQLITE_OPEN_READ_ONLY)?;
     // With this setting SQLite tolerates a truncated file and a damaged schema.
     connection.pragma_update(None, "writable_schema", true)?;
-    let decode_entry = if matches!(read_version(&connection), Ok(1)) { decode_version_1_row } else { decode_row };
+    let decode_entry = select_entry_decoder(&connection);
     let (mut entries, mut keys) = (salvage_table(&connection, "commands", decode_entry), HashSet::new());
     entries.retain(|entry| keys.insert((entry.aircraft, entry.record.spec.id.clone())));
     entries.iter_mut().for_each(|entry| entry.record.complete_through = Sequence(0));
@@ -153,7 +157,7 @@ fn salvage_rows(path: &Path) -> Result<Rows> {
 }
 
 /// After a page that can't be read, the scan starts again further on, in growing steps.
-fn salvage_table<T>(connection: &Connection, table: &str, decode: fn(&Row) -> Result<T>) -> Vec<T> {
+pub fn salvage_table<T>(connection: &Connection, table: &str, decode: fn(&Row) -> Result<T>) -> Vec<T> {
     let (mut intact_rows, mut last_number) = (Vec::new(), 0_i64);
     let mut scan_rows = |last_number: &mut i64| {
         let mut statement = connection.prepare(&format!("SELECT entry, number FROM {table} WHERE number > ?"))?;

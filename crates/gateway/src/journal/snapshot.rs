@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::checksum::decode_row;
 use super::events::insert_event;
+use super::owner::{find_fleet_id, store_fleet_id};
 use super::raft_log::{ReplicaState, read_state, store_state};
 use super::schema::{INDEXES, TABLE_NAMES, TABLES};
 use super::transaction::store_entry;
@@ -38,6 +39,8 @@ pub fn load_chunks(
     state: &mut ReplicaState,
     mut read_chunk: impl FnMut() -> Result<SnapshotChunk>,
 ) -> Result<u64> {
+    // A new file has no tables yet.
+    let fleet_id = find_fleet_id(connection).ok().flatten();
     TABLE_NAMES.iter().try_for_each(|name| connection.execute_batch(&format!("DROP TABLE IF EXISTS {name}")))?;
     connection.execute_batch(TABLES)?;
     let earlier_change_count = connection.total_changes();
@@ -54,6 +57,7 @@ pub fn load_chunks(
                 connection.execute_batch(INDEXES)?;
                 *state = ReplicaState { term: state.term.max(applied.term), base: applied, applied, last_event_id };
                 store_state(connection, state)?;
+                fleet_id.map(|id| store_fleet_id(connection, id)).transpose()?;
                 return Ok(row_count);
             }
         }

@@ -182,7 +182,7 @@ fn snapshot_replaces_a_journal_entirely_or_not_at_all() {
     verify_journal(&directory.path().join(FILE_NAME)).unwrap();
 }
 
-/// The released binary wrote the journal, and answered `GET /v1/commands` with the JSON file.
+/// Commit 41f8a46 wrote the journal under a secret of zeros, and answered `GET /v1/commands` with the JSON file.
 #[test]
 fn version_1_migrates_with_every_field() {
     let directory = tempfile::tempdir().unwrap();

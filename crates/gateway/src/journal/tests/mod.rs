@@ -1,5 +1,6 @@
 mod damage;
 mod events;
+mod owner;
 
 use std::time::Instant;
 

@@ -1,0 +1,68 @@
+//! Keeps a host from starting on another fleet's data directory. See `journal/fleet-identity.md`.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use gerrow_gateway::{FleetId, adopt_journal, verify_journal_owner, verify_owner};
+use gerrow_protocol::decode_stored_entry;
+use gerrow_record::{Process, Role};
+use gerrow_runtime::Storage;
+use gerrow_runtime::files::create_directory_durably;
+
+use super::log::log_warning;
+use super::{SupervisorConfig, lock_directory};
+use crate::ProcessId;
+use crate::identity::{read_fleet_id, write_fleet_id};
+
+/// Fails, having written nothing, if the directory or a journal in it belongs to another fleet. Otherwise it stores
+/// this fleet's ID in the directory.
+pub fn claim_directory(config: &SupervisorConfig) -> Result<()> {
+    let (stored_id, own_id) = (read_fleet_id(&get_id_path(config))?, config.keys.fleet_id);
+    let has_command_log =
+        |id: &ProcessId| matches!(id.process.get_role(), Role::Controller(_) | Role::DiscreteActuator);
+    let commands = config.fleet.iter_processes(config.host_index).filter(has_command_log).flat_map(|id| {
+        let entries = Storage::read_entries(&config.get_data_directory(id)).into_iter().rev();
+        entries.filter_map(move |bytes| Some((config.keys.get_ring(id), decode_stored_entry(&bytes)?.0.command)))
+    });
+    verify_owner(&config.directory, stored_id, own_id, commands)?;
+    for directory in list_journal_directories(config) {
+        let find_keys = |aircraft| config.keys.get_ring(ProcessId { aircraft, process: Process::GATEWAY });
+        verify_journal_owner(&directory, own_id, find_keys)?;
+    }
+    if let (None, Some(id)) = (stored_id, own_id) {
+        // A full disk must not keep the aircraft from flying; the next start tries again.
+        store_id(config, id).unwrap_or_else(|error| log_warning(format_args!("warning: {error:#}")));
+    }
+    Ok(())
+}
+
+/// Makes the directory and its journals this fleet's, whichever fleet they name, and returns its ID.
+pub fn adopt_directory(config: &SupervisorConfig) -> Result<FleetId> {
+    config.keys.validate_owners(&config.fleet, config.host_index)?;
+    let id = config.keys.fleet_id.context("the key file has no fleet ID; write a new one with `gerrow keygen`")?;
+    let _lock = lock_directory(&config.directory)?;
+    for directory in list_journal_directories(config) {
+        adopt_journal(&directory, id).with_context(|| format!("cannot adopt {}", directory.display()))?;
+    }
+    if read_fleet_id(&get_id_path(config))?.is_some() {
+        fs::remove_file(get_id_path(config))?;
+    }
+    store_id(config, id).map(|()| id)
+}
+
+fn get_id_path(config: &SupervisorConfig) -> PathBuf {
+    config.get_data_root().join("fleet.id")
+}
+
+fn store_id(config: &SupervisorConfig, id: FleetId) -> Result<()> {
+    let root = config.get_data_root();
+    create_directory_durably(&root).with_context(|| format!("cannot create the directory {}", root.display()))?;
+    write_fleet_id(&get_id_path(config), id)
+}
+
+fn list_journal_directories(config: &SupervisorConfig) -> BTreeSet<PathBuf> {
+    let gateways = config.fleet.iter_processes(config.host_index).filter(|id| id.process == Process::GATEWAY);
+    gateways.map(|id| config.get_data_directory(id)).collect()
+}
