@@ -15,7 +15,7 @@ use gerrow_runtime::clock::read_monotonic_ns;
 use gerrow_runtime::process::{bind_lifetime_to_parent, enter_frame_scheduling, take_inherited_files};
 use gerrow_runtime::recorder::{Recorder, Ring};
 use gerrow_runtime::{Bus, EventLoop, Mailbox, Router, SharedMemory, watchdog};
-use signal_hook::consts::{SIGHUP, SIGTERM};
+use signal_hook::consts::{SIGHUP, SIGTERM, SIGXFSZ};
 
 use super::create_signal_flag;
 use super::devices::Drivers;
@@ -46,8 +46,8 @@ pub fn run_child<E: Executor>(law: &Arc<dyn Law>, factory: Option<&dyn DriverFac
     let [launch_file, shared_file] = take_inherited_files()?;
     let launch = Launch::read_file(launch_file)?;
     bind_lifetime_to_parent(launch.supervisor_pid)?;
-    // `pkill -HUP gerrow` is meant for the supervisor, and reaches every process.
-    create_signal_flag(&[SIGHUP])?;
+    // `pkill -HUP gerrow` is meant for the supervisor, and reaches every process. A file size limit must fail the write.
+    create_signal_flag(&[SIGHUP, SIGXFSZ])?;
     // The kernel names the process after the executable's file descriptor.
     rustix::thread::set_name(c"gerrow")?;
     let ring = Ring::new(SharedMemory::map_file(&shared_file, launch.ring.clone())?);
