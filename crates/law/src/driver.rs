@@ -49,6 +49,13 @@ pub trait DiscreteDriver: AsFd {
     fn receive_reply(&mut self) -> Option<DiscreteReply>;
 }
 
+/// Names a record of an actuator's hash chain. A device stores the highest that it has executed or closed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Mark {
+    pub sequence: Sequence,
+    pub digest: Digest,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct SurfacesActuation {
     pub frame: Frame,

@@ -1,6 +1,7 @@
 //! The messages of an uplinked command.
 
 use arrayvec::ArrayVec;
+use gerrow_law::driver::Mark;
 use gerrow_record::{CommandAction, CommandSpec, Digest, Frame, Process, RejectionCause, Sequence};
 use serde::{Deserialize, Serialize};
 
@@ -44,6 +45,12 @@ impl Command {
 
     pub fn is_tombstone(&self) -> bool {
         self.expiry == Self::TOMBSTONE_EXPIRY
+    }
+
+    /// Returns the command's name on its actuator's chain, which is the same for all its versions.
+    pub fn compute_mark(&self) -> Mark {
+        let CommandSpec { id, action, value } = &self.spec;
+        Mark { sequence: self.sequence, digest: hash_value(&(id, action.get_name(), value, self.sequence)) }
     }
 
     /// Returns the digest of the command followed by `suffix`, in the encoding in which it was signed.

@@ -15,6 +15,7 @@ pub use frame::{
     Delivery, Exchange, FrameInputs, FrameRecord, MAX_VOTES_PER_FRAME, Proof, STATE_CHUNK_BYTES, Sample,
     SetpointOrigin, StateChunk, Vote,
 };
+use gerrow_law::driver::Mark;
 use gerrow_record::{Digest, Frame, Sequence};
 pub(crate) use heartbeat::get_heartbeat_interval_frames;
 pub use heartbeat::{Heartbeat, RoleReport, SurfacesReport};
@@ -64,6 +65,17 @@ pub enum Message {
     Inquiry {
         command: SignedCommand,
         close: bool,
+    },
+    /// Gateway to actuator: asks for the mark of its device. The device first raises it to `closure`, unless the end of
+    /// the given frame has passed.
+    MarkRequest {
+        nonce: u64,
+        closure: Option<(Mark, Frame)>,
+    },
+    /// Actuator to gateway: the device's durable mark, read after the request arrived. `None` if it has none.
+    MarkReply {
+        nonce: u64,
+        mark: Option<Mark>,
     },
     /// Actuator to controller: the command has no receipt, and is or is not being executed.
     InquiryReply {
