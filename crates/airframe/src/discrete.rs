@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use gerrow_law::driver::{
-    DiscreteActuation, DiscreteOperation, DiscreteReply, DiscreteRequest, ExecutionStatus, RequestId,
+    DiscreteActuation, DiscreteOperation, DiscreteReply, DiscreteRequest, ExecutionStatus, Mark, RequestId,
 };
 use gerrow_record::{CommandAction, CommandId, Event, Frame, Process, Sequence};
 use serde::{Deserialize, Serialize};
@@ -30,6 +30,7 @@ struct Execution {
 struct DeviceMemory {
     executed_through: Sequence,
     evicted_through: Sequence,
+    mark: Option<Mark>,
     /// The actuator's latest boots, each with the sequence number above which all its executions are known.
     boots: VecDeque<([u8; 8], Sequence)>,
 }
@@ -90,6 +91,12 @@ impl DiscreteDevices {
                 (!connection.is_some_and(|connection| is_repeated(connection.last_request)), command_boot)
             }
             DiscreteOperation::Execute(ref actuation) => (actuation.fencing_token == fencing_token, id.boot),
+            DiscreteOperation::Mark(closure) => {
+                let closure =
+                    closure.filter(|closure| closure.fencing_token == fencing_token && now_ns < closure.deadline_ns);
+                closure.into_iter().for_each(|closure| self.memory.raise_mark(actuator, closure.mark));
+                (false, id.boot)
+            }
         };
         if is_fencing {
             fencing_token = fencing_token.wrapping_add(1);
@@ -104,7 +111,7 @@ impl DiscreteDevices {
             _ => None,
         };
         let status = self.memory.get_status(actuator, sequence, command_boot);
-        (DiscreteReply { id, status, fencing_token, last_sequence: self.memory.get_last_sequence(actuator) }, event)
+        (DiscreteReply { id, status, fencing_token, mark: self.memory.get_mark(actuator) }, event)
     }
 
     /// Ends the unconfirmed effect. Returns the reply for its actuator, if that is waiting, and an event if it failed.
@@ -122,7 +129,7 @@ impl DiscreteDevices {
         let waiting = self.connections.iter().find(|(_, connection)| connection.sequence == sequence);
         let reply = waiting.map(|(&actuator, &Connection { fencing_token, last_request: id, .. })| {
             let status = memory.get_status(actuator, sequence, id.boot);
-            (actuator, DiscreteReply { id, status, fencing_token, last_sequence: Some(sequence) })
+            (actuator, DiscreteReply { id, status, fencing_token, mark: memory.get_mark(actuator) })
         });
         (reply, has_failed.then_some(Event::EffectFailed { sequence }))
     }
@@ -133,6 +140,11 @@ impl DiscreteMemory {
     pub fn forget_boots(&mut self) {
         self.devices.values_mut().for_each(|device| device.boots.clear());
         self.revision += 1;
+    }
+
+    /// Returns this memory in a world that has moved on to `effects`. An unconfirmed execution counts as confirmed.
+    pub fn replace_effects(self, effects: Discretes) -> Self {
+        Self { effects, effects_before: None, ..self }
     }
 
     pub fn get_confirmed_effects(&self) -> Discretes {
@@ -148,8 +160,15 @@ impl DiscreteMemory {
         }
     }
 
-    fn get_last_sequence(&self, actuator: Process) -> Option<Sequence> {
-        self.devices.get(&actuator).map(|device| device.executed_through).filter(|&sequence| sequence > Sequence(0))
+    fn get_mark(&self, actuator: Process) -> Option<Mark> {
+        self.devices.get(&actuator)?.mark
+    }
+
+    fn raise_mark(&mut self, actuator: Process, mark: Mark) {
+        if Some(mark) > self.get_mark(actuator) {
+            self.devices.entry(actuator).or_default().mark = Some(mark);
+            self.revision += 1;
+        }
     }
 
     fn register_boot(&mut self, actuator: Process, boot: [u8; 8], actuated_through: Sequence) {
@@ -177,6 +196,7 @@ impl DiscreteMemory {
         let frame = actuation.find_execution_frame(now_ns)?.max(bound_frame);
         let device = self.devices.get_mut(&actuator).filter(|device| sequence > device.executed_through)?;
         device.executed_through = sequence;
+        self.raise_mark(actuator, Mark { sequence, digest: actuation.digest });
         if self.executions.len() == MAX_EXECUTION_COUNT
             && let Some(evicted) = self.executions.pop_front()
         {

@@ -5,7 +5,7 @@ use std::os::fd::{AsFd, BorrowedFd};
 
 use gerrow_law::FRAME_NS;
 use gerrow_law::driver::{
-    DiscreteActuation, DiscreteDriver, DiscreteOperation, DiscreteReply, DiscreteRequest, RequestId,
+    Closure, DiscreteActuation, DiscreteDriver, DiscreteOperation, DiscreteReply, DiscreteRequest, RequestId,
 };
 use gerrow_record::Process;
 use gerrow_runtime::bind_socket;
@@ -53,9 +53,9 @@ impl UdpDiscreteDriver {
     }
 
     /// Returns a time on the device's clock that is not after the deadline, if a reading allows that.
-    fn convert_deadline_ns(&self, actuation: &DiscreteActuation) -> Option<i64> {
-        let reading = self.reading.filter(|reading| reading.fencing_token == actuation.fencing_token)?;
-        let remaining_ns = actuation.deadline_ns.saturating_sub(reading.host_ns);
+    fn convert_deadline_ns(&self, fencing_token: u64, deadline_ns: i64) -> Option<i64> {
+        let reading = self.reading.filter(|reading| reading.fencing_token == fencing_token)?;
+        let remaining_ns = deadline_ns.saturating_sub(reading.host_ns);
         Some(reading.device_ns.saturating_add(remaining_ns - remaining_ns / DRIFT_DIVISOR))
     }
 }
@@ -69,9 +69,11 @@ impl AsFd for UdpDiscreteDriver {
 impl DiscreteDriver for UdpDiscreteDriver {
     fn send_request(&mut self, request: &DiscreteRequest) {
         let mut request = request.clone();
-        if let DiscreteOperation::Execute(actuation) = &mut request.operation {
+        if let DiscreteOperation::Execute(DiscreteActuation { fencing_token, deadline_ns, .. })
+        | DiscreteOperation::Mark(Some(Closure { fencing_token, deadline_ns, .. })) = &mut request.operation
+        {
             // Without a reading, the earliest deadline makes the device decline, and its reply brings one.
-            actuation.deadline_ns = self.convert_deadline_ns(actuation).unwrap_or(i64::MIN);
+            *deadline_ns = self.convert_deadline_ns(*fencing_token, *deadline_ns).unwrap_or(i64::MIN);
         }
         self.request = self.request.filter(|(id, _)| *id == request.id).or(Some((request.id, read_monotonic_ns())));
         let (mut items, header) = (Vec::new(), Header::Actuator { aircraft: self.aircraft, process: self.process });

@@ -29,4 +29,4 @@ pub use link::{AirframeLink, LINK_BYTES};
 pub use network::DeviceKey;
 pub use process::{AircraftPlacement, DeviceProcess, DeviceProcessConfig, PeerHost};
 pub use signals::{Controls, FieldMapping, Quantities, UnknownField};
-pub use simulated::SimulatedAirframe;
+pub use simulated::{DiscreteBackup, SimulatedAirframe};

@@ -45,6 +45,10 @@ impl Inputs {
     }
 }
 
+/// A copy of the discrete devices' memory. The default is that of an empty disk.
+#[derive(Clone, Debug, Default, Hash)]
+pub struct DiscreteBackup(DiscreteMemory);
+
 /// One aircraft's devices, physics and sensor noise, as a pure function of the seed and the actuations by frame.
 #[derive(Clone, Debug)]
 pub struct SimulatedAirframe {
@@ -121,6 +125,22 @@ impl SimulatedAirframe {
         }
         self.record_event(failure);
         reply
+    }
+
+    /// Returns what the discrete devices would find after a restart.
+    pub fn back_up_discrete_devices(&self) -> DiscreteBackup {
+        DiscreteBackup(self.devices.memory.clone())
+    }
+
+    /// Restarts the discrete devices with their memory, or with a `backup` that they can't prove current. The physics
+    /// keeps its state. `first_token` must differ from every token so far.
+    pub fn restart_discrete_devices(&mut self, backup: Option<DiscreteBackup>, first_token: u64) {
+        let mut memory = self.devices.memory.clone();
+        if let Some(DiscreteBackup(stale)) = backup {
+            memory = stale.replace_effects(memory.effects);
+            memory.forget_boots();
+        }
+        self.devices = DiscreteDevices::new(memory, first_token);
     }
 
     /// Moves the surface with no device in between, for a flight of a law alone.

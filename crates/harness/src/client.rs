@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
-use gerrow_protocol::uplink::{CommandRecord, Submission, Uplink};
-use gerrow_record::{CommandId, CommandSpec, Event};
+use gerrow_protocol::uplink::{CommandRecord, Submission, SubmitError, Uplink};
+use gerrow_record::{CommandId, CommandSpec, CommandState, Event};
 
 use crate::ClientLedger;
 use crate::journal::Journal;
@@ -67,7 +67,8 @@ impl Client {
         Event::Cancelled { id }
     }
 
-    /// Passes cancellations and requests with new IDs to `uplink`. While its queue is full, the client retries.
+    /// Passes cancellations and requests with new IDs to `uplink`. While its queue is full, the client retries, and
+    /// while a gap is being filled, the gateway holds the request. Any other gap leaves the client without an outcome.
     ///
     /// A resubmission that waited through a restart can reach a journal that has lost its ID. It is then accepted as
     /// a new command, and the client's event for that retry is returned.
@@ -91,9 +92,22 @@ impl Client {
                 is_new_id,
                 ..Submission::new(spec.clone(), ttl_ms, now_unix_ms)
             };
-            if uplink.submit_command(local_ns, submission).is_err() {
-                self.unread.push_front(attempt);
-                break;
+            match uplink.submit_command(local_ns, submission) {
+                Ok(()) => {}
+                Err(error @ SubmitError::IdUnproven(gap)) if !gap.is_progressing => {
+                    events.extend(self.ledger.observe_state(
+                        &spec.id,
+                        CommandState::Unknown,
+                        None,
+                        Some(&error.to_string()),
+                    ));
+                    self.unreported_ids.remove(&spec.id);
+                    continue;
+                }
+                Err(_) => {
+                    self.unread.push_front(attempt);
+                    break;
+                }
             }
             if attempt.is_resubmission && attempt.has_outlived_gateway {
                 events.push(self.ledger.register_submission(spec));

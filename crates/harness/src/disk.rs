@@ -3,13 +3,13 @@
 use std::ops::Range;
 use std::rc::Rc;
 
-use gerrow_protocol::uplink::CommandRecord;
+use gerrow_protocol::uplink::ChainWrite;
 
 #[derive(Hash)]
 pub(super) enum Write {
     Append(Vec<u8>),
     Rewrite(Vec<Vec<u8>>),
-    Journal(Box<CommandRecord>),
+    Journal(Box<ChainWrite>),
 }
 
 /// An fsync of the writes with indexes in `writes`.
@@ -59,8 +59,8 @@ impl Disk {
     }
 
     /// Replaces the journal of a gateway that is not running.
-    pub fn replace_records(&mut self, records: Vec<CommandRecord>) {
-        self.replace_writes(records.into_iter().map(|record| Write::Journal(Box::new(record))));
+    pub fn replace_journal(&mut self, writes: Vec<ChainWrite>) {
+        self.replace_writes(writes.into_iter().map(|write| Write::Journal(Box::new(write))));
     }
 
     fn replace_writes(&mut self, writes: impl Iterator<Item = Write>) {
@@ -79,10 +79,10 @@ impl Disk {
         entries.cloned().collect()
     }
 
-    /// Returns the gateway's records among the writes with these `indexes`.
-    pub(super) fn iter_records(&self, indexes: Range<usize>) -> impl Iterator<Item = &CommandRecord> {
+    /// Returns the journal's writes among those with these `indexes`.
+    pub fn iter_journal_writes(&self, indexes: Range<usize>) -> impl Iterator<Item = &ChainWrite> {
         self.writes[indexes].iter().filter_map(|write| match &**write {
-            Write::Journal(record) => Some(&**record),
+            Write::Journal(write) => Some(&**write),
             _ => None,
         })
     }

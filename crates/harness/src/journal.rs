@@ -1,9 +1,12 @@
 //! What the gateway's driver keeps in SQLite, in memory.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::convert::Infallible;
 
-use gerrow_protocol::node::TrafficClass;
-use gerrow_protocol::uplink::{CommandRecord, JOURNAL_PAGE_RECORDS, Uplink};
+use gerrow_law::driver::Mark;
+use gerrow_protocol::message::ChainRecord;
+use gerrow_protocol::node::{Outbox, TrafficClass};
+use gerrow_protocol::uplink::{ChainWrite, CommandRecord, JournalSummary, StoredChain, StoredRecord, Uplink};
 use gerrow_record::{CommandId, Process};
 
 /// A datagram that may not leave before the first `write_count` writes are durable.
@@ -26,17 +29,47 @@ struct Row {
 #[derive(Clone, Default, Hash)]
 pub(super) struct Journal {
     rows: BTreeMap<CommandId, Row>,
+    /// Each with whether it is committed.
+    chain_records: BTreeMap<Mark, (ChainRecord, bool)>,
+    chains: BTreeMap<Process, StoredChain>,
     pub held_datagrams: VecDeque<HeldDatagram>,
 }
 
 impl Journal {
-    pub fn from_records<'a>(records: impl Iterator<Item = &'a CommandRecord>) -> Self {
+    pub fn from_writes<'a>(writes: impl Iterator<Item = &'a ChainWrite>) -> Self {
         let mut journal = Self::default();
-        for record in records {
-            journal.store_record(record);
-            journal.commit_record(record);
+        for write in writes {
+            journal.store_write(write.clone());
+            journal.commit_write(write);
         }
         journal
+    }
+
+    pub fn create_summary(&self, generation: Option<u64>, now_unix_ms: u64) -> JournalSummary {
+        let chains = Process::ACTUATORS.map(|actuator| self.chains.get(&actuator).cloned().unwrap_or_default());
+        JournalSummary { chains, generation, ..JournalSummary::from_records(self.list_records().iter(), now_unix_ms) }
+    }
+
+    /// Returns the part of `write` that changed the journal, if any.
+    pub fn store_write(&mut self, mut write: ChainWrite) -> Option<ChainWrite> {
+        write.command.take_if(|command| !self.store_record(command));
+        let chain = self.chains.entry(write.actuator).or_default();
+        if let Some(record) = &write.record {
+            let mark = record.compute_mark();
+            chain.head = chain.head.max(Some(mark));
+            self.chain_records.entry(mark).or_insert_with(|| (record.clone(), false));
+        }
+        write.state.iter().for_each(|state| chain.state.clone_from(state));
+        (write.command.is_some() || write.record.is_some() || write.state.is_some()).then_some(write)
+    }
+
+    pub fn commit_write(&mut self, write: &ChainWrite) {
+        if let Some(record) = &write.record {
+            self.chain_records.get_mut(&record.compute_mark()).expect("the record was stored").1 = true;
+        }
+        if let Some(command) = &write.command {
+            self.rows.get_mut(&command.spec.id).expect("the row was stored").committed = Some(command.clone());
+        }
     }
 
     /// Returns the latest record of `id`, which may be uncommitted.
@@ -45,7 +78,7 @@ impl Journal {
     }
 
     /// Returns whether `record` changed the journal.
-    pub fn store_record(&mut self, record: &CommandRecord) -> bool {
+    fn store_record(&mut self, record: &CommandRecord) -> bool {
         let (id, index) = (&record.spec.id, self.rows.len());
         match self.rows.get_mut(id) {
             Some(row) if !record.supersedes(&row.latest) => return false,
@@ -55,23 +88,26 @@ impl Journal {
         true
     }
 
-    pub fn commit_record(&mut self, record: &CommandRecord) {
-        self.rows.get_mut(&record.spec.id).expect("the record was stored").committed = Some(record.clone());
-    }
-
     pub fn list_records(&self) -> Vec<CommandRecord> {
         let mut rows: Vec<_> = self.rows.values().collect();
         rows.sort_unstable_by_key(|row| row.index);
         rows.iter().map(|row| row.latest.clone()).collect()
     }
 
-    /// Passes `uplink` the page of committed records for which it asks. Returns whether it asked.
-    pub fn serve_page(&self, uplink: &mut Uplink) -> bool {
-        let Some(after) = uplink.get_journal_request() else { return false };
-        let committed = self.rows.values().filter_map(|row| row.committed.as_ref());
-        let mut records: Vec<_> = committed.filter(|record| record.get_sequence() > Some(after)).collect();
-        records.sort_by_key(|record| record.get_sequence());
-        uplink.handle_journal_page(after, &records.into_iter().take(JOURNAL_PAGE_RECORDS).cloned().collect::<Vec<_>>());
-        true
+    /// Lets `uplink` search the committed records. Returns whether it asked.
+    pub fn serve_lookups(&self, uplink: &mut Uplink, outbox: &mut Outbox) -> bool {
+        let find_record = |mark| {
+            let committed = self.chain_records.get(&mark).filter(|(_, is_committed)| *is_committed);
+            Ok::<_, Infallible>(committed.map(|(record, _)| StoredRecord {
+                command: record.get_spec().and_then(|spec| self.rows.get(&spec.id)?.committed.clone()),
+                record: record.clone(),
+            }))
+        };
+        uplink.needs_journal() && uplink.read_journal(outbox, find_record).is_ok()
     }
+}
+
+/// Returns the write that stores only `command`.
+pub fn create_row_write(command: CommandRecord) -> ChainWrite {
+    ChainWrite { actuator: command.spec.action.get_actuator(), record: None, command: Some(command), state: None }
 }

@@ -6,10 +6,11 @@ use std::ops::RangeBounds;
 use std::rc::Rc;
 
 use gerrow_protocol::node::{Action, Actuation};
+use gerrow_protocol::uplink::ChainWrite;
 use gerrow_record::{Event, FRAME_NS, Process};
 
 use crate::disk::Write;
-use crate::journal::HeldDatagram;
+use crate::journal::{HeldDatagram, create_row_write};
 use crate::{Datagram, DeviceMessage, Environment, HarnessNode, World};
 
 impl<N: HarnessNode> World<N> {
@@ -34,15 +35,18 @@ impl<N: HarnessNode> World<N> {
         let node = instance.node.as_mut().expect("the process has started");
         instance.inbox.drain_datagrams(now_ns, |bytes| node.handle_datagram(host_ns, bytes, outbox));
         instance.device_replies.drain(..).for_each(|reply| node.handle_device_reply(host_ns, reply, outbox));
-        let wakeup = self.devices.share_airframe(|| node.poll(host_ns, outbox));
+        let mut wakeup = self.devices.share_airframe(|| node.poll(host_ns, outbox));
+        if let Some(uplink) = node.get_state_machine(host_ns).0.get_uplink()
+            && self.journal.serve_lookups(uplink, outbox)
+        {
+            wakeup = node.poll(host_ns, outbox);
+        }
         assert!(wakeup.deadline_ns > host_ns, "{process} returned a deadline that is not after now_ns");
         let timeout_ns = wakeup.deadline_ns.saturating_sub(host_ns);
         instance.deadline_ns = timeout_ns.checked_add(now_ns + environment.draw_timer_delay_ns());
         instance.wakes_on_background = wakeup.on_background;
-        if process == Process::GATEWAY
-            && instance.get_uplink(now_ns).is_some_and(|(uplink, _)| self.journal.serve_page(uplink))
-        {
-            instance.request_poll(now_ns + 1);
+        if process == Process::GATEWAY && self.client.has_unread_requests() {
+            instance.deadline_ns = instance.deadline_ns.min(Some(now_ns + FRAME_NS));
         }
         self.record_events(process, environment);
     }
@@ -74,11 +78,8 @@ impl<N: HarnessNode> World<N> {
                 Action::Append(entry) => instance.disk.push_write(Write::Append(entry)),
                 Action::Rewrite(entries) => instance.disk.push_write(Write::Rewrite(entries)),
                 Action::Sync => {}
-                Action::Journal(record) => {
-                    if Rc::make_mut(&mut self.journal).store_record(&record) {
-                        instance.disk.push_write(Write::Journal(record));
-                    }
-                }
+                Action::Journal(command) => self.write_journal(create_row_write(*command)),
+                Action::JournalChain(write) => self.write_journal(*write),
             }
         }
         if outbox.actions.is_empty() {
@@ -89,6 +90,12 @@ impl<N: HarnessNode> World<N> {
         instance.disk.start_fsync(now_ns, || instance.fsync_ns + environment.draw_fsync_delay_ns(now_ns));
         if process == Process::GATEWAY {
             self.finish_fsync(process, environment);
+        }
+    }
+
+    fn write_journal(&mut self, write: ChainWrite) {
+        if let Some(change) = Rc::make_mut(&mut self.journal).store_write(write) {
+            self.instances[Process::GATEWAY.get_index()].disk.push_write(Write::Journal(Box::new(change)));
         }
     }
 
@@ -125,8 +132,9 @@ impl<N: HarnessNode> World<N> {
         let Some(fsync) = instance.disk.finish_fsync(self.now_ns) else { return };
         let host_ns = instance.read_clock_ns(self.now_ns);
         if process == Process::GATEWAY {
-            for record in instance.disk.iter_records(fsync.writes.clone()).cloned().collect::<Vec<_>>() {
-                Rc::make_mut(&mut self.journal).commit_record(&record);
+            for write in instance.disk.iter_journal_writes(fsync.writes.clone()).cloned().collect::<Vec<_>>() {
+                Rc::make_mut(&mut self.journal).commit_write(&write);
+                let Some(record) = write.command else { continue };
                 environment.observe_record(&record);
                 if let Some(event) = Rc::make_mut(&mut self.client).observe_record(&record) {
                     self.record_event(Process::CLIENT, event, environment);

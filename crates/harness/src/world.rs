@@ -7,12 +7,12 @@ use std::mem;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use gerrow_airframe::{SimulatedAirframe, UnknownField};
+use gerrow_airframe::{DiscreteBackup, SimulatedAirframe, UnknownField};
 use gerrow_law::Law;
 use gerrow_protocol::config::{BootId, Fingerprint, NodeConfig, Tuning};
 use gerrow_protocol::keys::KeyRing;
 use gerrow_protocol::node::TrafficClass;
-use gerrow_protocol::uplink::{CommandRecord, JournalSummary, Uplink};
+use gerrow_protocol::uplink::{CommandRecord, Uplink};
 use gerrow_record::{CommandId, Event, Frame, Process, ProcessSet, Role, TimedEvent, Topology};
 
 use crate::journal::Journal;
@@ -50,6 +50,9 @@ pub struct World<N> {
     rescheduled: ProcessSet,
     pub devices: Devices,
     pub(super) journal: Rc<Journal>,
+    /// `None` for a single gateway. Three replicas are one disk, whose writes are the committed ones. Raise this before a
+    /// start that Raft can't prove lossless, which includes every start on a stale or empty disk.
+    pub journal_generation: Option<u64>,
     pub(super) client: Rc<Client>,
 }
 
@@ -73,6 +76,7 @@ impl<N: HarnessNode> World<N> {
             rescheduled: ProcessSet::default(),
             devices: Devices::new(airframe),
             journal: Rc::default(),
+            journal_generation: None,
             client: Rc::default(),
             config: Rc::new(config),
         })
@@ -232,8 +236,8 @@ impl<N: HarnessNode> World<N> {
         };
         let journal = (process == Process::GATEWAY).then(|| {
             let disk = &self.get_instance(process).disk;
-            self.journal = Rc::new(Journal::from_records(disk.iter_records(0..disk.count_writes())));
-            JournalSummary::from_records(self.list_journal_records().iter(), self.read_gateway_unix_ms())
+            self.journal = Rc::new(Journal::from_writes(disk.iter_journal_writes(0..disk.count_writes())));
+            self.journal.create_summary(self.journal_generation, self.read_gateway_unix_ms())
         });
         let instance = self.get_instance_mut(process);
         instance.boot_count += 1;
@@ -261,6 +265,17 @@ impl<N: HarnessNode> World<N> {
                 self.record_event(Process::CLIENT, event, environment);
             }
         }
+    }
+
+    pub fn back_up_discrete_devices(&mut self) -> DiscreteBackup {
+        self.devices.get_airframe().back_up_discrete_devices()
+    }
+
+    /// Restarts the discrete devices, with their memory or else on a stale or empty `backup`.
+    pub fn restart_discrete_devices(&mut self, backup: Option<DiscreteBackup>) {
+        // A token is replaced far less often than once in a nanosecond.
+        let first_token = self.now_ns as u64;
+        self.devices.get_airframe().restart_discrete_devices(backup, first_token);
     }
 
     fn deliver_device_message(&mut self, environment: &mut impl Environment) {
@@ -298,6 +313,14 @@ impl<N: HarnessNode> World<N> {
 /// Covers the state on which the processes' future actions depend.
 impl<N: Hash> Hash for World<N> {
     fn hash<H: Hasher>(&self, hasher: &mut H) {
-        (self.now_ns, &self.instances, &self.devices, &self.journal.held_datagrams, &self.client).hash(hasher);
+        (
+            self.now_ns,
+            &self.instances,
+            &self.devices,
+            &self.journal.held_datagrams,
+            self.journal_generation,
+            &self.client,
+        )
+            .hash(hasher);
     }
 }

@@ -96,12 +96,37 @@ pub enum DiscreteOperation {
     },
     /// The device executes it only if the fencing token is current, the deadline has not passed, and the sequence
     /// number is above all that it has executed. A token is valid for one actuation.
+    /// It raises the mark to the sequence number and the actuation's `digest`.
     Execute(DiscreteActuation),
+    /// Asks for the mark, which must be durable before the reply. The device first raises it to the closure's, if that
+    /// has the current fencing token and its deadline has not passed. The token stays, and no execution is prevented.
+    Mark(Option<Closure>),
+}
+
+impl DiscreteOperation {
+    /// Returns the deadline, for a driver whose device has another clock.
+    pub fn get_deadline_mut(&mut self) -> Option<&mut i64> {
+        match self {
+            Self::Execute(DiscreteActuation { deadline_ns, .. }) | Self::Mark(Some(Closure { deadline_ns, .. })) => {
+                Some(deadline_ns)
+            }
+            Self::Query { .. } | Self::Mark(None) => None,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Closure {
+    pub fencing_token: u64,
+    pub mark: Mark,
+    pub deadline_ns: i64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct DiscreteActuation {
     pub fencing_token: u64,
+    /// Of the command's record on the actuator's chain.
+    pub digest: Digest,
     /// The client's ID of the command.
     pub command_id: String,
     /// The command's name, such as `release-cargo`.
@@ -128,8 +153,8 @@ pub struct DiscreteReply {
     pub status: ExecutionStatus,
     /// For the next actuation.
     pub fencing_token: u64,
-    /// The highest sequence number that the device has started. It shows a gateway that every log has lost a command.
-    pub last_sequence: Option<Sequence>,
+    /// `None` if the device has neither executed nor closed a record, or has lost its memory.
+    pub mark: Option<Mark>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -1,10 +1,12 @@
-//! What the gateway stores about a command.
+//! What the gateway stores about a command and about a chain.
 
-use gerrow_record::{CommandId, CommandSpec, CommandState, Frame, RejectionCause, Sequence};
+use std::collections::BTreeSet;
+
+use gerrow_law::driver::Mark;
+use gerrow_record::{CommandId, CommandSpec, CommandState, Frame, Process, RejectionCause, Sequence};
 use serde::{Deserialize, Serialize};
 
-use crate::keys::KeyRing;
-use crate::message::{LogEntry, Outcome, SignedCommand};
+use crate::message::{ChainRecord, Outcome, SignedCommand};
 
 /// One row of the gateway's journal.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -29,8 +31,14 @@ pub struct CommandRecord {
     pub restores: Option<CommandId>,
     /// Why the gateway has stopped trying to execute the command. Once this is durable, no boot signs or renews it.
     pub rejection_cause: Option<RejectionCause>,
-    /// A journal that holds this record holds every command of the aircraft up to this sequence number.
-    pub complete_through: Sequence,
+    /// Its record on its actuator's chain. An ID can have one on each fork, and this is the one that has the outcome.
+    pub mark: Option<Mark>,
+    /// A version of each of the ID's other records, which must be closed after `signed`.
+    pub unsettled: Vec<SignedCommand>,
+    /// The generation of a replicated journal that has accepted or resumed it, and so knows everything about it.
+    pub generation: Option<u64>,
+    /// Whether an operator has given up records that may hold its outcome.
+    pub is_waived: bool,
 }
 
 impl CommandRecord {
@@ -49,7 +57,10 @@ impl CommandRecord {
             cancel_requested: false,
             restores: None,
             rejection_cause: None,
-            complete_through: Sequence(0),
+            mark: None,
+            unsettled: Vec::new(),
+            generation: None,
+            is_waived: false,
         }
     }
 
@@ -59,22 +70,51 @@ impl CommandRecord {
         !stored.state.is_final() && self.spec == stored.spec && self != stored
     }
 
-    /// Returns the log entry, signed by the gateway, that holds the record's final state.
-    pub(crate) fn create_final_entry(&self, keys: &KeyRing) -> Option<LogEntry> {
-        let outcome = match self.state {
+    pub(crate) fn get_final_outcome(&self) -> Option<Outcome> {
+        match self.state {
             CommandState::Executed => {
-                Outcome::Executed { bound_frame: self.bound_frame?, executed_frame: self.executed_frame? }
+                Some(Outcome::Executed { bound_frame: self.bound_frame?, executed_frame: self.executed_frame? })
             }
-            CommandState::Failed => Outcome::Failed,
-            CommandState::Refused | CommandState::Lost => self
-                .rejection_cause
-                .map_or(Outcome::Closed, |cause| Outcome::Rejected { cause, bound_frame: self.bound_frame }),
-            _ => return None,
-        };
-        Some(LogEntry::sign_outcome(keys, self.signed.clone()?, outcome))
+            CommandState::Failed => Some(Outcome::Failed),
+            // Version 1 of the journal has no causes.
+            CommandState::Refused | CommandState::Lost => Some(
+                self.rejection_cause
+                    .map_or(Outcome::Closed, |cause| Outcome::Rejected { cause, bound_frame: self.bound_frame }),
+            ),
+            _ => None,
+        }
     }
 
     pub fn get_sequence(&self) -> Option<Sequence> {
-        self.signed.as_ref().map(|command| command.body.sequence)
+        self.mark.map(|mark| mark.sequence)
     }
+}
+
+/// What the journal stores about an actuator's chain, besides its records.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ChainState {
+    /// The parents that the journal lacks, of the records that it holds.
+    pub missing: BTreeSet<Mark>,
+    /// The generation of a replicated journal in which a leader has read the device's mark and the controllers' heads.
+    pub verified_generation: Option<u64>,
+}
+
+impl ChainState {
+    /// Returns the state of a chain of which a damaged journal has kept only `records`.
+    pub fn from_records<'a>(records: impl Iterator<Item = &'a ChainRecord> + Clone) -> Self {
+        let held: BTreeSet<_> = records.clone().map(ChainRecord::compute_mark).collect();
+        let missing = records.flat_map(|record| &record.parents).filter(|parent| !held.contains(parent));
+        Self { missing: missing.copied().collect(), verified_generation: None }
+    }
+}
+
+/// One atomic change of the chain of `actuator`.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ChainWrite {
+    pub actuator: Process,
+    /// Stored under its mark, unless the journal has it. No record is ever changed or deleted.
+    pub record: Option<ChainRecord>,
+    /// Stored under its ID, as [`CommandRecord::supersedes`] allows.
+    pub command: Option<CommandRecord>,
+    pub state: Option<ChainState>,
 }

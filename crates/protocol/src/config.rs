@@ -7,7 +7,7 @@ use crate::MILLISECOND_NS;
 use crate::keys::KeyRing;
 
 /// Identifies one start of one process. It is drawn at random and never stored.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct BootId(pub [u8; 8]);
 
 /// A setpoint names the lanes' history, by its first frame, where another command names its actuator's boot.

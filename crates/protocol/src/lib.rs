@@ -9,7 +9,6 @@
 mod actuator;
 mod channel;
 mod clock;
-mod command_log;
 mod command_record;
 pub mod config;
 mod context;
@@ -18,11 +17,11 @@ mod controller;
 mod fixtures;
 pub mod frame_sets;
 mod intent_log;
-mod journal_acks;
 pub mod keys;
 mod lane;
 mod lane_view;
 pub mod message;
+pub mod migration;
 pub mod node;
 mod observer;
 mod onboard;
@@ -32,14 +31,16 @@ mod sensor;
 #[cfg(test)]
 mod tests;
 pub mod uplink;
-pub mod v1;
 pub mod wire;
 
-pub use command_log::decode_stored_entry;
+pub use controller::decode_stored_entry;
 pub use gerrow_law::driver::SAFE_STATE_MISSED_FRAMES;
 pub use onboard::OnboardNode;
 
 /// P3: a command executes at most this many frames after the frame to which it is bound.
 pub const EXECUTION_WINDOW_FRAMES: u64 = 5;
+
+/// An expiry that is further ahead comes from a wrong clock. No channel binds that version, and no command waits for it.
+const MAX_EXPIRY_LEAD_FRAMES: u64 = 2 * uplink::VALIDITY_FRAMES;
 
 const MILLISECOND_NS: i64 = 1_000_000;

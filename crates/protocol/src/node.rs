@@ -2,11 +2,10 @@
 
 use std::ops::Range;
 
-use gerrow_law::driver::DiscreteOperation;
 pub use gerrow_law::driver::{DiscreteReply, DiscreteRequest, SensorDriver, SurfacesActuation};
 use gerrow_record::{Event, Process};
 
-use crate::command_record::CommandRecord;
+use crate::command_record::{ChainWrite, CommandRecord};
 
 /// A state machine. `now_ns` is the process's local monotonic clock, read after the input arrived.
 ///
@@ -66,10 +65,7 @@ impl Actuation {
     pub fn get_deadline_mut(&mut self) -> Option<&mut i64> {
         match self {
             Self::Surfaces(actuation) => Some(&mut actuation.deadline_ns),
-            Self::Discrete(DiscreteRequest { operation: DiscreteOperation::Execute(actuation), .. }) => {
-                Some(&mut actuation.deadline_ns)
-            }
-            Self::Discrete(_) => None,
+            Self::Discrete(request) => request.operation.get_deadline_mut(),
         }
     }
 }
@@ -95,6 +91,8 @@ pub enum Action {
     /// Gateway only: store the record under its ID, as [`CommandRecord::supersedes`] allows. It must be durable
     /// before any later datagram is sent and before a client sees it.
     Journal(Box<CommandRecord>),
+    /// Gateway only: like [`Action::Journal`], and atomic.
+    JournalChain(Box<ChainWrite>),
 }
 
 /// The actions that a node asks for. The driver clears and reuses it, so the frame path does not allocate.

@@ -74,7 +74,7 @@ impl OnboardNode {
             Role::Channel(index) => AnyMachine::Channel(Channel::new(index, law)),
             Role::Controller(index) => AnyMachine::Controller(Controller::new(index, &config)),
             Role::Sensor(_) => AnyMachine::Sensor(Sensor::new(sensor_driver.expect("a sensor has a driver"))),
-            Role::DiscreteActuator => AnyMachine::DiscreteActuator(DiscreteActuator::new(&config)),
+            Role::DiscreteActuator => AnyMachine::DiscreteActuator(DiscreteActuator::default()),
             Role::Surfaces => AnyMachine::Lane(Lane::new(process.get_lane().expect("a lane has an index"), &config)),
             Role::Gateway | Role::OffBus => panic!("{process} is not an onboard process"),
         };

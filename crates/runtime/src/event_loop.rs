@@ -150,7 +150,7 @@ impl EventLoop {
                 Action::Append(entry) => self.storage.append_entry(std::mem::take(entry))?,
                 Action::Rewrite(entries) => self.storage.replace_entries(std::mem::take(entries))?,
                 Action::Sync => self.storage.request_sync()?,
-                Action::Send { .. } | Action::Journal(_) => {}
+                Action::Send { .. } | Action::Journal(_) | Action::JournalChain(_) => {}
             }
         }
         self.bus.send_datagrams(&self.outbox);

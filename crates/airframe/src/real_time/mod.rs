@@ -4,8 +4,10 @@
 //! while outputs are missing. Every `running_ns` is on a clock that stands still while the process is stalled, because
 //! such a stall says nothing about the lanes or the external physics.
 
+use std::collections::BTreeMap;
+
 use gerrow_law::LawDescription;
-use gerrow_law::driver::{DiscreteReply, DiscreteRequest, SAFE_STATE_MISSED_FRAMES};
+use gerrow_law::driver::{DiscreteOperation, DiscreteReply, DiscreteRequest, SAFE_STATE_MISSED_FRAMES};
 use gerrow_record::{Event, FRAME_NS, Frame, Process};
 
 use crate::checkpoint::Checkpoint;
@@ -66,6 +68,8 @@ pub(crate) struct RealTimeAirframe {
     probe_step: Option<u64>,
     /// The revision that must be on the disk before an effect is confirmed.
     unsynced_revision: Option<u64>,
+    /// Each actuator's latest answer about its mark, which waits for that revision too.
+    mark_replies: BTreeMap<Process, DiscreteReply>,
     /// The frame of the next step. `None` until the first output, while the aircraft is held.
     frame: Option<Frame>,
     next_step_ns: i64,
@@ -104,6 +108,7 @@ impl RealTimeAirframe {
             surface,
             unsynced_revision: Some(devices.revision),
             devices: DiscreteDevices::new(devices, rand::random()),
+            mark_replies: BTreeMap::new(),
             effect: None,
             unsent_step,
             probe_step: unsent_step.map(|step| step.saturating_sub(MAX_UNANSWERED_FRAMES + 1)),
@@ -155,6 +160,7 @@ impl RealTimeAirframe {
     ) {
         let mut memory_before = self.devices.memory.clone();
         let is_physics_ready = self.external.as_ref().is_none_or(|physics| physics.is_ready(self.step, running_ns));
+        let is_mark_request = matches!(request.operation, DiscreteOperation::Mark(_));
         let (reply, effect) = self.devices.handle_request(actuator, request, host_ns, is_physics_ready);
         if let Some(effect) = effect {
             let unsent = Checkpoint { unsent_step: Some(self.step + 1), ..*self.create_checkpoint(false) };
@@ -167,9 +173,15 @@ impl RealTimeAirframe {
             self.start_effect(actions);
             actions.push(AirframeAction::Record(effect));
         } else if self.devices.memory.revision != memory_before.revision {
+            self.unsynced_revision =
+                self.unsynced_revision.max(is_mark_request.then_some(self.devices.memory.revision));
             self.store_checkpoint(actions);
         }
-        actions.push(AirframeAction::Reply(actuator, reply));
+        if is_mark_request && self.unsynced_revision.is_some() {
+            self.mark_replies.insert(actuator, reply);
+        } else {
+            actions.push(AirframeAction::Reply(actuator, reply));
+        }
     }
 
     pub fn handle_physics_reply(&mut self, reply: &PhysicsReply, running_ns: i64, actions: &mut Vec<AirframeAction>) {
@@ -209,6 +221,8 @@ impl RealTimeAirframe {
 
     pub fn handle_synced(&mut self, revision: u64, actions: &mut Vec<AirframeAction>) {
         self.unsynced_revision.take_if(|unsynced_revision| revision >= *unsynced_revision);
+        let mark_replies = self.mark_replies.extract_if(.., |_, _| self.unsynced_revision.is_none());
+        actions.extend(mark_replies.map(|(actuator, reply)| AirframeAction::Reply(actuator, reply)));
         self.probe_step.take_if(|_| self.unsent_step.is_none() && self.unsynced_revision.is_none());
         self.confirm_effect(actions);
     }

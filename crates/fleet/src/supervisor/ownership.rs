@@ -24,7 +24,9 @@ pub fn claim_directory(config: &SupervisorConfig) -> Result<()> {
         |id: &ProcessId| matches!(id.process.get_role(), Role::Controller(_) | Role::DiscreteActuator);
     let commands = config.fleet.iter_processes(config.host_index).filter(has_command_log).flat_map(|id| {
         let entries = Storage::read_entries(&config.get_data_directory(id)).into_iter().rev();
-        entries.filter_map(move |bytes| Some((config.keys.get_ring(id), decode_stored_entry(&bytes)?.0.command)))
+        entries.filter_map(move |bytes| {
+            Some((config.keys.get_ring(id), decode_stored_entry(&bytes)?.get_signed()?.command.clone()))
+        })
     });
     verify_owner(&config.directory, stored_id, own_id, commands)?;
     for directory in list_journal_directories(config) {

@@ -1,14 +1,14 @@
-//! A discrete actuator's requests to its device. One is outstanding at a time.
+//! A discrete actuator's requests to its device. One query or actuation is outstanding at a time.
 
 use gerrow_law::driver::{
-    DiscreteActuation, DiscreteOperation, DiscreteReply, DiscreteRequest, ExecutionStatus, RequestId,
+    Closure, DiscreteActuation, DiscreteOperation, DiscreteReply, DiscreteRequest, ExecutionStatus, Mark, RequestId,
 };
-use gerrow_record::{Frame, Sequence};
+use gerrow_record::{Frame, Process, Sequence};
 
 use crate::MILLISECOND_NS;
 use crate::config::BootId;
 use crate::context::Context;
-use crate::message::Command;
+use crate::message::{Command, Message};
 use crate::node::{Action, Actuation};
 
 /// A request is repeated after as long as it has been outstanding, within these bounds.
@@ -30,6 +30,9 @@ pub struct DeviceClient {
     actuated_through: Sequence,
     /// The sequence number and the fencing token of the latest reply.
     last_reply: Option<(Sequence, u64)>,
+    /// The latest request for the mark, with the gateway's nonce. The gateway repeats it, and nothing waits for it.
+    mark_request: Option<(RequestId, u64)>,
+    closure_token: u64,
 }
 
 impl DeviceClient {
@@ -37,15 +40,22 @@ impl DeviceClient {
         self.last_reply.is_some()
     }
 
-    /// Returns the sequence number of the outstanding request, if `reply` completes it.
-    pub fn handle_reply(&mut self, reply: DiscreteReply) -> Option<Sequence> {
+    /// Returns the sequence number and the boot for which the outstanding request asked, if `reply` completes it.
+    pub fn handle_reply(&mut self, reply: DiscreteReply, context: &mut Context) -> Option<(Sequence, BootId)> {
+        self.closure_token = reply.fencing_token;
+        if let Some((_, nonce)) = self.mark_request.filter(|(id, _)| *id == reply.id) {
+            context.send_message([Process::GATEWAY], &Message::MarkReply { nonce, mark: reply.mark });
+        }
         let is_final = reply.status != ExecutionStatus::InProgress;
         let request = self.outstanding.take_if(|outstanding| outstanding.request.id == reply.id && is_final)?.request;
         let is_declined =
-            matches!((request.operation, reply.status), (DiscreteOperation::Execute(_), ExecutionStatus::NotExecuted));
+            matches!((&request.operation, reply.status), (DiscreteOperation::Execute(_), ExecutionStatus::NotExecuted));
         self.retry_ns = self.retry_ns.filter(|_| is_declined);
         self.last_reply = Some((request.sequence, reply.fencing_token));
-        Some(request.sequence)
+        match request.operation {
+            DiscreteOperation::Query { command_boot, .. } => Some((request.sequence, BootId(command_boot))),
+            _ => Some((request.sequence, context.endpoint.boot)),
+        }
     }
 
     /// Repeats the outstanding request if that is due. Returns whether another may be sent.
@@ -57,6 +67,19 @@ impl DeviceClient {
         let Some(outstanding) = self.outstanding.take() else { return true };
         self.send_request(outstanding, context);
         false
+    }
+
+    pub fn request_mark(&mut self, nonce: u64, closure: Option<(Mark, Frame)>, context: &mut Context) {
+        let repeated = self.mark_request.filter(|&(_, last_nonce)| last_nonce == nonce);
+        let id = repeated.map_or_else(|| self.allocate_id(context), |(id, _)| id);
+        self.mark_request = Some((id, nonce));
+        let closure = closure.filter(|_| context.get_clock().is_verified()).map(|(mark, last_frame)| Closure {
+            fencing_token: self.closure_token,
+            mark,
+            deadline_ns: context.compute_device_deadline_ns(last_frame),
+        });
+        let request = DiscreteRequest { id, sequence: Sequence(0), operation: DiscreteOperation::Mark(closure) };
+        context.outbox.actions.push(Action::Actuate(Actuation::Discrete(request)));
     }
 
     pub fn send_query(&mut self, sequence: Sequence, command_boot: BootId, context: &mut Context) {
@@ -83,6 +106,7 @@ impl DeviceClient {
     ) {
         let actuation = DiscreteActuation {
             fencing_token,
+            digest: command.compute_mark().digest,
             command_id: command.spec.id.to_string(),
             action: command.spec.action.to_string(),
             bound_frame,
@@ -93,10 +117,13 @@ impl DeviceClient {
         self.start_request(command.sequence, DiscreteOperation::Execute(actuation), context);
     }
 
-    fn start_request(&mut self, sequence: Sequence, operation: DiscreteOperation, context: &mut Context) {
+    fn allocate_id(&mut self, context: &Context) -> RequestId {
         self.request_count += 1;
-        let id = RequestId { boot: context.endpoint.boot.0, number: self.request_count };
-        let request = DiscreteRequest { id, sequence, operation };
+        RequestId { boot: context.endpoint.boot.0, number: self.request_count }
+    }
+
+    fn start_request(&mut self, sequence: Sequence, operation: DiscreteOperation, context: &mut Context) {
+        let request = DiscreteRequest { id: self.allocate_id(context), sequence, operation };
         self.send_request(OutstandingRequest { request, first_sent_ns: context.get_now_ns() }, context);
     }
 

@@ -3,7 +3,6 @@
 
 mod device;
 mod discrete;
-mod ledger;
 
 pub use discrete::DiscreteActuator;
 

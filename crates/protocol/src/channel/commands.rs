@@ -7,9 +7,9 @@ use std::collections::BTreeMap;
 
 use gerrow_record::{Event, Frame, Note, Process, Role, Sequence};
 
-use crate::EXECUTION_WINDOW_FRAMES;
 use crate::context::Context;
 use crate::message::{Binding, LogEntry, MAX_IN_FLIGHT_COMMANDS, Message, Outcome, SignedCommand};
+use crate::{EXECUTION_WINDOW_FRAMES, MAX_EXPIRY_LEAD_FRAMES};
 
 /// Leaves room for the receipts of closed commands between those in flight.
 const MAX_ENTRIES: usize = 8 * MAX_IN_FLIGHT_COMMANDS;
@@ -29,8 +29,18 @@ pub struct CommandQueue {
 
 impl CommandQueue {
     pub fn handle_uplink(&mut self, command: SignedCommand, settled_below: Sequence, context: &mut Context) {
+        if command.body.sequence < self.settled_below {
+            self.send_highest_entry(context);
+        }
         self.settle_below(settled_below);
         self.handle_entry(Process::GATEWAY, LogEntry { command, receipt: None }, context);
+    }
+
+    /// Shows a gateway that has lost its journal which sequence numbers this channel would drop.
+    pub fn send_highest_entry(&self, context: &mut Context) {
+        if let Some(entry) = self.entries.values().next_back() {
+            context.send_message([Process::GATEWAY], &Message::Entry(entry.clone()));
+        }
     }
 
     pub fn handle_entry(&mut self, sender: Process, entry: LogEntry, context: &mut Context) {
@@ -90,13 +100,22 @@ impl CommandQueue {
     }
 
     fn iter_open(&self, frame: Frame) -> impl DoubleEndedIterator<Item = &SignedCommand> {
-        let is_open = move |entry: &&LogEntry| entry.receipt.is_none() && frame <= entry.command.body.expiry;
+        let is_open = move |entry: &&LogEntry| {
+            entry.receipt.is_none() && (frame..=frame + MAX_EXPIRY_LEAD_FRAMES).contains(&entry.command.body.expiry)
+        };
         self.entries.values().filter(is_open).map(|entry| &entry.command)
     }
 
-    /// Returns the highest command that may be bound to `frame`.
+    /// Returns the highest command that may be bound to `frame`. P3: a first binding waits for the renewal of a version
+    /// that would expire inside the execution window.
     pub fn find_eligible(&self, frame: Frame) -> Option<&SignedCommand> {
-        self.iter_open(frame).rfind(|command| self.is_released(command, frame))
+        self.iter_open(frame).rfind(|command| self.is_released(command, frame)).filter(
+            |SignedCommand { body, .. }| {
+                body.is_last_version
+                    || frame + EXECUTION_WINDOW_FRAMES <= body.expiry
+                    || self.last_binding.is_some_and(|(_, sequence)| sequence == body.sequence)
+            },
+        )
     }
 
     /// Returns whether both peers, and so a healthy one, hold `command` as eligible.

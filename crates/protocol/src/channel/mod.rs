@@ -320,6 +320,7 @@ impl Machine for Channel {
                 self.commands.handle_uplink(command, settled_below, context)
             }
             (Role::Sensor(_), _) => {}
+            (Role::Gateway, Message::HeadRequest { .. }) => self.commands.send_highest_entry(context),
             (_, Message::Entry(entry)) => self.commands.handle_entry(sender, entry, context),
             _ => {}
         }

@@ -4,10 +4,12 @@
 //! the certificates that it has. With one lane the standby gets votes only after a repair (F2).
 
 mod commands;
+mod log;
 mod tally;
 
 use commands::CommandDispatcher;
 use gerrow_record::{Event, FRAME_NS, Frame, Note, Process, Role};
+pub use log::decode_stored_entry;
 use tally::{Candidate, Exclusions, Tally};
 
 use crate::config::NodeConfig;
@@ -42,7 +44,7 @@ impl Controller {
             is_active: None,
             lanes: LaneView::default(),
             confirmed_frame: None,
-            commands: CommandDispatcher::new(Process::CONTROLLERS[1 - index], config),
+            commands: CommandDispatcher::new(config),
         }
     }
 
@@ -157,10 +159,6 @@ impl Machine for Controller {
         }
     }
 
-    fn handle_synced(&mut self, write_count: u64) {
-        self.commands.acks.synced_write_count = write_count;
-    }
-
     fn poll(&mut self, context: &mut Context) {
         self.advance_tallies(context);
         self.exclusions.expire_evidence(context.get_frame(), context.outbox);
@@ -170,7 +168,7 @@ impl Machine for Controller {
 
     fn create_report(&self, _frame: Frame) -> RoleReport {
         let excluded_channels = (0..3).map(|channel| u8::from(self.exclusions.is_excluded(channel)) << channel).sum();
-        RoleReport::Controller { excluded_channels }
+        RoleReport::Controller { excluded_channels, head_sequences: self.commands.log.list_head_sequences() }
     }
 }
 

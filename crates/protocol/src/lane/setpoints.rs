@@ -10,7 +10,6 @@ use gerrow_record::{Event, Frame, Note, Process, Sequence};
 use super::intents::IntentReader;
 use crate::context::Context;
 use crate::message::{FrameRecord, LogEntry, Message, Outcome, Receipt, SetpointOrigin, SignedCommand};
-use crate::node::TrafficClass;
 
 /// More than can execute while the gateway waits for one receipt.
 const MAX_ORIGIN_COUNT: usize = 4096;
@@ -30,6 +29,7 @@ pub struct SetpointOutcomes {
     /// The sequence numbers in the lock when it was last read.
     locked: [Sequence; 3],
     is_final: bool,
+    pub mark: Option<gerrow_law::driver::Mark>,
     pub previous_history: Option<Box<IntentReader>>,
 }
 
@@ -64,6 +64,7 @@ impl SetpointOutcomes {
         }
         for (frame, command) in self.pending.extract_if(.., |(frame, _)| *frame <= last_output) {
             if self.executed.get(&command.body.sequence).is_some_and(|origin| origin.frame == frame) {
+                self.mark = self.mark.max(Some(command.body.compute_mark()));
                 context.record_event(Event::Executed { id: command.body.spec.id.clone(), frame, bound_frame: frame });
                 send_receipt(command, Outcome::Executed { bound_frame: frame, executed_frame: frame }, context);
             }
@@ -102,6 +103,4 @@ fn send_receipt(command: SignedCommand, outcome: Outcome, context: &mut Context)
     let receivers = Process::COMPUTERS.into_iter().chain([Process::GATEWAY]);
     let message = Message::Entry(LogEntry { command, receipt });
     context.send_message(receivers, &message);
-    let discrete_actuators = Process::ACTUATORS.into_iter().filter(|&actuator| actuator != Process::SURFACES);
-    context.send_in_class(discrete_actuators, TrafficClass::Background, &message);
 }

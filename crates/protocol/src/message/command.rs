@@ -1,15 +1,12 @@
 //! The messages of an uplinked command.
 
-use arrayvec::ArrayVec;
 use gerrow_law::driver::Mark;
-use gerrow_record::{CommandAction, CommandSpec, Digest, Frame, Process, RejectionCause, Sequence};
+use gerrow_record::{CommandSpec, Digest, Frame, Process, RejectionCause, Sequence};
 use serde::{Deserialize, Serialize};
 
+use super::chain::{ChainContent, ChainRecord};
 use crate::config::BootId;
 use crate::keys::{KeyRing, Purpose, SignatureBytes, Tag, hash_value};
-
-/// The most entries that fit one datagram.
-pub const LOG_PAGE_ENTRIES: usize = 4;
 
 /// Enough for 100 commands a second over a 600 ms link, and few enough that no resend looks like babbling.
 pub const MAX_IN_FLIGHT_COMMANDS: usize = 64;
@@ -18,48 +15,57 @@ pub const MAX_IN_FLIGHT_COMMANDS: usize = 64;
 pub const V1_ACTION_NAMES: [&str; 6] =
     ["set-altitude", "set-heading", "set-airspeed", "release-cargo", "restart-engine", "cut-fuel-valve"];
 
-/// One version of a command. A renewal has the same sequence number and a later `expiry`.
+/// A command's parent on its actuator's chain, or else the stored format whose encoding its signatures cover.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Ancestry {
+    Parent(Mark),
+    Version1 { earlier_expiry: Frame },
+    Version2,
+}
+
+/// One version of a command. A renewal has the same record and a later `expiry`.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Command {
     #[serde(with = "gerrow_record::named_spec")]
     pub spec: CommandSpec,
     pub sequence: Sequence,
+    pub ancestry: Ancestry,
     /// The last frame in which this version may execute.
     pub expiry: Frame,
+    /// Whether `expiry` is the end of the time to live, so that no renewal follows.
+    pub is_last_version: bool,
     /// The latest earlier command that could still execute when this version was signed.
     pub predecessor: Option<Sequence>,
     /// The only boot of the actuator, or history of the lanes, that may execute it.
     pub actuator_boot: BootId,
-    /// Only in a command from version 1 of the stored formats, whose signatures cover this further field.
-    pub v1_earlier_expiry: Option<Frame>,
 }
 
 impl Command {
-    pub const TOMBSTONE_EXPIRY: Frame = Frame(0);
-
-    /// Returns a command that has always been expired. It gives a refusal its entry in the logs.
-    pub fn create_tombstone(spec: CommandSpec, sequence: Sequence) -> Self {
-        let (expiry, actuator_boot) = (Self::TOMBSTONE_EXPIRY, BootId::default());
-        Self { spec, sequence, expiry, predecessor: None, actuator_boot, v1_earlier_expiry: None }
+    /// Returns the command's record on its actuator's chain, which is the same for all its versions.
+    pub fn to_record(&self) -> ChainRecord {
+        let parent = if let Ancestry::Parent(parent) = self.ancestry { Some(parent) } else { None };
+        let content = ChainContent::Command(self.spec.clone());
+        ChainRecord { sequence: self.sequence, parents: parent.into_iter().collect(), content }
     }
 
-    pub fn is_tombstone(&self) -> bool {
-        self.expiry == Self::TOMBSTONE_EXPIRY
-    }
-
-    /// Returns the command's name on its actuator's chain, which is the same for all its versions.
     pub fn compute_mark(&self) -> Mark {
-        let CommandSpec { id, action, value } = &self.spec;
-        Mark { sequence: self.sequence, digest: hash_value(&(id, action.get_name(), value, self.sequence)) }
+        self.to_record().compute_mark()
     }
 
     /// Returns the digest of the command followed by `suffix`, in the encoding in which it was signed.
     fn compute_digest(&self, suffix: impl Serialize) -> Digest {
-        let Self { spec, sequence, expiry, predecessor, actuator_boot, v1_earlier_expiry } = self;
-        let Some(earlier_expiry) = v1_earlier_expiry else { return hash_value(&(self, suffix)) };
-        let action_index = V1_ACTION_NAMES.iter().take_while(|&&name| name != spec.action.get_name()).count();
-        let spec = (&spec.id, action_index, spec.value);
-        hash_value(&(spec, sequence, expiry, predecessor, earlier_expiry, actuator_boot, suffix))
+        let Self { spec: CommandSpec { id, action, value }, sequence, expiry, predecessor, actuator_boot, .. } = self;
+        let name = action.get_name();
+        match self.ancestry {
+            Ancestry::Parent(_) => hash_value(&(self, suffix)),
+            Ancestry::Version1 { earlier_expiry } => {
+                let index = V1_ACTION_NAMES.iter().take_while(|&&other| other != name).count();
+                hash_value(&((id, index, value), sequence, expiry, predecessor, earlier_expiry, actuator_boot, suffix))
+            }
+            Ancestry::Version2 => {
+                hash_value(&((id, name, value), sequence, expiry, predecessor, actuator_boot, None::<Frame>, suffix))
+            }
+        }
     }
 }
 
@@ -74,9 +80,11 @@ impl SignedCommand {
         Self { signature: keys.sign_digest(Purpose::Command, body.compute_digest(())), body }
     }
 
-    /// Returns a tombstone that only its receipt or its sender can authenticate.
-    pub fn create_unsigned_tombstone(spec: CommandSpec, sequence: Sequence) -> Self {
-        Self { body: Command::create_tombstone(spec, sequence), signature: SignatureBytes(Default::default()) }
+    /// Returns a version that can't execute, since it has `nonce` in place of a signature. Its receipt covers the nonce.
+    pub fn create_probe(body: Command, nonce: u64) -> Self {
+        let mut signature = SignatureBytes(Default::default());
+        signature.0[0][..8].copy_from_slice(&nonce.to_le_bytes());
+        Self { body, signature }
     }
 
     pub fn verify_signature(&self, keys: &KeyRing) -> bool {
@@ -116,19 +124,19 @@ pub struct CommandDelivery {
     pub tags: [Option<Tag>; 3],
 }
 
-/// The verdict on a command. After any of them, no version of the command can execute any more.
+/// The verdict on a command. Signatures cover the variant index.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Outcome {
     Executed {
         bound_frame: Frame,
         executed_frame: Frame,
     },
-    /// Its ID had already executed under another sequence number, in these frames.
+    /// Only from stored formats 1 and 2: its ID had already executed under another sequence number, in these frames.
     Duplicate {
         bound_frame: Frame,
         executed_frame: Frame,
     },
-    /// It did not execute.
+    /// It did not execute, and no version for the same boot or epoch will.
     Closed,
     /// An earlier boot may have executed it.
     Indeterminate,
@@ -144,7 +152,7 @@ pub enum Outcome {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Receipt {
     pub outcome: Outcome,
-    /// A process of the command's actuator, or the gateway, which signs what its journal holds.
+    /// A process of the command's actuator, or in stored format 2 the gateway.
     pub signer: Process,
     pub signature: SignatureBytes,
 }
@@ -156,9 +164,7 @@ impl Receipt {
     }
 }
 
-const GAP_MARKER_ID: &str = "gap";
-
-/// One entry of the command log.
+/// A version of a command with its receipt, if any.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct LogEntry {
     pub command: SignedCommand,
@@ -170,43 +176,27 @@ impl LogEntry {
         Self { receipt: Some(Receipt::new(keys, &command, outcome)), command }
     }
 
-    pub fn create_gap_marker(action: CommandAction, sequence: Sequence) -> Self {
-        let spec = CommandSpec { id: GAP_MARKER_ID.parse().expect("1 to 64 bytes"), action, value: None };
-        Self { command: SignedCommand::create_unsigned_tombstone(spec, sequence), receipt: None }
-    }
-
-    /// Returns a gap marker that a controller can relay. `keys` are the gateway's.
-    pub fn sign_gap_marker(keys: &KeyRing, action: CommandAction, sequence: Sequence) -> Self {
-        Self {
-            command: SignedCommand::new(keys, Self::create_gap_marker(action, sequence).command.body),
-            receipt: None,
-        }
-    }
-
-    pub fn has_gap_marker_id(&self) -> bool {
-        self.command.body.spec.id.as_str() == GAP_MARKER_ID
-    }
-
     pub fn get_sequence(&self) -> Sequence {
         self.command.body.sequence
-    }
-
-    /// Returns whether the entry only says that a device or the lanes know a sequence number that a log lacks.
-    pub fn is_gap_marker(&self) -> bool {
-        self.command.body.is_tombstone() && self.receipt.is_none()
     }
 
     pub fn get_outcome(&self) -> Option<Outcome> {
         self.receipt.map(|receipt| receipt.outcome)
     }
 
-    /// Returns whether the entry proves more about its command than `known` does, or is a later version of it.
+    /// Returns the outcome if it holds for every version of the command.
+    pub fn get_final_outcome(&self) -> Option<Outcome> {
+        let Receipt { outcome, signer, .. } = self.receipt?;
+        (signer == Process::GATEWAY || !matches!(outcome, Outcome::Closed | Outcome::Indeterminate)).then_some(outcome)
+    }
+
+    /// Returns whether the entry proves more about its command than `known` does, or is a later version of it. A closure
+    /// holds for one boot or epoch, after which the gateway signs the command for the next.
     pub fn supersedes(&self, known: &Self) -> bool {
-        let get_rank = |entry: &Self| match entry.get_outcome() {
-            None => (0, Some(entry.command.body.expiry)),
-            Some(Outcome::Indeterminate) => (1, None),
-            Some(Outcome::Closed) => (2, None),
-            Some(_) => (3, None),
+        let is_same_boot = self.command.body.actuator_boot == known.command.body.actuator_boot;
+        let get_rank = |entry: &Self| match entry.get_final_outcome() {
+            Some(_) => (2, None),
+            None => (u8::from(is_same_boot && entry.receipt.is_some()), Some(entry.command.body.expiry)),
         };
         get_rank(self) > get_rank(known)
     }
@@ -227,70 +217,4 @@ impl LogEntry {
             }
         }
     }
-}
-
-/// A point in the changes of a log, which each boot of its process numbers anew.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct LogPosition {
-    pub boot: BootId,
-    pub change_number: u64,
-}
-
-/// Asks for the entries that changed after `after`, which means all of them if it names another boot.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct LogRequest {
-    pub nonce: u64,
-    pub after: LogPosition,
-    /// The gateway only: leaves out the entries up to this sequence number.
-    pub above: Option<Sequence>,
-}
-
-/// What a controller knows about its copy of the gateway's journal. Within a boot it only increases.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub enum LogCoverage {
-    /// Nothing has been compared with the disk from which this boot started.
-    #[default]
-    Unverified,
-    /// A journal reached `journal_end`, and the log may lack any record up to that sequence number.
-    Partial { journal_end: Sequence },
-    /// This boot has copied a complete journal, or the other controller's complete log.
-    Complete,
-}
-
-impl LogCoverage {
-    pub fn get_journal_end(self) -> Option<Sequence> {
-        let Self::Partial { journal_end } = self else { return None };
-        Some(journal_end)
-    }
-}
-
-/// The entries whose latest change is between `after` and `end`.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct LogPage {
-    pub nonce: u64,
-    pub after: LogPosition,
-    pub end: LogPosition,
-    pub entries: Box<ArrayVec<LogEntry, LOG_PAGE_ENTRIES>>,
-    pub is_last: bool,
-    /// How long the sender has been running. What it logged before that, a stale disk may lack.
-    pub uptime_ns: i64,
-    pub coverage: LogCoverage,
-}
-
-/// Final records of the gateway's journal, for the receiver's `boot`, which has acknowledged those up to `through`.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct JournalEntries {
-    pub boot: BootId,
-    pub through: Sequence,
-    pub coverage: LogCoverage,
-    pub entries: Box<ArrayVec<LogEntry, LOG_PAGE_ENTRIES>>,
-}
-
-/// The sender's `boot` has logged the entries `sequences`, and the journal's final records up to `through`.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct JournalAck {
-    pub boot: BootId,
-    pub through: Sequence,
-    pub coverage: LogCoverage,
-    pub sequences: ArrayVec<Sequence, LOG_PAGE_ENTRIES>,
 }

@@ -1,7 +1,7 @@
 //! What each onboard process tells the gateway about itself.
 
 use gerrow_law::Values;
-use gerrow_record::{Frame, Process, Role};
+use gerrow_record::{Frame, Process, Role, Sequence};
 use serde::{Deserialize, Serialize};
 
 use super::frame::FrameRecord;
@@ -42,6 +42,8 @@ pub enum RoleReport {
     /// Bit N of `excluded_channels` stands for `channel:N`.
     Controller {
         excluded_channels: u8,
+        /// The highest in its log of each of `Process::ACTUATORS`.
+        head_sequences: [Sequence; 4],
     },
     /// The latest sample, which reaches the ground also while no record is applied.
     Sensor {

@@ -1,15 +1,20 @@
 //! Every message of the protocol. The order of variants and fields is the wire format.
 
+mod chain;
 mod command;
 mod frame;
 mod heartbeat;
 mod lane;
 mod observation;
 
+use arrayvec::ArrayVec;
+pub use chain::{
+    ChainContent, ChainEntry, ChainRecord, MAX_PARENTS, MarkPage, PAGE_ENTRIES, PAGE_MARKS, RecordRequest,
+};
+pub(crate) use chain::{get_chain_index, list_marks_below};
 pub(crate) use command::V1_ACTION_NAMES;
 pub use command::{
-    Binding, Command, CommandDelivery, JournalAck, JournalEntries, LOG_PAGE_ENTRIES, LogCoverage, LogEntry, LogPage,
-    LogPosition, LogRequest, MAX_IN_FLIGHT_COMMANDS, Outcome, Receipt, SignedCommand,
+    Ancestry, Binding, Command, CommandDelivery, LogEntry, MAX_IN_FLIGHT_COMMANDS, Outcome, Receipt, SignedCommand,
 };
 pub use frame::{
     Delivery, Exchange, FrameInputs, FrameRecord, MAX_VOTES_PER_FRAME, Proof, STATE_CHUNK_BYTES, Sample,
@@ -84,9 +89,20 @@ pub enum Message {
     },
     /// A command with its receipt, if any. It authenticates itself, so any process may relay it.
     Entry(LogEntry),
-    /// Gateway or controller to actuator or controller.
-    LogRequest(LogRequest),
-    LogPage(LogPage),
+    /// Gateway to controller: asks for the records that have no child in its log. A channel answers with its highest
+    /// command, below which it binds none.
+    HeadRequest {
+        nonce: u64,
+        below: Option<Mark>,
+    },
+    /// Controller to gateway, in descending order. Only the last page is not full.
+    Heads {
+        nonce: u64,
+        marks: MarkPage,
+    },
+    /// Between the gateway and a controller, in either direction.
+    RecordRequest(RecordRequest),
+    Records(Box<ArrayVec<ChainEntry, PAGE_ENTRIES>>),
     /// Between onboard processes. By `boot`, a computer observes a restart.
     ClockProbe {
         nonce: u64,
@@ -113,9 +129,6 @@ pub enum Message {
     SampleRequest,
     /// Channel to gateway: this command has been eligible for a whole execution window, and has no receipt.
     ReceiptOverdue(Sequence),
-    /// Gateway to controller.
-    JournalEntries(JournalEntries),
-    JournalAck(JournalAck),
     /// A single lane to computer.
     Intent(Intent),
     IntentAck(Intent),
@@ -127,4 +140,11 @@ pub enum Message {
         boot: BootId,
         first_index: u64,
     },
+}
+
+impl Message {
+    /// Returns the [`Message::Records`] that hold `entries`.
+    pub fn iter_record_pages(entries: &[ChainEntry]) -> impl Iterator<Item = Self> {
+        entries.chunks(PAGE_ENTRIES).map(|page| Self::Records(Box::new(page.iter().cloned().collect())))
+    }
 }

@@ -33,3 +33,34 @@ impl LatencyEstimate {
         (self.mean_ns + 4 * self.deviation_ns).clamp(self.min_timeout_ns, MAX_RETRY_NS)
     }
 }
+
+/// The retransmissions of one request, at intervals that double up to [`MAX_RETRY_NS`].
+#[derive(Clone, Copy, Debug, Hash)]
+pub struct Backoff {
+    /// `None` when a send is due at once.
+    pub next_send_ns: Option<i64>,
+    pub interval_ns: i64,
+}
+
+impl Default for Backoff {
+    fn default() -> Self {
+        Self { next_send_ns: None, interval_ns: MIN_BINDING_TIMEOUT_NS }
+    }
+}
+
+impl Backoff {
+    pub fn start_at(first_send_ns: i64) -> Self {
+        Self { next_send_ns: Some(first_send_ns), ..Self::default() }
+    }
+
+    /// Returns whether a send is due, and then schedules the next one.
+    pub fn poll_retry(&mut self, now_ns: i64) -> bool {
+        (self.next_send_ns <= Some(now_ns)).then(|| self.schedule_retry(now_ns)).is_some()
+    }
+
+    /// Returns the time of the send that follows one at `now_ns`.
+    pub fn schedule_retry(&mut self, now_ns: i64) -> i64 {
+        let next_interval_ns = (2 * self.interval_ns).min(MAX_RETRY_NS);
+        *self.next_send_ns.insert(now_ns + std::mem::replace(&mut self.interval_ns, next_interval_ns))
+    }
+}

@@ -197,7 +197,7 @@ impl Monitor {
                 let active =
                     Process::CONTROLLERS[usize::from(surfaces.is_some_and(|report| report.active_controller != 0))];
                 matches!(self.get_report(process, now_ns), Some(RoleReport::Channel { law_failed: true, .. }))
-                    || matches!(self.get_report(active, now_ns), Some(RoleReport::Controller { excluded_channels }) if excluded_channels >> index & 1 != 0)
+                    || matches!(self.get_report(active, now_ns), Some(RoleReport::Controller { excluded_channels, .. }) if excluded_channels >> index & 1 != 0)
             }
             Role::Sensor(index) => {
                 let flags = surfaces.and_then(|report| report.applied.as_ref()).map(|applied| applied.sensor_flags);
@@ -257,6 +257,7 @@ impl Monitor {
             surfaces: surfaces.cloned(),
             missed_frame_count: self.missed_frame_count,
             unrecorded: self.topology.iter_onboard().filter(is_unrecorded).collect(),
+            gaps: Vec::new(),
         }
     }
 }

@@ -4,15 +4,16 @@
 //! nothing, and lead to `unknown`.
 
 use arrayvec::ArrayVec;
-use gerrow_record::{CommandId, CommandState, Frame, Process, ProcessSet, RejectionCause, Sequence};
+use gerrow_law::driver::Mark;
+use gerrow_record::{CommandId, CommandState, FRAME_NS, Frame, Process, RejectionCause, Sequence};
 
-use super::latency::{MAX_RETRY_NS, MIN_BINDING_TIMEOUT_NS};
-use super::{CommandRecord, MAX_TTL_MS};
-use crate::message::{Command, LogEntry, Message, Outcome, SignedCommand};
+use super::latency::{Backoff, MAX_RETRY_NS};
+use super::{ChainWrite, CommandRecord, MAX_TTL_MS, VALIDITY_FRAMES};
+use crate::message::{ChainEntry, ChainRecord, Command, LogEntry, Message, Outcome, SignedCommand};
 use crate::node::{Action, Outbox};
 use crate::{EXECUTION_WINDOW_FRAMES, MILLISECOND_NS};
 
-/// How long after its rejection a command without proof is reported as `unknown`. A cancelled setpoint expires sooner.
+/// How long after it can be closed a rejected command without proof is reported as `unknown`.
 const PROOF_TIMEOUT_NS: i64 = 2000 * MILLISECOND_NS;
 /// How many times the controllers are asked for the receipt of a command whose actuator can't know the outcome.
 const INDETERMINATE_INQUIRIES: u8 = 100;
@@ -24,9 +25,8 @@ pub struct OpenCommand {
     pub is_dirty: bool,
     /// When its time to live ends, or when it was rejected.
     pub deadline_ns: i64,
-    pub is_new_id: bool,
-    /// Whether `record` is from a journal that may be stale, or from a log. A forgotten boot may then have signed,
-    /// renewed or rejected the command, so this one must not sign it before the logs rule that out.
+    /// Whether `record` is from a journal that may be stale, or from a controller. A forgotten boot may then have signed,
+    /// renewed or rejected the command, so this one must not sign it before the marks rule that out.
     pub may_be_stale: bool,
     /// Since when the aircraft has been reachable and unable to take it.
     pub blocked_since_ns: Option<i64>,
@@ -36,12 +36,13 @@ pub struct OpenCommand {
     pub bound_ns: Option<i64>,
     /// Which channels have reported that its receipt is overdue.
     pub overdue_reports: [bool; 3],
-    /// The processes that have its refusal on disk, and when the first controller said so.
-    pub refusal_holders: ProcessSet,
-    pub stored_ns: Option<i64>,
-    /// `None` when a send is due at once.
-    pub next_send_ns: Option<i64>,
-    pub retry_ns: i64,
+    /// Whether its actuator has closed its latest version, and any other record of its ID.
+    pub is_closed: bool,
+    /// The sequence number through which the chain must be closed before it is refused or lost.
+    pub closure_sequence: Option<Sequence>,
+    /// The record that this boot has signed for it.
+    pub chain_record: Option<ChainRecord>,
+    pub backoff: Backoff,
     has_been_sent: bool,
     /// The frames of each channel's last two bindings.
     bindings: [[Option<Frame>; 2]; 3],
@@ -61,16 +62,15 @@ impl OpenCommand {
             record,
             is_dirty: true,
             deadline_ns: now_ns + remaining_ms as i64 * MILLISECOND_NS,
-            is_new_id: false,
             may_be_stale: false,
             blocked_since_ns: None,
             signed_ns: None,
             bound_ns: None,
             overdue_reports: [false; 3],
-            refusal_holders: ProcessSet::default(),
-            stored_ns: None,
-            next_send_ns: None,
-            retry_ns: MIN_BINDING_TIMEOUT_NS,
+            is_closed: false,
+            closure_sequence: None,
+            chain_record: None,
+            backoff: Backoff::default(),
             bindings: Default::default(),
             remaining_inquiries: None,
         }
@@ -86,23 +86,24 @@ impl OpenCommand {
 
     /// Returns the latest version that was signed for execution.
     pub fn get_sent(&self) -> Option<&Command> {
-        self.record.signed.as_ref().map(|command| &command.body).filter(|body| !body.is_tombstone())
+        self.record.signed.as_ref().map(|command| &command.body)
     }
 
     pub fn has_version(&self, command: &SignedCommand) -> bool {
-        self.record.get_sequence() == Some(command.body.sequence) && self.record.spec == command.body.spec
+        self.get_sent().is_some_and(|body| (body.sequence, &body.spec) == (command.body.sequence, &command.body.spec))
     }
 
     pub fn is_rejected(&self) -> bool {
         self.record.rejection_cause.is_some()
     }
 
+    /// Returns whether its actuator has shown that it can't execute any more.
     pub fn has_receipt(&self) -> bool {
-        self.record.state.is_final() || self.remaining_inquiries.is_some()
+        self.record.state.is_final() || self.remaining_inquiries.is_some() || self.is_closed && self.is_rejected()
     }
 
-    pub fn is_finished(&self) -> bool {
-        self.record.state.is_final() || self.remaining_inquiries == Some(0)
+    pub fn needs_inquiry(&self) -> bool {
+        self.record.signed.is_some() && !self.is_closed && self.remaining_inquiries != Some(0)
     }
 
     pub fn set_state(&mut self, state: CommandState, reason: Option<String>) {
@@ -117,11 +118,32 @@ impl OpenCommand {
         }
     }
 
+    /// Journals the command in one write with `record`, which has just been signed for it.
+    pub fn journal_record(&mut self, record: ChainRecord, outbox: &mut Outbox) {
+        (self.record.mark, self.chain_record, self.is_dirty) =
+            (Some(record.compute_mark()), Some(record.clone()), false);
+        let command = Some(self.record.clone());
+        let write = ChainWrite { actuator: self.get_actuator(), record: Some(record), command, state: None };
+        outbox.actions.push(Action::JournalChain(Box::new(write)));
+    }
+
+    /// Adds a `version` from a controller, which must be closed too if it is of another record.
+    pub fn add_version(&mut self, version: SignedCommand) {
+        let is_same_record = |known: &SignedCommand| known.body.compute_mark() == version.body.compute_mark();
+        if !self.record.signed.iter().chain(&self.record.unsettled).any(is_same_record) {
+            self.record.unsettled.extend(self.record.signed.replace(version));
+            (self.is_closed, self.remaining_inquiries) = (false, None);
+        }
+        if self.record.state == CommandState::Queued {
+            self.set_state(CommandState::Sent, None);
+        }
+    }
+
     /// Ends the attempts to execute the command. A version that is already signed may still execute.
     pub fn reject_command(&mut self, cause: RejectionCause, now_ns: i64) {
         if !self.is_rejected() && !self.record.state.is_final() {
             (self.record.rejection_cause, self.is_dirty, self.deadline_ns) = (Some(cause), true, now_ns);
-            (self.next_send_ns, self.retry_ns) = (None, MIN_BINDING_TIMEOUT_NS);
+            self.backoff = Backoff::default();
         }
     }
 
@@ -135,7 +157,7 @@ impl OpenCommand {
             (self.record.bound_frame, self.record.first_bound_frame, self.bound_ns) =
                 (Some(frame), Some(frame), Some(now_ns));
             self.set_state(CommandState::Bound, None);
-            (self.next_send_ns, self.retry_ns) = (Some(now_ns + receipt_timeout_ns), receipt_timeout_ns);
+            self.backoff = Backoff { next_send_ns: Some(now_ns + receipt_timeout_ns), interval_ns: receipt_timeout_ns };
         }
         is_first
     }
@@ -149,23 +171,48 @@ impl OpenCommand {
         }
     }
 
-    /// Takes in a verified entry for this command's ID.
-    pub fn handle_entry(&mut self, entry: &LogEntry, now_ns: i64) {
-        let Some(outcome) = entry.get_outcome().filter(|_| !self.record.state.is_final()) else { return };
+    /// Returns whether `entry`, whose record has `mark`, has the command's outcome or answers the inquiry about it. A
+    /// closure counts only for the version about which the gateway asks, since it may have signed another since.
+    pub fn is_settled_by(&self, entry: &ChainEntry, mark: Mark, probe_nonce: u64) -> bool {
+        let mut versions = self.record.signed.iter().chain(&self.record.unsettled);
+        let is_own = self.record.mark == Some(mark) || versions.any(|version| version.body.compute_mark() == mark);
+        let is_answer = |(LogEntry { command, receipt }, signed): (&LogEntry, &SignedCommand)| {
+            let probe = SignedCommand::create_probe(
+                Command { expiry: command.body.expiry, ..signed.body.clone() },
+                probe_nonce,
+            );
+            receipt.is_some() && !self.is_closed && command == if self.may_be_stale { &probe } else { signed }
+        };
+        !self.record.state.is_final()
+            && is_own
+            && (entry.get_final_outcome().is_some()
+                || entry.get_signed().zip(self.record.signed.as_ref()).is_some_and(is_answer))
+    }
+
+    pub fn handle_verdict(&mut self, entry: &ChainEntry, mark: Mark, now_ns: i64) {
+        let (signed, is_final) = (entry.get_signed(), entry.get_final_outcome().is_some());
+        let Some(outcome) = entry.get_final_outcome().or(signed.and_then(LogEntry::get_outcome)) else { return };
+        if is_final {
+            (self.record.mark, self.record.unsettled) = (Some(mark), Vec::new());
+        }
         match outcome {
             Outcome::Executed { bound_frame, executed_frame } | Outcome::Duplicate { bound_frame, executed_frame } => {
+                self.record.signed = signed.map(|entry| entry.command.clone()).or(self.record.signed.take());
                 // A duplicate's sequence number never executed, so it must not count as the latest setpoint.
-                self.record.signed = matches!(outcome, Outcome::Executed { .. }).then(|| entry.command.clone());
+                self.record.mark.take_if(|_| matches!(outcome, Outcome::Duplicate { .. }));
                 (self.record.bound_frame, self.record.executed_frame) = (Some(bound_frame), Some(executed_frame));
                 self.record.first_bound_frame = self.record.first_bound_frame.into_iter().chain([bound_frame]).min();
                 self.set_state(CommandState::Executed, None);
             }
             Outcome::Failed => self.set_state(CommandState::Failed, Some("its device reported a failure".to_owned())),
-            Outcome::Closed => {
-                // An actuator closes a command unasked only if it names an earlier boot.
-                let cause = self.record.rejection_cause.unwrap_or(RejectionCause::ActuatorRestarted);
+            Outcome::Closed if is_final => {
+                let cause = self.record.rejection_cause.unwrap_or(RejectionCause::GatewayRestarted);
                 self.finish_rejection(cause, self.record.first_bound_frame);
             }
+            Outcome::Closed => match self.record.unsettled.pop() {
+                Some(next) => (self.record.signed, self.is_dirty) = (Some(next), true),
+                None => self.is_closed = true,
+            },
             Outcome::Rejected { cause, bound_frame } => self.finish_rejection(cause, bound_frame),
             Outcome::Indeterminate => {
                 self.reject_command(RejectionCause::ActuatorRestarted, now_ns);
@@ -185,10 +232,17 @@ impl OpenCommand {
         self.set_state(state, Some(cause.to_string()));
     }
 
-    /// Reports a rejected command as `unknown` if its proof is overdue.
-    pub fn check_proof_timeout(&mut self, now_ns: i64) {
-        let is_overdue = now_ns > self.deadline_ns + PROOF_TIMEOUT_NS && self.record.state != CommandState::Unknown;
-        let Some(cause) = self.record.rejection_cause.filter(|_| is_overdue && !self.has_receipt()) else { return };
+    /// Reports a rejected command as `unknown` if its proof is overdue, and otherwise returns when it will be.
+    pub fn check_proof_timeout(&mut self, now_ns: i64) -> Option<i64> {
+        let is_reported = self.record.state == CommandState::Unknown || self.record.state.is_final();
+        let cause = self.record.rejection_cause.filter(|_| !is_reported)?;
+        // The surface closes a setpoint only after its expiry.
+        let signed_ns = self.signed_ns.filter(|_| self.get_actuator() == Process::SURFACES);
+        let expiry_ns = signed_ns.map(|signed_ns| signed_ns + VALIDITY_FRAMES as i64 * FRAME_NS);
+        let timeout_ns = expiry_ns.into_iter().fold(self.deadline_ns, i64::max) + PROOF_TIMEOUT_NS;
+        if now_ns < timeout_ns {
+            return Some(timeout_ns);
+        }
         let reason = match self.get_sent() {
             Some(_) => {
                 format!("its actuator has not said whether it executed; the gateway stopped sending it: {cause}")
@@ -199,16 +253,7 @@ impl OpenCommand {
         };
         self.record.bound_frame = None;
         self.set_state(CommandState::Unknown, Some(reason));
-    }
-
-    /// Returns whether a send is due, and then schedules the next one at least `min_retry_ns` later.
-    pub fn poll_retry(&mut self, min_retry_ns: i64, now_ns: i64) -> bool {
-        let is_due = self.next_send_ns <= Some(now_ns);
-        if is_due {
-            self.next_send_ns = Some(now_ns + self.retry_ns.max(min_retry_ns));
-            self.retry_ns = (2 * self.retry_ns).min(MAX_RETRY_NS);
-        }
-        is_due
+        None
     }
 
     /// Sends the command to the channels that may lack it. A resend also asks the actuator for its receipt.
@@ -222,16 +267,15 @@ impl OpenCommand {
         if std::mem::replace(&mut self.has_been_sent, true) {
             let inquiry = Message::Inquiry { command, close: false };
             send(&[self.get_actuator()], &inquiry);
-            if self.retry_ns == MAX_RETRY_NS {
+            if self.backoff.interval_ns == MAX_RETRY_NS {
                 // The path to the actuator may have faded, and the controllers hold the receipt too.
                 send(&Process::CONTROLLERS, &inquiry);
             }
         }
     }
 
-    /// Has the actuator close a rejected command. The controllers may hold the receipt of an actuator that is down.
-    pub fn send_closure(&mut self, mut send: impl FnMut(&[Process], &Message)) {
-        let Some(command) = self.record.signed.clone() else { return };
+    /// Has the actuator close a version of the command. The controllers may hold the receipt of an actuator that is down.
+    pub fn send_closure(&mut self, command: SignedCommand, mut send: impl FnMut(&[Process], &Message)) {
         self.remaining_inquiries = self.remaining_inquiries.map(|count| count.saturating_sub(1));
         let receivers = [self.get_actuator(), Process::CONTROLLERS[0], Process::CONTROLLERS[1]];
         send(&receivers, &Message::Inquiry { command, close: true });

@@ -1,11 +1,13 @@
 //! What the uplink state machine exchanges with the gateway's journal and API.
 
+use gerrow_law::driver::Mark;
 use gerrow_law::{Envelope, Setpoints, Values};
 use gerrow_record::{CommandAction, CommandSpec, CommandState, Frame, Process, Sequence};
 use serde::{Deserialize, Serialize};
 
-use crate::command_record::CommandRecord;
-use crate::message::SurfacesReport;
+use crate::command_record::{ChainState, CommandRecord};
+use crate::keys::KeyRing;
+use crate::message::{ChainEntry, ChainRecord, LogEntry, SurfacesReport};
 
 pub const DEFAULT_TTL_MS: u32 = 10_000;
 pub const MAX_TTL_MS: u32 = 120_000;
@@ -13,12 +15,34 @@ pub const MAX_TTL_MS: u32 = 120_000;
 /// The most commands of one aircraft that may be queued or in flight. An aircraft executes 50 a second.
 pub const MAX_OPEN_COMMANDS: usize = 256;
 
-/// The number of records in a full answer to [`super::Uplink::get_journal_request`].
-pub const JOURNAL_PAGE_RECORDS: usize = 64;
-
+/// Why a submission was not accepted. Nothing about it is stored.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("the aircraft already has {MAX_OPEN_COMMANDS} commands in flight")]
-pub struct QueueFull;
+pub enum SubmitError {
+    #[error("the aircraft already has {MAX_OPEN_COMMANDS} commands in flight")]
+    QueueFull,
+    #[error("there is no proof that the ID is new: {0}")]
+    IdUnproven(Gap),
+}
+
+/// Why the journal can't prove an ID new for an actuator.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[error("the command history of {actuator} is incomplete, since {cause}")]
+pub struct Gap {
+    pub actuator: Process,
+    pub cause: GapCause,
+    /// Whether the gateway has just started or is fetching records, so that the gap may end soon.
+    pub is_progressing: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum GapCause {
+    #[error("its device has not reported its mark since the gateway started")]
+    MarkUnread,
+    #[error("no controller has reported its newest records since the gateway started")]
+    ControllersUnread,
+    #[error("the journal lacks record {}, and no controller has supplied it", sequence.0)]
+    RecordMissing { sequence: Sequence },
+}
 
 /// A client's request for a valid command whose ID the journal doesn't have.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -62,42 +86,63 @@ impl From<&Submission> for CommandRecord {
     }
 }
 
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct StoredChain {
+    /// The highest mark of the chain's records in the journal.
+    pub head: Option<Mark>,
+    pub state: ChainState,
+}
+
+/// The journal's answer to a mark.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct StoredRecord {
+    pub record: ChainRecord,
+    /// The aircraft's row with the record's ID.
+    pub command: Option<CommandRecord>,
+}
+
+impl StoredRecord {
+    pub(super) fn into_entry(self, keys: &KeyRing) -> ChainEntry {
+        let (mark, command) = (self.record.compute_mark(), self.command.as_ref());
+        let outcome = command.filter(|command| command.mark == Some(mark)).and_then(CommandRecord::get_final_outcome);
+        let mut versions = command.into_iter().flat_map(|command| command.signed.iter().chain(&command.unsettled));
+        match versions.find(|version| outcome.is_none() && version.body.compute_mark() == mark) {
+            Some(version) if version.verify_signature(keys) => {
+                ChainEntry::Signed(LogEntry { command: version.clone(), receipt: None })
+            }
+            _ => ChainEntry::seal_record(keys, self.record, outcome),
+        }
+    }
+}
+
 /// What a starting gateway, or a new leader, reads from its journal for one aircraft.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct JournalSummary {
-    /// The records whose state is not final, in the order of acceptance.
+    /// The rows whose state is not final, in the order of acceptance.
     pub open: Vec<CommandRecord>,
-    /// The highest sequence number in any record.
-    pub last_sequence: Sequence,
-    /// [`CommandRecord::complete_through`] of the record that has `last_sequence`.
-    pub complete_through: Sequence,
-    /// For each of `CommandAction::SETPOINTS`, the executed record with the highest sequence number.
+    /// For each of `CommandAction::SETPOINTS`, the executed row with the highest sequence number.
     pub executed_setpoints: [Option<CommandRecord>; 3],
-    /// Whether the journal is known to hold every record that an earlier boot made durable. Otherwise it may be stale
-    /// or empty.
-    pub is_complete: bool,
-    /// Whether a durable record is on more than one machine. Otherwise a refusal waits until the controllers have it.
-    pub is_replicated: bool,
+    /// One for each of `Process::ACTUATORS`.
+    pub chains: [StoredChain; 4],
+    /// Replicas only: a number that stays the same as long as each leader is proven to have all that its predecessors
+    /// committed, and then increases.
+    pub generation: Option<u64>,
     /// The Unix time at which the summary is passed to the state machine.
     pub now_unix_ms: u64,
 }
 
 impl JournalSummary {
-    /// Summarizes a single gateway's journal, whose `records` are in the order of acceptance.
+    /// Summarizes a journal's rows, which are in the order of acceptance. The chains stay empty.
     pub fn from_records<'a>(records: impl Iterator<Item = &'a CommandRecord> + Clone, now_unix_ms: u64) -> Self {
-        let last = records.clone().max_by_key(|record| record.get_sequence());
         let find_executed = |action| {
             let executed = records.clone().filter(|record| record.state == CommandState::Executed);
             executed.filter(|record| record.spec.action == action).max_by_key(|record| record.get_sequence()).cloned()
         };
         Self {
             open: records.clone().filter(|record| !record.state.is_final()).cloned().collect(),
-            last_sequence: last.and_then(CommandRecord::get_sequence).unwrap_or_default(),
-            complete_through: last.map(|record| record.complete_through).unwrap_or_default(),
             executed_setpoints: CommandAction::SETPOINTS.map(find_executed),
-            is_complete: false,
-            is_replicated: false,
             now_unix_ms,
+            ..Self::default()
         }
     }
 }
@@ -154,4 +199,6 @@ pub struct AircraftStatus {
     pub missed_frame_count: Option<u64>,
     /// The processes whose events are not reaching the flight record.
     pub unrecorded: Vec<Process>,
+    /// The actuators that take only generated IDs.
+    pub gaps: Vec<Gap>,
 }

@@ -97,44 +97,28 @@ impl Uplink {
                 && !open.record.state.is_final()
                 && (!open.is_rejected() || open.get_sent().is_some())
         };
-        let open_commands = self.queue.iter().chain(self.unresolved.values()).filter(may_execute);
+        let open_commands = self.queue.iter().chain(self.unresolved.commands.values()).filter(may_execute);
         open_commands.filter_map(|open| open.record.spec.value).chain([current.unwrap_or(get_value(initial))])
     }
 
     /// Returns whether `sequence` is later than every execution of setpoint `index` that the gateway knows.
     fn is_unidentified(&self, index: usize, sequence: Sequence) -> bool {
         let known = self.setpoints.executed[index].as_ref().and_then(CommandRecord::get_sequence);
-        sequence > known.unwrap_or_default().max(self.complete_through)
-    }
-
-    /// Looks, once, for setpoint commands that the lanes know and neither the journal nor a log has.
-    pub(super) fn find_unidentified_setpoints(&mut self, now_ns: i64) {
-        let is_due = !self.catch_up.has_checked_lock && self.catch_up.has_logs_for(Process::SURFACES);
-        let report = self.monitor.get_surfaces_report(now_ns).filter(|report| is_due && report.history.is_some());
-        let Some(report) = report else { return };
-        let sequences = report.applied.as_ref().map(|applied| applied.setpoint_sequences).unwrap_or_default();
-        for (index, sequence) in sequences.into_iter().enumerate() {
-            if self.is_unidentified(index, sequence) {
-                self.catch_up.insert_gap(sequence, Process::SURFACES);
-            }
-        }
-        self.catch_up.has_checked_lock = true;
+        sequence > known.unwrap_or_default()
     }
 
     /// Repeats each acknowledged setpoint that the lanes' current history doesn't have.
     pub(super) fn restore_setpoints(&mut self, now_ns: i64, outbox: &mut Outbox) {
         let is_due = self.setpoints.last_restore_ns.is_none_or(|last_ns| now_ns >= last_ns + RESTORE_INTERVAL_NS)
-            && self.catch_up.has_logs_for(Process::SURFACES);
+            && self.find_gap(Process::SURFACES).is_none_or(|gap| !gap.is_progressing);
         let report = self.monitor.get_surfaces_report(now_ns).filter(|report| is_due && !report.safe_state);
         let Some(applied) = report.and_then(|report| report.applied.as_ref()) else { return };
         let (frame, history) = (applied.frame, applied.history.into());
         for (index, sequence) in applied.setpoint_sequences.into_iter().enumerate() {
             // Frame numbers can go back between histories. Within one, a report without the setpoint is only older.
             let is_reverted = |executed: &&CommandRecord| {
-                executed
-                    .signed
-                    .as_ref()
-                    .is_some_and(|command| command.body.sequence > sequence && command.body.actuator_boot != history)
+                executed.get_sequence() > Some(sequence)
+                    && executed.signed.as_ref().is_none_or(|command| command.body.actuator_boot != history)
             };
             let Some(reverted) = self.setpoints.executed[index].as_ref().filter(is_reverted) else { continue };
             if self.monitor.get_boot(Process::SURFACES, now_ns) != Some(history)
@@ -146,11 +130,9 @@ impl Uplink {
             let spec = CommandSpec { id: id.try_into().expect("below 64 bytes"), ..reverted.spec.clone() };
             let restores = reverted.restores.clone().or_else(|| Some(reverted.spec.id.clone()));
             let now_unix_ms = self.started_unix_ms + ((now_ns - self.started_ns) / MILLISECOND_NS) as u64;
-            let record =
-                CommandRecord { restores, ..CommandRecord::from(&Submission::new(spec, DEFAULT_TTL_MS, now_unix_ms)) };
-            let mut open = OpenCommand::new(record, now_unix_ms, now_ns);
-            open.is_new_id = true;
-            self.queue.push_back(open);
+            let submitted = CommandRecord::from(&Submission::new(spec, DEFAULT_TTL_MS, now_unix_ms));
+            let record = CommandRecord { restores, generation: self.generation, ..submitted };
+            self.queue.push_back(OpenCommand::new(record, now_unix_ms, now_ns));
             self.setpoints.last_restore_ns = Some(now_ns);
             outbox.record_event(Event::Note { frame, note: Note::SetpointRestored });
         }

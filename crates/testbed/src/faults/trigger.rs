@@ -7,7 +7,7 @@
 use std::mem;
 
 use gerrow_protocol::EXECUTION_WINDOW_FRAMES;
-use gerrow_protocol::message::{CommandDelivery, LogEntry, Message};
+use gerrow_protocol::message::{ChainEntry, CommandDelivery, LogEntry, Message};
 use gerrow_protocol::node::{Action, Outbox};
 use gerrow_protocol::wire::decode_unauthenticated;
 use gerrow_record::{Event, Frame};
@@ -124,6 +124,7 @@ fn find_cut_index(point: TriggerPoint, actions: &[Action], bytes: &[u8]) -> Opti
 
 fn is_logging_binding(action: &Action) -> bool {
     let Action::Append(bytes) = action else { return false };
-    let Some((LogEntry { command, receipt }, _)) = gerrow_protocol::decode_stored_entry(bytes) else { return false };
+    let entry = gerrow_protocol::decode_stored_entry(bytes);
+    let Some(ChainEntry::Signed(LogEntry { command, receipt })) = entry else { return false };
     receipt.is_none() && command.body.spec.action.get_setpoint_index().is_none()
 }

@@ -1,0 +1,111 @@
+//! P2: what the gateway knows about one actuator's chain, and how it reads and raises the mark of its device.
+//!
+//! The journal holds the chain's head, and the parents of each record that it holds, except those in
+//! [`ChainState::missing`]. The device's mark descends from everything that has executed or been closed. So once the
+//! mark is the head or one of its ancestors, and nothing is missing, an ID that the journal lacks has had no outcome.
+
+use gerrow_law::driver::Mark;
+use gerrow_record::{Frame, Process, Sequence};
+
+use super::StoredChain;
+use super::latency::Backoff;
+use crate::MILLISECOND_NS;
+use crate::command_record::ChainState;
+use crate::message::Message;
+
+/// A device can lose its memory at any time, and nothing tells the gateway.
+const CLOSURE_INTERVAL_NS: i64 = 10_000 * MILLISECOND_NS;
+
+#[derive(Clone, Debug, Hash)]
+struct MarkRequest {
+    nonce: u64,
+    closure: Option<Mark>,
+    backoff: Backoff,
+}
+
+#[derive(Clone, Debug, Hash)]
+pub struct Chain {
+    pub actuator: Process,
+    pub head: Option<Mark>,
+    pub state: ChainState,
+    /// Whether the head descends from the mark, which was read when no earlier boot could raise it any more.
+    pub has_read_mark: bool,
+    /// That mark's sequence number, if this boot read it.
+    pub first_mark_sequence: Option<Sequence>,
+    /// A mark of the device for which the journal has not been searched.
+    pub unchecked_mark: Option<Mark>,
+    /// Where the next request for missing records starts.
+    pub fetch_cursor: Option<Mark>,
+    request: Option<MarkRequest>,
+    closed_through: Sequence,
+    next_closure_ns: Option<i64>,
+}
+
+impl Chain {
+    pub fn new(actuator: Process, stored: StoredChain, generation: Option<u64>) -> Self {
+        Self {
+            actuator,
+            head: stored.head,
+            has_read_mark: generation.is_some() && stored.state.verified_generation == generation,
+            state: stored.state,
+            first_mark_sequence: None,
+            unchecked_mark: None,
+            fetch_cursor: None,
+            request: None,
+            closed_through: Sequence(0),
+            next_closure_ns: None,
+        }
+    }
+
+    pub fn get_head_sequence(&self) -> Sequence {
+        self.head.map(|head| head.sequence).unwrap_or_default()
+    }
+
+    /// Has the mark raised to the head, and returns the argument of [`Self::is_closed_through`] that then holds.
+    pub fn request_closure(&mut self) -> Sequence {
+        self.next_closure_ns = None;
+        self.get_head_sequence()
+    }
+
+    pub fn is_closed_through(&self, sequence: Sequence) -> bool {
+        sequence <= self.closed_through
+    }
+
+    /// Returns whether the reply answers the outstanding request.
+    pub fn handle_mark(&mut self, nonce: u64, mark: Option<Mark>) -> bool {
+        let is_answer = |request: &mut MarkRequest| request.nonce == nonce && mark >= request.closure;
+        let Some(MarkRequest { closure, .. }) = self.request.take_if(is_answer) else { return false };
+        self.closed_through = closure.map_or(self.closed_through, |closure| closure.sequence);
+        self.unchecked_mark = mark.filter(|_| mark != closure);
+        if !self.has_read_mark {
+            self.first_mark_sequence = Some(mark.map(|mark| mark.sequence).unwrap_or_default());
+        }
+        true
+    }
+
+    /// Returns whether the journal must be searched before the chain goes on.
+    pub fn needs_check(&self) -> bool {
+        self.unchecked_mark.is_some() || self.first_mark_sequence.is_some() && !self.has_read_mark
+    }
+
+    /// Sends the request for the mark if it is due, and returns the next deadline. No closure outlives `last_frame`.
+    pub fn poll_mark(
+        &mut self,
+        last_nonce: &mut u64,
+        last_frame: Frame,
+        now_ns: i64,
+        send: impl FnOnce(&Message),
+    ) -> Option<i64> {
+        if self.request.is_none() && !self.needs_check() && self.next_closure_ns <= Some(now_ns) {
+            *last_nonce = last_nonce.wrapping_add(1);
+            let closure = self.head.filter(|_| self.has_read_mark);
+            self.request = Some(MarkRequest { nonce: *last_nonce, closure, backoff: Backoff::default() });
+            self.next_closure_ns = closure.map(|_| now_ns + CLOSURE_INTERVAL_NS);
+        }
+        let Some(MarkRequest { nonce, closure, backoff }) = &mut self.request else { return self.next_closure_ns };
+        if backoff.poll_retry(now_ns) {
+            send(&Message::MarkRequest { nonce: *nonce, closure: closure.map(|mark| (mark, last_frame)) });
+        }
+        backoff.next_send_ns
+    }
+}

@@ -1,0 +1,362 @@
+//! P2: how a gateway whose journal may be stale or empty finds and fetches the records that it has forgotten.
+//!
+//! It waits until every command and closure of an earlier boot has expired, and then reads each device's mark. A device
+//! can lose its memory together with the journal, so it also reads the controllers' heads. Those are evidence that
+//! something happened, and never that nothing did. It merges each of these records that it lacks, and fetches their
+//! ancestors by digest.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use gerrow_law::driver::Mark;
+use gerrow_record::{FRAME_NS, Frame, Process, RejectionCause, Sequence};
+
+use super::latency::Backoff;
+use super::{Gap, GapCause, StoredRecord, Uplink, VALIDITY_FRAMES, send_message};
+use crate::command_record::{ChainWrite, CommandRecord};
+use crate::config::BootId;
+use crate::message::{
+    ChainContent, ChainEntry, ChainRecord, MAX_PARENTS, MarkPage, Message, PAGE_MARKS, RecordRequest, get_chain_index,
+};
+use crate::node::{Action, Outbox};
+use crate::{EXECUTION_WINDOW_FRAMES, MILLISECOND_NS};
+
+const EXPIRY_WAIT_NS: i64 = (VALIDITY_FRAMES + EXECUTION_WINDOW_FRAMES) as i64 * FRAME_NS;
+/// How long the second controller may bring nothing before it counts as not running. It exceeds the ground round trip.
+const SECOND_CONTROLLER_TIMEOUT_NS: i64 = 2000 * MILLISECOND_NS;
+/// How long after its last step a recovery counts as progressing. This decides only who waits, and who is alerted.
+const PROGRESS_TIMEOUT_NS: i64 = 3000 * MILLISECOND_NS;
+/// Both controllers' answers to one round of requests fit.
+const MAX_FETCHED_ENTRIES: usize = 1024;
+
+/// Reads the heads of one boot of a controller, a page at a time.
+#[derive(Clone, Debug, Default, Hash)]
+struct HeadReader {
+    boot: Option<BootId>,
+    /// The nonce of the outstanding request.
+    nonce: Option<u64>,
+    below: Option<Mark>,
+    has_last_page: bool,
+    /// The marks for which the journal has not been searched.
+    unchecked: Vec<Mark>,
+    /// The marks that the journal lacks. A controller may lie, so they count only once their entries are verified.
+    claims: BTreeSet<Mark>,
+    backoff: Backoff,
+}
+
+impl HeadReader {
+    fn is_finished(&self) -> bool {
+        self.has_last_page && self.unchecked.is_empty() && self.claims.is_empty()
+    }
+}
+
+#[derive(Clone, Debug, Default, Hash)]
+pub struct Recovery {
+    /// When the commands and closures of earlier boots will have expired; `None` once they have.
+    expiry_wait_end_ns: Option<i64>,
+    /// No version that an earlier boot signed expires later.
+    pub earlier_expiry: Option<Frame>,
+    readers: [HeadReader; 2],
+    has_read_heads: bool,
+    /// Verified entries that may be missing from the journal.
+    fetched: BTreeMap<Mark, ChainEntry>,
+    has_new_entries: bool,
+    fetch_backoff: Backoff,
+    channel_backoff: Backoff,
+    progress_ns: i64,
+}
+
+impl Recovery {
+    /// `has_waited` says that an earlier leader of this generation has.
+    pub fn new(has_waited: bool, now_ns: i64) -> Self {
+        let expiry_wait_end_ns = (!has_waited).then_some(now_ns + EXPIRY_WAIT_NS);
+        Self { expiry_wait_end_ns, progress_ns: expiry_wait_end_ns.unwrap_or(now_ns), ..Self::default() }
+    }
+
+    pub fn have_earlier_commands_expired(&self) -> bool {
+        self.expiry_wait_end_ns.is_none()
+    }
+
+    pub fn note_progress(&mut self, now_ns: i64) {
+        self.progress_ns = self.progress_ns.max(now_ns);
+    }
+
+    pub fn needs_journal(&self) -> bool {
+        self.has_new_entries || self.readers.iter().any(|reader| !reader.unchecked.is_empty())
+    }
+
+    pub fn handle_heads(&mut self, controller: usize, nonce: u64, marks: MarkPage, now_ns: i64) {
+        let reader = &mut self.readers[controller];
+        let is_descending = reader.below.iter().chain(marks.iter()).is_sorted_by(|higher, lower| higher > lower);
+        if is_descending && reader.nonce.take_if(|expected| *expected == nonce).is_some() {
+            (reader.below, reader.has_last_page) = (marks.last().copied(), marks.len() < PAGE_MARKS);
+            (reader.unchecked, reader.backoff) = (marks.to_vec(), Backoff::default());
+            if !self.has_read_heads {
+                self.note_progress(now_ns);
+            }
+        }
+    }
+}
+
+impl Uplink {
+    /// Returns why the journal can't prove an ID new for `actuator`, unless it can.
+    pub(super) fn find_gap(&self, actuator: Process) -> Option<Gap> {
+        let chain = &self.chains[get_chain_index(actuator)];
+        let is_verified = self.generation.is_some() && chain.state.verified_generation == self.generation;
+        let cause = if !chain.has_read_mark {
+            GapCause::MarkUnread
+        } else if let Some(mark) = chain.state.missing.last() {
+            GapCause::RecordMissing { sequence: mark.sequence }
+        } else if !self.recovery.has_read_heads && !is_verified {
+            GapCause::ControllersUnread
+        } else {
+            return None;
+        };
+        let is_progressing = self.time.get_now_ns() < self.recovery.progress_ns + PROGRESS_TIMEOUT_NS;
+        Some(Gap { actuator, cause, is_progressing })
+    }
+
+    /// Gives up the missing records of the chain of `actuator`, so that their IDs count as new. Returns false if none is
+    /// missing.
+    pub fn waive_gap(&mut self, actuator: Process) -> bool {
+        let has_missing = !self.chains[get_chain_index(actuator)].state.missing.is_empty();
+        self.pending_waivers = if has_missing { self.pending_waivers | actuator } else { self.pending_waivers };
+        has_missing
+    }
+
+    /// Signs the next record of the chain of `actuator`, whose parents are the head and `other_parents`.
+    pub(super) fn extend_chain(
+        &mut self,
+        actuator: Process,
+        content: ChainContent,
+        other_parents: &[Mark],
+    ) -> ChainRecord {
+        other_parents.iter().for_each(|parent| self.sequences.observe_sequence(parent.sequence));
+        let sequence = self.sequences.allocate_sequence(self.monitor.get_reported_frame(self.time.get_now_ns()));
+        let chain = &mut self.chains[get_chain_index(actuator)];
+        let record =
+            ChainRecord { sequence, parents: chain.head.iter().chain(other_parents).copied().collect(), content };
+        chain.head = Some(record.compute_mark());
+        record
+    }
+
+    /// Journals the state of the chain of `actuator` in one write with `record` and `command`.
+    fn store_chain(
+        &self,
+        actuator: Process,
+        record: Option<ChainRecord>,
+        command: Option<CommandRecord>,
+        outbox: &mut Outbox,
+    ) {
+        let state = Some(self.chains[get_chain_index(actuator)].state.clone());
+        outbox.actions.push(Action::JournalChain(Box::new(ChainWrite { actuator, record, command, state })));
+    }
+
+    /// Makes the head descend from `marks`, which the journal lacks.
+    fn merge_marks(&mut self, actuator: Process, marks: &[Mark], outbox: &mut Outbox) {
+        // P3: a forgotten boot may have ended these commands, or let a later one overtake them.
+        for open in self.queue.iter_mut().filter(|open| open.may_be_stale && !marks.is_empty()) {
+            open.reject_command(RejectionCause::GatewayRestarted, self.time.get_now_ns());
+            open.journal_changes(outbox);
+        }
+        let record = self.extend_chain(actuator, ChainContent::Merge(actuator), marks);
+        let chain = &mut self.chains[get_chain_index(actuator)];
+        chain.state.missing.extend(marks);
+        chain.request_closure();
+        self.store_chain(actuator, Some(record.clone()), None, outbox);
+        self.send_sealed_record(record, None, outbox);
+        self.recovery.fetch_backoff = Backoff::default();
+    }
+
+    /// Takes a controller's `entry`, which is used only if it settles an open command or has been requested.
+    pub(super) fn handle_fetched_entry(&mut self, sender: Process, entry: ChainEntry, now_ns: i64) {
+        let (mark, recovery) = (entry.to_record().compute_mark(), &self.recovery);
+        let is_fetching = self.chains.iter().any(|chain| !chain.state.missing.is_empty())
+            || recovery.readers.iter().any(|reader| !reader.claims.is_empty());
+        let has_room = recovery.fetched.len() < MAX_FETCHED_ENTRIES;
+        let is_kept = is_fetching && recovery.fetched.get(&mark).map_or(has_room, |known| entry.supersedes(known));
+        if (is_kept || self.is_awaited_verdict(&entry)) && self.verify_entry(sender, &entry, now_ns) {
+            self.handle_verdict(&entry, now_ns);
+            self.recovery.fetched.extend(is_kept.then_some((mark, entry)));
+            self.recovery.has_new_entries |= is_kept;
+        }
+    }
+
+    /// Merges the marks and the heads that the journal lacks, and imports the missing records that have arrived.
+    pub(super) fn advance_recovery<E>(
+        &mut self,
+        outbox: &mut Outbox,
+        find_record: &mut impl FnMut(Mark) -> Result<Option<StoredRecord>, E>,
+    ) -> Result<(), E> {
+        let mut is_unknown = |uplink: &Self, mark: Mark| {
+            Ok(!uplink.chains.iter().any(|chain| chain.state.missing.contains(&mark)) && find_record(mark)?.is_none())
+        };
+        for index in 0..self.recovery.readers.len() {
+            while let Some(&mark) = self.recovery.readers[index].unchecked.last() {
+                let claim = is_unknown(self, mark)?.then_some(mark);
+                self.recovery.readers[index].claims.extend(claim);
+                self.recovery.readers[index].unchecked.pop();
+            }
+        }
+        for (index, actuator) in Process::ACTUATORS.into_iter().enumerate() {
+            if self.chains[index].needs_check() {
+                match self.chains[index].unchecked_mark {
+                    Some(mark) if is_unknown(self, mark)? => self.merge_marks(actuator, &[mark], outbox),
+                    // The first mark, by which a device that later has none is known to have lost its memory.
+                    _ if self.chains[index].head.is_none() => self.merge_marks(actuator, &[], outbox),
+                    _ => {}
+                }
+                (self.chains[index].unchecked_mark, self.chains[index].has_read_mark) = (None, true);
+                self.wake_unresolved(actuator);
+            }
+            let heads = self.take_verified_claims(actuator);
+            heads.chunks(MAX_PARENTS - 1).for_each(|marks| self.merge_marks(actuator, marks, outbox));
+            while let Some((mark, entry)) = self.find_importable_entry(index) {
+                let (record, mut missing_parents) = (entry.to_record(), Vec::new());
+                for &parent in &record.parents {
+                    missing_parents.extend(is_unknown(self, parent)?.then_some(parent));
+                }
+                self.chains[index].state.missing.remove(&mark);
+                self.chains[index].state.missing.extend(missing_parents);
+                let command = self.import_entry(&entry);
+                self.store_chain(actuator, Some(record), command, outbox);
+                self.finish_import(mark, index);
+            }
+        }
+        self.recovery.has_new_entries = false;
+        Ok(())
+    }
+
+    /// Removes the claims on the chain of `actuator` whose entries have arrived, and returns those that need a merge.
+    fn take_verified_claims(&mut self, actuator: Process) -> Vec<Mark> {
+        let Recovery { readers, fetched, .. } = &mut self.recovery;
+        let has_entry =
+            |mark: &Mark| fetched.get(mark).is_some_and(|entry| entry.to_record().get_actuator() == actuator);
+        let claims: BTreeSet<_> =
+            readers.iter_mut().flat_map(|reader| reader.claims.extract_if(.., has_entry)).collect();
+        claims.difference(&self.chains[get_chain_index(actuator)].state.missing).copied().collect()
+    }
+
+    fn find_importable_entry(&self, index: usize) -> Option<(Mark, ChainEntry)> {
+        let mut missing = self.chains[index].state.missing.iter().rev();
+        missing.find_map(|mark| {
+            let entry = self.recovery.fetched.get(mark).filter(|entry| !crate::migration::is_gap_marker(entry))?;
+            Some((*mark, entry.clone()))
+        })
+    }
+
+    fn finish_import(&mut self, mark: Mark, index: usize) {
+        let now_ns = self.time.get_now_ns();
+        self.recovery.readers.iter_mut().for_each(|reader| _ = reader.claims.remove(&mark));
+        self.recovery.note_progress(now_ns);
+        self.recovery.fetch_backoff = Backoff::start_at(now_ns + FRAME_NS / 2);
+        if self.chains[index].state.missing.is_empty() {
+            self.wake_unresolved(Process::ACTUATORS[index]);
+        }
+    }
+
+    /// Sends the requests that are due, and returns the next deadline.
+    pub(super) fn poll_recovery(&mut self, now_ns: i64, outbox: &mut Outbox) -> Option<i64> {
+        let last_frame = self.monitor.get_reported_frame(now_ns).map(|frame| frame + VALIDITY_FRAMES);
+        let recovery = &mut self.recovery;
+        recovery.earlier_expiry = recovery.earlier_expiry.into_iter().chain(last_frame).min();
+        recovery.expiry_wait_end_ns.take_if(|end_ns| now_ns >= *end_ns);
+        if !recovery.has_read_heads && self.monitor.is_link_up(now_ns) && recovery.channel_backoff.poll_retry(now_ns) {
+            send_message(&self.codec, &Process::CHANNELS, &Message::HeadRequest { nonce: 0, below: None }, outbox);
+        }
+        if recovery.expiry_wait_end_ns.is_some() {
+            return recovery.expiry_wait_end_ns;
+        }
+        self.request_heads(now_ns, outbox).into_iter().chain(self.request_records(now_ns, outbox)).min()
+    }
+
+    /// Reads or raises the marks for which that is due, and returns the next deadline.
+    pub(super) fn poll_marks(&mut self, now_ns: i64, outbox: &mut Outbox) -> Option<i64> {
+        let last_frame = self.monitor.get_reported_frame(now_ns).map_or(Frame(0), |frame| frame + VALIDITY_FRAMES);
+        let chains = self.chains.iter_mut().filter(|_| self.recovery.have_earlier_commands_expired());
+        let deadlines_ns = chains.filter_map(|chain| {
+            let (actuator, topology) = (chain.actuator, self.codec.keys.get_topology());
+            topology.iter_actuator_processes(actuator).find(|&process| self.monitor.is_running(process, now_ns))?;
+            let send = |message: &_| send_message(&self.codec, &[actuator], message, outbox);
+            chain.poll_mark(&mut self.last_nonce, last_frame, now_ns, send)
+        });
+        deadlines_ns.filter(|&deadline_ns| deadline_ns > now_ns).min()
+    }
+
+    fn request_heads(&mut self, now_ns: i64, outbox: &mut Outbox) -> Option<i64> {
+        let readers = self.recovery.readers.iter_mut().zip(Process::CONTROLLERS);
+        let deadlines_ns = readers.filter_map(|(reader, controller)| {
+            let heartbeat =
+                self.monitor.get_heartbeat(controller).filter(|_| self.monitor.is_running(controller, now_ns))?;
+            if reader.boot != Some(heartbeat.boot) {
+                *reader = HeadReader { boot: Some(heartbeat.boot), ..HeadReader::default() };
+            }
+            if reader.is_finished() || !reader.unchecked.is_empty() {
+                return None;
+            }
+            if reader.backoff.poll_retry(now_ns) {
+                let request = RecordRequest::from_marks(&reader.claims, &mut None, false).map(Message::RecordRequest);
+                let message = request.unwrap_or_else(|| {
+                    self.last_nonce = self.last_nonce.wrapping_add(1);
+                    Message::HeadRequest { nonce: *reader.nonce.get_or_insert(self.last_nonce), below: reader.below }
+                });
+                send_message(&self.codec, &[controller], &message, outbox);
+            }
+            reader.backoff.next_send_ns
+        });
+        deadlines_ns.min()
+    }
+
+    fn request_records(&mut self, now_ns: i64, outbox: &mut Outbox) -> Option<i64> {
+        if self.chains.iter().all(|chain| chain.state.missing.is_empty()) {
+            self.recovery.fetched.retain(|_, _| self.recovery.has_new_entries);
+            return None;
+        }
+        if !self.recovery.has_new_entries && self.recovery.fetch_backoff.poll_retry(now_ns) {
+            self.recovery.fetched.clear();
+            for chain in &mut self.chains {
+                if let Some(request) = RecordRequest::from_marks(&chain.state.missing, &mut chain.fetch_cursor, true) {
+                    send_message(&self.codec, &Process::CONTROLLERS, &Message::RecordRequest(request), outbox);
+                }
+            }
+        }
+        self.recovery.fetch_backoff.next_send_ns.filter(|&send_ns| send_ns > now_ns)
+    }
+
+    /// Decides whether the controllers have been read, and journals that and the waivers.
+    pub(super) fn store_chain_states(&mut self, now_ns: i64, outbox: &mut Outbox) {
+        let Recovery { readers, has_read_heads, progress_ns, .. } = &mut self.recovery;
+        let is_awaited = |(reader, controller): (&HeadReader, Process)| {
+            !reader.is_finished()
+                && self.monitor.is_running(controller, now_ns)
+                && now_ns < *progress_ns + SECOND_CONTROLLER_TIMEOUT_NS
+        };
+        let has_read =
+            readers.iter().any(HeadReader::is_finished) && !readers.iter().zip(Process::CONTROLLERS).any(is_awaited);
+        let has_just_read = has_read && !std::mem::replace(has_read_heads, true);
+        let waivers = std::mem::take(&mut self.pending_waivers);
+        for (index, actuator) in Process::ACTUATORS.into_iter().enumerate() {
+            if waivers.has_any(actuator) {
+                self.waive_inherited_commands(actuator, outbox);
+                self.chains[index].state.missing.clear();
+            }
+            let chain = &mut self.chains[index];
+            let is_verified = chain.has_read_mark && self.recovery.has_read_heads && self.generation.is_some();
+            let has_changed = is_verified
+                && std::mem::replace(&mut chain.state.verified_generation, self.generation) != self.generation;
+            if has_changed || waivers.has_any(actuator) {
+                self.store_chain(actuator, None, None, outbox);
+            }
+            if has_just_read {
+                self.wake_unresolved(actuator);
+            }
+        }
+    }
+
+    /// Returns the highest sequence number that an earlier boot has had executed or closed, once all four chains are
+    /// known to be complete.
+    pub(super) fn find_highest_inherited_mark(&self) -> Option<Sequence> {
+        let sequences = self.chains.iter().map(|chain| chain.first_mark_sequence);
+        let highest = sequences.fold(Some(Sequence(0)), |highest, sequence| Some(highest?.max(sequence?)));
+        highest.filter(|_| self.iter_gaps().next().is_none())
+    }
+}

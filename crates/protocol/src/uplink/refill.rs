@@ -1,0 +1,76 @@
+//! Copies the chains to both controllers, so that they outlive the gateway's disk.
+//!
+//! A record is sent when it is signed, and a head again when a controller's heartbeat shows another. From there the
+//! controller asks for whatever it lacks.
+
+use gerrow_law::driver::Mark;
+use gerrow_record::{Process, Sequence};
+
+use super::{StoredRecord, Uplink, send_message};
+use crate::MILLISECOND_NS;
+use crate::message::{ChainEntry, ChainRecord, Message, Outcome, RecordRequest};
+use crate::node::{Outbox, TrafficClass};
+
+/// Bounds the time that a lying controller can take from the gateway's other aircraft.
+const MAX_REQUESTS_PER_WINDOW: u8 = 4;
+const WINDOW_NS: i64 = 200 * MILLISECOND_NS;
+
+#[derive(Clone, Debug, Default)]
+pub struct Refills {
+    requests: Vec<(usize, RecordRequest)>,
+    /// For each controller, the number of the latest window with a request, and how many it had.
+    request_counts: [(i64, u8); 2],
+}
+
+impl Refills {
+    pub fn needs_journal(&self) -> bool {
+        !self.requests.is_empty()
+    }
+
+    pub fn handle_request(&mut self, controller: usize, request: RecordRequest, now_ns: i64) {
+        let (window, count) = &mut self.request_counts[controller];
+        *count = if std::mem::replace(window, now_ns / WINDOW_NS) == *window { count.saturating_add(1) } else { 1 };
+        if *count <= MAX_REQUESTS_PER_WINDOW {
+            self.requests.push((controller, request));
+        }
+    }
+}
+
+impl Uplink {
+    pub(super) fn compare_heads(&mut self, controller: usize, head_sequences: [Sequence; 4], now_ns: i64) {
+        let heads = self.chains.iter().zip(head_sequences);
+        let marks = heads.filter_map(|(chain, sequence)| chain.head.filter(|head| head.sequence != sequence)).collect();
+        if let Some(request) = RecordRequest::from_marks(&marks, &mut None, false) {
+            self.refills.handle_request(controller, request, now_ns);
+        }
+    }
+
+    pub(super) fn answer_refills<E>(
+        &mut self,
+        outbox: &mut Outbox,
+        find_record: &mut impl FnMut(Mark) -> Result<Option<StoredRecord>, E>,
+    ) -> Result<(), E> {
+        for (controller, request) in std::mem::take(&mut self.refills.requests) {
+            let entries = request
+                .list_entries(|mark| Ok(find_record(mark)?.map(|stored| stored.into_entry(&self.codec.keys))))?;
+            for page in Message::iter_record_pages(&entries) {
+                send_message(&self.codec, &[Process::CONTROLLERS[controller]], &page, outbox);
+            }
+        }
+        Ok(())
+    }
+
+    /// Sends both controllers an entry that nothing waits for.
+    pub(super) fn send_entry(&self, entry: ChainEntry, outbox: &mut Outbox) {
+        for page in Message::iter_record_pages(&[entry]) {
+            self.codec.send_message(0, Process::CONTROLLERS, TrafficClass::Background, &page, outbox);
+        }
+    }
+
+    /// A mark may soon name `record`, and no binding or receipt brings it to the controllers, so it is sent twice.
+    pub(super) fn send_sealed_record(&self, record: ChainRecord, outcome: Option<Outcome>, outbox: &mut Outbox) {
+        let entry = ChainEntry::seal_record(&self.codec.keys, record, outcome);
+        self.send_entry(entry.clone(), outbox);
+        self.send_entry(entry, outbox);
+    }
+}
