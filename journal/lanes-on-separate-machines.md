@@ -1,7 +1,7 @@
 # Three lanes on separate machines
 
 Goal: 400 aircraft on 50 four-core machines under 10 missed frames per million. **The goal is missed, and at that load three lanes miss more
-frames than the one lane of commit 41f8a46.** docs/performance.md has the current figures.
+frames than the one lane of commit 41f8a46.** The main cause turned out to be [real-time priority](normal-priority.md).
 
 All runs: the reference scenario on shared virtual machines joined by user-space tunnels, MTU 1500. Steal time was 0 to 200% of a core and changed
 within minutes, and other jobs of this project ran on neighbouring machines during some series. Figures are missed frames per million.
@@ -70,6 +70,18 @@ On four cores, in a noisier quarter of an hour, with runs of 12 s in which many 
 
 A rule that asks only in every eighth frame once three in a row were late missed 17,055, 60,153 and 17,113, alternating with 33,008, 23,338 and 18,545 without it.
 It was not kept. In these runs 57 to 92% of the misses had a stalled host, and p99 was 17 to 18 ms with or without requests.
+
+## Lost machines
+
+On 50 four-core machines, `gerrow host` also flew with 30,000 uplinks an hour and no injected loss. One onboard machine at a time lost power, was paused or
+partitioned for 4 s, had its wall clock stepped, or returned with an empty disk. Then all 50 were restarted in turn, 2 to 2.5 s apart.
+
+| Aircraft | Interval | Missed frames | Longest run | Frames in the safe state | Commands |
+|---|---|---|---|---|---|
+| 200 | the five faults, 48 s | 116 of 480,000 | 2 | 0 | all 1,250 of the flight executed once |
+| | the rolling restart, 103 s | 152 of 1,030,000 | 4 | 0 | |
+| | the fleet's start and shutdown | 373 | 9 | 11 | |
+| 400 | the whole flight | 109,960 of 4,653,212 | | 25,778 | 1,576 executed once; 7 were lost or refused with their actuator |
 
 ## What is left
 
