@@ -13,6 +13,7 @@ mod driver;
 mod events;
 mod handle;
 mod http;
+mod inbox;
 mod journal;
 mod mavlink;
 mod metrics;
@@ -76,7 +77,7 @@ pub fn run_gateway<N: UplinkNode>(
         gerrow_runtime::print_warning!("gateway: cannot store the fleet ID in the journal: {error:#}");
     }
     let reader = JournalReader::open_journal(&directory).with_context(describe_failure)?;
-    let (inbox_sender, inbox) = driver::create_inbox()?;
+    let (inbox_sender, inbox) = inbox::create_inbox()?;
     let group_name =
         format!("{} {first_aircraft} {} {}", journal::VERSION, config.aircraft.len(), config.replicas.len());
     let membership = Membership { replicas: config.replicas, own_index: config.replica_index, group_name };

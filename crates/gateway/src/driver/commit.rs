@@ -13,8 +13,8 @@ use std::time::{Duration, Instant};
 
 use gerrow_record::{CommandId, CommandState};
 
-use super::inbox::{ReplySender, Request};
 use crate::api::{AircraftEvent, Alert};
+use crate::inbox::{ReplySender, Request};
 use crate::journal::{Change, Transaction, ValueEdit, Write, read_unix_time_us};
 
 /// How long the state `bound` waits to share a transaction with the receipt, which would otherwise queue behind its fsync.

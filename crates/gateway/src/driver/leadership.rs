@@ -11,9 +11,10 @@ use gerrow_runtime::clock::read_monotonic_ns;
 use gerrow_runtime::print_warning;
 
 use super::events::format_state_key;
-use super::{Committer, Driver, Request, Slot, UplinkNode};
+use super::{Committer, Driver, Slot, UplinkNode};
 use crate::api::read_unix_time_ms;
 use crate::events::{AlertLatch, Collector};
+use crate::inbox::Request;
 use crate::journal::{StoredValue, ValueEdit};
 use crate::replication::get_epoch;
 

@@ -6,7 +6,6 @@
 
 mod commit;
 mod events;
-mod inbox;
 mod leadership;
 mod requests;
 mod statuses;
@@ -29,11 +28,11 @@ use gerrow_runtime::watchdog;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
 use crate::events::{AlertLatch, Collector};
+use crate::inbox::{Inbox, Input};
 use crate::journal::{Change, JournalReader, Transaction, is_damage};
 use crate::replication::Group;
 use crate::{AircraftLink, Gateway};
 pub use commit::Committer;
-pub use inbox::{Inbox, InboxSender, Input, Operation, Reply, ReplySender, Request, create_inbox};
 use leadership::StartupHold;
 use statuses::StatusTable;
 pub use statuses::create_initial_status;

@@ -9,9 +9,9 @@ use gerrow_runtime::clock::read_monotonic_ns;
 use gerrow_runtime::print_warning;
 
 use super::commit::ParkedRequest;
-use super::inbox::{Operation, Reply, Request};
 use super::{Driver, Effects, UplinkNode};
 use crate::api::{ApiError, Command, read_unix_time_ms};
+use crate::inbox::{Operation, Reply, Request};
 use crate::journal::{Applied, Change, Committed, ValueEdit};
 
 enum Progress {

@@ -9,7 +9,7 @@ use crate::api::{
     Aircraft, AircraftEvent, Alert, ApiError, EventPage, EventQuery, Telemetry, TelemetryQuery, Update,
     read_unix_time_ms,
 };
-use crate::driver::Operation;
+use crate::inbox::Operation;
 use crate::journal::JournalView;
 use crate::operators::{Operator, Rights};
 use crate::{status, telemetry};

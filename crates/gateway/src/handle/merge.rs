@@ -10,7 +10,7 @@ use anyhow::Result;
 use gerrow_runtime::print_warning;
 
 use super::Gateway;
-use crate::driver::Operation;
+use crate::inbox::Operation;
 use crate::journal::{JournalReader, is_damage, list_diverged_copies};
 
 const SCAN_INTERVAL: Duration = Duration::from_secs(1);

@@ -23,7 +23,7 @@ use crate::api::{
     Aircraft, AircraftDetail, Alert, ApiError, Command, CommandRequest, HistoryPage, HistoryQuery, Update,
     read_unix_time_ms,
 };
-use crate::driver::{Input, Operation, Reply};
+use crate::inbox::{Input, Operation, Reply};
 use crate::journal::{JournalReader, JournalView};
 use crate::metrics::Metrics;
 use crate::operators::Operator;

@@ -8,7 +8,7 @@ use tokio::sync::watch;
 
 use super::Gateway;
 use crate::api::ApiError;
-use crate::driver::{Operation, Reply};
+use crate::inbox::{Operation, Reply};
 use crate::journal::{StoredValue, ValueEdit};
 
 fn decode_value<T: DeserializeOwned>(key: &str, json: &str) -> Result<T, ApiError> {

@@ -43,10 +43,10 @@ fn start_test_server(writer: JournalWriter, is_loopback: bool) -> ((Runtime, Rep
     let directory = writer.get_directory().to_owned();
     let status = create_healthy_status();
     let law = gerrow_law::create_reference_law().get_description().clone();
-    let (driver, inbox) = crate::driver::create_inbox().unwrap();
+    let (driver, inbox) = crate::inbox::create_inbox().unwrap();
     std::thread::spawn(move || {
         for input in inbox.queue {
-            if let crate::driver::Input::Request { request, .. } = input {
+            if let crate::inbox::Input::Request { request, .. } = input {
                 let _ = request.reply.send(Err(crate::api::ApiError::NotFound(String::new())));
             }
         }

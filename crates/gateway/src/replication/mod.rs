@@ -29,7 +29,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::api::ApiError;
 use crate::config::ReplicaLink;
-use crate::driver::{InboxSender, Input, Operation, Reply, Request};
+use crate::inbox::{InboxSender, Input, Operation, Reply, Request};
 use crate::journal::{JournalWriter, Transaction};
 pub use bootstrap::request_bootstrap;
 use recovery::Phase;

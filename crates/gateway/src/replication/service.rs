@@ -17,7 +17,7 @@ use super::storage::Job;
 use super::transport::{PeerMessage, Transport};
 use super::{GroupView, Leader};
 use crate::MILLISECOND_NS;
-use crate::driver::{InboxSender, Input, ReplySender, Request};
+use crate::inbox::{InboxSender, Input, ReplySender, Request};
 use crate::journal::{StoredLog, read_unix_time_us};
 
 /// If its disk completes no write for this long, a leader resigns and a follower stops answering.

@@ -11,7 +11,7 @@ use super::Membership;
 use super::messages::Download;
 use super::service::{Event, EventSender};
 use super::transport::download_journal;
-use crate::driver::{InboxSender, Input};
+use crate::inbox::{InboxSender, Input};
 use crate::journal::{JournalWriter, LogWrite, SnapshotChunk, is_damage};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);

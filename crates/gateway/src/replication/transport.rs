@@ -17,7 +17,7 @@ use super::connection::{AuthenticationFailure, Connection};
 use super::messages::Envelope;
 use super::service::{Event, EventSender};
 use crate::api::ApiError;
-use crate::driver::{Operation, Reply};
+use crate::inbox::{Operation, Reply};
 use crate::journal::{JournalReader, SnapshotChunk};
 
 const RECONNECT_INTERVAL: Duration = Duration::from_millis(50);
