@@ -22,3 +22,24 @@ records is already safe (`three-channels.md`).
 It starts only in repair round 3. A lying channel can invent disputes, but two healthy channels have a certificate by
 round 1 unless datagrams are lost, so it gains nothing in a loss-free run. The same fallback drops a setpoint command on
 whose eligibility two channels differ, so a command can never cost a frame.
+
+## With one channel down
+
+Commit a69e93b made a channel leave a sample out only on both peers' word, because one liar could otherwise keep a healthy sensor out (P1). With a channel
+dead, a sensor with two values then cost 100 frames of 100, and the test was changed to expect that.
+
+Channel A sees the same datagrams in two cases: the sensor lies, or its only peer does. It must fly in the first and refuse in the second, so it needs a third party.
+
+| Option | Why not |
+|---|---|
+| The sensor signs on request | Sensors have no signing key in any released key file. A key made at boot can be equivocated like a sample. |
+| A tag for each lane in every sample | 36 bytes and three MACs in every frame, for a double fault. |
+| Leave it out for 49 outputs, then miss one | A liar keeps the sensor out for good, and only the checker's threshold is met. |
+| A lane attests the sample | Chosen. Lanes don't lie, share a key with each sensor, and are needed for a frame anyway. |
+
+In a conflict with its only peer, after a repair, a channel asks the sensor to send its samples to the lanes too. An attested sample replaces the held one, so two
+healthy channels agree whatever the sensor told the lanes. Without an attestation after two hops, the sample may be left out. A healthy sensor is attested from the frame after
+the request, so a liar gains one or two outputs.
+
+The first form asked only while the attestation was missing. The sensor's 16 frames then lapsed, and every 17th frame was an output without it. Since the liar
+withholds all other frames, that is every output. The request is now repeated for as long as the conflict lasts.

@@ -7,6 +7,7 @@ use gerrow_record::{Event, Frame, Process, Role};
 
 use crate::MILLISECOND_NS;
 use crate::context::Context;
+use crate::lane_view::REDUNDANT_FRAMES;
 use crate::message::{Message, RoleReport, Sample};
 use crate::node::SensorDriver;
 use crate::role::Machine;
@@ -16,11 +17,13 @@ pub struct Sensor {
     driver: Rc<dyn SensorDriver>,
     sample: Option<Sample>,
     sampled_ns: i64,
+    /// Up to this frame, the lanes get the samples too.
+    attested_through: Frame,
 }
 
 impl Sensor {
     pub fn new(driver: Rc<dyn SensorDriver>) -> Self {
-        Self { driver, sample: None, sampled_ns: 0 }
+        Self { driver, sample: None, sampled_ns: 0, attested_through: Frame(0) }
     }
 
     fn get_current_sample(&self, context: &Context) -> Option<&Sample> {
@@ -33,17 +36,24 @@ impl Sensor {
 
 impl Hash for Sensor {
     fn hash<H: Hasher>(&self, hasher: &mut H) {
-        self.sample.hash(hasher);
+        (&self.sample, self.attested_through).hash(hasher);
     }
 }
 
 impl Machine for Sensor {
     fn handle_message(&mut self, sender: Process, message: Message, context: &mut Context) {
-        if let (Role::Channel(_), Message::SampleRequest) = (sender.get_role(), message)
-            && let Some(sample) = self.get_current_sample(context)
-            && context.admit_costly_operation(sender)
-        {
-            context.send_message([sender], &Message::Sample(sample.clone()));
+        match (sender.get_role(), message) {
+            (Role::Channel(_), Message::SampleRequest) => {
+                if let Some(sample) = self.get_current_sample(context)
+                    && context.admit_costly_operation(sender)
+                {
+                    context.send_message([sender], &Message::Sample(sample.clone()));
+                }
+            }
+            (Role::Channel(_), Message::AttestationRequest) => {
+                self.attested_through = context.get_frame() + REDUNDANT_FRAMES
+            }
+            _ => {}
         }
     }
 
@@ -59,7 +69,8 @@ impl Machine for Sensor {
         self.sampled_ns = context.get_now_ns();
         context.record_event(Event::Sample { frame, values: values.clone() });
         let sample = self.sample.insert(Sample::new(context.get_keys(), frame, values));
-        context.send_message(Process::CHANNELS, &Message::Sample(sample.clone()));
+        let lanes = if frame <= self.attested_through { context.get_topology().get_lanes() } else { &[] };
+        context.send_message(Process::CHANNELS.iter().chain(lanes).copied(), &Message::Sample(sample.clone()));
     }
 
     fn create_report(&self, _frame: Frame) -> RoleReport {

@@ -8,7 +8,7 @@
 //! | every expected sample is there | all that it holds |
 //! | the peers have not supplied the rest in one round | two samples |
 //! | and a lane asks for repair | one sample |
-//! | both peers dispute a sample | also the others alone |
+//! | both peers dispute a sample, or the only peer does and no lane attests it | also the others alone |
 //! | a repair has failed | also those without a command that a peer lacks |
 //!
 //! A faulty sensor can give the channels different samples, but they agree on the record without it.
@@ -26,12 +26,13 @@ use commands::CommandQueue;
 use gerrow_law::{Law, LawError};
 use gerrow_record::{Digest, Event, FRAME_NS, Frame, Inputs, Note, Process, Role};
 use parent::{Parent, ParentTracker};
-use samples::{SampleSet, create_mask, iter_sensors};
+use samples::{SampleSet, SensorMask, create_mask, iter_sensors};
 use states::Computed;
 
 use crate::config::{MAX_CLOCK_LEAD_NS, MAX_HOP_DELAY_NS};
 use crate::context::Context;
 use crate::frame_sets::RecentFrames;
+use crate::lane_view::REDUNDANT_FRAMES;
 use crate::message::{Exchange, FrameInputs, MAX_VOTES_PER_FRAME, Message, Proof, RoleReport, SignedCommand, Vote};
 use crate::node::TrafficClass;
 use crate::role::Machine;
@@ -65,6 +66,9 @@ pub struct Channel {
     last_exchanges: [Option<u8>; 3],
     /// Whether each peer has asked for samples in this frame and got none.
     has_requested: [bool; 3],
+    /// The frame in which each peer last asked for samples.
+    request_frames: [Frame; 3],
+    attestation_request_frame: Frame,
     recent_votes: RecentFrames,
     law_failed: bool,
 }
@@ -84,6 +88,8 @@ impl Channel {
             last_repair_round: 0,
             last_exchanges: [None; 3],
             has_requested: [false; 3],
+            request_frames: [Frame(0); 3],
+            attestation_request_frame: Frame(0),
             recent_votes: RecentFrames::default(),
             law_failed: false,
         }
@@ -126,8 +132,11 @@ impl Channel {
         let mut message = None;
         for (step, peer) in [1, 2].map(|step| (step, (self.index + step) % 3)) {
             let is_reply = self.has_requested[peer] && self.samples.has_more_than(peer);
+            // A peer that lacks a sample in every frame soon may not ask any more.
+            let may_lack_sample =
+                lanes.needs_every_path(frame) && frame <= self.request_frames[peer] + REDUNDANT_FRAMES;
             let is_due = match self.last_exchanges[peer] {
-                None => is_complete && (step == 1 || may_peers_differ) || repair_round > 1,
+                None => is_complete && (step == 1 || may_peers_differ || may_lack_sample) || repair_round > 1,
                 Some(round) => round.max(1) < repair_round,
             };
             if held == 0 || !(is_request || is_reply || is_due) {
@@ -159,6 +168,24 @@ impl Channel {
         (is_new && !parent.needs_reset && command.body.actuator_boot == parent.history.into()).then_some(command)
     }
 
+    /// Asks for attestations while only they can settle a conflict, and returns the sensors of those that are overdue. A
+    /// healthy sensor is thus left out only until it has got the first request.
+    fn poll_attestations(&mut self, context: &mut Context) -> SensorMask {
+        let undecided = self.samples.get_undecided_mask();
+        if undecided == 0 || !self.parents.lanes.needs_every_path(self.frame) {
+            return 0;
+        }
+        if std::mem::replace(&mut self.attestation_request_frame, self.frame) != self.frame {
+            context.send_message(iter_sensors(undecided), &Message::AttestationRequest);
+        }
+        let unattested = undecided & !self.samples.get_attested_mask();
+        if unattested != 0 && context.wait_in_frame(self.frame, 2 * context.get_hop_delay_ns()) {
+            unattested
+        } else {
+            0
+        }
+    }
+
     fn cast_votes(&mut self, parent: Parent, context: &mut Context) {
         let repair_round = self.parents.lanes.get_repair_round(self.frame);
         let command = match self.attempts.iter().find(|attempt| attempt.parent == parent) {
@@ -178,16 +205,16 @@ impl Channel {
         let is_in_doubt =
             repair_round > 1 && inputs.command.as_ref().is_some_and(|command| !self.commands.is_agreed(command));
         let without_command = is_in_doubt.then(|| FrameInputs { command: None, ..inputs.clone() });
-        let disputed = self.samples.get_disputed_mask();
+        let disputed = self.samples.get_disputed_mask() | self.poll_attestations(context);
         for (inputs, note) in
             [(inputs, Note::RepairVote)].into_iter().chain(without_command.zip(Some(Note::FallbackVote)))
         {
-            self.cast_vote(parent, &inputs, repair_round, note, context);
             for sensor in (0..3).filter(|sensor| disputed & (1 << sensor) != 0) {
                 let mut fallback = inputs.clone();
                 fallback.samples[sensor] = None;
                 self.cast_vote(parent, &fallback, repair_round, Note::FallbackVote, context);
             }
+            self.cast_vote(parent, &inputs, repair_round, note, context);
         }
     }
 
@@ -274,7 +301,7 @@ impl Channel {
 impl Hash for Channel {
     fn hash<H: Hasher>(&self, hasher: &mut H) {
         (self.frame, &self.samples, &self.parents, &self.commands, &self.attempts, &self.timer).hash(hasher);
-        (self.last_exchanges, self.has_requested).hash(hasher);
+        (self.last_exchanges, self.has_requested, self.request_frames, self.attestation_request_frame).hash(hasher);
     }
 }
 
@@ -292,7 +319,9 @@ impl Machine for Channel {
                 self.advance_frame(frame, context);
                 if frame == self.frame {
                     self.samples.add_peer_samples(peer, samples, context.get_keys());
-                    self.has_requested[peer] |= is_request;
+                    if is_request {
+                        (self.has_requested[peer], self.request_frames[peer]) = (true, frame);
+                    }
                 }
                 if let Some(parent) = &parent {
                     self.parents.handle_peer_parent(peer, frame, parent, &*self.law, context);
@@ -303,6 +332,9 @@ impl Machine for Channel {
             }
             (Role::Channel(peer), Message::StateChunk(chunk)) => {
                 self.parents.handle_chunk(peer, &chunk, &*self.law, context)
+            }
+            (Role::Surfaces, Message::Attestation { sensor, sample }) => {
+                self.samples.add_attested_sample(sensor.into(), sample)
             }
             (Role::Surfaces, Message::Status(status)) => {
                 let frame = status.frame;

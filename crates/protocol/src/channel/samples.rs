@@ -30,6 +30,8 @@ pub struct SampleSet {
     received_in_last_frame: SensorMask,
     /// The sensors that have authenticated two different samples for this channel.
     equivocators: SensorMask,
+    /// The sensors whose held sample a lane has attested.
+    attested: SensorMask,
     /// What each peer last said that it holds.
     peer_reports: [Option<Samples>; 3],
     last_timely: [Frame; 3],
@@ -72,6 +74,15 @@ impl SampleSet {
                 self.equivocators |= u8::from(held.is_some()) << sensor;
                 held.get_or_insert(sample);
             }
+        }
+    }
+
+    /// An attested sample replaces another, since every healthy channel gets the same attestation.
+    pub fn add_attested_sample(&mut self, sensor: usize, sample: Sample) {
+        if let Some(held) = self.held.get_mut(sensor).filter(|_| sample.frame == self.frame) {
+            self.equivocators |= u8::from(held.as_ref().is_some_and(|held| held.values != sample.values)) << sensor;
+            self.attested |= 1 << sensor;
+            *held = Some(sample);
         }
     }
 
@@ -142,8 +153,17 @@ impl SampleSet {
         })
     }
 
+    /// Returns the conflicting samples, if only one peer has reported.
+    pub fn get_undecided_mask(&self) -> SensorMask {
+        if self.peer_reports.iter().flatten().count() == 1 { self.get_conflicting_mask() } else { 0 }
+    }
+
+    pub fn get_attested_mask(&self) -> SensorMask {
+        self.attested
+    }
+
     /// Returns the conflicting samples that neither peer shares. P1: one peer's word is not enough to leave one out,
-    /// unless the sensor's own tag proves it.
+    /// unless the sensor's own tag or a lane proves it.
     pub fn get_disputed_mask(&self) -> SensorMask {
         let is_unshared = |sensor: usize| {
             let held = self.held[sensor].as_ref().map(|sample| &sample.values);

@@ -12,7 +12,7 @@ use tally::{Candidate, Exclusions, Tally};
 
 use crate::config::NodeConfig;
 use crate::context::Context;
-use crate::lane_view::LaneView;
+use crate::lane_view::{LaneView, REDUNDANT_FRAMES};
 use crate::message::{Delivery, Message, RoleReport, Status};
 use crate::role::Machine;
 
@@ -29,6 +29,8 @@ pub struct Controller {
     lanes: LaneView,
     /// The latest frame that was confirmed before its end. `lanes` can forget a lock.
     confirmed_frame: Option<Frame>,
+    /// The latest frame in which a lane was known to have missed one.
+    miss_frame: Frame,
     commands: CommandDispatcher,
 }
 
@@ -42,6 +44,7 @@ impl Controller {
             is_active: None,
             lanes: LaneView::default(),
             confirmed_frame: None,
+            miss_frame: Frame(0),
             commands: CommandDispatcher::new(Process::CONTROLLERS[1 - index], config),
         }
     }
@@ -77,6 +80,9 @@ impl Controller {
         let has_peer_delivered = status.deliveries.has_delivered(1 - self.index);
         let previous = get_lock_frame(&self.lanes);
         self.lanes.update_status(sender, status, context.get_frame());
+        if self.lanes.count_miss_reports() > 0 {
+            self.miss_frame = context.get_frame();
+        }
         let is_active = self.lanes.get_active_controller() == self.index;
         let was_active = self.is_active.replace(is_active);
         if was_active != Some(is_active) {
@@ -92,11 +98,13 @@ impl Controller {
     }
 
     /// Returns the lane beside this controller twice, since no vote masks that datagram's loss, and the other lanes
-    /// if that one may be down.
+    /// if that one may be down or unable to reach them.
     fn list_receivers(&self, repair_round: u8, context: &Context) -> impl Iterator<Item = Process> + use<> {
         let lanes = context.get_topology().get_lanes();
         let own = self.index % lanes.len();
-        let needs_others = repair_round > 0 || self.lanes.is_silent(own, context.get_frame());
+        let frame = context.get_frame();
+        let needs_others =
+            repair_round > 0 || self.lanes.is_silent(own, frame) || frame <= self.miss_frame + REDUNDANT_FRAMES;
         [lanes[own]; 2].into_iter().chain(lanes.iter().copied().filter(move |&lane| needs_others && lane != lanes[own]))
     }
 

@@ -27,7 +27,7 @@ use crate::config::BootId;
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[expect(clippy::large_enum_variant, reason = "a box would allocate in every frame")]
 pub enum Message {
-    /// Sensor to channel.
+    /// Sensor to channel, and on request to lane.
     Sample(Sample),
     /// Channel to channel.
     Exchange(Exchange),
@@ -99,6 +99,13 @@ pub enum Message {
     LaneState(Box<LaneState>),
     /// Channel to sensor, in a repair.
     SampleRequest,
+    /// Channel to sensor: asks it to send its samples to the lanes too, for a while.
+    AttestationRequest,
+    /// Lane to channel: the sample that this sensor sent to the lane.
+    Attestation {
+        sensor: u8,
+        sample: Sample,
+    },
     /// Channel to gateway: this command has been eligible for a whole execution window, and has no receipt.
     ReceiptOverdue(Sequence),
     /// Gateway to controller.

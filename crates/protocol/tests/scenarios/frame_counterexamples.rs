@@ -15,9 +15,14 @@ fn withhold_votes(aircraft: &mut Aircraft, channel: Process) {
 
 /// Makes `SENSOR` send each channel another value, with a tag that is valid only for that channel.
 fn send_three_sample_values(aircraft: &mut Aircraft) {
-    aircraft.rewrite_packets(|packet| {
+    send_sample_values(aircraft, |_| None);
+}
+
+/// As [`send_three_sample_values`]. A receiver for which `choose_index` returns a channel's index gets that one's value.
+fn send_sample_values(aircraft: &mut Aircraft, choose_index: impl Fn(Process) -> Option<usize> + 'static) {
+    aircraft.rewrite_packets(move |packet| {
         if let (SENSOR, Message::Sample(sample)) = (packet.sender, &mut packet.message) {
-            let index = packet.receiver.get_index();
+            let index = choose_index(packet.receiver).unwrap_or(packet.receiver.get_index());
             let values = sample.values.iter().map(|value| value + 0.01 * index as f32).collect();
             *sample = Sample::new(get_keys(SENSOR), sample.frame, values);
             sample.tags = std::array::from_fn(|other| if other == index { sample.tags[index] } else { Tag::default() });
@@ -57,22 +62,53 @@ fn p1_input_handed_to_one_channel_just_before_the_cutoff_costs_no_frame() {
 
 #[test]
 fn p1_sensor_with_three_values_that_cannot_be_relayed_costs_no_frame() {
-    let mut aircraft = Aircraft::start_flying();
-    send_three_sample_values(&mut aircraft);
-    assert_eq!(aircraft.run_frames(100), 0);
-    assert_eq!(aircraft.get_applied_record().inputs.samples[2], None);
-    assert!(!Process::CHANNELS.into_iter().any(|channel| aircraft.history.is_excluded_ever(channel)));
+    for dead_channel in [None, Some(CHANNEL_C)] {
+        let mut aircraft = Aircraft::start_flying();
+        dead_channel.into_iter().for_each(|channel| aircraft.kill_process(channel));
+        send_three_sample_values(&mut aircraft);
+        assert_eq!(aircraft.run_frames(100), 0);
+        assert_eq!(aircraft.get_applied_record().inputs.samples[2], None);
+        assert!(!Process::CHANNELS.into_iter().any(|channel| aircraft.history.is_excluded_ever(channel)));
+    }
 }
 
-/// Neither channel can tell this from a peer that lies about a healthy sensor.
 #[test]
-fn p1_disputed_sample_is_not_left_out_on_the_word_of_the_only_peer() {
+fn p1_two_channels_fly_whatever_a_sensor_with_two_values_tells_the_lanes() {
+    for attested_index in [None, Some(0), Some(1)] {
+        let mut aircraft = Aircraft::start_flying();
+        aircraft.kill_process(CHANNEL_C);
+        let is_for_lane = |packet: &Packet| packet.sender == SENSOR && packet.receiver.get_lane().is_some();
+        aircraft.drop_packets(move |packet| {
+            attested_index.is_none() && is_for_lane(packet) && matches!(packet.message, Message::Sample(_))
+        });
+        send_sample_values(&mut aircraft, move |receiver| attested_index.filter(|_| !receiver.is_computer()));
+        assert_eq!(aircraft.run_frames(500), 0, "{attested_index:?}");
+    }
+}
+
+/// To channel A, only the lanes' attestations tell this from a sensor that sends two values.
+#[test]
+fn p1_healthy_sensor_does_not_stay_left_out_on_the_word_of_the_only_peer() {
     let mut aircraft = Aircraft::start_flying();
-    aircraft.kill_process(CHANNEL_C);
-    send_three_sample_values(&mut aircraft);
-    assert_eq!(aircraft.run_frames(100), 100);
+    aircraft.kill_process(CHANNEL_B);
+    // The liar's own code then claims another value, and votes without the sample.
+    aircraft
+        .drop_packets(|packet| packet.receiver == CHANNEL_C && matches!(packet.message, Message::Attestation { .. }));
+    send_sample_values(&mut aircraft, |receiver| (receiver != CHANNEL_C).then_some(0));
+    aircraft.run_frames(2);
+    assert_eq!(aircraft.run_frames(500), 500);
     aircraft.clear_filters();
+    aircraft.run_frames(20);
     assert_eq!(aircraft.run_frames(10), 0);
+}
+
+/// Seed 82365.
+#[test]
+fn f3_two_channels_fly_while_one_never_hears_a_sensor() {
+    let mut aircraft = Aircraft::start_flying();
+    aircraft.kill_process(CHANNEL_A);
+    aircraft.drop_packets(|packet| packet.sender == SENSOR && packet.receiver == CHANNEL_B);
+    assert_eq!(aircraft.run_frames(1000), 0);
 }
 
 #[test]

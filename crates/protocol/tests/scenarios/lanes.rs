@@ -51,6 +51,16 @@ fn p4_machine_that_pauses_or_restarts_at_any_point_of_a_frame_costs_no_frame() {
     }
 }
 
+/// Seed 97193.
+#[test]
+fn p3_aircraft_flies_while_a_controller_and_the_other_s_lane_cannot_send_to_the_lanes() {
+    let mut aircraft = Aircraft::start_with_lanes();
+    let senders = [Process::CONTROLLERS[0], LANES[1]];
+    aircraft.drop_packets(move |packet| senders.contains(&packet.sender) && LANES.contains(&packet.receiver));
+    let missed_counts = [(); 200].map(|()| aircraft.run_frames(5));
+    assert!(missed_counts.iter().all(|&missed_count| missed_count <= 1), "{missed_counts:?}");
+}
+
 #[test]
 fn p3_dead_machine_costs_no_repair_and_no_setpoint() {
     for machine in list_machines() {
