@@ -13,3 +13,13 @@ that would add 7 datagrams to a third of all frames, and more under load. This w
 
 - A channel sends its exchange to a peer unasked if that peer has asked within 16 frames, and a frame has had a repair in that time.
 - A controller delivers to every lane for 16 frames after a missed frame.
+
+## Against its parent
+
+Together with the [attestations](disputed-samples.md#with-one-channel-down), 3 of the seeds `200000..205040` fail, as before. 96 aircraft on four sets of 12
+four-core machines, development builds, alternating runs of 15 s, missed these frames per million. The figures of each set's first run were lost.
+
+| | Runs | Mean |
+|---|---|---|
+| Parent | 42; 14; 2,111; 444; 2,597; 4,542 | 1,625 |
+| This change | 1,236; 28; 97; 1,708; 2,389; 2,861 | 1,387 |
