@@ -1,5 +1,6 @@
 //! What every clause needs: the flight's conditions, the impairments, and the report to write to.
 
+use gerrow_law::{Envelope, Setpoints};
 use gerrow_record::{Conditions, FlightKind, Frame, LinkQuality, Manifest, Process, ProcessSet, Topology};
 
 use crate::impairments::Impairments;
@@ -20,6 +21,8 @@ pub struct Context {
     pub kind: FlightKind,
     pub conditions: Conditions,
     pub topology: Topology,
+    pub envelope: Envelope,
+    pub initial_setpoints: Setpoints,
     /// A user's devices, and those of version 1, write nothing, so the actuators' own events stand for theirs.
     pub has_devices: bool,
     /// In version 1, a restart of the lane made the first controller the active one.
@@ -41,6 +44,8 @@ impl Context {
             kind,
             conditions,
             topology,
+            envelope: manifest.law.envelope,
+            initial_setpoints: manifest.law.initial_setpoints,
             has_devices: manifest.has_device_events(),
             restart_resets_controller: manifest.version == 1,
             resets_to_safe_output: manifest.version > 1,

@@ -119,6 +119,12 @@ pub(crate) fn visit_events(
     Ok(Coverage { file_errors: events.list_file_errors(), ..tracker.finish_coverage() })
 }
 
+/// Returns whether `event` counts outputs that a lane overwrote while its device was stalled. The device never took
+/// them, so their frames are missed and no event is absent.
+pub(crate) fn is_device_overrun(event: &RecordedEvent) -> bool {
+    matches!(event.timed.event, Event::Gap { .. }) && Process::DEVICES.contains(&event.timed.process)
+}
+
 /// Derives one aircraft's [`Coverage`] from its events.
 #[derive(Clone)]
 pub(crate) struct CoverageTracker {
@@ -162,7 +168,7 @@ impl CoverageTracker {
                     self.coverage.add_gap(Gap { last_frame: get_frame(event.aligned_ns), ..gap });
                 }
             }
-            Event::Gap { .. } => {
+            Event::Gap { .. } if !is_device_overrun(event) => {
                 let gap = create_gap(GapCause::Overflow, previous_ns.and_then(get_frame), get_frame(event.aligned_ns));
                 self.coverage.add_gap(gap);
             }

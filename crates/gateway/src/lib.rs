@@ -19,7 +19,7 @@ mod mavlink;
 mod metrics;
 pub mod operators;
 mod replication;
-mod setpoints;
+pub mod setpoints;
 mod status;
 mod telemetry;
 

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
+use gerrow_law::LawDescription;
 use gerrow_protocol::uplink::{CommandRecord, Submission, Uplink};
 use gerrow_record::{CommandId, CommandSpec, Event};
 
@@ -75,6 +76,7 @@ impl Client {
         &mut self,
         journal: &Journal,
         uplink: &mut Uplink,
+        law: &LawDescription,
         local_ns: i64,
         now_unix_ms: u64,
     ) -> Vec<Event> {
@@ -89,6 +91,7 @@ impl Client {
             let submission = Submission {
                 issued_at_ms: Some(issued_at_ms),
                 is_new_id,
+                envelope: Some((law.envelope, law.initial_setpoints)),
                 ..Submission::new(spec.clone(), ttl_ms, now_unix_ms)
             };
             if uplink.submit_command(local_ns, submission).is_err() {

@@ -115,7 +115,9 @@ impl<N: HarnessNode> World<N> {
         let now_unix_ms = self.read_gateway_unix_ms();
         let gateway = &mut self.instances[Process::GATEWAY.get_index()];
         let (uplink, local_ns) = gateway.get_uplink(self.now_ns).expect("the gateway has started");
-        for event in Rc::make_mut(&mut self.client).deliver_requests(&self.journal, uplink, local_ns, now_unix_ms) {
+        let law = self.config.law.get_description();
+        for event in Rc::make_mut(&mut self.client).deliver_requests(&self.journal, uplink, law, local_ns, now_unix_ms)
+        {
             self.record_event(Process::CLIENT, event, environment);
         }
     }

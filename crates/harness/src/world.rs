@@ -38,7 +38,7 @@ pub enum Step {
 
 #[derive(Clone)]
 pub struct World<N> {
-    config: Rc<WorldConfig>,
+    pub(super) config: Rc<WorldConfig>,
     pub(super) now_ns: i64,
     /// Frame time minus virtual time, as of the last output.
     frame_offset_ns: i64,

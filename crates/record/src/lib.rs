@@ -7,6 +7,7 @@ mod block;
 mod command;
 mod entry;
 mod event;
+mod late_blocks;
 mod layout;
 mod manifest;
 pub mod named_spec;

@@ -203,9 +203,11 @@ impl Record {
 
     fn open_earlier_parts(&mut self, latest: &Part) -> Result<Vec<Part>, RecordError> {
         let (archive, mut parts) = (get_archive_directory(&latest.directory), Vec::new());
+        // An added host can shift the indexes of the others.
         let is_same_flight = |earlier: &Manifest| {
-            (earlier.kind, earlier.host_index) == (latest.manifest.kind, latest.manifest.host_index)
+            earlier.kind == latest.manifest.kind
                 && earlier.host_count <= latest.manifest.host_count
+                && (earlier.host_index == latest.manifest.host_index || earlier.host_count < latest.manifest.host_count)
         };
         for directory in list_numbers(&archive, "", "")?.iter().map(|number| archive.join(number.to_string())) {
             match self.open_part(&directory) {
@@ -232,14 +234,23 @@ impl Record {
             directory: SeriesDirectory::new(directory, aircraft),
             manifest,
         });
-        let is_expected = |manifest: &Manifest| manifest.iter_recorders(aircraft).any(|(_, own)| own == host);
+        let is_expected =
+            |manifest: &Manifest| manifest.iter_recorders(aircraft).any(|(_, own)| own == manifest.host_index);
         parts.filter(|part| is_expected(part.manifest) || part.directory.0.is_dir()).collect()
     }
 
     fn read_selection(&self, aircraft: u32, selection_ns: &[RangeInclusive<i64>]) -> AircraftReader<'_> {
         let mut processes: BTreeMap<_, _> = self.hosts.keys().map(|&host| (host, BTreeSet::new())).collect();
-        for (process, host) in self.hosts.values().flatten().flat_map(|part| part.manifest.iter_recorders(aircraft)) {
-            processes.entry(host).or_default().insert(process);
+        for (&host, Part { manifest, .. }) in
+            self.hosts.iter().flat_map(|(host, parts)| parts.iter().map(move |part| (host, part)))
+        {
+            for (process, index) in manifest.iter_recorders(aircraft) {
+                if index == manifest.host_index {
+                    processes.entry(host).or_default().insert(process);
+                } else if !self.hosts.contains_key(&index) {
+                    processes.entry(index).or_default().insert(process);
+                }
+            }
         }
         let series = processes.into_iter().filter_map(|(host, processes)| {
             let parts = self.list_series_parts(aircraft, host);

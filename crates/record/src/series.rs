@@ -1,7 +1,7 @@
 //! Reads one aircraft's segments on one host as a stream of events in time order, with its gaps marked.
 //!
 //! Rings are drained one after another, so an event can be in a later block than its effect. The reader therefore
-//! releases only the events that precede the drain of the last block but one.
+//! releases only the events that precede the drain of the last block but one, and the first entry of any later block.
 
 use std::collections::VecDeque;
 use std::fs;
@@ -12,6 +12,7 @@ use crate::alignment::{
 };
 use crate::block::{BlockHeader, decode_chunk};
 use crate::entry::{migrate_entries, peek_time_ns};
+use crate::late_blocks::LateBlocks;
 use crate::layout::{SeriesDirectory, SeriesFile};
 use crate::segments::{Block, BlockReader, Segment};
 use crate::{ClockId, Event, FaultPhase, GapCause, Manifest, Process, RecordedEvent, TimedEvent, decode_entry};
@@ -86,6 +87,7 @@ pub struct SeriesReader<'a> {
     offset_ns: i64,
     offset_step: Option<OffsetStep>,
     backward_steps: BackwardSteps,
+    late_blocks: LateBlocks,
     queues: [EntryQueue; Process::COUNT],
     /// The time of each queue's first entry; `i64::MAX` if it is empty.
     head_times_ns: [i64; Process::COUNT],
@@ -106,6 +108,7 @@ impl<'a> SeriesReader<'a> {
         let has_other_hosts = parts.iter().any(|part| part.manifest.host_count > 1);
         Self {
             backward_steps: if has_other_hosts { BackwardSteps::from_blocks(blocks.clone()) } else { <_>::default() },
+            late_blocks: LateBlocks::from_blocks(blocks.clone()),
             blocks,
             decodes_entries: true,
             parts,
@@ -152,6 +155,7 @@ impl<'a> SeriesReader<'a> {
     fn read_block(&mut self) {
         let next = self.blocks.next();
         self.backward_steps.count_block();
+        self.late_blocks.count_block();
         let cause = next.as_ref().map_or_else(|| self.find_tail_gap(), |block| self.find_gap_before(block));
         if cause == Some(GapCause::Damaged) && self.blocks.errors.is_empty() {
             self.report_missing_blocks();
@@ -262,6 +266,7 @@ impl<'a> SeriesReader<'a> {
         let start_ns =
             self.previous.map_or(block.header.start_ns, |previous| previous.end_ns.min(block.header.start_ns));
         self.watermark_ns = self.previous.map_or(i64::MIN, |previous| previous.end_ns);
+        self.watermark_ns = self.late_blocks.limit_watermark_ns(self.watermark_ns);
         self.adopt_header(block);
         self.load_body(block, start_ns);
     }

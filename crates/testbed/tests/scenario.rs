@@ -4,14 +4,13 @@ use std::collections::HashSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use gerrow_law::Setpoints;
+use gerrow_law::create_reference_law;
 use gerrow_record::{CommandSpec, CommandState, Event, FaultPhase, Frame, Process};
 use gerrow_testbed::faults::TriggerSignal;
 use gerrow_testbed::scenario::{
     ClientLedger, FaultAction, FaultInjector, MAX_HOST_SKEW_NS, Observation, Overrides, RestartDisk, Scenario, Schedule,
 };
 
-const SETPOINTS: Setpoints = Setpoints { altitude_m: 3000.0, heading_deg: 10.0, airspeed_m_s: 120.0 };
 const MILLISECOND_NS: i64 = 1_000_000;
 const HEADER: &str = "aircraft = 2\nduration_s = 10\n";
 
@@ -33,8 +32,10 @@ fn create_observation(time_ns: i64) -> Observation {
 
 /// Returns aircraft 0's actions on processes, with their times in milliseconds.
 fn collect_process_actions(scenario: &Scenario) -> Vec<(i64, FaultAction)> {
-    let mut injector =
-        FaultInjector::new(scenario, Schedule::new(scenario, &SETPOINTS).aircraft[0].occurrences.clone());
+    let mut injector = FaultInjector::new(
+        scenario,
+        Schedule::new(scenario, create_reference_law().get_description()).aircraft[0].occurrences.clone(),
+    );
     let mut actions = Vec::new();
     while let Some(time_ns) = injector.get_deadline_ns() {
         actions.extend(
@@ -127,7 +128,7 @@ fn overrides_replace_only_their_keys() {
 fn the_reference_schedule_keeps_the_overlap_rule_and_skips_under_five_percent() {
     for seed in 0..200 {
         let scenario = load_reference(&Overrides { seed: Some(seed), ..Overrides::default() });
-        let schedule = Schedule::new(&scenario, &SETPOINTS);
+        let schedule = Schedule::new(&scenario, create_reference_law().get_description());
         let mut placed_counts = vec![0; scenario.faults.len()];
         for aircraft in &schedule.aircraft {
             let mut free_from_ns = 0;
@@ -153,9 +154,9 @@ fn the_reference_schedule_keeps_the_overlap_rule_and_skips_under_five_percent() 
 #[test]
 fn uplinks_follow_the_seed_and_the_rates() {
     let scenario = load_reference(&Overrides { duration_s: Some(3600.0), ..Overrides::default() });
-    let schedule = Schedule::new(&scenario, &SETPOINTS);
-    assert!(schedule == Schedule::new(&scenario, &SETPOINTS));
-    assert!(schedule != Schedule::new(&Scenario { seed: 2, ..scenario }, &SETPOINTS));
+    let schedule = Schedule::new(&scenario, create_reference_law().get_description());
+    assert!(schedule == Schedule::new(&scenario, create_reference_law().get_description()));
+    assert!(schedule != Schedule::new(&Scenario { seed: 2, ..scenario }, create_reference_law().get_description()));
     let mut specs = HashSet::new();
     let mut resubmission_count = 0;
     for submission in schedule.aircraft.iter().flat_map(|aircraft| &aircraft.submissions) {
@@ -178,7 +179,7 @@ fn a_busy_aircraft_is_skipped_unless_overlap_is_set() {
         {kind = 'pause', target = 'controller:standby', aircraft = [0], at_s = 3.5},
     ]";
     let scenario = parse_body(body).unwrap();
-    assert_eq!(Schedule::new(&scenario, &SETPOINTS).skipped_counts, [0, 0, 1, 0]);
+    assert_eq!(Schedule::new(&scenario, create_reference_law().get_description()).skipped_counts, [0, 0, 1, 0]);
     let (channel, standby) = (Process::CHANNELS[0], Process::CONTROLLERS[0]);
     let expected = [
         (1000, FaultAction::Kill(channel)),
@@ -195,7 +196,10 @@ fn a_busy_aircraft_is_skipped_unless_overlap_is_set() {
 fn killing_a_gateway_hits_all_of_its_aircraft_and_no_others() {
     let text = "aircraft = 6\nduration_s = 5\ngateways = 2
         fault = [{kind = 'kill', target = ['gateway', 'channel'], aircraft = [4], at_s = 1}]";
-    let schedule = Schedule::new(&Scenario::parse_text(text, &Overrides::default()).unwrap(), &SETPOINTS);
+    let schedule = Schedule::new(
+        &Scenario::parse_text(text, &Overrides::default()).unwrap(),
+        create_reference_law().get_description(),
+    );
     let collateral_flags: Vec<_> = schedule
         .aircraft
         .iter()
@@ -211,7 +215,8 @@ fn a_triggered_fault_starts_when_it_fires_and_is_skipped_otherwise() {
     let scenario = parse_body(body).unwrap();
     let controller = Process::CONTROLLERS[1];
     let arm_injector = || {
-        let occurrences = Schedule::new(&scenario, &SETPOINTS).aircraft[0].occurrences.clone();
+        let occurrences =
+            Schedule::new(&scenario, create_reference_law().get_description()).aircraft[0].occurrences.clone();
         let mut injector = FaultInjector::new(&scenario, occurrences);
         let actions = injector.poll(create_observation(2000 * MILLISECOND_NS));
         let [FaultAction::SetState(process, state)] = &actions[..] else { panic!("{actions:?}") };

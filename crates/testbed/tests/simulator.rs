@@ -235,3 +235,14 @@ fn p4_aircraft_whose_clocks_all_hide_a_long_pause_accounts_for_every_frame() {
     ));
     assert_eq!(report.frames.applied + report.frames.missed, 70 * 50);
 }
+
+#[test]
+fn setpoint_outside_the_envelope_is_bad_input_and_one_that_conflicts_is_refused() {
+    let create_text = |value| {
+        format!("{ONE_AIRCRAFT}[[command]]\nat_s = 1\naircraft = 0\naction = \"set-airspeed\"\nvalue = {value}\n")
+    };
+    let scenario = Scenario::parse_text(&create_text(30), &Overrides::default()).unwrap();
+    let error = Simulation::new(scenario, create_reference_law()).err().unwrap();
+    assert_eq!(format!("{error:#}"), "[[command]] entry 0: value 30 of set-airspeed is outside 105 to 250 m/s");
+    assert_eq!(check_scenario(&create_text(100)).commands.counts.refused, 1);
+}

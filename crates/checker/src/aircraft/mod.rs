@@ -18,7 +18,7 @@ use crate::clocks::Clocks;
 use crate::commands::Ledger;
 use crate::context::Context;
 use crate::controllers::Controllers;
-use crate::coverage::CoverageTracker;
+use crate::coverage::{CoverageTracker, is_device_overrun};
 use crate::evidence::{Evidence, Sample, Vote};
 use crate::frames::Frames;
 use crate::frames::tally::{Acceptance, Application, Tallies};
@@ -88,6 +88,9 @@ impl AircraftChecker {
 
     /// As [`Self::observe_event`], for an event from a record on disk.
     pub fn observe_recorded(&mut self, event: RecordedEvent) {
+        if is_device_overrun(&event) {
+            return;
+        }
         self.judge_until(event.aligned_ns.saturating_sub(JUDGMENT_DELAY_NS));
         let (process, aligned_ns, moment) = (event.timed.process, event.aligned_ns, Moment::from_event(&event));
         let previous_ns = self.coverage.get_last_time_ns(process).unwrap_or(i64::MIN);

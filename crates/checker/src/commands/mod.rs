@@ -65,6 +65,8 @@ struct Outcome {
     reason: String,
     /// Whether the conditions of "nothing is lost or refused" held until then.
     was_timely: bool,
+    /// Whether it refuses a setpoint that the law might not have flown.
+    is_justified: bool,
 }
 
 #[derive(Clone, Default)]
@@ -80,6 +82,8 @@ struct Command {
     bindings: Vec<Binding>,
     /// Each record that carries it and that moved the surface, itself or through a descendant.
     applications: Vec<(Frame, CommandSpec)>,
+    /// Whether a controller sent it to its actuator.
+    is_delivered: bool,
     claims: Vec<Claim>,
     executions: Vec<Execution>,
     acknowledgements: Vec<(Moment, Frame)>,
@@ -125,6 +129,7 @@ impl Ledger {
             Event::Bound { id, frame } => {
                 self.get_command(id).bindings.push(Binding { frame: *frame, channel: process, moment });
             }
+            Event::Sent { id: Some(id), .. } => self.get_command(id).is_delivered = true,
             Event::Executed { id, bound_frame, .. } => {
                 self.get_command(id).claims.push(Claim { actuator: process, bound_frame: *bound_frame, aligned_ns });
             }

@@ -1,6 +1,6 @@
 //! The clauses about a command that depend on which processes were healthy at the time.
 
-use gerrow_record::{CommandId, CommandState, FRAME_NS, Frame, Process, ProcessSet};
+use gerrow_record::{CommandAction, CommandId, CommandSpec, CommandState, FRAME_NS, Frame, Process, ProcessSet};
 
 use super::{Command, Effect, Execution, Ledger, MAX_EXECUTION_FRAMES, Outcome};
 use crate::Promise;
@@ -61,7 +61,9 @@ impl Ledger {
         reason: &str,
     ) {
         let was_timely = self.was_path_timely(context, id, time_ns);
-        let outcome = Outcome { aligned_ns: time_ns, frame, state, reason: reason.to_owned(), was_timely };
+        let is_justified = state == CommandState::Refused && self.may_leave_envelope(context, id) == Some(true);
+        let outcome =
+            Outcome { aligned_ns: time_ns, frame, state, reason: reason.to_owned(), was_timely, is_justified };
         self.get_command(id).outcomes.push(outcome);
     }
 
@@ -85,13 +87,45 @@ impl Ledger {
         }
     }
 
+    /// Returns whether an altitude or an airspeed is outside the law's envelope at a value of the other that was in force
+    /// or still open at its submission. `None` for any other command.
+    fn may_leave_envelope(&self, context: &Context, id: &CommandId) -> Option<bool> {
+        let command = self.commands.get(id)?;
+        let (submitted_ns, (spec, _)) = (command.get_submitted_ns()?, command.accepted.as_ref()?);
+        let other_action = match spec.action {
+            CommandAction::SetAltitude => CommandAction::SetAirspeed,
+            CommandAction::SetAirspeed => CommandAction::SetAltitude,
+            _ => return None,
+        };
+        let is_outside = |other: Option<&CommandSpec>| {
+            let mut setpoints = context.initial_setpoints;
+            other.into_iter().chain([spec]).for_each(|spec| spec.apply_to(&mut setpoints));
+            setpoints.airspeed_m_s < context.envelope.compute_min_airspeed_m_s(setpoints.altitude_m)
+        };
+        for earlier in self.iter_commands_through(id) {
+            let Some((other, _)) = earlier.accepted.as_ref().filter(|(other, _)| other.action == other_action) else {
+                continue;
+            };
+            if earlier.was_acknowledged_by(submitted_ns) {
+                return Some(is_outside(Some(other)));
+            } else if !earlier.was_final_by(submitted_ns) && is_outside(Some(other)) {
+                return Some(true);
+            }
+        }
+        Some(is_outside(None))
+    }
+
+    /// Returns the command `id` and those that were submitted before it, newest first.
+    fn iter_commands_through(&self, id: &CommandId) -> impl Iterator<Item = &Command> {
+        self.submitted_ids.iter().rev().skip_while(move |&other| other != id).map(|id| &self.commands[id])
+    }
+
     /// Returns whether everything that the command needed was up from its submission to `time_ns`. It waits for the
     /// commands that were open when it was submitted, so it needs what they need.
     fn was_path_timely(&self, context: &Context, id: &CommandId, time_ns: i64) -> bool {
         let Some(submitted_ns) = self.commands.get(id).and_then(Command::get_submitted_ns) else { return false };
         let (mut start_ns, mut actuators) = (submitted_ns, ProcessSet::default());
-        let earlier_ids = self.submitted_ids.iter().rev().skip_while(|&other| other != id);
-        for command in earlier_ids.map(|id| &self.commands[id]) {
+        for command in self.iter_commands_through(id) {
             let (Some(own_ns), Some((spec, _))) = (command.get_submitted_ns(), &command.accepted) else { continue };
             if own_ns < submitted_ns.saturating_sub(MAX_TTL_NS) {
                 break;
@@ -115,8 +149,12 @@ impl Command {
         self.submissions.first().map(|first| first.aligned_ns)
     }
 
-    fn was_final_by(&self, time_ns: i64) -> bool {
+    fn was_acknowledged_by(&self, time_ns: i64) -> bool {
         self.acknowledgements.iter().any(|(moment, _)| moment.aligned_ns < time_ns)
+    }
+
+    fn was_final_by(&self, time_ns: i64) -> bool {
+        self.was_acknowledged_by(time_ns)
             || self.outcomes.iter().any(|outcome| outcome.state.is_final() && outcome.aligned_ns < time_ns)
     }
 

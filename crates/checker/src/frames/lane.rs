@@ -17,13 +17,23 @@ pub struct Lane {
     /// Since the last outcome.
     has_gap: bool,
     has_restarted: bool,
+    /// Where it last started.
+    host: Option<u32>,
     /// It has applied no output since it last started.
     is_recovering: bool,
 }
 
 impl Lane {
     pub fn new(process: Process) -> Self {
-        Self { process, next: None, first_due: None, has_gap: false, has_restarted: false, is_recovering: true }
+        Self {
+            process,
+            next: None,
+            first_due: None,
+            has_gap: false,
+            has_restarted: false,
+            host: None,
+            is_recovering: true,
+        }
     }
 
     pub fn get_next_frame(&self) -> Option<Frame> {
@@ -38,7 +48,9 @@ impl Lane {
         self.has_gap = true;
     }
 
-    pub fn mark_restart(&mut self) {
+    /// A lane resumes marking where its host's flight record ends, and that record does not move with it.
+    pub fn mark_restart(&mut self, host: u32) {
+        self.has_gap |= self.host.replace(host).is_some_and(|previous| previous != host);
         (self.has_restarted, self.is_recovering) = (true, true);
     }
 

@@ -321,3 +321,33 @@ fn p2_role_that_a_controller_took_during_a_byzantine_fault_counts_afterwards() {
         };
     }
 }
+
+#[test]
+fn p2_failure_at_a_users_device_needs_a_delivery() {
+    let mut flight = create_failure(CommandState::Failed);
+    flight.manifest.has_user_drivers = true;
+    flight.get_event(Process::AIRFRAME, DROP_FRAME, 405).process = Process::CARGO;
+    flight.get_event(Process::CARGO, DROP_FRAME, 405).event =
+        Event::Executed { id: create_id("drop"), frame: Frame(DROP_FRAME), bound_frame: Frame(DROP_FRAME) };
+    flight.assert_violation(P2, "its device never tried");
+    flight.add_event(CONTROLLERS[0], 1701, 310, Event::Sent { frame: Frame(1701), id: Some(create_id("late")) });
+    assert_eq!(flight.assert_clean().commands.counts.failed, 1);
+    flight.manifest.has_user_drivers = false;
+    flight.assert_violation(P2, "its device never tried");
+}
+
+/// The minimum airspeed is 105 m/s at the initial altitude, and 110 m/s at that of `climb`.
+#[test]
+fn p2_setpoint_may_be_refused_only_outside_the_envelope_at_the_current_or_an_open_setpoint() {
+    let create_flight = |airspeed_m_s, frame| {
+        let mut flight = Flight::new();
+        let spec = CommandSpec { id: create_id("slow"), action: CommandAction::SetAirspeed, value: Some(airspeed_m_s) };
+        flight.add_event(Process::CLIENT, frame, 500, Event::Submitted { spec, position: 2 });
+        flight.add_event(Process::CLIENT, frame, 600, create_report("slow", CommandState::Refused));
+        flight
+    };
+    for (min_airspeed_m_s, frame) in [(105.0, 1050), (110.0, CLIMB_FRAME - 1), (110.0, 1700)] {
+        assert_eq!(create_flight(min_airspeed_m_s - 1.0, frame).assert_clean().overruns.lost_or_refused, 0);
+        create_flight(min_airspeed_m_s, frame).assert_violation(P2, "while all that it needed was up");
+    }
+}

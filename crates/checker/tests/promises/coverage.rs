@@ -137,3 +137,67 @@ fn truncation_of_an_earlier_session_is_damage_and_no_host_failure() {
     segment.set_len(segment.metadata().unwrap().len() / 2).unwrap();
     assert_eq!(list_causes(&check_directory(directory.path())), [GapCause::Damaged]);
 }
+
+#[test]
+fn outputs_that_a_stalled_device_records_seconds_later_are_read_in_order() {
+    let (directory, flight) = (tempdir().unwrap(), Flight::new());
+    let stall_ns = get_time_ns(1200, 0)..get_time_ns(1320, 0);
+    let get_drain_frame = |event: &TimedEvent| {
+        let is_delayed = event.process == Process::DEVICES[0] && stall_ns.contains(&event.time_ns);
+        Frame::from_time_ns(if is_delayed { stall_ns.end } else { event.time_ns }).0 / 10 * 10 + 10
+    };
+    let mut events = flight.sort_events();
+    events.sort_by_key(get_drain_frame);
+    let mut writer = RecordWriter::open_directory(directory.path(), 1, DEFAULT_MAX_RECORD_BYTES).unwrap();
+    for block in events.chunk_by(|first, second| get_drain_frame(first) == get_drain_frame(second)) {
+        block.iter().for_each(|event| writer.append_event(0, event));
+        writer.write_blocks(get_time_ns(get_drain_frame(&block[0]), 0));
+    }
+    writer.finish_record(get_time_ns(FRAMES.end, 0));
+    flight.manifest.write_file(directory.path()).unwrap();
+    let Report { frames, violations, .. } = check_directory(directory.path());
+    assert_eq!((violations, frames.applied), (vec![], 1000));
+}
+
+#[test]
+fn outputs_that_a_stalled_device_never_took_are_missed_frames_and_no_gap() {
+    let mut flight = Flight::new();
+    flight.remove_events(&Process::DEVICES, 1200..1203);
+    flight.add_event(Process::DEVICES[0], 1203, 399, Event::Gap { event_count: 3 });
+    let report = flight.assert_clean();
+    assert_eq!((report.frames.missed, list_causes(&report)), (3, vec![]));
+}
+
+/// The gateway's host gets another index, and the lane moves from a host that then has no process of the aircraft.
+#[test]
+fn added_host_leaves_the_whole_flight_checked() {
+    let (directories, mut flight) = ([(); 4].map(|()| tempdir().unwrap()), create_service_flight());
+    let (events, peers) = (flight.events.clone(), Vec::from_iter(flight.manifest.surface_lanes.iter_peers()));
+    let mut write_hosts = |indexes: &[usize], lane_host: u32, frames: Range<u64>| {
+        let host_count = indexes.len() as u32;
+        let get_host = |&process: &Process| match process {
+            Process::GATEWAY => host_count - 1,
+            Process::SURFACES => lane_host,
+            _ => 0,
+        };
+        let placement = vec![peers.iter().map(get_host).collect::<Vec<_>>()];
+        for (host_index, &index) in (0..).zip(indexes) {
+            flight.manifest =
+                Manifest { host_index, host_count, placement: placement.clone(), ..flight.manifest.clone() };
+            flight.events = events.clone();
+            for process in [Process::SURFACES, Process::AIRFRAME] {
+                flight.add_event(process, 1610, 0, Event::Started { pid: 2 });
+            }
+            flight.events.retain(|event| {
+                flight.manifest.get_host(0, event.process) == host_index && !matches!(event.event, Event::Missed { .. })
+            });
+            write_frames(directories[index].path(), &flight, frames.clone());
+        }
+    };
+    write_hosts(&[0, 1, 3], 1, 0..1600);
+    write_hosts(&[0, 1, 2, 3], 2, 1610..2000);
+    let record = Record::open_directories(&directories).unwrap();
+    let Report { frames, commands, violations, coverage, .. } = check_record(&record, &create_reference_law()).unwrap();
+    assert_eq!((violations, coverage.file_errors), (vec![], vec![]));
+    assert_eq!((frames.applied, commands.counts.acknowledged), (990, 2));
+}

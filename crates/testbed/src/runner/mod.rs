@@ -106,6 +106,7 @@ pub fn run_scenario(
     for signal in [SIGINT, SIGTERM] {
         signal_hook::flag::register_conditional_default(signal, Arc::clone(&is_finished))?;
     }
+    scenario.validate_setpoints(law)?;
     let start_ns = share.as_ref().map(|share| convert_start_time(share, scenario)).transpose()?;
     let secret = match share {
         // Each run has its own keys, so that processes left from another run on these ports fail authentication.
@@ -114,7 +115,7 @@ pub fn run_scenario(
     };
     let mut supervisor_config = create_supervisor_config(config, &secret)?;
     let api_access = ApiAccess::configure_gateways(&mut supervisor_config.fleet, &secret)?;
-    let mut schedule = Schedule::new(scenario, &law.initial_setpoints);
+    let mut schedule = Schedule::new(scenario, law);
     if supervisor_config.fleet.hosts.len() > 1 {
         schedule.advance_triggers();
     }

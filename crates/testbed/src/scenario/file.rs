@@ -7,6 +7,8 @@ use std::path::Path;
 
 use anyhow::{Context, ensure};
 use gerrow_fleet::{add_multi_host_tuning, read_bounded_file, refuse_removed_tuning};
+use gerrow_gateway::setpoints::check_range as check_setpoint_range;
+use gerrow_law::LawDescription;
 use gerrow_protocol::uplink::{MAX_OPEN_COMMANDS, MAX_TTL_MS};
 use gerrow_record::CommandSpec;
 
@@ -136,6 +138,15 @@ impl Scenario {
              reduce `duration_s`, `uplinks.per_hour` or `per_minute`"
         );
         Ok(())
+    }
+
+    /// Rejects each `[[command]]` that the gateway would reject as invalid input under `law`.
+    pub fn validate_setpoints(&self, law: &LawDescription) -> anyhow::Result<()> {
+        self.commands.iter().enumerate().try_for_each(|(index, command)| {
+            let spec = CommandSpec { id: "unused".parse()?, action: command.action, value: command.value };
+            check_setpoint_range(&law.envelope, &spec, law.initial_setpoints)
+                .with_context(|| format!("[[command]] entry {index}"))
+        })
     }
 
     fn validate_uplinks(&self) -> anyhow::Result<()> {

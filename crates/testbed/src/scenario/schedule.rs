@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use gerrow_law::Setpoints;
+use gerrow_law::LawDescription;
 use gerrow_record::{CommandId, CommandSpec, ProcessSet};
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
@@ -69,11 +69,10 @@ pub struct Trigger {
 }
 
 impl Schedule {
-    /// `scenario` must have passed [`Scenario::validate_values`]. `initial_setpoints` are the law's.
-    pub fn new(scenario: &Scenario, initial_setpoints: &Setpoints) -> Self {
+    /// `scenario` must have passed [`Scenario::validate_values`].
+    pub fn new(scenario: &Scenario, law: &LawDescription) -> Self {
         let create_aircraft_schedule = |submissions| AircraftSchedule { submissions, occurrences: Vec::new() };
-        let mut aircraft: Vec<_> =
-            draw_submissions(scenario, initial_setpoints).into_iter().map(create_aircraft_schedule).collect();
+        let mut aircraft: Vec<_> = draw_submissions(scenario, law).into_iter().map(create_aircraft_schedule).collect();
         let skipped_counts = place_faults(scenario, &mut aircraft);
         Self { aircraft, skipped_counts }
     }

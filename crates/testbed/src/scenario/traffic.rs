@@ -1,6 +1,7 @@
 //! The uplinks of a schedule.
 
-use gerrow_law::Setpoints;
+use gerrow_gateway::setpoints::compute_range;
+use gerrow_law::LawDescription;
 use gerrow_record::{CommandAction, CommandId, CommandSpec};
 use rand::Rng;
 use rand::seq::IndexedRandom;
@@ -12,7 +13,7 @@ use super::{Scenario, Submission, convert_seconds_to_ns};
 const RESUBMISSION_DELAY_NS: [f64; 2] = [1e6, 2e9];
 
 /// Returns each aircraft's submissions, sorted by time.
-pub(super) fn draw_submissions(scenario: &Scenario, initial_setpoints: &Setpoints) -> Vec<Vec<Submission>> {
+pub(super) fn draw_submissions(scenario: &Scenario, law: &LawDescription) -> Vec<Vec<Submission>> {
     let traffic = &scenario.uplinks;
     let duration_ns = scenario.get_duration_ns();
     let mut fleet = vec![Vec::new(); scenario.aircraft_count as usize];
@@ -39,7 +40,7 @@ pub(super) fn draw_submissions(scenario: &Scenario, initial_setpoints: &Setpoint
             let action = *actions.choose(&mut random).expect("the action lists are not empty");
             let id = create_id(format!("uplink-{command_count}"));
             command_count += 1;
-            let spec = CommandSpec { id, action, value: draw_value(action, initial_setpoints, &mut random) };
+            let spec = CommandSpec { id, action, value: draw_value(action, law, &mut random) };
             fleet[aircraft].push(Submission { time_ns, spec: spec.clone(), is_resubmission: false });
             if random.random_bool(traffic.resubmit) {
                 let [shortest_ns, longest_ns] = RESUBMISSION_DELAY_NS;
@@ -67,13 +68,13 @@ fn compute_cumulative_zipf_weights(aircraft_count: u32, exponent: f64) -> Vec<f6
 }
 
 /// Returns a whole number near the initial setpoint, so that the aircraft stays inside its flight envelope.
-fn draw_value(action: CommandAction, initial: &Setpoints, random: &mut impl Rng) -> Option<f32> {
-    let range = action.get_value_range()?;
+fn draw_value(action: CommandAction, law: &LawDescription, random: &mut impl Rng) -> Option<f32> {
+    let (initial, range) = (law.initial_setpoints, compute_range(&law.envelope, action, None)?);
     let deviation = random.random_range(-1.0_f32..1.0);
     let value = match action {
         CommandAction::SetAltitude => initial.altitude_m + 200.0 * deviation,
         CommandAction::SetHeading => (initial.heading_deg + 30.0 * deviation).rem_euclid(360.0),
         _ => initial.airspeed_m_s * (1.0 + 0.05 * deviation),
     };
-    Some(value.round().clamp(*range.start(), *range.end()))
+    Some(value.round().max(range.min).min(range.max))
 }

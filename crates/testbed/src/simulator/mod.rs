@@ -56,7 +56,8 @@ pub struct Simulation {
 impl Simulation {
     pub fn new(scenario: Scenario, law: Arc<dyn Law>) -> anyhow::Result<Self> {
         ensure!(scenario.airframe.external.is_none(), "`airframe.external` runs in real time; use `gerrow run`");
-        let schedule = Schedule::new(&scenario, &law.get_description().initial_setpoints);
+        scenario.validate_setpoints(law.get_description())?;
+        let schedule = Schedule::new(&scenario, law.get_description());
         let manifest = scenario.create_manifest(FlightKind::Sim, law.get_description().clone(), &schedule);
         let (fleet, mut placed_manifest) = (scenario.create_fleet(), manifest.clone());
         fleet.describe_placement(&mut placed_manifest);
