@@ -24,7 +24,7 @@ fn wait_for_close(mut stream: TcpStream) {
 }
 
 #[test]
-fn flood_is_refused_and_does_not_hold_up_another_aircraft() {
+fn flood_is_refused_and_holds_up_neither_a_fuel_cut_nor_another_aircraft() {
     let fleet = Fleet::start_processes(2);
     let (is_finished, sent_count, refused_count) = (AtomicBool::new(false), AtomicU32::new(0), AtomicU32::new(0));
     let deadline = Instant::now() + TIMEOUT;
@@ -40,13 +40,28 @@ fn flood_is_refused_and_does_not_hold_up_another_aircraft() {
     thread::scope(|scope| {
         (0..3).for_each(|_| drop(scope.spawn(send_flood)));
         wait_until("a refusal", || (refused_count.load(Ordering::Relaxed) > 0).then_some(()));
-        // The flooded queue holds 256 commands, which take 5 s. A command behind it would expire.
-        let request = |index| format!(r#"{{"id": "{index}", "action": "set-heading", "value": 2, "ttl_ms": 2000}}"#);
+        let cut = r#"{"id": "cut", "action": "cut-fuel-valve", "ttl_ms": 3000}"#;
+        let cut_reply = fleet.send_request("POST /v1/aircraft/0/commands?wait_ms=30000", "", cut).1;
+        let request = |index| format!(r#"{{"id": "{index}", "action": "set-heading", "value": 2, "ttl_ms": 1000}}"#);
         let submit = |index| fleet.send_request("POST /v1/aircraft/1/commands?wait_ms=30000", "", &request(index)).1;
         let replies: Vec<_> = (0..10).map(submit).collect();
         is_finished.store(true, Ordering::Relaxed);
+        assert!(cut_reply.contains(r#""state":"executed","bound_frame""#), "{cut_reply}");
         assert!(replies.iter().all(|reply| reply.contains(r#""state":"executed","bound_frame""#)), "{replies:?}");
     });
+}
+
+/// P3.
+#[test]
+fn burst_that_exceeds_the_slots_waits_and_executes_in_order() {
+    let fleet = Fleet::start_processes(1);
+    for index in 0..256 {
+        let request = create_request(&index.to_string(), "set-heading", Some(index as f32));
+        let command = fleet.client.submit_command(0, &request, Duration::ZERO).unwrap();
+        assert_eq!(command.position, Some(index + 1));
+    }
+    assert_eq!(fleet.run_uplink(0, "last", "set-heading", Some(2.0)).state, CommandState::Executed);
+    assert!(fleet.send_request("GET /v1/commands?state=refused", "", "").1.contains(r#""commands":[]"#));
 }
 
 #[test]

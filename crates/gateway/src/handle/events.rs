@@ -36,7 +36,7 @@ impl Gateway {
         operator: Operator,
     ) -> Result<(), ApiError> {
         operator.require_rights(Rights::Command, "an acknowledgement")?;
-        self.admit_request(aircraft)?;
+        self.get_slot(aircraft)?.alert_admission.admit_request()?;
         self.0.group.call_leader(Operation::Acknowledge { aircraft, time_unix_us, operator: operator.name }).await?;
         self.0.group.wait_until_current().await
     }

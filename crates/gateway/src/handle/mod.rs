@@ -3,10 +3,12 @@
 //! Submissions and cancellations go to the leader's driver. Everything else reads the local journal or the published
 //! statuses, so no amount of reading delays a command.
 
+mod admission;
 mod events;
 mod merge;
 mod values;
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -14,11 +16,12 @@ use std::time::Duration;
 
 use gerrow_law::{LawDescription, Setpoints};
 use gerrow_protocol::uplink::{AircraftStatus, Submission};
-use gerrow_record::{CommandId, CommandSpec, CommandState};
+use gerrow_record::{CommandAction, CommandId, CommandSpec, CommandState, Process};
 use tokio::sync::broadcast::error::RecvError;
 use tokio::sync::{Semaphore, broadcast, watch};
 use tokio::time::{Instant, timeout, timeout_at};
 
+use self::admission::Admission;
 use crate::api::{
     Aircraft, AircraftDetail, Alert, ApiError, Command, CommandRequest, HistoryPage, HistoryQuery, Update,
     read_unix_time_ms,
@@ -30,9 +33,6 @@ use crate::operators::Operator;
 use crate::replication::Group;
 use crate::{setpoints, status};
 
-/// Submissions and cancellations for one aircraft: ten times the rate at which it executes commands.
-const REQUEST_INTERVAL: Duration = Duration::from_millis(2);
-const MAX_REQUEST_BURST: u32 = 1000;
 const READ_QUEUE_TIMEOUT: Duration = Duration::from_secs(1);
 pub(crate) const MAX_PAGE_ROWS: u32 = 500;
 /// A subscriber that falls further behind gets `RecvError::Lagged`.
@@ -63,8 +63,9 @@ struct AircraftSlot {
     unacknowledged_alert: Mutex<Option<Alert>>,
     /// Each command that gets an outcome.
     outcomes: broadcast::Sender<Arc<Command>>,
-    /// When the requests admitted so far would have ended at one each [`REQUEST_INTERVAL`].
-    admitted_until: Mutex<Instant>,
+    /// By actuator.
+    admissions: BTreeMap<Process, Admission>,
+    alert_admission: Admission,
 }
 
 impl AircraftSlot {
@@ -97,7 +98,8 @@ impl Gateway {
             status: Mutex::new(status),
             unacknowledged_alert: Mutex::default(),
             outcomes: broadcast::Sender::new(OUTCOME_BUFFER_CAPACITY),
-            admitted_until: Mutex::new(Instant::now()),
+            admissions: Process::ACTUATORS.map(|actuator| (actuator, Admission::default())).into(),
+            alert_admission: Admission::default(),
         };
         Self(Arc::new(Shared {
             first_aircraft,
@@ -152,7 +154,9 @@ impl Gateway {
         let envelope = Some((self.0.law.envelope, self.0.law.initial_setpoints));
         let submission =
             Submission { issued_at_ms, is_new_id, envelope, ..Submission::new(spec, ttl_ms, received_at_ms) };
-        self.write_command(aircraft, Operation::Submit { aircraft, submission, operator: operator.name.clone() }).await
+        let action = submission.spec.action;
+        let operation = Operation::Submit { aircraft, submission, operator: operator.name.clone() };
+        self.write_command(aircraft, action, operation).await
     }
 
     /// A resubmission stays valid when the law has changed since.
@@ -171,7 +175,7 @@ impl Gateway {
         let command = self.get_command(id).await?;
         operator.authorize_action(command.action)?;
         let operation = Operation::Cancel { id: command.id, operator: operator.name.clone() };
-        let command = self.write_command(command.aircraft, operation).await?;
+        let command = self.write_command(command.aircraft, command.action, operation).await?;
         if command.state == CommandState::Executed && !command.cancel_requested {
             return Err(ApiError::Conflict(format!("command {:?} has already executed", id.as_str())));
         }
@@ -316,21 +320,14 @@ impl Gateway {
         })
     }
 
-    fn admit_request(&self, aircraft: u32) -> Result<(), ApiError> {
-        let now = Instant::now();
-        let mut admitted_until = acquire_lock(&self.get_slot(aircraft)?.admitted_until);
-        if *admitted_until >= now + REQUEST_INTERVAL * MAX_REQUEST_BURST {
-            return Err(ApiError::Overloaded(format!(
-                "aircraft {aircraft} is limited to one request each {REQUEST_INTERVAL:?}, in bursts of {MAX_REQUEST_BURST}"
-            )));
-        }
-        *admitted_until = now.max(*admitted_until) + REQUEST_INTERVAL;
-        Ok(())
-    }
-
-    async fn write_command(&self, aircraft: u32, operation: Operation) -> Result<Command, ApiError> {
-        self.admit_request(aircraft)?;
-        match self.0.group.call_leader(operation).await? {
+    async fn write_command(
+        &self,
+        aircraft: u32,
+        action: CommandAction,
+        operation: Operation,
+    ) -> Result<Command, ApiError> {
+        let admission = &self.get_slot(aircraft)?.admissions[&action.get_actuator()];
+        match admission.run_request(|| self.0.group.call_leader(operation.clone())).await? {
             Reply::Found(command) if !command.state.is_final() => self.get_command(&command.id).await,
             reply => Ok(reply.into_command()),
         }

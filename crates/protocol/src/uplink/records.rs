@@ -10,8 +10,10 @@ use crate::message::SurfacesReport;
 pub const DEFAULT_TTL_MS: u32 = 10_000;
 pub const MAX_TTL_MS: u32 = 120_000;
 
-/// The most commands of one aircraft that may be queued or in flight. An aircraft executes 50 a second.
-pub const MAX_OPEN_COMMANDS: usize = 256;
+/// The queue length up to which any command is accepted. P3's order makes a fuel cut wait a frame for each.
+pub const MAX_OPEN_COMMANDS: usize = crate::message::MAX_IN_FLIGHT_COMMANDS;
+/// How many open commands each non-repeatable action may have even in a full queue.
+pub const RESERVED_COMMAND_SLOTS: usize = 4;
 
 /// The number of records in a full answer to [`super::Uplink::get_journal_request`].
 pub const JOURNAL_PAGE_RECORDS: usize = 64;

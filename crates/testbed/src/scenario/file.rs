@@ -9,7 +9,7 @@ use anyhow::{Context, ensure};
 use gerrow_fleet::{add_multi_host_tuning, read_bounded_file, refuse_removed_tuning};
 use gerrow_gateway::setpoints::check_range as check_setpoint_range;
 use gerrow_law::LawDescription;
-use gerrow_protocol::uplink::{MAX_OPEN_COMMANDS, MAX_TTL_MS};
+use gerrow_protocol::uplink::MAX_TTL_MS;
 use gerrow_record::CommandSpec;
 
 use super::{AircraftChoice, Fault, Scenario, ScriptedCommand, Timing};
@@ -153,7 +153,7 @@ impl Scenario {
         let uplinks = &self.uplinks;
         check_range("uplinks.per_hour", uplinks.per_hour, 0.0..=1e8)?;
         check_range("uplinks.zipf", uplinks.zipf, 0.0..=100.0)?;
-        check_range("uplinks.burst", uplinks.burst, 1..=MAX_OPEN_COMMANDS as u32)?;
+        check_range("uplinks.burst", uplinks.burst, 1..=256)?;
         check_range("uplinks.non_repeatable", uplinks.non_repeatable, 0.0..=1.0)?;
         check_range("uplinks.resubmit", uplinks.resubmit, 0.0..=1.0)?;
         check_range("uplinks.ttl_ms", uplinks.ttl_ms, 1..=MAX_TTL_MS)

@@ -59,6 +59,13 @@ fn open_commands_and_signed_commands_are_limited() {
     assert_eq!(gateway.journal.values().filter(|record| record.signed.is_some()).count(), MAX_IN_FLIGHT_COMMANDS);
     let submission = gateway.create_submission("excess", ReleaseCargo);
     assert_eq!(gateway.uplink.submit_command(gateway.now_ns, submission), Err(QueueFull));
+
+    (0..RESERVED_COMMAND_SLOTS).for_each(|index| gateway.submit_action(&format!("cut-{index}"), CutFuelValve));
+    assert!(gateway.uplink.cancel_command(&gateway.get_signed("0").unwrap().spec.id));
+    for action in [CutFuelValve, ReleaseCargo, gerrow_record::CommandAction::SetHeading] {
+        let submission = gateway.create_submission("excess", action);
+        assert_eq!(gateway.uplink.submit_command(gateway.now_ns, submission), Err(QueueFull));
+    }
 }
 
 #[test]
