@@ -1,7 +1,9 @@
 //! The trait that users implement, and its adapter to the byte-level [`Law`].
 
-use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::{Arc, Mutex, PoisonError};
+use std::cell::Cell;
+use std::io::{self, Write};
+use std::panic::{self, AssertUnwindSafe, catch_unwind};
+use std::sync::{Arc, Mutex, Once, PoisonError};
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -129,10 +131,28 @@ fn call_law<L: ControlLaw, T>(call: impl FnOnce() -> T) -> T {
     call()
 }
 
+thread_local!(static IS_IN_LAW: Cell<bool> = const { Cell::new(false) });
+
+/// Reports a law's panic without the backtrace that `RUST_BACKTRACE` asks for, which takes ten frames to resolve.
+fn install_panic_hook() {
+    static INSTALLATION: Once = Once::new();
+    INSTALLATION.call_once(|| {
+        let default_hook = panic::take_hook();
+        panic::set_hook(Box::new(move |info| match IS_IN_LAW.get() {
+            true => _ = io::stderr().write_all(format!("the control law {info}\n").as_bytes()),
+            false => default_hook(info),
+        }));
+    });
+}
+
 /// Identical channels would all abort on the same input, so a panic must cost only its frame.
 fn contain_panic<T>(compute: impl FnOnce() -> Result<T, LawError>) -> Result<T, LawError> {
+    install_panic_hook();
+    IS_IN_LAW.set(true);
     // The closure works on a decoded copy of the state, which unwinding discards.
-    catch_unwind(AssertUnwindSafe(compute)).unwrap_or_else(|payload| {
+    let result = catch_unwind(AssertUnwindSafe(compute));
+    IS_IN_LAW.set(false);
+    result.unwrap_or_else(|payload| {
         let message = payload.downcast_ref::<String>().map(String::as_str).or(payload.downcast_ref::<&str>().copied());
         Err(LawError::Failed(format!("panic: {}", message.unwrap_or("no message"))))
     })

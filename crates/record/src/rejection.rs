@@ -36,4 +36,6 @@ pub enum RejectionCause {
     AirspeedTooLow { min_m_s: u16, max_m_s: u16 },
     #[error("its value is outside {min_m} to {max_m} m, the range at the airspeed setpoint; raise the airspeed first")]
     AltitudeTooHigh { min_m: u16, max_m: u16 },
+    #[error("two channels failed or restarted before they could bind it; the control law may fail on its value")]
+    LawFailed,
 }

@@ -6,13 +6,15 @@
 use std::fmt;
 use std::time::Duration;
 
-use gerrow_record::Process;
+use gerrow_record::{Process, Role};
 
 pub const SCAN_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_ONBOARD_CPU_TIME: Duration = Duration::from_millis(100);
 /// The limit on blocked time, and on the CPU time of a process that serves many aircraft. Blocked time is counted in
 /// scans, so that a pause of the whole host doesn't count.
 const MAX_WORK_TIME: Duration = Duration::from_secs(3);
+/// A channel has no disk and no driver to wait for, and a law that blocks stops all three.
+const MAX_CHANNEL_BLOCKED_TIME: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Hang {
@@ -56,7 +58,9 @@ pub fn detect_hang(
         work.blocked_time += SCAN_INTERVAL;
     }
     let max_cpu_time = if process.is_onboard() { MAX_ONBOARD_CPU_TIME } else { MAX_WORK_TIME };
-    let blocked = (work.blocked_time >= MAX_WORK_TIME).then_some(Hang::Blocked(work.blocked_time));
+    let is_channel = matches!(process.get_role(), Role::Channel(_));
+    let max_blocked_time = if is_channel { MAX_CHANNEL_BLOCKED_TIME } else { MAX_WORK_TIME };
+    let blocked = (work.blocked_time >= max_blocked_time).then_some(Hang::Blocked(work.blocked_time));
     (cpu_time >= max_cpu_time).then_some(Hang::Spinning(cpu_time)).or(blocked)
 }
 

@@ -25,6 +25,8 @@ pub struct CommandQueue {
     peer_commands: [(Sequence, Frame); 3],
     /// The eligible command, and the frame after which the gateway is told that its receipt is overdue.
     awaited_receipt: Option<(Sequence, Frame)>,
+    /// The latest setpoint on which the law failed. It is not computed again.
+    pub failed_setpoint: Option<Sequence>,
 }
 
 impl CommandQueue {
@@ -126,6 +128,9 @@ impl CommandQueue {
         let frame = context.get_frame();
         match self.awaited_receipt.filter(|&(awaited, _)| awaited == sequence) {
             Some((_, due_frame)) if frame <= due_frame => return,
+            Some(_) if self.failed_setpoint == Some(sequence) => {
+                context.send_message([Process::GATEWAY], &Message::SetpointFailed(sequence))
+            }
             Some(_) => context.send_message([Process::GATEWAY], &Message::ReceiptOverdue(sequence)),
             None => {}
         }

@@ -10,6 +10,7 @@
 //! | and a lane asks for repair | one sample |
 //! | both peers dispute a sample, or the only peer does and no lane attests it | also the others alone |
 //! | a repair has failed | also those without a command that a peer lacks |
+//! | the law fails on a setpoint | those without it |
 //!
 //! A faulty sensor can give the channels different samples, but they agree on the record without it.
 
@@ -164,7 +165,8 @@ impl Channel {
         let command =
             self.commands.find_eligible(self.frame).filter(|command| command.get_actuator() == Process::SURFACES)?;
         let sequences = self.parents.get_base(parent)?.record?.setpoint_sequences;
-        let is_new = sequences.into_iter().all(|sequence| sequence < command.body.sequence);
+        let is_new = sequences.into_iter().all(|sequence| sequence < command.body.sequence)
+            && self.commands.failed_setpoint != Some(command.body.sequence);
         (is_new && !parent.needs_reset && command.body.actuator_boot == parent.history.into()).then_some(command)
     }
 
@@ -230,6 +232,14 @@ impl Channel {
                 None if self.attempts.len() == MAX_VOTES_PER_FRAME => None,
                 None => {
                     let digest = self.compute_vote(parent, inputs.clone(), note, context);
+                    if let Some(command) = inputs.command.as_ref().filter(|_| self.law_failed) {
+                        let without_command = FrameInputs { command: None, ..inputs.clone() };
+                        self.cast_vote(parent, &without_command, repair_round, note, context);
+                        if !self.law_failed {
+                            self.commands.failed_setpoint = Some(command.body.sequence);
+                            return;
+                        }
+                    }
                     self.attempts.push(Attempt { parent, inputs: inputs.clone(), digest, sent_in_round: repair_round });
                     digest
                 }

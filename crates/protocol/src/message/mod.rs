@@ -108,6 +108,8 @@ pub enum Message {
     },
     /// Channel to gateway: this command has been eligible for a whole execution window, and has no receipt.
     ReceiptOverdue(Sequence),
+    /// Channel to gateway: the law fails with this setpoint, and succeeds without it.
+    SetpointFailed(Sequence),
     /// Gateway to controller.
     JournalEntries(JournalEntries),
     JournalAck(JournalAck),

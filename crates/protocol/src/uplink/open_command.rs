@@ -36,6 +36,8 @@ pub struct OpenCommand {
     pub bound_ns: Option<i64>,
     /// Which channels have reported that its receipt is overdue.
     pub overdue_reports: [bool; 3],
+    /// Bit N is set if the law of channel N may have failed on it.
+    pub failed_channel_mask: u8,
     /// The processes that have its refusal on disk, and when the first controller said so.
     pub refusal_holders: ProcessSet,
     pub stored_ns: Option<i64>,
@@ -67,6 +69,7 @@ impl OpenCommand {
             signed_ns: None,
             bound_ns: None,
             overdue_reports: [false; 3],
+            failed_channel_mask: 0,
             refusal_holders: ProcessSet::default(),
             stored_ns: None,
             next_send_ns: None,

@@ -6,6 +6,7 @@ mod clocks;
 mod command_counterexamples;
 mod common_failures;
 mod devices;
+mod failing_law;
 mod frame_counterexamples;
 mod gateway_restart;
 mod harness;

@@ -1,0 +1,84 @@
+//! A program whose law fails on single setpoints, on real processes.
+
+#[expect(dead_code, reason = "this file uses a part of the fleet tests' support code")]
+#[path = "fleet/service.rs"]
+mod service;
+#[path = "support/wait.rs"]
+mod wait;
+
+use std::process::{Command, ExitCode};
+
+use gerrow::{ControlLaw, SensorFlags, Setpoints, define_fields};
+use service::{Service, run_gerrow};
+
+/// Set in the environment of the program under test.
+const PROGRAM_VARIABLE: &str = "GERROW_TEST_FAILING_LAW";
+
+/// Each failure, and whether it ends the process. Its index is the heading that causes it.
+const FAILURES: [(&str, bool); 5] =
+    [("panic", false), ("invalid output", false), ("abort", true), ("endless loop", true), ("deadlock", true)];
+
+define_fields! { struct Sensors { roll_deg: -180.0..=180.0 wrapping } }
+define_fields! { struct Output { throttle: 0.0..=1.0 } }
+
+struct FailingLaw;
+
+impl ControlLaw for FailingLaw {
+    const NAME: &'static str = "failing-law";
+    const VERSION: u32 = 1;
+    const SAFE_OUTPUT: Output = Output { throttle: 0.35 };
+    const INITIAL_SETPOINTS: Setpoints = Setpoints { altitude_m: 3000.0, heading_deg: 90.0, airspeed_m_s: 150.0 };
+
+    type State = ();
+    type Sensors = Sensors;
+    type Output = Output;
+
+    fn initialize_state(&self, _: &Output, _: &Setpoints) {}
+
+    fn compute_output(&self, _: &mut (), _: &Sensors, _: SensorFlags, setpoints: &Setpoints) -> Output {
+        match FAILURES.get(setpoints.heading_deg as usize).map(|&(name, _)| name) {
+            Some("panic") => panic!("planted failure"),
+            Some("invalid output") => Output { throttle: f32::NAN },
+            Some("abort") => std::process::abort(),
+            Some("endless loop") => loop {
+                std::hint::spin_loop();
+            },
+            Some(_) => loop {
+                std::thread::park();
+            },
+            None => Output { throttle: 0.4 },
+        }
+    }
+}
+
+/// P5: the setpoint is refused with its cause, and the aircraft flies on and takes the next one.
+fn check_failure(heading_deg: usize, name: &str, ends_process: bool) {
+    let directory = tempfile::tempdir().unwrap();
+    let mut command = Command::new(std::env::current_exe().unwrap());
+    command.env(PROGRAM_VARIABLE, "1").env("RUST_BACKTRACE", "1").current_dir(&directory);
+    command.args("up --aircraft 1 --surface-lanes 3 --listen 127.0.0.1:0 --data-directory data".split(' '));
+    let service = Service::start_command(directory.path(), command);
+    let count_missed_frames = || service.wait_until_healthy(None)["missed_frame_count"].as_u64().unwrap();
+    let initial_count = count_missed_frames();
+    let set_heading = |heading_deg, exit_code| {
+        let address = service.wait_for_output("http://");
+        let arguments = format!("uplink 0 set-heading {heading_deg} --gateway http://{address}");
+        run_gerrow(directory.path(), &arguments, exit_code)
+    };
+    let output = set_heading(heading_deg, 1);
+    assert!(output.contains("refused") && output.contains("control law"), "{name}: {output}");
+    set_heading(100, 0);
+    let missed_count = count_missed_frames() - initial_count;
+    assert!(missed_count < if ends_process { 100 } else { 5 }, "{name}: {missed_count} missed frames");
+    println!("test failing_law: {name} ... ok, with {missed_count} missed frames");
+}
+
+fn main() -> ExitCode {
+    if std::env::var_os(PROGRAM_VARIABLE).is_some() {
+        return gerrow::run_command_line(FailingLaw);
+    }
+    for (heading_deg, (name, ends_process)) in FAILURES.into_iter().enumerate() {
+        check_failure(heading_deg, name, ends_process);
+    }
+    ExitCode::SUCCESS
+}
