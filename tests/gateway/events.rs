@@ -40,6 +40,17 @@ fn stream_resumes_after_a_disconnect_and_gateway_restarts() {
 }
 
 #[test]
+fn id_beyond_the_journal_gets_a_full_replay_and_later_commands() {
+    let fleet = Fleet::start_processes(1);
+    fleet.run_uplink(0, "before", "set-heading", Some(1.0));
+    let mut events = fleet.open_events(&format!("Last-Event-ID: {}\r\n", u64::MAX));
+    let replayed: Vec<_> = events.by_ref().take_while(|event| event.name != "ready").filter(is_execution).collect();
+    assert_eq!(replayed.iter().map(|event| &event.data["id"]).collect::<Vec<_>>(), ["before"]);
+    fleet.run_uplink(0, "after", "set-heading", Some(2.0));
+    assert_eq!(events.find(is_execution).unwrap().data["id"], "after");
+}
+
+#[test]
 fn stream_reports_a_restarted_channel() {
     let fleet = Fleet::start_processes(1);
     let mut events = fleet.open_events("");
