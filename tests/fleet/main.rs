@@ -220,6 +220,25 @@ fn start_errors_say_what_to_change() {
     }
 }
 
+#[test]
+fn port_clash_stops_the_start_and_names_both_users() {
+    let hosts = list_hosts(2, 8).split_off(5);
+    let _listener = TcpListener::bind((hosts[1].as_str(), 6000)).unwrap();
+    for (tables, host, expected) in [
+        ("[[gateway]]\n[[gateway]]", 0, ["the API of gateway 0 and the API of gateway 1", "`port`"]),
+        ("[[gateway]]\nport = 6000", 0, ["the replication of gateway 0 and the API of gateway 0", "`port`"]),
+        ("[[gateway]]\nport = 0", 1, ["the replication of gateway 0 cannot listen", "`base_port`"]),
+        ("[[gateway]]\nport = 0\nmavlink_base_port = 5999", 0, ["ports 5999 to 6000 overlap", "MAVLink base port"]),
+    ] {
+        let directory = tempdir().unwrap();
+        write_fleet(directory.path(), &format!("version = 2\naircraft = 2\nhosts = {hosts:?}\n{tables}"));
+        let mut service = Service::start_process(directory.path(), &format_host_command("fleet.toml", &hosts[host]));
+        assert_eq!(wait::wait_until("the exit", || service.supervisor.try_wait().unwrap()).code(), Some(2));
+        let output = service.read_output();
+        assert!(expected.iter().all(|text| output.contains(text)), "{output}");
+    }
+}
+
 /// A gateway on its own host, whose wall clock is 5 s ahead, must not make the merged record put effects before causes.
 #[test]
 fn gateway_host_is_aligned_by_frame_time() {

@@ -1,9 +1,8 @@
 //! Checks, before anything starts, that the machine can hold its share of the fleet.
 
 use std::fs;
-use std::net::{SocketAddr, TcpListener};
 
-use anyhow::{Context, ensure};
+use anyhow::ensure;
 use gerrow_runtime::process::find_max_realtime_priority;
 use rustix::process::{Resource, Rlimit, getrlimit, getuid, setrlimit};
 
@@ -85,16 +84,6 @@ fn format_throttling_warning(runtime_us: Option<u64>, period_us: Option<u64>) ->
             period_ms - runtime_ms
         )
     })
-}
-
-/// Returns `address` with a free port in place of port 0, or an error if it can't be bound.
-pub fn probe_listen_address(address: SocketAddr) -> anyhow::Result<SocketAddr> {
-    let listener = TcpListener::bind(address).with_context(|| {
-        format!(
-            "the gateway cannot listen on {address} (choose another with `--listen`, or `listen` in the fleet file)"
-        )
-    })?;
-    Ok(listener.local_addr()?)
 }
 
 /// Raises the soft limit to the hard limit, and returns the soft limit.

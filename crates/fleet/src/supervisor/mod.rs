@@ -14,6 +14,7 @@ mod log;
 mod options;
 mod ownership;
 mod plan;
+mod ports;
 mod promotion;
 mod record_monitor;
 mod resolver;

@@ -18,6 +18,7 @@ use gerrow_runtime::{Mailbox, PAGE_BYTES, SharedMemory, bind_socket};
 
 use super::devices::DeviceLaunch;
 use super::launch::{GatewayLaunch, Launch, Membership, Region};
+use super::ports::PortProbe;
 use super::scheduling::{Assignment, MIN_FRAME_PRIORITY, assign_aircraft};
 use super::{RuntimeOptions, SupervisorConfig, limits};
 use crate::{AddressBook, ProcessId, read_hexadecimal_key};
@@ -70,13 +71,13 @@ impl Plan {
             let ring_bytes = RING_BYTES + devices.links.len() * fleet.topology.get_lanes().len() * DEVICE_RING_BYTES;
             rings.insert(id, allocate_region(Ring::compute_size_bytes(ring_bytes), PAGE_BYTES));
         }
-        let mut gateways = BTreeMap::new();
+        let (mut gateways, mut ports) = (BTreeMap::new(), PortProbe::default());
         for id in fleet.iter_processes(config.host_index).filter(|id| id.process != Process::AIRFRAME) {
             let is_gateway = id.process == Process::GATEWAY;
             if !is_gateway || fleet.get_gateway_aircraft(id.aircraft).start == id.aircraft {
                 rings.insert(id, allocate_region(Ring::compute_size_bytes(get_ring_bytes(id.process)), PAGE_BYTES));
                 if is_gateway {
-                    gateways.insert(id.aircraft, prepare_gateway(&config, &addresses, id.aircraft)?);
+                    gateways.insert(id.aircraft, prepare_gateway(&config, &addresses, id.aircraft, &mut ports)?);
                 }
             }
             if config.has_mailboxes {
@@ -224,7 +225,12 @@ fn get_ring_bytes(process: Process) -> usize {
     }
 }
 
-fn prepare_gateway(config: &SupervisorConfig, addresses: &AddressBook, aircraft: u32) -> anyhow::Result<GatewayLaunch> {
+fn prepare_gateway(
+    config: &SupervisorConfig,
+    addresses: &AddressBook,
+    aircraft: u32,
+    ports: &mut PortProbe,
+) -> anyhow::Result<GatewayLaunch> {
     let (settings, replicas) = (config.fleet.get_gateway(aircraft), addresses.list_replicas(aircraft));
     let replica_index =
         replicas.iter().position(|replica| replica.host_index == config.host_index).expect("this host has a replica");
@@ -235,7 +241,7 @@ fn prepare_gateway(config: &SupervisorConfig, addresses: &AddressBook, aircraft:
     });
     Ok(GatewayLaunch {
         fleet_id: config.keys.fleet_id,
-        listen_address: limits::probe_listen_address(replicas[replica_index].api)?,
+        listen_address: ports.bind_gateway(addresses, aircraft, replica_index)?,
         replicas: links.collect(),
         replica_index,
         token_file: settings.token_file.clone().unwrap_or_else(|| config.directory.join(TOKEN_FILE_NAME)),

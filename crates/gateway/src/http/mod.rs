@@ -44,7 +44,10 @@ pub fn start_server(address: SocketAddr, gateway: Gateway, authenticator: Authen
         socket.listen(MAX_CONNECTIONS as u32)
     };
     let listener = bind_listener().map_err(|error| match error.kind() {
-        ErrorKind::AddrInUse => anyhow!("TCP address {address} is in use; choose another one with --listen"),
+        ErrorKind::AddrInUse => anyhow!(
+            "TCP address {address} is in use; stop the program that `ss -tlpn sport = {}` shows",
+            address.port()
+        ),
         _ => anyhow!("cannot listen on {address}: {error}"),
     })?;
     let bound_address = listener.local_addr()?;

@@ -1,0 +1,62 @@
+//! Finds a clash of the gateways' ports before any process starts. Later it would only cause a restart loop.
+
+use std::net::{SocketAddr, TcpListener};
+
+use anyhow::{Context, ensure};
+
+use crate::{AddressBook, Fleet};
+
+/// Holds the TCP ports of one host's gateways, so that the kernel detects a clash between any two of them.
+#[derive(Default)]
+pub struct PortProbe {
+    listeners: Vec<(TcpListener, String)>,
+}
+
+impl PortProbe {
+    /// Returns the address of the API of the aircraft's gateway on this host, with a free port in place of port 0.
+    pub fn bind_gateway(
+        &mut self,
+        addresses: &AddressBook,
+        aircraft: u32,
+        replica_index: usize,
+    ) -> anyhow::Result<SocketAddr> {
+        let (replicas, index) = (addresses.list_replicas(aircraft), addresses.fleet.get_gateway_index(aircraft));
+        let (link, api) = (SocketAddr::from(replicas[replica_index].link), replicas[replica_index].api);
+        if api.ip() == link.ip() || api.ip().is_unspecified() {
+            check_mavlink_ports(&addresses.fleet, aircraft)?;
+        }
+        if replicas.len() > 1 {
+            let advice = "change `base_port` in the fleet file";
+            self.bind_listener(link, format!("the replication of gateway {index}"), advice)?;
+        }
+        let advice = "choose another with `--listen`, or with `port` or `listen` in the fleet file's [[gateway]] table";
+        self.bind_listener(api, format!("the API of gateway {index}"), advice)
+    }
+
+    fn bind_listener(&mut self, address: SocketAddr, purpose: String, advice: &str) -> anyhow::Result<SocketAddr> {
+        let listener = TcpListener::bind(address).with_context(|| {
+            let has_port = |listener: &TcpListener| listener.local_addr().is_ok_and(|own| own.port() == address.port());
+            match self.listeners.iter().find(|(listener, _)| has_port(listener)) {
+                Some((_, other)) => format!("{other} and {purpose} both have the TCP address {address} ({advice})"),
+                None => format!("{purpose} cannot listen on {address} ({advice})"),
+            }
+        })?;
+        let bound_address = listener.local_addr()?;
+        self.listeners.push((listener, purpose));
+        Ok(bound_address)
+    }
+}
+
+fn check_mavlink_ports(fleet: &Fleet, aircraft: u32) -> anyhow::Result<()> {
+    let Some(base_port) = fleet.get_gateway(aircraft).mavlink_base_port.map(u32::from) else { return Ok(()) };
+    let served = fleet.get_gateway_aircraft(aircraft);
+    let (first, last) = (base_port + served.start, base_port + served.end - 1);
+    let (first_used, last_used) =
+        (u32::from(fleet.base_port), u32::from(fleet.base_port) + fleet.count_ports() as u32 - 1);
+    ensure!(
+        last < first_used || last_used < first,
+        "the MAVLink ports {first} to {last} overlap the fleet's UDP ports {first_used} to {last_used}; choose another \
+         MAVLink base port"
+    );
+    Ok(())
+}
