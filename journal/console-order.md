@@ -34,3 +34,13 @@ of the tab in the future.
 
 Open commands were stored for the tab, so the next operator could retry them. Clearing them at sign-out misses a revoked
 token, and turns the same operator's next press into a second release. They are stored under the operator's name.
+
+## An expired non-repeatable command
+
+A retry keeps its expiry, so confirming an expired fuel cut only got it refused, and a third confirmation sent it. A new ID at once would
+release cargo twice when only the reply was lost. So one confirmation does both: the page repeats the old request, and sends a new command if
+the reply is a refusal, or the gateway's own `unknown` after the expiry. The new command's time to live starts at the confirmation, so it can't
+go out long after the operator has moved on.
+
+The dialog used to read the history once. It now follows it, and another operator's command clears the typed number. Checking once more after
+the confirmation would close the last 0.2 s, but would put a round trip to a slow gateway in front of a fuel cut.

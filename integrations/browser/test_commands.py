@@ -1,5 +1,7 @@
 """Non-repeatable commands, and who may send them."""
 
+import time
+
 import pytest
 from playwright.sync_api import expect
 
@@ -166,3 +168,53 @@ def test_aircraft_that_does_not_exist_has_no_controls(fleet, page):
         expect(page.locator(".panel", has_text="Not found")).to_contain_text(f"{number}.")
         expect(page.locator("main button, main input")).to_have_count(0)
     expect(page.locator("#connection-error")).to_be_hidden()
+
+
+@in_both_browsers
+def test_release_by_another_operator_voids_the_typed_confirmation(fleet, page):
+    open_aircraft(page, fleet.url)
+    get_release_button(page).click()
+    dialog = page.get_by_role("dialog")
+    dialog.get_by_role("textbox").fill("0")
+    fleet.send_request("aircraft/0/commands?wait_ms=20000", {"id": "elsewhere", "action": "release-cargo"})
+    expect(dialog.get_by_text("This action already executed")).to_contain_text("elsewhere")
+    expect(dialog.get_by_role("button", name="Release cargo")).to_be_disabled()
+    expect(dialog.get_by_role("textbox")).to_have_value("")
+
+    command_id = confirm_release(page, 0)
+    expect(page.locator(".submissions .badge")).to_have_text("executed")
+    assert fleet.list_executed_ids("actuator:cargo") == ["elsewhere", command_id]
+
+
+@in_both_browsers
+@pytest.mark.parametrize("has_executed", [False, True])
+def test_p2_one_confirmation_replaces_an_expired_command_unless_it_executed(fleet, page, has_executed):
+    open_aircraft(page, fleet.url)
+    # The page learns nothing about commands until `isConnected` is set, and then only from its own submissions.
+    page.evaluate(
+        """(isDelivered) => {
+        const sendRequest = window.fetch;
+        window.fetch = async (url, options) => {
+            const isSubmission = options.method === "POST";
+            if (!url.includes("commands") || (isSubmission && window.isConnected)) return sendRequest(url, options);
+            if (isSubmission && isDelivered) await sendRequest(url, options);
+            throw new Error("timeout");
+        };
+        // Only the event stream is read with `JSON.parse`.
+        JSON.parse = ((parse) => (text) => ({...parse(text), id: undefined}))(JSON.parse);
+    }""",
+        has_executed,
+    )
+    get_release_button(page).click()
+    first_id = confirm_release(page, 0)
+    time.sleep(10.5)
+    expect(page.locator(".submissions .badge")).to_have_text("unknown")
+
+    page.evaluate("window.isConnected = true")
+    get_release_button(page).click()
+    assert confirm_release(page, 0) == first_id
+    expect(page.locator(".submissions .badge")).to_have_count(1 if has_executed else 2)
+    expect(page.locator(".submissions .badge").last).to_have_text("executed" if has_executed else "refused")
+    wait_until(lambda: fleet.send_request("commands?state=executed")["commands"], "an execution")
+    [executed_id] = fleet.list_executed_ids("actuator:cargo")
+    assert (executed_id == first_id) == has_executed

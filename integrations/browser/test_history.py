@@ -2,7 +2,10 @@
 
 import datetime
 
+import pytest
 from playwright.sync_api import expect
+
+in_both_browsers = pytest.mark.parametrize("browser_profile", ["chromium de-DE", "firefox de-DE"])
 
 
 def send_heading(fleet, command_id, aircraft=0):
@@ -89,3 +92,34 @@ def test_new_command_does_not_move_the_row_under_the_pointer(fleet, page):
     expect(page.locator("tbody code")).to_have_text(["first"])
     page.mouse.move(0, 0)
     expect(page.locator("tbody code")).to_have_text(["second", "first"])
+
+
+@in_both_browsers
+def test_cancellation_is_repeated_until_the_gateway_replies(fleet, page):
+    page.goto(f"{fleet.url}/#/commands")
+    page.evaluate("""() => {
+        const sendRequest = window.fetch;
+        window.fetch = (url, options) =>
+            options.method !== "DELETE" || window.isConnected ? sendRequest(url, options) : Promise.reject(new Error());
+    }""")
+    with fleet.pause_processes(0, "controller:0", "controller:1"):
+        fleet.send_request("aircraft/0/commands", {"id": "drop", "action": "release-cargo", "ttl_ms": 120_000})
+        page.get_by_role("button", name="Cancel").click()
+        expect(page.locator(".history > .alert")).to_contain_text("not confirmed: no reply from the gateway. Retrying.")
+        page.evaluate("window.isConnected = true")
+        expect(page.locator("tbody .badge")).to_have_text("cancelled")
+    expect(page.locator(".history > .alert")).to_be_hidden()
+    fleet.wait_until_flying()
+    assert fleet.list_executed_ids("actuator:cargo") == []
+
+
+@in_both_browsers
+def test_invalid_filter_in_the_url_names_the_expected_values(fleet, page):
+    for route, expected in {
+        "commands?state=cancelled": "lost, unknown (a cancelled command is refused or lost)",
+        "commands?action=drop": 'action is "drop"; expected one of set-altitude,',
+        "events?kind=crash": 'kind is "crash"; expected one of safe_state_entered,',
+        "commands?before=x": '"x" is not a page position',
+    }.items():
+        page.goto(f"{fleet.url}/#/{route}")
+        expect(page.locator("main .alert.warning")).to_contain_text(expected)

@@ -128,3 +128,43 @@ def test_setpoint_for_several_aircraft_has_an_outcome_for_each(fleet, page):
     expect(page.locator(".outcomes")).to_contain_text("1 executed, 1 refused")
     wait_for_altitude_setpoint(fleet, 3200)
     wait_for_altitude_setpoint(fleet, 3100, aircraft=1)
+
+
+@in_both_browsers
+def test_refusal_in_a_group_stays_until_it_is_dismissed(fleet, page):
+    page.goto(fleet.url)
+    page.get_by_text("Send a setpoint to 0 selected aircraft").click()
+    expect(page.get_by_label("Select aircraft 0")).to_be_visible()
+    page.get_by_role("button", name="Select matches").click()
+    fleet.send_request("aircraft/1/commands?wait_ms=20000", {"id": "slow", "action": "set-airspeed", "value": 106})
+    enter_text(page, "Altitude (m)", "3900")
+    page.get_by_role("button", name="Send", exact=True).click()
+    expect(page.locator(".summaries")).to_contain_text("set-altitude 3900 m: 1 executed, 1 refused")
+    enter_text(page, "Heading (°)", "95")
+    page.get_by_role("button", name="Send", exact=True).click()
+    expected = ["set-heading 95°: 2 executed", "set-altitude 3900 m: 1 refused"]
+    expect(page.locator(".summaries p")).to_contain_text(expected)
+
+    page.reload()
+    page.get_by_text("(1 not confirmed as executed)").click()
+    expect(page.locator(".submissions .badge")).to_have_text(["executed", "executed", "refused"])
+    page.get_by_role("button", name="Dismiss all").click()
+    expect(page.locator(".submissions .badge")).to_have_text(["executed", "executed"])
+
+
+@in_both_browsers
+def test_empty_value_and_large_change_for_a_group_get_a_message(fleet, page):
+    page.goto(fleet.url)
+    page.get_by_text("Send a setpoint to 0 selected aircraft").click()
+    expect(page.get_by_label("Select aircraft 0")).to_be_visible()
+    page.get_by_role("button", name="Select matches").click()
+    enter_text(page, "Altitude (m)", " ")
+    expect(page.locator("#setpoint-error")).to_contain_text("Altitude not sent: the field is empty")
+    enter_text(page, "Altitude (m)", "3500")
+    expect(page.get_by_role("dialog")).to_contain_text("Aircraft 0, 1.")
+    expect(page.get_by_role("dialog")).not_to_contain_text("large")
+    page.get_by_role("button", name="Back").click()
+    enter_text(page, "Altitude (m)", "350")
+    expect(page.get_by_role("dialog")).to_contain_text("for 2 of 2 aircraft")
+    expect(page.get_by_role("dialog")).to_contain_text("−2650 m from the current setpoint of 3000 m")
+    assert list_commands(fleet) == []

@@ -11,12 +11,13 @@ import { sendRequest } from "./connection.js";
  * @typedef {{
  *   number: number, mode: string, alert: "none" | "warning" | "critical", alert_reasons: string[],
  *   healthy_channel_count: number, safe_state_cause: string | null, missed_frame_count: number | null,
- *   data_age_ms: number | null, processes: Process[], unacknowledged_alert: Alert | null
+ *   data_age_ms: number | null, processes: Process[], unacknowledged_alert: Alert | null,
+ *   setpoints: Record<string, number> | null
  * }} Aircraft
  * @typedef {{process: string, frames: string}} FrameStrip
  * @typedef {Aircraft & {
  *   recent_frames: FrameStrip[], samples: Record<string, number | null>, sample_age_ms: number | null,
- *   setpoints: Record<string, number> | null, setpoint_ranges: Record<string, ValueRange>
+ *   setpoint_ranges: Record<string, ValueRange>
  * }} AircraftDetail
  * @typedef {{id: string, action: string, value?: number, issued_at_ms: number, ttl_ms: number}} CommandRequest
  * @typedef {{

@@ -26,9 +26,10 @@ export function createCommandPanel({ operator, store }, aircraft, getDetail) {
   async function sendHazard(action) {
     const open = store
       .listSubmissions()
-      .find((other) => other.aircraft === aircraft && other.request.action === action && !isFinal(other.outcome.state));
+      .filter((other) => other.aircraft === aircraft && other.request.action === action)
+      .find(({ outcome, isSuperseded }) => !isFinal(outcome.state) && !isSuperseded);
     if (!(await confirmHazard(store, aircraft, action, open?.request.id ?? nextId))) return;
-    if (open) store.sendSubmission(open);
+    if (open) store.retrySubmission(open);
     else submitCommand(action);
     // A repeated Enter must not reach the action's button.
     outcomes.element.focus();

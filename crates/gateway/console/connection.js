@@ -3,6 +3,7 @@
 const REQUEST_TIMEOUT_MS = 3000;
 /** A request without a reply after this long also goes to the next replica. */
 const FAILOVER_DELAY_MS = 750;
+export const RETRY_DELAY_MS = 250;
 const RECONNECT_DELAY_MS = 1000;
 const TOKEN_KEY = "gerrow-token";
 /** It includes a reverse proxy's path prefix. */

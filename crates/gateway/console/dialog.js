@@ -25,6 +25,14 @@ export async function requestConfirmation({ title, paragraphs, confirmLabel, air
   return dialog.returnValue === "confirmed";
 }
 
+/** Makes the operator type the aircraft's number again, after the dialog's text has changed. */
+export function clearConfirmation() {
+  const input = findElement("#confirm-aircraft", HTMLInputElement);
+  input.value = "";
+  input.focus();
+  findElement("#confirm-send", HTMLButtonElement).disabled = true;
+}
+
 export function closeConfirmation() {
   dialog.close();
 }

@@ -4,7 +4,7 @@ import { HAZARD_LABELS } from "./actions.js";
 import { getValueRange } from "./connection.js";
 import { addButtonListener, createAircraftLink, createBadge, createElement, formatAge, updateChildren } from "./dom.js";
 import { InputError } from "./input.js";
-import { createOutcomeList } from "./outcomes.js";
+import { createOutcomeList, needsAttention } from "./outcomes.js";
 import { PROCESS_GROUPS, createProcessChips, describeAlert, listRecentRestarts } from "./processes.js";
 import { bindFilterForm, getRoute, storeParameters } from "./route.js";
 import { confirmGroupChange, createSetpointForms } from "./setpoints.js";
@@ -87,16 +87,16 @@ function createCounters(fleet) {
 }
 
 /** @param {import("./main.js").Session} session @param {Set<number>} selection */
-function createGroupPanel({ operator, store }, selection) {
-  const outcomes = createOutcomeList(store, ({ request }) => {
-    const isLatest = request.issued_at_ms === store.listSubmissions()[0].request.issued_at_ms;
-    return isLatest && !(request.action in HAZARD_LABELS);
-  });
+function createGroupPanel(session, selection) {
+  const { operator, store } = session;
+  const isSetpoint = (/** @type {import("./submissions.js").Submission} */ { request }) =>
+    !(request.action in HAZARD_LABELS);
+  const outcomes = createOutcomeList(store, isSetpoint, true);
   const { forms, message } = createSetpointForms(operator, getValueRange, async (quantity, value) => {
-    const numbers = [...selection].sort((first, second) => first - second);
-    if (!numbers.length) throw new InputError("no aircraft is selected");
-    if (!(await confirmGroupChange(numbers, quantity, value))) return false;
-    const targets = numbers.map((aircraft) => ({ aircraft, id: generateId() }));
+    const selected = (session.fleet ?? []).filter(({ number }) => selection.has(number));
+    if (!selected.length) throw new InputError("no aircraft is selected");
+    if (!(await confirmGroupChange(selected, quantity, value))) return false;
+    const targets = selected.map(({ number }) => ({ aircraft: number, id: generateId() }));
     store.submitCommands(targets, quantity.action, value);
     return true;
   });
@@ -105,7 +105,10 @@ function createGroupPanel({ operator, store }, selection) {
   return {
     element: createElement("details", { class: "panel" }, summary, actions, message, outcomes.element),
     renderPanel() {
-      summary.textContent = `Send a setpoint to ${selection.size} selected aircraft`;
+      // The panel may be closed.
+      const problemCount = store.listSubmissions().filter(isSetpoint).filter(needsAttention).length;
+      const problemText = problemCount ? ` (${problemCount} not confirmed as executed)` : "";
+      summary.textContent = `Send a setpoint to ${selection.size} selected aircraft${problemText}`;
       outcomes.renderOutcomes();
     },
   };

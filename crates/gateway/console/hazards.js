@@ -3,10 +3,12 @@
 import { HAZARD_LABELS, isFinal } from "./actions.js";
 import { searchHistory } from "./api.js";
 import { getGatewayTimeMs, getMessage } from "./connection.js";
-import { requestConfirmation } from "./dialog.js";
+import { clearConfirmation, requestConfirmation } from "./dialog.js";
 import { createElement, formatAge } from "./dom.js";
+import { pollUntilAborted } from "./polling.js";
 
 const EXAMINED_COMMAND_COUNT = 50;
+const HISTORY_PERIOD_MS = 500;
 
 /** Describes the latest of `commands` that executed, and the latest that may have.
  * @param {(import("./api.js").Outcome & {id: string})[]} commands newest first */
@@ -27,30 +29,60 @@ function describeEarlierCommands(commands) {
 /** Returns whether the operator confirmed the command.
  * @param {import("./submissions.js").SubmissionStore} store @param {number} aircraft @param {string} action
  * @param {string} id */
-export function confirmHazard(store, aircraft, action, id) {
+export async function confirmHazard(store, aircraft, action, id) {
   const ownCommands = store
     .listSubmissions()
     .filter((submission) => submission.aircraft === aircraft && submission.request.action === action)
     .map(({ request, outcome }) => ({ ...outcome, id: request.id }));
   const isOther = (/** @type {{id: string}} */ command) => command.id !== id;
 
+  const notice = createElement(
+    "p",
+    { class: "alert warning", role: "alert" },
+    describeEarlierCommands(ownCommands.filter(isOther)),
+  );
+  const failureNotice = createElement("p", { class: "alert warning" });
+  const knownIds = new Set([id, ...ownCommands.map((command) => command.id)]);
+  const controller = new AbortController();
+
+  async function refreshNotice() {
+    const { commands, failure } = await searchHistory({ aircraft, action, limit: EXAMINED_COMMAND_COUNT }).then(
+      (page) => ({ commands: page.commands, failure: "" }),
+      (error) => ({ commands: [], failure: `The history could not be checked: ${getMessage(error)}.` }),
+    );
+    if (controller.signal.aborted) return;
+    failureNotice.textContent = failure;
+    if (failure) return;
+    const absentOwnCommands = ownCommands.filter((own) => commands.every((command) => command.id !== own.id));
+    notice.textContent = describeEarlierCommands([...commands, ...absentOwnCommands].filter(isOther));
+    // What the operator has typed so far did not take these commands into account.
+    const newCommands = commands.filter(
+      ({ id, state }) => !knownIds.has(id) && (state === "executed" || !isFinal(state)),
+    );
+    for (const command of newCommands) knownIds.add(command.id);
+    if (newCommands.length) clearConfirmation();
+  }
+
   // The history adds other operators' commands, but a slow gateway must not delay a fuel cut.
-  const notice = createElement("p", { class: "alert warning" }, describeEarlierCommands(ownCommands.filter(isOther)));
-  searchHistory({ aircraft, action, limit: EXAMINED_COMMAND_COUNT }).then(
-    ({ commands }) => (notice.textContent = describeEarlierCommands([...commands, ...ownCommands].filter(isOther))),
-    (error) => notice.append(` The history could not be checked: ${getMessage(error)}.`),
+  pollUntilAborted(
+    { periodMs: HISTORY_PERIOD_MS, eventType: "command", sendRequests: refreshNotice },
+    controller.signal,
   );
   const warning = ownCommands.every(isOther)
     ? "This is a new command. It cannot be undone once it has executed."
-    : "This retries the earlier command under the same ID and expiry, so it executes at most once.";
-  return requestConfirmation({
+    : "This retries the earlier command under the same ID. If that has expired or been refused, and the gateway " +
+      "knows of no execution, a new command is sent.";
+  const isConfirmed = await requestConfirmation({
     title: `${HAZARD_LABELS[action]} on aircraft ${aircraft}?`,
     paragraphs: [
       notice,
+      failureNotice,
       createElement("p", {}, warning),
       createElement("p", { class: "muted" }, "Command ID ", createElement("code", {}, id)),
     ],
     confirmLabel: HAZARD_LABELS[action],
     aircraft,
   });
+  controller.abort();
+  return isConfirmed;
 }

@@ -2,7 +2,7 @@
 
 import { HAZARD_LABELS, QUANTITIES, describeOutcome, describeRequest, isFinal, isPermitted } from "./actions.js";
 import { getCommandPath, searchHistory } from "./api.js";
-import { getMessage, sendRequest } from "./connection.js";
+import { RETRY_DELAY_MS, getMessage, getStatus, sendRequest, waitForDelay } from "./connection.js";
 import { addButtonListener, createAircraftLink, createBadge, createElement, formatTime } from "./dom.js";
 import { createFilterInput, createFilterSelect, createSearchView } from "./search.js";
 import { createRow, createTable } from "./table.js";
@@ -11,6 +11,8 @@ import { createRow, createTable } from "./table.js";
 
 const STATES = ["queued", "sent", "bound", "executed", "failed", "refused", "lost", "unknown"];
 const ACTIONS = [...QUANTITIES.map(({ action }) => action), ...Object.keys(HAZARD_LABELS)];
+/** No command can execute later than this after its acceptance. */
+const MAX_TTL_MS = 120_000;
 const HEADINGS = ["Time (UTC)", "ID", "Aircraft", "Command", "State", "Cause and stages (ms)", "Operator", ""];
 
 /** @param {Command} command */
@@ -59,12 +61,29 @@ export function createHistoryTable(operator) {
   );
   let shownQuery = "";
 
+  /** By command ID. @type {Map<string, string>} */
+  const cancelErrors = new Map();
+
+  /** @param {string} id @param {string} text */
+  function showCancelError(id, text) {
+    cancelErrors.set(id, text);
+    cancelError.textContent = [...cancelErrors.values()].filter(Boolean).join(" ");
+  }
+
   addButtonListener(table.element, "cancel", async (id) => {
-    try {
-      await sendRequest("DELETE", getCommandPath(id));
-      cancelError.textContent = "";
-    } catch (error) {
-      cancelError.textContent = `The cancellation of ${id} is not confirmed: ${getMessage(error)}.`;
+    const deadlineMs = performance.now() + MAX_TTL_MS;
+    for (let canRetry = true; canRetry; await waitForDelay(RETRY_DELAY_MS)) {
+      try {
+        await sendRequest("DELETE", getCommandPath(id));
+        return showCancelError(id, "");
+      } catch (error) {
+        const status = getStatus(error);
+        canRetry = (status === 0 || status === 429 || status >= 500) && performance.now() < deadlineMs;
+        showCancelError(
+          id,
+          `The cancellation of ${id} is not confirmed: ${getMessage(error)}.${canRetry ? " Retrying." : ""}`,
+        );
+      }
     }
   });
 
@@ -91,7 +110,7 @@ export function createHistoryView({ operator }) {
   return createSearchView(createHistoryTable(operator), "command", [
     createFilterInput("ID starts with", "search", { type: "search" }),
     createFilterSelect("Action", "action", ACTIONS),
-    createFilterSelect("State", "state", STATES),
+    createFilterSelect("State", "state", STATES, "a cancelled command is refused or lost"),
     createFilterInput("Operator", "operator"),
   ]);
 }

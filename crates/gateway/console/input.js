@@ -15,6 +15,7 @@ const TIME_PATTERN = /^(\d{4}-\d\d-\d\d)(?:(?:T|\s+)(\d\d:\d\d)(:\d\d)?)?\s*(?:Z
 /** @param {string} text @param {string} unit @param {import("./api.js").ValueRange | null} [range] */
 export function parseSetpoint(text, unit, range) {
   const trimmed = text.trim();
+  if (!trimmed) throw new InputError("the field is empty; expected a number");
   if (!SETPOINT_PATTERN.test(trimmed)) {
     throw new InputError(
       `"${trimmed}" is not a plain number; expected digits with at most two decimals after a point, ` +

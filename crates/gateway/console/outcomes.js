@@ -1,13 +1,19 @@
 // The list of the commands that this tab has sent, with their outcomes.
 
-import { HAZARD_LABELS, describeOutcome, describeRequest } from "./actions.js";
+import { HAZARD_LABELS, describeOutcome, describeRequest, isFinal } from "./actions.js";
 import { addButtonListener, createAircraftLink, createBadge, createElement, updateChildren } from "./dom.js";
 import { confirmHazard } from "./hazards.js";
 
 /** @typedef {import("./submissions.js").Submission} Submission */
 
+/** Such an outcome stays listed until the operator dismisses it. @param {Submission} submission */
+export function needsAttention({ outcome: { state } }) {
+  return state === "unknown" || (isFinal(state) && state !== "executed");
+}
+
 /** @param {Submission} submission */
-function createOutcomeItem({ aircraft, request, outcome, isSuperseded }) {
+function createOutcomeItem(submission) {
+  const { aircraft, request, outcome, isSuperseded } = submission;
   const { label, note } = describeOutcome(outcome);
   const isUnknown = outcome.state === "unknown";
   return createElement(
@@ -18,8 +24,8 @@ function createOutcomeItem({ aircraft, request, outcome, isSuperseded }) {
     describeRequest(request),
     createElement("code", {}, request.id),
     isUnknown && !isSuperseded && createElement("button", { name: "retry", value: request.id }, "Retry"),
-    isUnknown && createElement("button", { name: "dismiss", value: request.id }, "Dismiss"),
-    createElement("p", { class: "muted" }, isSuperseded ? `Superseded by a later setpoint. ${note}` : note),
+    needsAttention(submission) && createElement("button", { name: "dismiss", value: request.id }, "Dismiss"),
+    createElement("p", { class: "muted" }, isSuperseded ? `Superseded by a later command. ${note}` : note),
   );
 }
 
@@ -36,16 +42,32 @@ function describeStateCounts(submissions) {
   return [...new Set(labels)].map((label) => `${labels.filter((other) => other === label).length} ${label}`).join(", ");
 }
 
+/** Returns a line for each command to a group, so that one's executions can't hide another's refusal.
+ * @param {Submission[]} submissions */
+function createGroupSummaries(submissions) {
+  return [...new Set(submissions.map(({ request }) => request.issued_at_ms))].map((issuedAtMs) => {
+    const group = submissions.filter(({ request }) => request.issued_at_ms === issuedAtMs);
+    const hasProblem = group.some(needsAttention);
+    return createElement(
+      "p",
+      { "data-key": issuedAtMs, class: `alert ${hasProblem ? "warning" : "none"}` },
+      `${describeRequest(group[0].request)}: ${describeStateCounts(group)}`,
+      hasProblem && createElement("button", { name: "dismiss-group", value: issuedAtMs }, "Dismiss all"),
+    );
+  });
+}
+
 /** @param {import("./submissions.js").SubmissionStore} store @param {(submission: Submission) => boolean} isListed */
-export function createOutcomeList(store, isListed) {
-  const summary = createElement("p", { role: "status" });
+export function createOutcomeList(store, isListed, hasGroups = false) {
+  const summary = createElement("div", { class: "summaries", role: "status" });
   const list = createElement("ul", { class: "submissions", "aria-live": "polite" });
   const element = createElement("div", { class: "outcomes", tabindex: -1 }, summary, list);
 
   function renderOutcomes() {
     const submissions = store.listSubmissions().filter(isListed);
     submissions.sort(compareSubmissions);
-    summary.textContent = submissions.length > 1 ? describeStateCounts(submissions) : "";
+    if (hasGroups) updateChildren(summary, createGroupSummaries(submissions));
+    else summary.textContent = submissions.length > 1 ? describeStateCounts(submissions) : "";
     updateChildren(list, submissions.map(createOutcomeItem));
   }
 
@@ -55,11 +77,15 @@ export function createOutcomeList(store, isListed) {
     if (!submission) return;
     const { aircraft, request } = submission;
     if (request.action in HAZARD_LABELS && !(await confirmHazard(store, aircraft, request.action, id))) return;
-    store.sendSubmission(submission);
+    store.retrySubmission(submission);
   });
   addButtonListener(list, "dismiss", (id) => {
     const submission = findSubmission(id);
-    if (submission) store.dismissSubmission(submission);
+    if (submission) store.dismissSubmissions([submission]);
+  });
+  addButtonListener(summary, "dismiss-group", (issuedAtMs) => {
+    const group = store.listSubmissions().filter(({ request }) => request.issued_at_ms === Number(issuedAtMs));
+    store.dismissSubmissions(group.filter(needsAttention));
   });
 
   return { element, renderOutcomes };

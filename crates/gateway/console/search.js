@@ -6,17 +6,22 @@ import { InputError, parseAircraftNumber, parseTimeInterval } from "./input.js";
 import { notifyPolls } from "./polling.js";
 import { bindFilterForm, getRoute, storeParameters } from "./route.js";
 
-/** @typedef {import("./api.js").Query} Query @typedef {{name: string, element: Element}} Filter */
+/** @typedef {import("./api.js").Query} Query @typedef {{name: string, element: Element, validateValue?: (text: string) => void}} Filter */
 
 const PAGE_ROW_COUNT = 50;
 
 /** Converts the URL's parameters to the API's.
- * @param {URLSearchParams} parameters @param {string[]} names those that both have in the same form */
-function parseFilters(parameters, names) {
+ * @param {URLSearchParams} parameters @param {Filter[]} filters those that both have in the same form */
+function parseFilters(parameters, filters) {
   const getText = (/** @type {string} */ name) => parameters.getAll(name).at(-1)?.trim() ?? "";
   /** @type {Query} */
   const query = { limit: PAGE_ROW_COUNT };
-  for (const name of [...names, "before"].filter(getText)) query[name] = getText(name);
+  for (const { name, validateValue } of filters.filter(({ name }) => getText(name))) {
+    validateValue?.(getText(name));
+    query[name] = getText(name);
+  }
+  if (!/^\d{0,18}$/.test(getText("before"))) throw new InputError(`"${getText("before")}" is not a page position`);
+  if (getText("before")) query.before = getText("before");
   if (getText("aircraft")) query.aircraft = parseAircraftNumber(getText("aircraft"));
   if (getText("since")) query.since_ms = parseTimeInterval(getText("since")).firstMs;
   if (getText("until")) query.until_ms = parseTimeInterval(getText("until")).lastMs;
@@ -29,12 +34,19 @@ export function createFilterInput(label, name, attributes) {
   return { name, element: createElement("label", {}, label, input) };
 }
 
-/** @param {string} label @param {string} name @param {string[]} values @returns {Filter} */
-export function createFilterSelect(label, name, values) {
+/** @param {string} label @param {string} name @param {string[]} values @param {string} [hint]
+ * @returns {Filter} */
+export function createFilterSelect(label, name, values, hint) {
   const options = ["", ...values].map((value) =>
     createElement("option", { value }, value.replaceAll("_", " ") || "any"),
   );
-  return { name, element: createElement("label", {}, label, createElement("select", { name }, ...options)) };
+  /** The URL can hold any text. @param {string} text */
+  const validateValue = (text) => {
+    const message = `${name} is "${text}"; expected one of ${values.join(", ")}${hint ? ` (${hint})` : ""}`;
+    if (!values.includes(text)) throw new InputError(message);
+  };
+  const element = createElement("label", {}, label, createElement("select", { name }, ...options));
+  return { name, element, validateValue };
 }
 
 /**
@@ -43,7 +55,7 @@ export function createFilterSelect(label, name, values) {
  * @param {Filter[]} ownFilters those besides the aircraft and the times @returns {import("./main.js").View}
  */
 export function createSearchView(table, eventType, ownFilters) {
-  const [names, placeholder] = [ownFilters.map(({ name }) => name), "YYYY-MM-DD HH:MM"];
+  const placeholder = "YYYY-MM-DD HH:MM";
   const filters = [
     createFilterInput("Aircraft", "aircraft", { inputmode: "numeric" }),
     ...ownFilters,
@@ -58,7 +70,7 @@ export function createSearchView(table, eventType, ownFilters) {
     const { parameters } = getRoute();
     let next = null;
     try {
-      next = await table.loadPage(parseFilters(parameters, names));
+      next = await table.loadPage(parseFilters(parameters, ownFilters));
       filterError.textContent = "";
     } catch (error) {
       if (!(error instanceof InputError) && getStatus(error) !== 400) throw error;

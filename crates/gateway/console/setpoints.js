@@ -36,7 +36,6 @@ export function createSetpointForms(operator, getValueRange, sendSetpoint) {
     input.oninput = () => showError("");
     form.addEventListener("submit", async (event) => {
       event.preventDefault();
-      if (!input.value.trim()) return;
       try {
         showError("");
         if (await sendSetpoint(quantity, parseSetpoint(input.value, unit, getValueRange(action)))) input.value = "";
@@ -52,29 +51,48 @@ export function createSetpointForms(operator, getValueRange, sendSetpoint) {
   return { forms: QUANTITIES.map(createForm), message };
 }
 
-/** Returns true without a dialog if the change is small.
- * @param {number} aircraft @param {Quantity} quantity @param {number} value
+/** Returns null if the change is small.
+ * @param {Quantity} quantity @param {number} value
  * @param {number | undefined} currentValue the aircraft's setpoint, if it is known */
-export async function confirmLargeChange(aircraft, { label, unit, largeChange, period }, value, currentValue) {
-  let text = "The aircraft's current setpoint is unknown.";
-  if (currentValue !== undefined) {
-    const change = getDifference(value, currentValue, period);
-    if (Math.abs(change) <= largeChange) return true;
-    const changeText = `${change > 0 ? "+" : "−"}${formatQuantity(Math.abs(change), unit)}`;
-    text = `This is a change of ${changeText} from the current setpoint of ${formatQuantity(currentValue, unit)}.`;
-  }
+function describeLargeChange({ unit, largeChange, period }, value, currentValue) {
+  if (currentValue === undefined) return "a change from an unknown setpoint";
+  const change = getDifference(value, currentValue, period);
+  if (Math.abs(change) <= largeChange) return null;
+  const changeText = `${change > 0 ? "+" : "−"}${formatQuantity(Math.abs(change), unit)}`;
+  return `a change of ${changeText} from the current setpoint of ${formatQuantity(currentValue, unit)}`;
+}
+
+/** Returns true without a dialog if the change is small.
+ * @param {number} aircraft @param {Quantity} quantity @param {number} value @param {number | undefined} currentValue */
+export async function confirmLargeChange(aircraft, quantity, value, currentValue) {
+  const change = describeLargeChange(quantity, value, currentValue);
+  if (!change) return true;
   return requestConfirmation({
-    title: `Set the ${label.toLowerCase()} of aircraft ${aircraft} to ${formatQuantity(value, unit)}?`,
-    paragraphs: [createElement("p", {}, text)],
+    title: `Set the ${quantity.label.toLowerCase()} of aircraft ${aircraft} to ${formatQuantity(value, quantity.unit)}?`,
+    paragraphs: [createElement("p", {}, `This is ${change}.`)],
     confirmLabel: "Send",
   });
 }
 
-/** @param {number[]} numbers @param {Quantity} quantity @param {number} value */
-export function confirmGroupChange(numbers, { label, unit }, value) {
+/** @param {import("./api.js").Aircraft[]} selected @param {Quantity} quantity @param {number} value */
+export function confirmGroupChange(selected, quantity, value) {
+  const { field, label, unit, period } = quantity;
+  const changes = selected.flatMap(({ number, setpoints }) => {
+    const text = describeLargeChange(quantity, value, setpoints?.[field]);
+    const size = setpoints ? Math.abs(getDifference(value, setpoints[field], period)) : 0;
+    return text ? { number, text, size } : [];
+  });
+  const [largest] = changes.sort((first, second) => second.size - first.size);
+  const warning =
+    largest &&
+    `The change is large or unknown for ${changes.length} of ${selected.length} aircraft. ` +
+      `For aircraft ${largest.number} it is ${largest.text}.`;
   return requestConfirmation({
-    title: `Set the ${label.toLowerCase()} of ${numbers.length} aircraft to ${formatQuantity(value, unit)}?`,
-    paragraphs: [createElement("p", {}, `Aircraft ${numbers.join(", ")}.`)],
+    title: `Set the ${label.toLowerCase()} of ${selected.length} aircraft to ${formatQuantity(value, unit)}?`,
+    paragraphs: [
+      createElement("p", { class: "alert warning" }, warning ?? ""),
+      createElement("p", {}, `Aircraft ${selected.map(({ number }) => number).join(", ")}.`),
+    ],
     confirmLabel: "Send",
   });
 }

@@ -6,7 +6,7 @@
 
 import { HAZARD_LABELS, isFinal } from "./actions.js";
 import { getCommandPath } from "./api.js";
-import { getGatewayTimeMs, getMessage, getStatus, sendRequest, waitForDelay } from "./connection.js";
+import { RETRY_DELAY_MS, getGatewayTimeMs, getMessage, getStatus, sendRequest, waitForDelay } from "./connection.js";
 import { openStoredValue } from "./storage.js";
 
 /**
@@ -20,7 +20,6 @@ import { openStoredValue } from "./storage.js";
 /** A browser opens six connections to a host, and a request that waits for one is already using up its timeout. */
 const MAX_PARALLEL_REQUESTS = 3;
 const TTL_MS = 10_000;
-const RETRY_DELAY_MS = 250;
 
 /** The estimate of the gateway's clock goes back by less than this, unless that clock was stepped. */
 const MAX_CLOCK_CORRECTION_MS = 5000;
@@ -29,6 +28,18 @@ const MAX_CLOCK_CORRECTION_MS = 5000;
 function getIssueTimeMs(previousMs) {
   const nowMs = getGatewayTimeMs();
   return previousMs - nowMs < MAX_CLOCK_CORRECTION_MS ? Math.max(nowMs, previousMs + 1) : nowMs;
+}
+
+/** @param {number} issuedAtMs */
+function hasExpired(issuedAtMs) {
+  return getGatewayTimeMs() > issuedAtMs + TTL_MS;
+}
+
+/** @param {number} aircraft @param {string} id @param {string} action @param {number} issued_at_ms
+ * @param {number} [value] @returns {Submission} */
+function createSubmission(aircraft, id, action, issued_at_ms, value) {
+  const request = { id, action, value, issued_at_ms, ttl_ms: TTL_MS };
+  return { aircraft, request, attemptCount: 0, isSuperseded: false, outcome: { state: "sending", reason: null } };
 }
 
 /** `crypto.randomUUID` is missing from pages that are served over plain HTTP beyond loopback. */
@@ -100,44 +111,68 @@ export function createSubmissionStore(operator, handleChange) {
 
   /** @param {Submission} submission */
   function needsRetry(submission) {
-    const isExpired = getGatewayTimeMs() > submission.request.issued_at_ms + TTL_MS;
+    const { request, isSuperseded, outcome } = submission;
     return (
-      !isExpired && !submission.isSuperseded && !isFinal(submission.outcome.state) && submissions.includes(submission)
+      !hasExpired(request.issued_at_ms) && !isSuperseded && !isFinal(outcome.state) && submissions.includes(submission)
     );
   }
 
-  /** Parallel requests can overtake each other, so each aircraft has one in flight. @param {Submission} submission */
-  function sendSubmission(submission) {
-    setOutcome(submission, { state: "sending", reason: null });
-    const delivery = Promise.resolve(lastDeliveries.get(submission.aircraft)).then(async () => {
-      while (!(await runLimited(() => sendAttempt(submission)))) {
-        await waitForDelay(RETRY_DELAY_MS);
-        if (!needsRetry(submission)) break;
-      }
-    });
-    lastDeliveries.set(submission.aircraft, delivery);
-    return delivery;
+  /** @param {Submission} submission */
+  async function deliverSubmission(submission) {
+    while (!(await runLimited(() => sendAttempt(submission)))) {
+      await waitForDelay(RETRY_DELAY_MS);
+      if (!needsRetry(submission)) break;
+    }
   }
 
-  /** Sends one new command to each of `targets`.
+  /** Parallel requests can overtake each other, so each aircraft has one in flight.
+   * @param {Submission} submission @param {(submission: Submission) => Promise<void>} deliver */
+  function sendSubmission(submission, deliver = deliverSubmission) {
+    setOutcome(submission, { state: "sending", reason: null });
+    const delivery = Promise.resolve(lastDeliveries.get(submission.aircraft)).then(() => deliver(submission));
+    lastDeliveries.set(submission.aircraft, delivery);
+  }
+
+  /** Asks for the outcome of a non-repeatable command, and sends a new one if it can't execute any more and is not known
+   * to have. The operator's confirmation is valid for one time to live. @param {Submission} submission */
+  function retryHazard(submission) {
+    const issuedAtMs = getIssueTimeMs(submissions[0]?.request.issued_at_ms ?? 0);
+    sendSubmission(submission, async () => {
+      while (!hasExpired(issuedAtMs) && submissions.includes(submission)) {
+        const hasReply = await runLimited(() => sendAttempt(submission));
+        const { state, cancel_requested, stages } = submission.outcome;
+        if (["executed", "failed"].includes(state) || cancel_requested || submission.isSuperseded) return;
+        // Only the gateway's own `unknown` has stages.
+        if (
+          isFinal(state) ||
+          (hasReply && stages && state === "unknown" && hasExpired(submission.request.issued_at_ms))
+        ) {
+          const successor = createSubmission(submission.aircraft, generateId(), submission.request.action, issuedAtMs);
+          submission.isSuperseded = true;
+          storeSubmissions([successor, ...submissions]);
+          return deliverSubmission(successor);
+        }
+        await waitForDelay(RETRY_DELAY_MS);
+      }
+    });
+  }
+
+  /** Sends one new command to each of `targets`. It removes earlier executions from the list, and no other outcome.
    * @param {{aircraft: number, id: string}[]} targets @param {string} action @param {number} [value] */
   function submitCommands(targets, action, value) {
-    const issued_at_ms = getIssueTimeMs(submissions[0]?.request.issued_at_ms ?? 0);
+    const issuedAtMs = getIssueTimeMs(submissions[0]?.request.issued_at_ms ?? 0);
     const numbers = new Set(targets.map(({ aircraft }) => aircraft));
-    const retained = submissions.filter(({ aircraft, outcome }) => !numbers.has(aircraft) || !isFinal(outcome.state));
+    const retained = submissions.filter(
+      ({ aircraft, request, outcome }) =>
+        outcome.state !== "executed" || (request.action in HAZARD_LABELS && !numbers.has(aircraft)),
+    );
     for (const submission of retained) {
       const hasSameTarget = numbers.has(submission.aircraft) && submission.request.action === action;
       submission.isSuperseded ||= hasSameTarget && !(action in HAZARD_LABELS);
     }
-    const added = targets.map(({ aircraft, id }) => ({
-      aircraft,
-      request: { id, action, value, issued_at_ms, ttl_ms: TTL_MS },
-      attemptCount: 0,
-      isSuperseded: false,
-      outcome: { state: "sending", reason: null },
-    }));
+    const added = targets.map(({ aircraft, id }) => createSubmission(aircraft, id, action, issuedAtMs, value));
     storeSubmissions([...added, ...retained]);
-    added.forEach(sendSubmission);
+    for (const submission of added) sendSubmission(submission);
   }
 
   /** @param {Submission} submission */
@@ -155,7 +190,9 @@ export function createSubmissionStore(operator, handleChange) {
   return {
     listSubmissions: () => submissions,
     submitCommands,
-    sendSubmission,
+    /** @param {Submission} submission */
+    retrySubmission: (submission) =>
+      submission.request.action in HAZARD_LABELS ? retryHazard(submission) : sendSubmission(submission),
     async refreshOutcomes() {
       await Promise.all(submissions.map((submission) => runLimited(() => refreshOutcome(submission))));
     },
@@ -164,9 +201,9 @@ export function createSubmissionStore(operator, handleChange) {
       const submission = submissions.find(({ request }) => request.id === command.id);
       if (submission) setOutcome(submission, command);
     },
-    /** @param {Submission} submission */
-    dismissSubmission(submission) {
-      storeSubmissions(submissions.filter((other) => other !== submission));
+    /** @param {Submission[]} dismissed */
+    dismissSubmissions(dismissed) {
+      storeSubmissions(submissions.filter((submission) => !dismissed.includes(submission)));
     },
   };
 }

@@ -287,6 +287,9 @@ pub struct Aircraft {
     pub data_age_ms: Option<u64>,
     /// Whether the events of some process are not reaching the flight record.
     pub record_failing: bool,
+    /// `altitude_m`, `heading_deg` and `airspeed_m_s`.
+    #[schema(value_type = Option<BTreeMap<String, f32>>)]
+    pub setpoints: Option<Setpoints>,
     pub processes: Vec<ProcessState>,
 }
 
@@ -325,9 +328,6 @@ pub struct AircraftDetail {
     #[schema(value_type = BTreeMap<String, f32>)]
     pub samples: NamedValues,
     pub sensors: Vec<SensorState>,
-    /// `altitude_m`, `heading_deg` and `airspeed_m_s`.
-    #[schema(value_type = Option<BTreeMap<String, f32>>)]
-    pub setpoints: Option<Setpoints>,
     /// By action, the values that the law flies. The minimum airspeed depends on the altitude setpoint.
     pub setpoint_ranges: BTreeMap<String, ValueRange>,
     /// What the surfaces hold: the safe output in the safe state.

@@ -42,6 +42,7 @@ pub fn summarize_aircraft(number: u32, status: &AircraftStatus) -> Aircraft {
         safe_state_cause,
         missed_frame_count: status.missed_frame_count,
         record_failing: !status.unrecorded.is_empty(),
+        setpoints: status.surfaces.as_ref().and_then(|report| Some(report.applied.as_ref()?.setpoints)),
         data_age_ms: get_report_age_ms(status),
         processes: status.processes.iter().map(describe_process).collect(),
     }
@@ -78,8 +79,7 @@ pub fn describe_aircraft(summary: Aircraft, status: &AircraftStatus, law: &LawDe
         values.sort_by(f32::total_cmp);
         Some((field.name.clone(), *values.get(values.len() / 2)?))
     };
-    let setpoints = record.map(|record| record.setpoints);
-    let current = setpoints.or(Some(law.initial_setpoints));
+    let current = summary.setpoints.or(Some(law.initial_setpoints));
     let name_range = |action: CommandAction| Some((action.to_string(), compute_range(&law.envelope, action, current)?));
     let output = match status.mode {
         AircraftMode::SafeState => Some(&*law.safe_output),
@@ -94,7 +94,6 @@ pub fn describe_aircraft(summary: Aircraft, status: &AircraftStatus, law: &LawDe
         sample_age_ms: sample_age_ns.map(convert_to_ms),
         samples: law.sensor_fields.iter().filter_map(select_median).collect(),
         sensors: sensors.into(),
-        setpoints,
         setpoint_ranges: CommandAction::SETPOINTS.into_iter().filter_map(name_range).collect(),
         output: name_values(&law.output_fields, output),
     }

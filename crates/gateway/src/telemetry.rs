@@ -74,7 +74,8 @@ pub struct TelemetryPoint {
 
 impl TelemetryPoint {
     fn from_detail(detail: AircraftDetail, now_ms: u64) -> Option<Self> {
-        let setpoints = detail.setpoints.map(|values| [values.altitude_m, values.heading_deg, values.airspeed_m_s]);
+        let setpoints =
+            detail.summary.setpoints.map(|values| [values.altitude_m, values.heading_deg, values.airspeed_m_s]);
         let setpoints = FIELDS.map(String::from).into_iter().zip(setpoints.into_iter().flatten()).collect();
         Some(Self { time_unix_ms: now_ms.saturating_sub(detail.sample_age_ms?), samples: detail.samples, setpoints })
     }
