@@ -24,11 +24,13 @@ pub fn fly_and_release(directory: &Path, arguments: &str, ids: &[&str]) -> Strin
 /// P2.
 #[test]
 fn damaged_files_are_named_and_kept_and_no_id_executes_again() {
-    const NAMES: [&str; 4] = [
+    const NAMES: [&str; 6] = [
+        "data/aircraft-0/airframe/checkpoint",
         "data/aircraft-0/controller-1/entries",
         "data/gateway-0/journal.sqlite",
         "record/manifest.json",
         "fleet.secret",
+        "fleet.id",
     ];
     let directory = tempdir().unwrap();
     fly_and_release(directory.path(), UP, &["first"]);
@@ -53,6 +55,21 @@ fn damaged_files_are_named_and_kept_and_no_id_executes_again() {
         }
     }
     assert_eq!(list_executed_ids(directory.path(), "data"), ["first", "truncated", "flipped", "unreadable"]);
+}
+
+#[test]
+fn truncated_telemetry_is_named_at_the_start() {
+    let directory = tempdir().unwrap();
+    let service = Service::start_process(directory.path(), UP);
+    service.wait_for_json("/v1/aircraft/0/telemetry", |telemetry| telemetry["points"][0].is_object());
+    service.stop_process();
+    let paths = fs::read_dir(directory.path().join("data/data/gateway-0")).unwrap().map(|entry| entry.unwrap().path());
+    let path = paths.into_iter().find(|path| path.to_string_lossy().contains("telemetry-v")).unwrap();
+    File::options().write(true).open(&path).unwrap().set_len(32).unwrap();
+    let service = Service::start_process(directory.path(), UP);
+    assert!(service.wait_for_output(&path.file_name().unwrap().to_string_lossy()).contains("truncated"));
+    service.wait_until_healthy(None);
+    assert_eq!(fs::metadata(path).unwrap().len(), 32);
 }
 
 /// The full disk is a file system in a mount namespace. Where none is permitted, the test has nothing to run.

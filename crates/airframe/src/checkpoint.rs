@@ -67,7 +67,10 @@ impl CheckpointFile {
     /// An unreadable file counts as damaged.
     pub fn read_checkpoint(&self) -> anyhow::Result<Option<Checkpoint>> {
         let (bytes, mut is_damaged) = match fs::read(&self.0) {
-            Ok(bytes) => (bytes, false),
+            Ok(bytes) => {
+                let is_truncated = bytes.is_empty() || bytes.len() % SLOT_BYTES != 0;
+                (bytes, is_truncated)
+            }
             Err(error) => (Vec::new(), error.kind() != ErrorKind::NotFound),
         };
         let mut checkpoints = Vec::new();
@@ -79,8 +82,13 @@ impl CheckpointFile {
         if is_damaged {
             let (path, quarantine_path) = (self.0.display(), find_quarantine_path(&self.0));
             match fs::rename(&self.0, &quarantine_path) {
-                Ok(()) => print_warning!("warning: {path} is damaged; it is kept as {}", quarantine_path.display()),
-                Err(error) => print_warning!("warning: {path} is damaged, and cannot be renamed: {error}"),
+                Ok(()) => print_warning!(
+                    "warning: {path} is damaged; it is kept as {}; check the disk",
+                    quarantine_path.display()
+                ),
+                Err(error) => {
+                    print_warning!("warning: {path} is damaged, and cannot be renamed: {error}; check the disk")
+                }
             }
         }
         Ok(checkpoints.into_iter().max_by_key(Checkpoint::get_rank))

@@ -2,9 +2,12 @@
 //!
 //! Each replica writes its own files from the statuses that it shows, without an fsync, so the journal is not involved.
 //! A segment is an array of fixed-size points by second and aircraft, and its name holds the version and the dimensions.
+//! From version 2 on it is a sparse file of its full length, so any other length shows a truncation.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::fmt::Display;
 use std::fs::{self, File};
+use std::io;
 use std::ops::{Range, RangeInclusive};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
@@ -21,7 +24,8 @@ use crate::api::{AircraftDetail, ApiError, NamedValues, read_unix_time_ms};
 
 pub const RETENTION_S: u64 = 24 * 3600;
 const SEGMENT_S: u64 = 3600;
-const SEGMENT_PREFIX: &str = "telemetry-v1-";
+const SEGMENT_PREFIX: &str = "telemetry-v";
+const VERSION: u32 = 2;
 const MAX_DURATION_MS: u64 = 3_600_000;
 /// The rest of the disk is left to the journal.
 const MIN_FREE_BYTES: u64 = 256 << 20;
@@ -106,20 +110,24 @@ impl TelemetryPoint {
 }
 
 struct Segment {
+    version: u32,
     first_second: u64,
     aircraft: Range<u32>,
 }
 
 impl Segment {
     fn get_path(&self, directory: &Path) -> PathBuf {
-        directory.join(format!("{SEGMENT_PREFIX}{}-{}-{}", self.first_second, self.aircraft.start, self.aircraft.end))
+        let Self { version, first_second, aircraft: Range { start, end } } = self;
+        directory.join(format!("{SEGMENT_PREFIX}{version}-{first_second}-{start}-{end}"))
     }
 
     fn parse_name(name: &str) -> Option<Self> {
-        let [second, start, end] = name.strip_prefix(SEGMENT_PREFIX)?.split('-').collect::<Vec<_>>()[..] else {
+        let [version, second, start, end] = name.strip_prefix(SEGMENT_PREFIX)?.split('-').collect::<Vec<_>>()[..]
+        else {
             return None;
         };
-        Some(Self { first_second: second.parse().ok()?, aircraft: start.parse().ok()?..end.parse().ok()? })
+        let version = version.parse().ok().filter(|version| (1..=VERSION).contains(version))?;
+        Some(Self { version, first_second: second.parse().ok()?, aircraft: start.parse().ok()?..end.parse().ok()? })
     }
 
     fn get_seconds(&self) -> Range<u64> {
@@ -130,6 +138,38 @@ impl Segment {
         let index =
             (second - self.first_second) * self.aircraft.len() as u64 + u64::from(aircraft - self.aircraft.start);
         index * POINT_BYTES as u64
+    }
+
+    fn compute_size_bytes(&self) -> u64 {
+        self.compute_offset(self.get_seconds().end, self.aircraft.start)
+    }
+
+    /// Reports a file that is unreadable or truncated.
+    fn open_file(&self, directory: &Path) -> Option<File> {
+        let path = self.get_path(directory);
+        let open_checked = || {
+            let file = File::open(&path)?;
+            file.read_at(&mut [0], 0)?;
+            let size_bytes = file.metadata()?.len();
+            if self.version > 1 && size_bytes < self.compute_size_bytes() || size_bytes % POINT_BYTES as u64 != 0 {
+                report_damage(&path, format!("truncated to {size_bytes} bytes"));
+            }
+            io::Result::Ok(file)
+        };
+        open_checked().inspect_err(|error| report_read_error(&path, error)).ok()
+    }
+}
+
+fn report_damage(path: &Path, description: impl Display) {
+    if DAMAGED_PATHS.lock().is_ok_and(|mut paths| paths.insert(path.to_owned())) {
+        print_warning!("gateway: {} is {description}; the plots skip its lost points. Check the disk.", path.display());
+    }
+}
+
+/// A segment that has just expired is absent.
+fn report_read_error(path: &Path, error: &io::Error) {
+    if error.kind() != io::ErrorKind::NotFound {
+        report_damage(path, format!("unreadable ({error})"));
     }
 }
 
@@ -148,21 +188,17 @@ pub fn read_points(directory: &Path, aircraft: u32, times_ms: RangeInclusive<u64
             continue;
         }
         let path = segment.get_path(directory);
-        let file = File::open(&path).with_context(|| path.display().to_string())?;
+        let Some(file) = segment.open_file(directory) else { continue };
         for second in seconds {
             let mut bytes = [0; POINT_BYTES];
-            if file.read_at(&mut bytes, segment.compute_offset(second, aircraft))? == 0 {
+            let result = file.read_at(&mut bytes, segment.compute_offset(second, aircraft));
+            if result.inspect_err(|error| report_read_error(&path, error)).unwrap_or(0) == 0 {
                 break;
             }
             if let Some(point) = TelemetryPoint::decode_point(&bytes, second) {
                 points.insert(point.time_unix_ms, point);
-            } else if bytes != [0; POINT_BYTES]
-                && DAMAGED_PATHS.lock().is_ok_and(|mut paths| paths.insert(path.clone()))
-            {
-                print_warning!(
-                    "gateway: {} is damaged; its damaged points are skipped. Check the disk.",
-                    path.display()
-                );
+            } else if bytes != [0; POINT_BYTES] {
+                report_damage(&path, "damaged");
             }
         }
     }
@@ -184,11 +220,18 @@ impl Writer {
             None => {
                 let is_expired = |segment: &Segment| segment.get_seconds().end + RETENTION_S <= second;
                 for segment in list_segments(&self.directory)?.into_iter().filter(is_expired) {
-                    fs::remove_file(segment.get_path(&self.directory))?;
+                    let path = segment.get_path(&self.directory);
+                    fs::remove_file(&path).unwrap_or_else(|error| report_read_error(&path, &error));
                 }
-                let segment = Segment { first_second: second, aircraft: self.aircraft.clone() };
-                let file =
-                    File::options().write(true).create(true).truncate(false).open(segment.get_path(&self.directory))?;
+                let segment = Segment { version: VERSION, first_second: second, aircraft: self.aircraft.clone() };
+                // A reader must not see the file before it has its length.
+                let new_path = self.directory.join("telemetry.new");
+                let path = segment.get_path(&self.directory);
+                if !path.exists() {
+                    File::create(&new_path)?.set_len(segment.compute_size_bytes())?;
+                    fs::rename(&new_path, &path)?;
+                }
+                let file = File::options().write(true).open(&path).with_context(|| path.display().to_string())?;
                 self.open.insert((segment, file))
             }
         };
@@ -201,6 +244,9 @@ impl Writer {
 }
 
 pub async fn store_telemetry(gateway: Gateway, directory: PathBuf) {
+    tokio::task::block_in_place(|| {
+        list_segments(&directory).into_iter().flatten().for_each(|segment| drop(segment.open_file(&directory)))
+    });
     let (mut writer, mut is_failing) =
         (Writer { directory, aircraft: gateway.get_aircraft_range(), open: None }, false);
     loop {
@@ -210,7 +256,10 @@ pub async fn store_telemetry(gateway: Gateway, directory: PathBuf) {
         let points = gateway.get_aircraft_range().map(read_point);
         let result = tokio::task::block_in_place(|| writer.write_points(now_ms / 1000, points));
         if let (false, Err(error)) = (std::mem::replace(&mut is_failing, result.is_err()), result) {
-            print_warning!("gateway: cannot store telemetry in {}: {error:#}", writer.directory.display());
+            print_warning!(
+                "gateway: cannot store telemetry in {}: {error:#}; free space or repair the disk",
+                writer.directory.display()
+            );
         }
     }
 }
@@ -234,12 +283,27 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         write_seconds(directory.path(), 100..103);
         write_seconds(directory.path(), 105..108);
-        let path = Segment { first_second: 100, aircraft: 5..7 }.get_path(directory.path());
+        let path = Segment { version: VERSION, first_second: 100, aircraft: 5..7 }.get_path(directory.path());
         let mut bytes = fs::read(&path).unwrap();
         bytes[3 * POINT_BYTES + 6] ^= 1;
         fs::write(path, bytes).unwrap();
         assert_eq!(read_points(directory.path(), 6, 99_700..=105_700).unwrap(), [100, 102, 105, 106].map(create_point));
         assert_eq!(read_points(directory.path(), 5, 0..=200_000).unwrap(), []);
+    }
+
+    #[test]
+    fn truncated_and_unreadable_segments_are_reported_and_a_short_one_of_version_1_is_not() {
+        let directory = tempfile::tempdir().unwrap();
+        let get_path =
+            |version, first_second| Segment { version, first_second, aircraft: 5..7 }.get_path(directory.path());
+        let paths = [get_path(1, 100), get_path(2, 200), get_path(2, 300)];
+        let bytes = [[0; POINT_BYTES], create_point(100).encode_point(100)].concat();
+        fs::write(&paths[0], bytes).unwrap();
+        write_seconds(directory.path(), 200..203);
+        File::options().write(true).open(&paths[1]).unwrap().set_len(2 * POINT_BYTES as u64).unwrap();
+        fs::create_dir(&paths[2]).unwrap();
+        assert_eq!(read_points(directory.path(), 6, 0..=400_000).unwrap(), [100, 200].map(create_point));
+        assert_eq!(paths.map(|path| DAMAGED_PATHS.lock().unwrap().contains(&path)), [false, true, true]);
     }
 
     #[test]

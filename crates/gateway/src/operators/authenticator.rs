@@ -45,7 +45,9 @@ impl Authenticator {
     pub fn new(path: PathBuf, is_loopback: bool, is_replicated: bool) -> Result<Self> {
         let file = TokenFile::read_file(&path);
         if let Err(error) = &file {
-            print_warning!("gateway: {error:#}; HTTP requests get 503 until it is repaired or replaced");
+            print_warning!(
+                "gateway: {error:#}; HTTP requests get 503 until you restore it, or move it away and run `gerrow token add`"
+            );
         }
         let has_file = !matches!(file, Ok(None));
         // A replica with an empty disk gets the tokens from the others, and until then accepts none.
