@@ -30,7 +30,7 @@ use gerrow_law::driver::DriverFactory;
 
 /// Triple-redundant flight control for a fleet of autonomous cargo aircraft.
 #[derive(Parser)]
-#[command(name = "gerrow", version)]
+#[command(name = "gerrow", version = concat!(env!("CARGO_PKG_VERSION"), " (commit ", env!("GERROW_COMMIT"), ")"))]
 enum Subcommand {
     /// Fly a scenario on real processes and check the promises
     #[cfg(feature = "testbed")]

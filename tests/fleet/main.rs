@@ -202,6 +202,19 @@ fn mismatched_configuration_is_refused_with_its_reason() {
 }
 
 #[test]
+fn version_names_the_commit() {
+    let source_directory = Path::new(env!("CARGO_MANIFEST_DIR"));
+    let git_arguments = ["--git-dir=.git", "rev-parse", "HEAD"];
+    let output = std::process::Command::new("git").current_dir(source_directory).args(git_arguments).output();
+    let expected_commit = match output.ok().filter(|output| output.status.success()) {
+        Some(output) => String::from_utf8_lossy(&output.stdout[..7]).into_owned(),
+        None => include_str!("../../.git-commit").replace("$Format", "unknown")[..7].to_owned(),
+    };
+    let expected = format!("gerrow {} (commit {expected_commit})\n", env!("CARGO_PKG_VERSION"));
+    assert_eq!(run_gerrow(source_directory, "--version", 0), expected);
+}
+
+#[test]
 fn start_errors_say_what_to_change() {
     let directory = tempdir().unwrap();
     let hosts = prepare_fleet(directory.path(), 2, 2);
