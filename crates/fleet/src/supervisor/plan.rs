@@ -18,7 +18,7 @@ use gerrow_runtime::{Mailbox, PAGE_BYTES, SharedMemory, bind_socket};
 
 use super::devices::DeviceLaunch;
 use super::launch::{GatewayLaunch, Launch, Membership, Region};
-use super::ports::PortProbe;
+use super::ports::{PortProbe, check_mavlink_ports};
 use super::scheduling::{Assignment, MIN_FRAME_PRIORITY, assign_aircraft};
 use super::{RuntimeOptions, SupervisorConfig, limits};
 use crate::{AddressBook, ProcessId, read_hexadecimal_key};
@@ -107,7 +107,12 @@ impl Plan {
         (endpoints
             .chain(devices.get_process_id().map(|_| devices.config.get_endpoint()))
             .flat_map(|endpoint| [endpoint.prompt, endpoint.background]))
-        .try_for_each(|address| bind_socket(address).map(drop))?;
+        .try_for_each(|address| {
+            for (&first_aircraft, gateway) in &gateways {
+                check_mavlink_ports(gateway, fleet.get_gateway_aircraft(first_aircraft), address)?;
+            }
+            bind_socket(address).map(drop)
+        })?;
         let mut ids: Vec<_> = rings.keys().copied().filter(|id| id.process.is_onboard()).collect();
         ids.dedup_by_key(|id| id.aircraft);
         let needs_priority = options.uses_realtime && !ids.is_empty();

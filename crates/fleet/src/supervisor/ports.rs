@@ -1,10 +1,12 @@
 //! Finds a clash of the gateways' ports before any process starts. Later it would only cause a restart loop.
 
-use std::net::{SocketAddr, TcpListener};
+use std::net::{SocketAddr, SocketAddrV4, TcpListener};
+use std::ops::Range;
 
 use anyhow::{Context, ensure};
 
-use crate::{AddressBook, Fleet};
+use super::launch::GatewayLaunch;
+use crate::AddressBook;
 
 /// Holds the TCP ports of one host's gateways, so that the kernel detects a clash between any two of them.
 #[derive(Default)]
@@ -22,9 +24,6 @@ impl PortProbe {
     ) -> anyhow::Result<SocketAddr> {
         let (replicas, index) = (addresses.list_replicas(aircraft), addresses.fleet.get_gateway_index(aircraft));
         let (link, api) = (SocketAddr::from(replicas[replica_index].link), replicas[replica_index].api);
-        if api.ip() == link.ip() || api.ip().is_unspecified() {
-            check_mavlink_ports(&addresses.fleet, aircraft)?;
-        }
         if replicas.len() > 1 {
             let advice = "change `base_port` in the fleet file";
             self.bind_listener(link, format!("the replication of gateway {index}"), advice)?;
@@ -47,16 +46,13 @@ impl PortProbe {
     }
 }
 
-fn check_mavlink_ports(fleet: &Fleet, aircraft: u32) -> anyhow::Result<()> {
-    let Some(base_port) = fleet.get_gateway(aircraft).mavlink_base_port.map(u32::from) else { return Ok(()) };
-    let served = fleet.get_gateway_aircraft(aircraft);
-    let (first, last) = (base_port + served.start, base_port + served.end - 1);
-    let (first_used, last_used) =
-        (u32::from(fleet.base_port), u32::from(fleet.base_port) + fleet.count_ports() as u32 - 1);
+/// Fails if the gateway that serves `aircraft` would take `address`, which another process of its host binds.
+pub fn check_mavlink_ports(gateway: &GatewayLaunch, aircraft: Range<u32>, address: SocketAddrV4) -> anyhow::Result<()> {
+    let Some(base_port) = gateway.mavlink_base_port.map(u32::from) else { return Ok(()) };
+    let (ip, first, last) = (gateway.listen_address.ip(), base_port + aircraft.start, base_port + aircraft.end - 1);
     ensure!(
-        last < first_used || last_used < first,
-        "the MAVLink ports {first} to {last} overlap the fleet's UDP ports {first_used} to {last_used}; choose another \
-         MAVLink base port"
+        !((ip == *address.ip() || ip.is_unspecified()) && (first..=last).contains(&address.port().into())),
+        "the MAVLink ports {first} to {last} overlap the fleet's UDP address {address}; choose another MAVLink base port"
     );
     Ok(())
 }
