@@ -43,6 +43,8 @@ pub struct OpenCommand {
     /// The record that this boot has signed for it.
     pub chain_record: Option<ChainRecord>,
     pub backoff: Backoff,
+    /// Bit N is set if the law of channel N may have failed on it.
+    pub failed_channel_mask: u8,
     has_been_sent: bool,
     /// The frames of each channel's last two bindings.
     bindings: [[Option<Frame>; 2]; 3],
@@ -71,6 +73,7 @@ impl OpenCommand {
             closure_sequence: None,
             chain_record: None,
             backoff: Backoff::default(),
+            failed_channel_mask: 0,
             bindings: Default::default(),
             remaining_inquiries: None,
         }
