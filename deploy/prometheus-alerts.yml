@@ -50,11 +50,23 @@ groups:
         annotations:
           summary: One journal commit in a hundred takes longer than a frame
       - alert: GatewayRedundancyLost
-        expr: gerrow_healthy_replicas < gerrow_replicas
+        expr: min by (host) (gerrow_replica_healthy) == 0
         for: 10s
         labels: { severity: warning }
         annotations:
-          summary: The gateway {{ $labels.instance }} misses one of its replicas
+          summary: The gateway's replica on {{ $labels.host }} is unreachable or behind, or its disk is slow or stalled
+      - alert: GatewayRelaying
+        expr: gerrow_relayed_hosts > 0
+        for: 10s
+        labels: { severity: warning }
+        annotations:
+          summary: The leader {{ $labels.instance }} reaches some onboard machines only through a follower
+      - alert: JournalReaderOpen
+        expr: gerrow_journal_wal_bytes > 512 * 1024 * 1024
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: A program holds the journal of {{ $labels.instance }} open; end it before writes stop
       - alert: GatewayDown
         expr: up{job="gerrow"} == 0
         for: 10s

@@ -75,7 +75,7 @@ executed. The outage is from a submission until it or a later one is acknowledge
 | power loss | 0.40, 0.41, 0.39, 0.28 |
 | pause | 0.41, 0.39, 0.38 |
 | partition from the replicas and the aircraft | 0.30, 0.31, 0.25 |
-| partition from the aircraft only | 1.33 |
+| partition from the aircraft only, before [relays](gateway-relays.md) | 1.33 |
 | power loss, then an empty disk | 0.34, 0.26 |
 | machine destroyed and replaced | 0.32 |
 

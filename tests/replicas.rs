@@ -1,5 +1,7 @@
 //! A gateway of three replicas, each under its own `gerrow host`.
 
+#[path = "replicas/health.rs"]
+mod health;
 #[allow(dead_code)]
 #[path = "fleet/service.rs"]
 mod service;
@@ -33,7 +35,7 @@ struct Group {
 
 impl Group {
     fn prepare_files(test_index: u32) -> Self {
-        let first_address = 127 << 24 | (std::process::id() & 0x7_ffff) << 5 | test_index << 2;
+        let first_address = 127 << 24 | (std::process::id() & 0x1_ffff) << 7 | test_index << 2;
         let hosts = [0, 1, 2, 3].map(|index| Ipv4Addr::from_bits(first_address | index).to_string());
         let (directory, (replicas, onboard)) = (tempfile::tempdir().unwrap(), hosts.split_at(3));
         let text = format!(

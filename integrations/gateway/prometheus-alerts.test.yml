@@ -92,8 +92,23 @@ tests:
   - name: a replica that stays away warns
     interval: 5s
     input_series:
-      - { series: gerrow_replicas, values: 3x5 }
-      - { series: gerrow_healthy_replicas, values: 2 3 2 2 2 }
+      - { series: 'gerrow_replica_healthy{instance="g0",host="g1"}', values: 1x5 }
+      - { series: 'gerrow_replica_healthy{instance="g0",host="g2"}', values: 0 1 0 0 0 }
+      - { series: 'gerrow_replica_healthy{instance="g1",host="g2"}', values: 0 1 0 0 0 }
     promql_expr_test:
       - { expr: *firing, eval_time: 0s, exp_samples: [] }
       - { expr: *firing, eval_time: 20s, exp_samples: [{ labels: '{alertname="GatewayRedundancyLost"}', value: 1 }] }
+  - name: a lasting relay warns
+    interval: 5s
+    input_series:
+      - { series: gerrow_relayed_hosts, values: 1 0 2 2 2 }
+    promql_expr_test:
+      - { expr: *firing, eval_time: 0s, exp_samples: [] }
+      - { expr: *firing, eval_time: 20s, exp_samples: [{ labels: '{alertname="GatewayRelaying"}', value: 1 }] }
+  - name: a write-ahead log past its usual size pages
+    interval: 5s
+    input_series:
+      - { series: gerrow_journal_wal_bytes, values: 268435456x20 600000000x20 }
+    promql_expr_test:
+      - { expr: *firing, eval_time: 100s, exp_samples: [] }
+      - { expr: *firing, eval_time: 180s, exp_samples: [{ labels: '{alertname="JournalReaderOpen"}', value: 1 }] }

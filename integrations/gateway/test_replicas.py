@@ -119,7 +119,6 @@ def test_copy_of_a_message_is_denied_on_another_replica(tmp_path: Path) -> None:
     addresses = [f"{group.hosts[0]}:{group.mavlink_port}", f"{group.hosts[1]}:{group.mavlink_port + 250}"]
     links = [mavutil.mavlink_connection(f"udpout:{address}") for address in addresses]
 
-    # No aircraft runs, so each leader resigns, and a command may need retries.
     def is_copy_denied() -> bool:
         for link in links:
             link.mav.command_long_send(1, 1, mavlink.MAV_CMD_DO_GRIPPER, 0, 1, 0, 0, 0, 0, 0, 0)
@@ -130,7 +129,7 @@ def test_copy_of_a_message_is_denied_on_another_replica(tmp_path: Path) -> None:
         for index in range(3):
             group.start_host(index)
         for index in range(3):
-            group.wait_for_status(index, "none", "unreachable")
+            group.wait_for_status(index, "none", "aircraft 0: unreachable")
         wait_until(is_copy_denied, "a denial")
     finally:
         for index in list(group.supervisors):

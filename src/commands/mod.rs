@@ -1,5 +1,6 @@
 //! The subcommands, one a file.
 
+mod backup;
 mod bootstrap;
 mod cancel;
 mod check;
@@ -50,7 +51,7 @@ enum Subcommand {
     Up(up::Arguments),
     /// Submit one command and follow it to its final state
     Uplink(uplink::Arguments),
-    /// Show each aircraft's mode and each process's health
+    /// Show each aircraft's mode, and the health of each process and gateway replica
     Status(status::Arguments),
     /// List past restarts, safe states and other events, with their causes
     Events(events::Arguments),
@@ -64,6 +65,10 @@ enum Subcommand {
     Host(host::Arguments),
     /// Let two empty gateway replicas form a group without the third, whose journal is lost
     Bootstrap(bootstrap::Arguments),
+    /// Copy a gateway's journal to a new file, also while it runs
+    Backup(backup::Arguments),
+    /// Install a backup as the journal of a stopped gateway
+    Restore(backup::Arguments),
     /// Check that the control law gives identical bits in two runs
     Determinism(determinism::Arguments),
     /// Run one process for a supervisor
@@ -92,6 +97,8 @@ pub fn run_subcommand(law: &Arc<dyn Law>, drivers: Option<&dyn DriverFactory>) -
         Subcommand::Keygen(arguments) => keygen::run_command(arguments, law),
         Subcommand::Host(arguments) => host::run_command(arguments, law, drivers.is_some()),
         Subcommand::Bootstrap(arguments) => bootstrap::run_command(arguments, law),
+        Subcommand::Backup(arguments) => backup::run_backup(arguments),
+        Subcommand::Restore(arguments) => backup::run_restore(arguments),
         Subcommand::Determinism(arguments) => determinism::run_command(arguments, law),
         Subcommand::Node(arguments) => node::run_command(arguments, law, drivers),
     };

@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 use std::sync::Arc;
 
-use gerrow_gateway::api::{Aircraft, Fleet};
+use gerrow_gateway::api::{Aircraft, Fleet, ReplicaState};
 use gerrow_law::Law;
 use gerrow_runtime::output::write_result;
 use serde::Serialize;
@@ -20,7 +20,9 @@ pub fn run_command(arguments: Arguments, _law: &Arc<dyn Law>) -> anyhow::Result<
     let fleet: Fleet = arguments.client.create_client()?.fetch_json("/v1/aircraft")?;
     let text = match arguments.client.json {
         true => serde_json::to_string(&fleet)? + "\n",
-        false => fleet.aircraft.iter().map(format_aircraft).collect(),
+        false => {
+            fleet.aircraft.iter().map(format_aircraft).collect::<String>() + &format_replicas(&fleet.replica_states)
+        }
     };
     write_result(&text)?;
     Ok(ExitCode::SUCCESS)
@@ -39,6 +41,13 @@ fn format_aircraft(aircraft: &Aircraft) -> String {
         text += &format!("  {name:<18} {health:<9} pid {pid}{lane}{}\n", if process.active { "  active" } else { "" });
     }
     text
+}
+
+fn format_replicas(replicas: &[ReplicaState]) -> String {
+    let format_replica = |ReplicaState { host, health, is_leader }: &ReplicaState| {
+        format!("  {host:<18} {}{}\n", format_value(health), if *is_leader { "   leader" } else { "" })
+    };
+    "gateway:\n".to_owned() + &replicas.iter().map(format_replica).collect::<String>()
 }
 
 /// Returns a name or a number as the API spells it, and `-` for none.

@@ -53,7 +53,7 @@ impl Fleet {
 
     pub fn wait_until_flying(&self) {
         wait_until("every aircraft to fly", || {
-            let api::Fleet { aircraft } = self.client.fetch_json("/v1/aircraft").ok()?;
+            let api::Fleet { aircraft, .. } = self.client.fetch_json("/v1/aircraft").ok()?;
             let is_ready =
                 |aircraft: &Aircraft| aircraft.mode == AircraftMode::Flying && aircraft.alert_reasons.is_empty();
             aircraft.iter().all(is_ready).then_some(())

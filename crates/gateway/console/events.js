@@ -8,6 +8,7 @@ import { createRow, createTable } from "./table.js";
 /** @typedef {import("./api.js").AircraftEvent} AircraftEvent */
 
 const KINDS = `safe_state_entered safe_state_left restarted started silent faulty disk_failed recovered excluded
+  replica_failed replica_recovered
   readmitted switchover frames_missed unreachable reachable events_lost alert_acknowledged`.split(/\s+/);
 
 /** @param {AircraftEvent} event */

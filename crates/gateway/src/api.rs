@@ -230,6 +230,9 @@ pub struct GatewayInfo {
     pub time_unix_ms: u64,
     /// The URL of each replica of this gateway.
     pub replicas: Vec<String>,
+    /// As in `/v1/aircraft`. This reply needs no majority.
+    #[serde(default)]
+    pub replica_states: Vec<ReplicaState>,
     pub actions: Vec<ActionInfo>,
 }
 
@@ -253,6 +256,29 @@ pub struct ValueRange {
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Fleet {
     pub aircraft: Vec<Aircraft>,
+    /// The gateway's replicas, as the one that replies sees them.
+    #[serde(default)]
+    pub replica_states: Vec<ReplicaState>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ReplicaState {
+    /// Its machine, as the fleet file names it.
+    pub host: String,
+    pub health: ReplicaHealth,
+    pub is_leader: bool,
+}
+
+/// `disk_slow`: its last three synced writes each took over 100 ms. `disk_stalled`: its disk is full, failing or hung,
+/// and has completed no write for 1 s. `unreachable`: it has been silent for 1 s.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum ReplicaHealth {
+    Healthy,
+    CatchingUp,
+    DiskSlow,
+    DiskStalled,
+    Unreachable,
 }
 
 /// `warning`: redundancy is reduced. `critical`: the aircraft is in the safe state, unreachable or without an actuator.

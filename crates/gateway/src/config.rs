@@ -1,6 +1,6 @@
 //! What a gateway is given when it starts.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -47,6 +47,12 @@ pub struct AircraftLink {
     pub node: NodeConfig,
     /// By process index: the address of the prompt socket, then that of the background socket.
     pub addresses: [[SocketAddr; 2]; Process::PEER_COUNT],
+}
+
+impl AircraftLink {
+    pub(crate) fn get_host(&self, process: Process) -> IpAddr {
+        self.addresses[process.get_index()][0].ip()
+    }
 }
 
 #[derive(Clone, Serialize, Deserialize)]

@@ -1,5 +1,6 @@
 //! The queue through which other threads reach the driver, with a descriptor that the driver can poll.
 
+use std::net::SocketAddr;
 use std::os::fd::OwnedFd;
 use std::sync::{Arc, mpsc};
 
@@ -23,12 +24,33 @@ pub enum Input {
     Applied(Applied),
     /// The journal may have been replaced with the leader's.
     Reloaded,
-    /// From the leader, each with its aircraft's index.
-    Statuses(Vec<(usize, AircraftStatus)>),
+    /// From the leader.
+    Statuses(Vec<TimedStatus>),
+    /// From the replica with the index `sender`.
+    Relay {
+        sender: usize,
+        relay: Relay,
+    },
     /// Why the journal can't be written, or `None` when it can again.
     WriteFailure(Option<String>),
     /// The gateway stops if this shows damage.
     ReadFailure(anyhow::Error),
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct TimedStatus {
+    /// The aircraft's index in the gateway's range.
+    pub index: usize,
+    pub status: AircraftStatus,
+    /// The monotonic time at which `status` was current, or an earlier one.
+    pub time_ns: i64,
+}
+
+/// A datagram that a follower passes on between the leader and an aircraft.
+#[derive(Serialize, Deserialize)]
+pub enum Relay {
+    ToAircraft { address: SocketAddr, datagram: Vec<u8> },
+    ToLeader { datagram: Vec<u8> },
 }
 
 pub type ReplySender = oneshot::Sender<Result<Reply, ApiError>>;

@@ -33,7 +33,10 @@ pub use config::{AircraftLink, GatewayConfig, InvalidSettings, ReplicaLink};
 pub use driver::UplinkNode;
 use driver::{Committer, Driver, Effects};
 pub use handle::Gateway;
-pub use journal::{FleetId, adopt_journal, get_state_name, verify_journal_owner, verify_owner};
+pub use journal::{
+    BackupSummary, FleetId, adopt_journal, back_up_journal, get_state_name, restore_journal, verify_journal_owner,
+    verify_owner,
+};
 use journal::{JournalReader, JournalWriter};
 use operators::Authenticator;
 use replication::Membership;
@@ -100,6 +103,7 @@ pub fn run_gateway<N: UplinkNode>(
     let committer = Committer::default();
     let effects = Effects {
         socket,
+        routes: Default::default(),
         group,
         committer,
         recorder: &mut record_event,

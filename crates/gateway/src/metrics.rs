@@ -1,4 +1,4 @@
-//! Prometheus metrics. Labels hold aircraft numbers and fixed names, never a client's text.
+//! Prometheus metrics. Labels hold aircraft numbers, hosts and fixed names, never a client's text.
 
 use std::sync::atomic::AtomicU64;
 
@@ -7,12 +7,13 @@ use gerrow_record::CommandState;
 use prometheus_client::encoding::text::encode;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
-use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 
-use crate::api::Aircraft;
+use crate::api::{Aircraft, ReplicaHealth};
 use crate::journal::{Committed, StageCounts, get_state_name};
+use crate::replication::Group;
 
 type Label<T> = [(&'static str, T); 1];
 
@@ -34,9 +35,8 @@ pub struct Metrics {
     responses: Family<Label<u16>, Counter>,
     pub commands_in_flight: Gauge,
     pub journal_failing: Gauge,
-    pub is_leader: Gauge,
-    pub member_count: Gauge,
-    pub replica_count: Gauge,
+    pub write_ahead_log_bytes: Gauge,
+    pub relayed_host_count: Gauge,
     pub received_datagrams: Counter,
 }
 
@@ -48,9 +48,8 @@ impl Default for Metrics {
             responses: Family::default(),
             commands_in_flight: Gauge::default(),
             journal_failing: Gauge::default(),
-            is_leader: Gauge::default(),
-            member_count: Gauge::default(),
-            replica_count: Gauge::default(),
+            write_ahead_log_bytes: Gauge::default(),
+            relayed_host_count: Gauge::default(),
             received_datagrams: Counter::default(),
         }
     }
@@ -73,7 +72,7 @@ impl Metrics {
     }
 
     /// Returns the metrics in the OpenMetrics text format. `counts` is `None` while the journal can't be read.
-    pub fn encode_text(&self, fleet: &[Aircraft], counts: Option<StageCounts>) -> String {
+    pub fn encode_text(&self, fleet: &[Aircraft], group: &Group, counts: Option<StageCounts>) -> String {
         let mut registry = Registry::with_prefix("gerrow");
         if let Some(counts) = counts {
             let (stages, restored) = (Family::<Label<&str>, Counter>::default(), Counter::<u64>::default());
@@ -89,9 +88,9 @@ impl Metrics {
         registry.register("acknowledgement_seconds", "Acceptance to receipt", self.acknowledgement_seconds.clone());
         registry.register("journal_commit_seconds", "Duration of a transaction", self.commit_seconds.clone());
         registry.register("journal_failing", "1 while the journal can't be written", self.journal_failing.clone());
-        registry.register("replica_is_leader", "1 on the leading replica", self.is_leader.clone());
-        registry.register("replicas", "Replicas of this gateway", self.replica_count.clone());
-        registry.register("healthy_replicas", "Reachable replicas that have caught up", self.member_count.clone());
+        registry.register("journal_wal_bytes", "Size of the write-ahead log", self.write_ahead_log_bytes.clone());
+        register_replicas(&mut registry, group);
+        registry.register("relayed_hosts", "Machines reached through a follower", self.relayed_host_count.clone());
         registry.register("http_responses", "Responses by status", self.responses.clone());
         registry.register("received_datagrams", "Datagrams from aircraft", self.received_datagrams.clone());
 
@@ -123,4 +122,16 @@ impl Metrics {
         encode(&mut text, &registry).expect("writing to a string can't fail");
         text
     }
+}
+
+fn register_replicas(registry: &mut Registry, group: &Group) {
+    let (replicas, health) = (group.list_replicas(), Family::<Label<String>, Gauge>::default());
+    for replica in &replicas {
+        health.get_or_create(&[("host", replica.host.clone())]).set((replica.health == ReplicaHealth::Healthy).into());
+    }
+    let healthy_count = replicas.iter().filter(|replica| replica.health == ReplicaHealth::Healthy).count();
+    registry.register("replica_healthy", "1 while the replica is reachable, caught up and writing", health);
+    registry.register("healthy_replicas", "Replicas that are healthy", ConstGauge::new(healthy_count as i64));
+    registry.register("replicas", "Replicas of this gateway", ConstGauge::new(replicas.len() as i64));
+    registry.register("replica_is_leader", "1 on the leading replica", ConstGauge::new(i64::from(group.is_leader())));
 }

@@ -18,6 +18,13 @@ pub fn has_changed(previous: &AircraftStatus, current: &AircraftStatus) -> bool 
         || previous.processes.iter().map(get_key).ne(current.processes.iter().map(get_key))
 }
 
+/// Returns `status` as it is `elapsed_ns` later without news.
+pub fn advance_status(mut status: AircraftStatus, elapsed_ns: i64) -> AircraftStatus {
+    status.processes.iter_mut().flat_map(|process| &mut process.age_ns).for_each(|age_ns| *age_ns += elapsed_ns);
+    status.frame_time_ns = status.frame_time_ns.map(|time_ns| time_ns.saturating_add(elapsed_ns));
+    status
+}
+
 pub fn summarize_aircraft(number: u32, status: &AircraftStatus) -> Aircraft {
     let safe_state_cause = (status.mode == AircraftMode::SafeState).then(|| explain_safe_state(status).to_owned());
     let alerts = list_alerts(status);

@@ -58,11 +58,16 @@ impl SupervisorConfig {
     pub fn get_data_directory(&self, id: ProcessId) -> PathBuf {
         let root = self.get_data_root();
         if id.process == Process::GATEWAY {
-            root.join(format!("{GATEWAY_DIRECTORY_PREFIX}{}", self.fleet.get_gateway_index(id.aircraft)))
+            get_gateway_directory(&self.directory, self.fleet.get_gateway_index(id.aircraft))
         } else {
             root.join(format!("aircraft-{}", id.aircraft)).join(id.process.get_label().replace(':', "-"))
         }
     }
+}
+
+/// Returns the data directory of the fleet file's gateway `index` under the supervisor of `directory`.
+pub fn get_gateway_directory(directory: &Path, index: usize) -> PathBuf {
+    directory.join(DATA_DIRECTORY_NAME).join(format!("{GATEWAY_DIRECTORY_PREFIX}{index}"))
 }
 
 /// Returns the data directories of the gateways that have run under the supervisor of `directory`.

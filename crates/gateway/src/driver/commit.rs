@@ -27,6 +27,9 @@ const MAX_PIPELINED_COMMITS: usize = 8;
 /// Bounds the memory behind a hung disk. The state machines resend what is dropped.
 const MAX_HELD_DATAGRAMS: usize = 65_536;
 
+/// Likewise. Past it, requests are refused and events stay with the aircraft.
+const MAX_WAITING_CHANGES: usize = 65_536;
+
 pub struct ParkedRequest {
     pub request: Request,
     /// Whether it waits for its own write, rather than for another request's.
@@ -91,6 +94,11 @@ impl Committer {
     /// Returns the batch after which every write of `id` so far is durable.
     pub fn find_command_batch(&mut self, id: &CommandId) -> Option<&mut Batch> {
         self.iter_batches().find(|batch| batch.ids.contains(id))
+    }
+
+    pub fn is_full(&self) -> bool {
+        let Transaction { writes, edits, events, alerts, .. } = &self.transaction;
+        writes.len() + edits.len() + events.len() + alerts.len() >= MAX_WAITING_CHANGES
     }
 
     pub fn is_idle(&self) -> bool {

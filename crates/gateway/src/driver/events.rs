@@ -7,12 +7,13 @@ use gerrow_runtime::clock::read_monotonic_ns;
 
 use super::{Driver, STATUS_INTERVAL_NS, UplinkNode};
 use crate::api::ApiError;
+use crate::events::ReplicaReporter;
 use crate::journal::{StoredValue, ValueEdit, read_unix_time_us};
 
 /// Each status interval commits the events of one in this many aircraft, so that no transaction delays a command.
 const COLLECTION_PERIOD: u64 = 4;
 /// A longer gap between two statuses means that the driver was paused.
-const PAUSE_NS: i64 = 5 * STATUS_INTERVAL_NS;
+pub const PAUSE_NS: i64 = 5 * STATUS_INTERVAL_NS;
 /// For this long after a pause, the statuses describe the pause and not the aircraft.
 const PAUSE_RECOVERY_NS: i64 = 5 * STATUS_INTERVAL_NS;
 
@@ -50,12 +51,13 @@ impl<N: UplinkNode> Driver<'_, N> {
             self.slots.iter_mut().for_each(|slot| slot.collector.reset_contact());
         }
         // While the journal can't be written, the aircraft keep their observations.
-        if now_ns - timer.resumed_ns < PAUSE_RECOVERY_NS || self.write_failure.is_some() {
+        if now_ns - timer.resumed_ns < PAUSE_RECOVERY_NS || self.check_journal().is_err() {
             return;
         }
+        self.collect_replica_events(now_ns, now_unix_us);
         for ((slot, status), aircraft) in self.slots.iter_mut().zip(statuses).zip(self.gateway.get_aircraft_range()) {
             slot.collector.observe_status(status, now_ns);
-            if (timer.tick_count + u64::from(aircraft)).is_multiple_of(COLLECTION_PERIOD)
+            if (self.collection_timer.tick_count + u64::from(aircraft)).is_multiple_of(COLLECTION_PERIOD)
                 && let Some((events, state)) = slot.collector.take_events(status, now_ns, now_unix_us)
             {
                 events.iter().for_each(|event| slot.alert.observe_event(event));
@@ -65,6 +67,16 @@ impl<N: UplinkNode> Driver<'_, N> {
             }
             slot.alert.observe_status(status, slot.collector.has_stable_contact(now_ns), now_unix_us);
             self.effects.committer.add_events(Vec::new(), slot.alert.take_change());
+        }
+    }
+
+    fn collect_replica_events(&mut self, now_ns: i64, now_unix_us: u64) {
+        let (replicas, aircraft) = (self.effects.group.list_replicas(), self.gateway.get_aircraft_range().start);
+        let events = self.replica_reporter.observe_replicas(&replicas, aircraft, now_ns, now_unix_us);
+        if !events.is_empty() {
+            self.effects.committer.add_events(events, None);
+            let state = StoredValue::encode_json(ReplicaReporter::STATE_KEY.into(), &self.replica_reporter.reported);
+            self.effects.committer.add_edit(ValueEdit::Put(vec![state]), None);
         }
     }
 

@@ -11,9 +11,10 @@ use gerrow_runtime::clock::read_monotonic_ns;
 use gerrow_runtime::print_warning;
 
 use super::events::format_state_key;
+use super::routes::RouteTable;
 use super::{Committer, Driver, Slot, UplinkNode};
 use crate::api::read_unix_time_ms;
-use crate::events::{AlertLatch, Collector};
+use crate::events::{AlertLatch, Collector, ReplicaReporter};
 use crate::inbox::Request;
 use crate::journal::{StoredValue, ValueEdit};
 use crate::replication::get_epoch;
@@ -38,6 +39,7 @@ impl<N: UplinkNode> Driver<'_, N> {
         (self.term, self.startup_hold, self.effects.committer) = (term, None, Committer::default());
         self.slots.clear();
         self.timers.clear();
+        self.due_indexes.clear();
         let Some(term) = term else { return Ok(()) };
         let is_replicated = self.effects.group.is_replicated();
         let view = self.reader.begin_read()?;
@@ -66,7 +68,11 @@ impl<N: UplinkNode> Driver<'_, N> {
             }
         }
         self.recorded_event_id = view.get_last_event_id()?;
-        self.statuses.start_leadership(read_monotonic_ns());
+        self.replica_reporter =
+            ReplicaReporter::new(view.decode_value(ReplicaReporter::STATE_KEY)?.unwrap_or_default());
+        self.effects.routes =
+            RouteTable::new(&self.links, &self.effects.group.membership, getrandom::u64().map_err(anyhow::Error::msg)?);
+        self.statuses.start_handover(read_monotonic_ns());
         if is_replicated {
             print_warning!("gateway: this replica is now the leader");
         }

@@ -5,14 +5,16 @@
 //! has collected in one pass. The interval is short while a receipt is due, and requests and commits end it at once.
 
 mod commit;
+mod datagrams;
 mod events;
 mod leadership;
 mod requests;
+mod routes;
 mod statuses;
 
 use std::borrow::BorrowMut;
 use std::collections::{BTreeSet, HashSet};
-use std::net::{SocketAddr, UdpSocket};
+use std::net::UdpSocket;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
@@ -20,20 +22,20 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use gerrow_protocol::node::{Action, Node, Outbox};
 use gerrow_protocol::uplink::{AircraftStatus, Uplink};
-use gerrow_protocol::wire::{MAX_DATAGRAM_BYTES, peek_header};
 use gerrow_record::{CommandId, Event, Process, TimedEvent};
 use gerrow_runtime::clock::read_monotonic_ns;
 use gerrow_runtime::recorder::Ring;
 use gerrow_runtime::watchdog;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
-use crate::events::{AlertLatch, Collector};
-use crate::inbox::{Inbox, Input};
+use crate::events::{AlertLatch, Collector, ReplicaReporter};
+use crate::inbox::{Inbox, Input, TimedStatus};
 use crate::journal::{Change, JournalReader, Transaction, is_damage};
 use crate::replication::Group;
 use crate::{AircraftLink, Gateway};
 pub use commit::Committer;
 use leadership::StartupHold;
+pub use routes::RouteTable;
 use statuses::StatusTable;
 pub use statuses::create_initial_status;
 
@@ -85,6 +87,7 @@ impl<N: UplinkNode> Slot<N> {
 /// Where the nodes' actions go.
 pub struct Effects<'a> {
     pub socket: UdpSocket,
+    pub routes: RouteTable,
     pub group: Group,
     pub committer: Committer,
     pub recorder: &'a mut dyn FnMut(u32, TimedEvent),
@@ -97,12 +100,12 @@ impl Effects<'_> {
         (self.recorder)(aircraft, TimedEvent { process, time_ns, event });
     }
 
-    /// A failed send is a lost datagram, which the protocol repeats. An aircraft reports to the replica that last sent
-    /// to it, so a leader that may have been replaced stays silent.
-    fn send_datagram(&self, address: SocketAddr, datagram: &[u8]) {
-        if self.group.has_lease() {
-            let _ = self.socket.send_to(datagram, address);
+    fn add_record_failure(&self, mut timed: TimedStatus) -> TimedStatus {
+        let unrecorded = &mut timed.status.unrecorded;
+        if self.recorder_ring.as_ref().is_some_and(Ring::is_record_failing) && !unrecorded.contains(&Process::GATEWAY) {
+            unrecorded.push(Process::GATEWAY);
         }
+        timed
     }
 }
 
@@ -115,6 +118,10 @@ pub struct Driver<'a, N> {
     slots: Vec<Slot<N>>,
     /// Each slot's deadline and index.
     timers: BTreeSet<(i64, usize)>,
+    /// The slots to poll in the next pass.
+    due_indexes: Vec<usize>,
+    last_receive_ns: i64,
+    forwarding: datagrams::Forwarding,
     outbox: Outbox,
     effects: Effects<'a>,
     reader: JournalReader,
@@ -122,6 +129,7 @@ pub struct Driver<'a, N> {
     startup_hold: Option<StartupHold>,
     statuses: StatusTable,
     collection_timer: events::CollectionTimer,
+    replica_reporter: ReplicaReporter,
     write_failure: Option<String>,
     recorded_event_id: u64,
 }
@@ -136,18 +144,22 @@ impl<'a, N: UplinkNode> Driver<'a, N> {
     ) -> Self {
         Self {
             gateway,
-            statuses: StatusTable::new(links.iter().map(create_initial_status).collect(), read_monotonic_ns()),
+            statuses: StatusTable::new(links.len()),
             links,
             wrap_uplink,
             term: None,
             slots: Vec::new(),
             timers: BTreeSet::new(),
+            due_indexes: Vec::new(),
+            last_receive_ns: read_monotonic_ns(),
+            forwarding: Default::default(),
             outbox: Outbox::default(),
             effects,
             reader,
             ids_in_flight: HashSet::new(),
             startup_hold: None,
             collection_timer: Default::default(),
+            replica_reporter: ReplicaReporter::default(),
             write_failure: None,
             recorded_event_id: 0,
         }
@@ -166,20 +178,19 @@ impl<'a, N: UplinkNode> Driver<'a, N> {
         }
         self.publish_stored_alerts()?;
         let mut status_deadline_ns = 0;
-        let mut indexes = Vec::new();
         while !stop_requested.load(Ordering::Relaxed) {
             watchdog::begin_work(read_monotonic_ns());
             inbox.queue.try_iter().try_for_each(|input| self.handle_input(input))?;
             self.start_commit();
-            let mut datagram_count = self.receive_datagrams(&mut indexes);
-            let now_ns = read_monotonic_ns();
+            let mut datagram_count = self.receive_datagrams();
+            let (now_ns, mut indexes) = (read_monotonic_ns(), std::mem::take(&mut self.due_indexes));
             indexes.extend(self.timers.range(..(now_ns, usize::MAX)).map(|&(_, index)| index));
             indexes.sort_unstable();
             indexes.dedup();
-            for batch in std::mem::take(&mut indexes).chunks(POLL_BATCH_AIRCRAFT) {
+            for batch in indexes.chunks(POLL_BATCH_AIRCRAFT) {
                 batch.iter().for_each(|&index| self.poll_node(index));
                 if batch.len() == POLL_BATCH_AIRCRAFT {
-                    datagram_count += self.receive_datagrams(&mut indexes);
+                    datagram_count += self.receive_datagrams();
                 }
             }
             self.poll_startup_hold();
@@ -191,7 +202,13 @@ impl<'a, N: UplinkNode> Driver<'a, N> {
                     self.handle_input(Input::ReadFailure(error))?;
                 }
                 self.mark_imports();
-                self.publish_statuses(now_ns);
+                // A leader without a lease may have been replaced, and the aircraft then report to its successor.
+                if self.term.is_some() && self.effects.group.has_lease() {
+                    self.send_probes(now_ns);
+                    self.publish_statuses(now_ns);
+                }
+                let relayed_count = self.term.map_or(0, |_| self.effects.routes.count_relayed_hosts());
+                self.gateway.get_metrics().relayed_host_count.set(relayed_count as i64);
             }
             if datagram_count < MAX_PASS_DATAGRAMS {
                 self.wait_for_input(inbox, status_deadline_ns, datagram_count > 0);
@@ -212,10 +229,13 @@ impl<'a, N: UplinkNode> Driver<'a, N> {
                 self.gateway.publish_reload();
             }
             Input::Statuses(statuses) => {
-                let now_ns = read_monotonic_ns();
-                self.statuses.observe_leader_statuses(statuses, now_ns);
-                self.publish_statuses(now_ns);
+                for status in statuses {
+                    if let Some(status) = self.statuses.observe_status(status) {
+                        self.gateway.publish_status(self.effects.add_record_failure(status.clone()));
+                    }
+                }
             }
+            Input::Relay { sender, relay } => self.handle_relay(sender, relay),
             Input::WriteFailure(failure) => self.handle_write_failure(failure),
             Input::ReadFailure(error) if is_damage(&error) => return Err(error),
             Input::Request { .. } | Input::ReadFailure(_) => {}
@@ -233,51 +253,20 @@ impl<'a, N: UplinkNode> Driver<'a, N> {
 
     fn publish_statuses(&mut self, now_ns: i64) {
         let own_statuses: Vec<_> = self.slots.iter().map(Slot::get_status).collect();
+        self.discard_backlog_after_pause();
         self.collect_events(&own_statuses, now_ns);
-        if self.term.is_some() && self.statuses.observe_own_statuses(own_statuses.into_iter(), now_ns) {
-            self.effects.group.resign_leadership();
-        }
-        let mut statuses = self.statuses.list_statuses(now_ns);
-        if self.effects.recorder_ring.as_ref().is_some_and(Ring::is_record_failing) {
-            statuses.iter_mut().for_each(|status| status.unrecorded.push(Process::GATEWAY));
-        }
         let mut relayed = Vec::new();
-        for (aircraft, (index, status)) in self.gateway.get_aircraft_range().zip(statuses.into_iter().enumerate()) {
+        for (index, status) in own_statuses.into_iter().enumerate() {
+            let Some(status) = self.statuses.observe_own_status(TimedStatus { index, status, time_ns: now_ns }) else {
+                continue;
+            };
+            let status = self.effects.add_record_failure(status.clone());
             let is_due = (now_ns / STATUS_INTERVAL_NS + index as i64) % STATUS_RELAY_PERIOD == 0;
-            if self.gateway.publish_status(aircraft, &status) || is_due {
-                relayed.push((index, status));
+            if self.gateway.publish_status(status.clone()) || is_due {
+                relayed.push(status);
             }
         }
-        if self.term.is_some() {
-            self.effects.group.broadcast_statuses(relayed);
-        }
-        let (metrics, group) = (self.gateway.get_metrics(), &self.effects.group);
-        metrics.is_leader.set(self.term.is_some().into());
-        metrics.replica_count.set(group.membership.count_replicas() as i64);
-        metrics.member_count.set(group.count_members() as i64);
-    }
-
-    /// Passes the waiting datagrams to their nodes, adds those to `indexes`, and returns how many datagrams there were.
-    fn receive_datagrams(&mut self, indexes: &mut Vec<usize>) -> usize {
-        let mut buffer = [0; MAX_DATAGRAM_BYTES + 1];
-        let mut datagram_count = 0;
-        while datagram_count < MAX_PASS_DATAGRAMS
-            && let Ok(byte_count) = self.effects.socket.recv(&mut buffer)
-        {
-            datagram_count += 1;
-            let datagram = &buffer[..byte_count];
-            if self.term.is_some()
-                && let Some(header) = peek_header(datagram)
-                && self.gateway.get_aircraft_range().contains(&header.aircraft)
-            {
-                let index = self.get_index(header.aircraft);
-                self.call_node(index, |node, now_ns, outbox| node.handle_datagram(now_ns, datagram, outbox));
-                self.collect_observations(index, header.sender);
-                indexes.push(index);
-            }
-        }
-        self.gateway.get_metrics().received_datagrams.inc_by(datagram_count as u64);
-        datagram_count
+        self.effects.group.broadcast_statuses(relayed);
     }
 
     fn wait_for_input(&self, inbox: &Inbox, status_deadline_ns: i64, has_received: bool) {

@@ -168,8 +168,9 @@ impl<N: UplinkNode> Driver<'_, N> {
         }
     }
 
-    fn check_journal(&self) -> Result<(), ApiError> {
-        let Some(cause) = &self.write_failure else { return Ok(()) };
+    pub(super) fn check_journal(&self) -> Result<(), ApiError> {
+        let backlog = self.effects.committer.is_full().then_some("too many changes are waiting for the disk");
+        let Some(cause) = self.write_failure.as_deref().or(backlog) else { return Ok(()) };
         Err(ApiError::Unavailable(format!("cannot write the journal ({cause}); the request was not accepted")))
     }
 }

@@ -1,84 +1,131 @@
 //! The aircraft's statuses on every replica. Only the leader hears the aircraft, and it tells the others.
+//!
+//! A new leader's state machines start without any knowledge. The table carries over what the last leader knew, so that
+//! no value goes back (journal/status-age.md).
 
-use gerrow_protocol::uplink::{AircraftMode, AircraftStatus, Health, JournalSummary, Uplink};
+use gerrow_protocol::message::FrameRecord;
+use gerrow_protocol::uplink::{AircraftMode, AircraftStatus, JournalSummary, Uplink};
 
-use crate::AircraftLink;
-use crate::MILLISECOND_NS;
-use crate::status::has_changed;
+use crate::inbox::TimedStatus;
+use crate::status::{advance_status, has_changed};
+use crate::{AircraftLink, MILLISECOND_NS};
 
-/// A new leader has heard no process yet. For this long, that does not replace what the previous one reported.
-const HANDOVER_NS: i64 = 500 * MILLISECOND_NS;
-/// A status that no leader has renewed for this long says nothing about the aircraft.
-const STALENESS_NS: i64 = 2000 * MILLISECOND_NS;
-/// A leader that hears no aircraft for this long resigns, since the fault may be in its own link. The time doubles
-/// with each resignation, since the whole fleet may be down instead.
-const CONTACT_TIMEOUT_NS: i64 = 1000 * MILLISECOND_NS;
-const MAX_CONTACT_TIMEOUT_NS: i64 = 16 * CONTACT_TIMEOUT_NS;
+/// A new or resumed leader has heard no process yet. For this long, that does not replace the previous status.
+const HANDOVER_NS: i64 = 1000 * MILLISECOND_NS;
+/// The estimate of the frame time lags by less. A record that is further ahead is from before the time went back.
+const MAX_RECORD_LEAD_NS: i64 = 500 * MILLISECOND_NS;
 
 pub fn create_initial_status(link: &AircraftLink) -> AircraftStatus {
     Uplink::new(link.node.clone(), JournalSummary::default(), 0).get_status(0)
 }
 
+#[derive(Default)]
+struct Row {
+    latest: Option<TimedStatus>,
+    /// It stays while the aircraft is unreachable.
+    newest_record: Option<FrameRecord>,
+}
+
 pub struct StatusTable {
-    /// Each aircraft's status, and when it was current.
-    statuses: Vec<(AircraftStatus, i64)>,
-    leadership_start_ns: i64,
-    contact_timeout_ns: i64,
+    rows: Vec<Row>,
+    handover_end_ns: i64,
 }
 
 impl StatusTable {
-    pub fn new(statuses: Vec<AircraftStatus>, now_ns: i64) -> Self {
-        let statuses = statuses.into_iter().map(|status| (status, now_ns)).collect();
-        Self { statuses, leadership_start_ns: now_ns, contact_timeout_ns: CONTACT_TIMEOUT_NS }
+    pub fn new(aircraft_count: usize) -> Self {
+        Self { rows: (0..aircraft_count).map(|_| Row::default()).collect(), handover_end_ns: 0 }
     }
 
-    pub fn start_leadership(&mut self, now_ns: i64) {
-        self.leadership_start_ns = now_ns;
+    pub fn start_handover(&mut self, now_ns: i64) {
+        self.handover_end_ns = now_ns + HANDOVER_NS;
     }
 
-    /// Takes the statuses of this replica's state machines, and returns whether it should resign.
-    pub fn observe_own_statuses(&mut self, statuses: impl Iterator<Item = AircraftStatus>, now_ns: i64) -> bool {
-        let leadership_ns = now_ns - self.leadership_start_ns;
-        let mut silence_ns = leadership_ns;
-        for (stored, current) in self.statuses.iter_mut().zip(statuses) {
-            silence_ns = current.processes.iter().filter_map(|process| process.age_ns).fold(silence_ns, i64::min);
-            let is_inherited = leadership_ns < HANDOVER_NS && stored.0.mode != AircraftMode::Starting;
-            if !is_inherited || !has_changed(&stored.0, &current) {
-                *stored = (current, now_ns);
+    /// Takes a status of this replica's state machine. Returns the status to show, if there is a new one.
+    pub fn observe_own_status(&mut self, mut current: TimedStatus) -> Option<&TimedStatus> {
+        if let Some(previous) = &self.rows[current.index].latest {
+            let previous = advance_status(previous.status.clone(), current.time_ns - previous.time_ns);
+            inherit_status(&mut current.status, &previous);
+            let is_inherited = current.time_ns < self.handover_end_ns && previous.mode != AircraftMode::Starting;
+            if is_inherited && has_changed(&previous, &current.status) {
+                return None;
             }
         }
-        let is_isolated = silence_ns > self.contact_timeout_ns;
-        if is_isolated {
-            self.contact_timeout_ns = (2 * self.contact_timeout_ns).min(MAX_CONTACT_TIMEOUT_NS);
-        } else if silence_ns < leadership_ns.min(CONTACT_TIMEOUT_NS) {
-            self.contact_timeout_ns = CONTACT_TIMEOUT_NS;
-        }
-        is_isolated
+        self.observe_status(current)
     }
 
-    pub fn observe_leader_statuses(&mut self, statuses: Vec<(usize, AircraftStatus)>, now_ns: i64) {
-        for (index, status) in statuses {
-            if status.accepts_commands {
-                self.contact_timeout_ns = CONTACT_TIMEOUT_NS;
+    /// Returns the status to show, unless a later one is known.
+    pub fn observe_status(&mut self, mut current: TimedStatus) -> Option<&TimedStatus> {
+        let Row { latest, newest_record } = &mut self.rows[current.index];
+        if latest.as_ref().is_some_and(|latest| latest.time_ns > current.time_ns) {
+            return None;
+        }
+        let AircraftStatus { frame_time_ns, surfaces, .. } = &mut current.status;
+        // A lane that returns from a pause or a partition first reports the record that it had before.
+        if let Some(record) = surfaces.as_mut().and_then(|report| report.applied.as_mut()) {
+            let is_later = |newest: &FrameRecord| {
+                let is_past = |now_ns: i64| newest.frame.get_start_ns() < now_ns.saturating_add(MAX_RECORD_LEAD_NS);
+                newest.frame > record.frame && frame_time_ns.is_none_or(is_past)
+            };
+            if let Some(newest) = newest_record.take().filter(is_later) {
+                *record = newest;
             }
-            self.statuses[index] = (status, now_ns);
+            *newest_record = Some(record.clone());
         }
-    }
-
-    pub fn list_statuses(&self, now_ns: i64) -> Vec<AircraftStatus> {
-        self.statuses.iter().map(|(status, time_ns)| advance_status(status.clone(), now_ns - time_ns)).collect()
+        Some(latest.insert(current))
     }
 }
 
-fn advance_status(mut status: AircraftStatus, elapsed_ns: i64) -> AircraftStatus {
-    status.processes.iter_mut().flat_map(|process| &mut process.age_ns).for_each(|age_ns| *age_ns += elapsed_ns);
-    status.frame_time_ns = status.frame_time_ns.map(|time_ns| time_ns.saturating_add(elapsed_ns));
-    if elapsed_ns > STALENESS_NS {
-        (status.mode, status.accepts_commands) = (AircraftMode::Unreachable, false);
-        (status.frame_time_ns, status.surfaces) = (None, None);
-        for process in &mut status.processes {
-            (process.health, process.active, process.recent_votes, process.sample) = (Health::Silent, false, 0, None);
+/// Fills in what `current` lacks because its state machine has not heard a process.
+fn inherit_status(current: &mut AircraftStatus, previous: &AircraftStatus) {
+    let mut lanes = current.processes.iter().filter(|process| process.process.get_lane().is_some());
+    if previous.mode != AircraftMode::Starting && lanes.all(|lane| lane.age_ns.is_none()) {
+        current.mode = AircraftMode::Unreachable;
+    }
+    for (process, earlier) in current.processes.iter_mut().zip(&previous.processes) {
+        if process.age_ns.is_none() {
+            (process.age_ns, process.pid) = (earlier.age_ns, earlier.pid);
         }
     }
-    status
+    current.missed_frame_count = current.missed_frame_count.or(previous.missed_frame_count);
+}
+
+#[cfg(test)]
+mod tests {
+    use gerrow_protocol::message::SurfacesReport;
+    use gerrow_protocol::uplink::Health;
+    use gerrow_record::Frame;
+
+    use super::*;
+    use crate::http::tests::create_healthy_status;
+
+    #[test]
+    fn record_goes_back_only_with_the_frame_time() {
+        let mut table = StatusTable::new(1);
+        let (report, record): (SurfacesReport, FrameRecord) = postcard::from_bytes(&[0; 1024]).unwrap();
+        for (time_frame, reported_frame, expected) in [(900, 900, 900), (910, 750, 900), (920, 920, 920), (20, 19, 19)]
+        {
+            let applied = Some(FrameRecord { frame: Frame(reported_frame), ..record.clone() });
+            let (surfaces, frame_time_ns) =
+                (Some(SurfacesReport { applied, ..report.clone() }), Some(Frame(time_frame).get_start_ns()));
+            let status = AircraftStatus { surfaces, frame_time_ns, ..create_healthy_status() };
+            let shown = table.observe_status(TimedStatus { index: 0, status, time_ns: 0 }).unwrap().status.clone();
+            assert_eq!(shown.surfaces.unwrap().applied.unwrap().frame, Frame(expected));
+        }
+    }
+
+    #[test]
+    fn new_leader_that_hears_nothing_shows_a_known_aircraft_as_unreachable_with_its_true_age() {
+        let (mut table, flying) =
+            (StatusTable::new(1), AircraftStatus { missed_frame_count: Some(7), ..create_healthy_status() });
+        let mut unheard = AircraftStatus { mode: AircraftMode::Starting, ..create_healthy_status() };
+        unheard.processes.iter_mut().for_each(|process| (process.health, process.age_ns) = (Health::Silent, None));
+        let create_timed = |status: &AircraftStatus, time_ns| TimedStatus { index: 0, status: status.clone(), time_ns };
+        table.observe_status(create_timed(&flying, 0));
+        table.start_handover(0);
+        assert!(table.observe_own_status(create_timed(&unheard, HANDOVER_NS - 1)).is_none());
+        let shown = &table.observe_own_status(create_timed(&unheard, HANDOVER_NS)).unwrap().status;
+        let expected = (AircraftMode::Unreachable, Some(7), Some(HANDOVER_NS + 1));
+        assert_eq!((shown.mode, shown.missed_frame_count, shown.processes[0].age_ns), expected);
+        assert!(table.observe_status(create_timed(&flying, 1)).is_none());
+    }
 }

@@ -29,6 +29,8 @@ pub enum EventKind {
     Reachable,
     EventsLost,
     AlertAcknowledged,
+    ReplicaFailed,
+    ReplicaRecovered,
 }
 
 impl fmt::Display for EventKind {

@@ -2,24 +2,14 @@
 
 use std::sync::Arc;
 
-use gerrow_protocol::uplink::AircraftStatus;
-
-use super::{AircraftSlot, Gateway, MAX_PAGE_ROWS, acquire_lock, validate_limit};
+use super::{Gateway, MAX_PAGE_ROWS, acquire_lock, validate_limit};
 use crate::api::{
-    Aircraft, AircraftEvent, Alert, ApiError, EventPage, EventQuery, Telemetry, TelemetryQuery, Update,
-    read_unix_time_ms,
+    AircraftEvent, Alert, ApiError, EventPage, EventQuery, Telemetry, TelemetryQuery, Update, read_unix_time_ms,
 };
 use crate::inbox::Operation;
 use crate::journal::JournalView;
 use crate::operators::{Operator, Rights};
-use crate::{status, telemetry};
-
-impl AircraftSlot {
-    pub(super) fn summarize_aircraft(&self, number: u32, status: &AircraftStatus) -> Aircraft {
-        let unacknowledged_alert = acquire_lock(&self.unacknowledged_alert).clone();
-        Aircraft { unacknowledged_alert, ..status::summarize_aircraft(number, status) }
-    }
-}
+use crate::telemetry;
 
 impl Gateway {
     pub async fn search_events(&self, query: EventQuery) -> Result<EventPage, ApiError> {
@@ -59,8 +49,7 @@ impl Gateway {
         let alert = alert.filter(|alert| alert.acknowledged_by.is_none());
         let previous = std::mem::replace(&mut *acquire_lock(&slot.unacknowledged_alert), alert.clone());
         if previous != alert {
-            let summary = slot.summarize_aircraft(aircraft, &acquire_lock(&slot.status));
-            let _ = self.0.updates.send(Update::Aircraft(Arc::new(summary)));
+            self.notify_subscribers(aircraft, slot);
         }
     }
 }

@@ -6,6 +6,7 @@
 mod admission;
 mod events;
 mod merge;
+mod statuses;
 mod values;
 
 use std::collections::BTreeMap;
@@ -17,21 +18,19 @@ use std::time::Duration;
 use gerrow_law::{LawDescription, Setpoints};
 use gerrow_protocol::uplink::{AircraftStatus, Submission};
 use gerrow_record::{CommandAction, CommandId, CommandSpec, CommandState, Process};
+use gerrow_runtime::clock::read_monotonic_ns;
 use tokio::sync::broadcast::error::RecvError;
 use tokio::sync::{Semaphore, broadcast, watch};
 use tokio::time::{Instant, timeout, timeout_at};
 
 use self::admission::Admission;
-use crate::api::{
-    Aircraft, AircraftDetail, Alert, ApiError, Command, CommandRequest, HistoryPage, HistoryQuery, Update,
-    read_unix_time_ms,
-};
+use crate::api::{Alert, ApiError, Command, CommandRequest, HistoryPage, HistoryQuery, Update, read_unix_time_ms};
 use crate::inbox::{Input, Operation, Reply};
 use crate::journal::{JournalReader, JournalView};
 use crate::metrics::Metrics;
 use crate::operators::Operator;
 use crate::replication::Group;
-use crate::{setpoints, status};
+use crate::setpoints;
 
 const READ_QUEUE_TIMEOUT: Duration = Duration::from_secs(1);
 pub(crate) const MAX_PAGE_ROWS: u32 = 500;
@@ -59,7 +58,8 @@ struct Shared {
 }
 
 struct AircraftSlot {
-    status: Mutex<AircraftStatus>,
+    /// With the monotonic time at which it was current.
+    status: Mutex<Option<(AircraftStatus, i64)>>,
     unacknowledged_alert: Mutex<Option<Alert>>,
     /// Each command that gets an outcome.
     outcomes: broadcast::Sender<Arc<Command>>,
@@ -70,7 +70,7 @@ struct AircraftSlot {
 
 impl AircraftSlot {
     fn get_setpoints(&self) -> Option<Setpoints> {
-        Some(acquire_lock(&self.status).surfaces.as_ref()?.applied.as_ref()?.setpoints)
+        Some(acquire_lock(&self.status).as_ref()?.0.surfaces.as_ref()?.applied.as_ref()?.setpoints)
     }
 }
 
@@ -94,8 +94,10 @@ impl Gateway {
         data_directory: PathBuf,
         group: Group,
     ) -> Self {
+        // A replica may join a group whose aircraft are flying, so it has no status until the leader sends one.
+        let initial_time_ns = (!group.is_replicated()).then(read_monotonic_ns);
         let create_slot = |status| AircraftSlot {
-            status: Mutex::new(status),
+            status: Mutex::new(Some(status).zip(initial_time_ns)),
             unacknowledged_alert: Mutex::default(),
             outcomes: broadcast::Sender::new(OUTCOME_BUFFER_CAPACITY),
             admissions: Process::ACTUATORS.map(|actuator| (actuator, Admission::default())).into(),
@@ -261,15 +263,8 @@ impl Gateway {
         self.read_journal(&self.0.lookup_permits, |view| view.get_last_event_id()).await
     }
 
-    pub fn list_aircraft(&self) -> Vec<Aircraft> {
-        let slots = self.get_aircraft_range().zip(&self.0.aircraft);
-        slots.map(|(number, slot)| slot.summarize_aircraft(number, &acquire_lock(&slot.status))).collect()
-    }
-
-    pub fn get_aircraft_detail(&self, aircraft: u32) -> Result<AircraftDetail, ApiError> {
-        let slot = self.get_slot(aircraft)?;
-        let status = acquire_lock(&slot.status).clone();
-        Ok(status::describe_aircraft(slot.summarize_aircraft(aircraft, &status), &status, &self.0.law))
+    pub(crate) async fn measure_log_bytes(&self) -> Result<u64, ApiError> {
+        self.read_journal(&self.0.lookup_permits, |view| Ok(view.measure_log_bytes())).await
     }
 
     pub fn subscribe_updates(&self) -> broadcast::Receiver<Update> {
@@ -298,18 +293,6 @@ impl Gateway {
             let _ = slot.outcomes.send(command.clone());
         }
         let _ = self.0.updates.send(Update::Command(command));
-    }
-
-    /// Returns whether subscribers were told of a change.
-    pub(crate) fn publish_status(&self, aircraft: u32, current: &AircraftStatus) -> bool {
-        let Ok(slot) = self.get_slot(aircraft) else { return false };
-        let mut published = acquire_lock(&slot.status);
-        let has_changed = status::has_changed(&published, current);
-        if has_changed {
-            let _ = self.0.updates.send(Update::Aircraft(Arc::new(slot.summarize_aircraft(aircraft, current))));
-        }
-        published.clone_from(current);
-        has_changed
     }
 
     fn get_slot(&self, aircraft: u32) -> Result<&AircraftSlot, ApiError> {

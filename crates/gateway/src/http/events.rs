@@ -113,7 +113,8 @@ impl Subscription {
         updates.iter().for_each(|update| self.queue_update(update));
         if updates.len() < crate::handle::MAX_PAGE_ROWS as usize {
             self.is_behind = false;
-            self.queue.extend(self.gateway.list_aircraft().iter().map(|aircraft| create_event("aircraft", aircraft)));
+            let fleet = self.gateway.wait_for_statuses(Gateway::list_aircraft).await?;
+            self.queue.extend(fleet.iter().map(|aircraft| create_event("aircraft", aircraft)));
             self.queue.push_back(Event::default().event("ready").data("{}").id(self.last_event_id.to_string()));
         }
         Ok(())

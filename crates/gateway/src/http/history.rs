@@ -40,7 +40,7 @@ pub async fn acknowledge_alert(
 ) -> Reply<Aircraft> {
     let (aircraft, time_unix_us) = path?.0;
     gateway.acknowledge_alert(aircraft, time_unix_us, operator).await?;
-    let mut summary = gateway.get_aircraft_detail(aircraft)?.summary;
+    let mut summary = gateway.wait_for_statuses(|gateway| gateway.get_aircraft_detail(aircraft)).await?.summary;
     // A follower's journal has the acknowledgement slightly before its statuses do.
     summary.unacknowledged_alert.take_if(|alert| alert.time_unix_us == time_unix_us);
     Ok(Json(summary))

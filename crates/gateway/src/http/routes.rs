@@ -172,10 +172,11 @@ async fn search_history(State(gateway): State<Gateway>, query: QueryResult<Histo
     gateway.search_history(query?.0).await.map(Json)
 }
 
-/// List the aircraft
+/// List the aircraft and the gateway's replicas
 #[utoipa::path(get, path = "/v1/aircraft", responses((status = 200, description = "By number", body = Fleet)))]
-async fn list_aircraft(State(gateway): State<Gateway>) -> Json<Fleet> {
-    Json(Fleet { aircraft: gateway.list_aircraft() })
+async fn list_aircraft(State(gateway): State<Gateway>) -> Reply<Fleet> {
+    let aircraft = gateway.wait_for_statuses(Gateway::list_aircraft).await?;
+    Ok(Json(Fleet { aircraft, replica_states: gateway.get_group().list_replicas() }))
 }
 
 /// Get an aircraft with its recent frames, samples and setpoints
@@ -185,7 +186,8 @@ async fn list_aircraft(State(gateway): State<Gateway>) -> Json<Fleet> {
         (status = 404, description = "This gateway does not serve the aircraft", body = ErrorBody),
     ))]
 async fn get_aircraft(State(gateway): State<Gateway>, aircraft: PathResult<u32>) -> Reply<AircraftDetail> {
-    gateway.get_aircraft_detail(aircraft?.0).map(Json)
+    let aircraft = aircraft?.0;
+    gateway.wait_for_statuses(|gateway| gateway.get_aircraft_detail(aircraft)).await.map(Json)
 }
 
 /// Get the gateway's clock, replicas and actions
@@ -200,6 +202,7 @@ async fn get_gateway(State(gateway): State<Gateway>) -> Json<GatewayInfo> {
     Json(GatewayInfo {
         time_unix_ms: read_unix_time_ms(),
         replicas: gateway.list_replica_urls(),
+        replica_states: gateway.get_group().list_replicas(),
         actions: actions.into(),
     })
 }
@@ -219,7 +222,11 @@ async fn get_operator(Extension(operator): Extension<Operator>) -> Json<Operator
     responses((status = 200, description = "OpenMetrics", content_type = "application/openmetrics-text", body = String)))]
 async fn get_metrics(State(gateway): State<Gateway>) -> impl IntoResponse {
     let counts = gateway.get_local_value(StageCounts::KEY).await.ok().map(Option::unwrap_or_default);
-    let text = gateway.get_metrics().encode_text(&gateway.list_aircraft(), counts);
+    if let Ok(byte_count) = gateway.measure_log_bytes().await {
+        gateway.get_metrics().write_ahead_log_bytes.set(byte_count as i64);
+    }
+    let fleet = gateway.list_aircraft().unwrap_or_default();
+    let text = gateway.get_metrics().encode_text(&fleet, gateway.get_group(), counts);
     ([(CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], text)
 }
 

@@ -3,6 +3,7 @@
 //! A transaction changes the rows only after a majority has it in its log on disk, so a reader sees nothing that the
 //! loss of a machine could take back.
 
+mod backup;
 mod checkpoint;
 mod checksum;
 mod counts;
@@ -33,6 +34,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::api::{Command, Stage};
+pub use backup::{BackupSummary, back_up_journal, restore_journal};
 pub use checksum::is_damage;
 pub use counts::StageCounts;
 pub use owner::{FleetId, adopt_journal, verify_journal_owner, verify_owner};

@@ -85,7 +85,7 @@ pub fn adopt_journal(data_directory: &Path, id: FleetId) -> Result<()> {
 }
 
 /// An ordinary read-only connection creates the `-wal` file and writes the `-shm` file.
-fn open_without_writing(path: &Path) -> Result<Connection> {
+pub fn open_without_writing(path: &Path) -> Result<Connection> {
     let mut name = path.as_os_str().to_owned();
     name.push("-wal");
     // `immutable` ignores a write-ahead log. In exclusive mode the log's index is in memory, and `unix-none` lets a

@@ -43,6 +43,11 @@ impl JournalReader {
 }
 
 impl JournalView<'_> {
+    pub fn measure_log_bytes(&self) -> u64 {
+        let metadata = self.connection.path().and_then(|path| std::fs::metadata(format!("{path}-wal")).ok());
+        metadata.map_or(0, |metadata| metadata.len())
+    }
+
     /// P2: an ID is absent only if two indexes lack it, since no checksum covers an index.
     pub fn find_command(&self, id: &CommandId) -> Result<Option<Command>> {
         let sql = "SELECT entry FROM commands INDEXED BY by_id WHERE id = ? ORDER BY number LIMIT 1";

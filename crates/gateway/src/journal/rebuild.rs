@@ -29,7 +29,7 @@ use crate::api::AircraftEvent;
 /// A start waits this long for the check of the whole file, which then goes on beside the gateway.
 const VERIFICATION_TIMEOUT: Duration = Duration::from_secs(1);
 const VERIFICATION_INTERVAL: Duration = Duration::from_hours(24);
-const MARKER_FILE_NAME: &str = "journal-damage.txt";
+pub const MARKER_FILE_NAME: &str = "journal-damage.txt";
 /// The database's own file comes last, since a write-ahead log without it would be applied to its successor.
 const FILE_SUFFIXES: [&str; 3] = ["-wal", "-shm", ""];
 
@@ -72,9 +72,7 @@ pub fn prepare_file(data_directory: &Path) -> Result<Receiver<Result<()>>> {
             }
             Err(error) => return Err(error),
         };
-        for suffix in FILE_SUFFIXES.into_iter().filter(|suffix| add_suffix(&path, suffix).exists()) {
-            fs::rename(add_suffix(&path, suffix), add_suffix(&kept_path, suffix))?;
-        }
+        move_database(&path, &kept_path)?;
     } else if !new_path.try_exists()? {
         build_file(&new_path, Rows::default())?;
     }
@@ -85,6 +83,13 @@ pub fn prepare_file(data_directory: &Path) -> Result<Receiver<Result<()>>> {
     fs::rename(new_path, &path)?;
     File::open(data_directory)?.sync_all()?;
     start_verification(path, VERIFICATION_INTERVAL)
+}
+
+pub fn move_database(path: &Path, kept_path: &Path) -> Result<()> {
+    for suffix in FILE_SUFFIXES.into_iter().filter(|suffix| add_suffix(path, suffix).exists()) {
+        fs::rename(add_suffix(path, suffix), add_suffix(kept_path, suffix))?;
+    }
+    Ok(())
 }
 
 enum Inspection {

@@ -3,11 +3,12 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use rusqlite::Connection;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use super::backup::copy_database;
 use super::checksum::decode_row;
 use super::events::insert_event;
 use super::owner::{find_fleet_id, store_fleet_id};
@@ -112,11 +113,7 @@ impl JournalWriter {
     pub fn keep_diverged_copy(&self) -> Result<()> {
         let LogPosition { term, index } = self.state.applied;
         let path = self.get_path().with_added_extension(format!("{term}-{index}.{DIVERGED_EXTENSION}"));
-        let copy = tempfile::NamedTempFile::new_in(self.get_directory())?;
-        self.connection
-            .execute("VACUUM INTO ?", [copy.path().to_str().context("the data directory's path is not UTF-8")?])?;
-        copy.as_file().sync_all()?;
-        copy.persist(path)?;
+        copy_database(&self.connection, self.get_directory())?.persist(path)?;
         Ok(fs::File::open(self.get_directory())?.sync_all()?)
     }
 }

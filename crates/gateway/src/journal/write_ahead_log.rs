@@ -1,7 +1,8 @@
 //! Finds damage in SQLite's write-ahead log. SQLite takes an invalid frame for the log's end, and then overwrites it.
 //!
 //! The layout is that of <https://www.sqlite.org/fileformat2.html#the_write_ahead_log>. A log is reused from its start
-//! under a new salt, so frames of earlier salts follow its end.
+//! under a new salt, so frames of earlier salts follow its end. A transaction that exceeds the cache overwrites its own
+//! frames and corrects their checksums only when it commits, so an interrupted one leaves invalid frames on a sound disk.
 
 use std::fs::{self, File};
 use std::io::{self, Read};
@@ -46,7 +47,7 @@ fn extend_checksum(mut checksum: [u32; 2], bytes: &[u8], is_big_endian: bool) ->
     checksum
 }
 
-/// Returns the offset of an invalid header, or of the first invalid frame if that or a later one belongs to the log.
+/// Returns the offset of an invalid header, or of the first invalid frame if it is corrupt or hides a commit.
 fn find_damage(file: File) -> io::Result<Option<usize>> {
     let read_bytes = |byte_count: usize| {
         let mut bytes = Vec::with_capacity(byte_count);
@@ -73,7 +74,9 @@ fn find_damage(file: File) -> io::Result<Option<usize>> {
             checksum = parts.into_iter().fold(checksum, |sum, part| extend_checksum(sum, part, is_big_endian));
             checksum == [read_word(&frame, 16), read_word(&frame, 20)]
         };
-        if has_salt != has_checksum {
+        // Only the frame that ends a transaction has the database's size.
+        let is_commit = has_salt && read_word(&frame, 4) != 0;
+        if has_checksum && !has_salt || !has_checksum && is_commit {
             return Ok(end_offset.or(Some(offset)));
         }
         end_offset = end_offset.or((!has_checksum).then_some(offset));

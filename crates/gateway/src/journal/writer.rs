@@ -19,7 +19,7 @@ use super::{Applied, FILE_NAME, LogPosition, open_connection};
 const MAX_IDLE_LOG_BYTES: i64 = 256 << 20;
 
 pub struct JournalWriter {
-    checkpointer: Checkpointer,
+    pub(super) checkpointer: Checkpointer,
     pub(super) connection: Connection,
     pub(super) state: ReplicaState,
     data_directory: PathBuf,
@@ -27,15 +27,20 @@ pub struct JournalWriter {
     _directory_lock: File,
 }
 
+/// Creates `data_directory`, and keeps other writers out of it until the result is dropped.
+pub fn lock_directory(data_directory: &Path) -> Result<File> {
+    create_directory_durably(data_directory)?;
+    let directory = File::open(data_directory)?;
+    match directory.try_lock() {
+        Err(TryLockError::WouldBlock) => bail!("another gateway is using it"),
+        result => Ok(result.map(|()| directory)?),
+    }
+}
+
 impl JournalWriter {
     /// Opens the journal after creating, migrating or rebuilding it. Also returns the results of its periodic check.
     pub fn open_journal(data_directory: &Path) -> Result<(Self, Receiver<Result<()>>)> {
-        create_directory_durably(data_directory)?;
-        let directory = File::open(data_directory)?;
-        match directory.try_lock() {
-            Err(TryLockError::WouldBlock) => bail!("another gateway is using it"),
-            result => result?,
-        }
+        let directory = lock_directory(data_directory)?;
         let verification_results = prepare_file(data_directory)?;
         let path = data_directory.join(FILE_NAME);
         let connection = open_connection(&path)?;
@@ -85,6 +90,7 @@ impl JournalWriter {
         is_synced: bool,
         write: impl FnOnce(&Connection, &mut ReplicaState) -> Result<T>,
     ) -> Result<T> {
+        self.checkpointer.enforce_log_limit(&self.connection)?;
         self.connection.pragma_update(None, "synchronous", if is_synced { "FULL" } else { "NORMAL" })?;
         let transaction = self.connection.transaction_with_behavior(TransactionBehavior::Immediate)?;
         let mut state = self.state;

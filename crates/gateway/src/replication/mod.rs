@@ -5,6 +5,7 @@
 
 mod bootstrap;
 mod connection;
+mod disk;
 mod log;
 mod messages;
 mod recovery;
@@ -21,18 +22,16 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use anyhow::Result;
-use gerrow_protocol::uplink::AircraftStatus;
 use gerrow_runtime::clock::read_monotonic_ns;
 use tokio::runtime::Runtime;
 use tokio::sync::{oneshot, watch};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use crate::api::ApiError;
+use crate::api::{ApiError, ReplicaHealth, ReplicaState};
 use crate::config::ReplicaLink;
-use crate::inbox::{InboxSender, Input, Operation, Reply, Request};
+use crate::inbox::{InboxSender, Input, Operation, Relay, Reply, Request, TimedStatus};
 use crate::journal::{JournalWriter, Transaction};
 pub use bootstrap::request_bootstrap;
-use recovery::Phase;
 pub use recovery::get_epoch;
 use replica::ReplicaConfig;
 use service::{Event, EventSender, Links, Service};
@@ -77,8 +76,8 @@ pub struct GroupView {
     pub leader: Option<Leader>,
     /// When `leader` last changed.
     change_time: Instant,
-    /// By replica index, with `None` for an absent replica.
-    pub phases: Vec<Option<Phase>>,
+    /// By replica index.
+    health: Vec<ReplicaHealth>,
     /// The indexes of the absent replicas without which this empty one forms no group.
     awaited_peers: Vec<usize>,
 }
@@ -142,9 +141,10 @@ pub fn start_replica(
     };
     let storage = thread::Builder::new().name("journal".into()).spawn(move || storage.run_jobs(job_queue))?;
 
-    let phases = vec![None; replica_count];
+    let mut health = vec![ReplicaHealth::Unreachable; replica_count];
+    health[membership.own_index] = ReplicaHealth::CatchingUp;
     let view =
-        watch::Sender::new(GroupView { leader: None, change_time: Instant::now(), phases, awaited_peers: Vec::new() });
+        watch::Sender::new(GroupView { leader: None, change_time: Instant::now(), health, awaited_peers: Vec::new() });
     let lease_end_ns = Arc::new(AtomicI64::new(read_monotonic_ns()));
     let retained_bytes = if replica_count > 1 { RETAINED_LOG_BYTES } else { 0 };
     let config = ReplicaConfig { index: membership.own_index, replica_count, retained_bytes };
@@ -170,8 +170,15 @@ impl Group {
         self.view.borrow().leader.is_some_and(|leader| leader.index == self.membership.own_index)
     }
 
-    pub fn count_members(&self) -> usize {
-        self.view.borrow().phases.iter().filter(|&&phase| phase == Some(Phase::Member)).count()
+    /// Returns every replica as this one sees it, by index.
+    pub fn list_replicas(&self) -> Vec<ReplicaState> {
+        let view = self.view.borrow();
+        let describe_replica = |(index, &health): (usize, &ReplicaHealth)| ReplicaState {
+            host: self.membership.replicas.get(index).map_or("localhost", |replica| &replica.host).to_owned(),
+            health,
+            is_leader: view.leader.is_some_and(|leader| leader.index == index),
+        };
+        view.health.iter().enumerate().map(describe_replica).collect()
     }
 
     /// Returns false if the replica has ended in a panic.
@@ -194,10 +201,14 @@ impl Group {
         self.events.send_event(Event::Resign);
     }
 
-    pub fn broadcast_statuses(&self, statuses: Vec<(usize, AircraftStatus)>) {
+    pub fn broadcast_statuses(&self, statuses: Vec<TimedStatus>) {
         if self.is_replicated() {
             self.events.send_event(Event::Statuses(statuses));
         }
+    }
+
+    pub fn send_relay(&self, receiver: usize, relay: Relay) {
+        self.events.send_event(Event::Relay { receiver, relay });
     }
 
     /// Waits until the local journal holds every change that any replica has shown.
@@ -245,7 +256,7 @@ impl Group {
         self.describe_outage()
     }
 
-    async fn wait_for_leader(&self) -> Result<Leader, ApiError> {
+    pub async fn wait_for_leader(&self) -> Result<Leader, ApiError> {
         let mut view = self.view.clone();
         let deadline = view.borrow().change_time + LEADER_TIMEOUT;
         let result = timeout_at(deadline, view.wait_for(|view| view.leader.is_some())).await;
@@ -254,14 +265,17 @@ impl Group {
 
     fn describe_outage(&self) -> ApiError {
         let view = self.view.borrow();
-        let (replica_count, present_count) = (view.phases.len(), view.phases.iter().flatten().count());
+        let (replica_count, own_health) = (view.health.len(), view.health[self.membership.own_index]);
+        let present_count = view.health.iter().filter(|&&health| health != ReplicaHealth::Unreachable).count();
         ApiError::Unavailable(if !view.awaited_peers.is_empty() {
             bootstrap::describe_wait(&self.membership, &view.awaited_peers)
         } else if present_count <= replica_count / 2 {
             format!("the gateway has no majority: {present_count} of its {replica_count} replicas can be reached")
         } else if !self.is_replicated() {
             "the journal can't be written; the gateway's log has the cause".into()
-        } else if view.phases[self.membership.own_index] != Some(Phase::Member) || view.leader.is_some() {
+        } else if own_health == ReplicaHealth::DiskStalled {
+            "this replica of the gateway can't write its journal; use another".into()
+        } else if own_health == ReplicaHealth::CatchingUp || view.leader.is_some() {
             "this replica of the gateway is catching up; use another".into()
         } else {
             "the gateway's replicas have no leader".into()

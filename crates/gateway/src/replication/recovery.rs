@@ -9,11 +9,15 @@
 //! new *epoch*. The epoch is the high part of the term and follows the wall clock, so no forgotten term is reused. A
 //! leader whose epoch has no completed catch-up imports the aircraft's logs.
 //!
+//! A new epoch deposes the leader, so a replica starts none while it hears no peer, or while a peer sees commits.
+//!
 //! Two empty replicas can't tell a first start from two replaced disks, or from a single gateway that gets replicas.
 //! They start no epoch without the third, whose journal they would outvote.
 
 use serde::{Deserialize, Serialize};
 
+use super::disk::DiskStatus;
+use crate::api::ReplicaHealth;
 use crate::journal::LogPosition;
 
 const EPOCH_SHIFT: u32 = 20;
@@ -39,15 +43,31 @@ pub enum Phase {
 pub struct Status {
     pub phase: Phase,
     pub term: u64,
+    /// The last entry that can count toward a commit: a leader's last, and otherwise the last on disk.
     pub last: LogPosition,
     pub committed: LogPosition,
+    pub disk: DiskStatus,
+    /// Whether it has a leader whose entries commit.
+    pub has_working_leader: bool,
     /// The sender's monotonic time.
     pub sent_ns: i64,
     /// The latest `sent_ns` that the sender has from the receiver.
     pub echoed_ns: Option<i64>,
 }
 
+impl Status {
+    pub fn get_health(&self) -> ReplicaHealth {
+        match self.phase {
+            _ if self.disk.is_stalled => ReplicaHealth::DiskStalled,
+            Phase::Member if self.disk.is_slow() => ReplicaHealth::DiskSlow,
+            Phase::Member => ReplicaHealth::Healthy,
+            _ => ReplicaHealth::CatchingUp,
+        }
+    }
+}
+
 pub struct Recovery {
+    pub is_new_epoch: bool,
     pub term: u64,
     pub required: LogPosition,
 }
@@ -60,6 +80,7 @@ pub fn plan_recovery(own_term: u64, peers: &[Option<Status>], now_unix_ms: u64) 
         && peer_term.is_some_and(|term| get_epoch(term) >= get_epoch(own_term));
     let term = own_term.max(peer_term.unwrap_or(0));
     Recovery {
+        is_new_epoch: !is_lossless,
         term: if is_lossless { term } else { (get_epoch(term) + 1).max(now_unix_ms) << EPOCH_SHIFT },
         required: statuses().map(|status| status.last).max().unwrap_or_default(),
     }

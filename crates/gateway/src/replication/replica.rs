@@ -7,10 +7,12 @@ use protobuf::Message as _;
 use raft::eraftpb::{Message, MessageType};
 use raft::{Config, INVALID_ID, Progress, RawNode, StateRole};
 
+use super::disk::DiskMonitor;
 use super::log::MemoryLog;
 use super::messages::{Body, Download, Envelope, Output};
-use super::recovery::{Phase, Status, get_epoch, is_journal_missing, plan_recovery};
+use super::recovery::{Phase, Recovery, Status, get_epoch, is_journal_missing, plan_recovery};
 use crate::MILLISECOND_NS;
+use crate::api::ReplicaHealth;
 use crate::journal::{LogPosition, LogWrite, StoredLog};
 
 pub const TICK_NS: i64 = 25 * MILLISECOND_NS;
@@ -20,6 +22,8 @@ const ELECTION_TICKS: std::ops::Range<usize> = 10..15;
 const LEASE_NS: i64 = (ELECTION_TICKS.start as i64 - 1) * TICK_NS;
 /// A peer that has been silent for this long is absent.
 const ABSENCE_NS: i64 = 1000 * MILLISECOND_NS;
+/// A leader appends an empty entry after this time without a commit, so that an idle group notices a failed disk.
+const IDLE_ENTRY_INTERVAL_NS: i64 = 1000 * MILLISECOND_NS;
 const MAX_MESSAGE_BYTES: u64 = 1 << 20;
 const MAX_IN_FLIGHT_MESSAGES: usize = 64;
 /// A peer that downloads the journal then needs every entry that was added during the download.
@@ -46,12 +50,18 @@ pub struct Replica {
     config: ReplicaConfig,
     boot: u64,
     started_ns: i64,
+    /// Since when some peer has been present.
+    contact_since_ns: Option<i64>,
     phase: Phase,
     node: RawNode<MemoryLog>,
     /// By replica index. This replica's own element stays empty.
     peers: Vec<Peer>,
     announced_term: u64,
     next_campaign_ns: i64,
+    last_commit_ns: Option<i64>,
+    disk: DiskMonitor,
+    /// A follower with a stalled disk takes no part in Raft, which bounds the writes that wait in memory.
+    is_suspended: bool,
     last_stored_number: u64,
     /// Acknowledgements, each with the number of the write that it waits for.
     unsynced_messages: VecDeque<(u64, Message)>,
@@ -85,11 +95,15 @@ impl Replica {
             config,
             boot,
             started_ns: now_ns,
+            contact_since_ns: None,
             phase: Phase::Probing,
             node: node.expect("the configuration is valid"),
             peers: vec![Peer::default(); config.replica_count],
             announced_term: 0,
             next_campaign_ns: now_ns,
+            last_commit_ns: None,
+            disk: DiskMonitor::default(),
+            is_suspended: false,
             last_stored_number: 0,
             unsynced_messages: VecDeque::new(),
             reads: Vec::new(),
@@ -103,20 +117,25 @@ impl Replica {
 
     /// Returns the leader's index, once this replica has caught up and has applied the entries of all earlier terms.
     pub fn get_leader(&self) -> Option<usize> {
-        let is_current = self.phase == Phase::Member && self.node.raft.apply_to_current_term();
+        let is_current = self.phase == Phase::Member && !self.is_suspended && self.node.raft.apply_to_current_term();
         (self.node.raft.leader_id as usize).checked_sub(1).filter(|_| is_current)
     }
 
-    /// Returns each replica's phase, or `None` for an absent one.
-    pub fn list_phases(&self, now_ns: i64) -> Vec<Option<Phase>> {
-        let mut phases: Vec<_> = self.list_statuses(now_ns).into_iter().map(|status| Some(status?.phase)).collect();
-        phases.insert(self.config.index, Some(self.phase));
-        phases
+    /// Returns each replica's health, by index.
+    pub fn list_health(&self, now_ns: i64) -> Vec<ReplicaHealth> {
+        let mut statuses = self.list_statuses(now_ns);
+        statuses.insert(self.config.index, Some(self.create_status(now_ns)));
+        statuses.iter().map(|status| status.as_ref().map_or(ReplicaHealth::Unreachable, Status::get_health)).collect()
+    }
+
+    /// Returns a lower bound on the monotonic time of the peer `index` at this replica's `time_ns`.
+    pub fn convert_to_peer_ns(&self, index: usize, time_ns: i64) -> Option<i64> {
+        self.peers[index].status.map(|(status, received_ns)| status.sent_ns + (time_ns - received_ns))
     }
 
     /// Returns the absent peers without which this empty replica forms no group.
     pub fn list_awaited_peers(&self, now_ns: i64) -> Vec<usize> {
-        let statuses = self.list_statuses(now_ns);
+        let statuses = self.list_recovery_statuses(now_ns);
         let is_waiting =
             self.is_recovery_due(&statuses, now_ns) && is_journal_missing(self.get_last_position(), &statuses);
         let absent = self.iter_peers().zip(statuses).filter(|(_, status)| is_waiting && status.is_none());
@@ -127,7 +146,7 @@ impl Replica {
     pub fn bootstrap_without_peer(&mut self, index: usize, now_ns: i64, now_unix_ms: u64) -> bool {
         let is_applicable = self.list_awaited_peers(now_ns) == [index];
         if is_applicable {
-            self.start_catch_up(&self.list_statuses(now_ns), now_unix_ms);
+            self.start_catch_up(plan_recovery(self.get_term(), &self.list_recovery_statuses(now_ns), now_unix_ms));
         }
         is_applicable
     }
@@ -157,18 +176,21 @@ impl Replica {
 
     /// Lets a peer take over, if this replica leads and a peer could.
     pub fn resign_leadership(&mut self, now_ns: i64) {
-        let has_successor = self.list_statuses(now_ns).iter().flatten().any(|status| status.phase == Phase::Member);
-        if self.is_leading() && has_successor {
-            self.node.raft.become_follower(self.get_term(), INVALID_ID);
-            self.next_campaign_ns = now_ns + ABSENCE_NS;
-        }
+        self.resign_for_successor(now_ns, |status| !status.disk.is_stalled);
     }
 
     /// Call it every [`TICK_NS`], and only once after a pause.
     pub fn handle_tick(&mut self, now_ns: i64, now_unix_ms: u64) {
         self.advance_recovery(now_ns, now_unix_ms);
+        let disk = self.disk.get_status(now_ns);
+        self.resign_for_successor(now_ns, |status| disk.is_worse_than(status.disk));
+        self.is_suspended = disk.is_stalled && !self.is_leading();
         let log = &self.node.raft.raft_log;
-        let is_synced = log.persisted == log.last_index();
+        let is_synced = log.persisted == log.last_index() && !disk.is_stalled;
+        let is_idle = log.committed == log.last_index() && !self.has_commit_since(now_ns - IDLE_ENTRY_INTERVAL_NS);
+        if is_idle && self.config.replica_count > 1 {
+            self.propose_entry(self.get_term(), Vec::new());
+        }
         let may_campaign = self.is_electable(self.get_last_position()) && is_synced && now_ns >= self.next_campaign_ns;
         if !self.is_leading() && !may_campaign {
             // A follower ignores candidates until this counter shows that its leader is silent.
@@ -190,7 +212,7 @@ impl Replica {
         match envelope.body {
             _ if envelope.receiver_boot != Some(self.boot) => {}
             Body::Status(status) => self.handle_status(sender, status, now_ns),
-            _ if !self.is_participating() => {}
+            _ if !self.is_participating() || self.is_suspended => {}
             Body::Raft(bytes) => {
                 let Ok(message) = Message::parse_from_bytes(&bytes) else { return };
                 let is_candidacy =
@@ -215,7 +237,8 @@ impl Replica {
     }
 
     /// Takes the result of the writes up to `number`, after which the journal has applied `applied_index`.
-    pub fn handle_stored(&mut self, number: u64, applied_index: u64) {
+    pub fn handle_stored(&mut self, number: u64, applied_index: u64, now_ns: i64) {
+        self.disk.finish_writes(number, now_ns);
         self.last_stored_number = number;
         self.node.on_persist_ready(number);
         self.node.advance_apply_to(applied_index);
@@ -246,6 +269,19 @@ impl Replica {
         self.node.raft.state == StateRole::Leader
     }
 
+    fn has_commit_since(&self, time_ns: i64) -> bool {
+        self.last_commit_ns > Some(time_ns)
+    }
+
+    fn resign_for_successor(&mut self, now_ns: i64, is_successor: impl Fn(&Status) -> bool) {
+        let statuses = self.list_statuses(now_ns);
+        let mut members = statuses.iter().flatten().filter(|status| status.phase == Phase::Member);
+        if self.is_leading() && members.any(is_successor) {
+            self.node.raft.become_follower(self.get_term(), INVALID_ID);
+            self.next_campaign_ns = now_ns + ABSENCE_NS;
+        }
+    }
+
     fn is_participating(&self) -> bool {
         matches!(self.phase, Phase::CatchingUp { .. } | Phase::Member)
     }
@@ -255,7 +291,12 @@ impl Replica {
     }
 
     fn get_last_position(&self) -> LogPosition {
-        LogPosition { term: self.node.raft.raft_log.last_term(), index: self.node.raft.raft_log.last_index() }
+        self.get_position(self.node.raft.raft_log.last_index())
+    }
+
+    /// `index` is at least that of the applied entry.
+    fn get_position(&self, index: u64) -> LogPosition {
+        LogPosition { term: self.node.raft.raft_log.term(index).expect("compaction stops at the applied entry"), index }
     }
 
     fn iter_peers(&self) -> impl Iterator<Item = usize> + use<> {
@@ -268,10 +309,33 @@ impl Replica {
         self.iter_peers().map(|index| self.peers[index].status.and_then(get_recent)).collect()
     }
 
+    /// A peer with a stalled disk can't lead, so nobody could get the entries that only it has. It counts as absent.
+    fn list_recovery_statuses(&self, now_ns: i64) -> Vec<Option<Status>> {
+        let statuses = self.list_statuses(now_ns);
+        let writable = statuses.iter().flatten().filter(|status| !status.disk.is_stalled);
+        let available = writable.map(|status| status.last).fold(self.get_last_position(), Ord::max);
+        statuses.into_iter().map(|status| status.filter(|status| status.last <= available)).collect()
+    }
+
     fn advance_recovery(&mut self, now_ns: i64, now_unix_ms: u64) {
         let statuses = self.list_statuses(now_ns);
-        if self.is_recovery_due(&statuses, now_ns) && !is_journal_missing(self.get_last_position(), &statuses) {
-            self.start_catch_up(&statuses, now_unix_ms);
+        self.contact_since_ns = statuses.iter().any(Option::is_some).then(|| self.contact_since_ns.unwrap_or(now_ns));
+        // When a partition ends, one peer is heard before the other.
+        let has_probed = statuses.iter().all(Option::is_some)
+            || self.contact_since_ns.is_some_and(|since_ns| now_ns - since_ns >= ABSENCE_NS);
+        let statuses = self.list_recovery_statuses(now_ns);
+        if !has_probed
+            || !self.is_recovery_due(&statuses, now_ns)
+            || is_journal_missing(self.get_last_position(), &statuses)
+        {
+            return;
+        }
+        // The peers of an earlier epoch can't admit this replica, so it doesn't wait for them.
+        let is_working =
+            |status: &Status| status.has_working_leader && get_epoch(status.term) >= get_epoch(self.get_term());
+        let recovery = plan_recovery(self.get_term(), &statuses, now_unix_ms);
+        if !recovery.is_new_epoch || !statuses.iter().flatten().any(is_working) {
+            self.start_catch_up(recovery);
         }
     }
 
@@ -286,8 +350,7 @@ impl Replica {
         }
     }
 
-    fn start_catch_up(&mut self, statuses: &[Option<Status>], now_unix_ms: u64) {
-        let recovery = plan_recovery(self.get_term(), statuses, now_unix_ms);
+    fn start_catch_up(&mut self, recovery: Recovery) {
         self.phase = Phase::CatchingUp { required: recovery.required };
         self.node.raft.become_follower(recovery.term, INVALID_ID);
         self.node.raft.vote = self.node.raft.id;
@@ -304,8 +367,7 @@ impl Replica {
         }
         let positions = [status.last, status.committed];
         let Some(common) = positions.into_iter().find(|&position| self.node.store().has_position(position)) else {
-            let (log, index) = (&self.node.raft.raft_log, self.node.raft.raft_log.applied);
-            let applied = LogPosition { term: log.term(index).expect("compaction stops at the applied entry"), index };
+            let applied = self.get_position(self.node.raft.raft_log.applied);
             return self.send_body(sender, Body::DownloadRequired { term, applied });
         };
         if self.peers[sender].admitted_term.replace(term) != Some(term) {
@@ -340,15 +402,19 @@ impl Replica {
             self.list_statuses(now_ns).iter().flatten().any(|status| status.phase != Phase::Member);
         let max_bytes = self.config.retained_bytes * if has_recovering_peer { DOWNLOAD_RETENTION_FACTOR } else { 1 };
         let (entries, committed) = (ready.take_entries(), ready.take_committed_entries());
+        if !committed.is_empty() {
+            self.last_commit_ns = Some(now_ns);
+        }
         let applied_index = self.node.raft.raft_log.applied;
         self.node.mut_store().append_entries(&entries);
         let base = self.node.mut_store().compact_entries(applied_index, max_bytes);
         let needs_disk = ready.must_sync() || !committed.is_empty() || self.last_stored_number + 1 < number;
         self.node.advance_append_async(ready);
         if needs_disk {
+            self.disk.start_write(number, !entries.is_empty(), now_ns);
             self.outputs.push(Output::Store(LogWrite { number, term, base, entries, committed }));
         } else {
-            self.handle_stored(number, applied_index);
+            self.handle_stored(number, applied_index, now_ns);
         }
         // While several entries are in flight, the next append or heartbeat carries the commit index.
         let log = &self.node.raft.raft_log;
@@ -364,16 +430,27 @@ impl Replica {
         }
     }
 
-    fn send_status(&mut self, receiver: usize, sent_ns: i64) {
-        let (index, term) = self.node.raft.raft_log.commit_info();
-        let status = Status {
+    fn create_status(&self, now_ns: i64) -> Status {
+        let (raft, log) = (&self.node.raft, &self.node.raft.raft_log);
+        // A peer that starts supports no log behind `last`, and an entry that a full disk keeps in memory reaches nobody.
+        let last_index = if self.is_leading() { log.last_index() } else { log.persisted };
+        let (index, term) = log.commit_info();
+        let has_leader = raft.leader_id != INVALID_ID && raft.election_elapsed < ELECTION_TICKS.end;
+        Status {
             phase: self.phase,
             term: self.get_term(),
-            last: self.get_last_position(),
+            last: self.get_position(last_index),
             committed: LogPosition { term, index },
-            sent_ns,
-            echoed_ns: self.peers[receiver].status.map(|(status, _)| status.sent_ns),
-        };
+            disk: self.disk.get_status(now_ns),
+            has_working_leader: has_leader && self.has_commit_since(now_ns - 2 * IDLE_ENTRY_INTERVAL_NS),
+            sent_ns: now_ns,
+            echoed_ns: None,
+        }
+    }
+
+    fn send_status(&mut self, receiver: usize, now_ns: i64) {
+        let echoed_ns = self.peers[receiver].status.map(|(status, _)| status.sent_ns);
+        let status = Status { echoed_ns, ..self.create_status(now_ns) };
         self.send_body(receiver, Body::Status(status));
     }
 

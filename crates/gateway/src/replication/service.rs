@@ -5,7 +5,6 @@ use std::sync::atomic::{AtomicI64, Ordering};
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
-use gerrow_protocol::uplink::AircraftStatus;
 use gerrow_runtime::clock::read_monotonic_ns;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender};
 use tokio::sync::{oneshot, watch};
@@ -16,12 +15,9 @@ use super::replica::{Replica, ReplicaConfig, TICK_NS};
 use super::storage::Job;
 use super::transport::{PeerMessage, Transport};
 use super::{GroupView, Leader};
-use crate::MILLISECOND_NS;
-use crate::inbox::{InboxSender, Input, ReplySender, Request};
+use crate::inbox::{InboxSender, Input, Relay, ReplySender, Request, TimedStatus};
 use crate::journal::{StoredLog, read_unix_time_us};
 
-/// If its disk completes no write for this long, a leader resigns and a follower stops answering.
-const DISK_TIMEOUT_NS: i64 = 1000 * MILLISECOND_NS;
 const MAX_PASS_EVENTS: usize = 1024;
 
 pub enum Event {
@@ -48,7 +44,11 @@ pub enum Event {
         absent_index: usize,
         reply: oneshot::Sender<bool>,
     },
-    Statuses(Vec<(usize, AircraftStatus)>),
+    Statuses(Vec<TimedStatus>),
+    Relay {
+        receiver: usize,
+        relay: Relay,
+    },
     Read(oneshot::Sender<()>),
     /// A request for a peer that leads. It is dropped unanswered if that leader's term ends.
     Call {
@@ -92,8 +92,6 @@ pub struct Service {
     forwarded_calls: HashMap<u64, ReplySender>,
     /// It starts at a random value, so that a reply to an earlier boot matches no call.
     last_call_id: u64,
-    /// The number of the last write, and since when the disk has completed none, while any is outstanding.
-    outstanding_write: Option<(u64, i64)>,
 }
 
 fn generate_id() -> u64 {
@@ -112,7 +110,6 @@ impl Service {
             is_read_due: false,
             forwarded_calls: HashMap::new(),
             last_call_id: generate_id(),
-            outstanding_write: None,
         }
     }
 
@@ -133,7 +130,7 @@ impl Service {
             }
             let now_ns = read_monotonic_ns();
             for output in self.replica.take_outputs(now_ns) {
-                self.perform_output(output, now_ns);
+                self.perform_output(output);
             }
             self.publish_view(now_ns);
         }
@@ -141,9 +138,6 @@ impl Service {
 
     fn handle_tick(&mut self) {
         let now_ns = read_monotonic_ns();
-        if self.is_disk_stalled(now_ns) {
-            self.replica.resign_leadership(now_ns);
-        }
         self.replica.handle_tick(now_ns, read_unix_time_us() / 1000);
         self.reads.retain(|_, read| !read.is_closed());
         self.is_read_due = !self.reads.is_empty();
@@ -158,11 +152,7 @@ impl Service {
                 self.forwarded_calls.clear()
             }
             Event::Connected(_) => {}
-            Event::Stored { number, applied_index } => {
-                self.outstanding_write =
-                    self.outstanding_write.and_then(|(last, _)| (last > number).then_some((last, now_ns)));
-                self.replica.handle_stored(number, applied_index);
-            }
+            Event::Stored { number, applied_index } => self.replica.handle_stored(number, applied_index, now_ns),
             Event::Reloaded(stored) => self.replica = Replica::new(self.config, stored, generate_id(), now_ns),
             Event::ReadFailure(error) => self.links.driver.send_input(Input::ReadFailure(error)),
             Event::Propose { term, data } => self.replica.propose_entry(term, data),
@@ -173,9 +163,18 @@ impl Service {
             }
             Event::Statuses(statuses) => {
                 for receiver in (0..self.config.replica_count).filter(|&index| index != self.config.index) {
-                    self.links.transport.send_message(receiver, PeerMessage::Statuses(statuses.clone()));
+                    // In the receiver's clock, a status ages while it waits in a queue or a socket.
+                    let convert_time = |timed: &TimedStatus| {
+                        Some(TimedStatus {
+                            time_ns: self.replica.convert_to_peer_ns(receiver, timed.time_ns)?,
+                            ..timed.clone()
+                        })
+                    };
+                    let message = PeerMessage::Statuses(statuses.iter().filter_map(convert_time).collect());
+                    self.links.transport.send_message(receiver, message);
                 }
             }
+            Event::Relay { receiver, relay } => self.links.transport.send_message(receiver, PeerMessage::Relay(relay)),
             Event::Read(reply) => {
                 self.read_count += 1;
                 self.reads.insert(self.read_count, reply);
@@ -209,10 +208,11 @@ impl Service {
                 self.links.driver.send_input(Input::Statuses(statuses));
             }
             PeerMessage::Statuses(_) => {}
+            PeerMessage::Relay(relay) => self.links.driver.send_input(Input::Relay { sender, relay }),
         }
     }
 
-    fn perform_output(&mut self, output: Output, now_ns: i64) {
+    fn perform_output(&mut self, output: Output) {
         // The journal's thread ends only after it has told the driver to stop, so a failed send needs no handling.
         match output {
             Output::Send { receiver, envelope } => {
@@ -220,9 +220,7 @@ impl Service {
             }
             Output::Store(write) => {
                 // The driver takes each transaction that is applied while it leads for its own.
-                self.publish_leader(now_ns);
-                self.outstanding_write =
-                    Some((write.number, self.outstanding_write.map_or(now_ns, |(_, since_ns)| since_ns)));
+                self.publish_leader();
                 let _ = self.links.jobs.send(Job::Store(write));
             }
             Output::Download(download) => {
@@ -236,14 +234,8 @@ impl Service {
         }
     }
 
-    fn is_disk_stalled(&self, now_ns: i64) -> bool {
-        self.outstanding_write.is_some_and(|(_, since_ns)| now_ns - since_ns > DISK_TIMEOUT_NS)
-    }
-
-    fn publish_leader(&mut self, now_ns: i64) {
-        let index =
-            self.replica.get_leader().filter(|&index| index == self.config.index || !self.is_disk_stalled(now_ns));
-        let leader = index.map(|index| Leader { index, term: self.replica.get_term() });
+    fn publish_leader(&mut self) {
+        let leader = self.replica.get_leader().map(|index| Leader { index, term: self.replica.get_term() });
         if std::mem::replace(&mut self.leader, leader) != leader {
             self.forwarded_calls.clear();
             let own_term = leader.filter(|leader| leader.index == self.config.index).map(|leader| leader.term);
@@ -256,9 +248,9 @@ impl Service {
         if let Some(end_ns) = self.replica.get_lease_end_ns() {
             self.links.lease_end_ns.store(end_ns, Ordering::Relaxed);
         }
-        self.publish_leader(now_ns);
-        let phases = self.replica.list_phases(now_ns);
-        self.links.view.send_if_modified(|view| std::mem::replace(&mut view.phases, phases) != view.phases);
+        self.publish_leader();
+        let health = self.replica.list_health(now_ns);
+        self.links.view.send_if_modified(|view| std::mem::replace(&mut view.health, health) != view.health);
         let awaited = self.replica.list_awaited_peers(now_ns);
         self.links
             .view

@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use gerrow_protocol::uplink::AircraftStatus;
 use gerrow_runtime::print_warning;
 use serde::{Deserialize, Serialize};
 use socket2::SockRef;
@@ -17,7 +16,7 @@ use super::connection::{AuthenticationFailure, Connection};
 use super::messages::Envelope;
 use super::service::{Event, EventSender};
 use crate::api::ApiError;
-use crate::inbox::{Operation, Reply};
+use crate::inbox::{Operation, Relay, Reply, TimedStatus};
 use crate::journal::{JournalReader, SnapshotChunk};
 
 const RECONNECT_INTERVAL: Duration = Duration::from_millis(50);
@@ -42,8 +41,9 @@ pub enum PeerMessage {
         id: u64,
         result: Option<Result<Reply, ApiError>>,
     },
-    /// The leader's view of some aircraft, each with its index.
-    Statuses(Vec<(usize, AircraftStatus)>),
+    /// The leader's view of some aircraft, with times on the receiver's clock.
+    Statuses(Vec<TimedStatus>),
+    Relay(Relay),
 }
 
 /// The first frame of a connection.
@@ -79,7 +79,9 @@ impl Transport {
 
     /// The message is lost if the connection is down or breaks. [`Event::Connected`] follows when it is back.
     pub fn send_message(&self, receiver: usize, message: PeerMessage) {
-        if let Some(queue) = &self.queues[receiver] {
+        // Datagrams may be lost, so they leave half of the queue to the other messages.
+        let reserved_count = if matches!(message, PeerMessage::Relay(_)) { MAX_QUEUED_MESSAGES / 2 } else { 0 };
+        if let Some(queue) = self.queues[receiver].as_ref().filter(|queue| queue.capacity() > reserved_count) {
             let _ = queue.try_send(message);
         }
     }

@@ -1,3 +1,4 @@
+mod bounds;
 mod damage;
 mod events;
 mod owner;

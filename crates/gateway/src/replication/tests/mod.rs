@@ -1,5 +1,7 @@
 //! Three replicas under virtual time, with seeded faults.
 
+mod health;
+
 use std::collections::{HashMap, VecDeque};
 
 use protobuf::Message as _;
@@ -9,7 +11,7 @@ use rand_xoshiro::Xoshiro256PlusPlus;
 
 use super::connection::{AuthenticationFailure, Connection};
 use super::messages::{Body, Download, Envelope, Output};
-use super::recovery::Status;
+use super::recovery::{Phase, Status};
 use super::replica::{Replica, TICK_NS};
 use super::*;
 use crate::MILLISECOND_NS;
@@ -45,6 +47,9 @@ struct Host {
     backup: Disk,
     jobs: VecDeque<Output>,
     paused_until_ns: i64,
+    /// The added duration of a synced write, and for how long the disk has been working on the first job.
+    sync_delay_ns: i64,
+    busy_ns: i64,
 }
 
 struct Simulation {
@@ -61,6 +66,8 @@ struct Simulation {
     /// For each read, the number of values that had been shown at its start.
     read_lengths: Vec<usize>,
     download_count: u32,
+    has_slow_disks: bool,
+    is_idle: bool,
 }
 
 impl Simulation {
@@ -75,6 +82,8 @@ impl Simulation {
             is_lossless,
             read_lengths: Vec::new(),
             download_count: 0,
+            has_slow_disks: false,
+            is_idle: false,
         };
         simulation.end_faults();
         simulation
@@ -102,7 +111,7 @@ impl Simulation {
     fn end_faults(&mut self) {
         self.is_cut = Default::default();
         for index in 0..3 {
-            self.hosts[index].paused_until_ns = 0;
+            (self.hosts[index].paused_until_ns, self.hosts[index].sync_delay_ns) = (0, 0);
             if self.hosts[index].replica.is_none() {
                 self.start_host(index);
             }
@@ -129,13 +138,24 @@ impl Simulation {
     }
 
     fn run_disk(&mut self, index: usize) {
-        while self.random.random_bool(0.8)
+        let host = &mut self.hosts[index];
+        let is_synced = host.jobs.iter().any(|job| matches!(job, Output::Store(write) if !write.entries.is_empty()));
+        if is_synced && host.busy_ns < host.sync_delay_ns {
+            host.busy_ns += STEP_NS;
+            return;
+        }
+        // The writes that waited share one fsync.
+        let is_batch = host.busy_ns > 0;
+        while (is_batch || self.random.random_bool(0.8))
             && let Some(job) = self.hosts[index].jobs.pop_front()
         {
             if let Output::Store(write) = job {
                 let host = &mut self.hosts[index];
                 host.disk.perform_write(&write);
-                host.replica.as_mut().unwrap().handle_stored(write.number, host.disk.log.applied.index);
+                if is_batch && matches!(host.jobs.front(), Some(Output::Store(_))) {
+                    continue;
+                }
+                host.replica.as_mut().unwrap().handle_stored(write.number, host.disk.log.applied.index, self.now_ns);
             } else if let Output::Download(Download { source, min_applied, .. }) = job {
                 if self.hosts[source].replica.is_some() && !self.is_cut[source][index] {
                     let Disk { log: StoredLog { applied, .. }, values } = self.hosts[source].disk.clone();
@@ -154,6 +174,7 @@ impl Simulation {
                 self.start_host(index);
             }
         }
+        self.hosts[index].busy_ns = 0;
     }
 
     fn run_replica(&mut self, index: usize) {
@@ -173,7 +194,7 @@ impl Simulation {
             let common_count = shown.len().min(host.disk.values.len());
             assert!(shown[..common_count] == host.disk.values[..common_count], "replica {index} shows another history");
             shown.extend_from_slice(&host.disk.values[common_count..]);
-            if self.random.random_bool(0.2) {
+            if !self.is_idle && self.random.random_bool(0.2) {
                 replica.propose_entry(replica.get_term(), self.random.random::<u64>().to_le_bytes().into());
                 replica.request_read(self.read_lengths.len() as u64);
                 self.read_lengths.push(shown.len());
@@ -208,6 +229,9 @@ impl Simulation {
                             self.now_ns + self.random.random_range(0..2000) * MILLISECOND_NS
                     }
                     4 => self.hosts[index].backup = self.hosts[index].disk.clone(),
+                    5 | 6 if self.has_slow_disks => {
+                        self.hosts[index].sync_delay_ns = self.random.random_range(0..3000) * MILLISECOND_NS
+                    }
                     _ => self.is_cut[index][other] ^= true,
                 }
                 self.run_for_up_to(1200);
@@ -229,12 +253,12 @@ impl Simulation {
     }
 }
 
-fn run_seeds(is_lossless: bool) {
+fn run_seeds(is_lossless: bool, has_slow_disks: bool) {
     let seed_count = std::env::var("GERROW_REPLICATION_SEEDS").map_or(100, |count| count.parse().unwrap());
     let mut download_count = 0;
     for seed in 0..seed_count {
         println!("seed {seed}");
-        let mut simulation = Simulation::new(seed, is_lossless);
+        let mut simulation = Simulation { has_slow_disks, ..Simulation::new(seed, is_lossless) };
         simulation.run_fault_rounds();
         download_count += simulation.download_count;
     }
@@ -244,13 +268,13 @@ fn run_seeds(is_lossless: bool) {
 /// P2: nothing that was shown is taken back.
 #[test]
 fn history_survives_any_crashes_and_partitions_and_one_lost_disk() {
-    run_seeds(true);
+    run_seeds(true, false);
 }
 
 /// P2: a leader trusts the journal only within an epoch.
 #[test]
 fn history_changes_only_with_the_epoch_when_several_disks_are_lost() {
-    run_seeds(false);
+    run_seeds(false, false);
 }
 
 #[test]
@@ -324,7 +348,16 @@ fn restarted_replica_does_not_vote_again_in_a_term_that_it_may_have_forgotten() 
     let mut replica = Replica::new(config, StoredLog::default(), 1, 0);
     let create_envelope = |body| Envelope { sender_boot: 2, receiver_boot: Some(1), body };
     let (last, committed) = Default::default();
-    let status = Status { phase: Phase::Member, term: 7, last, committed, sent_ns: 0, echoed_ns: None };
+    let status = Status {
+        phase: Phase::Member,
+        term: 7,
+        last,
+        committed,
+        disk: Default::default(),
+        has_working_leader: false,
+        sent_ns: 0,
+        echoed_ns: None,
+    };
     (1..3).for_each(|sender| replica.handle_envelope(sender, create_envelope(Body::Status(status)), 0));
     replica.handle_tick(0, 0);
     for (term, is_rejected) in [(7, true), (8, false)] {

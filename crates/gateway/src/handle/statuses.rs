@@ -1,0 +1,93 @@
+//! The aircraft's statuses. Their ages are computed at each read, so a paused replica shows no old value as new.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use gerrow_protocol::uplink::AircraftStatus;
+use gerrow_runtime::clock::read_monotonic_ns;
+use tokio::time::{Instant, sleep};
+
+use super::{AircraftSlot, Gateway, acquire_lock};
+use crate::api::{Aircraft, AircraftDetail, ApiError, Update};
+use crate::inbox::TimedStatus;
+use crate::{MILLISECOND_NS, status};
+
+/// A status that no leader has renewed for this long says nothing about the aircraft.
+const MAX_STATUS_AGE_NS: i64 = 2000 * MILLISECOND_NS;
+/// A leader renews every status within this time of its election, or of the end of a pause.
+const RENEWAL_TIMEOUT: Duration = Duration::from_millis(1500);
+const RENEWAL_POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+impl AircraftSlot {
+    /// Returns `None` if this replica does not know the current status.
+    pub(super) fn read_status(&self) -> Option<AircraftStatus> {
+        let (status, time_ns) = acquire_lock(&self.status).clone()?;
+        let age_ns = (read_monotonic_ns() - time_ns).max(0);
+        (age_ns <= MAX_STATUS_AGE_NS).then(|| status::advance_status(status, age_ns))
+    }
+
+    pub(super) fn summarize_aircraft(&self, number: u32, status: &AircraftStatus) -> Aircraft {
+        let unacknowledged_alert = acquire_lock(&self.unacknowledged_alert).clone();
+        Aircraft { unacknowledged_alert, ..status::summarize_aircraft(number, status) }
+    }
+}
+
+fn describe_missing_status() -> ApiError {
+    ApiError::Unavailable(
+        "this replica of the gateway has no current status of the aircraft; retry, or use another".into(),
+    )
+}
+
+impl Gateway {
+    /// Fails unless this replica knows the status of every aircraft.
+    pub fn list_aircraft(&self) -> Result<Vec<Aircraft>, ApiError> {
+        let slots = self.get_aircraft_range().zip(&self.0.aircraft);
+        let fleet = slots.map(|(number, slot)| Some(slot.summarize_aircraft(number, &slot.read_status()?)));
+        fleet.collect::<Option<_>>().ok_or_else(describe_missing_status)
+    }
+
+    pub fn get_aircraft_detail(&self, aircraft: u32) -> Result<AircraftDetail, ApiError> {
+        let slot = self.get_slot(aircraft)?;
+        let status = slot.read_status().ok_or_else(describe_missing_status)?;
+        Ok(status::describe_aircraft(slot.summarize_aircraft(aircraft, &status), &status, &self.0.law))
+    }
+
+    /// Repeats `read_statuses` while a leader can be expected to renew them.
+    pub(crate) async fn wait_for_statuses<T>(
+        &self,
+        read_statuses: impl Fn(&Self) -> Result<T, ApiError>,
+    ) -> Result<T, ApiError> {
+        let deadline = Instant::now() + RENEWAL_TIMEOUT;
+        loop {
+            match read_statuses(self) {
+                Err(ApiError::Unavailable(_)) if Instant::now() < deadline => self.0.group.wait_for_leader().await?,
+                result => return result,
+            };
+            sleep(RENEWAL_POLL_INTERVAL).await;
+        }
+    }
+
+    /// Returns whether subscribers were told of a change.
+    pub(crate) fn publish_status(&self, TimedStatus { index, status, time_ns }: TimedStatus) -> bool {
+        let slot = &self.0.aircraft[index];
+        let has_changed = {
+            let mut published = acquire_lock(&slot.status);
+            let has_changed = published.as_ref().is_none_or(|(previous, _)| status::has_changed(previous, &status));
+            *published = Some((status, time_ns));
+            has_changed
+        };
+        if has_changed {
+            self.notify_subscribers(self.0.first_aircraft + index as u32, slot);
+        }
+        has_changed
+    }
+
+    pub(super) fn notify_subscribers(&self, aircraft: u32, slot: &AircraftSlot) {
+        let update = match slot.read_status() {
+            Some(status) => Update::Aircraft(Arc::new(slot.summarize_aircraft(aircraft, &status))),
+            // Each subscriber reads the status when it is known again.
+            None => Update::Reload,
+        };
+        let _ = self.0.updates.send(update);
+    }
+}
