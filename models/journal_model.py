@@ -20,6 +20,9 @@ from typing import Literal, NamedTuple, TypeVar
 
 # `machine` is the journal and a mark at once, and any loss before another is repaired.
 Loss = Literal["journal", "mark", "machine"]
+# `offer`: a controller offers an old record. `replicas`: a refusal is shown before its closure. `first mark`: a chain
+# starts with a record that has no parent.
+Feature = Literal["offer", "replicas", "waiver", "first mark"]
 T = TypeVar("T")
 GENERATED_ID = "g"
 
@@ -52,8 +55,7 @@ class Config(NamedTuple):
     devices: dict[str, int]  # The device of each ID.
     max_restarts: int
     losses: tuple[Loss, ...]
-    # `replicas` shows a refusal before its closure. `first mark` starts a chain with a record that has no parent.
-    features: tuple[Literal["replicas", "waiver", "first mark"], ...] = ()
+    features: tuple[Feature, ...] = ()
     dropped_rule: Rule | None = None
 
 
@@ -61,7 +63,7 @@ class Mark(NamedTuple):
     """Names a record. Marks are ordered by their sequence numbers, which different forks reuse."""
 
     sequence: int
-    index: int  # Into `State.records`. It stands for the digest.
+    digest: int  # An index into `RECORDS`.
 
 
 class Record(NamedTuple):
@@ -69,6 +71,28 @@ class Record(NamedTuple):
     parents: frozenset[Mark]
     id: str = ""  # Empty in a merge.
     is_command: bool = False
+
+
+# Every record of the search so far, and the digest of each signing: its record, its sequence number and its boot.
+RECORDS: list[Record] = []
+DIGESTS: dict[tuple[Record, int, int], int] = {}
+
+
+def get_record(mark: Mark) -> Record:
+    return RECORDS[mark.digest]
+
+
+def format_mark(mark: Mark) -> str:
+    return f"{get_record(mark).id or 'merge'}@{mark.sequence}"
+
+
+def select_marks(marks: Iterable[Mark], device: int) -> list[Mark]:
+    return sorted(mark for mark in marks if get_record(mark).device == device)
+
+
+def list_ancestors(marks: Iterable[Mark]) -> set[Mark]:
+    """The result includes `marks`."""
+    return {other for mark in marks for other in (mark, *list_ancestors(get_record(mark).parents))}
 
 
 class Row(NamedTuple):
@@ -95,7 +119,7 @@ BLANK = Mark(0, -1)
 
 
 class State(NamedTuple):
-    records: tuple[tuple[Mark, Record], ...] = ()  # All that were ever signed.
+    signed: frozenset[Mark] = frozenset()
     marks: tuple[Mark, ...] = (BLANK, BLANK)
     logged: frozenset[Mark] = frozenset()  # The least that an intact controller holds.
     executed: frozenset[Mark] = frozenset()
@@ -105,6 +129,7 @@ class State(NamedTuple):
     backup: Journal = Journal()
     boot: Boot = Boot()
     restart_count: int = 0
+    used_faults: frozenset[str] = frozenset()  # An old record is offered once, and a device goes back once.
     # The rest is history, for the checks.
     accepted: frozenset[str] = frozenset()
     precedes: frozenset[tuple[str, str]] = frozenset()  # Every acceptance of one came before any of the other.
@@ -114,24 +139,14 @@ class State(NamedTuple):
     unrepaired: Loss | None = None
     violation: str = ""
 
-    def get_record(self, mark: Mark) -> Record:
-        return self.records[mark.index][1]
-
-    def select_marks(self, marks: Iterable[Mark], device: int) -> list[Mark]:
-        return sorted(mark for mark in marks if self.get_record(mark).device == device)
-
     def get_head(self, device: int) -> Mark:
-        return max(self.select_marks(self.journal.held, device), default=BLANK)
-
-    def list_ancestors(self, marks: Iterable[Mark]) -> set[Mark]:
-        """The result includes `marks`."""
-        return {other for mark in marks for other in (mark, *self.list_ancestors(self.get_record(mark).parents))}
+        return max(select_marks(self.journal.held, device), default=BLANK)
 
     def list_executed_ids(self) -> set[str]:
-        return {self.get_record(mark).id for mark in self.executed}
+        return {get_record(mark).id for mark in self.executed}
 
     def is_idle(self, command_id: str) -> bool:
-        return command_id not in (*self.boot.queue, *(self.get_record(mark).id for mark in self.in_flight))
+        return command_id not in (*self.boot.queue, *(get_record(mark).id for mark in self.in_flight))
 
 
 class Step(NamedTuple):
@@ -165,10 +180,12 @@ def enqueue_id(state: State, command_id: str) -> State:
 
 
 def sign_record(state: State, record: Record) -> tuple[State, Mark]:
-    mark = Mark(max(state.journal.held | record.parents, default=BLANK).sequence + 1, len(state.records))
+    sequence = max(state.journal.held | record.parents, default=BLANK).sequence + 1
     record = record._replace(parents=record.parents - {BLANK})
+    mark = Mark(sequence, DIGESTS.setdefault((record, sequence, state.restart_count), len(RECORDS)))
+    RECORDS[mark.digest : mark.digest + 1] = [record]
     journal = state.journal._replace(held=state.journal.held | {mark})
-    return state._replace(records=(*state.records, (mark, record)), journal=journal), mark
+    return state._replace(signed=state.signed | {mark}, journal=journal), mark
 
 
 def report_violation(state: State, command_id: str, violation: str) -> State:
@@ -206,7 +223,7 @@ class Model:
     def is_complete(self, state: State, device: int) -> bool:
         needs_heads = self.has_intact_controller and self.has(Rule.WAIT_FOR_CONTROLLERS)
         is_read = state.boot.first_marks[device] is not None and (state.boot.has_heads[device] or not needs_heads)
-        return is_read and not state.select_marks(state.journal.missing, device)
+        return is_read and not select_marks(state.journal.missing, device)
 
     def is_forgotten(self, state: State, mark: Mark) -> bool:
         return mark in state.forgotten and self.has(Rule.DEVICE_FORGETS)
@@ -221,7 +238,7 @@ class Model:
         return abandon_idle_rows(state, state.journal.rows if self.has(Rule.MERGE_ABANDONS) else ())
 
     def fetch_record(self, state: State, mark: Mark) -> State:
-        record, (rows, held, missing) = state.get_record(mark), state.journal
+        record, (rows, held, missing) = get_record(mark), state.journal
         parents = record.parents if self.has(Rule.WHOLE_CHAIN) else frozenset()
         if record.id and all(row.id != record.id for row in rows):
             rows += (Row(record.id, "abandoned"),)
@@ -230,11 +247,11 @@ class Model:
     def raise_mark(self, state: State, device: int, mark: Mark) -> State:
         state = state._replace(marks=put_item(state.marks, device, max(state.marks[device], mark)))
         if self.has_intact_controller and mark != BLANK:
-            state = state._replace(logged=state.logged - state.list_ancestors([mark]) | {mark})
+            state = state._replace(logged=state.logged - list_ancestors([mark]) | {mark})
         return state
 
     def execute_record(self, state: State, mark: Mark) -> State:
-        (device, _, command_id, _), executed_ids = state.get_record(mark), state.list_executed_ids()
+        (device, _, command_id, _), executed_ids = get_record(mark), state.list_executed_ids()
         if command_id in executed_ids:
             state = report_violation(state, command_id, "executed twice")
         elif command_id in state.refused:
@@ -246,27 +263,27 @@ class Model:
 
     def waive_gap(self, state: State, device: int) -> State:
         rows, held, missing = state.journal
-        waived = state.select_marks(missing, device)
-        absent_ids = {state.get_record(mark).id for mark in state.list_ancestors(waived)} - {row.id for row in rows}
+        waived = select_marks(missing, device)
+        absent_ids = {get_record(mark).id for mark in list_ancestors(waived)} - {row.id for row in rows}
         for command_id, status in rows if self.has(Rule.WAIVER_KEEPS_UNKNOWN) else ():
             if self.devices[command_id] == device and status != "final" and command_id not in state.boot.own_ids:
                 state = put_row(state, Row(command_id, "unknown"))
         journal = Journal(state.journal.rows, held, missing.difference(waived))
         return state._replace(journal=journal, exempt=state.exempt | absent_ids - {""})
 
-    def may_resume(self, state: State, command_id: str, commands: list[Mark]) -> bool:
+    def may_resume(self, state: State, command_id: str, marks: list[Mark]) -> bool:
         devices = self.device_indexes if self.has(Rule.RESUME_IF_ALL_COMPLETE) else [self.devices[command_id]]
         highest_mark = max(mark or BLANK for mark in state.boot.first_marks)
         later_ids = [row.id for row in state.journal.rows]
         later_ids = later_ids[later_ids.index(command_id) + 1 :]
-        later_marks = {mark for mark in state.journal.held if state.get_record(mark).id in later_ids}
+        later_marks = {mark for mark in state.journal.held if get_record(mark).id in later_ids}
         return (
             all(self.is_complete(state, device) for device in devices)
             and state.boot.own_ids.isdisjoint([command_id, *later_ids])
             and not (later_marks & state.forgotten and self.has(Rule.RESUME_IF_REMEMBERED))
             and all(
                 mark > highest_mark if self.has(Rule.RESUME_ABOVE_MARKS) else mark not in state.executed
-                for mark in commands
+                for mark in marks
             )
         )
 
@@ -292,11 +309,11 @@ class Model:
     def iter_row_steps(self, state: State, index: int) -> Iterator[Step]:
         command_id, status = state.journal.rows[index]
         device = self.devices[command_id]
-        marks = sorted(mark for mark in state.journal.held if state.get_record(mark).id == command_id)
-        commands = [mark for mark in marks if state.get_record(mark).is_command]
+        marks = sorted(mark for mark in state.journal.held if get_record(mark).id == command_id)
+        commands = [mark for mark in marks if get_record(mark).is_command]
         if state.is_idle(command_id):
             yield from self.iter_outcomes(state, command_id, marks, commands)
-            if status == "open" and self.may_resume(state, command_id, commands):
+            if status == "open" and self.may_resume(state, command_id, marks):
                 yield Step(f"resume {command_id}", enqueue_id(state, command_id), is_fair=False)
             return
         in_flight = tuple(mark for mark in state.in_flight if mark not in commands)
@@ -316,25 +333,33 @@ class Model:
             yield Step(f"read mark {device}", self.merge_marks(after, device, [mark]), device)
         elif head == BLANK and "first mark" in self.config.features:
             yield Step(f"sign first mark {device}", sign_record(state, Record(device, frozenset()))[0])
-        elif mark < head and self.config.features:
+        elif mark < head and {"replicas", "first mark"}.intersection(self.config.features):
             after = self.raise_mark(state, device, head)
-            closed_ids = {state.get_record(mark).id for mark in state.list_ancestors([head])}
+            closed_ids = {get_record(mark).id for mark in list_ancestors([head])}
             yield Step(f"close head {device}", after._replace(unclosed=state.unclosed - closed_ids), device)
         if self.has_intact_controller and not boot.has_heads[device]:
             after = state._replace(boot=boot._replace(has_heads=put_item(boot.has_heads, device, True)))
-            yield Step(f"read heads {device}", self.merge_marks(after, device, state.select_marks(state.logged, device)))
-        missing = state.select_marks(state.journal.missing, device)
+            yield Step(f"read heads {device}", self.merge_marks(after, device, select_marks(state.logged, device)))
+        missing = select_marks(state.journal.missing, device)
         if missing and self.has(Rule.FETCH):
-            yield Step(f"fetch record {missing[-1].index}", self.fetch_record(state, missing[-1]))
+            yield Step(f"fetch {format_mark(missing[-1])}", self.fetch_record(state, missing[-1]))
         if missing and "waiver" in self.config.features and not state.exempt:
             yield Step(f"waive {device}", self.waive_gap(state, device), is_fair=False)
 
     def iter_rollbacks(self, state: State, device: int) -> Iterator[State]:
         """Yields the state after the device has gone back to each earlier mark."""
         mark = state.marks[device]
-        forgotten = state.forgotten.union(state.select_marks(dict(state.records), device))
-        for earlier in sorted({BLANK, *state.list_ancestors([mark])} - {mark}) if mark != BLANK else ():
+        forgotten = state.forgotten.union(select_marks(state.signed, device))
+        for earlier in sorted({BLANK, *list_ancestors([mark])} - {mark}) if mark != BLANK else ():
             yield state._replace(marks=put_item(state.marks, device, earlier), forgotten=forgotten)
+
+    def discard_history(self, state: State) -> State:
+        """Discards the records that no later step can read, so that equivalent states are equal."""
+        if not self.has(Rule.CLOSURES_EXPIRE) or "offer" in set(self.config.features) - state.used_faults:
+            return state
+        roots = {*state.marks, *state.logged, *state.in_flight, *state.journal.held, *state.backup.held} - {BLANK}
+        live = list_ancestors(roots)
+        return state._replace(signed=state.signed & live, forgotten=state.forgotten & live)
 
     def iter_restarts(self, state: State) -> Iterator[tuple[str, State]]:
         count = state.restart_count + 1
@@ -342,25 +367,26 @@ class Model:
         in_flight = () if self.has(Rule.COMMANDS_EXPIRE) else state.in_flight
         backup = Journal() if is_last else state.backup
         started = state._replace(in_flight=in_flight, backup=backup, boot=Boot(), restart_count=count)
-        yield "restart kept", started
+        yield "restart kept", self.discard_history(started)
         if self.config.losses != ("mark",):
             yield "back up", state._replace(backup=state.journal)
         started = started._replace(exempt=state.exempt | state.unclosed, unclosed=frozenset(), unrepaired="journal")
         for name, journal in (("empty", Journal()), ("stale", state.backup)) if self.can_lose(state, "journal") else ():
             for kept in (backup, Journal() if is_last else state.journal):
-                yield f"restart {name}", started._replace(journal=journal, backup=kept)
+                yield f"restart {name}", self.discard_history(started._replace(journal=journal, backup=kept))
 
     def iter_faults(self, state: State) -> Iterator[tuple[str, State]]:
-        for device in self.device_indexes if self.can_lose(state, "mark") else ():
-            # With the journal, a device is lost just after the restart.
-            if not self.has_intact_controller or state.boot == Boot():
-                for after in self.iter_rollbacks(state, device):
-                    yield f"roll back {device}", after._replace(unrepaired="mark")
-        for mark, record in state.records:
-            if mark not in state.journal.held and not state.exempt:
-                yield f"offer record {mark.index}", self.merge_marks(state, record.device, [mark])
-            if not self.has(Rule.CLOSURES_EXPIRE) and mark not in state.journal.held:
-                yield f"late closure of record {mark.index}", self.raise_mark(state, record.device, mark)
+        # With the journal, a device is lost just after the restart.
+        may_roll_back = self.can_lose(state, "mark") and (not self.has_intact_controller or state.boot == Boot())
+        for device in self.device_indexes if may_roll_back and "rollback" not in state.used_faults else ():
+            for after in self.iter_rollbacks(state._replace(used_faults=state.used_faults | {"rollback"}), device):
+                yield f"roll back {device}", after._replace(unrepaired="mark")
+        for mark in sorted(state.signed - state.journal.held - state.journal.missing):
+            if "offer" in self.config.features and "offer" not in state.used_faults:
+                after = self.merge_marks(state, get_record(mark).device, [mark])
+                yield f"offer {format_mark(mark)}", after._replace(used_faults=state.used_faults | {"offer"})
+            if not self.has(Rule.CLOSURES_EXPIRE):
+                yield f"late closure of {format_mark(mark)}", self.raise_mark(state, get_record(mark).device, mark)
         if state.restart_count < self.config.max_restarts:
             yield from self.iter_restarts(state)
 
@@ -383,7 +409,7 @@ class Model:
             yield Step("repair", after, is_fair=False)
         for mark in state.in_flight[:1]:
             if not self.is_forgotten(state, mark):
-                device, _, command_id, _ = state.get_record(mark)
+                device, _, command_id, _ = get_record(mark)
                 yield Step(f"execute {command_id}", self.execute_record(state, mark), device)
         yield from (Step(label, after, is_fair=False) for label, after in self.iter_faults(state))
 
@@ -391,13 +417,15 @@ class Model:
         """Returns whether an ID without an outcome can make no progress while the other device is dead."""
         needed_devices = {step.device for step in steps if step.is_fair}
         ended_ids = {row.id for row in state.journal.rows if row.status in ("final", "unknown")}
-        ended_ids |= {state.get_record(mark).id for mark in state.forgotten & state.journal.held}
+        ended_ids |= {get_record(mark).id for mark in state.forgotten & state.journal.held}
         waiting_devices = {device for command_id, device in self.devices.items() if command_id not in ended_ids}
         return None not in needed_devices and not waiting_devices <= needed_devices
 
 
 def check_config(config: Config) -> tuple[int, str]:
     """Searches breadth first. Returns the number of states, and the first violation with its trace."""
+    RECORDS.clear()
+    DIGESTS.clear()
     model, frontier = Model(config), deque([State()])
     parents: dict[State, tuple[State, str] | None] = {State(): None}
     while frontier:
