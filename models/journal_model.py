@@ -44,6 +44,7 @@ class Rule(Enum):
     RESUME_ABOVE_MARKS = "a record is resumed only above every device's mark"
     RESUME_IF_ALL_COMPLETE = "resuming needs a journal that is complete for every actuator"
     RESUME_IF_REMEMBERED = "resuming needs the devices to remember every later record"
+    RESUME_UNLESS_REFUSED = "an ID with a refusal on any fork is not resumed"
     ABANDON_OVERTAKEN = "a send first abandons the earlier commands that were not resumed"
     WAIVER_KEEPS_UNKNOWN = "a waiver leaves its actuator's inherited commands unknown"
     DEVICE_FORGETS = "a device that may have lost its memory neither starts nor closes an earlier record"
@@ -281,6 +282,7 @@ class Model:
             all(self.is_complete(state, device) for device in devices)
             and state.boot.own_ids.isdisjoint([command_id, *later_ids])
             and not (later_marks & state.forgotten and self.has(Rule.RESUME_IF_REMEMBERED))
+            and (all(get_record(mark).is_command for mark in marks) or not self.has(Rule.RESUME_UNLESS_REFUSED))
             and all(
                 mark > highest_mark if self.has(Rule.RESUME_ABOVE_MARKS) else mark not in state.executed
                 for mark in marks
@@ -450,11 +452,24 @@ def list_configs(is_quick: bool) -> list[Config]:
     mark: tuple[Loss, ...] = ("mark",)
     both: tuple[Loss, ...] = ("journal", "mark")
     machine: tuple[Loss, ...] = ("machine",)
-    configs = [Config(one_id, 2, losses, ("replicas", "waiver", "first mark")) for losses in (both, machine)]
-    for ids in (one_device, two_devices):
-        configs += [Config(ids, 1, both), Config(ids, 1, machine), Config(ids, 1, journal, ("replicas", "waiver"))]
+    configs = [
+        Config(one_id, 1, machine, ("offer", "replicas", "waiver", "first mark")),
+        Config(one_id, 2, machine, ("offer",)),
+        Config(one_id, 2, both),
+        Config(one_device, 1, machine),
+        Config(one_device, 1, journal, ("waiver",)),
+        Config(two_devices, 1, journal),
+    ]
     if not is_quick:
-        configs += [Config(one_id, 3, machine), Config(one_device, 2, machine), Config(two_devices, 2, journal)]
+        configs += [
+            Config(one_id, 3, machine),
+            Config(one_id, 2, machine, ("replicas", "waiver")),
+            Config(one_device, 2, journal),
+            Config(one_device, 1, both, ("offer",)),
+            Config(one_device, 1, journal, ("replicas", "waiver")),
+            Config(two_devices, 1, machine),
+            Config(two_devices, 1, journal, ("offer", "waiver")),
+        ]
     smallest_configs = {
         Rule.COMMANDS_EXPIRE: Config(one_id, 1, journal),
         Rule.CLOSURES_EXPIRE: Config(one_device, 2, journal),
@@ -465,6 +480,7 @@ def list_configs(is_quick: bool) -> list[Config]:
         Rule.CLOSE_HEAD: Config(one_device, 2, journal),
         Rule.RESUME_IF_ALL_COMPLETE: Config(two_devices, 1, journal),
         Rule.RESUME_IF_REMEMBERED: Config(two_devices, 1, machine),
+        Rule.RESUME_UNLESS_REFUSED: Config(one_id, 2, machine, ("offer",)),
         Rule.ABANDON_OVERTAKEN: Config(one_device, 2, mark),
         Rule.WAIVER_KEEPS_UNKNOWN: Config(one_id, 1, journal, ("waiver",)),
         Rule.DEVICE_FORGETS: Config(one_id, 1, mark),

@@ -1,9 +1,10 @@
 //! What the subcommands that talk to the gateway share.
 
+use std::io::{self, IsTerminal, Write};
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use gerrow_gateway::api::Command;
 use gerrow_gateway::client::{Client, ClientError};
 use gerrow_gateway::get_state_name;
@@ -85,4 +86,16 @@ pub fn print_outcome(command: &Command, is_json: bool) {
     if command.state == CommandState::Unknown {
         print_warning!("It may have executed, or may still. Retry only with --id {:?}.", command.id.as_str());
     }
+}
+
+pub fn confirm_hazard(aircraft: u32, action: &str) -> Result<()> {
+    ensure!(
+        io::stdin().is_terminal(),
+        "{action} on aircraft {aircraft} can't be undone, and there is no terminal to confirm it; add --yes to send it"
+    );
+    write!(io::stderr(), "{action} on aircraft {aircraft} can't be undone. Type the aircraft's number to send it: ")?;
+    let mut answer = String::new();
+    io::stdin().read_line(&mut answer)?;
+    ensure!(answer.trim() == aircraft.to_string(), "expected {aircraft}, got {:?}; nothing was sent", answer.trim());
+    Ok(())
 }

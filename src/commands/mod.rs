@@ -21,6 +21,7 @@ mod status;
 mod token;
 mod up;
 mod uplink;
+mod waive;
 
 use std::process::ExitCode;
 use std::sync::Arc;
@@ -57,6 +58,8 @@ enum Subcommand {
     Events(events::Arguments),
     /// Cancel a command that has not executed
     Cancel(cancel::Arguments),
+    /// Give up the commands that the gateway's journal has lost, so that an actuator takes every ID again
+    Waive(waive::Arguments),
     /// Manage operator tokens
     Token(token::Arguments),
     /// Write one key file for each machine of a fleet file
@@ -93,6 +96,7 @@ pub fn run_subcommand(law: &Arc<dyn Law>, drivers: Option<&dyn DriverFactory>) -
         Subcommand::Status(arguments) => status::run_command(arguments, law),
         Subcommand::Events(arguments) => events::run_command(arguments, law),
         Subcommand::Cancel(arguments) => cancel::run_command(arguments, law),
+        Subcommand::Waive(arguments) => waive::run_command(arguments),
         Subcommand::Token(arguments) => token::run_command(arguments, law),
         Subcommand::Keygen(arguments) => keygen::run_command(arguments, law),
         Subcommand::Host(arguments) => host::run_command(arguments, law, drivers.is_some()),

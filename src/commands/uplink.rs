@@ -1,18 +1,17 @@
 //! `gerrow uplink`.
 
-use std::io::{self, IsTerminal, Write};
 use std::process::ExitCode;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use gerrow_gateway::api::CommandRequest;
 use gerrow_gateway::client::generate_command_id;
 use gerrow_law::Law;
 use gerrow_record::{CommandAction, CommandState};
 use gerrow_runtime::output::Stream;
 
-use super::client::{ClientArguments, UNKNOWN_EXIT_CODE, follow_command, print_outcome};
+use super::client::{ClientArguments, UNKNOWN_EXIT_CODE, confirm_hazard, follow_command, print_outcome};
 
 #[derive(clap::Args)]
 #[command(after_help = "Exit code 0: executed. 1: refused, lost or failed. 2: not accepted. 3: unknown.")]
@@ -53,7 +52,7 @@ pub fn run_command(arguments: Arguments, _law: &Arc<dyn Law>) -> Result<ExitCode
     let timeout = Duration::from_millis(arguments.timeout_ms.unwrap_or(request.get_ttl_ms()? + 5000).into());
     let (client, is_json) = (arguments.client.create_client()?, arguments.client.json);
     if CommandAction::NON_REPEATABLE.contains(&action) && !arguments.yes {
-        confirm_hazard(aircraft, action)?;
+        confirm_hazard(aircraft, action.get_name())?;
     }
     let issue_time = Instant::now();
     let id_stream = if is_json { Stream::Error } else { Stream::Output };
@@ -73,16 +72,4 @@ pub fn run_command(arguments: Arguments, _law: &Arc<dyn Law>) -> Result<ExitCode
         state if state.is_final() => 1,
         _ => UNKNOWN_EXIT_CODE,
     }))
-}
-
-fn confirm_hazard(aircraft: u32, action: CommandAction) -> Result<()> {
-    ensure!(
-        io::stdin().is_terminal(),
-        "{action} on aircraft {aircraft} can't be undone, and there is no terminal to confirm it; add --yes to send it"
-    );
-    write!(io::stderr(), "{action} on aircraft {aircraft} can't be undone. Type the aircraft's number to send it: ")?;
-    let mut answer = String::new();
-    io::stdin().read_line(&mut answer)?;
-    ensure!(answer.trim() == aircraft.to_string(), "expected {aircraft}, got {:?}; nothing was sent", answer.trim());
-    Ok(())
 }

@@ -9,7 +9,8 @@ import { createRow, createTable } from "./table.js";
 
 const KINDS = `safe_state_entered safe_state_left restarted started silent faulty disk_failed recovered excluded
   replica_failed replica_recovered
-  readmitted switchover frames_missed unreachable reachable events_lost alert_acknowledged`.split(/\s+/);
+  readmitted switchover frames_missed unreachable reachable events_lost alert_acknowledged
+  gap_opened gap_closed gap_waived`.split(/\s+/);
 
 /** @param {AircraftEvent} event */
 function createEventRow({ time_unix_us, aircraft, kind, cause, frame }) {

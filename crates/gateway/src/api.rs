@@ -85,6 +85,13 @@ pub fn read_unix_time_ms() -> u64 {
     std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
 }
 
+/// Takes a name such as `actuator:cargo` or `cargo`.
+pub fn parse_actuator(name: &str) -> Result<Process, String> {
+    let (names, text) = (Process::ACTUATORS.map(Process::get_name), name.trim().to_ascii_lowercase());
+    let index = names.iter().position(|&known| known == text || known.strip_prefix("actuator:") == Some(&text));
+    index.map(|index| Process::ACTUATORS[index]).ok_or_else(|| format!("actuator is {name:?}; expected one of {}", names.join(", ")))
+}
+
 impl CommandRequest {
     /// A time in the future would extend the time to live.
     pub fn validate_issue_time(&self, now_ms: u64) -> Result<(), ApiError> {
@@ -281,7 +288,8 @@ pub enum ReplicaHealth {
     Unreachable,
 }
 
-/// `warning`: redundancy is reduced. `critical`: the aircraft is in the safe state, unreachable or without an actuator.
+/// `warning`: redundancy is reduced. `critical`: the aircraft is in the safe state, unreachable or without an actuator,
+/// or the journal has lost some of its commands.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum AlertLevel {
@@ -303,6 +311,9 @@ pub struct Aircraft {
     /// The latest critical condition, past or present, until an operator acknowledges it.
     pub unacknowledged_alert: Option<Alert>,
     pub accepts_commands: bool,
+    /// The actuators that take only an ID with `is_new_id`, since the journal may lack some of their commands.
+    #[serde(default)]
+    pub gaps: Vec<GapState>,
     pub healthy_channel_count: u32,
     pub active_controller: Option<u8>,
     /// Null outside the safe state.
@@ -317,6 +328,17 @@ pub struct Aircraft {
     #[schema(value_type = Option<BTreeMap<String, f32>>)]
     pub setpoints: Option<Setpoints>,
     pub processes: Vec<ProcessState>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct GapState {
+    #[schema(value_type = String)]
+    pub actuator: Process,
+    pub cause: String,
+    /// Whether the gateway has just started or is fetching records. Otherwise the gap raises an alert.
+    pub is_recovering: bool,
+    /// Whether records are missing that no controller supplies.
+    pub is_waivable: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

@@ -3,15 +3,19 @@
 use std::net::SocketAddr;
 use std::os::fd::OwnedFd;
 use std::sync::{Arc, mpsc};
+use std::time::Duration;
 
 use gerrow_protocol::uplink::{AircraftStatus, Submission};
-use gerrow_record::CommandId;
+use gerrow_record::{CommandId, Process};
 use rustix::event::{EventfdFlags, eventfd};
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
 use crate::api::{ApiError, Command};
-use crate::journal::{Applied, Entry, ValueEdit};
+use crate::journal::{Applied, ValueEdit};
+
+/// A replica that resumes after a pause reads the requests that have waited in its sockets within this time.
+const SOCKET_BACKLOG_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub enum Input {
     /// It is dropped unanswered unless this replica leads `term` until the answer.
@@ -60,6 +64,13 @@ pub struct Request {
     pub reply: ReplySender,
 }
 
+/// One chain of commands.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Target {
+    pub aircraft: u32,
+    pub actuator: Process,
+}
+
 /// What only the leader can do. `aircraft` is in the gateway's range.
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Operation {
@@ -72,10 +83,16 @@ pub enum Operation {
         id: CommandId,
         operator: String,
     },
-    /// Finds an ID that the journal may still be importing from the aircraft.
-    Find(CommandId),
+    /// Finds an ID that the journal may still be fetching. With a `target`, it is reported as absent only with proof.
+    Find {
+        id: CommandId,
+        target: Option<Target>,
+    },
     Edit(ValueEdit),
-    Merge(Vec<Entry>),
+    Waive {
+        target: Target,
+        operator: String,
+    },
     Acknowledge {
         aircraft: u32,
         time_unix_us: u64,
@@ -84,7 +101,17 @@ pub enum Operation {
 }
 
 impl Operation {
-    /// An earlier leader may have signed the ID, so it is no longer known to be new.
+    /// Returns how long before its reception a submission may have been sent.
+    pub fn estimate_age(&self) -> Duration {
+        match *self {
+            Self::Submit { submission: Submission { issued_at_ms: Some(issued_at_ms), received_at_ms, .. }, .. } => {
+                Duration::from_millis(received_at_ms.saturating_sub(issued_at_ms))
+            }
+            _ => SOCKET_BACKLOG_TIMEOUT,
+        }
+    }
+
+    /// Makes a generated ID need the same proof as a typed one.
     pub fn mark_as_retry(&mut self) {
         if let Self::Submit { submission, .. } = self {
             submission.is_new_id = false;

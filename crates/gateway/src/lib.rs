@@ -96,7 +96,6 @@ pub fn run_gateway<N: UplinkNode>(
     }
     http::start_server(config.listen_address, gateway.clone(), authenticator)?;
 
-    tokio::spawn(gateway.clone().merge_diverged_copies());
     tokio::spawn(telemetry::store_telemetry(gateway.clone(), directory.clone()));
 
     let records_client_events = config.record_client_events;

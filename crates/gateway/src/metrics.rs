@@ -20,7 +20,8 @@ type Label<T> = [(&'static str, T); 1];
 /// A name, a description, and the aircraft's value if it has one.
 type AircraftGauge = (&'static str, &'static str, fn(&Aircraft) -> Option<f64>);
 
-const AIRCRAFT_GAUGES: [AircraftGauge; 6] = [
+const AIRCRAFT_GAUGES: [AircraftGauge; 7] = [
+    ("gaps", "Actuators that take only generated IDs", |aircraft| Some(aircraft.gaps.len() as f64)),
     ("record_failing", "1 while the flight record loses events", |aircraft| Some(aircraft.record_failing.into())),
     ("alert_level", "0: none, 1: warning, 2: critical", |aircraft| Some(f64::from(aircraft.alert as u8))),
     ("healthy_channels", "Healthy channels", |aircraft| Some(aircraft.healthy_channel_count.into())),

@@ -33,3 +33,17 @@ pub fn check_range(envelope: &Envelope, spec: &CommandSpec, setpoints: Setpoints
         _ => Ok(()),
     }
 }
+
+/// Describes each of `setpoints` that the law does not fly. They can be from before a change of its envelope.
+pub fn list_violations(envelope: &Envelope, setpoints: Setpoints) -> Vec<String> {
+    let Setpoints { altitude_m, heading_deg, airspeed_m_s } = setpoints;
+    // Each of the two is accepted by its own formula, and their roundings differ.
+    let is_conflict = airspeed_m_s < envelope.compute_min_airspeed_m_s(altitude_m)
+        && altitude_m > envelope.compute_max_altitude_m(airspeed_m_s);
+    let describe_violation = |(action, value): (CommandAction, f32)| {
+        let ValueRange { min, max, unit } = compute_range(envelope, action, is_conflict.then_some(setpoints))?;
+        let text = format!("the value {value} of {action} is outside the law's {min} to {max} {unit}; set a new one");
+        (!(min..=max).contains(&value)).then_some(text)
+    };
+    CommandAction::SETPOINTS.into_iter().zip([altitude_m, heading_deg, airspeed_m_s]).filter_map(describe_violation).collect()
+}

@@ -3,18 +3,20 @@
 //! Alerts follow from the health of processes, never from single frames. A 30 ms pause delays one heartbeat by far
 //! less than the timeout that makes a process silent, so it raises none.
 
-use gerrow_law::{Field, LawDescription, Samples, SensorFlags};
-use gerrow_protocol::uplink::{AircraftMode, AircraftStatus, Health, ProcessStatus};
+use gerrow_law::{Envelope, Field, LawDescription, Samples, SensorFlags, Setpoints};
+use gerrow_protocol::uplink::{AircraftMode, AircraftStatus, Gap, GapCause, Health, ProcessStatus};
 use gerrow_record::{CommandAction, Frame, Process, Role};
 
-use crate::api::{Aircraft, AircraftDetail, AlertLevel, FrameStrip, NamedValues, ProcessState, SensorState};
-use crate::setpoints::compute_range;
+use crate::api::{Aircraft, AircraftDetail, AlertLevel, FrameStrip, GapState, NamedValues, ProcessState, SensorState};
+use crate::setpoints::{compute_range, list_violations};
 
 /// Returns whether the difference between two statuses is worth an event.
 pub fn has_changed(previous: &AircraftStatus, current: &AircraftStatus) -> bool {
     let get_key = |status: &ProcessStatus| (status.health, status.pid, status.active, status.mismatch.clone());
+    let get_gap_key = |gap: &Gap| (gap.actuator, gap.is_progressing, std::mem::discriminant(&gap.cause));
     (previous.mode, previous.accepts_commands) != (current.mode, current.accepts_commands)
         || previous.unrecorded != current.unrecorded
+        || previous.gaps.iter().map(get_gap_key).ne(current.gaps.iter().map(get_gap_key))
         || previous.processes.iter().map(get_key).ne(current.processes.iter().map(get_key))
 }
 
@@ -25,9 +27,32 @@ pub fn advance_status(mut status: AircraftStatus, elapsed_ns: i64) -> AircraftSt
     status
 }
 
-pub fn summarize_aircraft(number: u32, status: &AircraftStatus) -> Aircraft {
+pub fn get_setpoints(status: &AircraftStatus) -> Option<Setpoints> {
+    Some(status.surfaces.as_ref()?.applied.as_ref()?.setpoints)
+}
+
+/// Returns whether only an operator can end `gap`.
+pub fn is_waivable(gap: &Gap) -> bool {
+    !gap.is_progressing && matches!(gap.cause, GapCause::RecordMissing { .. })
+}
+
+/// Returns the gaps that are worth an alert. An aircraft that is not heard has its own.
+pub fn iter_stalled_gaps(status: &AircraftStatus) -> impl Iterator<Item = &Gap> {
+    let is_heard = matches!(status.mode, AircraftMode::Flying | AircraftMode::SafeState);
+    status.gaps.iter().filter(move |gap| is_heard && !gap.is_progressing)
+}
+
+pub fn summarize_aircraft(number: u32, status: &AircraftStatus, envelope: &Envelope) -> Aircraft {
     let safe_state_cause = (status.mode == AircraftMode::SafeState).then(|| explain_safe_state(status).to_owned());
-    let alerts = list_alerts(status);
+    let mut alerts = list_alerts(status);
+    let violations = get_setpoints(status).map(|setpoints| list_violations(envelope, setpoints)).unwrap_or_default();
+    alerts.extend(violations.into_iter().map(|reason| (AlertLevel::Warning, reason)));
+    let describe_gap = |gap: &Gap| GapState {
+        actuator: gap.actuator,
+        cause: gap.cause.to_string(),
+        is_recovering: gap.is_progressing,
+        is_waivable: is_waivable(gap),
+    };
     let describe_process = |process: &ProcessStatus| ProcessState {
         name: process.process.get_lane().map_or(process.process, |_| Process::SURFACES),
         lane: process.process.get_lane(),
@@ -44,6 +69,7 @@ pub fn summarize_aircraft(number: u32, status: &AircraftStatus) -> Aircraft {
         alert_reasons: alerts.into_iter().map(|(_, reason)| reason).collect(),
         unacknowledged_alert: None,
         accepts_commands: status.accepts_commands,
+        gaps: status.gaps.iter().map(describe_gap).collect(),
         healthy_channel_count: count_healthy(status, &Process::CHANNELS),
         active_controller: (0..2).find(|&index| get_process(status, Process::CONTROLLERS[usize::from(index)]).active),
         safe_state_cause,
@@ -171,6 +197,10 @@ pub fn list_alerts(status: &AircraftStatus) -> Vec<(AlertLevel, String)> {
         let lane = process.get_lane().filter(|_| iter_lanes(status).count() > 1);
         let lane = lane.map(|lane| format!(" lane {lane}")).unwrap_or_default();
         alerts.push((level, format!("{}{lane} {problem}", process.get_name())));
+    }
+    for gap in iter_stalled_gaps(status) {
+        let level = if is_waivable(gap) { AlertLevel::Critical } else { AlertLevel::Warning };
+        alerts.push((level, format!("{gap}; it takes only generated IDs")));
     }
     if let [first, others @ ..] = &status.unrecorded[..] {
         let others = if others.is_empty() { String::new() } else { format!(" and {} more", others.len()) };

@@ -8,12 +8,12 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
-use gerrow_record::CommandId;
+use gerrow_record::{CommandId, Process};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use serde::de::DeserializeOwned;
-use ureq::http::{Method, Request};
+use ureq::http::{Method, Request, StatusCode};
 use ureq::unversioned::resolver::DefaultResolver;
 use ureq::unversioned::transport::{Connector, TcpConnector};
 
@@ -121,6 +121,10 @@ impl Client {
         self.send_request(Method::DELETE, &format_command_path(id), None, Duration::ZERO)
     }
 
+    pub fn waive_gap(&self, aircraft: u32, actuator: Process) -> Result<(), ClientError> {
+        self.send_request(Method::POST, &format!("/v1/aircraft/{aircraft}/gaps/{actuator}/waiver"), None, Duration::ZERO)
+    }
+
     pub fn fetch_json<T: DeserializeOwned>(&self, path: &str) -> Result<T, ClientError> {
         self.send_request(Method::GET, path, None, Duration::ZERO)
     }
@@ -176,6 +180,9 @@ impl Client {
             self.agent.run(self.agent.configure_request(request).timeout_global(Some(timeout)).build())
         });
         let (parts, mut body) = response.map_err(|error| convert_error(url, method, error))?.into_parts();
+        if parts.status == StatusCode::NO_CONTENT {
+            return serde_json::from_value(serde_json::Value::Null).map_err(|error| ClientError::NoReply(error.to_string()));
+        }
         if parts.status.is_success() {
             return body.read_json().map_err(|error| convert_error(url, method, error));
         }

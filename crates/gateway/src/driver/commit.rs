@@ -11,11 +11,12 @@ use std::mem;
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
+use gerrow_protocol::uplink::ChainWrite;
 use gerrow_record::{CommandId, CommandState};
 
 use crate::api::{AircraftEvent, Alert};
 use crate::inbox::{ReplySender, Request};
-use crate::journal::{Change, Transaction, ValueEdit, Write, read_unix_time_us};
+use crate::journal::{ChainChange, Change, Transaction, ValueEdit, Write, read_unix_time_us};
 
 /// How long the state `bound` waits to share a transaction with the receipt, which would otherwise queue behind its fsync.
 const BINDING_DELAY: Duration = Duration::from_millis(5);
@@ -65,6 +66,15 @@ impl Committer {
         self.collecting.aircraft.insert(aircraft);
         self.collecting.ids.insert(id.clone());
         self.transaction.writes.push(Write { aircraft, id, time_unix_us: read_unix_time_us(), change });
+    }
+
+    pub fn add_chain_write(&mut self, aircraft: u32, ChainWrite { actuator, record, command, state }: ChainWrite) {
+        if let Some(command) = command {
+            self.add_write(aircraft, command.spec.id.clone(), Change::Record(Box::new(command)));
+        }
+        self.due_time = Some(Instant::now());
+        self.collecting.aircraft.insert(aircraft);
+        self.transaction.chain_changes.push(ChainChange { aircraft, actuator, record, state });
     }
 
     pub fn add_edit(&mut self, edit: ValueEdit, reply: Option<ReplySender>) {

@@ -7,6 +7,7 @@
 mod commit;
 mod datagrams;
 mod events;
+mod gaps;
 mod leadership;
 mod requests;
 mod routes;
@@ -30,11 +31,11 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
 use crate::events::{AlertLatch, Collector, ReplicaReporter};
 use crate::inbox::{Inbox, Input, TimedStatus};
-use crate::journal::{Change, JournalReader, Transaction, is_damage};
+use crate::journal::{Change, JournalReader, JournalView, Transaction, is_damage};
 use crate::replication::Group;
 use crate::{AircraftLink, Gateway};
 pub use commit::Committer;
-use leadership::StartupHold;
+use gaps::HeldRequest;
 pub use routes::RouteTable;
 use statuses::StatusTable;
 pub use statuses::create_initial_status;
@@ -68,8 +69,6 @@ impl UplinkNode for Uplink {}
 struct Slot<N> {
     node: N,
     deadline_ns: i64,
-    /// Whether the journal has imported this aircraft's logs in the current epoch.
-    is_complete: bool,
     collector: Collector,
     alert: AlertLatch,
 }
@@ -126,7 +125,8 @@ pub struct Driver<'a, N> {
     effects: Effects<'a>,
     reader: JournalReader,
     ids_in_flight: HashSet<CommandId>,
-    startup_hold: Option<StartupHold>,
+    /// In the order of arrival.
+    held_requests: Vec<HeldRequest>,
     statuses: StatusTable,
     collection_timer: events::CollectionTimer,
     replica_reporter: ReplicaReporter,
@@ -157,7 +157,7 @@ impl<'a, N: UplinkNode> Driver<'a, N> {
             effects,
             reader,
             ids_in_flight: HashSet::new(),
-            startup_hold: None,
+            held_requests: Vec::new(),
             collection_timer: Default::default(),
             replica_reporter: ReplicaReporter::default(),
             write_failure: None,
@@ -193,7 +193,6 @@ impl<'a, N: UplinkNode> Driver<'a, N> {
                     datagram_count += self.receive_datagrams();
                 }
             }
-            self.poll_startup_hold();
             self.start_commit();
             if now_ns >= status_deadline_ns {
                 status_deadline_ns = (now_ns / STATUS_INTERVAL_NS + 1) * STATUS_INTERVAL_NS;
@@ -201,7 +200,8 @@ impl<'a, N: UplinkNode> Driver<'a, N> {
                 if let Ok(Err(error)) = verification_results.try_recv() {
                     self.handle_input(Input::ReadFailure(error))?;
                 }
-                self.mark_imports();
+                self.retry_held_requests();
+                self.start_commit();
                 // A leader without a lease may have been replaced, and the aircraft then report to its successor.
                 if self.term.is_some() && self.effects.group.has_lease() {
                     self.send_probes(now_ns);
@@ -307,12 +307,12 @@ impl<'a, N: UplinkNode> Driver<'a, N> {
 
     fn poll_node(&mut self, index: usize) {
         let mut deadline_ns = self.call_node(index, N::poll).deadline_ns;
-        let uplink: &mut Uplink = self.slots[index].node.borrow_mut();
-        if let Some(after) = uplink.get_journal_request() {
+        if self.slots[index].node.borrow().needs_journal() {
             let aircraft = self.gateway.get_aircraft_range().start + index as u32;
-            match self.reader.begin_read().and_then(|view| view.list_records(aircraft, after)) {
-                Ok(records) => uplink.handle_journal_page(after, &records),
-                Err(error) => drop(self.gateway.report_read_error(error)),
+            let (uplink, outbox): (&mut Uplink, _) = (self.slots[index].node.borrow_mut(), &mut self.outbox);
+            let read_records = |view: JournalView| uplink.read_journal(outbox, |mark| view.find_record(aircraft, mark));
+            if let Err(error) = self.reader.begin_read().and_then(read_records) {
+                self.gateway.report_read_error(error);
             }
             deadline_ns = self.call_node(index, N::poll).deadline_ns;
         }
@@ -341,6 +341,7 @@ impl<'a, N: UplinkNode> Driver<'a, N> {
                 Action::Journal(record) => {
                     self.effects.committer.add_write(aircraft, record.spec.id.clone(), Change::Record(record));
                 }
+                Action::JournalChain(write) => self.effects.committer.add_chain_write(aircraft, *write),
                 Action::Actuate(_) | Action::Append(_) | Action::Rewrite(_) | Action::Sync => {}
             }
         }

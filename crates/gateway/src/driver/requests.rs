@@ -3,15 +3,16 @@
 //! A request is answered from the journal only. One that causes a write is parked with that write's batch and
 //! handled again after the commit, when it finds its own row as any resubmission would.
 
-use gerrow_protocol::uplink::{CommandRecord, Submission};
+use gerrow_protocol::uplink::{CommandRecord, Submission, SubmitError};
 use gerrow_record::{CommandId, CommandSpec, CommandState, Event, Frame, Process};
 use gerrow_runtime::clock::read_monotonic_ns;
 use gerrow_runtime::print_warning;
 
 use super::commit::ParkedRequest;
+use super::gaps::{HOLD_TIMEOUT, HeldRequest, describe_unproven_id};
 use super::{Driver, Effects, UplinkNode};
 use crate::api::{ApiError, Command, read_unix_time_ms};
-use crate::inbox::{Operation, Reply, Request};
+use crate::inbox::{Operation, Reply, Request, Target};
 use crate::journal::{Applied, Change, Committed, ValueEdit};
 
 enum Progress {
@@ -21,7 +22,7 @@ enum Progress {
         id: CommandId,
         has_written: bool,
     },
-    /// The request waits for the end of the startup hold.
+    /// The request waits for records from the aircraft.
     Held,
     /// The request is answered by the commit of this edit.
     Editing(ValueEdit),
@@ -29,39 +30,41 @@ enum Progress {
 
 impl<N: UplinkNode> Driver<'_, N> {
     pub(super) fn handle_request(&mut self, request: Request, has_written: bool) {
-        let result = match self.perform_operation(&request.operation, has_written) {
+        self.handle_request_until(request, has_written, read_monotonic_ns() + HOLD_TIMEOUT.as_nanos() as i64);
+    }
+
+    /// A request for an absent ID is held until `deadline_ns` at most.
+    pub(super) fn handle_request_until(&mut self, request: Request, has_written: bool, deadline_ns: i64) {
+        let result = match self.perform_operation(&request.operation, has_written, read_monotonic_ns() < deadline_ns) {
             Ok(Progress::Done(command)) if has_written => Ok(Reply::Written(*command)),
             Ok(Progress::Done(command)) => Ok(Reply::Found(*command)),
             Ok(Progress::Parked { id, has_written }) => {
                 let batch = self.effects.committer.find_command_batch(&id).expect("the ID has a write");
                 return batch.requests.push(ParkedRequest { request, has_written });
             }
-            Ok(Progress::Held) => return self.startup_hold.as_mut().expect("there is a hold").requests.push(request),
+            Ok(Progress::Held) => return self.held_requests.push(HeldRequest { request, deadline_ns }),
             Ok(Progress::Editing(edit)) => return self.effects.committer.add_edit(edit, Some(request.reply)),
             Err(error) => Err(error),
         };
         let _ = request.reply.send(result);
     }
 
-    fn perform_operation(&mut self, operation: &Operation, has_written: bool) -> Result<Progress, ApiError> {
-        let id = match operation {
-            Operation::Submit { submission, .. } => &submission.spec.id,
-            Operation::Cancel { id, .. } | Operation::Find(id) => id,
+    fn perform_operation(&mut self, operation: &Operation, has_written: bool, may_hold: bool) -> Result<Progress, ApiError> {
+        let (id, target) = match operation {
+            &Operation::Submit { aircraft, submission: Submission { ref spec, .. }, .. } => {
+                (&spec.id, Some(Target { aircraft, actuator: spec.action.get_actuator() }))
+            }
+            Operation::Cancel { id, .. } => (id, None),
+            Operation::Find { id, target } => (id, *target),
             Operation::Edit(edit) => return self.check_journal().map(|()| Progress::Editing(edit.clone())),
             &Operation::Acknowledge { aircraft, time_unix_us, ref operator } => {
                 self.check_journal()?;
                 self.acknowledge_alert(aircraft, time_unix_us, operator)?;
                 return Ok(Progress::Editing(ValueEdit::Put(Vec::new())));
             }
-            Operation::Merge(entries) => {
+            Operation::Waive { target, operator } => {
                 self.check_journal()?;
-                for entry in entries.iter().cloned().map(Box::new) {
-                    self.effects.committer.add_write(
-                        entry.aircraft,
-                        entry.record.spec.id.clone(),
-                        Change::Merged(entry),
-                    );
-                }
+                self.waive_gap(*target, operator)?;
                 return Ok(Progress::Editing(ValueEdit::Put(Vec::new())));
             }
         };
@@ -87,17 +90,20 @@ impl<N: UplinkNode> Driver<'_, N> {
             (_, None) if self.effects.committer.find_command_batch(id).is_some() => {
                 return self.check_journal().map(|()| Progress::Parked { id: id.clone(), has_written });
             }
-            (_, None) if self.startup_hold.is_some() && !is_new_id => return Ok(Progress::Held),
+            (_, None) if may_hold && !is_new_id && self.is_recovering(target) => return Ok(Progress::Held),
             (&Operation::Submit { aircraft, ref submission, ref operator }, None) => {
                 self.check_journal()?;
                 let submission = Submission { now_unix_ms: read_unix_time_ms(), ..submission.clone() };
                 let (record, index) = (Box::new(CommandRecord::from(&submission)), self.get_index(aircraft));
                 let now_ns = self.slots[index].read_local_ns();
                 let result = self.slots[index].node.borrow_mut().submit_command(now_ns, submission);
-                result.map_err(|error| ApiError::Overloaded(error.to_string()))?;
+                result.map_err(|error| match error {
+                    SubmitError::IdUnproven(gap) => describe_unproven_id(aircraft, gap),
+                    error => ApiError::Overloaded(error.to_string()),
+                })?;
                 (aircraft, Change::Submitted { record, operator: operator.clone() })
             }
-            (_, None) => return Err(ApiError::NotFound(format!("the journal holds no command {:?}", id.as_str()))),
+            (_, None) => return Err(self.describe_absent_id(id, target)),
         };
         self.effects.committer.add_write(aircraft, id.clone(), change);
         self.poll_node(self.get_index(aircraft));

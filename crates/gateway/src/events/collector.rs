@@ -3,7 +3,7 @@
 //! The position in each process's observations is committed with the events that they caused. A new leader, or a gateway
 //! on a stale or empty disk, therefore asks the aircraft for exactly what its journal lacks.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use gerrow_protocol::config::BootId;
 use gerrow_protocol::message::{Condition, Observation, ObservationPage, ObservedChange};
@@ -15,6 +15,7 @@ use super::causes::format_process;
 use super::correlator::{Correlator, Finding};
 use super::{AircraftEvent, EventKind};
 use crate::MILLISECOND_NS;
+use crate::status::{is_waivable, iter_stalled_gaps};
 
 /// An observation waits this long for those of the other processes. The end of a run of missed frames takes 1.4 s.
 const REORDER_DELAY_NS: i64 = 1600 * MILLISECOND_NS;
@@ -38,6 +39,9 @@ pub struct CollectorState {
     positions: [Option<Position>; Process::PEER_COUNT],
     correlator: Correlator,
     is_unreachable: bool,
+    /// The actuators whose gap has been reported, and whether it was waivable.
+    #[serde(default)]
+    gaps: BTreeMap<Process, bool>,
 }
 
 struct Pending {
@@ -161,7 +165,21 @@ impl Collector {
             };
             events.push(AircraftEvent::new(now_unix_us, self.aircraft, kind, Process::GATEWAY, cause.into()));
         }
+        self.report_gaps(status, now_unix_us, &mut events);
         (self.state != previous || !events.is_empty()).then_some((events, &self.state))
+    }
+
+    fn report_gaps(&mut self, status: &AircraftStatus, now_unix_us: u64, events: &mut Vec<AircraftEvent>) {
+        let mut add_event = |kind, actuator, cause| events.push(AircraftEvent::new(now_unix_us, self.aircraft, kind, actuator, cause));
+        let is_closed = |&actuator: &Process, _: &mut bool| status.gaps.iter().all(|gap| gap.actuator != actuator);
+        for (actuator, _) in self.state.gaps.extract_if(.., is_closed) {
+            add_event(EventKind::GapClosed, actuator, format!("{actuator} takes every ID again"));
+        }
+        for gap in iter_stalled_gaps(status) {
+            if self.state.gaps.insert(gap.actuator, is_waivable(gap)) != Some(is_waivable(gap)) {
+                add_event(EventKind::GapOpened, gap.actuator, gap.to_string());
+            }
+        }
     }
 
     fn correlate_due(&mut self, status: &AircraftStatus, now_ns: i64, offset_ns: i64) -> Vec<Finding> {

@@ -31,6 +31,9 @@ pub enum EventKind {
     AlertAcknowledged,
     ReplicaFailed,
     ReplicaRecovered,
+    GapOpened,
+    GapClosed,
+    GapWaived,
 }
 
 impl fmt::Display for EventKind {

@@ -5,7 +5,6 @@
 
 mod admission;
 mod events;
-mod merge;
 mod statuses;
 mod values;
 
@@ -15,7 +14,7 @@ use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
-use gerrow_law::{LawDescription, Setpoints};
+use gerrow_law::{Envelope, LawDescription, Setpoints};
 use gerrow_protocol::uplink::{AircraftStatus, Submission};
 use gerrow_record::{CommandAction, CommandId, CommandSpec, CommandState, Process};
 use gerrow_runtime::clock::read_monotonic_ns;
@@ -25,12 +24,12 @@ use tokio::time::{Instant, timeout, timeout_at};
 
 use self::admission::Admission;
 use crate::api::{Alert, ApiError, Command, CommandRequest, HistoryPage, HistoryQuery, Update, read_unix_time_ms};
-use crate::inbox::{Input, Operation, Reply};
+use crate::inbox::{Input, Operation, Reply, Target};
 use crate::journal::{JournalReader, JournalView};
 use crate::metrics::Metrics;
-use crate::operators::Operator;
+use crate::operators::{Operator, Rights};
 use crate::replication::Group;
-use crate::setpoints;
+use crate::{setpoints, status};
 
 const READ_QUEUE_TIMEOUT: Duration = Duration::from_secs(1);
 pub(crate) const MAX_PAGE_ROWS: u32 = 500;
@@ -60,6 +59,7 @@ struct Shared {
 struct AircraftSlot {
     /// With the monotonic time at which it was current.
     status: Mutex<Option<(AircraftStatus, i64)>>,
+    envelope: Envelope,
     unacknowledged_alert: Mutex<Option<Alert>>,
     /// Each command that gets an outcome.
     outcomes: broadcast::Sender<Arc<Command>>,
@@ -70,7 +70,7 @@ struct AircraftSlot {
 
 impl AircraftSlot {
     fn get_setpoints(&self) -> Option<Setpoints> {
-        Some(acquire_lock(&self.status).as_ref()?.0.surfaces.as_ref()?.applied.as_ref()?.setpoints)
+        status::get_setpoints(&acquire_lock(&self.status).as_ref()?.0)
     }
 }
 
@@ -98,6 +98,7 @@ impl Gateway {
         let initial_time_ns = (!group.is_replicated()).then(read_monotonic_ns);
         let create_slot = |status| AircraftSlot {
             status: Mutex::new(Some(status).zip(initial_time_ns)),
+            envelope: law.envelope,
             unacknowledged_alert: Mutex::default(),
             outcomes: broadcast::Sender::new(OUTCOME_BUFFER_CAPACITY),
             admissions: Process::ACTUATORS.map(|actuator| (actuator, Admission::default())).into(),
@@ -184,14 +185,26 @@ impl Gateway {
         Ok(command)
     }
 
-    /// A starting gateway reports an ID as absent only after it has imported the aircraft's logs.
+    /// Gives up the records that the chain of `actuator` lacks, so that their IDs count as new. Returns once that is durable.
+    pub async fn waive_gap(&self, aircraft: u32, actuator: Process, operator: Operator) -> Result<(), ApiError> {
+        operator.require_rights(Rights::Hazardous, "a waiver")?;
+        self.admit_request(aircraft)?;
+        self.0.group.call_leader(Operation::Waive { target: Target { aircraft, actuator }, operator: operator.name }).await.map(drop)
+    }
+
+    /// A starting gateway waits for the aircraft's records before it reports an ID as absent.
     pub async fn get_command(&self, id: &CommandId) -> Result<Command, ApiError> {
+        self.find_command(id, None).await
+    }
+
+    /// Fails with `NotFound` only if the ID is proven to be new for `target`, where that is given.
+    pub(crate) async fn find_command(&self, id: &CommandId, target: Option<Target>) -> Result<Command, ApiError> {
         self.0.group.wait_until_current().await?;
         let key = id.clone();
         if let Some(command) = self.read_journal(&self.0.lookup_permits, move |view| view.find_command(&key)).await? {
             return Ok(command);
         }
-        self.0.group.call_leader(Operation::Find(id.clone())).await.map(Reply::into_command)
+        self.0.group.call_leader(Operation::Find { id: id.clone(), target }).await.map(Reply::into_command)
     }
 
     /// Returns the command when it has an outcome, or as it is after `timeout`.
@@ -250,6 +263,12 @@ impl Gateway {
         let limit = validate_limit(query.limit.unwrap_or(50))?;
         self.0.group.wait_until_current().await?;
         self.read_journal(&self.0.search_permits, move |view| view.search_history(&query, limit)).await
+    }
+
+    /// The history lists recovered commands in the order of their recovery, so this one can be on any page.
+    pub(crate) async fn find_last_execution(&self, aircraft: u32, action: CommandAction) -> Result<Option<Command>, ApiError> {
+        let entry = self.read_journal(&self.0.lookup_permits, move |view| view.find_last_execution(aircraft, action));
+        Ok(entry.await?.map(Command::from))
     }
 
     /// Returns the next changed commands and stored events after `event_id`, in the order of their IDs.

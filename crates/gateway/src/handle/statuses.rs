@@ -28,7 +28,7 @@ impl AircraftSlot {
 
     pub(super) fn summarize_aircraft(&self, number: u32, status: &AircraftStatus) -> Aircraft {
         let unacknowledged_alert = acquire_lock(&self.unacknowledged_alert).clone();
-        Aircraft { unacknowledged_alert, ..status::summarize_aircraft(number, status) }
+        Aircraft { unacknowledged_alert, ..status::summarize_aircraft(number, status, &self.envelope) }
     }
 }
 

@@ -1,6 +1,6 @@
 //! The parts of `/openapi.json` that depend on the law and the fleet, or that all operations share.
 
-use gerrow_record::{CommandAction, CommandState};
+use gerrow_record::{CommandAction, CommandState, Process};
 use serde_json::{Value, json};
 use utoipa::openapi::OpenApi;
 
@@ -55,6 +55,7 @@ fn complete_operation(operation: &mut Value, gateway: &Gateway) {
             (Some("path"), Some("aircraft")) => {
                 json!({"type": "integer", "minimum": aircraft.start, "maximum": aircraft.end - 1})
             }
+            (Some("path"), Some("actuator")) => json!({"type": "string", "enum": Process::ACTUATORS}),
             (Some("path"), Some("id")) => json!({"type": "string", "minLength": 1, "maxLength": 64}),
             (Some("query"), Some("action")) => json!({"type": "string", "enum": CommandAction::ALL}),
             (Some("query"), Some("state")) => json!({"type": "string", "enum": CommandState::ALL}),

@@ -19,7 +19,7 @@ use utoipa::{IntoParams, OpenApi};
 use super::{access, description, events, history};
 use crate::api::{
     ActionInfo, AircraftDetail, ApiError, Command, CommandRequest, ErrorBody, Fleet, GatewayInfo, HistoryPage,
-    HistoryQuery, read_unix_time_ms,
+    HistoryQuery, parse_actuator, read_unix_time_ms,
 };
 use crate::journal::StageCounts;
 use crate::operators::{Authenticator, Operator};
@@ -38,7 +38,7 @@ pub type QueryResult<T> = Result<Query<T>, QueryRejection>;
 #[openapi(
     info(title = "Gerrow ground gateway"),
     paths(
-        submit_command, get_command, cancel_command, search_history, list_aircraft, get_aircraft, get_operator,
+        submit_command, get_command, cancel_command, waive_gap, search_history, list_aircraft, get_aircraft, get_operator,
         get_gateway, get_metrics, events::stream_events, history::search_events, history::get_telemetry,
         history::acknowledge_alert
     ),
@@ -51,6 +51,7 @@ pub fn create_router(gateway: Gateway, authenticator: Arc<Authenticator>) -> Rou
         .route("/v1/aircraft", get(list_aircraft))
         .route("/v1/aircraft/{aircraft}", get(get_aircraft))
         .route("/v1/aircraft/{aircraft}/commands", post(submit_command))
+        .route("/v1/aircraft/{aircraft}/gaps/{actuator}/waiver", post(waive_gap))
         .route("/v1/aircraft/{aircraft}/telemetry", get(history::get_telemetry))
         .route("/v1/aircraft/{aircraft}/alerts/{time_unix_us}/acknowledgement", post(history::acknowledge_alert))
         .route("/v1/history/events", get(history::search_events))
@@ -82,7 +83,7 @@ pub fn create_router(gateway: Gateway, authenticator: Arc<Authenticator>) -> Rou
         (status = 403, description = "The operator's rights do not cover the action", body = ErrorBody),
         (status = 409, description = "The ID names a command with another body or aircraft", body = ErrorBody),
         (status = 429, description = "The aircraft's queue or rate limit is exceeded", body = ErrorBody),
-        (status = 503, description = "The journal can't be written", body = ErrorBody),
+        (status = 503, description = "The journal can't be written, or can't prove the ID new", body = ErrorBody),
     ))]
 async fn submit_command(
     State(gateway): State<Gateway>,
@@ -163,6 +164,26 @@ async fn cancel_command(
     id: PathResult<String>,
 ) -> Reply<Command> {
     gateway.cancel_command(&parse_path_id(&id?)?, &operator).await.map(Json)
+}
+
+/// Waive a gap
+///
+/// Gives up the commands that the journal has lost for this actuator. A retry of one of their IDs then executes again.
+#[utoipa::path(post, path = "/v1/aircraft/{aircraft}/gaps/{actuator}/waiver",
+    params(("aircraft" = u32, Path), ("actuator" = String, Path)),
+    responses(
+        (status = 204, description = "The actuator has no gap any more, or had none"),
+        (status = 403, description = "The operator lacks the rights `hazardous`", body = ErrorBody),
+        (status = 409, description = "The gap is not waivable", body = ErrorBody),
+    ))]
+async fn waive_gap(
+    State(gateway): State<Gateway>,
+    Extension(operator): Extension<Operator>,
+    path: PathResult<(u32, String)>,
+) -> Result<StatusCode, ApiError> {
+    let (aircraft, name) = path?.0;
+    let actuator = parse_actuator(&name).map_err(ApiError::NotFound)?;
+    gateway.waive_gap(aircraft, actuator, operator).await.map(|()| StatusCode::NO_CONTENT)
 }
 
 /// Search the command history

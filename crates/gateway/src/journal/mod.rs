@@ -1,14 +1,18 @@
-//! One replica's durable state: a SQLite file with the Raft log, one row for each command and event, and small values.
+//! One replica's durable state: a SQLite file with the Raft log, one row for each command, chain record and
+//! event, and small values.
 //!
 //! A transaction changes the rows only after a majority has it in its log on disk, so a reader sees nothing that the
 //! loss of a machine could take back.
 
 mod backup;
+mod chains;
 mod checkpoint;
 mod checksum;
 mod counts;
+mod diverged;
 mod events;
 mod history;
+mod migration;
 mod owner;
 mod raft_log;
 mod reader;
@@ -35,6 +39,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::api::{Command, Stage};
 pub use backup::{BackupSummary, back_up_journal, restore_journal};
+pub use chains::ChainChange;
 pub use checksum::is_damage;
 pub use counts::StageCounts;
 pub use owner::{FleetId, adopt_journal, verify_journal_owner, verify_owner};
@@ -42,7 +47,7 @@ pub use raft_log::{LogPosition, LogWrite, StoredLog};
 pub use reader::{JournalReader, JournalView};
 pub use rebuild::mark_as_damaged;
 pub use schema::VERSION;
-pub use snapshot::{SnapshotChunk, list_diverged_copies};
+pub use snapshot::SnapshotChunk;
 pub use transaction::{Applied, Change, Committed, Transaction, ValueEdit, Write};
 pub use values::StoredValue;
 pub use writer::JournalWriter;

@@ -10,8 +10,9 @@ use rusqlite::config::DbConfig;
 use rusqlite::{Connection, OpenFlags};
 use serde::{Deserialize, Serialize};
 
-use super::checksum::encode_row;
-use super::rebuild::{salvage_table, select_entry_decoder};
+use super::checksum::{decode_row, encode_row};
+use super::migration::find_old_decoder;
+use super::rebuild::salvage_table;
 use super::{Entry, FILE_NAME, JournalWriter, query_rows};
 use crate::InvalidSettings;
 
@@ -102,10 +103,10 @@ pub fn open_without_writing(path: &Path) -> Result<Connection> {
 }
 
 fn list_newest_signed_entries(connection: &Connection) -> Vec<Entry> {
-    let decode_entry = select_entry_decoder(connection);
+    let decode_entry = find_old_decoder(connection).unwrap_or(decode_row);
     let query_entries = || -> Result<Vec<Entry>> {
         let mut statement = connection.prepare("SELECT entry FROM commands ORDER BY number DESC")?;
-        let is_unsigned = |entry: &Entry| entry.record.signed.as_ref().is_none_or(|signed| signed.body.is_tombstone());
+        let is_unsigned = |entry: &Entry| entry.record.signed.is_none();
         let entries = statement.query_and_then([], decode_entry)?;
         entries.filter(|entry| !entry.as_ref().is_ok_and(is_unsigned)).take(MAX_CHECKED_SIGNATURES).collect()
     };

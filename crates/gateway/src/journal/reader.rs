@@ -4,12 +4,12 @@ use std::collections::BTreeMap;
 use std::path::Path;
 
 use anyhow::{Result, ensure};
-use gerrow_protocol::uplink::{CommandRecord, JOURNAL_PAGE_RECORDS, JournalSummary};
-use gerrow_record::{CommandAction, CommandId, CommandState, Sequence};
+use gerrow_protocol::uplink::JournalSummary;
+use gerrow_record::{CommandAction, CommandId, Process};
 use rusqlite::{Connection, Params, Transaction, params};
 
-use super::checksum::{Damage, decode_row};
-use super::transaction::{RECORDED_EVENT_KEY, encode_sequence, find_entry};
+use super::checksum::Damage;
+use super::transaction::RECORDED_EVENT_KEY;
 use super::{Entry, FILE_NAME, open_connection, query_rows};
 use crate::api::{AircraftEvent, Command, Update};
 
@@ -94,61 +94,25 @@ impl JournalView<'_> {
     pub fn read_summary(&self, aircraft: u32) -> Result<JournalSummary> {
         let sql = "SELECT entry FROM commands INDEXED BY by_state
                    WHERE state IN ('queued', 'sent', 'bound', 'unknown') AND aircraft = ? ORDER BY number";
-        let mut summary = JournalSummary { open: self.query_records(sql, [aircraft])?, ..JournalSummary::default() };
-        for action in CommandAction::ALL {
-            let find_last_record = |only_executed: bool| {
-                let sql = "SELECT entry FROM commands INDEXED BY by_sequence
-                           WHERE aircraft = ? AND action = ? AND sequence IS NOT NULL AND (NOT ? OR state = 'executed')
-                           ORDER BY sequence DESC LIMIT 1";
-                anyhow::Ok(self.query_records(sql, params![aircraft, action.get_name(), only_executed])?.pop())
-            };
-            if let Some(record) = find_last_record(false)?
-                && let Some(sequence) = record.get_sequence().filter(|&sequence| sequence > summary.last_sequence)
-            {
-                (summary.last_sequence, summary.complete_through) = (sequence, record.complete_through);
-            }
-            if let Some(index) = action.get_setpoint_index() {
-                summary.executed_setpoints[index] = find_last_record(true)?;
-            }
+        let open = query_rows::<Entry>(&self.connection, sql, [aircraft])?.into_iter().map(|entry| entry.record);
+        let mut summary = JournalSummary { open: open.collect(), ..JournalSummary::default() };
+        for (executed, action) in summary.executed_setpoints.iter_mut().zip(CommandAction::SETPOINTS) {
+            *executed = self.find_last_execution(aircraft, action)?.map(|entry| entry.record);
+        }
+        for (chain, actuator) in summary.chains.iter_mut().zip(Process::ACTUATORS) {
+            *chain = self.read_chain(aircraft, actuator)?;
         }
         Ok(summary)
     }
 
-    /// Returns the first [`JOURNAL_PAGE_RECORDS`] records above `after`, in the order of their sequence numbers.
-    pub fn list_records(&self, aircraft: u32, after: Sequence) -> Result<Vec<CommandRecord>> {
+    pub fn find_last_execution(&self, aircraft: u32, action: CommandAction) -> Result<Option<Entry>> {
         let sql = "SELECT entry FROM commands INDEXED BY by_sequence
-                   WHERE aircraft = ? AND action = ? AND sequence > ? ORDER BY sequence LIMIT ?";
-        let mut records = Vec::new();
-        for action in CommandAction::ALL {
-            let parameters = params![aircraft, action.get_name(), encode_sequence(after), JOURNAL_PAGE_RECORDS as i64];
-            records.extend(self.query_records(sql, parameters)?);
-        }
-        records.sort_by_key(CommandRecord::get_sequence);
-        records.truncate(JOURNAL_PAGE_RECORDS);
-        Ok(records)
-    }
-
-    /// Returns the commands with an outcome that `other` lacks, or holds with another outcome or operator.
-    pub fn list_differing_entries(&self, other: &Self) -> Result<Vec<Entry>> {
-        let get_key = |entry: &Entry| (entry.record.state, entry.record.spec.clone(), entry.operator.clone());
-        let mut differing = Vec::new();
-        for entry in self.connection.prepare("SELECT entry FROM commands")?.query_and_then([], decode_row::<Entry>)? {
-            let entry = entry?;
-            let counterpart = find_entry(&other.connection, entry.aircraft, &entry.record.spec.id)?;
-            let is_differing = match counterpart {
-                Some(counterpart) => entry.record.state.is_final() && get_key(&entry) != get_key(&counterpart),
-                None => entry.record.state.is_final() || entry.record.state == CommandState::Unknown,
-            };
-            differing.extend(is_differing.then_some(entry));
-        }
-        Ok(differing)
+                   WHERE aircraft = ? AND action = ? AND sequence IS NOT NULL AND state = 'executed'
+                   ORDER BY sequence DESC LIMIT 1";
+        Ok(query_rows(&self.connection, sql, params![aircraft, action.get_name()])?.pop())
     }
 
     pub(super) fn query_commands(&self, sql: &str, parameters: impl Params) -> Result<Vec<Command>> {
         Ok(query_rows::<Entry>(&self.connection, sql, parameters)?.into_iter().map(Command::from).collect())
-    }
-
-    fn query_records(&self, sql: &str, parameters: impl Params) -> Result<Vec<CommandRecord>> {
-        Ok(query_rows::<Entry>(&self.connection, sql, parameters)?.into_iter().map(|entry| entry.record).collect())
     }
 }

@@ -1,4 +1,4 @@
-//! Creates the journal's file: empty, from a file of version 1, or from the intact rows of a damaged one.
+//! Creates the journal's file: empty, from a file of an earlier version, or from the intact rows of a damaged one.
 //!
 //! A rebuilt journal has a log position below that of any group, so a replica's peers then replace it with theirs. A
 //! single gateway fills its gaps from the aircraft. The old file is kept.
@@ -12,18 +12,18 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use gerrow_protocol::v1::CommandRecordV1;
-use gerrow_record::Sequence;
 use gerrow_runtime::files::find_quarantine_path;
 use gerrow_runtime::print_warning;
 use rusqlite::{Connection, OpenFlags, Row};
 
+use super::chains::repair_chains;
 use super::checksum::{Damage, decode_row, is_damage};
-use super::raft_log::ReplicaState;
+use super::migration::{find_old_decoder, finish_migration, read_old_file};
+use super::raft_log::{ReplicaState, store_state};
 use super::schema::{VERSION, read_version, store_version};
-use super::snapshot::{SnapshotChunk, load_chunks};
+use super::snapshot::{Rows, SnapshotChunk, load_chunks};
 use super::verification::{verify_journal, verify_pages};
-use super::{Entry, FILE_NAME, LogPosition, StoredValue, open_connection, write_ahead_log};
+use super::{FILE_NAME, LogPosition, StoredValue, Transaction, open_connection, write_ahead_log};
 use crate::api::AircraftEvent;
 
 /// A start waits this long for the check of the whole file, which then goes on beside the gateway.
@@ -32,13 +32,6 @@ const VERIFICATION_INTERVAL: Duration = Duration::from_hours(24);
 pub const MARKER_FILE_NAME: &str = "journal-damage.txt";
 /// The database's own file comes last, since a write-ahead log without it would be applied to its successor.
 const FILE_SUFFIXES: [&str; 3] = ["-wal", "-shm", ""];
-
-#[derive(Default)]
-struct Rows {
-    entries: Vec<Entry>,
-    values: Vec<StoredValue>,
-    events: Vec<AircraftEvent>,
-}
 
 /// Makes the next start rebuild the journal.
 pub fn mark_as_damaged(data_directory: &Path, cause: &anyhow::Error) -> Result<()> {
@@ -53,14 +46,14 @@ pub fn prepare_file(data_directory: &Path) -> Result<Receiver<Result<()>>> {
         write_ahead_log::keep_if_damaged(&add_suffix(&path, "-wal"));
         let kept_path = match inspect_file(&path, &marker_path) {
             Ok(Inspection::Current(results)) => return Ok(results),
-            Ok(Inspection::Version1(entries)) => {
-                build_file(&new_path, Rows { entries, ..Rows::default() })?;
-                path.with_added_extension("version-1")
+            Ok(Inspection::Outdated { version, rows, transactions }) => {
+                build_file(&new_path, rows, Some(&transactions))?;
+                path.with_added_extension(format!("version-{version}"))
             }
             Err(error) if is_damage(&error) => {
-                let rows = salvage_rows(&path).unwrap_or_default();
+                let (rows, is_outdated) = salvage_rows(&path).unwrap_or_default();
                 let command_count = rows.entries.len();
-                build_file(&new_path, rows)?;
+                build_file(&new_path, rows, is_outdated.then_some(&[]))?;
                 let kept_path = find_quarantine_path(&path);
                 print_warning!(
                     "gateway: {} is damaged ({error:#}). It is kept as {}. A new journal has its {command_count} intact \
@@ -74,7 +67,7 @@ pub fn prepare_file(data_directory: &Path) -> Result<Receiver<Result<()>>> {
         };
         move_database(&path, &kept_path)?;
     } else if !new_path.try_exists()? {
-        build_file(&new_path, Rows::default())?;
+        build_file(&new_path, Rows::default(), None)?;
     }
     // SQLite too discards a write-ahead log that has no database.
     for obsolete_path in [marker_path, add_suffix(&path, "-wal")].into_iter().filter(|path| path.exists()) {
@@ -94,7 +87,7 @@ pub fn move_database(path: &Path, kept_path: &Path) -> Result<()> {
 
 enum Inspection {
     Current(Receiver<Result<()>>),
-    Version1(Vec<Entry>),
+    Outdated { version: u32, rows: Rows, transactions: Vec<Transaction> },
 }
 
 fn inspect_file(path: &Path, marker_path: &Path) -> Result<Inspection> {
@@ -109,10 +102,10 @@ fn inspect_file(path: &Path, marker_path: &Path) -> Result<Inspection> {
         }
     }
     let connection = open_connection(path)?;
-    if read_version(&connection)? == 1 {
+    if let version @ ..VERSION = read_version(&connection)? {
         verify_pages(&connection)?;
-        let mut statement = connection.prepare("SELECT entry FROM commands ORDER BY number")?;
-        return Ok(Inspection::Version1(statement.query_and_then([], decode_version_1_row)?.collect::<Result<_>>()?));
+        let (rows, transactions) = read_old_file(&connection, version)?;
+        return Ok(Inspection::Outdated { version, rows, transactions });
     }
     let results = start_verification(path.to_owned(), Duration::ZERO)?;
     results.recv_timeout(VERIFICATION_TIMEOUT).unwrap_or(Ok(()))?;
@@ -134,31 +127,26 @@ fn start_verification(path: PathBuf, first_delay: Duration) -> Result<Receiver<R
     Ok(results)
 }
 
-fn decode_version_1_row(row: &Row) -> Result<Entry> {
-    let fields = postcard::from_bytes(&row.get::<_, Vec<u8>>(0)?);
-    let (aircraft, record, position, operator, cancelled_by, stages, event_id): (_, CommandRecordV1, _, _, _, _, _) =
-        fields.map_err(|error| Damage(format!("a row can't be decoded: {error}")))?;
-    Ok(Entry { aircraft, record: record.migrate_record(position), position, operator, cancelled_by, stages, event_id })
-}
-
-pub fn select_entry_decoder(connection: &Connection) -> fn(&Row) -> Result<Entry> {
-    if matches!(read_version(connection), Ok(1)) { decode_version_1_row } else { decode_row }
-}
-
-fn salvage_rows(path: &Path) -> Result<Rows> {
+/// Also returns whether the file has an earlier version.
+fn salvage_rows(path: &Path) -> Result<(Rows, bool)> {
     let connection = Connection::open_with_flags(path, OpenFlags::SQLITE_OPEN_READ_ONLY)?;
     // With this setting SQLite tolerates a truncated file and a damaged schema.
     connection.pragma_update(None, "writable_schema", true)?;
-    let decode_entry = select_entry_decoder(&connection);
+    let old_decoder = find_old_decoder(&connection);
+    let decode_entry = old_decoder.unwrap_or(decode_row);
     let (mut entries, mut keys) = (salvage_table(&connection, "commands", decode_entry), HashSet::new());
     entries.retain(|entry| keys.insert((entry.aircraft, entry.record.spec.id.clone())));
-    entries.iter_mut().for_each(|entry| entry.record.complete_through = Sequence(0));
     let (mut values, mut keys) =
         (salvage_table::<StoredValue>(&connection, "stored_values", decode_row), HashSet::new());
     values.retain(|value| keys.insert(value.key.clone()));
     let (mut events, mut keys) = (salvage_table::<AircraftEvent>(&connection, "events", decode_row), HashSet::new());
     events.retain(|event| keys.insert(event.event_id));
-    Ok(Rows { entries, values, events })
+    let mut chain_rows = Vec::new();
+    if old_decoder.is_none() {
+        chain_rows = salvage_table(&connection, "chain_records", decode_row);
+        repair_chains(&entries, &mut chain_rows, &mut values);
+    }
+    Ok((Rows { entries, chain_rows, values, events, log_end: None }, old_decoder.is_some()))
 }
 
 /// After a page that can't be read, the scan starts again further on, in growing steps.
@@ -184,13 +172,14 @@ pub fn salvage_table<T>(connection: &Connection, table: &str, decode: fn(&Row) -
     intact_rows
 }
 
-/// `path` appears only when it is complete.
-fn build_file(path: &Path, Rows { entries, values, events }: Rows) -> Result<()> {
+/// `path` appears only when it is complete. Rows of an earlier version come with their unapplied `transactions`.
+fn build_file(path: &Path, rows: Rows, transactions: Option<&[Transaction]>) -> Result<()> {
+    let Rows { entries, chain_rows, values, events, log_end } = rows;
     // Event IDs follow the clock, so of several rebuilt journals the newest is the most advanced.
     let event_ids = entries.iter().map(|entry| entry.event_id).chain(events.iter().map(|event| event.event_id));
     let last_event_id = event_ids.max().unwrap_or(values.len() as u64);
-    let applied = LogPosition { term: last_event_id, index: u64::from(last_event_id > 0) };
-    let chunks = [SnapshotChunk::Commands(entries), SnapshotChunk::Values(values), SnapshotChunk::Events(events)];
+    let (term, applied) = log_end.unwrap_or((0, LogPosition { term: last_event_id, index: u64::from(last_event_id > 0) }));
+    let chunks = [SnapshotChunk::Commands(entries), SnapshotChunk::ChainRecords(chain_rows), SnapshotChunk::Values(values), SnapshotChunk::Events(events)];
     let mut chunks = chunks.into_iter();
     let read_chunk = || Ok(chunks.next().unwrap_or(SnapshotChunk::End { applied, last_event_id }));
 
@@ -200,7 +189,12 @@ fn build_file(path: &Path, Rows { entries, values, events }: Rows) -> Result<()>
     connection.pragma_update(None, "journal_mode", "OFF")?;
     connection.pragma_update(None, "synchronous", "OFF")?;
     let transaction = connection.transaction()?;
-    load_chunks(&transaction, &mut ReplicaState::default(), read_chunk)?;
+    let mut state = ReplicaState { term, ..ReplicaState::default() };
+    load_chunks(&transaction, &mut state, read_chunk)?;
+    if let Some(transactions) = transactions {
+        finish_migration(&transaction, transactions, &mut state.last_event_id)?;
+        store_state(&transaction, &state)?;
+    }
     store_version(&transaction, VERSION)?;
     transaction.commit()?;
     connection.pragma_update(None, "journal_mode", "WAL")?;

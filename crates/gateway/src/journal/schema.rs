@@ -6,12 +6,12 @@ use rusqlite::Connection;
 use super::checksum::Damage;
 
 /// Covers the schema, the encoding of the rows, and the messages between replicas.
-pub const VERSION: u32 = 2;
+pub const VERSION: u32 = 3;
 
 /// `application_id` is this plus the version, which tells a damaged version number from a newer one.
 const APPLICATION_ID_BASE: u32 = u32::from_be_bytes(*b"GRW\0");
 
-pub const TABLE_NAMES: [&str; 5] = ["commands", "events", "stored_values", "raft_log", "replica_state"];
+pub const TABLE_NAMES: [&str; 6] = ["commands", "chain_records", "events", "stored_values", "raft_log", "replica_state"];
 
 /// A command's `number` is the order of acceptance, and ends every index implicitly.
 pub const TABLES: &str = "
@@ -25,6 +25,14 @@ pub const TABLES: &str = "
         state TEXT NOT NULL,
         sequence INTEGER,
         event_id INTEGER NOT NULL,
+        entry BLOB NOT NULL
+    ) STRICT;
+    CREATE TABLE chain_records (
+        number INTEGER PRIMARY KEY,
+        aircraft INTEGER NOT NULL,
+        actuator TEXT NOT NULL,
+        sequence INTEGER NOT NULL,
+        digest BLOB NOT NULL,
         entry BLOB NOT NULL
     ) STRICT;
     CREATE TABLE events (
@@ -51,6 +59,7 @@ pub const INDEXES: &str = "
     CREATE INDEX by_state ON commands (state);
     CREATE INDEX by_event ON commands (event_id);
     CREATE INDEX by_sequence ON commands (aircraft, action, sequence);
+    CREATE UNIQUE INDEX by_mark ON chain_records (aircraft, actuator, sequence, digest);
     CREATE INDEX events_by_time ON events (time_unix_us);
     CREATE INDEX events_by_aircraft ON events (aircraft, time_unix_us, kind);
     CREATE INDEX events_by_kind ON events (kind, time_unix_us);
@@ -68,7 +77,7 @@ pub fn read_version(connection: &Connection) -> Result<u32> {
     match (read_field("user_version")?, read_field("application_id")?) {
         (1, 0) => Ok(1),
         (version, id) if id != APPLICATION_ID_BASE + version => bail!(Damage("its header has no valid version".into())),
-        (VERSION, _) => Ok(VERSION),
+        (version @ 2..=VERSION, _) => Ok(version),
         (version, _) => bail!("its version is {version}; this build reads versions 1 to {VERSION}"),
     }
 }

@@ -1,14 +1,11 @@
 //! The whole journal as a stream of rows, for a replica that the Raft log can't bring up to date.
 
-use std::fs;
-use std::path::{Path, PathBuf};
-
 use anyhow::Result;
 use rusqlite::Connection;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::backup::copy_database;
+use super::chains::{ChainRow, insert_record};
 use super::checksum::decode_row;
 use super::events::insert_event;
 use super::owner::{find_fleet_id, store_fleet_id};
@@ -20,12 +17,23 @@ use super::{Entry, JournalReader, JournalWriter, LogPosition, StoredValue};
 use crate::api::AircraftEvent;
 
 const CHUNK_ROW_COUNT: usize = 2048;
-const DIVERGED_EXTENSION: &str = "diverged";
+
+/// The contents of a file that is being rebuilt.
+#[derive(Default)]
+pub struct Rows {
+    pub entries: Vec<Entry>,
+    pub chain_rows: Vec<ChainRow>,
+    pub values: Vec<StoredValue>,
+    pub events: Vec<AircraftEvent>,
+    /// The term and the last position of the Raft log, if the rows are all that the log has held.
+    pub log_end: Option<(u64, LogPosition)>,
+}
 
 #[derive(Serialize, Deserialize)]
 pub enum SnapshotChunk {
     /// In the order of acceptance.
     Commands(Vec<Entry>),
+    ChainRecords(Vec<ChainRow>),
     Values(Vec<StoredValue>),
     Events(Vec<AircraftEvent>),
     End {
@@ -50,6 +58,7 @@ pub fn load_chunks(
             SnapshotChunk::Commands(entries) => {
                 entries.iter().try_for_each(|entry| store_entry(connection, entry, false))?
             }
+            SnapshotChunk::ChainRecords(rows) => rows.iter().try_for_each(|row| insert_record(connection, row))?,
             SnapshotChunk::Values(values) => values.iter().try_for_each(|value| insert_value(connection, value))?,
             SnapshotChunk::Events(events) => events.iter().try_for_each(|event| insert_event(connection, event))?,
             SnapshotChunk::End { applied, last_event_id } => {
@@ -65,19 +74,13 @@ pub fn load_chunks(
     }
 }
 
-/// Returns the copies that [`JournalWriter::keep_diverged_copy`] has made.
-pub fn list_diverged_copies(data_directory: &Path) -> Result<Vec<PathBuf>> {
-    let mut paths = fs::read_dir(data_directory)?.map(|file| Ok(file?.path())).collect::<Result<Vec<_>>>()?;
-    paths.retain(|path| path.extension().is_some_and(|extension| extension == DIVERGED_EXTENSION));
-    Ok(paths)
-}
-
 impl JournalReader {
     /// Passes one consistent state to `send_chunk`, until that returns false.
     pub fn export_snapshot(&self, mut send_chunk: impl FnMut(SnapshotChunk) -> bool) -> Result<()> {
         let transaction = self.begin_read()?.connection;
         let ReplicaState { applied, last_event_id, .. } = read_state(&transaction)?;
         if export_table(&transaction, "commands", |rows| send_chunk(SnapshotChunk::Commands(rows)))?
+            && export_table(&transaction, "chain_records", |rows| send_chunk(SnapshotChunk::ChainRecords(rows)))?
             && export_table(&transaction, "stored_values", |rows| send_chunk(SnapshotChunk::Values(rows)))?
             && export_table(&transaction, "events", |rows| send_chunk(SnapshotChunk::Events(rows)))?
         {
@@ -107,13 +110,5 @@ impl JournalWriter {
     /// Replaces the journal in one transaction, and returns the number of rows.
     pub fn import_snapshot(&mut self, read_chunk: impl FnMut() -> Result<SnapshotChunk>) -> Result<u64> {
         self.run_transaction(true, |connection, state| load_chunks(connection, state, read_chunk))
-    }
-
-    /// Copies a journal that is about to be replaced, and that may hold commands which the group has lost.
-    pub fn keep_diverged_copy(&self) -> Result<()> {
-        let LogPosition { term, index } = self.state.applied;
-        let path = self.get_path().with_added_extension(format!("{term}-{index}.{DIVERGED_EXTENSION}"));
-        copy_database(&self.connection, self.get_directory())?.persist(path)?;
-        Ok(fs::File::open(self.get_directory())?.sync_all()?)
     }
 }

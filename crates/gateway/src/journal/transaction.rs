@@ -10,6 +10,7 @@ use rusqlite::types::Value;
 use rusqlite::{Connection, params, params_from_iter};
 use serde::{Deserialize, Serialize};
 
+use super::chains::{ChainChange, apply_changes};
 use super::checksum::encode_row;
 use super::events::{append_event, store_alert};
 use super::values::{delete_values, find_value, insert_value};
@@ -25,6 +26,7 @@ pub struct Transaction {
     /// The last change whose client events were in the leader's flight record when it proposed this.
     pub recorded_event_id: u64,
     pub writes: Vec<Write>,
+    pub chain_changes: Vec<ChainChange>,
     pub edits: Vec<ValueEdit>,
     pub events: Vec<AircraftEvent>,
     pub alerts: Vec<Alert>,
@@ -51,8 +53,6 @@ pub enum Change {
     Cancelled {
         operator: String,
     },
-    /// A row of a journal that diverged from the group's.
-    Merged(Box<Entry>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -91,8 +91,8 @@ pub fn apply_transaction(
     let mut commands = Vec::new();
     for writes in group_by_command(&transaction.writes) {
         let mut entry = find_entry(connection, writes[0].aircraft, &writes[0].id)?;
-        let stored_operator = entry.as_ref().map(|entry| entry.operator.clone());
-        let mut first_new_stage = entry.as_ref().map_or(0, |entry| entry.stages.len());
+        let is_stored = entry.is_some();
+        let first_new_stage = entry.as_ref().map_or(0, |entry| entry.stages.len());
         let mut is_changed = false;
         for write in &writes {
             is_changed |= apply_write(connection, &mut entry, write)?;
@@ -100,16 +100,10 @@ pub fn apply_transaction(
         let Some(mut entry) = entry.filter(|_| is_changed) else { continue };
         *last_event_id += 1;
         entry.event_id = *last_event_id;
-        store_entry(connection, &entry, stored_operator.is_some())?;
-        if stored_operator.is_some_and(|operator| operator != entry.operator) {
-            let sql = "UPDATE commands SET operator = ? WHERE id = ? AND aircraft = ?";
-            connection.prepare_cached(sql)?.execute(params![entry.operator, writes[0].id.as_str(), entry.aircraft])?;
-        }
-        if let [Write { change: Change::Merged(_), .. }] = writes[..] {
-            first_new_stage = entry.stages.len();
-        }
+        store_entry(connection, &entry, is_stored)?;
         commands.push(Committed { command: entry.into(), first_new_stage });
     }
+    apply_changes(connection, &transaction.chain_changes)?;
     super::counts::count_stages(connection, &commands)?;
     insert_value(
         connection,
@@ -181,16 +175,6 @@ fn apply_write(connection: &Connection, slot: &mut Option<Entry>, write: &Write)
         }
         (Change::Cancelled { operator }, Some(entry)) if entry.cancelled_by.is_none() => {
             entry.cancelled_by = Some(operator.clone());
-        }
-        // Its position may have been given to another command since, and its predecessors may be missing.
-        (Change::Merged(merged), None) => {
-            let record = CommandRecord { complete_through: Sequence(0), ..merged.record.clone() };
-            *slot = Some(Entry { record, position: None, ..(**merged).clone() });
-        }
-        (Change::Merged(merged), Some(entry))
-            if entry.operator.is_none() && entry.record.spec == merged.record.spec =>
-        {
-            (entry.operator, entry.cancelled_by) = (merged.operator.clone(), merged.cancelled_by.clone());
         }
         _ => return Ok(false),
     }

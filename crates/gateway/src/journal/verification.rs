@@ -11,7 +11,7 @@ use super::checksum::{Damage, decode_row};
 use super::raft_log::read_log;
 use super::schema::{INDEXES, TABLES};
 use super::transaction::{COLUMN_NAMES, list_columns};
-use super::{StoredValue, events, open_connection};
+use super::{StoredValue, chains, events, open_connection};
 
 /// Checks the structure of every page, and that each index matches its table.
 pub fn verify_pages(connection: &Connection) -> Result<()> {
@@ -29,6 +29,7 @@ pub fn verify_journal(path: &Path) -> Result<()> {
     ensure!(!transaction.is_readonly(rusqlite::MAIN_DB)?, Damage("its header forbids writing".into()));
     read_log(&transaction)?;
     verify_columns(&transaction, "commands", COLUMN_NAMES, list_columns)?;
+    verify_columns(&transaction, "chain_records", chains::COLUMN_NAMES, chains::list_columns)?;
     verify_columns(&transaction, "stored_values", "key", |value: &StoredValue| [value.key.clone().into()])?;
     verify_columns(&transaction, "events", events::COLUMN_NAMES, events::list_columns)?;
     verify_pages(&transaction)

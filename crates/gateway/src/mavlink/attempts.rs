@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use super::transactions::Caller;
 use crate::Gateway;
 use crate::api::{ApiError, Command};
+use crate::inbox::Target;
 
 /// One aircraft's replicated value. Version 1 was a file beside the journal.
 #[derive(Clone, Serialize, Deserialize)]
@@ -83,7 +84,7 @@ impl AttemptStore {
     async fn load_attempt(&self, gateway: &Gateway, action_index: usize, number: u32) -> Result<Attempt, ApiError> {
         let action = CommandAction::NON_REPEATABLE[action_index];
         let id = format!("mavlink-{}-{action}-{number}", self.aircraft).parse()?;
-        match gateway.get_command(&id).await {
+        match gateway.find_command(&id, Some(Target { aircraft: self.aircraft, actuator: action.get_actuator() })).await {
             Ok(command) if (command.aircraft, command.action) != (self.aircraft, action) => {
                 Err(ApiError::Conflict(format!("id {id} is in use for another command")))
             }

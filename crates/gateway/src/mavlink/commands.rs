@@ -145,7 +145,8 @@ impl Commander {
             _ => other.position >= command.position,
         };
         let inverses = self.gateway.search_history(query).await?.commands;
-        let inverse = inverses.into_iter().filter(may_have_effect).find(is_later);
+        let last_execution = self.gateway.find_last_execution(self.aircraft, inverse_action).await?;
+        let inverse = inverses.into_iter().chain(last_execution).filter(may_have_effect).find(is_later);
         Ok(inverse.map(|inverse| format!("preceded {inverse_action} {}", inverse.id)))
     }
 

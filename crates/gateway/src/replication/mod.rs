@@ -69,6 +69,16 @@ pub struct Leader {
     pub term: u64,
 }
 
+/// The epoch of the latest leader. A journal loses nothing within an epoch.
+#[derive(Clone, Copy)]
+struct EpochView {
+    number: u64,
+    /// When this replica learned of it.
+    start_time: Instant,
+    /// Whether no other epoch can have served a client since this process began to listen.
+    is_initial: bool,
+}
+
 /// What one replica knows of its group.
 #[derive(Clone)]
 pub struct GroupView {
@@ -76,10 +86,28 @@ pub struct GroupView {
     pub leader: Option<Leader>,
     /// When `leader` last changed.
     change_time: Instant,
+    epoch: Option<EpochView>,
     /// By replica index.
     health: Vec<ReplicaHealth>,
     /// The indexes of the absent replicas without which this empty one forms no group.
     awaited_peers: Vec<usize>,
+}
+
+impl GroupView {
+    fn change_leader(&mut self, leader: Option<Leader>) {
+        let number = leader.map(|leader| get_epoch(leader.term));
+        if let Some(number) = number.filter(|&number| self.epoch.is_none_or(|epoch| epoch.number != number)) {
+            // Until the first leader, `change_time` is the start of the process.
+            let is_initial = self.epoch.is_none() && (self.health.len() == 1 || self.change_time.elapsed() < LEADER_TIMEOUT);
+            self.epoch = Some(EpochView { number, start_time: Instant::now(), is_initial });
+        }
+        (self.leader, self.change_time) = (leader, Instant::now());
+    }
+
+    /// P2: returns whether an earlier epoch may have served a retry of a request that was sent at `sent_time`.
+    fn may_have_forgotten(&self, sent_time: Option<Instant>) -> bool {
+        self.epoch.is_none_or(|epoch| !epoch.is_initial && sent_time < Some(epoch.start_time))
+    }
 }
 
 /// A cloneable handle to this process's replica.
@@ -144,7 +172,7 @@ pub fn start_replica(
     let mut health = vec![ReplicaHealth::Unreachable; replica_count];
     health[membership.own_index] = ReplicaHealth::CatchingUp;
     let view =
-        watch::Sender::new(GroupView { leader: None, change_time: Instant::now(), health, awaited_peers: Vec::new() });
+        watch::Sender::new(GroupView { leader: None, change_time: Instant::now(), epoch: None, health, awaited_peers: Vec::new() });
     let lease_end_ns = Arc::new(AtomicI64::new(read_monotonic_ns()));
     let retained_bytes = if replica_count > 1 { RETAINED_LOG_BYTES } else { 0 };
     let config = ReplicaConfig { index: membership.own_index, replica_count, retained_bytes };
@@ -168,6 +196,10 @@ impl Group {
 
     pub fn is_leader(&self) -> bool {
         self.view.borrow().leader.is_some_and(|leader| leader.index == self.membership.own_index)
+    }
+
+    pub fn get_epoch_age(&self) -> Duration {
+        self.view.borrow().epoch.map_or(Duration::ZERO, |epoch| epoch.start_time.elapsed())
     }
 
     /// Returns every replica as this one sees it, by index.
@@ -227,9 +259,13 @@ impl Group {
     pub async fn call_leader(&self, mut operation: Operation) -> Result<Reply, ApiError> {
         let mark_unknown =
             |cause| ApiError::Unavailable(format!("{cause}; the result is unknown, so retry with the same ID"));
+        let sent_time = Instant::now().checked_sub(operation.estimate_age());
         let mut leader = self.wait_for_leader().await?;
         let call = async {
             loop {
+                if self.view.borrow().may_have_forgotten(sent_time) {
+                    operation.mark_as_retry();
+                }
                 let (reply, result) = oneshot::channel();
                 let request = Request { operation: operation.clone(), reply };
                 if leader.index == self.membership.own_index {
@@ -240,7 +276,6 @@ impl Group {
                 if let Ok(result) = result.await {
                     return result;
                 }
-                operation.mark_as_retry();
                 sleep(CALL_RETRY_INTERVAL).await;
                 leader = self.wait_for_leader().await.map_err(|error| mark_unknown(error.to_string()))?;
             }

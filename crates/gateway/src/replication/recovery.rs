@@ -6,8 +6,8 @@
 //! supports no candidate, itself included, whose log is behind the most advanced of theirs.
 //!
 //! That restores everything if all peers are members. Otherwise a committed entry may be gone, and the replica starts a
-//! new *epoch*. The epoch is the high part of the term and follows the wall clock, so no forgotten term is reused. A
-//! leader whose epoch has no completed catch-up imports the aircraft's logs.
+//! new *epoch*. The epoch is the high part of the term and follows the wall clock, so no forgotten term is reused. In
+//! each epoch, some leader compares the journal with the devices' marks.
 //!
 //! A new epoch deposes the leader, so a replica starts none while it hears no peer, or while a peer sees commits.
 //!

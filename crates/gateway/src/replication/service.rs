@@ -8,7 +8,7 @@ use std::time::Duration;
 use gerrow_runtime::clock::read_monotonic_ns;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender};
 use tokio::sync::{oneshot, watch};
-use tokio::time::{Instant, MissedTickBehavior};
+use tokio::time::MissedTickBehavior;
 
 use super::messages::Output;
 use super::replica::{Replica, ReplicaConfig, TICK_NS};
@@ -240,7 +240,7 @@ impl Service {
             self.forwarded_calls.clear();
             let own_term = leader.filter(|leader| leader.index == self.config.index).map(|leader| leader.term);
             self.links.driver.send_input(Input::Leadership(own_term));
-            self.links.view.send_modify(|view| (view.leader, view.change_time) = (leader, Instant::now()));
+            self.links.view.send_modify(|view| view.change_leader(leader));
         }
     }
 

@@ -64,22 +64,19 @@ impl StorageThread {
 
     fn replace_journal(&mut self, Download { source, min_applied, may_have_diverged }: Download) -> Option<()> {
         let address = self.membership.replicas[source].address;
-        let mut download = || {
-            if may_have_diverged {
-                self.writer.keep_diverged_copy()?;
-            }
+        let download = |writer: &mut JournalWriter| {
             let mut chunks = {
                 let _context = self.runtime.enter();
                 download_journal(self.membership.clone(), source)
             };
-            self.writer.import_snapshot(|| match chunks.blocking_recv().context("the gateway is stopping")?? {
+            writer.import_snapshot(|| match chunks.blocking_recv().context("the gateway is stopping")?? {
                 SnapshotChunk::End { applied, .. } if applied < min_applied => {
                     bail!("it has restarted with an older journal")
                 }
                 chunk => Ok(chunk),
             })
         };
-        match download() {
+        match if may_have_diverged { self.writer.keep_diverged_copy(download) } else { download(&mut self.writer) } {
             Ok(row_count) => {
                 print_warning!("gateway: copied the journal ({row_count} rows) from the replica at {address}")
             }

@@ -1,0 +1,86 @@
+//! P2: requests for an ID that the journal lacks while it may be incomplete, and an operator's waiver of a gap.
+//!
+//! An aircraft's state machine decides whether an ID is proven new for its actuator. The hold only spares a client the
+//! 503 while the proof is on its way, and lets a forgotten ID of another actuator or aircraft come back first.
+
+use std::time::Duration;
+
+use gerrow_protocol::uplink::{Gap, GapCause};
+use gerrow_record::CommandId;
+
+use super::{Driver, UplinkNode};
+use crate::api::{AircraftEvent, ApiError, EventKind};
+use crate::inbox::{Request, Target};
+use crate::journal::read_unix_time_us;
+use crate::status::is_waivable;
+
+/// How long a request is held at most, and how long after the start of an epoch it waits for other aircraft's marks.
+pub const HOLD_TIMEOUT: Duration = Duration::from_secs(5);
+
+pub struct HeldRequest {
+    pub request: Request,
+    pub deadline_ns: i64,
+}
+
+/// Returns the error for an absent ID of the actuator that has `gap`.
+pub fn describe_unproven_id(aircraft: u32, gap: Gap) -> ApiError {
+    let advice = match is_waivable(&gap) {
+        true => format!("restore a backup, or give the records up with `gerrow waive {aircraft} {}`", gap.actuator),
+        false => "retry later".into(),
+    };
+    ApiError::Unavailable(format!(
+        "nothing was stored: the ID may have been used before, because on aircraft {aircraft} {gap}; {advice}, or send a \
+         new command under a generated ID with is_new_id"
+    ))
+}
+
+impl<N: UplinkNode> Driver<'_, N> {
+    fn find_gap(&self, Target { aircraft, actuator }: Target) -> Option<Gap> {
+        self.slots[self.get_index(aircraft)].node.borrow().iter_gaps().find(|gap| gap.actuator == actuator)
+    }
+
+    /// Returns whether an absent ID may soon be proven new for `target`, or be fetched from any aircraft.
+    pub(super) fn is_recovering(&self, target: Option<Target>) -> bool {
+        // An aircraft that stays unreachable must not delay the others after each change of the leader.
+        let is_epoch_new = self.effects.group.get_epoch_age() < HOLD_TIMEOUT;
+        let is_awaited = |gap: Gap| gap.is_progressing && (is_epoch_new || matches!(gap.cause, GapCause::RecordMissing { .. }));
+        target.and_then(|target| self.find_gap(target)).is_some_and(|gap| gap.is_progressing)
+            || self.slots.iter().any(|slot| slot.node.borrow().iter_gaps().any(is_awaited))
+    }
+
+    pub(super) fn describe_absent_id(&self, id: &CommandId, target: Option<Target>) -> ApiError {
+        if let Some((target, gap)) = target.and_then(|target| Some((target, self.find_gap(target)?))) {
+            return describe_unproven_id(target.aircraft, gap);
+        }
+        let mut slots = self.gateway.get_aircraft_range().zip(&self.slots);
+        let gap = slots.find_map(|(aircraft, slot)| Some((aircraft, slot.node.borrow().iter_gaps().next()?)));
+        let caveat = gap.map(|(aircraft, gap)| format!("; it may have been used, because on aircraft {aircraft} {gap}"));
+        ApiError::NotFound(format!("the journal holds no command {:?}{}", id.as_str(), caveat.unwrap_or_default()))
+    }
+
+    /// Handles the held requests again, in the order of their arrival.
+    pub(super) fn retry_held_requests(&mut self) {
+        for HeldRequest { request, deadline_ns } in std::mem::take(&mut self.held_requests) {
+            // A client that has disconnected may since have submitted the command that replaces this one.
+            if !request.reply.is_closed() {
+                self.handle_request_until(request, false, deadline_ns);
+            }
+        }
+    }
+
+    /// Has no effect without a gap, so that a request can be repeated.
+    pub(super) fn waive_gap(&mut self, target: Target, operator: &str) -> Result<(), ApiError> {
+        let (Target { aircraft, actuator }, index) = (target, self.get_index(target.aircraft));
+        let Some(gap) = self.find_gap(target) else { return Ok(()) };
+        if !is_waivable(&gap) {
+            let state = if gap.is_progressing { "the gateway is still recovering" } else { "only missing records can be waived" };
+            return Err(ApiError::Conflict(format!("{state}: {gap}")));
+        }
+        self.slots[index].node.borrow_mut().waive_gap(actuator);
+        self.poll_node(index);
+        let cause = format!("{operator} waived: {gap}");
+        let event = AircraftEvent::new(read_unix_time_us(), aircraft, EventKind::GapWaived, actuator, cause);
+        self.effects.committer.add_events(vec![event], None);
+        Ok(())
+    }
+}

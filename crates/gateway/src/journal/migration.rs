@@ -1,0 +1,140 @@
+//! Reads versions 1 and 2 of the journal, which had no chains. These layouts are frozen (journal/journal-version-3.md).
+
+use anyhow::Result;
+use gerrow_protocol::migration::{CommandRecordV1, CommandRecordV2, chain_migrated_records};
+use gerrow_record::CommandId;
+use rusqlite::{Connection, Row};
+use serde::Deserialize;
+
+use super::chains::{ChainRow, insert_record};
+use super::checksum::{Damage, decode_row};
+use super::raft_log::read_log;
+use super::schema::read_version;
+use super::snapshot::Rows;
+use super::transaction::{apply_transaction, store_entry};
+use super::values::delete_values;
+use super::{Change, Entry, LogPosition, Transaction, ValueEdit, Write, query_rows};
+use crate::api::{AircraftEvent, Alert, Stage};
+
+#[derive(Deserialize)]
+struct OldEntry<R> {
+    aircraft: u32,
+    record: R,
+    position: Option<u64>,
+    operator: Option<String>,
+    cancelled_by: Option<String>,
+    stages: Vec<Stage>,
+    event_id: u64,
+}
+
+#[derive(Deserialize)]
+enum ChangeV2 {
+    Submitted { record: CommandRecordV2, operator: String },
+    Record(CommandRecordV2),
+    Cancelled { operator: String },
+    Merged(OldEntry<CommandRecordV2>),
+}
+
+#[derive(Deserialize)]
+struct TransactionV2 {
+    time_unix_us: u64,
+    recorded_event_id: u64,
+    /// Each with its aircraft, its ID and its time.
+    writes: Vec<(u32, CommandId, u64, ChangeV2)>,
+    edits: Vec<ValueEdit>,
+    events: Vec<AircraftEvent>,
+    alerts: Vec<Alert>,
+}
+
+impl<R> OldEntry<R> {
+    fn migrate_entry(self, migrate_record: impl FnOnce(R, Option<u64>) -> super::CommandRecord) -> Entry {
+        let Self { aircraft, record, position, operator, cancelled_by, stages, event_id } = self;
+        let record = migrate_record(record, position);
+        Entry { aircraft, record, position, operator, cancelled_by, stages, event_id }
+    }
+}
+
+impl From<TransactionV2> for Transaction {
+    fn from(transaction: TransactionV2) -> Self {
+        let TransactionV2 { time_unix_us, recorded_event_id, writes, edits, events, alerts } = transaction;
+        let migrate_write = |(aircraft, id, time_unix_us, change)| {
+            let change = match change {
+                ChangeV2::Submitted { record, operator } => {
+                    Change::Submitted { record: Box::new(record.migrate_record()), operator }
+                }
+                ChangeV2::Record(record) | ChangeV2::Merged(OldEntry { record, .. }) => {
+                    Change::Record(Box::new(record.migrate_record()))
+                }
+                ChangeV2::Cancelled { operator } => Change::Cancelled { operator },
+            };
+            Write { aircraft, id, time_unix_us, change }
+        };
+        let writes = writes.into_iter().map(migrate_write).collect();
+        Self { time_unix_us, recorded_event_id, writes, chain_changes: Vec::new(), edits, events, alerts }
+    }
+}
+
+fn decode_version_1_row(row: &Row) -> Result<Entry> {
+    let entry: OldEntry<CommandRecordV1> = postcard::from_bytes(&row.get::<_, Vec<u8>>(0)?)
+        .map_err(|error| Damage(format!("a row can't be decoded: {error}")))?;
+    Ok(entry.migrate_entry(CommandRecordV1::migrate_record))
+}
+
+fn decode_version_2_row(row: &Row) -> Result<Entry> {
+    Ok(decode_row::<OldEntry<CommandRecordV2>>(row)?.migrate_entry(|record, _| record.migrate_record()))
+}
+
+/// Returns the decoder of the table `commands`, if the file has an earlier version. Where the header is damaged, the
+/// tables tell.
+pub fn find_old_decoder(connection: &Connection) -> Option<fn(&Row) -> Result<Entry>> {
+    let lacks_table = |name| connection.table_exists(None, name) == Ok(false);
+    match read_version(connection) {
+        Ok(1) => Some(decode_version_1_row),
+        Ok(2) => Some(decode_version_2_row),
+        Err(_) if lacks_table("events") => Some(decode_version_1_row),
+        Err(_) if lacks_table("chain_records") => Some(decode_version_2_row),
+        _ => None,
+    }
+}
+
+/// Returns everything in an intact file of version 1 or 2, and the transactions that its log holds beyond its rows.
+pub fn read_old_file(connection: &Connection, version: u32) -> Result<(Rows, Vec<Transaction>)> {
+    let decode_entry = if version == 1 { decode_version_1_row } else { decode_version_2_row };
+    let mut statement = connection.prepare("SELECT entry FROM commands ORDER BY number")?;
+    let mut rows = Rows { entries: statement.query_and_then([], decode_entry)?.collect::<Result<_>>()?, ..Rows::default() };
+    if version == 1 {
+        return Ok((rows, Vec::new()));
+    }
+    rows.values = query_rows(connection, "SELECT entry FROM stored_values ORDER BY number", [])?;
+    rows.events = query_rows(connection, "SELECT entry FROM events ORDER BY number", [])?;
+    // Applying an entry needs no fsync, so a client may have seen any of them. A replica whose last one was never
+    // committed is behind the group's log, and is replaced like any other.
+    let log = read_log(connection)?;
+    rows.log_end = Some((log.term, log.entries.last().map_or(log.base, LogPosition::from)));
+    let unapplied = log.entries.iter().filter(|entry| entry.index > log.applied.index && !entry.data.is_empty());
+    let transactions = unapplied.map(|entry| Ok(postcard::from_bytes::<TransactionV2>(&entry.data)?.into()));
+    Ok((rows, transactions.collect::<Result<_>>()?))
+}
+
+/// Applies `transactions` to the migrated rows in `connection`, and then gives every command its record on a chain.
+///
+/// The result depends only on the log, so replicas with the same last entry need no copy from each other.
+pub fn finish_migration(connection: &Connection, transactions: &[Transaction], last_event_id: &mut u64) -> Result<()> {
+    for transaction in transactions {
+        apply_transaction(connection, transaction, last_event_id)?;
+    }
+    delete_values(connection, &("epoch/".into().."epoch0".into()))?;
+    let mut statement = connection.prepare("SELECT DISTINCT aircraft FROM commands ORDER BY aircraft")?;
+    for aircraft in statement.query_map([], |row| row.get(0))?.collect::<Result<Vec<u32>, _>>()? {
+        let sql = "SELECT entry FROM commands WHERE aircraft = ? ORDER BY number";
+        let mut entries: Vec<Entry> = query_rows(connection, sql, [aircraft])?;
+        let marks: Vec<_> = entries.iter().map(|entry| entry.record.mark).collect();
+        for record in chain_migrated_records(&mut Vec::from_iter(entries.iter_mut().map(|entry| &mut entry.record))) {
+            insert_record(connection, &ChainRow { aircraft, record })?;
+        }
+        for (entry, _) in entries.iter().zip(marks).filter(|(entry, mark)| entry.record.mark != *mark) {
+            store_entry(connection, entry, true)?;
+        }
+    }
+    Ok(())
+}

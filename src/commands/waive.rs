@@ -1,0 +1,37 @@
+//! `gerrow waive`.
+
+use std::process::ExitCode;
+
+use gerrow_gateway::api::parse_actuator;
+use gerrow_record::Process;
+use gerrow_runtime::{print_line, print_warning};
+
+use super::client::{ClientArguments, confirm_hazard};
+
+#[derive(clap::Args)]
+#[command(after_help = "Exit code 0: the actuator has no gap any more. 2: not accepted, or no reply.")]
+pub struct Arguments {
+    /// The aircraft's number
+    aircraft: u32,
+    /// surfaces, cargo, engine or fuel
+    #[arg(value_parser = parse_actuator)]
+    actuator: Process,
+    /// Waive without asking
+    #[arg(long)]
+    yes: bool,
+    #[command(flatten)]
+    client: ClientArguments,
+}
+
+pub fn run_command(Arguments { aircraft, actuator, yes, client }: Arguments) -> anyhow::Result<ExitCode> {
+    if !yes {
+        print_warning!("After a waiver, the retry of a lost command of {actuator} executes again.");
+        confirm_hazard(aircraft, "a waiver")?;
+    }
+    client.create_client()?.waive_gap(aircraft, actuator)?;
+    match client.json {
+        true => print_line!("{}", serde_json::json!({"aircraft": aircraft, "actuator": actuator})),
+        false => print_line!("{actuator} of aircraft {aircraft} takes every ID"),
+    }
+    Ok(ExitCode::SUCCESS)
+}
