@@ -89,7 +89,9 @@ pub fn read_unix_time_ms() -> u64 {
 pub fn parse_actuator(name: &str) -> Result<Process, String> {
     let (names, text) = (Process::ACTUATORS.map(Process::get_name), name.trim().to_ascii_lowercase());
     let index = names.iter().position(|&known| known == text || known.strip_prefix("actuator:") == Some(&text));
-    index.map(|index| Process::ACTUATORS[index]).ok_or_else(|| format!("actuator is {name:?}; expected one of {}", names.join(", ")))
+    index
+        .map(|index| Process::ACTUATORS[index])
+        .ok_or_else(|| format!("actuator is {name:?}; expected one of {}", names.join(", ")))
 }
 
 impl CommandRequest {

@@ -104,9 +104,9 @@ impl Operation {
     /// Returns how long before its reception a submission may have been sent.
     pub fn estimate_age(&self) -> Duration {
         match *self {
-            Self::Submit { submission: Submission { issued_at_ms: Some(issued_at_ms), received_at_ms, .. }, .. } => {
-                Duration::from_millis(received_at_ms.saturating_sub(issued_at_ms))
-            }
+            Self::Submit {
+                submission: Submission { issued_at_ms: Some(issued_at_ms), received_at_ms, .. }, ..
+            } => Duration::from_millis(received_at_ms.saturating_sub(issued_at_ms)),
             _ => SOCKET_BACKLOG_TIMEOUT,
         }
     }

@@ -45,5 +45,9 @@ pub fn list_violations(envelope: &Envelope, setpoints: Setpoints) -> Vec<String>
         let text = format!("the value {value} of {action} is outside the law's {min} to {max} {unit}; set a new one");
         (!(min..=max).contains(&value)).then_some(text)
     };
-    CommandAction::SETPOINTS.into_iter().zip([altitude_m, heading_deg, airspeed_m_s]).filter_map(describe_violation).collect()
+    CommandAction::SETPOINTS
+        .into_iter()
+        .zip([altitude_m, heading_deg, airspeed_m_s])
+        .filter_map(describe_violation)
+        .collect()
 }

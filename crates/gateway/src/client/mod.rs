@@ -122,7 +122,12 @@ impl Client {
     }
 
     pub fn waive_gap(&self, aircraft: u32, actuator: Process) -> Result<(), ClientError> {
-        self.send_request(Method::POST, &format!("/v1/aircraft/{aircraft}/gaps/{actuator}/waiver"), None, Duration::ZERO)
+        self.send_request(
+            Method::POST,
+            &format!("/v1/aircraft/{aircraft}/gaps/{actuator}/waiver"),
+            None,
+            Duration::ZERO,
+        )
     }
 
     pub fn fetch_json<T: DeserializeOwned>(&self, path: &str) -> Result<T, ClientError> {
@@ -181,7 +186,8 @@ impl Client {
         });
         let (parts, mut body) = response.map_err(|error| convert_error(url, method, error))?.into_parts();
         if parts.status == StatusCode::NO_CONTENT {
-            return serde_json::from_value(serde_json::Value::Null).map_err(|error| ClientError::NoReply(error.to_string()));
+            return serde_json::from_value(serde_json::Value::Null)
+                .map_err(|error| ClientError::NoReply(error.to_string()));
         }
         if parts.status.is_success() {
             return body.read_json().map_err(|error| convert_error(url, method, error));

@@ -43,7 +43,8 @@ impl<N: UplinkNode> Driver<'_, N> {
     pub(super) fn is_recovering(&self, target: Option<Target>) -> bool {
         // An aircraft that stays unreachable must not delay the others after each change of the leader.
         let is_epoch_new = self.effects.group.get_epoch_age() < HOLD_TIMEOUT;
-        let is_awaited = |gap: Gap| gap.is_progressing && (is_epoch_new || matches!(gap.cause, GapCause::RecordMissing { .. }));
+        let is_awaited =
+            |gap: Gap| gap.is_progressing && (is_epoch_new || matches!(gap.cause, GapCause::RecordMissing { .. }));
         target.and_then(|target| self.find_gap(target)).is_some_and(|gap| gap.is_progressing)
             || self.slots.iter().any(|slot| slot.node.borrow().iter_gaps().any(is_awaited))
     }
@@ -54,7 +55,8 @@ impl<N: UplinkNode> Driver<'_, N> {
         }
         let mut slots = self.gateway.get_aircraft_range().zip(&self.slots);
         let gap = slots.find_map(|(aircraft, slot)| Some((aircraft, slot.node.borrow().iter_gaps().next()?)));
-        let caveat = gap.map(|(aircraft, gap)| format!("; it may have been used, because on aircraft {aircraft} {gap}"));
+        let caveat =
+            gap.map(|(aircraft, gap)| format!("; it may have been used, because on aircraft {aircraft} {gap}"));
         ApiError::NotFound(format!("the journal holds no command {:?}{}", id.as_str(), caveat.unwrap_or_default()))
     }
 
@@ -73,7 +75,11 @@ impl<N: UplinkNode> Driver<'_, N> {
         let (Target { aircraft, actuator }, index) = (target, self.get_index(target.aircraft));
         let Some(gap) = self.find_gap(target) else { return Ok(()) };
         if !is_waivable(&gap) {
-            let state = if gap.is_progressing { "the gateway is still recovering" } else { "only missing records can be waived" };
+            let state = if gap.is_progressing {
+                "the gateway is still recovering"
+            } else {
+                "only missing records can be waived"
+            };
             return Err(ApiError::Conflict(format!("{state}: {gap}")));
         }
         self.slots[index].node.borrow_mut().waive_gap(actuator);

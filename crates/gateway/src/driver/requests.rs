@@ -49,7 +49,12 @@ impl<N: UplinkNode> Driver<'_, N> {
         let _ = request.reply.send(result);
     }
 
-    fn perform_operation(&mut self, operation: &Operation, has_written: bool, may_hold: bool) -> Result<Progress, ApiError> {
+    fn perform_operation(
+        &mut self,
+        operation: &Operation,
+        has_written: bool,
+        may_hold: bool,
+    ) -> Result<Progress, ApiError> {
         let (id, target) = match operation {
             &Operation::Submit { aircraft, submission: Submission { ref spec, .. }, .. } => {
                 (&spec.id, Some(Target { aircraft, actuator: spec.action.get_actuator() }))

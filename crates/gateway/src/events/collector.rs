@@ -170,7 +170,8 @@ impl Collector {
     }
 
     fn report_gaps(&mut self, status: &AircraftStatus, now_unix_us: u64, events: &mut Vec<AircraftEvent>) {
-        let mut add_event = |kind, actuator, cause| events.push(AircraftEvent::new(now_unix_us, self.aircraft, kind, actuator, cause));
+        let mut add_event =
+            |kind, actuator, cause| events.push(AircraftEvent::new(now_unix_us, self.aircraft, kind, actuator, cause));
         let is_closed = |&actuator: &Process, _: &mut bool| status.gaps.iter().all(|gap| gap.actuator != actuator);
         for (actuator, _) in self.state.gaps.extract_if(.., is_closed) {
             add_event(EventKind::GapClosed, actuator, format!("{actuator} takes every ID again"));

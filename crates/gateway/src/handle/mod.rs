@@ -188,8 +188,12 @@ impl Gateway {
     /// Gives up the records that the chain of `actuator` lacks, so that their IDs count as new. Returns once that is durable.
     pub async fn waive_gap(&self, aircraft: u32, actuator: Process, operator: Operator) -> Result<(), ApiError> {
         operator.require_rights(Rights::Hazardous, "a waiver")?;
-        self.admit_request(aircraft)?;
-        self.0.group.call_leader(Operation::Waive { target: Target { aircraft, actuator }, operator: operator.name }).await.map(drop)
+        self.get_slot(aircraft)?.alert_admission.admit_request()?;
+        self.0
+            .group
+            .call_leader(Operation::Waive { target: Target { aircraft, actuator }, operator: operator.name })
+            .await
+            .map(drop)
     }
 
     /// A starting gateway waits for the aircraft's records before it reports an ID as absent.
@@ -266,7 +270,11 @@ impl Gateway {
     }
 
     /// The history lists recovered commands in the order of their recovery, so this one can be on any page.
-    pub(crate) async fn find_last_execution(&self, aircraft: u32, action: CommandAction) -> Result<Option<Command>, ApiError> {
+    pub(crate) async fn find_last_execution(
+        &self,
+        aircraft: u32,
+        action: CommandAction,
+    ) -> Result<Option<Command>, ApiError> {
         let entry = self.read_journal(&self.0.lookup_permits, move |view| view.find_last_execution(aircraft, action));
         Ok(entry.await?.map(Command::from))
     }

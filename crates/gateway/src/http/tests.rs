@@ -34,6 +34,7 @@ pub fn create_healthy_status() -> AircraftStatus {
         processes,
         surfaces: None,
         missed_frame_count: None,
+        gaps: Vec::new(),
         unrecorded: Vec::new(),
     }
 }
@@ -115,7 +116,16 @@ fn measure_requests_with_a_million_commands() {
     fill_journal(&mut writer, 1_000_000);
     let start = Instant::now();
     (0..AIRCRAFT_COUNT as u32).for_each(|aircraft| {
-        assert_ne!(reader.begin_read().unwrap().read_summary(aircraft).unwrap().last_sequence.0, 0)
+        assert!(
+            reader
+                .begin_read()
+                .unwrap()
+                .read_summary(aircraft)
+                .unwrap()
+                .chains
+                .iter()
+                .any(|chain| chain.head.is_some())
+        )
     });
     println!("{:.1?} for the start-up summaries", start.elapsed());
     let (_runtime, address) = start_test_server(writer, true);

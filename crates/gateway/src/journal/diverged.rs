@@ -22,7 +22,8 @@ impl JournalWriter {
     /// Runs `replace_journal`. The earlier contents stay in a file of their own until they prove redundant.
     pub fn keep_diverged_copy<T>(&mut self, replace_journal: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
         let LogPosition { term, index } = self.state.applied;
-        let (path, copy_path) = (self.get_path(), self.get_path().with_added_extension(format!("{term}-{index}.{EXTENSION}")));
+        let (path, copy_path) =
+            (self.get_path(), self.get_path().with_added_extension(format!("{term}-{index}.{EXTENSION}")));
         copy_database(&self.connection, self.get_directory())?.persist(&copy_path)?;
         File::open(self.get_directory())?.sync_all()?;
         let result = replace_journal(self)?;

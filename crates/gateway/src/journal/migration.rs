@@ -101,7 +101,8 @@ pub fn find_old_decoder(connection: &Connection) -> Option<fn(&Row) -> Result<En
 pub fn read_old_file(connection: &Connection, version: u32) -> Result<(Rows, Vec<Transaction>)> {
     let decode_entry = if version == 1 { decode_version_1_row } else { decode_version_2_row };
     let mut statement = connection.prepare("SELECT entry FROM commands ORDER BY number")?;
-    let mut rows = Rows { entries: statement.query_and_then([], decode_entry)?.collect::<Result<_>>()?, ..Rows::default() };
+    let mut rows =
+        Rows { entries: statement.query_and_then([], decode_entry)?.collect::<Result<_>>()?, ..Rows::default() };
     if version == 1 {
         return Ok((rows, Vec::new()));
     }

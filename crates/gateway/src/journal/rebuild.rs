@@ -178,8 +178,14 @@ fn build_file(path: &Path, rows: Rows, transactions: Option<&[Transaction]>) -> 
     // Event IDs follow the clock, so of several rebuilt journals the newest is the most advanced.
     let event_ids = entries.iter().map(|entry| entry.event_id).chain(events.iter().map(|event| event.event_id));
     let last_event_id = event_ids.max().unwrap_or(values.len() as u64);
-    let (term, applied) = log_end.unwrap_or((0, LogPosition { term: last_event_id, index: u64::from(last_event_id > 0) }));
-    let chunks = [SnapshotChunk::Commands(entries), SnapshotChunk::ChainRecords(chain_rows), SnapshotChunk::Values(values), SnapshotChunk::Events(events)];
+    let (term, applied) =
+        log_end.unwrap_or((0, LogPosition { term: last_event_id, index: u64::from(last_event_id > 0) }));
+    let chunks = [
+        SnapshotChunk::Commands(entries),
+        SnapshotChunk::ChainRecords(chain_rows),
+        SnapshotChunk::Values(values),
+        SnapshotChunk::Events(events),
+    ];
     let mut chunks = chunks.into_iter();
     let read_chunk = || Ok(chunks.next().unwrap_or(SnapshotChunk::End { applied, last_event_id }));
 

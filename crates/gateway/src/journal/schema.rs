@@ -11,7 +11,8 @@ pub const VERSION: u32 = 3;
 /// `application_id` is this plus the version, which tells a damaged version number from a newer one.
 const APPLICATION_ID_BASE: u32 = u32::from_be_bytes(*b"GRW\0");
 
-pub const TABLE_NAMES: [&str; 6] = ["commands", "chain_records", "events", "stored_values", "raft_log", "replica_state"];
+pub const TABLE_NAMES: [&str; 6] =
+    ["commands", "chain_records", "events", "stored_values", "raft_log", "replica_state"];
 
 /// A command's `number` is the order of acceptance, and ends every index implicitly.
 pub const TABLES: &str = "

@@ -98,7 +98,8 @@ impl GroupView {
         let number = leader.map(|leader| get_epoch(leader.term));
         if let Some(number) = number.filter(|&number| self.epoch.is_none_or(|epoch| epoch.number != number)) {
             // Until the first leader, `change_time` is the start of the process.
-            let is_initial = self.epoch.is_none() && (self.health.len() == 1 || self.change_time.elapsed() < LEADER_TIMEOUT);
+            let is_initial =
+                self.epoch.is_none() && (self.health.len() == 1 || self.change_time.elapsed() < LEADER_TIMEOUT);
             self.epoch = Some(EpochView { number, start_time: Instant::now(), is_initial });
         }
         (self.leader, self.change_time) = (leader, Instant::now());
@@ -171,8 +172,13 @@ pub fn start_replica(
 
     let mut health = vec![ReplicaHealth::Unreachable; replica_count];
     health[membership.own_index] = ReplicaHealth::CatchingUp;
-    let view =
-        watch::Sender::new(GroupView { leader: None, change_time: Instant::now(), epoch: None, health, awaited_peers: Vec::new() });
+    let view = watch::Sender::new(GroupView {
+        leader: None,
+        change_time: Instant::now(),
+        epoch: None,
+        health,
+        awaited_peers: Vec::new(),
+    });
     let lease_end_ns = Arc::new(AtomicI64::new(read_monotonic_ns()));
     let retained_bytes = if replica_count > 1 { RETAINED_LOG_BYTES } else { 0 };
     let config = ReplicaConfig { index: membership.own_index, replica_count, retained_bytes };

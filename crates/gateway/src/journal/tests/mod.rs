@@ -40,8 +40,19 @@ impl JournalWriter {
     }
 
     fn commit_writes(&mut self, writes: &[Write]) -> Result<Vec<Committed>> {
+        let create_change = |write: &Write| {
+            let Change::Record(command) = &write.change else { return None };
+            let record = command.signed.as_ref()?.body.to_record();
+            Some(ChainChange {
+                aircraft: write.aircraft,
+                actuator: record.get_actuator(),
+                record: Some(record),
+                state: None,
+            })
+        };
         Ok(self
             .commit_transaction(&Transaction {
+                chain_changes: writes.iter().filter_map(create_change).collect(),
                 writes: writes.to_vec(),
                 recorded_event_id: self.state.last_event_id,
                 ..Transaction::default()
@@ -66,11 +77,13 @@ fn create_transition(aircraft: u32, spec: &CommandSpec, state: CommandState, seq
         sequence: Sequence(sequence),
         expiry: Frame(9),
         predecessor: None,
-        v1_earlier_expiry: None,
+        ancestry: message::Ancestry::Version2,
+        is_last_version: false,
         actuator_boot: BootId::default(),
     };
+    let mark = Some(body.compute_mark());
     let signed = Some(SignedCommand { body, signature: SignatureBytes([[7; 32]; 2]) });
-    let record = CommandRecord { state, signed, ..CommandRecord::new(spec.clone(), None) };
+    let record = CommandRecord { state, signed, mark, ..CommandRecord::new(spec.clone(), None) };
     Write { aircraft, id: spec.id.clone(), time_unix_us: 2, change: Change::Record(Box::new(record)) }
 }
 
@@ -165,7 +178,6 @@ fn positions_and_summary_survive_a_restart() {
 
     let summary = reader.begin_read().unwrap().read_summary(1).unwrap();
     assert_eq!(summary.open, [CommandRecord::new(open, Some(500))]);
-    assert_eq!(summary.last_sequence, Sequence(u64::MAX));
     assert_eq!(summary.executed_setpoints.map(|record| record.map(|record| record.spec)), [None, Some(new), None]);
     assert_eq!(reader.begin_read().unwrap().list_unrecorded_changes().unwrap().len(), writes.len() - 1);
 
