@@ -9,8 +9,8 @@ mod service;
 mod wait;
 
 use std::fs;
-use std::io::{BufRead, BufReader};
-use std::net::Ipv4Addr;
+use std::io::{BufRead, BufReader, Write};
+use std::net::{Ipv4Addr, TcpStream};
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -43,7 +43,7 @@ impl Group {
              [[gateway]]\nhosts = {replicas:?}\nport = {API_PORT}\n"
         );
         fs::write(directory.path().join("fleet.toml"), text).unwrap();
-        // The journal of version 1 is signed under a secret of zeros.
+        // The old journals are signed under a secret of zeros.
         let secret_path = directory.path().join("keys/fleet.secret");
         fs::create_dir(directory.path().join("keys")).and_then(|()| fs::write(&secret_path, "0".repeat(64))).unwrap();
         fs::set_permissions(secret_path, std::os::unix::fs::PermissionsExt::from_mode(0o600)).unwrap();
@@ -216,7 +216,7 @@ fn leader_with_a_full_disk_resigns_and_later_catches_up() {
 
 /// P2: only the aircraft and the absent replica know the first command.
 #[test]
-fn two_bootstrapped_replicas_catch_up_from_the_aircraft_and_then_from_the_third() {
+fn two_bootstrapped_replicas_catch_up_from_the_aircraft_and_the_third_keeps_its_journal() {
     let mut group = Group::prepare_files(1);
     group.start_hosts(0..4);
     let [leader, follower, other] = group.find_roles();
@@ -240,17 +240,64 @@ fn two_bootstrapped_replicas_catch_up_from_the_aircraft_and_then_from_the_third(
     let second = group.release_cargo(other, "second");
     group.start_hosts([leader]);
     assert_eq!(group.fetch_history(leader)[1], second);
-    wait_until("the operator's name", || group.fetch_history(other).remove(0).operator);
     assert_eq!(group.fetch_history(other).len(), 2);
+
+    // Only the kept journal has the first command's operator and times, and only the aircraft has the second then.
+    let line = group.get_service(leader).wait_for_output("earlier journal has 1 commands");
+    let kept_path = line.split_once("kept as ").unwrap().1.split_once(';').unwrap().0;
+    for index in 0..3 {
+        group.kill_host(index);
+    }
+    [follower, other].into_iter().for_each(|index| fs::remove_dir_all(group.get_journal_directory(index)).unwrap());
+    run_gerrow(group.directory.path(), &format!("restore {kept_path} --data-directory {}", group.hosts[leader]), 0);
+    group.start_hosts(0..3);
+    assert_eq!(group.release_cargo(other, "first"), first);
+    assert_eq!(group.release_cargo(other, "second").executed_frame, second.executed_frame);
     group.assert_executions(&[first, second]);
 }
 
+/// P2: the first attempt waits in a paused replica's socket, while its retry executes and the others lose their disks.
 #[test]
-fn version_1_journal_reaches_every_replica_whether_its_host_starts_first_or_last() {
-    for (test_index, is_last) in [(2, false), (3, true)] {
+fn is_new_id_does_not_outlive_its_retry_in_a_paused_replica() {
+    let mut group = Group::prepare_files(6);
+    group.start_hosts(0..4);
+    let [leader, follower, paused] = group.find_roles();
+    group.release_cargo(paused, "first");
+    group.signal_gateway(paused, Signal::STOP);
+    let body = r#"{"id": "generated", "action": "release-cargo", "ttl_ms": 60000, "is_new_id": true}"#;
+    let mut stream = TcpStream::connect((group.hosts[paused].as_str(), API_PORT)).unwrap();
+    let headers = format!("Host: {}\r\nContent-Length: {}", group.hosts[paused], body.len());
+    write!(stream, "POST /v1/aircraft/0/commands?wait_ms=20000 HTTP/1.0\r\n{headers}\r\n\r\n{body}").unwrap();
+    let retry = group.release_cargo(leader, "generated");
+    for index in [leader, follower] {
+        group.kill_host(index);
+        fs::remove_dir_all(group.get_journal_directory(index)).unwrap();
+    }
+    group.start_waiting_replicas([leader, follower], paused);
+    let arguments = format!("bootstrap --without {} --data-directory {}", group.hosts[paused], group.hosts[leader]);
+    // Without its records, the group can't recognize the ID.
+    let onboard_pids = group.get_service(3).list_children();
+    onboard_pids.iter().for_each(|&pid| send_signal(pid, Signal::STOP));
+    run_gerrow(group.directory.path(), &arguments, 0);
+    group.fetch_history(leader);
+    group.signal_gateway(paused, Signal::CONT);
+    let reply = std::io::read_to_string(stream).unwrap();
+    onboard_pids.iter().for_each(|&pid| send_signal(pid, Signal::CONT));
+    assert!(reply.contains(" 503 ") && reply.contains("nothing was stored"), "{reply}");
+    assert_eq!(group.release_cargo(paused, "generated").executed_frame, retry.executed_frame);
+    assert_eq!(group.list_executed_ids(), ["first", "generated"]);
+}
+
+#[test]
+fn old_journal_reaches_every_replica_whether_its_host_starts_first_or_last() {
+    let version_1 = (&include_bytes!("../crates/gateway/fixtures/journal-v1.sqlite")[..], &["cut", "restart"][..]);
+    let version_2 =
+        (&include_bytes!("../crates/gateway/fixtures/journal-v2.sqlite")[..], &["late", "restart", "cut"][..]);
+    for (test_index, is_last, (journal, last_ids)) in
+        [(2, false, version_1), (3, true, version_1), (13, false, version_2), (14, true, version_2)]
+    {
         let mut group = Group::prepare_files(test_index);
         fs::create_dir_all(group.get_journal_directory(0)).unwrap();
-        let journal = include_bytes!("../crates/gateway/fixtures/journal-v1.sqlite");
         fs::write(group.get_journal_directory(0).join("journal.sqlite"), journal).unwrap();
         if is_last {
             group.start_waiting_replicas([1, 2], 0);
@@ -266,7 +313,7 @@ fn version_1_journal_reaches_every_replica_whether_its_host_starts_first_or_last
             };
             assert_eq!(
                 wait_until("the old commands", list_submitted_ids),
-                ["climb", "drop", "Kurs Süd", "cut", "restart"]
+                [&["climb", "drop", "Kurs Süd"], last_ids].concat()
             );
             let stored = group.fetch_history(index).remove(1);
             let request = CommandRequest {

@@ -1,12 +1,16 @@
-//! A gateway that restarts on a stale or empty disk.
+//! A gateway that restarts on a stale or empty disk, alone or with others.
 
 use std::fs;
 use std::path::Path;
 use std::thread;
+use std::time::Duration;
 
+use gerrow_gateway::api::{AlertLevel, Command, CommandRequest, EventPage};
+use gerrow_gateway::client::{Client, ClientError};
 use gerrow_record::{CommandState, Process, Topology};
+use rustix::process::{Signal, kill_process};
 
-use crate::fleet::{Fleet, TIMEOUT, create_request, get_http_status};
+use crate::fleet::{Fleet, TIMEOUT, create_request, format_output, get_http_status};
 use crate::wait::wait_until;
 
 fn copy_directory(source: &Path, destination: &Path) {
@@ -20,7 +24,28 @@ fn remove_directory(directory: &Path) {
     fs::remove_dir_all(directory).unwrap();
 }
 
-/// P2: the paused actuator delays the import, so the requests arrive before it.
+fn create_generated_request(id: &str, action: &str) -> CommandRequest {
+    CommandRequest { is_new_id: true, ttl_ms: Some(60_000), ..create_request(id, action, None) }
+}
+
+/// Repeats the request until its command is final.
+#[track_caller]
+fn wait_until_final(fleet: &Fleet, request: &CommandRequest) -> Command {
+    wait_until(&request.id, || {
+        fleet.client.submit_command(0, request, TIMEOUT).ok().filter(|command| command.state.is_final())
+    })
+}
+
+/// Returns the message of the 503 for `request`, and asserts that nothing was stored.
+#[track_caller]
+fn assert_unproven(fleet: &Fleet, request: &CommandRequest) -> String {
+    let result = fleet.client.submit_command(0, request, TIMEOUT);
+    let Err(ClientError::Status { status: 503, message }) = result else { panic!("expected 503, got {result:?}") };
+    assert_eq!(get_http_status(fleet.client.get_command(&request.id.parse().unwrap(), TIMEOUT)), 404);
+    message
+}
+
+/// P2: the paused actuator keeps one chain incomplete.
 #[test]
 fn forgotten_id_with_another_body_or_aircraft_is_a_conflict() {
     let fleet = &Fleet::start_processes(2);
@@ -37,28 +62,151 @@ fn forgotten_id_with_another_body_or_aircraft_is_a_conflict() {
         scope.spawn(|| {
             assert_eq!(fleet.client.get_command(&executed.id, TIMEOUT).unwrap().bound_frame, executed.bound_frame)
         });
-        // The hold ends although one log is still missing.
+        // The hold ends although one mark is still unread.
         assert_eq!(fleet.run_uplink(1, "new", "set-heading", Some(10.0)).state, CommandState::Executed);
     });
     drop(pause);
 }
 
-/// P2: the aircraft is unreachable for the whole hold, so the gateway accepts the ID.
+/// P2
 #[test]
-fn accepted_command_is_refused_when_a_late_import_shows_its_id_with_another_body() {
+fn unreachable_aircraft_takes_a_generated_id_but_no_typed_one_after_a_start() {
     let fleet = Fleet::start_processes(1);
-    fleet.run_uplink(0, "drop", "release-cargo", None);
+    let executed = fleet.run_uplink(0, "drop", "release-cargo", None);
     let pause = fleet.pause_processes(0, &Topology::ONE_LANE.iter_onboard().collect::<Vec<_>>());
     fleet.replace_gateway(remove_directory);
-    let body = r#"{"id": "drop", "action": "cut-fuel-valve", "ttl_ms": 60000}"#;
-    assert_eq!(fleet.send_request("POST /v1/aircraft/0/commands", "", body).0, 200);
+    let typed = create_request("drop", "release-cargo", None);
+    assert!(assert_unproven(&fleet, &typed).contains("has not reported its mark"));
+    let generated = create_generated_request("generated", "cut-fuel-valve");
+    fleet.client.submit_command(0, &generated, Duration::ZERO).unwrap();
+    assert_eq!(get_http_status(fleet.client.waive_gap(0, Process::CARGO)), 409);
     drop(pause);
-    let command = wait_until("a final state", || {
-        fleet.client.get_command(&"drop".parse().unwrap(), TIMEOUT).ok().filter(|command| command.state.is_final())
+    assert_eq!(wait_until_final(&fleet, &typed).executed_frame, executed.executed_frame);
+    let has_cut = wait_until_final(&fleet, &generated).state == CommandState::Executed;
+    assert_eq!(fleet.check_record()["commands"]["executed"], 1 + u64::from(has_cut));
+}
+
+/// P2: only the controllers remember.
+#[test]
+fn gateway_that_loses_its_disk_together_with_the_devices_recovers_every_outcome() {
+    for is_stale in [true, false] {
+        let fleet = Fleet::start_processes(1);
+        let (root, airframe_directory) =
+            (fleet.directory.path(), fleet.directory.path().join("data/aircraft-0/airframe"));
+        let restart_machine = |change_disk: &dyn Fn(&Path, &Path)| {
+            let pid = fleet.find_child("airframe");
+            kill_process(pid, Signal::STOP).unwrap();
+            fleet.replace_gateway(|directory| {
+                change_disk(directory, &root.join("journal-backup"));
+                change_disk(&airframe_directory, &root.join("airframe-backup"));
+                kill_process(pid, Signal::KILL).unwrap();
+            });
+        };
+        let mut requests = vec![create_request("kept", "release-cargo", None)];
+        wait_until_final(&fleet, &requests[0]);
+        restart_machine(&copy_directory);
+        fleet.wait_until_flying();
+        requests.extend(
+            ["release-cargo", "cut-fuel-valve", "restart-engine"].map(|action| create_request(action, action, None)),
+        );
+        requests.push(CommandRequest { issued_at_ms: Some(1), ..create_request("expired", "release-cargo", None) });
+        let list_outcomes = |requests: &[CommandRequest]| {
+            let commands = requests.iter().map(|request| wait_until_final(&fleet, request));
+            commands.map(|command| (command.state, command.executed_frame)).collect::<Vec<_>>()
+        };
+        let outcomes = list_outcomes(&requests);
+        assert_eq!(outcomes.iter().filter(|(_, frame)| frame.is_some()).count(), 4, "{outcomes:?}");
+
+        restart_machine(&|directory, backup| {
+            remove_directory(directory);
+            if is_stale {
+                copy_directory(backup, directory);
+            }
+        });
+        // It forks the chain, since it waits for no record.
+        let generated = wait_until_final(&fleet, &create_generated_request("generated", "release-cargo"));
+        requests[4].issued_at_ms = None;
+        assert_eq!(list_outcomes(&requests), outcomes);
+        fleet.restart_gateway(false);
+        assert_eq!(list_outcomes(&requests), outcomes);
+        assert_eq!(fleet.run_uplink(0, "later", "release-cargo", None).state, CommandState::Executed);
+        let expected_count = 5 + u64::from(generated.state == CommandState::Executed);
+        assert_eq!(fleet.check_record()["commands"]["executed"], expected_count);
+    }
+}
+
+/// P2: only the device's mark shows that something has happened.
+#[test]
+fn gap_is_shown_and_blocks_only_the_typed_ids_of_its_actuator_until_it_is_waived() {
+    let mut fleet = Fleet::start_processes(1);
+    fleet.run_uplink(0, "drop", "release-cargo", None);
+    fleet.restart_fleet(|data| {
+        ["gateway-0", "aircraft-0/controller-0", "aircraft-0/controller-1"]
+            .map(|name| remove_directory(&data.join(name)));
     });
-    assert_eq!((command.action.get_name(), command.state), ("cut-fuel-valve", CommandState::Refused));
-    assert!(command.reason.unwrap().contains("already names another command"));
-    assert_eq!(fleet.check_record()["commands"]["executed"], 1);
+    let wait_for_event = |fleet: &Fleet, kind: &str| {
+        let fetch_page = || fleet.client.fetch_json::<EventPage>(&format!("/v1/history/events?kind={kind}")).ok();
+        wait_until(kind, || fetch_page()?.events.into_iter().find(|event| event.process == Process::CARGO))
+    };
+    let has_gap =
+        |fleet: &Fleet| fleet.get_aircraft(0).gaps.iter().any(|gap| gap.actuator == Process::CARGO && gap.is_waivable);
+    let typed = create_request("drop", "release-cargo", None);
+    for id in ["generated", "after-restart"] {
+        wait_until("the gap", || has_gap(&fleet).then_some(()));
+        assert!(assert_unproven(&fleet, &typed).contains("`gerrow waive 0 actuator:cargo`"));
+        assert_eq!(
+            wait_until_final(&fleet, &create_generated_request(id, "release-cargo")).state,
+            CommandState::Executed
+        );
+        fleet.replace_gateway(|_| {});
+    }
+    wait_until("the gap", || has_gap(&fleet).then_some(()));
+    assert!(wait_for_event(&fleet, "gap_opened").cause.contains("the journal lacks record"));
+    let aircraft = wait_until("the alert", || {
+        Some(fleet.get_aircraft(0)).filter(|aircraft| aircraft.unacknowledged_alert.is_some())
+    });
+    assert_eq!(aircraft.alert, AlertLevel::Critical);
+    assert!(format_output(&fleet.run_client(&["status"])).contains("history of actuator:cargo is incomplete"));
+    let gauge = format!("gerrow_aircraft_gaps{{aircraft=\"0\"}} {}", aircraft.gaps.len());
+    assert!(fleet.send_request("GET /metrics", "", "").1.contains(&gauge));
+
+    assert!(fleet.run_client(&["waive", "0", "fuel", "--yes"]).status.success());
+    assert_eq!(fleet.run_uplink(0, "cut", "cut-fuel-valve", None).state, CommandState::Executed);
+    assert_eq!(fleet.run_client(&["waive", "0", "cargo"]).status.code(), Some(2));
+    assert!(has_gap(&fleet));
+    for _ in 0..2 {
+        assert!(fleet.run_client(&["waive", "0", "cargo", "--yes"]).status.success());
+    }
+    assert!(wait_for_event(&fleet, "gap_waived").cause.starts_with("loopback waived"));
+    wait_for_event(&fleet, "gap_closed");
+    fleet.replace_gateway(|_| {});
+    assert_eq!(fleet.run_uplink(0, "typed", "release-cargo", None).state, CommandState::Executed);
+
+    let path = fleet.directory.path().join("tokens.json");
+    let token =
+        fleet.run_client(&["token", "add", "pilot", "--rights", "command", "--token-file", path.to_str().unwrap()]);
+    let client = Client::new(&fleet.address, Some(&format_output(&token)));
+    assert_eq!(get_http_status(client.waive_gap(0, Process::CARGO)), 403);
+}
+
+/// P2
+#[test]
+fn clean_restart_of_the_fleet_leaves_no_command_unknown_and_locks_no_id_out() {
+    let mut fleet = Fleet::start_processes(1);
+    let actions =
+        [("set-heading", Some(20.0)), ("release-cargo", None), ("cut-fuel-valve", None), ("restart-engine", None)];
+    let create_requests =
+        |round: u32| actions.map(|(action, value)| create_request(&format!("{action}-{round}"), action, value));
+    let requests: Vec<_> = (0..6).flat_map(create_requests).collect();
+    requests.iter().for_each(|request| drop(fleet.client.submit_command(0, request, Duration::ZERO).unwrap()));
+    fleet.restart_fleet(|_| {});
+    let commands: Vec<_> = requests.iter().map(|request| wait_until_final(&fleet, request)).collect();
+    fleet.wait_until_flying();
+    for request in create_requests(6) {
+        assert_eq!(fleet.client.submit_command(0, &request, TIMEOUT).unwrap().state, CommandState::Executed);
+    }
+    let executed_count = commands.iter().filter(|command| command.state == CommandState::Executed).count();
+    assert_eq!(fleet.check_record()["commands"]["executed"], executed_count + actions.len());
 }
 
 /// P2, P3

@@ -28,34 +28,49 @@ pub struct Fleet {
     supervisor: Child,
 }
 
+/// Also returns the gateway's address.
+fn spawn_supervisor(directory: &Path, aircraft_count: u32) -> (Child, String) {
+    let log_path = directory.join("up.log");
+    // With SIGXFSZ ignored, a file size limit fails writes as a full disk does.
+    let supervisor = process::Command::new("sh")
+        .args(["-c", "trap '' XFSZ; exec \"$@\"", "sh", GERROW, "up", "--listen", "127.0.0.1:0", "--aircraft"])
+        .arg(aircraft_count.to_string())
+        .arg("--data-directory")
+        .arg(directory)
+        .stdout(File::create(&log_path).unwrap())
+        .spawn()
+        .unwrap();
+    let find_address =
+        || Some(fs::read_to_string(&log_path).ok()?.split_once("http://")?.1.split_once('\n')?.0.to_owned());
+    (supervisor, wait_until("the gateway's address", find_address))
+}
+
 impl Fleet {
     /// Returns once every aircraft is flying.
     pub fn start_processes(aircraft_count: u32) -> Self {
         let directory = tempfile::tempdir().unwrap();
-        let log_path = directory.path().join("up.log");
-        // With SIGXFSZ ignored, a file size limit fails writes as a full disk does.
-        let supervisor = process::Command::new("sh")
-            .args(["-c", "trap '' XFSZ; exec \"$@\"", "sh", GERROW, "up", "--listen", "127.0.0.1:0", "--aircraft"])
-            .arg(aircraft_count.to_string())
-            .arg("--data-directory")
-            .arg(directory.path())
-            .stdout(File::create(&log_path).unwrap())
-            .spawn()
-            .unwrap();
-        let mut fleet = Self { directory, address: String::new(), client: Client::new("", None), supervisor };
-        fleet.address = wait_until("the gateway's address", || {
-            Some(fs::read_to_string(&log_path).ok()?.split_once("http://")?.1.split_once('\n')?.0.to_owned())
-        });
-        fleet.client = Client::new(&fleet.address, None);
+        let (supervisor, address) = spawn_supervisor(directory.path(), aircraft_count);
+        let fleet = Self { directory, client: Client::new(&address, None), address, supervisor };
         fleet.wait_until_flying();
         fleet
+    }
+
+    /// Stops every process, passes the data directory to `change_disks`, and starts the fleet again.
+    pub fn restart_fleet(&mut self, change_disks: impl FnOnce(&Path)) {
+        let aircraft_count = self.client.fetch_json::<api::Fleet>("/v1/aircraft").unwrap().aircraft.len();
+        self.stop_supervisor();
+        change_disks(&self.directory.path().join("data"));
+        (self.supervisor, self.address) = spawn_supervisor(self.directory.path(), aircraft_count as u32);
+        self.client = Client::new(&self.address, None);
+        wait_until("the gateway's start", || self.client.fetch_json::<api::Fleet>("/v1/aircraft").ok());
     }
 
     pub fn wait_until_flying(&self) {
         wait_until("every aircraft to fly", || {
             let api::Fleet { aircraft, .. } = self.client.fetch_json("/v1/aircraft").ok()?;
-            let is_ready =
-                |aircraft: &Aircraft| aircraft.mode == AircraftMode::Flying && aircraft.alert_reasons.is_empty();
+            let is_ready = |aircraft: &Aircraft| {
+                aircraft.mode == AircraftMode::Flying && aircraft.alert_reasons.is_empty() && aircraft.gaps.is_empty()
+            };
             aircraft.iter().all(is_ready).then_some(())
         });
     }
@@ -74,12 +89,18 @@ impl Fleet {
     }
 
     pub fn get_gateway_pid(&self) -> Pid {
+        self.find_child("gateway")
+    }
+
+    /// Returns the supervisor's first child that runs the process `name`.
+    pub fn find_child(&self, name: &str) -> Pid {
+        let suffix = format!("{name}\0");
         let tasks = fs::read_dir(format!("/proc/{}/task", self.supervisor.id())).unwrap();
         let children: String =
             tasks.filter_map(|task| fs::read_to_string(task.ok()?.path().join("children")).ok()).collect();
-        let is_gateway =
-            |pid: &&str| fs::read(format!("/proc/{pid}/cmdline")).is_ok_and(|line| line.ends_with(b"gateway\0"));
-        Pid::from_raw(children.split_whitespace().find(is_gateway).unwrap().parse().unwrap()).unwrap()
+        let is_match =
+            |pid: &&str| fs::read(format!("/proc/{pid}/cmdline")).is_ok_and(|line| line.ends_with(suffix.as_bytes()));
+        Pid::from_raw(children.split_whitespace().find(is_match).unwrap().parse().unwrap()).unwrap()
     }
 
     pub fn get_journal_directory(&self) -> PathBuf {

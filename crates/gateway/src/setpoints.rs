@@ -51,3 +51,32 @@ pub fn list_violations(envelope: &Envelope, setpoints: Setpoints) -> Vec<String>
         .filter_map(describe_violation)
         .collect()
 }
+
+#[cfg(test)]
+mod tests {
+    use gerrow_protocol::message::{FrameRecord, SurfacesReport};
+    use gerrow_protocol::uplink::AircraftStatus;
+
+    use super::*;
+    use crate::api::AlertLevel;
+    use crate::http::tests::create_healthy_status;
+    use crate::status::summarize_aircraft;
+
+    #[test]
+    fn applied_setpoint_outside_the_envelope_raises_an_alert() {
+        let law = gerrow_law::create_reference_law().get_description().clone();
+        let (report, record): (SurfacesReport, FrameRecord) = postcard::from_bytes(&[0; 1024]).unwrap();
+        let summarize_flight = |altitude_m, airspeed_m_s| {
+            let setpoints = Setpoints { altitude_m, airspeed_m_s, heading_deg: 360.0 };
+            let applied = Some(FrameRecord { setpoints, ..record.clone() });
+            let surfaces = Some(SurfacesReport { applied, ..report.clone() });
+            summarize_aircraft(0, &AircraftStatus { surfaces, ..create_healthy_status() }, &law.envelope)
+        };
+        assert_eq!(summarize_flight(10_000.0, 140.0).alert, AlertLevel::None);
+        let aircraft = summarize_flight(12_000.0, 200.0);
+        assert_eq!(aircraft.alert, AlertLevel::Warning);
+        let expected = "the value 12000 of set-altitude is outside the law's 100 to 10000 m; set a new one";
+        assert_eq!(aircraft.alert_reasons, [expected]);
+        assert_eq!(summarize_flight(10_000.0, 120.0).alert_reasons.len(), 2);
+    }
+}

@@ -1,4 +1,4 @@
-//! Damaged files, snapshots, and the migration from version 1.
+//! Damaged files and snapshots.
 
 use std::fs;
 use std::path::PathBuf;
@@ -22,13 +22,13 @@ fn create_closed_journal() -> (TempDir, (Vec<Command>, Option<String>)) {
     (directory, read_contents(&reader).unwrap())
 }
 
-fn list_kept_files(directory: &TempDir, name_part: &str) -> Vec<PathBuf> {
+pub fn list_kept_files(directory: &TempDir, name_part: &str) -> Vec<PathBuf> {
     let paths = fs::read_dir(directory).unwrap().map(|file| file.unwrap().path());
     let is_match = |name: &str| name.contains(name_part) && !name.ends_with("-wal") && !name.ends_with("-shm");
     paths.filter(|path| is_match(path.to_str().unwrap())).collect()
 }
 
-fn reopen_journal(directory: &TempDir) -> JournalReader {
+pub fn reopen_journal(directory: &TempDir) -> JournalReader {
     JournalWriter::open_journal(directory.path()).unwrap();
     JournalReader::open_journal(directory.path()).unwrap()
 }
@@ -77,7 +77,7 @@ fn damaged_file_is_kept_and_only_intact_rows_carry_over() {
     let cases: [(&str, DamageFile, usize); 6] = [
         ("a row's bit", flip_row_bit, COMMAND_COUNT - 1),
         ("the version's bit", |bytes| bytes[63] ^= 1, COMMAND_COUNT),
-        ("an index page", |bytes| bytes[6 * 4096..7 * 4096].fill(0), COMMAND_COUNT),
+        ("an index page", |bytes| bytes[7 * 4096..8 * 4096].fill(0), COMMAND_COUNT),
         ("the last page", |bytes| bytes.truncate(bytes.len() - 4096), COMMAND_COUNT / 2),
         ("the header", |bytes| bytes[0] ^= 1, 0),
         ("everything", Vec::clear, 0),
@@ -173,36 +173,13 @@ fn snapshot_replaces_a_journal_entirely_or_not_at_all() {
     let (directory, mut writer, reader) = create_journal();
     writer.commit_writes(&[create_submission(9, &create_spec("own", CommandAction::SetHeading), "day")]).unwrap();
     let own_contents = read_contents(&reader).unwrap();
-    for (chunk_count, expected) in [(2, own_contents), (3, expected)] {
+    for (chunk_count, expected) in [(3, own_contents), (4, expected)] {
         let mut chunks = export_chunks().take(chunk_count);
         let result = writer.import_snapshot(|| chunks.next().ok_or_else(|| anyhow::anyhow!("disconnected")));
-        assert_eq!((result.is_ok(), read_contents(&reader).unwrap()), (chunk_count == 3, expected));
+        assert_eq!((result.is_ok(), read_contents(&reader).unwrap()), (chunk_count == 4, expected));
     }
     assert_eq!(writer.read_log().unwrap().base, LogPosition { term: 1, index: 2 });
     verify_journal(&directory.path().join(FILE_NAME)).unwrap();
-}
-
-/// Commit 41f8a46 wrote the journal under a secret of zeros, and answered `GET /v1/commands` with the JSON file.
-#[test]
-fn version_1_migrates_with_every_field() {
-    let directory = tempfile::tempdir().unwrap();
-    fs::write(directory.path().join(FILE_NAME), include_bytes!("../../../fixtures/journal-v1.sqlite")).unwrap();
-    let expected: serde_json::Value = serde_json::from_str(include_str!("../../../fixtures/journal-v1.json")).unwrap();
-    let expected = expected["commands"].as_array().unwrap();
-    for _ in 0..2 {
-        let commands = reopen_journal(&directory)
-            .begin_read()
-            .unwrap()
-            .search_history(&HistoryQuery::default(), 500)
-            .unwrap()
-            .commands;
-        assert_eq!(commands.len(), expected.len());
-        for (command, expected) in commands.iter().zip(expected) {
-            let command = serde_json::to_value(command).unwrap();
-            expected.as_object().unwrap().iter().for_each(|(name, value)| assert_eq!(command[name], *value, "{name}"));
-        }
-    }
-    assert_eq!((list_kept_files(&directory, "version-1").len(), list_kept_files(&directory, "damaged").len()), (1, 0));
 }
 
 #[test]

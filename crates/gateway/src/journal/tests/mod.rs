@@ -1,4 +1,5 @@
 mod bounds;
+mod chains;
 mod damage;
 mod events;
 mod owner;

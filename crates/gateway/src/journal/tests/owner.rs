@@ -7,6 +7,7 @@ use std::path::PathBuf;
 use gerrow_protocol::keys::{KeyRing, derive_key_rings};
 use gerrow_record::{Process, Topology};
 
+use super::chains::{VERSION_1, VERSION_2, install_journal};
 use super::*;
 
 fn derive_gateway_keys(secret: &str) -> KeyRing {
@@ -72,13 +73,14 @@ fn damaged_foreign_journal_is_refused_before_a_rebuild() {
 }
 
 #[test]
-fn version_1_journal_needs_valid_signatures_or_an_adoption() {
-    let directory = tempfile::tempdir().unwrap();
-    fs::write(directory.path().join(FILE_NAME), include_bytes!("../../../fixtures/journal-v1.sqlite")).unwrap();
-    assert!(is_accepted(directory.path(), Some(1), &"\0".repeat(32)));
-    assert!(!is_accepted(directory.path(), Some(1), "other"));
-    adopt_journal(directory.path(), FleetId(1)).unwrap();
-    assert!(is_accepted(directory.path(), Some(1), "other"));
+fn old_journal_needs_valid_signatures_or_an_adoption() {
+    for bytes in [VERSION_1.0, VERSION_2.0] {
+        let directory = install_journal(bytes);
+        assert!(is_accepted(directory.path(), Some(1), &"\0".repeat(32)));
+        assert!(!is_accepted(directory.path(), Some(1), "other"));
+        adopt_journal(directory.path(), FleetId(1)).unwrap();
+        assert!(is_accepted(directory.path(), Some(1), "other"));
+    }
 }
 
 #[test]
