@@ -3,6 +3,7 @@
 use std::sync::LazyLock;
 
 use gerrow_law::Setpoints;
+use gerrow_law::driver::Mark;
 use gerrow_record::{CommandAction, CommandSpec, Digest, Event, Frame, Process, Sequence, Topology};
 
 use crate::clock::{ClockOutput, FrameClock};
@@ -10,7 +11,7 @@ use crate::config::{BootId, Fingerprint, NodeConfig, Tuning};
 use crate::context::{Context, Endpoint};
 use crate::keys::{KeyRing, derive_key_rings};
 use crate::message::{
-    CertifiedRecord, Command, FrameRecord, LogEntry, Message, Outcome, SealedLock, SignedCommand, Status,
+    Ancestry, CertifiedRecord, Command, FrameRecord, LogEntry, Message, Outcome, SealedLock, SignedCommand, Status,
 };
 use crate::node::{Action, Actuation, Outbox, TrafficClass};
 use crate::role::Machine;
@@ -21,6 +22,8 @@ pub const FRAME: Frame = Frame(1000);
 pub const HISTORY: Frame = Frame(900);
 /// The boot of every process. It also names [`HISTORY`], so it suits the commands of every actuator.
 pub const BOOT: BootId = BootId(HISTORY.0.to_le_bytes());
+/// The parent of every command on its chain.
+pub const PARENT: Mark = Mark { sequence: Sequence(0), digest: Digest([1; 16]) };
 
 /// Returns the keys of a process of an aircraft with three lanes.
 pub fn get_keys(process: Process) -> &'static KeyRing {
@@ -53,9 +56,13 @@ pub fn create_spec(id: &str, action: CommandAction) -> CommandSpec {
 /// Returns a command without a predecessor whose ID is its sequence number, and which expires at `FRAME + 20`.
 pub fn create_command(sequence: u64, action: CommandAction) -> Command {
     Command {
+        spec: create_spec(&sequence.to_string(), action),
+        sequence: Sequence(sequence),
+        ancestry: Ancestry::Parent(PARENT),
         expiry: FRAME + 20,
+        is_last_version: true,
+        predecessor: None,
         actuator_boot: BOOT,
-        ..Command::create_tombstone(create_spec(&sequence.to_string(), action), Sequence(sequence))
     }
 }
 

@@ -1,18 +1,20 @@
 //! P2 and P3: when a discrete actuator passes a command to its device, and which receipt it signs.
 
 use gerrow_law::driver::{DiscreteOperation, DiscreteReply, ExecutionStatus};
-use gerrow_record::CommandAction::{CutFuelValve, ReleaseCargo, SetAltitude};
-use gerrow_record::{Frame, Process, Sequence};
+use gerrow_record::CommandAction::{CutFuelValve, ReleaseCargo};
+use gerrow_record::{Frame, Process};
 
 use super::DiscreteActuator;
-use super::ledger::Ledger;
 use crate::fixtures::*;
-use crate::message::{Binding, Command, CommandDelivery, Message, Outcome};
+use crate::message::{Binding, Command, CommandDelivery, Message, Outcome, SignedCommand};
 use crate::node::Actuation;
 use crate::role::Machine;
 
 fn create_delivery(frame: Frame, channel_count: usize) -> Message {
-    let command = sign_command(create_command(1, ReleaseCargo));
+    bind_command(sign_command(create_command(1, ReleaseCargo)), frame, channel_count)
+}
+
+fn bind_command(command: SignedCommand, frame: Frame, channel_count: usize) -> Message {
     let tags = Process::CHANNELS.map(|channel| {
         (channel.get_index() < channel_count).then(|| Binding::new(get_keys(channel), frame, command.clone()).tag)
     });
@@ -21,22 +23,20 @@ fn create_delivery(frame: Frame, channel_count: usize) -> Message {
 
 /// Returns the deadline of the actuation that `message` causes.
 fn find_deadline_ns(sender: Process, message: Message) -> Option<i64> {
-    let mut actuator = DiscreteActuator::new(&create_config(Process::CARGO));
+    let mut actuator = DiscreteActuator::default();
     let mut process = TestProcess::new(Process::CARGO);
     process.deliver_message(&mut actuator, sender, message);
-    actuator.handle_synced(1);
-    run_device(&mut actuator, &mut process)
+    run_device(&mut actuator, &mut process, ExecutionStatus::NotExecuted)
 }
 
-/// Replies to each query that nothing has executed, and returns the deadline of the first actuation.
-fn run_device(actuator: &mut DiscreteActuator, process: &mut TestProcess) -> Option<i64> {
+/// Replies to each query with `status`, and returns the deadline of the first actuation.
+fn run_device(actuator: &mut DiscreteActuator, process: &mut TestProcess, status: ExecutionStatus) -> Option<i64> {
     loop {
         let Actuation::Discrete(request) = process.take_actuations().pop()? else { unreachable!() };
         if matches!(request.operation, DiscreteOperation::Execute(_)) {
             return Actuation::Discrete(request).get_deadline_mut().copied();
         }
-        let status = ExecutionStatus::NotExecuted;
-        let reply = DiscreteReply { id: request.id, status, fencing_token: 1, last_sequence: None };
+        let reply = DiscreteReply { id: request.id, status, fencing_token: 1, mark: None };
         actuator.handle_device_reply(reply, &mut process.create_context());
         actuator.poll(&mut process.create_context());
     }
@@ -59,7 +59,7 @@ fn only_the_gateway_closes_a_command_and_a_channel_s_inquiry_is_ignored() {
         (Process::CONTROLLERS[0], BOOT, false),
         (Process::CHANNELS[0], Default::default(), false),
     ] {
-        let mut actuator = DiscreteActuator::new(&create_config(Process::CARGO));
+        let mut actuator = DiscreteActuator::default();
         let mut process = TestProcess::new(Process::CARGO);
         let command = sign_command(Command { actuator_boot, ..create_command(1, ReleaseCargo) });
         process.deliver_message(&mut actuator, sender, Message::Inquiry { command, close: true });
@@ -67,42 +67,6 @@ fn only_the_gateway_closes_a_command_and_a_channel_s_inquiry_is_ignored() {
         let [Actuation::Discrete(query)] = &process.take_actuations()[..] else { panic!("expected one query") };
         assert_eq!(query.sequence.0, 0, "the inquiry of {sender} reached the device");
     }
-}
-
-#[test]
-fn executed_id_is_a_duplicate_only_with_the_same_action() {
-    let (mut ledger, mut process) = (Ledger::new(&create_config(Process::CARGO)), TestProcess::new(Process::CARGO));
-    let executed = sign_command(create_command(1, ReleaseCargo));
-    ledger.issue_receipt(executed, create_execution(FRAME), &mut process.create_context());
-    let duplicate = Outcome::Duplicate { bound_frame: FRAME, executed_frame: FRAME };
-    for (action, expected) in [(ReleaseCargo, duplicate), (CutFuelValve, Outcome::Closed)] {
-        let resubmission = Command { spec: create_spec("1", action), ..create_command(2, action) };
-        assert_eq!(ledger.find_outcome(&resubmission, false), Some(expected));
-    }
-}
-
-#[test]
-fn execution_closes_every_earlier_command() {
-    let (mut ledger, mut process) = (Ledger::new(&create_config(Process::CARGO)), TestProcess::new(Process::CARGO));
-    let executed = sign_command(create_command(5, ReleaseCargo));
-    ledger.issue_receipt(executed, create_execution(FRAME), &mut process.create_context());
-    let outcomes = [4, 6].map(|sequence| ledger.find_outcome(&create_command(sequence, ReleaseCargo), false));
-    assert_eq!(outcomes, [Some(Outcome::Closed), None]);
-}
-
-#[test]
-fn command_needs_the_gateway_s_signature_for_this_actuator_even_if_its_sequence_number_is_logged() {
-    let (mut ledger, mut process) = (Ledger::new(&create_config(Process::CARGO)), TestProcess::new(Process::CARGO));
-    let (context, command) = (&mut process.create_context(), sign_command(create_command(1, ReleaseCargo)));
-    ledger.log.append_entry(create_entry(command.body.clone(), None), context.outbox);
-    ledger.mark_gap(Sequence(2), context);
-    let gap_marker = ledger.log.get_entry(Sequence(2)).unwrap().command.clone();
-    assert_eq!(gap_marker.get_actuator(), Process::CARGO);
-    let mut forged = command.clone();
-    forged.body.expiry = FRAME + 100;
-    let commands = [command, forged, gap_marker, sign_command(create_command(3, CutFuelValve))];
-    let results = commands.map(|command| ledger.verify_command(Process::CONTROLLERS[0], &command, context));
-    assert_eq!(results, [true, false, false, false]);
 }
 
 #[test]
@@ -115,27 +79,33 @@ fn binding_covers_the_frame_and_the_command() {
 }
 
 #[test]
-fn log_is_not_served_before_the_device_has_reported_its_last_sequence_number() {
-    let mut actuator = DiscreteActuator::new(&create_config(Process::CARGO));
-    let mut process = TestProcess::new(Process::CARGO);
-    process.deliver_message(&mut actuator, Process::GATEWAY, Message::LogRequest(Default::default()));
-    assert_eq!(process.take_messages(Process::GATEWAY), []);
+fn command_needs_the_gateway_s_signature_for_this_actuator() {
+    let mut forged = sign_command(create_command(1, ReleaseCargo));
+    forged.body.expiry = FRAME + 100;
+    let probe = SignedCommand::create_probe(create_command(1, ReleaseCargo), 0);
+    for command in [forged, probe, sign_command(create_command(1, CutFuelValve))] {
+        assert_eq!(find_deadline_ns(Process::CONTROLLERS[0], bind_command(command, FRAME, 3)), None);
+    }
 }
 
 #[test]
-fn setpoint_s_receipt_is_served_only_if_a_lane_sent_it_and_nothing_stronger_is_known() {
-    let mut actuator = DiscreteActuator::new(&create_config(Process::CARGO));
-    let mut process = TestProcess::new(Process::CARGO);
-    let create = |outcome| create_entry(create_command(1, SetAltitude), Some(outcome));
-    for (sender, outcome) in [
-        (Process::SURFACES, Outcome::Closed),
-        (Process::SURFACES, Outcome::Indeterminate),
-        (Process::CONTROLLERS[0], Outcome::Failed),
-    ] {
-        process.deliver_message(&mut actuator, sender, Message::Entry(create(outcome)));
-    }
-    assert_eq!(run_device(&mut actuator, &mut process), None);
-    process.deliver_message(&mut actuator, Process::GATEWAY, Message::LogRequest(Default::default()));
-    let [Message::LogPage(page)] = &process.take_messages(Process::GATEWAY)[..] else { panic!("expected one page") };
-    assert_eq!(page.entries[..], [create(Outcome::Closed)]);
+fn execution_closes_every_earlier_command_and_replaces_the_closure_for_an_earlier_boot() {
+    let (mut actuator, mut process) = (DiscreteActuator::default(), TestProcess::new(Process::CARGO));
+    let old = Command { actuator_boot: Default::default(), ..create_command(5, ReleaseCargo) };
+    let executed = ExecutionStatus::Executed { bound_frame: FRAME, executed_frame: FRAME };
+    let mut inquire = |command: Command, status| {
+        process.deliver_message(
+            &mut actuator,
+            Process::GATEWAY,
+            Message::Inquiry { command: sign_command(command), close: false },
+        );
+        run_device(&mut actuator, &mut process, status);
+        process.take_receipts(Process::GATEWAY)
+    };
+    assert_eq!(inquire(old.clone(), ExecutionStatus::NotExecuted), [(5, Outcome::Closed)]);
+    let other_boot = Command { actuator_boot: crate::config::BootId([1; 8]), ..old.clone() };
+    assert_eq!(inquire(other_boot, executed), [(5, create_execution(FRAME))]);
+    assert_eq!(inquire(old, executed), [(5, create_execution(FRAME))]);
+    assert_eq!(inquire(create_command(4, ReleaseCargo), ExecutionStatus::NotExecuted), [(4, Outcome::Closed)]);
+    assert_eq!(inquire(create_command(6, ReleaseCargo), ExecutionStatus::NotExecuted), []);
 }

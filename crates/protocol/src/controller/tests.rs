@@ -1,13 +1,11 @@
 //! What a controller delivers, logs and takes as evidence against a channel.
 
 use gerrow_record::CommandAction::{ReleaseCargo, SetAltitude};
-use gerrow_record::{Digest, Sequence};
+use gerrow_record::Digest;
 
 use super::*;
 use crate::fixtures::*;
-use crate::message::{
-    Binding, Command, FrameRecord, LogEntry, LogPage, LogRequest, MAX_VOTES_PER_FRAME, Outcome, Proof, Vote,
-};
+use crate::message::{Binding, ChainEntry, Command, FrameRecord, MAX_VOTES_PER_FRAME, Outcome, Proof, Vote};
 
 const PEER: Process = Process::CONTROLLERS[1];
 
@@ -27,10 +25,10 @@ fn create_result(output: f32) -> FrameRecord {
     FrameRecord { output: [output].into_iter().collect(), ..create_record(FRAME, Digest::GENESIS) }
 }
 
-fn read_log(controller: &mut Controller, process: &mut TestProcess) -> Vec<LogEntry> {
-    process.deliver_message(controller, Process::GATEWAY, Message::LogRequest(LogRequest::default()));
-    let Some(Message::LogPage(page)) = process.take_messages(Process::GATEWAY).pop() else { panic!("expected a page") };
-    page.entries.to_vec()
+fn count_logged_heads(controller: &mut Controller, process: &mut TestProcess) -> usize {
+    process.deliver_message(controller, Process::GATEWAY, Message::HeadRequest { nonce: 0, below: None });
+    let Some(Message::Heads { marks, .. }) = process.take_messages(Process::GATEWAY).pop() else { panic!("no heads") };
+    marks.len()
 }
 
 #[test]
@@ -90,7 +88,7 @@ fn p2_command_is_logged_and_delivered_only_if_two_channels_bind_it_to_one_plausi
             let binding = Binding::new(get_keys(channel), frame, sign_command(create_command(sequence, ReleaseCargo)));
             process.deliver_message(&mut controller, channel, Message::Binding(binding));
         }
-        let counts = [read_log(&mut controller, &mut process).len(), process.take_messages(Process::CARGO).len()];
+        let counts = [count_logged_heads(&mut controller, &mut process), process.take_messages(Process::CARGO).len()];
         assert_eq!(counts, [expected; 2], "{bindings:?}");
     }
 }
@@ -112,20 +110,15 @@ fn p3_command_is_not_delivered_after_its_window_or_its_expiry() {
 }
 
 #[test]
-fn p2_peer_can_neither_forge_a_log_entry_nor_remove_its_receipt() {
+fn p2_no_computer_can_add_a_log_entry() {
     let entry = create_entry(create_command(1, ReleaseCargo), Some(Outcome::Closed));
-    let mut forged = entry.clone();
-    forged.command.body.sequence = Sequence(2);
-    let create_page = |entry| {
-        let (nonce, entries) = (u64::from_le_bytes(BOOT.0), Box::new([entry].into_iter().collect()));
-        Message::LogPage(LogPage { nonce, entries, ..LogPage::default() })
-    };
-    for create_message in [Message::Entry, create_page] {
+    let page = Message::Records(Box::new([ChainEntry::Signed(entry.clone())].into_iter().collect()));
+    for (message, trusted) in [(Message::Entry(entry), Process::CARGO), (page, Process::GATEWAY)] {
         let (mut controller, mut process) = start_controller();
-        for sent in [entry.clone(), LogEntry { receipt: None, ..entry.clone() }, forged.clone()] {
-            process.deliver_message(&mut controller, PEER, create_message(sent));
+        for (sender, expected) in [(PEER, 0), (Process::CHANNELS[0], 0), (trusted, 1)] {
+            process.deliver_message(&mut controller, sender, message.clone());
+            assert_eq!(count_logged_heads(&mut controller, &mut process), expected, "{sender}");
         }
-        assert_eq!(read_log(&mut controller, &mut process), std::slice::from_ref(&entry));
     }
 }
 
@@ -149,7 +142,10 @@ fn p1_report_names_a_channel_whose_wrong_vote_arrives_a_frame_late() {
     }
     process.set_frame(FRAME + 2);
     controller.poll(&mut process.create_context());
-    assert_eq!(controller.create_report(FRAME + 2), RoleReport::Controller { excluded_channels: 0b100 });
+    assert_eq!(
+        controller.create_report(FRAME + 2),
+        RoleReport::Controller { excluded_channels: 0b100, head_sequences: Default::default() }
+    );
 }
 
 #[test]

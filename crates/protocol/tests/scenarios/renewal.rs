@@ -146,7 +146,7 @@ fn p2_new_leader_continues_sent_and_queued_commands_within_100_ms_and_keeps_thei
     aircraft.kill_process(Process::GATEWAY);
     aircraft.run_frames(20);
     aircraft.clear_filters();
-    aircraft.is_journal_replicated = true;
+    aircraft.replicate_journal();
     aircraft.restart_process(Process::GATEWAY, Disk::Keep);
     aircraft.wait_for_state("queued", CommandState::Executed, 5);
     assert_eq!(aircraft.history.list_executed_ids(), ["sent", "queued"]);
@@ -162,7 +162,7 @@ fn p2_replaced_leader_cannot_execute_what_its_successor_has_refused() {
         aircraft.submit_command("command", action, value, 120_000);
         aircraft.run_frames(45);
         let delayed: Vec<_> = aircraft.traffic.iter().filter(|packet| is_uplink(packet)).cloned().collect();
-        aircraft.is_journal_replicated = true;
+        aircraft.replicate_journal();
         aircraft.restart_process(Process::GATEWAY, Disk::Keep);
         aircraft.call_gateway(|uplink, _| uplink.cancel_command(&"command".parse().unwrap()));
         aircraft.wait_for_state("command", CommandState::Refused, TWO_SECONDS_FRAMES);

@@ -157,3 +157,6 @@ impl Hash for CommandLog {
         self.entries.hash(hasher);
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -1,20 +1,22 @@
 //! A gateway whose aircraft the test plays.
 
-mod catch_up;
 mod monitor;
 mod outcomes;
 mod queue;
+mod recovery;
 mod setpoints;
+
+use std::collections::BTreeMap;
 
 use gerrow_record::CommandAction::{CutFuelValve, ReleaseCargo, SetAltitude};
 use gerrow_record::{CommandAction, CommandState, Digest, FRAME_NS, Frame, Topology};
 
 use super::*;
 use crate::fixtures::*;
-use crate::message::{Command, LogPage, LogRequest, Outcome, RoleReport, SurfacesReport};
+use crate::message::{Ancestry, ChainRecord, Command, LogEntry, Outcome, SignedCommand, SurfacesReport};
 use crate::node::Action;
 
-const CARGO_LOGS: [Process; 3] = [Process::CONTROLLERS[0], Process::CONTROLLERS[1], Process::CARGO];
+const CHANNEL: Process = Process::CHANNELS[0];
 
 /// Its local time, its Unix time and frame time are equal.
 struct TestGateway {
@@ -24,10 +26,11 @@ struct TestGateway {
     journal: BTreeMap<String, CommandRecord>,
     /// What each running process sends in every frame.
     heartbeats: BTreeMap<Process, Heartbeat>,
-    /// The log of each process that replies to a request for it.
-    logs: BTreeMap<Process, Vec<LogEntry>>,
-    /// When a process started, if before `FRAME - 1`.
-    starts_ns: BTreeMap<Process, i64>,
+    records: BTreeMap<Mark, ChainRecord>,
+    /// The mark of each device that replies to a request for it.
+    marks: BTreeMap<Process, Option<Mark>>,
+    /// The log of each controller that replies to a request for it. Each entry is a head, in descending order.
+    logs: BTreeMap<Process, Vec<ChainEntry>>,
     /// The messages to which the aircraft has not replied.
     sent: Vec<(Process, Message)>,
 }
@@ -55,6 +58,13 @@ fn create_heartbeat(process: Process) -> Heartbeat {
     }
 }
 
+/// Returns `journal` as a new leader reads it, in a generation that has verified every chain.
+fn complete_journal(journal: JournalSummary) -> JournalSummary {
+    let chain =
+        StoredChain { head: Some(PARENT), state: ChainState { verified_generation: Some(1), ..Default::default() } };
+    JournalSummary { chains: std::array::from_fn(|_| chain.clone()), generation: Some(1), ..journal }
+}
+
 impl TestGateway {
     /// Returns a gateway in [`FRAME`] that knows the boot of every process.
     fn new(journal: JournalSummary) -> Self {
@@ -71,8 +81,9 @@ impl TestGateway {
                 .chain(Process::LANES)
                 .map(|process| (process, create_heartbeat(process)))
                 .collect(),
-            logs: BTreeMap::new(),
-            starts_ns: BTreeMap::new(),
+            records: BTreeMap::new(),
+            marks: Process::ACTUATORS.map(|actuator| (actuator, None)).into(),
+            logs: Process::CONTROLLERS.map(|controller| (controller, Vec::new())).into(),
             sent: Vec::new(),
         };
         gateway.run_frames(2);
@@ -80,7 +91,7 @@ impl TestGateway {
     }
 
     fn with_complete_journal() -> Self {
-        Self::new(JournalSummary { is_complete: true, ..JournalSummary::default() })
+        Self::new(complete_journal(JournalSummary::default()))
     }
 
     fn get_unix_ms(&self) -> u64 {
@@ -88,7 +99,7 @@ impl TestGateway {
     }
 
     fn get_signed(&self, id: &str) -> Option<Command> {
-        self.journal[id].signed.clone().map(|command| command.body).filter(|body| !body.is_tombstone())
+        self.journal[id].signed.clone().map(|command| command.body)
     }
 
     fn get_heartbeat(&mut self, process: Process) -> &mut Heartbeat {
@@ -100,10 +111,6 @@ impl TestGateway {
             let RoleReport::Surfaces(report) = &mut self.get_heartbeat(lane).report else { unreachable!() };
             update_report(index, report);
         }
-    }
-
-    fn add_empty_logs(&mut self, processes: impl IntoIterator<Item = Process>) {
-        processes.into_iter().for_each(|process| _ = self.logs.entry(process).or_default());
     }
 
     fn create_submission(&self, id: &str, action: CommandAction) -> Submission {
@@ -125,36 +132,48 @@ impl TestGateway {
     }
 
     fn poll_uplink(&mut self) {
+        let find_record = |mark| {
+            Ok::<_, ()>(self.records.get(&mark).map(|record| StoredRecord { record: record.clone(), command: None }))
+        };
+        self.uplink.read_journal(&mut self.outbox, find_record).unwrap();
         _ = self.uplink.poll(self.now_ns, &mut self.outbox);
         let mut outbox = std::mem::take(&mut self.outbox);
         for process in get_keys(Process::GATEWAY).get_topology().iter_onboard() {
             for message in take_messages(&mut outbox, process) {
-                match (message, self.heartbeats.get_mut(&process), self.logs.get(&process)) {
-                    (Message::Challenge { nonce }, Some(heartbeat), _) => heartbeat.nonce = nonce,
-                    (Message::LogRequest(LogRequest { nonce, above, .. }), _, Some(log)) => {
-                        let entries = log.iter().filter(|entry| Some(entry.get_sequence()) > above).cloned().collect();
-                        let uptime_ns =
-                            self.now_ns - self.starts_ns.get(&process).unwrap_or(&(FRAME - 1).get_start_ns());
-                        let page = LogPage {
-                            nonce,
-                            uptime_ns,
-                            entries: Box::new(entries),
-                            is_last: true,
-                            ..LogPage::default()
-                        };
-                        self.receive_message(process, &Message::LogPage(page));
-                    }
-                    (message, ..) => self.sent.push((process, message)),
-                }
+                self.answer_message(process, message);
             }
         }
         for action in outbox.actions {
-            if let Action::Journal(record) = action
-                && self.journal.get(record.spec.id.as_str()).is_none_or(|stored| record.supersedes(stored))
-            {
-                self.journal.insert(record.spec.id.to_string(), *record);
-            }
+            let (record, command) = match action {
+                Action::Journal(command) => (None, Some(*command)),
+                Action::JournalChain(write) => (write.record, write.command),
+                _ => continue,
+            };
+            self.records.extend(record.map(|record| (record.compute_mark(), record)));
+            let is_new = |row: &CommandRecord| {
+                self.journal.get(row.spec.id.as_str()).is_none_or(|stored| row.supersedes(stored))
+            };
+            let command = command.filter(is_new);
+            self.journal.extend(command.map(|command| (command.spec.id.to_string(), command)));
         }
+    }
+
+    fn answer_message(&mut self, process: Process, message: Message) {
+        let reply =
+            match (message, self.heartbeats.get_mut(&process), self.marks.get_mut(&process), self.logs.get(&process)) {
+                (Message::Challenge { nonce }, Some(heartbeat), ..) => return heartbeat.nonce = nonce,
+                (Message::MarkRequest { nonce, closure }, _, Some(mark), _) => {
+                    *mark = closure.map(|(mark, _)| mark).max(*mark);
+                    Message::MarkReply { nonce, mark: *mark }
+                }
+                (Message::HeadRequest { nonce, .. }, .., Some(log)) => Message::Heads {
+                    nonce,
+                    marks: Box::new(log.iter().map(|entry| entry.to_record().compute_mark()).collect()),
+                },
+                (Message::RecordRequest(_), .., Some(log)) => Message::Records(Box::new(log.iter().cloned().collect())),
+                (message, ..) => return self.sent.push((process, message)),
+            };
+        self.receive_message(process, &reply);
     }
 
     fn run_frames(&mut self, frame_count: u64) {

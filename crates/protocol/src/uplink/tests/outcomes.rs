@@ -1,25 +1,13 @@
-//! P2: the evidence that each state of a command needs, and the controllers' copies of the journal.
+//! P2: the evidence that each state of a command needs.
 
 use super::*;
-use crate::message::{Binding, JournalAck};
-
-/// A timeout is checked at the command's next retry, which is at most this many frames later.
-const RETRY_FRAMES: u64 = 8;
+use crate::message::Binding;
 
 fn start_with_command() -> (TestGateway, Command) {
     let mut gateway = TestGateway::with_complete_journal();
     gateway.submit_action("cargo", ReleaseCargo);
     let command = gateway.get_signed("cargo").unwrap();
     (gateway, command)
-}
-
-fn create_ack(boot: BootId, sequences: &[u64]) -> JournalAck {
-    JournalAck {
-        boot,
-        through: Sequence(0),
-        coverage: Default::default(),
-        sequences: sequences.iter().copied().map(Sequence).collect(),
-    }
 }
 
 #[test]
@@ -38,8 +26,10 @@ fn command_is_bound_once_by_two_channels_for_one_execution_window() {
         gateway.run_frames(frame_count);
         assert_eq!(gateway.journal["cargo"].state, expected, "{channel}, frame {frame}");
     }
-    gateway.receive_message(Process::CARGO, &Message::Entry(create_entry(command, Some(Outcome::Closed))));
-    gateway.poll_uplink();
+    gateway.wait_for_rejection("cargo").unwrap();
+    let closure = create_entry(gateway.get_signed("cargo").unwrap(), Some(Outcome::Closed));
+    gateway.receive_message(Process::CARGO, &Message::Entry(closure));
+    gateway.run_frames(2);
     let record = &gateway.journal["cargo"];
     assert_eq!((record.state, record.bound_frame, record.cancel_requested), (CommandState::Lost, Some(FRAME), false));
 }
@@ -69,7 +59,7 @@ fn rejected_command_without_a_receipt_is_unknown_after_2_s_until_its_receipt_arr
     gateway.uplink.cancel_command(&command.spec.id);
     gateway.poll_uplink();
     let frame_count = gateway.wait_until(|gateway| gateway.journal["cargo"].state == CommandState::Unknown).unwrap();
-    assert!((101..=101 + RETRY_FRAMES).contains(&frame_count), "unknown after {frame_count} frames");
+    assert_eq!(frame_count, 100);
     for (outcome, expected) in
         [(Outcome::Indeterminate, CommandState::Unknown), (create_execution(FRAME), CommandState::Executed)]
     {
@@ -81,55 +71,50 @@ fn rejected_command_without_a_receipt_is_unknown_after_2_s_until_its_receipt_arr
 }
 
 #[test]
-fn refusal_is_final_when_both_controllers_and_its_actuator_have_stored_it_or_300_ms_after_one_controller_has() {
-    let other = BootId([1; 8]);
-    for (boots, expected) in [
-        ([BOOT; 3], Some(0)),
-        ([BOOT, BOOT, other], Some(15)),
-        ([BOOT, other, BOOT], Some(15)),
-        ([other, other, BOOT], None),
-    ] {
-        let mut gateway = TestGateway::with_complete_journal();
-        gateway.submit_command(Submission { ttl_ms: 0, ..gateway.create_submission("cargo", ReleaseCargo) });
-        let sequence = gateway.journal["cargo"].get_sequence().unwrap().0;
-        for (sender, boot) in CARGO_LOGS.into_iter().zip(boots) {
-            gateway.receive_message(sender, &Message::JournalAck(create_ack(boot, &[sequence])));
-        }
-        gateway.poll_uplink();
-        let frame_count = gateway.wait_until(|gateway| gateway.journal["cargo"].state == CommandState::Refused);
-        assert!(
-            (expected..=expected.map(|count| count + RETRY_FRAMES)).contains(&frame_count),
-            "{boots:?}: {frame_count:?}"
-        );
-    }
-}
-
-#[test]
-fn controller_s_copy_of_the_journal_ends_before_its_first_unacknowledged_entry() {
-    let mut replication = Replication::new(Process::CONTROLLERS[0], 0);
-    replication.observe_boot(BOOT, 0);
-    replication.handle_ack(&create_ack(BOOT, &[]), 0);
-    let entries = [10, 20, 30].map(|sequence| create_entry(create_command(sequence, ReleaseCargo), None));
-    replication.handle_journal_page(&entries, None, 0);
-    replication.handle_ack(&create_ack(BOOT, &[10, 30]), 0);
-    for (boot, expected) in [(BOOT, 19), (BootId([1; 8]), 0)] {
-        let mut sent = Vec::new();
-        replication.observe_boot(boot, 0);
-        replication.poll_sends(JournalExtent::AtLeast(Sequence(0)), 0, |message| sent.push(message.clone()));
-        assert!(matches!(&sent[..], [Message::JournalEntries(page)] if page.through.0 == expected), "{sent:?}");
-    }
-}
-
-#[test]
-fn full_journal_page_is_followed_by_a_request_for_the_next() {
+fn cancelled_setpoint_is_unknown_only_2_s_after_its_expiry() {
     let mut gateway = TestGateway::with_complete_journal();
-    gateway.receive_message(Process::CONTROLLERS[0], &Message::JournalAck(create_ack(BOOT, &[])));
-    let create_record = |sequence| {
-        let command = create_command(sequence, ReleaseCargo);
-        CommandRecord { signed: Some(sign_command(command.clone())), ..CommandRecord::new(command.spec, None) }
-    };
-    let records: Vec<_> = (1..=JOURNAL_PAGE_RECORDS as u64).map(create_record).collect();
-    gateway.uplink.handle_journal_page(Sequence(0), &records);
-    gateway.run_frames(10);
-    assert_eq!(gateway.uplink.get_journal_request(), Some(Sequence(JOURNAL_PAGE_RECORDS as u64)));
+    gateway.submit_action("altitude", SetAltitude);
+    gateway.uplink.cancel_command(&"altitude".parse().unwrap());
+    let frame_count = gateway.wait_until(|gateway| gateway.journal["altitude"].state == CommandState::Unknown);
+    assert_eq!(frame_count, Some(VALIDITY_FRAMES + 100));
+}
+
+#[test]
+fn single_gateway_shows_a_refusal_once_the_mark_names_it_and_replicas_at_once() {
+    for (journal, expected) in [
+        (JournalSummary::default(), CommandState::Unknown),
+        (complete_journal(Default::default()), CommandState::Refused),
+    ] {
+        let mut gateway = TestGateway::new(journal);
+        gateway.run_frames(100);
+        let first_mark = gateway.marks.remove(&Process::CARGO).unwrap();
+        gateway.submit_command(Submission { ttl_ms: 0, ..gateway.create_submission("cargo", ReleaseCargo) });
+        gateway.run_frames(200);
+        assert_eq!(gateway.journal["cargo"].state, expected);
+        let Some((_, Message::MarkRequest { nonce, .. })) = gateway.sent.iter().rfind(|sent| sent.0 == Process::CARGO)
+        else {
+            panic!("expected a request for the mark")
+        };
+        gateway.receive_message(Process::CARGO, &Message::MarkReply { nonce: *nonce, mark: first_mark });
+        gateway.run_frames(1);
+        assert_eq!(gateway.journal["cargo"].state, expected, "the device has declined the closure");
+        gateway.marks.insert(Process::CARGO, first_mark);
+        gateway.run_frames(10);
+        assert_eq!(gateway.journal["cargo"].state, CommandState::Refused);
+        assert_eq!(gateway.marks[&Process::CARGO], gateway.journal["cargo"].mark);
+    }
+}
+
+#[test]
+fn inquiries_that_a_pause_has_made_due_together_are_spaced() {
+    let mut gateway = TestGateway::with_complete_journal();
+    (0..40).for_each(|index| gateway.submit_action(&index.to_string(), SetAltitude));
+    gateway.wait_until(|gateway| gateway.uplink.queue.is_empty()).unwrap();
+    gateway.now_ns += 50 * FRAME_NS;
+    gateway.sent.clear();
+    gateway.poll_uplink();
+    assert_eq!(
+        gateway.sent.iter().filter(|sent| matches!(sent, (Process::SURFACES, Message::Inquiry { .. }))).count(),
+        1
+    );
 }

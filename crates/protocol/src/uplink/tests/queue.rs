@@ -30,14 +30,19 @@ fn no_version_is_valid_past_the_validity_period_or_the_time_to_live() {
 
 #[test]
 fn sequence_numbers_start_above_those_of_the_current_frame_and_well_above_the_journal_s() {
-    for (last_sequence, expected) in [(0, 1024 * FRAME.0), (1 << 40, (1 << 40) + 1024)] {
-        let last_sequence = Sequence(last_sequence);
-        let mut gateway = TestGateway::new(JournalSummary { is_complete: true, last_sequence, ..Default::default() });
-        for (id, expected) in [("first", expected), ("second", expected + 1)] {
+    for (last_sequence, expected) in [(0, 1024 * FRAME.0..1024 * FRAME.0 + 1), (1 << 40, (1 << 40) + 1024..1 << 41)] {
+        let mut journal = complete_journal(JournalSummary::default());
+        journal.chains[0].head = Some(Mark { sequence: Sequence(last_sequence), ..PARENT });
+        let mut gateway = TestGateway::new(journal);
+        let [first, second] = ["first", "second"].map(|id| {
             gateway.submit_action(id, ReleaseCargo);
-            let record = &gateway.journal[id];
-            assert_eq!([record.get_sequence().unwrap(), record.complete_through], [Sequence(expected); 2]);
-        }
+            gateway.get_signed(id).unwrap()
+        });
+        assert!(expected.contains(&first.sequence.0), "{first:?}");
+        assert_eq!(
+            (second.sequence.0, second.ancestry),
+            (first.sequence.0 + 1, Ancestry::Parent(first.compute_mark()))
+        );
     }
 }
 
@@ -58,7 +63,7 @@ fn open_commands_and_signed_commands_are_limited() {
     (0..MAX_OPEN_COMMANDS).for_each(|index| gateway.submit_action(&index.to_string(), ReleaseCargo));
     assert_eq!(gateway.journal.values().filter(|record| record.signed.is_some()).count(), MAX_IN_FLIGHT_COMMANDS);
     let submission = gateway.create_submission("excess", ReleaseCargo);
-    assert_eq!(gateway.uplink.submit_command(gateway.now_ns, submission), Err(QueueFull));
+    assert_eq!(gateway.uplink.submit_command(gateway.now_ns, submission), Err(SubmitError::QueueFull));
 }
 
 #[test]
@@ -97,11 +102,28 @@ fn command_is_overtaken_only_on_two_channels_reports_and_by_another_actuator_s_c
 }
 
 #[test]
-fn signed_command_is_rejected_once_another_boot_of_its_actuator_has_replied_to_a_challenge() {
+fn command_is_signed_for_another_boot_of_its_actuator_once_its_latest_version_is_closed() {
     let mut gateway = TestGateway::with_complete_journal();
     gateway.submit_action("cargo", ReleaseCargo);
-    gateway.get_heartbeat(Process::CARGO).boot = BootId([1; 8]);
-    assert_eq!(gateway.wait_for_rejection("cargo"), Some((2, RejectionCause::ActuatorRestarted)));
+    let (first, new_boot) = (gateway.get_signed("cargo").unwrap(), BootId([1; 8]));
+    gateway.run_frames(20);
+    let renewed = gateway.get_signed("cargo").unwrap();
+    gateway.get_heartbeat(Process::CARGO).boot = new_boot;
+    for (closed, expected) in [(first.clone(), BOOT), (renewed, new_boot)] {
+        gateway.receive_message(Process::CARGO, &Message::Entry(create_entry(closed, Some(Outcome::Closed))));
+        gateway.run_frames(20);
+        let signed = gateway.get_signed("cargo").unwrap();
+        assert_eq!((signed.actuator_boot, signed.compute_mark()), (expected, first.compute_mark()));
+    }
+}
+
+#[test]
+fn command_whose_expiry_is_from_a_wrong_clock_holds_up_no_other() {
+    let mut gateway = TestGateway::with_complete_journal();
+    gateway.submit_action("altitude", SetAltitude);
+    gateway.uplink.queue[0].record.signed.as_mut().unwrap().body.expiry = FRAME + 5000;
+    gateway.submit_action("fuel", CutFuelValve);
+    assert_eq!(gateway.get_signed("fuel").unwrap().predecessor, None);
 }
 
 #[test]
@@ -112,6 +134,7 @@ fn renewal_names_the_latest_earlier_command_that_can_still_execute() {
         gateway.get_signed(id).unwrap()
     });
     assert_eq!(third.predecessor, Some(second.sequence));
+    gateway.uplink.cancel_command(&second.spec.id);
     gateway.receive_message(Process::CARGO, &Message::Entry(create_entry(second, Some(Outcome::Closed))));
     gateway.run_frames(VALIDITY_FRAMES);
     assert_eq!(gateway.get_signed("third").unwrap().predecessor, Some(first.sequence));

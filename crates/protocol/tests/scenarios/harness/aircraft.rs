@@ -6,7 +6,7 @@ use gerrow_harness::{Instance, Pause, Request, StateMachine, Step, World, WorldC
 use gerrow_law::create_reference_law;
 use gerrow_protocol::message::{FrameRecord, Message, Status};
 use gerrow_protocol::node::TrafficClass;
-use gerrow_protocol::uplink::{AircraftStatus, Uplink};
+use gerrow_protocol::uplink::{AircraftStatus, ChainWrite, Gap, Uplink};
 use gerrow_record::{CommandAction, CommandSpec, CommandState, FRAME_NS, FaultPhase, Frame, Process, Topology};
 
 use super::environment::Script;
@@ -120,20 +120,16 @@ impl Aircraft {
         self.world.kill_process(process, 0);
     }
 
-    /// A gateway that keeps its disk reads `history.journal`.
     pub fn restart_process(&mut self, process: Process, disk: Disk) {
         self.kill_process(process);
         self.declare_phase("kill", "keep", process, FaultPhase::End);
         if disk == Disk::Empty {
             self.declare_fault("kill", "empty", process);
             self.get_host(process).disk.keep_prefix(0);
-            self.history.journal.retain(|_| process != Process::GATEWAY);
-        } else if process == Process::GATEWAY {
-            let records = self.history.journal.clone();
-            if records != self.world.list_journal_records() {
-                self.declare_fault("kill", "stale", process);
+            if process == Process::GATEWAY {
+                self.history.journal.clear();
+                self.end_generation();
             }
-            self.get_host(process).disk.replace_records(records);
         }
         if self.get_host(process).wall_clock_error_ns != 0 {
             self.declare_fault("clock", "step", process);
@@ -142,6 +138,35 @@ impl Aircraft {
             self.declare_phase("clock", "drift", process, FaultPhase::Start);
         }
         self.world.start_process(process, &mut self.script);
+    }
+
+    /// Makes each gateway that starts from now on the new leader of three replicas.
+    pub fn replicate_journal(&mut self) {
+        self.world.journal_generation = Some(0);
+    }
+
+    /// Makes the next start of three replicas one that Raft can't prove lossless.
+    pub fn end_generation(&mut self) {
+        self.world.journal_generation.iter_mut().for_each(|generation| *generation += 1);
+    }
+
+    pub fn back_up_journal(&mut self) -> Vec<ChainWrite> {
+        let disk = &self.get_host(Process::GATEWAY).disk;
+        disk.iter_journal_writes(0..disk.count_writes()).cloned().collect()
+    }
+
+    /// Restarts the gateway on `backup`.
+    pub fn restore_journal(&mut self, backup: Vec<ChainWrite>) {
+        self.kill_process(Process::GATEWAY);
+        self.declare_fault("kill", "stale", Process::GATEWAY);
+        self.get_host(Process::GATEWAY).disk.replace_journal(backup);
+        self.end_generation();
+        self.restart_process(Process::GATEWAY, Disk::Keep);
+        self.history.journal = self.world.list_journal_records();
+    }
+
+    pub fn find_gap(&mut self, actuator: Process) -> Option<Gap> {
+        self.get_status().gaps.into_iter().find(|gap| gap.actuator == actuator)
     }
 
     pub fn pause_process(&mut self, process: Process, duration_ns: i64) {

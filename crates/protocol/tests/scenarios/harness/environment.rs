@@ -14,7 +14,7 @@ use gerrow_protocol::message::Message;
 use gerrow_protocol::node::Outbox;
 use gerrow_protocol::uplink::CommandRecord;
 use gerrow_protocol::wire::{Codec, decode_unauthenticated};
-use gerrow_record::{Event, FaultPhase, Frame, Process, ProcessSet, Sequence, TimedEvent, Topology};
+use gerrow_record::{Event, FaultPhase, Frame, Process, ProcessSet, TimedEvent, Topology};
 
 use super::history::History;
 use super::{HOP_NS, Packet, get_topology_keys};
@@ -26,10 +26,6 @@ pub struct Script {
     pub history: History,
     /// Every message that a state machine has sent, before the filters.
     pub traffic: Vec<Packet>,
-    /// The least `last_sequence` that a starting gateway reads from its journal.
-    pub first_sequence: Sequence,
-    /// Whether each gateway that starts from now on is the new leader of a replicated journal.
-    pub is_journal_replicated: bool,
     /// The law of each process that starts from now on.
     pub law: Arc<dyn Law>,
     /// The tuning of each process that starts from now on.
@@ -52,8 +48,6 @@ impl Script {
         Self {
             history: History::default(),
             traffic: Vec::new(),
-            first_sequence: Sequence(0),
-            is_journal_replicated: false,
             law,
             tuning: Tuning::default(),
             device_filter: Box::new(|_| vec![0]),
@@ -100,12 +94,6 @@ impl Environment for Script {
 
     fn create_node(&mut self, mut boot: Boot) -> StateMachine {
         (boot.law, boot.config.tuning) = (self.law.clone(), self.tuning);
-        if let Some(journal) = &mut boot.journal {
-            journal.last_sequence = journal.last_sequence.max(self.first_sequence);
-            journal.is_replicated = self.is_journal_replicated;
-            journal.is_complete = self.is_journal_replicated
-                || self.history.events.iter().all(|(process, _)| *process != Process::GATEWAY);
-        }
         StateMachine::new(boot)
     }
 

@@ -1,0 +1,85 @@
+//! P2: what a controller's log keeps, and what it knows that it lacks.
+
+use gerrow_record::CommandAction::{ReleaseCargo, SetAltitude};
+use gerrow_record::{CommandAction, Event, Frame};
+
+use super::*;
+use crate::fixtures::*;
+use crate::message::{ChainContent, ChainRecord, Command, Outcome};
+use crate::node::Action;
+
+/// Returns a chain whose records have the sequence numbers `sequences`.
+fn create_chain(action: CommandAction, sequences: impl IntoIterator<Item = u64>) -> Vec<ChainEntry> {
+    let mut head = None;
+    let create_entry = |sequence| {
+        let content = ChainContent::Command(create_spec("id", action));
+        let record = ChainRecord { sequence: Sequence(sequence), parents: head.into_iter().collect(), content };
+        head = Some(record.compute_mark());
+        ChainEntry::seal_record(get_keys(Process::GATEWAY), record, Some(Outcome::Failed))
+    };
+    sequences.into_iter().map(create_entry).collect()
+}
+
+/// Appends `entries` to `log`, and performs its writes on `file`.
+fn append_entries<'a>(
+    log: &mut CommandLog,
+    file: &mut Vec<Vec<u8>>,
+    entries: impl IntoIterator<Item = &'a ChainEntry>,
+) {
+    let mut outbox = Outbox::default();
+    entries.into_iter().for_each(|entry| _ = log.append_entry(entry, &mut outbox));
+    for action in outbox.actions {
+        match action {
+            Action::Append(bytes) => file.push(bytes),
+            Action::Rewrite(entries) => *file = entries,
+            action => panic!("{action:?} is no write"),
+        }
+    }
+}
+
+fn list_sequences<'a>(marks: impl IntoIterator<Item = &'a Mark>) -> Vec<u64> {
+    marks.into_iter().map(|mark| mark.sequence.0).collect()
+}
+
+#[test]
+fn log_knows_its_heads_and_its_missing_parents_in_any_order_and_after_a_restart() {
+    let chain = create_chain(ReleaseCargo, 1..=5);
+    for indexes in [[0, 1, 3, 4], [4, 3, 1, 0], [3, 0, 4, 1]] {
+        let mut file = Vec::new();
+        append_entries(&mut CommandLog::default(), &mut file, indexes.map(|index| &chain[index]));
+        let mut log = CommandLog::load_entries(&file);
+        assert_eq!([&log.heads, &log.missing_parents.marks].map(list_sequences), [vec![2, 5], vec![3]]);
+        append_entries(&mut log, &mut file, [&chain[2]]);
+        assert_eq!([&log.heads, &log.missing_parents.marks].map(list_sequences), [vec![5], vec![]]);
+    }
+}
+
+#[test]
+fn compaction_drops_only_the_oldest_surface_records_and_keeps_what_it_cannot_decode() {
+    let (mut log, mut file) = (CommandLog::load_entries(&[vec![0xff]]), vec![vec![0xff]]);
+    let (releases, setpoints) = (create_chain(ReleaseCargo, [1]), create_chain(SetAltitude, 2..42_000));
+    append_entries(&mut log, &mut file, releases.iter().chain(&setpoints).chain(&setpoints[..1]));
+    assert!(file.len() < 15_000, "the file has {} entries", file.len());
+    let (mut log, mut process) = (CommandLog::load_entries(&file), TestProcess::new(Process::CONTROLLERS[0]));
+    let expected = [1].into_iter().chain(42_000 - MAX_SURFACE_RECORDS as u64..42_000);
+    assert!(list_sequences(log.entries.keys()).into_iter().eq(expected));
+    (0..3).for_each(|_| log.poll_refill(&mut process.create_context()));
+    assert_eq!(process.take_events(), [Event::Note { frame: FRAME, note: Note::LogEntryUndecodable }]);
+}
+
+#[test]
+fn closure_holds_for_its_own_boot_and_an_execution_for_all() {
+    let old = create_command(1, ReleaseCargo);
+    let new = Command { actuator_boot: Default::default(), expiry: Frame(old.expiry.0 + 1), ..old.clone() };
+    let mut log = CommandLog::default();
+    for (command, outcome, expected) in [
+        (&old, Some(Outcome::Closed), [true, false]),
+        (&old, None, [true, false]),
+        (&new, None, [false, false]),
+        (&old, Some(Outcome::Closed), [false, false]),
+        (&new, Some(create_execution(FRAME)), [true, true]),
+    ] {
+        log.append_entry(&ChainEntry::Signed(create_entry(command.clone(), outcome)), &mut Outbox::default());
+        assert_eq!([&old, &new].map(|command| log.find_verdict(&sign_command(command.clone())).is_some()), expected);
+    }
+}

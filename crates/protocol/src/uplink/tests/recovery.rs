@@ -1,0 +1,183 @@
+//! P2 and P3: what a gateway whose journal may be stale needs before it accepts, signs, resumes or refuses a command.
+
+use super::*;
+
+/// Returns a single gateway whose journal has `commands` as sent, with a time to live that started at Unix time 0.
+fn restart_with_commands(commands: &[Command]) -> TestGateway {
+    let create_row = |command: &Command| CommandRecord {
+        state: CommandState::Sent,
+        issued_at_ms: Some(0),
+        mark: Some(command.compute_mark()),
+        signed: Some(sign_command(command.clone())),
+        ..CommandRecord::new(command.spec.clone(), Some(MAX_TTL_MS))
+    };
+    let mut journal = JournalSummary { open: commands.iter().map(create_row).collect(), ..JournalSummary::default() };
+    for command in commands {
+        journal.chains[get_chain_index(command.spec.action.get_actuator())].head = Some(command.compute_mark());
+    }
+    let mut gateway = TestGateway::new(journal);
+    gateway.records.extend(commands.iter().map(|command| (command.compute_mark(), command.to_record())));
+    gateway
+}
+
+/// Returns a command with the ID `5` that has no parent.
+fn create_fork(sequence: u64, action: CommandAction) -> Command {
+    Command { spec: create_spec("5", action), ancestry: Ancestry::Version2, ..create_command(sequence, action) }
+}
+
+/// Returns the version with which the gateway last asked the cargo actuator for a closure.
+fn find_probe(gateway: &TestGateway) -> SignedCommand {
+    let find_closure = |sent: &_| match sent {
+        (Process::CARGO, Message::Inquiry { command, close: true }) => Some(command.clone()),
+        _ => None,
+    };
+    gateway.sent.iter().rev().find_map(find_closure).unwrap()
+}
+
+fn close_version(gateway: &mut TestGateway, command: SignedCommand) {
+    let entry = LogEntry::sign_outcome(get_keys(Process::CARGO), command, Outcome::Closed);
+    gateway.receive_message(Process::CARGO, &Message::Entry(entry));
+    gateway.run_frames(10);
+}
+
+#[test]
+fn generated_id_waits_for_the_expiry_of_earlier_commands_and_for_its_own_mark_only() {
+    for (answering, expected) in [(Process::CARGO, Some(VALIDITY_FRAMES + 4)), (Process::FUEL, None)] {
+        let mut gateway = TestGateway::new(JournalSummary::default());
+        gateway.logs.clear();
+        gateway.marks.retain(|&actuator, _| actuator == answering);
+        gateway.submit_command(Submission { is_new_id: true, ..gateway.create_submission("cargo", ReleaseCargo) });
+        assert_eq!(gateway.wait_until(|gateway| gateway.journal["cargo"].signed.is_some()), expected);
+    }
+}
+
+#[test]
+fn typed_id_needs_its_own_mark_and_one_controller_and_waits_2_s_for_the_other_if_that_is_running() {
+    let [first, second] = Process::CONTROLLERS;
+    for (silent, stopped, expected) in [
+        (vec![Process::FUEL], None, Ok(89)),
+        (vec![second], Some(second), Ok(89)),
+        (vec![second], None, Ok(188)),
+        (vec![first, second], None, Err(GapCause::ControllersUnread)),
+        (vec![Process::CARGO], None, Err(GapCause::MarkUnread)),
+    ] {
+        let mut gateway = TestGateway::new(JournalSummary::default());
+        gateway.logs.retain(|process, _| !silent.contains(process));
+        gateway.marks.retain(|process, _| !silent.contains(process));
+        gateway.heartbeats.retain(|&process, _| Some(process) != stopped);
+        let frame_count = gateway.wait_until(|gateway| gateway.uplink.find_gap(Process::CARGO).is_none());
+        let result = gateway.uplink.submit_command(gateway.now_ns, gateway.create_submission("cargo", ReleaseCargo));
+        gateway.poll_uplink();
+        let create_error =
+            |cause| SubmitError::IdUnproven(Gap { actuator: Process::CARGO, cause, is_progressing: false });
+        assert_eq!(result.map(|()| frame_count.unwrap()), expected.map_err(create_error), "{silent:?}");
+        assert_eq!(gateway.journal.contains_key("cargo"), expected.is_ok());
+    }
+}
+
+#[test]
+fn controller_s_head_counts_only_with_an_authentic_entry() {
+    let entry = create_entry(create_command(6, ReleaseCargo), Some(create_execution(FRAME)));
+    let mut forged = entry.clone();
+    forged.command.body.sequence = Sequence(7);
+    let forged_seal = ChainEntry::seal_record(get_keys(CHANNEL), entry.command.body.to_record(), None);
+    for (entry, has_gap) in
+        [(ChainEntry::Signed(entry), true), (ChainEntry::Signed(forged), false), (forged_seal, false)]
+    {
+        let mut gateway = TestGateway::new(JournalSummary::default());
+        gateway.logs.insert(Process::CONTROLLERS[0], vec![entry]);
+        gateway.run_frames(300);
+        let expected = has_gap.then_some(GapCause::RecordMissing { sequence: PARENT.sequence });
+        assert_eq!(gateway.uplink.find_gap(Process::CARGO).map(|gap| gap.cause), expected);
+        assert_eq!(gateway.journal.contains_key("6"), has_gap);
+    }
+}
+
+#[test]
+fn command_is_resumed_only_above_every_mark_of_complete_chains() {
+    let (own, later) = (create_command(5, ReleaseCargo), create_command(6, CutFuelValve));
+    let restarted = Command { actuator_boot: BootId([1; 8]), ..later.clone() };
+    let forgotten = create_fork(4, CutFuelValve);
+    for (later, fuel_mark, is_resumed) in [
+        (&later, Some(None), true),
+        (&later, Some(Some(later.compute_mark())), false),
+        (&later, Some(Some(forgotten.compute_mark())), false),
+        (&later, None, false),
+        (&restarted, Some(None), false),
+    ] {
+        let mut gateway = restart_with_commands(&[own.clone(), later.clone()]);
+        gateway.logs.insert(Process::CONTROLLERS[0], Vec::new());
+        gateway.marks.remove(&Process::FUEL);
+        gateway.marks.extend(fuel_mark.map(|mark| (Process::FUEL, mark)));
+        gateway.run_frames(VALIDITY_FRAMES);
+        assert_eq!(gateway.journal["5"].rejection_cause, None, "a renewal by an earlier boot can still execute");
+        gateway.submit_command(Submission { is_new_id: true, ..gateway.create_submission("new", SetAltitude) });
+        gateway.run_frames(50);
+        let actual = (gateway.get_signed("5").unwrap().expiry > own.expiry, gateway.journal["5"].rejection_cause);
+        assert_eq!(actual, (is_resumed, (!is_resumed).then_some(RejectionCause::GatewayRestarted)), "{fuel_mark:?}");
+    }
+}
+
+#[test]
+fn inherited_command_is_refused_only_by_a_new_closure_and_a_complete_chain() {
+    let own = create_command(5, ReleaseCargo);
+    for (mark, is_probe, expected) in [
+        (own.compute_mark(), true, CommandState::Refused),
+        (own.compute_mark(), false, CommandState::Unknown),
+        (create_command(6, ReleaseCargo).compute_mark(), true, CommandState::Unknown),
+    ] {
+        let mut gateway = restart_with_commands(std::slice::from_ref(&own));
+        gateway.marks.insert(Process::CARGO, Some(mark));
+        gateway.run_frames(200);
+        let version = if is_probe { find_probe(&gateway) } else { sign_command(own.clone()) };
+        close_version(&mut gateway, version);
+        assert_eq!(gateway.journal["5"].state, expected, "{mark:?}, is_probe {is_probe}");
+        gateway.uplink.waive_gap(Process::CARGO);
+        gateway.run_frames(10);
+        assert_eq!((gateway.journal["5"].state, gateway.uplink.iter_gaps().next()), (expected, None));
+    }
+}
+
+#[test]
+fn id_with_a_record_on_each_fork_is_refused_only_when_both_are_closed() {
+    let mut gateway = restart_with_commands(&[create_fork(5, ReleaseCargo)]);
+    let entry = create_entry(create_fork(6, ReleaseCargo), Some(Outcome::Closed));
+    gateway.logs.insert(Process::CONTROLLERS[0], vec![ChainEntry::Signed(entry)]);
+    gateway.run_frames(100);
+    for (sequence, is_final) in [(6, false), (5, true)] {
+        let probe = find_probe(&gateway);
+        assert_eq!(probe.body.sequence, Sequence(sequence));
+        close_version(&mut gateway, probe);
+        assert_eq!(gateway.journal["5"].state.is_final(), is_final);
+    }
+}
+
+#[test]
+fn imported_outcome_settles_its_id_unless_that_names_another_action() {
+    for (action, expected) in [(ReleaseCargo, CommandState::Failed), (CutFuelValve, CommandState::Sent)] {
+        let mut gateway = restart_with_commands(&[create_fork(5, ReleaseCargo)]);
+        let entry = create_entry(create_fork(4, action), Some(Outcome::Failed));
+        gateway.logs.insert(Process::CONTROLLERS[1], vec![ChainEntry::Signed(entry)]);
+        gateway.run_frames(100);
+        assert_eq!((gateway.journal["5"].state, gateway.uplink.iter_gaps().next()), (expected, None));
+    }
+}
+
+#[test]
+fn head_is_closed_again_at_a_device_that_has_lost_its_mark() {
+    let mut gateway = TestGateway::new(JournalSummary::default());
+    gateway.run_frames(100);
+    let first_mark = gateway.marks.insert(Process::CARGO, None).unwrap();
+    assert!(first_mark.is_some());
+    assert!(gateway.wait_until(|gateway| gateway.marks[&Process::CARGO] == first_mark).is_some());
+}
+
+#[test]
+fn sequence_numbers_start_above_the_highest_command_of_a_channel() {
+    let mut gateway = TestGateway::new(JournalSummary::default());
+    assert!(gateway.sent.iter().any(|sent| matches!(sent, (CHANNEL, Message::HeadRequest { .. }))));
+    gateway.receive_message(CHANNEL, &Message::Entry(create_entry(create_command(1 << 50, CutFuelValve), None)));
+    gateway.run_frames(100);
+    gateway.submit_action("cargo", ReleaseCargo);
+    assert!(gateway.get_signed("cargo").unwrap().sequence > Sequence(1 << 50));
+}
