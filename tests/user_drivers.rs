@@ -54,6 +54,12 @@ impl SurfacesDriver for Servo {
     fn send_actuation(&mut self, actuation: &SurfacesActuation) {
         writeln!(self.0, "throttle {}", actuation.output[2]).unwrap();
     }
+
+    fn send_request(&mut self, _: &gerrow_law::driver::SurfaceRequest) {}
+
+    fn receive_report(&mut self) -> Option<gerrow_law::driver::SurfaceReport> {
+        None
+    }
 }
 
 /// It acts inside the call, so no actuation is ever in flight, and one fencing token is enough.

@@ -127,8 +127,8 @@ impl AirframeLink {
     fn publish_output(&self, lane: usize, actuation: &SurfacesActuation) -> &AtomicU64 {
         let ring = self.get_ring(lane);
         let index = ring.write_count.load(Ordering::Relaxed);
-        let (slot, digest) = (ring.get_slot(index), u128::from_le_bytes(actuation.digest.0));
-        let header = [0, actuation.deadline_ns as u64, actuation.frame.0, digest as u64, (digest >> 64) as u64];
+        let (slot, digest) = (ring.get_slot(index), u128::from_le_bytes(actuation.summary.digest.0));
+        let header = [0, actuation.deadline_ns as u64, actuation.summary.frame.0, digest as u64, (digest >> 64) as u64];
         let controls = self.mapping.convert_output(&actuation.output);
         // A reader that sees any of the new words must also see that the slot's old output is overrun.
         fence(Ordering::Release);
@@ -184,6 +184,12 @@ impl SurfacesDriver for LinkLane {
         let arrival_word = self.link.publish_output(self.lane, actuation);
         arrival_word.store(read_monotonic_ns() as u64, Ordering::Relaxed);
     }
+
+    fn send_request(&mut self, _: &gerrow_law::driver::SurfaceRequest) {}
+
+    fn receive_report(&mut self) -> Option<gerrow_law::driver::SurfaceReport> {
+        None
+    }
 }
 
 fn decode_arrival(word: u64) -> i64 {
@@ -214,7 +220,18 @@ mod tests {
 
     fn create_actuation(frame: u64) -> SurfacesActuation {
         let digest = Digest(std::array::from_fn(|index| index as u8));
-        SurfacesActuation { frame: Frame(frame), digest, output: Values::default(), deadline_ns: 7 }
+        SurfacesActuation {
+            fencing_token: 0,
+            summary: gerrow_law::surface::Summary {
+                epoch: Default::default(),
+                frame: Frame(frame),
+                digest,
+                setpoints: gerrow_law::Setpoints { altitude_m: 0.0, heading_deg: 0.0, airspeed_m_s: 0.0 },
+                history: Default::default(),
+            },
+            output: Values::default(),
+            deadline_ns: 7,
+        }
     }
 
     #[test]
@@ -224,7 +241,7 @@ mod tests {
         let read_ns = read_monotonic_ns();
         assert!(link.take_arrival(0).is_none());
         let Some(Arrival::Output { output, deadline_ns, arrival_ns }) = link.take_arrival(2) else { panic!() };
-        assert_eq!((output.frame, output.digest, deadline_ns), (actuation.frame, actuation.digest, 7));
+        assert_eq!((output.frame, output.digest, deadline_ns), (actuation.summary.frame, actuation.summary.digest, 7));
         assert!(arrival_ns >= read_ns);
     }
 

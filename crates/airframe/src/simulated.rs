@@ -85,7 +85,8 @@ impl SimulatedAirframe {
 
     /// Passes an actuation to the device of `lane`. `arrival_ns` is on the clock of its deadline.
     pub fn handle_actuation(&mut self, lane: usize, actuation: &SurfacesActuation, arrival_ns: i64) {
-        let SurfacesActuation { frame, digest, deadline_ns, .. } = *actuation;
+        let SurfacesActuation { summary: gerrow_law::surface::Summary { frame, digest, .. }, deadline_ns, .. } =
+            *actuation;
         let output = LaneOutput { frame, digest, controls: self.mapping.convert_output(&actuation.output) };
         let (is_accepted, event) = output.check_arrival(deadline_ns, arrival_ns);
         self.events.push((Process::DEVICES[lane], event));

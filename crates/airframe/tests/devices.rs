@@ -104,7 +104,18 @@ fn p1_p4_surface_takes_only_a_higher_frame_on_which_two_lanes_agree() {
             let (digest, output) = (Digest([value; 16]), [f32::from(value) / 10.0; 3].into_iter().collect());
             airframe.handle_actuation(
                 lane,
-                &SurfacesActuation { frame: Frame(frame), digest, output, deadline_ns: 1 },
+                &SurfacesActuation {
+                    fencing_token: 0,
+                    summary: gerrow_law::surface::Summary {
+                        epoch: Default::default(),
+                        frame: Frame(frame),
+                        digest,
+                        setpoints: gerrow_law::Setpoints { altitude_m: 0.0, heading_deg: 0.0, airspeed_m_s: 0.0 },
+                        history: Default::default(),
+                    },
+                    output,
+                    deadline_ns: 1,
+                },
                 0,
             );
         }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use gerrow_law::Law;
 use gerrow_protocol::OnboardNode;
 use gerrow_protocol::config::NodeConfig;
-use gerrow_protocol::node::{DiscreteReply, Node, Outbox, SensorDriver, Wakeup};
+use gerrow_protocol::node::{DiscreteReply, Node, Outbox, SensorDriver, SurfaceReport, Wakeup};
 use gerrow_protocol::uplink::{JournalSummary, Uplink};
 
 /// What a process is given when it starts.
@@ -61,6 +61,10 @@ impl Node for StateMachine {
 
     fn handle_device_reply(&mut self, now_ns: i64, reply: DiscreteReply, outbox: &mut Outbox) {
         self.get_node().handle_device_reply(now_ns, reply, outbox);
+    }
+
+    fn handle_surface_report(&mut self, now_ns: i64, report: &SurfaceReport, outbox: &mut Outbox) {
+        self.get_node().handle_surface_report(now_ns, report, outbox);
     }
 
     fn poll(&mut self, now_ns: i64, outbox: &mut Outbox) -> Wakeup {

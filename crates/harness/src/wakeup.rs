@@ -68,6 +68,7 @@ impl<N: HarnessNode> World<N> {
                     self.devices.get_airframe().handle_actuation(lane, &actuation, instance.read_clock_ns(now_ns));
                     self.record_device_events(environment);
                 }
+                Action::Actuate(Actuation::SurfaceRequest(_)) => {}
                 Action::Actuate(Actuation::Discrete(request)) => {
                     self.devices.send_message(now_ns, DeviceMessage::Request(process, request), environment);
                 }

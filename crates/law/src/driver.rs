@@ -9,6 +9,7 @@ use std::os::fd::AsFd;
 
 use serde::{Deserialize, Serialize};
 
+pub use crate::surface::{SurfaceReport, SurfaceRequest, SurfacesActuation};
 use crate::{Digest, FRAME_NS, Frame, Sequence, Values};
 
 /// P5: after this many frames in a row without an output, the surface goes to the safe output.
@@ -31,13 +32,18 @@ pub trait SensorDriver {
     fn read_values(&self, frame: Frame) -> Option<Values>;
 }
 
-/// One lane's connection to its servo channel.
+/// One lane's connection to the surface, which must follow the rules of [`Surface`](crate::surface::Surface).
 ///
-/// The device must discard an actuation that arrives after its deadline. The surface must follow the highest frame on
-/// whose digest a majority of the lanes' devices agree, and go to the law's safe output after
-/// [`SAFE_STATE_MISSED_FRAMES`] frames without one.
+/// Actuations, requests and reports may be lost, duplicated, delayed or reordered.
 pub trait SurfacesDriver {
+    /// The device must discard an actuation that arrives after its deadline.
     fn send_actuation(&mut self, actuation: &SurfacesActuation);
+
+    fn send_request(&mut self, request: &SurfaceRequest);
+
+    /// Returns a report that no earlier call has returned; the newest is enough. The lane calls this whenever it wakes,
+    /// and wakes every 2 ms while it waits for one.
+    fn receive_report(&mut self) -> Option<SurfaceReport>;
 }
 
 /// A discrete actuator's connection to its valve or release. The descriptor is readable while a reply waits.
@@ -54,16 +60,6 @@ pub trait DiscreteDriver: AsFd {
 pub struct Mark {
     pub sequence: Sequence,
     pub digest: Digest,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub struct SurfacesActuation {
-    pub frame: Frame,
-    /// The digest of the frame's record.
-    pub digest: Digest,
-    pub output: Values,
-    /// The end of `frame`.
-    pub deadline_ns: i64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

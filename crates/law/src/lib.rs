@@ -11,6 +11,7 @@ mod fields;
 mod identifiers;
 mod interface;
 mod selection;
+pub mod surface;
 mod values;
 
 pub use autopilot::{Autopilot, AutopilotOutput, AutopilotSensors, AutopilotState, create_reference_law};

@@ -3,7 +3,7 @@
 use std::rc::Rc;
 
 use gerrow_harness::{Boot, HarnessNode, StateMachine};
-use gerrow_protocol::node::{DiscreteReply, Node, Outbox, Wakeup};
+use gerrow_protocol::node::{DiscreteReply, Node, Outbox, SurfaceReport, Wakeup};
 
 use crate::compute_hash;
 
@@ -46,6 +46,10 @@ impl Node for SharedNode {
 
     fn handle_device_reply(&mut self, now_ns: i64, reply: DiscreteReply, outbox: &mut Outbox) {
         self.make_unique().handle_device_reply(now_ns, reply, outbox);
+    }
+
+    fn handle_surface_report(&mut self, now_ns: i64, report: &SurfaceReport, outbox: &mut Outbox) {
+        self.make_unique().handle_surface_report(now_ns, report, outbox);
     }
 
     fn poll(&mut self, now_ns: i64, outbox: &mut Outbox) -> Wakeup {

@@ -3,7 +3,9 @@
 use std::ops::Range;
 
 use gerrow_law::driver::DiscreteOperation;
-pub use gerrow_law::driver::{DiscreteReply, DiscreteRequest, SensorDriver, SurfacesActuation};
+pub use gerrow_law::driver::{
+    DiscreteReply, DiscreteRequest, SensorDriver, SurfaceReport, SurfaceRequest, SurfacesActuation,
+};
 use gerrow_record::{Event, Process};
 
 use crate::command_record::CommandRecord;
@@ -21,6 +23,9 @@ pub trait Node {
 
     /// Passes a discrete actuator its device's reply to an [`Actuation::Discrete`].
     fn handle_device_reply(&mut self, _now_ns: i64, _reply: DiscreteReply, _outbox: &mut Outbox) {}
+
+    /// Passes a lane a report of its surface. A driver looks for one at each wake-up, and need not wake for it.
+    fn handle_surface_report(&mut self, _now_ns: i64, _report: &SurfaceReport, _outbox: &mut Outbox) {}
 
     /// Says whether the flight recorder loses this node's events, which an onboard node reports in its heartbeats.
     fn set_record_failing(&mut self, _is_failing: bool) {}
@@ -58,6 +63,7 @@ pub enum TrafficClass {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Actuation {
     Surfaces(SurfacesActuation),
+    SurfaceRequest(SurfaceRequest),
     Discrete(DiscreteRequest),
 }
 
@@ -66,6 +72,7 @@ impl Actuation {
     pub fn get_deadline_mut(&mut self) -> Option<&mut i64> {
         match self {
             Self::Surfaces(actuation) => Some(&mut actuation.deadline_ns),
+            Self::SurfaceRequest(request) => request.closure.as_mut().map(|closure| &mut closure.deadline_ns),
             Self::Discrete(DiscreteRequest { operation: DiscreteOperation::Execute(actuation), .. }) => {
                 Some(&mut actuation.deadline_ns)
             }

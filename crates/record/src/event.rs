@@ -1,5 +1,7 @@
 //! The events of a flight record. Stored as postcard, so new variants go at the end of each enum.
 
+use gerrow_law::driver::SAFE_STATE_MISSED_FRAMES;
+use gerrow_law::surface::{Epoch, EpochCause, Summary, SurfaceChange};
 use gerrow_law::{Samples, SensorFlags, Setpoints, Values};
 use serde::{Deserialize, Serialize};
 
@@ -215,9 +217,35 @@ pub enum Event {
     EffectFailed { sequence: Sequence },
     /// A lane, once a boot and at each change: its later outputs are of the history that began in frame `history`.
     HistoryJoined { history: Frame },
+    /// The airframe: a majority of the lanes has moved the surface to the output of this record.
+    SurfaceMoved { frame: Frame, digest: Digest, epoch: Epoch },
+    /// The airframe: the surface holds the safe output until a descendant of a reset on the record `digest` moves it.
+    /// Without such a record, `frame` is 0, `digest` is [`Digest::GENESIS`] and `setpoints` is `None`.
+    EpochBegan { epoch: Epoch, cause: EpochCause, frame: Frame, digest: Digest, setpoints: Option<Setpoints> },
+    /// A lane, when a report gives it a new fencing token. `frame` is that of the surface's last output, or 0.
+    Fenced { fencing_token: u64, epoch: Epoch, frame: Frame },
 }
 
 impl Event {
+    /// Returns the airframe's events for a change of its surface.
+    pub fn describe_change(change: SurfaceChange) -> impl Iterator<Item = Self> {
+        let (safe_output, event) = match change {
+            SurfaceChange::Moved { summary: Summary { epoch, frame, digest, .. }, was_safe } => {
+                (was_safe.then_some((frame, false)), Self::SurfaceMoved { frame, digest, epoch })
+            }
+            SurfaceChange::EpochBegan { epoch, cause, base } => {
+                let (frame, digest) = base.map_or((Frame(0), Digest::GENESIS), |base| (base.frame, base.digest));
+                let safe_output =
+                    (cause == EpochCause::Timeout).then_some((frame + SAFE_STATE_MISSED_FRAMES + 1, true));
+                (
+                    safe_output,
+                    Self::EpochBegan { epoch, cause, frame, digest, setpoints: base.map(|base| base.setpoints) },
+                )
+            }
+        };
+        safe_output.map(|(frame, entered)| Self::SafeOutput { frame, entered }).into_iter().chain([event])
+    }
+
     /// Returns the command that the event is about.
     pub fn get_command_id(&self) -> Option<&CommandId> {
         use Event::*;

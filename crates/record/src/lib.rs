@@ -22,6 +22,7 @@ mod writer;
 pub use command::{CommandAction, CommandId, CommandSpec, CommandState, InvalidCommand};
 pub use entry::{decode_entry, encode_entry};
 pub use event::{Event, FaultEvent, FaultPhase, GapCause, Inputs, Note, Refusal, TimedEvent};
+pub use gerrow_law::surface::{Epoch, EpochCause};
 pub use gerrow_law::{Digest, FRAME_NS, Frame, Sequence};
 pub use layout::{FORMAT_VERSION, RecordError, get_record_directory};
 pub use manifest::{Conditions, FaultEntry, FlightKind, LinkQuality, Manifest};

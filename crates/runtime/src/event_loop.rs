@@ -113,10 +113,18 @@ impl EventLoop {
                 }
                 node.handle_synced(now_ns, synced_count, outbox);
             }
-            if let Some(ActuatorDriver::Discrete(driver)) = &mut self.driver {
-                while let Some(reply) = driver.receive_reply() {
-                    node.handle_device_reply(now_ns, reply, outbox);
+            match &mut self.driver {
+                Some(ActuatorDriver::Discrete(driver)) => {
+                    while let Some(reply) = driver.receive_reply() {
+                        node.handle_device_reply(now_ns, reply, outbox);
+                    }
                 }
+                Some(ActuatorDriver::Surfaces(driver)) => {
+                    while let Some(report) = driver.receive_report() {
+                        node.handle_surface_report(now_ns, &report, outbox);
+                    }
+                }
+                None => {}
             }
             node.set_record_failing(self.recorder.get_ring().is_record_failing());
             node.set_storage_health(self.storage.is_failing(), self.storage.was_damaged());
@@ -141,6 +149,9 @@ impl EventLoop {
                 Action::Actuate(actuation) => match (&mut self.driver, actuation) {
                     (Some(ActuatorDriver::Surfaces(driver)), Actuation::Surfaces(actuation)) => {
                         driver.send_actuation(actuation)
+                    }
+                    (Some(ActuatorDriver::Surfaces(driver)), Actuation::SurfaceRequest(request)) => {
+                        driver.send_request(request)
                     }
                     (Some(ActuatorDriver::Discrete(driver)), Actuation::Discrete(request)) => {
                         driver.send_request(request)

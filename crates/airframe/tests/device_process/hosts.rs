@@ -106,7 +106,18 @@ impl Host {
 
     pub fn send_output(&self, lane: usize, frame: u64, output: [f32; 3], remaining_ns: i64) {
         let (output, deadline_ns) = (output.into_iter().collect(), read_monotonic_ns() + remaining_ns);
-        let actuation = SurfacesActuation { frame: Frame(frame), digest: Digest::GENESIS, output, deadline_ns };
+        let actuation = SurfacesActuation {
+            fencing_token: 0,
+            summary: gerrow_law::surface::Summary {
+                epoch: Default::default(),
+                frame: Frame(frame),
+                digest: Digest::GENESIS,
+                setpoints: gerrow_law::Setpoints { altitude_m: 0.0, heading_deg: 0.0, airspeed_m_s: 0.0 },
+                history: Default::default(),
+            },
+            output,
+            deadline_ns,
+        };
         self.link.clone().into_surfaces_driver(lane).send_actuation(&actuation);
     }
 

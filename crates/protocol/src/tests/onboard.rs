@@ -47,7 +47,18 @@ fn p4_sender_is_ahead_beyond_2_ms() {
 #[test]
 fn p4_driver_can_convert_the_deadline_of_an_output() {
     let (digest, output) = (Digest::GENESIS, Values::default());
-    let mut actuation = Actuation::Surfaces(SurfacesActuation { frame: FRAME, digest, output, deadline_ns: 7 });
+    let mut actuation = Actuation::Surfaces(SurfacesActuation {
+        fencing_token: 0,
+        summary: gerrow_law::surface::Summary {
+            epoch: Default::default(),
+            frame: FRAME,
+            digest,
+            setpoints: gerrow_law::Setpoints { altitude_m: 0.0, heading_deg: 0.0, airspeed_m_s: 0.0 },
+            history: Default::default(),
+        },
+        output,
+        deadline_ns: 7,
+    });
     assert_eq!(actuation.get_deadline_mut(), Some(&mut 7));
 }
 

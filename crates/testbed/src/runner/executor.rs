@@ -5,7 +5,7 @@ use std::borrow::{Borrow, BorrowMut};
 use gerrow_fleet::supervisor::{Executor, FlightExecutor, GatewayProcess, Launch, OnboardProcess};
 use gerrow_gateway::UplinkNode;
 use gerrow_protocol::OnboardNode;
-use gerrow_protocol::node::{DiscreteReply, Node, Outbox, Wakeup};
+use gerrow_protocol::node::{DiscreteReply, Node, Outbox, SurfaceReport, Wakeup};
 use gerrow_protocol::uplink::Uplink;
 use gerrow_record::{Process, ProcessSet};
 use gerrow_runtime::Mailbox;
@@ -102,6 +102,10 @@ impl<N: Node> Node for ScenarioNode<N> {
 
     fn handle_synced(&mut self, now_ns: i64, write_count: u64, outbox: &mut Outbox) {
         self.refresh_faults(now_ns).handle_synced(now_ns, write_count, outbox);
+    }
+
+    fn handle_surface_report(&mut self, now_ns: i64, report: &SurfaceReport, outbox: &mut Outbox) {
+        self.refresh_faults(now_ns).handle_surface_report(now_ns, report, outbox);
     }
 
     fn handle_device_reply(&mut self, now_ns: i64, reply: DiscreteReply, outbox: &mut Outbox) {

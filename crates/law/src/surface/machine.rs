@@ -1,0 +1,302 @@
+//! The surface's rules (P1, P2, P4, P5). `crates/model/src/bin/surface` explores them exhaustively.
+
+use arrayvec::ArrayVec;
+use serde::{Deserialize, Serialize};
+
+use super::{
+    Epoch, Execution, KnownEpochs, LaneGrant, MAX_EXECUTION_COUNT, MAX_LANE_COUNT, Summary, SurfaceReport,
+    SurfaceRequest,
+};
+use crate::driver::{Mark, SAFE_STATE_MISSED_FRAMES};
+use crate::{Digest, Frame, Sequence};
+
+/// The most records that wait for a majority. One lane's actuations may lead another's by this many frames.
+const MAX_CANDIDATE_COUNT: usize = 8;
+/// Between the reports that only make up for a lost one.
+const REPORT_INTERVAL_FRAMES: u64 = 10;
+/// More than the timeouts between two writes of the memory.
+const EPOCH_MARGIN: u64 = 4096;
+
+/// What the surface stores. A write is due whenever `revision` changes, and any other state of it may be written too.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct SurfaceMemory {
+    pub revision: u64,
+    pub epoch: Epoch,
+    pub known_epochs: KnownEpochs,
+    pub summary: Option<Summary>,
+    pub executions: ArrayVec<Execution, MAX_EXECUTION_COUNT>,
+    /// The highest record that was executed or closed.
+    pub mark: Option<Mark>,
+    pub missed_count: u64,
+}
+
+impl SurfaceMemory {
+    fn get_last_sequence(&self) -> Sequence {
+        self.summary.map_or(Sequence(0), |summary| summary.history.get_last_sequence())
+    }
+}
+
+/// What a starting surface can prove about its stored memory.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Freshness {
+    /// It has the last revision that any earlier start had.
+    Current,
+    /// It was written when the surface stopped, and a later start's may be lost.
+    Final,
+    Unproven,
+}
+
+/// Why the surface began an epoch. Flight records hold it, so new variants go at the end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum EpochCause {
+    /// [`SAFE_STATE_MISSED_FRAMES`] frames had no output.
+    Timeout,
+    /// It started, and remembers every setpoint command that has moved it.
+    Restart,
+    /// It started without that certainty, as at its first start, or a lane knew a higher epoch.
+    MemoryLost,
+    /// It was safe, and a lane's record of the last epoch had become too old to have a child.
+    Expired,
+    /// It had lost its memory, and took a lane's later summary.
+    Seeded,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum SurfaceChange {
+    Moved {
+        summary: Summary,
+        was_safe: bool,
+    },
+    /// The surface holds the safe output, until a descendant of a reset on `base` moves it.
+    EpochBegan {
+        epoch: Epoch,
+        cause: EpochCause,
+        base: Option<Summary>,
+    },
+}
+
+#[derive(Clone, Copy, Debug, Hash)]
+struct LaneSlot {
+    grant: LaneGrant,
+    /// The number of a request, and the revision that must be durable before it is answered.
+    unanswered: Option<(u64, u64)>,
+}
+
+/// After each call, the caller stores [`Self::get_memory`] if its revision has changed, and then handles
+/// [`Self::take_changes`] and [`Self::take_report`].
+#[derive(Clone, Debug, Hash)]
+pub struct Surface {
+    lane_majority: u32,
+    start_time_us: u64,
+    memory: SurfaceMemory,
+    durable_revision: u64,
+    durable_sequence: Sequence,
+    durable_mark: Option<Mark>,
+    lanes: [Option<LaneSlot>; MAX_LANE_COUNT],
+    last_token: u64,
+    /// The records that a minority has sent, oldest first, each with a bit for each lane.
+    candidates: ArrayVec<(Frame, Digest, u8), MAX_CANDIDATE_COUNT>,
+    recent_outputs: u64,
+    report_count: u64,
+    is_report_due: bool,
+    changes: Vec<SurfaceChange>,
+}
+
+impl Surface {
+    /// Starts safe, in a new epoch.
+    /// `start_time_us` is the Unix time, or any other number that outgrows the epochs and tokens of earlier starts.
+    pub fn start(lane_count: usize, stored: Option<SurfaceMemory>, freshness: Freshness, start_time_us: u64) -> Self {
+        let first_forgotten = match (&stored, freshness) {
+            (None, _) => Some(Epoch(0)),
+            (Some(_), Freshness::Current) => None,
+            (Some(stored), Freshness::Final) => Some(Epoch(stored.epoch.0 + 1)),
+            (Some(stored), Freshness::Unproven) => Some(stored.epoch),
+        };
+        let mut surface = Self {
+            lane_majority: lane_count as u32 / 2 + 1,
+            start_time_us,
+            memory: stored.unwrap_or_default(),
+            durable_revision: 0,
+            durable_sequence: Sequence(0),
+            durable_mark: None,
+            lanes: [None; _],
+            last_token: start_time_us,
+            candidates: ArrayVec::new(),
+            recent_outputs: 0,
+            report_count: 0,
+            is_report_due: false,
+            changes: Vec::new(),
+        };
+        surface.skip_epochs(surface.memory.epoch, first_forgotten);
+        surface
+    }
+
+    pub fn get_memory(&self) -> &SurfaceMemory {
+        &self.memory
+    }
+
+    /// Returns the frame from which the surface is safe if no further output comes, or `None` while it is safe.
+    pub fn get_timeout_frame(&self) -> Option<Frame> {
+        let last = self.memory.summary.filter(|summary| summary.epoch == self.memory.epoch)?;
+        Some(last.frame + SAFE_STATE_MISSED_FRAMES + 1)
+    }
+
+    /// Called at the start of each frame, which the caller counts from the last output on its own clock.
+    pub fn check_timeout(&mut self, frame: Frame) {
+        match self.get_timeout_frame() {
+            Some(timeout_frame) if frame < timeout_frame => {}
+            Some(_) => self.begin_next_epoch(EpochCause::Timeout),
+            None => self.is_report_due = true,
+        }
+    }
+
+    /// Counts an actuation that arrived before its deadline. Returns whether the surface moves to its output.
+    pub fn handle_actuation(&mut self, lane: usize, fencing_token: u64, summary: &Summary) -> bool {
+        let has_token = self.lanes[lane].is_some_and(|slot| slot.grant.fencing_token == fencing_token);
+        if !has_token || summary.epoch != self.memory.epoch {
+            self.is_report_due = true;
+            return false;
+        }
+        if self.memory.summary.is_some_and(|last| summary.frame <= last.frame) || !self.count_lane(lane, summary) {
+            return false;
+        }
+        // The timer runs late after a stall, so a gap may show only in the frame number.
+        if self.get_timeout_frame().is_some_and(|timeout_frame| summary.frame >= timeout_frame) {
+            self.begin_next_epoch(EpochCause::Timeout);
+            return false;
+        }
+        self.move_to(*summary);
+        true
+    }
+
+    /// `arrival_ns` is on the clock of the closure's deadline.
+    pub fn handle_request(&mut self, lane: usize, request: &SurfaceRequest, arrival_ns: i64) {
+        if request.epoch > self.memory.epoch {
+            // This start's epochs may have had the numbers of forgotten ones.
+            self.skip_epochs(request.epoch, Some(self.memory.known_epochs.first));
+        } else if request.is_epoch_expired && request.epoch == self.memory.epoch && self.get_timeout_frame().is_none() {
+            self.begin_next_epoch(EpochCause::Expired);
+        }
+        let needs_seed = |seed: &Summary| {
+            let is_older = |own: Summary| own.get_rank() < seed.get_rank();
+            seed.epoch < self.memory.known_epochs.first && self.memory.summary.is_none_or(is_older)
+        };
+        if let Some(seed) = request.seed.filter(needs_seed) {
+            (self.memory.summary, self.memory.mark) = (Some(seed), self.memory.mark.max(seed.history.mark));
+            self.memory.revision += 1;
+            self.begin_next_epoch(EpochCause::Seeded);
+        }
+        let mark = request.closure.filter(|closure| arrival_ns < closure.deadline_ns).map(|closure| closure.mark);
+        if mark > self.memory.mark {
+            (self.memory.mark, self.memory.revision) = (mark, self.memory.revision + 1);
+        }
+        let revision = self.memory.revision;
+        self.fence_lane(lane, request.boot).unanswered.get_or_insert((request.number, revision));
+        self.answer_requests();
+    }
+
+    /// Reports that `memory`, a copy of [`Self::get_memory`] since this start, is durable.
+    pub fn handle_synced(&mut self, memory: &SurfaceMemory) {
+        if memory.revision > self.durable_revision {
+            (self.durable_revision, self.durable_mark) = (memory.revision, memory.mark);
+            self.durable_sequence = memory.get_last_sequence();
+            self.answer_requests();
+        }
+    }
+
+    pub fn take_changes(&mut self) -> impl Iterator<Item = SurfaceChange> {
+        self.changes.drain(..)
+    }
+
+    /// Returns the report for all lanes, if one is due.
+    pub fn take_report(&mut self) -> Option<SurfaceReport> {
+        std::mem::take(&mut self.is_report_due).then(|| {
+            self.report_count += 1;
+            SurfaceReport {
+                epoch: self.memory.epoch,
+                number: self.report_count,
+                known_epochs: self.memory.known_epochs.clone(),
+                summary: self.memory.summary,
+                grants: self.lanes.map(|slot| Some(slot?.grant)),
+                executions: self.memory.executions.clone(),
+                durable_sequence: self.durable_sequence,
+                durable_mark: self.durable_mark,
+                recent_outputs: self.recent_outputs,
+                missed_count: self.memory.missed_count,
+            }
+        })
+    }
+
+    /// Returns the lane's slot. A new boot gets a new token, and no actuation of an earlier one counts any more.
+    fn fence_lane(&mut self, lane: usize, boot: [u8; 8]) -> &mut LaneSlot {
+        self.lanes[lane].take_if(|slot| slot.grant.boot != boot);
+        self.lanes[lane].get_or_insert_with(|| {
+            self.last_token += 1;
+            self.candidates.iter_mut().for_each(|(_, _, lanes)| *lanes &= !(1 << lane));
+            LaneSlot { grant: LaneGrant { boot, fencing_token: self.last_token, answered_number: 0 }, unanswered: None }
+        })
+    }
+
+    fn answer_requests(&mut self) {
+        for slot in self.lanes.iter_mut().flatten() {
+            if let Some((number, _)) = slot.unanswered.take_if(|(_, revision)| *revision <= self.durable_revision) {
+                slot.grant.answered_number = slot.grant.answered_number.max(number);
+            }
+        }
+        self.is_report_due = true;
+    }
+
+    /// Returns whether `lane` completes a majority for the record.
+    fn count_lane(&mut self, lane: usize, &Summary { frame, digest, .. }: &Summary) -> bool {
+        let index = self.candidates.iter().position(|candidate| (candidate.0, candidate.1) == (frame, digest));
+        let lanes = index.map_or(0, |index| self.candidates.remove(index).2) | 1 << lane;
+        if self.candidates.is_full() {
+            self.candidates.remove(0);
+        }
+        self.candidates.push((frame, digest, lanes));
+        lanes.count_ones() >= self.lane_majority
+    }
+
+    fn move_to(&mut self, summary: Summary) {
+        let (was_safe, memory) = (self.get_timeout_frame().is_none(), &mut self.memory);
+        let (last_sequence, last_frame) = (memory.get_last_sequence(), memory.summary.map(|last| last.frame));
+        for (age, &sequence) in summary.history.recent.iter().enumerate().rev() {
+            if sequence > last_sequence {
+                if memory.executions.is_full() {
+                    memory.executions.remove(0);
+                }
+                memory.executions.push(Execution { sequence, frame: summary.frame - age as u64 });
+                (memory.mark, memory.revision) = (memory.mark.max(summary.history.mark), memory.revision + 1);
+            }
+        }
+        let age_frames = last_frame.map_or(1, |last_frame| summary.frame.count_since(last_frame));
+        let earlier_outputs = if last_frame.is_some() { self.recent_outputs } else { u64::MAX };
+        self.recent_outputs = earlier_outputs.unbounded_shl(age_frames.min(64) as u32) | 1;
+        (memory.summary, memory.missed_count) = (Some(summary), memory.missed_count + age_frames - 1);
+        self.candidates.retain(|(frame, ..)| *frame > summary.frame);
+        self.is_report_due |= was_safe || summary.frame.0 % REPORT_INTERVAL_FRAMES < age_frames;
+        self.changes.push(SurfaceChange::Moved { summary, was_safe });
+    }
+
+    /// Begins an epoch above `known` and above those after it that were never stored. If the clock is too far behind for
+    /// that, its low digits still separate two starts on the same memory.
+    fn skip_epochs(&mut self, known: Epoch, first_forgotten: Option<Epoch>) {
+        let epoch = Epoch(self.start_time_us.max(known.0 + EPOCH_MARGIN + self.start_time_us % EPOCH_MARGIN));
+        if let Some(first_forgotten) = first_forgotten {
+            self.memory.known_epochs.forget_epochs(first_forgotten..epoch);
+        }
+        self.memory.revision += 1;
+        self.begin_epoch(epoch, if first_forgotten.is_some() { EpochCause::MemoryLost } else { EpochCause::Restart });
+    }
+
+    fn begin_next_epoch(&mut self, cause: EpochCause) {
+        self.begin_epoch(Epoch(self.memory.epoch.0 + 1), cause);
+    }
+
+    fn begin_epoch(&mut self, epoch: Epoch, cause: EpochCause) {
+        (self.memory.epoch, self.is_report_due) = (epoch, true);
+        self.candidates.clear();
+        self.changes.push(SurfaceChange::EpochBegan { epoch, cause, base: self.memory.summary });
+    }
+}
