@@ -6,7 +6,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use gerrow_law::{Law, LawError, Samples, Setpoints, Values};
-use gerrow_record::{CommandAction, Frame, Topology};
+use gerrow_record::{CommandAction, Frame};
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 use serde::{Deserialize, Serialize};
@@ -113,7 +113,7 @@ impl<'a> TraceRecorder<'a> {
         let description = law.get_description();
         Ok(Self {
             law,
-            airframe: SimulatedAirframe::new(description, Topology::ONE_LANE, seed, 0, Frame(0))?,
+            airframe: SimulatedAirframe::new(description, seed, 0, Frame(0))?,
             random: Xoshiro256PlusPlus::seed_from_u64(seed),
             frame: Frame(0),
             setpoints: description.initial_setpoints,

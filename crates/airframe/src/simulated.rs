@@ -7,15 +7,16 @@
 use std::collections::VecDeque;
 use std::hash::{Hash, Hasher};
 
-use gerrow_law::driver::{DiscreteReply, DiscreteRequest, SurfacesActuation};
+use gerrow_law::driver::{DiscreteReply, DiscreteRequest, SAFE_STATE_MISSED_FRAMES, SurfacesActuation};
+use gerrow_law::surface::{Surface, SurfaceChange};
 use gerrow_law::{LawDescription, Values};
-use gerrow_record::{CommandAction, Digest, Event, Frame, Process, Topology};
+use gerrow_record::{CommandAction, EpochCause, Event, Frame, Process};
 
 use crate::discrete::{DiscreteDevices, DiscreteMemory};
 use crate::model::Model;
 use crate::noise::NoiseStream;
-use crate::signals::{Discretes, FieldMapping, Quantities, UnknownField};
-use crate::surface::{LaneOutput, Surface};
+use crate::signals::{Controls, Discretes, FieldMapping, Quantities, UnknownField};
+use crate::surface::LaneOutput;
 
 /// Bounds the cost of a clock that jumps by hours. The frames beyond it are skipped.
 const MAX_STEP_COUNT: u64 = 3_000;
@@ -30,7 +31,9 @@ struct Snapshot {
 #[derive(Clone, Debug)]
 struct Inputs {
     origin: Frame,
-    surface: Surface,
+    safe_controls: Controls,
+    /// The surface's last output, with its frame.
+    output: Option<(Frame, Controls)>,
     /// Each entry holds from its frame on. Never empty.
     discretes: VecDeque<(Frame, Discretes)>,
 }
@@ -39,7 +42,9 @@ impl Inputs {
     fn advance_snapshot(&self, snapshot: &mut Snapshot, target: Frame) {
         for frame in (snapshot.frame.0..target.0).take(MAX_STEP_COUNT as usize) {
             let discretes = self.discretes.iter().rfind(|(start, _)| start.0 <= frame).unwrap_or(&self.discretes[0]);
-            snapshot.model.advance_frame(frame - self.origin.0, self.surface.get_controls(Frame(frame)), discretes.1);
+            let output = self.output.as_ref().filter(|(last, _)| frame <= last.0 + SAFE_STATE_MISSED_FRAMES);
+            let controls = output.map_or(&self.safe_controls, |(_, controls)| controls);
+            snapshot.model.advance_frame(frame - self.origin.0, controls, discretes.1);
         }
         snapshot.frame = snapshot.frame.max(target);
     }
@@ -50,6 +55,8 @@ impl Inputs {
 pub struct SimulatedAirframe {
     mapping: FieldMapping,
     devices: DiscreteDevices,
+    /// `None` while it is down.
+    surface: Option<Surface>,
     inputs: Inputs,
     committed: Snapshot,
     sensors: [(NoiseStream, Option<Snapshot>); 3],
@@ -58,20 +65,16 @@ pub struct SimulatedAirframe {
 
 impl SimulatedAirframe {
     /// The aircraft is held at the law's initial setpoints until `origin`, from which noise and turbulence count.
-    pub fn new(
-        law: &LawDescription,
-        topology: Topology,
-        seed: u64,
-        aircraft: u32,
-        origin: Frame,
-    ) -> Result<Self, UnknownField> {
+    /// Its surface is down.
+    pub fn new(law: &LawDescription, seed: u64, aircraft: u32, origin: Frame) -> Result<Self, UnknownField> {
         let mapping = FieldMapping::new(law)?;
-        let surface = Surface::new(topology, mapping.convert_output(&law.safe_output));
+        let safe_controls = mapping.convert_output(&law.safe_output);
         let model = Model::new(NoiseStream::for_turbulence(seed, aircraft), &law.initial_setpoints);
         Ok(Self {
             mapping,
             devices: DiscreteDevices::new(DiscreteMemory::default(), 0),
-            inputs: Inputs { origin, surface, discretes: [(origin, Discretes::default())].into() },
+            surface: None,
+            inputs: Inputs { origin, safe_controls, output: None, discretes: [(origin, Discretes::default())].into() },
             committed: Snapshot { frame: origin, model },
             sensors: [0, 1, 2].map(|sensor_index| (NoiseStream::for_sensor(seed, aircraft, sensor_index), None)),
             events: Vec::new(),
@@ -83,24 +86,43 @@ impl SimulatedAirframe {
         self.events.drain(..)
     }
 
-    /// Passes an actuation to the device of `lane`. `arrival_ns` is on the clock of its deadline.
-    pub fn handle_actuation(&mut self, lane: usize, actuation: &SurfacesActuation, arrival_ns: i64) {
-        let SurfacesActuation { summary: gerrow_law::surface::Summary { frame, digest, .. }, deadline_ns, .. } =
-            *actuation;
-        let output = LaneOutput { frame, digest, controls: self.mapping.convert_output(&actuation.output) };
-        let (is_accepted, event) = output.check_arrival(deadline_ns, arrival_ns);
-        self.events.push((Process::DEVICES[lane], event));
-        if is_accepted && self.inputs.surface.count_output(lane, &output) {
-            self.check_timeout(frame);
-            let event = self.move_surface(output);
-            self.record_event(event);
-        }
+    pub fn get_surface(&self) -> Option<&Surface> {
+        self.surface.as_ref()
     }
 
-    /// Records the change to the safe output if it is due by `frame`. The physics doesn't depend on this call.
-    pub fn check_timeout(&mut self, frame: Frame) {
-        let event = self.inputs.surface.check_timeout(frame);
-        self.record_event(event);
+    /// Stops the surface, and starts `surface` in its place.
+    pub fn replace_surface(&mut self, surface: Option<Surface>) {
+        (self.surface, self.inputs.output) = (surface, None);
+        self.discard_extrapolations();
+        self.call_surface(|_| ());
+    }
+
+    /// Returns the result of `call`, unless the surface is down, and records the changes.
+    pub fn call_surface<T>(&mut self, call: impl FnOnce(&mut Surface) -> T) -> Option<T> {
+        let surface = self.surface.as_mut()?;
+        let result = call(surface);
+        for change in surface.take_changes() {
+            // The physics follow a timeout by the frame numbers alone, whenever the surface notices it.
+            if matches!(change, SurfaceChange::EpochBegan { cause, .. } if cause != EpochCause::Timeout) {
+                self.inputs.output = None;
+            }
+            self.events.extend(Event::describe_change(change).map(|event| (Process::AIRFRAME, event)));
+        }
+        Some(result)
+    }
+
+    /// Passes an actuation to the device of `lane`. `arrival_ns` is on the clock of its deadline.
+    pub fn handle_actuation(&mut self, lane: usize, actuation: &SurfacesActuation, arrival_ns: i64) {
+        let SurfacesActuation { fencing_token, ref summary, ref output, deadline_ns } = *actuation;
+        let lane_output =
+            LaneOutput { frame: summary.frame, digest: summary.digest, controls: self.inputs.safe_controls };
+        let (is_accepted, event) = lane_output.check_arrival(deadline_ns, arrival_ns);
+        self.events.push((Process::DEVICES[lane], event));
+        if is_accepted
+            && self.call_surface(|surface| surface.handle_actuation(lane, fencing_token, summary)) == Some(true)
+        {
+            self.apply_output(summary.frame, output);
+        }
     }
 
     /// Passes a request to the device of `actuator`. `arrival_ns` is on the clock of its deadline. An effect that
@@ -126,7 +148,10 @@ impl SimulatedAirframe {
 
     /// Moves the surface with no device in between, for a flight of a law alone.
     pub fn apply_output(&mut self, frame: Frame, output: &Values) {
-        self.move_surface(LaneOutput { frame, digest: Digest::GENESIS, controls: self.mapping.convert_output(output) });
+        self.inputs.advance_snapshot(&mut self.committed, frame);
+        self.inputs.output = Some((frame, self.mapping.convert_output(output)));
+        self.inputs.advance_snapshot(&mut self.committed, frame + 1);
+        self.discard_extrapolations();
     }
 
     /// Like [`Self::apply_output`], for a non-repeatable action.
@@ -151,14 +176,6 @@ impl SimulatedAirframe {
         self.committed.model.get_quantities()
     }
 
-    fn move_surface(&mut self, output: LaneOutput) -> Option<Event> {
-        self.inputs.advance_snapshot(&mut self.committed, output.frame);
-        let event = self.inputs.surface.apply_output(output);
-        self.inputs.advance_snapshot(&mut self.committed, output.frame + 1);
-        self.discard_extrapolations();
-        event
-    }
-
     /// The change acts from the frame after `frame`, so that its order relative to that frame's output doesn't matter.
     fn change_discretes(&mut self, frame: Frame, discretes: Discretes) {
         let (last_start, _) = self.inputs.discretes.back().copied().unwrap_or_default();
@@ -178,6 +195,6 @@ impl SimulatedAirframe {
 /// Covers the devices and the surface, by which a model checker recognizes a state. The physics follows from them.
 impl Hash for SimulatedAirframe {
     fn hash<H: Hasher>(&self, hasher: &mut H) {
-        (&self.devices, &self.inputs.surface).hash(hasher);
+        (&self.devices, &self.surface).hash(hasher);
     }
 }

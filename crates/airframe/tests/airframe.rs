@@ -6,7 +6,7 @@ use gerrow_airframe::{Quantities, SimulatedAirframe};
 use gerrow_law::{
     AutopilotSensors, Envelope, Fields, Law, Samples, Setpoints, Values, create_reference_law, subtract_wrapping,
 };
-use gerrow_record::{CommandAction, Frame, Topology};
+use gerrow_record::{CommandAction, Frame};
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
@@ -27,7 +27,7 @@ impl Flight {
         let law = create_reference_law();
         let description = law.get_description();
         let setpoints = description.initial_setpoints;
-        let airframe = SimulatedAirframe::new(description, Topology::ONE_LANE, seed, 0, origin).unwrap();
+        let airframe = SimulatedAirframe::new(description, seed, 0, origin).unwrap();
         let state = law.initialize_state(&description.safe_output, &setpoints).unwrap();
         Self { law, airframe, frame: origin, state, setpoints }
     }
@@ -199,7 +199,7 @@ fn samples_depend_only_on_the_seed_and_the_actuations() {
 fn unknown_field_is_named() {
     let mut description = create_reference_law().get_description().clone();
     description.output_fields[1].name = "flaps".to_owned();
-    let error = SimulatedAirframe::new(&description, Topology::ONE_LANE, 1, 0, ORIGIN).unwrap_err();
+    let error = SimulatedAirframe::new(&description, 1, 0, ORIGIN).unwrap_err();
     assert_eq!(
         error.to_string(),
         "the airframe has no output field `flaps`; expected one of elevator, aileron, rudder, throttle"

@@ -3,8 +3,8 @@
 use gerrow_airframe::SimulatedAirframe;
 use gerrow_law::create_reference_law;
 use gerrow_law::driver::ExecutionStatus::{self, Executed, NotExecuted, Unknown};
-use gerrow_law::driver::{DiscreteActuation, DiscreteOperation, DiscreteRequest, RequestId, SurfacesActuation};
-use gerrow_record::{Digest, FRAME_NS, Frame, Process, Sequence, Topology};
+use gerrow_law::driver::{DiscreteActuation, DiscreteOperation, DiscreteRequest, RequestId};
+use gerrow_record::{FRAME_NS, Frame, Process, Sequence};
 
 /// The end of frame 15, for a command that is bound to frame 10.
 const DEADLINE_NS: i64 = 16 * FRAME_NS;
@@ -63,7 +63,7 @@ impl Cargo {
 }
 
 fn create_airframe() -> SimulatedAirframe {
-    SimulatedAirframe::new(create_reference_law().get_description(), Topology::THREE_LANES, 1, 0, Frame(0)).unwrap()
+    SimulatedAirframe::new(create_reference_law().get_description(), 1, 0, Frame(0)).unwrap()
 }
 
 #[test]
@@ -94,35 +94,4 @@ fn p2_evicted_execution_is_unknown_and_never_repeated() {
     assert_eq!((1..=65).map(|index| cargo.release_cargo(1, 2 * index, DEADLINE_NS - 1)).sum::<usize>(), 65);
     assert_eq!([2, 3].map(|sequence| cargo.query_device(2, sequence, 1).0), [Unknown, NotExecuted]);
     assert_eq!(cargo.release_cargo(2, 2, DEADLINE_NS - 1), 0);
-}
-
-#[test]
-fn p1_p4_surface_takes_only_a_higher_frame_on_which_two_lanes_agree() {
-    let fly_outputs = |outputs: &[(usize, u64, u8)]| {
-        let mut airframe = create_airframe();
-        for &(lane, frame, value) in outputs {
-            let (digest, output) = (Digest([value; 16]), [f32::from(value) / 10.0; 3].into_iter().collect());
-            airframe.handle_actuation(
-                lane,
-                &SurfacesActuation {
-                    fencing_token: 0,
-                    summary: gerrow_law::surface::Summary {
-                        epoch: Default::default(),
-                        frame: Frame(frame),
-                        digest,
-                        setpoints: gerrow_law::Setpoints { altitude_m: 0.0, heading_deg: 0.0, airspeed_m_s: 0.0 },
-                        history: Default::default(),
-                    },
-                    output,
-                    deadline_ns: 1,
-                },
-                0,
-            );
-        }
-        airframe.read_sample(Frame(50), 0)
-    };
-    let (unmoved, moved) = (fly_outputs(&[]), fly_outputs(&[(0, 10, 1), (1, 10, 1)]));
-    assert_ne!(unmoved, moved);
-    assert_eq!(fly_outputs(&[(0, 10, 1), (0, 10, 1), (1, 10, 2), (2, 11, 1)]), unmoved);
-    assert_eq!(fly_outputs(&[(2, 10, 1), (2, 11, 3), (1, 10, 2), (0, 10, 1), (1, 9, 4), (2, 9, 4)]), moved);
 }

@@ -78,7 +78,7 @@ pub fn describe_aircraft(summary: Aircraft, status: &AircraftStatus, law: &LawDe
         values.sort_by(f32::total_cmp);
         Some((field.name.clone(), *values.get(values.len() / 2)?))
     };
-    let setpoints = record.map(|record| record.setpoints);
+    let setpoints = report.and_then(|report| Some(report.summary?.setpoints));
     let current = setpoints.or(Some(law.initial_setpoints));
     let name_range = |action: CommandAction| Some((action.to_string(), compute_range(&law.envelope, action, current)?));
     let output = match status.mode {
@@ -184,7 +184,7 @@ fn explain_safe_state(status: &AircraftStatus) -> &'static str {
         "no healthy controller"
     } else if !has_lane_majority(status) {
         "no healthy majority of the lanes of actuator:surfaces"
-    } else if status.surfaces.as_ref().is_some_and(|report| !report.has_flown) {
+    } else if status.surfaces.as_ref().is_some_and(|report| !report.has_flown()) {
         "actuator:surfaces has restarted"
     } else {
         "no voted output reaches actuator:surfaces"

@@ -1,4 +1,4 @@
-//! The aircraft's devices and physics, which outlive every process, and the messages of the discrete devices.
+//! The aircraft's devices and physics, which outlive every process, and their messages.
 
 use std::cell::RefCell;
 use std::collections::VecDeque;
@@ -7,17 +7,24 @@ use std::rc::Rc;
 
 use gerrow_airframe::SimulatedAirframe;
 use gerrow_law::Values;
-use gerrow_protocol::node::{DiscreteReply, DiscreteRequest, SensorDriver};
+use gerrow_law::surface::SurfaceMemory;
+use gerrow_protocol::node::{DiscreteReply, DiscreteRequest, SensorDriver, SurfaceReport, SurfaceRequest};
 use gerrow_record::{Frame, Process};
 
-use crate::Environment;
+use crate::{Environment, SurfaceHost};
 
-/// Each process is a discrete actuator.
+/// Each process is a discrete actuator or a lane.
 #[derive(Clone, Debug, Hash)]
 pub enum DeviceMessage {
     Request(Process, DiscreteRequest),
     Reply(Process, DiscreteReply),
-    EffectEnd { has_failed: bool },
+    EffectEnd {
+        has_failed: bool,
+    },
+    SurfaceRequest(Process, Box<SurfaceRequest>),
+    SurfaceReport(Process, Rc<SurfaceReport>),
+    /// The end of the surface's fsync. The environment draws its duration as that of any other.
+    SurfaceSynced(Rc<SurfaceMemory>),
 }
 
 /// Holds the airframe while a sensor runs. The copies of a world share their sensors' drivers but not their airframes.
@@ -39,13 +46,19 @@ pub struct Devices {
     /// `None` while it is in `slot`.
     airframe: Option<Rc<SimulatedAirframe>>,
     slot: AirframeSlot,
+    pub surface_host: SurfaceHost,
     /// By time of arrival, and then in the order of sending.
     pub in_flight: VecDeque<(i64, DeviceMessage)>,
 }
 
 impl Devices {
     pub(super) fn new(airframe: SimulatedAirframe) -> Self {
-        Self { airframe: Some(Rc::new(airframe)), slot: Rc::default(), in_flight: VecDeque::new() }
+        Self {
+            airframe: Some(Rc::new(airframe)),
+            slot: Rc::default(),
+            surface_host: SurfaceHost::default(),
+            in_flight: VecDeque::new(),
+        }
     }
 
     pub fn schedule_message(&mut self, arrival_ns: i64, message: DeviceMessage) {
@@ -78,6 +91,6 @@ impl Devices {
 
 impl Hash for Devices {
     fn hash<H: Hasher>(&self, hasher: &mut H) {
-        (&self.airframe, &self.in_flight).hash(hasher);
+        (&self.airframe, &self.surface_host, &self.in_flight).hash(hasher);
     }
 }

@@ -1,8 +1,9 @@
 //! One process across its boots: its node, clocks, sockets and disk.
 
 use std::hash::{Hash, Hasher};
+use std::rc::Rc;
 
-use gerrow_protocol::node::{DiscreteReply, Outbox};
+use gerrow_protocol::node::{DiscreteReply, Outbox, SurfaceReport};
 use gerrow_protocol::uplink::Uplink;
 use gerrow_record::Frame;
 
@@ -36,6 +37,8 @@ pub struct Instance<N> {
     pub last_applied_frame: Option<Frame>,
     pub(super) wakes_on_background: bool,
     pub(super) device_replies: Vec<DiscreteReply>,
+    /// They wait until the lane wakes for another reason.
+    pub(super) surface_reports: Vec<Rc<SurfaceReport>>,
     pub(super) boot_count: u32,
 }
 
@@ -56,6 +59,7 @@ impl<N: HarnessNode> Instance<N> {
             last_applied_frame: None,
             wakes_on_background: false,
             device_replies: Vec::new(),
+            surface_reports: Vec::new(),
             boot_count: 0,
         }
     }
@@ -67,7 +71,7 @@ impl<N: HarnessNode> Instance<N> {
 
     /// Forgets what a lane's supervisor knows of its earlier boots, as a restart of their machine does.
     pub fn clear_progress(&mut self) {
-        (self.last_recorded_frame, self.last_applied_frame) = (None, None);
+        self.last_recorded_frame = None;
     }
 
     /// Makes a running process due for a poll.
@@ -102,7 +106,7 @@ impl<N: HarnessNode> Instance<N> {
 impl<N: Hash> Hash for Instance<N> {
     fn hash<H: Hasher>(&self, hasher: &mut H) {
         (&self.node, &self.disk, &self.inbox, self.pause, self.deadline_ns).hash(hasher);
-        (self.last_recorded_frame, self.last_applied_frame).hash(hasher);
+        (self.last_recorded_frame, self.last_applied_frame, &self.surface_reports).hash(hasher);
         (self.wakes_on_background, &self.device_replies, self.boot_count).hash(hasher);
         if !self.outbox.actions.is_empty() {
             // An action can hold floating-point values, so it does not implement `Hash`.

@@ -14,6 +14,7 @@ mod inbox;
 mod instance;
 mod journal;
 mod state_machine;
+mod surface;
 mod wakeup;
 mod world;
 
@@ -29,6 +30,7 @@ pub use self::events::{create_fault_event, create_untimed_manifest, describe_mes
 pub use self::inbox::Inbox;
 pub use self::instance::{Instance, Pause};
 pub use self::state_machine::{Boot, HarnessNode, StateMachine};
+pub use self::surface::{SurfaceHost, SurfaceRestart};
 pub use self::world::{Step, World, WorldConfig};
 
 /// Every time is virtual time.

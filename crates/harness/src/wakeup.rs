@@ -34,6 +34,7 @@ impl<N: HarnessNode> World<N> {
         let node = instance.node.as_mut().expect("the process has started");
         instance.inbox.drain_datagrams(now_ns, |bytes| node.handle_datagram(host_ns, bytes, outbox));
         instance.device_replies.drain(..).for_each(|reply| node.handle_device_reply(host_ns, reply, outbox));
+        instance.surface_reports.drain(..).for_each(|report| node.handle_surface_report(host_ns, &report, outbox));
         let wakeup = self.devices.share_airframe(|| node.poll(host_ns, outbox));
         assert!(wakeup.deadline_ns > host_ns, "{process} returned a deadline that is not after now_ns");
         let timeout_ns = wakeup.deadline_ns.saturating_sub(host_ns);
@@ -66,9 +67,15 @@ impl<N: HarnessNode> World<N> {
                 Action::Actuate(Actuation::Surfaces(actuation)) => {
                     let lane = process.get_lane().expect("only a lane moves the surfaces");
                     self.devices.get_airframe().handle_actuation(lane, &actuation, instance.read_clock_ns(now_ns));
-                    self.record_device_events(environment);
+                    self.serve_surface(environment);
                 }
-                Action::Actuate(Actuation::SurfaceRequest(_)) => {}
+                Action::Actuate(Actuation::SurfaceRequest(request)) => {
+                    self.devices.send_message(
+                        now_ns,
+                        DeviceMessage::SurfaceRequest(process, Box::new(request)),
+                        environment,
+                    );
+                }
                 Action::Actuate(Actuation::Discrete(request)) => {
                     self.devices.send_message(now_ns, DeviceMessage::Request(process, request), environment);
                 }

@@ -16,7 +16,9 @@ use gerrow_protocol::uplink::{CommandRecord, JournalSummary, Uplink};
 use gerrow_record::{CommandId, Event, Frame, Process, ProcessSet, Role, TimedEvent, Topology};
 
 use crate::journal::Journal;
-use crate::{Boot, Client, Datagram, DeviceMessage, Devices, Environment, HarnessNode, Instance, Request};
+use crate::{
+    Boot, Client, Datagram, DeviceMessage, Devices, Environment, HarnessNode, Instance, Request, SurfaceRestart,
+};
 
 pub struct WorldConfig {
     /// By process index. They also give the aircraft's number and topology.
@@ -38,7 +40,7 @@ pub enum Step {
 
 #[derive(Clone)]
 pub struct World<N> {
-    config: Rc<WorldConfig>,
+    pub(super) config: Rc<WorldConfig>,
     pub(super) now_ns: i64,
     /// Frame time minus virtual time, as of the last output.
     frame_offset_ns: i64,
@@ -54,17 +56,11 @@ pub struct World<N> {
 }
 
 impl<N: HarnessNode> World<N> {
-    /// Returns a world at virtual time 0, in which no process runs.
+    /// Returns a world at virtual time 0, in which only the devices run.
     pub fn new(config: WorldConfig) -> Result<Self, UnknownField> {
         let (keys, origin) = (&config.keys[0], Frame::from_time_ns(config.epoch_ns));
-        let airframe = SimulatedAirframe::new(
-            config.law.get_description(),
-            keys.get_topology(),
-            config.seed,
-            keys.get_aircraft(),
-            origin,
-        )?;
-        Ok(Self {
+        let airframe = SimulatedAirframe::new(config.law.get_description(), config.seed, keys.get_aircraft(), origin)?;
+        let mut world = Self {
             now_ns: 0,
             frame_offset_ns: config.epoch_ns,
             checked_frame: origin,
@@ -75,7 +71,9 @@ impl<N: HarnessNode> World<N> {
             journal: Rc::default(),
             client: Rc::default(),
             config: Rc::new(config),
-        })
+        };
+        world.start_surface(SurfaceRestart::Empty);
+        Ok(world)
     }
 
     pub fn get_topology(&self) -> Topology {
@@ -140,8 +138,8 @@ impl<N: HarnessNode> World<N> {
         self.now_ns = self.now_ns.max(time_ns);
         let frame = self.get_frame();
         if mem::replace(&mut self.checked_frame, frame) != frame {
-            self.devices.get_airframe().check_timeout(frame);
-            self.record_device_events(environment);
+            self.devices.get_airframe().call_surface(|surface| surface.check_timeout(frame));
+            self.serve_surface(environment);
         }
     }
 
@@ -248,13 +246,13 @@ impl<N: HarnessNode> World<N> {
             clock_offset_ns: wall_ns - host_ns,
             stored_entries: instance.disk.read_entries(),
             last_recorded_frame: instance.last_recorded_frame,
-            last_applied_frame: instance.last_applied_frame,
         };
         let law = Arc::clone(&settings.law);
         instance.node = Some(environment.create_node(Boot { config, law, journal, sensor_driver, host_ns }));
         instance.deadline_ns = Some(now_ns);
         instance.inbox.open_sockets(now_ns);
         instance.device_replies.clear();
+        instance.surface_reports.clear();
         self.record_event(process, Event::Started { pid }, environment);
         if process == Process::GATEWAY {
             for event in Rc::make_mut(&mut self.client).reconnect_to_gateway(&self.journal) {
@@ -276,6 +274,11 @@ impl<N: HarnessNode> World<N> {
                 instance.device_replies.push(reply);
                 return instance.request_poll(now_ns);
             }
+            DeviceMessage::SurfaceRequest(lane, request) => {
+                return self.deliver_surface_request(lane, &request, environment);
+            }
+            DeviceMessage::SurfaceReport(lane, report) => return self.deliver_surface_report(lane, report),
+            DeviceMessage::SurfaceSynced(memory) => return self.finish_surface_fsync(memory, environment),
         };
         if let Some((actuator, reply)) = reply {
             self.devices.send_message(now_ns, DeviceMessage::Reply(actuator, reply), environment);

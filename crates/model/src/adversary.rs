@@ -3,13 +3,13 @@
 //! A liar keeps running its real state machine, whose datagrams the network can lose or delay. In addition it reads
 //! every datagram on the bus, and sends, without delay, what it can build from those and from its own keys.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::fmt;
 
 use gerrow_protocol::keys::Tag;
 use gerrow_protocol::message::{
     Binding, CommandDelivery, Delivery, Exchange, FrameRecord, LogEntry, LogPage, LogRequest, Message, Outcome, Proof,
-    Receipt, Sample, SealedLock, SignedCommand, Status, Vote,
+    Receipt, Sample, SignedCommand, Vote,
 };
 use gerrow_record::{Digest, Frame, Process, Role, Sequence, Topology};
 
@@ -42,10 +42,6 @@ pub struct Adversary {
     bindings: BTreeMap<(Sequence, Frame), [Option<Tag>; 3]>,
     /// The current frame's sample of `sensor:0`.
     sample: Option<Sample>,
-    /// By lane.
-    oldest_confirmations: BTreeMap<Process, SealedLock>,
-    /// The lanes that have asked for their lock in the current frame.
-    recovering_lanes: BTreeSet<Process>,
     /// The latest that the gateway sent in the current frame.
     log_request: Option<LogRequest>,
 }
@@ -57,7 +53,7 @@ impl Adversary {
 
     pub fn start_frame(&mut self, frame: Frame) {
         self.votes.retain(|&(voted_frame, _), _| voted_frame + 1 >= frame);
-        (self.sample, self.recovering_lanes, self.log_request) = Default::default();
+        (self.sample, self.log_request) = Default::default();
     }
 
     /// Returns whether `message` makes a new forgery possible.
@@ -74,11 +70,6 @@ impl Adversary {
             (Role::Gateway, Message::Uplink { command, .. }) => self.observe_entry(LogEntry { command, receipt: None }),
             (Role::Gateway, Message::LogRequest(request)) => self.log_request.replace(request) != Some(request),
             (_, Message::Entry(entry)) => self.observe_entry(entry),
-            (Role::Surfaces, Message::Status(Status { sealed: Some(sealed), .. })) => {
-                self.oldest_confirmations.entry(sender).or_insert(sealed);
-                false
-            }
-            (Role::Surfaces, Message::RecoveryRequest) => self.recovering_lanes.insert(sender),
             _ => false,
         }
     }
@@ -236,13 +227,6 @@ impl Adversary {
                 &Process::CHANNELS,
                 Message::Entry(LogEntry { command, receipt: None }),
             );
-        }
-        for &lane in &self.recovering_lanes {
-            let Some(mut sealed) = self.oldest_confirmations.get(&lane).cloned() else { continue };
-            add("an old confirmation", &[lane], Message::Recovery(Some(sealed.clone())));
-            (sealed.lock.record.frame, sealed.lock.record.setpoints.altitude_m) = (frame, 100.0);
-            sealed.lock.digest = sealed.lock.record.compute_digest();
-            add("a false confirmation", &[lane], Message::Recovery(Some(sealed)));
         }
     }
 }

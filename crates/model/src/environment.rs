@@ -31,9 +31,7 @@ impl Traffic {
             ClockProbe { .. } | ClockReply { .. } | ClockFloor(_) | ClockHint => Self::Clock,
             Heartbeat(_) | Challenge { .. } | ObservationRequest { .. } => Self::Heartbeat,
             Sample(_) | SampleRequest | Exchange(_) | Vote(_) | Delivery(_) | LaneState(_) => Self::Frame,
-            Status(_) | StatusRequest | RecoveryRequest | Recovery(_) | StateRequest { .. } | StateChunk(_) => {
-                Self::Frame
-            }
+            Status(_) | StatusRequest | StateRequest { .. } | StateChunk(_) => Self::Frame,
             _ => Self::Command,
         }
     }

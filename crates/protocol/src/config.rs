@@ -1,6 +1,6 @@
 //! What a process is given when it starts.
 
-use gerrow_record::{FRAME_NS, Frame};
+use gerrow_record::{Epoch, FRAME_NS, Frame};
 use serde::{Deserialize, Serialize};
 
 use crate::MILLISECOND_NS;
@@ -10,10 +10,16 @@ use crate::keys::KeyRing;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct BootId(pub [u8; 8]);
 
-/// A setpoint names the lanes' history, by its first frame, where another command names its actuator's boot.
-impl From<Frame> for BootId {
-    fn from(history: Frame) -> Self {
-        Self(history.0.to_le_bytes())
+/// A setpoint names the surface's epoch in the 8 bytes in which another command names its actuator's boot.
+impl From<Epoch> for BootId {
+    fn from(epoch: Epoch) -> Self {
+        Self(epoch.0.to_le_bytes())
+    }
+}
+
+impl From<BootId> for Epoch {
+    fn from(boot: BootId) -> Self {
+        Self(u64::from_le_bytes(boot.0))
     }
 }
 
@@ -38,8 +44,6 @@ pub struct NodeConfig {
     pub stored_entries: Vec<Vec<u8>>,
     /// A lane only: the last frame that its flight record shows as applied or missed.
     pub last_recorded_frame: Option<Frame>,
-    /// A lane only: the last frame that an earlier boot can have passed to its device, if that is known.
-    pub last_applied_frame: Option<Frame>,
 }
 
 /// Returns the first guess at frame time minus local time: the wall clock, delayed by the aircraft's phase so that

@@ -3,24 +3,22 @@
 use std::sync::LazyLock;
 
 use gerrow_law::Setpoints;
-use gerrow_record::{CommandAction, CommandSpec, Digest, Event, Frame, Process, Sequence, Topology};
+use gerrow_record::{CommandAction, CommandSpec, Digest, Epoch, Event, Frame, Process, Sequence, Topology};
 
 use crate::clock::{ClockOutput, FrameClock};
 use crate::config::{BootId, Fingerprint, NodeConfig, Tuning};
 use crate::context::{Context, Endpoint};
 use crate::keys::{KeyRing, derive_key_rings};
-use crate::message::{
-    CertifiedRecord, Command, FrameRecord, LogEntry, Message, Outcome, SealedLock, SignedCommand, Status,
-};
+use crate::message::{CertifiedRecord, Command, FrameRecord, Lock, LogEntry, Message, Outcome, SignedCommand, Status};
 use crate::node::{Action, Actuation, Outbox, TrafficClass};
 use crate::role::Machine;
 use crate::wire::{Codec, decode_unauthenticated};
 
 /// The frame in which each test starts.
 pub const FRAME: Frame = Frame(1000);
-pub const HISTORY: Frame = Frame(900);
-/// The boot of every process. It also names [`HISTORY`], so it suits the commands of every actuator.
-pub const BOOT: BootId = BootId(HISTORY.0.to_le_bytes());
+pub const EPOCH: Epoch = Epoch(900);
+/// The boot of every process. It also names [`EPOCH`], so it suits the commands of every actuator.
+pub const BOOT: BootId = BootId(EPOCH.0.to_le_bytes());
 
 /// Returns the keys of a process of an aircraft with three lanes.
 pub fn get_keys(process: Process) -> &'static KeyRing {
@@ -38,7 +36,6 @@ pub fn create_config(process: Process) -> NodeConfig {
         clock_offset_ns: 0,
         stored_entries: Vec::new(),
         last_recorded_frame: None,
-        last_applied_frame: None,
     }
 }
 
@@ -76,18 +73,17 @@ pub fn create_execution(frame: Frame) -> Outcome {
     Outcome::Executed { bound_frame: frame, executed_frame: frame }
 }
 
-/// Returns a record of [`HISTORY`] without samples.
+/// Returns a record of [`EPOCH`] without samples.
 pub fn create_record(frame: Frame, parent: Digest) -> FrameRecord {
     FrameRecord {
         frame,
-        history: HISTORY,
+        epoch: EPOCH,
         parent,
         is_ordinary: false,
         inputs: Default::default(),
         state_digest: Digest::GENESIS,
         setpoints: Setpoints { altitude_m: 0.0, heading_deg: 0.0, airspeed_m_s: 0.0 },
-        setpoint_sequences: Default::default(),
-        setpoint_origins: Default::default(),
+        setpoint_history: Default::default(),
         output: Default::default(),
         sensor_flags: Default::default(),
     }
@@ -99,8 +95,8 @@ pub fn certify_record(record: FrameRecord) -> CertifiedRecord {
 
 /// Returns the status of a lane that is locked on `lock`.
 pub fn create_status(frame: Frame, lock: Option<FrameRecord>) -> Status {
-    let sealed = lock.map(|record| SealedLock::new(get_keys(Process::SURFACES), certify_record(record), None));
-    Status { frame, repair_round: 0, history: HISTORY, sealed, deliveries: Default::default() }
+    let lock = lock.map_or(Lock::Reported(EPOCH, None), |record| Lock::Chosen(certify_record(record)));
+    Status { frame, repair_round: 0, lock, deliveries: Default::default() }
 }
 
 pub fn encode_datagram(sender: Process, receiver: Process, sent_ns: i64, message: &Message) -> Vec<u8> {

@@ -17,7 +17,6 @@ mod controller;
 #[cfg(test)]
 mod fixtures;
 pub mod frame_sets;
-mod intent_log;
 mod journal_acks;
 pub mod keys;
 mod lane;

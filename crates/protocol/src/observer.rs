@@ -7,6 +7,7 @@ use std::collections::VecDeque;
 
 use gerrow_record::{Event, Frame, Process, ProcessSet, Role, Topology};
 
+use crate::SAFE_STATE_MISSED_FRAMES;
 use crate::config::BootId;
 use crate::message::{Condition, Message, Observation, ObservationPage, ObservedChange};
 use crate::node::Action;
@@ -42,9 +43,10 @@ pub struct Observer {
     subjects: [ProcessSet; Condition::COUNT],
     /// The first frame, the frame after the last, and the number of missed frames.
     missed_run: Option<(Frame, Frame, u64)>,
-    /// Before the aircraft's first output, neither a missed frame nor the safe state is abnormal.
+    /// Before the aircraft's first output, a missed frame is normal.
     has_flown: bool,
-    unreported_safe_frame: Option<Frame>,
+    /// The frame after the last output before this boot. A lane's own marks may begin much later.
+    outage_start: Option<Frame>,
     boots: [Option<BootId>; Process::PEER_COUNT],
     /// A leaky bucket for each subject, which loses 1 in each frame.
     bucket_levels: [u16; Process::PEER_COUNT],
@@ -66,7 +68,7 @@ impl Observer {
             subjects: Default::default(),
             missed_run: None,
             has_flown: false,
-            unreported_safe_frame: None,
+            outage_start: None,
             boots: Default::default(),
             bucket_levels: Default::default(),
             retained: VecDeque::new(),
@@ -119,14 +121,8 @@ impl Observer {
                 Event::Readmitted { frame, subject } => self.set_condition(Condition::Excluded, subject, false, frame),
                 Event::LawFailed { .. } => self.set_own_condition(Condition::LawFailing, true),
                 Event::Vote { .. } => self.set_own_condition(Condition::LawFailing, false),
-                Event::SafeState { frame, entered } if !self.has_flown => {
-                    self.unreported_safe_frame = entered.then_some(frame);
-                }
-                Event::Recovered { .. } => {
-                    self.has_flown = true;
-                    if let Some(frame) = self.unreported_safe_frame.take() {
-                        self.set_condition(Condition::SafeState, self.process, true, frame);
-                    }
+                Event::Fenced { frame, .. } if frame > Frame(0) && !self.has_flown => {
+                    (self.has_flown, self.outage_start) = (true, Some(frame + 1));
                 }
                 Event::SafeState { frame, entered } => {
                     self.set_condition(Condition::SafeState, self.process, entered, frame);
@@ -138,6 +134,11 @@ impl Observer {
                 Event::Applied { frame, sensor_flags, .. } => {
                     if !std::mem::replace(&mut self.has_flown, true) {
                         self.missed_run = None;
+                    }
+                    if let Some(first) =
+                        self.outage_start.take().filter(|&first| frame >= first + SAFE_STATE_MISSED_FRAMES)
+                    {
+                        self.missed_run = Some((first, frame, frame.count_since(first)));
                     }
                     for (condition, mask) in [
                         (Condition::SensorInvalid, sensor_flags.invalid),
@@ -169,6 +170,7 @@ impl Observer {
         if let Some((first, end, count)) = self.missed_run.take_if(|run| self.has_flown && is_over(run)) {
             let change = ObservedChange::MissedFrames { count, span: end.count_since(first) };
             self.add_observation(first, self.process, change);
+            self.outage_start = None;
         }
         for peer in self.topology.iter_onboard() {
             if self.process.is_computer() && peer != self.process && !self.get_streaming_peers().contains(&peer) {

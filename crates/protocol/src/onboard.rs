@@ -15,7 +15,7 @@ use crate::context::{Context, Endpoint};
 use crate::controller::Controller;
 use crate::lane::Lane;
 use crate::message::{Condition, Heartbeat, Message, get_heartbeat_interval_frames};
-use crate::node::{DiscreteReply, Node, Outbox, SensorDriver, Wakeup};
+use crate::node::{DiscreteReply, Node, Outbox, SensorDriver, SurfaceReport, Wakeup};
 use crate::observer::Observer;
 use crate::role::Machine;
 use crate::sensor::Sensor;
@@ -166,6 +166,12 @@ impl Node for OnboardNode {
 
     fn handle_device_reply(&mut self, now_ns: i64, reply: DiscreteReply, outbox: &mut Outbox) {
         self.machine.as_machine().handle_device_reply(reply, &mut Context::new(&mut self.endpoint, now_ns, outbox));
+    }
+
+    fn handle_surface_report(&mut self, now_ns: i64, report: &SurfaceReport, outbox: &mut Outbox) {
+        let action_count = outbox.actions.len();
+        self.machine.as_machine().handle_surface_report(report, &mut Context::new(&mut self.endpoint, now_ns, outbox));
+        self.observer.observe_actions(&outbox.actions[action_count..]);
     }
 
     fn set_record_failing(&mut self, is_failing: bool) {

@@ -4,7 +4,7 @@ use gerrow_record::{Frame, Process};
 
 use crate::context::Context;
 use crate::message::{Message, RoleReport};
-use crate::node::DiscreteReply;
+use crate::node::{DiscreteReply, SurfaceReport};
 
 /// The part of a process that differs by role.
 pub trait Machine {
@@ -14,6 +14,8 @@ pub trait Machine {
     fn handle_synced(&mut self, _write_count: u64) {}
 
     fn handle_device_reply(&mut self, _reply: DiscreteReply, _context: &mut Context) {}
+
+    fn handle_surface_report(&mut self, _report: &SurfaceReport, _context: &mut Context) {}
 
     /// Called only while the clock is synchronized.
     fn poll(&mut self, context: &mut Context);

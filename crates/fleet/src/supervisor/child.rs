@@ -103,7 +103,6 @@ impl OnboardProcess<'_> {
         let (event_loop, stored_entries) =
             EventLoop::new(launch.aircraft, bus, drivers.actuator, recorder, &launch.data_directory)?;
         (config.stored_entries, config.last_recorded_frame) = (stored_entries, ring.get_progress().last_recorded_frame);
-        config.last_applied_frame = ring.get_progress().last_applied_frame;
         let create_node = |config, law| OnboardNode::new(config, law, drivers.sensor.clone(), read_monotonic_ns());
         let mut node = wrap_node(config, Arc::clone(law), &create_node);
         // Start-up work is done at normal priority on any core, where it delays no frame.

@@ -121,7 +121,6 @@ impl Launch {
             clock_offset_ns: membership.clock_offset_ns,
             stored_entries: Vec::new(),
             last_recorded_frame: None,
-            last_applied_frame: None,
         })
     }
 }

@@ -69,7 +69,7 @@ struct AircraftSlot {
 
 impl AircraftSlot {
     fn get_setpoints(&self) -> Option<Setpoints> {
-        Some(acquire_lock(&self.status).surfaces.as_ref()?.applied.as_ref()?.setpoints)
+        Some(acquire_lock(&self.status).surfaces.as_ref()?.summary?.setpoints)
     }
 }
 

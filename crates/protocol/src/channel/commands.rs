@@ -99,6 +99,17 @@ impl CommandQueue {
         self.iter_open(frame).rfind(|command| self.is_released(command, frame))
     }
 
+    /// Like [`Self::find_eligible`], for a record whose parent's last setpoint is `last_sequence`. A record moves the
+    /// surface only with its ancestors, so that setpoint's successor needs no receipt.
+    pub fn find_setpoint(&self, frame: Frame, last_sequence: Sequence) -> Option<&SignedCommand> {
+        let is_setpoint = |command: &SignedCommand| command.get_actuator() == Process::SURFACES;
+        let follows_parent =
+            |command: &SignedCommand| is_setpoint(command) && command.body.predecessor == Some(last_sequence);
+        self.iter_open(frame)
+            .rfind(|command| self.is_released(command, frame) || follows_parent(command))
+            .filter(|command| is_setpoint(command))
+    }
+
     /// Returns whether both peers, and so a healthy one, hold `command` as eligible.
     pub fn is_agreed(&self, command: &SignedCommand) -> bool {
         self.peer_commands.iter().filter(|&&version| version == (command.body.sequence, command.body.expiry)).count()
@@ -141,16 +152,11 @@ impl CommandQueue {
         }
         context.record_event(Event::Bound { id: command.body.spec.id.clone(), frame });
         let controllers = if command.get_actuator() == Process::SURFACES { &[][..] } else { &Process::CONTROLLERS };
-        let message = Message::Binding(Binding::new(context.get_keys(), frame, command));
+        let message = Message::Binding(Binding::new(context.get_keys(), frame, command.clone()));
         context.send_message(controllers.iter().copied().chain([Process::GATEWAY]), &message);
-        self.relay_eligible(frame, context);
-    }
-
-    /// F3: sends the peers the eligible command and the receipt that made it eligible.
-    pub fn relay_eligible(&self, frame: Frame, context: &mut Context) {
-        let Some(command) = self.find_eligible(frame) else { return };
-        let entry = LogEntry { command: command.clone(), receipt: None };
-        for entry in self.find_predecessor_execution(command, frame).cloned().into_iter().chain([entry]) {
+        // F3: the peers get the command, and the receipt that made it eligible.
+        let receipt = self.find_predecessor_execution(&command, frame).cloned();
+        for entry in receipt.into_iter().chain([LogEntry { command, receipt: None }]) {
             context.send_message(Process::CHANNELS, &Message::Entry(entry));
         }
     }

@@ -119,7 +119,7 @@ impl Channel {
     fn send_exchange(&mut self, parent: Option<Parent>, is_complete: bool, is_request: bool, context: &mut Context) {
         let (lanes, frame) = (&self.parents.lanes, self.frame);
         let (held, repair_round) = (self.samples.get_held_mask(), lanes.get_repair_round(frame));
-        let parent = parent.and_then(|parent| self.parents.get_base(parent)?.record);
+        let parent = parent.and_then(|parent| self.parents.get_record(parent));
         let may_peers_differ = self.samples.has_recent_conflict()
             || lanes.needs_every_path(frame) && self.samples.get_relayed_mask() != 0
             || parent.is_some_and(|parent| held & create_mask(|sensor| parent.inputs.samples[sensor].is_none()) != 0);
@@ -152,11 +152,9 @@ impl Channel {
     /// P2 and P3: returns the setpoint that a record on `parent` may carry. No lane checks this again, since every
     /// certificate has a healthy channel's vote.
     fn find_setpoint(&self, parent: Parent) -> Option<&SignedCommand> {
-        let command =
-            self.commands.find_eligible(self.frame).filter(|command| command.get_actuator() == Process::SURFACES)?;
-        let sequences = self.parents.get_base(parent)?.record?.setpoint_sequences;
-        let is_new = sequences.into_iter().all(|sequence| sequence < command.body.sequence);
-        (is_new && !parent.needs_reset && command.body.actuator_boot == parent.history.into()).then_some(command)
+        let last_sequence = self.parents.get_record(parent)?.setpoint_history.get_last_sequence();
+        let command = self.commands.find_setpoint(self.frame, last_sequence)?;
+        (command.body.sequence > last_sequence && command.body.actuator_boot == parent.epoch.into()).then_some(command)
     }
 
     fn cast_votes(&mut self, parent: Parent, context: &mut Context) {
@@ -230,7 +228,7 @@ impl Channel {
         context: &mut Context,
     ) -> Option<Digest> {
         let (frame, buffer) = (self.frame, self.parents.states.take_state_buffer());
-        let result = self.parents.get_base(parent)?.compute_record(&*self.law, (frame, parent.history), inputs, buffer);
+        let result = self.parents.get_base(parent)?.compute_record(&*self.law, frame, inputs, buffer);
         self.law_failed = matches!(result, Err(LawError::Failed(_)));
         if let Err(LawError::Failed(reason)) = &result {
             context.record_event(Event::LawFailed { frame, reason: reason.chars().take(200).collect() });
@@ -309,13 +307,6 @@ impl Machine for Channel {
                 self.parents.handle_status(sender, status, &*self.law, context);
                 self.advance_frame(frame, context);
             }
-            (Role::Surfaces, Message::Intent(intent)) => {
-                self.parents.lanes.intents.handle_intent(sender, intent, context)
-            }
-            (Role::Surfaces, Message::IntentQuery(query)) => {
-                self.parents.lanes.intents.answer_query(sender, query, context)
-            }
-            (Role::Surfaces, Message::RecoveryRequest) => self.parents.lanes.send_recovery(sender, context),
             (Role::Gateway, Message::Uplink { command, settled_below }) => {
                 self.commands.handle_uplink(command, settled_below, context)
             }
@@ -329,7 +320,7 @@ impl Machine for Channel {
         self.advance_frame(self.frame, context);
         let (frame, held) = (self.frame, self.samples.get_held_mask());
         let parent = self.parents.find_parent(frame, context);
-        let parent_samples = parent.and_then(|parent| Some(&self.parents.get_base(parent)?.record?.inputs.samples));
+        let parent_samples = parent.and_then(|parent| Some(&self.parents.get_record(parent)?.inputs.samples));
         let is_complete = held != 0 && self.samples.get_expected_mask(parent_samples) & !held == 0;
         let repair_round = self.parents.lanes.get_repair_round(frame);
         if std::mem::replace(&mut self.last_repair_round, repair_round) < repair_round {

@@ -5,22 +5,28 @@
 //! and never a wrong output.
 
 use gerrow_law::Law;
-use gerrow_record::{Digest, Frame, Note, Process};
+use gerrow_record::{Digest, Epoch, Frame, Note, Process};
 
 use super::states::{Base, Computed, MAX_PARENT_AGE_FRAMES, StateCache};
 use super::transfer::Transfer;
 use crate::context::Context;
 use crate::lane_view::LaneView;
-use crate::message::{FrameRecord, Message, StateChunk, Status};
+use crate::message::{FrameRecord, Lock, Message, StateChunk, Status};
 use crate::rounds::LeakyBucket;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Parent {
     pub digest: Digest,
-    /// The history of the record that is built on it.
-    pub history: Frame,
+    /// The epoch of the record that is built on it.
+    pub epoch: Epoch,
     /// Whether the safe state has come since, so that its state is not continued.
     pub needs_reset: bool,
+}
+
+impl Parent {
+    fn continue_from(parent: &Computed) -> Self {
+        Self { digest: parent.digest, epoch: parent.record.epoch, needs_reset: false }
+    }
 }
 
 #[derive(Clone, Debug, Default, Hash)]
@@ -45,7 +51,8 @@ impl ParentTracker {
 
     pub fn handle_status(&mut self, sender: Process, status: Status, law: &dyn Law, context: &mut Context) {
         self.lanes.update_status(sender, status, context.get_frame());
-        if let Some(lock) = self.lanes.get_lock().filter(|lock| self.states.get_computed(lock.digest).is_none())
+        if let Some(Lock::Chosen(lock)) = self.lanes.get_lock()
+            && self.states.get_computed(lock.digest).is_none()
             && self.states.learn_record(StateCache::LANES_SOURCE, &lock.record, law)
         {
             context.record_note(Note::ParentRecomputed);
@@ -84,38 +91,38 @@ impl ParentTracker {
     }
 
     pub fn get_base(&self, parent: Parent) -> Option<Base<'_>> {
-        if parent.needs_reset {
-            Some(Base { digest: parent.digest, record: self.lanes.get_lock().map(|lock| &lock.record), state: None })
-        } else {
-            self.states.get_computed(parent.digest).map(Base::continue_from)
+        match self.lanes.get_lock() {
+            Some(&Lock::Reported(epoch, summary)) if parent.needs_reset => {
+                Some(Base { epoch, summary, continued: None })
+            }
+            _ => self.states.get_computed(parent.digest).map(Base::continue_from),
         }
+    }
+
+    /// Returns the parent's record, unless its child is a reset.
+    pub fn get_record(&self, parent: Parent) -> Option<&FrameRecord> {
+        Some(&self.states.get_computed(parent.digest).filter(|_| !parent.needs_reset)?.record)
     }
 
     /// Returns the parent for `frame`. One lane of three may merely be behind, so it takes a majority to end the assumption.
     pub fn find_parent(&self, frame: Frame, context: &Context) -> Option<Parent> {
-        if self.is_parent_stated(frame, context) {
-            self.get_stated_parent(frame)
-        } else {
-            self.continue_from(self.guess_parent(frame)?)
+        let lock = self.lanes.get_lock()?;
+        if lock.needs_reset() {
+            let parent = Parent { digest: lock.get_digest(), epoch: lock.get_epoch(), needs_reset: true };
+            return (lock.get_frame() < frame).then_some(parent);
         }
+        let parent = match lock.get_record() {
+            _ if !self.is_parent_stated(frame, context) => self.guess_parent(frame),
+            Some(record) if record.frame == frame => self.states.get_computed(record.parent),
+            _ => self.states.get_computed(lock.get_digest()).filter(|_| !lock.is_expired(frame)),
+        };
+        parent
+            .filter(|parent| parent.record.frame < frame && parent.record.epoch >= lock.get_epoch())
+            .map(Parent::continue_from)
     }
 
     fn is_parent_stated(&self, frame: Frame, context: &Context) -> bool {
         self.lanes.is_chosen(frame - 1) || self.lanes.count_miss_reports() >= context.get_topology().get_lane_majority()
-    }
-
-    fn continue_from(&self, parent: &Computed) -> Option<Parent> {
-        Some(Parent { digest: parent.digest, history: self.lanes.get_history()?, needs_reset: false })
-    }
-
-    fn get_stated_parent(&self, frame: Frame) -> Option<Parent> {
-        let lock = self.lanes.get_lock();
-        let Some(recent) = lock.filter(|lock| frame <= lock.record.frame + MAX_PARENT_AGE_FRAMES) else {
-            let digest = lock.map_or(Digest::GENESIS, |lock| lock.digest);
-            return Some(Parent { digest, history: self.lanes.get_history()?, needs_reset: true });
-        };
-        let digest = if recent.record.frame == frame { recent.record.parent } else { recent.digest };
-        self.continue_from(self.states.get_computed(digest).filter(|parent| parent.record.frame < frame)?)
     }
 
     fn get_own_vote(&self, frame: Frame) -> Option<&Computed> {
@@ -132,9 +139,11 @@ impl ParentTracker {
     /// Asks the lanes for their lock, if the parent of `frame` is in doubt.
     pub fn request_status(&mut self, frame: Frame, context: &mut Context) {
         let is_in_doubt = match self.get_own_vote(frame - 1) {
-            // In a run of missed frames, only a peer can show that the news of its end was lost.
+            // In a run of missed frames, only a peer can show that the news of its end was lost. An expired lock is
+            // about to be replaced by a new epoch.
             _ if self.is_parent_stated(frame, context) => {
                 !self.lanes.is_chosen(frame - 1) && self.peer_parent_frame + 1 == frame
+                    || self.lanes.get_lock().is_some_and(|lock| lock.is_expired(frame))
             }
             Some(vote) => {
                 self.is_contradicted(vote, frame)
@@ -158,15 +167,15 @@ impl ParentTracker {
     /// P5: fetches the state of a recent lock that can't be recomputed.
     pub fn fetch_state(&mut self, own_index: usize, frame: Frame, context: &mut Context) {
         let is_recent = |record: &FrameRecord| (record.frame..=record.frame + MAX_PARENT_AGE_FRAMES).contains(&frame);
-        let lock = self.lanes.get_lock().filter(|lock| is_recent(&lock.record));
-        let Some(missing) = lock.filter(|lock| self.states.get_computed(lock.digest).is_none()) else {
+        let lock = self.lanes.get_lock().filter(|lock| self.states.get_computed(lock.get_digest()).is_none());
+        let Some(missing) = lock.and_then(Lock::get_record).filter(|record| is_recent(record)) else {
             self.transfer = None;
             return;
         };
         // The frames chosen during a transfer are recomputed afterwards, so a newer one doesn't restart it.
         self.transfer.take_if(|transfer| !is_recent(&transfer.record));
         self.transfer
-            .get_or_insert_with(|| Box::new(Transfer::new(missing.record.clone())))
+            .get_or_insert_with(|| Box::new(Transfer::new(missing.clone())))
             .request_chunks(own_index, context);
     }
 }

@@ -6,12 +6,13 @@
 
 use std::collections::VecDeque;
 
+use gerrow_law::surface::Summary;
 use gerrow_law::{Law, LawError, Step};
-use gerrow_record::{Digest, Frame, Sequence};
+use gerrow_record::{Digest, Epoch, Frame};
 
 use crate::SAFE_STATE_MISSED_FRAMES;
 use crate::keys::hash_bytes;
-use crate::message::{FrameInputs, FrameRecord, SetpointOrigin};
+use crate::message::{FrameInputs, FrameRecord};
 
 /// P5: after a longer gap the surface has the safe output, so the next record is a reset and needs no state.
 pub const MAX_PARENT_AGE_FRAMES: u64 = SAFE_STATE_MISSED_FRAMES + 1;
@@ -26,58 +27,53 @@ pub struct Computed {
 
 /// What a frame's computation starts from.
 pub struct Base<'a> {
-    pub digest: Digest,
-    /// `None` before the aircraft's first record.
-    pub record: Option<&'a FrameRecord>,
-    /// `None` for a reset.
-    pub state: Option<&'a [u8]>,
+    pub epoch: Epoch,
+    /// The parent; `None` before the aircraft's first record.
+    pub summary: Option<Summary>,
+    /// The parent with its state; `None` for a reset.
+    pub continued: Option<&'a Computed>,
 }
 
 impl<'a> Base<'a> {
     pub fn continue_from(parent: &'a Computed) -> Self {
-        Self { digest: parent.digest, record: Some(&parent.record), state: Some(&parent.state) }
+        let Computed { digest, record, .. } = parent;
+        Self { epoch: record.epoch, summary: Some(record.create_summary(*digest)), continued: Some(parent) }
     }
 
     /// Runs the law. `state` is a buffer to reuse.
     pub fn compute_record(
         &self,
         law: &dyn Law,
-        (frame, history): (Frame, Frame),
+        frame: Frame,
         inputs: FrameInputs,
         mut state: Vec<u8>,
     ) -> Result<Computed, LawError> {
         let description = law.get_description();
-        let mut setpoints = self.record.map_or(description.initial_setpoints, |parent| parent.setpoints);
-        let parent_state = match self.state {
-            Some(parent_state) => parent_state,
+        let mut setpoints = self.summary.map_or(description.initial_setpoints, |parent| parent.setpoints);
+        let parent_state = match self.continued {
+            Some(parent) => &parent.state,
             None => &law.initialize_state(&description.safe_output, &setpoints)?,
         };
-        let (mut setpoint_sequences, mut setpoint_origins) =
-            self.record.map(|parent| (parent.setpoint_sequences, parent.setpoint_origins)).unwrap_or_default();
-        if let Some(command) = &inputs.command
-            && let Some(index) = command.body.spec.action.get_setpoint_index()
-        {
+        let (parent_frame, parent, history) =
+            self.summary.map(|parent| (parent.frame, parent.digest, parent.history)).unwrap_or_default();
+        let command = inputs.command.as_ref().and_then(|command| {
             command.body.spec.apply_to(&mut setpoints);
-            setpoint_origins[index] =
-                SetpointOrigin { frame, previous: setpoint_sequences.into_iter().fold(Sequence(0), Sequence::max) };
-            setpoint_sequences[index] = command.body.sequence;
-        }
+            Some((command.body.spec.action.get_setpoint_index()?, command.body.compute_mark()))
+        });
         let Step { output, sensor_flags } = law.compute_step(parent_state, &inputs.samples, &setpoints, &mut state)?;
         let get_sensors = |inputs: &FrameInputs| inputs.samples.each_ref().map(Option::is_some);
         let is_ordinary = inputs.command.is_none()
-            && self
-                .record
-                .is_some_and(|parent| parent.frame + 1 == frame && get_sensors(&parent.inputs) == get_sensors(&inputs));
+            && parent_frame + 1 == frame
+            && self.continued.is_some_and(|parent| get_sensors(&parent.record.inputs) == get_sensors(&inputs));
         let record = FrameRecord {
             frame,
-            history,
-            parent: self.digest,
+            epoch: self.epoch,
+            parent,
             is_ordinary,
             inputs,
             state_digest: hash_bytes(&state),
             setpoints,
-            setpoint_sequences,
-            setpoint_origins,
+            setpoint_history: history.create_child(frame.count_since(parent_frame), command),
             output,
             sensor_flags,
         };
@@ -149,12 +145,8 @@ impl StateCache {
         while let Some(record) = self.take_computable() {
             let buffer = self.take_state_buffer();
             if let Some(parent) = self.get_computed(record.parent).filter(|_| self.find_digest(&record).is_none())
-                && let Ok(computed) = Base::continue_from(parent).compute_record(
-                    law,
-                    (record.frame, record.history),
-                    record.inputs.clone(),
-                    buffer,
-                )
+                && let Ok(computed) =
+                    Base::continue_from(parent).compute_record(law, record.frame, record.inputs.clone(), buffer)
                 && computed.record == record
             {
                 self.insert_computed(computed);

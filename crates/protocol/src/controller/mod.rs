@@ -13,7 +13,7 @@ use tally::{Candidate, Exclusions, Tally};
 use crate::config::NodeConfig;
 use crate::context::Context;
 use crate::lane_view::LaneView;
-use crate::message::{Delivery, Message, RoleReport, Status};
+use crate::message::{Delivery, Lock, Message, RoleReport, Status};
 use crate::role::Machine;
 
 #[derive(Clone, Debug, Hash)]
@@ -67,7 +67,7 @@ impl Controller {
     }
 
     fn handle_status(&mut self, sender: Process, status: Status, context: &mut Context) {
-        let get_lock_frame = |lanes: &LaneView| lanes.get_lock().map(|lock| lock.record.frame);
+        let get_lock_frame = |lanes: &LaneView| lanes.get_lock().map(Lock::get_frame).filter(|&frame| frame > Frame(0));
         // A controller whose clock is a frame ahead has nothing to send, so no peer would notice.
         if status.is_repair_request()
             && context.sender_lead_ns < -FRAME_NS / 2 - context.get_clock().get_round_trip_ns()
@@ -119,7 +119,7 @@ impl Controller {
             // If all three channels have voted for it, no repair can add anything.
             let waits_for_repair = self.lanes.count_miss_reports() == 0
                 && proof_count < 3
-                && self.tallies[slot].is_partial(record, self.lanes.get_lock().map(|lock| &lock.record))
+                && self.tallies[slot].is_partial(record, self.lanes.get_lock().and_then(Lock::get_record))
                 || record.inputs.command.is_some()
                     && self.is_active != Some(true)
                     && !self.lanes.needs_every_path(frame);
@@ -150,9 +150,6 @@ impl Machine for Controller {
                 }
             }
             (Role::Surfaces, Message::Status(status)) => self.handle_status(sender, status, context),
-            (Role::Surfaces, Message::Intent(intent)) => self.lanes.intents.handle_intent(sender, intent, context),
-            (Role::Surfaces, Message::IntentQuery(query)) => self.lanes.intents.answer_query(sender, query, context),
-            (Role::Surfaces, Message::RecoveryRequest) => self.lanes.send_recovery(sender, context),
             (_, message) => self.commands.handle_message(sender, message, context),
         }
     }

@@ -70,7 +70,7 @@ impl Tally {
         self.candidates.len() > 1
             && self.iter_votes(channel).any(|Candidate { record: own, .. }| {
                 agreed().any(|Candidate { record, .. }| {
-                    (record.history, record.parent, &record.inputs) == (own.history, own.parent, &own.inputs)
+                    (record.epoch, record.parent, &record.inputs) == (own.epoch, own.parent, &own.inputs)
                         && record != own
                 })
             })
@@ -150,10 +150,9 @@ mod tests {
                 inputs: Default::default(),
                 state_digest: Digest::GENESIS,
                 setpoints: Setpoints { altitude_m: 0.0, heading_deg: 0.0, airspeed_m_s: 0.0 },
-                history: Frame(0),
+                epoch: Default::default(),
                 is_ordinary: false,
-                setpoint_origins: Default::default(),
-                setpoint_sequences: Default::default(),
+                setpoint_history: Default::default(),
                 output: [output].into_iter().collect(),
                 sensor_flags: Default::default(),
             };

@@ -59,7 +59,7 @@ fn one_channel_can_neither_grow_a_tally_without_bound_nor_start_a_repair() {
 
 #[test]
 fn f1_channel_is_excluded_only_if_both_others_agree_on_another_result_of_its_inputs() {
-    let other_inputs = FrameRecord { history: FRAME, ..create_result(1.0) };
+    let other_inputs = FrameRecord { epoch: Default::default(), ..create_result(1.0) };
     for (records, is_excluded) in [
         ([1.0, 0.0, 0.0].map(create_result), true),
         ([1.0, 0.0, 2.0].map(create_result), false),

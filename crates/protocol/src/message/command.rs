@@ -28,7 +28,7 @@ pub struct Command {
     pub expiry: Frame,
     /// The latest earlier command that could still execute when this version was signed.
     pub predecessor: Option<Sequence>,
-    /// The only boot of the actuator, or history of the lanes, that may execute it.
+    /// The only boot of the actuator, or epoch of the surface, that may execute it.
     pub actuator_boot: BootId,
     /// Only in a command from version 1 of the stored formats, whose signatures cover this further field.
     pub v1_earlier_expiry: Option<Frame>,

@@ -1,8 +1,9 @@
 //! The messages of a frame.
 
 use arrayvec::ArrayVec;
+use gerrow_law::surface::{SetpointHistory, Summary};
 use gerrow_law::{Samples, SensorFlags, Setpoints, Values};
-use gerrow_record::{Digest, Frame, Process, Sequence};
+use gerrow_record::{Digest, Epoch, Frame, Process};
 use serde::{Deserialize, Serialize};
 
 use super::command::SignedCommand;
@@ -52,33 +53,22 @@ pub struct FrameInputs {
     pub samples: Samples,
     /// A setpoint command, which executes when the record is applied.
     pub command: Option<Box<SignedCommand>>,
-    /// Initialize the law from the safe output and the parent's setpoints, because the safe state came between.
+    /// Initialize the law from the safe output and the parent's setpoints, because its epoch is an earlier one.
     pub reset: bool,
-}
-
-/// Where a setpoint's command entered the history.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct SetpointOrigin {
-    pub frame: Frame,
-    /// The latest setpoint command before it. None between the two is in the history.
-    pub previous: Sequence,
 }
 
 /// One frame's computation. Its digest is what channels vote for.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct FrameRecord {
     pub frame: Frame,
-    /// The frame in which the record's history began.
-    pub history: Frame,
+    pub epoch: Epoch,
     pub parent: Digest,
     /// Whether it directly follows its parent, with samples of the same sensors and no command.
     pub is_ordinary: bool,
     pub inputs: FrameInputs,
     pub state_digest: Digest,
     pub setpoints: Setpoints,
-    /// The command that last changed each setpoint, in the order of `CommandAction::SETPOINTS`.
-    pub setpoint_sequences: [Sequence; 3],
-    pub setpoint_origins: [SetpointOrigin; 3],
+    pub setpoint_history: SetpointHistory,
     pub output: Values,
     pub sensor_flags: SensorFlags,
 }
@@ -86,6 +76,11 @@ pub struct FrameRecord {
 impl FrameRecord {
     pub fn compute_digest(&self) -> Digest {
         hash_value(self)
+    }
+
+    pub fn create_summary(&self, digest: Digest) -> Summary {
+        let Self { epoch, frame, setpoints, setpoint_history: history, .. } = *self;
+        Summary { epoch, frame, digest, setpoints, history }
     }
 }
 

@@ -1,7 +1,8 @@
 //! What each onboard process tells the gateway about itself.
 
 use gerrow_law::Values;
-use gerrow_record::{Frame, Process, Role};
+use gerrow_law::surface::Summary;
+use gerrow_record::{Epoch, Frame, Process, Role};
 use serde::{Deserialize, Serialize};
 
 use super::frame::FrameRecord;
@@ -54,15 +55,28 @@ pub enum RoleReport {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct SurfacesReport {
     pub frame: Frame,
-    /// The history that a setpoint must name; `None` while the lane recovers.
-    pub history: Option<Frame>,
-    /// The lane's lock, which holds the samples, the setpoints and the output.
+    /// The epoch in which the surface last lost its memory; `None` while the lane starts.
+    pub first_epoch: Option<Epoch>,
+    /// The last record that moved the surface, which holds the setpoints.
+    pub summary: Option<Summary>,
+    /// The last record that the lane knows to be chosen, which holds the samples and the output.
     pub applied: Option<FrameRecord>,
-    /// Whether the lane knows of any output.
-    pub has_flown: bool,
     pub safe_state: bool,
     pub active_controller: u8,
     pub recent_applied: u64,
     /// The frames missed since the aircraft's first output.
     pub missed_count: u64,
+}
+
+impl SurfacesReport {
+    pub fn has_flown(&self) -> bool {
+        self.summary.is_some()
+    }
+
+    /// Returns the epoch that a setpoint must name. It is one in which the surface has already moved, so no record
+    /// carries a setpoint while the surface is safe, and a safe surface has closed every open one.
+    pub fn get_flown_epoch(&self) -> Option<Epoch> {
+        let (epoch, first_epoch) = (self.summary?.epoch, self.first_epoch?);
+        (epoch >= first_epoch).then_some(epoch)
+    }
 }

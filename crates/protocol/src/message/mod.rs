@@ -12,14 +12,14 @@ pub use command::{
     LogPosition, LogRequest, MAX_IN_FLIGHT_COMMANDS, Outcome, Receipt, SignedCommand,
 };
 pub use frame::{
-    Delivery, Exchange, FrameInputs, FrameRecord, MAX_VOTES_PER_FRAME, Proof, STATE_CHUNK_BYTES, Sample,
-    SetpointOrigin, StateChunk, Vote,
+    Delivery, Exchange, FrameInputs, FrameRecord, MAX_VOTES_PER_FRAME, Proof, STATE_CHUNK_BYTES, Sample, StateChunk,
+    Vote,
 };
 use gerrow_law::driver::Mark;
 use gerrow_record::{Digest, Frame, Sequence};
 pub(crate) use heartbeat::get_heartbeat_interval_frames;
 pub use heartbeat::{Heartbeat, RoleReport, SurfacesReport};
-pub use lane::{CertifiedRecord, Intent, IntentQuery, IntentSummary, LaneState, SealedLock, Status};
+pub use lane::{CertifiedRecord, LaneState, Lock, Status};
 pub use observation::{Condition, Observation, ObservationPage, ObservedChange};
 use serde::{Deserialize, Serialize};
 
@@ -40,10 +40,6 @@ pub enum Message {
     Status(Status),
     /// Channel to lane.
     StatusRequest,
-    /// A restarted lane to computer.
-    RecoveryRequest,
-    /// Computer to lane: the newest of that lane's locks that it holds.
-    Recovery(Option<SealedLock>),
     /// Channel to channel. Bit N of `chunk_mask` asks for chunk N.
     StateRequest {
         state_digest: Digest,
@@ -116,12 +112,6 @@ pub enum Message {
     /// Gateway to controller.
     JournalEntries(JournalEntries),
     JournalAck(JournalAck),
-    /// A single lane to computer.
-    Intent(Intent),
-    IntentAck(Intent),
-    /// A single lane that has begun a new history to computer.
-    IntentQuery(IntentQuery),
-    IntentReply(IntentQuery, IntentSummary),
     /// Gateway to onboard process: asks for the observations of `boot` from `first_index` on, in the next heartbeats.
     ObservationRequest {
         boot: BootId,

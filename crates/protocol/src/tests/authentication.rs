@@ -5,7 +5,7 @@ use gerrow_record::{Digest, Event, Process, Topology};
 
 use crate::fixtures::*;
 use crate::keys::{Purpose, Tag, derive_key_rings};
-use crate::message::{Command, LogEntry, Message, Outcome, Sample, SealedLock};
+use crate::message::{Command, LogEntry, Message, Outcome, Sample};
 use crate::node::{Outbox, TrafficClass};
 use crate::wire::{Codec, MAX_DATAGRAM_BYTES, Rejection, peek_header, record_refusal};
 
@@ -117,14 +117,4 @@ fn sample_tag_covers_the_sensor_and_the_frame() {
     assert!(sample.verify_tag(get_keys(RECEIVER), Process::SENSORS[0]));
     assert!(!sample.verify_tag(get_keys(RECEIVER), Process::SENSORS[1]));
     assert!(!Sample { frame: FRAME + 1, ..sample }.verify_tag(get_keys(RECEIVER), Process::SENSORS[0]));
-}
-
-#[test]
-fn seal_covers_the_record_and_the_lane() {
-    let keys = get_keys(Process::SURFACES);
-    let mut sealed = SealedLock::new(keys, certify_record(create_record(FRAME, Digest::GENESIS)), None);
-    assert!(sealed.verify_seal(keys));
-    assert!(!sealed.verify_seal(get_keys(Process::LANES[1])));
-    sealed.lock.record.frame = FRAME + 1;
-    assert!(!sealed.verify_seal(keys));
 }

@@ -3,13 +3,11 @@
 use std::rc::Rc;
 
 use gerrow_law::{Values, create_reference_law};
-use gerrow_record::{Digest, Event, FRAME_NS, Frame, Note, Process, Sequence};
+use gerrow_record::{Digest, Event, FRAME_NS, Frame, Note, Process};
 
 use crate::config::Tuning;
 use crate::fixtures::*;
-use crate::frame_sets::RecentFrames;
-use crate::lane_view::LaneView;
-use crate::message::{Intent, IntentQuery, IntentSummary, Message};
+use crate::message::Message;
 use crate::node::{Action, Actuation, Node, Outbox, SensorDriver, SurfacesActuation};
 use crate::role::Machine;
 use crate::sensor::Sensor;
@@ -49,13 +47,7 @@ fn p4_driver_can_convert_the_deadline_of_an_output() {
     let (digest, output) = (Digest::GENESIS, Values::default());
     let mut actuation = Actuation::Surfaces(SurfacesActuation {
         fencing_token: 0,
-        summary: gerrow_law::surface::Summary {
-            epoch: Default::default(),
-            frame: FRAME,
-            digest,
-            setpoints: gerrow_law::Setpoints { altitude_m: 0.0, heading_deg: 0.0, airspeed_m_s: 0.0 },
-            history: Default::default(),
-        },
+        summary: create_record(FRAME, digest).create_summary(digest),
         output,
         deadline_ns: 7,
     });
@@ -126,34 +118,4 @@ fn p4_lane_records_its_last_missed_frames_at_its_shutdown() {
     let mut outbox = Outbox::default();
     start_node(Process::SURFACES).shut_down((FRAME + 3).get_start_ns(), &mut outbox);
     assert_eq!(outbox.actions, [Action::Record(Event::Missed { frame: FRAME + 1, count: 2 })]);
-}
-
-#[test]
-fn intersection_has_only_the_frames_of_both_sets() {
-    let create_set = |frames: &[u64]| {
-        let mut set = RecentFrames::default();
-        frames.iter().for_each(|&frame| set.insert_frame(Frame(frame)));
-        set
-    };
-    assert_eq!(create_set(&[1, 3, 4]).intersect_frames(&create_set(&[1, 2, 3, 5])), Some(create_set(&[1, 3])));
-    assert_eq!(create_set(&[1]).intersect_frames(&create_set(&[2])), None);
-}
-
-#[test]
-fn p2_computer_reports_the_intents_of_each_history_since_it_learned_of_that_history() {
-    let (mut view, mut process) = (LaneView::default(), TestProcess::new(Process::CHANNELS[0]));
-    view.update_status(Process::SURFACES, create_status(FRAME - 9, None), FRAME - 9);
-    for (history, sequence) in [(HISTORY, 5), (HISTORY + 1, 8), (HISTORY, 4)] {
-        let intent = Intent { history, frame: FRAME, sequence: Sequence(sequence) };
-        view.intents.handle_intent(Process::SURFACES, intent, &mut process.create_context());
-        assert_eq!(process.take_messages(Process::SURFACES), [Message::IntentAck(intent)]);
-    }
-    for (history, expected) in [(HISTORY, Some((FRAME - 9, 5))), (HISTORY + 1, Some((FRAME, 8))), (FRAME, None)] {
-        let query = IntentQuery { boot: BOOT, history };
-        view.intents.answer_query(Process::SURFACES, query, &mut process.create_context());
-        let expected = expected.map(|(first_frame, sequence)| {
-            Message::IntentReply(query, IntentSummary { first_frame, last_sequence: Some(Sequence(sequence)) })
-        });
-        assert_eq!(process.take_messages(Process::SURFACES), expected.as_slice());
-    }
 }

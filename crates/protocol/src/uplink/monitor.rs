@@ -70,10 +70,9 @@ impl Monitor {
         if is_fresh {
             peer.heard = Some(Heard { heartbeat, received_ns: now_ns, offset_ns: sent_ns.saturating_sub(now_ns) });
             peer.mismatch = None;
-            if let Some(&SurfacesReport { safe_state, has_flown, missed_count, .. }) = self.get_surfaces_report(now_ns)
-            {
+            if let Some(&SurfacesReport { safe_state, summary, missed_count, .. }) = self.get_surfaces_report(now_ns) {
                 self.safe_state_since_ns = safe_state.then(|| self.safe_state_since_ns.unwrap_or(now_ns));
-                self.missed_frame_count = self.missed_frame_count.max(has_flown.then_some(missed_count));
+                self.missed_frame_count = self.missed_frame_count.max(summary.and(Some(missed_count)));
             }
         }
     }
@@ -150,18 +149,15 @@ impl Monitor {
         heard.filter(|heard| Some(heard.received_ns) >= self.safe_state_since_ns).count() >= 2
     }
 
-    /// Returns the boot of a synchronized process, unless there is a sign of another. For a lane it is the history.
+    /// Returns the boot of a synchronized process, unless there is a sign of another. For a lane it is the epoch.
     pub fn get_boot(&self, process: Process, now_ns: i64) -> Option<BootId> {
         if process.get_role() != Role::Surfaces {
             return self.get_process_boot(process, now_ns);
         }
         let lanes = self.topology.get_lanes().iter().filter(|&&lane| self.get_process_boot(lane, now_ns).is_some());
-        let histories: Vec<_> = lanes.filter_map(|&lane| self.get_lane_report(lane, now_ns)?.0.history).collect();
-        histories
-            .iter()
-            .max()
-            .filter(|_| histories.len() >= self.topology.get_lane_majority())
-            .map(|&history| history.into())
+        let epochs: Vec<_> =
+            lanes.filter_map(|&lane| self.get_lane_report(lane, now_ns)?.0.get_flown_epoch()).collect();
+        epochs.iter().max().filter(|_| epochs.len() >= self.topology.get_lane_majority()).map(|&epoch| epoch.into())
     }
 
     fn get_process_boot(&self, process: Process, now_ns: i64) -> Option<BootId> {
@@ -180,12 +176,12 @@ impl Monitor {
         Some((report, heard.received_ns))
     }
 
-    /// Returns the latest report of a lane that is flying, or else of any. A lane that is cut off from its peers believes
-    /// in a safe state that they are not in.
+    /// Returns the latest report of a lane that is flying, or else of any. A lane that is cut off believes in a safe
+    /// state that the surface is not in.
     pub fn get_surfaces_report(&self, now_ns: i64) -> Option<&SurfacesReport> {
         let reports = self.topology.get_lanes().iter().filter_map(|&lane| self.get_lane_report(lane, now_ns));
         let get_rank = |&(report, received_ns): &(&SurfacesReport, i64)| {
-            (report.has_flown, !report.safe_state && now_ns - received_ns < LINK_TIMEOUT_NS, received_ns)
+            (report.has_flown(), !report.safe_state && now_ns - received_ns < LINK_TIMEOUT_NS, received_ns)
         };
         reports.max_by_key(get_rank).map(|(report, _)| report)
     }
@@ -242,8 +238,8 @@ impl Monitor {
                 AircraftMode::Unreachable
             }
             None if now_ns - self.start_ns >= FIRST_CONTACT_TIMEOUT_NS => AircraftMode::Unreachable,
-            Some(report) if report.has_flown && report.safe_state => AircraftMode::SafeState,
-            Some(report) if report.has_flown && is_caught_up => AircraftMode::Flying,
+            Some(report) if report.has_flown() && report.safe_state => AircraftMode::SafeState,
+            Some(report) if report.has_flown() && is_caught_up => AircraftMode::Flying,
             _ => AircraftMode::Starting,
         };
         let is_unrecorded = |&process: &Process| {

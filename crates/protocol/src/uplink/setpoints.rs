@@ -80,12 +80,11 @@ impl Uplink {
         let executed =
             action.get_setpoint_index().and_then(|index| self.setpoints.executed[index].as_ref()?.spec.value);
         // The lanes show a setpoint that a stale journal lacks.
-        let applied =
-            self.monitor.get_surfaces_report(self.time.get_now_ns()).and_then(|report| report.applied.as_ref());
+        let applied = self.monitor.get_surfaces_report(self.time.get_now_ns()).and_then(|report| report.summary);
         let unidentified = applied.filter(|applied| {
             action
                 .get_setpoint_index()
-                .is_some_and(|index| self.is_unidentified(index, applied.setpoint_sequences[index]))
+                .is_some_and(|index| self.is_unidentified(index, applied.history.sequences[index]))
         });
         let get_value = |setpoints: Setpoints| match action {
             CommandAction::SetAltitude => setpoints.altitude_m,
@@ -110,9 +109,9 @@ impl Uplink {
     /// Looks, once, for setpoint commands that the lanes know and neither the journal nor a log has.
     pub(super) fn find_unidentified_setpoints(&mut self, now_ns: i64) {
         let is_due = !self.catch_up.has_checked_lock && self.catch_up.has_logs_for(Process::SURFACES);
-        let report = self.monitor.get_surfaces_report(now_ns).filter(|report| is_due && report.history.is_some());
+        let report = self.monitor.get_surfaces_report(now_ns).filter(|report| is_due && report.first_epoch.is_some());
         let Some(report) = report else { return };
-        let sequences = report.applied.as_ref().map(|applied| applied.setpoint_sequences).unwrap_or_default();
+        let sequences = report.summary.map(|summary| summary.history.sequences).unwrap_or_default();
         for (index, sequence) in sequences.into_iter().enumerate() {
             if self.is_unidentified(index, sequence) {
                 self.catch_up.insert_gap(sequence, Process::SURFACES);
@@ -121,23 +120,25 @@ impl Uplink {
         self.catch_up.has_checked_lock = true;
     }
 
-    /// Repeats each acknowledged setpoint that the lanes' current history doesn't have.
+    /// Repeats each acknowledged setpoint that the surface has lost with its memory.
     pub(super) fn restore_setpoints(&mut self, now_ns: i64, outbox: &mut Outbox) {
         let is_due = self.setpoints.last_restore_ns.is_none_or(|last_ns| now_ns >= last_ns + RESTORE_INTERVAL_NS)
             && self.catch_up.has_logs_for(Process::SURFACES);
         let report = self.monitor.get_surfaces_report(now_ns).filter(|report| is_due && !report.safe_state);
-        let Some(applied) = report.and_then(|report| report.applied.as_ref()) else { return };
-        let (frame, history) = (applied.frame, applied.history.into());
-        for (index, sequence) in applied.setpoint_sequences.into_iter().enumerate() {
-            // Frame numbers can go back between histories. Within one, a report without the setpoint is only older.
+        let Some((first_epoch, summary)) = report.and_then(|report| report.first_epoch.zip(report.summary)) else {
+            return;
+        };
+        let frame = summary.frame;
+        for (index, sequence) in summary.history.sequences.into_iter().enumerate() {
+            // If the surface remembers the command's epoch, a report without the setpoint is only older.
             let is_reverted = |executed: &&CommandRecord| {
-                executed
-                    .signed
-                    .as_ref()
-                    .is_some_and(|command| command.body.sequence > sequence && command.body.actuator_boot != history)
+                executed.signed.as_ref().is_some_and(|command| {
+                    command.body.sequence > sequence
+                        && !(first_epoch..=summary.epoch).contains(&command.body.actuator_boot.into())
+                })
             };
             let Some(reverted) = self.setpoints.executed[index].as_ref().filter(is_reverted) else { continue };
-            if self.monitor.get_boot(Process::SURFACES, now_ns) != Some(history)
+            if self.monitor.get_boot(Process::SURFACES, now_ns) != Some(summary.epoch.into())
                 || self.queue.iter().any(|open| open.record.spec.action == reverted.spec.action)
             {
                 continue;

@@ -1,7 +1,7 @@
 //! Traces that broke earlier designs of the frame protocol. `CHANNEL_C` is the liar.
 
 use gerrow_protocol::keys::Tag;
-use gerrow_protocol::message::{CertifiedRecord, Delivery, FrameRecord, Message, Proof, Sample, SealedLock, Vote};
+use gerrow_protocol::message::{CertifiedRecord, Delivery, FrameRecord, LaneState, Lock, Message, Proof, Sample, Vote};
 use gerrow_protocol::node::TrafficClass;
 use gerrow_record::{CommandAction, CommandState, Digest, Event, FRAME_NS, Note, Process, Refusal};
 
@@ -133,17 +133,11 @@ fn p5_first_record_certified_in_the_safe_state_does_not_erase_the_setpoints() {
 #[test]
 fn p4_actuator_that_restarts_within_a_frame_does_not_apply_it_again() {
     let mut aircraft = Aircraft::start_flying();
-    let previous_seal = aircraft.get_surfaces_status().sealed;
     aircraft.run_for(4 * MILLISECOND_NS);
     let (boot_frame, delivery) =
         (aircraft.get_frame(), aircraft.find_packet(|packet| matches!(packet.message, Message::Delivery(_))));
     assert!(aircraft.is_flying());
-    // Neither the flight record nor any computer tells the new boot about this frame.
-    aircraft.rewrite_packets(move |packet| {
-        if let Message::Recovery(sealed) = &mut packet.message {
-            sealed.clone_from(&previous_seal);
-        }
-    });
+    // The flight record doesn't tell the new boot about this frame.
     aircraft.get_host(Process::SURFACES).clear_progress();
     aircraft.restart_process(Process::SURFACES, Disk::Empty);
     for _ in 0..30 {
@@ -158,19 +152,15 @@ fn p4_actuator_that_restarts_within_a_frame_does_not_apply_it_again() {
 }
 
 #[test]
-fn p1_liar_cannot_forge_the_confirmation_that_a_restarted_actuator_recovers() {
+fn p1_liar_cannot_forge_the_lock_of_a_restarted_lane() {
     let mut aircraft = start_at_altitude(4000.0);
     let mut record = aircraft.get_applied_record();
     (record.frame, record.setpoints.altitude_m) = (record.frame + 1, 100.0);
     let lock = CertifiedRecord { digest: record.compute_digest(), record, controller: 0 };
-    let forgery = Message::Recovery(Some(SealedLock::new(get_keys(CHANNEL_C), lock, None)));
-    aircraft.rewrite_packets(move |packet| match (packet.sender, &packet.message) {
-        (CHANNEL_C, Message::Recovery(_)) => packet.message = forgery.clone(),
-        (_, Message::Recovery(_)) => packet.delay_ns = MILLISECOND_NS,
-        _ => {}
-    });
+    let forgery = Message::LaneState(Box::new(LaneState { lock: Lock::Chosen(lock), ..LaneState::default() }));
     aircraft.kill_process(Process::GATEWAY);
     aircraft.restart_process(Process::SURFACES, Disk::Empty);
+    aircraft.send_message(CHANNEL_C, Process::SURFACES, forgery);
     aircraft.wait_until(50, |aircraft| aircraft.is_flying());
     assert_eq!(aircraft.get_applied_record().setpoints.altitude_m, 4000.0);
 }

@@ -30,7 +30,7 @@ fn is_applying(aircraft: &Aircraft, lane: Process) -> bool {
 fn p4_machine_that_pauses_or_restarts_at_any_point_of_a_frame_costs_no_frame() {
     for machine in list_machines() {
         let mut aircraft = Aircraft::start_with_lanes();
-        let history = aircraft.get_applied_record().history;
+        let epoch = aircraft.get_applied_record().epoch;
         aircraft.history.events.clear();
         for (delay_ns, is_restart) in (19..30).flat_map(|index| [(index * 50_000, false), (index * 50_000, true)]) {
             let context = format!("{machine:?}, delay_ns {delay_ns}, is_restart {is_restart}");
@@ -45,7 +45,7 @@ fn p4_machine_that_pauses_or_restarts_at_any_point_of_a_frame_costs_no_frame() {
             assert_eq!(aircraft.run_frames(10), 0, "{context}");
             assert!(LANES.into_iter().all(|lane| is_applying(&aircraft, lane)), "{context}");
         }
-        assert_eq!((aircraft.get_applied_record().history, count_safe_states(&aircraft)), (history, 0));
+        assert_eq!((aircraft.get_applied_record().epoch, count_safe_states(&aircraft)), (epoch, 0));
         aircraft.run_frames(20);
         assert_eq!(aircraft.get_status().surfaces.unwrap().missed_count, 0);
     }
@@ -95,31 +95,72 @@ fn p5_two_dead_lanes_give_the_safe_output_until_one_returns_empty() {
         aircraft.restart_process(LANES[first], Disk::Empty);
         aircraft.wait_until(12, |aircraft| aircraft.is_flying());
         let after = aircraft.get_applied_record();
-        assert!(after.history > before.history && after.inputs.reset);
+        assert!(after.epoch > before.epoch && after.inputs.reset);
         assert_eq!((after.parent, after.setpoints.altitude_m), (before.compute_digest(), 3500.0));
         assert_eq!(aircraft.run_frames(50), 0);
     }
 }
 
 #[test]
-fn p1_restarted_lane_does_not_continue_the_history_without_the_peer_that_knows_the_last_output() {
+fn p1_restarted_lane_continues_from_the_last_output_without_the_peer_that_knows_it() {
     let mut aircraft = Aircraft::start_with_lanes();
     aircraft.drop_packets(|packet| packet.receiver == LANES[1]);
     assert_eq!(aircraft.run_frames(1), 0);
-    let history = aircraft.get_applied_record().history;
+    let last_output = aircraft.history.last_applied_digest;
     aircraft.clear_filters();
     aircraft.kill_process(LANES[0]);
     aircraft.restart_process(LANES[2], Disk::Empty);
-    assert_eq!(aircraft.run_frames(5), 5);
-    aircraft.wait_until(7, |aircraft| aircraft.is_flying());
-    assert!(aircraft.get_applied_record().history > history);
+    aircraft.wait_until(3, |aircraft| aircraft.is_flying());
+    let record = aircraft.get_applied_record();
+    assert_eq!((record.parent, record.inputs.reset), (last_output, false));
 }
 
 #[test]
-fn p1_cold_start_on_stale_locks_with_clocks_far_behind_begins_a_new_history() {
+fn p2_setpoint_has_an_outcome_when_one_lane_pauses_and_another_restarts() {
+    for delay_ns in (0..8).map(|index| index * 250_000) {
+        let mut aircraft = Aircraft::start_with_lanes();
+        aircraft.set_altitude("climb", 3500.0);
+        aircraft.run_for(delay_ns);
+        aircraft.pause_process(LANES[0], 500 * FRAME_NS);
+        aircraft.restart_process(LANES[1], Disk::Empty);
+        aircraft.wait_for_state("climb", CommandState::Executed, 10);
+    }
+}
+
+#[test]
+fn p4_lane_that_cannot_send_to_its_peers_costs_no_frame_under_loss() {
+    for lane in LANES {
+        let mut aircraft = Aircraft::start_with_lanes();
+        aircraft.drop_packets(move |packet| packet.sender == lane && LANES.contains(&packet.receiver));
+        aircraft.drop_one_percent(lane.get_index() as u64);
+        assert_eq!(aircraft.run_frames(1000), 0, "{lane}");
+    }
+}
+
+#[test]
+fn p4_channels_build_on_the_majority_s_lock_when_one_lane_alone_knows_a_later_one() {
+    let mut aircraft = Aircraft::start_with_lanes();
+    let split_frame = aircraft.get_frame() + 1;
+    aircraft.drop_packets(move |packet| {
+        let is_split = packet.receiver == LANES[2] && packet.sent_ns < (split_frame + 1).get_start_ns();
+        is_split || packet.sender == LANES[0] && LANES.contains(&packet.receiver)
+    });
+    aircraft.drop_packets(move |packet| match &packet.message {
+        Message::LaneState(state) if packet.receiver == LANES[2] => {
+            state.accepted.as_ref().is_some_and(|accepted| accepted.record.frame == split_frame)
+        }
+        _ => false,
+    });
+    assert_eq!(aircraft.run_frames(1), 1);
+    assert!(is_applying(&aircraft, LANES[0]));
+    assert_eq!(aircraft.run_frames(50), 0);
+}
+
+#[test]
+fn p1_cold_start_with_clocks_far_behind_continues_from_the_last_output() {
     for lane_delay_frames in [0, 1, 60] {
         let mut aircraft = Aircraft::start_with_lanes();
-        aircraft.set_altitude("stores-the-lock", 3500.0);
+        aircraft.set_altitude("climb", 3500.0);
         aircraft.run_frames(130);
         let before = aircraft.get_applied_record();
         for process in Topology::THREE_LANES.iter_onboard() {
@@ -132,7 +173,8 @@ fn p1_cold_start_on_stale_locks_with_clocks_far_behind_begins_a_new_history() {
         aircraft.run_frames(lane_delay_frames);
         aircraft.start_all();
         aircraft.run_frames(100);
-        assert!(aircraft.get_applied_record().history > before.frame, "{lane_delay_frames}");
+        let after = aircraft.get_applied_record();
+        assert!(after.frame > before.frame && after.setpoints == before.setpoints, "{lane_delay_frames}");
     }
 }
 
@@ -166,13 +208,11 @@ fn p3_setpoint_that_only_one_lane_applied_is_acknowledged_only_after_an_output()
 }
 
 #[test]
-fn p2_setpoint_that_expires_in_the_safe_state_is_closed_only_on_the_word_of_every_lane() {
+fn p2_setpoint_that_expires_in_the_safe_state_is_closed_without_the_word_of_every_lane() {
     let mut aircraft = Aircraft::start_with_lanes();
     aircraft.submit_command("climb", CommandAction::SetAltitude, Some(3500.0), 200);
     [CHANNEL_A, CHANNEL_B].into_iter().for_each(|channel| aircraft.kill_process(channel));
     aircraft.pause_process(LANES[2], 50 * FRAME_NS);
-    aircraft.run_frames(49);
-    assert!(!aircraft.history.get_state("climb").unwrap().is_final());
     aircraft.wait_for_state("climb", CommandState::Refused, 20);
 }
 

@@ -188,13 +188,7 @@ fn delayed_datagram_is_released_at_the_deadline() {
 #[test]
 fn partition_blocks_only_its_peers_and_directions() {
     let mut incoming = Outbox::default();
-    create_codec(Process::SURFACES).send_message(
-        0,
-        [SENDER],
-        TrafficClass::Prompt,
-        &Message::RecoveryRequest,
-        &mut incoming,
-    );
+    create_codec(Process::SURFACES).send_message(0, [SENDER], TrafficClass::Prompt, &Message::ClockHint, &mut incoming);
     for one_way in [false, true] {
         let mut state = FaultState::default();
         state.add_partition([Process::SURFACES], one_way);
@@ -242,10 +236,9 @@ fn create_delivering_controller(point: TriggerPoint) -> TestNode {
         inputs: FrameInputs::default(),
         state_digest: Digest::GENESIS,
         setpoints: Setpoints { altitude_m: 0.0, heading_deg: 0.0, airspeed_m_s: 0.0 },
-        history: Frame(0),
+        epoch: Default::default(),
         is_ordinary: false,
-        setpoint_origins: Default::default(),
-        setpoint_sequences: Default::default(),
+        setpoint_history: Default::default(),
         output: Values::default(),
         sensor_flags: SensorFlags::default(),
     };

@@ -5,7 +5,7 @@ use std::ops::Range;
 use gerrow_fleet::ProcessId;
 use gerrow_protocol::keys::derive_key_rings;
 use gerrow_protocol::node::Action;
-use gerrow_record::{Event, FRAME_NS, FaultPhase, Frame, GapCause, Process, ProcessSet, TimedEvent};
+use gerrow_record::{Event, FRAME_NS, FaultPhase, GapCause, Process, ProcessSet, TimedEvent};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
@@ -22,8 +22,6 @@ const START_TIME_NS: Range<i64> = 1_000_000..8_000_000;
 const MAX_UPTIME_NS: i64 = 100 * 86_400 * 1_000_000_000;
 /// After this time the supervisor has replaced a process that spins.
 const WATCHDOG_TIMEOUT_NS: i64 = 450_000_000;
-/// After this time a restarted computer has adopted the aircraft's time.
-const CLOCK_SETTLING_NS: i64 = 50 * FRAME_NS;
 /// The shortest stall that the runner's probe records.
 const MIN_RECORDED_STALL_NS: i64 = 2_000_000;
 
@@ -42,8 +40,6 @@ pub(super) struct SimulatedAircraft<'a> {
     pub world: World<FaultyNode<StateMachine>>,
     pub environment: RandomEnvironment<'a>,
     suspensions: Vec<Suspension>,
-    /// By process index: the latest restart, or `None` while the process is killed.
-    start_times_ns: Vec<Option<i64>>,
     /// The time that the clocks of the computers and lanes have missed while suspended, because they stepped back.
     pub hidden_ns: i64,
     /// The processes that are about to be stopped, as soon as one of them is between two actions.
@@ -90,6 +86,7 @@ impl<'a> SimulatedAircraft<'a> {
             instance.deadline_ns = Some(random.random_range(0..=max_start_ns));
             instance.inbox.mutes_peers = process != Process::GATEWAY;
         }
+        world.devices.surface_host.fsync_ns = convert_milliseconds_to_ns(scenario.disk.fsync_ms);
         let environment = RandomEnvironment {
             simulation,
             random,
@@ -104,7 +101,6 @@ impl<'a> SimulatedAircraft<'a> {
             world,
             environment,
             suspensions,
-            start_times_ns: vec![Some(0); hosts.len()],
             hidden_ns: 0,
             pending_stops: ProcessSet::default(),
             running_process: Process::RUNNER,
@@ -241,7 +237,6 @@ impl<'a> SimulatedAircraft<'a> {
         self.add_count("simulator.outboxes_cut", (!instance.outbox.actions.is_empty()).into());
         self.add_count("simulator.unsynced_writes_lost", (unsynced_count - kept_count) as u64);
         self.world.kill_process(process, kept_count);
-        self.start_times_ns[process.get_index()] = None;
         let suspension = &mut self.suspensions[process.get_index()];
         *suspension = Suspension { spin_start_ns: suspension.spin_start_ns, ..Suspension::default() };
         self.update_suspension(process);
@@ -249,24 +244,10 @@ impl<'a> SimulatedAircraft<'a> {
 
     /// A machine that replaces another has no flight record from which a lane could learn its last frame.
     pub fn lose_flight_record(&mut self, lane: Process, phase: FaultPhase) {
-        if phase == FaultPhase::End && self.is_clock_error_bounded() {
+        if phase == FaultPhase::End {
             self.world.get_instance_mut(lane).clear_progress();
         }
         self.world.record_event(lane, Event::Unrecorded { cause: GapCause::HostDown, phase }, &mut self.environment);
-    }
-
-    /// P4 assumes this. An aircraft that has lost every clock and record must trust the wall clocks not to repeat a frame.
-    fn is_clock_error_bounded(&self) -> bool {
-        let now_ns = self.world.get_now_ns();
-        let has_kept_time = |computer: &&Process| {
-            self.start_times_ns[computer.get_index()].is_some_and(|start_ns| now_ns - start_ns > CLOCK_SETTLING_NS)
-        };
-        let has_current_wall_clock = |process| {
-            let wall_ns = EPOCH_UNIX_NS + now_ns + self.world.get_instance(process).wall_clock_error_ns;
-            Frame::from_time_ns(wall_ns) >= self.world.get_frame()
-        };
-        Process::COMPUTERS.iter().filter(has_kept_time).count() >= 3
-            || self.world.get_topology().iter_onboard().all(has_current_wall_clock)
     }
 
     pub fn restart_process(&mut self, process: Process, restart_disk: RestartDisk) {
@@ -289,6 +270,5 @@ impl<'a> SimulatedAircraft<'a> {
             RestartDisk::Damaged | RestartDisk::Empty => disk.keep_prefix(0),
         }
         instance.deadline_ns = Some(now_ns + random.random_range(START_TIME_NS));
-        self.start_times_ns[process.get_index()] = instance.deadline_ns;
     }
 }

@@ -76,13 +76,7 @@ impl Simulation {
     /// Returns the airframe of `aircraft` before its first actuation.
     pub fn create_airframe(&self, aircraft: u32) -> anyhow::Result<SimulatedAirframe> {
         let origin = Frame::from_time_ns(EPOCH_UNIX_NS);
-        Ok(SimulatedAirframe::new(
-            self.law.get_description(),
-            self.scenario.get_topology(),
-            self.scenario.seed,
-            aircraft,
-            origin,
-        )?)
+        Ok(SimulatedAirframe::new(self.law.get_description(), self.scenario.seed, aircraft, origin)?)
     }
 
     /// A replicated journal is simulated as one disk that loses nothing durable, and a new leader as a restart.

@@ -61,17 +61,28 @@ fn queue_evicts_its_oldest_entry_past_the_limit() {
 }
 
 #[test]
-fn record_carries_a_setpoint_only_if_it_is_newer_than_the_parent_s_and_names_its_history() {
-    for (sequence, history, expected) in
-        [(6, HISTORY, true), (5, HISTORY, false), (4, HISTORY, false), (6, FRAME, false)]
+fn record_carries_a_setpoint_only_if_it_is_newer_than_the_parent_s_and_names_its_epoch() {
+    for (sequence, epoch, expected) in [(6, EPOCH, true), (5, EPOCH, false), (4, EPOCH, false), (6, Epoch(901), false)]
     {
         let ((mut channel, mut process), mut computed) = (start_channel(), compute_record(None, FRAME - 1));
-        computed.record.setpoint_sequences[2] = Sequence(5);
-        let parent = Parent { digest: computed.digest, history, needs_reset: false };
+        computed.record.setpoint_history.sequences[2] = Sequence(5);
+        let parent = Parent { digest: computed.digest, epoch, needs_reset: false };
         channel.parents.states.insert_computed(computed);
         let entry = create_entry(create_command(sequence, SetAltitude), None);
         process.deliver_message(&mut channel, PEER, Message::Entry(entry));
-        assert_eq!(channel.find_setpoint(parent).is_some(), expected, "sequence {sequence}, history {history}");
+        assert_eq!(channel.find_setpoint(parent).is_some(), expected, "sequence {sequence}, epoch {epoch}");
+    }
+}
+
+#[test]
+fn p3_only_a_setpoint_follows_the_parent_s_last_setpoint_without_its_receipt() {
+    for (action, last_sequence, expected) in [(SetAltitude, 5, true), (SetAltitude, 4, false), (ReleaseCargo, 5, false)]
+    {
+        let (mut channel, mut process) = start_channel();
+        let entry = create_entry(Command { predecessor: Some(Sequence(5)), ..create_command(6, action) }, None);
+        process.deliver_message(&mut channel, PEER, Message::Entry(entry));
+        assert_eq!(channel.commands.find_setpoint(FRAME, Sequence(last_sequence)).is_some(), expected, "{action}");
+        assert_eq!(channel.commands.find_eligible(FRAME), None);
     }
 }
 

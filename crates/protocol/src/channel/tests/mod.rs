@@ -4,6 +4,7 @@ mod commands;
 mod inputs;
 
 use gerrow_law::create_reference_law;
+use gerrow_record::Epoch;
 
 use super::*;
 use crate::fixtures::*;
@@ -19,7 +20,7 @@ fn compute_record(parent: Option<&Computed>, frame: Frame) -> Computed {
     let law = create_reference_law();
     let values = law.get_description().sensor_fields.iter().map(|field| field.min.midpoint(field.max)).collect();
     let inputs = FrameInputs { samples: [Some(values), None, None], ..FrameInputs::default() };
-    let genesis = states::Base { digest: Digest::GENESIS, record: None, state: None };
+    let genesis = states::Base { epoch: EPOCH, summary: None, continued: None };
     let base = parent.map_or(genesis, states::Base::continue_from);
-    base.compute_record(&*law, (frame, HISTORY), inputs, Vec::new()).unwrap()
+    base.compute_record(&*law, frame, inputs, Vec::new()).unwrap()
 }

@@ -1,57 +1,78 @@
-//! One lane of three, whose peers and computers the test plays.
+//! One lane of three, whose peers, computers and surface the test plays.
 
 mod agreement;
-mod outputs;
-mod recovery;
-mod setpoints;
+mod receipts;
+mod start;
 
-use gerrow_record::{Digest, Topology};
+use gerrow_law::surface::{KnownEpochs, LaneGrant, SurfaceRequest};
+use gerrow_record::{Digest, Epoch, FRAME_NS};
 
 use super::*;
 use crate::fixtures::*;
-use crate::keys::derive_key_rings;
 use crate::message::Proof;
 
 const PEERS: [Process; 2] = [Process::LANES[1], Process::LANES[2]];
 
-/// Returns the first lane in [`FRAME`]. It has recovered in [`HISTORY`], and has no lock.
-fn start_lane() -> (Lane, TestProcess) {
-    let mut lane =
-        Lane::new(0, &NodeConfig { last_recorded_frame: Some(FRAME - 1), ..create_config(Process::SURFACES) });
-    lane.recovery = None;
-    lane.agreement.join_history(HISTORY);
-    (lane, TestProcess::new(Process::SURFACES))
+/// Returns the first report of a surface without a record, in [`EPOCH`], that has fenced the first lane.
+fn create_report() -> SurfaceReport {
+    SurfaceReport {
+        epoch: EPOCH,
+        number: 1,
+        known_epochs: KnownEpochs { first: EPOCH, earlier: Default::default() },
+        summary: None,
+        grants: [Some(LaneGrant { boot: BOOT.0, fencing_token: 7, answered_number: 0 }), None, None],
+        executions: Default::default(),
+        durable_sequence: Default::default(),
+        durable_mark: None,
+        recent_outputs: 0,
+        missed_count: 0,
+    }
 }
 
-/// Returns the state of a peer that has recovered and holds no record.
-fn create_state(frame: Frame) -> LaneState {
-    LaneState {
-        frame,
-        history: HISTORY,
-        is_recovering: false,
-        is_request: false,
-        lock: None,
-        accepted: None,
-        applied: Default::default(),
-        confirmed: Frame(0),
-        confirmed_output: Frame(0),
-        outputs: None,
-        deliveries: Default::default(),
+fn boot_lane() -> (Lane, TestProcess) {
+    (Lane::new(0, &create_config(Process::SURFACES)), TestProcess::new(Process::SURFACES))
+}
+
+/// Returns the first lane in [`FRAME`], in which it has started on [`create_report`].
+fn start_lane() -> (Lane, TestProcess) {
+    let (mut lane, mut process) = boot_lane();
+    for frame in [FRAME - 17, FRAME] {
+        process.set_frame(frame);
+        deliver_report(&mut lane, &mut process, &create_report());
     }
+    assert!(lane.marks.is_started());
+    process.outbox.clear();
+    (lane, process)
+}
+
+fn deliver_report(lane: &mut Lane, process: &mut TestProcess, report: &SurfaceReport) {
+    lane.handle_surface_report(report, &mut process.create_context());
+    lane.poll(&mut process.create_context());
+}
+
+fn take_requests(process: &mut TestProcess) -> Vec<SurfaceRequest> {
+    take_actions(&mut process.outbox.actions, |action| match action {
+        Action::Actuate(Actuation::SurfaceRequest(request)) => Some(*request),
+        _ => None,
+    })
 }
 
 fn create_first_record(frame: Frame) -> CertifiedRecord {
     certify_record(create_record(frame, Digest::GENESIS))
 }
 
+/// Returns [`create_report`] after the first record, of `frame`, has moved the surface.
+fn create_moved_report(frame: Frame) -> SurfaceReport {
+    let CertifiedRecord { record, digest, .. } = create_first_record(frame);
+    SurfaceReport {
+        number: 2,
+        summary: Some(record.create_summary(digest)),
+        recent_outputs: u64::MAX,
+        ..create_report()
+    }
+}
+
 fn create_delivery(certified: CertifiedRecord) -> Message {
     let proofs = Process::CHANNELS.map(|channel| Some(Proof::new(get_keys(channel), certified.digest)));
     Message::Delivery(Delivery { record: certified.record, proofs })
-}
-
-fn create_single_lane() -> TestProcess {
-    let mut process = TestProcess::new(Process::SURFACES);
-    process.endpoint.codec.keys =
-        derive_key_rings(&[0; 32], 0, Topology::ONE_LANE).remove(Process::SURFACES.get_index());
-    process
 }

@@ -7,7 +7,7 @@ mod queue;
 mod setpoints;
 
 use gerrow_record::CommandAction::{CutFuelValve, ReleaseCargo, SetAltitude};
-use gerrow_record::{CommandAction, CommandState, Digest, FRAME_NS, Frame, Topology};
+use gerrow_record::{CommandAction, CommandState, Digest, FRAME_NS, Topology};
 
 use super::*;
 use crate::fixtures::*;
@@ -35,9 +35,9 @@ struct TestGateway {
 fn create_heartbeat(process: Process) -> Heartbeat {
     let surfaces = SurfacesReport {
         frame: FRAME,
-        history: Some(HISTORY),
+        first_epoch: Some(EPOCH),
+        summary: Some(create_record(FRAME, Digest::GENESIS).create_summary(Digest::GENESIS)),
         applied: Some(create_record(FRAME, Digest::GENESIS)),
-        has_flown: true,
         safe_state: false,
         active_controller: 0,
         recent_applied: 0,

@@ -31,10 +31,10 @@ fn heartbeat_of_another_boot_proves_no_boot_without_a_new_nonce() {
 }
 
 #[test]
-fn history_is_known_only_from_a_majority_of_the_lanes() {
+fn epoch_is_known_only_from_a_majority_of_the_lanes() {
     for (lane_count, expected) in [(1, None), (2, Some(BOOT))] {
         let mut gateway = TestGateway::with_complete_journal();
-        gateway.update_lanes(|index, report| report.history = report.history.filter(|_| index < lane_count));
+        gateway.update_lanes(|index, report| report.first_epoch = report.first_epoch.filter(|_| index < lane_count));
         gateway.run_frames(1);
         assert_eq!(gateway.uplink.monitor.get_boot(Process::SURFACES, gateway.now_ns), expected);
     }
@@ -58,7 +58,9 @@ fn safe_state_is_reported_unless_a_lane_has_flown_in_the_last_500_ms() {
 fn aircraft_is_starting_until_it_has_flown_and_its_logs_are_read() {
     for (is_complete, has_flown) in [(false, true), (true, false)] {
         let mut gateway = TestGateway::new(JournalSummary { is_complete, ..JournalSummary::default() });
-        gateway.update_lanes(|_, report| (report.has_flown, report.safe_state) = (has_flown, !has_flown));
+        gateway.update_lanes(|_, report| {
+            (report.summary, report.safe_state) = (report.summary.filter(|_| has_flown), !has_flown)
+        });
         gateway.run_frames(600);
         assert_eq!(get_status(&gateway).mode, AircraftMode::Starting);
     }

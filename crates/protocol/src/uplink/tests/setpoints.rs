@@ -3,6 +3,8 @@
 use gerrow_law::{Envelope, Setpoints};
 use gerrow_record::{CommandAction::SetAirspeed, Topology};
 
+use gerrow_record::Epoch;
+
 use super::*;
 use crate::message::FrameRecord;
 
@@ -16,10 +18,11 @@ fn create_journal(is_complete: bool) -> JournalSummary {
     JournalSummary { is_complete, ..JournalSummary::from_records(records.iter(), 0) }
 }
 
-fn report_altitude(gateway: &mut TestGateway, history: Frame, sequence: u64) {
-    let setpoint_sequences = [sequence, 0, 0].map(Sequence);
-    let applied = FrameRecord { history, setpoint_sequences, ..create_record(FRAME, Digest::GENESIS) };
-    gateway.update_lanes(|_, report| (report.history, report.applied) = (Some(history), Some(applied.clone())));
+/// The surface flies in `epoch`, and lost its memory in `first_epoch`.
+fn report_altitude(gateway: &mut TestGateway, [first_epoch, epoch]: [Epoch; 2], sequence: u64) {
+    let mut summary = FrameRecord { epoch, ..create_record(FRAME, Digest::GENESIS) }.create_summary(Digest::GENESIS);
+    summary.history.sequences[0] = Sequence(sequence);
+    gateway.update_lanes(|_, report| (report.first_epoch, report.summary) = (Some(first_epoch), Some(summary)));
 }
 
 #[test]
@@ -61,22 +64,23 @@ fn altitude_and_airspeed_are_checked_against_every_value_that_the_other_can_take
 }
 
 #[test]
-fn executed_setpoint_is_restored_once_and_only_if_another_history_flies_without_it() {
-    for (is_complete, history, sequence, safe_state, expected) in [
-        (true, FRAME, 4, false, &["5"][..]),
-        (true, FRAME, 5, false, &[]),
-        (true, HISTORY, 4, false, &[]),
-        (true, FRAME, 4, true, &[]),
-        (false, FRAME, 4, false, &[]),
+fn executed_setpoint_is_restored_once_and_only_if_the_surface_has_lost_it_with_its_memory() {
+    for (is_complete, epochs, sequence, safe_state, expected) in [
+        (true, [Epoch(901); 2], 4, false, &["5"][..]),
+        (true, [Epoch(901); 2], 5, false, &[]),
+        (true, [EPOCH; 2], 4, false, &[]),
+        (true, [EPOCH, Epoch(901)], 4, false, &[]),
+        (true, [Epoch(901); 2], 4, true, &[]),
+        (false, [Epoch(901); 2], 4, false, &[]),
     ] {
         let mut gateway = TestGateway::new(create_journal(is_complete));
-        report_altitude(&mut gateway, history, sequence);
+        report_altitude(&mut gateway, epochs, sequence);
         gateway.update_lanes(|_, report| report.safe_state = safe_state);
         let issued_at_ms = Some(gateway.get_unix_ms() + 20);
         gateway.run_frames(200);
         let records = || gateway.uplink.queue.iter().map(|open| &open.record);
         let restored: Vec<_> = records().map(|record| record.restores.as_ref().unwrap().as_str()).collect();
-        assert_eq!(restored, expected, "{is_complete}, history {history}, sequence {sequence}, {safe_state}");
+        assert_eq!(restored, expected, "{is_complete}, epochs {epochs:?}, sequence {sequence}, {safe_state}");
         assert!(records().all(|record| record.issued_at_ms == issued_at_ms && record.spec.id.as_str() != "5"));
     }
 }
@@ -89,7 +93,7 @@ fn restoration_repeats_neither_an_older_setpoint_nor_one_that_did_not_execute() 
         let mut gateway = TestGateway::new(create_journal(true));
         let entry = create_entry(create_command(sequence, SetAltitude), Some(outcome));
         gateway.uplink.import_entry(&entry, gateway.now_ns, &mut gateway.outbox);
-        report_altitude(&mut gateway, FRAME, 0);
+        report_altitude(&mut gateway, [Epoch(901); 2], 0);
         gateway.run_frames(1);
         assert_eq!(gateway.uplink.queue[0].record.restores, expected.parse().ok());
     }
@@ -100,7 +104,7 @@ fn id_is_unproven_while_the_lanes_show_a_setpoint_that_no_record_has() {
     for (sequence, is_proven) in [(5, true), (6, false)] {
         let mut gateway = TestGateway::new(create_journal(false));
         gateway.add_empty_logs(Topology::ONE_LANE.iter_onboard());
-        report_altitude(&mut gateway, HISTORY, sequence);
+        report_altitude(&mut gateway, [EPOCH; 2], sequence);
         gateway.run_frames(100);
         gateway.submit_action("airspeed", SetAirspeed);
         gateway.submit_action("altitude", SetAltitude);

@@ -49,6 +49,7 @@ impl Aircraft {
         let keys = topology.iter_peers().map(|process| get_topology_keys(topology, process).clone()).collect();
         let mut world = World::new(WorldConfig { keys, law, tuning: script.tuning, seed: 0, epoch_ns }).unwrap();
         topology.iter_onboard().for_each(|process| world.get_instance_mut(process).fsync_ns = MILLISECOND_NS);
+        world.devices.surface_host.fsync_ns = MILLISECOND_NS;
         Self { world, script }
     }
 
@@ -266,7 +267,7 @@ impl Aircraft {
     }
 
     pub fn get_applied_record(&self) -> FrameRecord {
-        self.get_surfaces_status().sealed.expect("no record was applied").lock.record
+        self.get_surfaces_status().lock.get_record().expect("no record was applied").clone()
     }
 
     pub fn get_active_controller(&self) -> Process {

@@ -135,13 +135,13 @@ impl Environment for Script {
             Event::Applied { frame, offset_us, .. } => {
                 self.frame_offset_ns = frame.get_start_ns() + i64::from(offset_us) * 1000 - time_ns;
             }
-            Event::SafeOutput { entered: true, .. } => {
+            Event::EpochBegan { .. } => {
                 self.history.surfaces_output = self.law.get_description().safe_output.clone();
             }
             _ => {}
         }
         self.check_event(process, time_ns, event.clone());
-        self.history.add_event(process, event, self.topology);
+        self.history.add_event(process, event);
     }
 
     fn observe_record(&mut self, record: &CommandRecord) {

@@ -4,12 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use gerrow_law::Values;
 use gerrow_protocol::uplink::CommandRecord;
-use gerrow_record::{CommandId, CommandState, Digest, Event, Frame, Note, Process, ProcessSet, Topology};
+use gerrow_record::{CommandId, CommandState, Digest, Event, Frame, Note, Process};
 
 #[derive(Default)]
 pub struct History {
     pub events: Vec<(Process, Event)>,
-    /// The frames whose output a majority of the lanes' devices accepted.
+    /// The frames whose output moved the surface.
     pub applied_frames: BTreeSet<Frame>,
     /// In the order of execution.
     pub executed_ids: Vec<CommandId>,
@@ -21,23 +21,17 @@ pub struct History {
     pub last_applied_digest: Digest,
     /// The position that the surface holds.
     pub surfaces_output: Values,
-    /// Each output that a lane applied, with the devices that accepted it.
-    outputs: BTreeMap<Digest, (Values, ProcessSet)>,
+    /// Each output that a lane applied.
+    outputs: BTreeMap<Digest, Values>,
 }
 
 impl History {
-    pub(super) fn add_event(&mut self, process: Process, event: Event, topology: Topology) {
+    pub(super) fn add_event(&mut self, process: Process, event: Event) {
         match &event {
-            Event::Applied { digest, output, .. } => {
-                self.outputs.entry(*digest).or_insert_with(|| (output.clone(), ProcessSet::default()));
-            }
-            Event::OutputAccepted { frame, digest } => {
-                let (output, devices) = self.outputs.get_mut(digest).expect("a lane records what it actuates");
-                *devices = *devices | process;
-                if devices.count_members() as usize == topology.get_lane_majority() {
-                    self.applied_frames.insert(*frame);
-                    (self.last_applied_digest, self.surfaces_output) = (*digest, output.clone());
-                }
+            Event::Applied { digest, output, .. } => _ = self.outputs.insert(*digest, output.clone()),
+            Event::SurfaceMoved { frame, digest, .. } => {
+                self.applied_frames.insert(*frame);
+                (self.last_applied_digest, self.surfaces_output) = (*digest, self.outputs[digest].clone());
             }
             Event::Effect { id, .. } => {
                 self.discrete_actuation_count += 1;

@@ -172,7 +172,6 @@ impl Adversary {
                 chunk.bytes[index] ^= 1;
             }
             Message::Delivery(delivery) => delivery.record.parent.0[0] ^= 1,
-            Message::Recovery(Some(sealed)) => sealed.lock.record.setpoints.altitude_m += 500.0,
             Message::CommandDelivery(delivery) => delivery.frame = delivery.frame + 1,
             Message::Entry(entry) => corrupt_entry(entry),
             Message::LogPage(page) => page.entries.iter_mut().for_each(corrupt_entry),

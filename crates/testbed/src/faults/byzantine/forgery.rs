@@ -4,12 +4,12 @@ use gerrow_law::{Law, MAX_FIELD_COUNT, SensorFlags, Values};
 use gerrow_protocol::config::BootId;
 use gerrow_protocol::keys::{SignatureBytes, Tag};
 use gerrow_protocol::message::{
-    Binding, CertifiedRecord, Command, CommandDelivery, Delivery, Exchange, FrameInputs, FrameRecord, LogEntry,
-    LogPage, LogRequest, Message, Outcome, Receipt, RoleReport, STATE_CHUNK_BYTES, Sample, SealedLock, SignedCommand,
+    Binding, CertifiedRecord, Command, CommandDelivery, Delivery, Exchange, FrameInputs, FrameRecord, LaneState, Lock,
+    LogEntry, LogPage, LogRequest, Message, Outcome, Receipt, RoleReport, STATE_CHUNK_BYTES, Sample, SignedCommand,
     StateChunk, Status,
 };
 use gerrow_protocol::node::Outbox;
-use gerrow_record::{CommandAction, CommandId, CommandSpec, Digest, Frame, Process, Role, Sequence};
+use gerrow_record::{CommandAction, CommandId, CommandSpec, Digest, Epoch, Frame, Process, Role, Sequence};
 use rand::Rng;
 use rand::seq::IteratorRandom;
 
@@ -61,7 +61,10 @@ impl Adversary {
                     Delivery { record: self.forge_record(frame), proofs: [(); 3].map(|()| Some(vote.proof.clone())) };
                 (self.get_lanes(), Message::Delivery(delivery))
             }
-            4 => (self.get_lanes(), Message::Recovery(Some(self.forge_seal(frame)))),
+            4 => {
+                let state = LaneState { lock: self.forge_lock(frame), ..LaneState::default() };
+                (self.get_lanes(), Message::LaneState(Box::new(state)))
+            }
             5 => {
                 let command = self.forge_command();
                 (
@@ -98,8 +101,7 @@ impl Adversary {
                 let status = Status {
                     frame,
                     repair_round: self.generator.random(),
-                    sealed: Some(self.forge_seal(frame)),
-                    history: self.forge_frame(),
+                    lock: self.forge_lock(frame),
                     deliveries: Default::default(),
                 };
                 (&Process::COMPUTERS, Message::Status(status))
@@ -115,7 +117,6 @@ impl Adversary {
                 RoleReport::Channel { recent_votes, .. } => *recent_votes = self.generator.random(),
                 _ => heartbeat.boot = BootId(self.generator.random()),
             },
-            Message::Recovery(sealed) => *sealed = Some(self.forge_seal(self.get_frame())),
             Message::LogPage(page) => {
                 page.entries.clear();
                 page.entries.push(self.forge_entry(self.get_frame()));
@@ -175,10 +176,9 @@ impl Adversary {
                 inputs: FrameInputs::default(),
                 state_digest: Digest::GENESIS,
                 setpoints: description.initial_setpoints,
-                history: Frame(0),
+                epoch: Epoch(0),
                 is_ordinary: false,
-                setpoint_origins: Default::default(),
-                setpoint_sequences: Default::default(),
+                setpoint_history: Default::default(),
                 output: description.safe_output.clone(),
                 sensor_flags: SensorFlags::default(),
             },
@@ -188,7 +188,7 @@ impl Adversary {
     fn forge_record(&mut self, frame: Frame) -> FrameRecord {
         let mut record = self.forge_base_record(frame);
         match self.generator.random_range(0..6) {
-            0 => record.inputs.reset = true,
+            0 => (record.epoch.0, record.inputs.reset) = (record.epoch.0 + u64::from(self.draw_boolean()), true),
             1 => (record.parent, record.inputs.reset) = (Digest::GENESIS, self.draw_boolean()),
             2 => record.inputs.samples[self.generator.random_range(0..3)] = Some(self.forge_values()),
             3 => {
@@ -196,20 +196,15 @@ impl Adversary {
                 command.body.spec.apply_to(&mut record.setpoints);
                 record.inputs.command = Some(Box::new(command));
             }
-            4 => record.setpoint_sequences = [Sequence(u64::MAX); 3],
+            4 => record.setpoint_history.sequences = [Sequence(u64::MAX); 3],
             _ => record.output = self.forge_values(),
         }
         record
     }
 
-    fn forge_seal(&mut self, frame: Frame) -> SealedLock {
-        let seal = self.observations.oldest_seal.as_ref().map_or_else(Tag::default, |sealed| sealed.seal);
+    fn forge_lock(&mut self, frame: Frame) -> Lock {
         let record = self.forge_record(frame);
-        SealedLock {
-            lock: CertifiedRecord { digest: record.compute_digest(), record, controller: 0 },
-            outputs: None,
-            seal,
-        }
+        Lock::Chosen(CertifiedRecord { digest: record.compute_digest(), record, controller: 0 })
     }
 
     /// Returns a real command whatever its state, a real one with a later expiry, or an invented one.

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use gerrow_law::Values;
-use gerrow_protocol::message::{Exchange, FrameRecord, LogEntry, Message, SealedLock, SignedCommand, Status, Vote};
+use gerrow_protocol::message::{Exchange, FrameRecord, Lock, LogEntry, Message, SignedCommand, Status, Vote};
 use gerrow_record::{Frame, Process, Role};
 
 use super::Envelope;
@@ -24,8 +24,6 @@ pub struct Observations {
     pub votes: [Option<Vote>; 3],
     /// The latest record in any vote or confirmation.
     pub record: Option<FrameRecord>,
-    /// The first confirmation seen, which gets older.
-    pub oldest_seal: Option<SealedLock>,
     /// Authentic commands, whether eligible, executed, closed or expired.
     pub commands: VecDeque<SignedCommand>,
     /// A sensor's first values in the episode.
@@ -54,11 +52,10 @@ impl Observations {
                 self.first_values.get_or_insert_with(|| sample.values.clone());
             }
             Message::Vote(vote) => self.record = Some(vote.record.clone()),
-            Message::Status(Status { sealed: Some(sealed), .. }) => {
-                self.oldest_seal.get_or_insert_with(|| sealed.clone());
-                if self.record.as_ref().is_none_or(|record| record.frame < sealed.lock.record.frame) {
-                    self.record = Some(sealed.lock.record.clone());
-                }
+            Message::Status(Status { lock: Lock::Chosen(chosen), .. })
+                if self.record.as_ref().is_none_or(|record| record.frame < chosen.record.frame) =>
+            {
+                self.record = Some(chosen.record.clone());
             }
             Message::Binding(binding) => self.store_command(&binding.command),
             Message::Uplink { command, .. }

@@ -22,7 +22,6 @@ impl Adversary {
             Message::Delivery(_) if self.get_lanes().len() == 1 => return Treatment::Withheld,
             Message::Delivery(_) => envelope.receiver = Process::LANES[index],
             Message::LogPage(page) => page.entries.clear(),
-            Message::Recovery(sealed) => *sealed = None,
             Message::Entry(_) | Message::JournalAck(_) => return Treatment::Withheld,
             _ => return Treatment::Unchanged,
         }

@@ -78,9 +78,6 @@ impl Adversary {
             let receiver = self.draw_peer();
             self.send_message(&[receiver], message, outbox);
         }
-        if let Some(sealed) = self.observations.oldest_seal.clone() {
-            self.send_message(self.get_lanes(), Message::Recovery(Some(sealed)), outbox);
-        }
     }
 
     /// Half of a burst goes to one peer, to fill its receive buffer. Most of it is authentic and asks for work.

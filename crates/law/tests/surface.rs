@@ -1,0 +1,156 @@
+//! The surface's rules, one at a time.
+
+use gerrow_law::driver::Mark;
+use gerrow_law::surface::*;
+use gerrow_law::{Digest, Frame, Sequence, Setpoints};
+
+const START_US: u64 = 1_000_000;
+const EPOCH: Epoch = Epoch(START_US);
+
+fn create_request(boot: u8) -> SurfaceRequest {
+    SurfaceRequest { boot: [boot; 8], number: 1, epoch: Epoch(0), is_epoch_expired: false, seed: None, closure: None }
+}
+
+fn create_mark(sequence: u64) -> Mark {
+    Mark { sequence: Sequence(sequence), digest: Digest::GENESIS }
+}
+
+fn create_summary(frame: u64) -> Summary {
+    let setpoints = Setpoints { altitude_m: 0.0, heading_deg: 0.0, airspeed_m_s: 0.0 };
+    Summary {
+        epoch: EPOCH,
+        frame: Frame(frame),
+        digest: Digest([1; 16]),
+        setpoints,
+        history: SetpointHistory::default(),
+    }
+}
+
+fn send_request(surface: &mut Surface, lane: usize, request: SurfaceRequest) -> SurfaceReport {
+    surface.handle_request(lane, &request, 0);
+    surface.take_report().unwrap()
+}
+
+fn fence_lane(surface: &mut Surface, lane: usize, boot: u8) -> u64 {
+    send_request(surface, lane, create_request(boot)).grants[lane].unwrap().fencing_token
+}
+
+/// Returns a surface of three lanes that frame 10 has moved, and the lanes' tokens.
+fn start_surface() -> (Surface, [u64; 3]) {
+    let mut surface = Surface::start(3, None, Freshness::Unproven, START_US);
+    let tokens = [0, 1, 2].map(|lane| fence_lane(&mut surface, lane, 1));
+    assert!(send_majority(&mut surface, tokens, create_summary(10)));
+    (surface, tokens)
+}
+
+fn send_majority(surface: &mut Surface, tokens: [u64; 3], summary: Summary) -> bool {
+    assert!(!surface.handle_actuation(0, tokens[0], &summary));
+    surface.handle_actuation(1, tokens[1], &summary)
+}
+
+#[test]
+fn p1_p4_surface_moves_only_for_a_majority_s_record_of_its_epoch_in_one_of_the_next_five_frames() {
+    let other_epoch = Summary { epoch: Epoch(START_US - 1), ..create_summary(11) };
+    for (summary, expected) in [(10, false), (11, true), (15, true), (16, false)]
+        .map(|(frame, expected)| (create_summary(frame), expected))
+        .into_iter()
+        .chain([(other_epoch, false)])
+    {
+        let (mut surface, tokens) = start_surface();
+        assert_eq!(send_majority(&mut surface, tokens, summary), expected, "{summary:?}");
+    }
+    let (mut surface, tokens) = start_surface();
+    let other = Summary { digest: Digest([2; 16]), ..create_summary(11) };
+    for (lane, summary) in [(0, create_summary(11)), (0, create_summary(11)), (1, other)] {
+        assert!(!surface.handle_actuation(lane, tokens[lane], &summary));
+    }
+    assert!(surface.handle_actuation(2, tokens[2], &other));
+}
+
+#[test]
+fn p1_fence_revokes_the_pending_and_the_later_actuations_of_its_own_lane_for_good() {
+    let (mut surface, tokens) = start_surface();
+    assert_eq!(fence_lane(&mut surface, 0, 1), tokens[0]);
+    surface.handle_actuation(0, tokens[0], &create_summary(11));
+    fence_lane(&mut surface, 0, 2);
+    assert!(!surface.handle_actuation(1, tokens[1], &create_summary(11)));
+    fence_lane(&mut surface, 0, 1);
+    assert!(!surface.handle_actuation(0, tokens[0], &create_summary(11)));
+    assert!(surface.handle_actuation(2, tokens[2], &create_summary(11)));
+}
+
+#[test]
+fn p5_epoch_rises_once_at_the_timeout_and_on_request_only_while_the_surface_is_safe() {
+    let (mut surface, _) = start_surface();
+    let expire = |epoch| SurfaceRequest { epoch: Epoch(epoch), is_epoch_expired: true, ..create_request(1) };
+    surface.check_timeout(Frame(15));
+    assert!(!send_request(&mut surface, 0, expire(START_US)).is_safe());
+    (16..40).for_each(|frame| surface.check_timeout(Frame(frame)));
+    for (requested, expected) in [(0, 1), (1, 2), (1, 2)] {
+        let report = send_request(&mut surface, 0, expire(START_US + requested));
+        assert_eq!((report.epoch, report.is_safe()), (Epoch(START_US + expected), true));
+    }
+}
+
+#[test]
+fn p2_move_lists_the_setpoints_of_the_records_that_it_skips_and_reports_them_durable_after_the_sync() {
+    let (mut surface, tokens) = start_surface();
+    let history = SetpointHistory::default()
+        .create_child(1, Some((0, create_mark(5))))
+        .create_child(2, Some((0, create_mark(6))));
+    for (frame, age_frames) in [(15, 2), (16, 3)] {
+        assert!(send_majority(
+            &mut surface,
+            tokens,
+            Summary { history: history.create_child(age_frames, None), ..create_summary(frame) }
+        ));
+    }
+    let report = send_request(&mut surface, 0, create_request(1));
+    let executions =
+        [(5, 11), (6, 13)].map(|(sequence, frame)| Execution { sequence: Sequence(sequence), frame: Frame(frame) });
+    assert_eq!((&report.executions[..], report.missed_count), (&executions[..], 4));
+    let describe = |report: SurfaceReport| {
+        (report.durable_sequence, report.durable_mark, report.grants[0].unwrap().answered_number)
+    };
+    assert_eq!(describe(report), (Sequence(0), None, 0));
+    surface.handle_synced(&surface.get_memory().clone());
+    assert_eq!(describe(surface.take_report().unwrap()), (Sequence(6), Some(create_mark(6)), 1));
+}
+
+#[test]
+fn p2_start_knows_only_the_epochs_that_its_memory_provably_covers_and_repeats_none() {
+    let (mut surface, _) = start_surface();
+    surface.check_timeout(Frame(16));
+    let stored = surface.get_memory();
+    for (stored, freshness, known_count) in [
+        (Some(stored), Freshness::Current, 3),
+        (Some(stored), Freshness::Final, 2),
+        (Some(stored), Freshness::Unproven, 1),
+        (None, Freshness::Current, 0),
+    ] {
+        let memory = Surface::start(3, stored.cloned(), freshness, 2 * START_US).get_memory().clone();
+        let is_known = [0, 1, 2].map(|offset| memory.known_epochs.contains_epoch(Epoch(START_US + offset)));
+        assert_eq!(is_known, [0, 1, 2].map(|offset| offset < known_count), "{freshness:?}");
+    }
+    let [first, second] = [1, 2].map(|slow_clock_us| {
+        Surface::start(3, Some(stored.clone()), Freshness::Current, slow_clock_us).get_memory().epoch
+    });
+    assert!(first.0 > stored.epoch.0 + 1000 && first != second);
+}
+
+#[test]
+fn p1_seed_counts_only_until_the_surface_has_moved_and_only_in_a_new_epoch() {
+    let seed = |frame| SurfaceRequest {
+        seed: Some(Summary { epoch: Epoch(7), ..create_summary(frame) }),
+        ..create_request(1)
+    };
+    let mut surface = Surface::start(3, None, Freshness::Unproven, START_US);
+    for (frame, expected_frame, epoch_count) in [(5, 5, 1), (4, 5, 1), (6, 6, 2)] {
+        let report = send_request(&mut surface, 0, seed(frame));
+        assert_eq!(
+            (report.summary.unwrap().frame, report.epoch),
+            (Frame(expected_frame), Epoch(START_US + epoch_count))
+        );
+    }
+    assert_eq!(send_request(&mut start_surface().0, 0, seed(11)).summary, Some(create_summary(10)));
+}

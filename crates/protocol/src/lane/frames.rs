@@ -1,0 +1,95 @@
+//! P4: which frames a lane may still use. It applies a frame or marks it missed, never both, also across its restart.
+
+use gerrow_record::{Event, FRAME_NS, Frame, Process, Refusal};
+
+use crate::SAFE_STATE_MISSED_FRAMES;
+use crate::context::Context;
+use crate::frame_sets::RecentFrames;
+use crate::message::Message;
+
+/// The previous boot may have acted in the boot frame, or in the next one if its clock was ahead.
+const SKIPPED_FRAMES: u64 = 2;
+
+/// At a cold start, clocks that were set from different witnesses need a few rounds to agree.
+const COLD_START_FRAMES: u64 = 15;
+
+#[derive(Clone, Debug, Default, Hash)]
+pub struct FrameMarks {
+    /// Every frame up to this one is applied or marked missed. `None` if no flight record tells what an earlier boot did.
+    marked_through: Option<Frame>,
+    /// The first frame in which no earlier boot can have acted, by the clock after that many jumps.
+    first_frame: Option<(Frame, u8)>,
+    is_started: bool,
+    next_floor_ns: Option<i64>,
+    pub applied: RecentFrames,
+}
+
+impl FrameMarks {
+    pub fn new(marked_through: Option<Frame>) -> Self {
+        Self { marked_through, ..Self::default() }
+    }
+
+    pub fn get_marked_through(&self) -> Frame {
+        self.marked_through.unwrap_or_default()
+    }
+
+    pub fn is_started(&self) -> bool {
+        self.is_started
+    }
+
+    /// Returns whether this call ends the start of the boot. `lock_frame` is `None` until the surface has fenced the lane.
+    pub fn poll_start(&mut self, lock_frame: Option<Frame>, context: &mut Context) -> bool {
+        let (frame, jump_count) = (context.get_frame(), context.get_clock().get_jump_count());
+        self.first_frame.take_if(|(_, counted)| *counted != jump_count);
+        let (first_frame, _) = *self.first_frame.get_or_insert((frame + SKIPPED_FRAMES, jump_count));
+        let Some(lock_frame) = lock_frame.filter(|_| !self.is_started) else { return false };
+        let start_frame = if lock_frame == Frame(0) { first_frame + COLD_START_FRAMES } else { first_frame };
+        self.is_started = context.wait_in_frame(start_frame.max(lock_frame), 0) && context.get_clock().is_verified();
+        if self.is_started {
+            self.marked_through.get_or_insert(frame - 1);
+        }
+        self.is_started
+    }
+
+    /// Returns whether the deadline of `frame` is known not to have passed.
+    pub fn check_frame(&self, frame: Frame, context: &Context) -> Result<(), Refusal> {
+        let clock = context.get_clock();
+        if !self.is_started || !clock.is_verified() {
+            Err(Refusal::Starting)
+        } else if frame < clock.get_frame() || frame <= self.get_marked_through() || clock.is_prolonged(frame) {
+            Err(Refusal::Late)
+        } else if frame > clock.get_frame() || context.is_sender_ahead() {
+            // If the sender's clock is right and this one is behind, the deadline may have passed.
+            Err(Refusal::Early)
+        } else {
+            Ok(())
+        }
+    }
+
+    pub fn mark_applied(&mut self, frame: Frame, context: &mut Context) {
+        // Two channels are in this frame, so it has begun even if the clock is unverified.
+        self.mark_missed_before(frame, context);
+        self.marked_through = Some(frame);
+        self.applied.insert_frame(frame);
+    }
+
+    /// Returns whether there was a frame to mark.
+    pub fn mark_missed_before(&mut self, frame: Frame, context: &mut Context) -> bool {
+        let Some(first) = self.marked_through.map(|marked| marked + 1).filter(|&first| first < frame) else {
+            return false;
+        };
+        context.record_event(Event::Missed { frame: first, count: frame.count_since(first) });
+        self.marked_through = Some(frame - 1);
+        true
+    }
+
+    /// No frame number is used twice, and waiting for a clock that restarted far behind could take hours.
+    pub fn raise_clock_floor(&mut self, lock_frame: Frame, context: &mut Context) {
+        let last_used = self.get_marked_through().max(lock_frame);
+        if context.get_frame() + SAFE_STATE_MISSED_FRAMES < last_used
+            && context.poll_interval(&mut self.next_floor_ns, FRAME_NS)
+        {
+            context.send_message(Process::COMPUTERS, &Message::ClockFloor(last_used));
+        }
+    }
+}

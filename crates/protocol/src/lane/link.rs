@@ -1,0 +1,111 @@
+//! A lane's link to its surface: the requests that it sends, and the latest report.
+//!
+//! An ordinary frame needs no report. While a lane waits for one, it asks once in each frame and wakes more often to look.
+
+use gerrow_law::driver::Mark;
+use gerrow_law::surface::{Closure, LaneGrant, SetpointHistory, Summary, SurfaceReport, SurfaceRequest};
+use gerrow_record::{Event, FRAME_NS, Frame};
+
+use crate::context::Context;
+use crate::message::Lock;
+use crate::node::{Action, Actuation};
+
+const POLL_INTERVAL_NS: i64 = FRAME_NS / 10;
+/// A surface that takes longer than this is down, and the lane looks only when it is awake anyway.
+const POLLED_FRAMES: u64 = 10;
+
+#[derive(Clone, Debug, Default, Hash)]
+pub struct SurfaceLink {
+    report: Option<Box<SurfaceReport>>,
+    /// The latest of this boot; `None` until the surface has fenced the earlier boots.
+    grant: Option<LaneGrant>,
+    /// Whether a report has shown that the surface doesn't know this boot, or has forgotten an epoch.
+    is_unknown: bool,
+    seed: Option<Summary>,
+    request_count: u64,
+    request_frame: Option<Frame>,
+    waiting_since: Option<Frame>,
+}
+
+impl SurfaceLink {
+    pub fn new(seed: Option<Summary>) -> Self {
+        Self { seed, is_unknown: true, ..Self::default() }
+    }
+
+    pub fn get_report(&self) -> Option<&SurfaceReport> {
+        self.report.as_deref()
+    }
+
+    pub fn get_grant(&self) -> Option<LaneGrant> {
+        self.grant
+    }
+
+    /// Keeps `report` and returns true, unless a newer one has overtaken it.
+    pub fn handle_report(&mut self, lane: usize, report: &SurfaceReport, context: &mut Context) -> bool {
+        if let Some(held) = self.get_report().filter(|held| (held.epoch, held.number) >= (report.epoch, report.number))
+        {
+            self.is_unknown |= held.epoch > report.epoch;
+            return false;
+        }
+        let grant = report.grants[lane].filter(|grant| grant.boot == context.endpoint.boot.0);
+        if let Some(LaneGrant { fencing_token, .. }) = grant
+            && self.grant.is_none_or(|held| held.fencing_token != fencing_token)
+        {
+            let frame = report.summary.map_or(Frame(0), |summary| summary.frame);
+            context.record_event(Event::Fenced { fencing_token, epoch: report.epoch, frame });
+        }
+        (self.grant, self.is_unknown) = (grant.or(self.grant), grant.is_none());
+        if let Some(summary) = report.summary
+            && self.seed.is_none_or(|seed| seed.get_rank() < summary.get_rank())
+        {
+            // A blank mark must go on showing the gateway that the surface has lost its memory.
+            self.seed = Some(Summary { history: SetpointHistory { mark: None, ..summary.history }, ..summary });
+        }
+        match &mut self.report {
+            Some(held) => held.as_mut().clone_from(report),
+            None => self.report = Some(Box::new(report.clone())),
+        }
+        true
+    }
+
+    /// Has the next poll send a request, and returns its number.
+    pub fn schedule_request(&mut self) -> u64 {
+        self.request_frame = None;
+        self.request_count + 1
+    }
+
+    /// `is_awaited` is set while a reply of the lane depends on a report. `closure` has the frame of its deadline.
+    pub fn poll_request(
+        &mut self,
+        lock: &Lock,
+        is_awaited: bool,
+        closure: Option<(Mark, Frame)>,
+        context: &mut Context,
+    ) {
+        let frame = context.get_frame();
+        let is_epoch_expired = lock.is_expired(frame);
+        let is_waiting = is_awaited || is_epoch_expired || self.is_unknown;
+        self.waiting_since = is_waiting.then(|| self.waiting_since.unwrap_or(frame));
+        if let Some(since) = self.waiting_since {
+            let interval_ns = if frame <= since + POLLED_FRAMES { POLL_INTERVAL_NS } else { FRAME_NS };
+            context.wake_at(context.get_now_ns() + interval_ns);
+        }
+        // After two missed frames the surface may know more than the peers.
+        let is_needed = is_waiting || frame > lock.get_frame() + 2;
+        if !is_needed || self.request_frame.replace(frame) == Some(frame) {
+            return;
+        }
+        self.request_count += 1;
+        // P2: a suspect clock may put the deadline too late.
+        let closure = closure.filter(|_| context.get_clock().is_verified());
+        context.outbox.actions.push(Action::Actuate(Actuation::SurfaceRequest(SurfaceRequest {
+            boot: context.endpoint.boot.0,
+            number: self.request_count,
+            epoch: lock.get_epoch(),
+            is_epoch_expired,
+            seed: self.seed,
+            closure: closure
+                .map(|(mark, last)| Closure { mark, deadline_ns: context.compute_device_deadline_ns(last) }),
+        })));
+    }
+}

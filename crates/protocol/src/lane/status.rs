@@ -1,0 +1,154 @@
+//! What a lane tells the computers, its peers and the gateway, and when. No promise but liveness depends on it.
+
+use gerrow_record::{Epoch, Event, Frame, Note, Process, ProcessSet};
+
+use super::Lane;
+use crate::SAFE_STATE_MISSED_FRAMES;
+use crate::context::Context;
+use crate::frame_sets::RecentFrames;
+use crate::lane_view::REDUNDANT_FRAMES;
+use crate::message::{LaneState, Message, Status, SurfacesReport};
+use crate::node::TrafficClass;
+
+/// While frames are being missed, the repairs may be the cause.
+const ROUND_WEIGHT_AFTER_MISS: i64 = 3;
+
+/// What a lane has said so far.
+#[derive(Clone, Debug, Default, Hash)]
+pub struct Announcements {
+    /// The lock and the active controller of which the computers were last told.
+    lock: (Epoch, Frame),
+    active_controller: usize,
+    /// Whether the channels have been told that a frame after that lock had no record.
+    has_miss: bool,
+    /// The frame of the latest record of which the peers were told.
+    shared_frame: Frame,
+    /// The peers that have asked for this lane's state.
+    pub requesters: ProcessSet,
+    /// In how many frames since its lock last changed this lane has run and marked a miss.
+    pub miss_count: u64,
+    is_safe: bool,
+}
+
+impl Lane {
+    pub(super) fn create_status(&self, repair_round: u8, context: &Context) -> Message {
+        let lock = self.agreement.get_lock().clone();
+        Message::Status(Status { frame: context.get_frame(), repair_round, lock, deliveries: self.deliveries })
+    }
+
+    /// Returns the computers that this lane keeps informed. In a frame that follows an output, the third lane leaves
+    /// the channels to the other two, one of which is in every majority.
+    fn list_computers(&self, has_all_channels: bool) -> impl Iterator<Item = Process> + use<> {
+        let channels = Process::CHANNELS.into_iter().take(if has_all_channels || self.index < 2 { 3 } else { 0 });
+        let own = Process::CONTROLLERS.get(self.index).filter(|_| !self.peers.is_empty());
+        channels
+            .chain(Process::CONTROLLERS.into_iter().filter(move |controller| own.is_none_or(|own| own == controller)))
+    }
+
+    /// Sends the status to all channels, which need a majority's word that a frame had no record, and asks the peers.
+    pub(super) fn announce_miss(&mut self, context: &mut Context) {
+        context.send_message(self.list_computers(true), &self.create_status(0, context));
+        self.announced.has_miss = true;
+        self.send_state(self.peers, true, context);
+    }
+
+    /// Tells the computers of a new lock, unless it is a summary that this lane has learned from behind.
+    pub(super) fn announce_lock(&mut self, context: &mut Context) {
+        let (lock, announced) = (self.agreement.get_lock(), &self.announced);
+        let (position, active) = ((lock.get_epoch(), lock.get_frame()), self.deliveries.get_active_controller());
+        if position == announced.lock || lock.get_record().is_none() && !lock.needs_reset() {
+            return;
+        }
+        // After an ordinary frame each channel assumes, rightly, that its own vote was chosen. The periodic status
+        // corrects one that missed some news.
+        let is_assumed = lock.get_record().is_some_and(|record| record.is_ordinary)
+            && (position.1, active, false) == (announced.lock.1 + 1, announced.active_controller, announced.has_miss)
+            && !position.1.0.is_multiple_of(REDUNDANT_FRAMES);
+        let own_controller = Process::CONTROLLERS.get(if self.peers.is_empty() { active } else { self.index });
+        // The channels are waiting for a lock that is not of the current frame.
+        let is_awaited = position.1 < context.get_frame();
+        let receivers = self.list_computers(announced.has_miss || is_awaited);
+        let class = if is_awaited && !is_assumed { TrafficClass::Prompt } else { TrafficClass::Background };
+        let receivers = receivers.filter(|computer| !is_assumed || Some(computer) == own_controller);
+        context.send_in_class(receivers, class, &self.create_status(0, context));
+        (self.announced.lock, self.announced.active_controller, self.announced.has_miss) = (position, active, false);
+    }
+
+    /// Tells the peers of a new record, and answers those that have asked. A peer that has this lane's acceptance needs
+    /// nothing more.
+    pub(super) fn share_state(&mut self, context: &mut Context) {
+        let frame = self.agreement.get_latest().map_or(self.announced.shared_frame, |latest| latest.frame);
+        let is_new = std::mem::replace(&mut self.announced.shared_frame, frame) != frame;
+        self.send_state(if is_new { self.peers } else { self.announced.requesters }, false, context);
+    }
+
+    fn send_state(&mut self, receivers: ProcessSet, is_request: bool, context: &mut Context) {
+        self.announced.requesters = self.announced.requesters & !receivers;
+        if !receivers.is_empty() {
+            let (lock, accepted) = (self.agreement.get_lock().clone(), self.agreement.get_accepted().cloned());
+            let state = Box::new(LaneState { is_request, lock, accepted, deliveries: self.deliveries });
+            context.send_message(
+                Process::LANES.into_iter().filter(|&lane| receivers.has_any(lane)),
+                &Message::LaneState(state),
+            );
+        }
+    }
+
+    /// Asks for what the current frame lacks: a record from the computers, or a peer's acceptance.
+    pub(super) fn request_input(&mut self, context: &mut Context) {
+        let (frame, lock_frame) = (context.get_frame(), self.agreement.get_lock().get_frame());
+        if frame <= lock_frame.max(self.marks.get_marked_through()) {
+            return context.wake_in_frame(frame + 1, self.timer.compute_offset_ns(frame + 1, context));
+        }
+        context.wake_in_frame(frame + 1, 0);
+        let follows_miss = lock_frame + 1 < frame;
+        if !self.timer.poll_round(frame, if follows_miss { ROUND_WEIGHT_AFTER_MISS } else { 1 }, context) {
+            return;
+        }
+        self.send_state(self.peers, true, context);
+        if self.agreement.get_used_frame() < frame {
+            let round = self.timer.get_round(frame);
+            if round == 1 {
+                context.record_note(Note::RepairRequested);
+            }
+            context.send_message(self.list_computers(follows_miss), &self.create_status(round, context));
+        }
+    }
+
+    /// A surface that doesn't report is taken to be safe once this lane has seen enough frames without a record.
+    pub(super) fn record_safe_state(&mut self, context: &mut Context) {
+        let Some((report, last)) = self.link.get_report().and_then(|report| Some((report, report.summary?))) else {
+            return;
+        };
+        let is_safe = report.is_safe() || self.announced.miss_count >= SAFE_STATE_MISSED_FRAMES;
+        if std::mem::replace(&mut self.announced.is_safe, is_safe) != is_safe {
+            let timeout_frame = last.frame.max(self.agreement.get_lock().get_frame()) + SAFE_STATE_MISSED_FRAMES + 1;
+            let frame = if is_safe { timeout_frame } else { last.frame };
+            context.record_event(Event::SafeState { frame: frame.min(context.get_frame()), entered: is_safe });
+            context.endpoint.is_heartbeat_due = true;
+        }
+    }
+
+    pub(super) fn describe_surface(&self, frame: Frame) -> SurfacesReport {
+        let report = self.link.get_report();
+        let summary = report.and_then(|report| report.summary);
+        let safe_state = self.announced.is_safe || summary.is_none();
+        let (outputs, missed_count) = report.zip(summary).map_or_else(Default::default, |(report, last)| {
+            let open_count = if safe_state { frame.count_since(last.frame + 1) } else { 0 };
+            (RecentFrames::new(last.frame, report.recent_outputs), report.missed_count + open_count)
+        });
+        // The report may be some frames old, and this lane's applications stand in for the outputs since.
+        let unreported_count = if safe_state { 0 } else { frame.count_since(outputs.get_latest()).min(64) as u32 };
+        SurfacesReport {
+            frame,
+            first_epoch: report.filter(|_| self.marks.is_started()).map(|report| report.known_epochs.first),
+            summary,
+            applied: self.agreement.get_last_chosen().cloned(),
+            safe_state,
+            active_controller: self.deliveries.get_active_controller() as u8,
+            recent_applied: outputs.get_mask(frame)
+                | self.marks.applied.get_mask(frame) & !u64::MAX.unbounded_shl(unreported_count),
+            missed_count,
+        }
+    }
+}

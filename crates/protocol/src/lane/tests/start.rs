@@ -1,0 +1,92 @@
+//! P1, P4 and P5: when and from which lock a lane starts, and what it says about its surface.
+
+use gerrow_law::driver::Mark;
+use gerrow_record::Sequence;
+
+use super::*;
+use crate::keys::{Purpose, hash_bytes};
+
+#[test]
+fn lane_starts_only_after_its_own_fence_two_skipped_frames_and_the_surface_s_last_frame() {
+    let other_boot = [Some(LaneGrant { boot: [1; 8], fencing_token: 6, answered_number: 0 }); 3];
+    for (report, expected) in [
+        (create_moved_report(FRAME - 1), Some(2)),
+        (create_moved_report(FRAME + 9), Some(9)),
+        (create_report(), Some(2 + 15)),
+        (SurfaceReport { grants: other_boot, ..create_moved_report(FRAME - 1) }, None),
+    ] {
+        let (mut lane, mut process) = boot_lane();
+        let frame_count = (0..20).find(|&frame_count| {
+            process.set_frame(FRAME + frame_count);
+            deliver_report(&mut lane, &mut process, &report);
+            lane.marks.is_started()
+        });
+        assert_eq!(frame_count, expected, "{report:?}");
+        assert_eq!(lane.agreement.get_lock(), &Lock::Reported(EPOCH, report.summary));
+        assert!(!process.take_events().iter().any(|event| matches!(event, Event::Missed { .. })));
+    }
+}
+
+#[test]
+fn report_that_a_newer_one_has_overtaken_changes_no_token() {
+    let (mut lane, mut process) = start_lane();
+    let grants = [Some(LaneGrant { boot: BOOT.0, fencing_token: 9, answered_number: 0 }); 3];
+    for report in [SurfaceReport { number: 3, grants, ..create_report() }, create_moved_report(FRAME - 1)] {
+        deliver_report(&mut lane, &mut process, &report);
+    }
+    assert_eq!(lane.link.get_grant(), grants[0]);
+}
+
+#[test]
+fn lock_of_version_1_or_2_seeds_the_surface_only_with_this_lane_s_seal_and_is_then_deleted() {
+    let mut record = create_record(FRAME, Digest::GENESIS);
+    record.setpoints.altitude_m = 3500.0;
+    let result = (record.state_digest, record.setpoints, [7_u64, 0, 0], &record.output);
+    let bytes = postcard::to_stdvec(&(record.frame, record.parent, &record.inputs, result)).unwrap();
+    let seal = get_keys(Process::SURFACES).compute_tag(Process::SURFACES, Purpose::Seal, hash_bytes(&bytes));
+    for entry in
+        [[&[1], &bytes[..], &seal.0].concat(), include_bytes!("../../../fixtures/lane-lock-v2.postcard").to_vec()]
+    {
+        let stored_entries = vec![entry];
+        assert_eq!(migration::read_old_lock(&stored_entries, get_keys(PEERS[0])), None);
+        let (_, mut process) = boot_lane();
+        let mut lane = Lane::new(0, &NodeConfig { stored_entries, ..create_config(Process::SURFACES) });
+        lane.poll(&mut process.create_context());
+        let seed = take_requests(&mut process)[0].seed.unwrap();
+        assert_eq!(
+            (seed.frame, seed.setpoints, seed.history.sequences),
+            (FRAME, record.setpoints, [7, 0, 0].map(Sequence))
+        );
+        assert_eq!(seed.history.mark, Some(Mark { sequence: Sequence(7), digest: Digest::GENESIS }));
+        for answered_number in [0, 1] {
+            let grants = [Some(LaneGrant { boot: BOOT.0, fencing_token: 7, answered_number }); 3];
+            deliver_report(
+                &mut lane,
+                &mut process,
+                &SurfaceReport { number: 1 + answered_number, grants, ..create_report() },
+            );
+            assert_eq!(process.outbox.actions.contains(&Action::Rewrite(Vec::new())), answered_number > 0);
+        }
+    }
+}
+
+#[test]
+fn safe_state_is_shown_on_the_surface_s_word_or_after_5_observed_misses_and_not_after_a_pause() {
+    let safe = SurfaceReport { epoch: Epoch(EPOCH.0 + 1), ..create_moved_report(FRAME) };
+    let moved = || create_moved_report(FRAME);
+    for (report, ages, expected) in [
+        (safe, &[6][..], (true, 5)),
+        (moved(), &[1, 2, 3, 4, 5], (false, 0)),
+        (moved(), &[1, 2, 3, 4, 5, 6], (true, 5)),
+        (moved(), &[50], (false, 0)),
+    ] {
+        let (mut lane, mut process) = start_lane();
+        deliver_report(&mut lane, &mut process, &report);
+        for &age in ages {
+            process.set_frame(FRAME + age);
+            lane.poll(&mut process.create_context());
+        }
+        let described = lane.describe_surface(process.create_context().get_frame());
+        assert_eq!((described.safe_state, described.missed_count), expected, "ages {ages:?}");
+    }
+}
