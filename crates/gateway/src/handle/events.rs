@@ -9,7 +9,7 @@ use crate::api::{
     Aircraft, AircraftEvent, Alert, ApiError, EventPage, EventQuery, Telemetry, TelemetryQuery, Update,
     read_unix_time_ms,
 };
-use crate::driver::Operation;
+use crate::inbox::Operation;
 use crate::journal::JournalView;
 use crate::operators::{Operator, Rights};
 use crate::{status, telemetry};
@@ -36,7 +36,7 @@ impl Gateway {
         operator: Operator,
     ) -> Result<(), ApiError> {
         operator.require_rights(Rights::Command, "an acknowledgement")?;
-        self.admit_request(aircraft)?;
+        self.get_slot(aircraft)?.alert_admission.admit_request()?;
         self.0.group.call_leader(Operation::Acknowledge { aircraft, time_unix_us, operator: operator.name }).await?;
         self.0.group.wait_until_current().await
     }
