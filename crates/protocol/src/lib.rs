@@ -16,7 +16,6 @@ mod controller;
 #[cfg(test)]
 mod fixtures;
 pub mod frame_sets;
-mod intent_log;
 pub mod keys;
 mod lane;
 mod lane_view;

@@ -25,6 +25,8 @@ pub struct CommandQueue {
     peer_commands: [(Sequence, Frame); 3],
     /// The eligible command, and the frame after which the gateway is told that its receipt is overdue.
     awaited_receipt: Option<(Sequence, Frame)>,
+    /// The latest setpoint on which the law failed. It is not computed again.
+    pub failed_setpoint: Option<Sequence>,
 }
 
 impl CommandQueue {
@@ -106,16 +108,29 @@ impl CommandQueue {
         self.entries.values().filter(is_open).map(|entry| &entry.command)
     }
 
-    /// Returns the highest command that may be bound to `frame`. P3: a first binding waits for the renewal of a version
-    /// that would expire inside the execution window.
+    /// P3: a first binding waits for the renewal of a version that would expire inside the execution window.
+    fn may_bind(&self, SignedCommand { body, .. }: &SignedCommand, frame: Frame) -> bool {
+        body.is_last_version
+            || frame + EXECUTION_WINDOW_FRAMES <= body.expiry
+            || self.last_binding.is_some_and(|(_, sequence)| sequence == body.sequence)
+    }
+
+    /// Returns the highest command that may be bound to `frame`.
     pub fn find_eligible(&self, frame: Frame) -> Option<&SignedCommand> {
-        self.iter_open(frame).rfind(|command| self.is_released(command, frame)).filter(
-            |SignedCommand { body, .. }| {
-                body.is_last_version
-                    || frame + EXECUTION_WINDOW_FRAMES <= body.expiry
-                    || self.last_binding.is_some_and(|(_, sequence)| sequence == body.sequence)
-            },
-        )
+        self.iter_open(frame)
+            .rfind(|command| self.is_released(command, frame))
+            .filter(|command| self.may_bind(command, frame))
+    }
+
+    /// Like [`Self::find_eligible`], for a record whose parent's last setpoint is `last_sequence`. A record moves the
+    /// surface only with its ancestors, so that setpoint's successor needs no receipt.
+    pub fn find_setpoint(&self, frame: Frame, last_sequence: Sequence) -> Option<&SignedCommand> {
+        let is_setpoint = |command: &SignedCommand| command.get_actuator() == Process::SURFACES;
+        let follows_parent =
+            |command: &SignedCommand| is_setpoint(command) && command.body.predecessor == Some(last_sequence);
+        self.iter_open(frame)
+            .rfind(|command| self.is_released(command, frame) || follows_parent(command))
+            .filter(|command| is_setpoint(command) && self.may_bind(command, frame))
     }
 
     /// Returns whether both peers, and so a healthy one, hold `command` as eligible.
@@ -145,6 +160,9 @@ impl CommandQueue {
         let frame = context.get_frame();
         match self.awaited_receipt.filter(|&(awaited, _)| awaited == sequence) {
             Some((_, due_frame)) if frame <= due_frame => return,
+            Some(_) if self.failed_setpoint == Some(sequence) => {
+                context.send_message([Process::GATEWAY], &Message::SetpointFailed(sequence))
+            }
             Some(_) => context.send_message([Process::GATEWAY], &Message::ReceiptOverdue(sequence)),
             None => {}
         }
@@ -160,16 +178,11 @@ impl CommandQueue {
         }
         context.record_event(Event::Bound { id: command.body.spec.id.clone(), frame });
         let controllers = if command.get_actuator() == Process::SURFACES { &[][..] } else { &Process::CONTROLLERS };
-        let message = Message::Binding(Binding::new(context.get_keys(), frame, command));
+        let message = Message::Binding(Binding::new(context.get_keys(), frame, command.clone()));
         context.send_message(controllers.iter().copied().chain([Process::GATEWAY]), &message);
-        self.relay_eligible(frame, context);
-    }
-
-    /// F3: sends the peers the eligible command and the receipt that made it eligible.
-    pub fn relay_eligible(&self, frame: Frame, context: &mut Context) {
-        let Some(command) = self.find_eligible(frame) else { return };
-        let entry = LogEntry { command: command.clone(), receipt: None };
-        for entry in self.find_predecessor_execution(command, frame).cloned().into_iter().chain([entry]) {
+        // F3: the peers get the command, and the receipt that made it eligible.
+        let receipt = self.find_predecessor_execution(&command, frame).cloned();
+        for entry in receipt.into_iter().chain([LogEntry { command, receipt: None }]) {
             context.send_message(Process::CHANNELS, &Message::Entry(entry));
         }
     }

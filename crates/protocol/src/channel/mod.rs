@@ -10,6 +10,7 @@
 //! | and a lane asks for repair | one sample |
 //! | both peers dispute a sample, or the only peer does and no lane attests it | also the others alone |
 //! | a repair has failed | also those without a command that a peer lacks |
+//! | the law fails on a setpoint | those without it |
 //!
 //! A faulty sensor can give the channels different samples, but they agree on the record without it.
 
@@ -125,7 +126,7 @@ impl Channel {
     fn send_exchange(&mut self, parent: Option<Parent>, is_complete: bool, is_request: bool, context: &mut Context) {
         let (lanes, frame) = (&self.parents.lanes, self.frame);
         let (held, repair_round) = (self.samples.get_held_mask(), lanes.get_repair_round(frame));
-        let parent = parent.and_then(|parent| self.parents.get_base(parent)?.record);
+        let parent = parent.and_then(|parent| self.parents.get_record(parent));
         let may_peers_differ = self.samples.has_recent_conflict()
             || lanes.needs_every_path(frame) && self.samples.get_relayed_mask() != 0
             || parent.is_some_and(|parent| held & create_mask(|sensor| parent.inputs.samples[sensor].is_none()) != 0);
@@ -161,11 +162,11 @@ impl Channel {
     /// P2 and P3: returns the setpoint that a record on `parent` may carry. No lane checks this again, since every
     /// certificate has a healthy channel's vote.
     fn find_setpoint(&self, parent: Parent) -> Option<&SignedCommand> {
-        let command =
-            self.commands.find_eligible(self.frame).filter(|command| command.get_actuator() == Process::SURFACES)?;
-        let sequences = self.parents.get_base(parent)?.record?.setpoint_sequences;
-        let is_new = sequences.into_iter().all(|sequence| sequence < command.body.sequence);
-        (is_new && !parent.needs_reset && command.body.actuator_boot == parent.history.into()).then_some(command)
+        let last_sequence = self.parents.get_record(parent)?.setpoint_history.get_last_sequence();
+        let command = self.commands.find_setpoint(self.frame, last_sequence)?;
+        let is_new =
+            command.body.sequence > last_sequence && self.commands.failed_setpoint != Some(command.body.sequence);
+        (is_new && command.body.actuator_boot == parent.epoch.into()).then_some(command)
     }
 
     /// Asks for attestations while only they can settle a conflict, and returns the sensors of those that are overdue. A
@@ -230,6 +231,14 @@ impl Channel {
                 None if self.attempts.len() == MAX_VOTES_PER_FRAME => None,
                 None => {
                     let digest = self.compute_vote(parent, inputs.clone(), note, context);
+                    if let Some(command) = inputs.command.as_ref().filter(|_| self.law_failed) {
+                        let without_command = FrameInputs { command: None, ..inputs.clone() };
+                        self.cast_vote(parent, &without_command, repair_round, note, context);
+                        if !self.law_failed {
+                            self.commands.failed_setpoint = Some(command.body.sequence);
+                            return;
+                        }
+                    }
                     self.attempts.push(Attempt { parent, inputs: inputs.clone(), digest, sent_in_round: repair_round });
                     digest
                 }
@@ -257,7 +266,7 @@ impl Channel {
         context: &mut Context,
     ) -> Option<Digest> {
         let (frame, buffer) = (self.frame, self.parents.states.take_state_buffer());
-        let result = self.parents.get_base(parent)?.compute_record(&*self.law, (frame, parent.history), inputs, buffer);
+        let result = self.parents.get_base(parent)?.compute_record(&*self.law, frame, inputs, buffer);
         self.law_failed = matches!(result, Err(LawError::Failed(_)));
         if let Err(LawError::Failed(reason)) = &result {
             context.record_event(Event::LawFailed { frame, reason: reason.chars().take(200).collect() });
@@ -341,13 +350,6 @@ impl Machine for Channel {
                 self.parents.handle_status(sender, status, &*self.law, context);
                 self.advance_frame(frame, context);
             }
-            (Role::Surfaces, Message::Intent(intent)) => {
-                self.parents.lanes.intents.handle_intent(sender, intent, context)
-            }
-            (Role::Surfaces, Message::IntentQuery(query)) => {
-                self.parents.lanes.intents.answer_query(sender, query, context)
-            }
-            (Role::Surfaces, Message::RecoveryRequest) => self.parents.lanes.send_recovery(sender, context),
             (Role::Gateway, Message::Uplink { command, settled_below }) => {
                 self.commands.handle_uplink(command, settled_below, context)
             }
@@ -362,7 +364,7 @@ impl Machine for Channel {
         self.advance_frame(self.frame, context);
         let (frame, held) = (self.frame, self.samples.get_held_mask());
         let parent = self.parents.find_parent(frame, context);
-        let parent_samples = parent.and_then(|parent| Some(&self.parents.get_base(parent)?.record?.inputs.samples));
+        let parent_samples = parent.and_then(|parent| Some(&self.parents.get_record(parent)?.inputs.samples));
         let is_complete = held != 0 && self.samples.get_expected_mask(parent_samples) & !held == 0;
         let repair_round = self.parents.lanes.get_repair_round(frame);
         if std::mem::replace(&mut self.last_repair_round, repair_round) < repair_round {

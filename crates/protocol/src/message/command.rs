@@ -36,7 +36,7 @@ pub struct Command {
     pub is_last_version: bool,
     /// The latest earlier command that could still execute when this version was signed.
     pub predecessor: Option<Sequence>,
-    /// The only boot of the actuator, or history of the lanes, that may execute it.
+    /// The only boot of the actuator, or epoch of the surface, that may execute it.
     pub actuator_boot: BootId,
 }
 

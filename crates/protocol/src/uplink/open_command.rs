@@ -36,6 +36,8 @@ pub struct OpenCommand {
     pub bound_ns: Option<i64>,
     /// Which channels have reported that its receipt is overdue.
     pub overdue_reports: [bool; 3],
+    /// Bit N is set if the law of channel N may have failed on it.
+    pub failed_channel_mask: u8,
     /// Whether its actuator has closed its latest version, and any other record of its ID.
     pub is_closed: bool,
     /// The sequence number through which the chain must be closed before it is refused or lost.
@@ -67,6 +69,7 @@ impl OpenCommand {
             signed_ns: None,
             bound_ns: None,
             overdue_reports: [false; 3],
+            failed_channel_mask: 0,
             is_closed: false,
             closure_sequence: None,
             chain_record: None,

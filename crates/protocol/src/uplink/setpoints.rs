@@ -1,7 +1,6 @@
 //! Keeps each setpoint at the value that an operator issued last.
 
-use gerrow_law::Setpoints;
-use gerrow_record::{CommandAction, CommandSpec, CommandState, Event, Note, Process, RejectionCause, Sequence};
+use gerrow_record::{CommandSpec, CommandState, Event, Note, Process};
 
 use super::open_command::OpenCommand;
 use super::{CommandRecord, DEFAULT_TTL_MS, JournalSummary, Submission, Uplink};
@@ -13,7 +12,7 @@ const RESTORE_INTERVAL_NS: i64 = 2000 * MILLISECOND_NS;
 /// Each array has one element for each of `CommandAction::SETPOINTS`.
 #[derive(Clone, Debug, Default, Hash)]
 pub struct LatestSetpoints {
-    executed: [Option<CommandRecord>; 3],
+    pub executed: [Option<CommandRecord>; 3],
     issued_at_ms: [Option<u64>; 3],
     last_restore_ns: Option<i64>,
 }
@@ -55,73 +54,24 @@ impl LatestSetpoints {
 }
 
 impl Uplink {
-    /// Checks an altitude against every airspeed with which it may be flown, and an airspeed against every altitude.
-    pub(super) fn find_envelope_violation(&self, submission: &Submission) -> Option<RejectionCause> {
-        let ((envelope, initial), value) = submission.envelope.zip(submission.spec.value)?;
-        match submission.spec.action {
-            CommandAction::SetAirspeed => {
-                let altitudes_m = self.iter_possible_values(CommandAction::SetAltitude, initial);
-                let min_m_s = envelope.compute_min_airspeed_m_s(altitudes_m.reduce(f32::max)?);
-                let max_m_s = envelope.max.airspeed_m_s as u16;
-                (value < min_m_s).then_some(RejectionCause::AirspeedTooLow { min_m_s: min_m_s.ceil() as u16, max_m_s })
-            }
-            CommandAction::SetAltitude => {
-                let airspeeds_m_s = self.iter_possible_values(CommandAction::SetAirspeed, initial);
-                let max_m = envelope.compute_max_altitude_m(airspeeds_m_s.reduce(f32::min)?);
-                let min_m = envelope.min.altitude_m.ceil() as u16;
-                (value > max_m).then_some(RejectionCause::AltitudeTooHigh { min_m, max_m: max_m as u16 })
-            }
-            _ => None,
-        }
-    }
-
-    /// Returns the setpoint of `action`, and the value of each command that may still replace it.
-    fn iter_possible_values(&self, action: CommandAction, initial: Setpoints) -> impl Iterator<Item = f32> {
-        let executed =
-            action.get_setpoint_index().and_then(|index| self.setpoints.executed[index].as_ref()?.spec.value);
-        // The lanes show a setpoint that a stale journal lacks.
-        let applied =
-            self.monitor.get_surfaces_report(self.time.get_now_ns()).and_then(|report| report.applied.as_ref());
-        let unidentified = applied.filter(|applied| {
-            action
-                .get_setpoint_index()
-                .is_some_and(|index| self.is_unidentified(index, applied.setpoint_sequences[index]))
-        });
-        let get_value = |setpoints: Setpoints| match action {
-            CommandAction::SetAltitude => setpoints.altitude_m,
-            _ => setpoints.airspeed_m_s,
-        };
-        let current = unidentified.map(|applied| get_value(applied.setpoints)).or(executed);
-        let may_execute = move |open: &&OpenCommand| {
-            open.record.spec.action == action
-                && !open.record.state.is_final()
-                && (!open.is_rejected() || open.get_sent().is_some())
-        };
-        let open_commands = self.queue.iter().chain(self.unresolved.commands.values()).filter(may_execute);
-        open_commands.filter_map(|open| open.record.spec.value).chain([current.unwrap_or(get_value(initial))])
-    }
-
-    /// Returns whether `sequence` is later than every execution of setpoint `index` that the gateway knows.
-    fn is_unidentified(&self, index: usize, sequence: Sequence) -> bool {
-        let known = self.setpoints.executed[index].as_ref().and_then(CommandRecord::get_sequence);
-        sequence > known.unwrap_or_default()
-    }
-
-    /// Repeats each acknowledged setpoint that the lanes' current history doesn't have.
+    /// Repeats each acknowledged setpoint that the surface has lost with its memory.
     pub(super) fn restore_setpoints(&mut self, now_ns: i64, outbox: &mut Outbox) {
         let is_due = self.setpoints.last_restore_ns.is_none_or(|last_ns| now_ns >= last_ns + RESTORE_INTERVAL_NS)
             && self.find_gap(Process::SURFACES).is_none_or(|gap| !gap.is_progressing);
         let report = self.monitor.get_surfaces_report(now_ns).filter(|report| is_due && !report.safe_state);
-        let Some(applied) = report.and_then(|report| report.applied.as_ref()) else { return };
-        let (frame, history) = (applied.frame, applied.history.into());
-        for (index, sequence) in applied.setpoint_sequences.into_iter().enumerate() {
-            // Frame numbers can go back between histories. Within one, a report without the setpoint is only older.
+        let Some((first_epoch, summary)) = report.and_then(|report| report.first_epoch.zip(report.summary)) else {
+            return;
+        };
+        let frame = summary.frame;
+        for (index, sequence) in summary.history.sequences.into_iter().enumerate() {
+            // If the surface remembers the command's epoch, a report without the setpoint is only older.
             let is_reverted = |executed: &&CommandRecord| {
+                let epoch = executed.signed.as_ref().map(|command| command.body.actuator_boot.into());
                 executed.get_sequence() > Some(sequence)
-                    && executed.signed.as_ref().is_none_or(|command| command.body.actuator_boot != history)
+                    && epoch.is_none_or(|epoch| !(first_epoch..=summary.epoch).contains(&epoch))
             };
             let Some(reverted) = self.setpoints.executed[index].as_ref().filter(is_reverted) else { continue };
-            if self.monitor.get_boot(Process::SURFACES, now_ns) != Some(history)
+            if self.monitor.get_boot(Process::SURFACES, now_ns) != Some(summary.epoch.into())
                 || self.queue.iter().any(|open| open.record.spec.action == reverted.spec.action)
             {
                 continue;

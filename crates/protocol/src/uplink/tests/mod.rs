@@ -9,7 +9,7 @@ mod setpoints;
 use std::collections::BTreeMap;
 
 use gerrow_record::CommandAction::{CutFuelValve, ReleaseCargo, SetAltitude};
-use gerrow_record::{CommandAction, CommandState, Digest, FRAME_NS, Frame, Topology};
+use gerrow_record::{CommandAction, CommandState, Digest, FRAME_NS, Topology};
 
 use super::*;
 use crate::fixtures::*;
@@ -38,9 +38,9 @@ struct TestGateway {
 fn create_heartbeat(process: Process) -> Heartbeat {
     let surfaces = SurfacesReport {
         frame: FRAME,
-        history: Some(HISTORY),
+        first_epoch: Some(EPOCH),
+        summary: Some(create_record(FRAME, Digest::GENESIS).create_summary(Digest::GENESIS)),
         applied: Some(create_record(FRAME, Digest::GENESIS)),
-        has_flown: true,
         safe_state: false,
         active_controller: 0,
         recent_applied: 0,
