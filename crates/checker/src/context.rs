@@ -1,9 +1,9 @@
 //! What every clause needs: the flight's conditions, the impairments, and the report to write to.
 
 use gerrow_law::{Envelope, Setpoints};
-use gerrow_record::{Conditions, FlightKind, Frame, LinkQuality, Manifest, Process, ProcessSet, Topology};
+use gerrow_record::{Conditions, FRAME_NS, FlightKind, Frame, LinkQuality, Manifest, Process, ProcessSet, Topology};
 
-use crate::impairments::Impairments;
+use crate::impairments::{Impairments, Span};
 use crate::{Difference, Promise, Report, Violation};
 
 const MAX_LOSS: f64 = 0.01;
@@ -25,6 +25,8 @@ pub struct Context {
     pub initial_setpoints: Setpoints,
     /// A user's devices, and those of version 1, write nothing, so the actuators' own events stand for theirs.
     pub has_devices: bool,
+    /// From version 3 on, the surface decides the history, and only a reset in a new epoch ends its safe output.
+    pub has_epochs: bool,
     /// In version 1, a restart of the lane made the first controller the active one.
     pub restart_resets_controller: bool,
     /// In a version 1 record a reset starts from its parent's output, and is optional after the safe state.
@@ -47,6 +49,7 @@ impl Context {
             envelope: manifest.law.envelope,
             initial_setpoints: manifest.law.initial_setpoints,
             has_devices: manifest.has_device_events(),
+            has_epochs: manifest.version > 2,
             restart_resets_controller: manifest.version == 1,
             resets_to_safe_output: manifest.version > 1,
             host_count,
@@ -64,6 +67,18 @@ impl Context {
 
     pub fn get_host(&self, process: Process) -> u32 {
         self.hosts[process.get_index()]
+    }
+
+    /// Returns whether the surface records each of its moves and epochs.
+    pub fn has_surface_events(&self) -> bool {
+        self.has_devices && self.has_epochs
+    }
+
+    /// Returns whether the record shows everything that the surface did in `span`.
+    pub fn is_surface_recorded(&self, span: Span) -> bool {
+        // Hosts are aligned to within a few frames.
+        let span = span.start().saturating_sub(5 * FRAME_NS)..=span.end().saturating_add(5 * FRAME_NS);
+        self.has_surface_events() && !self.impairments.find_gaps(span).has_any(Process::AIRFRAME)
     }
 
     /// Returns the processes that a `Stall` event stands for: those on the host of the first lane.

@@ -2,6 +2,8 @@
 
 use gerrow_record::{ClockId, RecordedEvent};
 
+pub const MAX_ALIGNMENT_ERROR_NS: i64 = 500_000_000;
+
 #[derive(Clone, Copy, Debug)]
 pub struct Moment {
     /// `None` for something that happened on several hosts together.
@@ -22,7 +24,6 @@ impl Moment {
 
     /// Returns a lower bound of the time since `earlier`, on any two clocks.
     pub fn bound_since_ns(self, earlier: Self) -> i64 {
-        const MAX_ALIGNMENT_ERROR_NS: i64 = 500_000_000;
         let aligned_ns = self.aligned_ns.saturating_sub(earlier.aligned_ns);
         self.measure_since_ns(earlier).unwrap_or(aligned_ns.saturating_sub(MAX_ALIGNMENT_ERROR_NS))
     }

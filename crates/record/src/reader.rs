@@ -269,6 +269,11 @@ pub struct AircraftReader<'a> {
 }
 
 impl AircraftReader<'_> {
+    /// Returns the time at which the last block that was read from the host of `clock` was written, if it is on `clock`.
+    pub fn find_last_drain_ns(&self, clock: ClockId) -> Option<i64> {
+        self.series.iter().find_map(|series| series.get_last_drain_ns(clock))
+    }
+
     /// Returns one message for each file that was found damaged or unreadable so far.
     pub fn list_file_errors(&self) -> Vec<String> {
         self.series.iter().flat_map(|series| series.blocks.errors.iter().cloned()).collect()

@@ -152,6 +152,10 @@ impl<'a> SeriesReader<'a> {
         }
     }
 
+    pub fn get_last_drain_ns(&self, clock: ClockId) -> Option<i64> {
+        self.previous.filter(|_| self.clock == clock).map(|previous| previous.end_ns)
+    }
+
     fn read_block(&mut self) {
         let next = self.blocks.next();
         self.backward_steps.count_block();

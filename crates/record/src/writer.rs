@@ -266,13 +266,17 @@ impl Pending {
         encode_chunk(process, entries, &mut self.chunks);
         let is_onboard = process.is_onboard() || Process::DEVICES.contains(&process);
         let entry_limit = if is_onboard { PEEKED_ENTRY_COUNT } else { usize::MAX };
+        // Each chunk counts once, so that no process sets the block's offset alone.
+        let offset_count = self.frame_offsets_ns.len();
         for (time_ns, event) in std::iter::from_fn(|| decode_entry(&mut entries)).take(entry_limit) {
             self.start_ns = Some(self.start_ns.map_or(time_ns, |start_ns| start_ns.min(time_ns)));
             self.summary.id_hashes.extend(event.get_command_id().filter(|_| !is_onboard).map(hash_id));
             if let Event::Window { first_frame, frame_count } = event {
                 self.summary.window = Some((first_frame, frame_count));
             }
-            if let Some(frame_time_ns) = estimate_frame_time_ns(&event) {
+            if let Some(frame_time_ns) =
+                estimate_frame_time_ns(&event).filter(|_| self.frame_offsets_ns.len() == offset_count)
+            {
                 self.frame_offsets_ns.push(frame_time_ns.saturating_sub(time_ns));
                 if is_onboard {
                     break;
@@ -299,6 +303,7 @@ pub(crate) fn estimate_frame_time_ns(event: &Event) -> Option<i64> {
         Event::Sample { frame, .. }
         | Event::Vote { frame, .. }
         | Event::SafeOutput { frame, entered: false }
+        | Event::SurfaceMoved { frame, .. }
         | Event::Effect { frame, .. }
         | Event::Sent { frame, id: None } => Some(frame.get_start_ns()),
         // A confirmation wakes no controller, which so reads it with the next frame's votes.

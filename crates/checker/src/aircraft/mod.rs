@@ -21,8 +21,9 @@ use crate::controllers::Controllers;
 use crate::coverage::{CoverageTracker, is_device_overrun};
 use crate::evidence::{Evidence, Sample, Vote};
 use crate::frames::Frames;
-use crate::frames::tally::{Acceptance, Application, Tallies};
-use crate::history::{History, Snapshot};
+use crate::frames::safe_state::Change;
+use crate::frames::tally::{Acceptance, Application, SurfaceMove, Tallies};
+use crate::history::{EpochStart, History, Snapshot};
 use crate::impairments::{Kind, SECOND_NS, create_span_before};
 use crate::moment::Moment;
 use crate::omissions::Omissions;
@@ -52,6 +53,12 @@ pub struct AircraftChecker {
     open_faults: Vec<(usize, i64)>,
     /// The frame of the last tally that was judged.
     last_tallied: Option<Frame>,
+    /// The highest frame that a lane has applied, as of the arriving event.
+    last_applied: Frame,
+    /// The surface has recorded what it did with every output up to this time.
+    surface_horizon_ns: i64,
+    /// The latest moment at which the host of the surface was recording.
+    surface_end: Option<Moment>,
     /// The host and the time of the last gap that was judged. The reader marks it for each of the host's processes.
     last_gap: Option<(u32, i64)>,
 }
@@ -76,6 +83,9 @@ impl AircraftChecker {
             open_faults: Vec::new(),
             lane_histories: [None; 3],
             last_tallied: None,
+            last_applied: Frame(0),
+            surface_horizon_ns: i64::MIN,
+            surface_end: None,
             last_gap: None,
         }
     }
@@ -95,6 +105,12 @@ impl AircraftChecker {
         let (process, aligned_ns, moment) = (event.timed.process, event.aligned_ns, Moment::from_event(&event));
         let previous_ns = self.coverage.get_last_time_ns(process).unwrap_or(i64::MIN);
         self.coverage.observe_event(&event);
+        if process == self.context.get_surface_recorder() {
+            self.store_surface_event(&event.timed.event, moment);
+        }
+        if process == Process::AIRFRAME || self.surface_end.is_none_or(|end| end.clock == moment.clock) {
+            self.surface_end = Some(moment);
+        }
         if let (Event::Sample { frame, .. }, Role::Sensor(_)) = (&event.timed.event, process.get_role())
             && self.sensor_clocks.is_early(&event, *frame)
         {
@@ -112,6 +128,7 @@ impl AircraftChecker {
                     self.tallies.add_acceptance(lane, frame, Acceptance { moment, digest });
                 }
             }
+            (Event::SurfaceMoved { .. }, _) => {}
             (Event::Checkpoint { frame, digest, output, setpoints, state }, Role::Channel(_)) => {
                 let checkpoint = Snapshot { frame, digest, output, setpoints: Some(setpoints), state: Some(state) };
                 self.history.add_checkpoint(process, checkpoint);
@@ -135,6 +152,11 @@ impl AircraftChecker {
         self.history.change_law(description, law);
     }
 
+    /// Returns the last event's moment on the host of the surface.
+    pub(crate) fn get_surface_end(&mut self) -> Option<&mut Moment> {
+        self.surface_end.as_mut()
+    }
+
     /// Sets the measured interval ahead of its `Window` event.
     pub fn set_window(&mut self, first_frame: Frame, frame_count: u64) {
         self.frames.set_window(&mut self.context, first_frame..first_frame + frame_count);
@@ -142,8 +164,10 @@ impl AircraftChecker {
 
     pub fn finish_report(mut self) -> Report {
         self.judge_until(i64::MAX);
+        let end_ns = self.coverage.get_end_ns().unwrap_or(i64::MAX);
+        let outage = self.frames.judge_remainder(&mut self.context, &self.evidence, end_ns, self.surface_end);
+        self.judge_epochs(outage.epochs);
         let context = &mut self.context;
-        self.frames.judge_remainder(context, &self.evidence, self.coverage.get_end_ns().unwrap_or(i64::MAX));
         self.rejoins.judge_remainder(context, self.frames.get_last_frame());
         let is_interrupted = context.report.coverage.gap_counts.contains_key(&GapCause::Interrupted);
         let client_end_ns = self.coverage.get_last_time_ns(Process::CLIENT).filter(|_| !is_interrupted);
@@ -157,7 +181,6 @@ impl AircraftChecker {
     }
 
     fn build_report(mut self, client_end_ns: Option<i64>) -> Report {
-        self.frames.safe_state.judge_remainder(&mut self.context);
         self.ledger.judge_remainder(&mut self.context, self.frames.get_last_frame(), client_end_ns);
         let mut report = self.context.report;
         report.coverage.merge_coverage(self.coverage.finish_coverage());
@@ -168,6 +191,30 @@ impl AircraftChecker {
         report.fault_occurrences.iter_mut().for_each(|fault| fault.is_masked = report.frames.missed == 0);
         report.update_verdicts();
         report
+    }
+
+    fn store_surface_event(&mut self, event: &Event, moment: Moment) {
+        let safe_state = &mut self.frames.safe_state;
+        match *event {
+            Event::SurfaceMoved { frame, digest, .. } => {
+                let surface_move = SurfaceMove { stamp: safe_state.create_stamp(moment), digest };
+                self.surface_horizon_ns = self.tallies.add_move(frame, surface_move);
+            }
+            Event::EpochBegan { cause, frame, digest, setpoints, .. } => {
+                safe_state.add_change(Change::Epoch(EpochStart { cause, frame, digest, moment }), moment);
+                self.surface_horizon_ns = moment.aligned_ns;
+                if setpoints.is_some() {
+                    self.history
+                        .add_recovery(Snapshot { frame, digest, setpoints, ..<_>::default() }, moment.aligned_ns);
+                }
+            }
+            Event::SafeOutput { frame, entered: true } | Event::SafeState { frame, entered: true } => {
+                safe_state.add_change(Change::Entry { frame, last_applied: self.last_applied }, moment);
+            }
+            Event::SafeOutput { frame, entered: false } => safe_state.add_change(Change::Exit(frame), moment),
+            Event::Stall { duration_us } => safe_state.add_stall(duration_us),
+            _ => {}
+        }
     }
 
     /// `previous_ns` is the time of the process's previous event.
@@ -184,6 +231,7 @@ impl AircraftChecker {
             &Event::Applied { frame, digest, parent, ref output, offset_us, .. } => {
                 let (moment, output) = (Moment::from_event(event), output.clone());
                 if let Some(lane) = process.get_lane() {
+                    self.last_applied = self.last_applied.max(frame);
                     self.tallies.add_application(
                         lane,
                         frame,
@@ -196,13 +244,10 @@ impl AircraftChecker {
                     self.evidence.sends[index].push_entry(*frame, time_ns, ());
                 }
             }
-            Event::SafeOutput { frame, entered: true } | Event::SafeState { frame, entered: true }
-                if process == context.get_surface_recorder() =>
-            {
-                self.frames.safe_state.add_entry(context, *frame, time_ns);
-            }
-            Event::SafeOutput { frame, entered: false } => self.frames.safe_state.add_exit(*frame),
             Event::Fault(fault) => context.impairments.observe_fault(fault, context.topology, time_ns),
+            Event::Stall { duration_us } if process == Process::AIRFRAME => {
+                context.impairments.add_stall(process.into(), get_span(*duration_us));
+            }
             Event::Stall { duration_us } => {
                 context.impairments.add_stall(context.find_first_lane_neighbors(), get_span(*duration_us));
             }
@@ -229,9 +274,6 @@ impl AircraftChecker {
             }
             Event::Started { .. } => {
                 self.sensor_clocks.forget_clock(process);
-                if process == Process::AIRFRAME {
-                    self.frames.safe_state.mark_start();
-                }
                 // Nothing records what happens to a disk between two boots.
                 if !context.are_faults_recorded() {
                     context.impairments.add_disk_loss(process, time_ns);

@@ -38,6 +38,17 @@ pub struct Effect {
     pub frame: Frame,
     pub aligned_ns: i64,
     pub bound_frame: Frame,
+    /// The frame in which the device acted. For a setpoint it can be that of a descendant of its record.
+    pub device_frame: Frame,
+    /// Whether a majority of the lanes stands for a surface that may have refused their output.
+    pub is_inferred: bool,
+}
+
+impl Effect {
+    pub fn from_discrete_event(event: &RecordedEvent, actuator: Process, frame: Frame, bound_frame: Frame) -> Self {
+        let (moment, aligned_ns) = (Moment::from_event(event), event.aligned_ns);
+        Self { moment, actuator, frame, aligned_ns, bound_frame, device_frame: frame, is_inferred: false }
+    }
 }
 
 #[derive(Clone)]
@@ -151,6 +162,20 @@ impl Ledger {
 
     pub fn add_application(&mut self, spec: &CommandSpec, frame: Frame) {
         self.get_command(&spec.id).applications.push((frame, spec.clone()));
+    }
+
+    /// Removes the inferred effects of the records after `frame`, except those that the surface reported to a lane.
+    pub fn retract_effects(&mut self, frame: Frame) {
+        for Command { executions, applications, claims, .. } in self.commands.values_mut() {
+            let is_retracted = |Execution { effect, .. }: &mut Execution| {
+                effect.is_inferred
+                    && effect.frame > frame
+                    && claims.iter().all(|claim| claim.bound_frame != effect.frame)
+            };
+            for execution in executions.extract_if(.., is_retracted) {
+                applications.retain(|(frame, _)| *frame != execution.effect.frame);
+            }
+        }
     }
 
     pub fn mark_started(&mut self, sequence: Sequence, id: &CommandId) {

@@ -17,7 +17,7 @@ const MIN_HARMFUL_STALL_NS: i64 = 5 * FRAME_NS;
 
 impl Ledger {
     pub fn judge_effect(&mut self, context: &mut Context, id: &CommandId, effect: Effect) {
-        let Effect { frame, bound_frame, aligned_ns: time_ns, .. } = effect;
+        let Effect { device_frame: frame, bound_frame, aligned_ns: time_ns, .. } = effect;
         let is_contested = self.takeover_frames.iter().any(|takeover| (bound_frame..=frame).contains(takeover));
         context.report.failures.f2 += u64::from(is_contested);
         let command = self.get_command(id);
@@ -180,20 +180,14 @@ impl Command {
         let mut bindings = self.bindings.iter();
         let first = bindings.find(|binding| self.find_healthy_binders(context, binding.frame).count_members() >= 2);
         let Some(first) = first else { return };
-        let delay_frames = effect.frame.count_since(first.frame);
+        let delay_frames = effect.device_frame.count_since(first.frame);
         let max_delay_frames = &mut context.report.commands.counts.first_binding_to_execution_frames_max;
         *max_delay_frames = delay_frames.max(*max_delay_frames);
         if delay_frames <= MAX_EXECUTION_FRAMES {
             return;
         }
         let (span, needed) = (first.moment.aligned_ns..=effect.aligned_ns, effect.actuator.into());
-        let has_stall = sum_outages_ns(context, needed, span.clone()) > 0;
-        // A version that expires inside the window needs the gateway's renewal.
-        let window = first.frame..first.frame + MAX_EXECUTION_FRAMES;
-        let renewal_span = span.start().saturating_sub(get_view_age_ns(context))..=*span.end();
-        let lacks_renewal = self.signatures.iter().any(|signature| window.contains(&signature.expiry))
-            && !(context.is_ground_link_timely() && were_processes_up(context, Process::GATEWAY.into(), renewal_span));
-        if !has_stall && !lacks_renewal && were_processes_up(context, needed, span) {
+        if sum_outages_ns(context, needed, span.clone()) == 0 && were_processes_up(context, needed, span) {
             let detail = format!("command `{id}` executed {delay_frames} frames after its first binding; expected 5");
             context.add_violation(Promise::P3, effect.frame, detail);
         } else {

@@ -9,26 +9,32 @@ use crate::export::convert_effect;
 use crate::impairments::{Span, create_span_before, has_overlap};
 
 /// Returns the events that `is_subject` accepts, the faults and exclusions in force at the first of them, the
-/// circumstances between the first and the last, and the stalls within a frame of that interval.
+/// circumstances between the first and the last, the surface's first move after each binding, and the stalls within a frame of that interval.
 pub fn select_events(
     aircraft: u32,
     events: AircraftReader,
     is_subject: impl Fn(&Event) -> bool,
 ) -> Result<(Vec<RecordedEvent>, Coverage)> {
     let (mut selected, mut length) = (Vec::<RecordedEvent>::new(), 0);
+    let (mut bound_frame, mut last_bound_frame) = (None, Frame(0));
     let coverage = visit_events(aircraft, events, |event| {
         let event = convert_effect(event);
         if is_subject(&event.timed.event) {
+            if let Event::Bound { frame, .. } = event.timed.event {
+                bound_frame = bound_frame.or(Some(frame).filter(|&frame| frame > last_bound_frame));
+                last_bound_frame = last_bound_frame.max(frame);
+            }
             selected.push(event);
             length = selected.len();
+        } else if let Event::SurfaceMoved { frame, .. } = event.timed.event {
+            selected.extend(bound_frame.take_if(|bound_frame| frame >= *bound_frame).map(|_| event));
         } else if get_stall_span(&event).is_some() {
             selected.push(event);
         } else if length > 0 {
             selected.extend(is_circumstance(&event.timed.event).then_some(event));
-        } else if let Some(index) = selected.iter().position(|start| is_ended_by(start, &event)) {
-            selected.remove(index);
-        } else if is_lasting(&event.timed.event) {
-            selected.push(event);
+        } else {
+            selected.retain(|start| !is_ended_by(start, &event));
+            selected.extend(is_lasting(&event.timed.event).then_some(event));
         }
         Ok(())
     })?;
@@ -58,7 +64,10 @@ fn is_lasting(event: &Event) -> bool {
         Event::Fault(fault) => fault.phase == FaultPhase::Start,
         _ => matches!(
             event,
-            Event::Excluded { .. } | Event::SafeState { entered: true, .. } | Event::SafeOutput { entered: true, .. }
+            Event::Excluded { .. }
+                | Event::EpochBegan { .. }
+                | Event::SafeState { entered: true, .. }
+                | Event::SafeOutput { entered: true, .. }
         ),
     }
 }
@@ -73,6 +82,7 @@ fn is_ended_by(start: &RecordedEvent, end: &RecordedEvent) -> bool {
             is_same_process && excluded == subject
         }
         (Event::Excluded { .. }, Event::Started { .. })
+        | (Event::EpochBegan { .. }, Event::EpochBegan { .. } | Event::SafeOutput { entered: false, .. })
         | (Event::SafeState { .. }, Event::SafeState { entered: false, .. })
         | (Event::SafeOutput { .. }, Event::SafeOutput { entered: false, .. }) => is_same_process,
         _ => false,
@@ -83,6 +93,7 @@ fn is_circumstance(event: &Event) -> bool {
     use Event::*;
     matches!(event, Fault(_) | Gap { .. } | SafeOutput { .. } | EffectFailed { .. } | Recovered { .. })
         || matches!(event, Started { .. } | Switchover { .. } | SafeState { .. } | PeerRefused { .. })
+        || matches!(event, EpochBegan { .. } | Fenced { .. })
 }
 
 pub fn has_frame(event: &Event, expected: Frame) -> bool {
@@ -101,6 +112,7 @@ pub fn has_frame(event: &Event, expected: Frame) -> bool {
         | Applied { frame, .. }
         | SafeState { frame, .. }
         | SafeOutput { frame, .. }
+        | SurfaceMoved { frame, .. }
         | OutputAccepted { frame, .. }
         | OutputDiscarded { frame, .. }
         | RecordRefused { frame, .. }

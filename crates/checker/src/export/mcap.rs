@@ -123,6 +123,7 @@ fn add_optional_fields(example: &mut Value, law: &LawDescription) {
             "output": vec![0; law.output_fields.len()],
         }),
         "sent" | "confirmed" => json!({"id": ""}),
+        "epoch_began" => json!({"setpoints": law.initial_setpoints}),
         "submitted" => json!({"value": 0}),
         "fault" => json!({"mode": "", "trigger_point": "", "peers": [""]}),
         _ => return,

@@ -20,12 +20,18 @@ pub struct Activity {
 }
 
 impl Activity {
+    pub fn has_accepting_majority(&self, context: &Context) -> bool {
+        Process::DEVICES.iter().filter(|&&device| self.active.has_any(device)).count()
+            >= context.topology.get_lane_majority()
+    }
+
     pub fn find_stage(&self, context: &Context) -> MissStage {
         let count_active = |processes: ProcessSet| (self.active & processes).count_members() as usize;
         let is_certified = |(channel, digest): &(Process, Digest)| {
             self.votes.iter().any(|(other, other_digest)| other != channel && other_digest == digest)
         };
         match count_active(ProcessSet::LANES) {
+            _ if self.has_accepting_majority(context) => MissStage::Surface,
             count if count >= context.topology.get_lane_majority() => MissStage::Device,
             1.. => MissStage::LaneMajority,
             _ if count_active(ProcessSet::CONTROLLERS) > 0 => MissStage::Application,
@@ -67,19 +73,12 @@ pub fn collect_activity(
     activities
 }
 
-/// Returns the times in or near `span` at which the result of [`find_cause`] or [`find_unrecorded`] can change.
+/// Returns the times in or near `span` at which the result of [`find_cause`] or the gaps of the record can change.
 pub fn collect_edges_ns(context: &Context, span: Span) -> BTreeSet<i64> {
     let intervals = context.impairments.iter_intervals(span.clone());
     let spans = intervals.flat_map(|interval| [interval.get_affected_span(), get_down_span(interval)]);
     let spans = spans.chain(context.impairments.iter_stalls(span).map(|(_, stall)| stall.clone()));
     spans.flat_map(|span| [*span.start(), *span.end()]).collect()
-}
-
-/// Returns the processes whose record has a gap in `span`.
-pub fn find_unrecorded(context: &Context, span: Span) -> ProcessSet {
-    let intervals = context.impairments.iter_intervals(span.clone());
-    let gaps = intervals.filter(|gap| gap.kind == Kind::Unrecorded && has_overlap(&get_down_span(gap), &span));
-    gaps.map(|gap| gap.process).collect()
 }
 
 pub fn find_cause(context: &Context, span: Span) -> MissCause {

@@ -1,9 +1,10 @@
-//! Gives each frame of the aircraft one outcome. It is *applied* if a majority of the lanes' devices accepted it,
-//! *unchecked* if devices whose record is absent could complete such a majority, and otherwise *missed*.
+//! Gives each frame of the aircraft one outcome: *applied* if it moved the surface, and otherwise *missed*. Where the
+//! surface's record is absent, a majority of the lanes' devices stands for it, and a frame is *unchecked* if devices
+//! whose record is absent too could complete one.
 
 mod lane;
 mod misses;
-mod safe_state;
+pub mod safe_state;
 pub mod tally;
 
 use std::collections::BTreeSet;
@@ -14,11 +15,12 @@ use gerrow_record::{Frame, GapCause, Process, ProcessSet};
 use self::lane::Lane;
 use self::misses::Activity;
 pub use self::safe_state::SAFE_STATE_MISS_COUNT;
-use self::safe_state::SafeState;
-use self::tally::{Movement, Tally};
+use self::safe_state::{Outage, SafeState};
+use self::tally::{Movement, SurfaceMove, Tally};
 use crate::context::Context;
 use crate::evidence::Evidence;
 use crate::impairments::Span;
+use crate::moment::Moment;
 use crate::report::MissedRun;
 use crate::{Gap, Promise};
 
@@ -81,6 +83,26 @@ impl Frames {
         self.next.unwrap_or_default() - 1
     }
 
+    /// Returns whether the surface must be safe before `frame`, and has not yet recorded the end of that.
+    pub fn awaits_exit(&self, frame: Frame) -> bool {
+        let (entry, exit) = self.safe_state.find_pending_frames();
+        let timeout_frame = entry.or(self.last_applied.map(|last| last + SAFE_STATE_MISS_COUNT + 1));
+        exit.is_none() && timeout_frame.is_some_and(|timeout_frame| frame >= timeout_frame)
+    }
+
+    /// Returns how the output of `tally` moved the surface, if it did.
+    pub fn find_movement(&self, context: &Context, tally: &Tally) -> Option<Movement> {
+        let arrival = tally.find_majority_arrival(context.topology.get_lane_majority());
+        if let Some(SurfaceMove { stamp, .. }) = tally.surface_move {
+            let moment = Moment { clock: None, aligned_ns: tally.aligned_ns, ..stamp.moment };
+            let arrival = arrival.unwrap_or(Movement { moment, offset_ns: None, stamp: None });
+            return Some(Movement { stamp: Some(stamp), ..arrival });
+        }
+        let (entry, exit) = self.safe_state.find_pending_frames();
+        let is_safe = entry.zip(exit).is_some_and(|(entry, exit)| (entry..exit).contains(&tally.frame));
+        arrival.filter(|_| !is_safe && !context.is_surface_recorded(tally.aligned_ns..=tally.aligned_ns))
+    }
+
     pub fn get_frame_at(&self, aligned_ns: i64) -> Frame {
         Frame::from_time_ns(aligned_ns.saturating_sub(self.offset_ns))
     }
@@ -90,28 +112,31 @@ impl Frames {
         get_time_ns(frames.start)..=get_time_ns(frames.end).saturating_sub(1)
     }
 
-    /// Counts the frame of `tally`, and the earlier frames that no lane applied.
+    /// Counts the frame of `tally`, and the earlier frames that no lane applied. Returns the outage that `movement` ends.
     pub fn count_tally(
         &mut self,
         context: &mut Context,
         evidence: &Evidence,
         tally: &Tally,
         movement: Option<Movement>,
-    ) {
+    ) -> Option<Outage> {
         let frame = tally.frame;
-        let Some(Movement { moment, offset_ns }) = movement else {
-            return self.count_unapplied(context, evidence, frame + 1, Some(tally));
+        let Some(movement @ Movement { offset_ns, .. }) = movement else {
+            self.count_unapplied(context, evidence, frame + 1, Some(tally));
+            return None;
         };
         self.counted.get_or_insert(frame..Frame(u64::MAX));
-        self.offset_ns = moment.aligned_ns.saturating_sub(frame.get_start_ns()).saturating_sub(offset_ns.unwrap_or(0));
+        self.offset_ns = movement.get_boundary_ns().saturating_sub(frame.get_start_ns());
         self.count_unapplied(context, evidence, frame, None);
-        self.end_outage(context, frame);
+        let outage = self.safe_state.judge_outage(context, self.get_missed_before(frame), movement);
+        context.report.frames.safe_state +=
+            outage.first_safe_frame.map_or(0, |first| self.count_frames(&(first..frame)));
         if self.next <= Some(frame) && self.is_counted(frame) {
             context.report.frames.applied += 1;
             let absent = tally.acceptances.iter().zip(context.get_device_recorders());
             let missed = absent.filter(|&(acceptance, &recorder)| {
                 acceptance.is_none()
-                    && !misses::find_unrecorded(context, self.get_span(frame..frame + 1)).has_any(recorder)
+                    && !context.impairments.find_gaps(self.get_span(frame..frame + 1)).has_any(recorder)
             });
             context.report.frames.lane_missed += missed.count() as u64;
             if let Some(offset_ns) = offset_ns {
@@ -119,6 +144,7 @@ impl Frames {
             }
         }
         (self.next, self.last_applied, self.missed_run_length) = (self.next.max(Some(frame + 1)), Some(frame), 0);
+        Some(outage)
     }
 
     /// Counts the frames that a majority of the lanes has passed, but not the `pending` one, which a slower lane has
@@ -132,11 +158,17 @@ impl Frames {
         self.next.unwrap_or_default()
     }
 
-    /// `end_ns` is the time of the record's last event.
-    pub fn judge_remainder(&mut self, context: &mut Context, evidence: &Evidence, end_ns: i64) {
+    /// `end_ns` is the time of the record's last event, and `surface_end` the last at which the surface must have run.
+    pub fn judge_remainder(
+        &mut self,
+        context: &mut Context,
+        evidence: &Evidence,
+        end_ns: i64,
+        surface_end: Option<Moment>,
+    ) -> Outage {
         if let Some(window) = self.counted.clone().filter(|_| self.has_window) {
             let tail = self.next.unwrap_or_default().max(window.start)..window.end;
-            let unrecorded = misses::find_unrecorded(context, i64::MAX..=i64::MAX) & ProcessSet::LANES;
+            let unrecorded = context.impairments.find_gaps(i64::MAX..=i64::MAX) & ProcessSet::LANES;
             let has_gap = unrecorded.count_members() as usize >= context.topology.get_lane_majority();
             if has_gap || self.get_frame_at(end_ns) + 1 >= window.end || self.count_frames(&tail) <= 1 {
                 let lanes = &self.lanes[..context.topology.get_lanes().len()];
@@ -153,28 +185,18 @@ impl Frames {
         }
         // The frame after the last recorded one may not have begun.
         let last_frame = self.get_last_frame();
-        if context.has_real_network() && !context.are_faults_recorded() {
-            // Hosts are stopped one after another, and the airframe's may have been the first.
-            self.safe_state.mark_interruption();
-        }
-        let is_in_safe_state = self.end_outage(context, last_frame);
+        let outage = self.safe_state.judge_remainder(context, self.get_missed_before(last_frame), surface_end);
         let counts = &mut context.report.frames;
-        counts.safe_state += u64::from(is_in_safe_state && self.is_counted(last_frame));
+        counts.safe_state += outage.first_safe_frame.map_or(0, |first| self.count_frames(&(first..last_frame + 1)));
         counts.total = counts.applied.saturating_add(counts.missed).saturating_add(counts.unchecked);
         if self.last_applied.is_none() && counts.unchecked == 0 {
             context.add_violation(Promise::Record, last_frame, "the record has no applied frame".to_owned());
         }
+        outage
     }
 
-    /// Returns whether the safe state was entered between the last applied frame and `end`.
-    fn end_outage(&mut self, context: &mut Context, end: Frame) -> bool {
-        if self.last_applied.is_none() {
-            self.safe_state.mark_interruption();
-        }
-        let missed = self.last_applied.map_or(end, |last| last + 1)..end;
-        let entry = self.safe_state.judge_outage(context, missed.clone(), self.get_span(missed));
-        context.report.frames.safe_state += entry.map_or(0, |entry| self.count_frames(&(entry..end)));
-        entry.is_some()
+    fn get_missed_before(&self, end: Frame) -> Range<Frame> {
+        self.last_applied.map_or(end, |last| last + 1)..end
     }
 
     /// Gives an outcome to the frames before `end`. A run can be days long, so it is split only where something changes.
@@ -197,13 +219,14 @@ impl Frames {
     fn count_segment(&mut self, context: &mut Context, frames: Range<Frame>, activity: &Activity) {
         let (frame, count) = (frames.start, frames.end.count_since(frames.start));
         let span = self.get_span(frame..frame + 1);
-        let unrecorded = misses::find_unrecorded(context, span.clone());
+        let unrecorded = context.impairments.find_gaps(span.clone());
         let recorders = Process::DEVICES.into_iter().zip(context.get_device_recorders());
         let missed =
             recorders.filter(|&(device, &recorder)| !activity.active.has_any(device) && !unrecorded.has_any(recorder));
         let missed_lane_count = missed.count();
         context.report.frames.lane_missed += count.saturating_mul(missed_lane_count as u64);
-        if missed_lane_count < context.topology.get_lane_majority() {
+        let is_known = activity.has_accepting_majority(context) || context.is_surface_recorded(span.clone());
+        if missed_lane_count < context.topology.get_lane_majority() && !is_known {
             context.report.frames.unchecked += count;
             self.missed_run_length = 0;
             return self.safe_state.mark_interruption();

@@ -1,116 +1,267 @@
-//! P5: the surface goes to the safe output after exactly five missed frames.
+//! P5: the surface goes to the safe output after exactly five frames without an output.
 
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use gerrow_record::{FRAME_NS, Frame, ProcessSet};
+use gerrow_record::{FRAME_NS, FlightKind, Frame, ProcessSet};
 
+use super::tally::Movement;
 use crate::Promise;
+use crate::clocks::SYNC_TOLERANCE_NS;
 use crate::context::Context;
-use crate::impairments::{SECOND_NS, Span};
+use crate::history::EpochStart;
+use crate::impairments::SECOND_NS;
+use crate::moment::{MAX_ALIGNMENT_ERROR_NS, Moment};
 
 pub const SAFE_STATE_MISS_COUNT: u64 = 5;
+/// From the boundary of the last output's frame to the safe output.
+const TIMEOUT_NS: i64 = (SAFE_STATE_MISS_COUNT as i64 + 1) * FRAME_NS;
+/// A device process polls its timer twice a frame, and records no stall below a frame.
+const MAX_TIMER_DELAY_NS: i64 = 2 * FRAME_NS;
+
+#[derive(Clone, Copy)]
+pub enum Change {
+    /// The first frame at the safe output, and the highest that any lane had applied by then.
+    Entry {
+        frame: Frame,
+        last_applied: Frame,
+    },
+    Exit(Frame),
+    Epoch(EpochStart),
+}
+
+/// The position of an event among the surface's own.
+#[derive(Clone, Copy)]
+pub struct Stamp {
+    pub moment: Moment,
+    change_count: u64,
+    stalled_ns: i64,
+}
+
+impl Stamp {
+    /// Returns how long the surface has run since `earlier`.
+    fn measure_running_ns(self, earlier: Self) -> Option<i64> {
+        Some(self.moment.measure_since_ns(earlier.moment)?.saturating_sub(self.stalled_ns - earlier.stalled_ns))
+    }
+}
+
+/// What the surface did between two outputs.
+#[derive(Default)]
+pub struct Outage {
+    pub first_safe_frame: Option<Frame>,
+    pub epochs: Vec<EpochStart>,
+    /// Whether it held the safe output. `None` if the record does not show that.
+    pub was_safe: Option<bool>,
+}
 
 #[derive(Clone, Default)]
 pub struct SafeState {
-    /// The recorded entries that no outage has claimed yet, with their times.
-    entries: VecDeque<(Frame, i64)>,
-    /// The frames in which the surface left the safe output, and that are not yet judged.
-    exits: VecDeque<Frame>,
-    /// Whether the surface has not left the safe output since its start, or since the last entry that an outage claimed.
-    is_held: bool,
-    /// The outages without an entry. A remote airframe that stalls records the entry after the outage is judged.
-    unmatched_outages: Vec<Range<Frame>>,
-    /// Since the last output, frames were unchecked, or the process that records the entries restarted.
+    /// Those that no outage has claimed yet.
+    changes: VecDeque<(Change, Stamp)>,
+    change_count: u64,
+    stalled_ns: i64,
+    /// As of the last claimed change.
+    is_following: bool,
+    /// Since the last output, frames were unchecked, or the surface's process restarted.
     is_interrupted: bool,
-    /// The start of the frame of the last output.
-    last_output_ns: Option<i64>,
+    last_output: Option<Movement>,
 }
 
 impl SafeState {
-    pub fn add_entry(&mut self, context: &mut Context, frame: Frame, aligned_ns: i64) {
-        let is_match = |missed: &mut Range<Frame>| missed.start + SAFE_STATE_MISS_COUNT == frame;
-        if self.unmatched_outages.extract_if(.., is_match).next().is_some() {
-            context.report.overruns.safe_state += 1;
-        } else {
-            self.entries.push_back((frame, aligned_ns));
-        }
+    pub fn create_stamp(&self, moment: Moment) -> Stamp {
+        Stamp { moment, change_count: self.change_count, stalled_ns: self.stalled_ns }
     }
 
-    /// A surface starts in the safe output, and records no entry for that.
-    pub fn mark_start(&mut self) {
-        self.is_held = true;
-        self.exits.clear();
+    pub fn add_change(&mut self, change: Change, moment: Moment) {
+        self.changes.push_back((change, self.create_stamp(moment)));
+        self.change_count += 1;
     }
 
-    pub fn judge_remainder(&mut self, context: &mut Context) {
-        self.unmatched_outages.drain(..).for_each(|missed| report_violation(context, missed, None));
-    }
-
-    pub fn add_exit(&mut self, frame: Frame) {
-        self.exits.push_back(frame);
+    pub fn add_stall(&mut self, duration_us: u64) {
+        self.stalled_ns = self.stalled_ns.saturating_add_unsigned(duration_us.saturating_mul(1000));
     }
 
     pub fn mark_interruption(&mut self) {
         self.is_interrupted = true;
     }
 
-    /// Judges the frames between two outputs, which lasted for `span`. Returns the first frame in the safe state.
-    pub fn judge_outage(&mut self, context: &mut Context, missed: Range<Frame>, span: Span) -> Option<Frame> {
-        // If the frame clock was set back or hid a pause, the surface times out although fewer frame numbers were missed.
-        let timeout_frame = missed.start + SAFE_STATE_MISS_COUNT;
-        let timeout_ns = self
-            .last_output_ns
-            .replace(*span.end())
-            .map(|last_ns| last_ns.saturating_add(SAFE_STATE_MISS_COUNT as i64 * FRAME_NS));
-        let is_due_by_time = |&(frame, time_ns): &(Frame, i64)| {
-            frame == timeout_frame
-                && timeout_ns
-                    .is_some_and(|timeout_ns| (timeout_ns..=span.end().saturating_add(FRAME_NS)).contains(&time_ns))
+    /// A surface starts in the safe output, and records no entry for that.
+    pub fn mark_start(&mut self) {
+        self.is_following = false;
+    }
+
+    /// Returns the first unclaimed entry's frame, and that of the first unclaimed exit.
+    pub fn find_pending_frames(&self) -> (Option<Frame>, Option<Frame>) {
+        let mut entry = None;
+        for (change, _) in &self.changes {
+            match *change {
+                Change::Entry { frame, .. } => _ = entry.get_or_insert(frame),
+                Change::Exit(frame) => return (entry, Some(frame)),
+                Change::Epoch(_) => {}
+            }
+        }
+        (entry, None)
+    }
+
+    /// Judges the frames from the last output to `output`, which is that of the frame `missed.end`.
+    pub fn judge_outage(&mut self, context: &mut Context, missed: Range<Frame>, output: Movement) -> Outage {
+        let count = match output.stamp {
+            Some(stamp) => self.changes.iter().take_while(|(_, own)| own.change_count < stamp.change_count).count(),
+            None => self.count_earlier_changes(missed.end, output.moment),
         };
-        let oldest_ns = span.end().saturating_sub(SECOND_NS / 2);
-        let pop_entry = || {
-            self.entries.pop_front_if(|entry| entry.0 <= missed.end + 1 || entry.1 < oldest_ns || is_due_by_time(entry))
+        let outage = self.judge_changes(context, missed, count, output.stamp);
+        self.last_output = Some(output);
+        outage
+    }
+
+    /// Judges the frames after the last output. The surface is known to have run until `end`.
+    pub fn judge_remainder(&mut self, context: &mut Context, missed: Range<Frame>, end: Option<Moment>) -> Outage {
+        let end = end.map(|moment| self.create_stamp(moment));
+        let is_due = self.last_output.zip(end).is_some_and(|(last, end)| match last.stamp {
+            Some(stamp) => is_overdue(context, stamp, end),
+            None => end.moment.aligned_ns.saturating_sub(last.get_boundary_ns()) > TIMEOUT_NS + MAX_TIMER_DELAY_NS,
+        });
+        let has_entry = self.changes.iter().any(|(change, _)| matches!(change, Change::Entry { .. }));
+        self.is_interrupted |= !is_due && !has_entry;
+        self.judge_changes(context, missed, self.changes.len(), end.filter(|_| context.has_surface_events()))
+    }
+
+    /// Without the surface's own event for the output of `frame`, frame numbers order the changes. They can step back.
+    fn count_earlier_changes(&self, frame: Frame, moment: Moment) -> usize {
+        let is_earlier = |(change, stamp): &(Change, Stamp)| {
+            let age_ns = moment.aligned_ns.saturating_sub(stamp.moment.aligned_ns);
+            age_ns > MAX_ALIGNMENT_ERROR_NS
+                || match *change {
+                    Change::Entry { frame: own, .. } => own <= frame,
+                    Change::Exit(own) => own == frame,
+                    Change::Epoch(_) => age_ns > 0,
+                }
         };
-        let first = std::iter::from_fn(pop_entry).min();
-        let (entry, entry_ns) = first.unzip();
-        while self.exits.pop_front_if(|frame| *frame < missed.start).is_some() {
-            self.is_held = false;
+        self.changes.iter().rposition(is_earlier).map_or(0, |index| index + 1)
+    }
+
+    /// Claims `count` changes. `end` is given if the surface itself recorded the end of the outage.
+    fn judge_changes(
+        &mut self,
+        context: &mut Context,
+        missed: Range<Frame>,
+        count: usize,
+        end: Option<Stamp>,
+    ) -> Outage {
+        let (mut entry, mut epochs, was_following) = (None, Vec::new(), self.is_following);
+        for (change, stamp) in self.changes.drain(..count) {
+            self.is_following = matches!(change, Change::Exit(_));
+            match change {
+                Change::Entry { frame, last_applied } => _ = entry.get_or_insert(Entry { frame, last_applied, stamp }),
+                Change::Epoch(start) => epochs.push(start),
+                Change::Exit(_) => {}
+            }
         }
-        // None of the outputs since an earlier outage has reached the surface.
-        let is_still_held = self.is_held && entry.is_none();
-        self.is_held |= entry.is_some();
-        // Clocks differ, so the fifth frame can end at the surface just before a device accepts its output.
-        let is_allowed = first.is_some_and(|first| timeout_frame == missed.end + 1 || is_due_by_time(&first));
-        let expected = (timeout_frame <= missed.end || is_allowed).then_some(timeout_frame);
-        if std::mem::take(&mut self.is_interrupted) || entry == expected {
-            return entry;
-        }
-        // If backward clock steps hid a pause, the entry long precedes the times of the missed frames.
-        let start_ns = entry_ns.into_iter().fold(*span.start(), i64::min);
-        let (impairments, span) = (&context.impairments, start_ns.saturating_sub(SECOND_NS)..=*span.end());
-        if impairments.find_impaired(span.clone()).has_any(context.get_surface_recorder())
-            || !impairments.are_clocks_bounded(ProcessSet::LANES, span)
-        {
-            return entry;
-        }
-        let is_early = is_still_held || entry.is_some_and(|frame| frame < missed.start + SAFE_STATE_MISS_COUNT);
-        // A real network can lose what the devices accepted on its way to a simulated airframe. The lane of a version 1
-        // record entered the safe state only when it next ran.
-        let is_overrun =
-            if context.has_devices { is_early && context.has_real_network() } else { !is_early && entry.is_some() };
-        if is_overrun {
-            context.report.overruns.safe_state += 1;
-        } else if entry.is_none() && context.has_real_network() {
-            self.unmatched_outages.push(missed);
-        } else {
-            report_violation(context, missed, entry);
-        }
-        entry
+        let last = self.last_output.filter(|_| !self.is_interrupted);
+        self.is_interrupted = false;
+        let (timeout_frame, entry_frame) = (missed.start + SAFE_STATE_MISS_COUNT, entry.map(|entry| entry.frame));
+        let was_safe = match last {
+            Some(last @ Movement { stamp: Some(stamp), .. }) if end.is_some() => {
+                let has_restarted = entry.is_none() && !epochs.is_empty();
+                if entry_frame != (entry.is_some() || missed.end >= timeout_frame).then_some(timeout_frame)
+                    && !has_restarted
+                {
+                    report_entry(context, missed.clone(), entry_frame);
+                } else if let Some(entry) = entry {
+                    entry.judge_time(context, last, stamp);
+                }
+                Some(entry.is_some() || has_restarted)
+            }
+            _ if end.is_some() && !epochs.is_empty() => Some(true),
+            Some(last) => {
+                if !context.has_epochs && (was_following || !context.has_devices || entry.is_some()) {
+                    judge_inferred_entry(context, missed.clone(), entry, last);
+                }
+                infer_safe_output(context, missed.clone(), entry_frame.filter(|_| context.has_devices))
+            }
+            None => None,
+        };
+        let has_restarted = self.last_output.is_some() && !epochs.is_empty();
+        Outage { first_safe_frame: entry_frame.or(has_restarted.then_some(timeout_frame)), epochs, was_safe }
     }
 }
 
-fn report_violation(context: &mut Context, missed: Range<Frame>, entry: Option<Frame>) {
+#[derive(Clone, Copy)]
+struct Entry {
+    frame: Frame,
+    last_applied: Frame,
+    stamp: Stamp,
+}
+
+impl Entry {
+    /// The surface computes `frame` from its last output, so only the clocks show when it really timed out.
+    fn judge_time(self, context: &mut Context, last: Movement, last_stamp: Stamp) {
+        let elapsed_ns = self.stamp.moment.aligned_ns.saturating_sub(last.get_boundary_ns());
+        // The hosts are aligned to about a frame each, and the boundary is that of a lane's clock.
+        let is_exact = last.moment.clock == self.stamp.moment.clock;
+        let tolerance_ns = if is_exact { SYNC_TOLERANCE_NS } else { 3 * FRAME_NS };
+        let running_ns = self.stamp.measure_running_ns(last_stamp).unwrap_or(TIMEOUT_NS);
+        let is_due =
+            elapsed_ns >= TIMEOUT_NS - tolerance_ns || running_ns >= TIMEOUT_NS || self.last_applied >= self.frame;
+        let (relation, time_ns) = match is_due {
+            false => ("only", elapsed_ns),
+            true if is_overdue(context, last_stamp, self.stamp) => ("as late as", running_ns),
+            true => return,
+        };
+        let (time_ms, expected_ms) = (time_ns / 1_000_000, TIMEOUT_NS / 1_000_000);
+        let detail =
+            format!("the safe output began {relation} {time_ms} ms after the last output; expected {expected_ms} ms");
+        context.add_violation(Promise::P5, self.frame, detail);
+    }
+}
+
+fn is_overdue(context: &Context, last_output: Stamp, now: Stamp) -> bool {
+    let delay_ns = if context.kind == FlightKind::Sim { SYNC_TOLERANCE_NS } else { MAX_TIMER_DELAY_NS };
+    now.measure_running_ns(last_output).is_some_and(|running_ns| running_ns > TIMEOUT_NS + delay_ns)
+}
+
+/// Judges an entry of format version 1 or 2, which shows the outputs at the lanes' devices and not at the surface.
+fn judge_inferred_entry(context: &mut Context, missed: Range<Frame>, entry: Option<Entry>, last: Movement) {
+    let (timeout_frame, entry_frame) = (missed.start + SAFE_STATE_MISS_COUNT, entry.map(|entry| entry.frame));
+    let is_valid = match entry_frame {
+        None => missed.end < timeout_frame,
+        // A real network can lose what the devices accepted, and the surface then counts from an earlier output.
+        Some(frame) => {
+            frame == timeout_frame || frame < timeout_frame && context.has_devices && context.has_real_network()
+        }
+    };
+    let start_ns = last.moment.aligned_ns.saturating_sub(SECOND_NS);
+    let span = start_ns
+        ..=last.moment.aligned_ns.saturating_add(Frame(missed.end.count_since(missed.start) + 1).get_start_ns());
+    // One of several lanes knows too little to stand for a user's surface.
+    let is_recorded = context.has_devices || context.topology.get_lane_majority() == 1;
+    if is_valid
+        || !is_recorded
+        || context.impairments.find_impaired(span.clone()).has_any(context.get_surface_recorder())
+        || !context.impairments.are_clocks_bounded(ProcessSet::LANES, span)
+    {
+        return;
+    }
+    // A lane enters the safe state only when it next runs.
+    if !context.has_devices && entry_frame > Some(timeout_frame) {
+        context.report.overruns.safe_state += 1;
+    } else {
+        report_entry(context, missed, entry_frame);
+    }
+}
+
+/// Returns whether a surface that recorded no move was safe before the output of `missed.end`.
+fn infer_safe_output(context: &Context, missed: Range<Frame>, entry: Option<Frame>) -> Option<bool> {
+    let miss_count = missed.end.count_since(missed.start);
+    // Before epochs, an output could end the safe state in the frame in which it began.
+    let min_count = SAFE_STATE_MISS_COUNT + u64::from(!context.has_epochs);
+    if miss_count >= min_count || entry.is_some_and(|frame| frame < missed.end) {
+        return Some(true);
+    }
+    (!context.has_epochs && entry.is_none() && miss_count < SAFE_STATE_MISS_COUNT).then_some(false)
+}
+
+fn report_entry(context: &mut Context, missed: Range<Frame>, entry: Option<Frame>) {
     let frame = entry.unwrap_or(missed.end);
     let count = frame.count_since(missed.start);
     let detail = match entry {

@@ -1,10 +1,11 @@
-//! Groups the events of the lanes and their devices by frame.
+//! Groups the events of the lanes, their devices and the surface by frame.
 
 use std::collections::VecDeque;
 
 use gerrow_law::Values;
 use gerrow_record::{Digest, Frame, Process};
 
+use super::safe_state::Stamp;
 use crate::Promise;
 use crate::context::Context;
 use crate::evidence::Vote;
@@ -36,7 +37,14 @@ pub struct Acceptance {
     pub digest: Digest,
 }
 
-/// What the lanes and their devices recorded for one frame, by lane.
+/// The surface's `SurfaceMoved` event.
+#[derive(Clone, Copy)]
+pub struct SurfaceMove {
+    pub stamp: Stamp,
+    pub digest: Digest,
+}
+
+/// What the lanes, their devices and the surface recorded for one frame.
 #[derive(Clone)]
 pub struct Tally {
     pub frame: Frame,
@@ -44,6 +52,7 @@ pub struct Tally {
     pub aligned_ns: i64,
     pub applications: [Option<Application>; 3],
     pub acceptances: [Option<Acceptance>; 3],
+    pub surface_move: Option<SurfaceMove>,
 }
 
 /// The arrival that completed a majority of the devices, and so moved the surface.
@@ -52,6 +61,15 @@ pub struct Movement {
     pub moment: Moment,
     /// `None` if the lane's own event is unrecorded.
     pub offset_ns: Option<i64>,
+    /// `None` if the surface's own event is unrecorded.
+    pub stamp: Option<Stamp>,
+}
+
+impl Movement {
+    /// Returns the aligned time at which the output's frame began.
+    pub fn get_boundary_ns(&self) -> i64 {
+        self.moment.aligned_ns.saturating_sub(self.offset_ns.unwrap_or(0))
+    }
 }
 
 impl Tally {
@@ -81,14 +99,34 @@ impl Tally {
         }
     }
 
+    /// P1 and P4: the surface moves only to the record that a majority of the devices accepted.
+    pub fn judge_move(&self, context: &mut Context) {
+        let Some(SurfaceMove { digest, .. }) = self.surface_move else { return };
+        let unrecorded = context.impairments.find_unrecorded(self.aligned_ns);
+        let has_support = |lane: usize| match self.acceptances[lane] {
+            Some(acceptance) => acceptance.digest == digest,
+            None => unrecorded.has_any(Process::DEVICES[lane]),
+        };
+        let count = (0..context.topology.get_lanes().len()).filter(|&lane| has_support(lane)).count();
+        if count < context.topology.get_lane_majority() {
+            let promise = if digest == self.digest { Promise::P4 } else { Promise::P1 };
+            let detail = format!("the surface moved to {digest}, which {count} of its devices accepted");
+            context.add_violation(promise, self.frame, detail);
+        }
+    }
+
     /// Returns the time from the frame's boundary to the output's arrival at the device of `lane`.
     pub fn measure_arrival_ns(&self, lane: usize) -> Option<i64> {
         self.applications[lane].as_ref()?.measure_offset_ns(self.acceptances[lane]?.moment)
     }
 
-    pub fn find_movement(&self, lane_majority: usize) -> Option<Movement> {
+    pub fn find_majority_arrival(&self, lane_majority: usize) -> Option<Movement> {
         let mut arrivals: [_; 3] = std::array::from_fn(|lane| {
-            Some(Movement { moment: self.acceptances[lane]?.moment, offset_ns: self.measure_arrival_ns(lane) })
+            Some(Movement {
+                moment: self.acceptances[lane]?.moment,
+                offset_ns: self.measure_arrival_ns(lane),
+                stamp: None,
+            })
         });
         let first_clock = arrivals.iter().flatten().next()?.moment.clock;
         let clock =
@@ -118,8 +156,16 @@ impl Tallies {
         tally.acceptances[lane] = Some(acceptance);
     }
 
-    pub fn get_first_frame(&self) -> Option<Frame> {
-        self.0.front().map(|tally| tally.frame)
+    /// Returns the time of the frame's tally.
+    pub fn add_move(&mut self, frame: Frame, surface_move: SurfaceMove) -> i64 {
+        let SurfaceMove { stamp, digest } = surface_move;
+        let tally = self.find_or_insert(frame, digest, stamp.moment, |tally| tally.surface_move.is_some());
+        tally.surface_move = Some(surface_move);
+        tally.aligned_ns
+    }
+
+    pub fn get_first(&self) -> Option<&Tally> {
+        self.0.front()
     }
 
     pub fn pop_due(&mut self, due_ns: i64) -> Option<Tally> {
@@ -140,7 +186,14 @@ impl Tallies {
         let next = self.0.get(index);
         if next.is_none_or(|tally| tally.frame != frame) {
             let aligned_ns = next.map_or(moment.aligned_ns, |tally| tally.aligned_ns.min(moment.aligned_ns));
-            let tally = Tally { frame, digest, aligned_ns, applications: <_>::default(), acceptances: [None; 3] };
+            let tally = Tally {
+                frame,
+                digest,
+                aligned_ns,
+                applications: <_>::default(),
+                acceptances: [None; 3],
+                surface_move: None,
+            };
             self.0.insert(index, tally);
         }
         &mut self.0[index]

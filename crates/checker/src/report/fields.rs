@@ -157,6 +157,7 @@ pub enum MissStage {
     Application,
     LaneMajority,
     Device,
+    Surface,
 }
 
 impl MissStage {
@@ -169,6 +170,7 @@ impl MissStage {
             Self::Application => "no lane applied",
             Self::LaneMajority => "only one lane applied",
             Self::Device => "late at the devices",
+            Self::Surface => "not taken by the surface",
         }
     }
 }

@@ -325,10 +325,7 @@ fn p2_role_that_a_controller_took_during_a_byzantine_fault_counts_afterwards() {
 #[test]
 fn p2_failure_at_a_users_device_needs_a_delivery() {
     let mut flight = create_failure(CommandState::Failed);
-    flight.manifest.has_user_drivers = true;
-    flight.get_event(Process::AIRFRAME, DROP_FRAME, 405).process = Process::CARGO;
-    flight.get_event(Process::CARGO, DROP_FRAME, 405).event =
-        Event::Executed { id: create_id("drop"), frame: Frame(DROP_FRAME), bound_frame: Frame(DROP_FRAME) };
+    flight.use_own_drivers();
     flight.assert_violation(P2, "its device never tried");
     flight.add_event(CONTROLLERS[0], 1701, 310, Event::Sent { frame: Frame(1701), id: Some(create_id("late")) });
     assert_eq!(flight.assert_clean().commands.counts.failed, 1);
@@ -350,4 +347,38 @@ fn p2_setpoint_may_be_refused_only_outside_the_envelope_at_the_current_or_an_ope
         assert_eq!(create_flight(min_airspeed_m_s - 1.0, frame).assert_clean().overruns.lost_or_refused, 0);
         create_flight(min_airspeed_m_s, frame).assert_violation(P2, "while all that it needed was up");
     }
+}
+
+#[test]
+fn p3_first_binding_needs_no_gateway_even_if_its_version_expires() {
+    let mut flight = Flight::new();
+    let (spec, frame) = (create_release("drop"), Frame(DROP_FRAME - 20));
+    let signed = Event::Signed { spec: spec.clone(), sequence: Sequence(DROP_FRAME), expiry: frame };
+    flight.add_event(Process::GATEWAY, frame.0 - 1, 0, signed);
+    for channel in Process::CHANNELS {
+        flight.add_event(channel, frame.0, 210, Event::Bound { id: spec.id.clone(), frame });
+    }
+    flight.add_fault("pause", Process::GATEWAY, frame.0..DROP_FRAME - 2);
+    flight.assert_violation(P3, "executed 20 frames after its first binding");
+}
+
+#[test]
+fn p3_order_at_one_actuator_does_not_rely_on_the_clocks() {
+    for (action, is_same_actuator) in [(CommandAction::ReleaseCargo, true), (CommandAction::CutFuelValve, false)] {
+        let mut flight = Flight::new();
+        flight.add_fault("clock:step", Process::CARGO, 1480..1520);
+        flight.add_command(&CommandSpec { action, ..create_release("next") }, 2, DROP_FRAME - 10);
+        assert_eq!(!flight.check_events().verdicts[&P3].held, is_same_actuator);
+    }
+}
+
+#[test]
+fn p1_gateway_that_lost_its_disk_signs_only_what_was_submitted() {
+    let mut flight = Flight::new();
+    let spec = CommandSpec { id: create_id("climb"), action: CommandAction::SetAltitude, value: Some(3500.0) };
+    flight.add_event(Process::CLIENT, 1010, 0, Event::Submitted { spec: spec.clone(), position: 0 });
+    flight.add_fault("kill:empty", Process::GATEWAY, 1020..1030);
+    flight.assert_clean();
+    flight.get_event(Process::CLIENT, CLIMB_FRAME - 1, 0).event = Event::Submitted { spec, position: 0 };
+    flight.assert_violation(gerrow_checker::Promise::P1, "not submitted and signed");
 }

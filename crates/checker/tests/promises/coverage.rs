@@ -163,6 +163,7 @@ fn outputs_that_a_stalled_device_records_seconds_later_are_read_in_order() {
 fn outputs_that_a_stalled_device_never_took_are_missed_frames_and_no_gap() {
     let mut flight = Flight::new();
     flight.remove_events(&Process::DEVICES, 1200..1203);
+    flight.remove_moves(1200..1203);
     flight.add_event(Process::DEVICES[0], 1203, 399, Event::Gap { event_count: 3 });
     let report = flight.assert_clean();
     assert_eq!((report.frames.missed, list_causes(&report)), (3, vec![]));

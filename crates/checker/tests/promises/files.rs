@@ -221,3 +221,20 @@ fn reports_merge_in_any_order_and_show_ids_as_text() {
     assert!(html.contains("&lt;b&gt;") && !html.contains("<b>"));
     assert!(!format_summary(&forward).contains('\x1b'));
 }
+
+#[test]
+fn explain_shows_the_surfaces_moves_and_epochs() {
+    let mut flight = Flight::with_missed(1200..1210, true);
+    flight.remove_moves(CLIMB_FRAME..CLIMB_FRAME + 2);
+    flight.get_event(Process::CLIENT, CLIMB_FRAME, 900).time_ns += 4 * FRAME_NS;
+    let directories = write_flight(&flight, 1);
+    let record = Record::open_directories(&directories).unwrap();
+    let list_lines =
+        |text: String, name: &str| Vec::from_iter(text.lines().filter(|line| line.contains(name)).map(str::to_owned));
+    let moves = list_lines(explain_command(&record, &create_id("climb")).unwrap(), " surface_moved ");
+    assert!(moves.len() == 1 && moves[0].contains("frame=1102"), "{moves:?}");
+    let explain_at = |frame| explain_frame(&record, &create_reference_law(), 0, Frame(frame)).unwrap();
+    assert!(explain_at(CLIMB_FRAME).contains("was missed: not taken by the surface"));
+    assert!(list_lines(explain_at(1207), " epoch_began ")[0].contains("cause=timeout"));
+    assert_eq!([" epoch_began ", " surface_moved "].map(|name| list_lines(explain_at(1220), name).len()), [0, 1]);
+}

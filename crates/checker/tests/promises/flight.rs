@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use gerrow_checker::{AircraftChecker, Promise, Report};
-use gerrow_law::{Values, create_reference_law};
+use gerrow_law::{Setpoints, Values, create_reference_law};
 use gerrow_record::*;
 
 /// The frames of the flight. The window covers all of them.
@@ -25,6 +25,10 @@ pub struct Plan {
     pub omitted: Range<u64>,
     /// The frame whose record is no other's parent.
     pub childless: Option<u64>,
+    /// The frame of the parent of the record after `missed`, if that is not the last one; 0 for the genesis.
+    pub base: Option<u64>,
+    /// Whether the record has format version 2, without the surface's moves and epochs.
+    pub is_version_2: bool,
 }
 
 pub struct Flight {
@@ -58,7 +62,7 @@ impl Flight {
         Self::from_plan(Plan { missed, reset, ..<_>::default() })
     }
 
-    pub fn from_plan(Plan { topology, missed, reset, omitted, childless }: Plan) -> Self {
+    pub fn from_plan(Plan { topology, missed, reset, omitted, childless, base, is_version_2 }: Plan) -> Self {
         let law = create_reference_law();
         let description = law.get_description();
         let mut flight = Self { manifest: Manifest::new(FlightKind::Run, description.clone(), 1), events: Vec::new() };
@@ -72,6 +76,8 @@ impl Flight {
         let climb = CommandSpec { id: create_id("climb"), action: CommandAction::SetAltitude, value: Some(4000.0) };
         let (mut output, mut setpoints) = (description.safe_output.clone(), description.initial_setpoints);
         let (mut state, mut parent) = (law.initialize_state(&output, &setpoints).unwrap(), Digest::GENESIS);
+        flight.add_epoch(900, 2, EpochCause::MemoryLost, 0, None);
+        let (mut is_safe, mut base_setpoints) = (true, setpoints);
         for number in FRAMES {
             let (frame, digest) = (Frame(number), create_digest(number));
             if missed.contains(&number) {
@@ -81,6 +87,8 @@ impl Flight {
                 if number == missed.start + 4 {
                     let entry = Event::SafeOutput { frame: frame + 1, entered: true };
                     flight.add_event(Process::AIRFRAME, number + 1, 1, entry);
+                    flight.add_epoch(number + 1, 2, EpochCause::Timeout, missed.start - 1, Some(setpoints));
+                    is_safe = true;
                 }
                 continue;
             }
@@ -96,6 +104,9 @@ impl Flight {
                 );
                 (index < 2 || !omitted.contains(&number)).then_some(values)
             });
+            if let Some(base) = base.filter(|_| number == missed.end) {
+                (parent, setpoints) = (create_digest(base), base_setpoints);
+            }
             let parent_snapshot = (parent, state.clone(), setpoints);
             let command = (number == CLIMB_FRAME).then(|| climb.clone());
             let inputs = Inputs { samples, command, reset: reset && number == missed.end || number == FRAMES.start };
@@ -126,15 +137,57 @@ impl Flight {
                 flight.add_event(lane, number, 400, applied.clone());
                 flight.add_event(device, number, 400, Event::OutputAccepted { frame, digest });
             }
+            if std::mem::take(&mut is_safe) {
+                flight.add_event(Process::AIRFRAME, number, 401, Event::SafeOutput { frame, entered: false });
+            }
+            flight.add_event(Process::AIRFRAME, number, 402, Event::SurfaceMoved { frame, digest, epoch: Epoch(1) });
             flight.add_event(Process::CONTROLLERS[0], number, 500, Event::Confirmed { frame, id: None });
             parent = digest;
+            if base == Some(number) {
+                base_setpoints = setpoints;
+            }
             if childless == Some(number) {
                 (parent, state, setpoints) = parent_snapshot;
             }
         }
         flight.add_command(&climb, 0, CLIMB_FRAME);
         flight.add_command(&create_release("drop"), 1, DROP_FRAME);
+        if is_version_2 {
+            flight.manifest.version = 2;
+            flight.events.retain(|event| !matches!(event.event, Event::SurfaceMoved { .. } | Event::EpochBegan { .. }));
+        }
         flight
+    }
+
+    /// Adds the start of an epoch on the record of frame `base`, or with 0 on the genesis.
+    pub fn add_epoch(
+        &mut self,
+        frame: u64,
+        offset_us: i64,
+        cause: EpochCause,
+        base: u64,
+        setpoints: Option<Setpoints>,
+    ) {
+        let event =
+            Event::EpochBegan { epoch: Epoch(1), cause, frame: Frame(base), digest: create_digest(base), setpoints };
+        self.add_event(Process::AIRFRAME, frame, offset_us, event);
+    }
+
+    /// Turns the flight into one whose devices record nothing.
+    pub fn use_own_drivers(&mut self) {
+        self.manifest.has_user_drivers = true;
+        for timed in &mut self.events {
+            if let Event::Effect { id, action, frame, bound_frame, .. } = timed.event.clone() {
+                (timed.process, timed.event) = (action.get_actuator(), Event::Executed { id, frame, bound_frame });
+            }
+        }
+        self.events.retain(|event| event.process != Process::AIRFRAME && !Process::DEVICES.contains(&event.process));
+    }
+
+    /// Removes the surface's moves to the outputs of `frames`.
+    pub fn remove_moves(&mut self, frames: Range<u64>) {
+        self.events
+            .retain(|event| !matches!(event.event, Event::SurfaceMoved { frame, .. } if frames.contains(&frame.0)));
     }
 
     pub fn add_event(&mut self, process: Process, frame: u64, offset_us: i64, event: Event) {

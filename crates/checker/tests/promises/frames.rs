@@ -1,7 +1,6 @@
 //! P1, P4 and P5.
 
 use gerrow_checker::Promise::{P1, P4, P5, Record};
-use gerrow_law::create_reference_law;
 use gerrow_record::*;
 
 use crate::flight::*;
@@ -26,7 +25,7 @@ fn edit_votes(flight: &mut Flight, frame: u64, edit: impl Fn(&mut Digest, &mut I
 }
 
 fn add_gap(flight: &mut Flight, cause: GapCause, frames: std::ops::Range<u64>) {
-    for process in [SURFACES, Process::DEVICES[0]].into_iter().chain(CHANNELS) {
+    for process in [SURFACES, Process::DEVICES[0], Process::AIRFRAME].into_iter().chain(CHANNELS) {
         flight.remove_events(&[process], frames.clone());
         flight.add_event(process, frames.start, 0, Event::Unrecorded { cause, phase: FaultPhase::Start });
         flight.add_event(process, frames.end, 0, Event::Unrecorded { cause, phase: FaultPhase::End });
@@ -99,34 +98,14 @@ fn p1_history_must_not_fork() {
 }
 
 #[test]
-fn p1_reset_is_recomputed_and_needs_the_safe_state() {
-    assert_eq!(Flight::with_missed(1200..1210, true).assert_clean().frames.not_recomputed, 0);
-    Flight::with_missed(1200..1202, true).assert_violation(P1, "3 frames after its parent has reset = true");
-    Flight::with_missed(1200..1205, false).assert_clean();
-    Flight::with_missed(1200..1206, false).assert_violation(P1, "7 frames after its parent has reset = false");
-}
-
-#[test]
-fn p1_restarted_surfaces_recovers_only_what_it_applied() {
-    let mut flight = Flight::with_missed(1050..1053, false);
-    let Event::Applied { output, .. } = flight.get_event(SURFACES, 1049, 400).event.clone() else { panic!() };
-    let setpoints = create_reference_law().get_description().initial_setpoints;
-    let create_recovery = |digest| Event::Recovered { frame: Frame(1049), digest, output: output.clone(), setpoints };
-    flight.add_event(SURFACES, 1051, 5, Event::Started { pid: 2 });
-    flight.add_event(SURFACES, 1052, 5, create_recovery(create_digest(1049)));
-    assert_eq!(flight.assert_clean().frames.not_recomputed, 0);
-    flight.get_event(SURFACES, 1052, 5).event = create_recovery(create_digest(7));
-    flight.assert_violation(P1, "never applied");
-}
-
-#[test]
 fn p4_frame_has_exactly_one_outcome() {
     let mut flight = Flight::new();
     flight.add_event(SURFACES, 1201, 0, Event::Missed { frame: Frame(1200), count: 1 });
     flight.assert_violation(P4, "marked missed when frame 1200");
     for frames in [1200..1201, 1000..1003, 1990..2000] {
         let mut flight = Flight::new();
-        flight.remove_events(&[SURFACES, Process::DEVICES[0]], frames);
+        flight.remove_events(&[SURFACES, Process::DEVICES[0]], frames.clone());
+        flight.remove_moves(frames);
         flight.assert_violation(P4, "neither applied nor marked missed");
     }
 }
@@ -210,32 +189,6 @@ fn p5_never_rejoining_is_a_violation_at_any_loss() {
     let mut flight = create_restart(FRAMES.end);
     flight.manifest.conditions.bus.loss = 0.05;
     flight.assert_violation(P5, "never rejoined");
-}
-
-#[test]
-fn p5_safe_state_follows_exactly_five_missed_frames() {
-    let frames = Flight::with_missed(1200..1212, true).assert_clean().frames;
-    assert_eq!((frames.missed, frames.longest_missed_run, frames.safe_state), (12, 12, 7));
-    for (frame, detail) in [(1204, "after 4 missed"), (1206, "after 6 missed")] {
-        let mut flight = Flight::with_missed(1200..1212, true);
-        flight.get_event(Process::AIRFRAME, 1205, 1).event = Event::SafeOutput { frame: Frame(frame), entered: true };
-        flight.assert_violation(P5, detail);
-        flight.events.retain(|event| !matches!(event.event, Event::SafeOutput { .. }));
-        flight.assert_violation(P5, "without entering the safe state");
-    }
-}
-
-#[test]
-fn p5_last_outage_needs_no_safe_state_if_the_airframe_may_have_stopped_first() {
-    let create_flight = |missed, host_count| {
-        let mut flight = Flight::with_missed(missed, true);
-        (flight.manifest.kind, flight.manifest.host_count) = (FlightKind::Up, host_count);
-        flight.events.retain(|event| !matches!(event.event, Event::SafeOutput { .. }));
-        flight
-    };
-    create_flight(FRAMES.end - 20..FRAMES.end, 2).assert_clean();
-    create_flight(FRAMES.end - 20..FRAMES.end, 1).assert_violation(P5, "without entering the safe state");
-    create_flight(1200..1212, 2).assert_violation(P5, "without entering the safe state");
 }
 
 #[test]

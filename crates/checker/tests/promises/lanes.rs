@@ -1,7 +1,7 @@
 //! The clauses about three lanes, their devices and the sensors.
 
 use gerrow_checker::MissStage;
-use gerrow_checker::Promise::{P1, P2, P4, P5};
+use gerrow_checker::Promise::{P1, P2, P4};
 use gerrow_record::*;
 
 use crate::flight::*;
@@ -21,6 +21,11 @@ fn mark_missed(flight: &mut Flight, lanes: &[usize], number: u64) {
         *flight.get_event(LANES[lane], number, 400) =
             TimedEvent { process: LANES[lane], time_ns: get_time_ns(number + 1, 0), event };
     }
+    let is_acceptance =
+        |event: &&TimedEvent| matches!(event.event, Event::OutputAccepted { frame, .. } if frame.0 == number);
+    if flight.events.iter().filter(is_acceptance).count() < 2 {
+        flight.remove_moves(number..number + 1);
+    }
 }
 
 #[test]
@@ -32,6 +37,8 @@ fn frame_is_applied_when_two_devices_accept_it() {
     let report = flight.assert_clean();
     assert_eq!((report.frames.missed, report.frames.lane_missed, report.frame_latency_us.get_max()), (0, 1, 3400));
     flight.get_event(DEVICES[2], 1200, 400).event = Event::OutputDiscarded { frame: Frame(1200), late_us: 1 };
+    flight.assert_violation(P4, "which 1 of its devices accepted");
+    flight.remove_moves(1200..1201);
     let report = flight.assert_clean();
     assert_eq!((report.frames.applied, report.frames.missed, report.frames.lane_missed), (999, 1, 2));
     assert_eq!(report.missed_runs[0].stage, MissStage::Device);
@@ -141,73 +148,4 @@ fn sample_of_a_future_frame_hides_no_evidence_of_an_unapplied_parent() {
     flight.add_fault("byzantine:forge", Process::SENSORS[0], 1190..1192);
     flight.add_event(Process::SENSORS[0], 1191, 0, Event::Sample { frame: Frame(9000), values: <_>::default() });
     assert_eq!(flight.assert_clean().frames.not_recomputed, 0);
-}
-
-#[test]
-fn p1_only_a_new_history_may_drop_an_output() {
-    let mut flight = Flight::from_plan(Plan { childless: Some(1050), ..create_plan() });
-    let Event::Applied { frame, digest, output, .. } = flight.get_event(LANES[0], 1049, 400).event.clone() else {
-        panic!()
-    };
-    let setpoints = flight.manifest.law.initial_setpoints;
-    for lane in LANES {
-        flight.add_event(lane, 999, 0, Event::HistoryJoined { history: Frame(999) });
-        flight.add_event(lane, 1051, 10, Event::Recovered { frame, digest, output: output.clone(), setpoints });
-    }
-    flight.assert_violation(P1, "does not descend from");
-    LANES.into_iter().for_each(|lane| flight.add_event(lane, 1051, 5, Event::HistoryJoined { history: Frame(1051) }));
-    flight.assert_clean();
-}
-
-#[test]
-fn lane_on_a_host_that_is_aligned_early_may_recover_the_current_record() {
-    let mut flight = Flight::from_plan(create_plan());
-    let Event::Applied { frame, digest, output, .. } = flight.get_event(LANES[0], 1050, 400).event.clone() else {
-        panic!()
-    };
-    let setpoints = flight.manifest.law.initial_setpoints;
-    flight.add_event(LANES[2], 1049, 10, Event::Recovered { frame, digest, output, setpoints });
-    assert_eq!(flight.assert_clean().frames.not_recomputed, 0);
-}
-
-#[test]
-fn p5_outage_needs_no_entry_while_a_remote_surface_still_holds_the_safe_output() {
-    let mut flight = Flight::with_missed(1200..1212, true);
-    flight.manifest.host_count = 2;
-    for frame in 1214..1220 {
-        flight.get_event(Process::DEVICES[0], frame, 400).event =
-            Event::OutputDiscarded { frame: Frame(frame), late_us: 1 };
-    }
-    assert_eq!(flight.assert_clean().overruns.safe_state, 1);
-    flight.add_event(Process::AIRFRAME, 1213, 500, Event::SafeOutput { frame: Frame(1213), entered: false });
-    flight.assert_violation(P5, "without entering the safe state");
-}
-
-/// Returns a flight on two hosts whose airframe records nothing during an outage of 13 frames.
-fn create_outage_without_entry() -> Flight {
-    let mut flight = Flight::with_missed(1002..1015, true);
-    flight.manifest.host_count = 2;
-    flight.events.retain(|event| !matches!(event.event, Event::SafeOutput { .. }));
-    flight
-}
-
-#[test]
-fn p5_outage_needs_no_entry_before_the_first_output_reaches_a_remote_surface() {
-    let mut flight = create_outage_without_entry();
-    flight.add_event(Process::AIRFRAME, 900, 0, Event::Started { pid: 1 });
-    let report = flight.assert_clean();
-    assert_eq!((report.frames.missed, report.overruns.safe_state), (13, 1));
-    flight.add_event(Process::AIRFRAME, 1001, 500, Event::SafeOutput { frame: Frame(1001), entered: false });
-    flight.assert_violation(P5, "13 consecutive frames were missed");
-}
-
-#[test]
-fn p5_entry_of_a_stalled_remote_airframe_counts_only_in_the_exact_frame() {
-    let create_flight = |frame| {
-        let mut flight = create_outage_without_entry();
-        flight.add_event(Process::AIRFRAME, 1100, 0, Event::SafeOutput { frame: Frame(frame), entered: true });
-        flight
-    };
-    assert_eq!(create_flight(1007).assert_clean().overruns.safe_state, 1);
-    create_flight(1008).assert_violation(P5, "13 consecutive frames were missed");
 }

@@ -6,3 +6,5 @@ mod files;
 mod flight;
 mod frames;
 mod lanes;
+mod surface;
+mod version_2;

@@ -1,9 +1,11 @@
-//! P1: each output descends from every earlier output of its history, and equals the law recomputed along its parents.
+//! P1: each output descends from every earlier output that the surface remembers, and equals the law recomputed along
+//! its parents. P5: a reset ends each safe output, and nothing else.
 //!
 //! Records form a tree, since one that was chosen too late to move the surface may or may not become a parent. The
-//! checker carries its own law state from parent to child. Where the record does not allow that (after a gap, a
-//! difference, or a new history on a record older than those kept here), it resumes from a reset or from the equal
-//! checkpoints of two channels.
+//! checker carries its own law state from parent to child. Where the record does not allow that (after a gap or a
+//! difference), it resumes from a reset or from the equal checkpoints of two channels.
+
+mod ancestry;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -11,13 +13,14 @@ use std::sync::Arc;
 use gerrow_law::{Law, LawDescription, Setpoints, Values};
 use gerrow_record::{CommandSpec, Digest, Frame, Inputs, Process, ProcessSet};
 
+use self::ancestry::LastOutput;
+pub use self::ancestry::{Advance, EpochStart};
 use crate::Promise;
 use crate::context::Context;
 use crate::evidence::{Evidence, Subject, Vote};
-use crate::frames::SAFE_STATE_MISS_COUNT;
 use crate::impairments::{Kind, SECOND_NS};
 
-/// How far back the base of a new history can be and still be recomputed.
+/// How far back the base of an epoch can be and still be compared with its record.
 const MAX_RECORD_COUNT: usize = 128;
 
 /// The law's situation after one record.
@@ -41,6 +44,10 @@ struct Node {
     /// Until the record or a descendant has moved the surface.
     command: Option<CarriedCommand>,
     has_taken_effect: bool,
+    /// `None` if no vote is recorded.
+    is_reset: Option<bool>,
+    /// The frames since its parent, if that is known.
+    parent_age: u64,
 }
 
 #[derive(Clone)]
@@ -50,13 +57,14 @@ pub struct History {
     genesis: Node,
     /// The latest records that a lane applied, and their ancestors. A parent precedes its children.
     records: VecDeque<Node>,
-    /// The digest, frame and time of the record that last moved the surface.
-    last_output: (Digest, Frame, i64),
-    /// The frame in which the history of that output began, if it is recorded.
+    last_output: LastOutput,
+    /// The frame of the latest record with a setpoint command among that output and its ancestors.
+    last_setpoint_frame: Frame,
+    /// In format version 2, the frame in which the history of that output began.
     last_history: Option<Frame>,
-    /// The records from which a lane has continued since then.
+    /// The records from which a lane has continued since then. They stand for the bases of an unrecorded surface.
     bases: Vec<Digest>,
-    /// The `Recovered` events that are not yet judged, with their times.
+    /// The records that the surface or a lane named as its base and that are not yet judged, with their times.
     recoveries: Vec<(Snapshot, i64)>,
     /// `records` holds every record applied after this frame.
     forgotten_through: Option<Frame>,
@@ -70,7 +78,8 @@ impl History {
             genesis: create_genesis(law.get_description(), Some(law.as_ref())),
             law: Some(law),
             records: VecDeque::new(),
-            last_output: (Digest::GENESIS, Frame(0), i64::MIN),
+            last_output: LastOutput::NONE,
+            last_setpoint_frame: Frame(0),
             last_history: None,
             bases: Vec::new(),
             recoveries: Vec::new(),
@@ -95,13 +104,7 @@ impl History {
         self.checkpoints[channel.get_index()] = Some(checkpoint);
     }
 
-    pub fn add_base(&mut self, digest: Digest) {
-        if !self.bases.contains(&digest) {
-            self.bases.push(digest);
-        }
-    }
-
-    /// A lane can name a record before another host's events about it are due, so it is judged with the next record.
+    /// A base can be named before another host's events about it are due, so it is judged with the next record.
     pub fn add_recovery(&mut self, base: Snapshot, aligned_ns: i64) {
         if self.recoveries.iter().all(|(other, _)| *other != base) {
             self.recoveries.push((base, aligned_ns));
@@ -111,20 +114,26 @@ impl History {
     fn judge_recovery(&mut self, context: &mut Context, evidence: &Evidence, base: Snapshot, aligned_ns: i64) {
         let Snapshot { frame, digest, .. } = base;
         self.add_unapplied(context, evidence, digest);
-        self.add_base(digest);
+        if !context.has_epochs {
+            self.add_base(digest);
+        }
         let known = self.find_node(digest).cloned();
         let is_genuine = match known.as_ref().map(|node| &node.snapshot) {
             Some(known) => {
-                (known.output.is_empty() || known.output == base.output)
+                (known.output.is_empty() || base.output.is_empty() || known.output == base.output)
                     && known.setpoints.is_none_or(|own| Some(own) == base.setpoints)
             }
+            // The surface's memory can be older than the flight record, or come from a migration.
+            None if context.has_epochs && !self.last_output.is_recorded => true,
             None => Some(frame) <= self.forgotten_through || self.is_incomplete(context, evidence, aligned_ns),
         };
         if !is_genuine {
-            let detail = format!("a lane recovered a record {digest} that was never applied or certified");
+            let detail =
+                format!("the history continues from a record {digest} that was never applied or certified as named");
             context.add_violation(Promise::P1, frame, detail);
         }
         match self.records.iter_mut().rfind(|node| node.snapshot.digest == digest) {
+            Some(node) if base.output.is_empty() => node.snapshot.setpoints = base.setpoints,
             Some(node) => node.snapshot = Snapshot { state: node.snapshot.state.take(), ..base },
             None if known.is_none() => self.push_node(Node { snapshot: base, ..<_>::default() }),
             None => {}
@@ -153,54 +162,9 @@ impl History {
         self.add_record(context, subject, vote, parent)
     }
 
-    /// Names the history of the next output. Only the first output of a new history may descend from a base.
-    pub fn set_history(&mut self, history: Option<Frame>) {
-        if std::mem::replace(&mut self.last_history, history) == history && history.is_some() {
-            self.bases.clear();
-        }
-    }
-
-    /// Judges the ancestry of a record that moved the surface. Returns the commands that thereby took effect, in order.
-    pub fn judge_output(
-        &mut self,
-        context: &mut Context,
-        evidence: &Evidence,
-        output: &Subject,
-    ) -> Vec<CarriedCommand> {
-        let (last_digest, last_frame, _) = self.last_output;
-        let (mut ancestor, mut is_descendant, mut commands) = (Some(output.digest), false, Vec::new());
-        for node in self.records.iter_mut().rev() {
-            if Some(node.snapshot.digest) != ancestor {
-                continue;
-            }
-            if std::mem::replace(&mut node.has_taken_effect, true) && is_descendant {
-                break;
-            }
-            commands.extend(node.command.take());
-            ancestor = node.parent;
-            is_descendant |= ancestor.is_some_and(|digest| digest == last_digest || self.bases.contains(&digest));
-        }
-        if !is_descendant {
-            let is_traced = ancestor.is_some_and(|digest| self.find_node(digest).is_some());
-            if is_traced || !self.is_incomplete(context, evidence, output.aligned_ns) {
-                let digest = output.digest;
-                let detail =
-                    format!("the output {digest} does not descend from the output {last_digest} of frame {last_frame}");
-                context.add_violation(Promise::P1, output.frame, detail);
-            }
-        }
-        if output.frame > last_frame + 1 && self.is_incomplete(context, evidence, output.aligned_ns) {
-            self.forgotten_through = Some(output.frame);
-        }
-        self.last_output = (output.digest, output.frame, output.aligned_ns);
-        self.bases.clear();
-        commands.reverse();
-        commands
-    }
-
     /// Returns whether records between the last output and `aligned_ns` can be unknown to the checker.
     fn is_incomplete(&self, context: &Context, evidence: &Evidence, aligned_ns: i64) -> bool {
-        let (_, last_frame, last_ns) = self.last_output;
+        let LastOutput { frame: last_frame, aligned_ns: last_ns, .. } = self.last_output;
         let span = last_ns..=aligned_ns.saturating_add(SECOND_NS / 2);
         context.impairments.find_affected(&[Kind::Unrecorded], span).has_any(ProcessSet::CHANNELS | ProcessSet::LANES)
             || evidence.get_dropped_through() > Some(last_frame)
@@ -237,11 +201,11 @@ impl History {
         let Subject { frame, digest, aligned_ns, .. } = *subject;
         let mut node = Node { snapshot: Snapshot { frame, digest, ..<_>::default() }, parent, ..<_>::default() };
         if let Some(Vote { parent, inputs, output, .. }) = vote {
-            node.snapshot.output = output.clone();
+            (node.snapshot.output, node.is_reset) = (output.clone(), Some(inputs.reset));
             node.command = inputs.command.clone().map(|command| (command, frame, aligned_ns));
             let buffer = std::mem::take(&mut self.spare_state);
             if let Some(parent) = self.find_snapshot(*parent) {
-                self.judge_reset(context, frame, inputs, parent);
+                node.parent_age = frame.count_since(parent.frame);
                 if let Err(detail) = self.recompute_record(context, parent, inputs, &mut node.snapshot, buffer) {
                     context.add_difference(frame, detail);
                 }
@@ -259,20 +223,6 @@ impl History {
         let is_confirmed =
             |checkpoint: &&Snapshot| checkpoints.clone().filter(|other| other == checkpoint).count() >= 2;
         own.filter(|own| own.state.is_some()).or_else(|| checkpoints.clone().find(is_confirmed)).or(own)
-    }
-
-    /// A record resets the law exactly if the surface was at the safe output for a whole frame since its parent.
-    fn judge_reset(&self, context: &mut Context, frame: Frame, inputs: &Inputs, parent: &Snapshot) {
-        let distance = frame.count_since(parent.frame);
-        let is_due = parent.digest == Digest::GENESIS || distance > SAFE_STATE_MISS_COUNT + 1;
-        let is_valid = match context.resets_to_safe_output {
-            true => inputs.reset == is_due,
-            false => !inputs.reset || distance > SAFE_STATE_MISS_COUNT || !self.bases.is_empty(),
-        };
-        if !is_valid {
-            let detail = format!("a record {distance} frames after its parent has reset = {}", inputs.reset);
-            context.add_violation(Promise::P1, frame, detail);
-        }
     }
 
     /// Fills in the setpoints and the state of `record`, as far as those of `parent` are known.
@@ -303,7 +253,7 @@ impl History {
 
     /// Keeps every record since the last output, since any of them can be an ancestor of the next.
     fn push_node(&mut self, node: Node) {
-        let (_, last_frame, _) = self.last_output;
+        let last_frame = self.last_output.frame;
         while self.records.len() >= MAX_RECORD_COUNT
             && let Some(oldest) =
                 self.records.pop_front_if(|oldest| !(last_frame..=node.snapshot.frame).contains(&oldest.snapshot.frame))
