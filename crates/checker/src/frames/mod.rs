@@ -86,8 +86,8 @@ impl Frames {
     /// Returns whether the surface must be safe before `frame`, and has not yet recorded the end of that.
     pub fn awaits_exit(&self, frame: Frame) -> bool {
         let (entry, exit) = self.safe_state.find_pending_frames();
-        let timeout_frame = entry.or(self.last_applied.map(|last| last + SAFE_STATE_MISS_COUNT + 1));
-        exit.is_none() && timeout_frame.is_some_and(|timeout_frame| frame >= timeout_frame)
+        let timeout_frame = self.last_applied.map(|last| last + SAFE_STATE_MISS_COUNT + 1);
+        exit.is_none() && entry.into_iter().chain(timeout_frame).any(|first| frame >= first)
     }
 
     /// Returns how the output of `tally` moved the surface, if it did.
