@@ -11,7 +11,6 @@ use gerrow_airframe::{SimulatedAirframe, UnknownField};
 use gerrow_law::Law;
 use gerrow_protocol::config::{BootId, Fingerprint, NodeConfig, Tuning};
 use gerrow_protocol::keys::KeyRing;
-use gerrow_protocol::node::TrafficClass;
 use gerrow_protocol::uplink::{CommandRecord, JournalSummary, Uplink};
 use gerrow_record::{CommandId, Event, Frame, Process, ProcessSet, Role, TimedEvent, Topology};
 
@@ -179,12 +178,11 @@ impl<N: HarnessNode> World<N> {
         environment.observe_event(TimedEvent { process, time_ns: self.now_ns, event });
     }
 
-    pub fn deliver_datagram(&mut self, mut datagram: Datagram, arrival_ns: i64) {
-        if datagram.receiver == Process::GATEWAY {
-            datagram.class = TrafficClass::Prompt;
+    pub fn deliver_datagram(&mut self, datagram: Datagram, arrival_ns: i64) {
+        if datagram.class.is_bound_by(datagram.receiver) {
+            let now_ns = self.now_ns;
+            self.get_instance_mut(datagram.receiver).inbox.push_datagram(now_ns, datagram, arrival_ns);
         }
-        let now_ns = self.now_ns;
-        self.get_instance_mut(datagram.receiver).inbox.push_datagram(now_ns, datagram, arrival_ns);
     }
 
     pub fn submit_command(&mut self, request: Request, environment: &mut impl Environment) {

@@ -50,13 +50,20 @@ pub struct Wakeup {
     pub on_background: bool,
 }
 
-/// Each onboard process receives on two sockets. The gateway has one, for both sockets.
+/// Selects one of a computer's two sockets. Any other process has only the prompt one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum TrafficClass {
     /// Wakes the receiver.
     Prompt,
     /// Normally can't change the outcome, so it waits until the receiver wakes for another reason.
     Background,
+}
+
+impl TrafficClass {
+    /// Returns whether `process` has the socket of this class.
+    pub fn is_bound_by(self, process: Process) -> bool {
+        self == Self::Prompt || process.is_computer()
+    }
 }
 
 /// What an actuator passes to its device. A node gives each `deadline_ns` on its local clock.

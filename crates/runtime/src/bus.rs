@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::anyhow;
 use arrayvec::ArrayVec;
-use gerrow_protocol::node::{Action, Outbox, Wakeup};
+use gerrow_protocol::node::{Action, Outbox, TrafficClass, Wakeup};
 use gerrow_record::FRAME_NS;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
@@ -97,7 +97,10 @@ impl Bus {
             may_have_more: false,
             answered_wait_ns: None,
             max_receive_ns: ((RECEIVE_TIMEOUT_NS - 1) / tick_ns + 2) * tick_ns,
-            background: router.get_process().is_computer().then(|| bind_socket(endpoint.background)).transpose()?,
+            background: TrafficClass::Background
+                .is_bound_by(router.get_process())
+                .then(|| bind_socket(endpoint.background))
+                .transpose()?,
             device: None,
             own_address: endpoint.prompt,
             router,
@@ -230,7 +233,6 @@ mod tests {
 
     use gerrow_protocol::keys::{KeyRing, derive_key_rings};
     use gerrow_protocol::message::Message;
-    use gerrow_protocol::node::TrafficClass;
     use gerrow_protocol::wire::Codec;
     use gerrow_record::{Process, Topology};
 
