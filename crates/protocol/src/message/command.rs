@@ -194,9 +194,9 @@ impl LogEntry {
     /// holds for one boot or epoch, after which the gateway signs the command for the next.
     pub fn supersedes(&self, known: &Self) -> bool {
         let is_same_boot = self.command.body.actuator_boot == known.command.body.actuator_boot;
-        let get_rank = |entry: &Self| match entry.get_final_outcome() {
-            Some(_) => (2, None),
-            None => (u8::from(is_same_boot && entry.receipt.is_some()), Some(entry.command.body.expiry)),
+        let get_rank = |entry: &Self| match entry.get_outcome().filter(|_| is_same_boot) {
+            _ if entry.get_final_outcome().is_some() => (3, None),
+            outcome => (outcome.map_or(0, |outcome| 1 + u8::from(outcome == Outcome::Closed)), Some(entry.command.body.expiry)),
         };
         get_rank(self) > get_rank(known)
     }

@@ -1,7 +1,8 @@
 //! Traces that broke earlier designs of the uplink protocol. `CHANNEL_C` is the liar.
 
+use gerrow_harness::DeviceMessage;
 use gerrow_protocol::message::{Command, LogEntry, Message, Outcome, Receipt};
-use gerrow_record::{CommandAction, CommandState, Event, FRAME_NS, Note, Process, RejectionCause};
+use gerrow_record::{CommandAction, CommandState, FRAME_NS, Note, Process};
 
 use crate::harness::*;
 
@@ -80,14 +81,15 @@ fn p2_actuator_that_restarts_empty_does_not_close_what_it_executed() {
 }
 
 #[test]
-fn p3_window_and_expiry_are_checked_again_after_a_slow_fsync() {
+fn p3_window_and_expiry_are_checked_again_after_a_slow_reply_of_the_device() {
     let mut aircraft = Aircraft::start_flying();
-    aircraft.get_host(Process::CARGO).fsync_ns = 500 * MILLISECOND_NS;
+    let is_reply = |message: &DeviceMessage| matches!(message, DeviceMessage::Reply(..));
+    aircraft.device_filter = Box::new(move |message| vec![i64::from(is_reply(message)) * 500 * MILLISECOND_NS]);
     aircraft.submit_command("short", CommandAction::ReleaseCargo, None, 200);
     aircraft.wait_for_state("short", CommandState::Lost, 200);
     aircraft.run_frames(100);
     assert_eq!(aircraft.history.count_notes(Note::IntentOverrun), 1);
-    // No later binding arrives during this fsync, so the window passes and the expiry does not.
+    // No later binding arrives during this query, so the window passes and the expiry does not.
     aircraft.release_cargo("long");
     aircraft.run_frames(1);
     aircraft.drop_packets(is_command_delivery);
@@ -95,6 +97,7 @@ fn p3_window_and_expiry_are_checked_again_after_a_slow_fsync() {
     assert_eq!(aircraft.history.count_notes(Note::IntentOverrun), 2);
     assert_eq!(aircraft.history.discrete_actuation_count, 0);
     aircraft.clear_filters();
+    aircraft.device_filter = Box::new(|_| vec![0]);
     aircraft.wait_for_state("long", CommandState::Executed, 10);
 }
 
@@ -112,42 +115,21 @@ fn p2_id_resubmitted_to_a_gateway_that_restarted_empty_executes_once() {
 }
 
 #[test]
-fn p2_actuator_recognizes_a_resubmitted_id_that_the_gateway_did_not_import() {
-    let mut aircraft = Aircraft::start_flying();
-    aircraft.release_cargo("cargo");
-    aircraft.wait_for_state("cargo", CommandState::Executed, 10);
-    // The gateway's import of the logs is the first defence, and would hide a missing second one.
-    aircraft.rewrite_packets(|packet| {
-        if let Message::LogPage(page) = &mut packet.message {
-            page.entries.clear();
-        }
-    });
-    aircraft.restart_process(Process::GATEWAY, Disk::Empty);
-    aircraft.release_cargo("cargo");
-    aircraft.wait_for_state("cargo", CommandState::Executed, 200);
-    assert_eq!(aircraft.history.count_events(|event| matches!(event, Event::Signed { .. })), 2);
-    assert_eq!(aircraft.history.discrete_actuation_count, 1);
-}
-
-#[test]
-fn p2_id_that_executed_with_another_value_is_refused() {
+fn p2_id_that_executed_with_another_value_keeps_that_value() {
     for liar in Process::CONTROLLERS {
         let mut aircraft = Aircraft::start_flying();
         aircraft.set_altitude("climb", 3500.0);
         aircraft.wait_for_state("climb", CommandState::Executed, 10);
-        aircraft.rewrite_packets(move |packet| {
-            if let Message::LogPage(page) = &mut packet.message {
-                page.entries.retain(|_| packet.sender != liar);
-            }
+        aircraft.rewrite_packets(move |packet| match &mut packet.message {
+            Message::Heads { marks, .. } if packet.sender == liar => marks.clear(),
+            Message::Records(entries) if packet.sender == liar => entries.clear(),
+            _ => {}
         });
         aircraft.restart_process(Process::GATEWAY, Disk::Empty);
-        // The harness identifies a command by its ID, and the second order is another command.
-        aircraft.history.executed_ids.clear();
         aircraft.set_altitude("climb", 3600.0);
-        aircraft.wait_until(200, |aircraft| aircraft.history.get_state("climb").is_some_and(CommandState::is_final));
+        aircraft.run_frames(200);
         let record = aircraft.history.find_record("climb").unwrap();
-        assert_eq!((record.spec.value, record.executed_frame), (Some(3600.0), None));
-        assert_eq!(record.rejection_cause, Some(RejectionCause::IdConflict));
+        assert_eq!((record.spec.value, record.state), (Some(3500.0), CommandState::Executed));
         assert_eq!(aircraft.get_applied_record().setpoints.altitude_m, 3500.0);
     }
 }

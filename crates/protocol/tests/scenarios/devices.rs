@@ -45,18 +45,33 @@ fn p3_actuator_that_pauses_between_its_check_and_its_actuation_releases_nothing_
 }
 
 #[test]
-fn p2_restarted_actuator_reports_what_the_device_did_with_an_actuation_in_flight() {
-    for disk in [Disk::Keep, Disk::Empty] {
-        for (delay_ns, expected) in [(MILLISECOND_NS / 5, CommandState::Executed), (4 * FRAME_NS, CommandState::Lost)] {
+fn p2_command_executes_once_whether_or_not_a_restart_of_its_actuator_fences_the_actuation_in_flight() {
+    for restarts_device in [false, true] {
+        for delay_ns in [MILLISECOND_NS / 5, 4 * FRAME_NS] {
             let mut aircraft = start_with_delay(is_actuation, delay_ns);
             aircraft.release_cargo("drop");
+            aircraft.submit_command("cut", CommandAction::CutFuelValve, None, 10_000);
             run_until_in_flight(&mut aircraft, is_actuation);
-            aircraft.restart_process(Process::CARGO, disk);
-            aircraft.wait_for_state("drop", expected, 20);
+            aircraft.restart_process(Process::CARGO, Disk::Empty);
+            if restarts_device {
+                aircraft.world.restart_discrete_devices(None);
+            }
+            aircraft.wait_for_state("cut", CommandState::Executed, 20);
             aircraft.run_frames(20);
-            assert_eq!(aircraft.history.discrete_actuation_count, usize::from(expected == CommandState::Executed));
+            assert_eq!(aircraft.history.list_executed_ids(), ["drop", "cut"]);
         }
     }
+}
+
+#[test]
+fn p2_command_that_a_device_has_executed_and_forgotten_is_unknown_and_is_not_repeated() {
+    let mut aircraft = start_with_delay(is_effect_end, 100 * MILLISECOND_NS);
+    aircraft.release_cargo("drop");
+    run_until_in_flight(&mut aircraft, is_effect_end);
+    aircraft.world.restart_discrete_devices(Some(Default::default()));
+    aircraft.restart_process(Process::CARGO, Disk::Empty);
+    aircraft.run_frames(600);
+    assert_eq!((aircraft.history.get_state("drop"), aircraft.history.discrete_actuation_count), (Some(CommandState::Unknown), 1));
 }
 
 #[test]

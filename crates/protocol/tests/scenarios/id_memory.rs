@@ -1,30 +1,36 @@
-//! P2: an ID and its outcome outlive the loss of any one machine's disks.
+//! P2: an ID and its outcome outlive the loss of all but one of the journal, the device and the controllers' logs.
 
-use gerrow_protocol::decode_stored_entry;
-use gerrow_protocol::message::{Command, JournalEntries, LogEntry, Message, Outcome, SignedCommand};
-use gerrow_protocol::uplink::CommandRecord;
-use gerrow_protocol::v1::CommandRecordV1;
-use gerrow_record::{CommandAction, CommandSpec, CommandState, Event, Note, Process, RejectionCause, Sequence};
+use gerrow_harness::{Request, SurfaceRestart};
+use gerrow_protocol::message::Message;
+use gerrow_protocol::uplink::GapCause;
+use gerrow_record::{CommandAction, CommandSpec, CommandState, Event, Process, RejectionCause};
 
 use crate::harness::*;
 
 const FIRST_CONTROLLER: Process = Process::CONTROLLERS[0];
 const SECOND_CONTROLLER: Process = Process::CONTROLLERS[1];
 
-/// Restarts the gateway, the first controller and the cargo actuator on empty disks, as when they share a machine.
-fn replace_machine(aircraft: &mut Aircraft) {
+/// Restarts the gateway, the first controller, the cargo actuator and all devices on empty disks, as when they share a
+/// machine.
+pub fn replace_machine(aircraft: &mut Aircraft) {
+    aircraft.world.restart_discrete_devices(Some(Default::default()));
+    aircraft.world.start_surface(SurfaceRestart::Empty);
     for process in [Process::GATEWAY, FIRST_CONTROLLER, Process::CARGO] {
         aircraft.restart_process(process, Disk::Empty);
     }
 }
 
-fn read_log(aircraft: &mut Aircraft, process: Process) -> Vec<LogEntry> {
-    let stored = aircraft.get_host(process).disk.read_entries();
-    stored.iter().filter_map(|bytes| decode_stored_entry(bytes)).map(|(entry, _)| entry).collect()
+fn erase_controllers(aircraft: &mut Aircraft) {
+    Process::CONTROLLERS.into_iter().for_each(|controller| aircraft.restart_process(controller, Disk::Empty));
 }
 
-fn count_signatures(aircraft: &Aircraft) -> usize {
-    aircraft.history.count_events(|event| matches!(event, Event::Signed { .. }))
+fn count_signatures(aircraft: &Aircraft, id: &str) -> usize {
+    aircraft.history.count_events(|event| matches!(event, Event::Signed { spec, .. } if spec.id.as_str() == id))
+}
+
+fn has_missing_record(aircraft: &mut Aircraft, actuator: Process) -> bool {
+    let gap = aircraft.find_gap(actuator);
+    gap.is_some_and(|gap| matches!(gap.cause, GapCause::RecordMissing { .. }) && !gap.is_progressing)
 }
 
 /// Returns an aircraft that refused `cargo` while two channels were paused.
@@ -38,199 +44,138 @@ fn refuse_release() -> Aircraft {
     aircraft
 }
 
-fn assert_release_stays_refused(aircraft: &mut Aircraft, expected: RejectionCause) {
+pub fn assert_release_stays_refused(aircraft: &mut Aircraft, expected: RejectionCause) {
     aircraft.release_cargo("cargo");
     aircraft.run_frames(200);
     let record = aircraft.history.find_record("cargo").unwrap();
     assert_eq!((record.state, record.reason.clone()), (CommandState::Refused, Some(expected.to_string())));
-    assert_eq!(count_signatures(aircraft), 0);
+    assert_eq!(count_signatures(aircraft, "cargo"), 0);
 }
 
-/// Gives the first controller a refusal for each of `sequences`, with the sequence number as its ID.
-fn log_refusals(aircraft: &mut Aircraft, action: CommandAction, sequences: std::ops::RangeInclusive<u64>) {
-    let is_heartbeat =
-        |packet: &Packet| packet.sender == FIRST_CONTROLLER && matches!(packet.message, Message::Heartbeat(_));
-    let Message::Heartbeat(heartbeat) = aircraft.find_packet(is_heartbeat).message else { unreachable!() };
-    let keys = get_keys(Process::GATEWAY);
-    for sequence in sequences {
-        let spec = CommandSpec { id: sequence.to_string().parse().unwrap(), action, value: None };
-        let command = SignedCommand::new(keys, Command::create_tombstone(spec, Sequence(sequence)));
-        let outcome = Outcome::Rejected { cause: RejectionCause::Cancelled, bound_frame: None };
-        let entries = Box::new([LogEntry::sign_outcome(keys, command, outcome)].into_iter().collect());
-        let message = Message::JournalEntries(JournalEntries {
-            boot: heartbeat.boot,
-            through: Sequence(0),
-            coverage: Default::default(),
-            entries,
-        });
-        aircraft.send_message(Process::GATEWAY, FIRST_CONTROLLER, message);
-        aircraft.run_for(HOP_NS / 10);
+/// Returns an aircraft that has executed `cargo-N` and `climb-N` for each N below 200.
+fn execute_commands() -> Aircraft {
+    let mut aircraft = Aircraft::start_flying();
+    for index in 0..200 {
+        aircraft.release_cargo(&format!("cargo-{index}"));
+        aircraft.set_altitude(&format!("climb-{index}"), 3500.0);
+        aircraft.run_frames(3);
     }
-    aircraft.run_frames(2);
+    aircraft.run_frames(10);
+    aircraft
+}
+
+/// Has the gateway refuse `count` commands, whose IDs are their indexes.
+fn refuse_commands(aircraft: &mut Aircraft, action: CommandAction, count: usize) {
+    for index in 0..count {
+        let spec = CommandSpec { id: index.to_string().parse().unwrap(), action, value: action.get_value_range().map(|_| 100.0) };
+        aircraft.world.submit_command(Request { spec, ttl_ms: 0, is_new_id: true }, &mut aircraft.script);
+        if index % 200 == 199 {
+            aircraft.run_frames(1);
+            aircraft.traffic.clear();
+        }
+    }
+    aircraft.run_frames(10);
 }
 
 #[test]
-fn p2_controller_fills_a_gap_in_its_log_without_a_restart_or_the_gateway() {
-    let mut aircraft = Aircraft::start_flying();
-    aircraft.drop_packets(|packet| packet.receiver == SECOND_CONTROLLER);
-    aircraft.release_cargo("cargo");
-    aircraft.wait_for_state("cargo", CommandState::Executed, 10);
-    aircraft.run_frames(100);
-    aircraft.kill_process(Process::GATEWAY);
-    aircraft.clear_filters();
-    aircraft.run_frames(40);
+fn p2_every_outcome_outlives_the_machine_of_the_gateway_and_the_devices() {
+    let mut aircraft = execute_commands();
     replace_machine(&mut aircraft);
-    aircraft.release_cargo("cargo");
-    aircraft.wait_for_state("cargo", CommandState::Executed, 200);
-    assert_eq!(count_signatures(&aircraft), 1);
-}
-
-#[test]
-fn p2_id_without_proof_is_not_sent_and_ends_with_its_true_outcome() {
-    let mut aircraft = Aircraft::start_flying();
-    aircraft.release_cargo("old");
+    ["cargo-0", "cargo-199", "typed"].into_iter().for_each(|id| aircraft.release_cargo(id));
+    aircraft.wait_for_state("typed", CommandState::Executed, 120);
     aircraft.run_frames(20);
-    aircraft.pause_process(SECOND_CONTROLLER, 8000 * MILLISECOND_NS);
-    replace_machine(&mut aircraft);
+    let is_executed = |id: String| aircraft.history.get_state(&id) == Some(CommandState::Executed);
+    assert!((0..200).flat_map(|index| [format!("cargo-{index}"), format!("climb-{index}")]).all(is_executed));
+    assert_eq!((aircraft.history.discrete_actuation_count, aircraft.get_status().gaps), (201, vec![]));
+}
+
+#[test]
+fn p2_generated_id_that_forks_a_stale_chain_hides_no_execution_from_the_next_boot() {
+    let mut aircraft = Aircraft::start_flying();
+    let (journal, devices) = (aircraft.back_up_journal(), aircraft.world.back_up_discrete_devices());
     aircraft.release_cargo("old");
-    aircraft.release_cargo("typed");
-    aircraft.submit_new_id("generated", CommandAction::CutFuelValve);
-    aircraft.wait_for_state("generated", CommandState::Executed, 150);
-    aircraft.run_frames(150);
-    for id in ["old", "typed"] {
-        let record = aircraft.history.find_record(id).unwrap();
-        assert_eq!(record.state, CommandState::Unknown);
-        assert!(record.reason.as_ref().unwrap().starts_with(&format!("not sent: {}", RejectionCause::IdUnproven)));
-    }
-    aircraft.wait_for_state("typed", CommandState::Refused, 200);
-    assert_eq!(aircraft.history.get_state("old"), Some(CommandState::Executed));
+    aircraft.run_frames(10);
+    aircraft.world.restart_discrete_devices(Some(devices));
+    aircraft.restore_journal(journal);
+    aircraft.drop_packets(|packet| matches!(packet.message, Message::Heads { .. }));
+    aircraft.submit_new_id("generated", CommandAction::ReleaseCargo);
+    aircraft.wait_for_state("generated", CommandState::Executed, 100);
+    aircraft.clear_filters();
+    aircraft.wait_for_state("old", CommandState::Executed, 20);
+    aircraft.run_frames(10);
+    // Only the device's mark can now show that `old` exists.
+    erase_controllers(&mut aircraft);
+    aircraft.run_frames(50);
+    aircraft.rewrite_packets(|packet| {
+        if let Message::Heads { marks, .. } = &mut packet.message {
+            marks.clear();
+        }
+    });
+    aircraft.restart_process(Process::GATEWAY, Disk::Empty);
+    aircraft.release_cargo("old");
+    aircraft.wait_for_state("old", CommandState::Executed, 100);
     assert_eq!(aircraft.history.list_executed_ids(), ["old", "generated"]);
 }
 
 #[test]
-fn p2_device_keeps_an_id_from_executing_again_after_the_loss_of_every_log() {
+fn p2_controller_that_hides_its_heads_does_not_outrun_the_one_that_has_them() {
     let mut aircraft = Aircraft::start_flying();
     aircraft.release_cargo("old");
-    aircraft.run_frames(20);
-    aircraft.restart_process(SECOND_CONTROLLER, Disk::Empty);
+    aircraft.run_frames(10);
+    aircraft.rewrite_packets(|packet| {
+        packet.delay_ns += i64::from(packet.sender == SECOND_CONTROLLER && packet.receiver == Process::GATEWAY) * 300 * MILLISECOND_NS
+    });
     replace_machine(&mut aircraft);
-    aircraft.submit_new_id("generated", CommandAction::ReleaseCargo);
-    aircraft.wait_for_state("generated", CommandState::Executed, 100);
-    aircraft.run_frames(20);
-    // Every log now has the device's latest command.
-    [Process::GATEWAY, Process::CARGO].into_iter().for_each(|process| aircraft.restart_process(process, Disk::Keep));
     aircraft.release_cargo("old");
-    aircraft.submit_command("cut", CommandAction::CutFuelValve, None, 10_000);
-    aircraft.wait_for_state("old", CommandState::Unknown, 300);
-    assert_eq!(aircraft.history.list_executed_ids(), ["old", "generated", "cut"]);
+    aircraft.wait_for_state("old", CommandState::Executed, 200);
+    assert_eq!(count_signatures(&aircraft, "old"), 1);
 }
 
 #[test]
-fn p2_setpoint_that_only_the_lanes_remember_is_neither_refused_nor_repeated() {
-    for disk in [Disk::Keep, Disk::Empty] {
-        let mut aircraft = start_without_setpoint_caches();
-        aircraft.set_altitude("climb", 3500.0);
-        aircraft.run_frames(20);
-        aircraft.history.journal[0] = CommandRecord::new(aircraft.history.journal[0].spec.clone(), Some(10_000));
-        Process::CONTROLLERS.into_iter().for_each(|controller| aircraft.restart_process(controller, Disk::Empty));
-        aircraft.restart_process(Process::GATEWAY, disk);
-        aircraft.set_altitude("climb", 3500.0);
-        aircraft.run_frames(650);
-        assert_eq!(
-            (aircraft.history.get_state("climb"), count_signatures(&aircraft)),
-            (Some(CommandState::Unknown), 1)
-        );
-    }
-}
-
-fn start_without_setpoint_caches() -> Aircraft {
+fn p2_id_without_proof_is_not_stored_and_its_retry_gets_its_true_outcome() {
     let mut aircraft = Aircraft::start_flying();
-    aircraft.drop_packets(|packet| packet.receiver.is_actuator() && matches!(packet.message, Message::Entry(_)));
-    aircraft
-}
-
-#[test]
-fn p2_setpoint_that_only_the_discrete_actuators_remember_is_acknowledged_and_restored() {
-    let mut aircraft = Aircraft::start_flying();
-    aircraft.set_altitude("climb", 3500.0);
+    aircraft.release_cargo("old");
     aircraft.run_frames(20);
-    for process in Process::COMPUTERS.into_iter().chain([Process::SURFACES, Process::GATEWAY]) {
-        aircraft.restart_process(process, Disk::Empty);
-    }
-    aircraft.wait_for_state("climb", CommandState::Executed, 150);
-    aircraft.run_frames(150);
-    assert_eq!(aircraft.get_applied_record().setpoints.altitude_m, 3500.0);
-}
-
-fn empty_gateway_and_controllers(aircraft: &mut Aircraft) {
-    for process in [FIRST_CONTROLLER, SECOND_CONTROLLER, Process::GATEWAY] {
-        aircraft.restart_process(process, Disk::Empty);
-    }
-}
-
-#[test]
-fn p2_later_setpoint_does_not_hide_that_every_log_has_lost_one() {
-    let mut aircraft = start_without_setpoint_caches();
-    aircraft.set_altitude("old", 3500.0);
-    aircraft.run_frames(20);
-    empty_gateway_and_controllers(&mut aircraft);
-    let spec =
-        CommandSpec { id: "generated".parse().unwrap(), action: CommandAction::SetAltitude, value: Some(2500.0) };
-    aircraft.submit_request(gerrow_harness::Request { spec, ttl_ms: 10_000, is_new_id: true });
-    aircraft.wait_for_state("generated", CommandState::Executed, 120);
-    aircraft.restart_process(Process::GATEWAY, Disk::Keep);
-    aircraft.set_altitude("old", 3500.0);
-    aircraft.run_frames(650);
-    assert_eq!((aircraft.history.get_state("old"), count_signatures(&aircraft)), (Some(CommandState::Unknown), 2));
-}
-
-#[test]
-fn p2_setpoint_that_a_stale_journal_holds_as_queued_needs_a_controller_that_has_run_since() {
-    let mut aircraft = start_without_setpoint_caches();
-    aircraft.set_altitude("climb", 3500.0);
-    aircraft.run_frames(20);
-    let record = &mut aircraft.history.journal[0];
-    *record =
-        CommandRecord { issued_at_ms: record.issued_at_ms, ..CommandRecord::new(record.spec.clone(), Some(10_000)) };
-    for process in Process::COMPUTERS.into_iter().chain([Process::SURFACES]) {
-        aircraft.restart_process(process, Disk::Empty);
-    }
-    aircraft.restart_process(Process::GATEWAY, Disk::Keep);
-    aircraft.run_frames(650);
-    assert_eq!((aircraft.history.get_state("climb"), count_signatures(&aircraft)), (Some(CommandState::Unknown), 1));
-}
-
-#[test]
-fn p2_command_that_only_the_journal_has_is_no_gap() {
-    let mut aircraft = Aircraft::new_stopped();
-    aircraft.drop_packets(|packet| packet.sender == Process::CARGO && matches!(packet.message, Message::LogPage(_)));
-    aircraft.start_all();
+    aircraft.pause_process(SECOND_CONTROLLER, 8000 * MILLISECOND_NS);
+    [Process::GATEWAY, FIRST_CONTROLLER].into_iter().for_each(|process| aircraft.restart_process(process, Disk::Empty));
     aircraft.submit_new_id("generated", CommandAction::ReleaseCargo);
-    aircraft.wait_for_state("generated", CommandState::Executed, 10);
-    aircraft.restart_process(Process::CARGO, Disk::Empty);
-    aircraft.clear_filters();
-    aircraft.run_frames(50);
+    aircraft.release_cargo("old");
+    aircraft.wait_for_state("generated", CommandState::Executed, 100);
+    aircraft.run_frames(200);
+    assert!(has_missing_record(&mut aircraft, Process::CARGO) && aircraft.history.find_record("old").is_none());
+    aircraft.wait_for_state("old", CommandState::Executed, 150);
     aircraft.release_cargo("typed");
     aircraft.wait_for_state("typed", CommandState::Executed, 10);
+    assert_eq!(aircraft.history.list_executed_ids(), ["old", "generated", "typed"]);
 }
 
 #[test]
-fn p2_refusal_outlives_the_disks_of_the_gateway_and_both_controllers() {
-    let mut aircraft = refuse_release();
-    empty_gateway_and_controllers(&mut aircraft);
-    assert_release_stays_refused(&mut aircraft, RejectionCause::ChannelsDown);
-}
-
-#[test]
-fn p2_refusal_outlives_a_power_loss_of_the_aircraft_during_a_slow_fsync() {
-    let mut aircraft = Aircraft::start_flying();
-    let log_holders = [FIRST_CONTROLLER, SECOND_CONTROLLER, Process::CARGO];
-    log_holders.into_iter().for_each(|process| aircraft.get_host(process).fsync_ns = 1000 * MILLISECOND_NS);
-    aircraft.submit_command("cargo", CommandAction::ReleaseCargo, None, 0);
-    aircraft.wait_for_state("cargo", CommandState::Refused, 60);
-    log_holders.into_iter().for_each(|process| aircraft.restart_process(process, Disk::Keep));
-    aircraft.restart_process(Process::GATEWAY, Disk::Empty);
-    assert_release_stays_refused(&mut aircraft, RejectionCause::ExpiredInQueue);
+fn p2_mark_keeps_an_id_from_executing_again_until_an_operator_waives_the_gap() {
+    for (action, ttl_ms) in [(CommandAction::ReleaseCargo, 0), (CommandAction::ReleaseCargo, 9000), (CommandAction::SetHeading, 9000)] {
+        let (mut aircraft, actuator) = (Aircraft::start_flying(), action.get_actuator());
+        let submit = |aircraft: &mut Aircraft, id: &str, ttl_ms, is_new_id| {
+            let spec = CommandSpec { id: id.parse().unwrap(), action, value: action.get_value_range().map(|_| 90.0) };
+            aircraft.submit_request(Request { spec, ttl_ms, is_new_id });
+        };
+        submit(&mut aircraft, "old", ttl_ms, false);
+        aircraft.run_frames(20);
+        // A later command hides the gap neither from a kept journal nor from the next empty one.
+        for (id, disk) in [("first", Disk::Empty), ("second", Disk::Keep), ("third", Disk::Empty)] {
+            erase_controllers(&mut aircraft);
+            aircraft.restart_process(Process::GATEWAY, disk);
+            submit(&mut aircraft, id, 9000, true);
+            submit(&mut aircraft, "old", 9000, false);
+            aircraft.wait_for_state(id, CommandState::Executed, 100);
+            aircraft.wait_until(200, |aircraft| has_missing_record(aircraft, actuator));
+            assert_eq!((aircraft.history.get_state("old"), count_signatures(&aircraft, "old")), (None, usize::from(ttl_ms > 0)));
+        }
+        aircraft.run_frames(1);
+        assert!(aircraft.call_gateway(|uplink, _| uplink.waive_gap(actuator)));
+        aircraft.run_frames(20);
+        aircraft.restart_process(Process::GATEWAY, Disk::Keep);
+        submit(&mut aircraft, "typed", 9000, false);
+        aircraft.wait_for_state("typed", CommandState::Executed, 100);
+    }
 }
 
 #[test]
@@ -243,17 +188,35 @@ fn p2_refusal_outlives_the_machine_of_the_gateway() {
 #[test]
 fn p2_gateway_refills_two_controllers_that_lost_their_disks_together() {
     let mut aircraft = refuse_release();
-    Process::CONTROLLERS.into_iter().for_each(|controller| aircraft.restart_process(controller, Disk::Empty));
+    erase_controllers(&mut aircraft);
     aircraft.run_frames(25);
     replace_machine(&mut aircraft);
     assert_release_stays_refused(&mut aircraft, RejectionCause::ChannelsDown);
 }
 
 #[test]
+fn p2_controller_gets_the_record_and_the_outcome_that_it_missed() {
+    for misses_record in [false, true] {
+        let mut aircraft = Aircraft::start_flying();
+        aircraft.drop_packets(move |packet| {
+            packet.receiver == SECOND_CONTROLLER && (misses_record || matches!(packet.message, Message::Entry(_)))
+                || packet.sender == SECOND_CONTROLLER && matches!(packet.message, Message::Inquiry { .. })
+        });
+        aircraft.release_cargo("cargo");
+        aircraft.run_frames(10);
+        aircraft.clear_filters();
+        aircraft.drop_packets(|packet| packet.sender == Process::CARGO && packet.receiver == SECOND_CONTROLLER);
+        aircraft.run_frames(60);
+        replace_machine(&mut aircraft);
+        aircraft.wait_for_state("cargo", CommandState::Executed, 100);
+    }
+}
+
+#[test]
 fn p2_refusal_is_not_final_while_only_one_disk_has_it() {
     for (is_replicated, expected) in [(false, CommandState::Unknown), (true, CommandState::Refused)] {
         let mut aircraft = Aircraft::new_stopped();
-        aircraft.is_journal_replicated = is_replicated;
+        aircraft.world.journal_generation = is_replicated.then_some(0);
         aircraft.start_all();
         aircraft.drop_packets(|packet| packet.involves_process(Process::GATEWAY));
         aircraft.run_frames(50);
@@ -262,133 +225,89 @@ fn p2_refusal_is_not_final_while_only_one_disk_has_it() {
         assert_eq!(aircraft.history.get_state("cargo"), Some(expected));
         aircraft.restart_process(Process::GATEWAY, Disk::Keep);
         aircraft.clear_filters();
-        aircraft.run_frames(125);
+        aircraft.run_frames(160);
         assert_eq!(aircraft.history.get_state("cargo"), Some(CommandState::Refused));
-        aircraft.is_journal_replicated = false;
         replace_machine(&mut aircraft);
         assert_release_stays_refused(&mut aircraft, RejectionCause::AircraftUnreachable);
     }
 }
 
 #[test]
-fn p2_long_log_is_copied_whole_without_a_missed_frame_and_read_again_only_from_its_end() {
-    const ENTRY_COUNT: usize = 6000;
-    let mut aircraft = Aircraft::start_flying();
-    log_refusals(&mut aircraft, CommandAction::ReleaseCargo, 1..=ENTRY_COUNT as u64);
-    assert_eq!(aircraft.run_frames(250), 0);
-    assert_eq!(read_log(&mut aircraft, SECOND_CONTROLLER).len(), ENTRY_COUNT);
-    replace_machine(&mut aircraft);
-    aircraft.release_cargo("1");
-    aircraft.release_cargo("cargo");
-    aircraft.wait_for_state("cargo", CommandState::Executed, 250);
-    assert_eq!(aircraft.history.get_state("1"), Some(CommandState::Refused));
-    assert_eq!(aircraft.history.journal.len(), ENTRY_COUNT + 1);
+fn p2_logs_that_a_lost_journal_had_only_partly_refilled_prove_no_id_new_and_a_backup_fills_the_gap() {
+    let mut aircraft = execute_commands();
+    erase_controllers(&mut aircraft);
+    aircraft.run_frames(15);
+    let backup = aircraft.back_up_journal();
+    aircraft.restart_process(Process::GATEWAY, Disk::Empty);
+    aircraft.release_cargo("cargo-0");
+    aircraft.set_altitude("climb-0", 3500.0);
+    aircraft.run_frames(300);
+    assert!(has_missing_record(&mut aircraft, Process::CARGO) && has_missing_record(&mut aircraft, Process::SURFACES));
+    assert_eq!(["cargo-0", "climb-0"].map(|id| aircraft.history.get_state(id)), [None; 2]);
+    aircraft.restore_journal(backup);
+    for (id, disk) in [("first", Disk::Keep), ("second", Disk::Empty)] {
+        aircraft.restart_process(Process::GATEWAY, disk);
+        aircraft.release_cargo(id);
+        aircraft.wait_for_state(id, CommandState::Executed, 150);
+        aircraft.run_frames(100);
+    }
+}
 
+#[test]
+fn controller_records_no_confirmation_for_the_entries_of_a_refill() {
+    let mut aircraft = execute_commands();
+    let is_confirmation = |event: &Event| matches!(event, Event::Confirmed { id: Some(_), .. });
+    let expected_count = aircraft.history.count_events(is_confirmation);
+    assert!(expected_count >= 400);
+    aircraft.restart_process(FIRST_CONTROLLER, Disk::Empty);
+    assert_eq!(aircraft.run_frames(100), 0);
+    assert!(aircraft.get_host(FIRST_CONTROLLER).disk.read_entries().len() >= 400);
+    assert_eq!(aircraft.history.count_events(is_confirmation), expected_count);
+}
+
+#[test]
+fn p2_generated_fuel_cut_waits_for_no_import_and_a_kept_journal_fetches_nothing() {
+    const RECORD_COUNT: usize = 4000;
+    let mut aircraft = Aircraft::start_flying();
+    refuse_commands(&mut aircraft, CommandAction::CutFuelValve, RECORD_COUNT);
+    aircraft.rewrite_packets(|packet| packet.delay_ns += i64::from(packet.receiver == Process::GATEWAY) * 90 * MILLISECOND_NS);
+    aircraft.restart_process(Process::GATEWAY, Disk::Empty);
+    aircraft.submit_new_id("generated", CommandAction::CutFuelValve);
+    aircraft.submit_command("0", CommandAction::CutFuelValve, None, 10_000);
+    aircraft.wait_for_state("generated", CommandState::Executed, 105);
+    aircraft.run_frames(160);
+    assert!(aircraft.find_gap(Process::FUEL).is_some_and(|gap| gap.is_progressing));
+    aircraft.wait_until(500, |aircraft| aircraft.get_status().gaps.is_empty());
+    assert_eq!(aircraft.history.journal.iter().filter(|row| row.state == CommandState::Refused).count(), RECORD_COUNT);
+
+    aircraft.run_frames(20);
     aircraft.traffic.clear();
     aircraft.restart_process(Process::GATEWAY, Disk::Keep);
-    aircraft.wait_until(100, |aircraft| aircraft.get_status().accepts_commands);
-    let has_entries = |packet: &Packet| matches!(&packet.message, Message::LogPage(page) if !page.entries.is_empty());
-    assert!(!aircraft.traffic.iter().any(|packet| packet.receiver == Process::GATEWAY && has_entries(packet)));
+    aircraft.wait_until(100, |aircraft| aircraft.get_status().gaps.is_empty());
+    assert!(!aircraft.traffic.iter().any(|packet| matches!(packet.message, Message::Records(_))));
 }
 
 #[test]
-fn p2_logs_that_a_lost_journal_had_only_partly_refilled_prove_no_id_new() {
-    let mut aircraft = start_without_setpoint_caches();
-    for index in 0..200 {
-        aircraft.release_cargo(&format!("cargo-{index}"));
-        aircraft.set_altitude(&format!("climb-{index}"), 3500.0);
-        aircraft.run_frames(3);
-    }
-    for process in [FIRST_CONTROLLER, SECOND_CONTROLLER, Process::CARGO] {
-        aircraft.restart_process(process, Disk::Empty);
-    }
-    aircraft.run_frames(10);
-    aircraft.release_cargo("last-cargo");
-    aircraft.set_altitude("last-climb", 3000.0);
-    aircraft.wait_for_state("last-climb", CommandState::Executed, 10);
-    aircraft.run_frames(2);
-    [Process::GATEWAY, Process::CARGO].into_iter().for_each(|process| aircraft.restart_process(process, Disk::Empty));
-    aircraft.release_cargo("cargo-190");
-    aircraft.set_altitude("climb-190", 3500.0);
-    aircraft.run_frames(650);
-    assert_eq!(["cargo-190", "climb-190"].map(|id| aircraft.history.get_state(id)), [Some(CommandState::Unknown); 2]);
-}
-
-#[test]
-fn p2_slow_import_is_awaited_while_it_brings_new_commands() {
+fn p2_setpoints_that_the_controllers_have_evicted_leave_a_gap_only_for_typed_setpoints() {
     let mut aircraft = Aircraft::start_flying();
-    aircraft
-        .drop_packets(|packet| packet.involves_process(FIRST_CONTROLLER) && packet.involves_process(SECOND_CONTROLLER));
-    log_refusals(&mut aircraft, CommandAction::ReleaseCargo, 1..=4000);
-    aircraft.rewrite_packets(|packet| {
-        packet.delay_ns += i64::from(packet.receiver == Process::GATEWAY) * 90 * MILLISECOND_NS
-    });
+    aircraft.release_cargo("cargo");
+    refuse_commands(&mut aircraft, CommandAction::SetHeading, 12_400);
     aircraft.restart_process(Process::GATEWAY, Disk::Empty);
-    aircraft.run_frames(260);
-    assert!(aircraft.call_gateway(|uplink, _| uplink.is_importing_logs()) && !aircraft.get_status().accepts_commands);
-    aircraft.wait_until(500, |aircraft| !aircraft.call_gateway(|uplink, _| uplink.is_importing_logs()));
-    assert_eq!(aircraft.history.journal.len(), 4000);
+    aircraft.wait_until(600, |aircraft| has_missing_record(aircraft, Process::SURFACES));
+    assert_eq!((aircraft.get_status().gaps.len(), aircraft.history.get_state("cargo")), (1, Some(CommandState::Executed)));
 }
 
 #[test]
-fn p2_compaction_drops_only_old_setpoints_and_keeps_what_it_cannot_decode() {
-    let undecodable = vec![99, 1, 2, 3];
-    let mut aircraft = Aircraft::new_stopped();
-    aircraft.get_host(FIRST_CONTROLLER).disk.replace_entries(vec![undecodable.clone()]);
-    aircraft.start_all();
-    assert_eq!(aircraft.history.count_notes(Note::LogEntryUndecodable), 1);
-    aircraft.kill_process(SECOND_CONTROLLER);
-    log_refusals(&mut aircraft, CommandAction::ReleaseCargo, 1..=1);
-    log_refusals(&mut aircraft, CommandAction::SetHeading, 2..=2);
-    log_refusals(&mut aircraft, CommandAction::SetAltitude, 3..=25_000);
-    let sequences: Vec<_> =
-        read_log(&mut aircraft, FIRST_CONTROLLER).iter().map(|entry| entry.get_sequence().0).collect();
-    assert!(sequences.len() < 5000 && sequences.starts_with(&[1, 2]));
-    assert!(sequences.ends_with(&Vec::from_iter(25_001 - 4096..=25_000)));
-    assert!(aircraft.get_host(FIRST_CONTROLLER).disk.read_entries().contains(&undecodable));
-}
-
-/// The fixture is a controller's log that version 1 wrote under the harness's keys.
-#[test]
-fn p2_version_1_log_is_verified_by_the_peer_and_imported_by_the_gateway() {
-    let stored = postcard::from_bytes(include_bytes!("../../fixtures/controller-log-v1.postcard")).unwrap();
-    let mut aircraft = Aircraft::new_stopped();
-    aircraft.get_host(FIRST_CONTROLLER).disk.replace_entries(stored);
-    aircraft.start_all();
-    replace_machine(&mut aircraft);
-    aircraft.run_frames(150);
-    for (id, action) in [("cargo", CommandAction::ReleaseCargo), ("climb", CommandAction::SetAltitude)] {
-        let record = aircraft.history.find_record(id).unwrap();
-        assert_eq!((record.spec.action, record.state), (action, CommandState::Executed));
-    }
-    assert_eq!(aircraft.get_applied_record().setpoints.altitude_m, 3500.0);
-}
-
-#[test]
-fn p2_version_1_refusal_is_copied_to_the_controllers() {
-    // The ID, action 3, no value, no ttl_ms, state 4, and six empty fields.
-    let stored: CommandRecordV1 = postcard::from_bytes(b"\x05cargo\x03\0\0\x04\0\0\0\0\0\0").unwrap();
-    let mut aircraft = Aircraft::start_flying();
-    aircraft.history.journal.push(stored.migrate_record(Some(1)));
-    aircraft.restart_process(Process::GATEWAY, Disk::Keep);
-    aircraft.run_frames(10);
-    replace_machine(&mut aircraft);
-    assert_release_stays_refused(&mut aircraft, RejectionCause::GatewayRestarted);
-}
-
-#[test]
-fn p2_setpoint_is_restored_in_a_history_whose_frame_numbers_are_lower() {
+fn p2_setpoint_that_only_a_controller_remembers_is_acknowledged_and_restored() {
     let mut aircraft = Aircraft::start_flying();
     aircraft.set_altitude("climb", 3500.0);
-    aircraft.wait_for_state("climb", CommandState::Executed, 10);
-    // The journal of a flight whose clock was 10 minutes ahead.
-    let record = &mut aircraft.history.journal[0];
-    record.executed_frame = record.executed_frame.map(|frame| frame + 30_000);
-    aircraft.restart_process(Process::GATEWAY, Disk::Keep);
-    for process in Process::COMPUTERS.into_iter().chain([Process::SURFACES]) {
+    aircraft.run_frames(20);
+    replace_machine(&mut aircraft);
+    for process in Process::CHANNELS.into_iter().chain([Process::SURFACES]) {
         aircraft.restart_process(process, Disk::Empty);
     }
     aircraft.run_frames(80);
     assert_ne!(aircraft.get_applied_record().setpoints.altitude_m, 3500.0);
-    aircraft.wait_until(100, |aircraft| aircraft.get_applied_record().setpoints.altitude_m == 3500.0);
+    aircraft.wait_for_state("climb", CommandState::Executed, 20);
+    aircraft.wait_until(50, |aircraft| aircraft.get_applied_record().setpoints.altitude_m == 3500.0);
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use gerrow_protocol::uplink::CommandRecord;
+use gerrow_protocol::uplink::ChainWrite;
 use gerrow_record::{CommandAction, CommandId, CommandState, FRAME_NS, Process};
 
 use crate::harness::*;
@@ -26,7 +26,7 @@ struct Flight {
     id_count: u64,
     /// The first final state that a client could see for each ID.
     outcomes: BTreeMap<CommandId, CommandState>,
-    journal_backups: Vec<Vec<CommandRecord>>,
+    journal_backups: Vec<Vec<ChainWrite>>,
 }
 
 impl Flight {
@@ -70,7 +70,7 @@ impl Flight {
 
     /// Restarts one machine on kept, stale or empty disks, while another process may be paused.
     fn inject_fault(&mut self) {
-        self.journal_backups.push(self.aircraft.history.journal.clone());
+        self.journal_backups.push(self.aircraft.back_up_journal());
         let machine = MACHINES[self.draw_below(MACHINES.len() as u64) as usize];
         machine.iter().for_each(|&process| self.aircraft.kill_process(process));
         let paused = Process::from_index(self.draw_below(Process::PEER_COUNT as u64) as usize).unwrap();
@@ -84,9 +84,10 @@ impl Flight {
             if process != Process::GATEWAY {
                 let disk = &mut self.aircraft.get_host(process).disk;
                 disk.keep_prefix(disk.count_writes() * kept_percent / 100);
-            } else if kept_percent < 100 && !self.aircraft.is_journal_replicated {
+            } else if kept_percent < 100 {
                 let backup_index = self.journal_backups.len() * kept_percent / 100;
-                self.aircraft.history.journal = self.journal_backups[backup_index].clone();
+                self.aircraft.restore_journal(self.journal_backups[backup_index].clone());
+                continue;
             }
             self.aircraft.restart_process(process, Disk::Keep);
         }
@@ -101,7 +102,7 @@ fn p2_no_outcome_changes_and_none_stays_open_while_machines_lose_their_disks() {
     for seed in 0..seed_count {
         println!("seed {seed}");
         let mut aircraft = Aircraft::start_with_lanes();
-        aircraft.is_journal_replicated = seed % 4 == 3;
+        aircraft.world.journal_generation = (seed % 4 == 3).then_some(0);
         aircraft.drop_one_percent(seed);
         let journal_backups = vec![Vec::new()];
         let mut flight =

@@ -4,6 +4,8 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use gerrow_protocol::message::Message;
+use gerrow_protocol::message::{ChainContent, ChainRecord};
+use gerrow_protocol::uplink::ChainWrite;
 use gerrow_record::{CommandAction, CommandState, FRAME_NS, Frame, Process, Sequence};
 
 use crate::harness::*;
@@ -73,10 +75,10 @@ fn p2_commands_that_expire_during_a_ground_link_outage_never_execute() {
 #[test]
 fn p4_frame_and_sequence_numbers_pass_powers_of_two() {
     // The last frame is in the year 2115, just below the largest frame time that a clock accepts.
-    for (frame, sequence) in [(50, 1 << 16), (1 << 16, 1 << 32), (1 << 32, 1 << 53), (230_000_000_000, 1 << 63)] {
-        let mut aircraft = Aircraft::new_at(Frame(frame - 50));
-        // A starting gateway skips 1024 numbers.
-        aircraft.first_sequence = Sequence(sequence - 1024 - 3);
+    for (frame, sequence) in [(150, 1 << 16), (1 << 16, 1 << 32), (1 << 32, 1 << 53), (230_000_000_000, 1 << 63)] {
+        let mut aircraft = Aircraft::new_at(Frame(frame - 150));
+        let record = ChainRecord { sequence: Sequence(sequence), parents: Default::default(), content: ChainContent::Merge(Process::CARGO) };
+        aircraft.restore_journal(vec![ChainWrite { actuator: Process::CARGO, record: Some(record), command: None, state: None }]);
         aircraft.start_all();
         aircraft.wait_until(50, |aircraft| aircraft.get_frame() == Frame(frame - 3));
         for (index, action) in CommandAction::ALL.into_iter().enumerate() {
@@ -85,6 +87,6 @@ fn p4_frame_and_sequence_numbers_pass_powers_of_two() {
         aircraft.restart_process(CHANNEL_A, Disk::Empty);
         assert_eq!(aircraft.run_frames(30), 0);
         assert_eq!(aircraft.history.list_executed_ids(), ["0", "1", "2", "3", "4", "5"]);
-        assert_eq!(aircraft.history.find_record("3").unwrap().get_sequence(), Some(Sequence(sequence)));
+        assert!(aircraft.history.find_record("3").unwrap().get_sequence() > Some(Sequence(sequence)));
     }
 }

@@ -14,6 +14,7 @@ mod id_memory;
 mod id_memory_under_load;
 mod lanes;
 mod limits;
+mod migration;
 mod observations;
 mod overload;
 mod rejoin;

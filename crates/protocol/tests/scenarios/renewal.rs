@@ -44,11 +44,12 @@ fn p3_dead_actuator_delays_a_fuel_cut_by_at_most_2_s_and_a_round_trip() {
 #[test]
 fn p3_paused_actuator_delays_a_fuel_cut_by_at_most_2_s_across_a_gateway_restart() {
     for (is_replicated, disk) in [(false, Disk::Keep), (false, Disk::Empty), (true, Disk::Keep)] {
-        let mut aircraft = Aircraft::start_flying();
+        let mut aircraft = Aircraft::new_stopped();
+        aircraft.world.journal_generation = is_replicated.then_some(0);
+        aircraft.start_all();
         aircraft.pause_process(Process::CARGO, 5000 * MILLISECOND_NS);
         aircraft.submit_command("cargo", CommandAction::ReleaseCargo, None, 120_000);
         aircraft.run_frames(45);
-        aircraft.is_journal_replicated = is_replicated;
         aircraft.restart_process(Process::GATEWAY, disk);
         aircraft.submit_command("cut", CommandAction::CutFuelValve, None, 10_000);
         aircraft.wait_for_state("cut", CommandState::Executed, TWO_SECONDS_FRAMES);
@@ -134,7 +135,7 @@ fn p3_time_to_live_starts_at_the_issue_time_and_an_older_setpoint_does_not_repla
 
 #[test]
 fn p2_new_leader_continues_sent_and_queued_commands_within_100_ms_and_keeps_their_deadlines() {
-    let mut aircraft = Aircraft::start_flying();
+    let mut aircraft = Aircraft::start_with_replicas();
     aircraft.kill_process(Process::CONTROLLERS[1]);
     aircraft.drop_packets(|packet| packet.involves_process(Process::GATEWAY));
     aircraft.release_cargo("sent");
@@ -146,7 +147,6 @@ fn p2_new_leader_continues_sent_and_queued_commands_within_100_ms_and_keeps_thei
     aircraft.kill_process(Process::GATEWAY);
     aircraft.run_frames(20);
     aircraft.clear_filters();
-    aircraft.replicate_journal();
     aircraft.restart_process(Process::GATEWAY, Disk::Keep);
     aircraft.wait_for_state("queued", CommandState::Executed, 5);
     assert_eq!(aircraft.history.list_executed_ids(), ["sent", "queued"]);
@@ -156,13 +156,12 @@ fn p2_new_leader_continues_sent_and_queued_commands_within_100_ms_and_keeps_thei
 #[test]
 fn p2_replaced_leader_cannot_execute_what_its_successor_has_refused() {
     for (action, value) in [(CommandAction::ReleaseCargo, None), (CommandAction::SetAltitude, Some(3500.0))] {
-        let mut aircraft = Aircraft::start_flying();
+        let mut aircraft = Aircraft::start_with_replicas();
         let is_uplink = |packet: &Packet| matches!(packet.message, Message::Uplink { .. });
         aircraft.drop_packets(is_uplink);
         aircraft.submit_command("command", action, value, 120_000);
         aircraft.run_frames(45);
         let delayed: Vec<_> = aircraft.traffic.iter().filter(|packet| is_uplink(packet)).cloned().collect();
-        aircraft.replicate_journal();
         aircraft.restart_process(Process::GATEWAY, Disk::Keep);
         aircraft.call_gateway(|uplink, _| uplink.cancel_command(&"command".parse().unwrap()));
         aircraft.wait_for_state("command", CommandState::Refused, TWO_SECONDS_FRAMES);
@@ -186,7 +185,7 @@ fn p2_command_that_is_sent_as_two_channels_stop_names_that_cause() {
 }
 
 #[test]
-fn p2_single_gateway_resumes_its_open_commands_when_the_logs_show_nothing_forgotten() {
+fn p2_single_gateway_resumes_its_open_commands_when_the_marks_show_nothing_forgotten() {
     let mut aircraft = Aircraft::start_flying();
     aircraft.drop_packets(|packet| packet.involves_process(Process::GATEWAY));
     aircraft.release_cargo("sent");
@@ -208,12 +207,12 @@ fn p3_stale_journal_does_not_revive_a_command_that_was_overtaken() {
                 && matches!(packet.message, Message::CommandDelivery(_) | Message::Inquiry { .. })
         });
         aircraft.submit_command("cargo", CommandAction::ReleaseCargo, None, 120_000);
-        aircraft.submit_command("cut", CommandAction::CutFuelValve, None, 10_000);
         aircraft.run_frames(1);
-        let backup = aircraft.history.journal[..=usize::from(is_successor_in_backup)].to_vec();
+        let earlier_backup = aircraft.back_up_journal();
+        aircraft.submit_command("cut", CommandAction::CutFuelValve, None, 10_000);
+        let backup = if is_successor_in_backup { aircraft.back_up_journal() } else { earlier_backup };
         aircraft.wait_for_state("cut", CommandState::Executed, TWO_SECONDS_FRAMES);
-        aircraft.history.journal = backup;
-        aircraft.restart_process(Process::GATEWAY, Disk::Keep);
+        aircraft.restore_journal(backup);
         // The channels forget that the release was settled.
         Process::CHANNELS.into_iter().for_each(|channel| aircraft.restart_process(channel, Disk::Empty));
         aircraft.clear_filters();
@@ -255,11 +254,10 @@ fn p2_stale_journal_does_not_revive_a_setpoint_that_was_cancelled() {
     });
     aircraft.set_altitude("climb", 3500.0);
     aircraft.run_frames(1);
-    let backup = aircraft.history.journal.clone();
+    let backup = aircraft.back_up_journal();
     aircraft.call_gateway(|uplink, _| uplink.cancel_command(&"climb".parse().unwrap()));
     aircraft.wait_for_state("climb", CommandState::Refused, TWO_SECONDS_FRAMES);
-    aircraft.history.journal = backup;
-    aircraft.restart_process(Process::GATEWAY, Disk::Keep);
+    aircraft.restore_journal(backup);
     aircraft.clear_filters();
     aircraft.run_frames(2 * TWO_SECONDS_FRAMES);
     assert_eq!(aircraft.history.get_state("climb"), Some(CommandState::Refused));

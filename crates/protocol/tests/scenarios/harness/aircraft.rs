@@ -75,6 +75,14 @@ impl Aircraft {
         aircraft
     }
 
+    /// Like [`Self::start_flying`]. Each restart of its gateway on a kept disk is a new leader of three replicas.
+    pub fn start_with_replicas() -> Self {
+        let mut aircraft = Self::new_stopped();
+        aircraft.world.journal_generation = Some(0);
+        aircraft.start_all();
+        aircraft
+    }
+
     /// Like [`Self::start_flying`], on a network where every message takes `hop_ns`.
     pub fn start_with_hop(hop_ns: i64) -> Self {
         let mut aircraft = Self::new_stopped();
@@ -139,11 +147,6 @@ impl Aircraft {
             self.declare_phase("clock", "drift", process, FaultPhase::Start);
         }
         self.world.start_process(process, &mut self.script);
-    }
-
-    /// Makes each gateway that starts from now on the new leader of three replicas.
-    pub fn replicate_journal(&mut self) {
-        self.world.journal_generation = Some(0);
     }
 
     /// Makes the next start of three replicas one that Raft can't prove lossless.
