@@ -8,7 +8,9 @@ import { createRow, createTable } from "./table.js";
 /** @typedef {import("./api.js").AircraftEvent} AircraftEvent */
 
 const KINDS = `safe_state_entered safe_state_left restarted started silent faulty disk_failed recovered excluded
-  readmitted switchover frames_missed unreachable reachable events_lost alert_acknowledged`.split(/\s+/);
+  replica_failed replica_recovered
+  readmitted switchover frames_missed unreachable reachable events_lost alert_acknowledged
+  gap_opened gap_closed gap_waived`.split(/\s+/);
 
 /** @param {AircraftEvent} event */
 function createEventRow({ time_unix_us, aircraft, kind, cause, frame }) {

@@ -85,6 +85,15 @@ pub fn read_unix_time_ms() -> u64 {
     std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
 }
 
+/// Takes a name such as `actuator:cargo` or `cargo`.
+pub fn parse_actuator(name: &str) -> Result<Process, String> {
+    let (names, text) = (Process::ACTUATORS.map(Process::get_name), name.trim().to_ascii_lowercase());
+    let index = names.iter().position(|&known| known == text || known.strip_prefix("actuator:") == Some(&text));
+    index
+        .map(|index| Process::ACTUATORS[index])
+        .ok_or_else(|| format!("actuator is {name:?}; expected one of {}", names.join(", ")))
+}
+
 impl CommandRequest {
     /// A time in the future would extend the time to live.
     pub fn validate_issue_time(&self, now_ms: u64) -> Result<(), ApiError> {
@@ -230,6 +239,9 @@ pub struct GatewayInfo {
     pub time_unix_ms: u64,
     /// The URL of each replica of this gateway.
     pub replicas: Vec<String>,
+    /// As in `/v1/aircraft`. This reply needs no majority.
+    #[serde(default)]
+    pub replica_states: Vec<ReplicaState>,
     pub actions: Vec<ActionInfo>,
 }
 
@@ -253,9 +265,33 @@ pub struct ValueRange {
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Fleet {
     pub aircraft: Vec<Aircraft>,
+    /// The gateway's replicas, as the one that replies sees them.
+    #[serde(default)]
+    pub replica_states: Vec<ReplicaState>,
 }
 
-/// `warning`: redundancy is reduced. `critical`: the aircraft is in the safe state, unreachable or without an actuator.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ReplicaState {
+    /// Its machine, as the fleet file names it.
+    pub host: String,
+    pub health: ReplicaHealth,
+    pub is_leader: bool,
+}
+
+/// `disk_slow`: its last three synced writes each took over 100 ms. `disk_stalled`: its disk is full, failing or hung,
+/// and has completed no write for 1 s. `unreachable`: it has been silent for 1 s.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum ReplicaHealth {
+    Healthy,
+    CatchingUp,
+    DiskSlow,
+    DiskStalled,
+    Unreachable,
+}
+
+/// `warning`: redundancy is reduced. `critical`: the aircraft is in the safe state, unreachable or without an actuator,
+/// or the journal has lost some of its commands.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum AlertLevel {
@@ -277,6 +313,9 @@ pub struct Aircraft {
     /// The latest critical condition, past or present, until an operator acknowledges it.
     pub unacknowledged_alert: Option<Alert>,
     pub accepts_commands: bool,
+    /// The actuators that take only an ID with `is_new_id`, since the journal may lack some of their commands.
+    #[serde(default)]
+    pub gaps: Vec<GapState>,
     pub healthy_channel_count: u32,
     pub active_controller: Option<u8>,
     /// Null outside the safe state.
@@ -291,6 +330,17 @@ pub struct Aircraft {
     #[schema(value_type = Option<BTreeMap<String, f32>>)]
     pub setpoints: Option<Setpoints>,
     pub processes: Vec<ProcessState>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct GapState {
+    #[schema(value_type = String)]
+    pub actuator: Process,
+    pub cause: String,
+    /// Whether the gateway has just started or is fetching records. Otherwise the gap raises an alert.
+    pub is_recovering: bool,
+    /// Whether records are missing that no controller supplies.
+    pub is_waivable: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

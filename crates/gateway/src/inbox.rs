@@ -1,16 +1,21 @@
 //! The queue through which other threads reach the driver, with a descriptor that the driver can poll.
 
+use std::net::SocketAddr;
 use std::os::fd::OwnedFd;
 use std::sync::{Arc, mpsc};
+use std::time::Duration;
 
 use gerrow_protocol::uplink::{AircraftStatus, Submission};
-use gerrow_record::CommandId;
+use gerrow_record::{CommandId, Process};
 use rustix::event::{EventfdFlags, eventfd};
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
 use crate::api::{ApiError, Command};
-use crate::journal::{Applied, Entry, ValueEdit};
+use crate::journal::{Applied, ValueEdit};
+
+/// A replica that resumes after a pause reads the requests that have waited in its sockets within this time.
+const SOCKET_BACKLOG_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub enum Input {
     /// It is dropped unanswered unless this replica leads `term` until the answer.
@@ -23,12 +28,33 @@ pub enum Input {
     Applied(Applied),
     /// The journal may have been replaced with the leader's.
     Reloaded,
-    /// From the leader, each with its aircraft's index.
-    Statuses(Vec<(usize, AircraftStatus)>),
+    /// From the leader.
+    Statuses(Vec<TimedStatus>),
+    /// From the replica with the index `sender`.
+    Relay {
+        sender: usize,
+        relay: Relay,
+    },
     /// Why the journal can't be written, or `None` when it can again.
     WriteFailure(Option<String>),
     /// The gateway stops if this shows damage.
     ReadFailure(anyhow::Error),
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct TimedStatus {
+    /// The aircraft's index in the gateway's range.
+    pub index: usize,
+    pub status: AircraftStatus,
+    /// The monotonic time at which `status` was current, or an earlier one.
+    pub time_ns: i64,
+}
+
+/// A datagram that a follower passes on between the leader and an aircraft.
+#[derive(Serialize, Deserialize)]
+pub enum Relay {
+    ToAircraft { address: SocketAddr, datagram: Vec<u8> },
+    ToLeader { datagram: Vec<u8> },
 }
 
 pub type ReplySender = oneshot::Sender<Result<Reply, ApiError>>;
@@ -36,6 +62,13 @@ pub type ReplySender = oneshot::Sender<Result<Reply, ApiError>>;
 pub struct Request {
     pub operation: Operation,
     pub reply: ReplySender,
+}
+
+/// One chain of commands.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Target {
+    pub aircraft: u32,
+    pub actuator: Process,
 }
 
 /// What only the leader can do. `aircraft` is in the gateway's range.
@@ -50,10 +83,16 @@ pub enum Operation {
         id: CommandId,
         operator: String,
     },
-    /// Finds an ID that the journal may still be importing from the aircraft.
-    Find(CommandId),
+    /// Finds an ID that the journal may still be fetching. With a `target`, it is reported as absent only with proof.
+    Find {
+        id: CommandId,
+        target: Option<Target>,
+    },
     Edit(ValueEdit),
-    Merge(Vec<Entry>),
+    Waive {
+        target: Target,
+        operator: String,
+    },
     Acknowledge {
         aircraft: u32,
         time_unix_us: u64,
@@ -62,7 +101,17 @@ pub enum Operation {
 }
 
 impl Operation {
-    /// An earlier leader may have signed the ID, so it is no longer known to be new.
+    /// Returns how long before its reception a submission may have been sent.
+    pub fn estimate_age(&self) -> Duration {
+        match *self {
+            Self::Submit {
+                submission: Submission { issued_at_ms: Some(issued_at_ms), received_at_ms, .. }, ..
+            } => Duration::from_millis(received_at_ms.saturating_sub(issued_at_ms)),
+            _ => SOCKET_BACKLOG_TIMEOUT,
+        }
+    }
+
+    /// Makes a generated ID need the same proof as a typed one.
     pub fn mark_as_retry(&mut self) {
         if let Self::Submit { submission, .. } = self {
             submission.is_new_id = false;

@@ -11,11 +11,12 @@ use std::mem;
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
+use gerrow_protocol::uplink::ChainWrite;
 use gerrow_record::{CommandId, CommandState};
 
 use crate::api::{AircraftEvent, Alert};
 use crate::inbox::{ReplySender, Request};
-use crate::journal::{Change, Transaction, ValueEdit, Write, read_unix_time_us};
+use crate::journal::{ChainChange, Change, Transaction, ValueEdit, Write, read_unix_time_us};
 
 /// How long the state `bound` waits to share a transaction with the receipt, which would otherwise queue behind its fsync.
 const BINDING_DELAY: Duration = Duration::from_millis(5);
@@ -26,6 +27,9 @@ const MAX_PIPELINED_COMMITS: usize = 8;
 
 /// Bounds the memory behind a hung disk. The state machines resend what is dropped.
 const MAX_HELD_DATAGRAMS: usize = 65_536;
+
+/// Likewise. Past it, requests are refused and events stay with the aircraft.
+const MAX_WAITING_CHANGES: usize = 65_536;
 
 pub struct ParkedRequest {
     pub request: Request,
@@ -64,6 +68,15 @@ impl Committer {
         self.transaction.writes.push(Write { aircraft, id, time_unix_us: read_unix_time_us(), change });
     }
 
+    pub fn add_chain_write(&mut self, aircraft: u32, ChainWrite { actuator, record, command, state }: ChainWrite) {
+        if let Some(command) = command {
+            self.add_write(aircraft, command.spec.id.clone(), Change::Record(Box::new(command)));
+        }
+        self.due_time = Some(Instant::now());
+        self.collecting.aircraft.insert(aircraft);
+        self.transaction.chain_changes.push(ChainChange { aircraft, actuator, record, state });
+    }
+
     pub fn add_edit(&mut self, edit: ValueEdit, reply: Option<ReplySender>) {
         self.due_time = Some(Instant::now());
         self.collecting.edit_replies.push(reply);
@@ -91,6 +104,11 @@ impl Committer {
     /// Returns the batch after which every write of `id` so far is durable.
     pub fn find_command_batch(&mut self, id: &CommandId) -> Option<&mut Batch> {
         self.iter_batches().find(|batch| batch.ids.contains(id))
+    }
+
+    pub fn is_full(&self) -> bool {
+        let Transaction { writes, edits, events, alerts, .. } = &self.transaction;
+        writes.len() + edits.len() + events.len() + alerts.len() >= MAX_WAITING_CHANGES
     }
 
     pub fn is_idle(&self) -> bool {

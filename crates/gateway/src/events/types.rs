@@ -29,6 +29,11 @@ pub enum EventKind {
     Reachable,
     EventsLost,
     AlertAcknowledged,
+    ReplicaFailed,
+    ReplicaRecovered,
+    GapOpened,
+    GapClosed,
+    GapWaived,
 }
 
 impl fmt::Display for EventKind {

@@ -5,7 +5,7 @@
 
 mod admission;
 mod events;
-mod merge;
+mod statuses;
 mod values;
 
 use std::collections::BTreeMap;
@@ -14,22 +14,20 @@ use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
-use gerrow_law::{LawDescription, Setpoints};
+use gerrow_law::{Envelope, LawDescription, Setpoints};
 use gerrow_protocol::uplink::{AircraftStatus, Submission};
 use gerrow_record::{CommandAction, CommandId, CommandSpec, CommandState, Process};
+use gerrow_runtime::clock::read_monotonic_ns;
 use tokio::sync::broadcast::error::RecvError;
 use tokio::sync::{Semaphore, broadcast, watch};
 use tokio::time::{Instant, timeout, timeout_at};
 
 use self::admission::Admission;
-use crate::api::{
-    Aircraft, AircraftDetail, Alert, ApiError, Command, CommandRequest, HistoryPage, HistoryQuery, Update,
-    read_unix_time_ms,
-};
-use crate::inbox::{Input, Operation, Reply};
+use crate::api::{Alert, ApiError, Command, CommandRequest, HistoryPage, HistoryQuery, Update, read_unix_time_ms};
+use crate::inbox::{Input, Operation, Reply, Target};
 use crate::journal::{JournalReader, JournalView};
 use crate::metrics::Metrics;
-use crate::operators::Operator;
+use crate::operators::{Operator, Rights};
 use crate::replication::Group;
 use crate::{setpoints, status};
 
@@ -59,7 +57,9 @@ struct Shared {
 }
 
 struct AircraftSlot {
-    status: Mutex<AircraftStatus>,
+    /// With the monotonic time at which it was current.
+    status: Mutex<Option<(AircraftStatus, i64)>>,
+    envelope: Envelope,
     unacknowledged_alert: Mutex<Option<Alert>>,
     /// Each command that gets an outcome.
     outcomes: broadcast::Sender<Arc<Command>>,
@@ -70,7 +70,7 @@ struct AircraftSlot {
 
 impl AircraftSlot {
     fn get_setpoints(&self) -> Option<Setpoints> {
-        Some(acquire_lock(&self.status).surfaces.as_ref()?.summary?.setpoints)
+        status::get_setpoints(&acquire_lock(&self.status).as_ref()?.0)
     }
 }
 
@@ -94,8 +94,11 @@ impl Gateway {
         data_directory: PathBuf,
         group: Group,
     ) -> Self {
+        // A replica may join a group whose aircraft are flying, so it has no status until the leader sends one.
+        let initial_time_ns = (!group.is_replicated()).then(read_monotonic_ns);
         let create_slot = |status| AircraftSlot {
-            status: Mutex::new(status),
+            status: Mutex::new(Some(status).zip(initial_time_ns)),
+            envelope: law.envelope,
             unacknowledged_alert: Mutex::default(),
             outcomes: broadcast::Sender::new(OUTCOME_BUFFER_CAPACITY),
             admissions: Process::ACTUATORS.map(|actuator| (actuator, Admission::default())).into(),
@@ -182,14 +185,30 @@ impl Gateway {
         Ok(command)
     }
 
-    /// A starting gateway reports an ID as absent only after it has imported the aircraft's logs.
+    /// Gives up the records that the chain of `actuator` lacks, so that their IDs count as new. Returns once that is durable.
+    pub async fn waive_gap(&self, aircraft: u32, actuator: Process, operator: Operator) -> Result<(), ApiError> {
+        operator.require_rights(Rights::Hazardous, "a waiver")?;
+        self.get_slot(aircraft)?.alert_admission.admit_request()?;
+        self.0
+            .group
+            .call_leader(Operation::Waive { target: Target { aircraft, actuator }, operator: operator.name })
+            .await
+            .map(drop)
+    }
+
+    /// A starting gateway waits for the aircraft's records before it reports an ID as absent.
     pub async fn get_command(&self, id: &CommandId) -> Result<Command, ApiError> {
+        self.find_command(id, None).await
+    }
+
+    /// Fails with `NotFound` only if the ID is proven to be new for `target`, where that is given.
+    pub(crate) async fn find_command(&self, id: &CommandId, target: Option<Target>) -> Result<Command, ApiError> {
         self.0.group.wait_until_current().await?;
         let key = id.clone();
         if let Some(command) = self.read_journal(&self.0.lookup_permits, move |view| view.find_command(&key)).await? {
             return Ok(command);
         }
-        self.0.group.call_leader(Operation::Find(id.clone())).await.map(Reply::into_command)
+        self.0.group.call_leader(Operation::Find { id: id.clone(), target }).await.map(Reply::into_command)
     }
 
     /// Returns the command when it has an outcome, or as it is after `timeout`.
@@ -250,6 +269,16 @@ impl Gateway {
         self.read_journal(&self.0.search_permits, move |view| view.search_history(&query, limit)).await
     }
 
+    /// The history lists recovered commands in the order of their recovery, so this one can be on any page.
+    pub(crate) async fn find_last_execution(
+        &self,
+        aircraft: u32,
+        action: CommandAction,
+    ) -> Result<Option<Command>, ApiError> {
+        let entry = self.read_journal(&self.0.lookup_permits, move |view| view.find_last_execution(aircraft, action));
+        Ok(entry.await?.map(Command::from))
+    }
+
     /// Returns the next changed commands and stored events after `event_id`, in the order of their IDs.
     pub(crate) async fn list_updates(&self, event_id: u64) -> Result<Vec<Update>, ApiError> {
         self.0.group.wait_until_current().await?;
@@ -261,15 +290,8 @@ impl Gateway {
         self.read_journal(&self.0.lookup_permits, |view| view.get_last_event_id()).await
     }
 
-    pub fn list_aircraft(&self) -> Vec<Aircraft> {
-        let slots = self.get_aircraft_range().zip(&self.0.aircraft);
-        slots.map(|(number, slot)| slot.summarize_aircraft(number, &acquire_lock(&slot.status))).collect()
-    }
-
-    pub fn get_aircraft_detail(&self, aircraft: u32) -> Result<AircraftDetail, ApiError> {
-        let slot = self.get_slot(aircraft)?;
-        let status = acquire_lock(&slot.status).clone();
-        Ok(status::describe_aircraft(slot.summarize_aircraft(aircraft, &status), &status, &self.0.law))
+    pub(crate) async fn measure_log_bytes(&self) -> Result<u64, ApiError> {
+        self.read_journal(&self.0.lookup_permits, |view| Ok(view.measure_log_bytes())).await
     }
 
     pub fn subscribe_updates(&self) -> broadcast::Receiver<Update> {
@@ -298,18 +320,6 @@ impl Gateway {
             let _ = slot.outcomes.send(command.clone());
         }
         let _ = self.0.updates.send(Update::Command(command));
-    }
-
-    /// Returns whether subscribers were told of a change.
-    pub(crate) fn publish_status(&self, aircraft: u32, current: &AircraftStatus) -> bool {
-        let Ok(slot) = self.get_slot(aircraft) else { return false };
-        let mut published = acquire_lock(&slot.status);
-        let has_changed = status::has_changed(&published, current);
-        if has_changed {
-            let _ = self.0.updates.send(Update::Aircraft(Arc::new(slot.summarize_aircraft(aircraft, current))));
-        }
-        published.clone_from(current);
-        has_changed
     }
 
     fn get_slot(&self, aircraft: u32) -> Result<&AircraftSlot, ApiError> {
