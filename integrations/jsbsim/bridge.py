@@ -6,6 +6,7 @@ import json
 import math
 import socket
 import sys
+import time
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, TextIO
@@ -33,8 +34,15 @@ class Request:
     step: int
     initial: dict[str, float]
     controls: dict[str, float]
+    effect_count: int
     release_count: int
     is_fuel_cut: bool
+    deadline_s: float
+    effect_deadline_s: float | None
+
+
+def read_clock_s() -> float:
+    return time.clock_gettime(time.CLOCK_BOOTTIME)
 
 
 def parse_numbers(values: dict[str, Any], names: list[str]) -> dict[str, float]:
@@ -56,8 +64,11 @@ def parse_request(datagram: bytes) -> Request:
             step=int(fields["step"]),
             initial=parse_numbers(fields["initial"], ["altitude_m", "heading_deg", "airspeed_m_s"]),
             controls=parse_numbers(fields["controls"], ["elevator", "aileron", "rudder", "throttle"]),
+            effect_count=int(fields.get("effect_count", 0)),
             release_count=int(fields["release_count"]),
             is_fuel_cut=bool(fields["is_fuel_cut"]),
+            deadline_s=float(fields.get("deadline_s", math.inf)),
+            effect_deadline_s=float(fields["effect_deadline_s"]) if "effect_deadline_s" in fields else None,
         )
     except (KeyError, TypeError, OverflowError, RecursionError) as error:
         raise ValueError(f"missing or invalid field: {error}") from error
@@ -69,6 +80,8 @@ class Aircraft:
     def __init__(self, model_name: str, request: Request) -> None:
         self.session = request.session
         self.step = request.step
+        self.effect_count = 0
+        self.failed_effect: int | None = None
         self.release_count = 0
         self.is_fuel_cut = False
         self.tank_property = TANK_PROPERTIES[model_name]
@@ -97,10 +110,19 @@ class Aircraft:
         physics["fcs/rudder-cmd-norm"] = -controls["rudder"]
         for engine_index in range(self.engine_count):
             physics[f"fcs/throttle-cmd-norm[{engine_index}]"] = controls["throttle"]
-        self.apply_discretes(request)
+        if self.accept_effect(request):
+            self.apply_discretes(request)
         for _ in range(min(request.step - self.step, MAX_STEP_COUNT)):
             physics.run()
         self.step = request.step
+
+    def accept_effect(self, request: Request) -> bool:
+        """Returns False while the request's unconfirmed effect is one that first arrived after its deadline."""
+        is_new, self.effect_count = request.effect_count != self.effect_count, request.effect_count
+        if is_new:
+            is_late = request.effect_deadline_s is not None and read_clock_s() >= request.effect_deadline_s
+            self.failed_effect = request.effect_count if is_late else None
+        return request.effect_deadline_s is None or self.failed_effect is None
 
     def apply_discretes(self, request: Request) -> None:
         physics = self.physics
@@ -150,12 +172,13 @@ class Bridge:
             raise ValueError(f"more than {MAX_AIRCRAFT_COUNT} aircraft")
         if aircraft is None or aircraft.session != request.session:
             aircraft = self.fleet[request.aircraft] = Aircraft(self.model_name, request)
-        if request.step > aircraft.step:
+        if request.step > aircraft.step and read_clock_s() < request.deadline_s:
             aircraft.advance_to(request)
         quantities = aircraft.get_quantities()
         self.log_row({"aircraft": request.aircraft, "step": aircraft.step, **request.controls, **quantities})
         reply = {"version": INTERFACE_VERSION, "session": aircraft.session, "step": aircraft.step}
-        return json.dumps({**reply, "quantities": quantities}).encode()
+        outcome = {"quantities": quantities, "failed_effect": aircraft.failed_effect, "clock_s": read_clock_s()}
+        return json.dumps(reply | outcome).encode()
 
     def log_row(self, row: dict[str, float]) -> None:
         if self.log_writer:

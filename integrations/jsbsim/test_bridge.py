@@ -3,7 +3,7 @@
 import json
 
 import pytest
-from bridge import PALLET_MASS_KG, Bridge, parse_request
+from bridge import PALLET_MASS_KG, Bridge, parse_request, read_clock_s
 
 REQUEST = {
     "version": 1,
@@ -22,8 +22,12 @@ def bridge(request):
     return Bridge(request.param, None)
 
 
+def send_request(bridge, **changes):
+    return json.loads(bridge.answer_request(parse_request(json.dumps(REQUEST | changes).encode())))
+
+
 def request_quantities(bridge, **changes):
-    return json.loads(bridge.answer_request(parse_request(json.dumps(REQUEST | changes).encode())))["quantities"]
+    return send_request(bridge, **changes)["quantities"]
 
 
 @pytest.mark.parametrize(
@@ -43,6 +47,26 @@ def test_repeated_and_reordered_requests_change_nothing(bridge):
     assert request_quantities(bridge, step=2, release_count=1) == released
     assert request_quantities(bridge, step=1) == released
     assert request_quantities(bridge, session=2) == initial
+
+
+def test_p4_late_request_changes_nothing(bridge):
+    initial = send_request(bridge)
+    assert request_quantities(bridge, step=9, deadline_s=initial["clock_s"]) == initial["quantities"]
+    assert send_request(bridge, step=9, deadline_s=initial["clock_s"] + 60)["step"] == 9
+
+
+def test_p3_effect_is_judged_by_its_first_arrival(bridge):
+    initial_mass_kg = request_quantities(bridge)["mass_kg"]
+    for step, effect_count, remaining_s, expected_count, expected_failure in [
+        (1, 1, 0, 0, 1),
+        (2, 1, 0, 0, 1),
+        (3, 2, 60, 1, None),
+        (4, 2, 0, 1, None),
+    ]:
+        effect = {"effect_count": effect_count, "release_count": 1, "effect_deadline_s": read_clock_s() + remaining_s}
+        reply = send_request(bridge, step=step, **effect)
+        assert round((initial_mass_kg - reply["quantities"]["mass_kg"]) / PALLET_MASS_KG) == expected_count
+        assert reply["failed_effect"] == expected_failure
 
 
 def test_fuel_cut_stops_one_engine_until_the_restart(bridge):

@@ -12,10 +12,8 @@ use gerrow_runtime::bind_socket;
 use gerrow_runtime::clock::read_monotonic_ns;
 use serde::{Deserialize, Serialize};
 
+use crate::clock_reading::ClockReading;
 use crate::network::{DeviceKey, Header, Item, MAX_DATAGRAM_BYTES, encode_item, open_datagram, seal_datagram};
-
-/// Linux slews a monotonic clock by at most 500 ppm, so two of them drift apart by at most one part in this many.
-const DRIFT_DIVISOR: i64 = 1000;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct DiscreteDriverConfig {
@@ -25,15 +23,6 @@ pub struct DiscreteDriverConfig {
     pub key: DeviceKey,
 }
 
-/// The device's clock showed at least `device_ns` when this host's showed `host_ns`.
-#[derive(Clone, Copy)]
-struct ClockReading {
-    /// That of the same reply. A device whose host has rebooted has another clock, and other tokens.
-    fencing_token: u64,
-    device_ns: i64,
-    host_ns: i64,
-}
-
 pub struct UdpDiscreteDriver {
     config: DiscreteDriverConfig,
     aircraft: u32,
@@ -41,7 +30,8 @@ pub struct UdpDiscreteDriver {
     socket: UdpSocket,
     /// The latest request, and when it was first sent.
     request: Option<(RequestId, i64)>,
-    reading: Option<ClockReading>,
+    /// With the token of the same reply. A device whose host has rebooted has another clock, and other tokens.
+    reading: Option<(u64, ClockReading)>,
 }
 
 impl UdpDiscreteDriver {
@@ -54,9 +44,8 @@ impl UdpDiscreteDriver {
 
     /// Returns a time on the device's clock that is not after the deadline, if a reading allows that.
     fn convert_deadline_ns(&self, actuation: &DiscreteActuation) -> Option<i64> {
-        let reading = self.reading.filter(|reading| reading.fencing_token == actuation.fencing_token)?;
-        let remaining_ns = actuation.deadline_ns.saturating_sub(reading.host_ns);
-        Some(reading.device_ns.saturating_add(remaining_ns - remaining_ns / DRIFT_DIVISOR))
+        let (_, reading) = self.reading.filter(|&(fencing_token, _)| fencing_token == actuation.fencing_token)?;
+        Some(reading.convert_time_ns(actuation.deadline_ns))
     }
 }
 
@@ -92,7 +81,7 @@ impl DiscreteDriver for UdpDiscreteDriver {
                 if self.request.is_some_and(|(id, first_sent_ns)| id == reply.id && host_ns - first_sent_ns < FRAME_NS)
                 {
                     self.reading =
-                        Some(ClockReading { fencing_token: reply.fencing_token, device_ns: sent_ns, host_ns });
+                        Some((reply.fencing_token, ClockReading { remote_ns: sent_ns, local_ns: host_ns }));
                 }
                 return Some(reply);
             }

@@ -2,11 +2,15 @@
 //!
 //! A request holds levels and totals, never increments, so the next request repairs a lost one and a duplicate does
 //! nothing. Datagrams are JSON: they are off the bus, and any language can then serve them in a few lines.
+//!
+//! This process can pause between any check and its send, so only the server can refuse a late request. A server that
+//! reports its clock gets deadlines on that clock.
 
 use anyhow::ensure;
 use gerrow_law::{FRAME_NS, Fields, Setpoints};
 use serde::{Deserialize, Serialize};
 
+use crate::clock_reading::ClockReading;
 use crate::signals::{Controls, Discretes, Quantities};
 
 const INTERFACE_VERSION: u32 = 1;
@@ -25,6 +29,19 @@ pub(crate) struct PhysicsRequest {
     controls: Controls,
     #[serde(flatten)]
     discretes: Discretes,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    deadline_s: Option<f64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    effect_deadline_s: Option<f64>,
+}
+
+/// The times on the host's clock after which the parts of a request are late.
+#[derive(Clone, Copy)]
+pub(crate) struct RequestDeadlines {
+    /// `None` for the safe output.
+    pub controls_ns: Option<i64>,
+    /// `None` unless the latest effect is unconfirmed.
+    pub effect_ns: Option<i64>,
 }
 
 #[derive(Deserialize)]
@@ -35,6 +52,7 @@ pub(crate) struct PhysicsReply {
     pub quantities: Quantities,
     /// The `effect_count` of the latest effect that did not occur.
     pub failed_effect: Option<u64>,
+    clock_s: Option<f64>,
 }
 
 impl PhysicsReply {
@@ -55,16 +73,43 @@ pub(crate) struct ExternalPhysics {
     answered_step: Option<u64>,
     /// The time of the last reply, or else of the start. `None` once the timeout has passed.
     answered_ns: Option<i64>,
+    /// From the reply that waited least, so that a stall of this process doesn't shorten later deadlines.
+    reading: Option<ClockReading>,
 }
 
 impl ExternalPhysics {
     pub fn new(aircraft: u32, initial: Setpoints, now_ns: i64) -> Self {
-        Self { aircraft, initial, answered_step: None, answered_ns: Some(now_ns) }
+        Self { aircraft, initial, answered_step: None, answered_ns: Some(now_ns), reading: None }
     }
 
-    pub fn create_request(&self, session: u32, step: u64, controls: Controls, discretes: Discretes) -> PhysicsRequest {
+    pub fn create_request(
+        &self,
+        (session, step): (u32, u64),
+        controls: Controls,
+        discretes: Discretes,
+        deadlines: RequestDeadlines,
+    ) -> PhysicsRequest {
         let Self { aircraft, initial, .. } = *self;
-        PhysicsRequest { version: INTERFACE_VERSION, aircraft, session, step, initial, controls, discretes }
+        let convert_deadline_s = |deadline_ns: Option<i64>| Some(self.reading?.convert_time_ns(deadline_ns?) as f64 / 1e9);
+        PhysicsRequest {
+            version: INTERFACE_VERSION,
+            aircraft,
+            session,
+            step,
+            initial,
+            controls,
+            discretes,
+            deadline_s: convert_deadline_s(deadlines.controls_ns),
+            effect_deadline_s: convert_deadline_s(deadlines.effect_ns),
+        }
+    }
+
+    /// `host_ns` must have been read after the reply was received.
+    pub fn read_clock(&mut self, reply: &PhysicsReply, host_ns: i64) {
+        self.reading = reply.clock_s.map(|clock_s| {
+            let reading = ClockReading { remote_ns: (clock_s * 1e9) as i64, local_ns: host_ns };
+            self.reading.filter(|earlier| earlier.convert_time_ns(host_ns) > reading.remote_ns).unwrap_or(reading)
+        });
     }
 
     /// Returns false for a reply that a later one has overtaken.
@@ -85,6 +130,9 @@ impl ExternalPhysics {
 
     /// Returns true once for each silence of [`REPLY_TIMEOUT_NS`].
     pub fn check_timeout(&mut self, now_ns: i64) -> bool {
-        self.answered_ns.take_if(|answered_ns| now_ns - *answered_ns > REPLY_TIMEOUT_NS).is_some()
+        let has_timed_out = self.answered_ns.take_if(|answered_ns| now_ns - *answered_ns > REPLY_TIMEOUT_NS).is_some();
+        // The server's machine may be rebooting, which restarts its clock.
+        self.reading.take_if(|_| has_timed_out);
+        has_timed_out
     }
 }

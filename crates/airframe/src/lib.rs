@@ -7,6 +7,7 @@
 #![forbid(unsafe_code)]
 
 mod checkpoint;
+mod clock_reading;
 mod determinism;
 mod discrete;
 mod discrete_driver;

@@ -9,40 +9,55 @@
 
 use std::sync::atomic::{AtomicU64, Ordering, fence};
 
-use gerrow_law::driver::{SensorDriver, SurfacesActuation, SurfacesDriver};
-use gerrow_law::{Fields, LawDescription, Values};
-use gerrow_record::{Digest, Frame, Process};
+use gerrow_law::LawDescription;
+use gerrow_law::surface::{MAX_LANE_COUNT, Summary, SurfaceMemory, SurfaceReport, SurfaceRequest};
 use gerrow_runtime::SharedMemory;
 use gerrow_runtime::clock::read_monotonic_ns;
+use serde::{Deserialize, Serialize};
 
-use crate::mailbox::Mailbox;
-use crate::noise::NoiseStream;
+use crate::mailbox::{Encoding, Mailbox};
 use crate::signals::{Controls, FieldMapping, Quantities, UnknownField};
-use crate::surface::LaneOutput;
 
 /// Sensors repeat the last quantities for this long, so that a stall of the airframe's machine costs no frame.
 const MAX_QUANTITIES_AGE_NS: i64 = 2_000_000_000;
 
-/// The expiry and the quantities.
-type QuantitiesMailbox<'a> = Mailbox<'a, { 1 + Quantities::RANGES.len() }>;
+/// Holds the expiry and the quantities.
+type QuantitiesMailbox<'a> = Mailbox<'a, 64>;
+/// Holds a report or a memory.
+type SurfaceMailbox<'a> = Mailbox<'a, 1664>;
+type RequestMailbox<'a> = Mailbox<'a, 224>;
+type OutputEncoding = Encoding<192>;
 
 // A lane's ring has the counts of written and of read outputs, and then the slots.
 const RING_HEADER_WORD_COUNT: usize = 2;
 const SLOT_COUNT: u64 = 128;
-/// The arrival (0 until it is read), the deadline, the frame, the digest and the controls.
-const SLOT_WORD_COUNT: usize = 5 + Controls::RANGES.len();
-const RING_WORD_COUNT: usize = RING_HEADER_WORD_COUNT + SLOT_COUNT as usize * SLOT_WORD_COUNT;
+/// The arrival (0 until it is read), and the output.
+const SLOT_WORD_COUNT: usize = 1 + OutputEncoding::WORD_COUNT;
+const LANE_WORD_COUNT: usize =
+    RequestMailbox::WORD_COUNT + RING_HEADER_WORD_COUNT + SLOT_COUNT as usize * SLOT_WORD_COUNT;
 
-const REVISION_INDEX: usize = QuantitiesMailbox::WORD_COUNT + Process::LANES.len() * RING_WORD_COUNT;
+// The index of each part's first word, after the quantities.
+const REPORT_INDEX: usize = QuantitiesMailbox::WORD_COUNT;
+const MEMORY_INDEX: usize = REPORT_INDEX + SurfaceMailbox::WORD_COUNT;
+const REVISION_INDEX: usize = MEMORY_INDEX + SurfaceMailbox::WORD_COUNT;
+const LANES_INDEX: usize = REVISION_INDEX + 1;
 
 /// The size of a link's memory.
-pub const LINK_BYTES: usize = 8 * (REVISION_INDEX + 1);
+pub const LINK_BYTES: usize = 8 * (LANES_INDEX + MAX_LANE_COUNT * LANE_WORD_COUNT);
+
+/// An actuation, with its output in the airframe's controls.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct LaneOutput {
+    pub fencing_token: u64,
+    pub summary: Summary,
+    pub controls: Controls,
+    pub deadline_ns: i64,
+}
 
 /// What a lane's device finds in its ring.
 pub(crate) enum Arrival {
     Output {
         output: LaneOutput,
-        deadline_ns: i64,
         arrival_ns: i64,
     },
     /// The lane overwrote this many outputs before the device ran.
@@ -56,7 +71,7 @@ pub(crate) enum Arrival {
 #[derive(Clone, Debug)]
 pub struct AirframeLink {
     memory: SharedMemory,
-    mapping: FieldMapping,
+    pub(crate) mapping: FieldMapping,
 }
 
 impl AirframeLink {
@@ -68,28 +83,42 @@ impl AirframeLink {
         Ok(Self { memory, mapping: FieldMapping::new(law)? })
     }
 
-    /// Returns the driver of `sensor:sensor_index`: the link's quantities with that sensor's noise.
-    pub fn into_sensor_driver(self, seed: u64, aircraft: u32, sensor_index: usize) -> impl SensorDriver {
-        LinkSensor { link: self, noise: NoiseStream::for_sensor(seed, aircraft, sensor_index) }
-    }
-
-    pub fn into_surfaces_driver(self, lane: usize) -> impl SurfacesDriver {
-        LinkLane { link: self, lane }
-    }
-
     /// Returns the true values, or `None` while the airframe has no current ones.
     pub fn read_quantities(&self) -> Option<Quantities> {
-        let [expiry_ns, words @ ..] = self.get_mailbox().read_words()?;
-        decode_fields(&words).filter(|_| read_monotonic_ns() < expiry_ns as i64)
+        let (expiry_ns, quantities): (i64, _) = (Mailbox(&self.memory) as QuantitiesMailbox).read_value()?;
+        Option::filter(quantities, |_| read_monotonic_ns() < expiry_ns)
     }
 
     pub(crate) fn write_quantities(&self, now_ns: i64, quantities: Option<Quantities>) {
-        let expiry_ns = now_ns + if quantities.is_some() { MAX_QUANTITIES_AGE_NS } else { 0 };
-        let quantities = quantities.unwrap_or_default();
-        self.get_mailbox().write_words([expiry_ns as u64].into_iter().chain(encode_fields(&quantities)));
+        (Mailbox(&self.memory) as QuantitiesMailbox).write_value(&(now_ns + MAX_QUANTITIES_AGE_NS, quantities));
     }
 
-    /// Notes that a checkpoint below `revision` is stale. The supervisor keeps the link while the device process restarts.
+    pub(crate) fn write_report(&self, report: &SurfaceReport) {
+        self.get_surface_mailbox(REPORT_INDEX).write_value(report);
+    }
+
+    pub(crate) fn take_report(&self, seen_version: &mut u64) -> Option<SurfaceReport> {
+        self.get_surface_mailbox(REPORT_INDEX).take_value(seen_version)
+    }
+
+    pub(crate) fn write_request(&self, lane: usize, request: &SurfaceRequest) {
+        self.get_lane(lane).requests.write_value(request);
+    }
+
+    pub(crate) fn take_request(&self, lane: usize, seen_version: &mut u64) -> Option<SurfaceRequest> {
+        self.get_lane(lane).requests.take_value(seen_version)
+    }
+
+    /// The supervisor keeps the link while the device process restarts, so the next start finds this without a disk.
+    pub(crate) fn write_surface_memory(&self, memory: &SurfaceMemory) {
+        self.get_surface_mailbox(MEMORY_INDEX).write_value(memory);
+    }
+
+    pub(crate) fn read_surface_memory(&self) -> Option<SurfaceMemory> {
+        self.get_surface_mailbox(MEMORY_INDEX).read_value()
+    }
+
+    /// Notes for the next start that discrete devices below `revision` are stale.
     pub(crate) fn write_revision(&self, revision: u64) {
         self.memory[REVISION_INDEX].store(revision, Ordering::SeqCst);
     }
@@ -98,15 +127,19 @@ impl AirframeLink {
         Some(self.memory[REVISION_INDEX].load(Ordering::SeqCst)).filter(|&revision| revision > 0)
     }
 
+    pub(crate) fn write_output(&self, lane: usize, output: &LaneOutput) {
+        self.publish_output(lane, output).store(read_monotonic_ns() as u64, Ordering::Relaxed);
+    }
+
     /// Removes the oldest output of `lane`.
     pub(crate) fn take_arrival(&self, lane: usize) -> Option<Arrival> {
-        let ring = self.get_ring(lane);
+        let ring = self.get_lane(lane);
         let index = ring.read_count.load(Ordering::Relaxed);
         if index == ring.write_count.load(Ordering::Acquire) {
             return None;
         }
         let slot = ring.get_slot(index);
-        let words: [u64; SLOT_WORD_COUNT] = std::array::from_fn(|word| slot[word].load(Ordering::Relaxed));
+        let (arrival_word, encoding) = (slot[0].load(Ordering::Relaxed), OutputEncoding::load_words(&slot[1..]));
         fence(Ordering::Acquire);
         let overrun_count = (ring.write_count.load(Ordering::Relaxed) + 1).saturating_sub(index + SLOT_COUNT);
         ring.read_count.store(index + overrun_count.max(1), Ordering::Relaxed);
@@ -114,75 +147,47 @@ impl AirframeLink {
             let next_arrival_ns = decode_arrival(ring.get_slot(index + overrun_count)[0].load(Ordering::Relaxed));
             return Some(Arrival::Overrun { event_count: overrun_count, next_arrival_ns });
         }
-        let [arrival_ns, deadline_ns, frame, digest_low, digest_high, controls @ ..] = words;
-        let digest = Digest((u128::from(digest_high) << 64 | u128::from(digest_low)).to_le_bytes());
-        Some(Arrival::Output {
-            output: LaneOutput { frame: Frame(frame), digest, controls: decode_fields(&controls)? },
-            deadline_ns: deadline_ns as i64,
-            arrival_ns: decode_arrival(arrival_ns),
-        })
+        Some(Arrival::Output { output: encoding.decode_value()?, arrival_ns: decode_arrival(arrival_word) })
     }
 
     /// Returns the word for the output's arrival.
-    fn publish_output(&self, lane: usize, actuation: &SurfacesActuation) -> &AtomicU64 {
-        let ring = self.get_ring(lane);
+    fn publish_output(&self, lane: usize, output: &LaneOutput) -> &AtomicU64 {
+        let ring = self.get_lane(lane);
         let index = ring.write_count.load(Ordering::Relaxed);
-        let (slot, digest) = (ring.get_slot(index), u128::from_le_bytes(actuation.digest.0));
-        let header = [0, actuation.deadline_ns as u64, actuation.frame.0, digest as u64, (digest >> 64) as u64];
-        let controls = self.mapping.convert_output(&actuation.output);
+        let slot = ring.get_slot(index);
         // A reader that sees any of the new words must also see that the slot's old output is overrun.
         fence(Ordering::Release);
-        for (target, word) in slot.iter().zip(header.into_iter().chain(encode_fields(&controls))) {
-            target.store(word, Ordering::Relaxed);
-        }
+        slot[0].store(0, Ordering::Relaxed);
+        OutputEncoding::encode_value(output).store_words(&slot[1..]);
         ring.write_count.store(index + 1, Ordering::Release);
         // The output must be visible before the clock is read.
         fence(Ordering::SeqCst);
         &slot[0]
     }
 
-    fn get_mailbox(&self) -> QuantitiesMailbox<'_> {
-        Mailbox(&self.memory)
+    fn get_surface_mailbox(&self, index: usize) -> SurfaceMailbox<'_> {
+        Mailbox(&self.memory[index..])
     }
 
-    fn get_ring(&self, lane: usize) -> OutputRing<'_> {
-        let words = &self.memory[QuantitiesMailbox::WORD_COUNT + lane * RING_WORD_COUNT..][..RING_WORD_COUNT];
-        OutputRing { write_count: &words[0], read_count: &words[1], slots: &words[RING_HEADER_WORD_COUNT..] }
+    fn get_lane(&self, lane: usize) -> LaneWords<'_> {
+        let words = &self.memory[LANES_INDEX + lane * LANE_WORD_COUNT..][..LANE_WORD_COUNT];
+        let (header, rest) = words.split_at(RING_HEADER_WORD_COUNT);
+        let (requests, slots) = rest.split_at(RequestMailbox::WORD_COUNT);
+        LaneWords { write_count: &header[0], read_count: &header[1], requests: Mailbox(requests), slots }
     }
 }
 
-struct OutputRing<'a> {
+/// A lane's ring of outputs, and its latest request. Repeated requests thus can't overrun the outputs.
+struct LaneWords<'a> {
     write_count: &'a AtomicU64,
     read_count: &'a AtomicU64,
+    requests: RequestMailbox<'a>,
     slots: &'a [AtomicU64],
 }
 
-impl<'a> OutputRing<'a> {
+impl<'a> LaneWords<'a> {
     fn get_slot(&self, index: u64) -> &'a [AtomicU64] {
         &self.slots[(index % SLOT_COUNT) as usize * SLOT_WORD_COUNT..][..SLOT_WORD_COUNT]
-    }
-}
-
-struct LinkSensor {
-    link: AirframeLink,
-    noise: NoiseStream,
-}
-
-impl SensorDriver for LinkSensor {
-    fn read_values(&self, frame: Frame) -> Option<Values> {
-        Some(self.link.mapping.measure_quantities(&self.link.read_quantities()?, self.noise.get_noise(frame.0)))
-    }
-}
-
-struct LinkLane {
-    link: AirframeLink,
-    lane: usize,
-}
-
-impl SurfacesDriver for LinkLane {
-    fn send_actuation(&mut self, actuation: &SurfacesActuation) {
-        let arrival_word = self.link.publish_output(self.lane, actuation);
-        arrival_word.store(read_monotonic_ns() as u64, Ordering::Relaxed);
     }
 }
 
@@ -190,54 +195,84 @@ fn decode_arrival(word: u64) -> i64 {
     if word == 0 { read_monotonic_ns() } else { word as i64 }
 }
 
-fn encode_fields(fields: &impl Fields) -> impl Iterator<Item = u64> {
-    let values = fields.to_values();
-    (0..values.len()).map(move |index| values[index].to_bits().into())
-}
-
-/// Returns `None` if a value is out of range.
-fn decode_fields<F: Fields>(words: &[u64]) -> Option<F> {
-    let values: Values = words.iter().map(|&word| f32::from_bits(word as u32)).collect();
-    F::from_values(&values).filter(|_| F::accepts_values(&values))
-}
-
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use gerrow_law::create_reference_law;
+    use gerrow_law::driver::Mark;
+    use gerrow_law::surface::{Closure, Epoch, Execution, LaneGrant, SetpointHistory, Surface};
+    use gerrow_record::{Digest, Frame, Sequence};
 
     use super::*;
+
+    const MAX_MARK: Mark = Mark { sequence: Sequence(u64::MAX), digest: Digest([7; 16]) };
 
     fn create_link() -> AirframeLink {
         let memory = SharedMemory::create_private(LINK_BYTES).unwrap();
         AirframeLink::new(memory, create_reference_law().get_description()).unwrap()
     }
 
-    fn create_actuation(frame: u64) -> SurfacesActuation {
-        let digest = Digest(std::array::from_fn(|index| index as u8));
-        SurfacesActuation { frame: Frame(frame), digest, output: Values::default(), deadline_ns: 7 }
+    /// All its other numbers have their longest encoding.
+    pub fn create_output(frame: u64) -> LaneOutput {
+        let Mark { sequence, digest } = MAX_MARK;
+        let history = SetpointHistory { sequences: [sequence; _], recent: [sequence; _], mark: Some(MAX_MARK) };
+        let setpoints = create_reference_law().get_description().initial_setpoints;
+        let summary = Summary { epoch: Epoch(u64::MAX), frame: Frame(frame), digest, setpoints, history };
+        LaneOutput { fencing_token: u64::MAX, summary, controls: <_>::default(), deadline_ns: i64::MIN }
+    }
+
+    pub fn create_largest_memory() -> SurfaceMemory {
+        let create_execution = |index| Execution { sequence: Sequence(u64::MAX >> (index % 2)), frame: Frame(u64::MAX >> (index % 2)) };
+        SurfaceMemory {
+            revision: u64::MAX,
+            epoch: Epoch(u64::MAX),
+            first_epoch: Epoch(u64::MAX),
+            summary: Some(create_output(u64::MAX).summary),
+            executions: std::array::from_fn(create_execution).into(),
+            mark: Some(MAX_MARK),
+            missed_count: u64::MAX,
+        }
+    }
+
+    #[test]
+    fn largest_values_fit() {
+        let (link, memory) = (create_link(), create_largest_memory());
+        let (epoch, boot, number) = (memory.epoch, [1; 8], u64::MAX);
+        let closure = Some(Closure { mark: MAX_MARK, deadline_ns: i64::MIN });
+        let request = SurfaceRequest { boot, number, epoch, is_epoch_expired: true, seed: memory.summary, closure };
+        let report = SurfaceReport {
+            summary: memory.summary,
+            grants: [Some(LaneGrant { boot, fencing_token: number, answered_number: number }); _],
+            executions: memory.executions.clone(),
+            durable_mark: memory.mark,
+            ..Surface::start(3, None, false, u64::MAX).take_report().unwrap()
+        };
+        link.write_output(2, &create_output(u64::MAX));
+        link.write_request(2, &request);
+        link.write_report(&report);
+        link.write_surface_memory(&memory);
+        assert_eq!((link.take_request(2, &mut 0), link.take_report(&mut 0)), (Some(request), Some(report)));
+        assert_eq!(link.read_surface_memory(), Some(memory));
     }
 
     #[test]
     fn p4_output_of_a_lane_that_pauses_before_its_timestamp_arrives_when_the_device_reads_it() {
-        let (link, actuation) = (create_link(), create_actuation(1));
-        link.publish_output(2, &actuation);
+        let link = create_link();
+        link.publish_output(2, &create_output(1));
         let read_ns = read_monotonic_ns();
         assert!(link.take_arrival(0).is_none());
-        let Some(Arrival::Output { output, deadline_ns, arrival_ns }) = link.take_arrival(2) else { panic!() };
-        assert_eq!((output.frame, output.digest, deadline_ns), (actuation.frame, actuation.digest, 7));
-        assert!(arrival_ns >= read_ns);
+        let Some(Arrival::Output { output, arrival_ns }) = link.take_arrival(2) else { panic!() };
+        assert!(output == create_output(1) && arrival_ns >= read_ns);
     }
 
     #[test]
     fn device_that_runs_late_keeps_the_arrival_times_and_counts_overwritten_outputs() {
         let link = create_link();
-        let mut driver = link.clone().into_surfaces_driver(0);
-        (0..SLOT_COUNT + 9).for_each(|frame| driver.send_actuation(&create_actuation(frame)));
+        (0..SLOT_COUNT + 9).for_each(|frame| link.write_output(0, &create_output(frame)));
         let read_ns = read_monotonic_ns();
         assert!(matches!(link.take_arrival(0), Some(Arrival::Overrun { event_count: 10, .. })));
         for frame in 10..SLOT_COUNT + 9 {
-            let Some(Arrival::Output { output, arrival_ns, .. }) = link.take_arrival(0) else { panic!() };
-            assert!(output.frame == Frame(frame) && arrival_ns <= read_ns);
+            let Some(Arrival::Output { output, arrival_ns }) = link.take_arrival(0) else { panic!() };
+            assert!(output.summary.frame == Frame(frame) && arrival_ns <= read_ns);
         }
         assert!(link.take_arrival(0).is_none());
     }

@@ -6,34 +6,80 @@
 
 use std::sync::atomic::{AtomicU64, Ordering, fence};
 
-/// The latest `N` words of one writer: a version and two slots.
+use gerrow_runtime::store_bytes;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+/// A value in postcard, of at most `N` bytes, which is a multiple of 8. In shared memory it follows its length.
+pub(crate) struct Encoding<const N: usize> {
+    bytes: [u8; N],
+    byte_count: usize,
+}
+
+impl<const N: usize> Encoding<N> {
+    pub const WORD_COUNT: usize = 1 + N / 8;
+
+    pub fn encode_value(value: &impl Serialize) -> Self {
+        let mut bytes = [0; N];
+        let byte_count = postcard::to_slice(value, &mut bytes).expect("N is the type's maximum size").len();
+        Self { bytes, byte_count }
+    }
+
+    pub fn decode_value<T: DeserializeOwned>(&self) -> Option<T> {
+        postcard::from_bytes(&self.bytes[..self.byte_count]).ok()
+    }
+
+    pub fn store_words(&self, words: &[AtomicU64]) {
+        words[0].store(self.byte_count as u64, Ordering::Relaxed);
+        store_bytes(&words[1..], &self.bytes[..self.byte_count]);
+    }
+
+    /// The caller must find out whether a write overlapped.
+    pub fn load_words(words: &[AtomicU64]) -> Self {
+        let (mut bytes, byte_count) = ([0; N], N.min(words[0].load(Ordering::Relaxed) as usize));
+        for (chunk, word) in bytes.as_chunks_mut().0.iter_mut().zip(&words[1..=byte_count.div_ceil(8)]) {
+            *chunk = word.load(Ordering::Relaxed).to_le_bytes();
+        }
+        Self { bytes, byte_count }
+    }
+}
+
+/// The latest value of one writer, of at most `N` bytes: a version and two slots.
 pub(crate) struct Mailbox<'a, const N: usize>(pub &'a [AtomicU64]);
 
 impl<const N: usize> Mailbox<'_, N> {
-    pub const WORD_COUNT: usize = 1 + 2 * N;
-    /// A retry needs a complete write during the read, and writes come once a frame.
+    pub const WORD_COUNT: usize = 1 + 2 * Encoding::<N>::WORD_COUNT;
+    /// A retry needs a complete write during the read, and writes come about once a frame.
     const READ_ATTEMPT_COUNT: usize = 4;
 
     fn get_slot(&self, version: u64) -> &[AtomicU64] {
-        &self.0[1 + (version % 2) as usize * N..][..N]
+        &self.0[1 + (version % 2) as usize * Encoding::<N>::WORD_COUNT..][..Encoding::<N>::WORD_COUNT]
     }
 
-    pub fn write_words(&self, words: impl IntoIterator<Item = u64>) {
+    pub fn write_value(&self, value: &impl Serialize) {
         let version = self.0[0].load(Ordering::Relaxed).wrapping_add(1);
         // A reader that sees any of the new words must also see that the slot's old version is superseded.
         fence(Ordering::Release);
-        self.get_slot(version).iter().zip(words).for_each(|(target, word)| target.store(word, Ordering::Relaxed));
+        Encoding::<N>::encode_value(value).store_words(self.get_slot(version));
         self.0[0].store(version, Ordering::Release);
     }
 
-    pub fn read_words(&self) -> Option<[u64; N]> {
-        (0..Self::READ_ATTEMPT_COUNT).find_map(|_| {
-            let version = self.0[0].load(Ordering::Acquire);
-            let slot = self.get_slot(version);
-            let words = std::array::from_fn(|index| slot[index].load(Ordering::Relaxed));
+    pub fn read_value<T: DeserializeOwned>(&self) -> Option<T> {
+        self.take_value(&mut 0)
+    }
+
+    /// Returns the value if its version is not `seen_version`, which it updates. Otherwise it costs one load.
+    pub fn take_value<T: DeserializeOwned>(&self, seen_version: &mut u64) -> Option<T> {
+        for _ in 0..Self::READ_ATTEMPT_COUNT {
+            let version = Some(self.0[0].load(Ordering::Acquire)).filter(|version| version != seen_version)?;
+            let encoding = Encoding::<N>::load_words(self.get_slot(version));
             fence(Ordering::Acquire);
-            (version != 0 && self.0[0].load(Ordering::Relaxed) == version).then_some(words)
-        })
+            if self.0[0].load(Ordering::Relaxed) == version {
+                *seen_version = version;
+                return encoding.decode_value();
+            }
+        }
+        None
     }
 }
 
@@ -41,37 +87,37 @@ impl<const N: usize> Mailbox<'_, N> {
 mod tests {
     use super::*;
 
-    fn create_words() -> [AtomicU64; Mailbox::<8>::WORD_COUNT] {
+    fn create_words() -> [AtomicU64; Mailbox::<64>::WORD_COUNT] {
         std::array::from_fn(|_| AtomicU64::new(0))
     }
 
     #[test]
     fn interrupted_write_is_invisible_and_blocks_nobody() {
-        let words = create_words();
-        let mailbox = Mailbox::<8>(&words);
-        assert_eq!(mailbox.read_words(), None);
-        mailbox.write_words([1; 8]);
+        let (words, mut seen_version) = (create_words(), 0);
+        let mailbox = Mailbox::<64>(&words);
+        assert_eq!(mailbox.read_value::<u8>(), None);
+        mailbox.write_value(&[1u8; 20]);
 
-        let interrupted_words = (0..8).map(|index| if index < 4 { 2 } else { panic!("the writer is killed") });
-        assert!(std::panic::catch_unwind(|| mailbox.write_words(interrupted_words)).is_err());
-        assert_eq!(mailbox.read_words(), Some([1; 8]));
+        // The writer is killed before it increments the version.
+        Encoding::<64>::encode_value(&[2u8; 20]).store_words(mailbox.get_slot(2));
+        assert_eq!([(); 2].map(|()| mailbox.take_value(&mut seen_version)), [Some([1u8; 20]), None]);
 
-        mailbox.write_words([3; 8]);
-        assert_eq!(mailbox.read_words(), Some([3; 8]));
+        mailbox.write_value(&[3u8; 20]);
+        assert_eq!(mailbox.take_value(&mut seen_version), Some([3u8; 20]));
     }
 
     #[test]
     fn concurrent_read_is_never_torn() {
         let words = create_words();
-        let mailbox = Mailbox::<8>(&words);
+        let mailbox = Mailbox::<64>(&words);
         std::thread::scope(|scope| {
-            let writer = scope.spawn(|| (1..=1_000_000).for_each(|value| mailbox.write_words([value; 8])));
+            let writer = scope.spawn(|| (1..=1_000_000u32).for_each(|value| mailbox.write_value(&[value; 16])));
             while !writer.is_finished() {
-                if let Some(words) = mailbox.read_words() {
-                    assert_eq!(words, [words[0]; 8]);
+                if let Some(values) = mailbox.read_value::<[u32; 16]>() {
+                    assert_eq!(values, [values[0]; 16]);
                 }
             }
         });
-        assert_eq!(mailbox.read_words(), Some([1_000_000; 8]));
+        assert_eq!(mailbox.read_value(), Some([1_000_000u32; 16]));
     }
 }

@@ -20,4 +20,4 @@ pub use mailbox::Mailbox;
 pub use muting::RateLimiter;
 pub use router::{Endpoint, Peers, Router, Routes};
 pub use storage::Storage;
-pub use system::{PAGE_BYTES, SharedMemory};
+pub use system::{PAGE_BYTES, SharedMemory, store_bytes};

@@ -1,16 +1,15 @@
 //! One aircraft's surface, discrete devices and physics in real time, as a state machine without I/O.
 //!
-//! An output steps the physics as soon as the surface takes it, so the next frame's samples show it. A timer steps it
-//! while outputs are missing. Every `running_ns` is on a clock that stands still while the process is stalled, because
-//! such a stall says nothing about the lanes or the external physics.
+//! Outputs move the surface at once, and the next poll steps the physics with the newest, so a backlog never reaches it.
+//! A timer steps it while outputs are missing.
 
 use gerrow_law::LawDescription;
-use gerrow_law::driver::{DiscreteReply, DiscreteRequest, SAFE_STATE_MISSED_FRAMES};
+use gerrow_law::driver::{DiscreteOperation, DiscreteReply, DiscreteRequest, SAFE_STATE_MISSED_FRAMES};
 use gerrow_record::{Event, FRAME_NS, Frame, Process};
 
 use crate::checkpoint::Checkpoint;
 use crate::discrete::{DiscreteDevices, DiscreteMemory};
-use crate::external::{ExternalPhysics, MAX_UNANSWERED_FRAMES, PhysicsReply, PhysicsRequest};
+use crate::external::{ExternalPhysics, MAX_UNANSWERED_FRAMES, PhysicsReply, PhysicsRequest, RequestDeadlines};
 use crate::model::Model;
 use crate::noise::NoiseStream;
 use crate::signals::Quantities;
@@ -18,10 +17,23 @@ use crate::surface::{LaneOutput, Surface};
 
 /// How much later than a frame after the last output the timer takes over.
 const OUTPUT_JITTER_NS: i64 = FRAME_NS / 4;
+/// P4: how long after its deadline an output may act on the physics: the surface's hold, and two frames of transport.
+const MAX_OUTPUT_AGE_NS: i64 = (SAFE_STATE_MISSED_FRAMES as i64 + 2) * FRAME_NS;
+/// External physics fails an effect that arrives late, so one with less time than this is declined, and bound again.
+const EFFECT_TRANSIT_NS: i64 = FRAME_NS / 4;
 const CHECKPOINT_INTERVAL_NS: i64 = 1_000_000_000;
 /// The steps that a killed airframe can have made since its last checkpoint. It resumes after them, so neither its
 /// position nor the step of the external physics goes back.
 const UNSAVED_STEP_COUNT: u64 = 64;
+
+/// The present, on a device process's two clocks.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct DeviceTime {
+    /// The host's monotonic time, for deadlines.
+    pub host_ns: i64,
+    /// For timeouts. It stands still during a stall of this process, which says nothing about the lanes or the physics.
+    pub running_ns: i64,
+}
 
 /// What the device process must do for an airframe.
 #[derive(Debug)]
@@ -60,6 +72,8 @@ pub(crate) struct RealTimeAirframe {
     surface: Surface,
     devices: DiscreteDevices,
     effect: Option<EffectState>,
+    /// Of the effect that is in progress. That of an earlier boot has passed.
+    effect_deadline_ns: i64,
     /// As in [`Checkpoint`]. After a restart, it stays until the physics has shown whether it got that request.
     unsent_step: Option<u64>,
     /// Until that result is on the disk, requests have this step. The physics has passed it, and so only replies.
@@ -68,6 +82,9 @@ pub(crate) struct RealTimeAirframe {
     unsynced_revision: Option<u64>,
     /// The frame of the next step. `None` until the first output, while the aircraft is held.
     frame: Option<Frame>,
+    /// The frame of an output that the physics has not yet had.
+    new_output_frame: Option<Frame>,
+    output_expiry_ns: i64,
     next_step_ns: i64,
     next_checkpoint_ns: i64,
 }
@@ -105,9 +122,12 @@ impl RealTimeAirframe {
             unsynced_revision: Some(devices.revision),
             devices: DiscreteDevices::new(devices, rand::random()),
             effect: None,
+            effect_deadline_ns: 0,
             unsent_step,
             probe_step: unsent_step.map(|step| step.saturating_sub(MAX_UNANSWERED_FRAMES + 1)),
             frame: None,
+            new_output_frame: None,
+            output_expiry_ns: 0,
             next_step_ns: running_ns,
             next_checkpoint_ns: running_ns,
         };
@@ -120,50 +140,42 @@ impl RealTimeAirframe {
         Box::new(Checkpoint { session, step, is_final, model, devices: self.devices.memory.clone(), unsent_step })
     }
 
-    /// Takes an output that the device of `lane` accepted.
-    pub fn handle_output(
-        &mut self,
-        lane: usize,
-        output: LaneOutput,
-        running_ns: i64,
-        actions: &mut Vec<AirframeAction>,
-    ) {
+    /// Takes an output that the device of `lane` accepted before `deadline_ns`, a time on this host's clock.
+    pub fn handle_output(&mut self, lane: usize, output: LaneOutput, deadline_ns: i64, actions: &mut Vec<AirframeAction>) {
         if !self.surface.count_output(lane, &output) {
             return;
         }
-        let frame = self.frame.filter(|_| !self.surface.has_timed_out()).unwrap_or(output.frame);
         // P5: the timer runs late after a delayed output or a stall, so the gap may show only in the frame number.
         actions.extend(self.surface.check_timeout(output.frame).map(AirframeAction::Record));
-        // A longer gap that the timer has missed is a stall of this process, during which the physics stands still.
-        self.advance_frames(output.frame.count_since(frame).min(SAFE_STATE_MISSED_FRAMES), actions);
-        self.frame = Some(frame.max(output.frame));
+        self.frame.take_if(|_| self.surface.has_timed_out());
         actions.extend(self.surface.apply_output(output).map(AirframeAction::Record));
-        self.advance_frames(u64::from(frame <= output.frame), actions);
-        self.next_step_ns = running_ns + FRAME_NS + OUTPUT_JITTER_NS;
+        self.new_output_frame = Some(output.frame);
+        self.output_expiry_ns = deadline_ns.saturating_add(MAX_OUTPUT_AGE_NS);
     }
 
-    /// `host_ns` is on the clock of the request's deadline.
-    ///
     /// External physics outlives this process, so an effect is first passed to `write_ahead`, which writes it where a
-    /// restart finds it. That returns whether the deadline still lies ahead.
+    /// restart finds it. That returns the host's time afterwards, or `None` if it failed.
     pub fn handle_request(
         &mut self,
         (actuator, request): (Process, &DiscreteRequest),
-        (host_ns, running_ns): (i64, i64),
-        mut write_ahead: impl FnMut(&Checkpoint) -> bool,
+        time: DeviceTime,
+        mut write_ahead: impl FnMut(&Checkpoint) -> Option<i64>,
         actions: &mut Vec<AirframeAction>,
     ) {
         let mut memory_before = self.devices.memory.clone();
-        let is_physics_ready = self.external.as_ref().is_none_or(|physics| physics.is_ready(self.step, running_ns));
-        let (reply, effect) = self.devices.handle_request(actuator, request, host_ns, is_physics_ready);
-        if let Some(effect) = effect {
+        let is_physics_ready = (self.external.as_ref())
+            .is_none_or(|physics| physics.is_ready(self.step, time.running_ns) && !self.is_output_expired(time));
+        let (reply, effect) = self.devices.handle_request(actuator, request, time.host_ns, is_physics_ready);
+        if let (Some(effect), DiscreteOperation::Execute(actuation)) = (effect, &request.operation) {
+            let is_timely = |host_ns: i64| host_ns + EFFECT_TRANSIT_NS < actuation.deadline_ns;
             let unsent = Checkpoint { unsent_step: Some(self.step + 1), ..*self.create_checkpoint(false) };
-            if self.external.is_some() && !write_ahead(&unsent) {
+            if self.external.is_some() && !write_ahead(&unsent).is_some_and(is_timely) {
                 memory_before.revision = self.devices.memory.revision + 1;
                 self.devices.memory = memory_before;
                 write_ahead(&self.create_checkpoint(false));
                 return;
             }
+            self.effect_deadline_ns = actuation.deadline_ns;
             self.start_effect(actions);
             actions.push(AirframeAction::Record(effect));
         } else if self.devices.memory.revision != memory_before.revision {
@@ -172,16 +184,17 @@ impl RealTimeAirframe {
         actions.push(AirframeAction::Reply(actuator, reply));
     }
 
-    pub fn handle_physics_reply(&mut self, reply: &PhysicsReply, running_ns: i64, actions: &mut Vec<AirframeAction>) {
+    pub fn handle_physics_reply(&mut self, reply: &PhysicsReply, time: DeviceTime, actions: &mut Vec<AirframeAction>) {
+        let Some(physics) = &mut self.external else { return };
+        physics.read_clock(reply, time.host_ns);
         if let Some(probe_step) = self.probe_step {
             return self.resolve_unsent_effect(probe_step, reply.step, actions);
         }
-        let Some(physics) = &mut self.external else { return };
         if reply.step > self.step {
             // The checkpoint was stale, and the server ignores requests until they pass its step.
             (self.step, self.effect) = (reply.step, None);
             self.devices.memory.forget_boots();
-        } else if physics.accept_reply(reply, running_ns) {
+        } else if physics.accept_reply(reply, time.running_ns) {
             actions.push(AirframeAction::PublishQuantities(Some(reply.quantities)));
             if matches!(self.effect, Some(EffectState::Requested { first_step }) if reply.step >= first_step) {
                 let has_failed = reply.failed_effect == Some(self.devices.memory.effects.effect_count);
@@ -214,20 +227,31 @@ impl RealTimeAirframe {
     }
 
     /// Returns true if the external physics has just timed out.
-    pub fn poll_timers(&mut self, running_ns: i64, actions: &mut Vec<AirframeAction>) -> bool {
-        if self.devices.has_unconfirmed_effect() && self.effect.is_none() && self.probe_step.is_none() {
+    pub fn poll_timers(&mut self, time: DeviceTime, actions: &mut Vec<AirframeAction>) -> bool {
+        let running_ns = time.running_ns;
+        let is_effect_unsent = self.devices.has_unconfirmed_effect() && self.effect.is_none();
+        if is_effect_unsent && self.probe_step.is_none() && !self.is_output_expired(time) {
             self.start_effect(actions);
         }
         if running_ns >= self.next_checkpoint_ns {
             self.next_checkpoint_ns = running_ns + CHECKPOINT_INTERVAL_NS;
             self.store_checkpoint(actions);
         }
-        if running_ns >= self.next_step_ns {
+        if let Some(output_frame) = self.new_output_frame.take() {
+            let frame = self.frame.unwrap_or(output_frame);
+            // A longer gap that the timer has missed is a stall of this process, during which the physics stands still.
+            let frame_count = (output_frame + 1).count_since(frame).min(SAFE_STATE_MISSED_FRAMES + 1);
+            self.frame = Some(frame.max(output_frame));
+            self.advance_physics(frame_count, time, actions);
+            self.frame = Some(frame.max(output_frame + 1));
+            self.next_step_ns = running_ns + FRAME_NS + OUTPUT_JITTER_NS;
+        } else if running_ns >= self.next_step_ns {
             self.next_step_ns += FRAME_NS;
             match self.frame {
                 Some(frame) => {
                     actions.extend(self.surface.check_timeout(frame).map(AirframeAction::Record));
-                    self.advance_frames(1, actions);
+                    self.advance_physics(1, time, actions);
+                    self.frame = Some(frame + 1);
                 }
                 None => self.publish_step(Frame(0), actions),
             }
@@ -270,11 +294,15 @@ impl RealTimeAirframe {
         actions.push(AirframeAction::Store { checkpoint: self.create_checkpoint(false), is_synced });
     }
 
-    fn advance_frames(&mut self, frame_count: u64, actions: &mut Vec<AirframeAction>) {
-        if let Some(frame) = self.frame.filter(|_| frame_count > 0) {
-            self.advance_model(frame_count);
-            self.publish_step(frame, actions);
-            self.frame = Some(frame + frame_count);
+    /// After a stall, the surface can hold an old output until a newer one or its timeout comes.
+    fn is_output_expired(&self, time: DeviceTime) -> bool {
+        !self.surface.has_timed_out() && time.host_ns >= self.output_expiry_ns
+    }
+
+    fn advance_physics(&mut self, step_count: u64, time: DeviceTime, actions: &mut Vec<AirframeAction>) {
+        if step_count > 0 && !self.is_output_expired(time) {
+            self.advance_model(step_count);
+            self.publish_step(self.frame.unwrap_or_default(), actions);
         }
     }
 
@@ -294,9 +322,13 @@ impl RealTimeAirframe {
             Some(probe_step) => (probe_step, memory.get_confirmed_effects()),
             None => (self.step, memory.effects),
         };
+        let deadlines = RequestDeadlines {
+            controls_ns: (!self.surface.has_timed_out()).then_some(self.output_expiry_ns),
+            effect_ns: self.effect.map(|_| self.effect_deadline_ns),
+        };
         actions.push(match &self.external {
             Some(physics) => {
-                AirframeAction::RequestPhysics(physics.create_request(self.session, step, controls, effects))
+                AirframeAction::RequestPhysics(physics.create_request((self.session, step), controls, effects, deadlines))
             }
             None => AirframeAction::PublishQuantities(Some(self.model.get_quantities())),
         });
