@@ -3,6 +3,7 @@
 //! The file has a page for each [`Slot`], which is overwritten in place and has a checksum. The two synced slots are
 //! used in turn, so a power loss during a write never destroys the last synced checkpoint.
 
+use std::collections::VecDeque;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::FileExt;
@@ -11,6 +12,7 @@ use std::sync::mpsc::{self, Receiver, SyncSender};
 use std::thread::{self, JoinHandle};
 
 use anyhow::{Context, ensure};
+use gerrow_law::surface::SurfaceMemory;
 use gerrow_runtime::files::{create_directory_durably, find_quarantine_path};
 use gerrow_runtime::print_warning;
 use serde::{Deserialize, Serialize};
@@ -18,7 +20,7 @@ use serde::{Deserialize, Serialize};
 use crate::discrete::DiscreteMemory;
 use crate::model::Model;
 
-const FORMAT_VERSION: u8 = 1;
+const FORMAT_VERSION: u8 = 2;
 const FILE_NAME: &str = "checkpoint";
 const SLOT_BYTES: usize = 4096;
 
@@ -37,12 +39,17 @@ pub(crate) struct Checkpoint {
     pub devices: DiscreteMemory,
     /// The step of the request that is about to carry the unconfirmed effect to external physics.
     pub unsent_step: Option<u64>,
+    /// `None` until a surface has started on it.
+    pub surface: Option<SurfaceMemory>,
 }
+
+/// The layout of version 1: `session`, `step`, `is_final`, `model`, `devices` and `unsent_step`.
+type CheckpointV1 = (u32, u64, bool, Model, DiscreteMemory, Option<u64>);
 
 impl Checkpoint {
     /// Returns the key by which the later of two checkpoints is the greater.
-    pub fn get_rank(&self) -> (u64, u64, bool) {
-        (self.devices.revision, self.step, self.is_final)
+    pub fn get_rank(&self) -> (u64, u64, u64, bool) {
+        (self.devices.revision, self.surface.as_ref().map_or(0, |surface| surface.revision), self.step, self.is_final)
     }
 }
 
@@ -63,7 +70,7 @@ impl CheckpointFile {
         Self(data_directory.join(FILE_NAME))
     }
 
-    /// Returns the newest valid slot. Fails only for a file of another format version.
+    /// Returns the newest valid slot. Fails only for a file of an unknown format version.
     /// An unreadable file counts as damaged.
     pub fn read_checkpoint(&self) -> anyhow::Result<Option<Checkpoint>> {
         let (bytes, mut is_damaged) = match fs::read(&self.0) {
@@ -117,7 +124,11 @@ fn decode_page(page: &[u8]) -> anyhow::Result<Option<Checkpoint>> {
         return Ok(None);
     };
     let (version, bytes) = postcard::take_from_bytes::<u8>(payload)?;
-    ensure!(version == FORMAT_VERSION, "its format version is {version}; expected {FORMAT_VERSION}");
+    if version == 1 {
+        let (session, step, is_final, model, devices, unsent_step): CheckpointV1 = postcard::from_bytes(bytes)?;
+        return Ok(Some(Checkpoint { session, step, is_final, model, devices, unsent_step, surface: None }));
+    }
+    ensure!(version == FORMAT_VERSION, "its format version is {version}; expected 1 to {FORMAT_VERSION}");
     Ok(Some(postcard::from_bytes(bytes)?))
 }
 
@@ -126,6 +137,21 @@ pub(crate) struct CheckpointWrite {
     pub file: CheckpointFile,
     pub checkpoint: Box<Checkpoint>,
     pub is_synced: bool,
+}
+
+/// Yields the writes in their order. Those of one aircraft that wait together become one, so a slow disk builds no backlog.
+fn iter_newest_writes(writes: &Receiver<CheckpointWrite>) -> impl Iterator<Item = CheckpointWrite> {
+    let mut waiting = VecDeque::<CheckpointWrite>::new();
+    std::iter::from_fn(move || {
+        let first = if waiting.is_empty() { Some(writes.recv().ok()?) } else { None };
+        for write in first.into_iter().chain(writes.try_iter()) {
+            match waiting.iter_mut().find(|earlier| earlier.aircraft == write.aircraft) {
+                Some(earlier) => *earlier = CheckpointWrite { is_synced: earlier.is_synced || write.is_synced, ..write },
+                None => waiting.push_back(write),
+            }
+        }
+        waiting.pop_front()
+    })
 }
 
 /// Writes checkpoints on other threads, so that the sensors' quantities never wait for a disk.
@@ -152,7 +178,7 @@ impl CheckpointWriter {
                 }
             };
             let builder = thread::Builder::new().name("checkpoint".into());
-            Ok((sender, builder.spawn(move || writes.into_iter().for_each(perform_write))?))
+            Ok((sender, builder.spawn(move || iter_newest_writes(&writes).for_each(perform_write))?))
         };
         let threads = (0..aircraft_count.clamp(1, WRITER_THREAD_COUNT)).map(start_thread);
         Ok(Self { threads: threads.collect::<io::Result<_>>()?, results })

@@ -11,6 +11,7 @@ use std::sync::atomic::{AtomicU64, Ordering, fence};
 
 use gerrow_law::LawDescription;
 use gerrow_law::surface::{MAX_LANE_COUNT, Summary, SurfaceMemory, SurfaceReport, SurfaceRequest};
+use gerrow_record::Event;
 use gerrow_runtime::SharedMemory;
 use gerrow_runtime::clock::read_monotonic_ns;
 use serde::{Deserialize, Serialize};
@@ -24,7 +25,7 @@ const MAX_QUANTITIES_AGE_NS: i64 = 2_000_000_000;
 /// Holds the expiry and the quantities.
 type QuantitiesMailbox<'a> = Mailbox<'a, 64>;
 /// Holds a report or a memory.
-type SurfaceMailbox<'a> = Mailbox<'a, 1664>;
+type SurfaceMailbox<'a> = Mailbox<'a, 1728>;
 type RequestMailbox<'a> = Mailbox<'a, 224>;
 type OutputEncoding = Encoding<192>;
 
@@ -52,6 +53,17 @@ pub(crate) struct LaneOutput {
     pub summary: Summary,
     pub controls: Controls,
     pub deadline_ns: i64,
+}
+
+impl LaneOutput {
+    /// P4: the check of a lane's device. Returns whether it accepts the output, and its event for the time `arrival_ns`.
+    pub fn check_arrival(&self, arrival_ns: i64) -> (bool, Event) {
+        let Summary { frame, digest, .. } = self.summary;
+        match u64::try_from(arrival_ns.saturating_sub(self.deadline_ns)) {
+            Ok(late_ns) => (false, Event::OutputDiscarded { frame, late_us: late_ns / 1000 }),
+            Err(_) => (true, Event::OutputAccepted { frame, digest }),
+        }
+    }
 }
 
 /// What a lane's device finds in its ring.
@@ -199,7 +211,7 @@ fn decode_arrival(word: u64) -> i64 {
 pub(crate) mod tests {
     use gerrow_law::create_reference_law;
     use gerrow_law::driver::Mark;
-    use gerrow_law::surface::{Closure, Epoch, Execution, LaneGrant, SetpointHistory, Surface};
+    use gerrow_law::surface::{Closure, Epoch, Execution, Freshness, KnownEpochs, LaneGrant, SetpointHistory, Surface};
     use gerrow_record::{Digest, Frame, Sequence};
 
     use super::*;
@@ -225,7 +237,7 @@ pub(crate) mod tests {
         SurfaceMemory {
             revision: u64::MAX,
             epoch: Epoch(u64::MAX),
-            first_epoch: Epoch(u64::MAX),
+            known_epochs: KnownEpochs { first: Epoch(u64::MAX), earlier: [const { Epoch(u64::MAX)..Epoch(u64::MAX) }; _].into() },
             summary: Some(create_output(u64::MAX).summary),
             executions: std::array::from_fn(create_execution).into(),
             mark: Some(MAX_MARK),
@@ -244,7 +256,8 @@ pub(crate) mod tests {
             grants: [Some(LaneGrant { boot, fencing_token: number, answered_number: number }); _],
             executions: memory.executions.clone(),
             durable_mark: memory.mark,
-            ..Surface::start(3, None, false, u64::MAX).take_report().unwrap()
+            known_epochs: memory.known_epochs.clone(),
+            ..Surface::start(3, None, Freshness::Unproven, u64::MAX).take_report().unwrap()
         };
         link.write_output(2, &create_output(u64::MAX));
         link.write_request(2, &request);

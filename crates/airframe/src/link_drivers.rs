@@ -4,12 +4,12 @@ use std::net::{SocketAddrV4, UdpSocket};
 
 use gerrow_law::Values;
 use gerrow_law::driver::{SensorDriver, SurfaceReport, SurfaceRequest, SurfacesActuation, SurfacesDriver};
-use gerrow_record::{Frame, Sequence};
+use gerrow_record::Frame;
 use gerrow_runtime::bind_socket;
 use serde::{Deserialize, Serialize};
 
 use crate::link::{AirframeLink, LaneOutput};
-use crate::network::send_wakeup;
+use crate::network::{LaneMessage, LaneNews, send_wakeup};
 use crate::noise::NoiseStream;
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -28,7 +28,7 @@ impl AirframeLink {
 
     pub fn into_surfaces_driver(self, config: SurfacesDriverConfig) -> anyhow::Result<impl SurfacesDriver> {
         let socket = bind_socket(config.local_address)?;
-        Ok(LinkLane { link: self, config, socket, report_version: 0, last_sequence: Sequence(0), last_request_number: 0 })
+        Ok(LinkLane { link: self, config, socket, report_version: 0, news: LaneNews::default() })
     }
 }
 
@@ -43,32 +43,34 @@ impl SensorDriver for LinkSensor {
     }
 }
 
-/// It wakes the device process for a new setpoint or a new request. Everything else waits for that process's tick.
 struct LinkLane {
     link: AirframeLink,
     config: SurfacesDriverConfig,
     socket: UdpSocket,
     report_version: u64,
-    last_sequence: Sequence,
-    last_request_number: u64,
+    news: LaneNews,
+}
+
+impl LinkLane {
+    fn announce_message(&mut self, message: LaneMessage) {
+        if self.news.observe_message(&message) {
+            send_wakeup(&self.socket, self.config.device_address);
+        }
+    }
 }
 
 impl SurfacesDriver for LinkLane {
     fn send_actuation(&mut self, actuation: &SurfacesActuation) {
         let SurfacesActuation { fencing_token, summary, deadline_ns, .. } = *actuation;
         let controls = self.link.mapping.convert_output(&actuation.output);
-        self.link.write_output(self.config.lane, &LaneOutput { fencing_token, summary, controls, deadline_ns });
-        let sequence = summary.history.get_last_sequence();
-        if std::mem::replace(&mut self.last_sequence, sequence) != sequence {
-            send_wakeup(&self.socket, self.config.device_address);
-        }
+        let output = LaneOutput { fencing_token, summary, controls, deadline_ns };
+        self.link.write_output(self.config.lane, &output);
+        self.announce_message(LaneMessage::Output(output));
     }
 
     fn send_request(&mut self, request: &SurfaceRequest) {
         self.link.write_request(self.config.lane, request);
-        if std::mem::replace(&mut self.last_request_number, request.number) != request.number {
-            send_wakeup(&self.socket, self.config.device_address);
-        }
+        self.announce_message(LaneMessage::Request(*request));
     }
 
     fn receive_report(&mut self) -> Option<SurfaceReport> {

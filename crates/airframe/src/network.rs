@@ -5,17 +5,20 @@
 
 use std::net::{SocketAddrV4, UdpSocket};
 
-use gerrow_law::driver::{DiscreteReply, DiscreteRequest};
-use gerrow_record::Process;
+use gerrow_law::driver::{DiscreteReply, DiscreteRequest, SurfaceReport, SurfaceRequest};
+use gerrow_law::surface::Closure;
+use gerrow_record::{Process, Sequence};
+use gerrow_runtime::Endpoint;
 use serde::{Deserialize, Serialize};
 
 use crate::checkpoint::Checkpoint;
+use crate::clock_reading::ClockReading;
+use crate::link::LaneOutput;
 use crate::signals::Quantities;
-use crate::surface::LaneOutput;
 
-const WIRE_VERSION: u8 = 1;
+const WIRE_VERSION: u8 = 2;
 pub(crate) const MAX_DATAGRAM_BYTES: usize = 4096;
-/// With the header and the hash, this fits an Ethernet frame. Only a checkpoint can be larger.
+/// With the header and the hash, this fits an Ethernet frame. Only a checkpoint or a report can be larger.
 const MAX_PACKED_BYTES: usize = 1380;
 
 /// A datagram counts only if it echoes one that its receiver sent within this time, so a recording can't be replayed.
@@ -59,10 +62,12 @@ pub(crate) enum Header {
 /// On the wire, each follows the number of its aircraft.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Item {
-    Output {
+    /// Its deadline is on the clock of the receiver's [`HostConnection`].
+    Lane {
         lane: u8,
-        output: LaneOutput,
+        message: LaneMessage,
     },
+    Report(Box<SurfaceReport>),
     /// `None` silences the sensors.
     Quantities(Option<Quantities>),
     /// From the airframe to a host that keeps a replica, or back in reply to a request.
@@ -70,6 +75,50 @@ pub(crate) enum Item {
     CheckpointRequest,
     Request(DiscreteRequest),
     Reply(DiscreteReply),
+}
+
+/// What a lane's device passes on to the surface.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum LaneMessage {
+    Output(LaneOutput),
+    Request(SurfaceRequest),
+}
+
+impl LaneMessage {
+    pub fn convert_deadline(mut self, convert_time_ns: impl FnOnce(i64) -> i64) -> Self {
+        match &mut self {
+            Self::Output(LaneOutput { deadline_ns, .. })
+            | Self::Request(SurfaceRequest { closure: Some(Closure { deadline_ns, .. }), .. }) => {
+                *deadline_ns = convert_time_ns(*deadline_ns);
+            }
+            Self::Request(_) => {}
+        }
+        self
+    }
+}
+
+/// Finds the messages of one lane that must not wait for a tick: those with a new setpoint, and new requests.
+#[derive(Default)]
+pub(crate) struct LaneNews {
+    sequence: Sequence,
+    request: ([u8; 8], u64),
+}
+
+impl LaneNews {
+    /// Returns whether `message` is one of them.
+    pub fn observe_message(&mut self, message: &LaneMessage) -> bool {
+        let before = (self.sequence, self.request);
+        match message {
+            LaneMessage::Output(output) => self.sequence = output.summary.history.get_last_sequence(),
+            LaneMessage::Request(request) => self.request = (request.boot, request.number),
+        }
+        before != (self.sequence, self.request)
+    }
+}
+
+/// Makes the device process with the prompt address `address` begin its next tick now. A lost wake-up costs only time.
+pub(crate) fn send_wakeup(socket: &UdpSocket, address: SocketAddrV4) {
+    let _ = socket.send_to(&[], address);
 }
 
 pub(crate) fn encode_item(aircraft: u32, item: &Item, bytes: &mut Vec<u8>) {
@@ -104,20 +153,34 @@ pub(crate) fn open_datagram<'a>(
 /// A device process's connection to that of another host.
 pub(crate) struct HostConnection {
     own_index: usize,
-    address: SocketAddrV4,
+    endpoint: Endpoint,
     key: DeviceKey,
     /// Added to the monotonic clock. It is random, so an echo of an earlier boot is never current.
     clock_offset_ns: i64,
     sent_ns: Option<i64>,
     /// The echo and the send time of the newest accepted datagram. A peer that restarts has a newer echo.
     received: Option<(i64, i64)>,
+    /// Of the peer's clock, from that datagram.
+    reading: Option<ClockReading>,
     items: Vec<u8>,
+    /// Whether the queued items must not wait for the peer's tick.
+    pub is_urgent: bool,
 }
 
 impl HostConnection {
-    pub fn new(own_index: usize, address: SocketAddrV4, key: DeviceKey) -> Self {
+    pub fn new(own_index: usize, endpoint: Endpoint, key: DeviceKey) -> Self {
         let clock_offset_ns = rand::random_range(0..1 << 62);
-        Self { own_index, address, key, clock_offset_ns, sent_ns: None, received: None, items: Vec::new() }
+        Self { own_index, endpoint, key, clock_offset_ns, sent_ns: None, received: None, reading: None, items: Vec::new(), is_urgent: false }
+    }
+
+    /// Returns a time for the peer's [`Self::decode_time_ns`] that is not after `local_ns`. The item that carries it must
+    /// be flushed before the next datagram is accepted, which may be from another boot of the peer.
+    pub fn encode_time_ns(&self, local_ns: i64) -> i64 {
+        self.reading.map_or(i64::MIN, |reading| reading.convert_time_ns(local_ns))
+    }
+
+    pub fn decode_time_ns(&self, encoded_ns: i64) -> i64 {
+        encoded_ns.saturating_sub(self.clock_offset_ns)
     }
 
     pub fn queue_item(&mut self, socket: &UdpSocket, now_ns: i64, aircraft: u32, item: &Item) {
@@ -135,10 +198,13 @@ impl HostConnection {
         if is_idle || !self.items.is_empty() {
             self.send_items(socket, now_ns, self.get_echo_ns(), self.items.len());
         }
+        if std::mem::take(&mut self.is_urgent) {
+            send_wakeup(socket, self.endpoint.prompt);
+        }
     }
 
     /// Returns whether an authentic datagram is recent and newer than all before it. A peer whose echo is not current
-    /// gets one to use.
+    /// gets one to use. `now_ns` must have been read after the datagram was received.
     pub fn accept_datagram(&mut self, socket: &UdpSocket, now_ns: i64, sent_ns: i64, echo_ns: Option<i64>) -> bool {
         let current_echoes = now_ns + self.clock_offset_ns - MAX_ECHO_AGE_NS..=self.sent_ns.unwrap_or(0);
         let Some(echo_ns) = echo_ns.filter(|echo_ns| current_echoes.contains(echo_ns)) else {
@@ -146,7 +212,10 @@ impl HostConnection {
             return false;
         };
         let is_newest = Some((echo_ns, sent_ns)) > self.received;
-        self.received = self.received.max(Some((echo_ns, sent_ns)));
+        if is_newest {
+            self.received = Some((echo_ns, sent_ns));
+            self.reading = Some(ClockReading { remote_ns: sent_ns, local_ns: now_ns });
+        }
         is_newest
     }
 
@@ -160,7 +229,7 @@ impl HostConnection {
         let header = Header::Host { host_index: self.own_index, sent_ns, echo_ns };
         // A failed send is a lost datagram, which the next frame's items replace.
         let _ =
-            socket.send_to(&seal_datagram(&self.key, header, self.items.drain(..byte_count).as_slice()), self.address);
+            socket.send_to(&seal_datagram(&self.key, header, self.items.drain(..byte_count).as_slice()), self.endpoint.background);
     }
 }
 
@@ -200,7 +269,7 @@ mod tests {
         }
 
         fn restart_connection(&mut self) {
-            self.connection = HostConnection::new(0, self.connection.address, self.connection.key);
+            self.connection = HostConnection::new(0, self.connection.endpoint, self.connection.key);
         }
     }
 
@@ -208,7 +277,7 @@ mod tests {
         let sockets = [(); 2].map(|()| UdpSocket::bind("127.0.0.1:0").unwrap());
         let [mut sender, mut receiver] = [0, 1].map(|index| {
             let Ok(SocketAddr::V4(address)) = sockets[1 - index].local_addr() else { unreachable!() };
-            let connection = HostConnection::new(index, address, DeviceKey::derive_from(b"secret"));
+            let connection = HostConnection::new(index, Endpoint { prompt: address, background: address }, DeviceKey::derive_from(b"secret"));
             Peer { socket: sockets[index].try_clone().unwrap(), connection }
         });
         exchange_echoes(&mut sender, &mut receiver);
@@ -228,6 +297,19 @@ mod tests {
         let datagrams = [(); 2].map(|()| receiver.receive_datagram());
         assert!(datagrams.iter().all(|datagram| datagram.len() <= 1452));
         assert_eq!(datagrams.iter().map(|datagram| receiver.accept_datagram(0, datagram)).sum::<Option<_>>(), Some(50));
+    }
+
+    #[test]
+    fn p4_deadline_crosses_hosts_without_becoming_later() {
+        let [mut sender, mut receiver] = connect_peers();
+        // The sender's clock is 7 s ahead, and it reads the receiver's datagram after 10 ms.
+        receiver.send_items(1_000_000_000, 1);
+        sender.send_items(8_000_000_000, 0);
+        receiver.accept_datagram(1_000_000_000, &receiver.receive_datagram());
+        receiver.send_items(1_000_000_001, 1);
+        assert_eq!([(); 2].map(|()| sender.accept_datagram(8_010_000_000, &sender.receive_datagram())), [None, Some(1)]);
+        let deadline_ns = receiver.connection.decode_time_ns(sender.connection.encode_time_ns(8_100_000_000));
+        assert!((1_089_000_000..1_091_000_000).contains(&deadline_ns), "{deadline_ns}");
     }
 
     #[test]

@@ -1,5 +1,8 @@
 //! How a starting airframe catches up. It can't tell a stale disk from a good one, so it first asks the hosts that keep
-//! a replica of its checkpoint. Without evidence that its checkpoint is current, its devices deny no earlier actuation.
+//! a replica of its checkpoint. Without evidence that its checkpoint is current, its devices deny no earlier actuation,
+//! and its surface says which epochs it may have forgotten.
+
+use gerrow_law::surface::{Freshness, SurfaceMemory};
 
 use crate::checkpoint::Checkpoint;
 
@@ -11,15 +14,20 @@ pub(crate) struct Recovery {
     newest: Option<Checkpoint>,
     /// The hosts that have not replied.
     pub awaited_hosts: Vec<usize>,
+    host_count: usize,
+    /// The hosts that have sent a checkpoint.
+    replica_count: usize,
     is_current: bool,
+    /// From the host's shared memory, where every change is written first.
+    surface: Option<SurfaceMemory>,
     deadline_ns: i64,
 }
 
 impl Recovery {
-    /// `last_revision` is that of the last effect or start, if the host's shared memory has outlived the process.
+    /// If the host's shared memory has outlived the process, it has the revision of the last effect or start, and `surface`.
     pub fn new(
         stored: Option<Checkpoint>,
-        last_revision: Option<u64>,
+        (last_revision, surface): (Option<u64>, Option<SurfaceMemory>),
         replica_hosts: Vec<usize>,
         running_ns: i64,
     ) -> Self {
@@ -27,13 +35,17 @@ impl Recovery {
             stored.as_ref().zip(last_revision).is_some_and(|(stored, last)| stored.devices.revision >= last);
         Self {
             newest: stored,
+            host_count: replica_hosts.len(),
+            replica_count: 0,
             awaited_hosts: replica_hosts,
             is_current,
+            surface,
             deadline_ns: running_ns + FIRST_REPLY_TIMEOUT_NS,
         }
     }
 
     pub fn handle_reply(&mut self, host_index: usize, replica: Option<Checkpoint>, running_ns: i64) {
+        self.replica_count += usize::from(replica.is_some() && self.awaited_hosts.contains(&host_index));
         self.awaited_hosts.retain(|&awaited| awaited != host_index);
         self.deadline_ns = self.deadline_ns.min(running_ns + OTHER_REPLIES_TIMEOUT_NS);
         self.is_current |= replica.is_some();
@@ -44,14 +56,25 @@ impl Recovery {
         self.awaited_hosts.is_empty() || running_ns >= self.deadline_ns
     }
 
-    /// Returns the newest checkpoint that any host has, or else `initial`.
-    pub fn take_checkpoint(&mut self, initial: Checkpoint, unix_time_us: u64) -> Checkpoint {
+    /// Returns the newest checkpoint that any host has, or else `initial`, and what is known about its surface's memory.
+    pub fn take_checkpoint(&mut self, initial: Checkpoint, unix_time_us: u64) -> (Checkpoint, Freshness) {
         let mut checkpoint = self.newest.take().unwrap_or(initial);
         if !self.is_current {
             checkpoint.devices.forget_boots();
         }
         // A replica that was away may have a higher revision, and must not replace this history when it returns.
         checkpoint.devices.revision = unix_time_us.max(checkpoint.devices.revision + 1);
-        checkpoint
+        let freshness = match self.surface.take() {
+            Some(surface) => {
+                checkpoint.surface = Some(surface);
+                Freshness::Current
+            }
+            // Even if the replicas agree: every host may have been restored from a backup.
+            None if checkpoint.is_final => Freshness::Final,
+            // One replica may have been cut off.
+            None if 2 * self.replica_count > self.host_count => Freshness::Current,
+            None => Freshness::Unproven,
+        };
+        (checkpoint, freshness)
     }
 }

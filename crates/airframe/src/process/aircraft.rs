@@ -4,8 +4,9 @@
 use std::time::SystemTime;
 
 use gerrow_law::LawDescription;
-use gerrow_law::driver::{DiscreteOperation, DiscreteRequest, SAFE_STATE_MISSED_FRAMES};
-use gerrow_record::{Event, FRAME_NS, Process, Topology};
+use gerrow_law::driver::{DiscreteRequest, Mark, SurfaceReport};
+use gerrow_law::surface::{Epoch, LaneGrant, MAX_LANE_COUNT, Surface};
+use gerrow_record::{Event, Frame, Process, Sequence, Topology};
 use gerrow_runtime::clock::read_monotonic_ns;
 use gerrow_runtime::print_warning;
 
@@ -14,15 +15,20 @@ use super::io::ProcessIo;
 use crate::checkpoint::{Checkpoint, CheckpointFile, CheckpointWrite, Slot};
 use crate::external::{ExternalPhysics, PhysicsReply};
 use crate::link::{AirframeLink, Arrival};
-use crate::network::Item;
+use crate::network::{Item, LaneMessage, LaneNews};
 use crate::real_time::{AirframeAction, RealTimeAirframe};
 use crate::recovery::Recovery;
 use crate::signals::{Controls, Quantities};
-use crate::surface::{LaneOutput, Surface};
 
-/// After a stall of this process, an older output would move a remote surface back from the safe output. A local one
-/// stood still too, and takes them all.
-const MAX_OUTPUT_AGE_NS: i64 = SAFE_STATE_MISSED_FRAMES as i64 * FRAME_NS;
+/// The parts of a report for which a lane may be waiting.
+type ReportNews = (Epoch, [Option<LaneGrant>; MAX_LANE_COUNT], Sequence, Option<Mark>);
+
+/// The device of a lane on this host.
+struct LaneDevice {
+    lane: usize,
+    request_version: u64,
+    news: LaneNews,
+}
 
 #[expect(clippy::large_enum_variant, reason = "the largest variant is the one that each frame uses")]
 enum AirframeState {
@@ -38,8 +44,12 @@ pub(super) struct ServedAircraft {
     number: u32,
     topology: Topology,
     link: AirframeLink,
-    local_lanes: Vec<usize>,
+    lane_devices: Vec<LaneDevice>,
+    /// What has come from the lanes, here and on other hosts, since the last tick.
+    lane_messages: Vec<(usize, LaneMessage)>,
+    last_news: ReportNews,
     airframe_host: usize,
+    lane_hosts: Vec<usize>,
     sensor_hosts: Vec<usize>,
     replica_hosts: Vec<usize>,
     file: CheckpointFile,
@@ -68,37 +78,60 @@ impl ServedAircraft {
         let state = if airframe_host == own_index {
             AirframeState::Recovering(Box::new(Recovery::new(
                 stored,
-                link.read_revision(),
+                (link.read_revision(), link.read_surface_memory()),
                 replica_hosts.clone(),
                 io.running_ns,
             )))
         } else {
             AirframeState::Remote { replica: stored.map(Box::new) }
         };
-        let local_lanes = (0..lanes.len()).filter(|&lane| placement.hosts[&lanes[lane]] == own_index).collect();
-        let sensor_hosts = placement.list_hosts(&Process::SENSORS);
-        Ok(Self { number, topology, link, local_lanes, airframe_host, sensor_hosts, replica_hosts, file, state })
+        let lane_devices = (0..lanes.len()).filter(|&lane| placement.hosts[&lanes[lane]] == own_index).map(|lane| {
+            LaneDevice { lane, request_version: 0, news: LaneNews::default() }
+        });
+        Ok(Self {
+            number,
+            topology,
+            link,
+            lane_devices: lane_devices.collect(),
+            lane_messages: Vec::new(),
+            last_news: <_>::default(),
+            airframe_host,
+            lane_hosts: placement.list_hosts(lanes),
+            sensor_hosts: placement.list_hosts(&Process::SENSORS),
+            replica_hosts,
+            file,
+            state,
+        })
     }
 
     pub fn handle_tick(&mut self, law: &LawDescription, safe_controls: Controls, io: &mut ProcessIo) {
-        // The lanes take turns, so that the surface sees a backlog in the order of its frames.
-        while (0..self.local_lanes.len()).filter(|&index| self.serve_lane(self.local_lanes[index], io)).count() > 0 {}
+        (0..self.lane_devices.len()).for_each(|index| self.serve_lane(index, io));
         if let AirframeState::Recovering(recovery) = &mut self.state {
             if !recovery.is_complete(io.running_ns) {
                 return io.queue_item(&recovery.awaited_hosts, self.number, &Item::CheckpointRequest);
             }
             let DeviceProcessConfig { seed, external, .. } = *io.config;
             let unix_time_us = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
-            let checkpoint = recovery.take_checkpoint(Checkpoint::create_initial(law, seed, self.number), unix_time_us);
+            let (checkpoint, freshness) = recovery.take_checkpoint(Checkpoint::create_initial(law, seed, self.number), unix_time_us);
             io.aircraft_by_session.insert(checkpoint.session, self.number);
             let external = external.map(|_| ExternalPhysics::new(self.number, law.initial_setpoints, io.running_ns));
-            let surface = Surface::new(self.topology, safe_controls);
+            let surface = Surface::start(self.topology.get_lanes().len(), checkpoint.surface.clone(), freshness, unix_time_us);
             self.state =
-                AirframeState::Running(RealTimeAirframe::resume_from(checkpoint, surface, external, io.running_ns));
+                AirframeState::Running(RealTimeAirframe::resume_from(checkpoint, (surface, safe_controls), external, io.running_ns));
         }
-        if let AirframeState::Running(airframe) = &mut self.state
-            && airframe.poll_timers(io.running_ns, &mut io.actions)
-        {
+        let AirframeState::Running(airframe) = &mut self.state else { return };
+        // The lanes' backlogs are merged by frame. Requests come last, since a fence voids the outputs before it.
+        self.lane_messages.sort_by_key(|(_, message)| match message {
+            LaneMessage::Output(output) => output.summary.frame,
+            LaneMessage::Request(_) => Frame(u64::MAX),
+        });
+        for (lane, message) in self.lane_messages.drain(..) {
+            if matches!(message, LaneMessage::Request(_)) {
+                io.read_clock();
+            }
+            airframe.handle_lane_message(lane, &message, io.now_ns, &mut io.actions);
+        }
+        if airframe.poll_timers(io.get_time(), &mut io.actions) {
             print_warning!("aircraft {}: {}", self.number, io.describe_physics_failure());
         }
         self.perform_actions(io);
@@ -108,12 +141,14 @@ impl ServedAircraft {
     pub fn handle_item(&mut self, sender: usize, item: Item, io: &mut ProcessIo) {
         let is_from_airframe = sender == self.airframe_host;
         match (item, &mut self.state) {
-            (Item::Output { lane, output }, _) => {
+            (Item::Lane { lane, message }, AirframeState::Running(_)) => {
                 let process = self.topology.get_lanes().get(usize::from(lane));
                 if process.is_some_and(|process| io.config.aircraft[&self.number].hosts[process] == sender) {
-                    self.handle_output(lane.into(), output, io);
+                    let message = message.convert_deadline(|deadline_ns| io.connections[&sender].decode_time_ns(deadline_ns));
+                    self.lane_messages.push((lane.into(), message));
                 }
             }
+            (Item::Report(report), _) if is_from_airframe => self.link.write_report(&report),
             (Item::Quantities(quantities), _) if is_from_airframe => self.link.write_quantities(io.now_ns, quantities),
             (Item::Checkpoint(replica), AirframeState::Recovering(recovery))
                 if self.replica_hosts.contains(&sender) =>
@@ -129,34 +164,32 @@ impl ServedAircraft {
             }
             _ => {}
         }
-        self.perform_actions(io);
     }
 
     pub fn handle_request(&mut self, actuator: Process, request: &DiscreteRequest, io: &mut ProcessIo) {
         let AirframeState::Running(airframe) = &mut self.state else { return };
-        let (times_ns, mut actions) = ((io.now_ns, io.running_ns), std::mem::take(&mut io.actions));
+        let (time, mut actions) = (io.get_time(), std::mem::take(&mut io.actions));
         let write_ahead = |checkpoint: &Checkpoint| {
             let is_written = self.file.write_slot(Slot::WriteAhead, checkpoint).is_ok();
             self.link.write_revision(checkpoint.devices.revision);
             io.queue_item(&self.replica_hosts, self.number, &Item::Checkpoint(Some(Box::new(checkpoint.clone()))));
             io.flush_connections();
-            is_written
-                && matches!(&request.operation, DiscreteOperation::Execute(actuation) if read_monotonic_ns() < actuation.deadline_ns)
+            is_written.then(read_monotonic_ns)
         };
-        airframe.handle_request((actuator, request), times_ns, write_ahead, &mut actions);
+        airframe.handle_request((actuator, request), time, write_ahead, &mut actions);
         io.actions = actions;
         self.perform_actions(io);
     }
 
     pub fn handle_physics_reply(&mut self, reply: &PhysicsReply, io: &mut ProcessIo) {
         let AirframeState::Running(airframe) = &mut self.state else { return };
-        airframe.handle_physics_reply(reply, io.running_ns, &mut io.actions);
+        airframe.handle_physics_reply(reply, io.get_time(), &mut io.actions);
         self.perform_actions(io);
     }
 
-    pub fn handle_synced(&mut self, revision: u64, io: &mut ProcessIo) {
+    pub fn handle_synced(&mut self, checkpoint: &Checkpoint, io: &mut ProcessIo) {
         let AirframeState::Running(airframe) = &mut self.state else { return };
-        airframe.handle_synced(revision, &mut io.actions);
+        airframe.handle_synced(checkpoint, &mut io.actions);
         self.perform_actions(io);
     }
 
@@ -165,37 +198,48 @@ impl ServedAircraft {
         self.store_checkpoint(airframe.create_checkpoint(true), true, io);
     }
 
-    /// Judges the oldest output of `lane`. Returns false if there is none.
-    fn serve_lane(&mut self, lane: usize, io: &mut ProcessIo) -> bool {
-        let (time_ns, event) = match self.link.take_arrival(lane) {
-            None => return false,
-            Some(Arrival::Overrun { event_count, next_arrival_ns }) => (next_arrival_ns, Event::Gap { event_count }),
-            Some(Arrival::Output { output, deadline_ns, arrival_ns }) => {
-                let (is_accepted, event) = output.check_arrival(deadline_ns, arrival_ns);
-                let is_local = matches!(self.state, AirframeState::Running(_));
-                if is_accepted && (is_local || io.now_ns - arrival_ns < MAX_OUTPUT_AGE_NS) {
-                    self.handle_output(lane, output, io);
+    /// Judges a lane's outputs, and passes the timely ones and its request on.
+    fn serve_lane(&mut self, index: usize, io: &mut ProcessIo) {
+        let lane = self.lane_devices[index].lane;
+        while let Some(arrival) = self.link.take_arrival(lane) {
+            let (time_ns, event) = match arrival {
+                Arrival::Overrun { event_count, next_arrival_ns } => (next_arrival_ns, Event::Gap { event_count }),
+                Arrival::Output { output, arrival_ns } => {
+                    let (is_accepted, event) = output.check_arrival(arrival_ns);
+                    if is_accepted {
+                        self.forward_message(index, LaneMessage::Output(output), io);
+                    }
+                    (arrival_ns, event)
                 }
-                (arrival_ns, event)
-            }
-        };
-        io.recorder.record_event_as(self.number, Process::DEVICES[lane], time_ns, &event);
-        true
-    }
-
-    fn handle_output(&mut self, lane: usize, output: LaneOutput, io: &mut ProcessIo) {
-        match &mut self.state {
-            AirframeState::Running(airframe) => airframe.handle_output(lane, output, io.running_ns, &mut io.actions),
-            _ => io.queue_item(&[self.airframe_host], self.number, &Item::Output { lane: lane as u8, output }),
+            };
+            io.recorder.record_event_as(self.number, Process::DEVICES[lane], time_ns, &event);
+        }
+        if let Some(request) = self.link.take_request(lane, &mut self.lane_devices[index].request_version) {
+            self.forward_message(index, LaneMessage::Request(request), io);
         }
     }
 
-    fn perform_actions(&self, io: &mut ProcessIo) {
+    fn forward_message(&mut self, index: usize, message: LaneMessage, io: &mut ProcessIo) {
+        let device = &mut self.lane_devices[index];
+        match self.state {
+            AirframeState::Running(_) => self.lane_messages.push((device.lane, message)),
+            AirframeState::Recovering(_) => {}
+            AirframeState::Remote { .. } => {
+                io.queue_lane_message(self.airframe_host, self.number, device.lane, message);
+                if device.news.observe_message(&message) {
+                    io.mark_urgent(&[self.airframe_host]);
+                }
+            }
+        }
+    }
+
+    fn perform_actions(&mut self, io: &mut ProcessIo) {
         let mut actions = std::mem::take(&mut io.actions);
         for action in actions.drain(..) {
             match action {
                 AirframeAction::Record(event) => io.recorder.record_event(self.number, io.now_ns, &event),
                 AirframeAction::PublishQuantities(quantities) => self.publish_quantities(quantities, io),
+                AirframeAction::PublishReport(report) => self.publish_report(report, io),
                 AirframeAction::RequestPhysics(request) => io.send_physics_request(&request),
                 AirframeAction::Reply(actuator, reply) => io.send_reply(self.number, actuator, reply),
                 // The synced write that follows reports a failing disk.
@@ -211,7 +255,17 @@ impl ServedAircraft {
         io.queue_item(&self.sensor_hosts, self.number, &Item::Quantities(quantities));
     }
 
+    fn publish_report(&mut self, report: Box<SurfaceReport>, io: &mut ProcessIo) {
+        let news = (report.epoch, report.grants, report.durable_sequence, report.durable_mark);
+        if std::mem::replace(&mut self.last_news, news) != news {
+            io.mark_urgent(&self.lane_hosts);
+        }
+        self.link.write_report(&report);
+        io.queue_item(&self.lane_hosts, self.number, &Item::Report(report));
+    }
+
     fn store_checkpoint(&self, checkpoint: Box<Checkpoint>, is_synced: bool, io: &mut ProcessIo) {
+        checkpoint.surface.iter().for_each(|memory| self.link.write_surface_memory(memory));
         io.queue_item(&self.replica_hosts, self.number, &Item::Checkpoint(Some(checkpoint.clone())));
         if is_synced {
             // A restart must find evidence of an effect that the sensors have shown.

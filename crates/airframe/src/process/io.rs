@@ -15,8 +15,8 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use super::config::DeviceProcessConfig;
 use crate::checkpoint::CheckpointWriter;
 use crate::external::PhysicsRequest;
-use crate::network::{DeviceKey, Header, HostConnection, Item, encode_item, seal_datagram};
-use crate::real_time::AirframeAction;
+use crate::network::{DeviceKey, Header, HostConnection, Item, LaneMessage, encode_item, seal_datagram, send_wakeup};
+use crate::real_time::{AirframeAction, DeviceTime};
 
 pub(super) struct ProcessIo<'a> {
     pub config: &'a DeviceProcessConfig,
@@ -44,7 +44,7 @@ impl<'a> ProcessIo<'a> {
     pub fn new(config: &'a DeviceProcessConfig, recorder: Recorder) -> anyhow::Result<Self> {
         let actuator_socket = Arc::new(bind_socket(config.get_endpoint().prompt)?);
         let (waker_socket, own_address) = (Arc::clone(&actuator_socket), config.get_endpoint().prompt);
-        let wake_loop = move || _ = waker_socket.send_to(&[], own_address);
+        let wake_loop = move || send_wakeup(&waker_socket, own_address);
         Ok(Self {
             config,
             recorder,
@@ -67,7 +67,11 @@ impl<'a> ProcessIo<'a> {
         self.running_ns += (self.now_ns - previous_ns).min(FRAME_NS);
     }
 
-    /// Sleeps until an actuator, the external physics, a completed sync, a signal or `deadline_ns`.
+    pub fn get_time(&self) -> DeviceTime {
+        DeviceTime { host_ns: self.now_ns, running_ns: self.running_ns }
+    }
+
+    /// Sleeps until a wake-up, an actuator, the external physics, a signal or `deadline_ns`.
     pub fn wait_for_input(&self, deadline_ns: i64) {
         let sockets = [Some(&*self.actuator_socket), self.physics_socket.as_ref()].into_iter().flatten();
         let mut descriptors: Vec<_> = sockets.map(|socket| PollFd::new(socket, PollFlags::IN)).collect();
@@ -81,7 +85,7 @@ impl<'a> ProcessIo<'a> {
     pub fn connect_host(&mut self, host_index: usize) {
         let own_index = self.config.host_index;
         if let Some(peer) = self.config.peers.get(&host_index).filter(|_| host_index != own_index) {
-            self.connections.insert(host_index, HostConnection::new(own_index, peer.endpoint.background, peer.key));
+            self.connections.insert(host_index, HostConnection::new(own_index, peer.endpoint, peer.key));
         }
     }
 
@@ -104,6 +108,18 @@ impl<'a> ProcessIo<'a> {
                 connection.queue_item(&self.host_socket, self.now_ns, aircraft, item);
             }
         }
+    }
+
+    pub fn queue_lane_message(&mut self, host_index: usize, aircraft: u32, lane: usize, message: LaneMessage) {
+        let Some(connection) = self.connections.get_mut(&host_index) else { return };
+        let message = message.convert_deadline(|deadline_ns| connection.encode_time_ns(deadline_ns));
+        connection.queue_item(&self.host_socket, self.now_ns, aircraft, &Item::Lane { lane: lane as u8, message });
+    }
+
+    /// Has the next flush wake these hosts.
+    pub fn mark_urgent(&mut self, host_indexes: &[usize]) {
+        let connections = self.connections.iter_mut().filter(|(host_index, _)| host_indexes.contains(host_index));
+        connections.for_each(|(_, connection)| connection.is_urgent = true);
     }
 
     pub fn flush_connections(&mut self) {

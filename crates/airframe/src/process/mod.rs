@@ -1,7 +1,8 @@
 //! The device process: all simulated devices and airframes of one host.
 //!
 //! A wake-up costs more than a step of the physics, so it serves every aircraft in one tick, twice a frame
-//! (journal/airframe-link.md). Only a discrete command and external physics wake it in between.
+//! (journal/airframe-link.md). A setpoint, a lane's request and a completed sync bring the next tick forward; a discrete
+//! command and external physics are served in between.
 
 mod aircraft;
 mod config;
@@ -61,11 +62,12 @@ impl<'a> DeviceProcess<'a> {
             let is_last = is_stopping.load(Ordering::Relaxed);
             self.io.read_clock();
             self.receive_physics_replies();
-            self.receive_requests();
+            let is_woken = self.receive_requests();
             self.receive_write_results();
-            if is_last || self.io.now_ns >= next_tick_ns {
+            if is_last || is_woken || self.io.now_ns >= next_tick_ns {
                 next_tick_ns = (self.io.now_ns / TICK_NS + 1) * TICK_NS;
                 self.receive_host_items();
+                self.io.read_clock();
                 for aircraft in self.aircraft.values_mut() {
                     aircraft.handle_tick(self.law, self.safe_controls, &mut self.io);
                 }
@@ -85,6 +87,7 @@ impl<'a> DeviceProcess<'a> {
         let io = &mut self.io;
         for _ in 0..MAX_DATAGRAM_COUNT {
             let Ok(byte_count) = io.host_socket.recv(&mut self.buffer) else { return };
+            io.read_clock();
             if let Some((Header::Host { host_index, sent_ns, echo_ns }, items)) =
                 open_datagram(&self.buffer[..byte_count], &|header| io.find_key(header))
                 && let Some(connection) = io.connections.get_mut(&host_index)
@@ -99,10 +102,12 @@ impl<'a> DeviceProcess<'a> {
         }
     }
 
-    fn receive_requests(&mut self) {
-        let io = &mut self.io;
+    /// Returns whether there was a wake-up among them.
+    fn receive_requests(&mut self) -> bool {
+        let (io, mut is_woken) = (&mut self.io, false);
         for _ in 0..MAX_DATAGRAM_COUNT {
-            let Ok((byte_count, source)) = io.actuator_socket.recv_from(&mut self.buffer) else { return };
+            let Ok((byte_count, source)) = io.actuator_socket.recv_from(&mut self.buffer) else { break };
+            is_woken |= byte_count == 0;
             if let Some((Header::Actuator { aircraft: number, process }, mut items)) =
                 open_datagram(&self.buffer[..byte_count], &|header| io.find_key(header))
                 && let Some(((_, Item::Request(request)), aircraft)) = items.next().zip(self.aircraft.get_mut(&number))
@@ -113,6 +118,7 @@ impl<'a> DeviceProcess<'a> {
                 aircraft.handle_request(process, &request, io);
             }
         }
+        is_woken
     }
 
     fn receive_physics_replies(&mut self) {
@@ -129,6 +135,7 @@ impl<'a> DeviceProcess<'a> {
         let reply = PhysicsReply::parse_datagram(&self.buffer[..byte_count])?;
         let aircraft = self.io.aircraft_by_session.get(&reply.session).and_then(|number| self.aircraft.get_mut(number));
         let aircraft = aircraft.with_context(|| format!("no aircraft has session {}", reply.session))?;
+        self.io.read_clock();
         aircraft.handle_physics_reply(&reply, &mut self.io);
         Ok(())
     }
@@ -137,7 +144,7 @@ impl<'a> DeviceProcess<'a> {
         while let Ok((write, result)) = self.io.writer.results.try_recv() {
             let was_failing = std::mem::replace(&mut self.is_disk_failing, result.is_err());
             match (result, self.aircraft.get_mut(&write.aircraft)) {
-                (Ok(()), Some(aircraft)) => aircraft.handle_synced(write.checkpoint.devices.revision, &mut self.io),
+                (Ok(()), Some(aircraft)) => aircraft.handle_synced(&write.checkpoint, &mut self.io),
                 (Err(error), _) if !was_failing => {
                     print_warning!("warning: cannot write {}: {error}", write.file.0.display());
                 }

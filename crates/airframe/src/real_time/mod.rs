@@ -5,6 +5,7 @@
 
 use gerrow_law::LawDescription;
 use gerrow_law::driver::{DiscreteOperation, DiscreteReply, DiscreteRequest, SAFE_STATE_MISSED_FRAMES};
+use gerrow_law::surface::{Surface, SurfaceReport};
 use gerrow_record::{Event, FRAME_NS, Frame, Process};
 
 use crate::checkpoint::Checkpoint;
@@ -12,8 +13,8 @@ use crate::discrete::{DiscreteDevices, DiscreteMemory};
 use crate::external::{ExternalPhysics, MAX_UNANSWERED_FRAMES, PhysicsReply, PhysicsRequest, RequestDeadlines};
 use crate::model::Model;
 use crate::noise::NoiseStream;
-use crate::signals::Quantities;
-use crate::surface::{LaneOutput, Surface};
+use crate::network::LaneMessage;
+use crate::signals::{Controls, Quantities};
 
 /// How much later than a frame after the last output the timer takes over.
 const OUTPUT_JITTER_NS: i64 = FRAME_NS / 4;
@@ -41,6 +42,7 @@ pub(crate) struct DeviceTime {
 pub(crate) enum AirframeAction {
     Record(Event),
     PublishQuantities(Option<Quantities>),
+    PublishReport(Box<SurfaceReport>),
     RequestPhysics(PhysicsRequest),
     Reply(Process, DiscreteReply),
     /// Write the checkpoint where a restart finds it, before the next action.
@@ -70,6 +72,12 @@ pub(crate) struct RealTimeAirframe {
     model: Model,
     external: Option<ExternalPhysics>,
     surface: Surface,
+    /// The revisions of the surface's memory that were last stored, and last synced.
+    stored_surface_revision: u64,
+    synced_surface_revision: u64,
+    /// Those of the surface's last output.
+    controls: Controls,
+    safe_controls: Controls,
     devices: DiscreteDevices,
     effect: Option<EffectState>,
     /// Of the effect that is in progress. That of an earlier boot has passed.
@@ -100,18 +108,20 @@ impl Checkpoint {
             model,
             devices: DiscreteMemory::default(),
             unsent_step: None,
+            surface: None,
         }
     }
 }
 
 impl RealTimeAirframe {
+    /// `surface` has been started on that of `checkpoint`.
     pub fn resume_from(
         checkpoint: Checkpoint,
-        surface: Surface,
+        (surface, safe_controls): (Surface, Controls),
         external: Option<ExternalPhysics>,
         running_ns: i64,
     ) -> Self {
-        let Checkpoint { session, step, is_final, model, devices, unsent_step } = checkpoint;
+        let Checkpoint { session, step, is_final, model, devices, unsent_step, .. } = checkpoint;
         let unsent_step = unsent_step.filter(|_| external.is_some());
         let mut airframe = Self {
             session,
@@ -119,6 +129,10 @@ impl RealTimeAirframe {
             model,
             external,
             surface,
+            stored_surface_revision: 0,
+            synced_surface_revision: 0,
+            controls: safe_controls,
+            safe_controls,
             unsynced_revision: Some(devices.revision),
             devices: DiscreteDevices::new(devices, rand::random()),
             effect: None,
@@ -137,20 +151,24 @@ impl RealTimeAirframe {
 
     pub fn create_checkpoint(&self, is_final: bool) -> Box<Checkpoint> {
         let Self { session, step, model, unsent_step, .. } = *self;
-        Box::new(Checkpoint { session, step, is_final, model, devices: self.devices.memory.clone(), unsent_step })
+        let (devices, surface) = (self.devices.memory.clone(), Some(self.surface.get_memory().clone()));
+        Box::new(Checkpoint { session, step, is_final, model, devices, unsent_step, surface })
     }
 
-    /// Takes an output that the device of `lane` accepted before `deadline_ns`, a time on this host's clock.
-    pub fn handle_output(&mut self, lane: usize, output: LaneOutput, deadline_ns: i64, actions: &mut Vec<AirframeAction>) {
-        if !self.surface.count_output(lane, &output) {
-            return;
+    /// Takes what the device of `lane` accepted. Its deadline is on this host's clock.
+    pub fn handle_lane_message(&mut self, lane: usize, message: &LaneMessage, host_ns: i64, actions: &mut Vec<AirframeAction>) {
+        let was_driven = self.is_surface_driven();
+        match message {
+            LaneMessage::Request(request) => self.surface.handle_request(lane, request, host_ns),
+            LaneMessage::Output(output) => {
+                if self.surface.handle_actuation(lane, output.fencing_token, &output.summary) {
+                    self.frame.take_if(|_| !was_driven);
+                    (self.controls, self.new_output_frame) = (output.controls, Some(output.summary.frame));
+                    self.output_expiry_ns = output.deadline_ns.saturating_add(MAX_OUTPUT_AGE_NS);
+                }
+            }
         }
-        // P5: the timer runs late after a delayed output or a stall, so the gap may show only in the frame number.
-        actions.extend(self.surface.check_timeout(output.frame).map(AirframeAction::Record));
-        self.frame.take_if(|_| self.surface.has_timed_out());
-        actions.extend(self.surface.apply_output(output).map(AirframeAction::Record));
-        self.new_output_frame = Some(output.frame);
-        self.output_expiry_ns = deadline_ns.saturating_add(MAX_OUTPUT_AGE_NS);
+        self.handle_surface_changes(actions);
     }
 
     /// External physics outlives this process, so an effect is first passed to `write_ahead`, which writes it where a
@@ -220,8 +238,12 @@ impl RealTimeAirframe {
         self.store_checkpoint(actions);
     }
 
-    pub fn handle_synced(&mut self, revision: u64, actions: &mut Vec<AirframeAction>) {
-        self.unsynced_revision.take_if(|unsynced_revision| revision >= *unsynced_revision);
+    pub fn handle_synced(&mut self, checkpoint: &Checkpoint, actions: &mut Vec<AirframeAction>) {
+        if let Some(memory) = &checkpoint.surface {
+            self.synced_surface_revision = memory.revision;
+            self.surface.handle_synced(memory);
+        }
+        self.unsynced_revision.take_if(|unsynced_revision| checkpoint.devices.revision >= *unsynced_revision);
         self.probe_step.take_if(|_| self.unsent_step.is_none() && self.unsynced_revision.is_none());
         self.confirm_effect(actions);
     }
@@ -229,6 +251,7 @@ impl RealTimeAirframe {
     /// Returns true if the external physics has just timed out.
     pub fn poll_timers(&mut self, time: DeviceTime, actions: &mut Vec<AirframeAction>) -> bool {
         let running_ns = time.running_ns;
+        self.handle_surface_changes(actions);
         let is_effect_unsent = self.devices.has_unconfirmed_effect() && self.effect.is_none();
         if is_effect_unsent && self.probe_step.is_none() && !self.is_output_expired(time) {
             self.start_effect(actions);
@@ -241,21 +264,22 @@ impl RealTimeAirframe {
             let frame = self.frame.unwrap_or(output_frame);
             // A longer gap that the timer has missed is a stall of this process, during which the physics stands still.
             let frame_count = (output_frame + 1).count_since(frame).min(SAFE_STATE_MISSED_FRAMES + 1);
-            self.frame = Some(frame.max(output_frame));
             self.advance_physics(frame_count, time, actions);
             self.frame = Some(frame.max(output_frame + 1));
             self.next_step_ns = running_ns + FRAME_NS + OUTPUT_JITTER_NS;
         } else if running_ns >= self.next_step_ns {
             self.next_step_ns += FRAME_NS;
+            self.surface.check_timeout(self.frame.unwrap_or_default());
+            self.handle_surface_changes(actions);
             match self.frame {
                 Some(frame) => {
-                    actions.extend(self.surface.check_timeout(frame).map(AirframeAction::Record));
                     self.advance_physics(1, time, actions);
                     self.frame = Some(frame + 1);
                 }
-                None => self.publish_step(Frame(0), actions),
+                None => self.publish_step(actions),
             }
         }
+        actions.extend(self.surface.take_report().map(|report| AirframeAction::PublishReport(Box::new(report))));
         let has_timed_out = self.external.as_mut().is_some_and(|physics| physics.check_timeout(running_ns));
         actions.extend(has_timed_out.then_some(AirframeAction::PublishQuantities(None)));
         has_timed_out
@@ -266,17 +290,16 @@ impl RealTimeAirframe {
         self.advance_model(1);
         self.devices.memory.revision += 1;
         self.unsynced_revision = Some(self.devices.memory.revision);
-        let frame = self.frame.unwrap_or_default();
         if self.external.is_some() {
             self.effect = Some(EffectState::Requested { first_step: self.step });
             // A checkpoint without `unsent_step` states that the request has left.
-            self.publish_step(frame, actions);
+            self.publish_step(actions);
             actions.push(AirframeAction::WriteAhead(self.create_checkpoint(false)));
             self.store_checkpoint(actions);
         } else {
             self.effect = Some(EffectState::Answered { has_failed: false });
             self.store_checkpoint(actions);
-            self.publish_step(frame, actions);
+            self.publish_step(actions);
         }
     }
 
@@ -289,25 +312,42 @@ impl RealTimeAirframe {
         self.store_checkpoint(actions);
     }
 
-    fn store_checkpoint(&self, actions: &mut Vec<AirframeAction>) {
-        let is_synced = self.unsynced_revision.is_some();
+    /// A change of the memory is stored before the flight record, the physics or a lane can show it.
+    fn handle_surface_changes(&mut self, actions: &mut Vec<AirframeAction>) {
+        if self.surface.get_memory().revision != self.stored_surface_revision {
+            self.store_checkpoint(actions);
+        }
+        actions.extend(self.surface.take_changes().flat_map(Event::describe_change).map(AirframeAction::Record));
+    }
+
+    fn store_checkpoint(&mut self, actions: &mut Vec<AirframeAction>) {
+        self.stored_surface_revision = self.surface.get_memory().revision;
+        let is_synced = self.unsynced_revision.is_some() || self.synced_surface_revision < self.stored_surface_revision;
         actions.push(AirframeAction::Store { checkpoint: self.create_checkpoint(false), is_synced });
     }
 
     /// After a stall, the surface can hold an old output until a newer one or its timeout comes.
     fn is_output_expired(&self, time: DeviceTime) -> bool {
-        !self.surface.has_timed_out() && time.host_ns >= self.output_expiry_ns
+        self.is_surface_driven() && time.host_ns >= self.output_expiry_ns
+    }
+
+    fn is_surface_driven(&self) -> bool {
+        self.surface.get_timeout_frame().is_some()
+    }
+
+    fn get_controls(&self) -> Controls {
+        if self.is_surface_driven() { self.controls } else { self.safe_controls }
     }
 
     fn advance_physics(&mut self, step_count: u64, time: DeviceTime, actions: &mut Vec<AirframeAction>) {
         if step_count > 0 && !self.is_output_expired(time) {
             self.advance_model(step_count);
-            self.publish_step(self.frame.unwrap_or_default(), actions);
+            self.publish_step(actions);
         }
     }
 
     fn advance_model(&mut self, step_count: u64) {
-        let controls = self.surface.get_controls(self.frame.unwrap_or_default());
+        let controls = &self.get_controls();
         let steps = self.step..self.step.saturating_add(step_count);
         self.step = steps.end;
         if self.external.is_none() {
@@ -315,15 +355,15 @@ impl RealTimeAirframe {
         }
     }
 
-    /// Publishes the result of the last steps, which had the controls of `frame`, or asks the external physics for it.
-    fn publish_step(&self, frame: Frame, actions: &mut Vec<AirframeAction>) {
-        let (controls, memory) = (*self.surface.get_controls(frame), &self.devices.memory);
+    /// Publishes the result of the last steps, or asks the external physics for it.
+    fn publish_step(&self, actions: &mut Vec<AirframeAction>) {
+        let (controls, memory) = (self.get_controls(), &self.devices.memory);
         let (step, effects) = match self.probe_step {
             Some(probe_step) => (probe_step, memory.get_confirmed_effects()),
             None => (self.step, memory.effects),
         };
         let deadlines = RequestDeadlines {
-            controls_ns: (!self.surface.has_timed_out()).then_some(self.output_expiry_ns),
+            controls_ns: self.is_surface_driven().then_some(self.output_expiry_ns),
             effect_ns: self.effect.map(|_| self.effect_deadline_ns),
         };
         actions.push(match &self.external {

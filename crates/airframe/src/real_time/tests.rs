@@ -2,10 +2,13 @@ use std::cell::RefCell;
 
 use gerrow_law::create_reference_law;
 use gerrow_law::driver::{DiscreteActuation, DiscreteOperation, ExecutionStatus, RequestId};
-use gerrow_record::{Digest, Sequence, Topology};
-use serde_json::json;
+use gerrow_law::surface::{Freshness, Summary, SurfaceRequest};
+use gerrow_record::Sequence;
+use serde_json::{Value, json};
 
 use super::*;
+use crate::link::LaneOutput;
+use crate::link::tests::create_output;
 use crate::recovery::Recovery;
 
 const FIRST_STEP: u64 = 100;
@@ -16,12 +19,24 @@ fn create_checkpoint() -> Checkpoint {
 
 fn resume_airframe(checkpoint: Checkpoint) -> RealTimeAirframe {
     let physics = ExternalPhysics::new(0, create_reference_law().get_description().initial_setpoints, 0);
-    RealTimeAirframe::resume_from(checkpoint, Surface::new(Topology::ONE_LANE, <_>::default()), Some(physics), 0)
+    let surface = Surface::start(1, checkpoint.surface.clone(), Freshness::Current, 1);
+    RealTimeAirframe::resume_from(checkpoint, (surface, <_>::default()), Some(physics), 0)
 }
 
 fn answer_step(airframe: &mut RealTimeAirframe, step: u64) {
     let reply = json!({"version": 1, "session": 0, "step": step, "quantities": Quantities::default()});
-    airframe.handle_physics_reply(&serde_json::from_value(reply).unwrap(), 0, &mut Vec::new());
+    airframe.handle_physics_reply(&serde_json::from_value(reply).unwrap(), <_>::default(), &mut Vec::new());
+}
+
+fn sync_revision(airframe: &mut RealTimeAirframe, revision: u64) {
+    let mut checkpoint = airframe.create_checkpoint(false);
+    checkpoint.devices.revision = revision;
+    airframe.handle_synced(&checkpoint, &mut Vec::new());
+}
+
+fn list_requests(actions: &[AirframeAction]) -> Vec<Value> {
+    let get_request = |action: &_| if let AirframeAction::RequestPhysics(request) = action { Some(json!(request)) } else { None };
+    actions.iter().filter_map(get_request).collect()
 }
 
 fn create_request(number: u64, operation: DiscreteOperation) -> DiscreteRequest {
@@ -47,14 +62,14 @@ fn release_cargo(is_write_timely: bool) -> (RealTimeAirframe, Vec<AirframeAction
         action: "release-cargo".to_owned(),
         bound_frame: Frame(1),
         last_frame: Frame(1),
-        deadline_ns: 1,
+        deadline_ns: FRAME_NS,
     };
     let write_ahead = |checkpoint: &Checkpoint| {
         written.replace(Some(checkpoint.clone()));
-        is_write_timely
+        Some(if is_write_timely { 0 } else { FRAME_NS - 1 })
     };
     let request = create_request(2, DiscreteOperation::Execute(actuation));
-    airframe.handle_request((Process::CARGO, &request), (0, 0), write_ahead, &mut actions);
+    airframe.handle_request((Process::CARGO, &request), <_>::default(), write_ahead, &mut actions);
     (airframe, actions, written.take().unwrap())
 }
 
@@ -74,13 +89,13 @@ fn p2_confirmation_needs_the_sync_and_the_physics_also_after_a_kill() {
             panic!("{actions:?}")
         };
         let mut airframe = if is_killed { resume_airframe(*sent.clone()) } else { airframe };
-        airframe.poll_timers(0, &mut actions);
+        airframe.poll_timers(<_>::default(), &mut actions);
         let (step, revision) = (airframe.step, airframe.devices.memory.revision);
         answer_step(&mut airframe, step - 1);
-        airframe.handle_synced(revision - 1, &mut actions);
+        sync_revision(&mut airframe, revision - 1);
         for is_sync in [is_sync_first, !is_sync_first] {
             assert_eq!(get_status(&mut airframe), ExecutionStatus::InProgress);
-            if is_sync { airframe.handle_synced(revision, &mut actions) } else { answer_step(&mut airframe, step) }
+            if is_sync { sync_revision(&mut airframe, revision) } else { answer_step(&mut airframe, step) }
         }
         assert!(matches!(get_status(&mut airframe), ExecutionStatus::Executed { .. }));
         assert_eq!(airframe.devices.memory.effects.release_count, 1);
@@ -98,11 +113,11 @@ fn p3_kill_before_the_request_is_marked_as_sent_never_delivers_the_effect_late()
         // Returns the step and the release count of the next request, after a sync.
         let mut poll_request = |airframe: &mut RealTimeAirframe, is_synced: bool| {
             let mut actions = Vec::new();
-            airframe.handle_synced(if is_synced { airframe.devices.memory.revision } else { 0 }, &mut actions);
-            airframe.poll_timers(running_ns, &mut actions);
+            sync_revision(airframe, if is_synced { airframe.devices.memory.revision } else { 0 });
+            airframe.poll_timers(DeviceTime { host_ns: 0, running_ns }, &mut actions);
             running_ns += FRAME_NS;
-            let Some(AirframeAction::RequestPhysics(request)) = actions.last() else { panic!("{actions:?}") };
-            ["step", "release_count"].map(|key| json!(request)[key].as_u64().unwrap())
+            let request = list_requests(&actions).pop().unwrap();
+            ["step", "release_count"].map(|key| request[key].as_u64().unwrap())
         };
         assert_eq!(poll_request(&mut airframe, true), [probe_step, 0]);
         assert_eq!(get_status(&mut airframe), ExecutionStatus::InProgress);
@@ -129,24 +144,120 @@ fn p2_checkpoint_denies_an_effect_only_with_evidence_that_it_is_current() {
         (Some(revision), None, 0, NotExecuted),
         (None, Some(Some(checkpoint.clone())), 0, NotExecuted),
     ] {
-        let mut recovery = Recovery::new(Some(checkpoint.clone()), last_revision, vec![1], 0);
+        let mut recovery = Recovery::new(Some(checkpoint.clone()), (last_revision, None), vec![1], 0);
         replica_reply.into_iter().for_each(|replica| recovery.handle_reply(1, replica, 0));
-        let mut airframe = resume_airframe(recovery.take_checkpoint(create_checkpoint(), 0));
+        let mut airframe = resume_airframe(recovery.take_checkpoint(create_checkpoint(), 0).0);
         answer_step(&mut airframe, physics_step);
         assert_eq!(get_status(&mut airframe), expected, "{last_revision:?}");
     }
 }
 
 #[test]
-fn p5_gap_of_five_frames_enters_the_safe_output_also_before_the_timer_runs() {
-    let (mut airframe, mut actions) = (resume_airframe(create_checkpoint()), Vec::new());
-    for frame in [10, 15, 21, 100] {
-        let output = LaneOutput { frame: Frame(frame), digest: Digest::GENESIS, controls: <_>::default() };
-        airframe.handle_output(0, output, 0, &mut actions);
+fn p2_surface_is_current_only_with_shared_memory_or_a_majority_of_the_replicas() {
+    let stored = resume_airframe(create_checkpoint()).create_checkpoint(false);
+    for (is_final, has_shared_memory, replying_hosts, expected) in [
+        (false, true, &[][..], Freshness::Current),
+        (false, false, &[1, 3], Freshness::Current),
+        (false, false, &[1, 1], Freshness::Unproven),
+        (true, false, &[], Freshness::Final),
+        (true, false, &[1, 2, 3], Freshness::Final),
+    ] {
+        let checkpoint = Checkpoint { is_final, ..*stored.clone() };
+        let shared = (None, checkpoint.surface.clone().filter(|_| has_shared_memory));
+        let mut recovery = Recovery::new(Some(checkpoint.clone()), shared, vec![1, 2, 3], 0);
+        replying_hosts.iter().for_each(|&host_index| recovery.handle_reply(host_index, Some(checkpoint.clone()), 0));
+        assert_eq!(recovery.take_checkpoint(create_checkpoint(), 0).1, expected, "{replying_hosts:?}");
     }
-    let changes = actions.iter().filter_map(|action| match action {
+}
+
+/// An airframe with one fenced lane. Frame N ends at N + 1 frames on the host's clock, and its output is a throttle of N.
+struct Flight {
+    airframe: RealTimeAirframe,
+    report: SurfaceReport,
+    running_ns: i64,
+    actions: Vec<AirframeAction>,
+}
+
+impl Flight {
+    fn new() -> Self {
+        let mut airframe = resume_airframe(create_checkpoint());
+        let (boot, epoch) = ([1; 8], <_>::default());
+        let fence = SurfaceRequest { boot, number: 1, epoch, is_epoch_expired: false, seed: None, closure: None };
+        airframe.handle_lane_message(0, &LaneMessage::Request(fence), 0, &mut Vec::new());
+        sync_revision(&mut airframe, u64::MAX);
+        Self { report: airframe.surface.take_report().unwrap(), airframe, running_ns: 0, actions: Vec::new() }
+    }
+
+    fn send_output(&mut self, frame: u64, setpoint_sequence: u64) {
+        let mut summary = Summary { epoch: self.report.epoch, history: <_>::default(), ..create_output(frame).summary };
+        (summary.history.sequences[0], summary.history.recent[0]) = (Sequence(setpoint_sequence), Sequence(setpoint_sequence));
+        let output = LaneOutput {
+            fencing_token: self.report.grants[0].unwrap().fencing_token,
+            summary,
+            controls: Controls { throttle: frame as f32, ..<_>::default() },
+            deadline_ns: (frame as i64 + 1) * FRAME_NS,
+        };
+        self.airframe.handle_lane_message(0, &LaneMessage::Output(output), 0, &mut self.actions);
+    }
+
+    /// Polls during `frame`, one frame later on the running clock. Returns the step and the throttle of each request.
+    fn poll_requests(&mut self, frame: i64) -> Vec<(u64, u64)> {
+        self.running_ns += FRAME_NS;
+        self.actions.clear();
+        self.airframe.poll_timers(DeviceTime { host_ns: frame * FRAME_NS, running_ns: self.running_ns }, &mut self.actions);
+        let parse_request = |request: &Value| {
+            (request["step"].as_u64().unwrap() - FIRST_STEP, request["controls"]["throttle"].as_f64().unwrap() as u64)
+        };
+        list_requests(&self.actions).iter().map(parse_request).collect()
+    }
+}
+
+#[test]
+fn p4_physics_gets_only_the_newest_output_of_a_backlog() {
+    let mut flight = Flight::new();
+    flight.send_output(10, 0);
+    assert_eq!(flight.poll_requests(10), [(1, 10)]);
+    (11..=130).for_each(|frame| flight.send_output(frame, 0));
+    assert!(list_requests(&flight.actions).iter().all(|request| request["step"] == FIRST_STEP + 1));
+    assert_eq!(flight.poll_requests(130), [(7, 130)]);
+    assert_eq!(flight.airframe.surface.get_memory().missed_count, 0);
+}
+
+#[test]
+fn p4_p5_old_output_never_reaches_the_physics_and_the_timeout_excludes_the_stall() {
+    let mut flight = Flight::new();
+    flight.send_output(10, 0);
+    let requests: Vec<_> = (130..139).map(|frame| flight.poll_requests(frame)).collect();
+    assert_eq!(requests, [vec![], vec![], vec![], vec![], vec![], vec![], vec![], vec![(1, 0)], vec![(2, 0)]]);
+    flight.send_output(139, 0);
+    assert_eq!(flight.poll_requests(139), [(3, 0)], "only a reset in the new epoch ends the safe output");
+}
+
+#[test]
+fn p5_gap_of_five_frames_enters_the_safe_output_also_before_the_timer_runs() {
+    let mut flight = Flight::new();
+    [10, 15, 21, 22].into_iter().for_each(|frame| flight.send_output(frame, 0));
+    let changes = flight.actions.iter().filter_map(|action| match action {
         AirframeAction::Record(Event::SafeOutput { frame, entered }) => Some((frame.0, *entered)),
         _ => None,
     });
-    assert_eq!(changes.collect::<Vec<_>>(), [(10, false), (21, true), (21, false), (27, true), (100, false)]);
+    assert_eq!(changes.collect::<Vec<_>>(), [(10, false), (21, true)]);
+}
+
+#[test]
+fn p2_setpoint_is_stored_before_it_shows_and_reported_after_its_sync_and_other_frames_store_nothing() {
+    let mut flight = Flight::new();
+    flight.send_output(10, 0);
+    assert!(flight.actions.iter().all(|action| matches!(action, AirframeAction::Record(_))));
+    flight.actions.clear();
+    flight.send_output(11, 9);
+    let [AirframeAction::Store { checkpoint, is_synced: true }, AirframeAction::Record(_)] = &flight.actions[..] else {
+        panic!("{:?}", flight.actions)
+    };
+    let checkpoint = checkpoint.clone();
+    flight.send_output(15, 9);
+    flight.send_output(20, 9);
+    assert_eq!(flight.airframe.surface.take_report().unwrap().durable_sequence, Sequence(0));
+    flight.airframe.handle_synced(&checkpoint, &mut flight.actions);
+    assert_eq!(flight.airframe.surface.take_report().unwrap().durable_sequence, Sequence(9));
 }

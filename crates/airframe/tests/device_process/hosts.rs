@@ -9,6 +9,7 @@ use std::thread::{self, JoinHandle};
 use gerrow_airframe::*;
 use gerrow_law::create_reference_law;
 use gerrow_law::driver::*;
+use gerrow_law::surface::{Closure, Epoch, LaneGrant, SetpointHistory, Summary};
 use gerrow_record::{CommandAction, Digest, Event, FRAME_NS, Frame, Process, Sequence, Topology, decode_entry};
 use gerrow_runtime::clock::read_monotonic_ns;
 use gerrow_runtime::recorder::{Recorder, Ring};
@@ -104,21 +105,14 @@ impl Host {
         wait_until("the quantities", || self.link.read_quantities().filter(&predicate))
     }
 
-    pub fn send_output(&self, lane: usize, frame: u64, output: [f32; 3], remaining_ns: i64) {
-        let (output, deadline_ns) = (output.into_iter().collect(), read_monotonic_ns() + remaining_ns);
-        let actuation = SurfacesActuation {
-            fencing_token: 0,
-            summary: gerrow_law::surface::Summary {
-                epoch: Default::default(),
-                frame: Frame(frame),
-                digest: Digest::GENESIS,
-                setpoints: gerrow_law::Setpoints { altitude_m: 0.0, heading_deg: 0.0, airspeed_m_s: 0.0 },
-                history: Default::default(),
-            },
-            output,
-            deadline_ns,
-        };
-        self.link.clone().into_surfaces_driver(lane).send_actuation(&actuation);
+    /// Returns a new boot of `lane`, which is on this host, after its fence.
+    pub fn start_lane(&self, lane: usize) -> Lane {
+        let device_address = self.config.get_endpoint().prompt;
+        let config = SurfacesDriverConfig { lane, local_address: SocketAddrV4::new(*device_address.ip(), 0), device_address };
+        let driver = Box::new(self.link.clone().into_surfaces_driver(config).unwrap());
+        let mut lane = Lane { driver, lane, boot: rand::random(), request_count: 0, report: None };
+        lane.request_report(None);
+        lane
     }
 
     pub fn take_events(&self) -> Vec<Event> {
@@ -142,6 +136,43 @@ impl Host {
 impl Drop for Host {
     fn drop(&mut self) {
         self.stop_process();
+    }
+}
+
+pub struct Lane {
+    driver: Box<dyn SurfacesDriver>,
+    lane: usize,
+    boot: [u8; 8],
+    request_count: u64,
+    report: Option<SurfaceReport>,
+}
+
+impl Lane {
+    /// Returns a report that answers a new request.
+    pub fn request_report(&mut self, closure: Option<Closure>) -> SurfaceReport {
+        self.request_count += 1;
+        let (boot, number) = (self.boot, self.request_count);
+        let request = SurfaceRequest { boot, number, epoch: Epoch(0), is_epoch_expired: false, seed: None, closure };
+        let is_answer = |grant: LaneGrant| (grant.boot, grant.answered_number) == (boot, number);
+        let report = wait_until("the surface's report", || {
+            self.driver.send_request(&request);
+            self.driver.receive_report().filter(|report| report.grants[self.lane].is_some_and(is_answer))
+        });
+        self.report.insert(report).clone()
+    }
+
+    /// Sends an output of the last report's epoch, with the setpoint command `sequence` unless that is 0.
+    pub fn send_output(&mut self, (frame, sequence): (u64, u64), output: [f32; 3], remaining_ns: i64) {
+        let (report, digest) = (self.report.as_ref().unwrap(), Digest::GENESIS);
+        let command = (sequence > 0).then_some((0, Mark { sequence: Sequence(sequence), digest }));
+        let setpoints = create_reference_law().get_description().initial_setpoints;
+        let history = SetpointHistory::default().create_child(1, command);
+        self.driver.send_actuation(&SurfacesActuation {
+            fencing_token: report.grants[self.lane].unwrap().fencing_token,
+            summary: Summary { epoch: report.epoch, frame: Frame(frame), digest, setpoints, history },
+            output: output.into_iter().collect(),
+            deadline_ns: read_monotonic_ns() + remaining_ns,
+        });
     }
 }
 

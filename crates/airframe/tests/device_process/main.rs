@@ -5,6 +5,7 @@ mod hosts;
 mod physics;
 #[path = "../../../../tests/support/wait.rs"]
 mod wait;
+mod surface;
 
 use std::fs;
 use std::time::Duration;
@@ -30,10 +31,8 @@ fn restart_keeps_the_position_the_hold_and_the_valve() {
     for (sequence, action) in [(1, ReleaseCargo), (2, ReleaseCargo), (2, ReleaseCargo), (3, CutFuelValve)] {
         assert!(matches!(host.start_actuator(action).execute_command(sequence), Executed { .. }));
     }
-    let before = wait_until("the flight", || {
-        host.send_output(0, 1000, [0.0, 0.0, 0.35], TIMEOUT_NS);
-        host.link.read_quantities().filter(|quantities| quantities.east_m > 100.0)
-    });
+    host.start_lane(0).send_output((1000, 0), [0.0, 0.0, 0.35], TIMEOUT_NS);
+    let before = host.wait_for_quantities(|quantities| quantities.east_m > 100.0);
     assert_eq!((before.mass_kg, before.running_engine_count), (58_000.0, 1.0));
     host.stop_process();
     let last_quantities = host.link.read_quantities().unwrap();
@@ -46,15 +45,16 @@ fn p4_p5_physics_gets_only_timely_outputs_of_two_lanes_and_then_the_safe_output(
     let (address, physics) = start_physics();
     let hosts = start_hosts::<4>(Some(address));
     hosts.iter().for_each(|host| _ = host.wait_for_quantities(|quantities| quantities.altitude_m == 2.0));
-    hosts[1].send_output(0, 999, [1.0; 3], TIMEOUT_NS);
-    hosts[2].send_output(1, 999, [1.0; 3], -1);
+    let mut lanes = [0, 1, 2].map(|lane| hosts[1 + lane].start_lane(lane));
+    lanes[0].send_output((999, 0), [1.0; 3], TIMEOUT_NS);
+    lanes[1].send_output((999, 0), [1.0; 3], -1);
     let discarded = wait_until("the late output's event", || hosts[2].take_events().pop());
     assert!(matches!(discarded, Event::OutputDiscarded { frame: Frame(999), .. }));
     let accepted = wait_until("the timely output's event", || hosts[1].take_events().pop());
     assert_eq!(accepted, Event::OutputAccepted { frame: Frame(999), digest: Digest::GENESIS });
 
     let requests = wait_until("step 7", || {
-        [0, 2].into_iter().for_each(|lane| hosts[1 + lane].send_output(lane, 1000, [0.25, -0.5, 1.0], TIMEOUT_NS));
+        [0, 2].into_iter().for_each(|lane| lanes[lane].send_output((1000, 0), [0.25, -0.5, 1.0], TIMEOUT_NS));
         Some(physics.lock().unwrap().requests.clone())
             .filter(|requests| requests.iter().any(|request| request["step"] == 7))
     });
@@ -69,7 +69,8 @@ fn p4_p5_physics_gets_only_timely_outputs_of_two_lanes_and_then_the_safe_output(
         [(1000, false), (1006, true)].map(|(frame, entered)| Event::SafeOutput { frame: Frame(frame), entered });
     let [mut airframe_host, ..] = hosts;
     airframe_host.stop_process();
-    assert_eq!(airframe_host.take_events()[..2], expected);
+    let changes = airframe_host.take_events().into_iter().filter(|event| matches!(event, Event::SafeOutput { .. }));
+    assert_eq!(changes.collect::<Vec<_>>(), expected);
 }
 
 #[test]
@@ -172,4 +173,16 @@ fn p3_effect_starts_only_in_time_with_live_physics_and_is_confirmed_by_its_answe
             .map(drop)
     });
     assert!(physics.lock().unwrap().requests.iter().all(|request| request["release_count"] == 0));
+}
+
+#[test]
+fn p3_physics_fails_an_effect_that_reaches_it_after_its_deadline() {
+    let (address, physics) = start_physics();
+    let [host] = start_hosts(Some(address));
+    let mut cargo = host.start_actuator(ReleaseCargo);
+    physics.lock().unwrap().delay_s = 0.1;
+    assert_eq!(cargo.execute_command(1), Failed);
+    physics.lock().unwrap().delay_s = 0.0;
+    assert!(matches!(cargo.execute_command(2), Executed { .. }));
+    assert_eq!(physics.lock().unwrap().requests.last().unwrap()["release_count"], 1);
 }

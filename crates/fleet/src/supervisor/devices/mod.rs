@@ -9,7 +9,7 @@ use std::rc::Rc;
 use anyhow::Context;
 use gerrow_airframe::{
     AircraftPlacement, AirframeLink, DeviceKey, DeviceProcess, DeviceProcessConfig, DiscreteDriverConfig, PeerHost,
-    UdpDiscreteDriver,
+    SurfacesDriverConfig, UdpDiscreteDriver,
 };
 use gerrow_law::LawDescription;
 use gerrow_law::driver::{DriverFactory, SensorDriver};
@@ -43,7 +43,7 @@ pub enum DriverLaunch {
         link: Region,
     },
     Surfaces {
-        lane: usize,
+        config: SurfacesDriverConfig,
         link: Region,
     },
     Discrete(DiscreteDriverConfig),
@@ -105,14 +105,18 @@ impl DeviceLaunch {
             return Some(DriverLaunch::User);
         }
         let (config, link) = (&self.config, self.links.get(&aircraft)?.clone());
+        // The bus leaves this port of an actuator unused. An ephemeral one could be that of a process which is not running.
+        let local_address = addresses.get_endpoint(id, config.host_index).background;
         match process.get_role() {
             Role::Sensor(index) => Some(DriverLaunch::Sensor { index, link }),
-            Role::Surfaces => Some(DriverLaunch::Surfaces { lane: process.get_lane()?, link }),
+            Role::Surfaces => {
+                let (lane, device_address) = (process.get_lane()?, config.get_endpoint().prompt);
+                Some(DriverLaunch::Surfaces { config: SurfacesDriverConfig { lane, local_address, device_address }, link })
+            }
             Role::DiscreteActuator => {
                 let device_host = &config.peers[&config.aircraft[&aircraft].airframe_host];
                 Some(DriverLaunch::Discrete(DiscreteDriverConfig {
-                    // The bus leaves this port unused. An ephemeral one could be that of a process which is not running.
-                    local_address: addresses.get_endpoint(id, config.host_index).background,
+                    local_address,
                     device_address: device_host.endpoint.prompt,
                     key: device_host.key.derive_actuator_key(aircraft, process),
                 }))
@@ -158,8 +162,8 @@ impl Drivers {
                     open_link(shared_file, link, law)?.into_sensor_driver(launch.seed, launch.aircraft, *index);
                 drivers.sensor = Some(Rc::new(driver));
             }
-            Some(DriverLaunch::Surfaces { lane, link }) => {
-                let driver = open_link(shared_file, link, law)?.into_surfaces_driver(*lane);
+            Some(DriverLaunch::Surfaces { config, link }) => {
+                let driver = open_link(shared_file, link, law)?.into_surfaces_driver(config.clone())?;
                 drivers.actuator = Some(ActuatorDriver::Surfaces(Box::new(driver)));
             }
             Some(DriverLaunch::Discrete(config)) => {
