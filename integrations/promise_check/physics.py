@@ -1,15 +1,18 @@
 """External physics that store every request. They run in their own process, so that the load does not delay them."""
 
 import json
+import math
 import multiprocessing
 import os
 import socket
 import struct
 import time
+from collections import defaultdict
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager, suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
+from typing import Any
 
 from promise_check.clock import read_host_time_ns
 from promise_check.flight import SECOND_NS
@@ -18,7 +21,6 @@ from promise_check.flight import SECOND_NS
 SO_TIMESTAMPNS = 35
 TIMESPEC = struct.Struct("ll")
 CONTROL_NAMES = ("elevator", "aileron", "throttle")
-STORED_KEYS = ("session", "effect_count", "release_count", "is_fuel_cut")
 CONSTANT_QUANTITIES = {"load_factor": 1, "mass_kg": 60_000, "running_engine_count": 2} | dict.fromkeys(
     ("climb_rate_m_s", "pitch_deg", "roll_deg", "north_m", "east_m", "roll_rate_deg_s"), 0
 )
@@ -34,6 +36,29 @@ class PhysicsRequest:
     effect_count: int
     release_count: int
     is_fuel_cut: bool
+
+
+@dataclass
+class Model:
+    """One aircraft's step and effects, without what arrived after its deadline."""
+
+    step: int = 0
+    last_effect: int = 0
+    failed_effects: list[int] = field(default_factory=list)
+    # The number of the effects that occurred, the releases and the valve.
+    effects: tuple[int, int, bool] = (0, 0, False)
+
+    def apply_request(self, request: dict[str, Any], arrival_s: float) -> bool:
+        """Returns False if the whole request is late."""
+        if arrival_s >= request.get("deadline_s", math.inf):
+            return False
+        number = request["effect_count"]
+        if number != self.last_effect and arrival_s >= request.get("effect_deadline_s", math.inf):
+            self.failed_effects.append(number)
+        self.step, self.last_effect = request["step"], number
+        if "effect_deadline_s" not in request or number not in self.failed_effects:
+            self.effects = (number - len(self.failed_effects), request["release_count"], request["is_fuel_cut"])
+        return True
 
 
 def get_request_path(directory: Path, aircraft: int) -> Path:
@@ -52,17 +77,26 @@ def serve_requests(server: socket.socket, directory: Path, aircraft_count: int) 
         os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(1))
     # The narrowest of several readings, since this process can pause between the two clocks.
     clock_offset_ns = max(read_host_time_ns() - time.time_ns() for _ in range(100))
+    models: defaultdict[tuple[int, int], Model] = defaultdict(Model)
     with ExitStack() as stack:
         files = [stack.enter_context(get_request_path(directory, n).open("w")) for n in range(aircraft_count)]
         while (message := server.recvmsg(4096, socket.CMSG_SPACE(TIMESPEC.size)))[0]:
             datagram, ((_, _, timestamp),), _, sender = message
             request = json.loads(datagram)
-            reply = {name: request[name] for name in ("version", "session", "step")}
-            server.sendto(json.dumps(reply | {"quantities": request["initial"] | CONSTANT_QUANTITIES}).encode(), sender)
-            if request["step"] or request["effect_count"]:
-                seconds, nanoseconds = TIMESPEC.unpack(timestamp)
+            seconds, nanoseconds = TIMESPEC.unpack(timestamp)
+            time_ns = seconds * SECOND_NS + nanoseconds + clock_offset_ns
+            model = models[request["aircraft"], request["session"]]
+            is_timely = model.apply_request(request, time_ns / SECOND_NS)
+            reply = {name: request[name] for name in ("version", "session")} | {
+                "step": model.step,
+                "failed_effect": model.failed_effects[-1] if model.failed_effects else None,
+                "clock_s": read_host_time_ns() / SECOND_NS,
+                "quantities": request["initial"] | CONSTANT_QUANTITIES,
+            }
+            server.sendto(json.dumps(reply).encode(), sender)
+            if is_timely and (request["step"] or request["effect_count"]):
                 controls = [request["controls"][name] for name in CONTROL_NAMES]
-                row = [seconds * SECOND_NS + nanoseconds + clock_offset_ns, controls, *map(request.get, STORED_KEYS)]
+                row = [time_ns, controls, request["session"], *model.effects]
                 print(json.dumps(row), file=files[request["aircraft"]])
 
 

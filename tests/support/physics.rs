@@ -32,7 +32,8 @@ pub fn start_physics() -> (SocketAddr, Arc<Mutex<PhysicsState>>) {
             let request: Value = serde_json::from_slice(&buffer[..byte_count]).unwrap();
             let quantities: Value = Quantities::RANGES.iter().map(|range| (range.name, 2.0)).collect();
             let (mut state, clock_s) = (state.lock().unwrap(), start.elapsed().as_secs_f64());
-            let is_late = |key: &str| request[key].as_f64().is_some_and(|deadline_s| clock_s + state.delay_s >= deadline_s);
+            let is_late =
+                |key: &str| request[key].as_f64().is_some_and(|deadline_s| clock_s + state.delay_s >= deadline_s);
             let (is_timely, is_effect_late) = (!is_late("deadline_s"), is_late("effect_deadline_s"));
             if is_timely {
                 if effect_count != request["effect_count"] && is_effect_late {

@@ -23,6 +23,7 @@ use crate::model::Model;
 const FORMAT_VERSION: u8 = 2;
 const FILE_NAME: &str = "checkpoint";
 const SLOT_BYTES: usize = 4096;
+const FILE_BYTES: usize = 4 * SLOT_BYTES;
 
 /// The syncs of different aircraft overlap, so one slow call doesn't delay every command of the host.
 const WRITER_THREAD_COUNT: usize = 8;
@@ -73,20 +74,25 @@ impl CheckpointFile {
     /// Returns the newest valid slot. Fails only for a file of an unknown format version.
     /// An unreadable file counts as damaged.
     pub fn read_checkpoint(&self) -> anyhow::Result<Option<Checkpoint>> {
-        let (bytes, mut is_damaged) = match fs::read(&self.0) {
-            Ok(bytes) => (bytes, false),
-            Err(error) => (Vec::new(), error.kind() != ErrorKind::NotFound),
+        let bytes = match fs::read(&self.0) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+            result => result.unwrap_or_default(),
         };
-        let mut checkpoints = Vec::new();
+        let (mut checkpoints, mut is_damaged) = (Vec::new(), false);
         for page in bytes.chunks(SLOT_BYTES).filter(|page| page.iter().any(|&byte| byte != 0)) {
             let checkpoint = decode_page(page).with_context(|| format!("cannot read {}", self.0.display()))?;
             is_damaged |= checkpoint.is_none();
             checkpoints.extend(checkpoint);
         }
-        if is_damaged {
+        // Version 1 ends after its last used slot.
+        let is_version_1 = checkpoints.first().is_some_and(|checkpoint| checkpoint.surface.is_none());
+        if is_damaged || bytes.len() != FILE_BYTES && !(is_version_1 && bytes.len().is_multiple_of(SLOT_BYTES)) {
             let (path, quarantine_path) = (self.0.display(), find_quarantine_path(&self.0));
             match fs::rename(&self.0, &quarantine_path) {
-                Ok(()) => print_warning!("warning: {path} is damaged; it is kept as {}", quarantine_path.display()),
+                Ok(()) => print_warning!(
+                    "warning: {path} is damaged; it is kept as {}; check the disk",
+                    quarantine_path.display()
+                ),
                 Err(error) => print_warning!("warning: {path} is damaged, and cannot be renamed: {error}"),
             }
         }
@@ -99,6 +105,9 @@ impl CheckpointFile {
         let payload = postcard::to_stdvec(&(FORMAT_VERSION, checkpoint)).map_err(io::Error::other)?;
         let mut page = [0; SLOT_BYTES];
         postcard::to_slice(&(blake3::hash(&payload).as_bytes(), &payload), &mut page).map_err(io::Error::other)?;
+        if file.metadata()?.len() != FILE_BYTES as u64 {
+            file.set_len(FILE_BYTES as u64)?;
+        }
         file.write_all_at(&page, (slot as usize * SLOT_BYTES) as u64)?;
         Ok(file)
     }
@@ -146,7 +155,9 @@ fn iter_newest_writes(writes: &Receiver<CheckpointWrite>) -> impl Iterator<Item 
         let first = if waiting.is_empty() { Some(writes.recv().ok()?) } else { None };
         for write in first.into_iter().chain(writes.try_iter()) {
             match waiting.iter_mut().find(|earlier| earlier.aircraft == write.aircraft) {
-                Some(earlier) => *earlier = CheckpointWrite { is_synced: earlier.is_synced || write.is_synced, ..write },
+                Some(earlier) => {
+                    *earlier = CheckpointWrite { is_synced: earlier.is_synced || write.is_synced, ..write }
+                }
                 None => waiting.push_back(write),
             }
         }
@@ -194,5 +205,41 @@ impl CheckpointWriter {
             drop(sender);
             let _ = thread.join();
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use gerrow_law::create_reference_law;
+
+    use super::*;
+    use crate::link::tests::create_largest_memory;
+
+    fn create_checkpoint(step: u64) -> Checkpoint {
+        let initial = Checkpoint::create_initial(create_reference_law().get_description(), 1, 0);
+        Checkpoint { step, surface: Some(create_largest_memory()), ..initial }
+    }
+
+    #[test]
+    fn file_that_is_truncated_at_a_page_boundary_is_damaged() {
+        let directory = tempfile::tempdir().unwrap();
+        let file = CheckpointFile::new(directory.path());
+        for (page_count, is_damaged) in [(4, false), (1, true)] {
+            file.write_slot(Slot::FirstSynced, &create_checkpoint(0)).unwrap().set_len(page_count * 4096).unwrap();
+            assert_eq!(file.read_checkpoint().unwrap().unwrap().surface, Some(create_largest_memory()));
+            assert_eq!(file.0.with_extension("damaged-1").exists(), is_damaged);
+        }
+    }
+
+    #[test]
+    fn waiting_writes_of_one_aircraft_become_one_that_is_synced_if_any_was() {
+        let (sender, receiver) = mpsc::channel();
+        for (aircraft, step, is_synced) in [(0, 1, true), (1, 2, false), (0, 3, false)] {
+            let (file, checkpoint) = (CheckpointFile(PathBuf::new()), Box::new(create_checkpoint(step)));
+            sender.send(CheckpointWrite { aircraft, file, checkpoint, is_synced }).unwrap();
+        }
+        drop(sender);
+        let writes = iter_newest_writes(&receiver).map(|write| (write.checkpoint.step, write.is_synced));
+        assert_eq!(writes.collect::<Vec<_>>(), [(3, true), (2, false)]);
     }
 }

@@ -80,8 +80,7 @@ impl DiscreteDriver for UdpDiscreteDriver {
                 // A slow round trip gives a safe deadline too, but it would misdate the execution by over a frame.
                 if self.request.is_some_and(|(id, first_sent_ns)| id == reply.id && host_ns - first_sent_ns < FRAME_NS)
                 {
-                    self.reading =
-                        Some((reply.fencing_token, ClockReading { remote_ns: sent_ns, local_ns: host_ns }));
+                    self.reading = Some((reply.fencing_token, ClockReading { remote_ns: sent_ns, local_ns: host_ns }));
                 }
                 return Some(reply);
             }

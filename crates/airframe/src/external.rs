@@ -90,7 +90,8 @@ impl ExternalPhysics {
         deadlines: RequestDeadlines,
     ) -> PhysicsRequest {
         let Self { aircraft, initial, .. } = *self;
-        let convert_deadline_s = |deadline_ns: Option<i64>| Some(self.reading?.convert_time_ns(deadline_ns?) as f64 / 1e9);
+        let convert_deadline_s =
+            |deadline_ns: Option<i64>| Some(self.reading?.convert_time_ns(deadline_ns?) as f64 / 1e9);
         PhysicsRequest {
             version: INTERFACE_VERSION,
             aircraft,

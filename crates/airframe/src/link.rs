@@ -233,11 +233,15 @@ pub(crate) mod tests {
     }
 
     pub fn create_largest_memory() -> SurfaceMemory {
-        let create_execution = |index| Execution { sequence: Sequence(u64::MAX >> (index % 2)), frame: Frame(u64::MAX >> (index % 2)) };
+        let create_execution =
+            |index: usize| Execution { sequence: Sequence(!index as u64), frame: Frame(!index as u64) };
         SurfaceMemory {
             revision: u64::MAX,
             epoch: Epoch(u64::MAX),
-            known_epochs: KnownEpochs { first: Epoch(u64::MAX), earlier: [const { Epoch(u64::MAX)..Epoch(u64::MAX) }; _].into() },
+            known_epochs: KnownEpochs {
+                first: Epoch(u64::MAX),
+                earlier: [const { Epoch(u64::MAX)..Epoch(u64::MAX) }; _].into(),
+            },
             summary: Some(create_output(u64::MAX).summary),
             executions: std::array::from_fn(create_execution).into(),
             mark: Some(MAX_MARK),

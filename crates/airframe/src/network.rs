@@ -170,7 +170,17 @@ pub(crate) struct HostConnection {
 impl HostConnection {
     pub fn new(own_index: usize, endpoint: Endpoint, key: DeviceKey) -> Self {
         let clock_offset_ns = rand::random_range(0..1 << 62);
-        Self { own_index, endpoint, key, clock_offset_ns, sent_ns: None, received: None, reading: None, items: Vec::new(), is_urgent: false }
+        Self {
+            own_index,
+            endpoint,
+            key,
+            clock_offset_ns,
+            sent_ns: None,
+            received: None,
+            reading: None,
+            items: Vec::new(),
+            is_urgent: false,
+        }
     }
 
     /// Returns a time for the peer's [`Self::decode_time_ns`] that is not after `local_ns`. The item that carries it must
@@ -228,8 +238,10 @@ impl HostConnection {
         self.sent_ns = Some(sent_ns);
         let header = Header::Host { host_index: self.own_index, sent_ns, echo_ns };
         // A failed send is a lost datagram, which the next frame's items replace.
-        let _ =
-            socket.send_to(&seal_datagram(&self.key, header, self.items.drain(..byte_count).as_slice()), self.endpoint.background);
+        let _ = socket.send_to(
+            &seal_datagram(&self.key, header, self.items.drain(..byte_count).as_slice()),
+            self.endpoint.background,
+        );
     }
 }
 
@@ -277,7 +289,11 @@ mod tests {
         let sockets = [(); 2].map(|()| UdpSocket::bind("127.0.0.1:0").unwrap());
         let [mut sender, mut receiver] = [0, 1].map(|index| {
             let Ok(SocketAddr::V4(address)) = sockets[1 - index].local_addr() else { unreachable!() };
-            let connection = HostConnection::new(index, Endpoint { prompt: address, background: address }, DeviceKey::derive_from(b"secret"));
+            let connection = HostConnection::new(
+                index,
+                Endpoint { prompt: address, background: address },
+                DeviceKey::derive_from(b"secret"),
+            );
             Peer { socket: sockets[index].try_clone().unwrap(), connection }
         });
         exchange_echoes(&mut sender, &mut receiver);
@@ -307,7 +323,10 @@ mod tests {
         sender.send_items(8_000_000_000, 0);
         receiver.accept_datagram(1_000_000_000, &receiver.receive_datagram());
         receiver.send_items(1_000_000_001, 1);
-        assert_eq!([(); 2].map(|()| sender.accept_datagram(8_010_000_000, &sender.receive_datagram())), [None, Some(1)]);
+        assert_eq!(
+            [(); 2].map(|()| sender.accept_datagram(8_010_000_000, &sender.receive_datagram())),
+            [None, Some(1)]
+        );
         let deadline_ns = receiver.connection.decode_time_ns(sender.connection.encode_time_ns(8_100_000_000));
         assert!((1_089_000_000..1_091_000_000).contains(&deadline_ns), "{deadline_ns}");
     }

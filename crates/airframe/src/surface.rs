@@ -56,10 +56,6 @@ impl Surface {
         }
     }
 
-    pub fn has_timed_out(&self) -> bool {
-        self.has_timed_out
-    }
-
     /// Returns the controls during `frame`, if no further output comes.
     pub fn get_controls(&self, frame: Frame) -> &Controls {
         let output = self.output.as_ref().filter(|output| frame < output.get_timeout_frame());

@@ -85,9 +85,9 @@ impl ServedAircraft {
         } else {
             AirframeState::Remote { replica: stored.map(Box::new) }
         };
-        let lane_devices = (0..lanes.len()).filter(|&lane| placement.hosts[&lanes[lane]] == own_index).map(|lane| {
-            LaneDevice { lane, request_version: 0, news: LaneNews::default() }
-        });
+        let lane_devices = (0..lanes.len())
+            .filter(|&lane| placement.hosts[&lanes[lane]] == own_index)
+            .map(|lane| LaneDevice { lane, request_version: 0, news: LaneNews::default() });
         Ok(Self {
             number,
             topology,
@@ -112,12 +112,18 @@ impl ServedAircraft {
             }
             let DeviceProcessConfig { seed, external, .. } = *io.config;
             let unix_time_us = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
-            let (checkpoint, freshness) = recovery.take_checkpoint(Checkpoint::create_initial(law, seed, self.number), unix_time_us);
+            let (checkpoint, freshness) =
+                recovery.take_checkpoint(Checkpoint::create_initial(law, seed, self.number), unix_time_us);
             io.aircraft_by_session.insert(checkpoint.session, self.number);
             let external = external.map(|_| ExternalPhysics::new(self.number, law.initial_setpoints, io.running_ns));
-            let surface = Surface::start(self.topology.get_lanes().len(), checkpoint.surface.clone(), freshness, unix_time_us);
-            self.state =
-                AirframeState::Running(RealTimeAirframe::resume_from(checkpoint, (surface, safe_controls), external, io.running_ns));
+            let surface =
+                Surface::start(self.topology.get_lanes().len(), checkpoint.surface.clone(), freshness, unix_time_us);
+            self.state = AirframeState::Running(RealTimeAirframe::resume_from(
+                checkpoint,
+                (surface, safe_controls),
+                external,
+                io.running_ns,
+            ));
         }
         let AirframeState::Running(airframe) = &mut self.state else { return };
         // The lanes' backlogs are merged by frame. Requests come last, since a fence voids the outputs before it.
@@ -144,7 +150,8 @@ impl ServedAircraft {
             (Item::Lane { lane, message }, AirframeState::Running(_)) => {
                 let process = self.topology.get_lanes().get(usize::from(lane));
                 if process.is_some_and(|process| io.config.aircraft[&self.number].hosts[process] == sender) {
-                    let message = message.convert_deadline(|deadline_ns| io.connections[&sender].decode_time_ns(deadline_ns));
+                    let message =
+                        message.convert_deadline(|deadline_ns| io.connections[&sender].decode_time_ns(deadline_ns));
                     self.lane_messages.push((lane.into(), message));
                 }
             }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use gerrow_law::driver::DiscreteReply;
-use gerrow_record::{FRAME_NS, Process};
+use gerrow_record::{Event, FRAME_NS, Process};
 use gerrow_runtime::clock::read_monotonic_ns;
 use gerrow_runtime::recorder::Recorder;
 use gerrow_runtime::{bind_socket, watchdog};
@@ -28,7 +28,7 @@ pub(super) struct ProcessIo<'a> {
     pub physics_socket: Option<UdpSocket>,
     /// Why the latest datagram of the external physics was rejected.
     pub physics_error: Option<anyhow::Error>,
-    /// A reply of the external physics names only its session.
+    /// The running airframes. A reply of the external physics names only its session.
     pub aircraft_by_session: BTreeMap<u32, u32>,
     pub connections: BTreeMap<usize, HostConnection>,
     /// The source of each actuator's latest request.
@@ -64,7 +64,14 @@ impl<'a> ProcessIo<'a> {
 
     pub fn read_clock(&mut self) {
         let previous_ns = std::mem::replace(&mut self.now_ns, read_monotonic_ns());
-        self.running_ns += (self.now_ns - previous_ns).min(FRAME_NS);
+        let stall_ns = (self.now_ns - previous_ns - FRAME_NS).max(0);
+        self.running_ns += self.now_ns - previous_ns - stall_ns;
+        if stall_ns > 0 {
+            let event = Event::Stall { duration_us: stall_ns as u64 / 1000 };
+            for &aircraft in self.aircraft_by_session.values() {
+                self.recorder.record_event(aircraft, self.now_ns, &event);
+            }
+        }
     }
 
     pub fn get_time(&self) -> DeviceTime {

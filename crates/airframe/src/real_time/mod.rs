@@ -12,8 +12,8 @@ use crate::checkpoint::Checkpoint;
 use crate::discrete::{DiscreteDevices, DiscreteMemory};
 use crate::external::{ExternalPhysics, MAX_UNANSWERED_FRAMES, PhysicsReply, PhysicsRequest, RequestDeadlines};
 use crate::model::Model;
-use crate::noise::NoiseStream;
 use crate::network::LaneMessage;
+use crate::noise::NoiseStream;
 use crate::signals::{Controls, Quantities};
 
 /// How much later than a frame after the last output the timer takes over.
@@ -156,7 +156,13 @@ impl RealTimeAirframe {
     }
 
     /// Takes what the device of `lane` accepted. Its deadline is on this host's clock.
-    pub fn handle_lane_message(&mut self, lane: usize, message: &LaneMessage, host_ns: i64, actions: &mut Vec<AirframeAction>) {
+    pub fn handle_lane_message(
+        &mut self,
+        lane: usize,
+        message: &LaneMessage,
+        host_ns: i64,
+        actions: &mut Vec<AirframeAction>,
+    ) {
         let was_driven = self.is_surface_driven();
         match message {
             LaneMessage::Request(request) => self.surface.handle_request(lane, request, host_ns),
@@ -367,9 +373,12 @@ impl RealTimeAirframe {
             effect_ns: self.effect.map(|_| self.effect_deadline_ns),
         };
         actions.push(match &self.external {
-            Some(physics) => {
-                AirframeAction::RequestPhysics(physics.create_request((self.session, step), controls, effects, deadlines))
-            }
+            Some(physics) => AirframeAction::RequestPhysics(physics.create_request(
+                (self.session, step),
+                controls,
+                effects,
+                deadlines,
+            )),
             None => AirframeAction::PublishQuantities(Some(self.model.get_quantities())),
         });
     }

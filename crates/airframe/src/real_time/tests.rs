@@ -35,7 +35,8 @@ fn sync_revision(airframe: &mut RealTimeAirframe, revision: u64) {
 }
 
 fn list_requests(actions: &[AirframeAction]) -> Vec<Value> {
-    let get_request = |action: &_| if let AirframeAction::RequestPhysics(request) = action { Some(json!(request)) } else { None };
+    let get_request =
+        |action: &_| if let AirframeAction::RequestPhysics(request) = action { Some(json!(request)) } else { None };
     actions.iter().filter_map(get_request).collect()
 }
 
@@ -190,7 +191,8 @@ impl Flight {
 
     fn send_output(&mut self, frame: u64, setpoint_sequence: u64) {
         let mut summary = Summary { epoch: self.report.epoch, history: <_>::default(), ..create_output(frame).summary };
-        (summary.history.sequences[0], summary.history.recent[0]) = (Sequence(setpoint_sequence), Sequence(setpoint_sequence));
+        (summary.history.sequences[0], summary.history.recent[0]) =
+            (Sequence(setpoint_sequence), Sequence(setpoint_sequence));
         let output = LaneOutput {
             fencing_token: self.report.grants[0].unwrap().fencing_token,
             summary,
@@ -204,7 +206,8 @@ impl Flight {
     fn poll_requests(&mut self, frame: i64) -> Vec<(u64, u64)> {
         self.running_ns += FRAME_NS;
         self.actions.clear();
-        self.airframe.poll_timers(DeviceTime { host_ns: frame * FRAME_NS, running_ns: self.running_ns }, &mut self.actions);
+        self.airframe
+            .poll_timers(DeviceTime { host_ns: frame * FRAME_NS, running_ns: self.running_ns }, &mut self.actions);
         let parse_request = |request: &Value| {
             (request["step"].as_u64().unwrap() - FIRST_STEP, request["controls"]["throttle"].as_f64().unwrap() as u64)
         };

@@ -108,7 +108,8 @@ impl Host {
     /// Returns a new boot of `lane`, which is on this host, after its fence.
     pub fn start_lane(&self, lane: usize) -> Lane {
         let device_address = self.config.get_endpoint().prompt;
-        let config = SurfacesDriverConfig { lane, local_address: SocketAddrV4::new(*device_address.ip(), 0), device_address };
+        let config =
+            SurfacesDriverConfig { lane, local_address: SocketAddrV4::new(*device_address.ip(), 0), device_address };
         let driver = Box::new(self.link.clone().into_surfaces_driver(config).unwrap());
         let mut lane = Lane { driver, lane, boot: rand::random(), request_count: 0, report: None };
         lane.request_report(None);

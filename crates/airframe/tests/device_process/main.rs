@@ -3,9 +3,9 @@
 mod hosts;
 #[path = "../../../../tests/support/physics.rs"]
 mod physics;
+mod surface;
 #[path = "../../../../tests/support/wait.rs"]
 mod wait;
-mod surface;
 
 use std::fs;
 use std::time::Duration;
@@ -103,7 +103,7 @@ fn p2_stale_empty_or_damaged_disk_neither_repeats_nor_forgets_an_effect() {
         let quantities = host.wait_for_quantities(|_| true);
         assert_eq!((quantities.mass_kg, quantities.running_engine_count), (60_000.0 - 1000.0 * index as f32, 1.0));
     }
-    assert_eq!(fs::read(path.with_extension("damaged-1")).unwrap(), [7; 9000]);
+    assert!(fs::read(path.with_extension("damaged-2")).unwrap() == [7; 9000]);
 }
 
 #[test]

@@ -91,6 +91,7 @@ fn p2_closure_from_another_host_raises_the_mark_durably_and_only_before_its_dead
 /// The fixture is a page that commit 7151f6f wrote after two releases and a fuel cut, without its trailing zeros.
 #[test]
 fn checkpoint_of_version_1_keeps_its_effects_and_gets_a_surface() {
+    const FIRST_RELEASE_SEQUENCE: u64 = 92_129_075_527_680;
     let [mut host] = start_hosts(None);
     host.stop_process();
     let mut page = include_bytes!("../fixtures/checkpoint-version-1").to_vec();
@@ -100,7 +101,8 @@ fn checkpoint_of_version_1_keeps_its_effects_and_gets_a_surface() {
         host.start_process();
         let quantities = host.wait_for_quantities(|_| true);
         assert_eq!((quantities.mass_kg, quantities.running_engine_count), (58_000.0, 1.0));
-        let status = host.start_actuator(CommandAction::ReleaseCargo).query_device(SEQ, [0; 8]).status;
+        let status =
+            host.start_actuator(CommandAction::ReleaseCargo).query_device(FIRST_RELEASE_SEQUENCE, [0; 8]).status;
         assert!(matches!(status, ExecutionStatus::Executed { .. }), "{status:?}");
         assert_eq!(execute_setpoint(std::slice::from_ref(&host), sequence).executions.len() as u64, sequence);
         host.stop_process();

@@ -24,6 +24,7 @@ pub struct SurfaceMemory {
     pub epoch: Epoch,
     pub known_epochs: KnownEpochs,
     pub summary: Option<Summary>,
+    #[serde(with = "super::execution_deltas")]
     pub executions: ArrayVec<Execution, MAX_EXECUTION_COUNT>,
     /// The highest record that was executed or closed.
     pub mark: Option<Mark>,

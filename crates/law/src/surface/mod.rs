@@ -2,6 +2,7 @@
 //!
 //! [`Surface`] is the device's side as a state machine without I/O, which a driver can embed or port.
 
+mod execution_deltas;
 mod machine;
 
 use std::fmt;
@@ -160,6 +161,7 @@ pub struct SurfaceReport {
     pub summary: Option<Summary>,
     pub grants: [Option<LaneGrant>; MAX_LANE_COUNT],
     /// The latest, oldest first.
+    #[serde(with = "execution_deltas")]
     pub executions: ArrayVec<Execution, MAX_EXECUTION_COUNT>,
     /// The executions up to this one are durable.
     pub durable_sequence: Sequence,

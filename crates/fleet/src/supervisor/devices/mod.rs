@@ -111,7 +111,10 @@ impl DeviceLaunch {
             Role::Sensor(index) => Some(DriverLaunch::Sensor { index, link }),
             Role::Surfaces => {
                 let (lane, device_address) = (process.get_lane()?, config.get_endpoint().prompt);
-                Some(DriverLaunch::Surfaces { config: SurfacesDriverConfig { lane, local_address, device_address }, link })
+                Some(DriverLaunch::Surfaces {
+                    config: SurfacesDriverConfig { lane, local_address, device_address },
+                    link,
+                })
             }
             Role::DiscreteActuator => {
                 let device_host = &config.peers[&config.aircraft[&aircraft].airframe_host];
