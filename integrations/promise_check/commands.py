@@ -25,7 +25,7 @@ from promise_check.flight import (
 )
 
 WINDOW_FRAME_COUNT = 5
-OUTCOMES = ("executed", "refused", "lost", "unknown")
+OUTCOMES = ("executed", "refused", "lost", "failed", "unknown")
 # A starting gateway signs nothing for 1.8 s, and then reads and refills the aircraft's logs.
 GATEWAY_CATCH_UP_NS = 3 * SECOND_NS
 # An unreachable actuator delays the others' commands by about 2 s, which this time to live outlasts.
@@ -113,7 +113,7 @@ def check_effects(flight: Flight, command: Command) -> Iterator[Violation]:
         if not (has_lost_ledger and may_forget_outcome(flight, *interval)):
             yield flight.report_violation("P2.once", f"executed {len(executions)} times: {executions}")
     for observation in command.observations:
-        if observation.state in ("refused", "lost") and executions:
+        if observation.state in ("refused", "lost", "failed") and executions:
             interval = command.first_request_ns, max(executions[0]["time_ns"], observation.time_ns)
             if not may_forget_outcome(flight, *interval):
                 yield flight.report_violation("P2.final", f"{executions[0]} contradicts {observation}")

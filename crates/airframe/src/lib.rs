@@ -2,7 +2,7 @@
 //!
 //! The simulator owns one [`SimulatedAirframe`] for each aircraft. On real processes, each host has one
 //! [`DeviceProcess`], which sensors and lanes reach through an [`AirframeLink`], and discrete actuators through a
-//! [`UdpDiscreteDriver`]. Both drive the state machines of `surface` and `discrete`.
+//! [`UdpDiscreteDriver`]. Both drive [`gerrow_law::surface::Surface`] and the state machine of `discrete`.
 
 #![forbid(unsafe_code)]
 
@@ -23,7 +23,6 @@ mod real_time;
 mod recovery;
 mod signals;
 mod simulated;
-mod surface;
 
 pub use determinism::{TraceFrame, TraceRecorder, find_concurrent_difference};
 pub use discrete_driver::{DiscreteDriverConfig, UdpDiscreteDriver};

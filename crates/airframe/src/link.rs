@@ -55,14 +55,15 @@ pub(crate) struct LaneOutput {
     pub deadline_ns: i64,
 }
 
-impl LaneOutput {
-    /// P4: the check of a lane's device. Returns whether it accepts the output, and its event for the time `arrival_ns`.
-    pub fn check_arrival(&self, arrival_ns: i64) -> (bool, Event) {
-        let Summary { frame, digest, .. } = self.summary;
-        match u64::try_from(arrival_ns.saturating_sub(self.deadline_ns)) {
-            Ok(late_ns) => (false, Event::OutputDiscarded { frame, late_us: late_ns / 1000 }),
-            Err(_) => (true, Event::OutputAccepted { frame, digest }),
-        }
+/// P4: the check of a lane's device. Returns whether it accepts the output, and its event for the time `arrival_ns`.
+pub(crate) fn check_arrival(
+    &Summary { frame, digest, .. }: &Summary,
+    deadline_ns: i64,
+    arrival_ns: i64,
+) -> (bool, Event) {
+    match u64::try_from(arrival_ns.saturating_sub(deadline_ns)) {
+        Ok(late_ns) => (false, Event::OutputDiscarded { frame, late_us: late_ns / 1000 }),
+        Err(_) => (true, Event::OutputAccepted { frame, digest }),
     }
 }
 

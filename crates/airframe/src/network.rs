@@ -5,7 +5,7 @@
 
 use std::net::{SocketAddrV4, UdpSocket};
 
-use gerrow_law::driver::{DiscreteReply, DiscreteRequest, SurfaceReport, SurfaceRequest};
+use gerrow_law::driver::{DiscreteReply, DiscreteRequest, Mark, SurfaceReport, SurfaceRequest};
 use gerrow_law::surface::Closure;
 use gerrow_record::{Process, Sequence};
 use gerrow_runtime::Endpoint;
@@ -97,11 +97,12 @@ impl LaneMessage {
     }
 }
 
-/// Finds the messages of one lane that must not wait for a tick: those with a new setpoint, and new requests.
+/// Finds the messages of one lane that must not wait for a tick: those with a new setpoint, boot or closure.
+/// The requests that a lane repeats in each missed frame are not among them, or an overload would add wake-ups.
 #[derive(Default)]
 pub(crate) struct LaneNews {
     sequence: Sequence,
-    request: ([u8; 8], u64),
+    request: ([u8; 8], Option<Mark>),
 }
 
 impl LaneNews {
@@ -110,7 +111,7 @@ impl LaneNews {
         let before = (self.sequence, self.request);
         match message {
             LaneMessage::Output(output) => self.sequence = output.summary.history.get_last_sequence(),
-            LaneMessage::Request(request) => self.request = (request.boot, request.number),
+            LaneMessage::Request(request) => self.request = (request.boot, request.closure.map(|closure| closure.mark)),
         }
         before != (self.sequence, self.request)
     }

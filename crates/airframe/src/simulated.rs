@@ -13,10 +13,10 @@ use gerrow_law::{LawDescription, Values};
 use gerrow_record::{CommandAction, EpochCause, Event, Frame, Process};
 
 use crate::discrete::{DiscreteDevices, DiscreteMemory};
+use crate::link::check_arrival;
 use crate::model::Model;
 use crate::noise::NoiseStream;
 use crate::signals::{Controls, Discretes, FieldMapping, Quantities, UnknownField};
-use crate::surface::LaneOutput;
 
 /// Bounds the cost of a clock that jumps by hours. The frames beyond it are skipped.
 const MAX_STEP_COUNT: u64 = 3_000;
@@ -114,9 +114,7 @@ impl SimulatedAirframe {
     /// Passes an actuation to the device of `lane`. `arrival_ns` is on the clock of its deadline.
     pub fn handle_actuation(&mut self, lane: usize, actuation: &SurfacesActuation, arrival_ns: i64) {
         let SurfacesActuation { fencing_token, ref summary, ref output, deadline_ns } = *actuation;
-        let lane_output =
-            LaneOutput { frame: summary.frame, digest: summary.digest, controls: self.inputs.safe_controls };
-        let (is_accepted, event) = lane_output.check_arrival(deadline_ns, arrival_ns);
+        let (is_accepted, event) = check_arrival(summary, deadline_ns, arrival_ns);
         self.events.push((Process::DEVICES[lane], event));
         if is_accepted
             && self.call_surface(|surface| surface.handle_actuation(lane, fencing_token, summary)) == Some(true)

@@ -5,7 +5,7 @@ use std::time::SystemTime;
 
 use gerrow_law::LawDescription;
 use gerrow_law::driver::{DiscreteRequest, Mark, SurfaceReport};
-use gerrow_law::surface::{Epoch, LaneGrant, MAX_LANE_COUNT, Surface};
+use gerrow_law::surface::{Epoch, MAX_LANE_COUNT, Surface};
 use gerrow_record::{Event, Frame, Process, Sequence, Topology};
 use gerrow_runtime::clock::read_monotonic_ns;
 use gerrow_runtime::print_warning;
@@ -14,14 +14,14 @@ use super::config::{AircraftPlacement, DeviceProcessConfig};
 use super::io::ProcessIo;
 use crate::checkpoint::{Checkpoint, CheckpointFile, CheckpointWrite, Slot};
 use crate::external::{ExternalPhysics, PhysicsReply};
-use crate::link::{AirframeLink, Arrival};
+use crate::link::{AirframeLink, Arrival, check_arrival};
 use crate::network::{Item, LaneMessage, LaneNews};
 use crate::real_time::{AirframeAction, RealTimeAirframe};
 use crate::recovery::Recovery;
 use crate::signals::{Controls, Quantities};
 
-/// The parts of a report for which a lane may be waiting.
-type ReportNews = (Epoch, [Option<LaneGrant>; MAX_LANE_COUNT], Sequence, Option<Mark>);
+/// The parts of a report whose change wakes the lanes' hosts: the epoch, the tokens and what is durable.
+type ReportNews = (Epoch, [Option<u64>; MAX_LANE_COUNT], Sequence, Option<Mark>);
 
 /// The device of a lane on this host.
 struct LaneDevice {
@@ -212,7 +212,7 @@ impl ServedAircraft {
             let (time_ns, event) = match arrival {
                 Arrival::Overrun { event_count, next_arrival_ns } => (next_arrival_ns, Event::Gap { event_count }),
                 Arrival::Output { output, arrival_ns } => {
-                    let (is_accepted, event) = output.check_arrival(arrival_ns);
+                    let (is_accepted, event) = check_arrival(&output.summary, output.deadline_ns, arrival_ns);
                     if is_accepted {
                         self.forward_message(index, LaneMessage::Output(output), io);
                     }
@@ -263,7 +263,8 @@ impl ServedAircraft {
     }
 
     fn publish_report(&mut self, report: Box<SurfaceReport>, io: &mut ProcessIo) {
-        let news = (report.epoch, report.grants, report.durable_sequence, report.durable_mark);
+        let tokens = report.grants.map(|grant| Some(grant?.fencing_token));
+        let news = (report.epoch, tokens, report.durable_sequence, report.durable_mark);
         if std::mem::replace(&mut self.last_news, news) != news {
             io.mark_urgent(&self.lane_hosts);
         }

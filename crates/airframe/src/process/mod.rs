@@ -1,7 +1,7 @@
 //! The device process: all simulated devices and airframes of one host.
 //!
 //! A wake-up costs more than a step of the physics, so it serves every aircraft in one tick, twice a frame
-//! (journal/airframe-link.md). A setpoint, a lane's request and a completed sync bring the next tick forward; a discrete
+//! (journal/airframe-link.md). A setpoint, a fence and a completed sync bring the next tick forward; a discrete
 //! command and external physics are served in between.
 
 mod aircraft;
@@ -27,6 +27,8 @@ use crate::network::{Header, Item, MAX_DATAGRAM_BYTES, open_datagram};
 use crate::signals::{Controls, FieldMapping};
 
 const TICK_NS: i64 = FRAME_NS / 2;
+/// Bounds the ticks that wake-ups can cause.
+const MIN_TICK_INTERVAL_NS: i64 = TICK_NS / 10;
 /// The most datagrams of one socket between two ticks, so that a flood can't starve them.
 const MAX_DATAGRAM_COUNT: usize = 1024;
 
@@ -57,15 +59,17 @@ impl<'a> DeviceProcess<'a> {
 
     /// Serves the aircraft until `is_stopping` is set, and then stores their checkpoints.
     pub fn serve_until(mut self, is_stopping: &AtomicBool) {
-        let mut next_tick_ns = self.io.now_ns;
+        let (mut last_tick_ns, mut next_tick_ns) = (self.io.now_ns, self.io.now_ns);
         loop {
             let is_last = is_stopping.load(Ordering::Relaxed);
             self.io.read_clock();
             self.receive_physics_replies();
-            let is_woken = self.receive_requests();
+            if self.receive_requests() {
+                next_tick_ns = next_tick_ns.min(last_tick_ns + MIN_TICK_INTERVAL_NS);
+            }
             self.receive_write_results();
-            if is_last || is_woken || self.io.now_ns >= next_tick_ns {
-                next_tick_ns = (self.io.now_ns / TICK_NS + 1) * TICK_NS;
+            if is_last || self.io.now_ns >= next_tick_ns {
+                (last_tick_ns, next_tick_ns) = (self.io.now_ns, (self.io.now_ns / TICK_NS + 1) * TICK_NS);
                 self.receive_host_items();
                 self.io.read_clock();
                 for aircraft in self.aircraft.values_mut() {
