@@ -202,6 +202,19 @@ fn mismatched_configuration_is_refused_with_its_reason() {
 }
 
 #[test]
+fn version_names_the_commit() {
+    let source_directory = Path::new(env!("CARGO_MANIFEST_DIR"));
+    let git_arguments = ["--git-dir=.git", "rev-parse", "HEAD"];
+    let output = std::process::Command::new("git").current_dir(source_directory).args(git_arguments).output();
+    let expected_commit = match output.ok().filter(|output| output.status.success()) {
+        Some(output) => String::from_utf8_lossy(&output.stdout[..7]).into_owned(),
+        None => include_str!("../../.git-commit").replace("$Format", "unknown")[..7].to_owned(),
+    };
+    let expected = format!("gerrow {} (commit {expected_commit})\n", env!("CARGO_PKG_VERSION"));
+    assert_eq!(run_gerrow(source_directory, "--version", 0), expected);
+}
+
+#[test]
 fn start_errors_say_what_to_change() {
     let directory = tempdir().unwrap();
     let hosts = prepare_fleet(directory.path(), 2, 2);
@@ -217,6 +230,25 @@ fn start_errors_say_what_to_change() {
     ] {
         let output = run_gerrow(directory.path(), &arguments, 2);
         assert!(output.contains(expected), "{output}");
+    }
+}
+
+#[test]
+fn port_clash_stops_the_start_and_names_both_users() {
+    let hosts = list_hosts(2, 8).split_off(5);
+    let _listener = TcpListener::bind((hosts[1].as_str(), 6000)).unwrap();
+    for (tables, host, expected) in [
+        ("[[gateway]]\n[[gateway]]", 0, ["the API of gateway 0 and the API of gateway 1", "`port`"]),
+        ("[[gateway]]\nport = 6000", 0, ["the replication of gateway 0 and the API of gateway 0", "`port`"]),
+        ("[[gateway]]\nport = 0", 1, ["the replication of gateway 0 cannot listen", "`base_port`"]),
+        ("[[gateway]]\nport = 0\nmavlink_base_port = 5999", 0, ["ports 5999 to 6000 overlap", "MAVLink base port"]),
+    ] {
+        let directory = tempdir().unwrap();
+        write_fleet(directory.path(), &format!("version = 2\naircraft = 2\nhosts = {hosts:?}\n{tables}"));
+        let mut service = Service::start_process(directory.path(), &format_host_command("fleet.toml", &hosts[host]));
+        assert_eq!(wait::wait_until("the exit", || service.supervisor.try_wait().unwrap()).code(), Some(2));
+        let output = service.read_output();
+        assert!(expected.iter().all(|text| output.contains(text)), "{output}");
     }
 }
 

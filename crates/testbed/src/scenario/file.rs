@@ -7,7 +7,9 @@ use std::path::Path;
 
 use anyhow::{Context, ensure};
 use gerrow_fleet::{add_multi_host_tuning, read_bounded_file, refuse_removed_tuning};
-use gerrow_protocol::uplink::{MAX_OPEN_COMMANDS, MAX_TTL_MS};
+use gerrow_gateway::setpoints::check_range as check_setpoint_range;
+use gerrow_law::LawDescription;
+use gerrow_protocol::uplink::MAX_TTL_MS;
 use gerrow_record::CommandSpec;
 
 use super::{AircraftChoice, Fault, Scenario, ScriptedCommand, Timing};
@@ -138,11 +140,20 @@ impl Scenario {
         Ok(())
     }
 
+    /// Rejects each `[[command]]` that the gateway would reject as invalid input under `law`.
+    pub fn validate_setpoints(&self, law: &LawDescription) -> anyhow::Result<()> {
+        self.commands.iter().enumerate().try_for_each(|(index, command)| {
+            let spec = CommandSpec { id: "unused".parse()?, action: command.action, value: command.value };
+            check_setpoint_range(&law.envelope, &spec, law.initial_setpoints)
+                .with_context(|| format!("[[command]] entry {index}"))
+        })
+    }
+
     fn validate_uplinks(&self) -> anyhow::Result<()> {
         let uplinks = &self.uplinks;
         check_range("uplinks.per_hour", uplinks.per_hour, 0.0..=1e8)?;
         check_range("uplinks.zipf", uplinks.zipf, 0.0..=100.0)?;
-        check_range("uplinks.burst", uplinks.burst, 1..=MAX_OPEN_COMMANDS as u32)?;
+        check_range("uplinks.burst", uplinks.burst, 1..=256)?;
         check_range("uplinks.non_repeatable", uplinks.non_repeatable, 0.0..=1.0)?;
         check_range("uplinks.resubmit", uplinks.resubmit, 0.0..=1.0)?;
         check_range("uplinks.ttl_ms", uplinks.ttl_ms, 1..=MAX_TTL_MS)
