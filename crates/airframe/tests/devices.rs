@@ -39,6 +39,7 @@ impl Cargo {
 
     fn prepare_release(&mut self, boot: u8, sequence: u64) -> DiscreteRequest {
         let actuation = DiscreteActuation {
+            digest: gerrow_record::Digest([1; 16]),
             fencing_token: self.query_device(boot, sequence, boot).1,
             command_id: sequence.to_string(),
             action: "release-cargo".to_owned(),

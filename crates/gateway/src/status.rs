@@ -28,7 +28,7 @@ pub fn advance_status(mut status: AircraftStatus, elapsed_ns: i64) -> AircraftSt
 }
 
 pub fn get_setpoints(status: &AircraftStatus) -> Option<Setpoints> {
-    Some(status.surfaces.as_ref()?.applied.as_ref()?.setpoints)
+    Some(status.surfaces.as_ref()?.summary?.setpoints)
 }
 
 /// Returns whether only an operator can end `gap`.

@@ -42,6 +42,11 @@ impl ClientLedger {
         self.entries.contains_key(id)
     }
 
+    /// Returns whether the next submission of `id` has `is_new_id`. Every second ID stands for one that a person typed.
+    pub fn is_generated_id(&self, id: &CommandId) -> bool {
+        !self.has_submission(id) && self.next_position.is_multiple_of(2)
+    }
+
     /// Returns the `Submitted` event of a submission or a resubmission. The client must deliver an aircraft's
     /// submissions to the gateway in the order of these calls.
     pub fn register_submission(&mut self, spec: &CommandSpec) -> Event {

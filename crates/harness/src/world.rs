@@ -11,8 +11,8 @@ use gerrow_airframe::{DiscreteBackup, SimulatedAirframe, UnknownField};
 use gerrow_law::Law;
 use gerrow_protocol::config::{BootId, Fingerprint, NodeConfig, Tuning};
 use gerrow_protocol::keys::KeyRing;
-use gerrow_protocol::uplink::{CommandRecord, Uplink};
-use gerrow_record::{CommandId, Event, Frame, Process, ProcessSet, Role, TimedEvent, Topology};
+use gerrow_protocol::uplink::{ChainWrite, CommandRecord, Uplink};
+use gerrow_record::{CommandId, CommandState, Event, Frame, Process, ProcessSet, Role, TimedEvent, Topology};
 
 use crate::journal::Journal;
 use crate::{
@@ -261,6 +261,19 @@ impl<N: HarnessNode> World<N> {
                 self.record_event(Process::CLIENT, event, environment);
             }
         }
+    }
+
+    /// Returns how many of the journal's writes it takes to hold every refusal that no device's mark has reached. Those
+    /// rely on the journal alone.
+    pub fn count_irreplaceable_writes(&mut self) -> usize {
+        let (disk, airframe) = (&self.instances[Process::GATEWAY.get_index()].disk, self.devices.get_airframe());
+        let is_irreplaceable = |write: &ChainWrite| {
+            let refusal =
+                write.command.as_ref().filter(|row| row.state == CommandState::Refused && row.signed.is_none());
+            refusal.is_some_and(|row| row.mark > airframe.get_mark(write.actuator))
+        };
+        let writes = disk.iter_journal_writes(0..disk.count_writes()).zip(1..);
+        writes.filter(|(write, _)| is_irreplaceable(write)).last().map_or(0, |(_, write_count)| write_count)
     }
 
     pub fn back_up_discrete_devices(&mut self) -> DiscreteBackup {

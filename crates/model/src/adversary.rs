@@ -8,8 +8,8 @@ use std::fmt;
 
 use gerrow_protocol::keys::Tag;
 use gerrow_protocol::message::{
-    Binding, CommandDelivery, Delivery, Exchange, FrameRecord, LogEntry, LogPage, LogRequest, Message, Outcome, Proof,
-    Receipt, Sample, SignedCommand, Vote,
+    Binding, CommandDelivery, Delivery, Exchange, FrameRecord, LogEntry, Message, Outcome, Proof, Receipt, Sample,
+    SignedCommand, Vote,
 };
 use gerrow_record::{Digest, Frame, Process, Role, Sequence, Topology};
 
@@ -42,8 +42,8 @@ pub struct Adversary {
     bindings: BTreeMap<(Sequence, Frame), [Option<Tag>; 3]>,
     /// The current frame's sample of `sensor:0`.
     sample: Option<Sample>,
-    /// The latest that the gateway sent in the current frame.
-    log_request: Option<LogRequest>,
+    /// The nonce of the gateway's latest request for a controller's heads in the current frame.
+    head_nonce: Option<u64>,
 }
 
 impl Adversary {
@@ -53,7 +53,7 @@ impl Adversary {
 
     pub fn start_frame(&mut self, frame: Frame) {
         self.votes.retain(|&(voted_frame, _), _| voted_frame + 1 >= frame);
-        (self.sample, self.log_request) = Default::default();
+        (self.sample, self.head_nonce) = Default::default();
     }
 
     /// Returns whether `message` makes a new forgery possible.
@@ -68,7 +68,9 @@ impl Adversary {
                 self.bindings.entry((command.body.sequence, frame)).or_default()[channel].replace(tag).is_none()
             }
             (Role::Gateway, Message::Uplink { command, .. }) => self.observe_entry(LogEntry { command, receipt: None }),
-            (Role::Gateway, Message::LogRequest(request)) => self.log_request.replace(request) != Some(request),
+            (Role::Gateway, Message::HeadRequest { nonce: nonce @ 1.., .. }) => {
+                self.head_nonce.replace(nonce) != Some(nonce)
+            }
             (_, Message::Entry(entry)) => self.observe_entry(entry),
             _ => false,
         }
@@ -196,9 +198,8 @@ impl Adversary {
                 );
             }
         }
-        if let Some(LogRequest { nonce, after, .. }) = self.log_request {
-            let page = LogPage { nonce, after, is_last: true, ..LogPage::default() };
-            add("an empty log", &[Process::GATEWAY], Message::LogPage(page));
+        if let Some(nonce) = self.head_nonce {
+            add("an empty log", &[Process::GATEWAY], Message::Heads { nonce, marks: Default::default() });
         }
         for LogEntry { command, .. } in self.commands.values().filter(|entry| entry.receipt.is_none()) {
             add(

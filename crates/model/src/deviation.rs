@@ -51,6 +51,8 @@ pub enum Deviation {
         delay_ns: i64,
     },
     Restart(Process, Disk),
+    /// The discrete devices restart with their memory, or without any.
+    RestartDevices(Disk),
     /// The process is polled, and suffers `fault` after `action_count` actions. The Linux drivers have `sends_last`.
     Interrupt {
         process: Process,
@@ -85,6 +87,8 @@ pub enum Class {
     LaneRestart,
     /// Of the controllers, the discrete actuators and the gateway.
     CommandRestart,
+    /// Of the discrete devices.
+    DeviceRestart,
     Forgery,
     /// Only the forgeries that are sent to lanes.
     LaneForgery,
@@ -158,6 +162,7 @@ impl Listing<'_> {
     }
 
     fn add_device_faults(&mut self, message: &DeviceMessage) {
+        self.add_class(Class::DeviceRestart, [Disk::Keep, Disk::Empty].map(Deviation::RestartDevices));
         let delays_ns = [FRAME_NS, LONG_DELAY_NS];
         if let DeviceMessage::EffectEnd { has_failed } = message {
             self.add_class(Class::Device, delays_ns.map(|delay_ns| create_rescheduling(&[delay_ns])));

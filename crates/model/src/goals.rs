@@ -31,7 +31,7 @@ pub enum Goal {
     ExecutedDespiteCancellation,
     ClosedByCancellation,
     ClosedAfterExpiry,
-    /// A gateway that had lost an executed ID accepted it again, and acknowledged the first execution.
+    /// A gateway that had lost an executed ID fetched it from a controller, and acknowledged that execution.
     ResubmissionRecognized,
 }
 
@@ -39,17 +39,11 @@ pub fn find_reached_goals(log: &EventLog, liars: &[Process]) -> HashSet<Goal> {
     let mut goals = HashSet::new();
     let mut voters = BTreeMap::<(Frame, Digest), ProcessSet>::new();
     let mut applications = Vec::<(Frame, Digest, Digest)>::new();
-    let mut accepted_ids = Vec::new();
     for item in log.iter_items() {
         let (process, event) = match item {
             LogItem::Event(TimedEvent { process, event, .. }) if !liars.contains(process) => (*process, event),
             LogItem::Record(record) => {
-                accepted_ids.push((&record.spec.id, record.issued_at_ms));
-                let is_resubmitted = accepted_ids
-                    .iter()
-                    .any(|&(id, issued_at_ms)| *id == record.spec.id && issued_at_ms != record.issued_at_ms);
-                goals
-                    .extend(find_record_goal(record, is_resubmitted).into_iter().chain([Goal::Reported(record.state)]));
+                goals.extend(find_record_goal(record).into_iter().chain([Goal::Reported(record.state)]));
                 continue;
             }
             _ => continue,
@@ -89,14 +83,12 @@ pub fn find_reached_goals(log: &EventLog, liars: &[Process]) -> HashSet<Goal> {
     goals
 }
 
-fn find_record_goal(record: &CommandRecord, is_resubmitted: bool) -> Option<Goal> {
+fn find_record_goal(record: &CommandRecord) -> Option<Goal> {
     match record.state {
         CommandState::Executed if record.cancel_requested => Some(Goal::ExecutedDespiteCancellation),
-        CommandState::Executed if is_resubmitted => Some(Goal::ResubmissionRecognized),
+        CommandState::Executed if record.ttl_ms.is_none() => Some(Goal::ResubmissionRecognized),
         CommandState::Refused | CommandState::Lost if record.cancel_requested => Some(Goal::ClosedByCancellation),
-        CommandState::Refused | CommandState::Lost => {
-            record.signed.as_ref().filter(|command| !command.body.is_tombstone()).map(|_| Goal::ClosedAfterExpiry)
-        }
+        CommandState::Refused | CommandState::Lost => record.signed.as_ref().map(|_| Goal::ClosedAfterExpiry),
         _ => None,
     }
 }

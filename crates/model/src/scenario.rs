@@ -174,6 +174,16 @@ fn list_one_lane_scenarios() -> Vec<Scenario> {
             ..base
         },
         Scenario {
+            name: "device-restarts",
+            liars: &[],
+            script: vec![release_cargo.clone(), cut_fuel.clone()],
+            window: 0..2,
+            tail_frames: OUTAGE_FRAMES,
+            classes: &[Class::DeviceRestart, Class::CommandRestart],
+            goals: vec![(1, Reported(CommandState::Unknown)), (1, ResubmissionRecognized)],
+            ..base
+        },
+        Scenario {
             name: "quorums",
             small_bound: 2,
             large_bound: 3,

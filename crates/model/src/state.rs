@@ -218,6 +218,9 @@ impl<'a> State<'a> {
                 self.world.get_instance_mut(process).disk.delay_fsync(delay_ns)
             }
             Deviation::Restart(process, disk) => self.restart_process(process, disk),
+            Deviation::RestartDevices(disk) => {
+                self.world.restart_discrete_devices((disk != Disk::Keep).then(Default::default))
+            }
             Deviation::Interrupt { process, sends_last, action_count, ref fault } => {
                 self.world.poll_process(process, environment);
                 let actions = &mut self.world.get_instance_mut(process).outbox.actions;

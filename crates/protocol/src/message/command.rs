@@ -196,7 +196,9 @@ impl LogEntry {
         let is_same_boot = self.command.body.actuator_boot == known.command.body.actuator_boot;
         let get_rank = |entry: &Self| match entry.get_outcome().filter(|_| is_same_boot) {
             _ if entry.get_final_outcome().is_some() => (3, None),
-            outcome => (outcome.map_or(0, |outcome| 1 + u8::from(outcome == Outcome::Closed)), Some(entry.command.body.expiry)),
+            outcome => {
+                (outcome.map_or(0, |outcome| 1 + u8::from(outcome == Outcome::Closed)), Some(entry.command.body.expiry))
+            }
         };
         get_rank(self) > get_rank(known)
     }

@@ -28,7 +28,7 @@ pub struct OpenCommand {
     /// Whether `record` is from a journal that may be stale, or from a controller. A forgotten boot may then have signed,
     /// renewed or rejected the command, so this one must not sign it before the marks rule that out.
     pub may_be_stale: bool,
-    /// Since when the aircraft has been reachable and unable to take it.
+    /// Since when the aircraft has been reachable and unable to take it, or an inherited one has delayed another.
     pub blocked_since_ns: Option<i64>,
     /// When this boot last signed it.
     pub signed_ns: Option<i64>,

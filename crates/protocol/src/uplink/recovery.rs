@@ -163,7 +163,7 @@ impl Uplink {
         chain.state.missing.extend(marks);
         chain.request_closure();
         self.store_chain(actuator, Some(record.clone()), None, outbox);
-        self.send_sealed_record(record, None, outbox);
+        self.push_sealed_record(record, None);
         self.recovery.fetch_backoff = Backoff::default();
     }
 

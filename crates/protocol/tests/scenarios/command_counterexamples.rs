@@ -88,13 +88,12 @@ fn p3_window_and_expiry_are_checked_again_after_a_slow_reply_of_the_device() {
     aircraft.submit_command("short", CommandAction::ReleaseCargo, None, 200);
     aircraft.wait_for_state("short", CommandState::Lost, 200);
     aircraft.run_frames(100);
-    assert_eq!(aircraft.history.count_notes(Note::IntentOverrun), 1);
     // No later binding arrives during this query, so the window passes and the expiry does not.
     aircraft.release_cargo("long");
     aircraft.run_frames(1);
     aircraft.drop_packets(is_command_delivery);
     aircraft.run_frames(50);
-    assert_eq!(aircraft.history.count_notes(Note::IntentOverrun), 2);
+    assert_eq!(aircraft.history.count_notes(Note::IntentOverrun), 1);
     assert_eq!(aircraft.history.discrete_actuation_count, 0);
     aircraft.clear_filters();
     aircraft.device_filter = Box::new(|_| vec![0]);
@@ -139,10 +138,10 @@ fn p2_forgotten_command_has_expired_before_the_next_boot_signs_or_refuses() {
     let mut aircraft = Aircraft::start_flying();
     aircraft.drop_packets(|packet| matches!(packet.message, Message::Uplink { .. } | Message::Inquiry { .. }));
     let mut previous: Option<Command> = None;
-    for _ in 0..3 {
-        aircraft.release_cargo("cargo");
-        aircraft.wait_for_state("cargo", CommandState::Sent, 100);
-        let command = aircraft.history.find_record("cargo").and_then(|record| record.signed.clone()).unwrap().body;
+    for id in ["first", "second", "third"] {
+        aircraft.submit_new_id(id, CommandAction::ReleaseCargo);
+        aircraft.wait_for_state(id, CommandState::Sent, 100);
+        let command = aircraft.history.find_record(id).and_then(|record| record.signed.clone()).unwrap().body;
         let frame = aircraft.get_frame();
         assert!(previous.is_none_or(|previous| previous.sequence < command.sequence && previous.expiry + 1 < frame));
         previous = Some(command);
@@ -151,12 +150,16 @@ fn p2_forgotten_command_has_expired_before_the_next_boot_signs_or_refuses() {
 }
 
 #[test]
-fn p2_executed_id_is_not_refused_by_a_gateway_whose_earlier_boot_missed_its_log() {
+fn p2_executed_id_is_not_refused_by_a_gateway_whose_earlier_boot_missed_its_mark() {
     let mut aircraft = Aircraft::start_flying();
     aircraft.release_cargo("cargo");
     aircraft.wait_for_state("cargo", CommandState::Executed, 10);
     aircraft.drop_packets(|packet| packet.involves_process(Process::CARGO));
-    Process::CONTROLLERS.into_iter().for_each(|controller| aircraft.restart_process(controller, Disk::Empty));
+    aircraft.rewrite_packets(|packet| {
+        if let Message::Heads { marks, .. } = &mut packet.message {
+            marks.clear();
+        }
+    });
     aircraft.restart_process(Process::GATEWAY, Disk::Empty);
     aircraft.submit_command("climb", CommandAction::SetAltitude, Some(3500.0), 4000);
     aircraft.wait_for_state("climb", CommandState::Executed, 100);

@@ -71,7 +71,10 @@ fn p2_command_that_a_device_has_executed_and_forgotten_is_unknown_and_is_not_rep
     aircraft.world.restart_discrete_devices(Some(Default::default()));
     aircraft.restart_process(Process::CARGO, Disk::Empty);
     aircraft.run_frames(600);
-    assert_eq!((aircraft.history.get_state("drop"), aircraft.history.discrete_actuation_count), (Some(CommandState::Unknown), 1));
+    assert_eq!(
+        (aircraft.history.get_state("drop"), aircraft.history.discrete_actuation_count),
+        (Some(CommandState::Unknown), 1)
+    );
 }
 
 #[test]

@@ -129,9 +129,7 @@ fn p2_closure_for_one_boot_does_not_hide_the_execution_by_the_next() {
     aircraft.restart_process(Process::CARGO, Disk::Keep);
     aircraft.clear_filters();
     aircraft.wait_for_state("cargo", CommandState::Executed, 20);
-    let is_closure = |packet: &Packet| {
-        matches!(&packet.message, Message::Entry(entry) if entry.receipt.is_some() && entry.get_final_outcome().is_none())
-    };
+    let is_closure = |packet: &Packet| matches!(&packet.message, Message::Entry(entry) if entry.receipt.is_some() && entry.get_final_outcome().is_none());
     let closure = aircraft.find_packet(is_closure).message;
     aircraft.drop_packets(|packet| matches!(packet.message, Message::Inquiry { .. } | Message::Entry(_)));
     aircraft.restore_journal(backup);
@@ -186,7 +184,9 @@ fn p2_reordered_pages_do_not_delay_the_import() {
 
 #[test]
 fn p2_retry_does_not_execute_after_every_copy_of_its_outcome_is_lost() {
-    for (action, value, ttl_ms) in [(CommandAction::SetAltitude, Some(3500.0), 10_000), (CommandAction::CutFuelValve, None, 0)] {
+    for (action, value, ttl_ms) in
+        [(CommandAction::SetAltitude, Some(3500.0), 10_000), (CommandAction::CutFuelValve, None, 0)]
+    {
         let mut aircraft = Aircraft::start_flying();
         aircraft.submit_command("command", action, value, ttl_ms);
         aircraft.wait_until(10, |aircraft| aircraft.history.get_state("command").is_some_and(CommandState::is_final));

@@ -77,8 +77,17 @@ fn p4_frame_and_sequence_numbers_pass_powers_of_two() {
     // The last frame is in the year 2115, just below the largest frame time that a clock accepts.
     for (frame, sequence) in [(150, 1 << 16), (1 << 16, 1 << 32), (1 << 32, 1 << 53), (230_000_000_000, 1 << 63)] {
         let mut aircraft = Aircraft::new_at(Frame(frame - 150));
-        let record = ChainRecord { sequence: Sequence(sequence), parents: Default::default(), content: ChainContent::Merge(Process::CARGO) };
-        aircraft.restore_journal(vec![ChainWrite { actuator: Process::CARGO, record: Some(record), command: None, state: None }]);
+        let record = ChainRecord {
+            sequence: Sequence(sequence),
+            parents: Default::default(),
+            content: ChainContent::Merge(Process::CARGO),
+        };
+        aircraft.restore_journal(vec![ChainWrite {
+            actuator: Process::CARGO,
+            record: Some(record),
+            command: None,
+            state: None,
+        }]);
         aircraft.start_all();
         aircraft.wait_until(50, |aircraft| aircraft.get_frame() == Frame(frame - 3));
         for (index, action) in CommandAction::ALL.into_iter().enumerate() {

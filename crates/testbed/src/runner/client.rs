@@ -157,7 +157,7 @@ impl ClientState {
             // A retry can reach a gateway that has since lost the ID with its disk. The checker must see that resubmission.
             let mut is_new_id = false;
             self.update_ledger(aircraft, |ledger| {
-                is_new_id = !ledger.has_submission(&spec.id);
+                is_new_id = ledger.is_generated_id(&spec.id);
                 Some(ledger.register_submission(spec))
             });
             match self.api.submit_command(aircraft, spec, self.ttl_ms, is_new_id) {

@@ -2,10 +2,11 @@
 
 use std::ops::Range;
 
+use gerrow_airframe::DiscreteBackup;
 use gerrow_fleet::ProcessId;
 use gerrow_protocol::keys::derive_key_rings;
 use gerrow_protocol::node::Action;
-use gerrow_record::{Event, FRAME_NS, FaultPhase, GapCause, Process, ProcessSet, TimedEvent};
+use gerrow_record::{Event, FRAME_NS, FaultPhase, GapCause, Process, ProcessSet, Role, TimedEvent};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
@@ -15,7 +16,7 @@ use super::monitor::Monitor;
 use super::{EPOCH_UNIX_NS, Generator, Simulation};
 use crate::faults::{CommandTrigger, FaultState, FaultyNode};
 use crate::scenario::{RestartDisk, convert_milliseconds_to_ns};
-use gerrow_harness::{Pause, StateMachine, Step, World, WorldConfig};
+use gerrow_harness::{Pause, StateMachine, Step, World, WorldConfig, create_fault_event};
 
 /// From the creation of a process to its first poll.
 const START_TIME_NS: Range<i64> = 1_000_000..8_000_000;
@@ -40,6 +41,8 @@ pub(super) struct SimulatedAircraft<'a> {
     pub world: World<FaultyNode<StateMachine>>,
     pub environment: RandomEnvironment<'a>,
     suspensions: Vec<Suspension>,
+    /// The discrete devices' memory at their last restart.
+    device_backup: DiscreteBackup,
     /// The time that the clocks of the computers and lanes have missed while suspended, because they stepped back.
     pub hidden_ns: i64,
     /// The processes that are about to be stopped, as soon as one of them is between two actions.
@@ -66,6 +69,8 @@ impl<'a> SimulatedAircraft<'a> {
         let keys = derive_key_rings(&secret, aircraft, topology);
         let config = WorldConfig { keys, law: law.clone(), tuning: scenario.tuning, seed, epoch_ns: EPOCH_UNIX_NS };
         let mut world = World::new(config).expect("Simulation::new has created an airframe");
+
+        world.journal_generation = simulation.is_journal_replicated().then_some(0);
 
         let hosts: Vec<_> =
             topology.iter_peers().map(|process| fleet.get_host(ProcessId { aircraft, process })).collect();
@@ -101,6 +106,7 @@ impl<'a> SimulatedAircraft<'a> {
             world,
             environment,
             suspensions,
+            device_backup: DiscreteBackup::default(),
             hidden_ns: 0,
             pending_stops: ProcessSet::default(),
             running_process: Process::RUNNER,
@@ -152,7 +158,9 @@ impl<'a> SimulatedAircraft<'a> {
         if is_cut {
             if environment.random.random() {
                 // The Linux drivers send and commit after they have performed the other actions.
-                actions.sort_by_key(|action| matches!(action, Action::Send { .. } | Action::Journal(_)));
+                actions.sort_by_key(|action| {
+                    matches!(action, Action::Send { .. } | Action::Journal(_) | Action::JournalChain(_))
+                });
             }
             action_count = environment.random.random_range(0..=action_count);
             instance.request_poll(now_ns);
@@ -250,16 +258,61 @@ impl<'a> SimulatedAircraft<'a> {
         self.world.record_event(lane, Event::Unrecorded { cause: GapCause::HostDown, phase }, &mut self.environment);
     }
 
+    /// Returns what the next leader finds. In half of the restarts of three replicas, Raft masks the fault. In the others
+    /// a majority has restarted on such disks, and can't prove that it has lost nothing.
+    fn restart_replicas(&mut self, restart_disk: RestartDisk) -> RestartDisk {
+        let Some(generation) = &mut self.world.journal_generation else { return restart_disk };
+        if self.environment.random.random() {
+            return RestartDisk::Keep;
+        }
+        *generation += 1;
+        self.add_count("simulator.journal_generations", 1);
+        restart_disk
+    }
+
+    /// In half of the drawn restarts of a discrete actuator or the gateway, the discrete devices are on its machine.
+    fn restart_discrete_devices(&mut self, process: Process, restart_disk: RestartDisk) {
+        let simulation = self.environment.simulation;
+        let may_share_machine = matches!(process.get_role(), Role::DiscreteActuator | Role::Gateway);
+        if !simulation.is_drawn || !may_share_machine || self.environment.random.random() {
+            return;
+        }
+        let earlier_backup = std::mem::replace(&mut self.device_backup, self.world.back_up_discrete_devices());
+        let backup = match restart_disk {
+            _ if !simulation.may_lose_device_memory() => None,
+            RestartDisk::Keep => None,
+            RestartDisk::Stale => Some(earlier_backup),
+            RestartDisk::Damaged | RestartDisk::Empty => Some(DiscreteBackup::default()),
+        };
+        let mode = if backup.is_some() { "stale" } else { "keep" };
+        self.add_count(&format!("simulator.device_restarts.{mode}"), 1);
+        self.world.restart_discrete_devices(backup);
+        for actuator in [Process::CARGO, Process::ENGINE, Process::FUEL] {
+            for phase in [FaultPhase::Start, FaultPhase::End] {
+                self.record_event(create_fault_event(
+                    "device_restart",
+                    Some(mode),
+                    actuator,
+                    phase,
+                    self.world.get_frame(),
+                ));
+            }
+        }
+    }
+
     pub fn restart_process(&mut self, process: Process, restart_disk: RestartDisk) {
+        let restart_disk = if process == Process::GATEWAY { self.restart_replicas(restart_disk) } else { restart_disk };
+        self.restart_discrete_devices(process, restart_disk);
+        let is_replicated = process == Process::GATEWAY && self.world.journal_generation.is_some();
+        let min_write_count = if is_replicated { self.world.count_irreplaceable_writes() } else { 0 };
         let (now_ns, instance) = (self.world.get_now_ns(), self.world.get_instance_mut(process));
         let (disk, random) = (&mut instance.disk, &mut self.environment.random);
         match restart_disk {
             RestartDisk::Keep => {}
-            _ if process == Process::GATEWAY && self.environment.simulation.is_journal_replicated() => {}
             RestartDisk::Stale => {
                 // Log-uniform, since a copy that lacks only the last few writes is the hardest to tell from a good one.
                 let lost_count = libm::pow(disk.count_writes() as f64 + 1.0, random.random()) as usize;
-                disk.keep_prefix(disk.count_writes().saturating_sub(lost_count));
+                disk.keep_prefix(disk.count_writes().saturating_sub(lost_count).max(min_write_count));
             }
             RestartDisk::Damaged if process != Process::GATEWAY => {
                 let mut entries = disk.read_entries();
@@ -267,7 +320,7 @@ impl<'a> SimulatedAircraft<'a> {
                 disk.replace_entries(entries);
             }
             // A gateway sets a damaged journal aside.
-            RestartDisk::Damaged | RestartDisk::Empty => disk.keep_prefix(0),
+            RestartDisk::Damaged | RestartDisk::Empty => disk.keep_prefix(min_write_count),
         }
         instance.deadline_ns = Some(now_ns + random.random_range(START_TIME_NS));
     }

@@ -4,9 +4,9 @@ use gerrow_law::{Law, MAX_FIELD_COUNT, SensorFlags, Values};
 use gerrow_protocol::config::BootId;
 use gerrow_protocol::keys::{SignatureBytes, Tag};
 use gerrow_protocol::message::{
-    Binding, CertifiedRecord, Command, CommandDelivery, Delivery, Exchange, FrameInputs, FrameRecord, LaneState, Lock,
-    LogEntry, LogPage, LogRequest, Message, Outcome, Receipt, RoleReport, STATE_CHUNK_BYTES, Sample, SignedCommand,
-    StateChunk, Status,
+    Ancestry, Binding, CertifiedRecord, ChainEntry, Command, CommandDelivery, Delivery, Exchange, FrameInputs,
+    FrameRecord, LaneState, Lock, LogEntry, Message, Outcome, Receipt, RecordRequest, RoleReport, STATE_CHUNK_BYTES,
+    Sample, SignedCommand, StateChunk, Status,
 };
 use gerrow_protocol::node::Outbox;
 use gerrow_record::{CommandAction, CommandId, CommandSpec, Digest, Epoch, Frame, Process, Role, Sequence};
@@ -88,13 +88,12 @@ impl Adversary {
             9 => (&Process::CHANNELS, Message::StateChunk(self.forge_chunk())),
             10 => (&Process::ACTUATORS, Message::Inquiry { command: self.forge_command(), close: true }),
             11 => {
-                let above = Some(Sequence(self.draw_element(&EXTREME_INTEGERS)));
-                (&Process::ACTUATORS, Message::LogRequest(LogRequest { above, ..LogRequest::default() }))
+                let marks = Box::new([self.forge_command().body.compute_mark()].into_iter().collect());
+                (&[Process::GATEWAY], Message::RecordRequest(RecordRequest { marks, with_ancestors: true }))
             }
             12 => {
-                let entries = Box::new([self.forge_entry(frame)].into_iter().collect());
-                let page = LogPage { entries, is_last: true, ..LogPage::default() };
-                (&COMPUTERS_AND_GATEWAY[3..], Message::LogPage(page))
+                let entries = Box::new([ChainEntry::Signed(self.forge_entry(frame))].into_iter().collect());
+                (&COMPUTERS_AND_GATEWAY[3..], Message::Records(entries))
             }
             13 => (&Process::COMPUTERS, Message::ClockFloor(frame + 1000)),
             _ => {
@@ -113,14 +112,18 @@ impl Adversary {
     pub(super) fn falsify_report(&mut self, message: &mut Message) {
         match message {
             Message::Heartbeat(heartbeat) => match &mut heartbeat.report {
-                RoleReport::Controller { excluded_channels } => *excluded_channels = u8::MAX,
+                RoleReport::Controller { excluded_channels, head_sequences } => {
+                    (*excluded_channels, *head_sequences) =
+                        (u8::MAX, [Sequence(self.draw_element(&EXTREME_INTEGERS)); 4])
+                }
                 RoleReport::Channel { recent_votes, .. } => *recent_votes = self.generator.random(),
                 _ => heartbeat.boot = BootId(self.generator.random()),
             },
-            Message::LogPage(page) => {
-                page.entries.clear();
-                page.entries.push(self.forge_entry(self.get_frame()));
-                page.is_last = self.draw_boolean();
+            Message::Heads { marks, .. } => {
+                **marks = [self.forge_command().body.compute_mark()].into_iter().collect();
+            }
+            Message::Records(entries) => {
+                **entries = [ChainEntry::Signed(self.forge_entry(self.get_frame()))].into_iter().collect();
             }
             _ => {}
         }
@@ -225,7 +228,10 @@ impl Adversary {
                     sequence: Sequence(self.draw_element(&[next_sequence, u64::MAX])),
                     expiry: self.get_frame() + self.draw_element(&[500, u64::MAX]),
                     predecessor: None,
-                    v1_earlier_expiry: None,
+                    is_last_version: true,
+                    ancestry: observed
+                        .as_ref()
+                        .map_or(Ancestry::Version2, |command| Ancestry::Parent(command.body.compute_mark())),
                     actuator_boot: observed.map(|command| command.body.actuator_boot).unwrap_or_default(),
                 };
                 if self.is_channel() {

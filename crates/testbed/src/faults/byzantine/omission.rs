@@ -21,8 +21,8 @@ impl Adversary {
             }
             Message::Delivery(_) if self.get_lanes().len() == 1 => return Treatment::Withheld,
             Message::Delivery(_) => envelope.receiver = Process::LANES[index],
-            Message::LogPage(page) => page.entries.clear(),
-            Message::Entry(_) | Message::JournalAck(_) => return Treatment::Withheld,
+            Message::Heads { marks, .. } => marks.clear(),
+            Message::Entry(_) | Message::Records(_) => return Treatment::Withheld,
             _ => return Treatment::Unchanged,
         }
         Treatment::Altered

@@ -2,7 +2,7 @@
 
 use gerrow_protocol::EXECUTION_WINDOW_FRAMES;
 use gerrow_protocol::config::BootId;
-use gerrow_protocol::message::{Delivery, LogRequest, Message, Proof, Sample};
+use gerrow_protocol::message::{Delivery, Message, Proof, Sample};
 use gerrow_protocol::node::{Action, Outbox};
 use gerrow_protocol::wire::MAX_DATAGRAM_BYTES;
 use gerrow_record::{FRAME_NS, Role};
@@ -104,7 +104,7 @@ impl Adversary {
                 (1, _) => Message::Entry(entry.clone()),
                 (2 | 3, Role::Channel(_)) => Message::StateRequest { state_digest, chunk_mask: u64::MAX },
                 (2, Role::Surfaces) => Message::StatusRequest,
-                (2 | 3, _) => Message::LogRequest(LogRequest { nonce, ..LogRequest::default() }),
+                (2 | 3, _) => Message::HeadRequest { nonce, below: None },
                 (4, _) => Message::ClockProbe { nonce, boot: BootId(nonce.to_le_bytes()) },
                 _ => self.observations.sent.back().map_or(Message::StatusRequest, |envelope| envelope.message.clone()),
             };
