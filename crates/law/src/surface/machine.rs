@@ -1,4 +1,4 @@
-//! The surface's rules (P1, P2, P4, P5). `crates/model/src/bin/surface` explores them exhaustively.
+//! The surface's rules (P1, P2, P4, P5). The binary `surface-model` explores them exhaustively.
 
 use arrayvec::ArrayVec;
 use serde::{Deserialize, Serialize};

@@ -19,6 +19,8 @@ pub struct FrameMarks {
     marked_through: Option<Frame>,
     /// The first frame in which no earlier boot can have acted, by the clock after that many jumps.
     first_frame: Option<(Frame, u8)>,
+    /// The lock's frame when the surface had fenced the earlier boots.
+    fenced_frame: Option<Frame>,
     is_started: bool,
     next_floor_ns: Option<i64>,
     pub applied: RecentFrames,
@@ -43,10 +45,12 @@ impl FrameMarks {
         self.first_frame.take_if(|(_, counted)| *counted != jump_count);
         let (first_frame, _) = *self.first_frame.get_or_insert((frame + SKIPPED_FRAMES, jump_count));
         let Some(lock_frame) = lock_frame.filter(|_| !self.is_started) else { return false };
+        let fenced_frame = *self.fenced_frame.get_or_insert(lock_frame);
         let start_frame = if lock_frame == Frame(0) { first_frame + COLD_START_FRAMES } else { first_frame };
         self.is_started = context.wait_in_frame(start_frame.max(lock_frame), 0) && context.get_clock().is_verified();
         if self.is_started {
-            self.marked_through.get_or_insert(frame - 1);
+            // An earlier boot can have marked the boot frame, and applied any frame up to the surface's last.
+            self.marked_through.get_or_insert(fenced_frame.max(first_frame - SKIPPED_FRAMES).min(frame - 1));
         }
         self.is_started
     }

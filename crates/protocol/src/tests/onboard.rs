@@ -5,6 +5,7 @@ use std::rc::Rc;
 use gerrow_law::{Values, create_reference_law};
 use gerrow_record::{Digest, Event, FRAME_NS, Frame, Note, Process};
 
+use crate::config::NodeConfig;
 use crate::config::Tuning;
 use crate::fixtures::*;
 use crate::message::Message;
@@ -71,7 +72,12 @@ fn hop_delay_is_valid_from_100_to_4000_us() {
 /// Returns a node whose clock its witnesses have confirmed at the start of [`FRAME`].
 fn start_node(process: Process) -> OnboardNode {
     let (now_ns, outbox) = (FRAME.get_start_ns(), &mut Outbox::default());
-    let mut node = OnboardNode::new(create_config(process), create_reference_law(), None, now_ns);
+    let mut node = OnboardNode::new(
+        NodeConfig { last_recorded_frame: Some(FRAME), ..create_config(process) },
+        create_reference_law(),
+        None,
+        now_ns,
+    );
     _ = node.poll(now_ns, outbox);
     for witness in get_keys(process).get_topology().iter_onboard() {
         for message in take_messages(outbox, witness) {

@@ -1,11 +1,11 @@
 //! What the gateway knows about an aircraft from its processes' own heartbeats.
 
-use gerrow_record::{FRAME_NS, Frame, Process, Role, Topology};
+use gerrow_record::{Epoch, FRAME_NS, Frame, Process, Role, Topology};
 
 use super::{AircraftMode, AircraftStatus, Health, ProcessStatus};
 use crate::MILLISECOND_NS;
 use crate::config::BootId;
-use crate::message::{Heartbeat, RoleReport, SurfacesReport, get_heartbeat_interval_frames};
+use crate::message::{Command, Heartbeat, RoleReport, SurfacesReport, get_heartbeat_interval_frames};
 
 const CHALLENGE_INTERVAL_NS: i64 = 100 * MILLISECOND_NS;
 /// After this many unanswered challenges, their interval grows by the same factor.
@@ -158,6 +158,19 @@ impl Monitor {
         let epochs: Vec<_> =
             lanes.filter_map(|&lane| self.get_lane_report(lane, now_ns)?.0.get_flown_epoch()).collect();
         epochs.iter().max().filter(|_| epochs.len() >= self.topology.get_lane_majority()).map(|&epoch| epoch.into())
+    }
+
+    /// Returns the boot for which `command` can be renewed. A surface that remembers the command's epoch refuses to
+    /// execute it twice, so its present epoch will do.
+    pub fn get_renewal_boot(&self, command: &Command, now_ns: i64) -> Option<BootId> {
+        let (actuator, epoch) = (command.spec.action.get_actuator(), Epoch::from(command.actuator_boot));
+        let boot = self.get_boot(actuator, now_ns)?;
+        let mut reports = self.topology.get_lanes().iter().filter_map(|&lane| self.get_lane_report(lane, now_ns));
+        let is_remembered = actuator == Process::SURFACES
+            && epoch < boot.into()
+            && reports
+                .any(|(report, _)| report.get_flown_epoch() == Some(boot.into()) && report.first_epoch <= Some(epoch));
+        Some(if is_remembered { boot } else { command.actuator_boot })
     }
 
     fn get_process_boot(&self, process: Process, now_ns: i64) -> Option<BootId> {

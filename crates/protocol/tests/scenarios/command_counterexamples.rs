@@ -198,10 +198,10 @@ fn p3_lost_receipt_is_requested_within_half_a_frame_of_the_binding() {
             && std::mem::take(&mut is_first)
     });
     aircraft.set_altitude("climb", 3500.0);
-    aircraft.run_for(3 * MILLISECOND_NS);
+    aircraft.run_for(4 * MILLISECOND_NS);
     assert_eq!(aircraft.history.list_executed_ids(), ["climb"]);
     assert_eq!(aircraft.history.get_state("climb"), Some(CommandState::Bound));
-    aircraft.run_for(FRAME_NS / 2);
+    aircraft.run_for(FRAME_NS / 2 - MILLISECOND_NS);
     assert_eq!(aircraft.history.get_state("climb"), Some(CommandState::Executed));
 }
 

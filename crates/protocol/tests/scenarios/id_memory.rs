@@ -150,15 +150,14 @@ fn start_without_setpoint_caches() -> Aircraft {
 }
 
 #[test]
-fn p2_setpoint_that_only_the_discrete_actuators_remember_is_acknowledged_and_restored() {
+fn p2_setpoint_that_only_the_surface_remembers_stays_in_force() {
     let mut aircraft = Aircraft::start_flying();
     aircraft.set_altitude("climb", 3500.0);
     aircraft.run_frames(20);
     for process in Process::COMPUTERS.into_iter().chain([Process::SURFACES, Process::GATEWAY]) {
         aircraft.restart_process(process, Disk::Empty);
     }
-    aircraft.wait_for_state("climb", CommandState::Executed, 150);
-    aircraft.run_frames(150);
+    aircraft.wait_until(50, |aircraft| aircraft.is_flying());
     assert_eq!(aircraft.get_applied_record().setpoints.altitude_m, 3500.0);
 }
 
@@ -388,6 +387,7 @@ fn p2_setpoint_is_restored_in_a_history_whose_frame_numbers_are_lower() {
     for process in Process::COMPUTERS.into_iter().chain([Process::SURFACES]) {
         aircraft.restart_process(process, Disk::Empty);
     }
+    aircraft.world.start_surface(gerrow_harness::SurfaceRestart::Empty);
     aircraft.run_frames(80);
     assert_ne!(aircraft.get_applied_record().setpoints.altitude_m, 3500.0);
     aircraft.wait_until(100, |aircraft| aircraft.get_applied_record().setpoints.altitude_m == 3500.0);

@@ -214,7 +214,8 @@ fn p3_setpoint_that_only_one_lane_applied_is_acknowledged_only_after_an_output()
     assert_ne!(aircraft.history.get_state("climb"), Some(CommandState::Executed));
     aircraft.clear_filters();
     aircraft.wait_for_state("climb", CommandState::Executed, 2);
-    assert_eq!(aircraft.history.find_record("climb").unwrap().executed_frame, Some(chosen_frame));
+    // The majority never learned of the first record, so the next one bypassed it.
+    assert_eq!(aircraft.history.find_record("climb").unwrap().executed_frame, Some(chosen_frame + 3));
 }
 
 #[test]

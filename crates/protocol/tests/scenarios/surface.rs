@@ -3,7 +3,7 @@
 use gerrow_harness::{DeviceMessage, SurfaceRestart};
 use gerrow_law::driver::Mark;
 use gerrow_protocol::message::Message;
-use gerrow_record::{CommandState, Digest, EpochCause, Event, FRAME_NS, Note, Process, Sequence};
+use gerrow_record::{CommandState, Digest, EpochCause, Event, FRAME_NS, FaultPhase, GapCause, Note, Process, Sequence};
 
 use crate::harness::*;
 
@@ -60,15 +60,15 @@ fn p2_lanes_that_restart_after_missed_frames_continue_the_history_without_a_rese
 }
 
 #[test]
-fn p2_setpoints_bound_while_every_lane_is_down_get_their_outcomes() {
+fn p2_setpoints_bound_while_every_lane_is_down_execute_after_the_safe_state() {
     for mut aircraft in start_both() {
         aircraft.set_altitude("climb", 3500.0);
         aircraft.set_altitude("descend", 2500.0);
         get_lanes(&aircraft).iter().for_each(|&lane| aircraft.kill_process(lane));
         aircraft.run_frames(20);
         restart_lanes(&mut aircraft);
-        check_outcome(&mut aircraft, "descend", 2500.0);
-        assert!(aircraft.history.get_state("climb").unwrap().is_final());
+        assert_eq!(check_outcome(&mut aircraft, "descend", 2500.0), CommandState::Executed);
+        assert_eq!(aircraft.history.list_executed_ids(), ["climb", "descend"]);
     }
 }
 
@@ -274,6 +274,15 @@ fn p4_surface_keeps_the_frame_numbers_from_repeating_when_every_clock_and_record
             aircraft.kill_process(process);
             aircraft.get_host(process).wall_clock_error_ns = -150 * FRAME_NS;
             aircraft.get_host(process).clear_progress();
+        }
+        for (&lane, phase) in
+            topology.get_lanes().iter().flat_map(|lane| [(lane, FaultPhase::Start), (lane, FaultPhase::End)])
+        {
+            aircraft.world.record_event(
+                lane,
+                Event::Unrecorded { cause: GapCause::HostDown, phase },
+                &mut aircraft.script,
+            );
         }
         aircraft.history.events.clear();
         topology.iter_onboard().for_each(|process| aircraft.restart_process(process, Disk::Empty));

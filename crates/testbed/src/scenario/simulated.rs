@@ -40,16 +40,18 @@ pub enum MachineProfile {
     SharedFourCores,
 }
 
-/// The `[devices]` table: the discrete devices, and their links to their actuators.
+/// The `[devices]` table: the discrete devices and the surface, and their links to their actuators.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct DeviceConditions {
     pub loss: f64,
     pub duplicate: f64,
-    /// The upper bound of a uniform extra delay of each request, effect and reply.
+    /// The upper bound of a uniform extra delay of each request, effect, reply and report.
     pub jitter_ms: f64,
     /// The share of effects that fail.
     pub failure: f64,
+    /// The mean time between the surface's restarts; 0 for none.
+    pub surface_restart_interval_s: f64,
 }
 
 impl Default for DiskConditions {
@@ -97,6 +99,7 @@ impl DeviceConditions {
         check_range("devices.loss", self.loss, 0.0..=1.0)?;
         check_range("devices.duplicate", self.duplicate, 0.0..=1.0)?;
         check_range("devices.jitter_ms", self.jitter_ms, 0.0..=MAX_DELAY_MS)?;
+        check_range("devices.surface_restart_interval_s", self.surface_restart_interval_s, 0.0..=MAX_DURATION_S)?;
         check_range("devices.failure", self.failure, 0.0..=1.0)
     }
 }

@@ -192,6 +192,11 @@ impl Drawing {
             self.draw_key("loss", 0.7, 0.005, 0.4);
             self.draw_key("jitter_ms", 0.7, 0.5, 300.0);
         }
+        // From a generator of its own, so that the seeds of earlier failures keep their other faults.
+        let forked = Generator::seed_from_u64(self.random.clone().random());
+        let random = std::mem::replace(&mut self.random, forked);
+        self.draw_key("surface_restart_interval_s", 0.3, 0.3, 30.0);
+        self.random = random;
     }
 
     fn draw_links(&mut self) {

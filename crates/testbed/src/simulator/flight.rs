@@ -8,6 +8,7 @@ use rand::Rng;
 use super::Simulation;
 use super::aircraft::{Interruption, SimulatedAircraft};
 use super::conditions::draw_cancellations;
+use super::surface::draw_surface_faults;
 use crate::faults::{CommandTrigger, FaultState, TriggerSignal};
 use crate::scenario::{
     Fault, FaultAction, FaultInjector, FaultKind, Observation, RestartDisk, convert_milliseconds_to_ns,
@@ -143,11 +144,21 @@ impl<'a, 'w> Flight<'a, 'w> {
         let cancellable = if self.simulation.is_drawn { &schedule.submissions[..] } else { &[] };
         let mut cancellations =
             draw_cancellations(cancellable, &mut self.aircraft.environment.random).into_iter().peekable();
+        let (interval_s, duration_ns) =
+            (scenario.devices.surface_restart_interval_s, scenario.get_frame_count() as i64 * FRAME_NS);
+        let mut surface_faults =
+            draw_surface_faults(interval_s, duration_ns - FRAME_NS, &mut self.aircraft.environment.random)
+                .into_iter()
+                .peekable();
         // While a stop is pending, the injector waits until this time, and so do the triggers that have fired.
         let (mut deferral_ns, mut fired_occurrences) = (None, Vec::new());
 
         while let Some(injector_ns) = deferral_ns.or(injector.get_deadline_ns()) {
-            let requests_ns = [submissions.peek().map(|next| next.time_ns), cancellations.peek().map(|next| next.0)];
+            let requests_ns = [
+                submissions.peek().map(|next| next.time_ns),
+                cancellations.peek().map(|next| next.0),
+                surface_faults.peek().map(|next| next.0),
+            ];
             let interruption =
                 self.aircraft.run_until(start_ns + requests_ns.into_iter().flatten().fold(injector_ns, i64::min));
             let SimulatedAircraft { world, environment, .. } = &mut *self.aircraft;
@@ -160,6 +171,9 @@ impl<'a, 'w> Flight<'a, 'w> {
             while let Some((_, id)) = cancellations.next_if(|&(due_ns, _)| due_ns <= time_ns) {
                 self.aircraft.world.cancel_command(id, &mut self.aircraft.environment);
                 self.aircraft.add_count("simulator.cancellations", 1);
+            }
+            while let Some(fault) = surface_faults.next_if(|&(due_ns, ..)| due_ns <= time_ns) {
+                self.aircraft.perform_surface_fault(fault);
             }
             let stops = match interruption {
                 Interruption::Trigger(CommandTrigger { occurrence, signal, .. }) => {

@@ -10,6 +10,7 @@ mod environment;
 mod flight;
 mod machines;
 mod monitor;
+mod surface;
 
 use std::fs;
 use std::panic::{self, AssertUnwindSafe};

@@ -25,7 +25,8 @@ impl Monitor {
             (&Event::Applied { digest, .. }, _) => {
                 (self.last_applied, self.contributors) = (Some(digest), self.contributors | process);
             }
-            (Event::SafeOutput { entered, .. }, _) => self.is_surface_driven = !entered,
+            (Event::SurfaceMoved { .. }, _) => self.is_surface_driven = true,
+            (Event::EpochBegan { .. }, _) => self.is_surface_driven = false,
             (Event::Note { note: Note::BecameActive, .. }, Role::Controller(index)) => self.active_controller = index,
             (Event::Acknowledged { id, .. }, _) => _ = self.open_probe_ids.remove(id),
             _ => return,
