@@ -7,7 +7,7 @@ use std::rc::Rc;
 
 use gerrow_airframe::SimulatedAirframe;
 use gerrow_law::Values;
-use gerrow_law::surface::SurfaceMemory;
+use gerrow_law::surface::{Surface, SurfaceMemory};
 use gerrow_protocol::node::{DiscreteReply, DiscreteRequest, SensorDriver, SurfaceReport, SurfaceRequest};
 use gerrow_record::{Frame, Process};
 
@@ -74,6 +74,10 @@ impl Devices {
 
     pub(super) fn get_airframe(&mut self) -> &mut SimulatedAirframe {
         Rc::make_mut(self.airframe.as_mut().expect("no sensor is running"))
+    }
+
+    pub(super) fn get_surface(&self) -> Option<&Surface> {
+        self.airframe.as_ref()?.get_surface()
     }
 
     pub(super) fn create_sensor_driver(&self, sensor_index: usize) -> Rc<dyn SensorDriver> {

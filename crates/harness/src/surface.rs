@@ -27,6 +27,17 @@ pub enum SurfaceRestart {
     Empty,
 }
 
+impl SurfaceRestart {
+    /// Returns the `mode` of its fault event.
+    pub fn get_disk_mode(self) -> &'static str {
+        match self {
+            Self::Killed | Self::Stopped => "keep",
+            Self::PowerLost { .. } => "stale",
+            Self::Empty => "empty",
+        }
+    }
+}
+
 #[derive(Clone, Default)]
 pub struct SurfaceHost {
     pub fsync_ns: i64,
@@ -47,7 +58,7 @@ impl Hash for SurfaceHost {
 
 impl<N: HarnessNode> World<N> {
     pub fn stop_surface(&mut self) {
-        if let Some(memory) = self.devices.get_airframe().get_surface().map(|surface| surface.get_memory().clone()) {
+        if let Some(memory) = self.devices.get_surface().map(|surface| surface.get_memory().clone()) {
             self.devices.surface_host.last = Some(Rc::new(memory));
         }
         self.devices.get_airframe().replace_surface(None);
@@ -124,7 +135,7 @@ impl<N: HarnessNode> World<N> {
 
     fn write_surface_memory(&mut self, environment: &mut impl Environment) {
         let Some(mut written) = self.devices.surface_host.written.clone() else { return };
-        let Some(memory) = self.devices.get_airframe().get_surface().map(Surface::get_memory) else { return };
+        let Some(memory) = self.devices.get_surface().map(Surface::get_memory) else { return };
         let get_frame = |memory: &SurfaceMemory| memory.summary.map_or(Frame(0), |summary| summary.frame);
         if memory.revision != written.revision || get_frame(memory) >= get_frame(&written) + CHECKPOINT_INTERVAL_FRAMES
         {

@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use gerrow_airframe::{SimulatedAirframe, UnknownField};
 use gerrow_law::Law;
+use gerrow_law::surface::Surface;
 use gerrow_protocol::config::{BootId, Fingerprint, NodeConfig, Tuning};
 use gerrow_protocol::keys::KeyRing;
 use gerrow_protocol::uplink::{CommandRecord, JournalSummary, Uplink};
@@ -134,6 +135,11 @@ impl<N: HarnessNode> World<N> {
 
     /// Does nothing if `time_ns` has passed.
     pub fn advance_time(&mut self, time_ns: i64, environment: &mut impl Environment) {
+        let timeout_frame = self.devices.get_surface().and_then(Surface::get_timeout_frame);
+        let timeout_ns = timeout_frame.map(|frame| self.get_boundary_ns(frame));
+        if let Some(timeout_ns) = timeout_ns.filter(|timeout_ns| (self.now_ns + 1..time_ns).contains(timeout_ns)) {
+            self.advance_time(timeout_ns, environment);
+        }
         self.now_ns = self.now_ns.max(time_ns);
         let frame = self.get_frame();
         if mem::replace(&mut self.checked_frame, frame) != frame {

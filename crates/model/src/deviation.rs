@@ -1,6 +1,6 @@
 //! Every way in which a schedule can depart from the default one.
 
-use gerrow_harness::{DeviceMessage, Request};
+use gerrow_harness::{DeviceMessage, Request, SurfaceRestart};
 use gerrow_protocol::EXECUTION_WINDOW_FRAMES;
 use gerrow_protocol::node::Action;
 use gerrow_record::{CommandId, FRAME_NS, Process, ProcessSet, Role};
@@ -51,6 +51,7 @@ pub enum Deviation {
         delay_ns: i64,
     },
     Restart(Process, Disk),
+    RestartSurface(SurfaceRestart),
     /// The process is polled, and suffers `fault` after `action_count` actions. The Linux drivers have `sends_last`.
     Interrupt {
         process: Process,
@@ -83,6 +84,8 @@ pub enum Class {
     Interruption,
     ChannelRestart,
     LaneRestart,
+    /// On each state of its memory.
+    SurfaceRestart,
     /// Of the controllers, the discrete actuators and the gateway.
     CommandRestart,
     Forgery,
@@ -162,9 +165,18 @@ impl Listing<'_> {
         if let DeviceMessage::EffectEnd { has_failed } = message {
             self.add_class(Class::Device, delays_ns.map(|delay_ns| create_rescheduling(&[delay_ns])));
             self.add_class(Class::Device, (!has_failed).then_some(Deviation::FailEffect));
+        } else if let DeviceMessage::SurfaceSynced(_) = message {
+            self.add_class(Class::Stall, delays_ns.map(|delay_ns| create_rescheduling(&[delay_ns])));
+            self.add_surface_restarts();
         } else {
             self.add_class(Class::Device, iter_late_arrivals(&delays_ns).chain([create_rescheduling(&[])]));
         }
+    }
+
+    fn add_surface_restarts(&mut self) {
+        use SurfaceRestart::*;
+        let restarts = [Killed, Stopped, PowerLost { lost_count: 0 }, PowerLost { lost_count: 1 }, Empty];
+        self.add_class(Class::SurfaceRestart, restarts.map(Deviation::RestartSurface));
     }
 
     fn add_forgeries(&mut self) {
@@ -209,6 +221,7 @@ impl Listing<'_> {
             self.add_class(Class::Isolation, [FRAME_NS, LONG_DELAY_NS].map(create_isolation));
             self.add_class(Class::Outage, [create_isolation(OUTAGE_FRAMES as i64 * FRAME_NS)]);
         }
+        self.add_surface_restarts();
         self.add_cancellations();
     }
 

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, HashSet};
 
 use gerrow_protocol::uplink::CommandRecord;
-use gerrow_record::{CommandState, Digest, Event, Frame, Note, Process, ProcessSet, Refusal, TimedEvent};
+use gerrow_record::{CommandState, Digest, EpochCause, Event, Frame, Note, Process, ProcessSet, Refusal, TimedEvent};
 
 use crate::event_log::{EventLog, LogItem};
 
@@ -20,7 +20,8 @@ pub enum Goal {
     CompetingRecords,
     /// A lane applied a record with one healthy channel's vote and the liar's.
     LiarInQuorum,
-    /// A restarted lane continued from a record before the last applied one.
+    EpochBegan(EpochCause),
+    /// A restarted lane continued from a record before one that a lane had applied.
     OlderRecordRecovered,
     /// A lane applied a record that does not descend from one that a lane had applied before.
     AppliedRecordBypassed,
@@ -70,7 +71,8 @@ pub fn find_reached_goals(log: &EventLog, liars: &[Process]) -> HashSet<Goal> {
                 goals.extend(has_sibling.then_some(Goal::AppliedRecordBypassed));
                 continue;
             }
-            Event::Recovered { frame, .. } if applications.iter().any(|other| other.0 > frame) => {
+            Event::EpochBegan { cause, .. } => Goal::EpochBegan(cause),
+            Event::Fenced { frame, .. } if applications.iter().any(|other| other.0 > frame) => {
                 Goal::OlderRecordRecovered
             }
             Event::Effect { frame, bound_frame, .. } if frame > bound_frame => Goal::ExecutedAfterBoundFrame,

@@ -3,7 +3,9 @@
 use std::ops::Range;
 
 use gerrow_harness::Request;
-use gerrow_record::{CommandAction, CommandSpec, CommandState, FRAME_NS, Note, Process, ProcessSet, Refusal, Topology};
+use gerrow_record::{
+    CommandAction, CommandSpec, CommandState, EpochCause, FRAME_NS, Note, Process, ProcessSet, Refusal, Topology,
+};
 
 use crate::deviation::{Class, Deviation, Disk, OUTAGE_FRAMES};
 use crate::environment::Links;
@@ -27,6 +29,7 @@ const SHORT_CLASSES: &[Class] = &[
 ];
 
 const LANE_CLASSES: &[Class] = &[Class::LaneLink, Class::LaneRestart, Class::LaneForgery];
+const SURFACE_CLASSES: &[Class] = &[Class::SurfaceRestart, Class::Device, Class::LaneRestart];
 const SHORT_TAIL_FRAMES: u64 = 10;
 
 const COMMON_GOALS: &[(usize, Goal)] = &[
@@ -57,7 +60,14 @@ const COMMON_GOALS: &[(usize, Goal)] = &[
     (2, Goal::Noted(Note::FallbackVote)),
     (2, Goal::Noted(Note::ResetVote)),
     (2, Goal::Noted(Note::IntentOverrun)),
-    (2, Goal::Noted(Note::SetpointRestored)),
+];
+
+const SURFACE_GOALS: &[(usize, Goal)] = &[
+    (1, Goal::EpochBegan(EpochCause::Restart)),
+    (1, Goal::EpochBegan(EpochCause::MemoryLost)),
+    (1, Goal::EpochBegan(EpochCause::Seeded)),
+    (1, Goal::Noted(Note::ResetVote)),
+    (1, Goal::Reported(CommandState::Unknown)),
 ];
 
 #[derive(Clone)]
@@ -90,7 +100,7 @@ impl Scenario {
 
 fn create_submission(action: CommandAction, ttl_ms: u32) -> (u64, Deviation) {
     let id = action.get_name().parse().expect("an action's name has 1 to 64 bytes");
-    let value = (action == CommandAction::SetAltitude).then_some(3500.0);
+    let value = action.get_setpoint_index().map(|index| [3500.0, 180.0, 160.0][index]);
     (0, Deviation::Submit(Request { spec: CommandSpec { id, action, value }, ttl_ms, is_new_id: true }))
 }
 
@@ -151,6 +161,18 @@ fn list_one_lane_scenarios() -> Vec<Scenario> {
             script: vec![set_altitude.clone(), (1, Deviation::Restart(Process::SURFACES, Disk::Empty))],
             window: 1..3,
             goals: vec![(1, RecordRefused(Refusal::Starting)), (1, Noted(Note::RepairRequested))],
+            ..base
+        },
+        Scenario {
+            name: "surface-restarts",
+            small_bound: 2,
+            large_bound: 3,
+            liars: &[],
+            script: vec![set_altitude.clone(), create_submission(CommandAction::SetHeading, 10_000)],
+            window: 0..3,
+            tail_frames: 3 * SHORT_TAIL_FRAMES,
+            classes: SURFACE_CLASSES,
+            goals: [SURFACE_GOALS, &[(2, Noted(Note::SetpointRestored))]].concat(),
             ..base
         },
         Scenario {
@@ -274,6 +296,15 @@ fn list_three_lane_scenarios() -> Vec<Scenario> {
             window: 0..3,
             classes: &[Class::LaneLink, Class::LaneRestart],
             goals: vec![(2, OlderRecordRecovered), (2, AppliedRecordBypassed)],
+            ..base
+        },
+        Scenario {
+            name: "lanes-surface-restarts",
+            liars: &[],
+            script: vec![set_altitude.clone()],
+            window: 0..3,
+            classes: &[Class::SurfaceRestart, Class::Device, Class::LaneRestart, Class::LaneLink],
+            goals: SURFACE_GOALS.to_vec(),
             ..base
         },
         Scenario {

@@ -62,7 +62,8 @@ impl<'a> State<'a> {
         };
         let keys = topology.iter_peers().map(|process| get_codec(topology, process).keys.clone()).collect();
         let config = WorldConfig { keys, law, tuning: Tuning::default(), seed: 0, epoch_ns: next_frame.get_start_ns() };
-        let world = World::new(config).map_err(|error| error.to_string())?;
+        let mut world = World::new(config).map_err(|error| error.to_string())?;
+        world.devices.surface_host.fsync_ns = HOP_NS;
         let mut state =
             Self { scenario, world, environment, next_step: Step::FrameStart, next_frame, requests: Rc::default() };
         for process in topology.iter_peers() {
@@ -218,6 +219,12 @@ impl<'a> State<'a> {
                 self.world.get_instance_mut(process).disk.delay_fsync(delay_ns)
             }
             Deviation::Restart(process, disk) => self.restart_process(process, disk),
+            Deviation::RestartSurface(restart) => {
+                self.world.start_surface(restart);
+                for phase in [FaultPhase::Start, FaultPhase::End] {
+                    self.record_fault("kill", restart.get_disk_mode(), Process::AIRFRAME, phase);
+                }
+            }
             Deviation::Interrupt { process, sends_last, action_count, ref fault } => {
                 self.world.poll_process(process, environment);
                 let actions = &mut self.world.get_instance_mut(process).outbox.actions;

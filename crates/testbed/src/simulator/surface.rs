@@ -32,11 +32,7 @@ pub(super) fn draw_surface_faults(interval_s: f64, duration_ns: i64, random: &mu
 
 impl SimulatedAircraft<'_> {
     pub(super) fn perform_surface_fault(&mut self, (_, phase, restart): SurfaceFault) {
-        let mode = match restart {
-            SurfaceRestart::Killed | SurfaceRestart::Stopped => "keep",
-            SurfaceRestart::PowerLost { .. } => "stale",
-            SurfaceRestart::Empty => "empty",
-        };
+        let mode = restart.get_disk_mode();
         self.record_event(create_fault_event("kill", Some(mode), Process::AIRFRAME, phase, self.world.get_frame()));
         match phase {
             FaultPhase::Start => self.world.stop_surface(),

@@ -23,7 +23,13 @@ fn lane_starts_only_after_its_own_fence_two_skipped_frames_and_the_surface_s_las
         });
         assert_eq!(frame_count, expected, "{report:?}");
         assert_eq!(lane.agreement.get_lock(), &Lock::Reported(EPOCH, report.summary));
-        assert!(!process.take_events().iter().any(|event| matches!(event, Event::Missed { .. })));
+        let last_used = lane.agreement.get_lock().get_frame().max(FRAME);
+        assert!(
+            !process
+                .take_events()
+                .iter()
+                .any(|event| matches!(event, Event::Missed { frame, .. } if *frame <= last_used))
+        );
     }
 }
 
