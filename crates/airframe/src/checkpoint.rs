@@ -3,6 +3,7 @@
 //! The file has a page for each [`Slot`], which is overwritten in place and has a checksum. The two synced slots are
 //! used in turn, so a power loss during a write never destroys the last synced checkpoint.
 
+use std::collections::VecDeque;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::FileExt;
@@ -11,6 +12,7 @@ use std::sync::mpsc::{self, Receiver, SyncSender};
 use std::thread::{self, JoinHandle};
 
 use anyhow::{Context, ensure};
+use gerrow_law::surface::SurfaceMemory;
 use gerrow_runtime::files::{create_directory_durably, find_quarantine_path};
 use gerrow_runtime::print_warning;
 use serde::{Deserialize, Serialize};
@@ -18,9 +20,10 @@ use serde::{Deserialize, Serialize};
 use crate::discrete::DiscreteMemory;
 use crate::model::Model;
 
-const FORMAT_VERSION: u8 = 1;
+const FORMAT_VERSION: u8 = 2;
 const FILE_NAME: &str = "checkpoint";
 const SLOT_BYTES: usize = 4096;
+const FILE_BYTES: usize = 4 * SLOT_BYTES;
 
 /// The syncs of different aircraft overlap, so one slow call doesn't delay every command of the host.
 const WRITER_THREAD_COUNT: usize = 8;
@@ -37,12 +40,17 @@ pub(crate) struct Checkpoint {
     pub devices: DiscreteMemory,
     /// The step of the request that is about to carry the unconfirmed effect to external physics.
     pub unsent_step: Option<u64>,
+    /// `None` until a surface has started on it.
+    pub surface: Option<SurfaceMemory>,
 }
+
+/// The layout of version 1: `session`, `step`, `is_final`, `model`, `devices` and `unsent_step`.
+type CheckpointV1 = (u32, u64, bool, Model, DiscreteMemory, Option<u64>);
 
 impl Checkpoint {
     /// Returns the key by which the later of two checkpoints is the greater.
-    pub fn get_rank(&self) -> (u64, u64, bool) {
-        (self.devices.revision, self.step, self.is_final)
+    pub fn get_rank(&self) -> (u64, u64, u64, bool) {
+        (self.devices.revision, self.surface.as_ref().map_or(0, |surface| surface.revision), self.step, self.is_final)
     }
 }
 
@@ -63,32 +71,29 @@ impl CheckpointFile {
         Self(data_directory.join(FILE_NAME))
     }
 
-    /// Returns the newest valid slot. Fails only for a file of another format version.
+    /// Returns the newest valid slot. Fails only for a file of an unknown format version.
     /// An unreadable file counts as damaged.
     pub fn read_checkpoint(&self) -> anyhow::Result<Option<Checkpoint>> {
-        let (bytes, mut is_damaged) = match fs::read(&self.0) {
-            Ok(bytes) => {
-                let is_truncated = bytes.is_empty() || bytes.len() % SLOT_BYTES != 0;
-                (bytes, is_truncated)
-            }
-            Err(error) => (Vec::new(), error.kind() != ErrorKind::NotFound),
+        let bytes = match fs::read(&self.0) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+            result => result.unwrap_or_default(),
         };
-        let mut checkpoints = Vec::new();
+        let (mut checkpoints, mut is_damaged) = (Vec::new(), false);
         for page in bytes.chunks(SLOT_BYTES).filter(|page| page.iter().any(|&byte| byte != 0)) {
             let checkpoint = decode_page(page).with_context(|| format!("cannot read {}", self.0.display()))?;
             is_damaged |= checkpoint.is_none();
             checkpoints.extend(checkpoint);
         }
-        if is_damaged {
+        // Version 1 ends after its last used slot.
+        let is_version_1 = checkpoints.first().is_some_and(|checkpoint| checkpoint.surface.is_none());
+        if is_damaged || bytes.len() != FILE_BYTES && !(is_version_1 && bytes.len().is_multiple_of(SLOT_BYTES)) {
             let (path, quarantine_path) = (self.0.display(), find_quarantine_path(&self.0));
             match fs::rename(&self.0, &quarantine_path) {
                 Ok(()) => print_warning!(
                     "warning: {path} is damaged; it is kept as {}; check the disk",
                     quarantine_path.display()
                 ),
-                Err(error) => {
-                    print_warning!("warning: {path} is damaged, and cannot be renamed: {error}; check the disk")
-                }
+                Err(error) => print_warning!("warning: {path} is damaged, and cannot be renamed: {error}"),
             }
         }
         Ok(checkpoints.into_iter().max_by_key(Checkpoint::get_rank))
@@ -100,6 +105,9 @@ impl CheckpointFile {
         let payload = postcard::to_stdvec(&(FORMAT_VERSION, checkpoint)).map_err(io::Error::other)?;
         let mut page = [0; SLOT_BYTES];
         postcard::to_slice(&(blake3::hash(&payload).as_bytes(), &payload), &mut page).map_err(io::Error::other)?;
+        if file.metadata()?.len() != FILE_BYTES as u64 {
+            file.set_len(FILE_BYTES as u64)?;
+        }
         file.write_all_at(&page, (slot as usize * SLOT_BYTES) as u64)?;
         Ok(file)
     }
@@ -125,7 +133,11 @@ fn decode_page(page: &[u8]) -> anyhow::Result<Option<Checkpoint>> {
         return Ok(None);
     };
     let (version, bytes) = postcard::take_from_bytes::<u8>(payload)?;
-    ensure!(version == FORMAT_VERSION, "its format version is {version}; expected {FORMAT_VERSION}");
+    if version == 1 {
+        let (session, step, is_final, model, devices, unsent_step): CheckpointV1 = postcard::from_bytes(bytes)?;
+        return Ok(Some(Checkpoint { session, step, is_final, model, devices, unsent_step, surface: None }));
+    }
+    ensure!(version == FORMAT_VERSION, "its format version is {version}; expected 1 to {FORMAT_VERSION}");
     Ok(Some(postcard::from_bytes(bytes)?))
 }
 
@@ -134,6 +146,23 @@ pub(crate) struct CheckpointWrite {
     pub file: CheckpointFile,
     pub checkpoint: Box<Checkpoint>,
     pub is_synced: bool,
+}
+
+/// Yields the writes in their order. Those of one aircraft that wait together become one, so a slow disk builds no backlog.
+fn iter_newest_writes(writes: &Receiver<CheckpointWrite>) -> impl Iterator<Item = CheckpointWrite> {
+    let mut waiting = VecDeque::<CheckpointWrite>::new();
+    std::iter::from_fn(move || {
+        let first = if waiting.is_empty() { Some(writes.recv().ok()?) } else { None };
+        for write in first.into_iter().chain(writes.try_iter()) {
+            match waiting.iter_mut().find(|earlier| earlier.aircraft == write.aircraft) {
+                Some(earlier) => {
+                    *earlier = CheckpointWrite { is_synced: earlier.is_synced || write.is_synced, ..write }
+                }
+                None => waiting.push_back(write),
+            }
+        }
+        waiting.pop_front()
+    })
 }
 
 /// Writes checkpoints on other threads, so that the sensors' quantities never wait for a disk.
@@ -160,7 +189,7 @@ impl CheckpointWriter {
                 }
             };
             let builder = thread::Builder::new().name("checkpoint".into());
-            Ok((sender, builder.spawn(move || writes.into_iter().for_each(perform_write))?))
+            Ok((sender, builder.spawn(move || iter_newest_writes(&writes).for_each(perform_write))?))
         };
         let threads = (0..aircraft_count.clamp(1, WRITER_THREAD_COUNT)).map(start_thread);
         Ok(Self { threads: threads.collect::<io::Result<_>>()?, results })
@@ -176,5 +205,41 @@ impl CheckpointWriter {
             drop(sender);
             let _ = thread.join();
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use gerrow_law::create_reference_law;
+
+    use super::*;
+    use crate::link::tests::create_largest_memory;
+
+    fn create_checkpoint(step: u64) -> Checkpoint {
+        let initial = Checkpoint::create_initial(create_reference_law().get_description(), 1, 0);
+        Checkpoint { step, surface: Some(create_largest_memory()), ..initial }
+    }
+
+    #[test]
+    fn file_that_is_truncated_at_a_page_boundary_is_damaged() {
+        let directory = tempfile::tempdir().unwrap();
+        let file = CheckpointFile::new(directory.path());
+        for (page_count, is_damaged) in [(4, false), (1, true)] {
+            file.write_slot(Slot::FirstSynced, &create_checkpoint(0)).unwrap().set_len(page_count * 4096).unwrap();
+            assert_eq!(file.read_checkpoint().unwrap().unwrap().surface, Some(create_largest_memory()));
+            assert_eq!(file.0.with_extension("damaged-1").exists(), is_damaged);
+        }
+    }
+
+    #[test]
+    fn waiting_writes_of_one_aircraft_become_one_that_is_synced_if_any_was() {
+        let (sender, receiver) = mpsc::channel();
+        for (aircraft, step, is_synced) in [(0, 1, true), (1, 2, false), (0, 3, false)] {
+            let (file, checkpoint) = (CheckpointFile(PathBuf::new()), Box::new(create_checkpoint(step)));
+            sender.send(CheckpointWrite { aircraft, file, checkpoint, is_synced }).unwrap();
+        }
+        drop(sender);
+        let writes = iter_newest_writes(&receiver).map(|write| (write.checkpoint.step, write.is_synced));
+        assert_eq!(writes.collect::<Vec<_>>(), [(3, true), (2, false)]);
     }
 }

@@ -1,27 +1,40 @@
 //! One aircraft's surface, discrete devices and physics in real time, as a state machine without I/O.
 //!
-//! An output steps the physics as soon as the surface takes it, so the next frame's samples show it. A timer steps it
-//! while outputs are missing. Every `running_ns` is on a clock that stands still while the process is stalled, because
-//! such a stall says nothing about the lanes or the external physics.
+//! Outputs move the surface at once, and the next poll steps the physics with the newest, so a backlog never reaches it.
+//! A timer steps it while outputs are missing.
 
 use gerrow_law::LawDescription;
-use gerrow_law::driver::{DiscreteReply, DiscreteRequest, SAFE_STATE_MISSED_FRAMES};
+use gerrow_law::driver::{DiscreteOperation, DiscreteReply, DiscreteRequest, SAFE_STATE_MISSED_FRAMES};
+use gerrow_law::surface::{Surface, SurfaceReport};
 use gerrow_record::{Event, FRAME_NS, Frame, Process};
 
 use crate::checkpoint::Checkpoint;
 use crate::discrete::{DiscreteDevices, DiscreteMemory};
-use crate::external::{ExternalPhysics, MAX_UNANSWERED_FRAMES, PhysicsReply, PhysicsRequest};
+use crate::external::{ExternalPhysics, MAX_UNANSWERED_FRAMES, PhysicsReply, PhysicsRequest, RequestDeadlines};
 use crate::model::Model;
+use crate::network::LaneMessage;
 use crate::noise::NoiseStream;
-use crate::signals::Quantities;
-use crate::surface::{LaneOutput, Surface};
+use crate::signals::{Controls, Quantities};
 
 /// How much later than a frame after the last output the timer takes over.
 const OUTPUT_JITTER_NS: i64 = FRAME_NS / 4;
+/// P4: how long after its deadline an output may act on the physics: the surface's hold, and two frames of transport.
+const MAX_OUTPUT_AGE_NS: i64 = (SAFE_STATE_MISSED_FRAMES as i64 + 2) * FRAME_NS;
+/// External physics fails an effect that arrives late, so one with less time than this is declined, and bound again.
+const EFFECT_TRANSIT_NS: i64 = FRAME_NS / 4;
 const CHECKPOINT_INTERVAL_NS: i64 = 1_000_000_000;
 /// The steps that a killed airframe can have made since its last checkpoint. It resumes after them, so neither its
 /// position nor the step of the external physics goes back.
 const UNSAVED_STEP_COUNT: u64 = 64;
+
+/// The present, on a device process's two clocks.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct DeviceTime {
+    /// The host's monotonic time, for deadlines.
+    pub host_ns: i64,
+    /// For timeouts. It stands still during a stall of this process, which says nothing about the lanes or the physics.
+    pub running_ns: i64,
+}
 
 /// What the device process must do for an airframe.
 #[derive(Debug)]
@@ -29,6 +42,7 @@ const UNSAVED_STEP_COUNT: u64 = 64;
 pub(crate) enum AirframeAction {
     Record(Event),
     PublishQuantities(Option<Quantities>),
+    PublishReport(Box<SurfaceReport>),
     RequestPhysics(PhysicsRequest),
     Reply(Process, DiscreteReply),
     /// Write the checkpoint where a restart finds it, before the next action.
@@ -58,8 +72,16 @@ pub(crate) struct RealTimeAirframe {
     model: Model,
     external: Option<ExternalPhysics>,
     surface: Surface,
+    /// The revisions of the surface's memory that were last stored, and last synced.
+    stored_surface_revision: u64,
+    synced_surface_revision: u64,
+    /// Those of the surface's last output.
+    controls: Controls,
+    safe_controls: Controls,
     devices: DiscreteDevices,
     effect: Option<EffectState>,
+    /// Of the effect that is in progress. That of an earlier boot has passed.
+    effect_deadline_ns: i64,
     /// As in [`Checkpoint`]. After a restart, it stays until the physics has shown whether it got that request.
     unsent_step: Option<u64>,
     /// Until that result is on the disk, requests have this step. The physics has passed it, and so only replies.
@@ -68,6 +90,9 @@ pub(crate) struct RealTimeAirframe {
     unsynced_revision: Option<u64>,
     /// The frame of the next step. `None` until the first output, while the aircraft is held.
     frame: Option<Frame>,
+    /// The frame of an output that the physics has not yet had.
+    new_output_frame: Option<Frame>,
+    output_expiry_ns: i64,
     next_step_ns: i64,
     next_checkpoint_ns: i64,
 }
@@ -83,18 +108,20 @@ impl Checkpoint {
             model,
             devices: DiscreteMemory::default(),
             unsent_step: None,
+            surface: None,
         }
     }
 }
 
 impl RealTimeAirframe {
+    /// `surface` has been started on that of `checkpoint`.
     pub fn resume_from(
         checkpoint: Checkpoint,
-        surface: Surface,
+        (surface, safe_controls): (Surface, Controls),
         external: Option<ExternalPhysics>,
         running_ns: i64,
     ) -> Self {
-        let Checkpoint { session, step, is_final, model, devices, unsent_step } = checkpoint;
+        let Checkpoint { session, step, is_final, model, devices, unsent_step, .. } = checkpoint;
         let unsent_step = unsent_step.filter(|_| external.is_some());
         let mut airframe = Self {
             session,
@@ -102,12 +129,19 @@ impl RealTimeAirframe {
             model,
             external,
             surface,
+            stored_surface_revision: 0,
+            synced_surface_revision: 0,
+            controls: safe_controls,
+            safe_controls,
             unsynced_revision: Some(devices.revision),
             devices: DiscreteDevices::new(devices, rand::random()),
             effect: None,
+            effect_deadline_ns: 0,
             unsent_step,
             probe_step: unsent_step.map(|step| step.saturating_sub(MAX_UNANSWERED_FRAMES + 1)),
             frame: None,
+            new_output_frame: None,
+            output_expiry_ns: 0,
             next_step_ns: running_ns,
             next_checkpoint_ns: running_ns,
         };
@@ -117,53 +151,55 @@ impl RealTimeAirframe {
 
     pub fn create_checkpoint(&self, is_final: bool) -> Box<Checkpoint> {
         let Self { session, step, model, unsent_step, .. } = *self;
-        Box::new(Checkpoint { session, step, is_final, model, devices: self.devices.memory.clone(), unsent_step })
+        let (devices, surface) = (self.devices.memory.clone(), Some(self.surface.get_memory().clone()));
+        Box::new(Checkpoint { session, step, is_final, model, devices, unsent_step, surface })
     }
 
-    /// Takes an output that the device of `lane` accepted.
-    pub fn handle_output(
+    /// Takes what the device of `lane` accepted. Its deadline is on this host's clock.
+    pub fn handle_lane_message(
         &mut self,
         lane: usize,
-        output: LaneOutput,
-        running_ns: i64,
+        message: &LaneMessage,
+        host_ns: i64,
         actions: &mut Vec<AirframeAction>,
     ) {
-        if !self.surface.count_output(lane, &output) {
-            return;
+        let was_driven = self.is_surface_driven();
+        match message {
+            LaneMessage::Request(request) => self.surface.handle_request(lane, request, host_ns),
+            LaneMessage::Output(output) => {
+                if self.surface.handle_actuation(lane, output.fencing_token, &output.summary) {
+                    self.frame.take_if(|_| !was_driven);
+                    (self.controls, self.new_output_frame) = (output.controls, Some(output.summary.frame));
+                    self.output_expiry_ns = output.deadline_ns.saturating_add(MAX_OUTPUT_AGE_NS);
+                }
+            }
         }
-        let frame = self.frame.filter(|_| !self.surface.has_timed_out()).unwrap_or(output.frame);
-        // P5: the timer runs late after a delayed output or a stall, so the gap may show only in the frame number.
-        actions.extend(self.surface.check_timeout(output.frame).map(AirframeAction::Record));
-        // A longer gap that the timer has missed is a stall of this process, during which the physics stands still.
-        self.advance_frames(output.frame.count_since(frame).min(SAFE_STATE_MISSED_FRAMES), actions);
-        self.frame = Some(frame.max(output.frame));
-        actions.extend(self.surface.apply_output(output).map(AirframeAction::Record));
-        self.advance_frames(u64::from(frame <= output.frame), actions);
-        self.next_step_ns = running_ns + FRAME_NS + OUTPUT_JITTER_NS;
+        self.handle_surface_changes(actions);
     }
 
-    /// `host_ns` is on the clock of the request's deadline.
-    ///
     /// External physics outlives this process, so an effect is first passed to `write_ahead`, which writes it where a
-    /// restart finds it. That returns whether the deadline still lies ahead.
+    /// restart finds it. That returns the host's time afterwards, or `None` if it failed.
     pub fn handle_request(
         &mut self,
         (actuator, request): (Process, &DiscreteRequest),
-        (host_ns, running_ns): (i64, i64),
-        mut write_ahead: impl FnMut(&Checkpoint) -> bool,
+        time: DeviceTime,
+        mut write_ahead: impl FnMut(&Checkpoint) -> Option<i64>,
         actions: &mut Vec<AirframeAction>,
     ) {
         let mut memory_before = self.devices.memory.clone();
-        let is_physics_ready = self.external.as_ref().is_none_or(|physics| physics.is_ready(self.step, running_ns));
-        let (reply, effect) = self.devices.handle_request(actuator, request, host_ns, is_physics_ready);
-        if let Some(effect) = effect {
+        let is_physics_ready = (self.external.as_ref())
+            .is_none_or(|physics| physics.is_ready(self.step, time.running_ns) && !self.is_output_expired(time));
+        let (reply, effect) = self.devices.handle_request(actuator, request, time.host_ns, is_physics_ready);
+        if let (Some(effect), DiscreteOperation::Execute(actuation)) = (effect, &request.operation) {
+            let is_timely = |host_ns: i64| host_ns + EFFECT_TRANSIT_NS < actuation.deadline_ns;
             let unsent = Checkpoint { unsent_step: Some(self.step + 1), ..*self.create_checkpoint(false) };
-            if self.external.is_some() && !write_ahead(&unsent) {
+            if self.external.is_some() && !write_ahead(&unsent).is_some_and(is_timely) {
                 memory_before.revision = self.devices.memory.revision + 1;
                 self.devices.memory = memory_before;
                 write_ahead(&self.create_checkpoint(false));
                 return;
             }
+            self.effect_deadline_ns = actuation.deadline_ns;
             self.start_effect(actions);
             actions.push(AirframeAction::Record(effect));
         } else if self.devices.memory.revision != memory_before.revision {
@@ -172,16 +208,17 @@ impl RealTimeAirframe {
         actions.push(AirframeAction::Reply(actuator, reply));
     }
 
-    pub fn handle_physics_reply(&mut self, reply: &PhysicsReply, running_ns: i64, actions: &mut Vec<AirframeAction>) {
+    pub fn handle_physics_reply(&mut self, reply: &PhysicsReply, time: DeviceTime, actions: &mut Vec<AirframeAction>) {
+        let Some(physics) = &mut self.external else { return };
+        physics.read_clock(reply, time.host_ns);
         if let Some(probe_step) = self.probe_step {
             return self.resolve_unsent_effect(probe_step, reply.step, actions);
         }
-        let Some(physics) = &mut self.external else { return };
         if reply.step > self.step {
             // The checkpoint was stale, and the server ignores requests until they pass its step.
             (self.step, self.effect) = (reply.step, None);
             self.devices.memory.forget_boots();
-        } else if physics.accept_reply(reply, running_ns) {
+        } else if physics.accept_reply(reply, time.running_ns) {
             actions.push(AirframeAction::PublishQuantities(Some(reply.quantities)));
             if matches!(self.effect, Some(EffectState::Requested { first_step }) if reply.step >= first_step) {
                 let has_failed = reply.failed_effect == Some(self.devices.memory.effects.effect_count);
@@ -207,31 +244,48 @@ impl RealTimeAirframe {
         self.store_checkpoint(actions);
     }
 
-    pub fn handle_synced(&mut self, revision: u64, actions: &mut Vec<AirframeAction>) {
-        self.unsynced_revision.take_if(|unsynced_revision| revision >= *unsynced_revision);
+    pub fn handle_synced(&mut self, checkpoint: &Checkpoint, actions: &mut Vec<AirframeAction>) {
+        if let Some(memory) = &checkpoint.surface {
+            self.synced_surface_revision = memory.revision;
+            self.surface.handle_synced(memory);
+        }
+        self.unsynced_revision.take_if(|unsynced_revision| checkpoint.devices.revision >= *unsynced_revision);
         self.probe_step.take_if(|_| self.unsent_step.is_none() && self.unsynced_revision.is_none());
         self.confirm_effect(actions);
     }
 
     /// Returns true if the external physics has just timed out.
-    pub fn poll_timers(&mut self, running_ns: i64, actions: &mut Vec<AirframeAction>) -> bool {
-        if self.devices.has_unconfirmed_effect() && self.effect.is_none() && self.probe_step.is_none() {
+    pub fn poll_timers(&mut self, time: DeviceTime, actions: &mut Vec<AirframeAction>) -> bool {
+        let running_ns = time.running_ns;
+        self.handle_surface_changes(actions);
+        let is_effect_unsent = self.devices.has_unconfirmed_effect() && self.effect.is_none();
+        if is_effect_unsent && self.probe_step.is_none() && !self.is_output_expired(time) {
             self.start_effect(actions);
         }
         if running_ns >= self.next_checkpoint_ns {
             self.next_checkpoint_ns = running_ns + CHECKPOINT_INTERVAL_NS;
             self.store_checkpoint(actions);
         }
-        if running_ns >= self.next_step_ns {
+        if let Some(output_frame) = self.new_output_frame.take() {
+            let frame = self.frame.unwrap_or(output_frame);
+            // A longer gap that the timer has missed is a stall of this process, during which the physics stands still.
+            let frame_count = (output_frame + 1).count_since(frame).min(SAFE_STATE_MISSED_FRAMES + 1);
+            self.advance_physics(frame_count, time, actions);
+            self.frame = Some(frame.max(output_frame + 1));
+            self.next_step_ns = running_ns + FRAME_NS + OUTPUT_JITTER_NS;
+        } else if running_ns >= self.next_step_ns {
             self.next_step_ns += FRAME_NS;
+            self.surface.check_timeout(self.frame.unwrap_or_default());
+            self.handle_surface_changes(actions);
             match self.frame {
                 Some(frame) => {
-                    actions.extend(self.surface.check_timeout(frame).map(AirframeAction::Record));
-                    self.advance_frames(1, actions);
+                    self.advance_physics(1, time, actions);
+                    self.frame = Some(frame + 1);
                 }
-                None => self.publish_step(Frame(0), actions),
+                None => self.publish_step(actions),
             }
         }
+        actions.extend(self.surface.take_report().map(|report| AirframeAction::PublishReport(Box::new(report))));
         let has_timed_out = self.external.as_mut().is_some_and(|physics| physics.check_timeout(running_ns));
         actions.extend(has_timed_out.then_some(AirframeAction::PublishQuantities(None)));
         has_timed_out
@@ -242,17 +296,16 @@ impl RealTimeAirframe {
         self.advance_model(1);
         self.devices.memory.revision += 1;
         self.unsynced_revision = Some(self.devices.memory.revision);
-        let frame = self.frame.unwrap_or_default();
         if self.external.is_some() {
             self.effect = Some(EffectState::Requested { first_step: self.step });
             // A checkpoint without `unsent_step` states that the request has left.
-            self.publish_step(frame, actions);
+            self.publish_step(actions);
             actions.push(AirframeAction::WriteAhead(self.create_checkpoint(false)));
             self.store_checkpoint(actions);
         } else {
             self.effect = Some(EffectState::Answered { has_failed: false });
             self.store_checkpoint(actions);
-            self.publish_step(frame, actions);
+            self.publish_step(actions);
         }
     }
 
@@ -265,21 +318,42 @@ impl RealTimeAirframe {
         self.store_checkpoint(actions);
     }
 
-    fn store_checkpoint(&self, actions: &mut Vec<AirframeAction>) {
-        let is_synced = self.unsynced_revision.is_some();
+    /// A change of the memory is stored before the flight record, the physics or a lane can show it.
+    fn handle_surface_changes(&mut self, actions: &mut Vec<AirframeAction>) {
+        if self.surface.get_memory().revision != self.stored_surface_revision {
+            self.store_checkpoint(actions);
+        }
+        actions.extend(self.surface.take_changes().flat_map(Event::describe_change).map(AirframeAction::Record));
+    }
+
+    fn store_checkpoint(&mut self, actions: &mut Vec<AirframeAction>) {
+        self.stored_surface_revision = self.surface.get_memory().revision;
+        let is_synced = self.unsynced_revision.is_some() || self.synced_surface_revision < self.stored_surface_revision;
         actions.push(AirframeAction::Store { checkpoint: self.create_checkpoint(false), is_synced });
     }
 
-    fn advance_frames(&mut self, frame_count: u64, actions: &mut Vec<AirframeAction>) {
-        if let Some(frame) = self.frame.filter(|_| frame_count > 0) {
-            self.advance_model(frame_count);
-            self.publish_step(frame, actions);
-            self.frame = Some(frame + frame_count);
+    /// After a stall, the surface can hold an old output until a newer one or its timeout comes.
+    fn is_output_expired(&self, time: DeviceTime) -> bool {
+        self.is_surface_driven() && time.host_ns >= self.output_expiry_ns
+    }
+
+    fn is_surface_driven(&self) -> bool {
+        self.surface.get_timeout_frame().is_some()
+    }
+
+    fn get_controls(&self) -> Controls {
+        if self.is_surface_driven() { self.controls } else { self.safe_controls }
+    }
+
+    fn advance_physics(&mut self, step_count: u64, time: DeviceTime, actions: &mut Vec<AirframeAction>) {
+        if step_count > 0 && !self.is_output_expired(time) {
+            self.advance_model(step_count);
+            self.publish_step(actions);
         }
     }
 
     fn advance_model(&mut self, step_count: u64) {
-        let controls = self.surface.get_controls(self.frame.unwrap_or_default());
+        let controls = &self.get_controls();
         let steps = self.step..self.step.saturating_add(step_count);
         self.step = steps.end;
         if self.external.is_none() {
@@ -287,17 +361,24 @@ impl RealTimeAirframe {
         }
     }
 
-    /// Publishes the result of the last steps, which had the controls of `frame`, or asks the external physics for it.
-    fn publish_step(&self, frame: Frame, actions: &mut Vec<AirframeAction>) {
-        let (controls, memory) = (*self.surface.get_controls(frame), &self.devices.memory);
+    /// Publishes the result of the last steps, or asks the external physics for it.
+    fn publish_step(&self, actions: &mut Vec<AirframeAction>) {
+        let (controls, memory) = (self.get_controls(), &self.devices.memory);
         let (step, effects) = match self.probe_step {
             Some(probe_step) => (probe_step, memory.get_confirmed_effects()),
             None => (self.step, memory.effects),
         };
+        let deadlines = RequestDeadlines {
+            controls_ns: self.is_surface_driven().then_some(self.output_expiry_ns),
+            effect_ns: self.effect.map(|_| self.effect_deadline_ns),
+        };
         actions.push(match &self.external {
-            Some(physics) => {
-                AirframeAction::RequestPhysics(physics.create_request(self.session, step, controls, effects))
-            }
+            Some(physics) => AirframeAction::RequestPhysics(physics.create_request(
+                (self.session, step),
+                controls,
+                effects,
+                deadlines,
+            )),
             None => AirframeAction::PublishQuantities(Some(self.model.get_quantities())),
         });
     }
