@@ -315,3 +315,15 @@ fn p2_setpoint_that_only_a_controller_remembers_is_acknowledged_and_restored() {
     aircraft.wait_for_state("climb", CommandState::Executed, 20);
     aircraft.wait_until(50, |aircraft| aircraft.get_applied_record().setpoints.altitude_m == 3500.0);
 }
+
+#[test]
+fn p2_setpoint_that_only_the_surface_remembers_stays_in_force() {
+    let mut aircraft = Aircraft::start_flying();
+    aircraft.set_altitude("climb", 3500.0);
+    aircraft.run_frames(20);
+    for process in Process::COMPUTERS.into_iter().chain([Process::SURFACES, Process::GATEWAY]) {
+        aircraft.restart_process(process, Disk::Empty);
+    }
+    aircraft.wait_until(50, |aircraft| aircraft.is_flying());
+    assert_eq!(aircraft.get_applied_record().setpoints.altitude_m, 3500.0);
+}

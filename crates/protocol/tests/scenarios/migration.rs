@@ -2,7 +2,7 @@
 
 use gerrow_protocol::migration::{CommandRecordV1, CommandRecordV2, chain_migrated_records};
 use gerrow_protocol::uplink::{ChainWrite, CommandRecord};
-use gerrow_record::{CommandState, Process, RejectionCause};
+use gerrow_record::{CommandState, Frame, Process, RejectionCause};
 
 use crate::harness::*;
 use crate::id_memory::{assert_release_stays_refused, replace_machine};
@@ -13,7 +13,8 @@ const ROWS_V2: &[u8] = include_bytes!("../../fixtures/journal-rows-v2.postcard")
 
 /// Returns an aircraft that has started on migrated `rows`, and on `log` in its first controller.
 fn start_upgraded(mut rows: Vec<CommandRecord>, log: Option<&[u8]>) -> Aircraft {
-    let mut aircraft = Aircraft::new_stopped();
+    // An hour after the fixtures were written.
+    let mut aircraft = Aircraft::new_at(Frame(90_000_180_000));
     let records = chain_migrated_records(&mut Vec::from_iter(&mut rows));
     let create_write = |actuator, record, command| ChainWrite { actuator, record, command, state: None };
     let row_writes = rows.into_iter().map(|row| create_write(row.spec.action.get_actuator(), None, Some(row)));
