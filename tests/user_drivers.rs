@@ -35,7 +35,7 @@ impl DriverFactory for FileDevices {
     fn open_discrete(&self, aircraft: u32, actuator: &str) -> io::Result<Box<dyn DiscreteDriver>> {
         let (log, (sender, receiver)) = (File::create(format!("{aircraft}-{actuator}"))?, UnixDatagram::pair()?);
         receiver.set_nonblocking(true)?;
-        Ok(Box::new(Valve { log, sender, receiver, executions: BTreeMap::new() }))
+        Ok(Box::new(Valve { log, sender, receiver, executions: BTreeMap::new(), mark: None }))
     }
 }
 
@@ -54,6 +54,12 @@ impl SurfacesDriver for Servo {
     fn send_actuation(&mut self, actuation: &SurfacesActuation) {
         writeln!(self.0, "throttle {}", actuation.output[2]).unwrap();
     }
+
+    fn send_request(&mut self, _: &gerrow_law::driver::SurfaceRequest) {}
+
+    fn receive_report(&mut self) -> Option<gerrow_law::driver::SurfaceReport> {
+        None
+    }
 }
 
 /// It acts inside the call, so no actuation is ever in flight, and one fencing token is enough.
@@ -62,6 +68,7 @@ struct Valve {
     sender: UnixDatagram,
     receiver: UnixDatagram,
     executions: BTreeMap<Sequence, ExecutionStatus>,
+    mark: Option<Mark>,
 }
 
 impl AsFd for Valve {
@@ -79,8 +86,14 @@ impl DiscreteDriver for Valve {
             });
         }
         let status = self.executions.get(&request.sequence).copied().unwrap_or(ExecutionStatus::NotExecuted);
-        let last_sequence = self.executions.keys().next_back().copied();
-        let reply = DiscreteReply { id: request.id, status, fencing_token: 0, last_sequence };
+        self.mark = self.mark.max(match &request.operation {
+            DiscreteOperation::Execute(actuation) => {
+                Some(Mark { sequence: request.sequence, digest: actuation.digest })
+            }
+            DiscreteOperation::Mark(closure) => closure.map(|closure| closure.mark),
+            DiscreteOperation::Query { .. } => None,
+        });
+        let reply = DiscreteReply { id: request.id, status, fencing_token: 0, mark: self.mark };
         self.sender.send(&serde_json::to_vec(&reply).unwrap()).unwrap();
     }
 

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 use gerrow_law::driver::{
     DiscreteActuation, DiscreteOperation, DiscreteReply, DiscreteRequest, ExecutionStatus, Mark, RequestId,
 };
-use gerrow_record::{CommandAction, CommandId, Event, Frame, Process, Sequence};
+use gerrow_record::{CommandAction, CommandId, Digest, Event, Frame, Process, Sequence};
 use serde::{Deserialize, Serialize};
 
 use crate::signals::Discretes;
@@ -45,6 +45,30 @@ pub(crate) struct DiscreteMemory {
     effects_before: Option<Discretes>,
     executions: VecDeque<Execution>,
     devices: BTreeMap<Process, DeviceMemory>,
+}
+
+/// A [`DiscreteMemory`] as version 1 of the checkpoint holds it, whose devices have no marks.
+#[derive(Deserialize)]
+pub(crate) struct DiscreteMemoryV1(
+    u64,
+    Discretes,
+    Option<Discretes>,
+    VecDeque<Execution>,
+    BTreeMap<Process, DeviceMemoryV1>,
+);
+
+type DeviceMemoryV1 = (Sequence, Sequence, VecDeque<([u8; 8], Sequence)>);
+
+impl From<DiscreteMemoryV1> for DiscreteMemory {
+    fn from(DiscreteMemoryV1(revision, effects, effects_before, executions, devices): DiscreteMemoryV1) -> Self {
+        let devices = devices.into_iter().map(|(actuator, (executed_through, evicted_through, boots))| {
+            // The mark of a command that is older than the chains has no digest.
+            let mark =
+                Some(Mark { sequence: executed_through, digest: Digest::GENESIS }).filter(|mark| mark.sequence.0 > 0);
+            (actuator, DeviceMemory { executed_through, evicted_through, mark, boots })
+        });
+        Self { revision, effects, effects_before, executions, devices: devices.collect() }
+    }
 }
 
 /// The volatile state of one device.
@@ -160,7 +184,7 @@ impl DiscreteMemory {
         }
     }
 
-    fn get_mark(&self, actuator: Process) -> Option<Mark> {
+    pub fn get_mark(&self, actuator: Process) -> Option<Mark> {
         self.devices.get(&actuator)?.mark
     }
 

@@ -2,16 +2,18 @@
 //!
 //! The simulator owns one [`SimulatedAirframe`] for each aircraft. On real processes, each host has one
 //! [`DeviceProcess`], which sensors and lanes reach through an [`AirframeLink`], and discrete actuators through a
-//! [`UdpDiscreteDriver`]. Both drive the state machines of `surface` and `discrete`.
+//! [`UdpDiscreteDriver`]. Both drive [`gerrow_law::surface::Surface`] and the state machine of `discrete`.
 
 #![forbid(unsafe_code)]
 
 mod checkpoint;
+mod clock_reading;
 mod determinism;
 mod discrete;
 mod discrete_driver;
 mod external;
 mod link;
+mod link_drivers;
 mod mailbox;
 mod model;
 mod network;
@@ -21,11 +23,11 @@ mod real_time;
 mod recovery;
 mod signals;
 mod simulated;
-mod surface;
 
 pub use determinism::{TraceFrame, TraceRecorder, find_concurrent_difference};
 pub use discrete_driver::{DiscreteDriverConfig, UdpDiscreteDriver};
 pub use link::{AirframeLink, LINK_BYTES};
+pub use link_drivers::SurfacesDriverConfig;
 pub use network::DeviceKey;
 pub use process::{AircraftPlacement, DeviceProcess, DeviceProcessConfig, PeerHost};
 pub use signals::{Controls, FieldMapping, Quantities, UnknownField};

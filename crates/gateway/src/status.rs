@@ -28,7 +28,7 @@ pub fn advance_status(mut status: AircraftStatus, elapsed_ns: i64) -> AircraftSt
 }
 
 pub fn get_setpoints(status: &AircraftStatus) -> Option<Setpoints> {
-    Some(status.surfaces.as_ref()?.applied.as_ref()?.setpoints)
+    Some(status.surfaces.as_ref()?.summary?.setpoints)
 }
 
 /// Returns whether only an operator can end `gap`.
@@ -75,7 +75,7 @@ pub fn summarize_aircraft(number: u32, status: &AircraftStatus, envelope: &Envel
         safe_state_cause,
         missed_frame_count: status.missed_frame_count,
         record_failing: !status.unrecorded.is_empty(),
-        setpoints: status.surfaces.as_ref().and_then(|report| Some(report.applied.as_ref()?.setpoints)),
+        setpoints: status.surfaces.as_ref().and_then(|report| Some(report.summary?.setpoints)),
         data_age_ms: get_report_age_ms(status),
         processes: status.processes.iter().map(describe_process).collect(),
     }
@@ -220,7 +220,7 @@ fn explain_safe_state(status: &AircraftStatus) -> &'static str {
         "no healthy controller"
     } else if !has_lane_majority(status) {
         "no healthy majority of the lanes of actuator:surfaces"
-    } else if status.surfaces.as_ref().is_some_and(|report| !report.has_flown) {
+    } else if status.surfaces.as_ref().is_some_and(|report| !report.has_flown()) {
         "actuator:surfaces has restarted"
     } else {
         "no voted output reaches actuator:surfaces"

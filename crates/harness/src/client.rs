@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use gerrow_law::LawDescription;
-use gerrow_protocol::uplink::{CommandRecord, Submission, SubmitError, Uplink};
+use gerrow_protocol::uplink::{CommandRecord, Gap, GapCause, Submission, SubmitError, Uplink};
 use gerrow_record::{CommandId, CommandSpec, CommandState, Event};
 
 use crate::ClientLedger;
@@ -22,6 +22,8 @@ struct Attempt {
     request: Request,
     issued_at_ms: u64,
     is_resubmission: bool,
+    /// Whether a gateway has accepted this attempt, and then restarted.
+    was_accepted: bool,
     /// Whether the gateway has restarted since the client recorded the request.
     has_outlived_gateway: bool,
 }
@@ -34,6 +36,8 @@ pub struct Client {
     /// The requests that it has read and not answered. The client repeats them after a restart.
     unanswered: Vec<Attempt>,
     unread_cancellations: Vec<CommandId>,
+    /// The IDs whose first submission met a gap. The client drops them, since a later one would change their position.
+    abandoned_ids: BTreeSet<CommandId>,
     /// The submitted IDs for which the client has learned no outcome.
     pub unreported_ids: BTreeSet<CommandId>,
 }
@@ -48,6 +52,11 @@ impl Client {
         self.ledger.iter_open_ids()
     }
 
+    /// See [`ClientLedger::is_generated_id`].
+    pub fn is_generated_id(&self, id: &CommandId) -> bool {
+        self.ledger.is_generated_id(id)
+    }
+
     pub(super) fn has_unread_requests(&self) -> bool {
         !self.unread.is_empty() || !self.unread_cancellations.is_empty()
     }
@@ -58,7 +67,13 @@ impl Client {
         if !is_resubmission {
             self.unreported_ids.insert(request.spec.id.clone());
         }
-        self.unread.push_back(Attempt { request, issued_at_ms, is_resubmission, has_outlived_gateway: false });
+        self.unread.push_back(Attempt {
+            request,
+            issued_at_ms,
+            is_resubmission,
+            was_accepted: false,
+            has_outlived_gateway: false,
+        });
         event
     }
 
@@ -69,7 +84,8 @@ impl Client {
     }
 
     /// Passes cancellations and requests with new IDs to `uplink`. While its queue is full, the client retries, and
-    /// while a gap is being filled, the gateway holds the request. Any other gap leaves the client without an outcome.
+    /// while a gap is being filled, the gateway holds the request. If records are lost, it generates an ID in place of
+    /// a typed one that it has never used. Any other gap leaves it without an outcome.
     ///
     /// A resubmission that waited through a restart can reach a journal that has lost its ID. It is then accepted as
     /// a new command, and the client's event for that retry is returned.
@@ -83,10 +99,10 @@ impl Client {
     ) -> Vec<Event> {
         let mut events = Vec::new();
         self.unread_cancellations.drain(..).for_each(|id| _ = uplink.cancel_command(&id));
-        while let Some(attempt) = self.unread.pop_front() {
+        while let Some(mut attempt) = self.unread.pop_front() {
             let Attempt { request: Request { ref spec, ttl_ms, is_new_id }, issued_at_ms, .. } = attempt;
             let is_unanswered = self.unanswered.iter().any(|other| other.request.spec.id == spec.id);
-            if is_unanswered || journal.find_record(&spec.id).is_some() {
+            if is_unanswered || self.abandoned_ids.contains(&spec.id) || journal.find_record(&spec.id).is_some() {
                 continue;
             }
             let submission = Submission {
@@ -97,6 +113,15 @@ impl Client {
             };
             match uplink.submit_command(local_ns, submission) {
                 Ok(()) => {}
+                Err(SubmitError::IdUnproven(Gap {
+                    cause: GapCause::RecordMissing { .. },
+                    is_progressing: false,
+                    ..
+                })) if !attempt.is_resubmission && !attempt.was_accepted => {
+                    attempt.request.is_new_id = true;
+                    self.unread.push_front(attempt);
+                    continue;
+                }
                 Err(error @ SubmitError::IdUnproven(gap)) if !gap.is_progressing => {
                     events.extend(self.ledger.observe_state(
                         &spec.id,
@@ -105,6 +130,7 @@ impl Client {
                         Some(&error.to_string()),
                     ));
                     self.unreported_ids.remove(&spec.id);
+                    self.abandoned_ids.extend((!attempt.is_resubmission).then(|| spec.id.clone()));
                     continue;
                 }
                 Err(_) => {
@@ -133,7 +159,7 @@ impl Client {
     /// Returns what the client learns.
     pub(super) fn reconnect_to_gateway(&mut self, journal: &Journal) -> Vec<Event> {
         while let Some(mut attempt) = self.unanswered.pop() {
-            attempt.request.is_new_id = false;
+            (attempt.request.is_new_id, attempt.was_accepted) = (false, true);
             self.unread.push_front(attempt);
         }
         self.unread.iter_mut().for_each(|attempt| attempt.has_outlived_gateway = true);

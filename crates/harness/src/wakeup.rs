@@ -35,6 +35,7 @@ impl<N: HarnessNode> World<N> {
         let node = instance.node.as_mut().expect("the process has started");
         instance.inbox.drain_datagrams(now_ns, |bytes| node.handle_datagram(host_ns, bytes, outbox));
         instance.device_replies.drain(..).for_each(|reply| node.handle_device_reply(host_ns, reply, outbox));
+        instance.surface_reports.drain(..).for_each(|report| node.handle_surface_report(host_ns, &report, outbox));
         let mut wakeup = self.devices.share_airframe(|| node.poll(host_ns, outbox));
         if let Some(uplink) = node.get_state_machine(host_ns).0.get_uplink()
             && self.journal.serve_lookups(uplink, outbox)
@@ -70,7 +71,14 @@ impl<N: HarnessNode> World<N> {
                 Action::Actuate(Actuation::Surfaces(actuation)) => {
                     let lane = process.get_lane().expect("only a lane moves the surfaces");
                     self.devices.get_airframe().handle_actuation(lane, &actuation, instance.read_clock_ns(now_ns));
-                    self.record_device_events(environment);
+                    self.serve_surface(environment);
+                }
+                Action::Actuate(Actuation::SurfaceRequest(request)) => {
+                    self.devices.send_message(
+                        now_ns,
+                        DeviceMessage::SurfaceRequest(process, Box::new(request)),
+                        environment,
+                    );
                 }
                 Action::Actuate(Actuation::Discrete(request)) => {
                     self.devices.send_message(now_ns, DeviceMessage::Request(process, request), environment);

@@ -9,14 +9,16 @@ use std::sync::Arc;
 
 use gerrow_airframe::{DiscreteBackup, SimulatedAirframe, UnknownField};
 use gerrow_law::Law;
+use gerrow_law::surface::Surface;
 use gerrow_protocol::config::{BootId, Fingerprint, NodeConfig, Tuning};
 use gerrow_protocol::keys::KeyRing;
-use gerrow_protocol::node::TrafficClass;
-use gerrow_protocol::uplink::{CommandRecord, Uplink};
-use gerrow_record::{CommandId, Event, Frame, Process, ProcessSet, Role, TimedEvent, Topology};
+use gerrow_protocol::uplink::{ChainWrite, CommandRecord, Uplink};
+use gerrow_record::{CommandId, CommandState, Event, Frame, Process, ProcessSet, Role, TimedEvent, Topology};
 
 use crate::journal::Journal;
-use crate::{Boot, Client, Datagram, DeviceMessage, Devices, Environment, HarnessNode, Instance, Request};
+use crate::{
+    Boot, Client, Datagram, DeviceMessage, Devices, Environment, HarnessNode, Instance, Request, SurfaceRestart,
+};
 
 pub struct WorldConfig {
     /// By process index. They also give the aircraft's number and topology.
@@ -57,17 +59,11 @@ pub struct World<N> {
 }
 
 impl<N: HarnessNode> World<N> {
-    /// Returns a world at virtual time 0, in which no process runs.
+    /// Returns a world at virtual time 0, in which only the devices run.
     pub fn new(config: WorldConfig) -> Result<Self, UnknownField> {
         let (keys, origin) = (&config.keys[0], Frame::from_time_ns(config.epoch_ns));
-        let airframe = SimulatedAirframe::new(
-            config.law.get_description(),
-            keys.get_topology(),
-            config.seed,
-            keys.get_aircraft(),
-            origin,
-        )?;
-        Ok(Self {
+        let airframe = SimulatedAirframe::new(config.law.get_description(), config.seed, keys.get_aircraft(), origin)?;
+        let mut world = Self {
             now_ns: 0,
             frame_offset_ns: config.epoch_ns,
             checked_frame: origin,
@@ -79,7 +75,9 @@ impl<N: HarnessNode> World<N> {
             journal_generation: None,
             client: Rc::default(),
             config: Rc::new(config),
-        })
+        };
+        world.start_surface(SurfaceRestart::Empty);
+        Ok(world)
     }
 
     pub fn get_topology(&self) -> Topology {
@@ -141,11 +139,16 @@ impl<N: HarnessNode> World<N> {
 
     /// Does nothing if `time_ns` has passed.
     pub fn advance_time(&mut self, time_ns: i64, environment: &mut impl Environment) {
+        let timeout_frame = self.devices.get_surface().and_then(Surface::get_timeout_frame);
+        let timeout_ns = timeout_frame.map(|frame| self.get_boundary_ns(frame));
+        if let Some(timeout_ns) = timeout_ns.filter(|timeout_ns| (self.now_ns + 1..time_ns).contains(timeout_ns)) {
+            self.advance_time(timeout_ns, environment);
+        }
         self.now_ns = self.now_ns.max(time_ns);
         let frame = self.get_frame();
         if mem::replace(&mut self.checked_frame, frame) != frame {
-            self.devices.get_airframe().check_timeout(frame);
-            self.record_device_events(environment);
+            self.devices.get_airframe().call_surface(|surface| surface.check_timeout(frame));
+            self.serve_surface(environment);
         }
     }
 
@@ -185,12 +188,11 @@ impl<N: HarnessNode> World<N> {
         environment.observe_event(TimedEvent { process, time_ns: self.now_ns, event });
     }
 
-    pub fn deliver_datagram(&mut self, mut datagram: Datagram, arrival_ns: i64) {
-        if datagram.receiver == Process::GATEWAY {
-            datagram.class = TrafficClass::Prompt;
+    pub fn deliver_datagram(&mut self, datagram: Datagram, arrival_ns: i64) {
+        if datagram.class.is_bound_by(datagram.receiver) {
+            let now_ns = self.now_ns;
+            self.get_instance_mut(datagram.receiver).inbox.push_datagram(now_ns, datagram, arrival_ns);
         }
-        let now_ns = self.now_ns;
-        self.get_instance_mut(datagram.receiver).inbox.push_datagram(now_ns, datagram, arrival_ns);
     }
 
     pub fn submit_command(&mut self, request: Request, environment: &mut impl Environment) {
@@ -252,19 +254,32 @@ impl<N: HarnessNode> World<N> {
             clock_offset_ns: wall_ns - host_ns,
             stored_entries: instance.disk.read_entries(),
             last_recorded_frame: instance.last_recorded_frame,
-            last_applied_frame: instance.last_applied_frame,
         };
         let law = Arc::clone(&settings.law);
         instance.node = Some(environment.create_node(Boot { config, law, journal, sensor_driver, host_ns }));
         instance.deadline_ns = Some(now_ns);
         instance.inbox.open_sockets(now_ns);
         instance.device_replies.clear();
+        instance.surface_reports.clear();
         self.record_event(process, Event::Started { pid }, environment);
         if process == Process::GATEWAY {
             for event in Rc::make_mut(&mut self.client).reconnect_to_gateway(&self.journal) {
                 self.record_event(Process::CLIENT, event, environment);
             }
         }
+    }
+
+    /// Returns how many of the journal's writes it takes to hold every refusal that no device's mark has reached. Those
+    /// rely on the journal alone.
+    pub fn count_irreplaceable_writes(&mut self) -> usize {
+        let (disk, airframe) = (&self.instances[Process::GATEWAY.get_index()].disk, self.devices.get_airframe());
+        let is_irreplaceable = |write: &ChainWrite| {
+            let refusal =
+                write.command.as_ref().filter(|row| row.state == CommandState::Refused && row.signed.is_none());
+            refusal.is_some_and(|row| row.mark > airframe.get_mark(write.actuator))
+        };
+        let writes = disk.iter_journal_writes(0..disk.count_writes()).zip(1..);
+        writes.filter(|(write, _)| is_irreplaceable(write)).last().map_or(0, |(_, write_count)| write_count)
     }
 
     pub fn back_up_discrete_devices(&mut self) -> DiscreteBackup {
@@ -291,6 +306,11 @@ impl<N: HarnessNode> World<N> {
                 instance.device_replies.push(reply);
                 return instance.request_poll(now_ns);
             }
+            DeviceMessage::SurfaceRequest(lane, request) => {
+                return self.deliver_surface_request(lane, &request, environment);
+            }
+            DeviceMessage::SurfaceReport(lane, report) => return self.deliver_surface_report(lane, report),
+            DeviceMessage::SurfaceSynced(memory) => return self.finish_surface_fsync(memory, environment),
         };
         if let Some((actuator, reply)) = reply {
             self.devices.send_message(now_ns, DeviceMessage::Reply(actuator, reply), environment);

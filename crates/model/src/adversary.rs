@@ -3,13 +3,13 @@
 //! A liar keeps running its real state machine, whose datagrams the network can lose or delay. In addition it reads
 //! every datagram on the bus, and sends, without delay, what it can build from those and from its own keys.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::fmt;
 
 use gerrow_protocol::keys::Tag;
 use gerrow_protocol::message::{
-    Binding, CommandDelivery, Delivery, Exchange, FrameRecord, LogEntry, LogPage, LogRequest, Message, Outcome, Proof,
-    Receipt, Sample, SealedLock, SignedCommand, Status, Vote,
+    Binding, CommandDelivery, Delivery, Exchange, FrameRecord, LogEntry, Message, Outcome, Proof, Receipt, Sample,
+    SignedCommand, Vote,
 };
 use gerrow_record::{Digest, Frame, Process, Role, Sequence, Topology};
 
@@ -42,12 +42,8 @@ pub struct Adversary {
     bindings: BTreeMap<(Sequence, Frame), [Option<Tag>; 3]>,
     /// The current frame's sample of `sensor:0`.
     sample: Option<Sample>,
-    /// By lane.
-    oldest_confirmations: BTreeMap<Process, SealedLock>,
-    /// The lanes that have asked for their lock in the current frame.
-    recovering_lanes: BTreeSet<Process>,
-    /// The latest that the gateway sent in the current frame.
-    log_request: Option<LogRequest>,
+    /// The nonce of the gateway's latest request for a controller's heads in the current frame.
+    head_nonce: Option<u64>,
 }
 
 impl Adversary {
@@ -57,7 +53,7 @@ impl Adversary {
 
     pub fn start_frame(&mut self, frame: Frame) {
         self.votes.retain(|&(voted_frame, _), _| voted_frame + 1 >= frame);
-        (self.sample, self.recovering_lanes, self.log_request) = Default::default();
+        (self.sample, self.head_nonce) = Default::default();
     }
 
     /// Returns whether `message` makes a new forgery possible.
@@ -72,13 +68,10 @@ impl Adversary {
                 self.bindings.entry((command.body.sequence, frame)).or_default()[channel].replace(tag).is_none()
             }
             (Role::Gateway, Message::Uplink { command, .. }) => self.observe_entry(LogEntry { command, receipt: None }),
-            (Role::Gateway, Message::LogRequest(request)) => self.log_request.replace(request) != Some(request),
-            (_, Message::Entry(entry)) => self.observe_entry(entry),
-            (Role::Surfaces, Message::Status(Status { sealed: Some(sealed), .. })) => {
-                self.oldest_confirmations.entry(sender).or_insert(sealed);
-                false
+            (Role::Gateway, Message::HeadRequest { nonce: nonce @ 1.., .. }) => {
+                self.head_nonce.replace(nonce) != Some(nonce)
             }
-            (Role::Surfaces, Message::RecoveryRequest) => self.recovering_lanes.insert(sender),
+            (_, Message::Entry(entry)) => self.observe_entry(entry),
             _ => false,
         }
     }
@@ -205,9 +198,8 @@ impl Adversary {
                 );
             }
         }
-        if let Some(LogRequest { nonce, after, .. }) = self.log_request {
-            let page = LogPage { nonce, after, is_last: true, ..LogPage::default() };
-            add("an empty log", &[Process::GATEWAY], Message::LogPage(page));
+        if let Some(nonce) = self.head_nonce {
+            add("an empty log", &[Process::GATEWAY], Message::Heads { nonce, marks: Default::default() });
         }
         for LogEntry { command, .. } in self.commands.values().filter(|entry| entry.receipt.is_none()) {
             add(
@@ -236,13 +228,6 @@ impl Adversary {
                 &Process::CHANNELS,
                 Message::Entry(LogEntry { command, receipt: None }),
             );
-        }
-        for &lane in &self.recovering_lanes {
-            let Some(mut sealed) = self.oldest_confirmations.get(&lane).cloned() else { continue };
-            add("an old confirmation", &[lane], Message::Recovery(Some(sealed.clone())));
-            (sealed.lock.record.frame, sealed.lock.record.setpoints.altitude_m) = (frame, 100.0);
-            sealed.lock.digest = sealed.lock.record.compute_digest();
-            add("a false confirmation", &[lane], Message::Recovery(Some(sealed)));
         }
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, HashSet};
 
 use gerrow_protocol::uplink::CommandRecord;
-use gerrow_record::{CommandState, Digest, Event, Frame, Note, Process, ProcessSet, Refusal, TimedEvent};
+use gerrow_record::{CommandState, Digest, EpochCause, Event, Frame, Note, Process, ProcessSet, Refusal, TimedEvent};
 
 use crate::event_log::{EventLog, LogItem};
 
@@ -20,7 +20,8 @@ pub enum Goal {
     CompetingRecords,
     /// A lane applied a record with one healthy channel's vote and the liar's.
     LiarInQuorum,
-    /// A restarted lane continued from a record before the last applied one.
+    EpochBegan(EpochCause),
+    /// A restarted lane continued from a record before one that a lane had applied.
     OlderRecordRecovered,
     /// A lane applied a record that does not descend from one that a lane had applied before.
     AppliedRecordBypassed,
@@ -31,7 +32,7 @@ pub enum Goal {
     ExecutedDespiteCancellation,
     ClosedByCancellation,
     ClosedAfterExpiry,
-    /// A gateway that had lost an executed ID accepted it again, and acknowledged the first execution.
+    /// A gateway that had lost an executed ID fetched it from a controller, and acknowledged that execution.
     ResubmissionRecognized,
 }
 
@@ -39,17 +40,11 @@ pub fn find_reached_goals(log: &EventLog, liars: &[Process]) -> HashSet<Goal> {
     let mut goals = HashSet::new();
     let mut voters = BTreeMap::<(Frame, Digest), ProcessSet>::new();
     let mut applications = Vec::<(Frame, Digest, Digest)>::new();
-    let mut accepted_ids = Vec::new();
     for item in log.iter_items() {
         let (process, event) = match item {
             LogItem::Event(TimedEvent { process, event, .. }) if !liars.contains(process) => (*process, event),
             LogItem::Record(record) => {
-                accepted_ids.push((&record.spec.id, record.issued_at_ms));
-                let is_resubmitted = accepted_ids
-                    .iter()
-                    .any(|&(id, issued_at_ms)| *id == record.spec.id && issued_at_ms != record.issued_at_ms);
-                goals
-                    .extend(find_record_goal(record, is_resubmitted).into_iter().chain([Goal::Reported(record.state)]));
+                goals.extend(find_record_goal(record).into_iter().chain([Goal::Reported(record.state)]));
                 continue;
             }
             _ => continue,
@@ -70,7 +65,8 @@ pub fn find_reached_goals(log: &EventLog, liars: &[Process]) -> HashSet<Goal> {
                 goals.extend(has_sibling.then_some(Goal::AppliedRecordBypassed));
                 continue;
             }
-            Event::Recovered { frame, .. } if applications.iter().any(|other| other.0 > frame) => {
+            Event::EpochBegan { cause, .. } => Goal::EpochBegan(cause),
+            Event::Fenced { frame, .. } if applications.iter().any(|other| other.0 > frame) => {
                 Goal::OlderRecordRecovered
             }
             Event::Effect { frame, bound_frame, .. } if frame > bound_frame => Goal::ExecutedAfterBoundFrame,
@@ -89,14 +85,12 @@ pub fn find_reached_goals(log: &EventLog, liars: &[Process]) -> HashSet<Goal> {
     goals
 }
 
-fn find_record_goal(record: &CommandRecord, is_resubmitted: bool) -> Option<Goal> {
+fn find_record_goal(record: &CommandRecord) -> Option<Goal> {
     match record.state {
         CommandState::Executed if record.cancel_requested => Some(Goal::ExecutedDespiteCancellation),
-        CommandState::Executed if is_resubmitted => Some(Goal::ResubmissionRecognized),
+        CommandState::Executed if record.ttl_ms.is_none() => Some(Goal::ResubmissionRecognized),
         CommandState::Refused | CommandState::Lost if record.cancel_requested => Some(Goal::ClosedByCancellation),
-        CommandState::Refused | CommandState::Lost => {
-            record.signed.as_ref().filter(|command| !command.body.is_tombstone()).map(|_| Goal::ClosedAfterExpiry)
-        }
+        CommandState::Refused | CommandState::Lost => record.signed.as_ref().map(|_| Goal::ClosedAfterExpiry),
         _ => None,
     }
 }

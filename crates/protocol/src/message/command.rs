@@ -36,7 +36,7 @@ pub struct Command {
     pub is_last_version: bool,
     /// The latest earlier command that could still execute when this version was signed.
     pub predecessor: Option<Sequence>,
-    /// The only boot of the actuator, or history of the lanes, that may execute it.
+    /// The only boot of the actuator, or epoch of the surface, that may execute it.
     pub actuator_boot: BootId,
 }
 
@@ -194,9 +194,11 @@ impl LogEntry {
     /// holds for one boot or epoch, after which the gateway signs the command for the next.
     pub fn supersedes(&self, known: &Self) -> bool {
         let is_same_boot = self.command.body.actuator_boot == known.command.body.actuator_boot;
-        let get_rank = |entry: &Self| match entry.get_final_outcome() {
-            Some(_) => (2, None),
-            None => (u8::from(is_same_boot && entry.receipt.is_some()), Some(entry.command.body.expiry)),
+        let get_rank = |entry: &Self| match entry.get_outcome().filter(|_| is_same_boot) {
+            _ if entry.get_final_outcome().is_some() => (3, None),
+            outcome => {
+                (outcome.map_or(0, |outcome| 1 + u8::from(outcome == Outcome::Closed)), Some(entry.command.body.expiry))
+            }
         };
         get_rank(self) > get_rank(known)
     }

@@ -28,7 +28,7 @@ pub struct OpenCommand {
     /// Whether `record` is from a journal that may be stale, or from a controller. A forgotten boot may then have signed,
     /// renewed or rejected the command, so this one must not sign it before the marks rule that out.
     pub may_be_stale: bool,
-    /// Since when the aircraft has been reachable and unable to take it.
+    /// Since when the aircraft has been reachable and unable to take it, or an inherited one has delayed another.
     pub blocked_since_ns: Option<i64>,
     /// When this boot last signed it.
     pub signed_ns: Option<i64>,
@@ -36,6 +36,8 @@ pub struct OpenCommand {
     pub bound_ns: Option<i64>,
     /// Which channels have reported that its receipt is overdue.
     pub overdue_reports: [bool; 3],
+    /// Bit N is set if the law of channel N may have failed on it.
+    pub failed_channel_mask: u8,
     /// Whether its actuator has closed its latest version, and any other record of its ID.
     pub is_closed: bool,
     /// The sequence number through which the chain must be closed before it is refused or lost.
@@ -43,8 +45,6 @@ pub struct OpenCommand {
     /// The record that this boot has signed for it.
     pub chain_record: Option<ChainRecord>,
     pub backoff: Backoff,
-    /// Bit N is set if the law of channel N may have failed on it.
-    pub failed_channel_mask: u8,
     has_been_sent: bool,
     /// The frames of each channel's last two bindings.
     bindings: [[Option<Frame>; 2]; 3],
@@ -69,11 +69,11 @@ impl OpenCommand {
             signed_ns: None,
             bound_ns: None,
             overdue_reports: [false; 3],
+            failed_channel_mask: 0,
             is_closed: false,
             closure_sequence: None,
             chain_record: None,
             backoff: Backoff::default(),
-            failed_channel_mask: 0,
             bindings: Default::default(),
             remaining_inquiries: None,
         }

@@ -17,6 +17,8 @@ const WINDOW_NS: i64 = 200 * MILLISECOND_NS;
 
 #[derive(Clone, Debug, Default)]
 pub struct Refills {
+    /// What the current poll has journaled.
+    pub new_entries: Vec<ChainEntry>,
     requests: Vec<(usize, RecordRequest)>,
     /// For each controller, the number of the latest window with a request, and how many it had.
     request_counts: [(i64, u8); 2],
@@ -60,17 +62,17 @@ impl Uplink {
         Ok(())
     }
 
-    /// Sends both controllers an entry that nothing waits for.
-    pub(super) fn send_entry(&self, entry: ChainEntry, outbox: &mut Outbox) {
-        for page in Message::iter_record_pages(&[entry]) {
-            self.codec.send_message(0, Process::CONTROLLERS, TrafficClass::Background, &page, outbox);
-        }
+    /// Has this poll send both controllers `record`, whose write must precede the call.
+    pub(super) fn push_sealed_record(&mut self, record: ChainRecord, outcome: Option<Outcome>) {
+        self.refills.new_entries.push(ChainEntry::seal_record(&self.codec.keys, record, outcome));
     }
 
-    /// A mark may soon name `record`, and no binding or receipt brings it to the controllers, so it is sent twice.
-    pub(super) fn send_sealed_record(&self, record: ChainRecord, outcome: Option<Outcome>, outbox: &mut Outbox) {
-        let entry = ChainEntry::seal_record(&self.codec.keys, record, outcome);
-        self.send_entry(entry.clone(), outbox);
-        self.send_entry(entry, outbox);
+    /// A mark may soon name a refusal or a merge, and no binding brings those to the controllers, so they are sent twice.
+    pub(super) fn send_new_entries(&mut self, outbox: &mut Outbox) {
+        let entries = std::mem::take(&mut self.refills.new_entries);
+        let copy_count = if entries.iter().all(|entry| entry.get_signed().is_some()) { 1 } else { 2 };
+        for page in (0..copy_count).flat_map(|_| Message::iter_record_pages(&entries)) {
+            self.codec.send_message(0, Process::CONTROLLERS, TrafficClass::Background, &page, outbox);
+        }
     }
 }

@@ -6,7 +6,8 @@ use gerrow_law::{SensorFlags, Setpoints, Values};
 use gerrow_protocol::config::{BootId, Fingerprint};
 use gerrow_protocol::keys::derive_key_rings;
 use gerrow_protocol::message::{
-    Command, CommandDelivery, Delivery, FrameInputs, FrameRecord, LogEntry, Message, SignedCommand,
+    Ancestry, ChainEntry, Command, CommandDelivery, Delivery, FrameInputs, FrameRecord, LogEntry, Message,
+    SignedCommand,
 };
 use gerrow_protocol::node::{Action, Node, Outbox, TrafficClass, Wakeup};
 use gerrow_protocol::wire::{Codec, decode_unauthenticated};
@@ -188,13 +189,7 @@ fn delayed_datagram_is_released_at_the_deadline() {
 #[test]
 fn partition_blocks_only_its_peers_and_directions() {
     let mut incoming = Outbox::default();
-    create_codec(Process::SURFACES).send_message(
-        0,
-        [SENDER],
-        TrafficClass::Prompt,
-        &Message::RecoveryRequest,
-        &mut incoming,
-    );
+    create_codec(Process::SURFACES).send_message(0, [SENDER], TrafficClass::Prompt, &Message::ClockHint, &mut incoming);
     for one_way in [false, true] {
         let mut state = FaultState::default();
         state.add_partition([Process::SURFACES], one_way);
@@ -232,7 +227,8 @@ fn create_delivering_controller(point: TriggerPoint) -> TestNode {
         sequence: Sequence(1),
         expiry: Frame(9),
         predecessor: None,
-        v1_earlier_expiry: None,
+        ancestry: Ancestry::Version2,
+        is_last_version: true,
         actuator_boot: BootId::default(),
     };
     let command = SignedCommand::new(&create_codec(Process::GATEWAY).keys, body);
@@ -242,16 +238,15 @@ fn create_delivering_controller(point: TriggerPoint) -> TestNode {
         inputs: FrameInputs::default(),
         state_digest: Digest::GENESIS,
         setpoints: Setpoints { altitude_m: 0.0, heading_deg: 0.0, airspeed_m_s: 0.0 },
-        history: Frame(0),
+        epoch: Default::default(),
         is_ordinary: false,
-        setpoint_origins: Default::default(),
-        setpoint_sequences: Default::default(),
+        setpoint_history: Default::default(),
         output: Values::default(),
         sensor_flags: SensorFlags::default(),
     };
     let (codec, script) = (create_codec(SENDER), get_script(&mut node));
-    // The variant index and the fields of the protocol's private `Stored::CommandV2`.
-    let stored_entry = (2_u8, LogEntry { command: command.clone(), receipt: None }, Sequence(0));
+    // The variant index and the fields of the protocol's private `Stored::ChainV3`.
+    let stored_entry = (4_u8, ChainEntry::Signed(LogEntry { command: command.clone(), receipt: None }));
     script.actions.push(Action::Append(postcard::to_stdvec(&stored_entry).unwrap()));
     script.record_event(Event::Sent { frame, id });
     let message = Message::CommandDelivery(CommandDelivery { frame, command, tags: [None; 3] });

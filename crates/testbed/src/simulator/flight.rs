@@ -8,10 +8,9 @@ use rand::Rng;
 use super::Simulation;
 use super::aircraft::{Interruption, SimulatedAircraft};
 use super::conditions::draw_cancellations;
+use super::surface::draw_surface_faults;
 use crate::faults::{CommandTrigger, FaultState, TriggerSignal};
-use crate::scenario::{
-    Fault, FaultAction, FaultInjector, FaultKind, Observation, RestartDisk, convert_milliseconds_to_ns,
-};
+use crate::scenario::{FaultAction, FaultInjector, FaultKind, Observation, RestartDisk, convert_milliseconds_to_ns};
 use gerrow_harness::Request;
 
 const START_TIMEOUT_NS: i64 = 20_000_000_000;
@@ -100,7 +99,20 @@ impl<'a, 'w> Flight<'a, 'w> {
         })
     }
 
-    /// Requires that a command for each actuator executes.
+    /// Requires that every gap ends. An operator waives one only if the journal was lost and no controller was spared.
+    fn close_gaps(&mut self) -> Result<(), Failure> {
+        let may_lose_records = self.simulation.may_lose_journal() && !self.simulation.are_controllers_spared();
+        self.wait_until("the recovery", RECOVERY_TIMEOUT_NS, |aircraft| {
+            let (uplink, _) = aircraft.world.get_uplink()?;
+            let gap = uplink.iter_gaps().next()?;
+            if may_lose_records && !gap.is_progressing && uplink.waive_gap(gap.actuator) {
+                aircraft.add_count("simulator.gaps_waived", 1);
+            }
+            Some((Promise::P2, gap.to_string()))
+        })
+    }
+
+    /// Requires that a command with a typed ID executes for each actuator.
     fn submit_probes(&mut self) -> Result<(), Failure> {
         // The gateway's view of the aircraft lags, and a command for an actuator's earlier boot can't execute.
         let settled_ns = self.aircraft.world.get_now_ns() + 100 * FRAME_NS;
@@ -109,16 +121,14 @@ impl<'a, 'w> Flight<'a, 'w> {
         let actions = CommandAction::NON_REPEATABLE.map(|action| (action, None));
         // Long enough to outlive the expiry of any earlier command that is still `unknown`.
         let ttl_ms = self.simulation.scenario.uplinks.ttl_ms + DEFAULT_TTL_MS;
-        // Otherwise the gateway's journal can prove that an ID is new.
-        let loses_journal = |fault: &Fault| {
-            fault.stops_gateway() && matches!(fault.kind, FaultKind::Kill { disk } if disk != RestartDisk::Keep)
-        };
-        let is_new_id = self.simulation.scenario.faults.iter().any(loses_journal);
+        self.close_gaps()?;
         for (action, value) in actions.into_iter().chain([(CommandAction::SetAltitude, Some(altitude_m))]) {
             let id = format!("probe-{}-{action}", self.number).try_into().expect("the ID has under 64 bytes");
             let spec = CommandSpec { id, action, value };
             self.aircraft.environment.monitor.open_probe_ids.insert(spec.id.clone());
-            self.aircraft.world.submit_command(Request { spec, ttl_ms, is_new_id }, &mut self.aircraft.environment);
+            self.aircraft
+                .world
+                .submit_command(Request { spec, ttl_ms, is_new_id: false }, &mut self.aircraft.environment);
         }
         self.wait_until("its submission", convert_milliseconds_to_ns(ttl_ms.into()), |aircraft| {
             aircraft
@@ -143,11 +153,21 @@ impl<'a, 'w> Flight<'a, 'w> {
         let cancellable = if self.simulation.is_drawn { &schedule.submissions[..] } else { &[] };
         let mut cancellations =
             draw_cancellations(cancellable, &mut self.aircraft.environment.random).into_iter().peekable();
+        let (interval_s, duration_ns) =
+            (scenario.devices.surface_restart_interval_s, scenario.get_frame_count() as i64 * FRAME_NS);
+        let mut surface_faults =
+            draw_surface_faults(interval_s, duration_ns - FRAME_NS, &mut self.aircraft.environment.random)
+                .into_iter()
+                .peekable();
         // While a stop is pending, the injector waits until this time, and so do the triggers that have fired.
         let (mut deferral_ns, mut fired_occurrences) = (None, Vec::new());
 
         while let Some(injector_ns) = deferral_ns.or(injector.get_deadline_ns()) {
-            let requests_ns = [submissions.peek().map(|next| next.time_ns), cancellations.peek().map(|next| next.0)];
+            let requests_ns = [
+                submissions.peek().map(|next| next.time_ns),
+                cancellations.peek().map(|next| next.0),
+                surface_faults.peek().map(|next| next.0),
+            ];
             let interruption =
                 self.aircraft.run_until(start_ns + requests_ns.into_iter().flatten().fold(injector_ns, i64::min));
             let SimulatedAircraft { world, environment, .. } = &mut *self.aircraft;
@@ -155,11 +175,15 @@ impl<'a, 'w> Flight<'a, 'w> {
             let observation = Observation { time_ns, frame: world.get_frame(), active_controller };
             while let Some(submission) = submissions.next_if(|submission| submission.time_ns <= time_ns) {
                 let (spec, ttl_ms) = (submission.spec.clone(), scenario.uplinks.ttl_ms);
-                world.submit_command(Request { spec, ttl_ms, is_new_id: !submission.is_resubmission }, environment);
+                let is_new_id = world.get_client().is_generated_id(&spec.id);
+                world.submit_command(Request { spec, ttl_ms, is_new_id }, environment);
             }
             while let Some((_, id)) = cancellations.next_if(|&(due_ns, _)| due_ns <= time_ns) {
                 self.aircraft.world.cancel_command(id, &mut self.aircraft.environment);
                 self.aircraft.add_count("simulator.cancellations", 1);
+            }
+            while let Some(fault) = surface_faults.next_if(|&(due_ns, ..)| due_ns <= time_ns) {
+                self.aircraft.perform_surface_fault(fault);
             }
             let stops = match interruption {
                 Interruption::Trigger(CommandTrigger { occurrence, signal, .. }) => {

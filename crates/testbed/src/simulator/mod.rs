@@ -10,6 +10,7 @@ mod environment;
 mod flight;
 mod machines;
 mod monitor;
+mod surface;
 
 use std::fs;
 use std::panic::{self, AssertUnwindSafe};
@@ -22,14 +23,14 @@ use gerrow_checker::{AircraftChecker, Promise, Report, Violation};
 use gerrow_fleet::Fleet;
 use gerrow_law::Law;
 use gerrow_record::{
-    DEFAULT_MAX_RECORD_BYTES, FlightKind, Frame, Manifest, RecordWriter, TimedEvent, get_record_directory,
+    DEFAULT_MAX_RECORD_BYTES, FlightKind, Frame, Manifest, Process, RecordWriter, TimedEvent, get_record_directory,
 };
 use rayon::prelude::*;
 
 use self::aircraft::SimulatedAircraft;
 pub use self::campaign::{Campaign, CampaignResult, SeedSet};
 use self::flight::{Failure, Flight};
-use crate::scenario::{Overrides, Scenario, Schedule};
+use crate::scenario::{Fault, FaultKind, Overrides, RestartDisk, Scenario, Schedule, Target};
 
 type Generator = rand_xoshiro::Xoshiro256PlusPlus;
 
@@ -77,16 +78,33 @@ impl Simulation {
     /// Returns the airframe of `aircraft` before its first actuation.
     pub fn create_airframe(&self, aircraft: u32) -> anyhow::Result<SimulatedAirframe> {
         let origin = Frame::from_time_ns(EPOCH_UNIX_NS);
-        Ok(SimulatedAirframe::new(
-            self.law.get_description(),
-            self.scenario.get_topology(),
-            self.scenario.seed,
-            aircraft,
-            origin,
-        )?)
+        Ok(SimulatedAirframe::new(self.law.get_description(), self.scenario.seed, aircraft, origin)?)
     }
 
-    /// A replicated journal is simulated as one disk that loses nothing durable, and a new leader as a restart.
+    fn may_lose_journal(&self) -> bool {
+        let loses_disk = |fault: &&Fault| matches!(fault.kind, FaultKind::Kill { disk } if disk != RestartDisk::Keep);
+        self.scenario.faults.iter().filter(loses_disk).any(|fault| fault.stops_gateway() || fault.hits_host())
+    }
+
+    /// Returns whether both controllers run, tell the truth and can be reached throughout.
+    fn are_controllers_spared(&self) -> bool {
+        let spares_controllers = |target: &Target| match *target {
+            Target::Named(process) => !Process::CONTROLLERS.contains(&process),
+            Target::AllLanes | Target::Lane | Target::Channel | Target::Sensor | Target::Actuator => true,
+            _ => false,
+        };
+        let is_harmless = |fault: &Fault| {
+            !matches!(fault.kind, FaultKind::Partition { .. }) && fault.targets.iter().all(spares_controllers)
+        };
+        self.scenario.faults.iter().all(is_harmless)
+    }
+
+    /// P2 assumes that the journal, the device or a running controller remembers.
+    fn may_lose_device_memory(&self) -> bool {
+        !self.may_lose_journal() || self.are_controllers_spared()
+    }
+
+    /// A replicated journal is simulated as one disk with the committed writes, and a new leader as a restart.
     fn is_journal_replicated(&self) -> bool {
         self.fleet.gateways[0].host_indexes.len() > 1
     }

@@ -31,10 +31,10 @@ fn heartbeat_of_another_boot_proves_no_boot_without_a_new_nonce() {
 }
 
 #[test]
-fn history_is_known_only_from_a_majority_of_the_lanes() {
+fn epoch_is_known_only_from_a_majority_of_the_lanes() {
     for (lane_count, expected) in [(1, None), (2, Some(BOOT))] {
         let mut gateway = TestGateway::with_complete_journal();
-        gateway.update_lanes(|index, report| report.history = report.history.filter(|_| index < lane_count));
+        gateway.update_lanes(|index, report| report.first_epoch = report.first_epoch.filter(|_| index < lane_count));
         gateway.run_frames(1);
         assert_eq!(gateway.uplink.monitor.get_boot(Process::SURFACES, gateway.now_ns), expected);
     }
@@ -55,11 +55,15 @@ fn safe_state_is_reported_unless_a_lane_has_flown_in_the_last_500_ms() {
 }
 
 #[test]
-fn aircraft_is_starting_until_it_has_flown_and_its_logs_are_read() {
-    for (is_complete, has_flown) in [(false, true), (true, false)] {
-        let mut gateway = TestGateway::new(JournalSummary { is_complete, ..JournalSummary::default() });
-        gateway.update_lanes(|_, report| (report.has_flown, report.safe_state) = (has_flown, !has_flown));
-        gateway.run_frames(600);
+fn aircraft_is_starting_until_it_has_flown_and_its_marks_are_read() {
+    for (journal, has_flown, frame_count) in
+        [(Default::default(), true, 80), (complete_journal(Default::default()), false, 600)]
+    {
+        let mut gateway = TestGateway::new(journal);
+        gateway.update_lanes(|_, report| {
+            (report.summary, report.safe_state) = (report.summary.filter(|_| has_flown), !has_flown)
+        });
+        gateway.run_frames(frame_count);
         assert_eq!(get_status(&gateway).mode, AircraftMode::Starting);
     }
 }
@@ -81,8 +85,10 @@ fn status_names_the_faulty_processes_by_the_active_controller_s_report() {
     applied.sensor_flags.invalid = 0b010;
     gateway.update_lanes(|_, report| (report.active_controller, report.applied) = (1, Some(applied.clone())));
     gateway.get_heartbeat(Process::CHANNELS[0]).report = RoleReport::Channel { recent_votes: 0, law_failed: true };
-    gateway.get_heartbeat(Process::CONTROLLERS[0]).report = RoleReport::Controller { excluded_channels: 0b010 };
-    gateway.get_heartbeat(Process::CONTROLLERS[1]).report = RoleReport::Controller { excluded_channels: 0b100 };
+    gateway.get_heartbeat(Process::CONTROLLERS[0]).report =
+        RoleReport::Controller { excluded_channels: 0b010, head_sequences: Default::default() };
+    gateway.get_heartbeat(Process::CONTROLLERS[1]).report =
+        RoleReport::Controller { excluded_channels: 0b100, head_sequences: Default::default() };
     gateway.get_heartbeat(Process::CARGO).synchronized = false;
     gateway.run_frames(1);
     let list_processes = |predicate: fn(&ProcessStatus) -> bool| -> Vec<_> {

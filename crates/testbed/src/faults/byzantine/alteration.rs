@@ -2,7 +2,9 @@
 
 use gerrow_law::{Field, Law, Values};
 use gerrow_protocol::keys::Tag;
-use gerrow_protocol::message::{Binding, Delivery, Exchange, FrameRecord, LogEntry, Message, Proof, Sample, Vote};
+use gerrow_protocol::message::{
+    Binding, ChainEntry, Delivery, Exchange, FrameRecord, LogEntry, Message, Outcome, Proof, Sample, Vote,
+};
 use gerrow_protocol::node::Outbox;
 use gerrow_record::{FRAME_NS, Process, Role};
 use rand::Rng;
@@ -172,10 +174,13 @@ impl Adversary {
                 chunk.bytes[index] ^= 1;
             }
             Message::Delivery(delivery) => delivery.record.parent.0[0] ^= 1,
-            Message::Recovery(Some(sealed)) => sealed.lock.record.setpoints.altitude_m += 500.0,
             Message::CommandDelivery(delivery) => delivery.frame = delivery.frame + 1,
             Message::Entry(entry) => corrupt_entry(entry),
-            Message::LogPage(page) => page.entries.iter_mut().for_each(corrupt_entry),
+            Message::Heads { marks, .. } => marks.iter_mut().for_each(|mark| mark.sequence.0 ^= 1),
+            Message::Records(entries) => entries.iter_mut().for_each(|entry| match entry {
+                ChainEntry::Signed(entry) => corrupt_entry(entry),
+                ChainEntry::Sealed { outcome, .. } => *outcome = Some(Outcome::Closed),
+            }),
             _ => {}
         }
     }
@@ -214,7 +219,14 @@ impl Adversary {
                 *binding = Binding::new(self.transmitter.get_keys(), frame, binding.command.clone());
             }
             Message::Delivery(delivery) if delivery.record.frame.0 % 2 == 1 => delivery.proofs.rotate_left(1),
-            Message::LogPage(page) if is_deceived => page.entries.clear(),
+            Message::Heads { marks, .. } if is_deceived => marks.clear(),
+            Message::Records(entries) if is_deceived => {
+                for entry in entries.iter_mut() {
+                    if let ChainEntry::Signed(entry) = entry {
+                        entry.receipt = None;
+                    }
+                }
+            }
             Message::Entry(entry) if is_deceived => entry.receipt = None,
             message if is_deceived => self.corrupt_stored_data(message),
             _ => {}

@@ -1,0 +1,60 @@
+//! Keeps the altitude and the airspeed inside the law's envelope, whichever of the open commands execute.
+
+use gerrow_law::Setpoints;
+use gerrow_record::{CommandAction, RejectionCause, Sequence};
+
+use super::open_command::OpenCommand;
+use super::{CommandRecord, Submission, Uplink};
+
+impl Uplink {
+    /// Checks an altitude against every airspeed with which it may be flown, and an airspeed against every altitude.
+    pub(super) fn find_envelope_violation(&self, submission: &Submission) -> Option<RejectionCause> {
+        let ((envelope, initial), value) = submission.envelope.zip(submission.spec.value)?;
+        match submission.spec.action {
+            CommandAction::SetAirspeed => {
+                let altitudes_m = self.iter_possible_values(CommandAction::SetAltitude, initial);
+                let min_m_s = envelope.compute_min_airspeed_m_s(altitudes_m.reduce(f32::max)?);
+                let max_m_s = envelope.max.airspeed_m_s as u16;
+                (value < min_m_s).then_some(RejectionCause::AirspeedTooLow { min_m_s: min_m_s.ceil() as u16, max_m_s })
+            }
+            CommandAction::SetAltitude => {
+                let airspeeds_m_s = self.iter_possible_values(CommandAction::SetAirspeed, initial);
+                let max_m = envelope.compute_max_altitude_m(airspeeds_m_s.reduce(f32::min)?);
+                let min_m = envelope.min.altitude_m.ceil() as u16;
+                (value > max_m).then_some(RejectionCause::AltitudeTooHigh { min_m, max_m: max_m as u16 })
+            }
+            _ => None,
+        }
+    }
+
+    /// Returns the setpoint of `action`, and the value of each command that may still replace it.
+    fn iter_possible_values(&self, action: CommandAction, initial: Setpoints) -> impl Iterator<Item = f32> {
+        let executed =
+            action.get_setpoint_index().and_then(|index| self.setpoints.executed[index].as_ref()?.spec.value);
+        // The lanes show a setpoint that a stale journal lacks.
+        let applied = self.monitor.get_surfaces_report(self.time.get_now_ns()).and_then(|report| report.summary);
+        let unidentified = applied.filter(|applied| {
+            action
+                .get_setpoint_index()
+                .is_some_and(|index| self.is_unidentified(index, applied.history.sequences[index]))
+        });
+        let get_value = |setpoints: Setpoints| match action {
+            CommandAction::SetAltitude => setpoints.altitude_m,
+            _ => setpoints.airspeed_m_s,
+        };
+        let current = unidentified.map(|applied| get_value(applied.setpoints)).or(executed);
+        let may_execute = move |open: &&OpenCommand| {
+            open.record.spec.action == action
+                && !open.record.state.is_final()
+                && (!open.is_rejected() || open.get_sent().is_some())
+        };
+        let open_commands = self.queue.iter().chain(self.unresolved.commands.values()).filter(may_execute);
+        open_commands.filter_map(|open| open.record.spec.value).chain([current.unwrap_or(get_value(initial))])
+    }
+
+    /// Returns whether `sequence` is later than every execution of setpoint `index` that the gateway knows.
+    fn is_unidentified(&self, index: usize, sequence: Sequence) -> bool {
+        let known = self.setpoints.executed[index].as_ref().and_then(CommandRecord::get_sequence);
+        sequence > known.unwrap_or_default()
+    }
+}
