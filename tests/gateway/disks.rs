@@ -141,8 +141,9 @@ fn gap_is_shown_and_blocks_only_the_typed_ids_of_its_actuator_until_it_is_waived
     let mut fleet = Fleet::start_processes(1);
     fleet.run_uplink(0, "drop", "release-cargo", None);
     fleet.restart_fleet(|data| {
-        ["gateway-0", "aircraft-0/controller-0", "aircraft-0/controller-1"]
-            .map(|name| remove_directory(&data.join(name)));
+        for name in ["gateway-0", "aircraft-0/controller-0", "aircraft-0/controller-1"] {
+            remove_directory(&data.join(name));
+        }
     });
     let wait_for_event = |fleet: &Fleet, kind: &str| {
         let fetch_page = || fleet.client.fetch_json::<EventPage>(&format!("/v1/history/events?kind={kind}")).ok();

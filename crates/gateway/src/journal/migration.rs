@@ -1,6 +1,6 @@
 //! Reads versions 1 and 2 of the journal, which had no chains. These layouts are frozen (journal/journal-version-3.md).
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use gerrow_protocol::migration::{CommandRecordV1, CommandRecordV2, chain_migrated_records};
 use gerrow_record::CommandId;
 use rusqlite::{Connection, Row};
@@ -8,7 +8,7 @@ use serde::Deserialize;
 
 use super::chains::{ChainRow, insert_record};
 use super::checksum::{Damage, decode_row};
-use super::raft_log::read_log;
+use super::raft_log::{ReplicaState, read_state};
 use super::schema::read_version;
 use super::snapshot::Rows;
 use super::transaction::{apply_transaction, store_entry};
@@ -110,10 +110,14 @@ pub fn read_old_file(connection: &Connection, version: u32) -> Result<(Rows, Vec
     rows.events = query_rows(connection, "SELECT entry FROM events ORDER BY number", [])?;
     // Applying an entry needs no fsync, so a client may have seen any of them. A replica whose last one was never
     // committed is behind the group's log, and is replaced like any other.
-    let log = read_log(connection)?;
-    rows.log_end = Some((log.term, log.entries.last().map_or(log.base, LogPosition::from)));
-    let unapplied = log.entries.iter().filter(|entry| entry.index > log.applied.index && !entry.data.is_empty());
-    let transactions = unapplied.map(|entry| Ok(postcard::from_bytes::<TransactionV2>(&entry.data)?.into()));
+    let ReplicaState { term, applied, .. } = read_state(connection)?;
+    let sql = "SELECT entry FROM raft_log WHERE number > ? ORDER BY number";
+    let unapplied: Vec<(LogPosition, Vec<u8>)> = query_rows(connection, sql, [applied.index as i64])?;
+    let indexes = unapplied.iter().map(|(position, _)| position.index);
+    ensure!(indexes.eq((applied.index + 1..).take(unapplied.len())), Damage("its log has a gap".into()));
+    rows.log_end = Some((term, unapplied.last().map_or(applied, |&(position, _)| position)));
+    let payloads = unapplied.iter().map(|(_, data)| data).filter(|data| !data.is_empty());
+    let transactions = payloads.map(|data| Ok(postcard::from_bytes::<TransactionV2>(data)?.into()));
     Ok((rows, transactions.collect::<Result<_>>()?))
 }
 

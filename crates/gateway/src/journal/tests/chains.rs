@@ -97,9 +97,13 @@ fn versions_1_and_2_migrate_with_every_field_and_every_command_on_a_chain() {
 #[test]
 fn version_2_keeps_its_term_and_the_position_of_its_last_entry() {
     let directory = install_journal(VERSION_2.0);
-    let old_log = raft_log::read_log(&open_connection(&directory.path().join(FILE_NAME)).unwrap()).unwrap();
+    let connection = open_connection(&directory.path().join(FILE_NAME)).unwrap();
+    let old_log = raft_log::read_log(&connection).unwrap();
     let last = LogPosition::from(old_log.entries.last().unwrap());
     assert!(old_log.applied < last);
+    // Version 2 could stop after it had deleted applied entries, and before it had stored its log's new base.
+    connection.execute("DELETE FROM raft_log WHERE number <= 2", []).unwrap();
+    drop(connection);
     let log = JournalWriter::open_journal(directory.path()).unwrap().0.read_log().unwrap();
     assert_eq!((log.term, log.base, log.applied, log.entries.len()), (old_log.term, last, last, 0));
 }
