@@ -6,6 +6,7 @@ mod commands;
 
 use std::process::ExitCode;
 
+pub use gerrow_conformance as conformance;
 pub use gerrow_law::*;
 
 /// Runs the subcommand that the process's arguments name, with `law` in every channel.

@@ -1,7 +1,8 @@
 //! What reaches external physics while actuators, devices and the service pause or restart.
 
-use std::net::SocketAddr;
 use std::sync::{Arc, Mutex};
+use std::thread::sleep;
+use std::time::{Duration, Instant};
 
 use gerrow_law::create_reference_law;
 use rustix::process::Signal;
@@ -15,21 +16,32 @@ use crate::wait::wait_until;
 struct Flight {
     service: Service,
     physics: Arc<Mutex<PhysicsState>>,
-    physics_address: SocketAddr,
+    arguments: String,
     directory: TempDir,
 }
 
-fn start_service(directory: &TempDir, physics_address: SocketAddr) -> Service {
-    let arguments = format!("up --aircraft 1 --listen 127.0.0.1:0 --data-directory . --airframe {physics_address}");
-    let service = Service::start_process(directory.path(), &arguments);
+fn start_service(directory: &TempDir, arguments: &str) -> Service {
+    let service = Service::start_process(directory.path(), arguments);
     service.wait_until_healthy(None);
     service
 }
 
+fn find_lane_pid(aircraft: &Value, lane: usize) -> u32 {
+    let process = aircraft["processes"].as_array().unwrap().iter().find(|process| process["lane"] == lane);
+    process.unwrap()["pid"].as_u64().unwrap() as u32
+}
+
 impl Flight {
     fn start_processes() -> Self {
+        Self::start_with_lanes(1)
+    }
+
+    fn start_with_lanes(lane_count: usize) -> Self {
         let (directory, (physics_address, physics)) = (tempfile::tempdir().unwrap(), start_physics());
-        Self { service: start_service(&directory, physics_address), physics, physics_address, directory }
+        let arguments = format!(
+            "up --aircraft 1 --surface-lanes {lane_count} --listen 127.0.0.1:0 --data-directory . --airframe {physics_address}"
+        );
+        Self { service: start_service(&directory, &arguments), physics, arguments, directory }
     }
 
     fn send_signal(&self, name: &str, signal: Signal) {
@@ -43,6 +55,30 @@ impl Flight {
     fn submit_command(&self, id: &str, action: &str, ttl_ms: u32) {
         let url = format!("http://{}/v1/aircraft/0/commands", self.service.wait_for_output("http://"));
         ureq::post(url).send_json(json!({"id": id, "action": action, "ttl_ms": ttl_ms})).unwrap();
+    }
+
+    fn submit_heading(&self, id: &str, heading_deg: u32) {
+        let url = format!("http://{}/v1/aircraft/0/commands", self.service.wait_for_output("http://"));
+        ureq::post(url)
+            .send_json(json!({"id": id, "action": "set-heading", "value": heading_deg, "ttl_ms": 3000}))
+            .unwrap();
+    }
+
+    /// Waits until the command is final, which `unknown` is not, and asserts that the aircraft has its heading if and only if
+    /// it has executed.
+    #[track_caller]
+    fn assert_heading_settles(&self, id: &str, heading_deg: u32) {
+        let is_executed = self.wait_for_state(id, &["executed", "refused", "lost"]) == "executed";
+        self.service.wait_until_healthy(None);
+        self.service.wait_for_aircraft(|aircraft| {
+            (aircraft["setpoints"]["heading_deg"] == f64::from(heading_deg)) == is_executed
+        });
+    }
+
+    fn wait_for_frames(&self, frame_count: u64) {
+        let get_frame = |aircraft: &Value| aircraft["frame"].as_u64().unwrap();
+        let end = get_frame(&self.service.wait_for_aircraft(|_| true)) + frame_count;
+        self.service.wait_for_aircraft(|aircraft| get_frame(aircraft) >= end);
     }
 
     #[track_caller]
@@ -131,7 +167,7 @@ fn p2_restarted_service_keeps_the_effects_and_the_session() {
         let has_exited =
             |&pid: &u32| read_process_fields(pid).is_none_or(|fields| fields[0] == "Z" && fields[17] == "1");
         wait_until("the children's exit", || children.iter().all(has_exited).then_some(()));
-        flight.service = start_service(&flight.directory, flight.physics_address);
+        flight.service = start_service(&flight.directory, &flight.arguments);
         let after = flight.wait_for_request(|_| true);
         assert_eq!((&after["release_count"], &after["is_fuel_cut"]), (&json!(release_count), &json!(true)));
         assert!(after["session"] == before["session"] && after["step"].as_u64() > before["step"].as_u64());
@@ -141,18 +177,67 @@ fn p2_restarted_service_keeps_the_effects_and_the_session() {
 #[test]
 fn p5_stalled_device_process_enters_the_safe_output_at_the_right_frame() {
     let flight = Flight::start_processes();
-    let wait_for_frames = |frame_count: u64| {
-        let get_frame = |aircraft: &Value| aircraft["frame"].as_u64().unwrap();
-        let end = get_frame(&flight.service.wait_for_aircraft(|_| true)) + frame_count;
-        flight.service.wait_for_aircraft(|aircraft| get_frame(aircraft) >= end);
-    };
     flight.send_signal("airframe", Signal::STOP);
     for signal in [Signal::CONT, Signal::STOP, Signal::CONT] {
         ["controller:0", "controller:1"].into_iter().for_each(|name| flight.send_signal(name, signal));
-        wait_for_frames(8);
+        flight.wait_for_frames(8);
     }
     flight.send_signal("airframe", Signal::CONT);
     flight.wait_for_request(|_| true);
     flight.service.stop_process();
     run_gerrow(flight.directory.path(), "check .", 0);
+}
+
+#[test]
+fn p2_setpoint_gets_an_outcome_when_one_lane_pauses_while_another_restarts() {
+    let flight = Flight::start_with_lanes(3);
+    for attempt in 0..3 {
+        let aircraft = flight.service.wait_until_healthy(None);
+        let [paused_pid, killed_pid] = [attempt, attempt + 1].map(|lane| find_lane_pid(&aircraft, lane % 3));
+        let (id, heading_deg) = (format!("turn-{attempt}"), 100 + attempt as u32);
+        send_signal(paused_pid, Signal::STOP);
+        send_signal(killed_pid, Signal::KILL);
+        sleep(Duration::from_millis(50));
+        flight.submit_heading(&id, heading_deg);
+        sleep(Duration::from_millis(350));
+        send_signal(paused_pid, Signal::CONT);
+        flight.assert_heading_settles(&id, heading_deg);
+    }
+    flight.service.stop_process();
+    run_gerrow(flight.directory.path(), "check .", 0);
+}
+
+#[test]
+fn p2_setpoint_in_flight_gets_an_outcome_across_a_killed_device_process_and_a_clean_restart() {
+    let mut flight = Flight::start_processes();
+    for (heading_deg, delay_ms) in (100..).zip([0, 10, 20, 30]) {
+        let id = format!("turn-{heading_deg}");
+        flight.submit_heading(&id, heading_deg);
+        sleep(Duration::from_millis(delay_ms));
+        if delay_ms % 20 == 0 {
+            flight.send_signal("airframe", Signal::KILL);
+        } else {
+            flight.service.stop_process();
+            flight.service = start_service(&flight.directory, &flight.arguments);
+        }
+        flight.assert_heading_settles(&id, heading_deg);
+    }
+    flight.service.stop_process();
+    run_gerrow(flight.directory.path(), "check .", 0);
+}
+
+#[test]
+fn p4_physics_gets_no_backlog_after_a_stall_of_the_device_process() {
+    let flight = Flight::start_processes();
+    // Like a server without a clock, which can't refuse a late request.
+    flight.physics.lock().unwrap().alter_reply = |reply| reply["clock_s"] = Value::Null;
+    flight.wait_for_request(|request| request.get("deadline_s").is_none());
+    flight.send_signal("airframe", Signal::STOP);
+    flight.wait_for_frames(50);
+    let get_step = |request: &Value| request["step"].as_u64().unwrap();
+    let (step, start) = (get_step(flight.physics.lock().unwrap().requests.last().unwrap()), Instant::now());
+    flight.send_signal("airframe", Signal::CONT);
+    let step_count = get_step(&flight.wait_for_request(|request| get_step(request) > step + 20)) - step;
+    // The first request can have 6 steps, and the frames at both ends count too.
+    assert!(step_count <= 9 + start.elapsed().as_millis() as u64 / 20, "{step_count} steps in {:?}", start.elapsed());
 }

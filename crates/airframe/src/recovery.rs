@@ -47,9 +47,12 @@ impl Recovery {
     pub fn handle_reply(&mut self, host_index: usize, replica: Option<Checkpoint>, running_ns: i64) {
         self.replica_count += usize::from(replica.is_some() && self.awaited_hosts.contains(&host_index));
         self.awaited_hosts.retain(|&awaited| awaited != host_index);
-        self.deadline_ns = self.deadline_ns.min(running_ns + OTHER_REPLIES_TIMEOUT_NS);
         self.is_current |= replica.is_some();
         self.newest = replica.into_iter().chain(self.newest.take()).max_by_key(Checkpoint::get_rank);
+        // An airframe that has moved to this host may have its only replica on the last one to start.
+        if self.newest.is_some() {
+            self.deadline_ns = self.deadline_ns.min(running_ns + OTHER_REPLIES_TIMEOUT_NS);
+        }
     }
 
     pub fn is_complete(&self, running_ns: i64) -> bool {

@@ -171,6 +171,15 @@ fn p2_surface_is_current_only_with_shared_memory_or_a_majority_of_the_replicas()
     }
 }
 
+#[test]
+fn airframe_without_any_checkpoint_waits_for_the_other_hosts() {
+    let mut recovery = Recovery::new(None, (None, None), vec![1, 2, 3], 0);
+    recovery.handle_reply(1, None, 0);
+    assert!(!recovery.is_complete(100 * FRAME_NS));
+    recovery.handle_reply(2, Some(create_checkpoint()), 0);
+    assert!(recovery.is_complete(100 * FRAME_NS));
+}
+
 /// An airframe with one fenced lane. Frame N ends at N + 1 frames on the host's clock, and its output is a throttle of N.
 struct Flight {
     airframe: RealTimeAirframe,

@@ -105,12 +105,16 @@ impl Host {
         wait_until("the quantities", || self.link.read_quantities().filter(&predicate))
     }
 
-    /// Returns a new boot of `lane`, which is on this host, after its fence.
-    pub fn start_lane(&self, lane: usize) -> Lane {
+    pub fn open_surfaces_driver(&self, lane: usize) -> Box<dyn SurfacesDriver> {
         let device_address = self.config.get_endpoint().prompt;
         let config =
             SurfacesDriverConfig { lane, local_address: SocketAddrV4::new(*device_address.ip(), 0), device_address };
-        let driver = Box::new(self.link.clone().into_surfaces_driver(config).unwrap());
+        Box::new(self.link.clone().into_surfaces_driver(config).unwrap())
+    }
+
+    /// Returns a new boot of `lane`, which is on this host, after its fence.
+    pub fn start_lane(&self, lane: usize) -> Lane {
+        let driver = self.open_surfaces_driver(lane);
         let mut lane = Lane { driver, lane, boot: rand::random(), request_count: 0, report: None };
         lane.request_report(None);
         lane
@@ -122,14 +126,19 @@ impl Host {
         events
     }
 
-    /// Returns a new boot of the actuator of `action`. `self` must be the airframe's host.
-    pub fn start_actuator(&self, action: CommandAction) -> Actuator {
-        let (process, device_address) = (action.get_actuator(), self.config.get_endpoint().prompt);
+    /// `self` must be the airframe's host.
+    pub fn open_discrete_driver(&self, process: Process) -> UdpDiscreteDriver {
+        let device_address = self.config.get_endpoint().prompt;
         let host_index = self.config.aircraft[&AIRCRAFT].hosts[&process];
         let key = self.config.peers[&host_index].key.derive_actuator_key(AIRCRAFT, process);
         let config =
             DiscreteDriverConfig { local_address: SocketAddrV4::new(*device_address.ip(), 0), device_address, key };
-        let driver = UdpDiscreteDriver::bind_socket(config, AIRCRAFT, process).unwrap();
+        UdpDiscreteDriver::bind_socket(config, AIRCRAFT, process).unwrap()
+    }
+
+    /// Returns a new boot of the actuator of `action`.
+    pub fn start_actuator(&self, action: CommandAction) -> Actuator {
+        let driver = self.open_discrete_driver(action.get_actuator());
         Actuator { driver, action, id: RequestId { boot: rand::random(), number: 0 } }
     }
 }

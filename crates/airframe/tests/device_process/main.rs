@@ -1,5 +1,6 @@
 //! The device process in real time, on one host and on several, with built-in and with external physics.
 
+mod conformance;
 mod hosts;
 #[path = "../../../../tests/support/physics.rs"]
 mod physics;

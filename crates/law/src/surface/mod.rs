@@ -102,7 +102,7 @@ impl Summary {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct SurfacesActuation {
     pub fencing_token: u64,
     pub summary: Summary,

@@ -1,0 +1,161 @@
+//! The rules of the surface (P1, P2, P4, P5).
+
+use anyhow::{Context, ensure};
+use gerrow_law::driver::{Mark, SurfaceReport, SurfaceRequest, SurfacesActuation, SurfacesDriver};
+use gerrow_law::surface::{Closure, Epoch, LaneGrant, MAX_LANE_COUNT, SetpointHistory, Summary};
+use gerrow_law::{Digest, FRAME_NS, Frame, LawDescription, Sequence, Values};
+use gerrow_runtime::clock::read_monotonic_ns;
+
+use crate::{TestRig, observe_condition, wait_until};
+
+const SETPOINT_MARK: Mark = Mark { sequence: Sequence(10), digest: Digest([1; 16]) };
+const CLOSURE_MARK: Mark = Mark { sequence: Sequence(11), digest: Digest([2; 16]) };
+const TIMELY_NS: i64 = FRAME_NS;
+const LATE_NS: i64 = 0;
+
+/// Returns the first rule that the drivers of `lane_count` lanes or their surface break. Its memory must be empty.
+///
+/// The surface leaves the safe output of `law` only by 1% of the range of the first output field.
+pub fn check_surfaces_driver(rig: &mut dyn TestRig, law: &LawDescription, lane_count: usize) -> anyhow::Result<()> {
+    ensure!([1, MAX_LANE_COUNT].contains(&lane_count), "lane_count is {lane_count}; expected 1 or {MAX_LANE_COUNT}");
+    let majority = lane_count / 2 + 1;
+    let mut lanes = Lanes::start_boots(rig, law, lane_count)?;
+    lanes.expect_no_move(rig, majority, LATE_NS).context("deadline: a late actuation must be discarded")?;
+    lanes.expect_no_move(rig, majority - 1, TIMELY_NS).context("majority: a minority must not move the surface")?;
+
+    let old_token = lanes.boots.remove(0).fencing_token;
+    lanes.boots.insert(0, Boot::fence_lane(rig, 0)?);
+    let new_token = std::mem::replace(&mut lanes.boots[0].fencing_token, old_token);
+    lanes.expect_no_move(rig, majority, TIMELY_NS).context("fence: a new boot must void the lane's earlier token")?;
+    lanes.boots[0].fencing_token = new_token;
+
+    let flown_epoch = lanes.execute_setpoint(rig, majority).context("output")?;
+    wait_until("the safe output in a new epoch", || {
+        let report = lanes.boots[0].request_report(None)?;
+        Ok((report.is_safe() && report.epoch > flown_epoch && rig.read_output().as_ref() == Some(&law.safe_output))
+            .then_some(()))
+    })
+    .context("timeout")?;
+    lanes.epoch = flown_epoch;
+    lanes.expect_no_move(rig, majority, TIMELY_NS).context("epoch: a record of an earlier epoch must be refused")?;
+
+    let mark = lanes.boots[0].request_report(Some(LATE_NS))?.durable_mark;
+    ensure!(
+        mark == Some(SETPOINT_MARK),
+        "deadline: the mark is {mark:?} after a late closure; expected {SETPOINT_MARK:?}"
+    );
+    let before = wait_until("the closure's mark", || {
+        Ok(Some(lanes.boots[0].request_report(Some(5 * FRAME_NS))?)
+            .filter(|report| report.durable_mark == Some(CLOSURE_MARK)))
+    })?;
+
+    drop(lanes);
+    rig.restart_devices()?;
+    let after = Lanes::start_boots(rig, law, lane_count)?.boots[0].request_report(None)?;
+    check_restart(&before, &after, flown_epoch)
+}
+
+fn check_restart(before: &SurfaceReport, after: &SurfaceReport, flown_epoch: Epoch) -> anyhow::Result<()> {
+    let get_memory = |report: &SurfaceReport| {
+        let sequences = report.summary.map(|summary| summary.history.sequences);
+        (sequences, report.executions.clone(), report.durable_mark, report.known_epochs.contains_epoch(flown_epoch))
+    };
+    let (memory, expected) = (get_memory(after), get_memory(before));
+    ensure!(memory == expected, "durable memory: after a restart the surface has {memory:?}; expected {expected:?}");
+    let (epoch, old_epoch) = (after.epoch, before.epoch);
+    ensure!(
+        after.is_safe() && epoch > old_epoch,
+        "epoch: it is {epoch} after a restart; expected a safe one above {old_epoch}"
+    );
+    let old_tokens: Vec<_> = before.grants.iter().flatten().map(|grant| grant.fencing_token).collect();
+    let is_repeated = after.grants.iter().flatten().any(|grant| old_tokens.contains(&grant.fencing_token));
+    ensure!(!is_repeated, "fence: one of the fencing tokens {old_tokens:?} was given again after a restart");
+    Ok(())
+}
+
+/// One boot of a lane.
+struct Boot {
+    driver: Box<dyn SurfacesDriver>,
+    lane: usize,
+    id: [u8; 8],
+    request_count: u64,
+    fencing_token: u64,
+}
+
+impl Boot {
+    fn fence_lane(rig: &dyn TestRig, lane: usize) -> anyhow::Result<Self> {
+        let driver = rig.get_drivers().open_surfaces(0, lane).context("cannot open the driver")?;
+        let mut boot = Self { driver, lane, id: rand::random(), request_count: 0, fencing_token: 0 };
+        boot.fencing_token = boot.request_report(None)?.grants[lane].map_or(0, |grant| grant.fencing_token);
+        Ok(boot)
+    }
+
+    /// Returns a report that answers a new request. With `closure_ns`, that has a closure whose deadline is so far ahead.
+    fn request_report(&mut self, closure_ns: Option<i64>) -> anyhow::Result<SurfaceReport> {
+        self.request_count += 1;
+        let (boot, number, epoch) = (self.id, self.request_count, Epoch(0));
+        let closure = closure_ns
+            .map(|remaining_ns| Closure { mark: CLOSURE_MARK, deadline_ns: read_monotonic_ns() + remaining_ns });
+        let request = SurfaceRequest { boot, number, epoch, is_epoch_expired: false, seed: None, closure };
+        let is_answer = |grant: LaneGrant| (grant.boot, grant.answered_number) == (boot, number);
+        wait_until("a report that answers the lane's request", || {
+            self.driver.send_request(&request);
+            Ok(std::iter::from_fn(|| self.driver.receive_report())
+                .find(|report| report.grants[self.lane].is_some_and(is_answer)))
+        })
+    }
+}
+
+struct Lanes<'a> {
+    law: &'a LawDescription,
+    boots: Vec<Boot>,
+    /// The epoch and the output of their records.
+    epoch: Epoch,
+    output: Values,
+}
+
+impl<'a> Lanes<'a> {
+    fn start_boots(rig: &dyn TestRig, law: &'a LawDescription, lane_count: usize) -> anyhow::Result<Self> {
+        let mut boots = (0..lane_count).map(|lane| Boot::fence_lane(rig, lane)).collect::<anyhow::Result<Vec<_>>>()?;
+        let (field, mut output) =
+            (law.output_fields.first().context("the law has no output field")?, law.safe_output.clone());
+        output[0] += ((field.max - field.min) / 100.0).copysign(field.min.midpoint(field.max) - output[0]);
+        Ok(Self { law, epoch: boots[0].request_report(None)?.epoch, boots, output })
+    }
+
+    /// The first `lane_count` lanes send the current frame's record, which has a setpoint command.
+    fn send_record(&mut self, lane_count: usize, remaining_ns: i64) {
+        let (now_ns, history) =
+            (read_monotonic_ns(), SetpointHistory::default().create_child(1, Some((0, SETPOINT_MARK))));
+        let frame = Frame::from_time_ns(now_ns);
+        let digest = Digest(u128::from(frame.0).to_le_bytes());
+        let summary = Summary { epoch: self.epoch, frame, digest, setpoints: self.law.initial_setpoints, history };
+        for &mut Boot { ref mut driver, fencing_token, .. } in &mut self.boots[..lane_count] {
+            let (output, deadline_ns) = (self.output.clone(), now_ns + remaining_ns);
+            driver.send_actuation(&SurfacesActuation { fencing_token, summary, output, deadline_ns });
+        }
+    }
+
+    fn expect_no_move(&mut self, rig: &dyn TestRig, lane_count: usize, remaining_ns: i64) -> anyhow::Result<()> {
+        let summary = self.boots[0].request_report(None)?.summary;
+        let has_moved = observe_condition(|| {
+            self.send_record(lane_count, remaining_ns);
+            rig.read_output().as_ref() == Some(&self.output)
+        });
+        ensure!(!has_moved && self.boots[0].request_report(None)?.summary == summary, "the surface moved");
+        Ok(())
+    }
+
+    /// Returns the epoch in which the surface last moved, once it has shown the output and has reported the command as durable.
+    fn execute_setpoint(&mut self, rig: &dyn TestRig, lane_count: usize) -> anyhow::Result<Epoch> {
+        let mut was_shown = false;
+        wait_until("the output of a majority, and its durable setpoint command", || {
+            self.send_record(lane_count, TIMELY_NS);
+            let report = self.boots[0].request_report(None)?;
+            (self.epoch, was_shown) = (report.epoch, was_shown || rig.read_output().as_ref() == Some(&self.output));
+            let is_executed = report.executions.iter().map(|execution| execution.sequence).eq([SETPOINT_MARK.sequence]);
+            let is_done = was_shown && is_executed && report.durable_sequence == SETPOINT_MARK.sequence;
+            Ok(report.summary.filter(|_| is_done).map(|summary| summary.epoch))
+        })
+    }
+}

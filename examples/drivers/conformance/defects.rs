@@ -1,0 +1,137 @@
+//! Shows that the conformance test fails each of these devices once it lacks a deadline, a fence or a durable memory.
+
+use std::os::fd::{AsFd, BorrowedFd};
+use std::{fs, io};
+
+use gerrow::conformance::{TestRig, check_discrete_driver, check_surfaces_driver};
+use gerrow::driver::*;
+use gerrow::{FRAME_NS, Values, create_reference_law};
+
+use super::Rig;
+use crate::firmware::LANE_COUNT;
+
+#[derive(Clone, Copy, PartialEq)]
+enum Defect {
+    Deadline,
+    Fence,
+    Memory,
+}
+
+struct DefectiveRig(Rig, Defect);
+
+impl TestRig for DefectiveRig {
+    fn get_drivers(&self) -> &dyn DriverFactory {
+        self
+    }
+
+    fn restart_devices(&mut self) -> io::Result<()> {
+        self.0.firmware = None;
+        if self.1 == Defect::Memory {
+            fs::remove_dir_all(&self.0.directory)?;
+        }
+        self.0.restart_devices()
+    }
+
+    fn read_output(&self) -> Option<Values> {
+        self.0.read_output()
+    }
+
+    fn count_releases(&self) -> u64 {
+        self.0.count_releases()
+    }
+}
+
+impl DriverFactory for DefectiveRig {
+    fn open_sensor(&self, aircraft: u32, sensor_index: usize) -> io::Result<Box<dyn SensorDriver>> {
+        self.0.drivers.open_sensor(aircraft, sensor_index)
+    }
+
+    fn open_surfaces(&self, aircraft: u32, lane: usize) -> io::Result<Box<dyn SurfacesDriver>> {
+        Ok(Box::new(Defective {
+            driver: self.0.drivers.open_surfaces(aircraft, lane)?,
+            defect: self.1,
+            lane,
+            token: 0,
+        }))
+    }
+
+    fn open_discrete(&self, aircraft: u32, actuator: &str) -> io::Result<Box<dyn DiscreteDriver>> {
+        Ok(Box::new(Defective {
+            driver: self.0.drivers.open_discrete(aircraft, actuator)?,
+            defect: self.1,
+            lane: 0,
+            token: 0,
+        }))
+    }
+}
+
+/// Makes a check of the device pass whatever was sent.
+struct Defective<D> {
+    driver: D,
+    defect: Defect,
+    lane: usize,
+    /// The device's current one.
+    token: u64,
+}
+
+impl<D> Defective<D> {
+    fn apply_defect(&self, fencing_token: &mut u64, deadline_ns: &mut i64) {
+        match self.defect {
+            Defect::Deadline => *deadline_ns += 50 * FRAME_NS,
+            Defect::Fence => *fencing_token = self.token,
+            Defect::Memory => {}
+        }
+    }
+}
+
+impl SurfacesDriver for Defective<Box<dyn SurfacesDriver>> {
+    fn send_actuation(&mut self, actuation: &SurfacesActuation) {
+        let mut actuation = actuation.clone();
+        self.apply_defect(&mut actuation.fencing_token, &mut actuation.deadline_ns);
+        self.driver.send_actuation(&actuation);
+    }
+
+    fn send_request(&mut self, request: &SurfaceRequest) {
+        self.driver.send_request(request);
+    }
+
+    fn receive_report(&mut self) -> Option<SurfaceReport> {
+        let report = self.driver.receive_report()?;
+        self.token = report.grants[self.lane].map_or(0, |grant| grant.fencing_token);
+        Some(report)
+    }
+}
+
+impl AsFd for Defective<Box<dyn DiscreteDriver>> {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.driver.as_fd()
+    }
+}
+
+impl DiscreteDriver for Defective<Box<dyn DiscreteDriver>> {
+    fn send_request(&mut self, request: &DiscreteRequest) {
+        let mut request = request.clone();
+        if let DiscreteOperation::Execute(actuation) = &mut request.operation {
+            self.apply_defect(&mut actuation.fencing_token, &mut actuation.deadline_ns);
+        }
+        self.driver.send_request(&request);
+    }
+
+    fn receive_reply(&mut self) -> Option<DiscreteReply> {
+        self.driver.receive_reply().inspect(|reply| self.token = reply.fencing_token)
+    }
+}
+
+#[test]
+fn each_defect_fails_with_the_name_of_its_rule() {
+    let law = create_reference_law();
+    for (defect, rule) in
+        [(Defect::Deadline, "deadline:"), (Defect::Fence, "fence:"), (Defect::Memory, "durable memory:")]
+    {
+        let surface_result =
+            check_surfaces_driver(&mut DefectiveRig(Rig::new(), defect), law.get_description(), LANE_COUNT);
+        for result in [surface_result, check_discrete_driver(&mut DefectiveRig(Rig::new(), defect))] {
+            assert!(result.as_ref().is_err_and(|error| error.to_string().starts_with(rule)), "{rule} {result:?}");
+        }
+    }
+}
