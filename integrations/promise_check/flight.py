@@ -105,7 +105,7 @@ def find_quorum_events(events: list[Json], quorum: int) -> Iterator[Json]:
 class Flight:
     """`has_good_links` says that the links meet the conditions under which the timing clauses are promised.
 
-    An *output* is the `applied` event that gives its record a majority of the lanes' devices.
+    An *output* is the `applied` event that gives its record a majority of the lanes' devices, if the surface moved to it.
     """
 
     def __init__(
@@ -135,7 +135,8 @@ class Flight:
         self.disk_losses = [fault for fault in self.faults if fault.mode in ("stale", "empty", "damaged")]
         self.gateways = GATEWAYS[:gateway_count]
         self.lanes = LANES if any(event.get("lane") for event in self.by_name["started"]) else LANES[:1]
-        self.outputs = self.find_outputs()
+        self.majority_outputs = self.find_majority_outputs()
+        self.outputs = list(filter(self.has_moved_surface, self.majority_outputs))
         self.output_frames = [event["frame"] for event in self.outputs]
         for output in self.outputs:
             self.by_frame["output", output["frame"]].append(output)
@@ -143,7 +144,7 @@ class Flight:
         discrete_executions = [event for event in self.by_name["executed"] if event["process"] != SURFACES]
         self.set_executions(discrete_executions + self.find_setpoint_executions())
 
-    def find_outputs(self) -> list[Json]:
+    def find_majority_outputs(self) -> list[Json]:
         """Gives each `applied` event its `arrival_ns` at the device."""
         arrivals = {
             (e["lane"], e["frame"]): e for e in self.by_name["output_accepted"] + self.by_name["output_discarded"]
@@ -156,6 +157,17 @@ class Flight:
                 event["arrival_ns"] = (arrival or event)["time_ns"]
         accepted.sort(key=lambda event: event["arrival_ns"])
         return list(find_quorum_events(accepted, len(self.lanes) // 2 + 1))
+
+    def has_moved_surface(self, output: Json) -> bool:
+        """A kill of the airframe's machine destroys the tail of its record, and with it the last moves."""
+        if any(move["digest"] == output["digest"] for move in self.by_frame["surface_moved", output["frame"]]):
+            return True
+        time_ns = output["time_ns"]
+        gaps = [event for event in self.by_name["unrecorded"] if event["process"] == AIRFRAME]
+        phases = [event["phase"] for event in gaps if event["time_ns"] <= time_ns + 2 * FRAME_NS]
+        kills = [fault for fault in self.faults if (fault.target, fault.kind) == (AIRFRAME, "kill")]
+        is_lost = phases[-1:] == ["start"] and not any(kill.start_ns <= time_ns <= kill.end_ns for kill in kills)
+        return is_lost or not self.by_name["epoch_began"]
 
     def is_killed_at(self, event: Json) -> bool:
         """A lane records an output before it drives its device, so a kill can come between the two."""

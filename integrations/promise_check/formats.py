@@ -34,6 +34,8 @@ EVENT_FORMATS: dict[str, tuple[str, Fields]] = {
     "applied": ("actuator:surfaces", RECORD | {"lane": int, "controller": int, "offset_us": int}),
     "missed": ("actuator:surfaces", FRAME | {"lane": int}),
     "safe_state": ("actuator:surfaces", FRAME | {"entered": bool}),
+    "surface_moved": ("airframe", FRAME | {"epoch": int}),
+    "epoch_began": ("airframe", FRAME | {"epoch": int, "cause": str}),
     "submitted": ("client", {"id": str, "action": str, "value": NUMBER | None, "order": int}),
     "bound": ("channel:", FRAME | {"id": str}),
     "acknowledged": ("client", FRAME | {"id": str}),

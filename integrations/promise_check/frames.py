@@ -7,6 +7,7 @@ from collections import Counter
 from collections.abc import Iterator
 
 from promise_check.flight import (
+    AIRFRAME,
     CHANNELS,
     CONTROLLERS,
     END_OF_TIME_NS,
@@ -61,48 +62,77 @@ def check_majority(flight: Flight) -> Iterator[Violation]:
 
 def check_lockstep(flight: Flight) -> Iterator[Violation]:
     """Identical inputs on one parent give identical records, so a healthy voter shows what the law computes."""
-    # A digest also covers the record's history, which the export omits.
-    history_frames = {event["history"] + delay for event in flight.by_name["history_joined"] for delay in range(-2, 3)}
     for applied in flight.outputs:
         results: dict[tuple[str, str], tuple[str, list[float]]] = {}
         for vote in flight.by_frame["vote", applied["frame"]]:
-            is_in_new_history = vote["inputs"]["reset"] or vote["frame"] in history_frames
-            result = ("" if is_in_new_history else vote["digest"], vote["output"])
+            # The digest of a reset also covers its epoch, which the export omits.
+            result = ("" if vote["inputs"]["reset"] else vote["digest"], vote["output"])
             is_different = results.setdefault((vote["parent"], json.dumps(vote["inputs"])), result) != result
             if is_different and not any(flight.has_fault(name, "byzantine", vote["time_ns"]) for name in CHANNELS):
                 yield flight.report_violation("P1.lockstep", f"healthy channels diverge in frame {vote['frame']}")
 
 
-def has_lane_restart(flight: Flight, earlier: Json, later: Json) -> bool:
-    """Returns whether a lane began a new history between two outputs, which only a restart of a lane permits."""
-    joins = [event for event in flight.by_name["history_joined"] if event["time_ns"] <= later["time_ns"]]
-    starts = [event for event in flight.by_name["started"] if event["process"] == SURFACES]
-    return any(join["history"] > earlier["frame"] for join in joins) and any(
-        earlier["time_ns"] - RECOVERY_NS < start["time_ns"] < later["time_ns"] for start in starts
-    )
+def check_moves(flight: Flight) -> Iterator[Violation]:
+    """A device's record can lack an output only if a kill came between the lane's event and its own."""
+    accepted = {(output["frame"], output["digest"]) for output in flight.majority_outputs}
+    for move in flight.by_name["surface_moved"]:
+        has_kill = any(flight.has_fault(lane, "kill", move["time_ns"] + RECOVERY_NS) for lane in flight.lanes)
+        if (move["frame"], move["digest"]) not in accepted and not has_kill:
+            yield flight.report_violation("P1.lanes", f"no majority of the lanes gave the surface {move}")
+
+
+def find_restart(flight: Flight, earlier: Json, later: Json) -> Json | None:
+    """Returns the last epoch between two outputs that names what the surface remembers after a start of its process."""
+    starts = [event for event in flight.by_name["started"] if event["process"] == AIRFRAME]
+    start_ns = max((start["time_ns"] for start in starts if start["time_ns"] < later["time_ns"]), default=0)
+    epochs = [event for event in flight.by_name["epoch_began"] if start_ns <= event["time_ns"] < later["time_ns"]]
+    return epochs[-1] if epochs and earlier["time_ns"] < epochs[0]["time_ns"] else None
+
+
+def check_restart(flight: Flight, earlier: Json, restart: Json) -> Iterator[Violation]:
+    """Only a lost disk lets the surface forget a setpoint. A kill can come between storing a move and recording it."""
+    is_blank = not int(restart["digest"], 16)
+    ancestors = list(flight.iterate_ancestry(earlier["digest"]))
+    forgotten = [record for record in ancestors if record["frame"] > restart["frame"]]
+    descent = itertools.chain(ancestors, flight.iterate_ancestry(restart["digest"]))
+    shared = earlier if restart["frame"] > earlier["frame"] else restart
+    if not is_blank and sum(record["digest"] == shared["digest"] for record in descent) < 2:
+        yield flight.report_violation("P1.history", f"the surface remembers a record outside its history: {restart}")
+    has_lost_disk = AIRFRAME in flight.list_lost_disks(earlier["time_ns"], restart["time_ns"] + RECOVERY_NS)
+    if any(record["inputs"]["command"] for record in forgotten) and not has_lost_disk:
+        yield flight.report_violation("P1.history", f"the surface forgot a setpoint with its disk intact: {restart}")
 
 
 def check_history(flight: Flight) -> Iterator[Violation]:
     for earlier, later in itertools.pairwise(flight.outputs):
-        frame, records = later["frame"], []
+        frame, records, restart = later["frame"], [], find_restart(flight, earlier, later)
+        if restart:
+            yield from check_restart(flight, earlier, restart)
+        base = restart or earlier
         for record in flight.iterate_ancestry(later["digest"]):
-            if record["frame"] <= earlier["frame"]:
+            if record["frame"] <= base["frame"]:
                 break
             records.append(record)
-        if records and records[-1]["parent"] != earlier["digest"] and not has_lane_restart(flight, earlier, later):
-            yield flight.report_violation("P1.history", f"frame {frame} does not descend from {earlier['frame']}")
+        if records and records[-1]["parent"] != base["digest"]:
+            yield flight.report_violation("P1.history", f"frame {frame} does not descend from {base['frame']}")
         if records and records[-1]["parent"] not in flight.records and int(records[-1]["parent"], 16):
             yield flight.report_violation("P1.history", f"frame {frame} descends from a record without a majority")
         miss_count = frame - earlier["frame"] - 1
         is_reset = any(record["inputs"]["reset"] for record in records)
-        if is_reset and miss_count < SAFE_STATE_MISS_COUNT and not has_lane_restart(flight, earlier, later):
+        if is_reset and miss_count < SAFE_STATE_MISS_COUNT and not restart:
             yield flight.report_violation("P1.history", f"frame {frame} resets the law after {miss_count} misses")
-        if not is_reset and miss_count > SAFE_STATE_MISS_COUNT:
+        if not is_reset and (miss_count >= SAFE_STATE_MISS_COUNT or restart):
             yield flight.report_violation("P5.safe_state", f"frame {frame} is no reset after {miss_count} misses")
 
 
+def is_surface_safe(flight: Flight, time_ns: int) -> bool:
+    epochs, moves = flight.by_name["epoch_began"], flight.by_name["surface_moved"]
+    epoch_count, move_count = (bisect.bisect(events, time_ns, key=get_time_ns) for events in (epochs, moves))
+    return epoch_count > 0 and (not move_count or moves[move_count - 1]["epoch"] != epochs[epoch_count - 1]["epoch"])
+
+
 def check_safe_state_entries(flight: Flight) -> Iterator[Violation]:
-    """A lane's boot starts in the safe state, as if it had already missed enough frames."""
+    """A lane's boot starts in the safe state, as if it had already missed enough frames. It also follows the surface."""
     miss_counts: Counter[str] = Counter()
     for event in flight.events:
         name, lane = event["event"], event["label"]
@@ -111,7 +141,8 @@ def check_safe_state_entries(flight: Flight) -> Iterator[Violation]:
         elif name in ("missed", "applied"):
             miss_counts[lane] += 1
         elif name == "safe_state" and event["entered"] and miss_counts[lane] < SAFE_STATE_MISS_COUNT:
-            yield flight.report_violation("P5.safe_state", f"entered after {miss_counts[lane]} misses: {event}")
+            if not is_surface_safe(flight, event["time_ns"]):
+                yield flight.report_violation("P5.safe_state", f"entered after {miss_counts[lane]} misses: {event}")
 
 
 def check_frame_accounting(flight: Flight) -> Iterator[Violation]:
@@ -293,6 +324,7 @@ def check_frames(flight: Flight) -> Iterator[Violation]:
     for check in (
         check_majority,
         check_lockstep,
+        check_moves,
         check_history,
         check_safe_state_entries,
         check_frame_accounting,

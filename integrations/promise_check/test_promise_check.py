@@ -130,6 +130,26 @@ def fork_history(evidence):
         event["parent"] = evidence.list_events("applied")[0]["digest"]
 
 
+def restart_surface(evidence, base):
+    move = evidence.list_events("surface_moved")[-2]
+    evidence.insert_event(move, event="epoch_began", cause="restart", frame=base["frame"], digest=base["digest"])
+    evidence.insert_event(move, event="started", pid=1)
+
+
+def forget_setpoints(evidence):
+    restart_surface(evidence, evidence.list_events("surface_moved")[0])
+    for vote in evidence.list_events("vote", frame=evidence.list_events("surface_moved")[-1]["frame"]):
+        vote["parent"] = evidence.list_events("surface_moved")[0]["digest"]
+
+
+def restart_without_reset(evidence):
+    restart_surface(evidence, evidence.list_events("surface_moved")[-2])
+
+
+def invent_move(evidence):
+    evidence.list_events("surface_moved")[200]["digest"] = "ab"
+
+
 def reset_in_flight(evidence):
     for vote in evidence.list_events("vote", frame=evidence.get_applied()["frame"]):
         vote["inputs"]["reset"] = True
@@ -320,8 +340,8 @@ CORRUPTIONS = {
     "P1.majority": [change_output, keep_one_vote],
     "P1.inputs": [change_samples, change_setpoint],
     "P1.lockstep": [add_divergent_vote],
-    "P1.history": [fork_history, reset_in_flight],
-    "P1.lanes": [split_lanes],
+    "P1.history": [fork_history, reset_in_flight, forget_setpoints],
+    "P1.lanes": [invent_move, split_lanes],
     "P1.controls": [invent_controls],
     "P2.once": [add_effect, execute_twice_after_every_journal_was_lost, execute_setpoint_twice],
     "P2.effect": [release_without_effect_number, refill_hold],
@@ -339,7 +359,7 @@ CORRUPTIONS = {
     "P4.deadline": [apply_after_deadline, send_after_deadline],
     "P4.clock": [apply_late_by_host_clock, sample_early],
     "P4.boot": [apply_in_frame_after_boot],
-    "P5.safe_state": [miss_frames, enter_safe_state_early],
+    "P5.safe_state": [miss_frames, enter_safe_state_early, restart_without_reset],
     "P5.safe_output": [miss_frames, hold_safe_output],
     "P5.rejoin": [silence_started_channel],
     "P5.refusal": [execute_with_two_channels_stopped],

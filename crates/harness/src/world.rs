@@ -135,8 +135,10 @@ impl<N: HarnessNode> World<N> {
     /// Does nothing if `time_ns` has passed.
     pub fn advance_time(&mut self, time_ns: i64, environment: &mut impl Environment) {
         // The surface has its own timer, which fires while no process wakes.
-        let timeout_frame = self.devices.get_airframe().get_surface().and_then(|surface| surface.get_timeout_frame());
-        if let Some(timeout_ns) = timeout_frame.map(|frame| self.get_boundary_ns(frame))
+        if time_ns > self.get_boundary_ns(self.checked_frame + 1)
+            && let Some(frame) =
+                self.devices.get_airframe().get_surface().and_then(|surface| surface.get_timeout_frame())
+            && let timeout_ns = self.get_boundary_ns(frame)
             && (self.now_ns + 1..time_ns).contains(&timeout_ns)
         {
             self.advance_time(timeout_ns, environment);
