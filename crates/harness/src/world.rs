@@ -9,6 +9,8 @@ use std::sync::Arc;
 
 use gerrow_airframe::{SimulatedAirframe, UnknownField};
 use gerrow_law::Law;
+use gerrow_law::driver::SAFE_STATE_MISSED_FRAMES;
+use gerrow_law::surface::Surface;
 use gerrow_protocol::config::{BootId, Fingerprint, NodeConfig, Tuning};
 use gerrow_protocol::keys::KeyRing;
 use gerrow_protocol::uplink::{CommandRecord, JournalSummary, Uplink};
@@ -45,6 +47,8 @@ pub struct World<N> {
     frame_offset_ns: i64,
     /// The frame for which the surface's timeout was last checked.
     checked_frame: Frame,
+    /// The frame and the time at which the surface goes to the safe output. No lane's clock moves its timer.
+    surface_timeout: Option<(Frame, i64)>,
     pub(super) instances: Vec<Instance<N>>,
     /// [`Instance::get_wake_ns`] of each instance that is not in `rescheduled`.
     wake_times_ns: [Option<i64>; Process::PEER_COUNT],
@@ -63,6 +67,7 @@ impl<N: HarnessNode> World<N> {
             now_ns: 0,
             frame_offset_ns: config.epoch_ns,
             checked_frame: origin,
+            surface_timeout: None,
             instances: config.keys.iter().map(|_| Instance::new()).collect(),
             wake_times_ns: [None; Process::PEER_COUNT],
             rescheduled: ProcessSet::default(),
@@ -134,21 +139,20 @@ impl<N: HarnessNode> World<N> {
 
     /// Does nothing if `time_ns` has passed.
     pub fn advance_time(&mut self, time_ns: i64, environment: &mut impl Environment) {
-        // The surface has its own timer, which fires while no process wakes.
-        if time_ns > self.get_boundary_ns(self.checked_frame + 1)
-            && let Some(frame) =
-                self.devices.get_airframe().get_surface().and_then(|surface| surface.get_timeout_frame())
-            && let timeout_ns = self.get_boundary_ns(frame)
-            && (self.now_ns + 1..time_ns).contains(&timeout_ns)
-        {
-            self.advance_time(timeout_ns, environment);
+        if let Some((frame, timeout_ns)) = self.surface_timeout.take_if(|(_, timeout_ns)| *timeout_ns <= time_ns) {
+            self.now_ns = self.now_ns.max(timeout_ns);
+            self.check_surface_timeout(frame, environment);
         }
         self.now_ns = self.now_ns.max(time_ns);
         let frame = self.get_frame();
-        if mem::replace(&mut self.checked_frame, frame) != frame {
-            self.devices.get_airframe().call_surface(|surface| surface.check_timeout(frame));
-            self.serve_surface(environment);
+        if mem::replace(&mut self.checked_frame, frame) != frame && self.surface_timeout.is_none() {
+            self.check_surface_timeout(frame, environment);
         }
+    }
+
+    fn check_surface_timeout(&mut self, frame: Frame, environment: &mut impl Environment) {
+        self.devices.get_airframe().call_surface(|surface| surface.check_timeout(frame));
+        self.serve_surface(environment);
     }
 
     pub fn take_step(&mut self, step: Step, environment: &mut impl Environment<Node = N>) {
@@ -176,6 +180,15 @@ impl<N: HarnessNode> World<N> {
                 self.frame_offset_ns = frame.get_start_ns() + i64::from(offset_us) * 1000 - self.now_ns;
                 self.instances[process.get_index()].last_applied_frame = Some(frame);
                 Some(frame)
+            }
+            Event::SurfaceMoved { frame, .. } => {
+                let timeout_frame = frame + SAFE_STATE_MISSED_FRAMES + 1;
+                self.surface_timeout = Some((timeout_frame, self.get_boundary_ns(timeout_frame)));
+                None
+            }
+            Event::EpochBegan { .. } => {
+                self.surface_timeout = None;
+                None
             }
             Event::Missed { frame, count } => Some(frame + count - 1),
             _ => None,
