@@ -1,12 +1,13 @@
 //! Follows the surface through the tree of records.
 
-use gerrow_record::{Digest, EpochCause, Frame};
+use gerrow_record::{Digest, EpochCause, Frame, Process};
 
 use super::{CarriedCommand, History};
 use crate::Promise;
 use crate::context::Context;
 use crate::evidence::{Evidence, Subject};
 use crate::frames::SAFE_STATE_MISS_COUNT;
+use crate::impairments::Kind;
 use crate::moment::Moment;
 
 /// The surface's `EpochBegan` event.
@@ -86,13 +87,19 @@ impl History {
         if digest == last.digest {
             return Advance::default();
         }
-        let is_complete = last.is_recorded && context.is_surface_recorded(last.aligned_ns..=moment.aligned_ns);
+        let span = last.aligned_ns..=moment.aligned_ns;
+        let is_complete = last.is_recorded && context.is_surface_recorded(span.clone());
+        let has_kept_disk = context.impairments.find_affected(&[Kind::Kill], span.clone()).has_any(Process::AIRFRAME)
+            && !context.impairments.has_lost_disk(Process::AIRFRAME, span);
         let is_new = self.find_node(digest).is_some_and(|node| node.parent.is_some() && !node.has_taken_effect);
         let problem = match cause {
             EpochCause::Timeout | EpochCause::Expired => Some("not to its last output"),
             EpochCause::Seeded if is_new => Some("which never moved it"),
-            EpochCause::Restart if frame < self.last_setpoint_frame => Some("which lacks a setpoint that it executed"),
-            _ => None,
+            EpochCause::MemoryLost if !has_kept_disk => None,
+            EpochCause::Seeded => None,
+            EpochCause::Restart | EpochCause::MemoryLost => {
+                (frame < self.last_setpoint_frame).then_some("which lacks a setpoint that it executed")
+            }
         };
         if let Some(problem) = problem.filter(|_| is_complete) {
             let detail = format!("the surface went to the record {digest} of frame {frame}, {problem}");

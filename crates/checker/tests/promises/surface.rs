@@ -90,7 +90,12 @@ fn p1_restart_may_forget_outputs_and_only_lost_memory_a_setpoint() {
     assert_eq!(create_rewind(EpochCause::Restart, CLIMB_FRAME).assert_clean().frames.not_recomputed, 0);
     create_rewind(EpochCause::Restart, CLIMB_FRAME - 1).assert_violation(P1, "lacks a setpoint that it executed");
     for base in [CLIMB_FRAME - 1, 0] {
-        assert_eq!(create_rewind(EpochCause::MemoryLost, base).assert_clean().frames.not_recomputed, 0);
+        let mut flight = create_rewind(EpochCause::MemoryLost, base);
+        assert_eq!(flight.assert_clean().frames.not_recomputed, 0);
+        flight.add_fault("kill:keep", AIRFRAME, 1200..1202);
+        flight.assert_violation(P1, "lacks a setpoint that it executed");
+        flight.add_fault("kill:stale", AIRFRAME, 1203..1205);
+        assert_eq!(flight.assert_clean().frames.missed_unavoidable, 6);
     }
 }
 
