@@ -159,7 +159,7 @@ def check_frame_accounting(flight: Flight) -> Iterator[Violation]:
             ):
                 detail = f"{lane} neither applied nor missed the frames between {earlier['frame']} and {later['frame']}"
                 yield flight.report_violation("P4.once", detail)
-    for earlier_frame, later_frame in itertools.pairwise(flight.output_frames):
+    for earlier_frame, later_frame in itertools.pairwise(output["frame"] for output in flight.majority_outputs):
         if later_frame <= earlier_frame:
             yield flight.report_violation("P4.order", f"frame {later_frame} was applied after frame {earlier_frame}")
 

@@ -10,7 +10,6 @@ use std::sync::Arc;
 use gerrow_airframe::{SimulatedAirframe, UnknownField};
 use gerrow_law::Law;
 use gerrow_law::driver::SAFE_STATE_MISSED_FRAMES;
-use gerrow_law::surface::Surface;
 use gerrow_protocol::config::{BootId, Fingerprint, NodeConfig, Tuning};
 use gerrow_protocol::keys::KeyRing;
 use gerrow_protocol::uplink::{CommandRecord, JournalSummary, Uplink};
@@ -181,15 +180,6 @@ impl<N: HarnessNode> World<N> {
                 self.instances[process.get_index()].last_applied_frame = Some(frame);
                 Some(frame)
             }
-            Event::SurfaceMoved { frame, .. } => {
-                let timeout_frame = frame + SAFE_STATE_MISSED_FRAMES + 1;
-                self.surface_timeout = Some((timeout_frame, self.get_boundary_ns(timeout_frame)));
-                None
-            }
-            Event::EpochBegan { .. } => {
-                self.surface_timeout = None;
-                None
-            }
             Event::Missed { frame, count } => Some(frame + count - 1),
             _ => None,
         };
@@ -309,7 +299,15 @@ impl<N: HarnessNode> World<N> {
     pub(super) fn record_device_events(&mut self, environment: &mut impl Environment) {
         let mut has_started_effect = false;
         for (process, event) in self.devices.get_airframe().take_events() {
-            has_started_effect |= matches!(event, Event::Effect { .. });
+            match event {
+                Event::Effect { .. } => has_started_effect = true,
+                Event::SurfaceMoved { frame, .. } => {
+                    let timeout_frame = frame + SAFE_STATE_MISSED_FRAMES + 1;
+                    self.surface_timeout = Some((timeout_frame, timeout_frame.get_start_ns() - self.frame_offset_ns));
+                }
+                Event::EpochBegan { .. } => self.surface_timeout = None,
+                _ => {}
+            }
             environment.observe_event(TimedEvent { process, time_ns: self.now_ns, event });
         }
         if has_started_effect {
