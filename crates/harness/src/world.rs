@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use gerrow_airframe::{DiscreteBackup, SimulatedAirframe, UnknownField};
 use gerrow_law::Law;
-use gerrow_law::surface::Surface;
+use gerrow_law::driver::SAFE_STATE_MISSED_FRAMES;
 use gerrow_protocol::config::{BootId, Fingerprint, NodeConfig, Tuning};
 use gerrow_protocol::keys::KeyRing;
 use gerrow_protocol::uplink::{ChainWrite, CommandRecord, Uplink};
@@ -46,6 +46,8 @@ pub struct World<N> {
     frame_offset_ns: i64,
     /// The frame for which the surface's timeout was last checked.
     checked_frame: Frame,
+    /// The frame and the time at which the surface goes to the safe output. No lane's clock moves its timer.
+    surface_timeout: Option<(Frame, i64)>,
     pub(super) instances: Vec<Instance<N>>,
     /// [`Instance::get_wake_ns`] of each instance that is not in `rescheduled`.
     wake_times_ns: [Option<i64>; Process::PEER_COUNT],
@@ -67,6 +69,7 @@ impl<N: HarnessNode> World<N> {
             now_ns: 0,
             frame_offset_ns: config.epoch_ns,
             checked_frame: origin,
+            surface_timeout: None,
             instances: config.keys.iter().map(|_| Instance::new()).collect(),
             wake_times_ns: [None; Process::PEER_COUNT],
             rescheduled: ProcessSet::default(),
@@ -139,17 +142,20 @@ impl<N: HarnessNode> World<N> {
 
     /// Does nothing if `time_ns` has passed.
     pub fn advance_time(&mut self, time_ns: i64, environment: &mut impl Environment) {
-        let timeout_frame = self.devices.get_surface().and_then(Surface::get_timeout_frame);
-        let timeout_ns = timeout_frame.map(|frame| self.get_boundary_ns(frame));
-        if let Some(timeout_ns) = timeout_ns.filter(|timeout_ns| (self.now_ns + 1..time_ns).contains(timeout_ns)) {
-            self.advance_time(timeout_ns, environment);
+        if let Some((frame, timeout_ns)) = self.surface_timeout.take_if(|(_, timeout_ns)| *timeout_ns <= time_ns) {
+            self.now_ns = self.now_ns.max(timeout_ns);
+            self.check_surface_timeout(frame, environment);
         }
         self.now_ns = self.now_ns.max(time_ns);
         let frame = self.get_frame();
-        if mem::replace(&mut self.checked_frame, frame) != frame {
-            self.devices.get_airframe().call_surface(|surface| surface.check_timeout(frame));
-            self.serve_surface(environment);
+        if mem::replace(&mut self.checked_frame, frame) != frame && self.surface_timeout.is_none() {
+            self.check_surface_timeout(frame, environment);
         }
+    }
+
+    fn check_surface_timeout(&mut self, frame: Frame, environment: &mut impl Environment) {
+        self.devices.get_airframe().call_surface(|surface| surface.check_timeout(frame));
+        self.serve_surface(environment);
     }
 
     pub fn take_step(&mut self, step: Step, environment: &mut impl Environment<Node = N>) {
@@ -321,7 +327,15 @@ impl<N: HarnessNode> World<N> {
     pub(super) fn record_device_events(&mut self, environment: &mut impl Environment) {
         let mut has_started_effect = false;
         for (process, event) in self.devices.get_airframe().take_events() {
-            has_started_effect |= matches!(event, Event::Effect { .. });
+            match event {
+                Event::Effect { .. } => has_started_effect = true,
+                Event::SurfaceMoved { frame, .. } => {
+                    let timeout_frame = frame + SAFE_STATE_MISSED_FRAMES + 1;
+                    self.surface_timeout = Some((timeout_frame, timeout_frame.get_start_ns() - self.frame_offset_ns));
+                }
+                Event::EpochBegan { .. } => self.surface_timeout = None,
+                _ => {}
+            }
             environment.observe_event(TimedEvent { process, time_ns: self.now_ns, event });
         }
         if has_started_effect {
