@@ -25,6 +25,10 @@ After five unanswered probes, 100 ms apart, the machine's datagrams go through t
 log. The follower can't authenticate what comes back, so it forwards at most 4,096 datagrams after each one that it sent, and relayed
 datagrams get only half of the connection's queue. One probe a second still tries the direct link.
 
+A machine that is heard but leaves 20 probes unanswered, through every replica, raises an alert. It is critical if that holds for the whole
+aircraft. A single gateway probes for this alone. Every second retry goes to the process that was heard last, since a run of stopped
+processes would otherwise look like a failed link.
+
 A relayed datagram has passed the same commit and lease checks as a direct one. A late one is a delayed datagram, which the protocol
 tolerates. A lying process can keep its machine on a broken route only if the link has failed too.
 

@@ -176,5 +176,13 @@ fn commands_pass_through_a_follower_while_the_leader_cannot_reach_the_aircraft()
         run_ip("rule del pref 10");
         group.wait_for_metric(leader, "gerrow_relayed_hosts 0");
     }
+    for host in &group.hosts[..3] {
+        run_ip(&format!("rule add pref 10 from {host} to {} blackhole", group.hosts[3]));
+    }
+    wait_until("an alert when no replica can send", || {
+        let aircraft = group.fetch_aircraft(0);
+        let has_reason = aircraft["unacknowledged_alert"]["reasons"].to_string().contains("don't arrive");
+        (has_reason && aircraft["alert"] == "critical" && aircraft["accepts_commands"] == false).then_some(())
+    });
     group.assert_executions(&commands);
 }

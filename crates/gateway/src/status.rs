@@ -14,7 +14,7 @@ use crate::setpoints::compute_range;
 pub fn has_changed(previous: &AircraftStatus, current: &AircraftStatus) -> bool {
     let get_key = |status: &ProcessStatus| (status.health, status.pid, status.active, status.mismatch.clone());
     (previous.mode, previous.accepts_commands) != (current.mode, current.accepts_commands)
-        || previous.unrecorded != current.unrecorded
+        || (&previous.unrecorded, &previous.unresponsive) != (&current.unrecorded, &current.unresponsive)
         || previous.processes.iter().map(get_key).ne(current.processes.iter().map(get_key))
 }
 
@@ -172,12 +172,26 @@ pub fn list_alerts(status: &AircraftStatus) -> Vec<(AlertLevel, String)> {
         let lane = lane.map(|lane| format!(" lane {lane}")).unwrap_or_default();
         alerts.push((level, format!("{}{lane} {problem}", process.get_name())));
     }
-    if let [first, others @ ..] = &status.unrecorded[..] {
-        let others = if others.is_empty() { String::new() } else { format!(" and {} more", others.len()) };
-        alerts.push((AlertLevel::Warning, format!("the flight record of {first}{others} is not being written")));
+    if let Some(names) = format_processes(&status.unrecorded) {
+        alerts.push((AlertLevel::Warning, format!("the flight record of {names} is not being written")));
+    }
+    if let Some(names) = format_processes(&status.unresponsive) {
+        let level = if is_uplink_down(status) { AlertLevel::Critical } else { AlertLevel::Warning };
+        alerts.push((level, format!("the gateway hears {names}, but its datagrams don't arrive there")));
     }
     alerts.sort_by_key(|&(level, _)| std::cmp::Reverse(level));
     alerts
+}
+
+fn format_processes(processes: &[Process]) -> Option<String> {
+    let (first, others) = processes.split_first()?;
+    Some(if others.is_empty() { first.to_string() } else { format!("{first} and {} more", others.len()) })
+}
+
+/// Returns whether the gateway hears the aircraft, and can send to none of its processes.
+pub fn is_uplink_down(status: &AircraftStatus) -> bool {
+    let heard_count = status.processes.iter().filter(|process| process.health != Health::Silent).count();
+    heard_count > 0 && status.unresponsive.len() == heard_count
 }
 
 fn explain_safe_state(status: &AircraftStatus) -> &'static str {

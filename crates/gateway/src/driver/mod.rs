@@ -21,7 +21,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use gerrow_protocol::node::{Action, Node, Outbox};
-use gerrow_protocol::uplink::{AircraftStatus, Uplink};
+use gerrow_protocol::uplink::{AircraftStatus, Health, Uplink};
 use gerrow_record::{CommandId, Event, Process, TimedEvent};
 use gerrow_runtime::clock::read_monotonic_ns;
 use gerrow_runtime::recorder::Ring;
@@ -32,6 +32,7 @@ use crate::events::{AlertLatch, Collector, ReplicaReporter};
 use crate::inbox::{Inbox, Input, TimedStatus};
 use crate::journal::{Change, JournalReader, Transaction, is_damage};
 use crate::replication::Group;
+use crate::status::is_uplink_down;
 use crate::{AircraftLink, Gateway};
 pub use commit::Committer;
 use leadership::StartupHold;
@@ -75,10 +76,6 @@ struct Slot<N> {
 }
 
 impl<N: UplinkNode> Slot<N> {
-    fn get_status(&self) -> AircraftStatus {
-        self.node.borrow().get_status(self.read_local_ns())
-    }
-
     fn read_local_ns(&self) -> i64 {
         self.node.convert_to_local_ns(read_monotonic_ns())
     }
@@ -251,8 +248,18 @@ impl<'a, N: UplinkNode> Driver<'a, N> {
         }
     }
 
+    fn get_status(&self, index: usize) -> AircraftStatus {
+        let mut status = self.slots[index].node.borrow().get_status(self.slots[index].read_local_ns());
+        let heard = status.processes.iter().filter(|process| process.health != Health::Silent);
+        let is_unresponsive =
+            |&process: &Process| self.effects.routes.is_unresponsive(self.links[index].get_host(process));
+        status.unresponsive = heard.map(|process| process.process).filter(is_unresponsive).collect();
+        status.accepts_commands &= !is_uplink_down(&status);
+        status
+    }
+
     fn publish_statuses(&mut self, now_ns: i64) {
-        let own_statuses: Vec<_> = self.slots.iter().map(Slot::get_status).collect();
+        let own_statuses: Vec<_> = (0..self.slots.len()).map(|index| self.get_status(index)).collect();
         self.discard_backlog_after_pause();
         self.collect_events(&own_statuses, now_ns);
         let mut relayed = Vec::new();

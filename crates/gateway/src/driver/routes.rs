@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 use std::net::IpAddr;
+use std::ops::Range;
 
 use gerrow_record::Process;
 
@@ -14,6 +15,10 @@ use crate::{AircraftLink, MILLISECOND_NS};
 
 /// After this many unanswered probes, the next replica is tried. They are this far apart.
 const MAX_UNANSWERED_PROBES: u32 = 5;
+/// Exceeds the probes that try each of three replicas once.
+const UNRESPONSIVE_PROBE_COUNT: u32 = 4 * MAX_UNANSWERED_PROBES;
+/// Exceeds the longest heartbeat interval.
+const SILENCE_PROBE_COUNT: u32 = 2 * MAX_UNANSWERED_PROBES;
 const RETRY_INTERVAL_NS: i64 = 100 * MILLISECOND_NS;
 const PROBE_INTERVAL_NS: i64 = 200 * MILLISECOND_NS;
 /// While a follower relays, one probe in this time tries the leader's own link.
@@ -32,11 +37,13 @@ pub struct Probe {
 struct Route {
     /// The machine's processes, each with its aircraft's index.
     targets: Vec<(usize, Process)>,
+    last_heard_target: Option<(usize, Process)>,
     probe_count: usize,
     replica: usize,
-    /// Whether a probe through `replica` has been answered.
-    is_proven: bool,
+    /// The probes since the last answer.
     unanswered_count: u32,
+    /// The values of `unanswered_count` while the machine was last heard without a silence.
+    heard_counts: Range<u32>,
     last_probe_ns: i64,
     next_direct_probe_ns: i64,
 }
@@ -45,7 +52,6 @@ struct Route {
 pub struct RouteTable {
     own_index: usize,
     replica_count: usize,
-    /// It is empty in a group of one.
     routes: BTreeMap<IpAddr, Route>,
     /// By aircraft and process index, the nonce of the latest heartbeat.
     echoed_nonces: Vec<[Option<u64>; Process::PEER_COUNT]>,
@@ -57,7 +63,7 @@ impl RouteTable {
     pub fn new(links: &[AircraftLink], membership: &Membership, first_nonce: u64) -> Self {
         let (own_index, replica_count) = (membership.own_index, membership.count_replicas());
         let mut routes = BTreeMap::new();
-        for (index, link) in links.iter().enumerate().filter(|_| replica_count > 1) {
+        for (index, link) in links.iter().enumerate() {
             for process in link.node.keys.get_topology().iter_onboard() {
                 let route = routes.entry(link.get_host(process));
                 route
@@ -77,17 +83,27 @@ impl RouteTable {
 
     /// Counts the machines that answer through a follower.
     pub fn count_relayed_hosts(&self) -> usize {
-        self.routes.values().filter(|route| route.is_proven && route.replica != self.own_index).count()
+        let relayed = self.routes.values().filter(|route| route.replica != self.own_index);
+        relayed.filter(|route| route.unanswered_count <= MAX_UNANSWERED_PROBES).count()
+    }
+
+    /// Returns whether `host` has answered through no replica while it was heard.
+    pub fn is_unresponsive(&self, host: IpAddr) -> bool {
+        self.routes.get(&host).is_some_and(|route| route.heard_counts.len() > UNRESPONSIVE_PROBE_COUNT as usize)
     }
 
     /// Takes the nonce of a process's latest authenticated heartbeat, after a datagram that `replica` received from it.
     pub fn observe_nonce(&mut self, host: IpAddr, (index, process): (usize, Process), nonce: u64, replica: usize) {
         let is_answer = self.echoed_nonces[index][process.get_index()].replace(nonce) != Some(nonce);
-        let Some(route) = self.routes.get_mut(&host).filter(|_| is_answer) else { return };
+        let Some(route) = self.routes.get_mut(&host) else { return };
+        route.last_heard_target = Some((index, process));
         // The leader's own link is the shortest route.
-        if replica == route.replica || replica == self.own_index {
-            (route.replica, route.unanswered_count, route.is_proven) = (replica, 0, true);
+        if is_answer && (replica == route.replica || replica == self.own_index) {
+            (route.replica, route.unanswered_count) = (replica, 0);
         }
+        let (Range { start, end }, count) = (route.heard_counts.clone(), route.unanswered_count);
+        let is_continuous = (end..=end.saturating_add(SILENCE_PROBE_COUNT)).contains(&count);
+        route.heard_counts = if is_continuous { start } else { count }..count;
     }
 
     pub fn poll_probes(&mut self, now_ns: i64) -> Vec<Probe> {
@@ -98,19 +114,21 @@ impl RouteTable {
             if now_ns / interval_ns <= route.last_probe_ns / interval_ns {
                 continue;
             }
-            if route.unanswered_count == MAX_UNANSWERED_PROBES {
-                (route.replica, route.unanswered_count, route.is_proven) =
-                    ((route.replica + 1) % self.replica_count, 0, false);
+            if route.unanswered_count > 0 && route.unanswered_count.is_multiple_of(MAX_UNANSWERED_PROBES) {
+                route.replica = (route.replica + 1) % self.replica_count;
             }
-            (route.unanswered_count, route.last_probe_ns) = (route.unanswered_count + 1, now_ns);
+            (route.unanswered_count, route.last_probe_ns) = (route.unanswered_count.wrapping_add(1), now_ns);
             let is_direct_due = route.replica != self.own_index && now_ns >= route.next_direct_probe_ns;
             if is_direct_due {
                 route.next_direct_probe_ns = now_ns + DIRECT_PROBE_INTERVAL_NS;
             }
             // The direct probe is first, so that a machine's only process goes on reporting through the relay.
             for replica in is_direct_due.then_some(self.own_index).into_iter().chain([route.replica]) {
-                let (index, process) = route.targets[route.probe_count % route.targets.len()];
-                (route.probe_count, self.last_nonce) = (route.probe_count + 1, self.last_nonce.wrapping_add(1));
+                // Many processes in a row may be down, so every second retry goes to one that is not.
+                let running = route.last_heard_target.filter(|_| route.unanswered_count.is_multiple_of(2));
+                route.probe_count += usize::from(running.is_none());
+                let (index, process) = running.unwrap_or(route.targets[route.probe_count % route.targets.len()]);
+                self.last_nonce = self.last_nonce.wrapping_add(1);
                 probes.push(Probe { index, process, nonce: self.last_nonce, replica });
             }
         }
@@ -125,14 +143,30 @@ mod tests {
     const HOSTS: [IpAddr; 2] =
         [IpAddr::V4(std::net::Ipv4Addr::new(127, 0, 0, 1)), IpAddr::V4(std::net::Ipv4Addr::new(127, 0, 0, 2))];
 
-    /// Each host runs one aircraft, whose last channel is down.
-    #[test]
-    fn each_host_gets_a_replica_that_reaches_it_and_returns_to_the_leader() {
+    fn create_table() -> RouteTable {
         let create_route =
             |index| Route { targets: Process::CHANNELS.map(|process| (index, process)).into(), ..Route::default() };
         let routes = HOSTS.into_iter().zip([0, 1].map(create_route)).collect();
         let echoed_nonces = vec![[None; Process::PEER_COUNT]; 2];
-        let mut table = RouteTable { own_index: 0, replica_count: 3, routes, echoed_nonces, last_nonce: 0 };
+        RouteTable { own_index: 0, replica_count: 3, routes, echoed_nonces, last_nonce: 0 }
+    }
+
+    #[test]
+    fn host_that_returns_from_an_outage_is_unresponsive_only_after_further_probes() {
+        let mut table = create_table();
+        for tick in 1..100 {
+            table.poll_probes(tick * PROBE_INTERVAL_NS);
+            if !(5..50).contains(&tick) {
+                table.observe_nonce(HOSTS[0], (0, Process::CHANNELS[0]), 7, 0);
+            }
+            assert_eq!(table.is_unresponsive(HOSTS[0]), tick > 70, "tick {tick}");
+        }
+    }
+
+    /// Each host runs one aircraft, whose last channel is down.
+    #[test]
+    fn each_host_gets_a_replica_that_reaches_it_and_returns_to_the_leader() {
+        let mut table = create_table();
         let mut times_ns = (1..).map(|tick| tick * RETRY_INTERVAL_NS);
         for working_replicas in [[0, 0], [1, 2], [0, 1], [0, 0]] {
             for now_ns in times_ns.by_ref().take(40) {

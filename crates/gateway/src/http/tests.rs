@@ -35,6 +35,7 @@ pub fn create_healthy_status() -> AircraftStatus {
         surfaces: None,
         missed_frame_count: None,
         unrecorded: Vec::new(),
+        unresponsive: Vec::new(),
     }
 }
 

@@ -257,6 +257,7 @@ impl Monitor {
             surfaces: surfaces.cloned(),
             missed_frame_count: self.missed_frame_count,
             unrecorded: self.topology.iter_onboard().filter(is_unrecorded).collect(),
+            unresponsive: Vec::new(),
         }
     }
 }

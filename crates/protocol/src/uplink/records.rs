@@ -156,4 +156,6 @@ pub struct AircraftStatus {
     pub missed_frame_count: Option<u64>,
     /// The processes whose events are not reaching the flight record.
     pub unrecorded: Vec<Process>,
+    /// The processes that are heard, but whose machines answer no probe. The node's host fills it in.
+    pub unresponsive: Vec<Process>,
 }
