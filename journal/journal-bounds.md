@@ -18,7 +18,8 @@ names its cause, and ends by itself with the reader. With replicas, the other tw
 ## Backups
 
 The documented `.backup` restarts at each commit of another process. On 200,000 commands it did not end within 30 s at under 20 commands a second.
-`gerrow backup` uses `VACUUM INTO`, which reads one commit's state, and verifies the copy before it gives it its name.
+`gerrow backup` uses `VACUUM INTO`, which reads one commit's state, and verifies the copy before it gives it its name. With 161 MiB under
+that load it took 2.5 s, in one run of the dev profile.
 
 A restored journal needs no mark, since no start trusts its disk. Its fleet ID is inside the file. `gerrow restore` compares that with the journal
 that it replaces, and the start compares it with the key file.

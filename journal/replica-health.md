@@ -34,3 +34,5 @@ A single gateway has nobody to yield to. It refuses requests once 65,536 changes
   the only copy of an entry now counts as absent, which starts an epoch exactly as its death would.
 - A leader still advertises unsynced entries. It can commit one later with an acknowledgement that a follower has since forgotten.
 - The first bound on memory left out read requests, which each queued a write: 770 in 20 simulated seconds.
+
+The simulation passed 1,000 seeds of each of its two fault mixes, with and without disks that take up to 3 s for an fsync.
