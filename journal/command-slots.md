@@ -19,4 +19,7 @@ would lower it on a round trip of 1.4 s. That sets the floor of 1.3 s.
 Waits are limited to half the rate at which slots become free. Without that limit a looping client would never get 429, and nobody would learn
 of it. A cancelled command keeps its slot: it holds up its successors for up to 1.7 s, so submitting and cancelling would otherwise double the queue.
 
+**What failed.** MAVLink requests waited too at first. A port reads its socket in order, so the queue had only moved into the socket's buffer, in front
+of the cut. They are now rejected at once. A flood also filled the port's table of 4,096 transactions, which then ignored the cut; one caller now gets 1,024.
+
 **What it costs.** For an unreachable aircraft the gateway holds 64 commands and not 256. The 65th gets 429 after 5 s.

@@ -243,3 +243,13 @@ def test_positions_continue_in_the_safe_state_and_on_the_aircraft_clock(fleet, c
     assert second.lon > first.lon
     restart_gateway(fleet)
     assert 0 < (receive_position().time_boot_ms - second.time_boot_ms) % 2**32 < 2**31
+
+
+@pytest.mark.parametrize("setpoint_count", [300, 5000])
+def test_flood_of_setpoints_does_not_hold_up_a_fuel_cut(fleet, connect_client, setpoint_count):
+    flooder, client = connect_client(fleet.mavlink_base_port), connect_client(fleet.mavlink_base_port)
+    for index in range(setpoint_count):
+        write_long(flooder, CHANGE_ALTITUDE, 3000 + index / 100)
+        time.sleep(0.0005)
+    # A full socket buffer may drop the request. Every repeat names the same command.
+    assert any(send_long(client, *CUT_FUEL, timeout_s=0.5) == ACCEPTED for _ in range(6))

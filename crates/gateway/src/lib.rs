@@ -32,7 +32,7 @@ use gerrow_record::TimedEvent;
 pub use config::{AircraftLink, GatewayConfig, InvalidSettings, ReplicaLink};
 pub use driver::UplinkNode;
 use driver::{Committer, Driver, Effects};
-pub use handle::Gateway;
+pub use handle::{Gateway, SlotPolicy};
 pub use journal::{
     BackupSummary, FleetId, adopt_journal, back_up_journal, get_state_name, restore_journal, verify_journal_owner,
     verify_owner,

@@ -16,6 +16,14 @@ const WAIT_LIMIT: RateLimit = RateLimit { interval: Duration::from_millis(40), b
 const SLOT_TIMEOUT: Duration = Duration::from_secs(5);
 const SLOT_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
+/// What happens to a submission while its aircraft's queue is full.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum SlotPolicy {
+    Wait,
+    /// For a caller that serves several clients in turn, where a wait would delay another's fuel cut.
+    Reject,
+}
+
 struct RateLimit {
     interval: Duration,
     burst: u32,
@@ -56,12 +64,13 @@ impl Admission {
     /// Calls `send_request`, and repeats it while the aircraft has no slot, which it reports as `Overloaded`.
     pub async fn run_request<T, F: Future<Output = Result<T, ApiError>>>(
         &self,
+        slot_policy: SlotPolicy,
         send_request: impl Fn() -> F,
     ) -> Result<T, ApiError> {
         self.admit_request()?;
         let mut result = send_request().await;
         let has_no_slot = |result: &Result<T, ApiError>| matches!(result, Err(ApiError::Overloaded(_)));
-        if has_no_slot(&result) && WAIT_LIMIT.try_admit(&self.waits_admitted_until) {
+        if has_no_slot(&result) && slot_policy == SlotPolicy::Wait && WAIT_LIMIT.try_admit(&self.waits_admitted_until) {
             // The timeout must not interrupt `send_request`, since 429 promises that nothing was stored.
             let deadline = Instant::now() + SLOT_TIMEOUT;
             let Ok(_guard) = timeout(SLOT_TIMEOUT, self.waiters.lock()).await else { return result };

@@ -24,6 +24,7 @@ use tokio::sync::{Semaphore, broadcast, watch};
 use tokio::time::{Instant, timeout, timeout_at};
 
 use self::admission::Admission;
+pub use self::admission::SlotPolicy;
 use crate::api::{Alert, ApiError, Command, CommandRequest, HistoryPage, HistoryQuery, Update, read_unix_time_ms};
 use crate::inbox::{Input, Operation, Reply};
 use crate::journal::{JournalReader, JournalView};
@@ -147,6 +148,7 @@ impl Gateway {
         aircraft: u32,
         request: &CommandRequest,
         operator: &Operator,
+        slot_policy: SlotPolicy,
     ) -> Result<Command, ApiError> {
         let (spec, ttl_ms, received_at_ms) = (request.parse_spec()?, request.get_ttl_ms()?, read_unix_time_ms());
         request.validate_issue_time(received_at_ms)?;
@@ -158,7 +160,7 @@ impl Gateway {
             Submission { issued_at_ms, is_new_id, envelope, ..Submission::new(spec, ttl_ms, received_at_ms) };
         let action = submission.spec.action;
         let operation = Operation::Submit { aircraft, submission, operator: operator.name.clone() };
-        self.write_command(aircraft, action, operation).await
+        self.write_command(aircraft, action, operation, slot_policy).await
     }
 
     /// A resubmission stays valid when the law has changed since.
@@ -177,7 +179,7 @@ impl Gateway {
         let command = self.get_command(id).await?;
         operator.authorize_action(command.action)?;
         let operation = Operation::Cancel { id: command.id, operator: operator.name.clone() };
-        let command = self.write_command(command.aircraft, command.action, operation).await?;
+        let command = self.write_command(command.aircraft, command.action, operation, SlotPolicy::Reject).await?;
         if command.state == CommandState::Executed && !command.cancel_requested {
             return Err(ApiError::Conflict(format!("command {:?} has already executed", id.as_str())));
         }
@@ -216,7 +218,7 @@ impl Gateway {
         timeout: Duration,
     ) -> Result<Command, ApiError> {
         let outcomes = self.get_slot(aircraft)?.outcomes.subscribe();
-        let command = self.submit_command(aircraft, request, operator).await?;
+        let command = self.submit_command(aircraft, request, operator, SlotPolicy::Wait).await?;
         Ok(self.follow_command(command, outcomes, timeout).await)
     }
 
@@ -308,9 +310,10 @@ impl Gateway {
         aircraft: u32,
         action: CommandAction,
         operation: Operation,
+        slot_policy: SlotPolicy,
     ) -> Result<Command, ApiError> {
         let admission = &self.get_slot(aircraft)?.admissions[&action.get_actuator()];
-        match admission.run_request(|| self.0.group.call_leader(operation.clone())).await? {
+        match admission.run_request(slot_policy, || self.0.group.call_leader(operation.clone())).await? {
             Reply::Found(command) if !command.state.is_final() => self.get_command(&command.id).await,
             reply => Ok(reply.into_command()),
         }

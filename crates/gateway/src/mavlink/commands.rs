@@ -10,6 +10,7 @@ use super::attempts::AttemptStore;
 use super::request::Request;
 use super::transactions::{Call, Reply};
 use crate::api::{ApiError, Command, CommandRequest, HistoryQuery};
+use crate::handle::SlotPolicy;
 use crate::operators::{Operator, Rights};
 use crate::{Gateway, get_state_name};
 
@@ -111,7 +112,7 @@ impl Commander {
             // P2: a gateway that has lost its disk derives the ID of an old attempt again, so only a random one is new.
             is_new_id: value.is_some(),
         };
-        self.gateway.submit_command(self.aircraft, &request, &create_operator(call)).await?;
+        self.gateway.submit_command(self.aircraft, &request, &create_operator(call), SlotPolicy::Reject).await?;
         Ok(Progress::Submitted { id, text_suffix: String::new() })
     }
 

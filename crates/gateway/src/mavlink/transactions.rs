@@ -14,6 +14,8 @@ pub const RETRANSMISSION_WINDOW: Duration = Duration::from_secs(5);
 /// The sequence number of a frame wraps at 256, so it identifies a duplicate among a caller's last commands only.
 const MAX_DUPLICATE_DISTANCE: usize = 16;
 const MAX_TRANSACTIONS: usize = 4096;
+/// Four times what executes within the window. It leaves room for a fuel cut, which is another caller.
+const MAX_CALLER_TRANSACTIONS: usize = 1024;
 
 /// What an acknowledgement must name to reach the call that waits for it.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -79,10 +81,10 @@ impl Transactions {
     pub fn classify_call(&mut self, call: &Call) -> Disposition {
         self.entries
             .retain(|entry| entry.reply_time.is_none_or(|time| call.arrival_time < time + RETRANSMISSION_WINDOW));
-        if self.entries.len() >= MAX_TRANSACTIONS {
+        let earlier = self.entries.iter().rev().filter(|entry| entry.call.caller == call.caller);
+        if self.entries.len() >= MAX_TRANSACTIONS || earlier.clone().count() >= MAX_CALLER_TRANSACTIONS {
             return Disposition::Ignore;
         }
-        let earlier = self.entries.iter().rev().filter(|entry| entry.call.caller == call.caller);
         let mut candidates = earlier.take(MAX_DUPLICATE_DISTANCE).enumerate().filter(|_| call.request.is_some());
         let Some((distance, original)) = candidates.find(|(_, entry)| entry.call.request == call.request) else {
             return Disposition::Execute;
