@@ -1,6 +1,7 @@
 """The command history."""
 
 import datetime
+import time
 
 import pytest
 from playwright.sync_api import expect
@@ -97,16 +98,13 @@ def test_new_command_does_not_move_the_row_under_the_pointer(fleet, page):
 @in_both_browsers
 def test_cancellation_is_repeated_until_the_gateway_replies(fleet, page):
     page.goto(f"{fleet.url}/#/commands")
-    page.evaluate("""() => {
-        const sendRequest = window.fetch;
-        window.fetch = (url, options) =>
-            options.method !== "DELETE" || window.isConnected ? sendRequest(url, options) : Promise.reject(new Error());
-    }""")
     with fleet.pause_processes(0, "controller:0", "controller:1"):
         fleet.send_request("aircraft/0/commands", {"id": "drop", "action": "release-cargo", "ttl_ms": 120_000})
-        page.get_by_role("button", name="Cancel").click()
-        expect(page.locator(".history > .alert")).to_contain_text("not confirmed: no reply from the gateway. Retrying.")
-        page.evaluate("window.isConnected = true")
+        expect(page.get_by_role("button", name="Cancel")).to_be_visible()
+        with fleet.pause_processes(0, "gateway"):
+            page.get_by_role("button", name="Cancel").click()
+            expect(page.locator(".history > .alert")).to_contain_text("no reply from the gateway. Retrying.")
+            time.sleep(1)
         expect(page.locator("tbody .badge")).to_have_text("cancelled")
     expect(page.locator(".history > .alert")).to_be_hidden()
     fleet.wait_until_flying()
