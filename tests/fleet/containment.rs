@@ -58,7 +58,7 @@ fn damaged_files_are_named_and_kept_and_no_id_executes_again() {
 }
 
 #[test]
-fn truncated_telemetry_is_named_at_the_start() {
+fn truncated_telemetry_and_checkpoint_are_named_at_the_start() {
     let directory = tempdir().unwrap();
     let service = Service::start_process(directory.path(), UP);
     service.wait_for_json("/v1/aircraft/0/telemetry", |telemetry| telemetry["points"][0].is_object());
@@ -66,10 +66,25 @@ fn truncated_telemetry_is_named_at_the_start() {
     let paths = fs::read_dir(directory.path().join("data/data/gateway-0")).unwrap().map(|entry| entry.unwrap().path());
     let path = paths.into_iter().find(|path| path.to_string_lossy().contains("telemetry-v")).unwrap();
     File::options().write(true).open(&path).unwrap().set_len(32).unwrap();
+    // The cut falls into the zeros at the end of a page, so no checksum shows it.
+    let checkpoint = "data/data/aircraft-0/airframe/checkpoint";
+    File::options().write(true).open(directory.path().join(checkpoint)).unwrap().set_len(4000).unwrap();
     let service = Service::start_process(directory.path(), UP);
     assert!(service.wait_for_output(&path.file_name().unwrap().to_string_lossy()).contains("truncated"));
+    assert!(service.wait_for_output(checkpoint).contains("check the disk"));
     service.wait_until_healthy(None);
     assert_eq!(fs::metadata(path).unwrap().len(), 32);
+}
+
+#[test]
+fn flipped_bit_in_a_valid_token_file_is_reported() {
+    let directory = tempdir().unwrap();
+    let list_tokens = || run_gerrow(directory.path(), "token list --token-file tokens.json", 0);
+    run_gerrow(directory.path(), "token add pilot --rights view --token-file tokens.json", 0);
+    assert!(!list_tokens().contains("checksum"));
+    let path = directory.path().join("tokens.json");
+    fs::write(&path, fs::read_to_string(&path).unwrap().replace("pilot", "qilot")).unwrap();
+    assert!(list_tokens().contains("tokens.json does not match its checksum"));
 }
 
 /// The full disk is a file system in a mount namespace. Where none is permitted, the test has nothing to run.

@@ -139,7 +139,10 @@ impl<'a> DeviceProcess<'a> {
             match (result, self.aircraft.get_mut(&write.aircraft)) {
                 (Ok(()), Some(aircraft)) => aircraft.handle_synced(write.checkpoint.devices.revision, &mut self.io),
                 (Err(error), _) if !was_failing => {
-                    print_warning!("warning: cannot write {}: {error}", write.file.0.display());
+                    print_warning!(
+                        "warning: cannot write {}: {error}; free space or repair the disk",
+                        write.file.0.display()
+                    );
                 }
                 _ => {}
             }

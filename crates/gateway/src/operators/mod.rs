@@ -14,6 +14,7 @@ use std::{fmt, io};
 
 use anyhow::{Context, Result, ensure};
 use gerrow_record::CommandAction;
+use gerrow_runtime::print_warning;
 use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
 use utoipa::ToSchema;
@@ -102,7 +103,25 @@ impl Default for TokenFile {
     }
 }
 
+/// A token file as it is written.
+#[derive(Serialize)]
+struct StoredTokens<'a> {
+    #[serde(flatten)]
+    tokens: &'a TokenFile,
+    checksum: String,
+}
+
+/// An older or edited file has none.
+#[derive(Deserialize)]
+struct StoredChecksum {
+    checksum: Option<String>,
+}
+
 impl TokenFile {
+    fn compute_checksum(&self) -> String {
+        hex::encode(&blake3::hash(&serde_json::to_vec(self).expect("the keys are strings")).as_bytes()[..4])
+    }
+
     /// Returns `None` if the file does not exist.
     pub fn read_file(path: &Path) -> Result<Option<Self>> {
         let parse_file = || {
@@ -112,9 +131,22 @@ impl TokenFile {
             };
             let mode = file.metadata()?.mode() & 0o777;
             ensure!(mode & 0o077 == 0, "its mode is {mode:o}; run `chmod 600` on it");
-            let tokens: Self = serde_json::from_str(io::read_to_string(file)?.trim_start_matches('\u{feff}'))?;
+            let text = io::read_to_string(file)?;
+            let text = text.trim_start_matches('\u{feff}');
+            let tokens: Self = serde_json::from_str(text)?;
             let version = tokens.version;
             ensure!(version == TOKEN_FILE_VERSION, "its version is {version}; expected {TOKEN_FILE_VERSION}");
+            // An edit is permitted, so a mismatch can't be an error.
+            if serde_json::from_str::<StoredChecksum>(text)?
+                .checksum
+                .is_some_and(|stored| stored != tokens.compute_checksum())
+            {
+                print_warning!(
+                    "warning: {} does not match its checksum. If you edited it, delete the key `checksum`; otherwise \
+                     restore it and check the disk.",
+                    path.display()
+                );
+            }
             Ok(Some(tokens))
         };
         parse_file().with_context(|| format!("cannot use the token file {}", path.display()))
@@ -147,7 +179,8 @@ impl TokenFile {
         let result = change(&mut tokens)?;
         let write_file = || {
             let mut file = create_file()?;
-            file.write_all((serde_json::to_string_pretty(&tokens)? + "\n").as_bytes())?;
+            let stored = StoredTokens { tokens: &tokens, checksum: tokens.compute_checksum() };
+            file.write_all((serde_json::to_string_pretty(&stored)? + "\n").as_bytes())?;
             file.as_file().sync_all()?;
             file.persist(&path)?;
             File::open(parent)?.sync_all()
