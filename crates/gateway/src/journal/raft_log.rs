@@ -96,7 +96,7 @@ impl JournalWriter {
             }
             connection.prepare_cached("DELETE FROM raft_log WHERE number <= ?")?.execute([last.base.index as i64])?;
             (state.term, state.base) = (last.term, last.base);
-            Ok(())
+            store_state(connection, state)
         })
     }
 }

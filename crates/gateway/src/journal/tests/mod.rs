@@ -290,3 +290,15 @@ fn measure_commit_latency_at_2000_commands_a_second() {
     latencies.sort();
     println!("p50, p90, p99, p99.9 of a write: {:.1?}", [5000, 9000, 9900, 9990].map(|rank| latencies[rank]));
 }
+
+#[test]
+fn stop_between_an_append_and_its_application_keeps_the_term_and_the_log() {
+    let (directory, mut writer, _) = create_journal();
+    writer.commit_writes(&[]).unwrap();
+    let (base, term) = (writer.state.applied, writer.state.term + 1);
+    let entries = vec![raft::eraftpb::Entry { term, index: base.index + 1, ..Default::default() }];
+    writer.append_entries(&[LogWrite { number: 0, term, base, entries, committed: Vec::new() }]).unwrap();
+    drop(writer);
+    let stored = JournalWriter::open_journal(directory.path()).unwrap().0.read_log().unwrap();
+    assert_eq!((stored.term, stored.base, stored.entries.len()), (term, base, 1));
+}
