@@ -20,6 +20,7 @@ Waits are limited to half the rate at which slots become free. Without that limi
 of it. A cancelled command keeps its slot: it holds up its successors for up to 1.7 s, so submitting and cancelling would otherwise double the queue.
 
 **What failed.** MAVLink requests waited too at first. A port reads its socket in order, so the queue had only moved into the socket's buffer, in front
-of the cut. They are now rejected at once. A flood also filled the port's table of 4,096 transactions, which then ignored the cut; one caller now gets 1,024.
+of the cut. They are now rejected at once. That still took over 3 s on a disk with commits of 13 ms, since a port commits one command at a time. So a setpoint
+that has waited both 250 ms and behind 16 others is rejected without a commit. A flood also filled the port's table of 4,096 transactions, which then ignored the cut; one caller now gets 1,024.
 
 **What it costs.** For an unreachable aircraft the gateway holds 64 commands and not 256. The 65th gets 429 after 5 s.

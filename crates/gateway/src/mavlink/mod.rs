@@ -2,6 +2,7 @@
 
 mod addressing;
 mod attempts;
+mod backlog;
 mod codec;
 mod commands;
 mod port;

@@ -13,6 +13,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior};
 
 use super::addressing::check_single_receiver;
+use super::backlog::Backlog;
 use super::codec::{Codec, Received, Rejection};
 use super::commands::{Commander, Progress};
 use super::request::{Denial, Request, parse_request};
@@ -42,6 +43,7 @@ pub struct Port {
     is_ambiguous: bool,
     clients: Vec<Client>,
     transactions: Transactions,
+    backlog: Backlog,
     /// By the number of their transaction.
     replies: JoinSet<(u64, Reply)>,
     reported_frame: Option<u64>,
@@ -58,6 +60,7 @@ impl Port {
             is_ambiguous,
             clients: Vec::new(),
             transactions: Transactions::default(),
+            backlog: Backlog::default(),
             replies: JoinSet::new(),
             reported_frame: None,
             telemetry_count: 0,
@@ -144,6 +147,10 @@ impl Port {
         request: Request,
         timestamp: Option<u64>,
     ) -> Result<Progress, ApiError> {
+        let is_setpoint = matches!(request, Request::Setpoint { .. });
+        if is_setpoint && !self.backlog.try_admit_setpoint(call.arrival_time, SystemTime::now()) {
+            return Err(ApiError::Overloaded("setpoints arrive faster than they are stored".into()));
+        }
         if self.is_ambiguous {
             check_single_receiver(&self.commander.gateway, self.commander.aircraft, call, request).await?;
         }
