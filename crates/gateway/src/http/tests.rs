@@ -36,6 +36,7 @@ pub fn create_healthy_status() -> AircraftStatus {
         missed_frame_count: None,
         gaps: Vec::new(),
         unrecorded: Vec::new(),
+        unresponsive: Vec::new(),
     }
 }
 

@@ -203,4 +203,6 @@ pub struct AircraftStatus {
     pub unrecorded: Vec<Process>,
     /// The actuators that take only generated IDs.
     pub gaps: Vec<Gap>,
+    /// The processes that are heard, but whose machines answer no probe. The node's host fills it in.
+    pub unresponsive: Vec<Process>,
 }
