@@ -6,7 +6,7 @@ groups:
         expr: gerrow_aircraft_alert_level == 2
         labels: { severity: page }
         annotations:
-          summary: Aircraft {{ $labels.aircraft }} is in the safe state, is unreachable or has lost an actuator
+          summary: Aircraft {{ $labels.aircraft }} is in the safe state, is unreachable, or has lost an actuator or its command history
       - alert: AircraftRedundancyLost
         expr: gerrow_aircraft_alert_level == 1
         for: 10s

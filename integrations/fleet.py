@@ -4,6 +4,7 @@ import contextlib
 import json
 import os
 import random
+import shutil
 import signal
 import socket
 import subprocess
@@ -111,6 +112,19 @@ class Fleet:
         finally:
             for pid in pids:
                 os.kill(pid, signal.SIGCONT)
+
+    def lose_command_history(self, aircraft: int) -> None:
+        """Restarts the gateway and both controllers of `aircraft` on empty disks, and waits until that is a gap."""
+        pids = [self.get_gateway_pid(), *(self.get_pid(aircraft, f"controller:{index}") for index in (0, 1))]
+        for pid in pids:
+            os.kill(pid, signal.SIGSTOP)
+        for name in ("gateway-0", f"aircraft-{aircraft}/controller-0", f"aircraft-{aircraft}/controller-1"):
+            shutil.rmtree(self.data_directory / "data" / name)
+        for pid in pids:
+            os.kill(pid, signal.SIGKILL)
+        wait_until(
+            lambda: any(gap["is_waivable"] for gap in self.send_request(f"aircraft/{aircraft}")["gaps"]), "a gap"
+        )
 
     def export_events(self, event_name: str) -> list[dict[str, Any]]:
         lines = self.run_subcommand("export", str(self.data_directory)).splitlines()

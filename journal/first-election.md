@@ -39,8 +39,8 @@ message that named no replica. The token check now reports the outage.
 ## What remains
 
 A stale or partly copied journal counts as a journal. Two such replicas, or one and an empty one, still start an epoch without the
-third. So do two empty ones after the override. If the third then returns, the merge drops its events, and any outcome that differs
-from the group's. Only a mark at the device can tell a stale journal from a current one.
+third. So do two empty ones after the override. Only a mark at the device can tell a stale journal from a current one. The
+merge has since been [removed](journal-version-3.md#a-late-intact-journal).
 
 ## Going back
 

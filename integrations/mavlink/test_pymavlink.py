@@ -154,6 +154,17 @@ def test_p2_rearm_permits_one_more_release_and_survives_a_restart(fleet, connect
     assert fleet.list_executed_ids("actuator:cargo") == ["mavlink-0-release-cargo-1", "mavlink-0-release-cargo-2"]
 
 
+def test_p2_gap_leaves_an_action_unacknowledged_until_it_is_waived_and_blocks_no_setpoint(fleet, connect_client):
+    client = connect_client(fleet.mavlink_base_port)
+    assert [send_long(client, *RELEASE_CARGO), send_long(client, CHANGE_ALTITUDE, 3100)] == [ACCEPTED] * 2
+    fleet.lose_command_history(0)
+    assert send_long(client, *RELEASE_CARGO, timeout_s=SILENCE_S) is None
+    assert send_long(client, CHANGE_ALTITUDE, 3200) == ACCEPTED
+    assert fleet.list_executed_ids("actuator:cargo") == ["mavlink-0-release-cargo-1"]
+    fleet.run_subcommand("waive", "0", "cargo", "--yes", "--gateway", fleet.url)
+    assert send_long(client, *RELEASE_CARGO) == ACCEPTED
+
+
 def test_p5_refusal_is_replayed_until_the_action_is_rearmed(fleet, connect_client):
     client = connect_client(fleet.mavlink_base_port)
     with fleet.pause_processes(0, "channel:0", "channel:1"):

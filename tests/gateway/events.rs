@@ -67,11 +67,13 @@ fn stream_reports_a_restored_setpoint() {
     let mut events = fleet.open_events("");
     events.find(|event| event.name == "ready").unwrap();
 
-    // The setpoint reverts only if the surface loses its memory.
-    let pid = fleet.find_child("airframe");
-    let _pause = Pause::new(vec![pid]);
-    std::fs::remove_dir_all(fleet.directory.path().join("data/aircraft-0/airframe")).unwrap();
-    kill_process(pid, Signal::KILL).unwrap();
+    // The setpoint reverts only if the surface and every process that holds it restart empty.
+    let processes = [&Process::COMPUTERS[..], &[Process::SURFACES]].concat();
+    let pids: Vec<_> =
+        processes.iter().map(|&process| fleet.get_pid(0, process)).chain([fleet.find_child("airframe")]).collect();
+    let _pause = Pause::new(pids.clone());
+    std::fs::remove_dir_all(fleet.directory.path().join("data/aircraft-0")).unwrap();
+    pids.into_iter().for_each(|pid| kill_process(pid, Signal::KILL).unwrap());
 
     let restored = events.find(|event| event.name == "restored").unwrap().data;
     assert_eq!((&restored["restores"], &restored["value"]), (&"original".into(), &123.0.into()));
