@@ -28,6 +28,7 @@ VARIABLE_NAME = "GERROW_MUTATION"
 # Every mutated crate depends on this one.
 SWITCH_PATH = Path("crates/law/src/lib.rs")
 SWITCH_SOURCE = f"""
+extern crate self as gerrow_law;
 pub fn is_mutated(name: &str) -> bool {{
     static ENABLED: std::sync::OnceLock<String> = std::sync::OnceLock::new();
     ENABLED.get_or_init(|| std::env::var("{VARIABLE_NAME}").unwrap_or_default()) == name

@@ -111,14 +111,17 @@ impl SimulatedAirframe {
         Some(result)
     }
 
-    /// Passes an actuation to the device of `lane`. `arrival_ns` is on the clock of its deadline.
-    pub fn handle_actuation(&mut self, lane: usize, actuation: &SurfacesActuation, arrival_ns: i64) {
-        let SurfacesActuation { fencing_token, ref summary, ref output, deadline_ns } = *actuation;
-        let (is_accepted, event) = check_arrival(summary, deadline_ns, arrival_ns);
+    /// Returns whether the device of `lane` accepts the actuation. `arrival_ns` is on the clock of its deadline.
+    pub fn check_arrival(&mut self, lane: usize, actuation: &SurfacesActuation, arrival_ns: i64) -> bool {
+        let (is_accepted, event) = check_arrival(&actuation.summary, actuation.deadline_ns, arrival_ns);
         self.events.push((Process::DEVICES[lane], event));
-        if is_accepted
-            && self.call_surface(|surface| surface.handle_actuation(lane, fencing_token, summary)) == Some(true)
-        {
+        is_accepted
+    }
+
+    /// Passes the surface an actuation that the device of `lane` has accepted.
+    pub fn handle_actuation(&mut self, lane: usize, actuation: &SurfacesActuation) {
+        let SurfacesActuation { fencing_token, ref summary, ref output, .. } = *actuation;
+        if self.call_surface(|surface| surface.handle_actuation(lane, fencing_token, summary)) == Some(true) {
             self.apply_output(summary.frame, output);
         }
     }

@@ -8,7 +8,9 @@ use std::rc::Rc;
 use gerrow_airframe::SimulatedAirframe;
 use gerrow_law::Values;
 use gerrow_law::surface::{Surface, SurfaceMemory};
-use gerrow_protocol::node::{DiscreteReply, DiscreteRequest, SensorDriver, SurfaceReport, SurfaceRequest};
+use gerrow_protocol::node::{
+    DiscreteReply, DiscreteRequest, SensorDriver, SurfaceReport, SurfaceRequest, SurfacesActuation,
+};
 use gerrow_record::{Frame, Process};
 
 use crate::{Environment, SurfaceHost};
@@ -21,6 +23,8 @@ pub enum DeviceMessage {
     EffectEnd {
         has_failed: bool,
     },
+    /// An actuation that the lane's device has accepted.
+    SurfaceActuation(Process, Box<SurfacesActuation>),
     SurfaceRequest(Process, Box<SurfaceRequest>),
     SurfaceReport(Process, Rc<SurfaceReport>),
     /// The end of the surface's fsync. The environment draws its duration as that of any other.

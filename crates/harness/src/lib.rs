@@ -45,6 +45,11 @@ pub trait Environment {
     /// Returns the delay of each copy of `message` that arrives. [`DeviceMessage::EffectEnd`] needs exactly one.
     fn draw_device_delays_ns(&mut self, message: &mut DeviceMessage) -> Vec<i64>;
 
+    /// Returns how long a lane's device takes to pass an actuation that was on time to the surface.
+    fn draw_forwarding_delay_ns(&mut self) -> i64 {
+        0
+    }
+
     /// Returns how much longer than [`Instance::fsync_ns`] an fsync takes that starts at `now_ns`.
     fn draw_fsync_delay_ns(&mut self, _now_ns: i64) -> i64 {
         0

@@ -3,7 +3,7 @@
 use std::hash::{Hash, Hasher};
 use std::rc::Rc;
 
-use gerrow_law::surface::{Freshness, Surface, SurfaceMemory, SurfaceReport, SurfaceRequest};
+use gerrow_law::surface::{Freshness, Surface, SurfaceMemory, SurfaceReport, SurfaceRequest, SurfacesActuation};
 use gerrow_record::{Frame, Process};
 
 use crate::{DeviceMessage, Environment, HarnessNode, World};
@@ -90,16 +90,42 @@ impl<N: HarnessNode> World<N> {
         self.devices.get_airframe().replace_surface(Some(surface));
     }
 
+    pub(super) fn send_actuation(
+        &mut self,
+        lane: Process,
+        actuation: SurfacesActuation,
+        environment: &mut impl Environment,
+    ) {
+        let host_ns = self.get_instance(lane).read_clock_ns(self.now_ns);
+        if self.devices.get_airframe().check_arrival(get_lane_index(lane), &actuation, host_ns) {
+            match environment.draw_forwarding_delay_ns() {
+                0 => return self.deliver_actuation(lane, &actuation, environment),
+                delay_ns => self.devices.schedule_message(
+                    self.now_ns + delay_ns,
+                    DeviceMessage::SurfaceActuation(lane, Box::new(actuation)),
+                ),
+            }
+        }
+        self.record_device_events(environment);
+    }
+
+    pub(super) fn deliver_actuation(
+        &mut self,
+        lane: Process,
+        actuation: &SurfacesActuation,
+        environment: &mut impl Environment,
+    ) {
+        self.devices.get_airframe().handle_actuation(get_lane_index(lane), actuation);
+        self.serve_surface(environment);
+    }
+
     pub(super) fn deliver_surface_request(
         &mut self,
         lane: Process,
         request: &SurfaceRequest,
         environment: &mut impl Environment,
     ) {
-        let (index, host_ns) = (
-            lane.get_lane().expect("only a lane asks the surface"),
-            self.get_instance(lane).read_clock_ns(self.now_ns),
-        );
+        let (index, host_ns) = (get_lane_index(lane), self.get_instance(lane).read_clock_ns(self.now_ns));
         self.devices.get_airframe().call_surface(|surface| surface.handle_request(index, request, host_ns));
         self.serve_surface(environment);
     }
@@ -148,4 +174,8 @@ impl<N: HarnessNode> World<N> {
             self.devices.schedule_message(end_ns, DeviceMessage::SurfaceSynced(written));
         }
     }
+}
+
+fn get_lane_index(lane: Process) -> usize {
+    lane.get_lane().expect("only a lane sends to the surface")
 }

@@ -64,11 +64,7 @@ impl<N: HarnessNode> World<N> {
                     self.send_datagram(Datagram { sender: process, receiver, class, bytes }, environment);
                 }
                 Action::Record(event) => self.record_event(process, event, environment),
-                Action::Actuate(Actuation::Surfaces(actuation)) => {
-                    let lane = process.get_lane().expect("only a lane moves the surfaces");
-                    self.devices.get_airframe().handle_actuation(lane, &actuation, instance.read_clock_ns(now_ns));
-                    self.serve_surface(environment);
-                }
+                Action::Actuate(Actuation::Surfaces(actuation)) => self.send_actuation(process, actuation, environment),
                 Action::Actuate(Actuation::SurfaceRequest(request)) => {
                     self.devices.send_message(
                         now_ns,

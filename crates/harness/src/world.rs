@@ -278,6 +278,9 @@ impl<N: HarnessNode> World<N> {
                 instance.device_replies.push(reply);
                 return instance.request_poll(now_ns);
             }
+            DeviceMessage::SurfaceActuation(lane, actuation) => {
+                return self.deliver_actuation(lane, &actuation, environment);
+            }
             DeviceMessage::SurfaceRequest(lane, request) => {
                 return self.deliver_surface_request(lane, &request, environment);
             }

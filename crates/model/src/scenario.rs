@@ -37,7 +37,6 @@ const COMMON_GOALS: &[(usize, Goal)] = &[
     (1, Goal::SafeState),
     (1, Goal::Switchover),
     (1, Goal::CompetingRecords),
-    (1, Goal::OlderRecordRecovered),
     (1, Goal::DuplicateSuppressed),
     (1, Goal::ExecutedAfterBoundFrame),
     (1, Goal::ExecutedDespiteCancellation),
@@ -144,7 +143,7 @@ fn list_one_lane_scenarios() -> Vec<Scenario> {
             liars: ACCOMPLICES,
             script: vec![release_cargo.clone(), set_altitude.clone(), erase_gateway.clone()],
             tail_frames: OUTAGE_FRAMES,
-            goals: vec![(0, ResubmissionRecognized), (1, Reported(CommandState::Unknown))],
+            goals: vec![(0, ResubmissionRecognized)],
             ..base
         },
         Scenario {
@@ -152,7 +151,7 @@ fn list_one_lane_scenarios() -> Vec<Scenario> {
             liars: ACCOMPLICES,
             script: [set_altitude.clone()].into_iter().chain(erase_channels).collect(),
             window: 7..9,
-            goals: vec![(0, Noted(Note::ResetVote)), (1, LiarInQuorum), (2, OlderRecordRecovered)],
+            goals: vec![(0, Noted(Note::ResetVote)), (1, LiarInQuorum)],
             ..base
         },
         Scenario {

@@ -22,7 +22,7 @@ impl Scenario {
         let mut bus = convert_link(self.bus);
         if kind == FlightKind::Sim {
             // A command also crosses the link to its device.
-            bus.loss = bus.loss.max(self.devices.loss);
+            bus.loss = bus.loss.max(self.devices.loss).max(self.devices.slow_actuation);
             bus.jitter_ms = bus.jitter_ms.max(self.devices.jitter_ms);
             bus.delay_ms += if self.host_count > 1 { self.machines.get_hop_range_ms()[1] } else { 0.0 };
         }

@@ -50,6 +50,8 @@ pub struct DeviceConditions {
     pub jitter_ms: f64,
     /// The share of effects that fail.
     pub failure: f64,
+    /// The share of actuations that take up to 100 ms from a lane's device to the surface.
+    pub slow_actuation: f64,
     /// The mean time between the surface's restarts; 0 for none.
     pub surface_restart_interval_s: f64,
 }
@@ -100,6 +102,7 @@ impl DeviceConditions {
         check_range("devices.duplicate", self.duplicate, 0.0..=1.0)?;
         check_range("devices.jitter_ms", self.jitter_ms, 0.0..=MAX_DELAY_MS)?;
         check_range("devices.surface_restart_interval_s", self.surface_restart_interval_s, 0.0..=MAX_DURATION_S)?;
+        check_range("devices.slow_actuation", self.slow_actuation, 0.0..=1.0)?;
         check_range("devices.failure", self.failure, 0.0..=1.0)
     }
 }

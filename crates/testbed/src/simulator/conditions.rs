@@ -196,6 +196,7 @@ impl Drawing {
         let forked = Generator::seed_from_u64(self.random.clone().random());
         let random = std::mem::replace(&mut self.random, forked);
         self.draw_key("surface_restart_interval_s", 0.3, 0.3, 30.0);
+        self.draw_key("slow_actuation", 0.1, 0.01, 0.7);
         self.random = random;
     }
 

@@ -17,6 +17,7 @@ use gerrow_harness::{Boot, Datagram, DeviceMessage, Environment, HarnessNode, St
 /// From a timer's expiry or a datagram's arrival to the read of the sockets, in which more datagrams may arrive.
 pub(super) const WAKE_LATENCY_NS: i64 = 25_000;
 const TIMER_JITTER_NS: Range<i64> = 0..40_000;
+const FORWARDING_DELAY_NS: Range<i64> = 1..100_000_000;
 const DEVICE_DELAY_NS: Range<i64> = 50_000..100_000;
 
 pub(super) struct RandomEnvironment<'a> {
@@ -78,6 +79,11 @@ impl Environment for RandomEnvironment<'_> {
         };
         let max_delay_ns = DEVICE_DELAY_NS.end + convert_milliseconds_to_ns(conditions.jitter_ms);
         (0..copy_count).map(|_| self.random.random_range(DEVICE_DELAY_NS.start..max_delay_ns)).collect()
+    }
+
+    fn draw_forwarding_delay_ns(&mut self) -> i64 {
+        let share = self.window_start_ns.map_or(0.0, |_| self.simulation.scenario.devices.slow_actuation);
+        if share > 0.0 && self.random.random_bool(share) { self.random.random_range(FORWARDING_DELAY_NS) } else { 0 }
     }
 
     /// A write to a full disk is retried until it succeeds.
