@@ -118,12 +118,15 @@ impl SimulatedAirframe {
         is_accepted
     }
 
-    /// Passes the surface an actuation that the device of `lane` has accepted.
-    pub fn handle_actuation(&mut self, lane: usize, actuation: &SurfacesActuation) {
+    /// Passes the surface an actuation that the device of `lane` has accepted. Returns whether it moves.
+    pub fn handle_actuation(&mut self, lane: usize, actuation: &SurfacesActuation) -> bool {
         let SurfacesActuation { fencing_token, ref summary, ref output, .. } = *actuation;
-        if self.call_surface(|surface| surface.handle_actuation(lane, fencing_token, summary)) == Some(true) {
+        let has_moved =
+            self.call_surface(|surface| surface.handle_actuation(lane, fencing_token, summary)) == Some(true);
+        if has_moved {
             self.apply_output(summary.frame, output);
         }
+        has_moved
     }
 
     /// Passes a request to the device of `actuator`. `arrival_ns` is on the clock of its deadline. An effect that

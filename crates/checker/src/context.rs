@@ -107,6 +107,7 @@ impl Context {
     pub fn has_frame_path(&self, down: ProcessSet) -> bool {
         let lanes = self.topology.get_lanes().iter().filter(|&&lane| !down.has_any(lane));
         down.leaves_quorum()
+            && !down.has_any(Process::AIRFRAME)
             && (!down).has_any(ProcessSet::SENSORS)
             && lanes.count() >= self.topology.get_lane_majority()
     }

@@ -3,11 +3,13 @@
 use std::hash::{Hash, Hasher};
 use std::rc::Rc;
 
+use gerrow_law::driver::SAFE_STATE_MISSED_FRAMES;
 use gerrow_law::surface::{Freshness, Surface, SurfaceMemory, SurfaceReport, SurfaceRequest, SurfacesActuation};
-use gerrow_record::{Frame, Process};
+use gerrow_record::{FRAME_NS, Frame, Process};
 
 use crate::{DeviceMessage, Environment, HarnessNode, World};
 
+const TIMEOUT_NS: i64 = (SAFE_STATE_MISSED_FRAMES as i64 + 1) * FRAME_NS;
 /// As on a real host, the memory is also written once a second, without an fsync.
 const CHECKPOINT_INTERVAL_FRAMES: u64 = 50;
 /// Like a socket's buffer, this bounds the reports that wait for a paused lane.
@@ -46,13 +48,14 @@ pub struct SurfaceHost {
     last: Option<Rc<SurfaceMemory>>,
     written: Option<Rc<SurfaceMemory>>,
     synced: Rc<Vec<Rc<SurfaceMemory>>>,
+    timeout_ns: Option<i64>,
     is_syncing: bool,
     synced_revision: Option<u64>,
 }
 
 impl Hash for SurfaceHost {
     fn hash<H: Hasher>(&self, hasher: &mut H) {
-        (&self.last, &self.written, self.synced.last()).hash(hasher);
+        (&self.last, &self.written, self.synced.last(), self.timeout_ns).hash(hasher);
     }
 }
 
@@ -115,7 +118,25 @@ impl<N: HarnessNode> World<N> {
         actuation: &SurfacesActuation,
         environment: &mut impl Environment,
     ) {
-        self.devices.get_airframe().handle_actuation(get_lane_index(lane), actuation);
+        if self.devices.get_airframe().handle_actuation(get_lane_index(lane), actuation) {
+            self.devices.surface_host.timeout_ns = Some(self.now_ns + TIMEOUT_NS);
+        }
+        self.serve_surface(environment);
+    }
+
+    /// Advances to the surface's timeout, if that is due by `time_ns`. It runs from the last move, on no lane's clock.
+    pub(super) fn check_surface_timeout(&mut self, time_ns: i64, environment: &mut impl Environment) {
+        if let Some(timeout_ns) = self.devices.surface_host.timeout_ns.take_if(|timeout_ns| *timeout_ns <= time_ns) {
+            self.now_ns = self.now_ns.max(timeout_ns);
+            self.devices
+                .get_airframe()
+                .call_surface(|surface| surface.check_timeout(surface.get_timeout_frame().unwrap_or_default()));
+            self.serve_surface(environment);
+        }
+    }
+
+    pub(super) fn repeat_safe_report(&mut self, environment: &mut impl Environment) {
+        self.devices.get_airframe().call_surface(|surface| surface.check_timeout(Frame(0)));
         self.serve_surface(environment);
     }
 

@@ -9,7 +9,6 @@ use std::sync::Arc;
 
 use gerrow_airframe::{SimulatedAirframe, UnknownField};
 use gerrow_law::Law;
-use gerrow_law::surface::Surface;
 use gerrow_protocol::config::{BootId, Fingerprint, NodeConfig, Tuning};
 use gerrow_protocol::keys::KeyRing;
 use gerrow_protocol::uplink::{CommandRecord, JournalSummary, Uplink};
@@ -44,7 +43,7 @@ pub struct World<N> {
     pub(super) now_ns: i64,
     /// Frame time minus virtual time, as of the last output.
     frame_offset_ns: i64,
-    /// The frame for which the surface's timeout was last checked.
+    /// The frame in which a safe surface last repeated its report.
     checked_frame: Frame,
     pub(super) instances: Vec<Instance<N>>,
     /// [`Instance::get_wake_ns`] of each instance that is not in `rescheduled`.
@@ -135,16 +134,11 @@ impl<N: HarnessNode> World<N> {
 
     /// Does nothing if `time_ns` has passed.
     pub fn advance_time(&mut self, time_ns: i64, environment: &mut impl Environment) {
-        let timeout_frame = self.devices.get_surface().and_then(Surface::get_timeout_frame);
-        let timeout_ns = timeout_frame.map(|frame| self.get_boundary_ns(frame));
-        if let Some(timeout_ns) = timeout_ns.filter(|timeout_ns| (self.now_ns + 1..time_ns).contains(timeout_ns)) {
-            self.advance_time(timeout_ns, environment);
-        }
+        self.check_surface_timeout(time_ns, environment);
         self.now_ns = self.now_ns.max(time_ns);
         let frame = self.get_frame();
         if mem::replace(&mut self.checked_frame, frame) != frame {
-            self.devices.get_airframe().call_surface(|surface| surface.check_timeout(frame));
-            self.serve_surface(environment);
+            self.repeat_safe_report(environment);
         }
     }
 
