@@ -28,6 +28,7 @@ VARIABLE_NAME = "GERROW_MUTATION"
 # Every mutated crate depends on this one.
 SWITCH_PATH = Path("crates/law/src/lib.rs")
 SWITCH_SOURCE = f"""
+extern crate self as gerrow_law;
 pub fn is_mutated(name: &str) -> bool {{
     static ENABLED: std::sync::OnceLock<String> = std::sync::OnceLock::new();
     ENABLED.get_or_init(|| std::env::var("{VARIABLE_NAME}").unwrap_or_default()) == name
@@ -46,6 +47,7 @@ class Mutation:
     edits: list[list[str]]
     model: str | None = None
     scenario: str | None = None
+    test: str | None = None
 
 
 def load_mutations() -> list[Mutation]:
@@ -149,12 +151,31 @@ def catch_in_model(tree: Path, mutation_name: str, scenario: str) -> str | None:
     return counterexample[0] if counterexample else None
 
 
+@functools.cache
+def find_failing_test(tree: Path, mutation_name: str, filters: str) -> str | None:
+    command = ["cargo", "test", "--quiet", "--target-dir", "target", "-p", "gerrow-protocol", "--", *filters.split()]
+    environment = os.environ | {VARIABLE_NAME: mutation_name}
+    result = subprocess.run(command, cwd=tree, env=environment, capture_output=True, text=True, check=False)
+    failure = re.search(r"^---- (\S+) stdout ----$", result.stdout, re.MULTILINE)
+    if result.returncode != 0 and not failure:
+        raise MutationError(f"the protocol's tests can't run:\n{result.stderr}")
+    return failure[1] if failure else None
+
+
+def catch_in_tests(tree: Path, mutation_name: str, filters: str) -> str | None:
+    if failure := find_failing_test(tree, "", filters):
+        raise MutationError(f"the test {failure} fails without a mutation")
+    return find_failing_test(tree, mutation_name, filters)
+
+
 def check_mutation(tree: Path, mutation: Mutation, checks: list[str], seed_count: int) -> bool:
     """Prints one table row for each check that applies, and returns whether all caught the bug."""
     results: dict[str, str | None] = {}
     if mutation.model and "model" in checks:
         results["model"] = catch_in_model(tree, mutation.name, mutation.model)
-    if "simulator" in checks:
+    if mutation.test and "test" in checks:
+        results["test"] = catch_in_tests(tree, mutation.name, mutation.test)
+    if not mutation.test and "simulator" in checks:
         results["simulator"] = catch_in_simulator(tree, mutation, seed_count)
     for check, result in results.items():
         print(f"| {mutation.name} | {check} | {result or 'NOT CAUGHT'} |", flush=True)
@@ -164,7 +185,7 @@ def check_mutation(tree: Path, mutation: Mutation, checks: list[str], seed_count
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("names", nargs="*", metavar="NAME", help="the mutations to run (default: all)")
-    parser.add_argument("--only", choices=["model", "simulator"], help="run only this check")
+    parser.add_argument("--only", choices=["model", "simulator", "test"], help="run only this check")
     parser.add_argument("--seed-count", type=int, default=2000, help="the seeds that a mutation must not survive")
     parser.add_argument("--build-directory", type=Path, help="keep the copy here, to reuse its build")
     parser.add_argument("--apply-only", action="store_true", help="only check that every edit still applies")
@@ -179,7 +200,7 @@ def main() -> int:
         if arguments.apply_only:
             print(f"{len(mutations)} mutations apply")
             return 0
-        checks = [arguments.only] if arguments.only else ["model", "simulator"]
+        checks = [arguments.only] if arguments.only else ["model", "simulator", "test"]
         selected = [mutation for mutation in mutations if not arguments.names or mutation.name in arguments.names]
         with tempfile.TemporaryDirectory(prefix="gerrow-mutations-") as directory:
             tree = Path(arguments.build_directory or directory, "mutated-tree").resolve()

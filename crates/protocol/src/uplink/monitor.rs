@@ -254,6 +254,7 @@ impl Monitor {
             missed_frame_count: self.missed_frame_count,
             unrecorded: self.topology.iter_onboard().filter(is_unrecorded).collect(),
             gaps: Vec::new(),
+            unresponsive: Vec::new(),
         }
     }
 }

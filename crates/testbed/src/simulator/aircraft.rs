@@ -270,11 +270,11 @@ impl<'a> SimulatedAircraft<'a> {
         restart_disk
     }
 
-    /// In half of the drawn restarts of a discrete actuator or the gateway, the discrete devices are on its machine.
+    /// The discrete devices may be on the machine of a discrete actuator or of the gateway, and share its disk.
     fn restart_discrete_devices(&mut self, process: Process, restart_disk: RestartDisk) {
         let simulation = self.environment.simulation;
         let may_share_machine = matches!(process.get_role(), Role::DiscreteActuator | Role::Gateway);
-        if !simulation.is_drawn || !may_share_machine || self.environment.random.random() {
+        if !may_share_machine || !self.environment.random.random_bool(simulation.scenario.devices.shared_restart) {
             return;
         }
         let earlier_backup = std::mem::replace(&mut self.device_backup, self.world.back_up_discrete_devices());
