@@ -24,8 +24,6 @@ pub(super) struct Fsync {
 pub struct Disk {
     writes: Vec<Rc<Write>>,
     durable_count: usize,
-    /// The writes of earlier boots.
-    pub(super) inherited_count: usize,
     fsync: Option<Fsync>,
 }
 
@@ -50,7 +48,7 @@ impl Disk {
     /// Leaves only the first `write_count` writes to the next boot.
     pub fn keep_prefix(&mut self, write_count: usize) {
         self.writes.truncate(write_count);
-        (self.durable_count, self.inherited_count, self.fsync) = (self.writes.len(), self.writes.len(), None);
+        (self.durable_count, self.fsync) = (self.writes.len(), None);
     }
 
     /// Replaces the file of an onboard process that is not running.

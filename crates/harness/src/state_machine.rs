@@ -55,10 +55,6 @@ impl Node for StateMachine {
         self.get_node().handle_datagram(now_ns, datagram, outbox);
     }
 
-    fn handle_synced(&mut self, now_ns: i64, write_count: u64, outbox: &mut Outbox) {
-        self.get_node().handle_synced(now_ns, write_count, outbox);
-    }
-
     fn handle_device_reply(&mut self, now_ns: i64, reply: DiscreteReply, outbox: &mut Outbox) {
         self.get_node().handle_device_reply(now_ns, reply, outbox);
     }

@@ -81,7 +81,6 @@ impl<N: HarnessNode> World<N> {
                 }
                 Action::Append(entry) => instance.disk.push_write(Write::Append(entry)),
                 Action::Rewrite(entries) => instance.disk.push_write(Write::Rewrite(entries)),
-                Action::Sync => {}
                 Action::Journal(command) => self.write_journal(create_row_write(*command)),
                 Action::JournalChain(write) => self.write_journal(*write),
             }
@@ -136,7 +135,6 @@ impl<N: HarnessNode> World<N> {
     fn finish_fsync(&mut self, process: Process, environment: &mut impl Environment) {
         let instance = &mut self.instances[process.get_index()];
         let Some(fsync) = instance.disk.finish_fsync(self.now_ns) else { return };
-        let host_ns = instance.read_clock_ns(self.now_ns);
         if process == Process::GATEWAY {
             for write in instance.disk.iter_journal_writes(fsync.writes.clone()).cloned().collect::<Vec<_>>() {
                 Rc::make_mut(&mut self.journal).commit_write(&write);
@@ -152,12 +150,6 @@ impl<N: HarnessNode> World<N> {
             {
                 self.transmit_datagram(Datagram { sender: process, receiver, class, bytes: &bytes }, environment);
             }
-        } else if let Some(node) = &mut instance.node {
-            node.handle_synced(
-                host_ns,
-                (fsync.writes.end - instance.disk.inherited_count) as u64,
-                &mut instance.outbox,
-            );
         }
         let duration_ns = fsync.end_ns - fsync.start_ns;
         if duration_ns >= FRAME_NS {

@@ -40,10 +40,6 @@ impl Node for SharedNode {
         self.make_unique().handle_datagram(now_ns, datagram, outbox);
     }
 
-    fn handle_synced(&mut self, now_ns: i64, write_count: u64, outbox: &mut Outbox) {
-        self.make_unique().handle_synced(now_ns, write_count, outbox);
-    }
-
     fn handle_device_reply(&mut self, now_ns: i64, reply: DiscreteReply, outbox: &mut Outbox) {
         self.make_unique().handle_device_reply(now_ns, reply, outbox);
     }

@@ -42,7 +42,6 @@ const COMMON_GOALS: &[(usize, Goal)] = &[
     (1, Goal::ExecutedDespiteCancellation),
     (1, Goal::ClosedByCancellation),
     (1, Goal::ClosedAfterExpiry),
-    (1, Goal::ResubmissionRecognized),
     (1, Goal::Noted(Note::FrameSkew)),
     (1, Goal::Noted(Note::SampleMissed)),
     (1, Goal::Noted(Note::UplinkRelayed)),
@@ -58,7 +57,6 @@ const COMMON_GOALS: &[(usize, Goal)] = &[
     (1, Goal::Reported(CommandState::Lost)),
     (2, Goal::Noted(Note::FallbackVote)),
     (2, Goal::Noted(Note::ResetVote)),
-    (2, Goal::Noted(Note::IntentOverrun)),
 ];
 
 const SURFACE_GOALS: &[(usize, Goal)] = &[
@@ -182,7 +180,7 @@ fn list_one_lane_scenarios() -> Vec<Scenario> {
             window: 0..2,
             tail_frames: OUTAGE_FRAMES + SHORT_TAIL_FRAMES,
             classes: &[Class::Stall, Class::Outage],
-            goals: vec![(2, Noted(Note::IntentOverrun)), (1, Reported(CommandState::Unknown))],
+            goals: vec![(1, Reported(CommandState::Unknown))],
             ..base
         },
         Scenario {
@@ -191,7 +189,12 @@ fn list_one_lane_scenarios() -> Vec<Scenario> {
             script: vec![create_submission(CommandAction::ReleaseCargo, 90), cut_fuel.clone()],
             window: 0..2,
             classes: &[Class::Device, Class::Interruption, Class::Stall, Class::CommandRestart, Class::Cancellation],
-            goals: vec![(1, OutputDiscarded), (1, Reported(CommandState::Failed)), (1, Reported(CommandState::Lost))],
+            goals: vec![
+                (1, OutputDiscarded),
+                (2, Noted(Note::IntentOverrun)),
+                (1, Reported(CommandState::Failed)),
+                (1, Reported(CommandState::Lost)),
+            ],
             ..base
         },
         Scenario {

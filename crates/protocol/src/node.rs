@@ -16,10 +16,6 @@ use crate::command_record::{ChainWrite, CommandRecord};
 pub trait Node {
     fn handle_datagram(&mut self, now_ns: i64, datagram: &[u8], outbox: &mut Outbox);
 
-    /// Reports that the first `write_count` [`Action::Append`] and [`Action::Rewrite`] of this boot are durable.
-    /// A driver must report each write of a discrete actuator, and for other nodes those before an [`Action::Sync`].
-    fn handle_synced(&mut self, now_ns: i64, write_count: u64, outbox: &mut Outbox);
-
     /// Passes a discrete actuator its device's reply to an [`Actuation::Discrete`].
     fn handle_device_reply(&mut self, _now_ns: i64, _reply: DiscreteReply, _outbox: &mut Outbox) {}
 
@@ -39,7 +35,7 @@ pub trait Node {
     fn shut_down(&mut self, now_ns: i64, outbox: &mut Outbox);
 }
 
-/// When a node must be polled again, besides on a prompt datagram or a completed write.
+/// When a node must be polled again, besides on a prompt datagram.
 #[must_use]
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Wakeup {
@@ -100,8 +96,6 @@ pub enum Action {
     Append(Vec<u8>),
     /// Replace the process's file atomically with these entries and sync it, without blocking the node.
     Rewrite(Vec<Vec<u8>>),
-    /// Sync the earlier writes now, if the driver defers that.
-    Sync,
     /// Gateway only: store the record under its ID, as [`CommandRecord::supersedes`] allows. It must be durable
     /// before any later datagram is sent and before a client sees it.
     Journal(Box<CommandRecord>),

@@ -160,10 +160,6 @@ impl Node for OnboardNode {
         self.observer.observe_actions(&context.outbox.actions[action_count..]);
     }
 
-    fn handle_synced(&mut self, _now_ns: i64, write_count: u64, _outbox: &mut Outbox) {
-        self.machine.as_machine().handle_synced(write_count);
-    }
-
     fn handle_device_reply(&mut self, now_ns: i64, reply: DiscreteReply, outbox: &mut Outbox) {
         self.machine.as_machine().handle_device_reply(reply, &mut Context::new(&mut self.endpoint, now_ns, outbox));
     }

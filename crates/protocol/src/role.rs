@@ -11,8 +11,6 @@ pub trait Machine {
     /// `sender` is authenticated, but may lie if it is a computer or a sensor.
     fn handle_message(&mut self, sender: Process, message: Message, context: &mut Context);
 
-    fn handle_synced(&mut self, _write_count: u64) {}
-
     fn handle_device_reply(&mut self, _reply: DiscreteReply, _context: &mut Context) {}
 
     fn handle_surface_report(&mut self, _report: &SurfaceReport, _context: &mut Context) {}

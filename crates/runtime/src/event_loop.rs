@@ -33,7 +33,6 @@ pub struct EventLoop {
     driver: Option<ActuatorDriver>,
     recorder: Recorder,
     storage: Storage,
-    reported_synced_count: u64,
     outbox: Outbox,
     is_terminated: Arc<AtomicBool>,
 }
@@ -59,10 +58,7 @@ impl EventLoop {
             bus.watch_descriptor(driver.as_fd().try_clone_to_owned()?);
         }
         let outbox = Outbox { actions: Vec::with_capacity(16), bytes: Vec::with_capacity(4096) };
-        Ok((
-            Self { aircraft, bus, driver, recorder, storage, reported_synced_count: 0, outbox, is_terminated },
-            entries,
-        ))
+        Ok((Self { aircraft, bus, driver, recorder, storage, outbox, is_terminated }, entries))
     }
 
     /// Drives `node` until SIGTERM, and then shuts it down. `finish_actions` runs whenever its actions are performed.
@@ -106,12 +102,8 @@ impl EventLoop {
                 let frame = Frame::from_time_ns(now_ns.saturating_add(offset_ns));
                 outbox.record_event(Event::Note { frame, note: Note::PeerMuted });
             }
-            let synced_count = self.storage.get_synced_count();
-            if synced_count != std::mem::replace(&mut self.reported_synced_count, synced_count) {
-                if let Some(duration_us) = self.storage.take_slow_sync_us() {
-                    outbox.record_event(Event::SlowSync { duration_us });
-                }
-                node.handle_synced(now_ns, synced_count, outbox);
+            if let Some(duration_us) = self.storage.take_slow_sync_us() {
+                outbox.record_event(Event::SlowSync { duration_us });
             }
             match &mut self.driver {
                 Some(ActuatorDriver::Discrete(driver)) => {
@@ -160,7 +152,6 @@ impl EventLoop {
                 },
                 Action::Append(entry) => self.storage.append_entry(std::mem::take(entry))?,
                 Action::Rewrite(entries) => self.storage.replace_entries(std::mem::take(entries))?,
-                Action::Sync => self.storage.request_sync()?,
                 Action::Send { .. } | Action::Journal(_) | Action::JournalChain(_) => {}
             }
         }

@@ -2,8 +2,8 @@
 //!
 //! The file is the magic, a version byte, and for each entry its length, a checksum and its bytes. Reading stops at
 //! the first invalid entry, so a torn or damaged file looks like a stale disk, from which the protocol catches up. That
-//! file is kept under another name. A replacement is renamed into place. A command waits for the thread, so it
-//! runs below the frame path and above all other work.
+//! file is kept under another name. A replacement is renamed into place. The thread runs
+//! below the frame path and above all other work.
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
@@ -34,8 +34,6 @@ enum WriteKind {
     Replace,
     /// A replacement that the node did not request, and so does not count.
     Repair,
-    /// Has no entries, and does not count either.
-    Sync,
 }
 
 struct Write {
@@ -110,8 +108,8 @@ impl Storage {
         fs::read(directory.join(FILE_NAME)).map(|bytes| decode_file(&bytes).entries).unwrap_or_default()
     }
 
-    /// For a process that rarely waits for a write: writes still reach the kernel at once, but are synced once a second
-    /// and reported only after [`Self::request_sync`]. Each sync delays those of the actuators on the same disk.
+    /// Writes still reach the kernel at once, but are synced once a second and never reported. Each sync delays those of
+    /// the devices on the same disk.
     pub fn defer_syncs(&mut self) {
         if let Some(writer) = &mut self.unstarted_writer {
             writer.defers_syncs = true;
@@ -146,10 +144,6 @@ impl Storage {
     pub fn replace_entries(&mut self, entries: Vec<Vec<u8>>) -> anyhow::Result<()> {
         self.queue_write(WriteKind::Replace, entries)?;
         self.start_writer()
-    }
-
-    pub fn request_sync(&mut self) -> anyhow::Result<()> {
-        self.queue_write(WriteKind::Sync, Vec::new())
     }
 
     #[cold]
@@ -232,10 +226,10 @@ impl Writer {
             let _ = set_realtime_priority(1);
         }
         let _ = sched_setaffinity(None, &self.affinity);
-        // Done now so that the first command need not wait for it. A write tries again.
+        // A write tries again.
         self.is_directory_durable = self.valid_bytes > 0 || create_directory_durably(&self.directory).is_ok();
         let (mut pending, mut write_count, mut oldest_queued_at) = (Vec::new(), 0, None);
-        let mut is_deferred = self.defers_syncs;
+        let is_deferred = self.defers_syncs;
         loop {
             let is_failing = oldest_queued_at.is_some();
             let sync_timeout =
@@ -246,7 +240,6 @@ impl Writer {
             };
             for write in first.into_iter().chain(self.writes.try_iter()) {
                 write_count += u64::from(matches!(write.kind, WriteKind::Append | WriteKind::Replace));
-                is_deferred &= write.kind != WriteKind::Sync;
                 oldest_queued_at.get_or_insert(write.queued_at);
                 if matches!(write.kind, WriteKind::Replace | WriteKind::Repair) {
                     pending.clear();
@@ -265,7 +258,6 @@ impl Writer {
             match &result {
                 Ok(()) if is_deferred => pending.clear(),
                 Ok(()) => {
-                    is_deferred = self.defers_syncs;
                     pending.clear();
                     if start.elapsed() >= SLOW_SYNC {
                         self.completions.slow_sync_us.fetch_max(start.elapsed().as_micros() as u64, Ordering::Relaxed);

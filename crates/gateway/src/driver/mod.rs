@@ -349,7 +349,7 @@ impl<'a, N: UplinkNode> Driver<'a, N> {
                     self.effects.committer.add_write(aircraft, record.spec.id.clone(), Change::Record(record));
                 }
                 Action::JournalChain(write) => self.effects.committer.add_chain_write(aircraft, *write),
-                Action::Actuate(_) | Action::Append(_) | Action::Rewrite(_) | Action::Sync => {}
+                Action::Actuate(_) | Action::Append(_) | Action::Rewrite(_) => {}
             }
         }
         self.outbox.clear();

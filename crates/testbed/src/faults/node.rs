@@ -137,12 +137,6 @@ impl<N: Node> Node for FaultyNode<N> {
         });
     }
 
-    fn handle_synced(&mut self, host_ns: i64, write_count: u64, outbox: &mut Outbox) {
-        self.call_inner(host_ns, None, outbox, |inner, local_ns, outbox| {
-            inner.handle_synced(local_ns, write_count, outbox)
-        });
-    }
-
     fn handle_surface_report(&mut self, host_ns: i64, report: &SurfaceReport, outbox: &mut Outbox) {
         self.call_inner(host_ns, None, outbox, |inner, local_ns, outbox| {
             inner.handle_surface_report(local_ns, report, outbox)

@@ -32,8 +32,6 @@ impl Node for ScriptedNode {
         self.received_count += 1;
     }
 
-    fn handle_synced(&mut self, _: i64, _: u64, _: &mut Outbox) {}
-
     fn poll(&mut self, now_ns: i64, outbox: &mut Outbox) -> Wakeup {
         for action in self.script.actions.drain(..) {
             match action {

@@ -100,10 +100,6 @@ impl<N: Node> Node for ScenarioNode<N> {
         }
     }
 
-    fn handle_synced(&mut self, now_ns: i64, write_count: u64, outbox: &mut Outbox) {
-        self.refresh_faults(now_ns).handle_synced(now_ns, write_count, outbox);
-    }
-
     fn handle_surface_report(&mut self, now_ns: i64, report: &SurfaceReport, outbox: &mut Outbox) {
         self.refresh_faults(now_ns).handle_surface_report(now_ns, report, outbox);
     }

@@ -1,0 +1,79 @@
+# An ID is new only by proof
+
+**Problem.** After a start on a journal that might be stale, the gateway of 7151f6f decided that an ID was new if enough logs lacked it. Each log could
+itself be stale, so further mechanisms estimated how far a log could be trusted, and each patch traded a double execution for a lockout. Seeds 78694, 66530,
+27975 and 43352 executed a setpoint twice or a refused fuel cut, 5913 revived an overtaken command, and in 51 seeds a gateway that had never lost its disk took no
+typed ID again. A fuel cut with a generated ID waited 11 s for an import.
+
+**Decision.** Each actuator's commands and refusals form a hash chain, and its device stores a mark. Absence from the journal is proof only when the journal
+holds every ancestor of the mark. [protocol.md](../docs/protocol.md#remembering-ids) has the rules, and [the model](command-chain-model.md) tests them.
+
+## Mechanisms
+
+7151f6f holds the removed ones.
+
+| Question | Before | After |
+|---|---|---|
+| What has the journal forgotten? | three to five logs read to their ends by cursors, with a timeout for each source | the device's mark, and the controllers' heads |
+| Is a log complete? | coverage, `journal_through`, `complete_through`, uptimes, the lanes' lock | nobody asks; a record is fetched by its digest |
+| Is something lost for good? | gap markers in three logs, under the ID `gap` | a parent that the journal lacks |
+| How does a controller get the log? | acknowledged pages from the gateway, and a cursor on the other controller | it asks for the parents and outcomes that it lacks |
+| When is a refusal final? | after fsyncs at three processes, or at one and 300 ms | when the mark has passed it |
+| What stops a second execution of an ID? | the gateway's import, a search by ID in the controller, and another in the actuator's log | the gateway alone; the actuator has no disk |
+| What is a refusal? | a command with expiry 0 | a variant of `ChainContent` |
+| The actuator restarted with a command in flight | `lost` | closed for the old boot, then signed for the new one |
+
+A non-repeatable command no longer waits for its actuator's fsync. The record travels in the write that the command already had, and the controllers' copy wakes nobody.
+
+## Forks
+
+A gateway on a stale journal can sign a second child of one record. The first design kept one line: the chain continued from the mark, and everything else was
+abandoned. That fails when the journal and the device come back stale together. A generated fuel cut, which must wait for no import, is signed on the stale mark.
+The controllers' newer records, which did execute, are then the abandoned fork, and the next loss of the journal forgets them.
+
+| Option | Defect |
+|---|---|
+| Continue from the controllers' newest record | A liar offers an abandoned record with a higher number, and the real line is lost. Telling the two apart needs the import. |
+| Order the forks by the gateway's boot | Boots are random. A counter would have to survive the loss of the journal. |
+| Close a fresh number at the device before the first new record | It delays every start by a round trip and an fsync, and a generated ID by the controllers' answers. |
+| Sign the imported outcomes again on the surviving line | A second path for every outcome. |
+| Merge, as Git does | Chosen. One ID can then have a record on each fork, so a refusal must close them all. |
+
+Merging also removed every walk. Each record in the journal is an ancestor of the head, and each parent is held or listed as missing, so a start reads one small
+row for each actuator. A controller reports all its heads, so no order among them is needed.
+
+It made the migration uniform too. An old command is a record without a parent whose mark has no digest. The journal, a controller and a device each derive that
+from what they stored, and the old signatures stay valid. If the journal is lost at the upgrade, the old entries are heads like any other. Chaining them by
+sequence number at the controller was rejected: no old signature covers a parent, so a liar could invent one and cause a gap on an intact journal.
+
+## Other decisions
+
+| Question | Decision | Why |
+|---|---|---|
+| Are records signed? | Commands are. The others have a MAC under the gateway's own key. | Only the gateway reads them. A MAC takes 0.1 µs, and a signature 70 µs to make and check. |
+| How long is the second controller awaited? | While it runs and brought something in the last 2 s. | Without a wait, a liar's empty answer wins. Without a limit, a liar blocks typed IDs. The mark is the proof, and this is only further evidence. |
+| Could two controllers' copies stand in for the mark, when a single gateway's actuator is down? | No. The refusal is `unknown` until the actuator returns. | The assumption lets the device be the only memory that survives. |
+| What does a waiver do to open commands? | They stay `unknown`. | A waived record may be their execution. |
+| Do controllers keep every setpoint? | The newest 12,288. | At 20 a second they would grow by 0.5 GB a day. Past that, a lost journal needs a waiver for typed setpoints. |
+| One ID for two actuators | Both records are stored, and the first row stays. | Waiting for every chain would let one dead actuator block the others. |
+
+## Wrong guesses
+
+- *A closure is final for its record.* Once a command can be signed again for the next boot, a stale journal holds the version that was closed, and a controller or a
+  delayed datagram repeats that receipt. A gateway now asks about an inherited command with a version that has its own boot ID in place of a signature, and takes only the
+  receipt for that.
+- *A command above all four marks has not been overtaken.* A device that lost its memory has forgotten the later execution. The model found it; a later command that names
+  an earlier boot now prevents the resumption.
+- *The device could be asked by sequence number, as before.* Two forks can have one number once frame numbers have gone back. A digest for each of the device's 64
+  executions would have added 1 KB to every checkpoint, so a boot that can't number from the frame takes a random step of up to 2^20.
+- *An inherited command can wait 0.7 s for a dead actuator's mark.* That delayed a fuel cut behind it past the promised 2 s. It now waits 100 ms.
+
+## Seeds with other causes
+
+| Seed | Fix |
+|---|---|
+| 39459 | A starting gateway asks the channels for their highest signed command, and numbers above it. A number in the heartbeat was rejected: with one channel dead, the second highest report is too low, and the highest may be a lie. |
+| 53689 | No channel binds a version that expires over 3.4 s ahead, and no command waits for one. |
+| 69200 | A setpoint's 2 s for a proof start at its expiry. |
+| 77152 | Inquiries about unresolved commands leave 5 ms apart, however many are due. |
+| 85475 | A first binding needs a version that is valid for the whole window, or is the last. |
