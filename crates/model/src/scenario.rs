@@ -225,8 +225,9 @@ fn list_one_lane_scenarios() -> Vec<Scenario> {
             liars: &[],
             script: vec![release_cargo.clone(), set_altitude],
             window: 0..2,
+            tail_frames: OUTAGE_FRAMES,
             classes: &[Class::CommandRestart],
-            goals: vec![(1, ResubmissionRecognized), (1, Reported(CommandState::Lost))],
+            goals: vec![(1, ResubmissionRecognized), (1, Noted(Note::CommandClosed))],
             ..base
         },
         Scenario {
@@ -237,7 +238,7 @@ fn list_one_lane_scenarios() -> Vec<Scenario> {
             window: 1..2,
             tail_frames: OUTAGE_FRAMES + SHORT_TAIL_FRAMES,
             classes: &[Class::Outage, Class::CommandRestart],
-            goals: vec![(1, ResubmissionRecognized), (1, Reported(CommandState::Unknown))],
+            goals: vec![(1, ResubmissionRecognized), (2, ClosedAfterExpiry)],
             ..base
         },
     ]

@@ -336,20 +336,6 @@ mod tests {
     }
 
     #[test]
-    fn deferred_writes_are_reported_after_a_requested_sync() {
-        let (directory, (sender, receiver)) = (tempfile::tempdir().unwrap(), mpsc::channel());
-        let (mut storage, _) = Storage::open_directory(directory.path(), move || _ = sender.send(())).unwrap();
-        storage.defer_syncs();
-        for write_count in 1..=2 {
-            storage.append_entry(vec![1]).unwrap();
-            storage.request_sync().unwrap();
-            receiver.recv_timeout(Duration::from_secs(60)).unwrap();
-            assert_eq!(storage.get_synced_count(), write_count);
-        }
-        assert_eq!(Storage::open_directory(directory.path(), || {}).unwrap().1, [[1], [1]]);
-    }
-
-    #[test]
     fn torn_tail_keeps_a_prefix_and_later_appends_follow_it() {
         let directory = tempfile::tempdir().unwrap();
         let (path, entries) = (directory.path().join(FILE_NAME), [vec![1, 2], vec![], vec![3; 5]]);

@@ -355,8 +355,8 @@ impl Uplink {
     /// Returns the highest sequence number that an earlier boot has had executed or closed, once all four chains are
     /// known to be complete.
     pub(super) fn find_highest_inherited_mark(&self) -> Option<Sequence> {
-        let sequences = self.chains.iter().map(|chain| chain.first_mark_sequence);
-        let highest = sequences.fold(Some(Sequence(0)), |highest, sequence| Some(highest?.max(sequence?)));
+        let highest =
+            self.chains.iter().try_fold(Sequence(0), |highest, chain| Some(highest.max(chain.first_mark_sequence?)));
         highest.filter(|_| self.iter_gaps().next().is_none())
     }
 }

@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use gerrow_fleet::supervisor::EventSender;
 use gerrow_record::{CommandId, CommandSpec, Event, Process};
@@ -20,6 +20,8 @@ use super::api::{CommandReport, GatewayApi, MAX_CONNECTION_COUNT};
 use super::sleep_until;
 use crate::scenario::{ClientLedger, Submission};
 
+/// How long past its time to live a submission is repeated. Only an operator ends a gap whose records are lost.
+const GAP_TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY_INTERVAL: Duration = Duration::from_millis(50);
 const POLL_INTERVAL: Duration = Duration::from_millis(1000);
 
@@ -153,6 +155,7 @@ impl ClientState {
     }
 
     fn submit_until_accepted(&self, aircraft: u32, spec: &CommandSpec) {
+        let deadline = Instant::now() + Duration::from_millis(self.ttl_ms.into()) + GAP_TIMEOUT;
         while self.is_running() {
             // A retry can reach a gateway that has since lost the ID with its disk. The checker must see that resubmission.
             let mut is_new_id = false;
@@ -168,6 +171,9 @@ impl ClientState {
                         "warning: the gateway answered command {} with status {status}",
                         spec.id
                     );
+                }
+                Err(ureq::Error::StatusCode(503)) if Instant::now() > deadline => {
+                    return self.update_ledger(aircraft, |ledger| ledger.observe_absence(&spec.id));
                 }
                 Err(_) => thread::sleep(RETRY_INTERVAL),
             }

@@ -133,7 +133,7 @@ fn inherited_command_is_refused_only_by_a_new_closure_and_a_complete_chain() {
         close_version(&mut gateway, version);
         assert_eq!(gateway.journal["5"].state, expected, "{mark:?}, is_probe {is_probe}");
         gateway.uplink.waive_gap(Process::CARGO);
-        gateway.run_frames(10);
+        gateway.run_frames(600);
         assert_eq!((gateway.journal["5"].state, gateway.uplink.iter_gaps().next()), (expected, None));
     }
 }
