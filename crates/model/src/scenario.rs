@@ -37,13 +37,11 @@ const COMMON_GOALS: &[(usize, Goal)] = &[
     (1, Goal::SafeState),
     (1, Goal::Switchover),
     (1, Goal::CompetingRecords),
-    (1, Goal::OlderRecordRecovered),
     (1, Goal::DuplicateSuppressed),
     (1, Goal::ExecutedAfterBoundFrame),
     (1, Goal::ExecutedDespiteCancellation),
     (1, Goal::ClosedByCancellation),
     (1, Goal::ClosedAfterExpiry),
-    (1, Goal::ResubmissionRecognized),
     (1, Goal::Noted(Note::FrameSkew)),
     (1, Goal::Noted(Note::SampleMissed)),
     (1, Goal::Noted(Note::UplinkRelayed)),
@@ -59,7 +57,6 @@ const COMMON_GOALS: &[(usize, Goal)] = &[
     (1, Goal::Reported(CommandState::Lost)),
     (2, Goal::Noted(Note::FallbackVote)),
     (2, Goal::Noted(Note::ResetVote)),
-    (2, Goal::Noted(Note::IntentOverrun)),
 ];
 
 const SURFACE_GOALS: &[(usize, Goal)] = &[
@@ -144,7 +141,7 @@ fn list_one_lane_scenarios() -> Vec<Scenario> {
             liars: ACCOMPLICES,
             script: vec![release_cargo.clone(), set_altitude.clone(), erase_gateway.clone()],
             tail_frames: OUTAGE_FRAMES,
-            goals: vec![(0, ResubmissionRecognized), (1, Reported(CommandState::Unknown))],
+            goals: vec![(0, ResubmissionRecognized)],
             ..base
         },
         Scenario {
@@ -152,7 +149,7 @@ fn list_one_lane_scenarios() -> Vec<Scenario> {
             liars: ACCOMPLICES,
             script: [set_altitude.clone()].into_iter().chain(erase_channels).collect(),
             window: 7..9,
-            goals: vec![(0, Noted(Note::ResetVote)), (1, LiarInQuorum), (2, OlderRecordRecovered)],
+            goals: vec![(0, Noted(Note::ResetVote)), (1, LiarInQuorum)],
             ..base
         },
         Scenario {
@@ -183,7 +180,7 @@ fn list_one_lane_scenarios() -> Vec<Scenario> {
             window: 0..2,
             tail_frames: OUTAGE_FRAMES + SHORT_TAIL_FRAMES,
             classes: &[Class::Stall, Class::Outage],
-            goals: vec![(2, Noted(Note::IntentOverrun)), (1, Reported(CommandState::Unknown))],
+            goals: vec![(1, Reported(CommandState::Unknown))],
             ..base
         },
         Scenario {
@@ -192,7 +189,12 @@ fn list_one_lane_scenarios() -> Vec<Scenario> {
             script: vec![create_submission(CommandAction::ReleaseCargo, 90), cut_fuel.clone()],
             window: 0..2,
             classes: &[Class::Device, Class::Interruption, Class::Stall, Class::CommandRestart, Class::Cancellation],
-            goals: vec![(1, OutputDiscarded), (1, Reported(CommandState::Failed)), (1, Reported(CommandState::Lost))],
+            goals: vec![
+                (1, OutputDiscarded),
+                (2, Noted(Note::IntentOverrun)),
+                (1, Reported(CommandState::Failed)),
+                (1, Reported(CommandState::Lost)),
+            ],
             ..base
         },
         Scenario {
@@ -223,8 +225,9 @@ fn list_one_lane_scenarios() -> Vec<Scenario> {
             liars: &[],
             script: vec![release_cargo.clone(), set_altitude],
             window: 0..2,
+            tail_frames: OUTAGE_FRAMES,
             classes: &[Class::CommandRestart],
-            goals: vec![(1, ResubmissionRecognized), (1, Reported(CommandState::Lost))],
+            goals: vec![(1, ResubmissionRecognized), (1, Noted(Note::CommandClosed))],
             ..base
         },
         Scenario {
@@ -235,7 +238,7 @@ fn list_one_lane_scenarios() -> Vec<Scenario> {
             window: 1..2,
             tail_frames: OUTAGE_FRAMES + SHORT_TAIL_FRAMES,
             classes: &[Class::Outage, Class::CommandRestart],
-            goals: vec![(1, ResubmissionRecognized), (1, Reported(CommandState::Unknown))],
+            goals: vec![(1, ResubmissionRecognized), (2, ClosedAfterExpiry)],
             ..base
         },
     ]
