@@ -160,7 +160,7 @@ def test_p2_gap_leaves_an_action_unacknowledged_until_it_is_waived_and_blocks_no
     fleet.lose_command_history(0)
     assert send_long(client, *RELEASE_CARGO, timeout_s=SILENCE_S) is None
     assert send_long(client, CHANGE_ALTITUDE, 3200) == ACCEPTED
-    assert fleet.list_executed_ids("actuator:cargo") == ["mavlink-0-release-cargo-1"]
+    assert [command["action"] for command in fleet.send_request("commands")["commands"]] == ["set-altitude"]
     fleet.run_subcommand("waive", "0", "cargo", "--yes", "--gateway", fleet.url)
     assert send_long(client, *RELEASE_CARGO) == ACCEPTED
 

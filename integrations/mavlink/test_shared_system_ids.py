@@ -30,18 +30,18 @@ def test_one_message_never_commands_two_aircraft_with_one_system_id(stopped_flee
     fleet.supervisor = subprocess.Popen([fleet.binary, *arguments.split()], cwd=tmp_path)
     wait_until(lambda: fleet.send_request("aircraft"), "the gateway answers")
 
-    def release_cargo(system_id: int, *numbers: int) -> list[mavutil.mavfile]:
+    def set_altitude(system_id: int, *numbers: int) -> list[mavutil.mavfile]:
         links = [mavutil.mavlink_connection(f"udpout:127.0.0.1:{base_port + number}") for number in numbers]
         for link in links:
-            link.mav.command_long_send(system_id, 1, mavlink.MAV_CMD_DO_GRIPPER, 0, 1, 0, 0, 0, 0, 0, 0)
+            link.mav.command_long_send(system_id, 1, mavlink.MAV_CMD_DO_CHANGE_ALTITUDE, 0, 3100, 0, 0, 0, 0, 0, 0)
         return links
 
     def list_commanded_aircraft() -> list[int]:
         return sorted(command["aircraft"] for command in fleet.send_request("commands")["commands"])
 
-    release_cargo(2, 251)
+    set_altitude(2, 251)
     assert wait_until(list_commanded_aircraft, "a submission") == [251]
-    texts = [link.recv_match(type="STATUSTEXT", blocking=True, timeout=TIMEOUT_S) for link in release_cargo(1, 0, 250)]
+    texts = [link.recv_match(type="STATUSTEXT", blocking=True, timeout=TIMEOUT_S) for link in set_altitude(1, 0, 250)]
     # Both copies are denied, unless a busy machine delays one by over 100 ms.
     denied_count = sum("the same system ID" in message.text for message in texts)
     assert denied_count >= 1

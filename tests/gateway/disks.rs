@@ -135,6 +135,32 @@ fn gateway_that_loses_its_disk_together_with_the_devices_recovers_every_outcome(
     }
 }
 
+/// P2: the controllers restart too, and only their disks remember.
+#[test]
+fn machine_that_returns_with_a_stale_journal_and_stale_devices_repeats_no_effect() {
+    let (mut fleet, backups) = (Fleet::start_processes(1), tempfile::tempdir().unwrap());
+    let list_paths = |data: &Path| {
+        [("gateway-0", "journal"), ("aircraft-0/airframe", "airframe")]
+            .map(|(name, backup)| (data.join(name), backups.path().join(backup)))
+    };
+    fleet.restart_fleet(|data| {
+        list_paths(data).iter().for_each(|(directory, backup)| copy_directory(directory, backup))
+    });
+    fleet.wait_until_flying();
+    let executed = fleet.run_uplink(0, "drop", "release-cargo", None);
+    fleet.restart_fleet(|data| {
+        for (directory, backup) in list_paths(data) {
+            remove_directory(&directory);
+            copy_directory(&backup, &directory);
+        }
+    });
+    assert_eq!(
+        wait_until_final(&fleet, &create_request("drop", "release-cargo", None)).executed_frame,
+        executed.executed_frame
+    );
+    assert_eq!(fleet.check_record()["commands"]["executed"], 1);
+}
+
 /// P2: only the device's mark shows that something has happened.
 #[test]
 fn gap_is_shown_and_blocks_only_the_typed_ids_of_its_actuator_until_it_is_waived() {

@@ -62,19 +62,11 @@ fn stream_reports_a_restarted_channel() {
 
 #[test]
 fn stream_reports_a_restored_setpoint() {
-    let fleet = Fleet::start_processes(1);
-    fleet.run_uplink(0, "original", "set-heading", Some(123.0));
-    let mut events = fleet.open_events("");
-    events.find(|event| event.name == "ready").unwrap();
-
-    // The setpoint reverts only if the surface and every process that holds it restart empty.
-    let processes = [&Process::COMPUTERS[..], &[Process::SURFACES]].concat();
-    let pids: Vec<_> =
-        processes.iter().map(|&process| fleet.get_pid(0, process)).chain([fleet.find_child("airframe")]).collect();
-    let _pause = Pause::new(pids.clone());
-    std::fs::remove_dir_all(fleet.directory.path().join("data/aircraft-0")).unwrap();
-    pids.into_iter().for_each(|pid| kill_process(pid, Signal::KILL).unwrap());
-
+    let mut fleet = Fleet::start_processes(1);
+    let original = fleet.run_uplink(0, "original", "set-heading", Some(123.0));
+    // The setpoint reverts only if the surface's machine restarts empty.
+    fleet.restart_fleet(|data| std::fs::remove_dir_all(data.join("aircraft-0")).unwrap());
+    let mut events = fleet.open_events(&format!("Last-Event-ID: {}\r\n", original.event_id));
     let restored = events.find(|event| event.name == "restored").unwrap().data;
     assert_eq!((&restored["restores"], &restored["value"]), (&"original".into(), &123.0.into()));
 }
