@@ -24,7 +24,7 @@ Each old command becomes a record without a parent, and merges give each chain o
   file would have been rebuilt without its last entries.
 
 On real processes, data directories of 41f8a46 and 7151f6f opened with every field and event, and no retry executed again: with one gateway in
-both orders of starts, and with three in @@N. With 40,000 commands on a loaded machine, the API answered 2.4 s after the start, and the file
+both orders of starts, and with three in all 24. With 40,000 commands on a loaded machine, the API answered 2.4 s after the start, and the file
 grew from 33 to 36 MB. 7151f6f refuses the new file. Where the journal of 41f8a46 was lost at the upgrade, a refused command came back as
 `unknown`.
 

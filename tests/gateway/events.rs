@@ -2,7 +2,7 @@ use gerrow_record::Process;
 use rustix::process::{Signal, kill_process};
 use serde_json::Value;
 
-use crate::fleet::{Fleet, Pause, ServerEvent};
+use crate::fleet::{Fleet, ServerEvent};
 
 fn is_execution(event: &ServerEvent) -> bool {
     event.name == "command" && event.data["state"] == "executed"
