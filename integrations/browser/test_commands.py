@@ -42,7 +42,9 @@ def test_p2_gap_is_shown_and_does_not_block_a_release(fleet, page):
     fleet.send_request("aircraft/1/commands?wait_ms=9000", {"id": "drop", "action": "release-cargo"})
     fleet.lose_command_history(1)
     open_aircraft(page, fleet.url, 1)
-    expect(page.locator("p.alert.critical[role=status]")).to_contain_text("the command history of actuator:cargo is incomplete")
+    expect(page.locator("p.alert.critical[role=status]")).to_contain_text(
+        "the command history of actuator:cargo is incomplete"
+    )
     get_release_button(page).click()
     command_id = confirm_release(page, 1)
     expect(page.locator(".submissions .badge")).to_have_text("executed")

@@ -54,7 +54,8 @@ pub fn list_violations(envelope: &Envelope, setpoints: Setpoints) -> Vec<String>
 
 #[cfg(test)]
 mod tests {
-    use gerrow_protocol::message::{FrameRecord, SurfacesReport};
+    use gerrow_law::surface::Summary;
+    use gerrow_protocol::message::SurfacesReport;
     use gerrow_protocol::uplink::AircraftStatus;
 
     use super::*;
@@ -65,11 +66,11 @@ mod tests {
     #[test]
     fn applied_setpoint_outside_the_envelope_raises_an_alert() {
         let law = gerrow_law::create_reference_law().get_description().clone();
-        let (report, record): (SurfacesReport, FrameRecord) = postcard::from_bytes(&[0; 1024]).unwrap();
+        let (report, summary): (SurfacesReport, Summary) = postcard::from_bytes(&[0; 1024]).unwrap();
         let summarize_flight = |altitude_m, airspeed_m_s| {
             let setpoints = Setpoints { altitude_m, airspeed_m_s, heading_deg: 360.0 };
-            let applied = Some(FrameRecord { setpoints, ..record.clone() });
-            let surfaces = Some(SurfacesReport { applied, ..report.clone() });
+            let summary = Some(Summary { setpoints, ..summary });
+            let surfaces = Some(SurfacesReport { summary, ..report.clone() });
             summarize_aircraft(0, &AircraftStatus { surfaces, ..create_healthy_status() }, &law.envelope)
         };
         assert_eq!(summarize_flight(10_000.0, 140.0).alert, AlertLevel::None);
