@@ -17,6 +17,7 @@ use crate::config::BootId;
 use crate::message::{
     ChainContent, ChainEntry, ChainRecord, MAX_PARENTS, MarkPage, Message, PAGE_MARKS, RecordRequest, get_chain_index,
 };
+use crate::migration::is_gap_marker;
 use crate::node::{Action, Outbox};
 use crate::{EXECUTION_WINDOW_FRAMES, MILLISECOND_NS};
 
@@ -238,9 +239,14 @@ impl Uplink {
 
     fn find_importable_entry(&self, index: usize) -> Option<(Mark, ChainEntry)> {
         let mut missing = self.chains[index].state.missing.iter().rev();
-        missing.find_map(|mark| {
-            let entry = self.recovery.fetched.get(mark).filter(|entry| !crate::migration::is_gap_marker(entry))?;
-            Some((*mark, entry.clone()))
+        missing.find_map(|&mark| {
+            // The first record of a chain follows from its mark, so an actuator that has had no command needs no copy.
+            let content = ChainContent::Merge(self.chains[index].actuator);
+            let first = ChainRecord { sequence: mark.sequence, parents: Default::default(), content };
+            let computed =
+                (first.compute_mark() == mark).then(|| ChainEntry::seal_record(&self.codec.keys, first, None));
+            let fetched = self.recovery.fetched.get(&mark).filter(|entry| !is_gap_marker(entry));
+            Some((mark, computed.or(fetched.cloned())?))
         })
     }
 

@@ -196,7 +196,8 @@ fn p2_retry_does_not_execute_after_every_copy_of_its_outcome_is_lost() {
         aircraft.run_frames(500);
         let signature_count = aircraft.history.count_events(|event| matches!(event, Event::Signed { .. }));
         assert_eq!((signature_count, aircraft.history.get_state("command")), (usize::from(ttl_ms > 0), None));
-        assert!(aircraft.find_gap(action.get_actuator()).is_some());
+        let gaps = aircraft.get_status().gaps;
+        assert_eq!(Vec::from_iter(gaps.iter().map(|gap| gap.actuator)), [action.get_actuator()]);
     }
 }
 
