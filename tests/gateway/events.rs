@@ -2,7 +2,7 @@ use gerrow_record::Process;
 use rustix::process::{Signal, kill_process};
 use serde_json::Value;
 
-use crate::fleet::{Fleet, Pause, ServerEvent};
+use crate::fleet::{Fleet, ServerEvent};
 
 fn is_execution(event: &ServerEvent) -> bool {
     event.name == "command" && event.data["state"] == "executed"
@@ -62,17 +62,11 @@ fn stream_reports_a_restarted_channel() {
 
 #[test]
 fn stream_reports_a_restored_setpoint() {
-    let fleet = Fleet::start_processes(1);
-    fleet.run_uplink(0, "original", "set-heading", Some(123.0));
-    let mut events = fleet.open_events("");
-    events.find(|event| event.name == "ready").unwrap();
-
-    // The setpoint reverts only if the surface loses its memory.
-    let pid = fleet.find_child("airframe");
-    let _pause = Pause::new(vec![pid]);
-    std::fs::remove_dir_all(fleet.directory.path().join("data/aircraft-0/airframe")).unwrap();
-    kill_process(pid, Signal::KILL).unwrap();
-
+    let mut fleet = Fleet::start_processes(1);
+    let original = fleet.run_uplink(0, "original", "set-heading", Some(123.0));
+    // The setpoint reverts only if the surface's machine restarts empty.
+    fleet.restart_fleet(|data| std::fs::remove_dir_all(data.join("aircraft-0")).unwrap());
+    let mut events = fleet.open_events(&format!("Last-Event-ID: {}\r\n", original.event_id));
     let restored = events.find(|event| event.name == "restored").unwrap().data;
     assert_eq!((&restored["restores"], &restored["value"]), (&"original".into(), &123.0.into()));
 }
