@@ -138,19 +138,14 @@ fn p2_dead_physics_gets_neither_an_acknowledgement_nor_a_late_effect() {
 }
 
 #[test]
-fn p2_restarted_actuator_settles_its_commands_with_or_without_its_disk() {
+fn p2_command_is_sent_again_to_a_restarted_actuator() {
     let flight = Flight::start_processes();
-    for id in ["kept", "empty"] {
-        flight.send_signal("actuator:cargo", Signal::STOP);
-        flight.submit_command(id, "release-cargo", 10_000);
-        flight.wait_for_state(id, &["sent", "bound", "refused"]);
-        if id == "empty" {
-            let _ = std::fs::remove_dir_all(flight.directory.path().join("data/aircraft-0/actuator-cargo"));
-        }
-        flight.send_signal("actuator:cargo", Signal::KILL);
-        flight.assert_not_released(id);
-        flight.service.wait_until_healthy(None);
-    }
+    flight.send_signal("actuator:cargo", Signal::STOP);
+    flight.submit_command("drop", "release-cargo", 10_000);
+    flight.wait_for_state("drop", &["sent", "bound"]);
+    flight.send_signal("actuator:cargo", Signal::KILL);
+    assert_eq!(flight.wait_for_state("drop", &["executed", "refused", "lost"]), "executed");
+    assert_eq!(flight.wait_for_request(|_| true)["release_count"], 1);
 }
 
 #[test]

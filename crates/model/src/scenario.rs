@@ -179,7 +179,7 @@ fn list_one_lane_scenarios() -> Vec<Scenario> {
             script: vec![create_submission(CommandAction::ReleaseCargo, 200)],
             window: 0..2,
             tail_frames: OUTAGE_FRAMES + SHORT_TAIL_FRAMES,
-            classes: &[Class::Stall, Class::Outage],
+            classes: &[Class::Stall, Class::Outage, Class::Device],
             goals: vec![(1, Reported(CommandState::Unknown))],
             ..base
         },

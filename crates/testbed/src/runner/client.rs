@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use gerrow_fleet::supervisor::EventSender;
 use gerrow_record::{CommandId, CommandSpec, Event, Process};
@@ -20,8 +20,6 @@ use super::api::{CommandReport, GatewayApi, MAX_CONNECTION_COUNT};
 use super::sleep_until;
 use crate::scenario::{ClientLedger, Submission};
 
-/// How long past its time to live a submission is repeated. Only an operator ends a gap whose records are lost.
-const GAP_TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY_INTERVAL: Duration = Duration::from_millis(50);
 const POLL_INTERVAL: Duration = Duration::from_millis(1000);
 
@@ -155,7 +153,6 @@ impl ClientState {
     }
 
     fn submit_until_accepted(&self, aircraft: u32, spec: &CommandSpec) {
-        let deadline = Instant::now() + Duration::from_millis(self.ttl_ms.into()) + GAP_TIMEOUT;
         while self.is_running() {
             // A retry can reach a gateway that has since lost the ID with its disk. The checker must see that resubmission.
             let mut is_new_id = false;
@@ -172,12 +169,19 @@ impl ClientState {
                         spec.id
                     );
                 }
-                Err(ureq::Error::StatusCode(503)) if Instant::now() > deadline => {
+                Err(ureq::Error::StatusCode(503)) if self.has_lost_records(aircraft, spec) => {
                     return self.update_ledger(aircraft, |ledger| ledger.observe_absence(&spec.id));
                 }
                 Err(_) => thread::sleep(RETRY_INTERVAL),
             }
         }
+    }
+
+    /// Returns whether only an operator can end the gap that keeps `spec` from being accepted.
+    fn has_lost_records(&self, aircraft: u32, spec: &CommandSpec) -> bool {
+        let Ok(fleet) = self.api.fetch_fleet() else { return false };
+        let mut gaps = fleet.aircraft.iter().filter(|state| state.aircraft == aircraft).flat_map(|state| &state.gaps);
+        gaps.any(|gap| gap.actuator == spec.action.get_actuator() && gap.is_waivable && !gap.is_recovering)
     }
 
     fn follow_event_stream(&self, replica_index: usize) {
