@@ -149,3 +149,24 @@ fn sample_of_a_future_frame_hides_no_evidence_of_an_unapplied_parent() {
     flight.add_event(Process::SENSORS[0], 1191, 0, Event::Sample { frame: Frame(9000), values: <_>::default() });
     assert_eq!(flight.assert_clean().frames.not_recomputed, 0);
 }
+
+#[test]
+fn p1_omission_on_a_real_network_needs_a_channel_on_another_host_that_held_the_sample() {
+    for (index, is_violation) in [(2, false), (1, true)] {
+        let mut flight = Flight::from_plan(Plan { omitted: 1200..1250, ..<_>::default() });
+        let mut hosts = vec![0; Process::COUNT];
+        [Process::SENSORS[2], Process::CHANNELS[2]].iter().for_each(|process| hosts[process.get_index()] = 1);
+        (flight.manifest.host_count, flight.manifest.placement) = (2, vec![hosts]);
+        for frame in 1200..1250 {
+            let Event::Sample { values, .. } = flight.get_event(Process::SENSORS[2], frame, 50).event.clone() else {
+                panic!()
+            };
+            let Event::Vote { digest, inputs, .. } = &mut flight.get_event(Process::CHANNELS[index], frame, 200).event
+            else {
+                panic!()
+            };
+            (*digest, inputs.samples[2]) = (create_digest(1), Some(values));
+        }
+        assert_eq!(!flight.check_events().verdicts[&P1].held, is_violation);
+    }
+}
