@@ -164,13 +164,13 @@ impl Ledger {
         self.get_command(&spec.id).applications.push((frame, spec.clone()));
     }
 
-    /// Removes the inferred effects of the records after `frame`, except those that the surface reported to a lane.
+    /// Removes the inferred effects of the records after `frame`, except those that the surface has reported.
     pub fn retract_effects(&mut self, frame: Frame) {
-        for Command { executions, applications, claims, .. } in self.commands.values_mut() {
+        for Command { executions, applications, claims, acknowledgements, .. } in self.commands.values_mut() {
+            let reported =
+                claims.iter().map(|claim| claim.bound_frame).chain(acknowledgements.iter().map(|(_, frame)| *frame));
             let is_retracted = |Execution { effect, .. }: &mut Execution| {
-                effect.is_inferred
-                    && effect.frame > frame
-                    && claims.iter().all(|claim| claim.bound_frame != effect.frame)
+                effect.is_inferred && effect.frame > frame && reported.clone().all(|own| own != effect.frame)
             };
             for execution in executions.extract_if(.., is_retracted) {
                 applications.retain(|(frame, _)| *frame != execution.effect.frame);

@@ -173,13 +173,14 @@ impl SafeState {
                 Some(entry.is_some() || has_restarted)
             }
             _ if end.is_some() && !epochs.is_empty() => Some(true),
-            Some(last) => {
-                if !context.has_epochs && (was_following || !context.has_devices || entry.is_some()) {
+            // With epochs, an inferred output may be a reset that the surface never took, which leaves it safe.
+            Some(last) if !context.has_epochs => {
+                if was_following || !context.has_devices || entry.is_some() {
                     judge_inferred_entry(context, missed.clone(), entry, last);
                 }
-                infer_safe_output(context, missed.clone(), entry_frame.filter(|_| context.has_devices))
+                infer_safe_output(missed.clone(), entry_frame.filter(|_| context.has_devices))
             }
-            None => None,
+            _ => None,
         };
         let has_restarted = self.last_output.is_some() && !epochs.is_empty();
         Outage { first_safe_frame: entry_frame.or(has_restarted.then_some(timeout_frame)), epochs, was_safe }
@@ -250,15 +251,13 @@ fn judge_inferred_entry(context: &mut Context, missed: Range<Frame>, entry: Opti
     }
 }
 
-/// Returns whether a surface that recorded no move was safe before the output of `missed.end`.
-fn infer_safe_output(context: &Context, missed: Range<Frame>, entry: Option<Frame>) -> Option<bool> {
+/// Returns whether a surface of format version 1 or 2 held the safe output for a whole frame before `missed.end`.
+fn infer_safe_output(missed: Range<Frame>, entry: Option<Frame>) -> Option<bool> {
     let miss_count = missed.end.count_since(missed.start);
-    // Before epochs, an output could end the safe state in the frame in which it began.
-    let min_count = SAFE_STATE_MISS_COUNT + u64::from(!context.has_epochs);
-    if miss_count >= min_count || entry.is_some_and(|frame| frame < missed.end) {
+    if miss_count > SAFE_STATE_MISS_COUNT || entry.is_some_and(|frame| frame < missed.end) {
         return Some(true);
     }
-    (!context.has_epochs && entry.is_none() && miss_count < SAFE_STATE_MISS_COUNT).then_some(false)
+    (entry.is_none() && miss_count < SAFE_STATE_MISS_COUNT).then_some(false)
 }
 
 fn report_entry(context: &mut Context, missed: Range<Frame>, entry: Option<Frame>) {

@@ -51,8 +51,8 @@ struct Ancestry {
     has_reset: bool,
     /// One of them has no recorded vote.
     is_partial: bool,
-    /// One of them is so much later than its parent that the surface timed out in between.
-    has_gap: bool,
+    /// The most frames between one of them and its parent.
+    max_parent_age: u64,
     /// The frame of the latest ancestor that had taken effect before.
     junction_frame: Option<Frame>,
     /// The first ancestor that was not visited.
@@ -132,7 +132,9 @@ impl History {
         }
         let has_new_base = !is_complete && !self.bases.is_empty();
         let ancestry = self.judge_descent(context, evidence, output, is_complete);
-        let Ancestry { has_reset, is_partial, has_gap, is_descendant, .. } = ancestry;
+        let Ancestry { has_reset, is_partial, max_parent_age, is_descendant, .. } = ancestry;
+        // Before epochs, an output could end the safe state in the frame in which it began.
+        let has_gap = max_parent_age > SAFE_STATE_MISS_COUNT + u64::from(!context.has_epochs);
         // In format version 1 the reset is optional.
         if (was_safe == Some(true) || has_gap)
             && is_descendant
@@ -148,7 +150,9 @@ impl History {
             self.forgotten_through = Some(frame);
         }
         self.last_output = LastOutput { digest, frame, aligned_ns, is_recorded };
-        let retracted_after = ancestry.junction_frame.filter(|&junction| junction < last.frame && !last.is_recorded);
+        // The base of a reset can be older than every record that is kept.
+        let junction_frame = ancestry.junction_frame.or(has_reset.then_some(Frame(0)));
+        let retracted_after = junction_frame.filter(|&junction| junction < last.frame && !last.is_recorded);
         Advance { retracted_after, commands: ancestry.commands }
     }
 
@@ -191,7 +195,7 @@ impl History {
             if !ancestry.is_descendant {
                 ancestry.has_reset |= node.is_reset == Some(true);
                 ancestry.is_partial |= node.is_reset.is_none();
-                ancestry.has_gap |= node.parent_age > SAFE_STATE_MISS_COUNT + 1;
+                ancestry.max_parent_age = ancestry.max_parent_age.max(node.parent_age);
                 ancestry.is_descendant = follows_resets && node.is_reset == Some(true)
                     || node.parent.is_some_and(|parent| parent == self.last_output.digest || bases.contains(&parent));
             }

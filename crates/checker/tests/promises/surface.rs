@@ -227,8 +227,17 @@ fn p2_setpoint_that_a_users_surface_never_reported_did_not_execute() {
 }
 
 #[test]
-fn p5_users_surface_needs_a_reset_after_five_frames_without_an_application() {
+fn p5_users_surface_needs_a_reset_after_five_frames_without_a_record() {
     let mut flight = Flight::with_missed(1200..1205, false);
     flight.use_own_drivers();
     flight.assert_violation(P5, "ended without a reset");
+}
+
+#[test]
+fn p5_users_surface_that_did_not_take_a_reset_may_leave_the_safe_output_with_its_descendant() {
+    let mut flight = Flight::with_missed(1200..1210, true);
+    flight.use_own_drivers();
+    flight.remove_events(&[Process::SURFACES], 1211..1217);
+    flight.add_event(Process::SURFACES, 1217, 0, Event::Missed { frame: Frame(1211), count: 6 });
+    assert_eq!(flight.assert_clean().frames.missed, 16);
 }
