@@ -75,4 +75,5 @@ On 30 separate machines, a run had 81 violations of P5, all gaps of 5 to 7 frame
 | For a remote surface those outputs must be dropped, or it would move late. It then holds the safe output through two outages, and the checker expected two entries. | The checker follows the exits too, and counts this with the early entries. |
 
 Pausing both controllers for 80 to 180 ms at a time, and independently the device process for 50 to 250 ms, gave 8 such
-violations in 12 s on one machine after the first fix, and none in two runs after the second.
+violations in 12 s on one machine after the first fix, and none in two runs after the second. The surface's epochs have since
+replaced the third rule, and the physics no longer gets the backlog ([physics-deadlines.md](physics-deadlines.md)).

@@ -83,7 +83,7 @@ clears it. A restart that finds the step asks, and holds the physics until the r
 otherwise take the later steps for the effect's. Asking after every restart would save the second write, but a server that
 has restarted too can't answer, and each effect in progress would become `unknown`.
 
-## What remains
+## A pause before the send
 
-A pause between the last reading of the clock and the `send` call still makes the request late. Only the physics could
-close that, and version 1 has no deadline.
+A pause between the last reading of the clock and the `send` call still made the request late. Only the physics can close that; see
+[physics-deadlines.md](physics-deadlines.md).

@@ -18,6 +18,8 @@ const INTERFACE_VERSION: u32 = 1;
 pub(crate) const MAX_UNANSWERED_FRAMES: u64 = 3;
 /// After this long without a reply, the sensors fall silent and the aircraft enters the safe state.
 const REPLY_TIMEOUT_NS: i64 = 1_000_000_000;
+/// Earlier than any clock's time.
+const PAST_TIME_S: f64 = -1e18;
 
 #[derive(Debug, Serialize)]
 pub(crate) struct PhysicsRequest {
@@ -101,7 +103,10 @@ impl ExternalPhysics {
             controls,
             discretes,
             deadline_s: convert_deadline_s(deadlines.controls_ns),
-            effect_deadline_s: convert_deadline_s(deadlines.effect_ns),
+            // Without a reading, an effect is one of an earlier boot, and late unless the server has already had it.
+            effect_deadline_s: deadlines
+                .effect_ns
+                .map(|_| convert_deadline_s(deadlines.effect_ns).unwrap_or(PAST_TIME_S)),
         }
     }
 
@@ -109,7 +114,9 @@ impl ExternalPhysics {
     pub fn read_clock(&mut self, reply: &PhysicsReply, host_ns: i64) {
         self.reading = reply.clock_s.map(|clock_s| {
             let reading = ClockReading { remote_ns: (clock_s * 1e9) as i64, local_ns: host_ns };
-            self.reading.filter(|earlier| earlier.convert_time_ns(host_ns) > reading.remote_ns).unwrap_or(reading)
+            // During a silence the server's machine may have rebooted, which restarts its clock.
+            let earlier = self.reading.filter(|_| self.answered_ns.is_some());
+            earlier.filter(|earlier| earlier.convert_time_ns(host_ns) > reading.remote_ns).unwrap_or(reading)
         });
     }
 
@@ -131,9 +138,6 @@ impl ExternalPhysics {
 
     /// Returns true once for each silence of [`REPLY_TIMEOUT_NS`].
     pub fn check_timeout(&mut self, now_ns: i64) -> bool {
-        let has_timed_out = self.answered_ns.take_if(|answered_ns| now_ns - *answered_ns > REPLY_TIMEOUT_NS).is_some();
-        // The server's machine may be rebooting, which restarts its clock.
-        self.reading.take_if(|_| has_timed_out);
-        has_timed_out
+        self.answered_ns.take_if(|answered_ns| now_ns - *answered_ns > REPLY_TIMEOUT_NS).is_some()
     }
 }

@@ -370,7 +370,7 @@ impl RealTimeAirframe {
         };
         let deadlines = RequestDeadlines {
             controls_ns: self.is_surface_driven().then_some(self.output_expiry_ns),
-            effect_ns: self.effect.map(|_| self.effect_deadline_ns),
+            effect_ns: (effects != memory.get_confirmed_effects()).then_some(self.effect_deadline_ns),
         };
         actions.push(match &self.external {
             Some(physics) => AirframeAction::RequestPhysics(physics.create_request(

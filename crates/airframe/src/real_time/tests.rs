@@ -133,6 +133,26 @@ fn p3_kill_before_the_request_is_marked_as_sent_never_delivers_the_effect_late()
 }
 
 #[test]
+fn p3_unconfirmed_effect_keeps_its_deadline_through_a_stall_a_silence_and_a_kill() {
+    let (mut airframe, _, _) = release_cargo(true);
+    // The server's clock is 7 s ahead, and its second reply waits for 1 s in the socket.
+    for host_ns in [0, 1_000_000_000] {
+        let reply = json!({"version": 1, "session": 0, "step": 0, "clock_s": 7, "quantities": Quantities::default()});
+        let time = DeviceTime { host_ns, running_ns: 0 };
+        airframe.handle_physics_reply(&serde_json::from_value(reply).unwrap(), time, &mut Vec::new());
+    }
+    let poll_deadline_s = |airframe: &mut RealTimeAirframe, running_ns| {
+        let mut actions = Vec::new();
+        airframe.poll_timers(DeviceTime { host_ns: running_ns, running_ns }, &mut actions);
+        list_requests(&actions).pop().unwrap()["effect_deadline_s"].as_f64().unwrap()
+    };
+    for running_ns in [0, 2_000_000_000, 3_000_000_000] {
+        assert!((7.019..=7.02).contains(&poll_deadline_s(&mut airframe, running_ns)));
+    }
+    assert!(poll_deadline_s(&mut resume_airframe(*airframe.create_checkpoint(false)), 0) < 0.0);
+}
+
+#[test]
 fn p2_checkpoint_denies_an_effect_only_with_evidence_that_it_is_current() {
     use ExecutionStatus::{NotExecuted, Unknown};
     let (_, _, checkpoint) = release_cargo(false);
