@@ -50,6 +50,7 @@ simulated seeds of that build.
 | A host is added | A lane moved without its flight record. The earlier record of a host whose index shifted was also left out. | Both are followed. |
 | A setpoint outside the envelope | `run` got a 400 and no outcome, and `sim` had no envelope. | An input error. A refusal counts as right only if the value conflicts with a current or open setpoint. |
 | The device process stalls for 4 s | The reader sorted across two blocks: 241 violations. | It reads the block headers first. |
+| A clock step hides a pause of 3 s from one of three lanes | It applied a record whose votes the checker had discarded. | A record is judged once. |
 | "5 frames were missed without entering the safe state" | By reading: a remote surface that had lost an output counted from an earlier one, or recorded late. | The surface's own moves. Stalled loopback hosts did not reproduce it. |
 | "50 outputs in a row left out" a sensor | By reading: a channel on the sensor's own host counted as proof that the sample had crossed the network. | It must be on another host. Starved loopback hosts did not reproduce it. |
 

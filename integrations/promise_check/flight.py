@@ -105,7 +105,7 @@ def find_quorum_events(events: list[Json], quorum: int) -> Iterator[Json]:
 class Flight:
     """`has_good_links` says that the links meet the conditions under which the timing clauses are promised.
 
-    An *output* is the `applied` event that gives its record a majority of the lanes' devices, if the surface moved to it.
+    An *output* is the `applied` event that gives its record a majority of the lanes' devices, and moves the surface.
     """
 
     def __init__(

@@ -132,7 +132,7 @@ def is_surface_safe(flight: Flight, time_ns: int) -> bool:
 
 
 def check_safe_state_entries(flight: Flight) -> Iterator[Violation]:
-    """A lane's boot starts in the safe state, as if it had already missed enough frames. It also follows the surface."""
+    """A lane's boot starts in the safe state, as if it had missed enough frames. It also follows the surface."""
     miss_counts: Counter[str] = Counter()
     for event in flight.events:
         name, lane = event["event"], event["label"]

@@ -100,6 +100,11 @@ impl History {
         self.forgotten_through
     }
 
+    /// Returns whether the record `digest` is already judged, or is older than all that are kept.
+    pub fn has_passed(&self, frame: Frame, digest: Digest) -> bool {
+        Some(frame) <= self.forgotten_through || self.find_node(digest).is_some()
+    }
+
     pub fn add_checkpoint(&mut self, channel: Process, checkpoint: Snapshot) {
         self.checkpoints[channel.get_index()] = Some(checkpoint);
     }
