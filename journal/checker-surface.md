@@ -64,6 +64,6 @@ starvation. No excuse was added for it.
 
 - That stopping loopback hosts would move their clocks apart. Between stops a round trip takes 0.1 ms, and the worst lead was 0.15 ms.
 - That the simulated surface had a timer. It checked its timeout when some process woke, and by the clock of whichever lane had applied last.
-  The clause by the clock failed 4 of 200 seeds for the first reason, and 9 of 6,000 for the second.
+  The clause by the clock failed 4 of 200 seeds for the first reason, and 9 of 6,000 before the second was fixed.
 - That 5 frames without a majority always need a new reset. With the devices' events removed from 120 seeds, 4 failed: the last inferred output
   was a reset that the surface had not taken. A fifth showed that a reset's base can be older than the 128 records that are kept.

@@ -178,7 +178,7 @@ fn lane_whose_clock_hid_a_pause_may_apply_a_record_seconds_after_its_peers() {
         flight.remove_events(&[LANES[2], DEVICES[2]], 1201..FRAMES.end + 1);
         flight.remove_events(&[DEVICES[2]], 1200..1201);
         flight.add_fault("pause", LANES[2], 1200..FRAMES.end + 1);
-        flight.add_fault("clock:step", LANES[2], 1201..resume_frame);
+        flight.add_fault("clock:step", LANES[2], resume_frame - 10..resume_frame);
         let late = flight.get_event(LANES[2], 1200, 400);
         let Event::Applied { digest: own, .. } = &mut late.event else { panic!() };
         (*own, late.time_ns) = (digest, get_time_ns(resume_frame, 400));
