@@ -9,7 +9,7 @@ use gerrow_record::{FRAME_NS, Frame, Process};
 
 use crate::{DeviceMessage, Environment, HarnessNode, World};
 
-const TIMEOUT_NS: i64 = (SAFE_STATE_MISSED_FRAMES as i64 + 1) * FRAME_NS;
+const TIMEOUT_FRAMES: u64 = SAFE_STATE_MISSED_FRAMES + 1;
 /// As on a real host, the memory is also written once a second, without an fsync.
 const CHECKPOINT_INTERVAL_FRAMES: u64 = 50;
 /// Like a socket's buffer, this bounds the reports that wait for a paused lane.
@@ -48,14 +48,15 @@ pub struct SurfaceHost {
     last: Option<Rc<SurfaceMemory>>,
     written: Option<Rc<SurfaceMemory>>,
     synced: Rc<Vec<Rc<SurfaceMemory>>>,
-    timeout_ns: Option<i64>,
+    /// The frame and the time at which the last output is too old.
+    timeout: Option<(Frame, i64)>,
     is_syncing: bool,
     synced_revision: Option<u64>,
 }
 
 impl Hash for SurfaceHost {
     fn hash<H: Hasher>(&self, hasher: &mut H) {
-        (&self.last, &self.written, self.synced.last(), self.timeout_ns).hash(hasher);
+        (&self.last, &self.written, self.synced.last(), self.timeout).hash(hasher);
     }
 }
 
@@ -119,18 +120,19 @@ impl<N: HarnessNode> World<N> {
         environment: &mut impl Environment,
     ) {
         if self.devices.get_airframe().handle_actuation(get_lane_index(lane), actuation) {
-            self.devices.surface_host.timeout_ns = Some(self.now_ns + TIMEOUT_NS);
+            self.devices.surface_host.timeout =
+                Some((actuation.summary.frame + TIMEOUT_FRAMES, self.now_ns + TIMEOUT_FRAMES as i64 * FRAME_NS));
         }
         self.serve_surface(environment);
     }
 
     /// Advances to the surface's timeout, if that is due by `time_ns`. It runs from the last move, on no lane's clock.
     pub(super) fn check_surface_timeout(&mut self, time_ns: i64, environment: &mut impl Environment) {
-        if let Some(timeout_ns) = self.devices.surface_host.timeout_ns.take_if(|timeout_ns| *timeout_ns <= time_ns) {
+        if let Some((frame, timeout_ns)) =
+            self.devices.surface_host.timeout.take_if(|(_, timeout_ns)| *timeout_ns <= time_ns)
+        {
             self.now_ns = self.now_ns.max(timeout_ns);
-            self.devices
-                .get_airframe()
-                .call_surface(|surface| surface.check_timeout(surface.get_timeout_frame().unwrap_or_default()));
+            self.devices.get_airframe().call_surface(|surface| surface.check_timeout(frame));
             self.serve_surface(environment);
         }
     }

@@ -32,7 +32,6 @@ const TAIL: usize = 8;
 /// See [`crate::watchdog`].
 const WORK_START_NS: usize = 9;
 const IS_RECORD_FAILING: usize = 10;
-const APPLIED_FRAME: usize = 11;
 const REPLY_MAILBOX: usize = 16;
 const MAILBOX: usize = 32;
 const HEADER_WORDS: usize = PAGE_BYTES / 8;
@@ -51,8 +50,6 @@ pub struct Progress {
     pub is_flying: bool,
     /// `actuator:surfaces`: the last frame that it recorded as applied or missed.
     pub last_recorded_frame: Option<Frame>,
-    /// `actuator:surfaces`: the last frame that it can have passed to its device.
-    pub last_applied_frame: Option<Frame>,
 }
 
 /// One event. The ring stores a word with the aircraft (32 bits), byte count (24) and process (8), then the bytes.
@@ -114,7 +111,6 @@ impl Ring {
             last_sent_frame: load_optional(SENT_FRAME).map(Frame),
             is_flying: load_optional(IS_FLYING).is_some(),
             last_recorded_frame: load_optional(outcome_index).map(Frame),
-            last_applied_frame: load_optional(APPLIED_FRAME).map(Frame),
         }
     }
 
@@ -254,7 +250,6 @@ impl Recorder {
             Event::SafeState { entered: true, .. } => store_word(IS_FLYING, 0),
             Event::Applied { frame, .. } => {
                 store_word(IS_FLYING, 1);
-                store_word(APPLIED_FRAME, frame.0);
                 store_outcome(frame);
             }
             Event::Missed { frame, count } => store_outcome(frame + count - 1),
