@@ -48,15 +48,15 @@ pub struct SurfaceHost {
     last: Option<Rc<SurfaceMemory>>,
     written: Option<Rc<SurfaceMemory>>,
     synced: Rc<Vec<Rc<SurfaceMemory>>>,
-    /// The frame and the time at which the last output is too old.
-    timeout: Option<(Frame, i64)>,
+    /// The frame and the time of the timer's next tick. It skips those in which nothing can be due.
+    next_tick: Option<(Frame, i64)>,
     is_syncing: bool,
     synced_revision: Option<u64>,
 }
 
 impl Hash for SurfaceHost {
     fn hash<H: Hasher>(&self, hasher: &mut H) {
-        (&self.last, &self.written, self.synced.last(), self.timeout).hash(hasher);
+        (&self.last, &self.written, self.synced.last(), self.next_tick).hash(hasher);
     }
 }
 
@@ -91,6 +91,7 @@ impl<N: HarnessNode> World<N> {
         let surface = Surface::start(lane_count, stored.as_deref().cloned(), freshness, start_time_us);
         (host.written, host.is_syncing, host.synced_revision) =
             (Some(Rc::new(surface.get_memory().clone())), false, None);
+        host.next_tick = Some((Frame(0), self.now_ns));
         self.devices.get_airframe().replace_surface(Some(surface));
     }
 
@@ -120,26 +121,22 @@ impl<N: HarnessNode> World<N> {
         environment: &mut impl Environment,
     ) {
         if self.devices.get_airframe().handle_actuation(get_lane_index(lane), actuation) {
-            self.devices.surface_host.timeout =
+            self.devices.surface_host.next_tick =
                 Some((actuation.summary.frame + TIMEOUT_FRAMES, self.now_ns + TIMEOUT_FRAMES as i64 * FRAME_NS));
         }
         self.serve_surface(environment);
     }
 
-    /// Advances to the surface's timeout, if that is due by `time_ns`. It runs from the last move, on no lane's clock.
-    pub(super) fn check_surface_timeout(&mut self, time_ns: i64, environment: &mut impl Environment) {
-        if let Some((frame, timeout_ns)) =
-            self.devices.surface_host.timeout.take_if(|(_, timeout_ns)| *timeout_ns <= time_ns)
+    /// Advances to each tick of the surface's timer up to `time_ns`. It runs from the last move, on no lane's clock.
+    pub(super) fn run_surface_timer(&mut self, time_ns: i64, environment: &mut impl Environment) {
+        while let Some((frame, tick_ns)) =
+            self.devices.surface_host.next_tick.filter(|&(_, tick_ns)| tick_ns <= time_ns)
         {
-            self.now_ns = self.now_ns.max(timeout_ns);
+            (self.now_ns, self.devices.surface_host.next_tick) =
+                (self.now_ns.max(tick_ns), Some((frame + 1, tick_ns + FRAME_NS)));
             self.devices.get_airframe().call_surface(|surface| surface.check_timeout(frame));
             self.serve_surface(environment);
         }
-    }
-
-    pub(super) fn repeat_safe_report(&mut self, environment: &mut impl Environment) {
-        self.devices.get_airframe().call_surface(|surface| surface.check_timeout(Frame(0)));
-        self.serve_surface(environment);
     }
 
     pub(super) fn deliver_surface_request(

@@ -43,8 +43,6 @@ pub struct World<N> {
     pub(super) now_ns: i64,
     /// Frame time minus virtual time, as of the last output.
     frame_offset_ns: i64,
-    /// The frame in which a safe surface last repeated its report.
-    checked_frame: Frame,
     pub(super) instances: Vec<Instance<N>>,
     /// [`Instance::get_wake_ns`] of each instance that is not in `rescheduled`.
     wake_times_ns: [Option<i64>; Process::PEER_COUNT],
@@ -62,7 +60,6 @@ impl<N: HarnessNode> World<N> {
         let mut world = Self {
             now_ns: 0,
             frame_offset_ns: config.epoch_ns,
-            checked_frame: origin,
             instances: config.keys.iter().map(|_| Instance::new()).collect(),
             wake_times_ns: [None; Process::PEER_COUNT],
             rescheduled: ProcessSet::default(),
@@ -134,12 +131,8 @@ impl<N: HarnessNode> World<N> {
 
     /// Does nothing if `time_ns` has passed.
     pub fn advance_time(&mut self, time_ns: i64, environment: &mut impl Environment) {
-        self.check_surface_timeout(time_ns, environment);
+        self.run_surface_timer(time_ns, environment);
         self.now_ns = self.now_ns.max(time_ns);
-        let frame = self.get_frame();
-        if mem::replace(&mut self.checked_frame, frame) != frame {
-            self.repeat_safe_report(environment);
-        }
     }
 
     pub fn take_step(&mut self, step: Step, environment: &mut impl Environment<Node = N>) {

@@ -41,7 +41,8 @@ impl EventLog {
         use Event::*;
         if let LogItem::Event(TimedEvent { process, event, .. }) = &item
             && let OutputAccepted { .. }
-            | Recovered { .. }
+            | SurfaceMoved { .. }
+            | EpochBegan { .. }
             | Bound { .. }
             | Signed { .. }
             | Executed { .. }
