@@ -17,5 +17,5 @@ The tally is a lower bound: a lane learns of a peer's application a frame later,
 surface, which is worse than the defect. The third still omits resets, and nothing in it excludes a wrong one. Both also break the checker's exact clause
 that a record is a reset if and only if its parent is more than 6 frames old.
 
-**Decision.** Nothing changed, and the defect is open. Only the surface knows whether it timed out. An exact rule needs it to hold the safe output until a
-record descends from a later reset, and to report that to the lanes. That changes the driver interface and was not built.
+**Decision.** Nothing changed at first. Only the surface knows whether it timed out. An exact rule needs it to hold the safe output until a
+record descends from a later reset, and to report that to the lanes. That changes the driver interface, and was [built later](surface-history.md).

@@ -1,5 +1,7 @@
 # Settling setpoints across a single lane's restart
 
+Intents were removed when [the surface took over the history](surface-history.md).
+
 **Problem.** A setpoint that was open when the lane began a new history stayed `unknown` for good. Most had been signed after the lane died, but nothing
 could show that: the channels go on voting on their own records, so even those setpoints get a certificate.
 
