@@ -58,3 +58,42 @@ fn aircraft_fly_on_while_each_onboard_host_is_paused_and_killed() {
     let entry_frames = list_entry_frames();
     assert!(!entry_frames.iter().any(|frame| frames.contains(frame)), "{entry_frames:?} in {frames:?}");
 }
+
+/// P4, P5.
+#[test]
+fn outage_of_the_only_onboard_host_is_counted_and_stored() {
+    const OUTAGE: std::time::Duration = std::time::Duration::from_secs(3);
+    const MIN_FRAME_COUNT: u64 = 150;
+    let (directory, hosts) = (tempdir().unwrap(), list_hosts(4, 8).split_off(6));
+    let [onboard, ground] = &hosts[..] else { unreachable!() };
+    let gateway = format!("gateway_hosts = ['{ground}']\n[[gateway]]\nhost = '{ground}'\nport = 0");
+    write_fleet(directory.path(), &format!("version = 2\naircraft = 1\nhosts = ['{onboard}']\n{gateway}"));
+    let start_host = |host: &String| Service::start_process(directory.path(), &format_host_command("fleet.toml", host));
+    let (ground, service) = (start_host(ground), start_host(onboard));
+    let read_counters = || {
+        let aircraft = ground.wait_until_healthy(None);
+        ["frame", "missed_frame_count"].map(|name| aircraft[name].as_u64().unwrap())
+    };
+    let [first_frame, first_count] = read_counters();
+    // The surface's checkpoint must hold an output.
+    assert_eq!(ground.set_heading("before"), "executed");
+    let pids = service.list_children();
+    drop(service);
+    pids.into_iter().for_each(wait_for_exit);
+    std::thread::sleep(OUTAGE);
+    let _service = start_host(onboard);
+    assert_eq!(ground.set_heading("after"), "executed");
+
+    let [last_frame, _] = read_counters();
+    let expected_counts = MIN_FRAME_COUNT..=last_frame - first_frame;
+    let is_counted = |count: Option<u64>| count.is_some_and(|count| expected_counts.contains(&(count - first_count)));
+    ground.wait_for_aircraft(|aircraft| is_counted(aircraft["missed_frame_count"].as_u64()));
+    ground.wait_for_json("/v1/history/events?limit=500", |page| {
+        let events = page["events"].as_array().unwrap();
+        let iter_causes = |kind| events.iter().filter(move |event| event["kind"] == kind).map(|event| &event["cause"]);
+        let parse_count = |cause: &str| cause.split_once("missed ")?.1.split(' ').next()?.parse::<u64>().ok();
+        let event_sum = iter_causes("frames_missed").filter_map(|cause| parse_count(cause.as_str()?)).sum();
+        expected_counts.contains(&event_sum)
+            && ["safe_state_entered", "safe_state_left"].into_iter().all(|kind| iter_causes(kind).count() == 1)
+    });
+}
