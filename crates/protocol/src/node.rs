@@ -89,7 +89,6 @@ impl Actuation {
 }
 
 #[derive(Clone, Debug, PartialEq)]
-#[expect(clippy::large_enum_variant, reason = "boxing an event would allocate in the frame path")]
 pub enum Action {
     /// Send the range `datagram` of [`Outbox::bytes`].
     Send {

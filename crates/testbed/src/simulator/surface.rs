@@ -16,9 +16,12 @@ pub(super) type SurfaceFault = (i64, FaultPhase, SurfaceRestart);
 /// Returns the start and the end of each outage within `duration_ns`, in order. Their lengths are log-uniform.
 pub(super) fn draw_surface_faults(interval_s: f64, duration_ns: i64, random: &mut Generator) -> Vec<SurfaceFault> {
     use SurfaceRestart::*;
+    if interval_s == 0.0 {
+        return Vec::new();
+    }
     let restarts = [Killed, Killed, Stopped, PowerLost { lost_count: 0 }, PowerLost { lost_count: 3 }, Empty];
     let (mut faults, mut end_ns) = (Vec::new(), 0);
-    while interval_s > 0.0 {
+    loop {
         let start_ns = end_ns + convert_seconds_to_ns(2.0 * interval_s * random.random::<f64>());
         end_ns = start_ns + (1e6 * libm::pow(MAX_OUTAGE_NS / 1e6, random.random())) as i64;
         if end_ns >= duration_ns {
