@@ -173,19 +173,19 @@ fn p1_omission_on_a_real_network_needs_a_channel_on_another_host_that_held_the_s
 
 #[test]
 fn lane_whose_clock_hid_a_pause_may_apply_a_record_seconds_after_its_peers() {
-    let create_flight = |resume_frame: u64, digest| {
+    let create_flight = |step_frame: u64, resume_frame: u64, digest| {
         let mut flight = Flight::from_plan(create_plan());
         flight.remove_events(&[LANES[2], DEVICES[2]], 1201..FRAMES.end + 1);
         flight.remove_events(&[DEVICES[2]], 1200..1201);
         flight.add_fault("pause", LANES[2], 1200..FRAMES.end + 1);
-        flight.add_fault("clock:step", LANES[2], resume_frame - 10..resume_frame);
+        flight.add_fault("clock:step", LANES[2], step_frame..step_frame + 1);
         let late = flight.get_event(LANES[2], 1200, 400);
         let Event::Applied { digest: own, .. } = &mut late.event else { panic!() };
         (*own, late.time_ns) = (digest, get_time_ns(resume_frame, 400));
         flight
     };
-    for resume_frame in [1300, 1400] {
-        assert_eq!(create_flight(resume_frame, create_digest(1200)).assert_clean().frames.applied, 1000);
+    for (step_frame, resume_frame) in [(1290, 1300), (1390, 1400), (1210, 1400)] {
+        assert_eq!(create_flight(step_frame, resume_frame, create_digest(1200)).assert_clean().frames.applied, 1000);
     }
-    create_flight(1300, create_digest(1)).assert_violation(P1, "votes of 0 healthy");
+    create_flight(1290, 1300, create_digest(1)).assert_violation(P1, "votes of 0 healthy");
 }
