@@ -66,6 +66,8 @@ sequence number at the controller was rejected: no old signature covers a parent
   an earlier boot now prevents the resumption.
 - *The device could be asked by sequence number, as before.* Two forks can have one number once frame numbers have gone back. A digest for each of the device's 64
   executions would have added 1 KB to every checkpoint, so a boot that can't number from the frame takes a random step of up to 2^20.
+- *The first query that a device remembers bounds what it has forgotten.* Seed 4910 delivered a query from before an actuation to a device that had lost its memory since, and the executed
+  command was reported `lost`. 7151f6f has the same fault, but its simulator never restarted a device. A query now counts only with the device's current fencing token.
 - *An inherited command can wait 0.7 s for a dead actuator's mark.* That delayed a fuel cut behind it past the promised 2 s. It now waits 100 ms.
 
 ## Seeds with other causes

@@ -109,8 +109,10 @@ impl DiscreteDevices {
         let connection = self.connections.get(&actuator);
         let mut fencing_token = connection.map_or(self.first_token, |connection| connection.fencing_token);
         let (is_fencing, command_boot) = match request.operation {
-            DiscreteOperation::Query { command_boot, actuated_through } => {
-                self.memory.register_boot(actuator, id.boot, actuated_through);
+            DiscreteOperation::Query { command_boot, actuated_through, fencing_token: seen_token } => {
+                if seen_token == fencing_token {
+                    self.memory.register_boot(actuator, id.boot, actuated_through);
+                }
                 let is_repeated = |last: RequestId| last.boot == id.boot && last.number >= id.number;
                 (!connection.is_some_and(|connection| is_repeated(connection.last_request)), command_boot)
             }
@@ -134,7 +136,11 @@ impl DiscreteDevices {
             }
             _ => None,
         };
-        let status = self.memory.get_status(actuator, sequence, command_boot);
+        let is_query = matches!(request.operation, DiscreteOperation::Query { .. });
+        let status = match self.memory.get_status(actuator, sequence, command_boot) {
+            _ if is_query && !self.memory.has_boot(actuator, id.boot) => ExecutionStatus::InProgress,
+            status => status,
+        };
         (DiscreteReply { id, status, fencing_token, mark: self.memory.get_mark(actuator) }, event)
     }
 
@@ -195,9 +201,13 @@ impl DiscreteMemory {
         }
     }
 
+    fn has_boot(&self, actuator: Process, boot: [u8; 8]) -> bool {
+        self.devices.get(&actuator).is_some_and(|device| device.boots.iter().any(|&(known, _)| known == boot))
+    }
+
     fn register_boot(&mut self, actuator: Process, boot: [u8; 8], actuated_through: Sequence) {
-        let boots = &mut self.devices.entry(actuator).or_default().boots;
-        if boots.iter().all(|(known, _)| *known != boot) {
+        if !self.has_boot(actuator, boot) {
+            let boots = &mut self.devices.entry(actuator).or_default().boots;
             if boots.len() == MAX_BOOT_COUNT {
                 boots.pop_front();
             }
@@ -242,7 +252,7 @@ impl DiscreteMemory {
                 && device.boots.iter().any(|&(boot, known_above)| boot == command_boot && sequence > known_above)
         };
         match self.executions.iter().rev().enumerate().find(|(_, execution)| execution.sequence == sequence) {
-            Some((0, _)) if self.effects_before.is_some() => ExecutionStatus::InProgress,
+            Some((index, _)) if index == 0 && self.effects_before.is_some() => ExecutionStatus::InProgress,
             Some((_, execution)) if execution.has_failed => ExecutionStatus::Failed,
             Some((_, &Execution { bound_frame, delay_frames, .. })) => {
                 ExecutionStatus::Executed { bound_frame, executed_frame: bound_frame + delay_frames.into() }

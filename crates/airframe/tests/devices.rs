@@ -26,7 +26,10 @@ impl Cargo {
     }
 
     fn query_device(&mut self, boot: u8, sequence: u64, command_boot: u8) -> (ExecutionStatus, u64) {
-        let query = DiscreteOperation::Query { command_boot: [command_boot; 8], actuated_through: Sequence(0) };
+        let token_request = self.create_request(boot, 0, DiscreteOperation::Mark(None));
+        let fencing_token = self.airframe.handle_request(Process::CARGO, &token_request, 0).fencing_token;
+        let query =
+            DiscreteOperation::Query { command_boot: [command_boot; 8], actuated_through: Sequence(0), fencing_token };
         let request = self.create_request(boot, sequence, query);
         let reply = self.airframe.handle_request(Process::CARGO, &request, 0);
         assert_eq!(

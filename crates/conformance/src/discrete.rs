@@ -112,7 +112,9 @@ impl Actuator {
     }
 
     fn query_device(&mut self, sequence: u64, command_boot: [u8; 8]) -> anyhow::Result<DiscreteReply> {
-        let query = DiscreteOperation::Query { command_boot, actuated_through: self.actuated_through };
+        let token_request = self.create_request(0, DiscreteOperation::Mark(None));
+        let fencing_token = self.exchange_request(&token_request)?.fencing_token;
+        let query = DiscreteOperation::Query { command_boot, actuated_through: self.actuated_through, fencing_token };
         let request = self.create_request(sequence, query);
         self.exchange_request(&request)
     }

@@ -83,12 +83,15 @@ pub enum DiscreteOperation {
     /// in flight, of this boot or an earlier one, can falsify the reply. A repeated query leaves the token as it is.
     ///
     /// Only a device that can lose its memory needs the fields. It knows every execution of a boot above the
-    /// `actuated_through` of the first query that it remembers from that boot.
+    /// `actuated_through` of the first query that it remembers from that boot and that had the current `fencing_token`.
+    /// Any other may be older than an actuation that it has forgotten, so until then it replies `InProgress`.
     Query {
         /// The only boot that can have actuated the sequence number.
         command_boot: [u8; 8],
         /// The highest sequence number that the requesting boot has actuated.
         actuated_through: Sequence,
+        /// That of the latest reply. A repeated query may have a newer one.
+        fencing_token: u64,
     },
     /// The device executes it only if the fencing token is current, the deadline has not passed, and the sequence
     /// number is above all that it has executed. A token is valid for one actuation.

@@ -45,7 +45,10 @@ fn create_request(number: u64, operation: DiscreteOperation) -> DiscreteRequest 
 }
 
 fn query_device(airframe: &mut RealTimeAirframe, number: u64, actuated_through: u64) -> DiscreteReply {
-    let query = DiscreteOperation::Query { command_boot: [1; 8], actuated_through: Sequence(actuated_through) };
+    let token_request = create_request(0, DiscreteOperation::Mark(None));
+    let fencing_token = airframe.devices.handle_request(Process::CARGO, &token_request, 0, true).0.fencing_token;
+    let query =
+        DiscreteOperation::Query { command_boot: [1; 8], actuated_through: Sequence(actuated_through), fencing_token };
     airframe.devices.handle_request(Process::CARGO, &create_request(number, query), 0, true).0
 }
 

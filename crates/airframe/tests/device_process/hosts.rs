@@ -199,12 +199,19 @@ impl Actuator {
     }
 
     pub fn query_device(&mut self, sequence: u64, command_boot: [u8; 8]) -> DiscreteReply {
+        let mut seen_token = None;
         wait_until("the device's reply", || {
-            self.send_request(sequence, DiscreteOperation::Query { command_boot, actuated_through: Sequence(0) });
+            let fencing_token = seen_token.unwrap_or_default();
+            self.send_request(
+                sequence,
+                DiscreteOperation::Query { command_boot, actuated_through: Sequence(0), fencing_token },
+            );
             let mut descriptors = [rustix::event::PollFd::new(&self.driver, rustix::event::PollFlags::IN)];
             let _ =
                 rustix::event::poll(&mut descriptors, Some(&rustix::event::Timespec { tv_sec: 0, tv_nsec: FRAME_NS }));
-            std::iter::from_fn(|| self.driver.receive_reply()).find(|reply| reply.id == self.id)
+            let reply = std::iter::from_fn(|| self.driver.receive_reply()).find(|reply| reply.id == self.id)?;
+            let is_first = seen_token.replace(reply.fencing_token).is_none();
+            (!is_first || reply.status != ExecutionStatus::InProgress).then_some(reply)
         })
     }
 

@@ -32,7 +32,7 @@ pub struct DeviceClient {
     last_reply: Option<(Sequence, u64)>,
     /// The latest request for the mark, with the gateway's nonce. The gateway repeats it, and nothing waits for it.
     mark_request: Option<(RequestId, u64)>,
-    closure_token: u64,
+    last_token: u64,
 }
 
 impl DeviceClient {
@@ -42,7 +42,7 @@ impl DeviceClient {
 
     /// Returns the sequence number and the boot for which the outstanding request asked, if `reply` completes it.
     pub fn handle_reply(&mut self, reply: DiscreteReply, context: &mut Context) -> Option<(Sequence, BootId)> {
-        self.closure_token = reply.fencing_token;
+        self.last_token = reply.fencing_token;
         if let Some((_, nonce)) = self.mark_request.filter(|(id, _)| *id == reply.id) {
             context.send_message([Process::GATEWAY], &Message::MarkReply { nonce, mark: reply.mark });
         }
@@ -64,7 +64,10 @@ impl DeviceClient {
             context.wake_at(retry_ns);
             return false;
         }
-        let Some(outstanding) = self.outstanding.take() else { return true };
+        let Some(mut outstanding) = self.outstanding.take() else { return true };
+        if let DiscreteOperation::Query { fencing_token, .. } = &mut outstanding.request.operation {
+            *fencing_token = self.last_token;
+        }
         self.send_request(outstanding, context);
         false
     }
@@ -74,7 +77,7 @@ impl DeviceClient {
         let id = repeated.map_or_else(|| self.allocate_id(context), |(id, _)| id);
         self.mark_request = Some((id, nonce));
         let closure = closure.filter(|_| context.get_clock().is_verified()).map(|(mark, last_frame)| Closure {
-            fencing_token: self.closure_token,
+            fencing_token: self.last_token,
             mark,
             deadline_ns: context.compute_device_deadline_ns(last_frame),
         });
@@ -83,7 +86,11 @@ impl DeviceClient {
     }
 
     pub fn send_query(&mut self, sequence: Sequence, command_boot: BootId, context: &mut Context) {
-        let query = DiscreteOperation::Query { command_boot: command_boot.0, actuated_through: self.actuated_through };
+        let query = DiscreteOperation::Query {
+            command_boot: command_boot.0,
+            actuated_through: self.actuated_through,
+            fencing_token: self.last_token,
+        };
         self.start_request(sequence, query, context);
     }
 

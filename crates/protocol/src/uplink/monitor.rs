@@ -77,6 +77,13 @@ impl Monitor {
         }
     }
 
+    /// Has the next poll ask `process` for its boot.
+    pub fn schedule_challenge(&mut self, process: Process) {
+        self.last_nonce += 1;
+        let peer = &mut self.peers[process.get_index()];
+        (peer.challenge_nonce, peer.last_challenge_ns) = (Some(self.last_nonce), None);
+    }
+
     /// Challenges each process whose boot is in doubt or whose heartbeat is overdue, and returns the next deadline. A
     /// process answers at once, and from then on reports to this replica of the gateway. With `is_urgent`, an
     /// unsynchronized process is challenged too, and there is no backoff.

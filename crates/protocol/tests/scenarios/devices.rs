@@ -122,3 +122,33 @@ fn p2_lost_duplicated_and_reordered_device_messages_repeat_and_lose_nothing() {
     ids.iter().for_each(|id| aircraft.wait_for_state(id, CommandState::Executed, 100));
     assert_eq!(aircraft.history.list_executed_ids(), ids);
 }
+
+#[test]
+fn p2_query_from_before_an_actuation_does_not_let_a_device_deny_what_it_has_forgotten() {
+    let mut aircraft = Aircraft::start_flying();
+    aircraft.device_filter = Box::new(|message| match message {
+        DeviceMessage::Request(_, DiscreteRequest { operation: DiscreteOperation::Query { .. }, .. }) => {
+            vec![0, 2 * MILLISECOND_NS]
+        }
+        _ => vec![i64::from(is_effect_end(message)) * 100 * MILLISECOND_NS],
+    });
+    aircraft.release_cargo("drop");
+    run_until_in_flight(&mut aircraft, is_effect_end);
+    aircraft.world.restart_discrete_devices(Some(Default::default()));
+    aircraft.run_frames(150);
+    assert_eq!(
+        (aircraft.history.get_state("drop"), aircraft.history.discrete_actuation_count),
+        (Some(CommandState::Unknown), 1)
+    );
+}
+
+#[test]
+fn p3_command_for_a_boot_that_ended_unseen_executes_within_5_frames_of_its_first_binding() {
+    let mut aircraft = Aircraft::start_flying();
+    aircraft.drop_packets(|packet| packet.involves_process(Process::GATEWAY));
+    aircraft.restart_process(Process::CARGO, Disk::Keep);
+    aircraft.run_frames(2);
+    aircraft.clear_filters();
+    aircraft.release_cargo("drop");
+    aircraft.wait_for_state("drop", CommandState::Executed, 5);
+}

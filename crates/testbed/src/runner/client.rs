@@ -180,7 +180,7 @@ impl ClientState {
     /// Returns whether only an operator can end the gap that keeps `spec` from being accepted.
     fn has_lost_records(&self, aircraft: u32, spec: &CommandSpec) -> bool {
         let Ok(fleet) = self.api.fetch_fleet() else { return false };
-        let mut gaps = fleet.aircraft.iter().filter(|state| state.aircraft == aircraft).flat_map(|state| &state.gaps);
+        let mut gaps = fleet.aircraft.iter().filter(|state| state.number == aircraft).flat_map(|state| &state.gaps);
         gaps.any(|gap| gap.actuator == spec.action.get_actuator() && gap.is_waivable && !gap.is_recovering)
     }
 
