@@ -68,8 +68,8 @@ mod tests {
         let (report, record): (SurfacesReport, FrameRecord) = postcard::from_bytes(&[0; 1024]).unwrap();
         let summarize_flight = |altitude_m, airspeed_m_s| {
             let setpoints = Setpoints { altitude_m, airspeed_m_s, heading_deg: 360.0 };
-            let applied = Some(FrameRecord { setpoints, ..record.clone() });
-            let surfaces = Some(SurfacesReport { applied, ..report.clone() });
+            let summary = Some(FrameRecord { setpoints, ..record.clone() }.create_summary(record.parent));
+            let surfaces = Some(SurfacesReport { summary, ..report.clone() });
             summarize_aircraft(0, &AircraftStatus { surfaces, ..create_healthy_status() }, &law.envelope)
         };
         assert_eq!(summarize_flight(10_000.0, 140.0).alert, AlertLevel::None);

@@ -153,11 +153,13 @@ impl ClientState {
     }
 
     fn submit_until_accepted(&self, aircraft: u32, spec: &CommandSpec) {
+        let mut replaces_typed_id = false;
         while self.is_running() {
             // A retry can reach a gateway that has since lost the ID with its disk. The checker must see that resubmission.
-            let mut is_new_id = false;
+            let (mut is_first_attempt, mut is_new_id) = (false, std::mem::take(&mut replaces_typed_id));
             self.update_ledger(aircraft, |ledger| {
-                is_new_id = ledger.is_generated_id(&spec.id);
+                is_first_attempt = !ledger.has_submission(&spec.id);
+                is_new_id |= ledger.is_generated_id(&spec.id);
                 Some(ledger.register_submission(spec))
             });
             match self.api.submit_command(aircraft, spec, self.ttl_ms, is_new_id) {
@@ -169,8 +171,12 @@ impl ClientState {
                         spec.id
                     );
                 }
-                Err(ureq::Error::StatusCode(503)) if self.has_lost_records(aircraft, spec) => {
-                    return self.update_ledger(aircraft, |ledger| ledger.observe_absence(&spec.id));
+                // An operator generates an ID in place of a typed one that was never stored, and gives up on any other.
+                Err(ureq::Error::StatusCode(503)) if !is_new_id && self.has_lost_records(aircraft, spec) => {
+                    if !is_first_attempt {
+                        return self.update_ledger(aircraft, |ledger| ledger.observe_absence(&spec.id));
+                    }
+                    replaces_typed_id = true;
                 }
                 Err(_) => thread::sleep(RETRY_INTERVAL),
             }
