@@ -27,7 +27,7 @@ pub struct Controller {
     /// `None` until a lane has been heard.
     is_active: Option<bool>,
     lanes: LaneView,
-    /// The latest frame that was confirmed before its end. `lanes` can forget a lock.
+    /// The frame last confirmed, unless that would replace one that is not over. A lock in `lanes` can go back.
     confirmed_frame: Option<Frame>,
     /// The latest frame in which a lane was known to have missed one.
     miss_frame: Frame,
@@ -92,7 +92,8 @@ impl Controller {
             context.record_event(Event::Switchover { frame: context.get_frame(), subject: context.get_process() });
         }
         if let Some(frame) = get_lock_frame(&self.lanes).filter(|&frame| Some(frame) > previous) {
-            self.confirmed_frame = Some(frame).filter(|&frame| frame >= context.get_frame()).or(self.confirmed_frame);
+            let now = context.get_frame();
+            self.confirmed_frame = self.confirmed_frame.filter(|&held| frame < now && now <= held).or(Some(frame));
             context.record_event(Event::Confirmed { frame, id: None });
         }
     }

@@ -153,8 +153,8 @@ fn p1_report_names_a_channel_whose_wrong_vote_arrives_a_frame_late() {
 }
 
 #[test]
-fn frame_that_was_confirmed_before_its_end_is_not_delivered_when_its_lock_is_forgotten() {
-    for (confirmation_frame, is_delivered) in [(FRAME, false), (FRAME + 1, true)] {
+fn p2_frame_that_was_confirmed_is_not_delivered_when_its_lock_is_forgotten() {
+    for confirmation_frame in [FRAME, FRAME + 1] {
         let (mut controller, mut process) = start_controller();
         process.set_frame(confirmation_frame);
         let status = Message::Status(create_status(FRAME, Some(create_result(0.0))));
@@ -164,6 +164,6 @@ fn frame_that_was_confirmed_before_its_end_is_not_delivered_when_its_lock_is_for
         for channel in Process::CHANNELS {
             process.deliver_message(&mut controller, channel, Message::Vote(create_vote(create_result(0.0))));
         }
-        assert_eq!(!process.take_messages(Process::SURFACES).is_empty(), is_delivered);
+        assert_eq!(process.take_messages(Process::SURFACES), []);
     }
 }
