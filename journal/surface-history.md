@@ -65,7 +65,7 @@ renewal, and the epoch on request. One more rule, that a seed counts only before
 | 3, 2, 1 | 481,551 |
 | 3, 3, 0 | 4,618,060 |
 
-`lanes-restarts` has no counterexample with 3 deviations any more. Of seeds 0 to 4,999, one failed (3992, a discrete command that one channel bound late).
+`lanes-restarts` has no counterexample with 3 deviations any more. Of seeds 0 to 9,999, five failed. Three are under wrong guesses; in 3992 and 9833, a discrete command executed late.
 
 ## Wrong guesses
 
@@ -74,3 +74,5 @@ renewal, and the epoch on request. One more rule, that a seed counts only before
 - The planted bug that stops a lane from learning its peers' locks no longer breaks a promise, because the reports catch it up. It was removed.
 - Following the majority's lock, which fixes seed 16809, bypasses a record that one lane applied. Its setpoint then executes in a later frame, which a test had assumed to be the first.
 - A lane without a flight record first marked nothing until it started, which left its skipped frames unaccounted for. It marks from the later of its boot frame and the surface's last.
+- A lane that started in the surface's last frame marked that frame again (seed 5303).
+- A lock never used to go back. A new epoch takes it back, and a controller then delivered a frame that it had seen confirmed (seeds 6949 and 9269).

@@ -50,7 +50,7 @@ impl FrameMarks {
         self.is_started = context.wait_in_frame(start_frame.max(lock_frame), 0) && context.get_clock().is_verified();
         if self.is_started {
             // An earlier boot can have marked the boot frame, and applied any frame up to the surface's last.
-            self.marked_through.get_or_insert(fenced_frame.max(first_frame - SKIPPED_FRAMES).min(frame - 1));
+            self.marked_through.get_or_insert(fenced_frame.max(first_frame - SKIPPED_FRAMES));
         }
         self.is_started
     }

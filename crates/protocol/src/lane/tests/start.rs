@@ -24,12 +24,7 @@ fn lane_starts_only_after_its_own_fence_two_skipped_frames_and_the_surface_s_las
         assert_eq!(frame_count, expected, "{report:?}");
         assert_eq!(lane.agreement.get_lock(), &Lock::Reported(EPOCH, report.summary));
         let last_used = lane.agreement.get_lock().get_frame().max(FRAME);
-        assert!(
-            !process
-                .take_events()
-                .iter()
-                .any(|event| matches!(event, Event::Missed { frame, .. } if *frame <= last_used))
-        );
+        assert_eq!(lane.marks.get_marked_through() >= last_used, expected.is_some());
     }
 }
 
