@@ -54,8 +54,7 @@ pub fn list_violations(envelope: &Envelope, setpoints: Setpoints) -> Vec<String>
 
 #[cfg(test)]
 mod tests {
-    use gerrow_law::surface::Summary;
-    use gerrow_protocol::message::SurfacesReport;
+    use gerrow_protocol::message::{FrameRecord, SurfacesReport};
     use gerrow_protocol::uplink::AircraftStatus;
 
     use super::*;
@@ -66,10 +65,10 @@ mod tests {
     #[test]
     fn applied_setpoint_outside_the_envelope_raises_an_alert() {
         let law = gerrow_law::create_reference_law().get_description().clone();
-        let (report, summary): (SurfacesReport, Summary) = postcard::from_bytes(&[0; 1024]).unwrap();
+        let (report, record): (SurfacesReport, FrameRecord) = postcard::from_bytes(&[0; 1024]).unwrap();
         let summarize_flight = |altitude_m, airspeed_m_s| {
             let setpoints = Setpoints { altitude_m, airspeed_m_s, heading_deg: 360.0 };
-            let summary = Some(Summary { setpoints, ..summary });
+            let summary = Some(FrameRecord { setpoints, ..record.clone() }.create_summary(record.parent));
             let surfaces = Some(SurfacesReport { summary, ..report.clone() });
             summarize_aircraft(0, &AircraftStatus { surfaces, ..create_healthy_status() }, &law.envelope)
         };

@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use gerrow_fleet::supervisor::EventSender;
 use gerrow_record::{CommandId, CommandSpec, Event, Process};
@@ -20,8 +20,6 @@ use super::api::{CommandReport, GatewayApi, MAX_CONNECTION_COUNT};
 use super::sleep_until;
 use crate::scenario::{ClientLedger, Submission};
 
-/// How long past its time to live a submission is repeated. Only an operator ends a gap whose records are lost.
-const GAP_TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY_INTERVAL: Duration = Duration::from_millis(50);
 const POLL_INTERVAL: Duration = Duration::from_millis(1000);
 
@@ -155,12 +153,13 @@ impl ClientState {
     }
 
     fn submit_until_accepted(&self, aircraft: u32, spec: &CommandSpec) {
-        let deadline = Instant::now() + Duration::from_millis(self.ttl_ms.into()) + GAP_TIMEOUT;
+        let mut replaces_typed_id = false;
         while self.is_running() {
             // A retry can reach a gateway that has since lost the ID with its disk. The checker must see that resubmission.
-            let mut is_new_id = false;
+            let (mut is_first_attempt, mut is_new_id) = (false, std::mem::take(&mut replaces_typed_id));
             self.update_ledger(aircraft, |ledger| {
-                is_new_id = ledger.is_generated_id(&spec.id);
+                is_first_attempt = !ledger.has_submission(&spec.id);
+                is_new_id |= ledger.is_generated_id(&spec.id);
                 Some(ledger.register_submission(spec))
             });
             match self.api.submit_command(aircraft, spec, self.ttl_ms, is_new_id) {
@@ -172,12 +171,23 @@ impl ClientState {
                         spec.id
                     );
                 }
-                Err(ureq::Error::StatusCode(503)) if Instant::now() > deadline => {
-                    return self.update_ledger(aircraft, |ledger| ledger.observe_absence(&spec.id));
+                // An operator generates an ID in place of a typed one that was never stored, and gives up on any other.
+                Err(ureq::Error::StatusCode(503)) if !is_new_id && self.has_lost_records(aircraft, spec) => {
+                    if !is_first_attempt {
+                        return self.update_ledger(aircraft, |ledger| ledger.observe_absence(&spec.id));
+                    }
+                    replaces_typed_id = true;
                 }
                 Err(_) => thread::sleep(RETRY_INTERVAL),
             }
         }
+    }
+
+    /// Returns whether only an operator can end the gap that keeps `spec` from being accepted.
+    fn has_lost_records(&self, aircraft: u32, spec: &CommandSpec) -> bool {
+        let Ok(fleet) = self.api.fetch_fleet() else { return false };
+        let mut gaps = fleet.aircraft.iter().filter(|state| state.number == aircraft).flat_map(|state| &state.gaps);
+        gaps.any(|gap| gap.actuator == spec.action.get_actuator() && gap.is_waivable && !gap.is_recovering)
     }
 
     fn follow_event_stream(&self, replica_index: usize) {
