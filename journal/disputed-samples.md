@@ -43,3 +43,8 @@ the request, so a liar gains one or two outputs.
 
 The first form asked only while the attestation was missing. The sensor's 16 frames then lapsed, and every 17th frame was an output without it. Since the liar
 withholds all other frames, that is every output. The request is now repeated for as long as the conflict lasts.
+
+**The second form cost frames under a single fault.** A channel took itself to have one peer until the second report of the frame arrived, and adopted every attestation.
+With all channels up, an equivocating sensor then added a competing value for each lane. On six simulated hosts with 1% loss it cost 2,789 of 80,000 frames, against 3
+before. The gate of 5,000 seeds did not notice, since it counts violations. Now a peer must be silent for four frames, and an attestation is adopted only then: 3 again.
+Ignoring attestations that were not asked for also gave 3, but with a channel down it lost one frame in 17, in which only one of the two channels took the attestation.

@@ -180,7 +180,7 @@ impl Channel {
         if std::mem::replace(&mut self.attestation_request_frame, self.frame) != self.frame {
             context.send_message(iter_sensors(undecided), &Message::AttestationRequest);
         }
-        let unattested = undecided & !self.samples.get_attested_mask();
+        let unattested = self.samples.adopt_attestations(undecided);
         if unattested != 0 && context.wait_in_frame(self.frame, 2 * context.get_hop_delay_ns()) {
             unattested
         } else {
@@ -203,11 +203,12 @@ impl Channel {
             Some(first) if repair_round == 0 => first.inputs.command.clone(),
             _ => self.find_setpoint(parent).cloned().map(Box::new),
         };
+        let unattested = self.poll_attestations(context);
         let inputs = FrameInputs { samples: self.samples.get_values(), command, reset: parent.needs_reset };
         let is_in_doubt =
             repair_round > 1 && inputs.command.as_ref().is_some_and(|command| !self.commands.is_agreed(command));
         let without_command = is_in_doubt.then(|| FrameInputs { command: None, ..inputs.clone() });
-        let disputed = self.samples.get_disputed_mask() | self.poll_attestations(context);
+        let disputed = self.samples.get_disputed_mask() | unattested;
         for (inputs, note) in
             [(inputs, Note::RepairVote)].into_iter().chain(without_command.zip(Some(Note::FallbackVote)))
         {
@@ -344,7 +345,7 @@ impl Machine for Channel {
                 self.parents.handle_chunk(peer, &chunk, &*self.law, context)
             }
             (Role::Surfaces, Message::Attestation { sensor, sample }) => {
-                self.samples.add_attested_sample(sensor.into(), sample)
+                self.samples.add_attestation(sensor.into(), sample)
             }
             (Role::Surfaces, Message::Status(status)) => {
                 let frame = status.frame;

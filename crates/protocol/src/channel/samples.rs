@@ -10,6 +10,9 @@ use crate::message::Sample;
 /// Longer than a queue in the network lasts.
 const LATE_SENSOR_FRAMES: u64 = 25;
 
+/// In a conflict each peer reports in every frame, and loss doesn't hide this many reports in a row.
+const SILENT_PEER_FRAMES: u64 = 4;
+
 /// A set of sensors: bit N stands for `sensor:N`.
 pub type SensorMask = u8;
 
@@ -30,10 +33,11 @@ pub struct SampleSet {
     received_in_last_frame: SensorMask,
     /// The sensors that have authenticated two different samples for this channel.
     equivocators: SensorMask,
-    /// The sensors whose held sample a lane has attested.
-    attested: SensorMask,
+    /// The first sample of each sensor that a lane has attested. They are rare, and would double this type's size.
+    attestations: [Option<Box<Sample>>; 3],
     /// What each peer last said that it holds.
     peer_reports: [Option<Samples>; 3],
+    last_reported: [Frame; 3],
     last_timely: [Frame; 3],
     last_late: [Frame; 3],
     follows_conflict: bool,
@@ -46,6 +50,7 @@ impl SampleSet {
         }
         *self = Self {
             frame,
+            last_reported: self.last_reported,
             last_timely: self.last_timely,
             last_late: self.last_late,
             received_in_last_frame: self.received_directly,
@@ -63,7 +68,7 @@ impl SampleSet {
     }
 
     pub fn add_peer_samples(&mut self, peer: usize, samples: [Option<Sample>; 3], keys: &KeyRing) {
-        self.peer_reports[peer] = Some(get_values(&samples));
+        (self.peer_reports[peer], self.last_reported[peer]) = (Some(get_values(&samples)), self.frame);
         for (sensor, sample) in samples.into_iter().enumerate() {
             let held = &mut self.held[sensor];
             if let Some(sample) = sample
@@ -77,13 +82,22 @@ impl SampleSet {
         }
     }
 
-    /// An attested sample replaces another, since every healthy channel gets the same attestation.
-    pub fn add_attested_sample(&mut self, sensor: usize, sample: Sample) {
-        if let Some(held) = self.held.get_mut(sensor).filter(|_| sample.frame == self.frame) {
-            self.equivocators |= u8::from(held.as_ref().is_some_and(|held| held.values != sample.values)) << sensor;
-            self.attested |= 1 << sensor;
-            *held = Some(sample);
+    pub fn add_attestation(&mut self, sensor: usize, sample: Sample) {
+        if let Some(first) = self.attestations.get_mut(sensor).filter(|_| sample.frame == self.frame) {
+            self.equivocators |= u8::from(first.as_ref().is_some_and(|first| first.values != sample.values)) << sensor;
+            first.get_or_insert(Box::new(sample));
         }
+    }
+
+    /// Replaces the samples of `sensors` by the attested ones, which the peer gets too. Returns the sensors that have none.
+    pub fn adopt_attestations(&mut self, sensors: SensorMask) -> SensorMask {
+        for sensor in (0..3).filter(|sensor| sensors & (1 << sensor) != 0) {
+            if let Some((held, attested)) = self.held[sensor].as_mut().zip(self.attestations[sensor].as_deref()) {
+                self.equivocators |= u8::from(held.values != attested.values) << sensor;
+                held.clone_from(attested);
+            }
+        }
+        sensors & create_mask(|sensor| self.attestations[sensor].is_none())
     }
 
     pub fn get_samples(&self) -> &[Option<Sample>; 3] {
@@ -153,13 +167,10 @@ impl SampleSet {
         })
     }
 
-    /// Returns the conflicting samples, if only one peer has reported.
+    /// Returns the conflicting samples, if one peer is silent.
     pub fn get_undecided_mask(&self) -> SensorMask {
-        if self.peer_reports.iter().flatten().count() == 1 { self.get_conflicting_mask() } else { 0 }
-    }
-
-    pub fn get_attested_mask(&self) -> SensorMask {
-        self.attested
+        let peer_count = self.last_reported.iter().filter(|&&frame| self.frame < frame + SILENT_PEER_FRAMES).count();
+        if peer_count == 1 { self.get_conflicting_mask() } else { 0 }
     }
 
     /// Returns the conflicting samples that neither peer shares. P1: one peer's word is not enough to leave one out,
