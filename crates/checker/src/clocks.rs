@@ -1,6 +1,6 @@
 //! P4: frame times agree with the host's own clock, nothing is applied late, and no sample precedes its frame.
 
-use gerrow_record::{ClockId, FRAME_NS, Frame, Process, ProcessSet, RecordedEvent};
+use gerrow_record::{ClockId, FRAME_NS, Frame, Process, RecordedEvent};
 
 use crate::Promise;
 use crate::context::{Context, get_max_delay_ns};
@@ -122,10 +122,12 @@ impl Clocks {
 
 /// Checks, on each lane's host, that its device accepted nothing late and that no input was sampled early.
 pub fn judge_host_times(context: &mut Context, tally: &Tally, samples: &[Option<&Sample>; 3]) {
-    let (frame, span) = (tally.frame, tally.aligned_ns..=tally.aligned_ns);
+    let frame = tally.frame;
     let tolerance_ns = SYNC_TOLERANCE_NS + get_max_delay_ns(&context.conditions.bus);
     for (index, application) in tally.applications.iter().enumerate() {
         let (Some(application), lane) = (application, Process::LANES[index]) else { continue };
+        // A lane whose clock steps back during a pause applies the frame long after its peers.
+        let span = application.moment.aligned_ns..=application.moment.aligned_ns;
         let late_ns = tally.measure_arrival_ns(index).map_or(0, |offset_ns| offset_ns.saturating_sub(FRAME_NS));
         if late_ns > OWN_CLOCK_TOLERANCE_NS && context.impairments.are_clocks_bounded(lane, span.clone()) {
             let detail = format!("device:{index} accepted an output {} us after the deadline", late_ns / 1000);
@@ -135,7 +137,8 @@ pub fn judge_host_times(context: &mut Context, tally: &Tally, samples: &[Option<
             let early_ns =
                 sample.and_then(|sample| application.measure_offset_ns(sample.moment)).map_or(0, i64::saturating_neg);
             if early_ns > tolerance_ns
-                && context.impairments.are_clocks_bounded(ProcessSet::from(sensor) | lane, span.clone())
+                && context.impairments.are_clocks_bounded(lane, span.clone())
+                && context.impairments.are_clocks_bounded(sensor, tally.aligned_ns..=tally.aligned_ns)
                 && !context.impairments.find_byzantine(tally.aligned_ns).has_any(sensor)
             {
                 let detail = format!("{sensor} sampled {} us before the frame began at {lane}", early_ns / 1000);

@@ -1,6 +1,6 @@
 //! What a role's state machine can see and do during one call.
 
-use gerrow_record::{Event, Frame, Note, Process, Topology};
+use gerrow_record::{Event, FRAME_NS, Frame, Note, Process, Topology};
 
 use crate::clock::FrameClock;
 use crate::config::{BootId, MAX_CLOCK_LEAD_NS, Tuning};
@@ -69,7 +69,13 @@ impl<'a> Context<'a> {
 
     /// Returns whether the clock of the message's sender is further ahead of this one than a healthy clock can be.
     pub fn is_sender_ahead(&self) -> bool {
-        self.sender_lead_ns > self.get_clock().get_round_trip_ns() + MAX_CLOCK_LEAD_NS
+        // The datagram's own hop hides half of the clocks' uncertainty.
+        self.sender_lead_ns > MAX_CLOCK_LEAD_NS.max(self.get_clock().get_uncertainty_ns() / 2)
+    }
+
+    /// Returns whether the message took over half a frame longer than usual, or else this clock is ahead by that much.
+    pub fn is_sender_behind(&self) -> bool {
+        self.sender_lead_ns < -FRAME_NS / 2 - self.get_clock().get_round_trip_ns()
     }
 
     pub fn get_topology(&self) -> Topology {

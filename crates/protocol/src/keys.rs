@@ -38,6 +38,7 @@ pub enum Purpose {
     Seal,
     Command,
     Receipt,
+    Release,
 }
 
 /// Returns the digest of `bytes`.

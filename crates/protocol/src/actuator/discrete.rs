@@ -93,7 +93,7 @@ impl DiscreteActuator {
             return;
         }
         let is_in_window = (frame..=frame + EXECUTION_WINDOW_FRAMES).contains(&context.get_frame());
-        if !is_in_window {
+        if !is_in_window || context.is_sender_behind() {
             // The delivery is late, or this clock is wrong.
             context.endpoint.clock.request_verification();
         }

@@ -9,7 +9,7 @@ use gerrow_record::{Event, Frame, Note, Process, Role, Sequence};
 
 use crate::EXECUTION_WINDOW_FRAMES;
 use crate::context::Context;
-use crate::message::{Binding, LogEntry, MAX_IN_FLIGHT_COMMANDS, Message, Outcome, SignedCommand};
+use crate::message::{Binding, LogEntry, MAX_IN_FLIGHT_COMMANDS, Message, Outcome, Release, SignedCommand};
 
 /// Leaves room for the receipts of closed commands between those in flight.
 const MAX_ENTRIES: usize = 8 * MAX_IN_FLIGHT_COMMANDS;
@@ -20,6 +20,8 @@ pub struct CommandQueue {
     entries: BTreeMap<Sequence, LogEntry>,
     /// No command below this can execute any more.
     settled_below: Sequence,
+    /// The gateway's last statement that raised `settled_below`.
+    release: Option<Release>,
     last_binding: Option<(Frame, Sequence)>,
     /// The sequence number and expiry of the command that each peer last relayed, which it does while that is eligible.
     peer_commands: [(Sequence, Frame); 3],
@@ -30,9 +32,12 @@ pub struct CommandQueue {
 }
 
 impl CommandQueue {
-    pub fn handle_uplink(&mut self, command: SignedCommand, settled_below: Sequence, context: &mut Context) {
-        self.settle_below(settled_below);
-        self.handle_entry(Process::GATEWAY, LogEntry { command, receipt: None }, context);
+    pub fn handle_uplink(&mut self, sender: Process, command: SignedCommand, release: Release, context: &mut Context) {
+        if release.settled_below > self.settled_below && release.verify_tag(context.get_keys()) {
+            self.settle_below(release.settled_below);
+            self.release = Some(release);
+        }
+        self.handle_entry(sender, LogEntry { command, receipt: None }, context);
     }
 
     pub fn handle_entry(&mut self, sender: Process, entry: LogEntry, context: &mut Context) {
@@ -151,9 +156,14 @@ impl CommandQueue {
         self.relay_eligible(frame, context);
     }
 
-    /// F3: sends the peers the eligible command and the receipt that made it eligible.
+    /// F3: sends the peers the eligible command and the receipt or the release that made it eligible.
     pub fn relay_eligible(&self, frame: Frame, context: &mut Context) {
         let Some(command) = self.find_eligible(frame) else { return };
+        let is_needed =
+            |release: &Release| command.body.predecessor.is_some_and(|earlier| earlier < release.settled_below);
+        if let Some(release) = self.release.filter(is_needed) {
+            return context.send_message(Process::CHANNELS, &Message::Uplink { command: command.clone(), release });
+        }
         let entry = LogEntry { command: command.clone(), receipt: None };
         for entry in self.find_predecessor_execution(command, frame).cloned().into_iter().chain([entry]) {
             context.send_message(Process::CHANNELS, &Message::Entry(entry));

@@ -40,6 +40,8 @@ use crate::role::Machine;
 use crate::rounds::RoundTimer;
 
 const CHECKPOINT_INTERVAL_FRAMES: u64 = 3000;
+/// A healthy sensor's clock can be a hop behind, so its sample comes within two of the longest hops. Two more fit after this.
+const MAX_SAMPLE_WAIT_NS: i64 = FRAME_NS / 2;
 
 /// One attempt to compute the current frame.
 #[derive(Clone, Debug, Hash)]
@@ -320,14 +322,17 @@ impl Machine for Channel {
         match (sender.get_role(), message) {
             (Role::Sensor(sensor), Message::Sample(sample)) if !context.is_sender_ahead() => {
                 self.advance_frame(sample.frame, context);
-                self.samples.add_direct_sample(sensor, sample);
+                let is_usable =
+                    context.get_clock().get_frame_time_ns() < sample.frame.get_start_ns() + MAX_SAMPLE_WAIT_NS;
+                self.samples.add_direct_sample(sensor, sample, is_usable);
                 if context.sender_lead_ns >= -MAX_HOP_DELAY_NS.max(context.get_clock().get_round_trip_ns()) {
                     self.samples.mark_timely(sensor);
                 }
             }
             (Role::Channel(peer), Message::Exchange(Exchange { frame, parent, samples, is_request })) => {
                 self.advance_frame(frame, context);
-                if frame == self.frame {
+                // P4: a peer whose clock is ahead may hold a sample that preceded the frame.
+                if frame == self.frame && !context.is_sender_ahead() {
                     self.samples.add_peer_samples(peer, samples, context.get_keys());
                     if is_request {
                         (self.has_requested[peer], self.request_frames[peer]) = (true, frame);
@@ -358,8 +363,8 @@ impl Machine for Channel {
                 self.parents.lanes.intents.answer_query(sender, query, context)
             }
             (Role::Surfaces, Message::RecoveryRequest) => self.parents.lanes.send_recovery(sender, context),
-            (Role::Gateway, Message::Uplink { command, settled_below }) => {
-                self.commands.handle_uplink(command, settled_below, context)
+            (Role::Gateway | Role::Channel(_), Message::Uplink { command, release }) => {
+                self.commands.handle_uplink(sender, command, release, context)
             }
             (Role::Sensor(_), _) => {}
             (_, Message::Entry(entry)) => self.commands.handle_entry(sender, entry, context),
@@ -378,6 +383,10 @@ impl Machine for Channel {
             context.send_message(iter_sensors(!held), &Message::SampleRequest);
         }
         let is_chosen = self.parents.lanes.is_chosen(frame);
+        // P1: the rounds depend on `Tuning`, and may be over before a healthy sensor's sample comes.
+        let is_waiting = !is_chosen
+            && self.samples.get_readmitted_mask(parent_samples) & !held != 0
+            && !context.wait_in_frame(frame, MAX_SAMPLE_WAIT_NS);
         // The first round only asks, since a vote without the answer would compete with the vote that follows it.
         let min_count = if repair_round > 0 { 1 } else { 2 };
         let has_enough =
@@ -385,7 +394,7 @@ impl Machine for Channel {
         let is_request =
             held != 0 && !is_chosen && !has_enough(&self.timer) && self.timer.poll_round(frame, 1, context);
         self.send_exchange(parent, is_complete, is_request, context);
-        if let Some(parent) = parent.filter(|_| is_complete || !is_chosen && has_enough(&self.timer)) {
+        if let Some(parent) = parent.filter(|_| is_complete || !is_chosen && !is_waiting && has_enough(&self.timer)) {
             self.cast_votes(parent, context);
         }
         self.commands.bind_discrete_command(context);

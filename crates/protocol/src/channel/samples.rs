@@ -27,7 +27,8 @@ pub struct SampleSet {
     /// The first authentic sample of each sensor.
     held: [Option<Sample>; 3],
     received_directly: SensorMask,
-    received_in_last_frame: SensorMask,
+    /// For each sensor, the last frame in which its own sample came early enough for a vote.
+    last_usable: [Frame; 3],
     /// The sensors that have authenticated two different samples for this channel.
     equivocators: SensorMask,
     /// The sensors whose held sample a lane has attested.
@@ -48,15 +49,18 @@ impl SampleSet {
             frame,
             last_timely: self.last_timely,
             last_late: self.last_late,
-            received_in_last_frame: self.received_directly,
+            last_usable: self.last_usable,
             follows_conflict: self.get_conflicting_mask() != 0,
             ..Self::default()
         };
     }
 
     /// A direct sample's tag goes unchecked, since its datagram is authenticated.
-    pub fn add_direct_sample(&mut self, sensor: usize, sample: Sample) {
+    pub fn add_direct_sample(&mut self, sensor: usize, sample: Sample, is_usable: bool) {
         if sample.frame == self.frame {
+            if is_usable {
+                self.last_usable[sensor] = self.frame;
+            }
             self.received_directly |= 1 << sensor;
             self.held[sensor].get_or_insert(sample);
         }
@@ -99,15 +103,23 @@ impl SampleSet {
     }
 
     /// Returns the sensors that are worth waiting for: those that were on time in the last frame, and those that the parent used.
-    /// P1: every channel hears each sensor directly, so no peer can talk it out of waiting. All channels periodically
-    /// wait for a late sensor in the same frame, so that it doesn't stay left out.
+    /// P1: every channel hears each sensor directly, so no peer can talk it out of waiting.
     pub fn get_expected_mask(&self, parent_samples: Option<&Samples>) -> SensorMask {
-        let late_mask = if self.frame.0.is_multiple_of(REDUNDANT_FRAMES) { self.received_in_last_frame } else { 0 };
-        late_mask
+        self.get_readmitted_mask(parent_samples)
             | create_mask(|sensor| {
                 self.frame <= self.last_timely[sensor] + 1
                     || parent_samples.is_none_or(|samples| samples[sensor].is_some())
             })
+    }
+
+    /// Returns the sensors that the parent left out although their samples come early enough. P1: all channels wait for
+    /// those in the same periodic frame, so that none stays left out.
+    pub fn get_readmitted_mask(&self, parent_samples: Option<&Samples>) -> SensorMask {
+        create_mask(|sensor| {
+            self.frame.0.is_multiple_of(REDUNDANT_FRAMES)
+                && (self.frame - 2..self.frame).contains(&self.last_usable[sensor])
+                && parent_samples.is_some_and(|samples| samples[sensor].is_none())
+        })
     }
 
     /// Returns the sensors of which no sample has come in time for a while, as if their clocks were behind.

@@ -7,7 +7,7 @@ mod commands;
 mod tally;
 
 use commands::CommandDispatcher;
-use gerrow_record::{Event, FRAME_NS, Frame, Note, Process, Role};
+use gerrow_record::{Event, Frame, Note, Process, Role};
 use tally::{Candidate, Exclusions, Tally};
 
 use crate::config::NodeConfig;
@@ -72,9 +72,7 @@ impl Controller {
     fn handle_status(&mut self, sender: Process, status: Status, context: &mut Context) {
         let get_lock_frame = |lanes: &LaneView| lanes.get_lock().map(|lock| lock.record.frame);
         // A controller whose clock is a frame ahead has nothing to send, so no peer would notice.
-        if status.is_repair_request()
-            && context.sender_lead_ns < -FRAME_NS / 2 - context.get_clock().get_round_trip_ns()
-        {
+        if status.is_repair_request() && context.is_sender_behind() {
             context.endpoint.clock.accept_hint();
         }
         let has_peer_delivered = status.deliveries.has_delivered(1 - self.index);

@@ -86,6 +86,30 @@ impl SignedCommand {
     }
 }
 
+/// The gateway's statement that no command below `settled_below` can execute any more. It has a tag for each channel,
+/// so that a channel can relay it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Release {
+    pub settled_below: Sequence,
+    pub tags: [Tag; 3],
+}
+
+impl Release {
+    pub fn new(keys: &KeyRing, settled_below: Sequence) -> Self {
+        let digest = hash_value(&settled_below);
+        Self {
+            settled_below,
+            tags: Process::CHANNELS.map(|channel| keys.compute_tag(channel, Purpose::Release, digest)),
+        }
+    }
+
+    /// Returns whether the gateway tagged this for the channel that owns `keys`.
+    pub fn verify_tag(&self, keys: &KeyRing) -> bool {
+        let tag = &self.tags[keys.get_process().get_index()];
+        keys.verify_tag(Process::GATEWAY, Purpose::Release, hash_value(&self.settled_below), tag)
+    }
+}
+
 /// A channel's vote to execute a command in a frame. `tag` is for the command's actuator.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Binding {

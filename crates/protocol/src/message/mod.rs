@@ -9,7 +9,7 @@ mod observation;
 pub(crate) use command::V1_ACTION_NAMES;
 pub use command::{
     Binding, Command, CommandDelivery, JournalAck, JournalEntries, LOG_PAGE_ENTRIES, LogCoverage, LogEntry, LogPage,
-    LogPosition, LogRequest, MAX_IN_FLIGHT_COMMANDS, Outcome, Receipt, SignedCommand,
+    LogPosition, LogRequest, MAX_IN_FLIGHT_COMMANDS, Outcome, Receipt, Release, SignedCommand,
 };
 pub use frame::{
     Delivery, Exchange, FrameInputs, FrameRecord, MAX_VOTES_PER_FRAME, Proof, STATE_CHUNK_BYTES, Sample,
@@ -50,10 +50,10 @@ pub enum Message {
     },
     /// Channel to channel.
     StateChunk(StateChunk),
-    /// Gateway to channel. No command below `settled_below` can execute any more.
+    /// Gateway to channel, and channel to channel for a command that no receipt releases.
     Uplink {
         command: SignedCommand,
-        settled_below: Sequence,
+        release: Release,
     },
     /// Channel to controller and gateway.
     Binding(Binding),

@@ -4,11 +4,11 @@
 //! nothing, and lead to `unknown`.
 
 use arrayvec::ArrayVec;
-use gerrow_record::{CommandId, CommandState, Frame, Process, ProcessSet, RejectionCause, Sequence};
+use gerrow_record::{CommandId, CommandState, Frame, Process, ProcessSet, RejectionCause};
 
 use super::latency::{MAX_RETRY_NS, MIN_BINDING_TIMEOUT_NS};
 use super::{CommandRecord, MAX_TTL_MS};
-use crate::message::{Command, LogEntry, Message, Outcome, SignedCommand};
+use crate::message::{Command, LogEntry, Message, Outcome, Release, SignedCommand};
 use crate::node::{Action, Outbox};
 use crate::{EXECUTION_WINDOW_FRAMES, MILLISECOND_NS};
 
@@ -215,13 +215,13 @@ impl OpenCommand {
     }
 
     /// Sends the command to the channels that may lack it. A resend also asks the actuator for its receipt.
-    pub fn send_command(&mut self, settled_below: Sequence, mut send: impl FnMut(&[Process], &Message)) {
+    pub fn send_command(&mut self, release: Release, mut send: impl FnMut(&[Process], &Message)) {
         let Some(command) = self.record.signed.clone() else { return };
         let has_command = |&channel: &Process| {
             self.record.state == CommandState::Bound && self.bindings[channel.get_index()][0].is_some()
         };
         let channels: ArrayVec<_, 3> = Process::CHANNELS.into_iter().filter(|channel| !has_command(channel)).collect();
-        send(&channels, &Message::Uplink { command: command.clone(), settled_below });
+        send(&channels, &Message::Uplink { command: command.clone(), release });
         if std::mem::replace(&mut self.has_been_sent, true) {
             let inquiry = Message::Inquiry { command, close: false };
             send(&[self.get_actuator()], &inquiry);

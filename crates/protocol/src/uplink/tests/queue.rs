@@ -77,9 +77,9 @@ fn cancelled_command_is_not_sent_again_and_is_settled_two_frames_after_its_expir
     assert!(gateway.uplink.cancel_command(&cancelled.spec.id));
     gateway.sent.clear();
     let is_settling = |(_, message): &(Process, Message)| {
-        let Message::Uplink { command, settled_below } = message else { return false };
+        let Message::Uplink { command, release } = message else { return false };
         assert_ne!(command.body.sequence, cancelled.sequence);
-        *settled_below > cancelled.sequence
+        release.settled_below > cancelled.sequence
     };
     assert_eq!(gateway.wait_until(|gateway| gateway.sent.iter().any(is_settling)), Some(VALIDITY_FRAMES + 2));
 }

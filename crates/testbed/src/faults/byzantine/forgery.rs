@@ -5,8 +5,8 @@ use gerrow_protocol::config::BootId;
 use gerrow_protocol::keys::{SignatureBytes, Tag};
 use gerrow_protocol::message::{
     Binding, CertifiedRecord, Command, CommandDelivery, Delivery, Exchange, FrameInputs, FrameRecord, LogEntry,
-    LogPage, LogRequest, Message, Outcome, Receipt, RoleReport, STATE_CHUNK_BYTES, Sample, SealedLock, SignedCommand,
-    StateChunk, Status,
+    LogPage, LogRequest, Message, Outcome, Receipt, Release, RoleReport, STATE_CHUNK_BYTES, Sample, SealedLock,
+    SignedCommand, StateChunk, Status,
 };
 use gerrow_protocol::node::Outbox;
 use gerrow_record::{CommandAction, CommandId, CommandSpec, Digest, Frame, Process, Role, Sequence};
@@ -78,8 +78,8 @@ impl Adversary {
                 )
             }
             7 => {
-                let settled_below = Sequence(u64::MAX);
-                (&Process::CHANNELS, Message::Uplink { command: self.forge_command(), settled_below })
+                let release = Release::new(self.transmitter.get_keys(), Sequence(u64::MAX));
+                (&Process::CHANNELS, Message::Uplink { command: self.forge_command(), release })
             }
             8 => (&COMPUTERS_AND_GATEWAY, Message::Entry(self.forge_entry(frame))),
             9 => (&Process::CHANNELS, Message::StateChunk(self.forge_chunk())),
