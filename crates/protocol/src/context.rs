@@ -67,10 +67,11 @@ impl<'a> Context<'a> {
         self.get_keys().get_process()
     }
 
-    /// Returns whether the clock of the message's sender is further ahead of this one than a healthy clock can be.
+    /// Returns whether the clock of the message's sender may be further ahead of this one than a healthy clock can be.
     pub fn is_sender_ahead(&self) -> bool {
+        let clock = self.get_clock();
         // The datagram's own hop hides half of the clocks' uncertainty.
-        self.sender_lead_ns > MAX_CLOCK_LEAD_NS.max(self.get_clock().get_uncertainty_ns() / 2)
+        !clock.is_synchronized() || self.sender_lead_ns > MAX_CLOCK_LEAD_NS.max(clock.get_uncertainty_ns() / 2)
     }
 
     /// Returns whether the message took over half a frame longer than usual, or else this clock is ahead by that much.

@@ -211,3 +211,21 @@ fn p5_entry_of_a_stalled_remote_airframe_counts_only_in_the_exact_frame() {
     assert_eq!(create_flight(1007).assert_clean().overruns.safe_state, 1);
     create_flight(1008).assert_violation(P5, "13 consecutive frames were missed");
 }
+
+#[test]
+fn p4_lane_that_applies_late_is_excused_only_by_its_own_clock_fault_before_the_application() {
+    let create_flight = |target, fault_frames| {
+        let mut flight = Flight::from_plan(create_plan());
+        // By its `Clock` event and its `offset_us`, the lane applies frame 1999 on time.
+        flight.add_event(LANES[2], 2007, 0, Event::Clock { frame_time_ns: get_time_ns(1999, 0) });
+        for process in [LANES[2], DEVICES[2]] {
+            flight.get_event(process, 1999, 400).time_ns += 8 * FRAME_NS;
+        }
+        flight.add_fault("clock:step", target, fault_frames);
+        flight
+    };
+    create_flight(LANES[2], 2003..2004).assert_clean();
+    for (target, fault_frames) in [(LANES[1], 2003..2004), (LANES[2], 2010..2011), (LANES[2], 1800..1801)] {
+        create_flight(target, fault_frames).assert_violation(P4, "before the frame began at lane:2");
+    }
+}

@@ -99,7 +99,8 @@ pub fn follow_majority(readings: &[Reading], min_size: usize) -> Option<Bounds> 
         },
     )?;
     // The others follow the computers, so they would only damp them. P4: sensors must not lead a computer away from the lanes.
-    let classes: [fn(Process) -> bool; 2] = [Process::is_computer, |witness| witness.is_computer() || witness.is_actuator()];
+    let classes: [fn(Process) -> bool; 2] =
+        [Process::is_computer, |witness| witness.is_computer() || witness.is_actuator()];
     for is_included in classes {
         if cluster.iter().filter(|reading| is_included(reading.witness)).count() >= 3 {
             cluster.retain(|reading| is_included(reading.witness));

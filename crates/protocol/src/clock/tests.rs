@@ -73,9 +73,10 @@ fn reading_over_twice_the_typical_width_restarts_the_round_and_costs_no_attempt(
 
 #[test]
 fn round_trip_widens_the_tolerances_by_at_most_half_a_frame() {
-    let clock = FrameClock { round_trip_ns: SECOND_NS, ..create_clock(Process::SURFACES, START_NS) };
+    let clock =
+        FrameClock { round_trip_ns: SECOND_NS, min_round_trip_ns: 0, ..create_clock(Process::SURFACES, START_NS) };
     assert_eq!(clock.get_round_trip_ns(), 10 * MILLISECOND_NS);
-    assert_eq!([3_500_000, 3_500_001].map(|lead_ns| clock.is_from_future(lead_ns)), [false, true]);
+    assert_eq!([2_000_000, 2_000_001].map(|lead_ns| clock.is_from_future(lead_ns)), [false, true]);
 }
 
 #[test]
@@ -244,4 +245,39 @@ fn local_deadline_follows_a_backward_step() {
     let mut time = MonotonicTime::new(1000);
     time.advance_to(400);
     assert_eq!(time.convert_deadline(1050), 450);
+}
+
+#[test]
+fn clock_on_a_path_with_a_constant_delay_ends_within_a_millisecond() {
+    let (hop_ns, error_ns) = (4 * MILLISECOND_NS, 3 * MILLISECOND_NS);
+    let mut clock = create_unset_clock(Process::SURFACES);
+    for _ in 0..12 {
+        let nonce = wait_for_probe(&mut clock);
+        let reading_ns = clock.get_now_ns() + hop_ns + error_ns;
+        reply_after(&mut clock, 2 * hop_ns, nonce, reading_ns);
+        _ = clock.poll_round(&mut Outbox::default());
+    }
+    assert!((clock.offset_ns - error_ns).abs() <= MAX_ASYMMETRY_NS, "offset_ns {}", clock.offset_ns);
+}
+
+#[test]
+fn sensor_is_suspect_when_a_hint_comes_while_its_round_keeps_failing() {
+    for (process, has_hint, expected) in
+        [(Process::SENSORS[0], true, false), (Process::SENSORS[0], false, true), (Process::CARGO, true, true)]
+    {
+        let mut clock = create_clock(process, START_NS);
+        for _ in 0..COLD_START_ATTEMPTS {
+            wait_for_probe(&mut clock);
+        }
+        clock.has_hint = has_hint;
+        wait_for_probe(&mut clock);
+        assert_eq!(clock.is_verified(), expected, "{process}, has_hint {has_hint}");
+    }
+}
+
+#[test]
+fn sensors_do_not_move_a_computer_that_agrees_with_the_actuators() {
+    let mut readings = [Process::SURFACES, Process::CARGO].map(|actuator| create_reading(actuator, 0, true)).to_vec();
+    readings.extend(Process::SENSORS.map(|sensor| create_reading(sensor, 3 * MILLISECOND_NS, true)));
+    assert_eq!(find_correction_ns(State::Verified, 3, &readings), Some(0));
 }

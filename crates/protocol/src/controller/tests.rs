@@ -3,6 +3,8 @@
 use gerrow_record::CommandAction::{ReleaseCargo, SetAltitude};
 use gerrow_record::{Digest, Sequence};
 
+use gerrow_record::FRAME_NS;
+
 use super::*;
 use crate::fixtures::*;
 use crate::message::{

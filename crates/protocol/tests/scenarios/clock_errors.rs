@@ -252,3 +252,47 @@ fn p4_sensor_is_at_most_3750_us_ahead_even_if_every_reading_is_wide() {
         }
     }
 }
+
+#[test]
+fn p3_idle_actuator_that_is_ahead_within_the_window_executes_in_the_true_frame() {
+    let mut aircraft = start_with_settled_clocks();
+    aircraft.step_clock(Process::CARGO, 3 * FRAME_NS);
+    aircraft.release_cargo("cargo");
+    aircraft.wait_for_state("cargo", CommandState::Executed, 5);
+    assert!(aircraft.history.count_frames_to_execution("cargo") <= Some(1));
+}
+
+#[test]
+fn p1_sensor_whose_samples_come_after_the_rounds_is_used_in_every_16th_frame() {
+    let mut aircraft = start_with_settled_clocks();
+    aircraft.rewrite_packets(|packet| {
+        if packet.sender == SENSOR && matches!(packet.message, Message::Sample(_)) {
+            packet.delay_ns = 9 * MILLISECOND_NS;
+        }
+    });
+    aircraft.run_frames(16);
+    let is_used = |_: &u32| {
+        assert_eq!(aircraft.run_frames(1), 0);
+        aircraft.get_applied_record().inputs.samples[2].is_some()
+    };
+    assert_eq!((0..64).filter(is_used).count(), 4);
+}
+
+#[test]
+fn p4_channel_that_is_ahead_with_its_sensor_relays_no_early_sample() {
+    let mut aircraft = start_with_settled_clocks();
+    aircraft.drop_packets(|packet| is_clock_reply(packet, SENSOR) || is_clock_reply(packet, CHANNEL_C));
+    // The sample is taken 8 ms early, and the exchange takes half of that.
+    aircraft.rewrite_packets(|packet| {
+        if packet.sender == CHANNEL_C && matches!(packet.message, Message::Exchange(_)) {
+            packet.delay_ns = 4 * MILLISECOND_NS;
+        }
+    });
+    aircraft.run_for(FRAME_NS / 2);
+    [SENSOR, CHANNEL_C].into_iter().for_each(|process| aircraft.step_clock(process, 8 * MILLISECOND_NS));
+    aircraft.run_frames(2);
+    for _ in 0..10 {
+        assert_eq!(aircraft.run_frames(1), 0);
+        assert_eq!(aircraft.get_applied_record().inputs.samples[2], None);
+    }
+}

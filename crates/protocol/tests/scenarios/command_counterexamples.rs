@@ -267,3 +267,20 @@ fn p3_closures_that_only_one_channel_holds_do_not_delay_the_successor() {
     aircraft.wait_for_state("last", CommandState::Executed, 5);
     assert_eq!(aircraft.history.list_executed_ids(), ["last"]);
 }
+
+#[test]
+fn p3_channel_relays_the_release_of_a_cancelled_command_s_successor() {
+    let mut aircraft = Aircraft::start_flying();
+    // Only B hears the gateway, and nobody gets the first command.
+    aircraft.drop_packets(|packet| match &packet.message {
+        Message::Uplink { command, .. } if packet.sender == Process::GATEWAY => {
+            packet.receiver != CHANNEL_B || command.body.spec.id.as_str() == "first"
+        }
+        _ => false,
+    });
+    ["first", "second"].into_iter().for_each(|id| aircraft.release_cargo(id));
+    aircraft.run_frames(2);
+    assert!(aircraft.call_gateway(|uplink, _| uplink.cancel_command(&"first".parse().unwrap())));
+    aircraft.wait_for_state("second", CommandState::Executed, 150);
+    assert_eq!(aircraft.history.list_executed_ids(), ["second"]);
+}

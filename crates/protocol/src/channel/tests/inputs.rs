@@ -49,7 +49,7 @@ fn conflicting_sample_is_disputed_only_if_neither_peer_has_it_or_its_sensor_has_
         (1, [Some(0.0), Some(0.0)], 0),
     ] {
         let (mut samples, keys) = (create_sample_set(), get_keys(Process::CHANNELS[0]));
-        samples.add_direct_sample(1, create_sample(1, FRAME, 0.0));
+        samples.add_direct_sample(1, create_sample(1, FRAME, 0.0), true);
         for (peer, value) in (1..).zip(peer_values) {
             let sample = value.map(|value| create_sample(tagging_sensor, FRAME, value));
             samples.add_peer_samples(peer, [None, sample, None], keys);
@@ -72,7 +72,7 @@ fn late_sensor_is_expected_in_one_of_16_frames_and_a_silent_one_never() {
     let mut samples = create_sample_set();
     samples.start_frame(FRAME + 1);
     let expected_masks = (1..=32).map(|offset| {
-        samples.add_direct_sample(1, create_sample(1, FRAME + offset, 0.0));
+        samples.add_direct_sample(1, create_sample(1, FRAME + offset, 0.0), true);
         samples.start_frame(FRAME + offset + 1);
         samples.get_expected_mask(Some(&Default::default()))
     });
