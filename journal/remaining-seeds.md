@@ -52,7 +52,7 @@ version is valid for the whole window of 5 frames.
 
 ## A clock stays wrong and counts as verified
 
-All four are the product's fault. The checker allows 100 frames after a clock fault, but a round can be 8 s away (`clock/mod.rs:18`), and only a datagram
+These are now fixed, mostly by other means: see [clock errors](clock-errors.md). All four are the product's fault. The checker allows 100 frames after a clock fault, but a round can be 8 s away (`clock/mod.rs:18`), and only a datagram
 from the future starts one early (`clock/mod.rs:193`).
 
 **9833.** Three steps of 35 ms put the idle `actuator:engine` 5 frames ahead. For 3 s it gets nothing that would show this. It drops the first delivery as

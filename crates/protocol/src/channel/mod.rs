@@ -12,6 +12,7 @@
 //! | a repair has failed | also those without a command that a peer lacks |
 //! | the law fails on a setpoint | those without it |
 //!
+//! In every 16th frame, a sensor that the parent left out has until mid-frame.
 //! A faulty sensor can give the channels different samples, but they agree on the record without it.
 
 mod commands;
@@ -323,7 +324,7 @@ impl Machine for Channel {
             (Role::Sensor(sensor), Message::Sample(sample)) if !context.is_sender_ahead() => {
                 self.advance_frame(sample.frame, context);
                 let is_usable =
-                    context.get_clock().get_frame_time_ns() < sample.frame.get_start_ns() + MAX_SAMPLE_WAIT_NS;
+                    context.get_clock().get_frame_time_ns() < self.frame.get_start_ns() + MAX_SAMPLE_WAIT_NS;
                 self.samples.add_direct_sample(sensor, sample, is_usable);
                 if context.sender_lead_ns >= -MAX_HOP_DELAY_NS.max(context.get_clock().get_round_trip_ns()) {
                     self.samples.mark_timely(sensor);

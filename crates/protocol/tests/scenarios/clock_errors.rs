@@ -296,3 +296,17 @@ fn p4_channel_that_is_ahead_with_its_sensor_relays_no_early_sample() {
         assert_eq!(aircraft.get_applied_record().inputs.samples[2], None);
     }
 }
+
+#[test]
+fn p3_delivery_ends_the_backoff_of_an_actuator_s_failing_round() {
+    for outage_frames in (50..60).step_by(3) {
+        let mut aircraft = start_with_settled_clocks();
+        aircraft.drop_packets(|packet| is_clock_reply(packet, Process::CARGO));
+        aircraft.step_clock(Process::CARGO, 15 * FRAME_NS);
+        aircraft.send_message(CHANNEL_A, Process::CARGO, Message::ClockHint);
+        aircraft.run_frames(outage_frames);
+        aircraft.clear_filters();
+        aircraft.release_cargo("cargo");
+        aircraft.wait_for_state("cargo", CommandState::Executed, 2);
+    }
+}

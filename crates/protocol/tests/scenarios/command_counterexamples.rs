@@ -281,6 +281,9 @@ fn p3_channel_relays_the_release_of_a_cancelled_command_s_successor() {
     ["first", "second"].into_iter().for_each(|id| aircraft.release_cargo(id));
     aircraft.run_frames(2);
     assert!(aircraft.call_gateway(|uplink, _| uplink.cancel_command(&"first".parse().unwrap())));
-    aircraft.wait_for_state("second", CommandState::Executed, 150);
+    aircraft
+        .wait_until(150, |aircraft| aircraft.history.count_events(|event| matches!(event, Event::Bound { .. })) > 0);
+    // The next renewal would name no predecessor, but it can be 20 frames away.
+    aircraft.wait_for_state("second", CommandState::Executed, 1);
     assert_eq!(aircraft.history.list_executed_ids(), ["second"]);
 }
