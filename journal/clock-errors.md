@@ -2,7 +2,7 @@
 
 **Problem.** Ten drawn seeds failed by clocks or timers: 9833, 46555, 88616 and 96225 ([first reading](remaining-seeds.md)), and 11554, 13786,
 18104, 202680, 203025 and 204129. Any change moves a seed off its fault, so each became a scenario with only the relevant faults, at high rates.
-Five are in `crates/testbed/tests/clock_faults`. These are failing seeds of 30 s each, before at 429b9b4 and after all changes:
+Five of them are in `crates/testbed/tests/clock_faults`. These are failing seeds of 30 s each, before at 429b9b4 and after all changes:
 
 | Scenario | Seeds that it explains | Before | After |
 |---|---|---|---|
@@ -55,6 +55,11 @@ A wrong guess: 46555 is no drag by one drifting computer. Both computers of one 
 A delivery that is over half a frame old by the actuator's clock now asks for a round, even inside the window. A mix of drifts, steps and three paused computers
 then showed an older fault in 2 of 600 seeds: the round was in its backoff of 200 ms, a hint couldn't end that, and a fuel cut took 6 frames. That
 exception is removed, and the hints' own rate limit bounds the probes: 0 of 600.
+
+## One sensor needed a repair in every frame
+
+The new schedule moved 22932 onto an older fault. With two sensors down a channel voted only in a repair, so the full bucket ended the frames. It now votes on one
+sample from the second round if the other two sensors sent nothing in this frame or the last. `one-sensor` went from 21 failing seeds of 40 and 472 missed frames to 0 and 39.
 
 ## 203025 was no clock
 

@@ -7,7 +7,7 @@
 //! |---|---|
 //! | every expected sample is there | all that it holds |
 //! | the peers have not supplied the rest in one round | two samples |
-//! | and a lane asks for repair | one sample |
+//! | and a lane asks for repair, or two sensors are silent | one sample |
 //! | both peers dispute a sample, or the only peer does and no lane attests it | also the others alone |
 //! | a repair has failed | also those without a command that a peer lacks |
 //! | the law fails on a setpoint | those without it |
@@ -389,7 +389,7 @@ impl Machine for Channel {
             && self.samples.get_readmitted_mask(parent_samples) & !held != 0
             && !context.wait_in_frame(frame, MAX_SAMPLE_WAIT_NS);
         // The first round only asks, since a vote without the answer would compete with the vote that follows it.
-        let min_count = if repair_round > 0 { 1 } else { 2 };
+        let min_count = if repair_round > 0 || self.samples.count_live_sensors() == 1 { 1 } else { 2 };
         let has_enough =
             |timer: &RoundTimer| is_complete || held.count_ones() >= min_count && timer.get_round(frame) > 1;
         let is_request =

@@ -122,6 +122,11 @@ impl SampleSet {
         })
     }
 
+    /// Returns how many sensors have sent a usable sample in this frame or the last.
+    pub fn count_live_sensors(&self) -> usize {
+        self.last_usable.iter().filter(|&&frame| self.frame <= frame + 1).count()
+    }
+
     /// Returns the sensors of which no sample has come in time for a while, as if their clocks were behind.
     pub fn take_late_mask(&mut self) -> SensorMask {
         let mask = create_mask(|sensor| {

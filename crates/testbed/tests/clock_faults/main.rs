@@ -44,3 +44,8 @@ fn p4_hosts_that_drift_apart_in_a_partition_apply_no_early_sample() {
 fn p4_step_that_hides_a_lane_s_pause_is_not_blamed_on_the_sensors() {
     check_scenario("hidden-pause", 4);
 }
+
+#[test]
+fn p3_one_sensor_flies_without_a_repair_in_every_frame() {
+    check_scenario("one-sensor", 8);
+}
