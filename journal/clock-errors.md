@@ -77,7 +77,7 @@ Still open: if a step hides a pause of 3 s in one of three lanes, the checker ha
 
 ## Older faults that the new schedule shows
 
-- 16809 fails again: one lane can't send to its peers while a channel and a sensor lie, and the lanes' locks stay apart for 6 frames.
+- 16809 failed in one build, and passes only by its schedule: one lane can't send to its peers while a channel and a sensor lie, and the lanes' locks stay apart for 6 frames.
 - With three lanes, 1% loss and an equivocating sensor, 429b9b4 misses 41 of 80,000 frames, these changes 48, and a build before the attestations 0. A channel asks for
   attestations before its second peer's report arrives, and the attested records compete. Asking only if the last frame was undecided too gave 5, but cost the first frame
   with a channel down. Also asking after two hops gave 24, and ignoring an attestation after both reports 40. None was kept.
