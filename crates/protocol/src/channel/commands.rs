@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use gerrow_record::{Event, Frame, Note, Process, Role, Sequence};
 
 use crate::context::Context;
-use crate::message::{Binding, LogEntry, MAX_IN_FLIGHT_COMMANDS, Message, Outcome, SignedCommand};
+use crate::message::{Binding, LogEntry, MAX_IN_FLIGHT_COMMANDS, Message, Outcome, Release, SignedCommand};
 use crate::{EXECUTION_WINDOW_FRAMES, MAX_EXPIRY_LEAD_FRAMES};
 
 /// Leaves room for the receipts of closed commands between those in flight.
@@ -20,6 +20,8 @@ pub struct CommandQueue {
     entries: BTreeMap<Sequence, LogEntry>,
     /// No command below this can execute any more.
     settled_below: Sequence,
+    /// The gateway's last statement that raised `settled_below`.
+    release: Option<Release>,
     last_binding: Option<(Frame, Sequence)>,
     /// The sequence number and expiry of the command that each peer last relayed, which it does while that is eligible.
     peer_commands: [(Sequence, Frame); 3],
@@ -30,12 +32,15 @@ pub struct CommandQueue {
 }
 
 impl CommandQueue {
-    pub fn handle_uplink(&mut self, command: SignedCommand, settled_below: Sequence, context: &mut Context) {
-        if command.body.sequence < self.settled_below {
+    pub fn handle_uplink(&mut self, sender: Process, command: SignedCommand, release: Release, context: &mut Context) {
+        if sender == Process::GATEWAY && command.body.sequence < self.settled_below {
             self.send_highest_entry(context);
         }
-        self.settle_below(settled_below);
-        self.handle_entry(Process::GATEWAY, LogEntry { command, receipt: None }, context);
+        if release.settled_below > self.settled_below && release.verify_tag(context.get_keys()) {
+            self.settle_below(release.settled_below);
+            self.release = Some(release);
+        }
+        self.handle_entry(sender, LogEntry { command, receipt: None }, context);
     }
 
     /// Shows a gateway that has lost its journal which sequence numbers this channel would drop.
@@ -180,7 +185,12 @@ impl CommandQueue {
         let controllers = if command.get_actuator() == Process::SURFACES { &[][..] } else { &Process::CONTROLLERS };
         let message = Message::Binding(Binding::new(context.get_keys(), frame, command.clone()));
         context.send_message(controllers.iter().copied().chain([Process::GATEWAY]), &message);
-        // F3: the peers get the command, and the receipt that made it eligible.
+        // F3: the peers get the command, and the release or the receipt that made it eligible.
+        let is_needed =
+            |release: &Release| command.body.predecessor.is_some_and(|earlier| earlier < release.settled_below);
+        if let Some(release) = self.release.filter(is_needed) {
+            return context.send_message(Process::CHANNELS, &Message::Uplink { command, release });
+        }
         let receipt = self.find_predecessor_execution(&command, frame).cloned();
         for entry in receipt.into_iter().chain([LogEntry { command, receipt: None }]) {
             context.send_message(Process::CHANNELS, &Message::Entry(entry));

@@ -14,7 +14,8 @@ pub use chain::{
 pub(crate) use chain::{get_chain_index, list_marks_below};
 pub(crate) use command::V1_ACTION_NAMES;
 pub use command::{
-    Ancestry, Binding, Command, CommandDelivery, LogEntry, MAX_IN_FLIGHT_COMMANDS, Outcome, Receipt, SignedCommand,
+    Ancestry, Binding, Command, CommandDelivery, LogEntry, MAX_IN_FLIGHT_COMMANDS, Outcome, Receipt, Release,
+    SignedCommand,
 };
 pub use frame::{
     Delivery, Exchange, FrameInputs, FrameRecord, MAX_VOTES_PER_FRAME, Proof, STATE_CHUNK_BYTES, Sample, StateChunk,
@@ -52,10 +53,10 @@ pub enum Message {
     },
     /// Channel to channel.
     StateChunk(StateChunk),
-    /// Gateway to channel. No command below `settled_below` can execute any more.
+    /// Gateway to channel, and channel to channel for a command that no receipt releases.
     Uplink {
         command: SignedCommand,
-        settled_below: Sequence,
+        release: Release,
     },
     /// Channel to controller and gateway.
     Binding(Binding),

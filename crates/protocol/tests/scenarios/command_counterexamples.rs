@@ -2,7 +2,7 @@
 
 use gerrow_harness::DeviceMessage;
 use gerrow_protocol::message::{Command, LogEntry, Message, Outcome, Receipt};
-use gerrow_record::{CommandAction, CommandState, FRAME_NS, Note, Process};
+use gerrow_record::{CommandAction, CommandState, Event, FRAME_NS, Note, Process};
 
 use crate::harness::*;
 
@@ -251,4 +251,24 @@ fn p3_closures_that_only_one_channel_holds_do_not_delay_the_successor() {
     }
     aircraft.wait_for_state("last", CommandState::Executed, 5);
     assert_eq!(aircraft.history.list_executed_ids(), ["last"]);
+}
+
+#[test]
+fn p3_channel_relays_the_release_of_a_cancelled_command_s_successor() {
+    let mut aircraft = Aircraft::start_flying();
+    // Only B hears the gateway, and nobody gets the first command.
+    aircraft.drop_packets(|packet| match &packet.message {
+        Message::Uplink { command, .. } if packet.sender == Process::GATEWAY => {
+            packet.receiver != CHANNEL_B || command.body.spec.id.as_str() == "first"
+        }
+        _ => false,
+    });
+    ["first", "second"].into_iter().for_each(|id| aircraft.release_cargo(id));
+    aircraft.run_frames(2);
+    assert!(aircraft.call_gateway(|uplink, _| uplink.cancel_command(&"first".parse().unwrap())));
+    aircraft
+        .wait_until(150, |aircraft| aircraft.history.count_events(|event| matches!(event, Event::Bound { .. })) > 0);
+    // The next renewal would name no predecessor, but it can be 20 frames away.
+    aircraft.wait_for_state("second", CommandState::Executed, 1);
+    assert_eq!(aircraft.history.list_executed_ids(), ["second"]);
 }

@@ -1,6 +1,6 @@
 //! P2 and P3: what a gateway may conclude from a stale or empty journal.
 
-use gerrow_protocol::message::Message;
+use gerrow_protocol::message::{Message, Release};
 use gerrow_record::{CommandAction, CommandState, Event, FRAME_NS, Process, Topology};
 
 use crate::harness::*;
@@ -94,7 +94,8 @@ fn p2_higher_numbers_of_a_forgotten_boot_do_not_close_new_commands() {
     let command = gerrow_protocol::message::SignedCommand::new(get_keys(Process::GATEWAY), command.body);
     for channel in [CHANNEL_A, CHANNEL_B] {
         let settled_below = command.body.sequence;
-        aircraft.send_message(Process::GATEWAY, channel, Message::Uplink { command: command.clone(), settled_below });
+        let release = Release::new(get_keys(Process::GATEWAY), settled_below);
+        aircraft.send_message(Process::GATEWAY, channel, Message::Uplink { command: command.clone(), release });
     }
     aircraft.clear_filters();
     aircraft.restart_process(Process::GATEWAY, Disk::Empty);

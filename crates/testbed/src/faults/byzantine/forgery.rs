@@ -5,8 +5,8 @@ use gerrow_protocol::config::BootId;
 use gerrow_protocol::keys::{SignatureBytes, Tag};
 use gerrow_protocol::message::{
     Ancestry, Binding, CertifiedRecord, ChainEntry, Command, CommandDelivery, Delivery, Exchange, FrameInputs,
-    FrameRecord, LaneState, Lock, LogEntry, Message, Outcome, Receipt, RecordRequest, RoleReport, STATE_CHUNK_BYTES,
-    Sample, SignedCommand, StateChunk, Status,
+    FrameRecord, LaneState, Lock, LogEntry, Message, Outcome, Receipt, RecordRequest, Release, RoleReport,
+    STATE_CHUNK_BYTES, Sample, SignedCommand, StateChunk, Status,
 };
 use gerrow_protocol::node::Outbox;
 use gerrow_record::{CommandAction, CommandId, CommandSpec, Digest, Epoch, Frame, Process, Role, Sequence};
@@ -81,8 +81,8 @@ impl Adversary {
                 )
             }
             7 => {
-                let settled_below = Sequence(u64::MAX);
-                (&Process::CHANNELS, Message::Uplink { command: self.forge_command(), settled_below })
+                let release = Release::new(self.transmitter.get_keys(), Sequence(u64::MAX));
+                (&Process::CHANNELS, Message::Uplink { command: self.forge_command(), release })
             }
             8 => (&COMPUTERS_AND_GATEWAY, Message::Entry(self.forge_entry(frame))),
             9 => (&Process::CHANNELS, Message::StateChunk(self.forge_chunk())),
