@@ -57,16 +57,14 @@ fn value_that_the_law_will_not_fly_is_refused_with_the_range() {
 fn time_to_live_starts_at_the_issue_time() {
     let fleet = Fleet::start_processes(1);
     let now_ms = fleet.client.fetch_json::<GatewayInfo>("/v1/gateway").unwrap().time_unix_ms;
-    let submit_release = |id, time_ms, ttl_ms| {
-        let request =
-            CommandRequest { issued_at_ms: Some(time_ms), ttl_ms, ..create_request(id, "release-cargo", None) };
+    let submit_release = |id, time_ms| {
+        let request = CommandRequest { issued_at_ms: Some(time_ms), ..create_request(id, "release-cargo", None) };
         fleet.client.submit_command(0, &request, TIMEOUT)
     };
-    // A command issued before the fleet's start would be `unknown`, since no log could prove its ID new.
-    assert_eq!(submit_release("expired", now_ms - 1001, Some(1000)).unwrap().state, CommandState::Refused);
-    assert_eq!(submit_release("expired", now_ms, Some(1000)).unwrap().state, CommandState::Refused);
-    assert_eq!(get_http_status(submit_release("ahead", now_ms + 3_600_000, None)), 400);
-    assert_eq!(submit_release("current", now_ms, None).unwrap().state, CommandState::Executed);
+    assert_eq!(submit_release("expired", now_ms - 10_001).unwrap().state, CommandState::Refused);
+    assert_eq!(submit_release("expired", now_ms).unwrap().state, CommandState::Refused);
+    assert_eq!(get_http_status(submit_release("ahead", now_ms + 3_600_000)), 400);
+    assert_eq!(submit_release("current", now_ms).unwrap().state, CommandState::Executed);
 }
 
 #[test]

@@ -47,13 +47,14 @@ fn is_sensor_connected(context: &Context, evidence: &Evidence, subject: &Subject
     let span = subject.aligned_ns.saturating_sub(FRAME_NS)..=subject.aligned_ns;
     let cut_off = impairments.find_affected(&[Kind::Degradation, Kind::Clock], span.clone());
     // Nothing records the partitions and delays of a real network, so there the sample must have crossed it in time.
-    let mut remote_votes = Process::CHANNELS.into_iter().zip(&evidence.votes).filter_map(|(channel, votes)| {
-        let is_local = context.get_host(channel) == context.get_host(sensor);
-        let has_remote = Process::CHANNELS.iter().any(|&other| context.get_host(other) != context.get_host(sensor));
-        (!is_local || !has_remote).then_some(votes)
-    });
+    let faulty = impairments.find_affected(&[Kind::Byzantine, Kind::Kill, Kind::Pause, Kind::Isolation], span.clone());
+    let is_remote = |channel: Process| context.get_host(channel) != context.get_host(sensor);
+    // Without a healthy channel on another host, it is a faulty channel's word that leaves the sample out.
+    let needs_remote = Process::CHANNELS.into_iter().any(|channel| is_remote(channel) && !faulty.has_any(channel));
+    let mut witnesses =
+        Process::CHANNELS.into_iter().zip(&evidence.votes).filter(|&(channel, _)| is_remote(channel) || !needs_remote);
     let has_sample = |other: &Vote| other.parent == vote.parent && other.inputs.samples[index].is_some();
     !(impairments.find_impaired(span.clone()) | impairments.find_stalled(span)).has_any(sensor)
         && !cut_off.has_any(ProcessSet::CHANNELS)
-        && (!context.has_real_network() || remote_votes.any(|votes| votes.find_entry(subject, has_sample).is_some()))
+        && (!context.has_real_network() || witnesses.any(|(_, votes)| votes.find_entry(subject, has_sample).is_some()))
 }

@@ -53,6 +53,8 @@ pub struct AircraftChecker {
     open_faults: Vec<(usize, i64)>,
     /// The frame of the last tally that was judged.
     last_tallied: Option<Frame>,
+    /// What the lanes applied in the latest judged tallies, oldest first.
+    fingerprints: VecDeque<(Frame, u64)>,
     /// The highest frame that a lane has applied, as of the arriving event.
     last_applied: Frame,
     /// The surface has recorded what it did with every output up to this time.
@@ -83,6 +85,7 @@ impl AircraftChecker {
             open_faults: Vec::new(),
             lane_histories: [None; 3],
             last_tallied: None,
+            fingerprints: VecDeque::new(),
             last_applied: Frame(0),
             surface_horizon_ns: i64::MIN,
             surface_end: None,

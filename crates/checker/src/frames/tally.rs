@@ -1,6 +1,7 @@
 //! Groups the events of the lanes, their devices and the surface by frame.
 
 use std::collections::VecDeque;
+use std::hash::{DefaultHasher, Hash, Hasher};
 
 use gerrow_law::Values;
 use gerrow_record::{Digest, Frame, Process};
@@ -113,6 +114,16 @@ impl Tally {
             let detail = format!("the surface moved to {digest}, which {count} of its devices accepted");
             context.add_violation(promise, self.frame, detail);
         }
+    }
+
+    /// Returns a hash of the digest, the parent and the output that each lane applied.
+    pub fn iter_fingerprints(&self) -> impl Iterator<Item = u64> {
+        self.applications.iter().flatten().map(|Application { digest, parent, output, .. }| {
+            let mut hasher = DefaultHasher::new();
+            (digest, parent).hash(&mut hasher);
+            output.iter().for_each(|value| hasher.write_u32(value.to_bits()));
+            hasher.finish()
+        })
     }
 
     /// Returns the time from the frame's boundary to the output's arrival at the device of `lane`.

@@ -152,7 +152,7 @@ fn sample_of_a_future_frame_hides_no_evidence_of_an_unapplied_parent() {
 
 #[test]
 fn p1_omission_on_a_real_network_needs_a_channel_on_another_host_that_held_the_sample() {
-    for (index, is_violation) in [(2, false), (1, true)] {
+    for (index, has_faulty_peers, is_violation) in [(2, false, false), (1, false, true), (2, true, true)] {
         let mut flight = Flight::from_plan(Plan { omitted: 1200..1250, ..<_>::default() });
         let mut hosts = vec![0; Process::COUNT];
         [Process::SENSORS[2], Process::CHANNELS[2]].iter().for_each(|process| hosts[process.get_index()] = 1);
@@ -167,7 +167,13 @@ fn p1_omission_on_a_real_network_needs_a_channel_on_another_host_that_held_the_s
             };
             (*digest, inputs.samples[2]) = (create_digest(1), Some(values));
         }
-        assert_eq!(!flight.check_events().verdicts[&P1].held, is_violation);
+        if has_faulty_peers {
+            flight.add_fault("byzantine", Process::CHANNELS[0], 1190..1260);
+            flight.add_fault("kill", Process::CHANNELS[1], 1190..1260);
+        }
+        let has_omission =
+            flight.check_events().violations.iter().any(|violation| violation.detail.contains("left out"));
+        assert_eq!(has_omission, is_violation, "channel {index}, has_faulty_peers {has_faulty_peers}");
     }
 }
 
@@ -186,8 +192,12 @@ fn lane_whose_clock_hid_a_pause_may_apply_a_record_seconds_after_its_peers() {
     };
     for (step_frame, resume_frame) in [(1290, 1300), (1390, 1400), (1210, 1400)] {
         assert_eq!(create_flight(step_frame, resume_frame, create_digest(1200)).assert_clean().frames.applied, 1000);
+        create_flight(step_frame, resume_frame, create_digest(1)).assert_violation(P1, "votes of 0 healthy");
+        let mut flight = create_flight(step_frame, resume_frame, create_digest(1200));
+        let Event::Applied { output, .. } = &mut flight.get_event(LANES[2], resume_frame, 400).event else { panic!() };
+        *output = output.iter().map(|value| value + 1.0).collect();
+        assert!(!flight.check_events().verdicts[&P1].held, "resume_frame {resume_frame}");
     }
-    create_flight(1290, 1300, create_digest(1)).assert_violation(P1, "votes of 0 healthy");
 }
 
 #[test]

@@ -1,7 +1,8 @@
 //! P2 and P3: what a gateway may conclude from a stale or empty journal.
 
+use gerrow_harness::Request;
 use gerrow_protocol::message::{Message, Release};
-use gerrow_record::{CommandAction, CommandState, Event, FRAME_NS, Process, Topology};
+use gerrow_record::{CommandAction, CommandSpec, CommandState, Event, FRAME_NS, Process, Topology};
 
 use crate::harness::*;
 
@@ -12,21 +13,25 @@ fn is_uplink(packet: &Packet) -> bool {
 #[test]
 fn p2_executed_command_that_a_stale_journal_shows_as_queued_is_not_refused() {
     let [first, second] = Process::CONTROLLERS;
-    for (erased, expected) in [
+    let cases = [
         (&[first][..], CommandState::Executed),
         (&[second], CommandState::Executed),
         (&[first, second], CommandState::Unknown),
-    ] {
+    ];
+    let actions = [CommandAction::ReleaseCargo, CommandAction::SetHeading];
+    for (action, (erased, expected)) in actions.into_iter().flat_map(|action| cases.map(|case| (action, case))) {
         let mut aircraft = Aircraft::start_flying();
         aircraft.restart_process(Process::GATEWAY, Disk::Keep);
-        aircraft.submit_new_id("cargo", CommandAction::ReleaseCargo);
+        let spec =
+            CommandSpec { id: "command".parse().unwrap(), action, value: action.get_value_range().map(|_| 90.0) };
+        aircraft.submit_request(Request { spec, ttl_ms: 10_000, is_new_id: true });
         let backup = aircraft.back_up_journal();
-        aircraft.wait_for_state("cargo", CommandState::Executed, 100);
+        aircraft.wait_for_state("command", CommandState::Executed, 100);
         erased.iter().for_each(|&controller| aircraft.restart_process(controller, Disk::Empty));
         aircraft.restore_journal(backup);
-        assert_eq!(aircraft.history.get_state("cargo"), Some(CommandState::Queued));
+        assert_eq!(aircraft.history.get_state("command"), Some(CommandState::Queued));
         aircraft.run_frames(650);
-        assert_eq!(aircraft.history.get_state("cargo"), Some(expected));
+        assert_eq!(aircraft.history.get_state("command"), Some(expected), "{action}, {erased:?}");
     }
 }
 

@@ -196,6 +196,23 @@ fn p2_refusal_outlives_the_machine_of_the_gateway() {
 }
 
 #[test]
+fn p2_refused_id_is_not_signed_after_a_power_loss_of_the_aircraft_during_a_slow_fsync() {
+    let mut aircraft = Aircraft::start_flying();
+    Process::CONTROLLERS.into_iter().for_each(|process| aircraft.get_host(process).fsync_ns = 1000 * MILLISECOND_NS);
+    aircraft.submit_command("cargo", CommandAction::ReleaseCargo, None, 0);
+    aircraft.wait_for_state("cargo", CommandState::Refused, 60);
+    aircraft.world.restart_discrete_devices(None);
+    for process in [FIRST_CONTROLLER, SECOND_CONTROLLER, Process::CARGO] {
+        aircraft.restart_process(process, Disk::Keep);
+    }
+    aircraft.restart_process(Process::GATEWAY, Disk::Empty);
+    aircraft.release_cargo("cargo");
+    aircraft.run_frames(650);
+    assert_eq!((aircraft.history.get_state("cargo"), count_signatures(&aircraft, "cargo")), (None, 0));
+    assert!(has_missing_record(&mut aircraft, Process::CARGO));
+}
+
+#[test]
 fn p2_gateway_refills_two_controllers_that_lost_their_disks_together() {
     let mut aircraft = refuse_release();
     erase_controllers(&mut aircraft);
@@ -317,7 +334,7 @@ fn p2_setpoint_that_only_a_controller_remembers_is_acknowledged_and_restored() {
 }
 
 #[test]
-fn p2_setpoint_that_only_the_surface_remembers_stays_in_force() {
+fn p2_setpoint_that_only_the_surface_remembers_stays_in_force_and_is_neither_refused_nor_repeated() {
     let mut aircraft = Aircraft::start_flying();
     aircraft.set_altitude("climb", 3500.0);
     aircraft.run_frames(20);
@@ -326,4 +343,8 @@ fn p2_setpoint_that_only_the_surface_remembers_stays_in_force() {
     }
     aircraft.wait_until(50, |aircraft| aircraft.is_flying());
     assert_eq!(aircraft.get_applied_record().setpoints.altitude_m, 3500.0);
+    aircraft.set_altitude("climb", 3500.0);
+    aircraft.run_frames(650);
+    assert_eq!((aircraft.history.get_state("climb"), count_signatures(&aircraft, "climb")), (None, 1));
+    assert!(has_missing_record(&mut aircraft, Process::SURFACES));
 }

@@ -75,7 +75,9 @@ fn p2_commands_that_expire_during_a_ground_link_outage_never_execute() {
 #[test]
 fn p4_frame_and_sequence_numbers_pass_powers_of_two() {
     // The last frame is in the year 2115, just below the largest frame time that a clock accepts.
-    for (frame, sequence) in [(150, 1 << 16), (1 << 16, 1 << 32), (1 << 32, 1 << 53), (230_000_000_000, 1 << 63)] {
+    let cases = [(150, 1 << 21), (1 << 16, 1 << 32), (1 << 32, 1 << 53), (230_000_000_000, 1 << 63)];
+    // Returns the sequence number of the fourth of six commands.
+    let fly_commands = |frame: u64, sequence: u64| {
         let mut aircraft = Aircraft::new_at(Frame(frame - 150));
         let record = ChainRecord {
             sequence: Sequence(sequence),
@@ -96,6 +98,11 @@ fn p4_frame_and_sequence_numbers_pass_powers_of_two() {
         aircraft.restart_process(CHANNEL_A, Disk::Empty);
         assert_eq!(aircraft.run_frames(30), 0);
         assert_eq!(aircraft.history.list_executed_ids(), ["0", "1", "2", "3", "4", "5"]);
-        assert!(aircraft.history.find_record("3").unwrap().get_sequence() > Some(Sequence(sequence)));
+        aircraft.history.find_record("3").unwrap().get_sequence().unwrap().0
+    };
+    for (frame, sequence) in cases {
+        // A starting gateway skips a count of numbers that depends on its boot ID.
+        let skipped_count = fly_commands(frame, sequence) - sequence;
+        assert_eq!(fly_commands(frame, sequence - skipped_count), sequence);
     }
 }
