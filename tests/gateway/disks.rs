@@ -10,7 +10,7 @@ use gerrow_gateway::client::{Client, ClientError};
 use gerrow_record::{CommandState, Process, Topology};
 use rustix::process::{Signal, kill_process};
 
-use crate::fleet::{Fleet, TIMEOUT, create_request, format_output, get_http_status};
+use crate::fleet::{Fleet, Pause, TIMEOUT, create_request, format_output, get_http_status};
 use crate::wait::wait_until;
 
 fn copy_directory(source: &Path, destination: &Path) {
@@ -22,6 +22,20 @@ fn copy_directory(source: &Path, destination: &Path) {
 
 fn remove_directory(directory: &Path) {
     fs::remove_dir_all(directory).unwrap();
+}
+
+/// The directories of the journal and the devices, each with the name of its backup.
+const BACKED_UP_DIRECTORIES: [(&str, &str); 2] = [("gateway-0", "journal"), ("aircraft-0/airframe", "airframe")];
+
+fn back_up_journal_and_devices(data: &Path, backups: &Path) {
+    BACKED_UP_DIRECTORIES.iter().for_each(|(name, backup)| copy_directory(&data.join(name), &backups.join(backup)));
+}
+
+fn restore_journal_and_devices(data: &Path, backups: &Path) {
+    for (name, backup) in BACKED_UP_DIRECTORIES {
+        remove_directory(&data.join(name));
+        copy_directory(&backups.join(backup), &data.join(name));
+    }
 }
 
 fn create_generated_request(id: &str, action: &str) -> CommandRequest {
@@ -139,21 +153,10 @@ fn gateway_that_loses_its_disk_together_with_the_devices_recovers_every_outcome(
 #[test]
 fn machine_that_returns_with_a_stale_journal_and_stale_devices_repeats_no_effect() {
     let (mut fleet, backups) = (Fleet::start_processes(1), tempfile::tempdir().unwrap());
-    let list_paths = |data: &Path| {
-        [("gateway-0", "journal"), ("aircraft-0/airframe", "airframe")]
-            .map(|(name, backup)| (data.join(name), backups.path().join(backup)))
-    };
-    fleet.restart_fleet(|data| {
-        list_paths(data).iter().for_each(|(directory, backup)| copy_directory(directory, backup))
-    });
+    fleet.restart_fleet(|data| back_up_journal_and_devices(data, backups.path()));
     fleet.wait_until_flying();
     let executed = fleet.run_uplink(0, "drop", "release-cargo", None);
-    fleet.restart_fleet(|data| {
-        for (directory, backup) in list_paths(data) {
-            remove_directory(&directory);
-            copy_directory(&backup, &directory);
-        }
-    });
+    fleet.restart_fleet(|data| restore_journal_and_devices(data, backups.path()));
     assert_eq!(
         wait_until_final(&fleet, &create_request("drop", "release-cargo", None)).executed_frame,
         executed.executed_frame
@@ -197,7 +200,7 @@ fn gap_is_shown_and_blocks_only_the_typed_ids_of_its_actuator_until_it_is_waived
     let gauge = format!("gerrow_aircraft_gaps{{aircraft=\"0\"}} {}", aircraft.gaps.len());
     assert!(fleet.send_request("GET /metrics", "", "").1.contains(&gauge));
 
-    assert!(fleet.run_client(&["waive", "0", "fuel", "--yes"]).status.success());
+    // The fuel valve has had no command, so its chain needs no waiver.
     assert_eq!(fleet.run_uplink(0, "cut", "cut-fuel-valve", None).state, CommandState::Executed);
     assert_eq!(fleet.run_client(&["waive", "0", "cargo"]).status.code(), Some(2));
     assert!(has_gap(&fleet));
@@ -234,6 +237,39 @@ fn clean_restart_of_the_fleet_leaves_no_command_unknown_and_locks_no_id_out() {
     }
     let executed_count = commands.iter().filter(|command| command.state == CommandState::Executed).count();
     assert_eq!(fleet.check_record()["commands"]["executed"], executed_count + actions.len());
+}
+
+/// Returns once `requests` are sent to an aircraft that can't execute them before the result is dropped.
+fn send_without_controllers(fleet: &Fleet, requests: &[CommandRequest]) -> Pause {
+    let pause = fleet.pause_processes(0, &Process::CONTROLLERS);
+    for request in requests {
+        let is_sent = |command: &Command| matches!(command.state, CommandState::Sent | CommandState::Bound);
+        wait_until(&request.id, || fleet.client.submit_command(0, request, Duration::ZERO).ok().filter(is_sent));
+    }
+    pause
+}
+
+fn create_open_requests() -> [CommandRequest; 2] {
+    [("release-cargo", None), ("set-heading", Some(20.0))]
+        .map(|(action, value)| CommandRequest { ttl_ms: Some(60_000), ..create_request(action, action, value) })
+}
+
+/// P2: the second start has the journal and the devices of the first, and can't tell that from a clean restart.
+#[test]
+fn command_that_is_sent_at_a_clean_stop_has_one_outcome_after_the_restart_and_after_a_restore() {
+    for request in create_open_requests() {
+        let (mut fleet, backups) = (Fleet::start_processes(1), tempfile::tempdir().unwrap());
+        let _pause = send_without_controllers(&fleet, std::slice::from_ref(&request));
+        fleet.restart_fleet(|data| back_up_journal_and_devices(data, backups.path()));
+        let command = wait_until_final(&fleet, &request);
+        fleet.wait_until_flying();
+        assert_eq!(fleet.run_uplink(0, "later", "cut-fuel-valve", None).state, CommandState::Executed);
+
+        fleet.restart_fleet(|data| restore_journal_and_devices(data, backups.path()));
+        let restored = wait_until_final(&fleet, &request);
+        assert_eq!((restored.state, restored.executed_frame), (command.state, command.executed_frame));
+        assert_eq!(fleet.check_record()["commands"]["executed"], 1 + u64::from(command.executed_frame.is_some()));
+    }
 }
 
 /// P2, P3

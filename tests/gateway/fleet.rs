@@ -26,6 +26,7 @@ pub struct Fleet {
     pub address: String,
     pub client: Client,
     supervisor: Child,
+    aircraft_count: u32,
 }
 
 /// Also returns the gateway's address.
@@ -50,17 +51,16 @@ impl Fleet {
     pub fn start_processes(aircraft_count: u32) -> Self {
         let directory = tempfile::tempdir().unwrap();
         let (supervisor, address) = spawn_supervisor(directory.path(), aircraft_count);
-        let fleet = Self { directory, client: Client::new(&address, None), address, supervisor };
+        let fleet = Self { directory, client: Client::new(&address, None), address, supervisor, aircraft_count };
         fleet.wait_until_flying();
         fleet
     }
 
     /// Stops every process, passes the data directory to `change_disks`, and starts the fleet again.
     pub fn restart_fleet(&mut self, change_disks: impl FnOnce(&Path)) {
-        let aircraft_count = self.client.fetch_json::<api::Fleet>("/v1/aircraft").unwrap().aircraft.len();
         self.stop_supervisor();
         change_disks(&self.directory.path().join("data"));
-        (self.supervisor, self.address) = spawn_supervisor(self.directory.path(), aircraft_count as u32);
+        (self.supervisor, self.address) = spawn_supervisor(self.directory.path(), self.aircraft_count);
         self.client = Client::new(&self.address, None);
         wait_until("the gateway's start", || self.client.fetch_json::<api::Fleet>("/v1/aircraft").ok());
     }

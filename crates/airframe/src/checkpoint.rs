@@ -42,6 +42,9 @@ pub(crate) struct Checkpoint {
     pub unsent_step: Option<u64>,
     /// `None` until a surface has started on it.
     pub surface: Option<SurfaceMemory>,
+    /// Whether the discrete actuators stopped with the airframe. No later checkpoint then has another execution by a boot
+    /// in `devices`, however stale this one is.
+    pub have_actuators_stopped: bool,
 }
 
 /// The layout of version 1: `session`, `step`, `is_final`, `model`, `devices` and `unsent_step`.
@@ -143,6 +146,7 @@ fn decode_page(page: &[u8]) -> anyhow::Result<Option<Checkpoint>> {
             devices: devices.into(),
             unsent_step,
             surface: None,
+            have_actuators_stopped: false,
         }));
     }
     ensure!(version == FORMAT_VERSION, "its format version is {version}; expected 1 to {FORMAT_VERSION}");

@@ -41,7 +41,8 @@ const LANE_WORD_COUNT: usize =
 const REPORT_INDEX: usize = QuantitiesMailbox::WORD_COUNT;
 const MEMORY_INDEX: usize = REPORT_INDEX + SurfaceMailbox::WORD_COUNT;
 const REVISION_INDEX: usize = MEMORY_INDEX + SurfaceMailbox::WORD_COUNT;
-const LANES_INDEX: usize = REVISION_INDEX + 1;
+const HOST_STOP_INDEX: usize = REVISION_INDEX + 1;
+const LANES_INDEX: usize = HOST_STOP_INDEX + 1;
 
 /// The size of a link's memory.
 pub const LINK_BYTES: usize = 8 * (LANES_INDEX + MAX_LANE_COUNT * LANE_WORD_COUNT);
@@ -138,6 +139,15 @@ impl AirframeLink {
 
     pub(crate) fn read_revision(&self) -> Option<u64> {
         Some(self.memory[REVISION_INDEX].load(Ordering::SeqCst)).filter(|&revision| revision > 0)
+    }
+
+    /// Tells the device process that no process of this host will outlive it. `memory` is that of a link.
+    pub fn announce_host_stop(memory: &SharedMemory) {
+        memory[HOST_STOP_INDEX].store(1, Ordering::SeqCst);
+    }
+
+    pub(crate) fn is_host_stopping(&self) -> bool {
+        self.memory[HOST_STOP_INDEX].load(Ordering::SeqCst) != 0
     }
 
     pub(crate) fn write_output(&self, lane: usize, output: &LaneOutput) {

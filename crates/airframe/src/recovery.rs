@@ -1,6 +1,6 @@
 //! How a starting airframe catches up. It can't tell a stale disk from a good one, so it first asks the hosts that keep
-//! a replica of its checkpoint. Without evidence that its checkpoint is current, its devices deny no earlier actuation,
-//! and its surface says which epochs it may have forgotten.
+//! a replica of its checkpoint. Without evidence that its checkpoint is current, its devices deny no actuation by a boot
+//! that may have outlived it, and its surface says which epochs it may have forgotten (journal/whole-host-restart.md).
 
 use gerrow_law::surface::{Freshness, SurfaceMemory};
 
@@ -62,7 +62,7 @@ impl Recovery {
     /// Returns the newest checkpoint that any host has, or else `initial`, and what is known about its surface's memory.
     pub fn take_checkpoint(&mut self, initial: Checkpoint, unix_time_us: u64) -> (Checkpoint, Freshness) {
         let mut checkpoint = self.newest.take().unwrap_or(initial);
-        if !self.is_current {
+        if !self.is_current && !checkpoint.have_actuators_stopped {
             checkpoint.devices.forget_boots();
         }
         // A replica that was away may have a higher revision, and must not replace this history when it returns.

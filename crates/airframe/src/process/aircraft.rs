@@ -202,7 +202,10 @@ impl ServedAircraft {
 
     pub fn store_final_checkpoint(&mut self, io: &mut ProcessIo) {
         let AirframeState::Running(airframe) = &self.state else { return };
-        self.store_checkpoint(airframe.create_checkpoint(true), true, io);
+        let (mut checkpoint, hosts) = (airframe.create_checkpoint(true), &io.config.aircraft[&self.number].hosts);
+        let is_local = |actuator: &Process| *actuator == Process::SURFACES || hosts[actuator] == self.airframe_host;
+        checkpoint.have_actuators_stopped = self.link.is_host_stopping() && Process::ACTUATORS.iter().all(is_local);
+        self.store_checkpoint(checkpoint, true, io);
     }
 
     /// Judges a lane's outputs, and passes the timely ones and its request on.

@@ -113,6 +113,7 @@ impl Checkpoint {
             devices: DiscreteMemory::default(),
             unsent_step: None,
             surface: None,
+            have_actuators_stopped: false,
         }
     }
 }
@@ -157,7 +158,16 @@ impl RealTimeAirframe {
     pub fn create_checkpoint(&self, is_final: bool) -> Box<Checkpoint> {
         let Self { session, step, model, unsent_step, .. } = *self;
         let (devices, surface) = (self.devices.memory.clone(), Some(self.surface.get_memory().clone()));
-        Box::new(Checkpoint { session, step, is_final, model, devices, unsent_step, surface })
+        Box::new(Checkpoint {
+            session,
+            step,
+            is_final,
+            model,
+            devices,
+            unsent_step,
+            surface,
+            have_actuators_stopped: false,
+        })
     }
 
     /// Takes what the device of `lane` accepted. Its deadline is on this host's clock.

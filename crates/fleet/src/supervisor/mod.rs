@@ -33,6 +33,7 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
+use gerrow_airframe::AirframeLink;
 use gerrow_record::{Manifest, Process, RecordWriter};
 use gerrow_runtime::Mailbox;
 use gerrow_runtime::process::{ChildExit, Executable, read_cpu_time_ns, reap_child};
@@ -338,6 +339,9 @@ impl Supervisor {
     }
 
     fn stop_processes(&mut self) {
+        for region in self.plan.devices.links.values() {
+            AirframeLink::announce_host_stop(&self.plan.get_memory(region));
+        }
         // The lanes go first, or they would record the shutdown of the others as missed frames.
         let (first, rest): (Vec<_>, Vec<_>) = self.iter_processes().partition(|id| id.process.get_lane().is_some());
         for group in [first, rest] {

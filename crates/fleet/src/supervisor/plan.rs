@@ -46,7 +46,7 @@ pub struct Plan {
     /// By aircraft.
     route_mailboxes: BTreeMap<u32, Region>,
     memory: SharedMemory,
-    devices: DeviceLaunch,
+    pub devices: DeviceLaunch,
     pub addresses: AddressBook,
     options: RuntimeOptions,
     fingerprint: Fingerprint,
