@@ -57,6 +57,43 @@ and the supervisor is killed 1.5 s later. To the aircraft that is the same fault
 - It called the refusal of a replaced setpoint needless. It now requires the competing setpoint in the clients' history.
 - It expected the safe output from an airframe that was catching up after a pause.
 
+## After the devices became the authority
+
+A device that keeps its memory now suffices for exactly-once, so the check lost its widest excuses.
+
+| Before | Now | Why |
+|---|---|---|
+| A second effect, or one after a refusal, was excused if the journal and both controllers had lost their disks. | A second effect has no excuse. A refusal has one only with three replicas, while a fault kept it from the device. | No campaign destroys the devices' memory together with the other two. |
+| After overlapping faults any command could stay `unknown`, and any outcome could change. | Only behind a gap that the status shows; an outcome never becomes another. | That is the promise. |
+| The physics' controls were not judged during a fault of the airframe. | They are, with their age, and a reset after each safe output. | The physics now get deadlines. |
+| A move needed no majority for a second around any kill of a lane. | It always needs a majority of `applied` events. | Only the device's event can be missing. |
+| The check's physics took a request with an old `step`. | They only reply, as the interface specifies. | They answered a restarted airframe's probe wrongly, and would have let it withdraw an effect that had occurred. |
+| `failed` was not a final state for the client. | It is. | Its durability was not compared. |
+
+A gap's 503 is not retried at once, since a gap can last until a waiver and each typed ID would block its operator for 20 s. The ID stays
+among the open ones, and is submitted again at the end. The six campaigns' faults, rates and limits are unchanged. Three new ones restart
+two lanes, the whole fleet, and a single gateway with the devices. Only on one host do the devices then really lose their memory; elsewhere a replica restores it.
+
+Errors of the check that these runs showed, and what replaced each:
+
+- After a cold start that skipped an hour of frame numbers, it counted the skipped numbers as missed frames. It now counts the host's time.
+- After a cold start that went on with the next number, it saw a reset "after 0 misses", although the surface had been safe for 4 s. Likewise.
+- It compared a sample with the clock of a lane that had not yet adopted the new frame time. In a cold start it also tries the lanes' next clocks.
+- It expected one digest from two channels that held different renewals of one setpoint. It still compares their outputs.
+- It expected an outcome for a release whose device was stopped 6 ms after the effect, before any receipt, and lost its only disk. Nothing can know that outcome.
+
+| Commit | Campaign | IDs | Faults | Result |
+|---|---|---|---|---|
+| `af4acef` | six short forms | | | All held. |
+| `af4acef` | three short `restarts` forms | | | Three of the check's errors above, and finding 6. |
+| `8fada8f` | `overlapping-single` | 47,164 | 1,545 | Two of the check's errors above. Findings 7 and 8. 19 gaps, and 8 `unknown` IDs behind them. |
+
+Each run had seed 0 and an optimized debug build.
+
+6. `gerrow check` took the lanes' majority for a move while the airframe's machine was stopped and its record lost, and reported a refused setpoint as late.
+7. `gerrow check` misaligned a host whose frame time had been an hour back for 2.6 s, and missed its votes.
+8. A gateway on a damaged disk showed an executed command as `sent` for 11 ms.
+
 ## The earlier series, on one lane and one gateway
 
 Every mode ran once on a release build of commit `f9f7784`, and no clause was violated. Up to four flights ran at a time on 20 cores

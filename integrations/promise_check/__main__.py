@@ -3,6 +3,7 @@
 import argparse
 import subprocess
 import sys
+import textwrap
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from pathlib import Path
@@ -12,7 +13,8 @@ from promise_check.clock import RecoveryTimeoutError
 from promise_check.flight import Violation
 
 MAX_AIRCRAFT_COUNT = 12
-PRINTED_PER_CLAUSE = 3
+PRINTED_VIOLATION_COUNT = 8
+PRINTED_OVERRUN_COUNT = 3
 REPOSITORY = Path(__file__).resolve().parents[2]
 BUNDLED_SCENARIOS = (
     "every-fault",
@@ -56,8 +58,10 @@ def print_verdict(name: Path, violations: Iterable[Violation], is_timing_strict:
     print(f"{name}: {'held' if has_held else 'VIOLATED'}")
     for (is_failure, clause), group in sorted(groups.items()):
         print(f"  {clause}: {len(group)} {'violations' if is_failure else 'timing overruns'}")
-        for violation in group[:PRINTED_PER_CLAUSE]:
+        group.sort(key=lambda violation: not violation.timeline)
+        for violation in group[: PRINTED_VIOLATION_COUNT if is_failure else PRINTED_OVERRUN_COUNT]:
             print(f"    aircraft {violation.aircraft}: {violation.detail}")
+            print(textwrap.indent(violation.timeline, " " * 6), end="")
     sys.stdout.flush()
     return has_held
 

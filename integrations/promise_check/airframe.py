@@ -6,7 +6,9 @@ import struct
 from collections.abc import Iterable, Iterator
 from dataclasses import replace
 
-from promise_check.flight import ACTUATOR_OF_ACTION, AIRFRAME, FRAME_NS, SURFACES, Flight, Violation, get_time_ns
+from promise_check.commands import WINDOW_FRAME_COUNT
+from promise_check.flight import ACTUATOR_OF_ACTION, AIRFRAME, FRAME_NS, SURFACES, Flight, Json, Violation, get_time_ns
+from promise_check.frames import CLOCK_ERROR_NS, get_offset_ns
 from promise_check.physics import PhysicsRequest
 
 SAFE_OUTPUT = (0.0, 0.0, 0.35)
@@ -21,16 +23,31 @@ def encode_output(values: Iterable[float]) -> bytes:
 
 
 def check_controls(flight: Flight, requests: list[PhysicsRequest]) -> Iterator[Violation]:
-    """The physics see a subsequence of the outputs, and the safe output between them."""
+    """The physics see a subsequence of the outputs, none of them late, and a reset after each safe output."""
     outputs = [encode_output(event["output"]) for event in flight.outputs]
-    index = 0
+    index, safe_ns = 0, None
     for request in requests:
         if (controls := encode_output(request.controls)) == encode_output(SAFE_OUTPUT):
+            safe_ns = safe_ns or request.time_ns
             continue
-        try:
-            index = outputs.index(controls, index, bisect.bisect(flight.outputs, request.time_ns, key=get_time_ns))
-        except ValueError:
+        # Saturated outputs are equal, so `index` is the earliest candidate and `newest` the latest.
+        candidates = range(index, bisect.bisect(flight.outputs, request.time_ns, key=get_time_ns))
+        newest = next((flight.outputs[n] for n in reversed(candidates) if outputs[n] == controls), None)
+        if newest is None:
             yield flight.report_violation("P1.controls", f"no output since {flight.output_frames[index]}: {request}")
+            continue
+        age_ns = request.time_ns + get_offset_ns(newest) - newest["frame"] * FRAME_NS
+        if age_ns > SAFE_OUTPUT_DELAY_NS + CLOCK_ERROR_NS:
+            yield flight.report_violation("P4.physics", f"{request} has an output that is {age_ns} ns old: {newest}")
+        if safe_ns and index and not has_reset(flight, flight.outputs[index], newest):
+            yield flight.report_violation("P5.reset", f"no reset ended the safe output of {safe_ns}: {request}")
+        index, safe_ns = outputs.index(controls, index), None
+
+
+def has_reset(flight: Flight, earlier: Json, later: Json) -> bool:
+    ancestry = flight.iterate_ancestry(later["digest"])
+    records = itertools.takewhile(lambda record: record["frame"] > earlier["frame"], ancestry)
+    return any(record["inputs"]["reset"] for record in records)
 
 
 def check_safe_output(flight: Flight, requests: list[PhysicsRequest]) -> Iterator[Violation]:
@@ -40,9 +57,7 @@ def check_safe_output(flight: Flight, requests: list[PhysicsRequest]) -> Iterato
         start_ns, end_ns = request.time_ns - SAFE_OUTPUT_DELAY_NS, request.time_ns
         first, last = (bisect.bisect(flight.outputs, ns, key=get_time_ns) for ns in (start_ns, end_ns))
         is_safe = encode_output(request.controls) == encode_output(SAFE_OUTPUT)
-        is_contradiction = last - first >= SAFE_OUTPUT_DELAY_NS // FRAME_NS if is_safe else first == last
-        # An airframe that resumes first integrates the steps that it is behind, each with its own output.
-        return is_contradiction and all(fault.target != AIRFRAME for fault in flight.list_faults(start_ns, end_ns))
+        return last - first >= SAFE_OUTPUT_DELAY_NS // FRAME_NS if is_safe else first == last
 
     for wrong in (list(group) for key, group in itertools.groupby(requests, is_wrong) if key):
         detail = f"the controls of {len(wrong)} requests contradict the outputs, from {wrong[0]}"
@@ -72,6 +87,12 @@ def adopt_effects(flight: Flight, requests: list[PhysicsRequest]) -> list[Violat
     for before, after in itertools.pairwise([initial, *requests]):
         if replace(before, time_ns=after.time_ns, controls=after.controls) == after:
             continue
+        # On one host the simulated world has no replica, so it goes back or starts anew with the airframe's disk.
+        if flight.is_on_one_host() and AIRFRAME in flight.list_lost_disks(before.time_ns, after.time_ns):
+            if after.session != before.session:
+                before = replace(initial, session=after.session)
+            if after.effect_count <= before.effect_count:
+                continue
         count = bisect.bisect(recorded, after.time_ns, key=get_time_ns)
         if (action := identify_action(before, after)) and count:
             executions.append(recorded[count - 1] | {"time_ns": after.time_ns, "process": ACTUATOR_OF_ACTION[action]})
@@ -81,7 +102,18 @@ def adopt_effects(flight: Flight, requests: list[PhysicsRequest]) -> list[Violat
     return violations
 
 
+def check_effect_times(flight: Flight) -> Iterator[Violation]:
+    """A cold start changes the frame time, so an effect is late only by that of the outputs on both sides of it."""
+    for effect in (execution for execution in flight.executions if execution["process"] != SURFACES):
+        count = bisect.bisect(flight.outputs, effect["time_ns"], key=get_time_ns)
+        offset_ns = min(map(get_offset_ns, flight.outputs[max(count - 1, 0) : count + 1]))
+        late_ns = effect["time_ns"] + offset_ns - (effect["bound_frame"] + WINDOW_FRAME_COUNT + 1) * FRAME_NS
+        if late_ns > CLOCK_ERROR_NS:
+            yield flight.report_violation("P4.physics", f"an effect came {late_ns} ns after its window: {effect}")
+
+
 def check_airframe(flight: Flight, requests: list[PhysicsRequest]) -> list[Violation]:
     if not requests or not flight.outputs:
         return [flight.report_violation("P1.controls", "the physics got no output")]
-    return [*adopt_effects(flight, requests), *check_controls(flight, requests), *check_safe_output(flight, requests)]
+    violations = [*adopt_effects(flight, requests), *check_effect_times(flight)]
+    return [*violations, *check_controls(flight, requests), *check_safe_output(flight, requests)]

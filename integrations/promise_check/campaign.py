@@ -30,10 +30,12 @@ from promise_check.flight import (
     get_label,
 )
 from promise_check.formats import is_valid_status
+from promise_check.gap_monitor import GapMonitor
+from promise_check.gaps import GapReading
 from promise_check.physics import run_physics
-from promise_check.schedule import Schedule, Wave
+from promise_check.schedule import FaultMode, Schedule, Wave
 
-SUMMARY_VERSION = 3
+SUMMARY_VERSION = 4
 SUMMARY_FILE_NAME = "campaign.json"
 MAX_COMMANDS_PER_OPERATOR_S = 5.0
 # For the physics to get the last effect.
@@ -48,7 +50,7 @@ class Plan:
     min_fault_count: int
     min_id_count: int
     commands_per_s: float
-    is_overlapping: bool = False
+    fault_mode: FaultMode = "single"
 
 
 @dataclass(frozen=True)
@@ -56,10 +58,12 @@ class Summary:
     """`fault_counts` counts a step once, while `faults` has an entry for each process and aircraft that it hit."""
 
     layout: Layout
-    is_overlapping: bool
+    fault_mode: FaultMode
     fault_counts: dict[str, int]
     faults: list[Fault]
     violations: list[Violation]
+    # In time order. The last ones show the gaps that outlasted the faults.
+    gap_readings: list[GapReading]
 
 
 def read_summary(directory: Path) -> Summary:
@@ -68,7 +72,9 @@ def read_summary(directory: Path) -> Summary:
         raise ValueError(f"{SUMMARY_FILE_NAME} has version {stored['version']}, expected {SUMMARY_VERSION}")
     faults = [Fault(**fields) for fields in stored["faults"]]
     violations = [Violation(**fields) for fields in stored["violations"]]
-    return Summary(Layout(**stored["layout"]), stored["is_overlapping"], stored["fault_counts"], faults, violations)
+    readings = [GapReading(**fields) for fields in stored["gap_readings"]]
+    layout = Layout(**stored["layout"])
+    return Summary(layout, stored["fault_mode"], stored["fault_counts"], faults, violations, readings)
 
 
 def get_exchange_path(directory: Path, aircraft: int) -> Path:
@@ -86,6 +92,7 @@ class Campaign:
         self.numbers = range(plan.layout.aircraft_count)
         self.client = Client(fleet.gateway_addresses)
         self.violations: list[Violation] = []
+        self.gap_monitor = GapMonitor(self.client)
         self.fault_counts: Counter[str] = Counter()
         self.injector = Injector(fleet, self.find_placement(), seed)
         self.probes = [Operator(self.client, number, "probe", seed) for number in self.numbers]
@@ -173,7 +180,14 @@ class Campaign:
         self.wait_for_health()
         list(pool.map(self.wait_for_airspeed, exchanges))
         # Lets commands flow again between overlapping faults, which stop most of them.
-        time.sleep(random.Random(self.fault_counts.total()).uniform(0, 8) if self.plan.is_overlapping else 0)
+        time.sleep(
+            random.Random(self.fault_counts.total()).uniform(0, 8) if self.plan.fault_mode == "overlapping" else 0
+        )
+
+    def end_gaps(self, aircraft: int) -> None:
+        with self.report_timeout(aircraft):
+            self.gap_monitor.waive_gaps(aircraft)
+            self.gap_monitor.execute_typed_ids(aircraft)
 
     def create_operators(self) -> dict[Operator, float]:
         """Returns each one's commands per second. The aircraft's shares follow Zipf's law."""
@@ -188,9 +202,10 @@ class Campaign:
     def run_plan(self) -> None:
         plan, rates, stop_event = self.plan, self.create_operators(), threading.Event()
         operators = [*rates, *self.probes]
-        rounds = Schedule(plan.layout, self.injector.placement, self.seed).generate_rounds(plan.is_overlapping)
-        with ThreadPoolExecutor(len(operators) + 2 * len(self.numbers)) as pool:
+        rounds = Schedule(plan.layout, self.injector.placement, self.seed).generate_rounds(plan.fault_mode)
+        with ThreadPoolExecutor(len(operators) + 2 * len(self.numbers) + 1) as pool:
             loads = [pool.submit(operator.run_load, rate, stop_event) for operator, rate in rates.items()]
+            loads.append(pool.submit(self.gap_monitor.poll_gaps, stop_event))
             try:
                 with self.report_timeout(None):
                     while (
@@ -202,7 +217,11 @@ class Campaign:
                 stop_event.set()
             for load in loads:
                 load.result()
+            with self.report_timeout(None):
+                self.gap_monitor.wait_for_recovery()
             list(pool.map(Operator.collect_outcomes, operators))
+            self.gap_monitor.read_gaps(0)
+            list(pool.map(self.end_gaps, self.numbers))
         time.sleep(LAST_EFFECT_DELAY_S)
         # The hosts stop one after another, so the last frames of their record have no majority.
         for process in self.injector.placement:
@@ -219,5 +238,5 @@ def fly_fleet(binary: str, directory: Path, plan: Plan, seed: str) -> None:
         with get_exchange_path(directory, number).open("w") as file:
             file.writelines(json.dumps(vars(e)) + "\n" for e in campaign.client.history if e.aircraft == number)
     results = (dict(campaign.fault_counts), campaign.injector.faults, campaign.violations)
-    summary = asdict(Summary(layout, plan.is_overlapping, *results))
+    summary = asdict(Summary(layout, plan.fault_mode, *results, campaign.gap_monitor.readings))
     (directory / SUMMARY_FILE_NAME).write_text(json.dumps({"version": SUMMARY_VERSION} | summary))

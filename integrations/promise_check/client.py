@@ -16,7 +16,7 @@ from promise_check.flight import MILLISECOND_NS, SECOND_NS, Json
 REPLY_TIMEOUT_S = 2.0
 MAX_IDLE_S = 4.0
 TTLS_MS = (150, 1000, 3000, 3000, 6000, 6000)
-FINAL_STATES = ("executed", "refused", "lost")
+FINAL_STATES = ("executed", "refused", "lost", "failed")
 # `set-airspeed` is left to the campaign, which uses it to see that a setpoint survives each fault.
 LOAD_ACTIONS = ("set-altitude", "set-heading", "release-cargo", "restart-engine", "cut-fuel-valve")
 VALUE_RANGES = {"set-altitude": (2800, 3200), "set-heading": (60, 120)}
@@ -43,8 +43,12 @@ class Exchange:
         """The gateway's timeout for a request's body, which gives 400, equals the client's for a reply."""
         return self.status in (None, 400) and self.end_ns - self.start_ns >= REPLY_TIMEOUT_S * SECOND_NS
 
+    def is_gap_rejection(self) -> bool:
+        return self.status == 503 and self.reply.get("error", "").startswith("nothing was stored")
+
     def is_retryable(self) -> bool:
-        return self.status in (None, 429, 503) or self.has_timed_out()
+        """A gap can last until a waiver, so its rejections are retried with the open commands and not at once."""
+        return (self.status in (None, 429, 503) and not self.is_gap_rejection()) or self.has_timed_out()
 
 
 class Client:
@@ -69,7 +73,7 @@ class Client:
         try:
             connection.request(method, path, json.dumps(body) if body else None, {"Content-Type": "application/json"})
             response = connection.getresponse()
-            return response.status, json.loads(response.read())
+            return response.status, json.loads(response.read() or "{}")
         except (OSError, http.client.HTTPException):
             connection.close()
             return None, {}
@@ -118,8 +122,8 @@ class Operator:
         self.open_bodies.append(body)
         return self.client.submit_command(self.aircraft, body, wait_ms, is_new_id=self.random.random() < 0.5)
 
-    def poll_open_commands(self) -> None:
-        for body in self.open_bodies[:12]:
+    def poll_open_commands(self, max_count: int | None = 12) -> None:
+        for body in self.open_bodies[:max_count]:
             self.open_bodies.remove(body)
             exchange = self.client.record_request("GET", self.aircraft, body)
             if exchange.status == 404:
@@ -157,9 +161,9 @@ class Operator:
             exchange = self.client.submit_command(self.aircraft, body)
             if exchange.is_retryable():
                 break
-            if exchange.reply.get("state") not in FINAL_STATES:
+            if exchange.reply.get("state") not in FINAL_STATES and not exchange.is_gap_rejection():
                 self.open_bodies.append(body)
         deadline = time.monotonic() + RECOVERY_TIMEOUT_S
         while self.open_bodies and time.monotonic() < deadline:
-            self.poll_open_commands()
+            self.poll_open_commands(max_count=None)
             time.sleep(0.25)

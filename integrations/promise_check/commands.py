@@ -11,6 +11,7 @@ from dataclasses import dataclass, field, replace
 
 from promise_check.flight import (
     ACTUATOR_OF_ACTION,
+    AIRFRAME,
     CHANNELS,
     CONTROLLERS,
     DISCRETE_ACTUATORS,
@@ -26,7 +27,7 @@ from promise_check.flight import (
 
 WINDOW_FRAME_COUNT = 5
 OUTCOMES = ("executed", "refused", "lost", "failed", "unknown")
-# A starting gateway signs nothing for 1.8 s, and then reads and refills the aircraft's logs.
+# A starting gateway signs nothing for 1.8 s, and then reads the devices' marks.
 GATEWAY_CATCH_UP_NS = 3 * SECOND_NS
 # An unreachable actuator delays the others' commands by about 2 s, which this time to live outlasts.
 INDEPENDENT_TTL_NS = 5 * SECOND_NS
@@ -55,6 +56,8 @@ class Command:
     is_cancelled: bool = False
     has_issue_time: bool = False
     is_replaced: bool = False
+    # The last reply about it was not 200.
+    is_locked_out: bool = False
     observations: list[Observation] = field(default_factory=list)
 
 
@@ -75,13 +78,18 @@ def read_client_events(flight: Flight, ttl_ns: int) -> list[Command]:
     return list(commands.values())
 
 
-def may_forget_outcome(flight: Flight, start_ns: int, end_ns: int) -> bool:
-    """Returns whether the journal and both controllers' logs were lost together in the interval."""
-    for loss in flight.list_journal_losses(start_ns, end_ns):
-        interval = max(start_ns, loss.start_ns - GATEWAY_CATCH_UP_NS), loss.end_ns + GATEWAY_CATCH_UP_NS
-        if flight.list_lost_disks(*interval).issuperset(CONTROLLERS):
-            return True
-    return False
+def may_forget_refusal(flight: Flight, command_id: str, action: str, shown_ns: int, until_ns: int) -> bool:
+    """Three replicas show an unsigned command's refusal before its device has it, and only a fault delays that."""
+    losses = flight.list_journal_losses(shown_ns, until_ns)
+    is_signed = any(event["time_ns"] < shown_ns for event in flight.by_id["signed", command_id])
+    if len(flight.gateways) == 1 or is_signed or not losses:
+        return False
+    actuator = ACTUATOR_OF_ACTION[action]
+    path = {*flight.gateways, *(flight.lanes if actuator == SURFACES else [actuator]), AIRFRAME}
+    return all(
+        any(fault.target in path for fault in flight.list_faults(time_ns - GATEWAY_CATCH_UP_NS, time_ns))
+        for time_ns in range(shown_ns + SECOND_NS, min(loss.start_ns for loss in losses), SECOND_NS)
+    )
 
 
 def get_last_acceptance(flight: Flight, command: Command, until_ns: int) -> Command:
@@ -107,18 +115,15 @@ def check_effects(flight: Flight, command: Command) -> Iterator[Violation]:
         late_ns = time_ns - (command.first_request_ns if command.has_issue_time else accepted_ns) - command.ttl_ns
         if late_ns > FRAME_NS:
             yield flight.report_violation("P3.expiry", f"executed {late_ns} ns after its ttl_ms: {execution}")
-    for first, repeat in itertools.pairwise(executions):
-        interval = first["time_ns"], repeat["time_ns"]
-        has_lost_ledger = actuator == SURFACES or actuator in flight.list_lost_disks(*interval)
-        if not (has_lost_ledger and may_forget_outcome(flight, *interval)):
-            yield flight.report_violation("P2.once", f"executed {len(executions)} times: {executions}")
+    if len(executions) > 1:
+        yield flight.report_violation("P2.once", f"executed {len(executions)} times: {executions}")
     for observation in command.observations:
         if observation.state in ("refused", "lost", "failed") and executions:
-            interval = command.first_request_ns, max(executions[0]["time_ns"], observation.time_ns)
-            if not may_forget_outcome(flight, *interval):
+            interval = observation.time_ns, executions[0]["time_ns"]
+            if interval[0] > interval[1] or not may_forget_refusal(flight, command.id, command.action, *interval):
                 yield flight.report_violation("P2.final", f"{executions[0]} contradicts {observation}")
                 break
-    if not command.observations or command.observations[-1].state not in OUTCOMES:
+    if not command.is_locked_out and (not command.observations or command.observations[-1].state not in OUTCOMES):
         yield flight.report_violation("P2.outcome", f"{command.id} has no outcome: {command.observations[-1:]}")
 
 
@@ -176,8 +181,8 @@ def check_refusal_without_majority(flight: Flight, command: Command) -> Iterator
     has_gateway_fault = any(fault.target in flight.gateways for fault in flight.list_faults(start_ns, end_ns))
     if len(stopped_processes.intersection(CHANNELS)) >= 2 and flight.has_good_links and not has_gateway_fault:
         states = [observation.state for observation in command.observations]
-        # Without proof that its ID is new, a command that the gateway refuses to send is `unknown`.
-        is_unsent = "unknown" in states and not flight.by_id["signed", command.id]
+        # A single gateway shows a refusal as `unknown` until it reaches the device, and a gap rejects a typed ID.
+        is_unsent = ("unknown" in states or not states) and not flight.by_id["signed", command.id]
         if "refused" not in states and not is_unsent:
             yield flight.report_violation("P5.refusal", f"{command.id} went through {states} with two channels stopped")
 
@@ -241,8 +246,7 @@ def check_controllers(flight: Flight) -> Iterator[Violation]:
         elif event["event"] == "confirmed":
             confirmed[process].add(subject)
         elif event["event"] == "sent" and subject in confirmed[process]:
-            is_repeat = "id" in event and len(flight.executions_by_id[event["id"]]) > 1
-            if not is_repeat and not flight.has_fault(process, "byzantine", event["time_ns"]):
+            if not flight.has_fault(process, "byzantine", event["time_ns"]):
                 yield flight.report_violation("P2.resend", f"sent after its confirmation: {event}")
 
 

@@ -37,12 +37,16 @@ class Target:
 
 @dataclass(frozen=True)
 class Step:
-    """Stops `targets` for `stop_s`. Then it continues them or, given a `disk`, kills them so that they restart."""
+    """Stops `targets` for `stop_s`. Then it continues them or, given a `disk`, kills them so that they restart.
+
+    A step that `is_clean` targets every host, and stops the supervisors with SIGTERM.
+    """
 
     targets: tuple[Target, ...]
     stop_s: float
     disk: str | None = None
     delay_s: float = 0.0
+    is_clean: bool = False
 
 
 def list_thread_states(pid: int) -> set[str]:
@@ -135,7 +139,7 @@ class Injector:
     def take_snapshot(self, target: Target) -> None:
         """The target is stopped, so the copy is a state that its disk really had. An older copy stays."""
         source, snapshot = self.get_data_directory(target), self.get_snapshot_directory(target)
-        if not snapshot.exists() and target.label != AIRFRAME:
+        if not snapshot.exists():
             source.mkdir(parents=True, exist_ok=True)
             shutil.copytree(source, snapshot)
 
@@ -153,13 +157,25 @@ class Injector:
 
     def record_faults(self, step: Step, start_ns: int) -> None:
         kind, end_ns = "kill" if step.disk else "pause", read_host_time_ns()
+        names = dict.fromkeys(name for target in step.targets for name in self.list_processes(target))
+        self.faults += [Fault(*name, kind, step.disk, start_ns, end_ns) for name in names]
+
+    def restart_fleet(self, step: Step, trigger: Callable[[Step], None]) -> None:
+        trigger(step)
+        start_ns = read_host_time_ns()
+        self.fleet.stop_hosts()
+        time.sleep(step.stop_s)
+        self.fleet.start_hosts()
         for target in step.targets:
-            self.faults += [Fault(*name, kind, step.disk, start_ns, end_ns) for name in self.list_processes(target)]
+            self.find_pids(target)
+        self.record_faults(step, start_ns)
 
     def inject_step(self, step: Step, trigger: Callable[[Step], None]) -> None:
         """Calls `trigger` just before the targets stop."""
         time.sleep(step.delay_s)
-        pids = [pid for target in step.targets for pid in self.find_pids(target)]
+        if step.is_clean:
+            return self.restart_fleet(step, trigger)
+        pids = list(dict.fromkeys(pid for target in step.targets for pid in self.find_pids(target)))
         if step.disk == "stale" and not all(self.get_snapshot_directory(t).exists() for t in step.targets):
             start_ns = read_host_time_ns()
             send_signal(pids, signal.SIGSTOP, "T")

@@ -55,11 +55,17 @@ class Fleet:
     def __enter__(self) -> "Fleet":
         if self.layout.onboard_host_count:
             self.write_fleet_file()
-        for host in range(len(self.names)):
-            self.start_host(host)
+        self.start_hosts()
         return self
 
     def __exit__(self, *_: object) -> None:
+        self.stop_hosts()
+
+    def start_hosts(self) -> None:
+        for host in range(len(self.names)):
+            self.start_host(host)
+
+    def stop_hosts(self) -> None:
         for supervisor in self.supervisors.values():
             supervisor.terminate()
         with contextlib.ExitStack() as stack:

@@ -45,6 +45,7 @@ class Violation:
     aircraft: int | None
     detail: str
     depends_on_timing: bool = False
+    timeline: str = ""
 
 
 @dataclass(frozen=True)
@@ -152,7 +153,7 @@ class Flight:
         accepted = []
         for event in self.by_name["applied"]:
             arrival = arrivals.get((event["lane"], event["frame"]))
-            if arrival["event"] == "output_accepted" if arrival else not self.is_killed_at(event):
+            if arrival["event"] == "output_accepted" if arrival else self.has_arrived_unrecorded(event):
                 accepted.append(event)
                 event["arrival_ns"] = (arrival or event)["time_ns"]
         accepted.sort(key=lambda event: event["arrival_ns"])
@@ -160,7 +161,7 @@ class Flight:
 
     def has_moved_surface(self, output: Json) -> bool:
         """A kill of the airframe's machine destroys the tail of its record, and with it the last moves."""
-        if any(move["digest"] == output["digest"] for move in self.by_frame["surface_moved", output["frame"]]):
+        if self.has_move_event(output):
             return True
         time_ns = output["time_ns"]
         gaps = [event for event in self.by_name["unrecorded"] if event["process"] == AIRFRAME]
@@ -169,10 +170,14 @@ class Flight:
         is_lost = phases[-1:] == ["start"] and not any(kill.start_ns <= time_ns <= kill.end_ns for kill in kills)
         return is_lost or not self.by_name["epoch_began"]
 
-    def is_killed_at(self, event: Json) -> bool:
+    def has_move_event(self, applied: Json) -> bool:
+        return any(move["digest"] == applied["digest"] for move in self.by_frame["surface_moved", applied["frame"]])
+
+    def has_arrived_unrecorded(self, applied: Json) -> bool:
         """A lane records an output before it drives its device, so a kill can come between the two."""
-        faults = [fault for fault in self.faults if (fault.target, fault.kind) == (event["label"], "kill")]
-        return any(fault.start_ns - FRAME_NS < event["time_ns"] < fault.end_ns for fault in faults)
+        kills = [fault for fault in self.faults if (fault.target, fault.kind) == (applied["label"], "kill")]
+        is_killed = any(kill.start_ns - FRAME_NS < applied["time_ns"] < kill.end_ns for kill in kills)
+        return not is_killed or self.has_move_event(applied)
 
     def find_certified_records(self) -> dict[str, Json]:
         """Returns the second channel's vote by digest."""
@@ -211,6 +216,9 @@ class Flight:
         """Returns the host's time at the boundary of `frame`, extrapolated from the latest output up to it."""
         applied = self.outputs[max(bisect.bisect_right(self.output_frames, frame) - 1, 0)]
         return int(applied["time_ns"] - applied["offset_us"] * 1000 + (frame - applied["frame"]) * FRAME_NS)
+
+    def is_on_one_host(self) -> bool:
+        return len({event["host"] for event in self.by_name["started"]}) == 1
 
     def list_faults(self, start_ns: int, end_ns: int) -> list[Fault]:
         """Returns the faults that overlap the interval, or that ended less than 50 frames before it."""

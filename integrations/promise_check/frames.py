@@ -12,6 +12,7 @@ from promise_check.flight import (
     CONTROLLERS,
     END_OF_TIME_NS,
     FRAME_NS,
+    LANES,
     MILLISECOND_NS,
     RECOVERY_NS,
     SECOND_NS,
@@ -60,24 +61,28 @@ def check_majority(flight: Flight) -> Iterator[Violation]:
                 yield flight.report_violation("P1.inputs", f"frame {frame} has {command}, which was never signed")
 
 
+def has_hidden_input(flight: Flight, vote: Json) -> bool:
+    """A digest also covers a reset's epoch and the signed version of a renewed setpoint, which the export omits."""
+    signatures = flight.by_id["signed", command["id"]] if (command := vote["inputs"]["command"]) else []
+    frame_end_ns = flight.get_frame_start_ns(vote["frame"] + 1)
+    return vote["inputs"]["reset"] or sum(event["time_ns"] < frame_end_ns for event in signatures) > 1
+
+
 def check_lockstep(flight: Flight) -> Iterator[Violation]:
     """Identical inputs on one parent give identical records, so a healthy voter shows what the law computes."""
     for applied in flight.outputs:
         results: dict[tuple[str, str], tuple[str, list[float]]] = {}
         for vote in flight.by_frame["vote", applied["frame"]]:
-            # The digest of a reset also covers its epoch, which the export omits.
-            result = ("" if vote["inputs"]["reset"] else vote["digest"], vote["output"])
+            result = ("" if has_hidden_input(flight, vote) else vote["digest"], vote["output"])
             is_different = results.setdefault((vote["parent"], json.dumps(vote["inputs"])), result) != result
             if is_different and not any(flight.has_fault(name, "byzantine", vote["time_ns"]) for name in CHANNELS):
                 yield flight.report_violation("P1.lockstep", f"healthy channels diverge in frame {vote['frame']}")
 
 
 def check_moves(flight: Flight) -> Iterator[Violation]:
-    """A device's record can lack an output only if a kill came between the lane's event and its own."""
     accepted = {(output["frame"], output["digest"]) for output in flight.majority_outputs}
     for move in flight.by_name["surface_moved"]:
-        has_kill = any(flight.has_fault(lane, "kill", move["time_ns"] + RECOVERY_NS) for lane in flight.lanes)
-        if (move["frame"], move["digest"]) not in accepted and not has_kill:
+        if (move["frame"], move["digest"]) not in accepted:
             yield flight.report_violation("P1.lanes", f"no majority of the lanes gave the surface {move}")
 
 
@@ -118,6 +123,9 @@ def check_history(flight: Flight) -> Iterator[Violation]:
         if records and records[-1]["parent"] not in flight.records and int(records[-1]["parent"], 16):
             yield flight.report_violation("P1.history", f"frame {frame} descends from a record without a majority")
         miss_count = frame - earlier["frame"] - 1
+        # A cold start can continue with the next frame number, however long the surface had no output.
+        if has_adopted_wall_clock(flight, earlier["time_ns"], later["time_ns"]):
+            miss_count = max(miss_count, (later["time_ns"] - earlier["time_ns"]) // FRAME_NS - 1)
         is_reset = any(record["inputs"]["reset"] for record in records)
         if is_reset and miss_count < SAFE_STATE_MISS_COUNT and not restart:
             yield flight.report_violation("P1.history", f"frame {frame} resets the law after {miss_count} misses")
@@ -173,7 +181,7 @@ def has_adopted_wall_clock(flight: Flight, start_ns: int, end_ns: int) -> bool:
     stopped = {fault.target for fault in faults if fault.kind in ("kill", "pause")}
     has_holder = len({*CHANNELS, *CONTROLLERS} - stopped) >= 2 or not stopped.issuperset(flight.lanes)
     has_cold_start = not has_holder and any(fault.kind == "kill" for fault in faults)
-    return has_cold_start and len({event["host"] for event in flight.by_name["started"]}) > 1
+    return has_cold_start and not flight.is_on_one_host()
 
 
 def has_clock_fault(flight: Flight, event: Json) -> bool:
@@ -233,19 +241,31 @@ def get_offset_ns(event: Json) -> int:
     return get_frame_time_ns(event) - get_time_ns(event)
 
 
+def compute_lead_ns(sample: Json, reference: Json) -> int:
+    return int(sample["frame"] * FRAME_NS - get_offset_ns(reference) - sample["time_ns"])
+
+
+def is_in_cold_start(flight: Flight, time_ns: int) -> bool:
+    count = bisect.bisect(flight.outputs, time_ns, key=get_time_ns)
+    return count > 0 and has_adopted_wall_clock(flight, flight.outputs[count - 1]["time_ns"], time_ns)
+
+
 def check_sample_times(flight: Flight) -> Iterator[Violation]:
     """Compares each sample with its frame's output or, without one, with the latest known clock of `surfaces`.
 
     An older output is no reference after a `clock` event: frame time may move by milliseconds during an outage.
+    In a cold start, a sensor may adopt the frame time before the lanes do.
     """
     clocks = [event for event in flight.by_name["clock"] if event["process"] == SURFACES]
     references = sorted(clocks + flight.outputs, key=get_time_ns)
     reference_times_ns = [reference["time_ns"] for reference in references]
     for sample in flight.by_name["sample"]:
         count = bisect.bisect_right(reference_times_ns, sample["time_ns"])
-        for reference in flight.by_frame["output", sample["frame"]] or references[count - 1 : count]:
-            sampled_ns = get_frame_time_ns(reference) + sample["time_ns"] - reference["time_ns"]
-            early_ns = sample["frame"] * FRAME_NS - sampled_ns
+        own_outputs = flight.by_frame["output", sample["frame"]]
+        for reference in own_outputs or references[count - 1 : count]:
+            early_ns = compute_lead_ns(sample, reference)
+            if early_ns > CLOCK_ERROR_NS and not own_outputs and is_in_cold_start(flight, sample["time_ns"]):
+                early_ns = min(compute_lead_ns(sample, other) for other in references[count - 1 : count + len(LANES)])
             if (
                 early_ns > CLOCK_ERROR_NS
                 and not has_adopted_wall_clock(flight, reference["time_ns"], sample["time_ns"])
@@ -308,7 +328,9 @@ def check_frame_liveness(flight: Flight) -> Iterator[Violation]:
     """A stall of the host can cost a few frames, but a second without an output is the product's failure."""
     end_frame = max(event["frame"] for event in flight.outputs + flight.by_name["missed"]) + 1
     for earlier, later in itertools.pairwise([*flight.output_frames, end_frame]):
-        start_times_ns = (flight.get_frame_start_ns(frame) for frame in range(earlier + 1, later))
+        # A cold start can skip an hour of frame numbers, so the time to the next output bounds the missed frames.
+        end_ns = min(flight.get_frame_start_ns(later), flight.get_frame_start_ns(later - 1) + FRAME_NS)
+        start_times_ns = range(flight.get_frame_start_ns(earlier) + FRAME_NS, end_ns, FRAME_NS)[: later - earlier - 1]
         miss_count = sum(flight.is_liveness_promised(ns, ns + FRAME_NS, [SURFACES]) for ns in start_times_ns)
         if miss_count:
             faults = flight.list_faults(flight.get_frame_start_ns(earlier), flight.get_frame_start_ns(later))

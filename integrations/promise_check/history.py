@@ -8,17 +8,16 @@ from collections import defaultdict
 from collections.abc import Iterator
 
 from promise_check.client import FINAL_STATES, Exchange
-from promise_check.commands import Command, Observation, may_forget_outcome
-from promise_check.flight import FRAME_NS, MILLISECOND_NS, SECOND_NS, Flight, Json, Violation
+from promise_check.commands import Command, Observation, may_forget_refusal
+from promise_check.flight import ACTUATOR_OF_ACTION, AIRFRAME, FRAME_NS, MILLISECOND_NS, Flight, Json, Violation
 from promise_check.formats import is_valid_command
+from promise_check.gaps import GapHistory, check_rejections, has_recent_gateway_fault
 
 EXPECTED_STATUSES = {"POST": (200, 409, 429), "GET": (200, 404), "DELETE": (200, 404, 409, 429)}
 # A binding lapses after 5 frames, and the command is then `sent` again.
 PROGRESS = {"queued": 0, "sent": 1, "bound": 1}
 OUTCOME_FIELDS = ("action", "value", "state", "executed_frame")
 JOURNAL_FIELDS = ("bound_frame", "first_bound_frame", "position")
-# After its start, a gateway whose journal may be stale holds requests for this long.
-GATEWAY_HOLD_NS = 5 * SECOND_NS
 
 
 def group_by_id(flight: Flight, history: list[Exchange]) -> dict[str, list[Exchange]]:
@@ -32,8 +31,7 @@ def group_by_id(flight: Flight, history: list[Exchange]) -> dict[str, list[Excha
 def check_reply(flight: Flight, exchange: Exchange) -> Iterator[Violation]:
     reply = exchange.reply
     if exchange.status in (None, 503) or exchange.has_timed_out():
-        faults = flight.list_faults(exchange.start_ns - GATEWAY_HOLD_NS, exchange.end_ns)
-        if not any(fault.target in flight.gateways for fault in faults):
+        if not has_recent_gateway_fault(flight, exchange) and not exchange.is_gap_rejection():
             # A stall of the host also makes replicas lose their leader, which gives 503.
             depends_on_timing = exchange.has_timed_out() or exchange.status == 503
             yield flight.report_violation("api.reply", f"no result without a fault: {exchange}", depends_on_timing)
@@ -52,20 +50,27 @@ def get_compared_fields(body: Json) -> list[object]:
     return [body.get(field) for field in ("action", "value", "ttl_ms")]
 
 
-def find_changed_outcome(earlier: Exchange, later: Exchange) -> tuple[str, str] | None:
+def find_changed_outcome(
+    flight: Flight, gaps: GapHistory, earlier: Exchange, later: Exchange
+) -> tuple[str, str] | None:
     """As `find_contradiction`, across a loss of the journal. The aircraft then has only the final states."""
-    if earlier.reply["state"] not in FINAL_STATES:
+    action, state = earlier.reply["action"], earlier.reply["state"]
+    if state not in FINAL_STATES or later.is_gap_rejection():
+        return None
+    if state == "refused" and may_forget_refusal(flight, earlier.command_id, action, earlier.end_ns, later.end_ns):
         return None
     if later.status == 404:
-        return "api.durability", "the outcome was forgotten"
-    if later.status == 200 and any(earlier.reply[field] != later.reply[field] for field in OUTCOME_FIELDS):
-        return "api.durability", "the outcome changed"
-    return None
+        is_behind_gap = gaps.is_overlapping and gaps.is_visible(ACTUATOR_OF_ACTION[action], later)
+        return None if is_behind_gap else ("api.durability", "the outcome was forgotten")
+    if later.status != 200 or (gaps.is_overlapping and later.reply["state"] == "unknown"):
+        return None
+    has_changed = any(earlier.reply[field] != later.reply[field] for field in OUTCOME_FIELDS)
+    return ("api.durability", "the outcome changed") if has_changed else None
 
 
 def find_contradiction(earlier: Exchange, later: Exchange) -> tuple[str, str] | None:
     """Returns the clause and the reason, for two replies from one journal of which the earlier is a 200."""
-    if later.status == 404:
+    if later.status == 404 or later.is_gap_rejection():
         return "api.durability", "the command was forgotten"
     if earlier.body and later.body:
         is_same = get_compared_fields(earlier.body) == get_compared_fields(later.body)
@@ -85,17 +90,17 @@ def find_contradiction(earlier: Exchange, later: Exchange) -> tuple[str, str] | 
     return None
 
 
-def check_replies(flight: Flight, history: list[Exchange]) -> Iterator[Violation]:
+def check_replies(flight: Flight, history: list[Exchange], gaps: GapHistory) -> Iterator[Violation]:
     for exchanges in group_by_id(flight, history).values():
         for exchange in exchanges:
             yield from check_reply(flight, exchange)
+        yield from check_rejections(flight, exchanges, gaps)
         for earlier, later in itertools.combinations(exchanges, 2):
             if earlier.status != 200 or later.start_ns < earlier.end_ns:
                 continue
             contradiction = find_contradiction(earlier, later)
             if contradiction and flight.list_journal_losses(earlier.start_ns, later.end_ns):
-                is_exempt = may_forget_outcome(flight, earlier.start_ns, later.end_ns)
-                contradiction = None if is_exempt else find_changed_outcome(earlier, later)
+                contradiction = find_changed_outcome(flight, gaps, earlier, later)
             if contradiction:
                 yield flight.report_violation(contradiction[0], f"{contradiction[1]}: {earlier}, then {later}")
                 break
@@ -103,7 +108,8 @@ def check_replies(flight: Flight, history: list[Exchange]) -> Iterator[Violation
 
 def check_applied_values(flight: Flight, history: list[Exchange]) -> Iterator[Violation]:
     """A value reaches a record only from a request that the gateway did not reject."""
-    values = {(e.command_id, e.body.get("value")) for e in history if e.body and e.status in (200, 503, None)}
+    accepted = [e for e in history if e.status in (200, 503, None) and not e.is_gap_rejection()]
+    values = {(exchange.command_id, exchange.body.get("value")) for exchange in accepted if exchange.body}
     client_ids = {exchange.command_id for exchange in history}
     for vote in flight.by_name["vote"]:
         command = vote["inputs"]["command"]
@@ -111,12 +117,22 @@ def check_applied_values(flight: Flight, history: list[Exchange]) -> Iterator[Vi
             yield flight.report_violation("P1.inputs", f"no accepted request has the value of {command}")
 
 
-def check_settlement(flight: Flight, commands: list[Command]) -> Iterator[Violation]:
+def has_lost_only_receipt(flight: Flight, command: Command) -> bool:
+    """On one host a device's memory has no replica, so an outcome that no controller has seen is lost with it."""
+    signatures, confirmations = flight.by_id["signed", command.id], flight.by_id["confirmed", command.id]
+    if not flight.is_on_one_host() or not signatures or confirmations:
+        return False
+    return AIRFRAME in flight.list_lost_disks(signatures[0]["time_ns"], command.accepted_ns + command.ttl_ns)
+
+
+def check_settlement(flight: Flight, commands: list[Command], gaps: GapHistory) -> Iterator[Violation]:
     """For a flight whose faults have ended."""
     for command in commands:
-        if command.observations and (last := command.observations[-1]).state == "unknown":
-            detail = f"{command.action} {command.id}, first requested at {command.first_request_ns}, stays {last}"
-            yield flight.report_violation("P2.settled", detail)
+        is_unknown = bool(command.observations) and command.observations[-1].state == "unknown"
+        is_behind_gap = gaps.is_overlapping and ACTUATOR_OF_ACTION[command.action] in gaps.final_actuators
+        if (command.is_locked_out or (is_unknown and not has_lost_only_receipt(flight, command))) and not is_behind_gap:
+            result = "is locked out" if command.is_locked_out else f"stays {command.observations[-1]}"
+            yield flight.report_violation("P2.settled", f"{command.action} {command.id} {result}")
 
 
 def is_replaced(command: Command, commands: list[Command]) -> bool:
@@ -152,6 +168,7 @@ def read_commands(flight: Flight, history: list[Exchange]) -> list[Command]:
             order=accepted.reply.get("position"),
             has_issue_time="issued_at_ms" in body,
             is_cancelled=any(exchange.method == "DELETE" for exchange in exchanges),
+            is_locked_out=exchanges[-1].status != 200,
         )
         for exchange in replies:
             fields = (exchange.reply[field] for field in ("state", "bound_frame", "executed_frame", "reason"))

@@ -17,28 +17,34 @@ from promise_check.fleet import Layout, check_placement
 from promise_check.flight import SURFACES, Flight, Violation, export_events
 from promise_check.formats import check_event_formats
 from promise_check.frames import check_frames
+from promise_check.gaps import GapHistory, check_final_gaps
 from promise_check.history import check_applied_values, check_replies, check_settlement, read_commands
 from promise_check.physics import PhysicsRequest, read_requests
 from promise_check.runs import check_product_verdicts
+from promise_check.timeline import add_timelines
 
 FLEET_COUNT = 3
 REDUNDANT = Layout(aircraft_count=8, lane_count=3, gateway_count=3, onboard_host_count=6, has_airframe_host=True)
 ONE_GATEWAY = replace(REDUNDANT, gateway_count=1, onboard_host_count=5, has_airframe_host=False)
 FULL_PLAN = Plan(REDUNDANT, min_fault_count=500, min_id_count=16_700, commands_per_s=64)
+RESTART_PLAN = replace(FULL_PLAN, min_fault_count=200, min_id_count=10_000, fault_mode="restarts")
 PLANS = {
     "redundant": FULL_PLAN,
     "one-gateway": replace(FULL_PLAN, layout=ONE_GATEWAY),
     "one-lane": replace(FULL_PLAN, layout=replace(ONE_GATEWAY, gateway_count=3, lane_count=1)),
     "one-machine": replace(FULL_PLAN, layout=Layout(aircraft_count=8, lane_count=1)),
-    "overlapping": replace(FULL_PLAN, is_overlapping=True),
+    "overlapping": replace(FULL_PLAN, fault_mode="overlapping"),
     "overlapping-single": replace(
-        FULL_PLAN, layout=replace(REDUNDANT, gateway_count=1, lane_count=1), is_overlapping=True
+        FULL_PLAN, layout=replace(REDUNDANT, gateway_count=1, lane_count=1), fault_mode="overlapping"
     ),
+    "restarts": RESTART_PLAN,
+    "restarts-one-gateway": replace(RESTART_PLAN, layout=replace(REDUNDANT, gateway_count=1)),
+    "restarts-one-machine": replace(RESTART_PLAN, layout=Layout(aircraft_count=8, lane_count=3)),
 }
 
 
 def shorten_plan(plan: Plan) -> Plan:
-    return Plan(replace(plan.layout, aircraft_count=2), 16, 300, 20, plan.is_overlapping)
+    return Plan(replace(plan.layout, aircraft_count=2), 16, 300, 20, plan.fault_mode)
 
 
 def run_campaign(binary: str, directory: Path, plan: Plan, seed: int, fleet_count: int) -> None:
@@ -49,28 +55,32 @@ def run_campaign(binary: str, directory: Path, plan: Plan, seed: int, fleet_coun
             flight.result()
 
 
-def check_flight(flight: Flight, exchanges: list[Exchange], requests: list[PhysicsRequest]) -> Iterator[Violation]:
+def check_flight(
+    flight: Flight, exchanges: list[Exchange], requests: list[PhysicsRequest], gaps: GapHistory
+) -> Iterator[Violation]:
     yield from check_airframe(flight, requests)
     yield from check_event_formats(flight)
     yield from check_frames(flight)
-    yield from check_replies(flight, exchanges)
+    yield from check_replies(flight, exchanges, gaps)
     yield from check_applied_values(flight, exchanges)
     commands = read_commands(flight, exchanges)
     yield from check_commands(flight, commands)
-    yield from check_settlement(flight, commands)
+    yield from check_settlement(flight, commands, gaps)
+    yield from check_final_gaps(flight, gaps)
 
 
 def check_aircraft(binary: str, directory: Path, aircraft: int) -> tuple[list[Violation], Counter[str]]:
     summary, exchanges = read_summary(directory), read_exchanges(directory, aircraft)
     flight = Flight(aircraft, export_events(binary, directory, aircraft), summary.faults, summary.layout.gateway_count)
-    violations = list(check_flight(flight, exchanges, read_requests(directory, aircraft)))
-    if summary.is_overlapping:
-        # These faults may leave no proof of an outcome, and `unknown` is then the right result.
-        violations = [violation for violation in violations if violation.clause != "P2.settled"]
+    readings = [reading for reading in summary.gap_readings if reading.aircraft == aircraft]
+    gaps = GapHistory(readings, summary.fault_mode == "overlapping")
+    violations = list(check_flight(flight, exchanges, read_requests(directory, aircraft), gaps))
     violations += check_placement(flight) if summary.layout.onboard_host_count else ()
+    violations = add_timelines(flight, exchanges, violations)
     states = {exchange.command_id: exchange.reply["state"] for exchange in exchanges if exchange.status == 200}
     effect_count = sum(execution["process"] != SURFACES for execution in flight.executions)
     totals = {"IDs": len(states), "requests": len(exchanges), "effects": effect_count, "outputs": len(flight.outputs)}
+    totals |= {"gap rejections": sum(map(Exchange.is_gap_rejection, exchanges)), "gaps": len(gaps.final_actuators)}
     return violations, Counter(totals) + Counter(states.values())
 
 

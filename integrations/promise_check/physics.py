@@ -49,8 +49,8 @@ class Model:
     effects: tuple[int, int, bool] = (0, 0, False)
 
     def apply_request(self, request: dict[str, Any], arrival_s: float) -> bool:
-        """Returns False if the whole request is late."""
-        if arrival_s >= request.get("deadline_s", math.inf):
+        """Returns False if the request gets only a reply: it is late, or its `step` is not above the model's."""
+        if arrival_s >= request.get("deadline_s", math.inf) or request["step"] <= self.step:
             return False
         number = request["effect_count"]
         if number != self.last_effect and arrival_s >= request.get("effect_deadline_s", math.inf):
@@ -86,7 +86,7 @@ def serve_requests(server: socket.socket, directory: Path, aircraft_count: int) 
             seconds, nanoseconds = TIMESPEC.unpack(timestamp)
             time_ns = seconds * SECOND_NS + nanoseconds + clock_offset_ns
             model = models[request["aircraft"], request["session"]]
-            is_timely = model.apply_request(request, time_ns / SECOND_NS)
+            is_applied = model.apply_request(request, time_ns / SECOND_NS)
             reply = {name: request[name] for name in ("version", "session")} | {
                 "step": model.step,
                 "failed_effect": model.failed_effects[-1] if model.failed_effects else None,
@@ -94,7 +94,7 @@ def serve_requests(server: socket.socket, directory: Path, aircraft_count: int) 
                 "quantities": request["initial"] | CONSTANT_QUANTITIES,
             }
             server.sendto(json.dumps(reply).encode(), sender)
-            if is_timely and (request["step"] or request["effect_count"]):
+            if is_applied:
                 controls = [request["controls"][name] for name in CONTROL_NAMES]
                 row = [time_ns, controls, request["session"], *model.effects]
                 print(json.dumps(row), file=files[request["aircraft"]])

@@ -3,7 +3,7 @@
 import itertools
 import random
 from collections.abc import Iterator, Sequence
-from typing import TypeVar
+from typing import Literal, TypeVar
 
 from promise_check.faults import DISKS, RECORD_FLUSH_S, Placement, Step, Target
 from promise_check.fleet import Layout
@@ -11,6 +11,7 @@ from promise_check.flight import AIRFRAME, CHANNELS, CONTROLLERS, DISCRETE_ACTUA
 
 Item = TypeVar("Item")
 Wave = list[Step]
+FaultMode = Literal["single", "overlapping", "restarts"]
 
 PAUSE_OR_DISKS = (None, None, *DISKS)
 # The longest outlasts the signature of a command, and leaves time to refuse one.
@@ -74,9 +75,30 @@ class Schedule:
                 wave.append(Step(tuple(targets), stop_s * share, disk, delay_s=self.random.uniform(0, 0.5)))
         return [step for step in wave if step.targets]
 
-    def generate_rounds(self, is_overlapping: bool) -> Iterator[list[Wave]]:
+    def draw_lane_wave(self) -> Wave:
+        stop_s, numbers = next(self.stop_times_s), range(self.layout.aircraft_count)
+        pairs = [self.create_targets(number, tuple(self.random.sample(LANES, 2))) for number in numbers]
+        return [Step(pair, stop_s, self.random.choice(DISKS)) for pair in pairs]
+
+    def list_gateway_and_devices(self) -> tuple[Target, ...]:
+        """Returns both machines or, on one host, whose controllers must keep their logs, both processes."""
+        if self.layout.onboard_host_count:
+            return Target(self.gateways[0].host), Target(self.placement[0, AIRFRAME])
+        return self.gateways[0], *(Target(0, number, AIRFRAME) for number in range(self.layout.aircraft_count))
+
+    def generate_restart_steps(self) -> Iterator[Wave]:
+        machines = tuple(map(Target, sorted(set(self.placement.values()))))
+        for disk in shuffle_repeatedly(DISKS, self.random):
+            yield self.draw_lane_wave()
+            yield [Step(machines, self.random.choice(MACHINE_STOP_TIMES_S), "keep", is_clean=True)]
+            if self.layout.gateway_count == 1:
+                yield [Step(self.list_gateway_and_devices(), self.random.choice(MACHINE_STOP_TIMES_S), disk)]
+
+    def generate_rounds(self, mode: FaultMode) -> Iterator[list[Wave]]:
+        if mode == "restarts":
+            yield from ([wave] for wave in self.generate_restart_steps())
         while True:
-            if is_overlapping:
+            if mode == "overlapping":
                 yield [self.draw_overlapping_wave() for _ in range(self.random.randint(1, 2))]
             else:
                 yield from ([self.draw_process_wave()], [[self.draw_fleet_step()]])

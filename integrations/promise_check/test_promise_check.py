@@ -12,7 +12,7 @@ import pytest
 from promise_check import live, runs
 from promise_check.airframe import SAFE_OUTPUT
 from promise_check.campaign import Plan, fly_fleet, read_exchanges, read_summary
-from promise_check.commands import Command, Observation, check_refusal_without_majority
+from promise_check.commands import Command, Observation, check_refusal_without_majority, may_forget_refusal
 from promise_check.fleet import check_placement
 from promise_check.flight import (
     CHANNELS,
@@ -29,7 +29,9 @@ from promise_check.flight import (
     export_events,
 )
 from promise_check.frames import check_deadlines, check_sample_times
-from promise_check.physics import read_requests
+from promise_check.gaps import GapHistory, GapReading
+from promise_check.physics import Model, read_requests
+from promise_check.timeline import create_timeline
 
 BINARY = os.environ["GERROW_BINARY"]
 
@@ -38,12 +40,13 @@ def list_failures(violations):
     return [violation for violation in violations if not violation.depends_on_timing]
 
 
-@pytest.mark.parametrize("name", ["redundant", "one-gateway", "overlapping-single"])
+@pytest.mark.parametrize("name", ["redundant", "one-gateway", "overlapping-single", "restarts-one-machine"])
 def test_p1_to_p5_hold_while_processes_and_machines_fail_under_load(tmp_path, name):
     live.run_campaign(BINARY, tmp_path, live.shorten_plan(live.PLANS[name]), seed=0, fleet_count=1)
     violations, counts = live.check_campaign(BINARY, tmp_path)
     assert list_failures(violations) == []
-    assert all(counts[key] for key in ("effects", "executed", "refused", "machine faults", "actuator faults"))
+    assert all(counts[key] for key in ("effects", "executed", "refused", "machine faults", "lane faults"))
+    assert counts["group faults" if name.startswith("restarts") else "actuator faults"]
 
 
 class Evidence:
@@ -51,6 +54,7 @@ class Evidence:
 
     def __init__(self, events, exchanges=(), requests=(), faults=()):
         self.events, self.exchanges, self.requests, self.faults = events, exchanges, requests, faults
+        self.gap_actuators, self.is_overlapping = [], False
 
     def list_events(self, name, **fields):
         return [event for event in self.events if event["event"] == name and fields.items() <= event.items()]
@@ -85,7 +89,9 @@ class Evidence:
 
     def list_violated_clauses(self):
         flight = Flight(0, self.events, self.faults, gateway_count=3)
-        violations = [*live.check_flight(flight, self.exchanges, self.requests), *check_placement(flight)]
+        times_ns = range(self.exchanges[0].start_ns, max(e.end_ns for e in self.exchanges) + SECOND_NS, SECOND_NS // 5)
+        gaps = GapHistory([GapReading(0, time_ns, self.gap_actuators) for time_ns in times_ns], self.is_overlapping)
+        violations = [*live.check_flight(flight, self.exchanges, self.requests, gaps), *check_placement(flight)]
         return {violation.clause for violation in list_failures(violations)}
 
 
@@ -161,9 +167,10 @@ def add_effect(evidence, effect_count=1):
     evidence.requests.append(replace(last, **counts))
 
 
-def execute_twice_after_every_journal_was_lost(evidence):
+def execute_twice_after_every_log_was_lost(evidence):
     time_ns = evidence.requests[-2].time_ns
-    evidence.faults += [Fault(0, gateway, "kill", "empty", time_ns, time_ns) for gateway in GATEWAYS]
+    targets = (*GATEWAYS, *CONTROLLERS, *DISCRETE_ACTUATORS)
+    evidence.faults += [Fault(0, target, "kill", "empty", time_ns, time_ns) for target in targets]
     add_effect(evidence)
 
 
@@ -296,13 +303,76 @@ def apply_in_frame_after_boot(evidence):
 
 
 def forget_command(evidence):
-    evidence.repeat_last_exchange(status=404)
+    evidence.repeat_last_exchange(method="GET", body=None, status=404)
 
 
 def forget_command_with_every_journal(evidence):
     forget_command(evidence)
     time_ns = evidence.exchanges[-1].start_ns
     evidence.faults += [Fault(0, gateway, "kill", "empty", time_ns, time_ns) for gateway in GATEWAYS]
+
+
+def reject_new_id(evidence, **fields):
+    body = {"id": "typed", "action": "release-cargo", "ttl_ms": 3000} | fields
+    reply = {"error": "nothing was stored"}
+    rejection = replace(evidence.exchanges[-1], method="POST", command_id="typed", body=body, status=503, reply=reply)
+    evidence.exchanges.append(rejection)
+
+
+def show_gap_after_overlapping_faults(evidence):
+    evidence.gap_actuators, evidence.is_overlapping = ["actuator:cargo"], True
+
+
+def show_gap_after_single_faults(evidence):
+    evidence.gap_actuators = ["actuator:cargo"]
+
+
+def reject_behind_another_gap(evidence):
+    evidence.gap_actuators, evidence.is_overlapping = ["actuator:fuel"], True
+    reject_new_id(evidence)
+
+
+def reject_generated_id(evidence):
+    show_gap_after_overlapping_faults(evidence)
+    reject_new_id(evidence, is_new_id=True)
+
+
+def sign_rejected_command(evidence):
+    show_gap_after_overlapping_faults(evidence)
+    reject_new_id(evidence)
+    evidence.insert_event(evidence.list_events("signed")[-1], id="typed")
+
+
+def leave_unknown_without_gap(evidence):
+    evidence.is_overlapping = True
+    leave_unknown(evidence)
+
+
+def forget_command_without_gap(evidence):
+    evidence.is_overlapping = True
+    forget_command_with_every_journal(evidence)
+
+
+def refuse_executed_command_behind_gap(evidence):
+    show_gap_after_overlapping_faults(evidence)
+    evidence.repeat_last_exchange({"state": "refused"})
+    time_ns = evidence.exchanges[-1].start_ns
+    evidence.faults += [Fault(0, name, "kill", "empty", time_ns, time_ns) for name in GATEWAYS + CONTROLLERS]
+
+
+def delay_controls(evidence):
+    evidence.requests = evidence.requests[:10] + [
+        replace(request, controls=earlier.controls)
+        for earlier, request in zip(evidence.requests[9:], evidence.requests[29:], strict=False)
+    ]
+
+
+def delay_effect_past_window(evidence):
+    evidence.get_execution()["bound_frame"] -= 7
+
+
+def leave_safe_output_without_reset(evidence):
+    evidence.requests[100] = replace(evidence.requests[100], controls=SAFE_OUTPUT)
 
 
 def invent_controls(evidence):
@@ -343,11 +413,11 @@ CORRUPTIONS = {
     "P1.history": [fork_history, reset_in_flight, forget_setpoints],
     "P1.lanes": [invent_move, split_lanes],
     "P1.controls": [invent_controls],
-    "P2.once": [add_effect, execute_twice_after_every_journal_was_lost, execute_setpoint_twice],
+    "P2.once": [add_effect, execute_twice_after_every_log_was_lost, execute_setpoint_twice],
     "P2.effect": [release_without_effect_number, refill_hold],
-    "P2.settled": [leave_unknown],
+    "P2.settled": [leave_unknown, leave_unknown_without_gap, reject_behind_another_gap],
     "P2.target": [swap_cut_and_restart, execute_unsubmitted_command],
-    "P2.final": [report_executed_command_lost],
+    "P2.final": [report_executed_command_lost, refuse_executed_command_behind_gap],
     "P2.outcome": [withhold_outcome],
     "P2.resend": [resend_confirmed_command],
     "P3.binding": [keep_one_binding],
@@ -358,6 +428,8 @@ CORRUPTIONS = {
     "P4.order": [apply_earlier_frame],
     "P4.deadline": [apply_after_deadline, send_after_deadline],
     "P4.clock": [apply_late_by_host_clock, sample_early],
+    "P4.physics": [delay_controls, delay_effect_past_window],
+    "P5.reset": [leave_safe_output_without_reset],
     "P4.boot": [apply_in_frame_after_boot],
     "P5.safe_state": [miss_frames, enter_safe_state_early, restart_without_reset],
     "P5.safe_output": [miss_frames, hold_safe_output],
@@ -367,7 +439,20 @@ CORRUPTIONS = {
     "F1.readmission": [exclude_channel_permanently],
     "liveness.frames": [miss_frames],
     "liveness.commands": [lose_command],
-    "api.durability": [forget_command, forget_command_with_every_journal, report_executed_command_lost],
+    "api.durability": [
+        forget_command,
+        forget_command_with_every_journal,
+        forget_command_without_gap,
+        report_executed_command_lost,
+        refuse_executed_command_behind_gap,
+    ],
+    "api.gap": [
+        show_gap_after_single_faults,
+        reject_new_id,
+        reject_behind_another_gap,
+        reject_generated_id,
+        sign_rejected_command,
+    ],
     "api.idempotence": [replace_body, reject_identical_body],
     "api.reply": [reply_with_server_error],
     "hosts.placement": [share_host],
@@ -384,6 +469,42 @@ def test_corruption_violates_its_clause(pickled_evidence, clause, corrupt):
     evidence = pickle.loads(pickled_evidence)
     corrupt(evidence)
     assert clause in evidence.list_violated_clauses()
+
+
+def test_p2_visible_gap_excuses_a_rejection_and_a_forgotten_outcome(pickled_evidence):
+    evidence = pickle.loads(pickled_evidence)
+    show_gap_after_overlapping_faults(evidence)
+    forget_command_with_every_journal(evidence)
+    reject_new_id(evidence)
+    assert evidence.list_violated_clauses() == set()
+
+
+@pytest.mark.parametrize(
+    ("gateway_count", "loss_s", "actuator_pause_s", "expected"),
+    [(3, 0.5, 0, True), (1, 0.5, 0, False), (3, 9, 0, False), (3, 9, 9, True)],
+)
+def test_p2_only_replicas_may_forget_a_refusal_and_only_before_it_can_reach_the_device(
+    gateway_count, loss_s, actuator_pause_s, expected
+):
+    loss_ns = int(loss_s * SECOND_NS)
+    faults = [Fault(0, gateway, "kill", "empty", loss_ns, loss_ns) for gateway in GATEWAYS[:gateway_count]]
+    faults.append(Fault(0, "actuator:cargo", "pause", None, -9 * SECOND_NS, (2 * actuator_pause_s - 9) * SECOND_NS))
+    assert may_forget_refusal(Flight(0, [], faults, gateway_count), "a", "release-cargo", 0, 10 * SECOND_NS) == expected
+
+
+def test_physics_only_reply_to_a_request_with_an_old_step():
+    model, request = Model(), {"step": 9, "effect_count": 1, "release_count": 1, "is_fuel_cut": False}
+    assert model.apply_request(request, 0)
+    assert not model.apply_request(request | {"step": 5, "effect_count": 0, "release_count": 0}, 0)
+    assert (model.step, model.effects) == (9, (1, 1, False))
+
+
+def test_timeline_has_the_replies_events_and_faults_of_a_command(pickled_evidence):
+    evidence = pickle.loads(pickled_evidence)
+    execution = evidence.get_execution()
+    fault = Fault(0, "channel:1", "kill", "stale", execution["time_ns"], execution["time_ns"])
+    timeline = create_timeline(Flight(0, evidence.events, [fault]), evidence.exchanges, str(execution))
+    assert all(text in timeline for text in ("POST", "actuator:cargo executed", "FAULT kill stale"))
 
 
 @pytest.mark.parametrize(
