@@ -133,14 +133,16 @@ def check_history(flight: Flight) -> Iterator[Violation]:
             yield flight.report_violation("P5.safe_state", f"frame {frame} is no reset after {miss_count} misses")
 
 
-def is_surface_safe(flight: Flight, time_ns: int) -> bool:
+def has_safe_output(flight: Flight, start_ns: int, end_ns: int) -> bool:
+    """Returns whether the surface was safe at any time in the interval."""
     epochs, moves = flight.by_name["epoch_began"], flight.by_name["surface_moved"]
-    epoch_count, move_count = (bisect.bisect(events, time_ns, key=get_time_ns) for events in (epochs, moves))
+    epoch_count = bisect.bisect(epochs, end_ns, key=get_time_ns)
+    move_count = bisect.bisect(moves, start_ns, key=get_time_ns)
     return epoch_count > 0 and (not move_count or moves[move_count - 1]["epoch"] != epochs[epoch_count - 1]["epoch"])
 
 
 def check_safe_state_entries(flight: Flight) -> Iterator[Violation]:
-    """A lane's boot starts in the safe state, as if it had missed enough frames. It also follows the surface."""
+    """A lane's boot starts in the safe state. It also follows the surface, whose report can be a frame old."""
     miss_counts: Counter[str] = Counter()
     for event in flight.events:
         name, lane = event["event"], event["label"]
@@ -149,7 +151,7 @@ def check_safe_state_entries(flight: Flight) -> Iterator[Violation]:
         elif name in ("missed", "applied"):
             miss_counts[lane] += 1
         elif name == "safe_state" and event["entered"] and miss_counts[lane] < SAFE_STATE_MISS_COUNT:
-            if not is_surface_safe(flight, event["time_ns"]):
+            if not has_safe_output(flight, event["time_ns"] - FRAME_NS, event["time_ns"]):
                 yield flight.report_violation("P5.safe_state", f"entered after {miss_counts[lane]} misses: {event}")
 
 
@@ -250,6 +252,10 @@ def is_in_cold_start(flight: Flight, time_ns: int) -> bool:
     return count > 0 and has_adopted_wall_clock(flight, flight.outputs[count - 1]["time_ns"], time_ns)
 
 
+def has_sample(flight: Flight, output: Json, sample: Json) -> bool:
+    return any(sample["values"] in vote["inputs"]["samples"] for vote in list_matching_votes(flight, output))
+
+
 def check_sample_times(flight: Flight) -> Iterator[Violation]:
     """Compares each sample with its frame's output or, without one, with the latest known clock of `surfaces`.
 
@@ -266,11 +272,11 @@ def check_sample_times(flight: Flight) -> Iterator[Violation]:
             early_ns = compute_lead_ns(sample, reference)
             if early_ns > CLOCK_ERROR_NS and not own_outputs and is_in_cold_start(flight, sample["time_ns"]):
                 early_ns = min(compute_lead_ns(sample, other) for other in references[count - 1 : count + len(LANES)])
-            if (
-                early_ns > CLOCK_ERROR_NS
-                and not has_adopted_wall_clock(flight, reference["time_ns"], sample["time_ns"])
-                and not is_exempt(flight, sample)
-            ):
+            if early_ns <= CLOCK_ERROR_NS or is_exempt(flight, sample):
+                continue
+            # A cold start can repeat the frame number of a sample, which must then stay unused.
+            is_used = any(has_sample(flight, output, sample) for output in own_outputs)
+            if is_used or not has_adopted_wall_clock(flight, *sorted((reference["time_ns"], sample["time_ns"]))):
                 yield flight.report_violation("P4.clock", f"sampled {early_ns} ns before its frame: {sample}")
 
 

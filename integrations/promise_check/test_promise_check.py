@@ -535,6 +535,21 @@ def test_p4_sample_is_compared_with_the_latest_clock_of_surfaces(clock_events, o
     assert [violation.clause for violation in check_sample_times(flight)] == ["P4.clock"] * is_violation
 
 
+@pytest.mark.parametrize(("used_values", "expected"), [([1.0], ["P4.clock"]), ([2.0], [])])
+def test_p4_sample_from_before_a_cold_start_must_stay_unused(used_values, expected):
+    record = {"frame": 60, "digest": "1", "parent": "0", "output": [], "time_ns": 110 * FRAME_NS}
+    events = [
+        *({"event": "started", "process": "sensor:0", "host": host, "time_ns": 0} for host in range(2)),
+        {"event": "sample", "process": "sensor:0", "frame": 60, "values": [1.0], "time_ns": 60 * FRAME_NS},
+        record | {"event": "vote", "process": CHANNELS[0], "inputs": {"samples": [used_values]}},
+        record | {"event": "applied", "process": SURFACES, "lane": 0, "offset_us": 0},
+    ]
+    faults = [
+        Fault(0, name, "kill", "keep", 50 * FRAME_NS, 90 * FRAME_NS) for name in (*CHANNELS, *CONTROLLERS, SURFACES)
+    ]
+    assert [violation.clause for violation in check_sample_times(Flight(0, events, faults))] == expected
+
+
 @pytest.mark.parametrize(
     ("running_count", "send_offset_ms", "expected"),
     [(0, 1, []), (1, 1, []), (1, 30, ["P4.deadline"]), (2, 1, ["P4.clock", "P4.deadline"])],

@@ -7,7 +7,6 @@ from dataclasses import replace
 from promise_check.client import Exchange
 from promise_check.flight import FRAME_NS, SECOND_NS, Flight, Json, Violation
 
-MAX_TIMELINES_PER_CLAUSE = 1
 MAX_LINE_COUNT = 70
 MAX_REPEAT_COUNT = 2
 FAULT_LEAD_NS = 12 * SECOND_NS
@@ -23,6 +22,7 @@ FREQUENT_EVENTS = (
     "applied",
     "output_accepted",
     "unrecorded",
+    "note",
 )
 REPLY_FIELDS = ("state", "reason", "bound_frame", "executed_frame", "position", "error")
 
@@ -91,11 +91,11 @@ def create_timeline(flight: Flight, exchanges: list[Exchange], detail: str) -> s
 
 
 def add_timelines(flight: Flight, exchanges: list[Exchange], violations: list[Violation]) -> list[Violation]:
-    counts, results = Counter[tuple[str, bool]](), []
+    """Only the first violation of each clause gets one."""
+    counts, results = Counter[str](), []
     for violation in violations:
-        counts[key := (violation.clause, violation.depends_on_timing)] += 1
-        timeline = (
-            create_timeline(flight, exchanges, violation.detail) if counts[key] <= MAX_TIMELINES_PER_CLAUSE else ""
-        )
+        counts[violation.clause] += not violation.depends_on_timing
+        is_first = not violation.depends_on_timing and counts[violation.clause] == 1
+        timeline = create_timeline(flight, exchanges, violation.detail) if is_first else ""
         results.append(replace(violation, timeline=timeline))
     return results
