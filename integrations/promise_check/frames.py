@@ -253,6 +253,12 @@ def is_in_cold_start(flight: Flight, time_ns: int) -> bool:
 
 
 def has_sample(flight: Flight, output: Json, sample: Json) -> bool:
+    """A sensor that samples one frame again can have the same values, which then count for its later sample."""
+    own_samples = [
+        other for other in flight.by_frame["sample", sample["frame"]] if other["process"] == sample["process"]
+    ]
+    if own_samples[-1] is not sample and own_samples[-1]["values"] == sample["values"]:
+        return False
     return any(sample["values"] in vote["inputs"]["samples"] for vote in list_matching_votes(flight, output))
 
 
@@ -276,7 +282,8 @@ def check_sample_times(flight: Flight) -> Iterator[Violation]:
                 continue
             # A cold start can repeat the frame number of a sample, which must then stay unused.
             is_used = any(has_sample(flight, output, sample) for output in own_outputs)
-            if is_used or not has_adopted_wall_clock(flight, *sorted((reference["time_ns"], sample["time_ns"]))):
+            times_ns = [event["time_ns"] for event in (sample, reference, *references[count - 1 : count])]
+            if is_used or not has_adopted_wall_clock(flight, min(times_ns), max(times_ns)):
                 yield flight.report_violation("P4.clock", f"sampled {early_ns} ns before its frame: {sample}")
 
 
