@@ -265,12 +265,21 @@ pub(crate) mod tests {
         let (link, memory) = (create_link(), create_largest_memory());
         let (epoch, boot, number) = (memory.epoch, [1; 8], u64::MAX);
         let closure = Some(Closure { mark: MAX_MARK, deadline_ns: i64::MIN });
-        let request = SurfaceRequest { boot, number, epoch, is_epoch_expired: true, seed: memory.summary, closure };
+        let request = SurfaceRequest {
+            boot,
+            number,
+            epoch,
+            is_epoch_expired: true,
+            marked_through: Frame(u64::MAX),
+            seed: memory.summary,
+            closure,
+        };
         let report = SurfaceReport {
             summary: memory.summary,
             grants: [Some(LaneGrant { boot, fencing_token: number, answered_number: number }); _],
             executions: memory.executions.clone(),
             durable_mark: memory.mark,
+            clock_frame: Frame(u64::MAX),
             known_epochs: memory.known_epochs.clone(),
             ..Surface::start(3, None, Freshness::Unproven, u64::MAX).take_report().unwrap()
         };

@@ -96,7 +96,15 @@ impl Boot {
         let (boot, number, epoch) = (self.id, self.request_count, Epoch(0));
         let closure = closure_ns
             .map(|remaining_ns| Closure { mark: CLOSURE_MARK, deadline_ns: read_monotonic_ns() + remaining_ns });
-        let request = SurfaceRequest { boot, number, epoch, is_epoch_expired: false, seed: None, closure };
+        let request = SurfaceRequest {
+            boot,
+            number,
+            epoch,
+            is_epoch_expired: false,
+            marked_through: Default::default(),
+            seed: None,
+            closure,
+        };
         let is_answer = |grant: LaneGrant| (grant.boot, grant.answered_number) == (boot, number);
         wait_until("a report that answers the lane's request", || {
             self.driver.send_request(&request);

@@ -8,7 +8,15 @@ const START_US: u64 = 1_000_000;
 const EPOCH: Epoch = Epoch(START_US);
 
 fn create_request(boot: u8) -> SurfaceRequest {
-    SurfaceRequest { boot: [boot; 8], number: 1, epoch: Epoch(0), is_epoch_expired: false, seed: None, closure: None }
+    SurfaceRequest {
+        boot: [boot; 8],
+        number: 1,
+        epoch: Epoch(0),
+        is_epoch_expired: false,
+        marked_through: Default::default(),
+        seed: None,
+        closure: None,
+    }
 }
 
 fn create_mark(sequence: u64) -> Mark {
@@ -90,6 +98,18 @@ fn p5_epoch_rises_once_at_the_timeout_and_on_request_only_while_the_surface_is_s
         let report = send_request(&mut surface, 0, expire(START_US + requested));
         assert_eq!((report.epoch, report.is_safe()), (Epoch(START_US + expected), true));
     }
+}
+
+#[test]
+fn p4_clock_counts_from_the_last_move_and_follows_a_lane_only_while_the_surface_is_safe() {
+    let (mut surface, _) = start_surface();
+    let ahead = SurfaceRequest { marked_through: Frame(100), ..create_request(1) };
+    assert_eq!(send_request(&mut surface, 0, ahead).clock_frame, Frame(10));
+    surface.check_timeout(Frame(16));
+    assert_eq!(surface.take_report().unwrap().clock_frame, Frame(16));
+    assert_eq!(send_request(&mut surface, 0, ahead).clock_frame, Frame(100));
+    surface.check_timeout(Frame(17));
+    assert_eq!(surface.take_report().unwrap().clock_frame, Frame(101));
 }
 
 #[test]

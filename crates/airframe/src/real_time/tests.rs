@@ -216,7 +216,15 @@ impl Flight {
     fn new() -> Self {
         let mut airframe = resume_airframe(create_checkpoint());
         let (boot, epoch) = ([1; 8], <_>::default());
-        let fence = SurfaceRequest { boot, number: 1, epoch, is_epoch_expired: false, seed: None, closure: None };
+        let fence = SurfaceRequest {
+            boot,
+            number: 1,
+            epoch,
+            is_epoch_expired: false,
+            marked_through: Default::default(),
+            seed: None,
+            closure: None,
+        };
         airframe.handle_lane_message(0, &LaneMessage::Request(fence), 0, &mut Vec::new());
         sync_revision(&mut airframe, u64::MAX);
         Self { report: airframe.surface.take_report().unwrap(), airframe, running_ns: 0, actions: Vec::new() }

@@ -162,7 +162,15 @@ impl Lane {
     pub fn request_report(&mut self, closure: Option<Closure>) -> SurfaceReport {
         self.request_count += 1;
         let (boot, number) = (self.boot, self.request_count);
-        let request = SurfaceRequest { boot, number, epoch: Epoch(0), is_epoch_expired: false, seed: None, closure };
+        let request = SurfaceRequest {
+            boot,
+            number,
+            epoch: Epoch(0),
+            is_epoch_expired: false,
+            marked_through: Default::default(),
+            seed: None,
+            closure,
+        };
         let is_answer = |grant: LaneGrant| (grant.boot, grant.answered_number) == (boot, number);
         let report = wait_until("the surface's report", || {
             self.driver.send_request(&request);

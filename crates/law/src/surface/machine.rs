@@ -99,6 +99,7 @@ pub struct Surface {
     /// The records that a minority has sent, oldest first, each with a bit for each lane.
     candidates: ArrayVec<(Frame, Digest, u8), MAX_CANDIDATE_COUNT>,
     recent_outputs: u64,
+    clock_frame: Frame,
     report_count: u64,
     is_report_due: bool,
     changes: Vec<SurfaceChange>,
@@ -114,6 +115,7 @@ impl Surface {
             (Some(stored), Freshness::Final) => Some(Epoch(stored.epoch.0 + 1)),
             (Some(stored), Freshness::Unproven) => Some(stored.epoch),
         };
+        let clock_frame = stored.as_ref().and_then(|stored| stored.summary).map_or(Frame(0), |summary| summary.frame);
         let mut surface = Self {
             lane_majority: lane_count as u32 / 2 + 1,
             start_time_us,
@@ -125,6 +127,7 @@ impl Surface {
             last_token: start_time_us,
             candidates: ArrayVec::new(),
             recent_outputs: 0,
+            clock_frame,
             report_count: 0,
             is_report_due: false,
             changes: Vec::new(),
@@ -143,8 +146,10 @@ impl Surface {
         Some(last.frame + SAFE_STATE_MISSED_FRAMES + 1)
     }
 
-    /// Called at the start of each frame, which the caller counts from the last output on its own clock.
+    /// Called once at the start of each frame, which the caller counts from the last output on its own clock.
     pub fn check_timeout(&mut self, frame: Frame) {
+        // Until the first output after a start, `frame` is no frame number.
+        self.clock_frame = frame.max(self.clock_frame + 1);
         match self.get_timeout_frame() {
             Some(timeout_frame) if frame < timeout_frame => {}
             Some(_) => self.begin_next_epoch(EpochCause::Timeout),
@@ -178,6 +183,10 @@ impl Surface {
             self.skip_epochs(request.epoch, Some(self.memory.known_epochs.first));
         } else if request.is_epoch_expired && request.epoch == self.memory.epoch && self.get_timeout_frame().is_none() {
             self.begin_next_epoch(EpochCause::Expired);
+        }
+        // While outputs come, a lane that is ahead must not move the aircraft's time.
+        if self.get_timeout_frame().is_none() {
+            self.clock_frame = self.clock_frame.max(request.marked_through);
         }
         let needs_seed = |seed: &Summary| {
             let is_older = |own: Summary| own.get_rank() < seed.get_rank();
@@ -223,6 +232,7 @@ impl Surface {
                 executions: self.memory.executions.clone(),
                 durable_sequence: self.durable_sequence,
                 durable_mark: self.durable_mark,
+                clock_frame: self.clock_frame,
                 recent_outputs: self.recent_outputs,
                 missed_count: self.memory.missed_count,
             }
@@ -275,6 +285,7 @@ impl Surface {
         let earlier_outputs = if last_frame.is_some() { self.recent_outputs } else { u64::MAX };
         self.recent_outputs = earlier_outputs.unbounded_shl(age_frames.min(64) as u32) | 1;
         (memory.summary, memory.missed_count) = (Some(summary), memory.missed_count + age_frames - 1);
+        self.clock_frame = summary.frame;
         self.candidates.retain(|(frame, ..)| *frame > summary.frame);
         self.is_report_due |= was_safe || summary.frame.0 % REPORT_INTERVAL_FRAMES < age_frames;
         self.changes.push(SurfaceChange::Moved { summary, was_safe });

@@ -122,6 +122,8 @@ pub struct SurfaceRequest {
     pub epoch: Epoch,
     /// Whether the lane's last record of `epoch` is too old to have a child, so that only a new epoch ends the safe state.
     pub is_epoch_expired: bool,
+    /// The last frame that the lane has applied or marked missed, or 0.
+    pub marked_through: Frame,
     /// The latest summary that the lane was ever reported, from which a surface without memory takes its setpoints.
     pub seed: Option<Summary>,
     pub closure: Option<Closure>,
@@ -166,6 +168,8 @@ pub struct SurfaceReport {
     /// The executions up to this one are durable.
     pub durable_sequence: Sequence,
     pub durable_mark: Option<Mark>,
+    /// A lower bound of the current frame: the latest one that was used, plus those that the surface has counted since.
+    pub clock_frame: Frame,
     /// Bit N is set if the frame N before the summary's moved the surface.
     pub recent_outputs: u64,
     /// The frames without an output between the first output and the last.

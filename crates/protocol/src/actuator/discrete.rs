@@ -45,20 +45,29 @@ pub struct DiscreteActuator {
 
 impl DiscreteActuator {
     /// Returns the pending state of `command`, if it is authentic and has no outcome. A known outcome goes to `sender`.
+    /// `is_bound` says that two channels have bound it, and that its window is open.
     fn admit_command(
         &mut self,
         sender: Process,
         command: &SignedCommand,
+        is_bound: bool,
         context: &mut Context,
     ) -> Option<&mut PendingCommand> {
         let key @ (sequence, boot) = (command.body.sequence, command.body.actuator_boot);
         let own_key = (sequence, context.endpoint.boot);
-        let known = self.pending.get(&key).map(|pending| &pending.command);
-        let is_authentic = known.or(self.receipts.get(&key).map(|entry| &entry.command)) == Some(command)
-            || context.verify_entry(sender, &LogEntry { command: command.clone(), receipt: None });
         // While this boot's actuation is unconfirmed, the closure for an earlier boot is no answer.
         let is_undecided = key != own_key && self.pending.get(&own_key).is_some_and(|own| own.is_unconfirmed);
-        if !is_authentic || command.get_actuator() != context.get_process() || is_undecided {
+        if command.get_actuator() != context.get_process() || is_undecided {
+            return None;
+        }
+        let known = self.pending.get(&key).map(|pending| &pending.command);
+        let known = known.or(self.receipts.get(&key).map(|entry| &entry.command));
+        // P2: a burst of commands exceeds the sender's rate limit, and no liar can repeat a command's first delivery.
+        let is_exempt = is_bound && known.is_none();
+        let is_authentic = known == Some(command)
+            || (is_exempt || context.admit_costly_operation(sender))
+                && LogEntry { command: command.clone(), receipt: None }.verify_origin(context.get_keys(), sender);
+        if !is_authentic {
             return None;
         }
         let own_receipt = self.receipts.get(&own_key).filter(|entry| entry.get_outcome() != Some(Outcome::Closed));
@@ -91,7 +100,9 @@ impl DiscreteActuator {
             // The delivery is late, or this clock is wrong.
             context.endpoint.clock.request_verification();
         }
-        if let Some(pending) = self.admit_command(sender, &command, context).filter(|pending| !pending.is_closing) {
+        if let Some(pending) =
+            self.admit_command(sender, &command, is_in_window, context).filter(|pending| !pending.is_closing)
+        {
             // A binding holds for one version of the command, and so for that version's expiry.
             if (Some(frame), command.body.expiry) > (pending.bound_frame, pending.command.body.expiry) {
                 (pending.bound_frame, pending.command) = (Some(frame), command);
@@ -106,7 +117,7 @@ impl DiscreteActuator {
     }
 
     fn handle_inquiry(&mut self, sender: Process, command: SignedCommand, close: bool, context: &mut Context) {
-        let Some(pending) = self.admit_command(sender, &command, context) else { return };
+        let Some(pending) = self.admit_command(sender, &command, false, context) else { return };
         if sender != Process::GATEWAY {
             let in_progress = pending.is_unconfirmed || pending.bound_frame.is_some();
             context.send_message([sender], &Message::InquiryReply { sequence: command.body.sequence, in_progress });

@@ -53,6 +53,20 @@ fn command_is_actuated_only_with_two_bindings_from_a_controller_within_its_windo
 }
 
 #[test]
+fn p2_rate_limit_drops_no_first_delivery_inside_its_window() {
+    let controller = Process::CONTROLLERS[0];
+    for (bound_frame, expected) in [(FRAME, true), (FRAME - 6, false)] {
+        let (mut actuator, mut process) = (DiscreteActuator::default(), TestProcess::new(Process::CARGO));
+        while process.create_context().admit_costly_operation(controller) {}
+        // A command for an earlier boot is queried even outside its window, once its signature is verified.
+        let command = sign_command(Command { actuator_boot: Default::default(), ..create_command(1, ReleaseCargo) });
+        process.deliver_message(&mut actuator, controller, bind_command(command, bound_frame, 2));
+        let [Actuation::Discrete(query)] = &process.take_actuations()[..] else { panic!("expected one query") };
+        assert_eq!(query.sequence.0 == 1, expected, "bound_frame {bound_frame}");
+    }
+}
+
+#[test]
 fn only_the_gateway_closes_a_command_and_a_channel_s_inquiry_is_ignored() {
     for (sender, actuator_boot, is_closed) in [
         (Process::GATEWAY, BOOT, true),

@@ -19,7 +19,7 @@ pub struct FrameMarks {
     marked_through: Option<Frame>,
     /// The first frame in which no earlier boot can have acted, by the clock after that many jumps.
     first_frame: Option<(Frame, u8)>,
-    /// The lock's frame when the surface had fenced the earlier boots.
+    /// The last frame that can have been used when the surface had fenced the earlier boots.
     fenced_frame: Option<Frame>,
     is_started: bool,
     next_floor_ns: Option<i64>,
@@ -39,17 +39,19 @@ impl FrameMarks {
         self.is_started
     }
 
-    /// Returns whether this call ends the start of the boot. `lock_frame` is `None` until the surface has fenced the lane.
-    pub fn poll_start(&mut self, lock_frame: Option<Frame>, context: &mut Context) -> bool {
+    /// Returns whether this call ends the start of the boot. `fence` has the frames of the lock and of the surface's
+    /// clock, and is `None` until the surface has fenced the lane.
+    pub fn poll_start(&mut self, fence: Option<(Frame, Frame)>, context: &mut Context) -> bool {
         let (frame, jump_count) = (context.get_frame(), context.get_clock().get_jump_count());
         self.first_frame.take_if(|(_, counted)| *counted != jump_count);
         let (first_frame, _) = *self.first_frame.get_or_insert((frame + SKIPPED_FRAMES, jump_count));
-        let Some(lock_frame) = lock_frame.filter(|_| !self.is_started) else { return false };
-        let fenced_frame = *self.fenced_frame.get_or_insert(lock_frame);
+        let Some((lock_frame, surface_frame)) = fence.filter(|_| !self.is_started) else { return false };
+        let fenced_frame = *self.fenced_frame.get_or_insert(lock_frame.max(surface_frame));
         let start_frame = if lock_frame == Frame(0) { first_frame + COLD_START_FRAMES } else { first_frame };
-        self.is_started = context.wait_in_frame(start_frame.max(lock_frame), 0) && context.get_clock().is_verified();
+        self.is_started = context.wait_in_frame(start_frame.max(lock_frame).max(fenced_frame), 0)
+            && context.get_clock().is_verified();
         if self.is_started {
-            // An earlier boot can have marked the boot frame, and applied any frame up to the surface's last.
+            // An earlier boot can have marked the boot frame, and used any frame up to the fence.
             self.marked_through.get_or_insert(fenced_frame.max(first_frame - SKIPPED_FRAMES));
         }
         self.is_started
@@ -88,8 +90,8 @@ impl FrameMarks {
     }
 
     /// No frame number is used twice, and waiting for a clock that restarted far behind could take hours.
-    pub fn raise_clock_floor(&mut self, lock_frame: Frame, context: &mut Context) {
-        let last_used = self.get_marked_through().max(lock_frame);
+    pub fn raise_clock_floor(&mut self, known_frame: Frame, context: &mut Context) {
+        let last_used = self.get_marked_through().max(known_frame);
         if context.get_frame() + SAFE_STATE_MISSED_FRAMES < last_used
             && context.poll_interval(&mut self.next_floor_ns, FRAME_NS)
         {

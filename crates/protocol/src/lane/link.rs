@@ -77,7 +77,7 @@ impl SurfaceLink {
     /// `is_awaited` is set while a reply of the lane depends on a report. `closure` has the frame of its deadline.
     pub fn poll_request(
         &mut self,
-        lock: &Lock,
+        (lock, marked_through): (&Lock, Frame),
         is_awaited: bool,
         closure: Option<(Mark, Frame)>,
         context: &mut Context,
@@ -103,6 +103,7 @@ impl SurfaceLink {
             number: self.request_count,
             epoch: lock.get_epoch(),
             is_epoch_expired,
+            marked_through,
             seed: self.seed,
             closure: closure
                 .map(|(mark, last)| Closure { mark, deadline_ns: context.compute_device_deadline_ns(last) }),

@@ -265,31 +265,51 @@ fn p4_ordinary_frames_send_the_surface_no_request() {
     }
 }
 
+/// Restarts all onboard processes without their records and with their wall clocks behind, and checks that frame time goes on.
+fn check_cold_start(aircraft: &mut Aircraft, downtime_frames: i64) {
+    let (last_frame, topology) = (aircraft.get_frame(), aircraft.world.get_topology());
+    for process in topology.iter_onboard() {
+        aircraft.kill_process(process);
+        aircraft.get_host(process).wall_clock_error_ns = -150 * FRAME_NS;
+        aircraft.get_host(process).clear_progress();
+    }
+    for (&lane, phase) in
+        topology.get_lanes().iter().flat_map(|lane| [(lane, FaultPhase::Start), (lane, FaultPhase::End)])
+    {
+        aircraft.world.record_event(lane, Event::Unrecorded { cause: GapCause::HostDown, phase }, &mut aircraft.script);
+    }
+    aircraft.run_for(downtime_frames * FRAME_NS);
+    aircraft.history.events.clear();
+    topology.iter_onboard().for_each(|process| aircraft.restart_process(process, Disk::Empty));
+    aircraft.run_for(50 * FRAME_NS);
+    aircraft.run_frames(1);
+    assert!(aircraft.is_flying());
+    let is_reused = |event: &Event| matches!(event, Event::Applied { frame, .. } | Event::Missed { frame, .. } if *frame <= last_frame);
+    assert_eq!(aircraft.history.count_events(is_reused), 0);
+    // P2: an expiry is a frame number, so the downtime must count too.
+    assert!(aircraft.get_frame() >= last_frame + downtime_frames as u64 + 50);
+}
+
 #[test]
 fn p4_surface_keeps_the_frame_numbers_from_repeating_when_every_clock_and_record_is_lost() {
-    for mut aircraft in start_both() {
-        aircraft.run_frames(200);
-        let (last_frame, topology) = (aircraft.get_frame(), aircraft.world.get_topology());
-        for process in topology.iter_onboard() {
-            aircraft.kill_process(process);
-            aircraft.get_host(process).wall_clock_error_ns = -150 * FRAME_NS;
-            aircraft.get_host(process).clear_progress();
+    for downtime_frames in [0, 100] {
+        for mut aircraft in start_both() {
+            aircraft.run_frames(200);
+            check_cold_start(&mut aircraft, downtime_frames);
         }
-        for (&lane, phase) in
-            topology.get_lanes().iter().flat_map(|lane| [(lane, FaultPhase::Start), (lane, FaultPhase::End)])
-        {
-            aircraft.world.record_event(
-                lane,
-                Event::Unrecorded { cause: GapCause::HostDown, phase },
-                &mut aircraft.script,
-            );
+    }
+}
+
+#[test]
+fn p4_frames_that_a_safe_state_has_missed_are_not_used_again_after_a_cold_start() {
+    for restart in [None, Some(SurfaceRestart::Empty)] {
+        for mut aircraft in start_both() {
+            Process::CHANNELS.into_iter().for_each(|channel| aircraft.kill_process(channel));
+            aircraft.run_frames(100);
+            restart.into_iter().for_each(|restart| aircraft.world.start_surface(restart));
+            aircraft.run_frames(10);
+            check_cold_start(&mut aircraft, 20);
         }
-        aircraft.history.events.clear();
-        topology.iter_onboard().for_each(|process| aircraft.restart_process(process, Disk::Empty));
-        aircraft.run_frames(50);
-        assert!(aircraft.is_flying());
-        let is_reused = |event: &Event| matches!(event, Event::Applied { frame, .. } | Event::Missed { frame, .. } if *frame <= last_frame);
-        assert_eq!(aircraft.history.count_events(is_reused), 0);
     }
 }
 

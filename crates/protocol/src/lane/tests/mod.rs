@@ -24,6 +24,7 @@ fn create_report() -> SurfaceReport {
         executions: Default::default(),
         durable_sequence: Default::default(),
         durable_mark: None,
+        clock_frame: Frame(0),
         recent_outputs: 0,
         missed_count: 0,
     }
