@@ -19,6 +19,21 @@ delay every typed ID after each change of the leader.
 A `GET` of an absent ID stays 404, with any gap in its text, since it names no actuator. MAVLink derives its IDs from attempt numbers, and
 took 404 for "not yet attempted". A late fetch could then have answered a new release with an old execution, so its look-up needs the proof.
 
+## An open row without proof
+
+We had guarded only absent IDs. In a promise check a client saw `executed`, the gateway lost its last commit with a damaged disk, and a `GET`
+3 ms after the start answered `sent`; the outcome was back 11 ms later. An inherited open row is no better evidence than an absent one.
+
+| Option | Result |
+|---|---|
+| Store `unknown` at the start | It ends every client's wait after an ordinary restart, for commands that then go on. |
+| Hold the request, then 503 | A dead actuator can keep a row unresumed for its whole time to live, and it could not be read meanwhile. |
+| Hold the request as for an absent ID, then show `unknown` without storing it | Chosen. |
+
+Only the leader knows whether it has resumed a command, so each look-up of a row without an outcome now goes to it. The history and the event
+stream still list the rows, as they omit the absent IDs. `gerrow cancel` read the command first, and that read would now have ended only when
+the command was on its way again, so it cancels first.
+
 ## The waiver
 
 - Only missing records can be waived, and only once fetching has stalled. Without the mark nothing can be signed, so waiving it gains nothing.

@@ -7,6 +7,7 @@ use std::time::Duration;
 use gerrow_gateway::client::ClientError;
 use gerrow_law::Law;
 use gerrow_record::{CommandId, CommandState};
+use gerrow_runtime::print_warning;
 
 use super::client::{ClientArguments, UNKNOWN_EXIT_CODE, follow_command, print_outcome};
 
@@ -24,10 +25,10 @@ pub struct Arguments {
 
 pub fn run_command(arguments: Arguments, _law: &Arc<dyn Law>) -> anyhow::Result<ExitCode> {
     let (client, id) = (arguments.client.create_client()?, &arguments.id);
-    let command = client.get_command(id, Duration::ZERO)?;
     let timeout = Duration::from_millis(arguments.timeout_ms.into());
     let mut is_requested = false;
-    let command = follow_command(command.aircraft, command.get_spec(), Some(command), timeout, |wait| {
+    // The cancellation goes first, since a starting gateway holds a look-up until it has resumed the command.
+    let result = follow_command(timeout, |wait| {
         if is_requested {
             return client.get_command(id, wait);
         }
@@ -36,6 +37,13 @@ pub fn run_command(arguments: Arguments, _law: &Arc<dyn Law>) -> anyhow::Result<
             result => result.inspect(|_| is_requested = true),
         }
     })?;
+    let command = match result {
+        Ok(command) => command,
+        Err(reason) => {
+            print_warning!("unknown: the cancellation of {:?} is not confirmed: {reason}", id.as_str());
+            return Ok(ExitCode::from(UNKNOWN_EXIT_CODE));
+        }
+    };
     print_outcome(&command, arguments.client.json);
     Ok(ExitCode::from(match command.state {
         CommandState::Executed => 1,

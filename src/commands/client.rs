@@ -8,7 +8,7 @@ use anyhow::{Result, ensure};
 use gerrow_gateway::api::Command;
 use gerrow_gateway::client::{Client, ClientError};
 use gerrow_gateway::get_state_name;
-use gerrow_record::{CommandSpec, CommandState};
+use gerrow_record::CommandState;
 use gerrow_runtime::{print_line, print_warning};
 
 /// Short, because a replica that pauses during a request is left only after it.
@@ -41,21 +41,19 @@ impl ClientArguments {
     }
 }
 
-/// Repeats the idempotent `send_request` until the command has an outcome. `latest` is what is known of it so far.
+/// Repeats the idempotent `send_request` until the command has an outcome.
 ///
-/// Once any request may have reached the gateway, every failure gives the state `unknown`, never an error.
+/// Once any request may have reached the gateway, every failure gives the state `unknown`, or else, if nothing is known of
+/// the command, the inner error with the reason.
 pub fn follow_command(
-    aircraft: u32,
-    spec: CommandSpec,
-    mut latest: Option<Command>,
     timeout: Duration,
     mut send_request: impl FnMut(Duration) -> Result<Command, ClientError>,
-) -> Result<Command> {
+) -> Result<Result<Command, String>> {
     let deadline = Instant::now() + timeout;
-    let mut may_be_accepted = false;
+    let (mut latest, mut may_be_accepted) = (None, false);
     let reason = loop {
         let reason = match send_request(deadline.saturating_duration_since(Instant::now()).min(MAX_REQUEST_WAIT)) {
-            Ok(command) if command.has_outcome() => return Ok(command),
+            Ok(command) if command.has_outcome() => return Ok(Ok(command)),
             Ok(command) => format!("still {} after {timeout:?}", get_state_name(latest.insert(command).state)),
             Err(error) if !may_be_accepted && !error.is_indeterminate() => return Err(error.into()),
             Err(error) => {
@@ -68,8 +66,8 @@ pub fn follow_command(
             break reason;
         }
     };
-    let command = latest.unwrap_or_else(|| Command::create_unknown(aircraft, spec));
-    Ok(Command { state: CommandState::Unknown, reason: Some(reason), ..command })
+    let Some(command) = latest else { return Ok(Err(reason)) };
+    Ok(Ok(Command { state: CommandState::Unknown, reason: Some(reason), ..command }))
 }
 
 pub fn print_outcome(command: &Command, is_json: bool) {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use gerrow_gateway::api::CommandRequest;
+use gerrow_gateway::api::{Command, CommandRequest};
 use gerrow_gateway::client::generate_command_id;
 use gerrow_law::Law;
 use gerrow_record::{CommandAction, CommandState};
@@ -58,14 +58,15 @@ pub fn run_command(arguments: Arguments, _law: &Arc<dyn Law>) -> Result<ExitCode
     let id_stream = if is_json { Stream::Error } else { Stream::Output };
     id_stream.print_line(format!("id: {}", request.id.escape_debug()));
 
-    let command = follow_command(aircraft, spec, None, timeout, |wait| {
+    let command = follow_command(timeout, |wait| {
         if request.issued_at_ms.is_none() {
             request.issued_at_ms = Some(client.fetch_gateway_time_ms(issue_time)?);
         }
         let result = client.submit_command(aircraft, &request, wait);
         request.is_new_id = false;
         result
-    })?;
+    })?
+    .unwrap_or_else(|reason| Command { reason: Some(reason), ..Command::create_unknown(aircraft, spec) });
     print_outcome(&command, is_json);
     Ok(ExitCode::from(match command.state {
         CommandState::Executed => 0,

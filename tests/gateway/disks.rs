@@ -272,6 +272,74 @@ fn command_that_is_sent_at_a_clean_stop_has_one_outcome_after_the_restart_and_af
     }
 }
 
+/// P2
+#[test]
+fn executed_command_is_not_shown_as_open_by_a_stale_journal() {
+    for request in create_open_requests() {
+        let fleet = &Fleet::start_processes(1);
+        let backup_directory = fleet.directory.path().join("backup");
+        let pause = send_without_controllers(fleet, std::slice::from_ref(&request));
+        let gateway_pause = Pause::new(vec![fleet.get_gateway_pid()]);
+        copy_directory(&fleet.get_journal_directory(), &backup_directory);
+        drop((gateway_pause, pause));
+        let executed = wait_until_final(fleet, &request);
+        assert_eq!(executed.state, CommandState::Executed);
+
+        fleet.replace_gateway(|directory| {
+            remove_directory(directory);
+            copy_directory(&backup_directory, directory);
+        });
+        thread::scope(|scope| {
+            let found = scope.spawn(|| fleet.client.get_command(&executed.id, Duration::ZERO));
+            let resubmitted = fleet.client.submit_command(0, &request, Duration::ZERO);
+            for command in [found.join().unwrap(), resubmitted] {
+                assert_eq!(command.unwrap().executed_frame, executed.executed_frame);
+            }
+        });
+    }
+}
+
+/// P2: the backup has the command as `queued`, and only the aircraft knows that it has executed since.
+#[test]
+fn queued_command_of_a_stale_journal_is_unknown_while_its_aircraft_is_unreachable() {
+    let fleet = Fleet::start_processes(1);
+    let (backup_directory, [request, _]) = (fleet.directory.path().join("backup"), create_open_requests());
+    let onboard: Vec<_> = Topology::ONE_LANE.iter_onboard().map(|process| fleet.get_pid(0, process)).collect();
+    let pause = Pause::new(onboard.clone());
+    fleet.replace_gateway(|_| {});
+    let request = CommandRequest { is_new_id: true, ..request };
+    assert_eq!(fleet.client.submit_command(0, &request, Duration::ZERO).unwrap().state, CommandState::Queued);
+    fleet.replace_gateway(|directory| copy_directory(directory, &backup_directory));
+    drop(pause);
+    let outcome = wait_until_final(&fleet, &request);
+
+    let pause = Pause::new(onboard);
+    fleet.replace_gateway(|directory| {
+        remove_directory(directory);
+        copy_directory(&backup_directory, directory);
+    });
+    let unconfirmed = fleet.client.get_command(&outcome.id, TIMEOUT).unwrap();
+    assert_eq!(unconfirmed.state, CommandState::Unknown);
+    assert_eq!(fleet.client.submit_command(0, &request, Duration::ZERO).unwrap(), unconfirmed);
+    drop(pause);
+    let recovered = wait_until_final(&fleet, &request);
+    assert_eq!((recovered.state, recovered.executed_frame), (outcome.state, outcome.executed_frame));
+}
+
+/// P2
+#[test]
+fn cancellation_is_stored_while_the_state_of_its_command_is_unconfirmed() {
+    let fleet = Fleet::start_processes(1);
+    let pause = fleet.pause_processes(0, &Topology::ONE_LANE.iter_onboard().collect::<Vec<_>>());
+    fleet.replace_gateway(|_| {});
+    let request = create_generated_request("drop", "release-cargo");
+    fleet.client.submit_command(0, &request, Duration::ZERO).unwrap();
+    fleet.replace_gateway(|_| {});
+    assert_eq!(fleet.run_client(&["cancel", "drop", "--timeout-ms", "1"]).status.code(), Some(3));
+    drop(pause);
+    assert_eq!(wait_until_final(&fleet, &request).reason.as_deref(), Some("cancelled"));
+}
+
 /// P2, P3
 #[test]
 fn stale_journal_learns_the_outcomes_that_it_lacks_and_repeats_nothing() {

@@ -83,7 +83,7 @@ pub enum Operation {
         id: CommandId,
         operator: String,
     },
-    /// Finds an ID that the journal may still be fetching. With a `target`, it is reported as absent only with proof.
+    /// Finds an ID whose row or outcome may still be fetched. With a `target`, it is reported as absent only with proof.
     Find {
         id: CommandId,
         target: Option<Target>,

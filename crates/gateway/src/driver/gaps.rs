@@ -1,4 +1,4 @@
-//! P2: requests for an ID that the journal lacks while it may be incomplete, and an operator's waiver of a gap.
+//! P2: requests for an absent or open ID while the journal may be incomplete, and an operator's waiver of a gap.
 //!
 //! An aircraft's state machine decides whether an ID is proven new for its actuator. The hold only spares a client the
 //! 503 while the proof is on its way, and lets a forgotten ID of another actuator or aircraft come back first.
@@ -6,10 +6,11 @@
 use std::time::Duration;
 
 use gerrow_protocol::uplink::{Gap, GapCause};
-use gerrow_record::CommandId;
+use gerrow_record::{CommandId, CommandState};
 
+use super::requests::Progress;
 use super::{Driver, UplinkNode};
-use crate::api::{AircraftEvent, ApiError, EventKind};
+use crate::api::{AircraftEvent, ApiError, Command, EventKind};
 use crate::inbox::{Request, Target};
 use crate::journal::read_unix_time_us;
 use crate::status::is_waivable;
@@ -19,6 +20,7 @@ pub const HOLD_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub struct HeldRequest {
     pub request: Request,
+    pub has_written: bool,
     pub deadline_ns: i64,
 }
 
@@ -49,6 +51,25 @@ impl<N: UplinkNode> Driver<'_, N> {
             || self.slots.iter().any(|slot| slot.node.borrow().iter_gaps().any(is_awaited))
     }
 
+    /// Answers with the row `stored`, unless a commit that the journal has lost may have given it an outcome.
+    pub(super) fn answer_with_row(&mut self, stored: Command, has_written: bool, may_hold: bool) -> Progress {
+        let target = Target { aircraft: stored.aircraft, actuator: stored.action.get_actuator() };
+        if stored.has_outcome()
+            || self.accepted_ids.contains(&stored.id)
+            || !self.gateway.get_aircraft_range().contains(&stored.aircraft)
+            || self.slots[self.get_index(stored.aircraft)].node.borrow().is_open_and_current(&stored.id)
+        {
+            Progress::Done(stored.into())
+        } else if self.check_journal().is_ok() && self.effects.committer.find_command_batch(&stored.id).is_some() {
+            Progress::Parked { id: stored.id, has_written }
+        } else if may_hold && (self.effects.group.get_epoch_age() < HOLD_TIMEOUT || self.is_recovering(Some(target))) {
+            Progress::Held
+        } else {
+            let reason = Some("it was open when the gateway started, and its state is not yet confirmed".into());
+            Progress::Done(Command { state: CommandState::Unknown, bound_frame: None, reason, ..stored }.into())
+        }
+    }
+
     pub(super) fn describe_absent_id(&self, id: &CommandId, target: Option<Target>) -> ApiError {
         if let Some((target, gap)) = target.and_then(|target| Some((target, self.find_gap(target)?))) {
             return describe_unproven_id(target.aircraft, gap);
@@ -62,10 +83,10 @@ impl<N: UplinkNode> Driver<'_, N> {
 
     /// Handles the held requests again, in the order of their arrival.
     pub(super) fn retry_held_requests(&mut self) {
-        for HeldRequest { request, deadline_ns } in std::mem::take(&mut self.held_requests) {
+        for HeldRequest { request, has_written, deadline_ns } in std::mem::take(&mut self.held_requests) {
             // A client that has disconnected may since have submitted the command that replaces this one.
             if !request.reply.is_closed() {
-                self.handle_request_until(request, false, deadline_ns);
+                self.handle_request_until(request, has_written, deadline_ns);
             }
         }
     }

@@ -19,6 +19,7 @@ impl<N: UplinkNode> Driver<'_, N> {
     /// The requests that waited are dropped, upon which their callers repeat them at the next leader.
     pub(super) fn change_leadership(&mut self, term: Option<u64>) -> anyhow::Result<()> {
         (self.term, self.effects.committer) = (term, Committer::default());
+        self.accepted_ids.clear();
         self.held_requests.clear();
         self.slots.clear();
         self.timers.clear();

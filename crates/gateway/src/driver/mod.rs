@@ -122,6 +122,8 @@ pub struct Driver<'a, N> {
     effects: Effects<'a>,
     reader: JournalReader,
     ids_in_flight: HashSet<CommandId>,
+    /// Of the commands that were accepted in this term and have no committed outcome.
+    accepted_ids: HashSet<CommandId>,
     /// In the order of arrival.
     held_requests: Vec<HeldRequest>,
     statuses: StatusTable,
@@ -154,6 +156,7 @@ impl<'a, N: UplinkNode> Driver<'a, N> {
             effects,
             reader,
             ids_in_flight: HashSet::new(),
+            accepted_ids: HashSet::new(),
             held_requests: Vec::new(),
             collection_timer: Default::default(),
             replica_reporter: ReplicaReporter::default(),

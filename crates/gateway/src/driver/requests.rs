@@ -15,7 +15,7 @@ use crate::api::{ApiError, Command, read_unix_time_ms};
 use crate::inbox::{Operation, Reply, Request, Target};
 use crate::journal::{Applied, Change, Committed, ValueEdit};
 
-enum Progress {
+pub enum Progress {
     Done(Box<Command>),
     /// The request waits for the commit of this ID's writes.
     Parked {
@@ -33,7 +33,7 @@ impl<N: UplinkNode> Driver<'_, N> {
         self.handle_request_until(request, has_written, read_monotonic_ns() + HOLD_TIMEOUT.as_nanos() as i64);
     }
 
-    /// A request for an absent ID is held until `deadline_ns` at most.
+    /// A request is held until `deadline_ns` at most.
     pub(super) fn handle_request_until(&mut self, request: Request, has_written: bool, deadline_ns: i64) {
         let result = match self.perform_operation(&request.operation, has_written, read_monotonic_ns() < deadline_ns) {
             Ok(Progress::Done(command)) if has_written => Ok(Reply::Written(*command)),
@@ -42,7 +42,7 @@ impl<N: UplinkNode> Driver<'_, N> {
                 let batch = self.effects.committer.find_command_batch(&id).expect("the ID has a write");
                 return batch.requests.push(ParkedRequest { request, has_written });
             }
-            Ok(Progress::Held) => return self.held_requests.push(HeldRequest { request, deadline_ns }),
+            Ok(Progress::Held) => return self.held_requests.push(HeldRequest { request, has_written, deadline_ns }),
             Ok(Progress::Editing(edit)) => return self.effects.committer.add_edit(edit, Some(request.reply)),
             Err(error) => Err(error),
         };
@@ -79,7 +79,7 @@ impl<N: UplinkNode> Driver<'_, N> {
         let (aircraft, change) = match (operation, stored) {
             (Operation::Submit { aircraft, submission, .. }, Some(stored)) => {
                 check_resubmission(&stored, *aircraft, &submission.spec, submission.ttl_ms)?;
-                return Ok(Progress::Done(stored.into()));
+                return Ok(self.answer_with_row(stored, has_written, may_hold));
             }
             (Operation::Cancel { operator, .. }, Some(stored)) if !stored.state.is_final() && !has_written => {
                 self.check_journal()?;
@@ -87,11 +87,11 @@ impl<N: UplinkNode> Driver<'_, N> {
                 if !self.slots[index].node.borrow_mut().cancel_command(id) {
                     let is_changing = self.effects.committer.find_command_batch(id).is_some();
                     let parked = Progress::Parked { id: id.clone(), has_written };
-                    return Ok(if is_changing { parked } else { Progress::Done(stored.into()) });
+                    return Ok(if is_changing { parked } else { self.answer_with_row(stored, has_written, may_hold) });
                 }
                 (stored.aircraft, Change::Cancelled { operator: operator.clone() })
             }
-            (_, Some(stored)) => return Ok(Progress::Done(stored.into())),
+            (_, Some(stored)) => return Ok(self.answer_with_row(stored, has_written, may_hold)),
             (_, None) if self.effects.committer.find_command_batch(id).is_some() => {
                 return self.check_journal().map(|()| Progress::Parked { id: id.clone(), has_written });
             }
@@ -106,6 +106,7 @@ impl<N: UplinkNode> Driver<'_, N> {
                     SubmitError::IdUnproven(gap) => describe_unproven_id(aircraft, gap),
                     error => ApiError::Overloaded(error.to_string()),
                 })?;
+                self.accepted_ids.insert(id.clone());
                 (aircraft, Change::Submitted { record, operator: operator.clone() })
             }
             (_, None) => return Err(self.describe_absent_id(id, target)),
@@ -131,6 +132,7 @@ impl<N: UplinkNode> Driver<'_, N> {
         for Committed { command, .. } in applied.commands {
             if command.has_outcome() {
                 self.ids_in_flight.remove(&command.id);
+                self.accepted_ids.remove(&command.id);
             } else {
                 self.ids_in_flight.insert(command.id.clone());
             }

@@ -1,7 +1,7 @@
 //! The gateway as the HTTP API and the MAVLink adapter see it.
 //!
-//! Submissions and cancellations go to the leader's driver. Everything else reads the local journal or the published
-//! statuses, so no amount of reading delays a command.
+//! Submissions, cancellations and look-ups of an ID without an outcome go to the leader's driver. Everything else reads
+//! the local journal or the published statuses.
 
 mod admission;
 mod events;
@@ -78,6 +78,11 @@ impl AircraftSlot {
 /// No holder leaves a guarded value half changed, so poisoning carries no information.
 fn acquire_lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+/// `found` is the leader's answer. A deposed leader's can be older than `row`, and an `unknown` may not be stored.
+fn select_later_state(row: Command, found: Command) -> Command {
+    std::cmp::max_by_key(row, found, |command| (command.has_outcome(), command.event_id))
 }
 
 fn validate_limit(limit: u32) -> Result<u32, ApiError> {
@@ -168,7 +173,7 @@ impl Gateway {
     async fn validate_setpoint(&self, aircraft: u32, spec: &CommandSpec) -> Result<(), ApiError> {
         let current = self.get_slot(aircraft)?.get_setpoints().unwrap_or(self.0.law.initial_setpoints);
         let Err(error) = setpoints::check_range(&self.0.law.envelope, spec, current) else { return Ok(()) };
-        match self.get_command(&spec.id).await {
+        match self.find_row(&spec.id, None).await {
             Ok(stored) if stored.get_spec() == *spec => Ok(()),
             Ok(_) | Err(ApiError::NotFound(_)) => Err(error),
             Err(lookup_error) => Err(lookup_error),
@@ -177,7 +182,7 @@ impl Gateway {
 
     /// Returns the command once the cancellation is durable. It may still execute; its outcome tells.
     pub async fn cancel_command(&self, id: &CommandId, operator: &Operator) -> Result<Command, ApiError> {
-        let command = self.get_command(id).await?;
+        let command = self.find_row(id, None).await?;
         operator.authorize_action(command.action)?;
         let operation = Operation::Cancel { id: command.id, operator: operator.name.clone() };
         let command = self.write_command(command.aircraft, command.action, operation, SlotPolicy::Reject).await?;
@@ -198,13 +203,19 @@ impl Gateway {
             .map(drop)
     }
 
-    /// A starting gateway waits for the aircraft's records before it reports an ID as absent.
+    /// A starting gateway waits for the aircraft's records before it reports an ID as absent or open.
     pub async fn get_command(&self, id: &CommandId) -> Result<Command, ApiError> {
-        self.find_command(id, None).await
+        let row = self.find_row(id, None).await?;
+        if row.has_outcome() {
+            return Ok(row);
+        }
+        let found = self.0.group.call_leader(Operation::Find { id: id.clone(), target: None }).await?.into_command();
+        Ok(select_later_state(row, found))
     }
 
-    /// Fails with `NotFound` only if the ID is proven to be new for `target`, where that is given.
-    pub(crate) async fn find_command(&self, id: &CommandId, target: Option<Target>) -> Result<Command, ApiError> {
+    /// Returns the journal's row, which may be stale if it has no outcome. Fails with `NotFound` only if the ID is proven
+    /// to be new for `target`, where that is given.
+    pub(crate) async fn find_row(&self, id: &CommandId, target: Option<Target>) -> Result<Command, ApiError> {
         self.0.group.wait_until_current().await?;
         let key = id.clone();
         if let Some(command) = self.read_journal(&self.0.lookup_permits, move |view| view.find_command(&key)).await? {
@@ -215,12 +226,13 @@ impl Gateway {
 
     /// Returns the command when it has an outcome, or as it is after `timeout`.
     pub async fn wait_for_outcome(&self, id: &CommandId, timeout: Duration) -> Result<Command, ApiError> {
-        let command = self.get_command(id).await?;
+        let (start_time, command) = (Instant::now(), self.find_row(id, None).await?);
         match self.get_slot(command.aircraft) {
-            Ok(slot) if !command.has_outcome() && !timeout.is_zero() => {
+            Ok(slot) if !command.has_outcome() => {
                 // The outcome may have come just before the subscription.
                 let outcomes = slot.outcomes.subscribe();
-                Ok(self.follow_command(self.get_command(id).await?, outcomes, timeout).await)
+                let command = self.get_command(id).await?;
+                Ok(self.follow_command(command, outcomes, timeout.saturating_sub(start_time.elapsed())).await)
             }
             _ => Ok(command),
         }
@@ -258,7 +270,7 @@ impl Gateway {
                 Ok(Ok(changed)) => command = Arc::unwrap_or_clone(changed),
                 Ok(Err(RecvError::Closed)) => break,
                 Ok(Err(RecvError::Lagged(_))) | Err(_) => {
-                    command = self.get_command(&command.id).await.unwrap_or(command)
+                    command = self.find_row(&command.id, None).await.unwrap_or(command)
                 }
             }
         }
@@ -341,7 +353,9 @@ impl Gateway {
     ) -> Result<Command, ApiError> {
         let admission = &self.get_slot(aircraft)?.admissions[&action.get_actuator()];
         match admission.run_request(slot_policy, || self.0.group.call_leader(operation.clone())).await? {
-            Reply::Found(command) if !command.state.is_final() => self.get_command(&command.id).await,
+            Reply::Found(command) if !command.state.is_final() => {
+                Ok(select_later_state(self.find_row(&command.id, None).await?, command))
+            }
             reply => Ok(reply.into_command()),
         }
     }

@@ -84,8 +84,7 @@ impl AttemptStore {
     async fn load_attempt(&self, gateway: &Gateway, action_index: usize, number: u32) -> Result<Attempt, ApiError> {
         let action = CommandAction::NON_REPEATABLE[action_index];
         let id = format!("mavlink-{}-{action}-{number}", self.aircraft).parse()?;
-        match gateway.find_command(&id, Some(Target { aircraft: self.aircraft, actuator: action.get_actuator() })).await
-        {
+        match gateway.find_row(&id, Some(Target { aircraft: self.aircraft, actuator: action.get_actuator() })).await {
             Ok(command) if (command.aircraft, command.action) != (self.aircraft, action) => {
                 Err(ApiError::Conflict(format!("id {id} is in use for another command")))
             }
