@@ -7,7 +7,7 @@ use gerrow_law::driver::Mark;
 use gerrow_protocol::message::ChainRecord;
 use gerrow_protocol::node::{Outbox, TrafficClass};
 use gerrow_protocol::uplink::{ChainWrite, CommandRecord, JournalSummary, StoredChain, StoredRecord, Uplink};
-use gerrow_record::{CommandId, Process};
+use gerrow_record::{CommandAction, CommandId, CommandState, Process};
 
 /// A datagram that may not leave before the first `write_count` writes are durable.
 #[derive(Clone, Hash)]
@@ -47,7 +47,12 @@ impl Journal {
 
     pub fn create_summary(&self, generation: Option<u64>, now_unix_ms: u64) -> JournalSummary {
         let chains = Process::ACTUATORS.map(|actuator| self.chains.get(&actuator).cloned().unwrap_or_default());
-        JournalSummary { chains, generation, ..JournalSummary::from_records(self.list_records().iter(), now_unix_ms) }
+        let (closed, open): (Vec<_>, _) = self.list_records().into_iter().partition(|record| record.state.is_final());
+        let executed_setpoints = CommandAction::SETPOINTS.map(|action| {
+            let executed = closed.iter().filter(|record| record.state == CommandState::Executed);
+            executed.filter(|record| record.spec.action == action).max_by_key(|record| record.get_sequence()).cloned()
+        });
+        JournalSummary { open, executed_setpoints, chains, generation, now_unix_ms }
     }
 
     /// Returns the part of `write` that changed the journal, if any.
@@ -110,4 +115,25 @@ impl Journal {
 /// Returns the write that stores only `command`.
 pub fn create_row_write(command: CommandRecord) -> ChainWrite {
     ChainWrite { actuator: command.spec.action.get_actuator(), record: None, command: Some(command), state: None }
+}
+
+#[cfg(test)]
+mod tests {
+    use gerrow_record::{CommandSpec, Digest, Sequence};
+
+    use super::*;
+
+    #[test]
+    fn summary_has_the_latest_execution_of_each_setpoint() {
+        let writes = [5, 4].map(|number| {
+            let id = number.to_string().parse().unwrap();
+            create_row_write(CommandRecord {
+                state: CommandState::Executed,
+                mark: Some(Mark { sequence: Sequence(number), digest: Digest::GENESIS }),
+                ..CommandRecord::new(CommandSpec { id, action: CommandAction::SetAltitude, value: Some(100.0) }, None)
+            })
+        });
+        let summary = Journal::from_writes(writes.iter()).create_summary(None, 0);
+        assert_eq!(summary.executed_setpoints.map(|record| record?.get_sequence()), [Some(Sequence(5)), None, None]);
+    }
 }

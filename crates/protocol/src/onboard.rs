@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use gerrow_law::Law;
-use gerrow_record::{FRAME_NS, Frame, Process, Role};
+use gerrow_record::{FRAME_NS, Frame, Process, ProcessSet, Role};
 
 use crate::actuator::DiscreteActuator;
 use crate::channel::Channel;
@@ -19,7 +19,7 @@ use crate::node::{DiscreteReply, Node, Outbox, SensorDriver, SurfaceReport, Wake
 use crate::observer::Observer;
 use crate::role::Machine;
 use crate::sensor::Sensor;
-use crate::wire::{Authenticated, Codec, record_refusal};
+use crate::wire::{Authenticated, Codec, record_mismatch};
 
 const STALE_FRAMES: u64 = 10;
 
@@ -57,8 +57,7 @@ pub struct OnboardNode {
     heartbeat_count: u64,
     heartbeat_period: Option<u64>,
     challenge_nonce: u64,
-    /// A bit for each peer whose refusal has been recorded.
-    refused_peers: u16,
+    mismatched_peers: ProcessSet,
 }
 
 impl OnboardNode {
@@ -95,7 +94,7 @@ impl OnboardNode {
             heartbeat_count: 0,
             heartbeat_period: None,
             challenge_nonce: 0,
-            refused_peers: 0,
+            mismatched_peers: ProcessSet::default(),
         }
     }
 }
@@ -113,7 +112,7 @@ impl Node for OnboardNode {
         let context = &mut Context::new(&mut self.endpoint, now_ns, outbox);
         let Authenticated { sender, sent_ns, message } = match context.endpoint.codec.open_datagram(datagram) {
             Ok(authenticated) => authenticated,
-            Err(rejection) => return record_refusal(rejection, &mut self.refused_peers, context.outbox),
+            Err(rejection) => return record_mismatch(rejection, &mut self.mismatched_peers, context.outbox),
         };
         let synchronized = context.get_clock().is_synchronized();
         let action_count = context.outbox.actions.len();

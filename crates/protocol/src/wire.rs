@@ -1,6 +1,6 @@
 //! The datagram format: a header and one message in postcard encoding, then a MAC under the pairwise key.
 
-use gerrow_record::{Event, Process};
+use gerrow_record::{Event, Process, ProcessSet};
 use serde::{Deserialize, Serialize};
 
 use crate::config::Fingerprint;
@@ -124,11 +124,10 @@ pub fn decode_unauthenticated(datagram: &[u8]) -> Option<(Header, Message)> {
 }
 
 /// Records, once for each peer, that it runs another build, law or configuration.
-pub(crate) fn record_refusal(rejection: Rejection, refused_peers: &mut u16, outbox: &mut Outbox) {
+pub(crate) fn record_mismatch(rejection: Rejection, mismatched_peers: &mut ProcessSet, outbox: &mut Outbox) {
     if let Rejection::Mismatch { peer, .. } = rejection
-        && *refused_peers & (1 << peer.get_index()) == 0
+        && mismatched_peers.insert_process(peer)
     {
-        *refused_peers |= 1 << peer.get_index();
         outbox.record_event(Event::PeerRefused { peer, reason: rejection.to_string() });
     }
 }

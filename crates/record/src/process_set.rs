@@ -30,6 +30,15 @@ impl ProcessSet {
         !(self & other).is_empty()
     }
 
+    /// Returns whether `process` was not yet a member.
+    pub fn insert_process(&mut self, process: Process) -> bool {
+        !std::mem::replace(self, *self | process).has_any(process)
+    }
+
+    pub fn remove_process(&mut self, process: Process) {
+        *self = *self & !Self::from(process);
+    }
+
     /// Returns whether the other processes include two channels and a controller.
     pub fn leaves_quorum(self) -> bool {
         (self & Self::CHANNELS).count_members() <= 1 && (self & Self::CONTROLLERS).count_members() <= 1

@@ -5,7 +5,7 @@
 //! mark is the head or one of its ancestors, and nothing is missing, an ID that the journal lacks has had no outcome.
 
 use gerrow_law::driver::Mark;
-use gerrow_record::{Frame, Process, Sequence};
+use gerrow_record::{Frame, Sequence};
 
 use super::StoredChain;
 use super::latency::Backoff;
@@ -23,9 +23,8 @@ struct MarkRequest {
     backoff: Backoff,
 }
 
-#[derive(Clone, Debug, Hash)]
+#[derive(Clone, Debug, Default, Hash)]
 pub struct Chain {
-    pub actuator: Process,
     pub head: Option<Mark>,
     pub state: ChainState,
     /// Whether the head descends from the mark, which was read when no earlier boot could raise it any more.
@@ -42,19 +41,9 @@ pub struct Chain {
 }
 
 impl Chain {
-    pub fn new(actuator: Process, stored: StoredChain, generation: Option<u64>) -> Self {
-        Self {
-            actuator,
-            head: stored.head,
-            has_read_mark: generation.is_some() && stored.state.verified_generation == generation,
-            state: stored.state,
-            first_mark_sequence: None,
-            unchecked_mark: None,
-            fetch_cursor: None,
-            request: None,
-            closed_through: Sequence(0),
-            next_closure_ns: None,
-        }
+    pub fn new(StoredChain { head, state }: StoredChain, generation: Option<u64>) -> Self {
+        let has_read_mark = generation.is_some() && state.verified_generation == generation;
+        Self { head, state, has_read_mark, ..Self::default() }
     }
 
     pub fn get_head_sequence(&self) -> Sequence {

@@ -1,7 +1,7 @@
 //! Keeps the altitude and the airspeed inside the law's envelope, whichever of the open commands execute.
 
 use gerrow_law::Setpoints;
-use gerrow_record::{CommandAction, RejectionCause, Sequence};
+use gerrow_record::{CommandAction, RejectionCause};
 
 use super::open_command::OpenCommand;
 use super::{CommandRecord, Submission, Uplink};
@@ -29,20 +29,18 @@ impl Uplink {
 
     /// Returns the setpoint of `action`, and the value of each command that may still replace it.
     fn iter_possible_values(&self, action: CommandAction, initial: Setpoints) -> impl Iterator<Item = f32> {
-        let executed =
-            action.get_setpoint_index().and_then(|index| self.setpoints.executed[index].as_ref()?.spec.value);
-        // The lanes show a setpoint that a stale journal lacks.
-        let applied = self.monitor.get_surfaces_report(self.time.get_now_ns()).and_then(|report| report.summary);
-        let unidentified = applied.filter(|applied| {
-            action
-                .get_setpoint_index()
-                .is_some_and(|index| self.is_unidentified(index, applied.history.sequences[index]))
-        });
         let get_value = |setpoints: Setpoints| match action {
             CommandAction::SetAltitude => setpoints.altitude_m,
             _ => setpoints.airspeed_m_s,
         };
-        let current = unidentified.map(|applied| get_value(applied.setpoints)).or(executed);
+        let summary = self.monitor.get_surfaces_report(self.time.get_now_ns()).and_then(|report| report.summary);
+        let current = action.get_setpoint_index().and_then(|index| {
+            let executed = self.setpoints.executed[index].as_ref();
+            let sequence = executed.and_then(CommandRecord::get_sequence).unwrap_or_default();
+            // The lanes show a setpoint that a stale journal lacks.
+            let newer = summary.filter(|summary| summary.history.sequences[index] > sequence);
+            newer.map(|summary| get_value(summary.setpoints)).or_else(|| executed?.spec.value)
+        });
         let may_execute = move |open: &&OpenCommand| {
             open.record.spec.action == action
                 && !open.record.state.is_final()
@@ -50,11 +48,5 @@ impl Uplink {
         };
         let open_commands = self.queue.iter().chain(self.unresolved.commands.values()).filter(may_execute);
         open_commands.filter_map(|open| open.record.spec.value).chain([current.unwrap_or(get_value(initial))])
-    }
-
-    /// Returns whether `sequence` is later than every execution of setpoint `index` that the gateway knows.
-    fn is_unidentified(&self, index: usize, sequence: Sequence) -> bool {
-        let known = self.setpoints.executed[index].as_ref().and_then(CommandRecord::get_sequence);
-        sequence > known.unwrap_or_default()
     }
 }

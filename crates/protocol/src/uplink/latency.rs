@@ -4,7 +4,7 @@
 use crate::MILLISECOND_NS;
 
 /// A setpoint waits up to a frame for its binding, so an earlier resend would be the rule.
-pub const MIN_BINDING_TIMEOUT_NS: i64 = 22 * MILLISECOND_NS;
+const MIN_BINDING_TIMEOUT_NS: i64 = 22 * MILLISECOND_NS;
 /// The receipt follows the binding by an fsync at most. It is one datagram, so it is the likeliest to be lost.
 const MIN_RECEIPT_TIMEOUT_NS: i64 = 5 * MILLISECOND_NS;
 /// Below a satellite link's round trip, so that a loss there costs less than another round trip.
@@ -49,10 +49,6 @@ impl Default for Backoff {
 }
 
 impl Backoff {
-    pub fn start_at(first_send_ns: i64) -> Self {
-        Self { next_send_ns: Some(first_send_ns), ..Self::default() }
-    }
-
     /// Returns whether a send is due, and then schedules the next one.
     pub fn poll_retry(&mut self, now_ns: i64) -> bool {
         (self.next_send_ns <= Some(now_ns)).then(|| self.schedule_retry(now_ns)).is_some()

@@ -2,7 +2,7 @@
 
 use gerrow_record::{FRAME_NS, Frame, Process, Role, Topology};
 
-use super::{AircraftMode, AircraftStatus, Health, ProcessStatus};
+use super::{AircraftMode, AircraftStatus, Gap, GapCause, Health, ProcessStatus};
 use crate::MILLISECOND_NS;
 use crate::config::BootId;
 use crate::message::{Heartbeat, RoleReport, SurfacesReport, get_heartbeat_interval_frames};
@@ -12,15 +12,15 @@ const CHALLENGE_INTERVAL_NS: i64 = 100 * MILLISECOND_NS;
 const CHALLENGE_BACKOFF: u8 = 10;
 /// The ground link counts as down when no process has been heard for this long.
 const LINK_TIMEOUT_NS: i64 = 500 * MILLISECOND_NS;
-/// A restarted gateway must not show an aircraft that has been lost as starting.
-const FIRST_CONTACT_TIMEOUT_NS: i64 = 10_000 * MILLISECOND_NS;
+/// A restarted gateway must not show an aircraft that has been lost as starting. It waits twice this for the first lane.
+const FIRST_CONTACT_TIMEOUT_NS: i64 = 5000 * MILLISECOND_NS;
 
 #[derive(Clone, Debug, Hash)]
 struct Heard {
     heartbeat: Heartbeat,
     received_ns: i64,
-    /// Frame time minus the gateway's time, too low by the heartbeat's delay.
-    offset_ns: i64,
+    /// On the aircraft's clock.
+    sent_ns: i64,
 }
 
 #[derive(Clone, Debug, Default, Hash)]
@@ -62,13 +62,11 @@ impl Monitor {
         let is_answer = peer.challenge_nonce.take_if(|nonce| *nonce == heartbeat.nonce).is_some();
         let known = peer.heard.as_ref().map(|heard| &heard.heartbeat).filter(|known| known.boot == heartbeat.boot);
         let is_fresh = known.map_or(is_answer, |known| heartbeat.counter > known.counter);
-        if known.is_none() && !is_answer && peer.challenge_nonce.is_none() {
-            self.last_nonce += 1;
-            (peer.challenge_nonce, peer.last_challenge_ns) = (Some(self.last_nonce), None);
-        }
         peer.unanswered_count = 0;
-        if is_fresh {
-            peer.heard = Some(Heard { heartbeat, received_ns: now_ns, offset_ns: sent_ns.saturating_sub(now_ns) });
+        if known.is_none() && !is_answer && peer.challenge_nonce.is_none() {
+            self.schedule_challenge(process);
+        } else if is_fresh {
+            peer.heard = Some(Heard { heartbeat, received_ns: now_ns, sent_ns });
             peer.mismatch = None;
             if let Some(&SurfacesReport { safe_state, summary, missed_count, .. }) = self.get_surfaces_report(now_ns) {
                 self.safe_state_since_ns = safe_state.then(|| self.safe_state_since_ns.unwrap_or(now_ns));
@@ -142,12 +140,12 @@ impl Monitor {
 
     /// Returns a lower bound on the aircraft's frame time.
     pub fn estimate_frame_time_ns(&self, now_ns: i64) -> Option<i64> {
-        self.select_time_ns(now_ns, |heard| heard.offset_ns.saturating_add(now_ns))
+        self.select_time_ns(now_ns, |heard| heard.sent_ns.saturating_add(now_ns - heard.received_ns))
     }
 
     /// Returns a frame that the aircraft has reached. Unlike the estimate, it doesn't depend on the gateway's clock.
     pub fn get_reported_frame(&self, now_ns: i64) -> Option<Frame> {
-        self.select_time_ns(now_ns, |heard| heard.offset_ns.saturating_add(heard.received_ns)).map(Frame::from_time_ns)
+        self.select_time_ns(now_ns, |heard| heard.sent_ns).map(Frame::from_time_ns)
     }
 
     /// P5: returns whether two channels can bind a command. The safe state casts doubt on all earlier heartbeats.
@@ -219,32 +217,29 @@ impl Monitor {
             Some(_) => Health::Healthy,
         };
         let active = self.get_surfaces_report(now_ns).map(|report| Role::Controller(report.active_controller.into()));
+        let report = self.get_report(process, now_ns);
         ProcessStatus {
             process,
             pid: heard.as_ref().map(|heard| heard.heartbeat.pid),
             health,
             active: active == Some(process.get_role()),
             age_ns: heard.as_ref().map(|heard| now_ns - heard.received_ns),
-            recent_votes: match self.get_report(process, now_ns) {
-                Some(&RoleReport::Channel { recent_votes, .. }) => recent_votes,
-                _ => 0,
-            },
-            sample: match self.get_report(process, now_ns) {
-                Some(RoleReport::Sensor { sample }) => sample.clone(),
-                _ => None,
-            },
+            recent_votes: if let Some(&RoleReport::Channel { recent_votes, .. }) = report { recent_votes } else { 0 },
+            sample: if let Some(RoleReport::Sensor { sample }) = report { sample.clone() } else { None },
             mismatch: mismatch.map(str::to_owned),
         }
     }
 
-    pub fn get_status(&self, is_caught_up: bool, now_ns: i64) -> AircraftStatus {
-        let surfaces = self.get_surfaces_report(now_ns);
+    pub fn get_status(&self, gaps: Vec<Gap>, now_ns: i64) -> AircraftStatus {
+        let (surfaces, uptime_ns) = (self.get_surfaces_report(now_ns), now_ns - self.start_ns);
+        let is_heard = |process: Process| self.get_heartbeat(process).is_some();
         // `flying` tells a client that it can submit, so it waits for the catch-up that follows the gateway's start.
+        let is_caught_up =
+            gaps.iter().all(|gap| !gap.is_progressing || matches!(gap.cause, GapCause::RecordMissing { .. }));
+        let is_overdue = uptime_ns >= 2 * FIRST_CONTACT_TIMEOUT_NS
+            || uptime_ns > FIRST_CONTACT_TIMEOUT_NS && !self.topology.iter_onboard().any(is_heard);
         let mode = match surfaces {
-            None if Process::LANES.iter().any(|lane| self.peers[lane.get_index()].heard.is_some()) => {
-                AircraftMode::Unreachable
-            }
-            None if now_ns - self.start_ns >= FIRST_CONTACT_TIMEOUT_NS => AircraftMode::Unreachable,
+            None if is_overdue || Process::LANES.into_iter().any(is_heard) => AircraftMode::Unreachable,
             Some(report) if report.has_flown() && report.safe_state => AircraftMode::SafeState,
             Some(report) if report.has_flown() && is_caught_up => AircraftMode::Flying,
             _ => AircraftMode::Starting,
@@ -260,7 +255,7 @@ impl Monitor {
             surfaces: surfaces.cloned(),
             missed_frame_count: self.missed_frame_count,
             unrecorded: self.topology.iter_onboard().filter(is_unrecorded).collect(),
-            gaps: Vec::new(),
+            gaps,
             unresponsive: Vec::new(),
         }
     }

@@ -5,7 +5,7 @@
 
 use arrayvec::ArrayVec;
 use gerrow_law::driver::Mark;
-use gerrow_record::{CommandId, CommandState, FRAME_NS, Frame, Process, RejectionCause, Sequence};
+use gerrow_record::{CommandId, CommandState, FRAME_NS, Frame, Process, ProcessSet, RejectionCause, Sequence};
 
 use super::latency::{Backoff, MAX_RETRY_NS};
 use super::{ChainWrite, CommandRecord, MAX_TTL_MS, VALIDITY_FRAMES};
@@ -34,10 +34,10 @@ pub struct OpenCommand {
     pub signed_ns: Option<i64>,
     /// When this boot saw its first binding.
     pub bound_ns: Option<i64>,
-    /// Which channels have reported that its receipt is overdue.
-    pub overdue_reports: [bool; 3],
-    /// Bit N is set if the law of channel N may have failed on it.
-    pub failed_channel_mask: u8,
+    /// The channels that have reported that its receipt is overdue.
+    pub overdue_channels: ProcessSet,
+    /// The channels whose law may have failed on it.
+    pub failed_channels: ProcessSet,
     /// Whether its actuator has closed its latest version, and any other record of its ID.
     pub is_closed: bool,
     /// The sequence number through which the chain must be closed before it is refused or lost.
@@ -68,8 +68,8 @@ impl OpenCommand {
             blocked_since_ns: None,
             signed_ns: None,
             bound_ns: None,
-            overdue_reports: [false; 3],
-            failed_channel_mask: 0,
+            overdue_channels: ProcessSet::default(),
+            failed_channels: ProcessSet::default(),
             is_closed: false,
             closure_sequence: None,
             chain_record: None,

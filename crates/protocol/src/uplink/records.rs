@@ -2,7 +2,7 @@
 
 use gerrow_law::driver::Mark;
 use gerrow_law::{Envelope, Setpoints, Values};
-use gerrow_record::{CommandAction, CommandSpec, CommandState, Frame, Process, Sequence};
+use gerrow_record::{CommandSpec, Frame, Process, Sequence};
 use serde::{Deserialize, Serialize};
 
 use crate::command_record::{ChainState, CommandRecord};
@@ -131,22 +131,6 @@ pub struct JournalSummary {
     pub generation: Option<u64>,
     /// The Unix time at which the summary is passed to the state machine.
     pub now_unix_ms: u64,
-}
-
-impl JournalSummary {
-    /// Summarizes a journal's rows, which are in the order of acceptance. The chains stay empty.
-    pub fn from_records<'a>(records: impl Iterator<Item = &'a CommandRecord> + Clone, now_unix_ms: u64) -> Self {
-        let find_executed = |action| {
-            let executed = records.clone().filter(|record| record.state == CommandState::Executed);
-            executed.filter(|record| record.spec.action == action).max_by_key(|record| record.get_sequence()).cloned()
-        };
-        Self {
-            open: records.clone().filter(|record| !record.state.is_final()).cloned().collect(),
-            executed_setpoints: CommandAction::SETPOINTS.map(find_executed),
-            now_unix_ms,
-            ..Self::default()
-        }
-    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

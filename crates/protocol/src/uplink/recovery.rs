@@ -241,7 +241,7 @@ impl Uplink {
         let mut missing = self.chains[index].state.missing.iter().rev();
         missing.find_map(|&mark| {
             // The first record of a chain follows from its mark, so an actuator that has had no command needs no copy.
-            let content = ChainContent::Merge(self.chains[index].actuator);
+            let content = ChainContent::Merge(Process::ACTUATORS[index]);
             let first = ChainRecord { sequence: mark.sequence, parents: Default::default(), content };
             let computed =
                 (first.compute_mark() == mark).then(|| ChainEntry::seal_record(&self.codec.keys, first, None));
@@ -254,7 +254,7 @@ impl Uplink {
         let now_ns = self.time.get_now_ns();
         self.recovery.readers.iter_mut().for_each(|reader| _ = reader.claims.remove(&mark));
         self.recovery.note_progress(now_ns);
-        self.recovery.fetch_backoff = Backoff::start_at(now_ns + FRAME_NS / 2);
+        self.recovery.fetch_backoff = Backoff { next_send_ns: Some(now_ns + FRAME_NS / 2), ..Backoff::default() };
         if self.chains[index].state.missing.is_empty() {
             self.wake_unresolved(Process::ACTUATORS[index]);
         }
@@ -278,9 +278,10 @@ impl Uplink {
     /// Reads or raises the marks for which that is due, and returns the next deadline.
     pub(super) fn poll_marks(&mut self, now_ns: i64, outbox: &mut Outbox) -> Option<i64> {
         let last_frame = self.monitor.get_reported_frame(now_ns).map_or(Frame(0), |frame| frame + VALIDITY_FRAMES);
-        let chains = self.chains.iter_mut().filter(|_| self.recovery.have_earlier_commands_expired());
-        let deadlines_ns = chains.filter_map(|chain| {
-            let (actuator, topology) = (chain.actuator, self.codec.keys.get_topology());
+        let chains =
+            self.chains.iter_mut().zip(Process::ACTUATORS).filter(|_| self.recovery.have_earlier_commands_expired());
+        let deadlines_ns = chains.filter_map(|(chain, actuator)| {
+            let topology = self.codec.keys.get_topology();
             topology.iter_actuator_processes(actuator).find(|&process| self.monitor.is_running(process, now_ns))?;
             let send = |message: &_| send_message(&self.codec, &[actuator], message, outbox);
             chain.poll_mark(&mut self.last_nonce, last_frame, now_ns, send)

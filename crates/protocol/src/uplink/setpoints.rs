@@ -20,12 +20,9 @@ pub struct LatestSetpoints {
 impl LatestSetpoints {
     pub fn new(journal: &JournalSummary) -> Self {
         let mut latest = Self::default();
-        journal
-            .executed_setpoints
-            .iter()
-            .flatten()
-            .chain(&journal.open)
-            .for_each(|record| latest.observe_record(record));
+        for record in journal.executed_setpoints.iter().flatten().chain(&journal.open) {
+            latest.observe_record(record);
+        }
         latest
     }
 
@@ -46,10 +43,8 @@ impl LatestSetpoints {
     /// future shows that the wall clock has stepped back, and supersedes nothing.
     pub fn is_superseded(&self, submission: &Submission) -> bool {
         let latest_ms = submission.spec.action.get_setpoint_index().and_then(|index| self.issued_at_ms[index]);
-        submission
-            .issued_at_ms
-            .zip(latest_ms)
-            .is_some_and(|(issued_ms, latest_ms)| issued_ms < latest_ms && latest_ms <= submission.now_unix_ms)
+        let times_ms = submission.issued_at_ms.zip(latest_ms);
+        times_ms.is_some_and(|(issued_ms, latest_ms)| issued_ms < latest_ms && latest_ms <= submission.now_unix_ms)
     }
 }
 

@@ -7,15 +7,16 @@ use gerrow_record::Epoch;
 use super::*;
 use crate::message::FrameRecord;
 
-/// Returns the journal of two executed altitude commands, of which the later has the sequence number 5.
+/// Returns a journal whose latest executed altitude command has the sequence number 5.
 fn create_journal(is_complete: bool) -> JournalSummary {
-    let records = [5, 4].map(|sequence| CommandRecord {
+    let command = create_command(5, SetAltitude);
+    let record = CommandRecord {
         state: CommandState::Executed,
-        mark: Some(create_command(sequence, SetAltitude).compute_mark()),
-        signed: Some(sign_command(create_command(sequence, SetAltitude))),
-        ..CommandRecord::new(create_command(sequence, SetAltitude).spec, None)
-    });
-    let journal = JournalSummary::from_records(records.iter(), 0);
+        mark: Some(command.compute_mark()),
+        signed: Some(sign_command(command.clone())),
+        ..CommandRecord::new(command.spec, None)
+    };
+    let journal = JournalSummary { executed_setpoints: [Some(record), None, None], ..JournalSummary::default() };
     if is_complete { complete_journal(journal) } else { journal }
 }
 
@@ -98,10 +99,4 @@ fn restoration_repeats_neither_an_older_setpoint_nor_one_that_did_not_execute() 
         gateway.run_frames(1);
         assert_eq!(gateway.uplink.queue[0].record.restores, expected.parse().ok());
     }
-}
-
-#[test]
-fn journal_summary_has_the_latest_execution_of_each_setpoint() {
-    let sequences = create_journal(true).executed_setpoints.map(|record| record?.get_sequence());
-    assert_eq!(sequences, [Some(Sequence(5)), None, None]);
 }

@@ -1,0 +1,50 @@
+//! What the channels report about an open command. One may lie, so a report counts once two have made it.
+
+use gerrow_record::{Process, ProcessSet, RejectionCause, Sequence};
+
+use super::Uplink;
+use super::open_command::OpenCommand;
+use crate::config::BootId;
+use crate::message::Binding;
+
+impl Uplink {
+    pub(super) fn handle_binding(&mut self, channel: usize, binding: &Binding, now_ns: i64) {
+        if let Some(open) = self.queue.iter_mut().find(|open| open.has_version(&binding.command))
+            && open.handle_binding(channel, binding.frame, self.receipt_latency.get_timeout_ns(), now_ns)
+            && let Some(signed_ns) = open.signed_ns
+        {
+            self.binding_latency.add_sample(now_ns - signed_ns);
+        }
+    }
+
+    pub(super) fn count_overdue_receipt(&mut self, channel: Process, sequence: Sequence) {
+        let is_awaited = |open: &&mut OpenCommand| open.record.get_sequence() == Some(sequence) && !open.has_receipt();
+        let Some(open) = self.queue.iter_mut().find(is_awaited) else { return };
+        open.overdue_channels.insert_process(channel);
+        if open.overdue_channels.count_members() >= 2 {
+            self.stalled_actuators.insert_process(open.get_actuator());
+        }
+    }
+
+    /// A failure of the law that a channel does not survive shows as its restart. That counts against the first command
+    /// of the queue, the only one that the channel can have computed.
+    pub(super) fn detect_channel_restart(&mut self, process: Process, earlier_boot: Option<BootId>, now_ns: i64) {
+        if ProcessSet::CHANNELS.has_any(process)
+            && earlier_boot.zip(self.get_heartbeat(process)).is_some_and(|(boot, heartbeat)| heartbeat.boot != boot)
+            && let Some(sequence) = self.queue.front().and_then(|open| open.record.get_sequence())
+        {
+            self.count_law_failure(process, sequence, now_ns);
+        }
+    }
+
+    /// Stops sending a setpoint on which the law fails, unless a binding proves that the law has computed it
+    /// (journal/failing-setpoints.md).
+    pub(super) fn count_law_failure(&mut self, channel: Process, sequence: Sequence, now_ns: i64) {
+        let open = self.queue.iter_mut().find(|open| open.record.get_sequence() == Some(sequence));
+        let Some(open) = open.filter(|open| open.get_actuator() == Process::SURFACES) else { return };
+        open.failed_channels.insert_process(channel);
+        if open.failed_channels.count_members() >= 2 && open.record.first_bound_frame.is_none() {
+            open.reject_command(RejectionCause::LawFailed, now_ns);
+        }
+    }
+}
