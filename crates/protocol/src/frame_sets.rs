@@ -50,7 +50,6 @@ impl DeliveryRuns {
     }
 
     pub fn merge_runs(&mut self, other: Self) {
-        self.max_step_frames = other.max_step_frames;
         other.runs.into_iter().enumerate().for_each(|(controller, run)| self.merge_run(controller, run));
     }
 

@@ -15,7 +15,7 @@ mod context;
 mod controller;
 #[cfg(test)]
 mod fixtures;
-pub mod frame_sets;
+mod frame_sets;
 pub mod keys;
 mod lane;
 mod lane_view;

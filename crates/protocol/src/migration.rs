@@ -1,4 +1,4 @@
-//! Versions 1 and 2 of the stored log entries and journal rows, which had no chains. These layouts are frozen.
+//! Versions 1 and 2 of the stored commands and journal rows, which had no chains. These layouts are frozen.
 //!
 //! Each old command becomes a record without a parent, so the journal, a controller and a device arrive at the same mark
 //! for it, and its signatures stay valid.
@@ -12,8 +12,7 @@ use crate::command_record::CommandRecord;
 use crate::config::BootId;
 use crate::keys::SignatureBytes;
 use crate::message::{
-    Ancestry, ChainContent, ChainEntry, ChainRecord, Command, LogEntry, MAX_PARENTS, Outcome, Receipt, SignedCommand,
-    V1_ACTION_NAMES,
+    Ancestry, ChainContent, ChainEntry, ChainRecord, Command, MAX_PARENTS, SignedCommand, V1_ACTION_NAMES,
 };
 
 /// Version 2 stored a refusal as a command with this expiry.
@@ -33,10 +32,10 @@ impl TryFrom<(CommandId, usize, Option<f32>)> for CommandSpecV1 {
 }
 
 #[derive(Clone, Debug, Deserialize)]
-struct SignedCommandV1(CommandSpecV1, Sequence, Frame, Option<Sequence>, Frame, BootId, SignatureBytes);
+pub(crate) struct SignedCommandV1(CommandSpecV1, Sequence, Frame, Option<Sequence>, Frame, BootId, SignatureBytes);
 
 #[derive(Clone, Debug, Deserialize)]
-struct SignedCommandV2 {
+pub(crate) struct SignedCommandV2 {
     #[serde(with = "gerrow_record::named_spec")]
     spec: CommandSpec,
     sequence: Sequence,
@@ -63,27 +62,6 @@ impl From<SignedCommandV2> for SignedCommand {
             earlier_expiry.map_or(Ancestry::Version2, |earlier_expiry| Ancestry::Version1 { earlier_expiry });
         let body = Command { spec, sequence, ancestry, expiry, is_last_version: true, predecessor, actuator_boot };
         Self { body, signature }
-    }
-}
-
-/// Later versions have only appended variants to `Outcome`.
-#[derive(Clone, Debug, Deserialize)]
-pub(crate) struct LogEntryV1(SignedCommandV1, Option<(Outcome, SignatureBytes)>);
-
-#[derive(Clone, Debug, Deserialize)]
-pub(crate) struct LogEntryV2(SignedCommandV2, Option<Receipt>);
-
-impl From<LogEntryV1> for LogEntry {
-    fn from(LogEntryV1(command, receipt): LogEntryV1) -> Self {
-        let command = SignedCommand::from(command);
-        let signer = command.get_actuator();
-        Self { command, receipt: receipt.map(|(outcome, signature)| Receipt { outcome, signer, signature }) }
-    }
-}
-
-impl From<LogEntryV2> for LogEntry {
-    fn from(LogEntryV2(command, receipt): LogEntryV2) -> Self {
-        Self { command: command.into(), receipt }
     }
 }
 

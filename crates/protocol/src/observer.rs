@@ -222,15 +222,14 @@ impl Observer {
     }
 
     fn set_condition(&mut self, condition: Condition, subject: Process, is_active: bool, frame: Frame) {
-        let subjects = self.subjects[condition as usize];
-        if subjects.has_any(subject) == is_active {
+        if self.subjects[condition as usize].has_any(subject) == is_active {
             return;
         }
         if !is_active {
-            self.subjects[condition as usize] = subjects & !ProcessSet::from(subject);
+            self.subjects[condition as usize].remove_process(subject);
             self.add_observation(frame, subject, ObservedChange::Left(condition));
         } else if condition == Condition::SafeState || self.admit_observation(subject) {
-            self.subjects[condition as usize] = subjects | subject;
+            self.subjects[condition as usize].insert_process(subject);
             self.add_observation(frame, subject, ObservedChange::Entered(condition));
         }
     }

@@ -41,21 +41,16 @@ impl LeakyBucket {
     }
 }
 
-#[derive(Clone, Debug, Hash)]
-pub struct RoundTimer {
-    hop_count: i64,
+/// `HOP_COUNT` is the number of hops from the sensors to this stage.
+#[derive(Clone, Debug, Default, Hash)]
+pub struct RoundTimer<const HOP_COUNT: i64> {
     bucket: LeakyBucket,
     frame: Frame,
     round: u8,
     next_offset_ns: i64,
 }
 
-impl RoundTimer {
-    /// `hop_count` is the number of hops from the sensors to this stage.
-    pub fn new(hop_count: i64) -> Self {
-        Self { hop_count, bucket: LeakyBucket::default(), frame: Frame(0), round: 0, next_offset_ns: 0 }
-    }
-
+impl<const HOP_COUNT: i64> RoundTimer<HOP_COUNT> {
     /// Returns how many rounds `frame` has had.
     pub fn get_round(&self, frame: Frame) -> u8 {
         if self.frame == frame { self.round } else { 0 }
@@ -63,7 +58,7 @@ impl RoundTimer {
 
     /// Returns the offset into `frame` at which its next round is due.
     pub fn compute_offset_ns(&self, frame: Frame, context: &Context) -> i64 {
-        if self.frame == frame { self.next_offset_ns } else { self.hop_count * self.compute_hop_ns(frame, context) }
+        if self.frame == frame { self.next_offset_ns } else { HOP_COUNT * self.compute_hop_ns(frame, context) }
     }
 
     fn compute_hop_ns(&self, frame: Frame, context: &Context) -> i64 {
@@ -75,8 +70,8 @@ impl RoundTimer {
     /// their datagrams are still to come (journal/deadline-order.md).
     fn postpone_first_round(&mut self, frame: Frame, offset_ns: i64, context: &Context) {
         let lateness_ns = offset_ns - self.compute_offset_ns(frame, context);
-        if self.frame != frame && lateness_ns > 0 && context.get_topology().get_lanes().len() == 1 {
-            let max_delay_ns = (self.hop_count * context.get_hop_delay_ns()).min((FRAME_NS - offset_ns) / 3);
+        if self.frame != frame && lateness_ns > 0 && !context.get_topology().has_redundant_lanes() {
+            let max_delay_ns = (HOP_COUNT * context.get_hop_delay_ns()).min((FRAME_NS - offset_ns) / 3);
             (self.frame, self.round, self.next_offset_ns) = (frame, 0, offset_ns + max_delay_ns.min(4 * lateness_ns));
         }
     }

@@ -29,6 +29,11 @@ impl Topology {
         usize::from(self.lane_count) / 2 + 1
     }
 
+    /// Returns whether the lanes are several, and so meant for separate machines.
+    pub fn has_redundant_lanes(self) -> bool {
+        self.lane_count > 1
+    }
+
     /// Returns whether `process` is one of the aircraft's bus processes or the gateway.
     pub fn has_peer(self, process: Process) -> bool {
         process.get_index() < self.count_peers()

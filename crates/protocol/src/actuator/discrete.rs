@@ -141,11 +141,6 @@ impl DiscreteActuator {
         self.closed_through = closed.map(|(sequence, _)| sequence).fold(self.closed_through, Ord::max);
     }
 
-    /// Returns the command about which the device is asked next.
-    fn find_unconfirmed(&self) -> Option<CommandKey> {
-        self.pending.iter().find(|(_, pending)| pending.is_unconfirmed).map(|(&key, _)| key)
-    }
-
     /// Takes the next step toward the actuation of the first command that is bound.
     fn actuate_command(&mut self, context: &mut Context) {
         for PendingCommand { command, is_unconfirmed, bound_frame: binding, .. } in self.pending.values_mut() {
@@ -201,7 +196,7 @@ impl Machine for DiscreteActuator {
         if !self.device.poll_request(context) {
             return;
         }
-        if let Some((sequence, command_boot)) = self.find_unconfirmed() {
+        if let Some((&(sequence, command_boot), _)) = self.pending.iter().find(|(_, pending)| pending.is_unconfirmed) {
             self.device.send_query(sequence, command_boot, context);
         } else if !self.device.has_replied() {
             self.device.send_query(Sequence(0), context.endpoint.boot, context);

@@ -64,7 +64,7 @@ pub struct Channel {
     parents: ParentTracker,
     commands: CommandQueue,
     attempts: Vec<Attempt>,
-    timer: RoundTimer,
+    timer: RoundTimer<1>,
     last_repair_round: u8,
     /// For each peer, the repair round of the last exchange that it was sent in this frame.
     last_exchanges: [Option<u8>; 3],
@@ -88,7 +88,7 @@ impl Channel {
             parents: ParentTracker::default(),
             commands: CommandQueue::default(),
             attempts: Vec::new(),
-            timer: RoundTimer::new(1),
+            timer: RoundTimer::default(),
             last_repair_round: 0,
             last_exchanges: [None; 3],
             has_requested: [false; 3],
@@ -252,7 +252,7 @@ impl Channel {
             return;
         };
         // Each of three lanes' controllers is on a machine that may stall, and a frame waits for no machine.
-        let is_for_both = context.get_topology().get_lanes().len() > 1
+        let is_for_both = context.get_topology().has_redundant_lanes()
             || record.inputs.command.is_some()
             || self.parents.lanes.needs_every_path(self.frame);
         let active = self.parents.lanes.get_active_controller();
@@ -385,7 +385,7 @@ impl Machine for Channel {
         // The first round only asks, since a vote without the answer would compete with the vote that follows it.
         let min_count = if repair_round > 0 || self.samples.count_live_sensors() == 1 { 1 } else { 2 };
         let has_enough =
-            |timer: &RoundTimer| is_complete || held.count_ones() >= min_count && timer.get_round(frame) > 1;
+            |timer: &RoundTimer<1>| is_complete || held.count_ones() >= min_count && timer.get_round(frame) > 1;
         let is_request =
             held != 0 && !is_chosen && !has_enough(&self.timer) && self.timer.poll_round(frame, 1, context);
         self.send_exchange(parent, is_complete, is_request, context);
@@ -394,7 +394,7 @@ impl Machine for Channel {
         }
         self.commands.bind_discrete_command(context);
         self.parents.request_status(frame, context);
-        self.parents.fetch_state(self.index, frame, context);
+        self.parents.fetch_state(frame, context);
         let is_done =
             held.count_ones() == 3 && !self.attempts.is_empty() && !self.parents.lanes.needs_every_path(frame);
         context.wakes_on_background = !is_chosen && !is_done;

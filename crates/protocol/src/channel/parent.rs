@@ -23,12 +23,6 @@ pub struct Parent {
     pub needs_reset: bool,
 }
 
-impl Parent {
-    fn continue_from(parent: &Computed) -> Self {
-        Self { digest: parent.digest, epoch: parent.record.epoch, needs_reset: false }
-    }
-}
-
 #[derive(Clone, Debug, Default, Hash)]
 pub struct ParentTracker {
     pub states: StateCache,
@@ -116,9 +110,9 @@ impl ParentTracker {
             Some(record) if record.frame == frame => self.states.get_computed(record.parent),
             _ => self.states.get_computed(lock.get_digest()).filter(|_| !lock.is_expired(frame)),
         };
-        parent
-            .filter(|parent| parent.record.frame < frame && parent.record.epoch >= lock.get_epoch())
-            .map(Parent::continue_from)
+        let Computed { digest, record, .. } = parent?;
+        let is_valid = record.frame < frame && record.epoch >= lock.get_epoch();
+        is_valid.then_some(Parent { digest: *digest, epoch: record.epoch, needs_reset: false })
     }
 
     fn is_parent_stated(&self, frame: Frame, context: &Context) -> bool {
@@ -165,7 +159,7 @@ impl ParentTracker {
     }
 
     /// P5: fetches the state of a recent lock that can't be recomputed.
-    pub fn fetch_state(&mut self, own_index: usize, frame: Frame, context: &mut Context) {
+    pub fn fetch_state(&mut self, frame: Frame, context: &mut Context) {
         let is_recent = |record: &FrameRecord| (record.frame..=record.frame + MAX_PARENT_AGE_FRAMES).contains(&frame);
         let lock = self.lanes.get_lock().filter(|lock| self.states.get_computed(lock.get_digest()).is_none());
         let Some(missing) = lock.and_then(Lock::get_record).filter(|record| is_recent(record)) else {
@@ -174,8 +168,6 @@ impl ParentTracker {
         };
         // The frames chosen during a transfer are recomputed afterwards, so a newer one doesn't restart it.
         self.transfer.take_if(|transfer| !is_recent(&transfer.record));
-        self.transfer
-            .get_or_insert_with(|| Box::new(Transfer::new(missing.clone())))
-            .request_chunks(own_index, context);
+        self.transfer.get_or_insert_with(|| Box::new(Transfer::new(missing.clone()))).request_chunks(context);
     }
 }

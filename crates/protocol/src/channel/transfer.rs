@@ -33,17 +33,12 @@ impl Transfer {
     }
 
     /// Asks the two peers in turn for what they have not yet sent.
-    pub fn request_chunks(&mut self, own_index: usize, context: &mut Context) {
-        if context.poll_interval(
-            &mut self.next_request_ns,
-            2 * context.get_hop_delay_ns() + context.get_clock().get_round_trip_ns(),
-        ) {
-            let peer = (own_index + 1 + self.request_count % 2) % 3;
-            let chunk_mask = !self.assemblies[peer].received_mask;
-            context.send_message(
-                [Process::CHANNELS[peer]],
-                &Message::StateRequest { state_digest: self.record.state_digest, chunk_mask },
-            );
+    pub fn request_chunks(&mut self, context: &mut Context) {
+        let interval_ns = 2 * context.get_hop_delay_ns() + context.get_clock().get_round_trip_ns();
+        if context.poll_interval(&mut self.next_request_ns, interval_ns) {
+            let peer = (context.get_process().get_index() + 1 + self.request_count % 2) % 3;
+            let (state_digest, chunk_mask) = (self.record.state_digest, !self.assemblies[peer].received_mask);
+            context.send_message([Process::CHANNELS[peer]], &Message::StateRequest { state_digest, chunk_mask });
             self.request_count += 1;
         }
     }
@@ -68,12 +63,8 @@ impl Transfer {
             return None;
         }
         let state = std::mem::take(assembly).state;
-        let record = &self.record;
-        (hash_bytes(&state) == record.state_digest).then(|| Computed {
-            digest: record.compute_digest(),
-            record: record.clone(),
-            state,
-        })
+        let is_intact = hash_bytes(&state) == self.record.state_digest;
+        is_intact.then(|| Computed { digest: self.record.compute_digest(), record: self.record.clone(), state })
     }
 }
 

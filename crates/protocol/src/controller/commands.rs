@@ -8,7 +8,6 @@ use std::collections::{BTreeMap, VecDeque};
 use gerrow_record::{Event, FRAME_NS, Note, Process, Role, Sequence};
 
 use super::log::CommandLog;
-use crate::config::NodeConfig;
 use crate::context::Context;
 use crate::message::{Binding, ChainEntry, CommandDelivery, LogEntry, Message, Outcome, SignedCommand};
 use crate::{EXECUTION_WINDOW_FRAMES, MILLISECOND_NS};
@@ -36,7 +35,7 @@ struct BoundCommand {
     timer_ns: Option<i64>,
 }
 
-#[derive(Clone, Debug, Hash)]
+#[derive(Clone, Debug, Default, Hash)]
 pub struct CommandDispatcher {
     pub log: CommandLog,
     /// Each channel's latest bindings. Separate queues keep a babbling channel from evicting the others'.
@@ -45,14 +44,6 @@ pub struct CommandDispatcher {
 }
 
 impl CommandDispatcher {
-    pub fn new(config: &NodeConfig) -> Self {
-        Self {
-            log: CommandLog::load_entries(&config.stored_entries),
-            bindings: Default::default(),
-            open: BTreeMap::new(),
-        }
-    }
-
     pub fn handle_message(&mut self, sender: Process, message: Message, context: &mut Context) {
         match (sender.get_role(), message) {
             (Role::Channel(channel), Message::Binding(binding)) => self.handle_binding(channel, binding, context),
@@ -103,12 +94,8 @@ impl CommandDispatcher {
             Some(ChainEntry::Sealed { .. }) => return,
             None => {}
         }
-        let find_tag = |bindings: &VecDeque<Binding>| {
-            bindings
-                .iter()
-                .find(|held| held.frame == binding.frame && held.command == binding.command)
-                .map(|held| held.tag)
-        };
+        let is_same = |held: &&Binding| held.frame == binding.frame && held.command == binding.command;
+        let find_tag = |bindings: &VecDeque<Binding>| bindings.iter().find(is_same).map(|held| held.tag);
         if find_tag(&self.bindings[channel]).is_some() || binding.command.get_actuator() == Process::SURFACES {
             return;
         }

@@ -9,6 +9,7 @@ mod tally;
 
 use commands::CommandDispatcher;
 use gerrow_record::{Event, Frame, Note, Process, Role};
+use log::CommandLog;
 pub use log::decode_stored_entry;
 use tally::{Candidate, Exclusions, Tally};
 
@@ -18,7 +19,7 @@ use crate::lane_view::{LaneView, REDUNDANT_FRAMES};
 use crate::message::{Delivery, Lock, Message, RoleReport, Status};
 use crate::role::Machine;
 
-#[derive(Clone, Debug, Hash)]
+#[derive(Clone, Debug, Default, Hash)]
 pub struct Controller {
     index: usize,
     /// The votes of the last frame, since its third vote may still be queued, of this one, and of the next, since a
@@ -38,17 +39,9 @@ pub struct Controller {
 
 impl Controller {
     pub fn new(index: usize, config: &NodeConfig) -> Self {
-        Self {
-            index,
-            tallies: Default::default(),
-            jump_count: 0,
-            exclusions: Exclusions::default(),
-            is_active: None,
-            lanes: LaneView::default(),
-            confirmed_frame: None,
-            miss_frame: Frame(0),
-            commands: CommandDispatcher::new(config),
-        }
+        let mut controller = Self { index, ..Self::default() };
+        controller.commands.log = CommandLog::load_entries(&config.stored_entries);
+        controller
     }
 
     /// Judges the frames that are over, and starts the tallies around the current frame.
@@ -172,7 +165,7 @@ impl Machine for Controller {
 
     fn create_report(&self, _frame: Frame) -> RoleReport {
         let excluded_channels = (0..3).map(|channel| u8::from(self.exclusions.is_excluded(channel)) << channel).sum();
-        RoleReport::Controller { excluded_channels, head_sequences: self.commands.log.list_head_sequences() }
+        RoleReport::Controller { excluded_channels, head_sequences: self.commands.log.head_sequences }
     }
 }
 

@@ -14,7 +14,7 @@ const SKIPPED_FRAMES: u64 = 2;
 const COLD_START_FRAMES: u64 = 15;
 
 #[derive(Clone, Debug, Default, Hash)]
-pub struct FrameMarks {
+pub struct UsedFrames {
     /// Every frame up to this one is applied or marked missed. `None` if no flight record tells what an earlier boot did.
     marked_through: Option<Frame>,
     /// The first frame in which no earlier boot can have acted, by the clock after that many jumps.
@@ -26,7 +26,7 @@ pub struct FrameMarks {
     pub applied: RecentFrames,
 }
 
-impl FrameMarks {
+impl UsedFrames {
     pub fn new(marked_through: Option<Frame>) -> Self {
         Self { marked_through, ..Self::default() }
     }

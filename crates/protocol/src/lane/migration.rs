@@ -6,20 +6,18 @@ use gerrow_law::{Samples, Setpoints, Values};
 use gerrow_record::{Digest, Epoch, Frame, Sequence};
 
 use crate::keys::{KeyRing, Purpose, Tag, hash_bytes};
+use crate::migration::{SignedCommandV1, SignedCommandV2};
 
 /// An entry's first byte. Version 1 also logged the setpoint commands (0), which the controllers hold too.
 const CONFIRMATION_V1: u8 = 1;
 const LOCK_V2: u8 = 2;
 
-type Signature = [[u8; 32]; 2];
-type CommandV1 = ((String, u8, Option<f32>), Sequence, Frame, Option<Sequence>, Frame, [u8; 8], Signature);
-type CommandV2 = ((String, String, Option<f32>), Sequence, Frame, Option<Sequence>, [u8; 8], Option<Frame>, Signature);
 /// The samples, the command, the reset flag, the state's digest, the setpoints and their sequence numbers.
 type Body<Command> = (Samples, Option<Command>, bool, Digest, Setpoints, [Sequence; 3]);
 /// The start of a record: its frame, parent and body.
-type RecordV1 = (Frame, Digest, Body<CommandV1>);
+type RecordV1 = (Frame, Digest, Body<SignedCommandV1>);
 /// The frame, history, parent, ordinary flag, body, setpoints' origins, output and sensor flags.
-type RecordV2 = (Frame, Frame, Digest, bool, Body<CommandV2>, [(Frame, Sequence); 3], Values, [u8; 4]);
+type RecordV2 = (Frame, Frame, Digest, bool, Body<SignedCommandV2>, [(Frame, Sequence); 3], Values, [u8; 4]);
 
 /// Returns the summary of the newest lock that this lane sealed, which seeds a surface without memory.
 pub fn read_old_lock(entries: &[Vec<u8>], keys: &KeyRing) -> Option<Summary> {

@@ -87,17 +87,15 @@ impl Lane {
         if !receivers.is_empty() {
             let (lock, accepted) = (self.agreement.get_lock().clone(), self.agreement.get_accepted().cloned());
             let state = Box::new(LaneState { is_request, lock, accepted, deliveries: self.deliveries });
-            context.send_message(
-                Process::LANES.into_iter().filter(|&lane| receivers.has_any(lane)),
-                &Message::LaneState(state),
-            );
+            let lanes = Process::LANES.into_iter().filter(|&lane| receivers.has_any(lane));
+            context.send_message(lanes, &Message::LaneState(state));
         }
     }
 
     /// Asks for what the current frame lacks: a record from the computers, or a peer's acceptance.
     pub(super) fn request_input(&mut self, context: &mut Context) {
         let (frame, lock_frame) = (context.get_frame(), self.agreement.get_lock().get_frame());
-        if frame <= lock_frame.max(self.marks.get_marked_through()) {
+        if frame <= lock_frame.max(self.frames.get_marked_through()) {
             return context.wake_in_frame(frame + 1, self.timer.compute_offset_ns(frame + 1, context));
         }
         context.wake_in_frame(frame + 1, 0);
@@ -141,13 +139,13 @@ impl Lane {
         let unreported_count = if safe_state { 0 } else { frame.count_since(outputs.get_latest()).min(64) as u32 };
         SurfacesReport {
             frame,
-            first_epoch: report.filter(|_| self.marks.is_started()).map(|report| report.known_epochs.first),
+            first_epoch: report.filter(|_| self.frames.is_started()).map(|report| report.known_epochs.first),
             summary,
             applied: self.agreement.get_last_chosen().cloned(),
             safe_state,
             active_controller: self.deliveries.get_active_controller() as u8,
             recent_applied: outputs.get_mask(frame)
-                | self.marks.applied.get_mask(frame) & !u64::MAX.unbounded_shl(unreported_count),
+                | self.frames.applied.get_mask(frame) & !u64::MAX.unbounded_shl(unreported_count),
             missed_count,
         }
     }

@@ -7,7 +7,7 @@ use crate::fixtures::*;
 use crate::keys::{Purpose, Tag, derive_key_rings};
 use crate::message::{Command, LogEntry, Message, Outcome, Sample};
 use crate::node::{Outbox, TrafficClass};
-use crate::wire::{Codec, MAX_DATAGRAM_BYTES, Rejection, peek_header, record_refusal};
+use crate::wire::{Codec, MAX_DATAGRAM_BYTES, Rejection, peek_header, record_mismatch};
 
 const SENDER: Process = Process::CHANNELS[1];
 const RECEIVER: Process = Process::CHANNELS[0];
@@ -60,7 +60,7 @@ fn datagram_is_rejected_past_the_limits_of_its_size_and_version() {
 fn refusal_is_recorded_once_for_each_peer() {
     let (mut process, mut refused_peers) = (TestProcess::new(Process::CARGO), 0);
     for peer in [Process::CHANNELS; 2].concat() {
-        record_refusal(Rejection::Mismatch { peer, part: "build" }, &mut refused_peers, &mut process.outbox);
+        record_mismatch(Rejection::Mismatch { peer, part: "build" }, &mut refused_peers, &mut process.outbox);
     }
     let create_event = |peer| Event::PeerRefused { peer, reason: format!("{peer} runs a different build") };
     assert_eq!(process.take_events(), Process::CHANNELS.map(create_event));

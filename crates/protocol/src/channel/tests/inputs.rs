@@ -164,7 +164,7 @@ fn transfer_alternates_between_the_peers_so_that_one_cannot_block_it() {
     let mut transfer = transfer::Transfer::new(create_record(FRAME, Digest::GENESIS));
     let mut process = TestProcess::new(Process::CHANNELS[0]);
     for expected in [[0, 1, 0], [0, 0, 1], [0, 1, 0]] {
-        (0..2).for_each(|_| transfer.request_chunks(0, &mut process.create_context()));
+        (0..2).for_each(|_| transfer.request_chunks(&mut process.create_context()));
         assert_eq!(Process::CHANNELS.map(|channel| process.take_messages(channel).len()), expected);
         process.now_ns += FRAME_NS;
     }

@@ -4,8 +4,9 @@ use gerrow_law::driver::Mark;
 use gerrow_record::Sequence;
 use serde::{Deserialize, Serialize};
 
-use crate::message::ChainEntry;
-use crate::migration::{LogEntryV1, LogEntryV2};
+use crate::keys::SignatureBytes;
+use crate::message::{ChainEntry, LogEntry, Outcome, Receipt, SignedCommand};
+use crate::migration::{SignedCommandV1, SignedCommandV2};
 use crate::node::Action;
 
 /// The file is compacted once it has this many entries more than twice the live ones.
@@ -13,26 +14,35 @@ const COMPACTION_SLACK_ENTRIES: usize = 16_384;
 /// How many entries a compaction encodes with each write. Encoding a long log at once would take several frames.
 const COMPACTION_STEP_ENTRIES: usize = 64;
 
-/// The variant index is the format version: a new layout gets a new variant.
+/// The variant index is the format version: a new layout gets a new variant. `Outcome` has only gained variants.
 #[derive(Serialize, Deserialize)]
 enum Stored {
     #[serde(skip_serializing)]
-    CommandV1(LogEntryV1),
+    CommandV1(SignedCommandV1, Option<(Outcome, SignatureBytes)>),
     ConfirmationV1,
     #[serde(skip_serializing)]
-    CommandV2(LogEntryV2, #[expect(dead_code, reason = "it is only part of the layout")] Sequence),
+    CommandV2(
+        SignedCommandV2,
+        Option<Receipt>,
+        #[expect(dead_code, reason = "it is only part of the layout")] Sequence,
+    ),
     CoverageV2(Option<Sequence>),
     ChainV3(ChainEntry),
 }
 
 impl Stored {
     fn into_entry(self) -> Option<ChainEntry> {
-        match self {
-            Self::CommandV1(entry) => Some(ChainEntry::Signed(entry.into())),
-            Self::CommandV2(entry, _) => Some(ChainEntry::Signed(entry.into())),
-            Self::ChainV3(entry) => Some(entry),
-            Self::ConfirmationV1 | Self::CoverageV2(_) => None,
-        }
+        let (command, receipt) = match self {
+            Self::CommandV1(command, receipt) => {
+                let command = SignedCommand::from(command);
+                let signer = command.get_actuator();
+                (command, receipt.map(|(outcome, signature)| Receipt { outcome, signer, signature }))
+            }
+            Self::CommandV2(command, receipt, _) => (command.into(), receipt),
+            Self::ChainV3(entry) => return Some(entry),
+            Self::ConfirmationV1 | Self::CoverageV2(_) => return None,
+        };
+        Some(ChainEntry::Signed(LogEntry { command, receipt }))
     }
 }
 

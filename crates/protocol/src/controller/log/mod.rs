@@ -38,7 +38,7 @@ pub struct CommandLog {
     entries: BTreeMap<Mark, Box<ChainEntry>>,
     /// The records of which the log holds no child.
     heads: BTreeSet<Mark>,
-    head_sequences: [Sequence; 4],
+    pub head_sequences: [Sequence; 4],
     surface_marks: BTreeSet<Mark>,
     missing_parents: Backlog,
     missing_outcomes: Backlog,
@@ -51,10 +51,6 @@ impl CommandLog {
         let mut log = Self::default();
         log.file = LogFile::load_entries(stored_entries, |entry| _ = log.insert_entry(&entry));
         log
-    }
-
-    pub fn list_head_sequences(&self) -> [Sequence; 4] {
-        self.head_sequences
     }
 
     /// Returns the entry that shows that this version of the command can't execute any more.
@@ -99,9 +95,9 @@ impl CommandLog {
         let head_sequence = &mut self.head_sequences[get_chain_index(actuator)];
         *head_sequence = mark.sequence.max(*head_sequence);
         self.missing_outcomes.marks.remove(&mark);
-        self.missing_outcomes
-            .marks
-            .extend(record.get_spec().filter(|_| entry.get_final_outcome().is_none()).and(Some(mark)));
+        if record.get_spec().is_some() && entry.get_final_outcome().is_none() {
+            self.missing_outcomes.marks.insert(mark);
+        }
         if self.surface_marks.len() > MAX_SURFACE_RECORDS
             && let Some(evicted) = self.surface_marks.pop_first()
         {

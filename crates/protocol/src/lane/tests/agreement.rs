@@ -45,23 +45,23 @@ fn chosen_record_is_applied_only_in_its_frame() {
 #[test]
 fn frame_is_open_only_while_it_is_current_unmarked_and_of_normal_length() {
     let (mut lane, mut process) = start_lane();
-    assert_eq!(lane.marks.check_frame(FRAME, &process.create_context()), Ok(()));
-    assert_eq!(lane.marks.check_frame(FRAME + 1, &process.create_context()), Err(Refusal::Early));
+    assert_eq!(lane.frames.check_frame(FRAME, &process.create_context()), Ok(()));
+    assert_eq!(lane.frames.check_frame(FRAME + 1, &process.create_context()), Err(Refusal::Early));
     let mut context = process.create_context();
     context.sender_lead_ns = FRAME_NS;
-    assert_eq!(lane.marks.check_frame(FRAME, &context), Err(Refusal::Early));
+    assert_eq!(lane.frames.check_frame(FRAME, &context), Err(Refusal::Early));
     process.now_ns -= 1;
-    assert_eq!(lane.marks.check_frame(FRAME, &process.create_context()), Err(Refusal::Starting));
+    assert_eq!(lane.frames.check_frame(FRAME, &process.create_context()), Err(Refusal::Starting));
     process.set_frame(FRAME + 1);
     correct_clock(&mut process.endpoint.clock, -FRAME_NS / 2);
-    assert_eq!(lane.marks.check_frame(FRAME, &process.create_context()), Err(Refusal::Late));
+    assert_eq!(lane.frames.check_frame(FRAME, &process.create_context()), Err(Refusal::Late));
     process.set_frame(FRAME + 1);
-    assert_eq!(lane.marks.check_frame(FRAME, &process.create_context()), Err(Refusal::Late));
+    assert_eq!(lane.frames.check_frame(FRAME, &process.create_context()), Err(Refusal::Late));
 
     lane.shut_down(&mut process.create_context());
     assert_eq!(process.take_events(), [Event::Missed { frame: FRAME, count: 1 }]);
     process.set_frame(FRAME);
-    assert_eq!(lane.marks.check_frame(FRAME, &process.create_context()), Err(Refusal::Late));
+    assert_eq!(lane.frames.check_frame(FRAME, &process.create_context()), Err(Refusal::Late));
 }
 
 #[test]

@@ -40,7 +40,7 @@ fn start_lane() -> (Lane, TestProcess) {
         process.set_frame(frame);
         deliver_report(&mut lane, &mut process, &create_report());
     }
-    assert!(lane.marks.is_started());
+    assert!(lane.frames.is_started());
     process.outbox.clear();
     (lane, process)
 }

@@ -19,12 +19,12 @@ fn lane_starts_only_after_its_own_fence_two_skipped_frames_and_the_surface_s_las
         let frame_count = (0..20).find(|&frame_count| {
             process.set_frame(FRAME + frame_count);
             deliver_report(&mut lane, &mut process, &report);
-            lane.marks.is_started()
+            lane.frames.is_started()
         });
         assert_eq!(frame_count, expected, "{report:?}");
         assert_eq!(lane.agreement.get_lock(), &Lock::Reported(EPOCH, report.summary));
         let last_used = lane.agreement.get_lock().get_frame().max(FRAME);
-        assert_eq!(lane.marks.get_marked_through() >= last_used, expected.is_some());
+        assert_eq!(lane.frames.get_marked_through() >= last_used, expected.is_some());
     }
 }
 
