@@ -1,6 +1,6 @@
 //! What a process is given when it starts.
 
-use gerrow_record::{Epoch, FRAME_NS, Frame};
+use gerrow_record::{FRAME_NS, Frame};
 use serde::{Deserialize, Serialize};
 
 use crate::MILLISECOND_NS;
@@ -9,19 +9,6 @@ use crate::keys::KeyRing;
 /// Identifies one start of one process. It is drawn at random and never stored.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct BootId(pub [u8; 8]);
-
-/// A setpoint names the surface's epoch in the 8 bytes in which another command names its actuator's boot.
-impl From<Epoch> for BootId {
-    fn from(epoch: Epoch) -> Self {
-        Self(epoch.0.to_le_bytes())
-    }
-}
-
-impl From<BootId> for Epoch {
-    fn from(boot: BootId) -> Self {
-        Self(u64::from_le_bytes(boot.0))
-    }
-}
 
 /// Hashes of what all of an aircraft's processes must have in common. A peer that differs is refused.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -11,7 +11,8 @@ use crate::config::{BootId, Fingerprint, NodeConfig, Tuning};
 use crate::context::{Context, Endpoint};
 use crate::keys::{KeyRing, derive_key_rings};
 use crate::message::{
-    Ancestry, CertifiedRecord, Command, FrameRecord, Lock, LogEntry, Message, Outcome, SignedCommand, Status,
+    Ancestry, CertifiedRecord, Command, FrameRecord, Incarnation, Lock, LogEntry, Message, Outcome, SignedCommand,
+    Status,
 };
 use crate::node::{Action, Actuation, Outbox, TrafficClass};
 use crate::role::Machine;
@@ -20,8 +21,10 @@ use crate::wire::{Codec, decode_unauthenticated};
 /// The frame in which each test starts.
 pub const FRAME: Frame = Frame(1000);
 pub const EPOCH: Epoch = Epoch(900);
-/// The boot of every process. It also names [`EPOCH`], so it suits the commands of every actuator.
+/// The boot of every process.
 pub const BOOT: BootId = BootId(EPOCH.0.to_le_bytes());
+/// It names both [`BOOT`] and [`EPOCH`], so it suits the commands of every actuator.
+pub const INCARNATION: Incarnation = Incarnation(BOOT.0);
 /// The parent of every command on its chain.
 pub const PARENT: Mark = Mark { sequence: Sequence(0), digest: Digest([1; 16]) };
 
@@ -61,7 +64,7 @@ pub fn create_command(sequence: u64, action: CommandAction) -> Command {
         expiry: FRAME + 20,
         is_last_version: true,
         predecessor: None,
-        actuator_boot: BOOT,
+        incarnation: INCARNATION,
     }
 }
 

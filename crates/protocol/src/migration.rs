@@ -9,10 +9,9 @@ use gerrow_record::{CommandAction, CommandId, CommandSpec, CommandState, Frame, 
 use serde::Deserialize;
 
 use crate::command_record::CommandRecord;
-use crate::config::BootId;
 use crate::keys::SignatureBytes;
 use crate::message::{
-    Ancestry, ChainContent, ChainEntry, ChainRecord, Command, MAX_PARENTS, SignedCommand, V1_ACTION_NAMES,
+    Ancestry, ChainContent, ChainEntry, ChainRecord, Command, Incarnation, MAX_PARENTS, SignedCommand, V1_ACTION_NAMES,
 };
 
 /// Version 2 stored a refusal as a command with this expiry.
@@ -32,7 +31,7 @@ impl TryFrom<(CommandId, usize, Option<f32>)> for CommandSpecV1 {
 }
 
 #[derive(Clone, Debug, Deserialize)]
-pub(crate) struct SignedCommandV1(CommandSpecV1, Sequence, Frame, Option<Sequence>, Frame, BootId, SignatureBytes);
+pub(crate) struct SignedCommandV1(CommandSpecV1, Sequence, Frame, Option<Sequence>, Frame, Incarnation, SignatureBytes);
 
 #[derive(Clone, Debug, Deserialize)]
 pub(crate) struct SignedCommandV2 {
@@ -41,26 +40,26 @@ pub(crate) struct SignedCommandV2 {
     sequence: Sequence,
     expiry: Frame,
     predecessor: Option<Sequence>,
-    actuator_boot: BootId,
+    incarnation: Incarnation,
     earlier_expiry: Option<Frame>,
     signature: SignatureBytes,
 }
 
 impl From<SignedCommandV1> for SignedCommand {
     fn from(command: SignedCommandV1) -> Self {
-        let SignedCommandV1(CommandSpecV1(spec), sequence, expiry, predecessor, earlier, actuator_boot, signature) =
+        let SignedCommandV1(CommandSpecV1(spec), sequence, expiry, predecessor, earlier, incarnation, signature) =
             command;
         let earlier_expiry = Some(earlier);
-        SignedCommandV2 { spec, sequence, expiry, predecessor, actuator_boot, earlier_expiry, signature }.into()
+        SignedCommandV2 { spec, sequence, expiry, predecessor, incarnation, earlier_expiry, signature }.into()
     }
 }
 
 impl From<SignedCommandV2> for SignedCommand {
     fn from(command: SignedCommandV2) -> Self {
-        let SignedCommandV2 { spec, sequence, expiry, predecessor, actuator_boot, earlier_expiry, signature } = command;
+        let SignedCommandV2 { spec, sequence, expiry, predecessor, incarnation, earlier_expiry, signature } = command;
         let ancestry =
             earlier_expiry.map_or(Ancestry::Version2, |earlier_expiry| Ancestry::Version1 { earlier_expiry });
-        let body = Command { spec, sequence, ancestry, expiry, is_last_version: true, predecessor, actuator_boot };
+        let body = Command { spec, sequence, ancestry, expiry, is_last_version: true, predecessor, incarnation };
         Self { body, signature }
     }
 }

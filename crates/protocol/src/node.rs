@@ -83,13 +83,10 @@ impl Actuation {
 #[derive(Clone, Debug, PartialEq)]
 pub enum Action {
     /// Send the range `datagram` of [`Outbox::bytes`].
-    Send {
-        receiver: Process,
-        class: TrafficClass,
-        datagram: Range<usize>,
-    },
+    Send { receiver: Process, class: TrafficClass, datagram: Range<usize> },
     /// Write the event to the flight recorder, with the host's time at the `now_ns` of the call.
     Record(Event),
+    /// Pass it to the actuator's device, without blocking the node.
     Actuate(Actuation),
     /// Append an entry to the process's file and sync it, without blocking the node.
     Append(Vec<u8>),

@@ -51,7 +51,7 @@ impl DiscreteActuator {
         command: &SignedCommand,
         context: &mut Context,
     ) -> Option<&mut PendingCommand> {
-        let key @ (sequence, boot) = (command.body.sequence, command.body.actuator_boot);
+        let key @ (sequence, boot) = (command.body.sequence, BootId(command.body.incarnation.0));
         let own_key = (sequence, context.endpoint.boot);
         let known = self.pending.get(&key).map(|pending| &pending.command);
         let is_authentic = known.or(self.receipts.get(&key).map(|entry| &entry.command)) == Some(command)
@@ -96,7 +96,7 @@ impl DiscreteActuator {
             if (Some(frame), command.body.expiry) > (pending.bound_frame, pending.command.body.expiry) {
                 (pending.bound_frame, pending.command) = (Some(frame), command);
             }
-        } else if let Some(entry) = self.receipts.get(&(command.body.sequence, command.body.actuator_boot))
+        } else if let Some(entry) = self.receipts.get(&(command.body.sequence, BootId(command.body.incarnation.0)))
             && let Some(Outcome::Executed { .. }) = entry.get_outcome()
             // The late deliveries that queue up during a pause would overflow the recorder's ring.
             && is_in_window

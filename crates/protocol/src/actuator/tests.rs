@@ -6,7 +6,7 @@ use gerrow_record::{Frame, Process};
 
 use super::DiscreteActuator;
 use crate::fixtures::*;
-use crate::message::{Binding, Command, CommandDelivery, Message, Outcome, SignedCommand};
+use crate::message::{Binding, Command, CommandDelivery, Incarnation, Message, Outcome, SignedCommand};
 use crate::node::Actuation;
 use crate::role::Machine;
 
@@ -54,14 +54,14 @@ fn command_is_actuated_only_with_two_bindings_from_a_controller_within_its_windo
 
 #[test]
 fn only_the_gateway_closes_a_command_and_a_channel_s_inquiry_is_ignored() {
-    for (sender, actuator_boot, is_closed) in [
-        (Process::GATEWAY, BOOT, true),
-        (Process::CONTROLLERS[0], BOOT, false),
+    for (sender, incarnation, is_closed) in [
+        (Process::GATEWAY, INCARNATION, true),
+        (Process::CONTROLLERS[0], INCARNATION, false),
         (Process::CHANNELS[0], Default::default(), false),
     ] {
         let mut actuator = DiscreteActuator::default();
         let mut process = TestProcess::new(Process::CARGO);
-        let command = sign_command(Command { actuator_boot, ..create_command(1, ReleaseCargo) });
+        let command = sign_command(Command { incarnation, ..create_command(1, ReleaseCargo) });
         process.deliver_message(&mut actuator, sender, Message::Inquiry { command, close: true });
         assert_eq!(process.take_receipts(Process::GATEWAY), is_closed.then_some((1, Outcome::Closed)).as_slice());
         let [Actuation::Discrete(query)] = &process.take_actuations()[..] else { panic!("expected one query") };
@@ -91,7 +91,7 @@ fn command_needs_the_gateway_s_signature_for_this_actuator() {
 #[test]
 fn execution_closes_every_earlier_command_and_replaces_the_closure_for_an_earlier_boot() {
     let (mut actuator, mut process) = (DiscreteActuator::default(), TestProcess::new(Process::CARGO));
-    let old = Command { actuator_boot: Default::default(), ..create_command(5, ReleaseCargo) };
+    let old = Command { incarnation: Default::default(), ..create_command(5, ReleaseCargo) };
     let executed = ExecutionStatus::Executed { bound_frame: FRAME, executed_frame: FRAME };
     let mut inquire = |command: Command, status| {
         process.deliver_message(
@@ -103,7 +103,7 @@ fn execution_closes_every_earlier_command_and_replaces_the_closure_for_an_earlie
         process.take_receipts(Process::GATEWAY)
     };
     assert_eq!(inquire(old.clone(), ExecutionStatus::NotExecuted), [(5, Outcome::Closed)]);
-    let other_boot = Command { actuator_boot: crate::config::BootId([1; 8]), ..old.clone() };
+    let other_boot = Command { incarnation: Incarnation([1; 8]), ..old.clone() };
     assert_eq!(inquire(other_boot, executed), [(5, create_execution(FRAME))]);
     assert_eq!(inquire(old, executed), [(5, create_execution(FRAME))]);
     assert_eq!(inquire(create_command(4, ReleaseCargo), ExecutionStatus::NotExecuted), [(4, Outcome::Closed)]);

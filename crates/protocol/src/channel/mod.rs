@@ -169,7 +169,7 @@ impl Channel {
         let command = self.commands.find_setpoint(self.frame, last_sequence)?;
         let is_new =
             command.body.sequence > last_sequence && self.commands.failed_setpoint != Some(command.body.sequence);
-        (is_new && command.body.actuator_boot == parent.epoch.into()).then_some(command)
+        (is_new && command.body.incarnation.to_epoch() == parent.epoch).then_some(command)
     }
 
     /// Asks for attestations while only they can settle a conflict, and returns the sensors of those that are overdue. A

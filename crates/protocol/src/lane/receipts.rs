@@ -5,7 +5,7 @@
 
 use gerrow_law::driver::Mark;
 use gerrow_law::surface::{Execution, SurfaceReport};
-use gerrow_record::{Epoch, Event, Frame, Note, Process};
+use gerrow_record::{Event, Frame, Note, Process};
 
 use super::link::SurfaceLink;
 use crate::context::Context;
@@ -75,7 +75,7 @@ impl Receipts {
                 false
             }
             _ => {
-                let is_passed = report.epoch > command.body.actuator_boot.into()
+                let is_passed = report.epoch > command.body.incarnation.to_epoch()
                     || report.summary.is_some_and(|summary| summary.frame >= *chosen_frame);
                 !is_passed || find_execution(report, &command.body).is_some()
             }
@@ -110,7 +110,7 @@ fn find_execution<'a>(report: &'a SurfaceReport, command: &Command) -> Option<&'
 
 /// Returns `None` while this version of the command can execute, or its execution is not durable.
 fn find_outcome(report: &SurfaceReport, command: &Command) -> Option<Outcome> {
-    let epoch = Epoch::from(command.actuator_boot);
+    let epoch = command.incarnation.to_epoch();
     let is_evicted = report.executions.is_full() && command.sequence < report.executions[0].sequence;
     if let Some(&Execution { sequence, frame }) = find_execution(report, command) {
         (sequence <= report.durable_sequence).then_some(Outcome::Executed { bound_frame: frame, executed_frame: frame })

@@ -1,11 +1,10 @@
 //! The messages of an uplinked command.
 
 use gerrow_law::driver::Mark;
-use gerrow_record::{CommandSpec, Digest, Frame, Process, RejectionCause, Sequence};
+use gerrow_record::{CommandSpec, Digest, Epoch, Frame, Process, RejectionCause, Sequence};
 use serde::{Deserialize, Serialize};
 
 use super::chain::{ChainContent, ChainRecord};
-use crate::config::BootId;
 use crate::keys::{KeyRing, Purpose, SignatureBytes, Tag, hash_value};
 
 /// Enough for 100 commands a second over a 600 ms link, and few enough that no resend looks like babbling.
@@ -23,6 +22,20 @@ pub enum Ancestry {
     Version2,
 }
 
+/// A discrete actuator's boot, or the surface's epoch. Signatures cover both as the same 8 bytes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Incarnation(pub [u8; 8]);
+
+impl Incarnation {
+    pub fn from_epoch(epoch: Epoch) -> Self {
+        Self(epoch.0.to_le_bytes())
+    }
+
+    pub fn to_epoch(self) -> Epoch {
+        Epoch(u64::from_le_bytes(self.0))
+    }
+}
+
 /// One version of a command. A renewal has the same record and a later `expiry`.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Command {
@@ -36,8 +49,8 @@ pub struct Command {
     pub is_last_version: bool,
     /// The latest earlier command that could still execute when this version was signed.
     pub predecessor: Option<Sequence>,
-    /// The only boot of the actuator, or epoch of the surface, that may execute it.
-    pub actuator_boot: BootId,
+    /// No other may execute this version.
+    pub incarnation: Incarnation,
 }
 
 impl Command {
@@ -54,16 +67,16 @@ impl Command {
 
     /// Returns the digest of the command followed by `suffix`, in the encoding in which it was signed.
     fn compute_digest(&self, suffix: impl Serialize) -> Digest {
-        let Self { spec: CommandSpec { id, action, value }, sequence, expiry, predecessor, actuator_boot, .. } = self;
+        let Self { spec: CommandSpec { id, action, value }, sequence, expiry, predecessor, incarnation, .. } = self;
         let name = action.get_name();
         match self.ancestry {
             Ancestry::Parent(_) => hash_value(&(self, suffix)),
             Ancestry::Version1 { earlier_expiry } => {
                 let index = V1_ACTION_NAMES.iter().take_while(|&&other| other != name).count();
-                hash_value(&((id, index, value), sequence, expiry, predecessor, earlier_expiry, actuator_boot, suffix))
+                hash_value(&((id, index, value), sequence, expiry, predecessor, earlier_expiry, incarnation, suffix))
             }
             Ancestry::Version2 => {
-                hash_value(&((id, name, value), sequence, expiry, predecessor, actuator_boot, None::<Frame>, suffix))
+                hash_value(&((id, name, value), sequence, expiry, predecessor, incarnation, None::<Frame>, suffix))
             }
         }
     }
@@ -151,26 +164,18 @@ pub struct CommandDelivery {
 /// The verdict on a command. Signatures cover the variant index.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Outcome {
-    Executed {
-        bound_frame: Frame,
-        executed_frame: Frame,
-    },
+    /// Its device confirms the one execution.
+    Executed { bound_frame: Frame, executed_frame: Frame },
     /// Only from stored formats 1 and 2: its ID had already executed under another sequence number, in these frames.
-    Duplicate {
-        bound_frame: Frame,
-        executed_frame: Frame,
-    },
-    /// It did not execute, and no version for the same boot or epoch will.
+    Duplicate { bound_frame: Frame, executed_frame: Frame },
+    /// It did not execute, and no version for the same incarnation will.
     Closed,
     /// An earlier boot may have executed it.
     Indeterminate,
     /// Its device tried once and reported a failure.
     Failed,
     /// The gateway's verdict that it did not execute: `lost` with a `bound_frame`, and otherwise `refused`.
-    Rejected {
-        cause: RejectionCause,
-        bound_frame: Option<Frame>,
-    },
+    Rejected { cause: RejectionCause, bound_frame: Option<Frame> },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -215,10 +220,10 @@ impl LogEntry {
     }
 
     /// Returns whether the entry proves more about its command than `known` does, or is a later version of it. A closure
-    /// holds for one boot or epoch, after which the gateway signs the command for the next.
+    /// holds for one incarnation, after which the gateway signs the command for the next.
     pub fn supersedes(&self, known: &Self) -> bool {
-        let is_same_boot = self.command.body.actuator_boot == known.command.body.actuator_boot;
-        let get_rank = |entry: &Self| match entry.get_outcome().filter(|_| is_same_boot) {
+        let is_same_incarnation = self.command.body.incarnation == known.command.body.incarnation;
+        let get_rank = |entry: &Self| match entry.get_outcome().filter(|_| is_same_incarnation) {
             _ if entry.get_final_outcome().is_some() => (3, None),
             outcome => {
                 (outcome.map_or(0, |outcome| 1 + u8::from(outcome == Outcome::Closed)), Some(entry.command.body.expiry))

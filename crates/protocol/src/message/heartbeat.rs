@@ -36,21 +36,15 @@ pub struct Heartbeat {
 /// In each `recent_*` mask, bit N stands for the frame N before the heartbeat's.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum RoleReport {
-    Channel {
-        recent_votes: u64,
-        law_failed: bool,
-    },
-    /// Bit N of `excluded_channels` stands for `channel:N`.
-    Controller {
-        excluded_channels: u8,
-        /// The highest in its log of each of `Process::ACTUATORS`.
-        head_sequences: [Sequence; 4],
-    },
+    /// `law_failed` is about its latest computation.
+    Channel { recent_votes: u64, law_failed: bool },
+    /// Bit N of `excluded_channels` stands for `channel:N`. The heads are its log's, for each of `Process::ACTUATORS`.
+    Controller { excluded_channels: u8, head_sequences: [Sequence; 4] },
     /// The latest sample, which reaches the ground also while no record is applied.
-    Sensor {
-        sample: Option<(Frame, Values)>,
-    },
+    Sensor { sample: Option<(Frame, Values)> },
+    /// What one lane knows about the surface.
     Surfaces(Box<SurfacesReport>),
+    /// Its device is read by a request for the mark.
     DiscreteActuator,
 }
 

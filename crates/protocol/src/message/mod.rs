@@ -14,8 +14,8 @@ pub use chain::{
 pub(crate) use chain::{get_chain_index, list_marks_below};
 pub(crate) use command::V1_ACTION_NAMES;
 pub use command::{
-    Ancestry, Binding, Command, CommandDelivery, LogEntry, MAX_IN_FLIGHT_COMMANDS, Outcome, Receipt, Release,
-    SignedCommand,
+    Ancestry, Binding, Command, CommandDelivery, Incarnation, LogEntry, MAX_IN_FLIGHT_COMMANDS, Outcome, Receipt,
+    Release, SignedCommand,
 };
 pub use frame::{
     Delivery, Exchange, FrameInputs, FrameRecord, MAX_VOTES_PER_FRAME, Proof, STATE_CHUNK_BYTES, Sample, StateChunk,
@@ -47,75 +47,44 @@ pub enum Message {
     /// Channel to lane.
     StatusRequest,
     /// Channel to channel. Bit N of `chunk_mask` asks for chunk N.
-    StateRequest {
-        state_digest: Digest,
-        chunk_mask: u64,
-    },
+    StateRequest { state_digest: Digest, chunk_mask: u64 },
     /// Channel to channel.
     StateChunk(StateChunk),
     /// Gateway to channel, and channel to channel for a command that no receipt releases.
-    Uplink {
-        command: SignedCommand,
-        release: Release,
-    },
+    Uplink { command: SignedCommand, release: Release },
     /// Channel to controller and gateway.
     Binding(Binding),
     /// Controller to discrete actuator.
     CommandDelivery(CommandDelivery),
     /// Controller or gateway to actuator, and gateway to controller: asks for the command's receipt. Only the gateway
     /// may set `close`.
-    Inquiry {
-        command: SignedCommand,
-        close: bool,
-    },
+    Inquiry { command: SignedCommand, close: bool },
     /// Gateway to actuator: asks for the mark of its device. The device first raises it to `closure`, unless the end of
     /// the given frame has passed.
-    MarkRequest {
-        nonce: u64,
-        closure: Option<(Mark, Frame)>,
-    },
+    MarkRequest { nonce: u64, closure: Option<(Mark, Frame)> },
     /// Actuator to gateway: the device's durable mark, read after the request arrived. `None` if it has none.
-    MarkReply {
-        nonce: u64,
-        mark: Option<Mark>,
-    },
+    MarkReply { nonce: u64, mark: Option<Mark> },
     /// Actuator to controller: the command has no receipt, and is or is not being executed.
-    InquiryReply {
-        sequence: Sequence,
-        in_progress: bool,
-    },
+    InquiryReply { sequence: Sequence, in_progress: bool },
     /// A command with its receipt, if any. It authenticates itself, so any process may relay it.
     Entry(LogEntry),
     /// Gateway to controller: asks for the records that have no child in its log. A channel answers with its highest
     /// command, below which it binds none.
-    HeadRequest {
-        nonce: u64,
-        below: Option<Mark>,
-    },
+    HeadRequest { nonce: u64, below: Option<Mark> },
     /// Controller to gateway, in descending order. Only the last page is not full.
-    Heads {
-        nonce: u64,
-        marks: MarkPage,
-    },
+    Heads { nonce: u64, marks: MarkPage },
     /// Between the gateway and a controller, in either direction.
     RecordRequest(RecordRequest),
+    /// The answer to a [`RecordRequest`] or to the gateway's inquiry, or records that the gateway has just journaled.
     Records(Box<ArrayVec<ChainEntry, PAGE_ENTRIES>>),
     /// Between onboard processes. By `boot`, a computer observes a restart.
-    ClockProbe {
-        nonce: u64,
-        boot: BootId,
-    },
+    ClockProbe { nonce: u64, boot: BootId },
     /// The header's `sent_ns` is the clock reading.
-    ClockReply {
-        nonce: u64,
-        synchronized: bool,
-    },
+    ClockReply { nonce: u64, synchronized: bool },
     /// Onboard process to gateway.
     Heartbeat(Heartbeat),
     /// Gateway to onboard process: asks for a heartbeat that repeats `nonce`.
-    Challenge {
-        nonce: u64,
-    },
+    Challenge { nonce: u64 },
     /// Lane to computer: it has already used this frame, so the aircraft's time must move past it.
     ClockFloor(Frame),
     /// Between onboard processes: prompts the receiver to check its clock.
@@ -127,19 +96,13 @@ pub enum Message {
     /// Channel to sensor: asks it to send its samples to the lanes too, for a while.
     AttestationRequest,
     /// Lane to channel: the sample that this sensor sent to the lane.
-    Attestation {
-        sensor: u8,
-        sample: Sample,
-    },
+    Attestation { sensor: u8, sample: Sample },
     /// Channel to gateway: this command has been eligible for a whole execution window, and has no receipt.
     ReceiptOverdue(Sequence),
     /// Channel to gateway: the law fails with this setpoint, and succeeds without it.
     SetpointFailed(Sequence),
     /// Gateway to onboard process: asks for the observations of `boot` from `first_index` on, in the next heartbeats.
-    ObservationRequest {
-        boot: BootId,
-        first_index: u64,
-    },
+    ObservationRequest { boot: BootId, first_index: u64 },
 }
 
 impl Message {

@@ -28,15 +28,14 @@ impl Condition {
 pub enum ObservedChange {
     /// The observer's own boot, or one of a peer that replaces a boot which the observer knew.
     Booted(BootId),
+    /// The subject has the condition from this frame on.
     Entered(Condition),
+    /// The subject no longer has it.
     Left(Condition),
     /// The observer has become the active controller in place of the other.
     Switchover,
     /// The observer, a lane, missed `count` of the `span` frames from the observation's on.
-    MissedFrames {
-        count: u64,
-        span: u64,
-    },
+    MissedFrames { count: u64, span: u64 },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

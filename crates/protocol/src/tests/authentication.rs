@@ -58,9 +58,9 @@ fn datagram_is_rejected_past_the_limits_of_its_size_and_version() {
 
 #[test]
 fn refusal_is_recorded_once_for_each_peer() {
-    let (mut process, mut refused_peers) = (TestProcess::new(Process::CARGO), 0);
+    let (mut process, mut mismatched_peers) = (TestProcess::new(Process::CARGO), Default::default());
     for peer in [Process::CHANNELS; 2].concat() {
-        record_mismatch(Rejection::Mismatch { peer, part: "build" }, &mut refused_peers, &mut process.outbox);
+        record_mismatch(Rejection::Mismatch { peer, part: "build" }, &mut mismatched_peers, &mut process.outbox);
     }
     let create_event = |peer| Event::PeerRefused { peer, reason: format!("{peer} runs a different build") };
     assert_eq!(process.take_events(), Process::CHANNELS.map(create_event));

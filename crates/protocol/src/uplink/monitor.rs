@@ -1,11 +1,11 @@
 //! What the gateway knows about an aircraft from its processes' own heartbeats.
 
-use gerrow_record::{FRAME_NS, Frame, Process, Role, Topology};
+use gerrow_record::{Epoch, FRAME_NS, Frame, Process, Role, Topology};
 
 use super::{AircraftMode, AircraftStatus, Gap, GapCause, Health, ProcessStatus};
 use crate::MILLISECOND_NS;
 use crate::config::BootId;
-use crate::message::{Heartbeat, RoleReport, SurfacesReport, get_heartbeat_interval_frames};
+use crate::message::{Heartbeat, Incarnation, RoleReport, SurfacesReport, get_heartbeat_interval_frames};
 
 const CHALLENGE_INTERVAL_NS: i64 = 100 * MILLISECOND_NS;
 /// After this many unanswered challenges, their interval grows by the same factor.
@@ -154,18 +154,22 @@ impl Monitor {
         heard.filter(|heard| Some(heard.received_ns) >= self.safe_state_since_ns).count() >= 2
     }
 
-    /// Returns the boot of a synchronized process, unless there is a sign of another. For a lane it is the epoch.
-    pub fn get_boot(&self, process: Process, now_ns: i64) -> Option<BootId> {
-        if process.get_role() != Role::Surfaces {
-            return self.get_process_boot(process, now_ns);
+    pub fn get_incarnation(&self, actuator: Process, now_ns: i64) -> Option<Incarnation> {
+        match actuator.get_role() {
+            Role::Surfaces => self.get_epoch(now_ns).map(Incarnation::from_epoch),
+            _ => self.get_boot(actuator, now_ns).map(|boot| Incarnation(boot.0)),
         }
-        let lanes = self.topology.get_lanes().iter().filter(|&&lane| self.get_process_boot(lane, now_ns).is_some());
-        let epochs: Vec<_> =
-            lanes.filter_map(|&lane| self.get_lane_report(lane, now_ns)?.0.get_flown_epoch()).collect();
-        epochs.iter().max().filter(|_| epochs.len() >= self.topology.get_lane_majority()).map(|&epoch| epoch.into())
     }
 
-    fn get_process_boot(&self, process: Process, now_ns: i64) -> Option<BootId> {
+    /// Returns the latest epoch in which the surface has moved, once a majority of the lanes reports one.
+    pub fn get_epoch(&self, now_ns: i64) -> Option<Epoch> {
+        let lanes = self.topology.get_lanes().iter().filter(|&&lane| self.get_boot(lane, now_ns).is_some());
+        let epochs = Vec::from_iter(lanes.filter_map(|&lane| self.get_lane_report(lane, now_ns)?.0.get_flown_epoch()));
+        epochs.iter().copied().max().filter(|_| epochs.len() >= self.topology.get_lane_majority())
+    }
+
+    /// Returns the boot of a synchronized process, unless there is a sign of another.
+    fn get_boot(&self, process: Process, now_ns: i64) -> Option<BootId> {
         let is_challenged = self.peers[process.get_index()].challenge_nonce.is_some();
         self.get_synchronized(process, now_ns).filter(|_| !is_challenged).map(|heard| heard.heartbeat.boot)
     }

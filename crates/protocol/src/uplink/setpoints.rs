@@ -61,12 +61,12 @@ impl Uplink {
         for (index, sequence) in summary.history.sequences.into_iter().enumerate() {
             // If the surface remembers the command's epoch, a report without the setpoint is only older.
             let is_reverted = |executed: &&CommandRecord| {
-                let epoch = executed.signed.as_ref().map(|command| command.body.actuator_boot.into());
+                let epoch = executed.signed.as_ref().map(|command| command.body.incarnation.to_epoch());
                 executed.get_sequence() > Some(sequence)
                     && epoch.is_none_or(|epoch| !(first_epoch..=summary.epoch).contains(&epoch))
             };
             let Some(reverted) = self.setpoints.executed[index].as_ref().filter(is_reverted) else { continue };
-            if self.monitor.get_boot(Process::SURFACES, now_ns) != Some(summary.epoch.into())
+            if self.monitor.get_epoch(now_ns) != Some(summary.epoch)
                 || self.queue.iter().any(|open| open.record.spec.action == reverted.spec.action)
             {
                 continue;

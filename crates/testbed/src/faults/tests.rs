@@ -3,7 +3,7 @@
 use std::borrow::{Borrow, BorrowMut};
 
 use gerrow_law::{SensorFlags, Setpoints, Values};
-use gerrow_protocol::config::{BootId, Fingerprint};
+use gerrow_protocol::config::Fingerprint;
 use gerrow_protocol::keys::derive_key_rings;
 use gerrow_protocol::message::{
     Ancestry, ChainEntry, Command, CommandDelivery, Delivery, FrameInputs, FrameRecord, LogEntry, Message,
@@ -227,7 +227,7 @@ fn create_delivering_controller(point: TriggerPoint) -> TestNode {
         predecessor: None,
         ancestry: Ancestry::Version2,
         is_last_version: true,
-        actuator_boot: BootId::default(),
+        incarnation: Default::default(),
     };
     let command = SignedCommand::new(&create_codec(Process::GATEWAY).keys, body);
     let record = FrameRecord {

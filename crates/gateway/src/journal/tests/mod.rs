@@ -6,7 +6,6 @@ mod owner;
 
 use std::time::Instant;
 
-use gerrow_protocol::config::BootId;
 use gerrow_protocol::keys::SignatureBytes;
 use gerrow_protocol::message::{self, SignedCommand};
 use gerrow_record::{CommandAction, CommandSpec, Frame, Sequence};
@@ -80,7 +79,7 @@ fn create_transition(aircraft: u32, spec: &CommandSpec, state: CommandState, seq
         predecessor: None,
         ancestry: message::Ancestry::Version2,
         is_last_version: false,
-        actuator_boot: BootId::default(),
+        incarnation: Default::default(),
     };
     let mark = Some(body.compute_mark());
     let signed = Some(SignedCommand { body, signature: SignatureBytes([[7; 32]; 2]) });

@@ -55,9 +55,8 @@ impl CommandLog {
 
     /// Returns the entry that shows that this version of the command can't execute any more.
     pub fn find_verdict(&self, command: &SignedCommand) -> Option<&ChainEntry> {
-        let is_closed = |entry: &LogEntry| {
-            entry.receipt.is_some() && entry.command.body.actuator_boot == command.body.actuator_boot
-        };
+        let is_closed =
+            |entry: &LogEntry| entry.receipt.is_some() && entry.command.body.incarnation == command.body.incarnation;
         let entry = self.entries.get(&command.body.compute_mark())?;
         (entry.get_final_outcome().is_some() || entry.get_signed().is_some_and(is_closed)).then_some(entry)
     }

@@ -70,7 +70,7 @@ fn compaction_drops_only_the_oldest_surface_records_and_keeps_what_it_cannot_dec
 #[test]
 fn closure_holds_for_its_own_boot_and_an_execution_for_all() {
     let old = create_command(1, ReleaseCargo);
-    let new = Command { actuator_boot: Default::default(), expiry: Frame(old.expiry.0 + 1), ..old.clone() };
+    let new = Command { incarnation: Default::default(), expiry: Frame(old.expiry.0 + 1), ..old.clone() };
     let mut log = CommandLog::default();
     for (command, outcome, expected) in [
         (&old, Some(Outcome::Closed), [true, false]),

@@ -9,7 +9,7 @@ use gerrow_record::{Digest, Epoch, FRAME_NS};
 
 use super::*;
 use crate::fixtures::*;
-use crate::message::Proof;
+use crate::message::{Incarnation, Proof};
 
 const PEERS: [Process; 2] = [Process::LANES[1], Process::LANES[2]];
 

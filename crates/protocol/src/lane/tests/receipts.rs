@@ -13,7 +13,8 @@ const EXPIRY: Frame = Frame(FRAME.0 + 20);
 /// Returns the receipt for the command 7 of `epoch`, from a lane that gets `report` after the inquiry.
 fn find_outcome(epoch: Epoch, mut report: SurfaceReport, is_answer: bool) -> Option<Outcome> {
     let (mut lane, mut process) = start_lane();
-    let command = sign_command(Command { actuator_boot: epoch.into(), ..create_command(7, SetAltitude) });
+    let command =
+        sign_command(Command { incarnation: Incarnation::from_epoch(epoch), ..create_command(7, SetAltitude) });
     process.deliver_message(&mut lane, Process::GATEWAY, Message::Inquiry { command, close: true });
     report.grants[0].as_mut().unwrap().answered_number = take_requests(&mut process)[0].number - u64::from(!is_answer);
     deliver_report(&mut lane, &mut process, &report);

@@ -13,7 +13,7 @@ use gerrow_record::{CommandAction, CommandState, Digest, FRAME_NS, Topology};
 
 use super::*;
 use crate::fixtures::*;
-use crate::message::{Ancestry, ChainRecord, Command, LogEntry, Outcome, SignedCommand, SurfacesReport};
+use crate::message::{Ancestry, ChainRecord, Command, Incarnation, LogEntry, Outcome, SignedCommand, SurfacesReport};
 use crate::node::Action;
 
 const CHANNEL: Process = Process::CHANNELS[0];

@@ -24,19 +24,19 @@ fn heartbeat_of_another_boot_proves_no_boot_without_a_new_nonce() {
     let delayed = Heartbeat { boot: BootId([1; 8]), ..gateway.heartbeats[&Process::CARGO].clone() };
     for _ in 0..2 {
         gateway.receive_message(Process::CARGO, &Message::Heartbeat(delayed.clone()));
-        assert_eq!(gateway.uplink.monitor.get_boot(Process::CARGO, gateway.now_ns), None);
+        assert_eq!(gateway.uplink.monitor.get_incarnation(Process::CARGO, gateway.now_ns), None);
     }
     gateway.run_frames(2);
-    assert_eq!(gateway.uplink.monitor.get_boot(Process::CARGO, gateway.now_ns), Some(BOOT));
+    assert_eq!(gateway.uplink.monitor.get_incarnation(Process::CARGO, gateway.now_ns), Some(INCARNATION));
 }
 
 #[test]
 fn epoch_is_known_only_from_a_majority_of_the_lanes() {
-    for (lane_count, expected) in [(1, None), (2, Some(BOOT))] {
+    for (lane_count, expected) in [(1, None), (2, Some(EPOCH))] {
         let mut gateway = TestGateway::with_complete_journal();
         gateway.update_lanes(|index, report| report.first_epoch = report.first_epoch.filter(|_| index < lane_count));
         gateway.run_frames(1);
-        assert_eq!(gateway.uplink.monitor.get_boot(Process::SURFACES, gateway.now_ns), expected);
+        assert_eq!(gateway.uplink.monitor.get_epoch(gateway.now_ns), expected);
     }
 }
 

@@ -116,11 +116,11 @@ fn command_is_signed_for_another_boot_of_its_actuator_once_its_latest_version_is
     gateway.run_frames(20);
     let renewed = gateway.get_signed("cargo").unwrap();
     gateway.get_heartbeat(Process::CARGO).boot = new_boot;
-    for (closed, expected) in [(first.clone(), BOOT), (renewed, new_boot)] {
+    for (closed, expected) in [(first.clone(), INCARNATION), (renewed, Incarnation(new_boot.0))] {
         gateway.receive_message(Process::CARGO, &Message::Entry(create_entry(closed, Some(Outcome::Closed))));
         gateway.run_frames(20);
         let signed = gateway.get_signed("cargo").unwrap();
-        assert_eq!((signed.actuator_boot, signed.compute_mark()), (expected, first.compute_mark()));
+        assert_eq!((signed.incarnation, signed.compute_mark()), (expected, first.compute_mark()));
     }
 }
 

@@ -96,7 +96,7 @@ fn controller_s_head_counts_only_with_an_authentic_entry() {
 #[test]
 fn command_is_resumed_only_above_every_mark_of_complete_chains() {
     let (own, later) = (create_command(5, ReleaseCargo), create_command(6, CutFuelValve));
-    let restarted = Command { actuator_boot: BootId([1; 8]), ..later.clone() };
+    let restarted = Command { incarnation: Incarnation([1; 8]), ..later.clone() };
     let forgotten = create_fork(4, CutFuelValve);
     for (later, fuel_mark, is_resumed) in [
         (&later, Some(None), true),

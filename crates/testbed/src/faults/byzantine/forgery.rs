@@ -232,7 +232,7 @@ impl Adversary {
                     ancestry: observed
                         .as_ref()
                         .map_or(Ancestry::Version2, |command| Ancestry::Parent(command.body.compute_mark())),
-                    actuator_boot: observed.map(|command| command.body.actuator_boot).unwrap_or_default(),
+                    incarnation: observed.map(|command| command.body.incarnation).unwrap_or_default(),
                 };
                 if self.is_channel() {
                     SignedCommand::new(self.transmitter.get_keys(), body)
