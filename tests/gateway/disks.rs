@@ -239,13 +239,11 @@ fn clean_restart_of_the_fleet_leaves_no_command_unknown_and_locks_no_id_out() {
     assert_eq!(fleet.check_record()["commands"]["executed"], executed_count + actions.len());
 }
 
-/// Returns once `requests` are sent to an aircraft that can't execute them before the result is dropped.
-fn send_without_controllers(fleet: &Fleet, requests: &[CommandRequest]) -> Pause {
+/// Returns once `request` is sent to an aircraft that can't execute it before the result is dropped.
+fn send_without_controllers(fleet: &Fleet, request: &CommandRequest) -> Pause {
     let pause = fleet.pause_processes(0, &Process::CONTROLLERS);
-    for request in requests {
-        let is_sent = |command: &Command| matches!(command.state, CommandState::Sent | CommandState::Bound);
-        wait_until(&request.id, || fleet.client.submit_command(0, request, Duration::ZERO).ok().filter(is_sent));
-    }
+    let is_sent = |command: &Command| matches!(command.state, CommandState::Sent | CommandState::Bound);
+    wait_until(&request.id, || fleet.client.submit_command(0, request, Duration::ZERO).ok().filter(is_sent));
     pause
 }
 
@@ -259,7 +257,7 @@ fn create_open_requests() -> [CommandRequest; 2] {
 fn command_that_is_sent_at_a_clean_stop_has_one_outcome_after_the_restart_and_after_a_restore() {
     for request in create_open_requests() {
         let (mut fleet, backups) = (Fleet::start_processes(1), tempfile::tempdir().unwrap());
-        let _pause = send_without_controllers(&fleet, std::slice::from_ref(&request));
+        let _pause = send_without_controllers(&fleet, &request);
         fleet.restart_fleet(|data| back_up_journal_and_devices(data, backups.path()));
         let command = wait_until_final(&fleet, &request);
         fleet.wait_until_flying();
@@ -269,6 +267,21 @@ fn command_that_is_sent_at_a_clean_stop_has_one_outcome_after_the_restart_and_af
         let restored = wait_until_final(&fleet, &request);
         assert_eq!((restored.state, restored.executed_frame), (command.state, command.executed_frame));
         assert_eq!(fleet.check_record()["commands"]["executed"], 1 + u64::from(command.executed_frame.is_some()));
+    }
+}
+
+/// P2
+#[test]
+fn command_that_is_sent_when_the_whole_host_is_killed_has_an_outcome() {
+    for request in create_open_requests() {
+        let mut fleet = Fleet::start_processes(1);
+        let _pause = send_without_controllers(&fleet, &request);
+        fleet.kill_supervisor();
+        fleet.restart_fleet(|_| {});
+        assert_eq!(wait_until_final(&fleet, &request).executed_frame, None);
+        fleet.wait_until_flying();
+        assert_eq!(fleet.run_uplink(0, "later", &request.action, request.value).state, CommandState::Executed);
+        assert_eq!(fleet.check_record()["commands"]["executed"], 1);
     }
 }
 

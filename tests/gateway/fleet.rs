@@ -65,6 +65,15 @@ impl Fleet {
         wait_until("the gateway's start", || self.client.fetch_json::<api::Fleet>("/v1/aircraft").ok());
     }
 
+    /// Kills the supervisor, and with it every process. [`Self::restart_fleet`] starts them again.
+    pub fn kill_supervisor(&mut self) {
+        let airframe_status = format!("/proc/{}/status", self.find_child("airframe").as_raw_nonzero());
+        self.supervisor.kill().unwrap();
+        self.supervisor.wait().unwrap();
+        let has_ended = || fs::read_to_string(&airframe_status).ok().is_none_or(|status| status.contains("(zombie)"));
+        wait_until("the airframe's end", || has_ended().then_some(()));
+    }
+
     pub fn wait_until_flying(&self) {
         wait_until("every aircraft to fly", || {
             let api::Fleet { aircraft, .. } = self.client.fetch_json("/v1/aircraft").ok()?;

@@ -20,9 +20,9 @@ use serde::{Deserialize, Serialize};
 use crate::discrete::{DiscreteMemory, DiscreteMemoryV1};
 use crate::model::Model;
 
-const FORMAT_VERSION: u8 = 2;
+pub(crate) const FORMAT_VERSION: u8 = 2;
 const FILE_NAME: &str = "checkpoint";
-const SLOT_BYTES: usize = 4096;
+pub(crate) const SLOT_BYTES: usize = 4096;
 const FILE_BYTES: usize = 4 * SLOT_BYTES;
 
 /// The syncs of different aircraft overlap, so one slow call doesn't delay every command of the host.

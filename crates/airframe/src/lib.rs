@@ -14,6 +14,7 @@ mod discrete_driver;
 mod external;
 mod link;
 mod link_drivers;
+mod local_replica;
 mod mailbox;
 mod model;
 mod network;

@@ -5,6 +5,7 @@
 use gerrow_law::surface::{Freshness, SurfaceMemory};
 
 use crate::checkpoint::Checkpoint;
+use crate::local_replica::LocalReplica;
 
 /// The replicas are on the channels' hosts, so an aircraft that waits for all of them could hardly fly.
 const FIRST_REPLY_TIMEOUT_NS: i64 = 10_000_000_000;
@@ -53,6 +54,18 @@ impl Recovery {
         if self.newest.is_some() {
             self.deadline_ns = self.deadline_ns.min(running_ns + OTHER_REPLIES_TIMEOUT_NS);
         }
+    }
+
+    /// Takes the last checkpoint of the previous start from `replica`, if that continues the stored one.
+    pub fn read_local_replica(&mut self, replica: &LocalReplica) {
+        if let Some(last) = self.newest.as_ref().and_then(|stored| replica.read_successor(stored)) {
+            self.surface = self.surface.take().or_else(|| last.surface.clone());
+            (self.newest, self.is_current) = (Some(last), true);
+        }
+    }
+
+    pub fn get_session(&self) -> Option<u32> {
+        self.newest.as_ref().map(|checkpoint| checkpoint.session)
     }
 
     pub fn is_complete(&self, running_ns: i64) -> bool {

@@ -15,6 +15,7 @@ use super::io::ProcessIo;
 use crate::checkpoint::{Checkpoint, CheckpointFile, CheckpointWrite, Slot};
 use crate::external::{ExternalPhysics, PhysicsReply};
 use crate::link::{AirframeLink, Arrival, check_arrival};
+use crate::local_replica::LocalReplica;
 use crate::network::{Item, LaneMessage, LaneNews};
 use crate::real_time::{AirframeAction, RealTimeAirframe};
 use crate::recovery::Recovery;
@@ -52,6 +53,7 @@ pub(super) struct ServedAircraft {
     lane_hosts: Vec<usize>,
     sensor_hosts: Vec<usize>,
     replica_hosts: Vec<usize>,
+    local_replica: Option<LocalReplica>,
     file: CheckpointFile,
     state: AirframeState,
 }
@@ -99,6 +101,7 @@ impl ServedAircraft {
             lane_hosts: placement.list_hosts(lanes),
             sensor_hosts: placement.list_hosts(&Process::SENSORS),
             replica_hosts,
+            local_replica: None,
             file,
             state,
         })
@@ -112,8 +115,18 @@ impl ServedAircraft {
             }
             let DeviceProcessConfig { seed, external, .. } = *io.config;
             let unix_time_us = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
-            let (checkpoint, freshness) =
-                recovery.take_checkpoint(Checkpoint::create_initial(law, seed, self.number), unix_time_us);
+            let initial = Checkpoint::create_initial(law, seed, self.number);
+            if self.replica_hosts.is_empty() {
+                let directory = &io.config.aircraft[&self.number].data_directory;
+                self.local_replica =
+                    LocalReplica::open_file(directory, recovery.get_session().unwrap_or(initial.session))
+                        .inspect_err(|error| {
+                            print_warning!("warning: {error:#}; a kill of this host can leave commands unknown")
+                        })
+                        .ok();
+                self.local_replica.iter().for_each(|replica| recovery.read_local_replica(replica));
+            }
+            let (checkpoint, freshness) = recovery.take_checkpoint(initial, unix_time_us);
             io.aircraft_by_session.insert(checkpoint.session, self.number);
             let external = external.map(|_| ExternalPhysics::new(self.number, law.initial_setpoints, io.running_ns));
             let surface =
@@ -177,6 +190,7 @@ impl ServedAircraft {
         let AirframeState::Running(airframe) = &mut self.state else { return };
         let (time, mut actions) = (io.get_time(), std::mem::take(&mut io.actions));
         let write_ahead = |checkpoint: &Checkpoint| {
+            self.local_replica.iter().for_each(|replica| replica.write_checkpoint(checkpoint));
             let is_written = self.file.write_slot(Slot::WriteAhead, checkpoint).is_ok();
             self.link.write_revision(checkpoint.devices.revision);
             io.queue_item(&self.replica_hosts, self.number, &Item::Checkpoint(Some(Box::new(checkpoint.clone()))));
@@ -206,6 +220,11 @@ impl ServedAircraft {
         let is_local = |actuator: &Process| *actuator == Process::SURFACES || hosts[actuator] == self.airframe_host;
         checkpoint.have_actuators_stopped = self.link.is_host_stopping() && Process::ACTUATORS.iter().all(is_local);
         self.store_checkpoint(checkpoint, true, io);
+    }
+
+    /// Called once the final checkpoint is on the disk.
+    pub fn remove_local_replica(self) {
+        self.local_replica.into_iter().for_each(LocalReplica::remove_file);
     }
 
     /// Judges a lane's outputs, and passes the timely ones and its request on.
@@ -276,6 +295,7 @@ impl ServedAircraft {
     }
 
     fn store_checkpoint(&self, checkpoint: Box<Checkpoint>, is_synced: bool, io: &mut ProcessIo) {
+        self.local_replica.iter().for_each(|replica| replica.write_checkpoint(&checkpoint));
         checkpoint.surface.iter().for_each(|memory| self.link.write_surface_memory(memory));
         io.queue_item(&self.replica_hosts, self.number, &Item::Checkpoint(Some(checkpoint.clone())));
         if is_synced {

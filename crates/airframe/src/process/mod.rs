@@ -85,6 +85,7 @@ impl<'a> DeviceProcess<'a> {
         self.aircraft.values_mut().for_each(|aircraft| aircraft.store_final_checkpoint(&mut self.io));
         watchdog::end_work();
         self.io.writer.finish_writes();
+        self.aircraft.into_values().for_each(ServedAircraft::remove_local_replica);
     }
 
     fn receive_host_items(&mut self) {

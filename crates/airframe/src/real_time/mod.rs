@@ -27,7 +27,7 @@ const EFFECT_TRANSIT_NS: i64 = FRAME_NS / 4;
 const CHECKPOINT_INTERVAL_NS: i64 = 1_000_000_000;
 /// The steps that a killed airframe can have made since its last checkpoint. It resumes after them, so neither its
 /// position nor the step of the external physics goes back.
-const UNSAVED_STEP_COUNT: u64 = 64;
+pub(crate) const UNSAVED_STEP_COUNT: u64 = 64;
 
 /// The present, on a device process's two clocks.
 #[derive(Clone, Copy, Debug, Default)]

@@ -1,0 +1,86 @@
+//! A copy of an airframe's checkpoint in the kernel's memory, for an airframe that has no replica on another host.
+//!
+//! It outlives a killed supervisor, and no restore of a disk takes it back. So it proves that the disk was kept, and has
+//! the writes that were still queued. A reboot erases it, and a clean stop removes it.
+
+use std::fs::{self, File};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, ensure};
+use gerrow_runtime::SharedMemory;
+use rustix::fs::OFlags;
+use rustix::process::geteuid;
+
+use crate::checkpoint::{Checkpoint, FORMAT_VERSION, SLOT_BYTES};
+use crate::mailbox::Mailbox;
+use crate::real_time::UNSAVED_STEP_COUNT;
+
+type CheckpointMailbox<'a> = Mailbox<'a, SLOT_BYTES>;
+
+const FILE_BYTES: usize = 8 * CheckpointMailbox::WORD_COUNT;
+
+pub(crate) struct LocalReplica {
+    path: PathBuf,
+    memory: SharedMemory,
+}
+
+impl LocalReplica {
+    /// Opens or creates the replica of the airframe that has `session` and stores its checkpoint in `data_directory`.
+    pub fn open_file(data_directory: &Path, session: u32) -> anyhow::Result<Self> {
+        let directory_hash = blake3::hash(std::path::absolute(data_directory)?.as_os_str().as_encoded_bytes());
+        let path = PathBuf::from(format!("/dev/shm/gerrow-{FORMAT_VERSION}-{:.16}-{session}", directory_hash.to_hex()));
+        let memory = map_file(&path).with_context(|| format!("cannot open {}", path.display()));
+        // A file that misses this start's checkpoints must not prove an older one current.
+        Ok(Self { memory: memory.inspect_err(|_| _ = fs::remove_file(&path))?, path })
+    }
+
+    /// Returns the last checkpoint of the previous start, if `stored` lacks only the writes that a kill can drop.
+    pub fn read_successor(&self, stored: &Checkpoint) -> Option<Checkpoint> {
+        (Mailbox(&self.memory) as CheckpointMailbox).read_value().filter(|last: &Checkpoint| {
+            last.get_rank() >= stored.get_rank() && last.step <= stored.step + UNSAVED_STEP_COUNT
+        })
+    }
+
+    pub fn write_checkpoint(&self, checkpoint: &Checkpoint) {
+        (Mailbox(&self.memory) as CheckpointMailbox).write_value(checkpoint);
+    }
+
+    pub fn remove_file(self) {
+        let _ = fs::remove_file(self.path);
+    }
+}
+
+fn map_file(path: &Path) -> anyhow::Result<SharedMemory> {
+    let mut options = File::options();
+    options.read(true).write(true).create(true).mode(0o600).custom_flags(OFlags::NOFOLLOW.bits() as i32);
+    let file = options.open(path)?;
+    let metadata = file.metadata()?;
+    ensure!(metadata.uid() == geteuid().as_raw(), "it belongs to user {}", metadata.uid());
+    if metadata.len() != FILE_BYTES as u64 {
+        // A page that is not allocated now would raise SIGBUS once the file system is full.
+        file.write_all_at(&[0; FILE_BYTES], 0)?;
+    }
+    Ok(SharedMemory::map_file(&file, 0..FILE_BYTES)?)
+}
+
+#[cfg(test)]
+mod tests {
+    use gerrow_law::create_reference_law;
+
+    use super::*;
+
+    /// P2
+    #[test]
+    fn replica_continues_a_kept_disk_but_no_older_or_newer_one() {
+        let directory = tempfile::tempdir().unwrap();
+        let initial = Checkpoint::create_initial(create_reference_law().get_description(), 1, 0);
+        let open_replica = || LocalReplica::open_file(directory.path(), initial.session).unwrap();
+        let read_step = |step| Some(open_replica().read_successor(&Checkpoint { step, ..initial.clone() })?.step);
+        open_replica().write_checkpoint(&Checkpoint { step: 100, ..initial.clone() });
+        assert_eq!([35, 36, 100, 101].map(read_step), [None, Some(100), Some(100), None]);
+        open_replica().remove_file();
+        assert_eq!(read_step(100), None);
+        open_replica().remove_file();
+    }
+}
