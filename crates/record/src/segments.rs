@@ -41,13 +41,15 @@ pub struct BlockReader {
     pub segments: Arc<[Segment]>,
     /// One message for each file with a problem.
     pub errors: BTreeSet<String>,
+    /// The segments that are empty or end inside a block. Only the gap that follows shows whether that is damage.
+    pub truncated_indexes: BTreeSet<usize>,
     segment_index: usize,
     cursor: Option<Cursor>,
 }
 
 impl BlockReader {
     pub fn new(segments: Arc<[Segment]>) -> Self {
-        Self { segments, errors: BTreeSet::new(), segment_index: 0, cursor: None }
+        Self { segments, errors: BTreeSet::new(), truncated_indexes: BTreeSet::new(), segment_index: 0, cursor: None }
     }
 
     pub fn report_error(&mut self, segment_index: usize, problem: &str) {
@@ -77,6 +79,7 @@ impl BlockReader {
                 Cursor { size_bytes: file.metadata()?.len(), file: Arc::new(file), offset: 0 }
             }
         };
+        self.truncated_indexes.extend((cursor.size_bytes == 0).then_some(self.segment_index));
         while cursor.offset < cursor.size_bytes {
             match cursor.read_block(self.segment_index)? {
                 Ok(block) => {
@@ -84,7 +87,7 @@ impl BlockReader {
                     return Ok(Some(block));
                 }
                 Err(Defect::Corrupt) => self.report_error(self.segment_index, "has a corrupt block"),
-                Err(Defect::Incomplete) => {}
+                Err(Defect::Incomplete) => _ = self.truncated_indexes.insert(self.segment_index),
             }
             cursor.seek_next_magic()?;
         }

@@ -3,7 +3,7 @@
 //! Rings are drained one after another, so an event can be in a later block than its effect. The reader therefore
 //! releases only the events that precede the drain of the last block but one, and the first entry of any later block.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::fs;
 use std::ops::RangeInclusive;
 
@@ -157,12 +157,20 @@ impl<'a> SeriesReader<'a> {
     }
 
     fn read_block(&mut self) {
+        let earlier_error_count = self.blocks.errors.len();
         let next = self.blocks.next();
         self.backward_steps.count_block();
         self.late_blocks.count_block();
         let cause = next.as_ref().map_or_else(|| self.find_tail_gap(), |block| self.find_gap_before(block));
-        if cause == Some(GapCause::Damaged) && self.blocks.errors.is_empty() {
-            self.report_missing_blocks();
+        let truncated_indexes = std::mem::take(&mut self.blocks.truncated_indexes);
+        if cause == Some(GapCause::Damaged) && self.blocks.errors.len() == earlier_error_count {
+            self.report_missing_blocks(truncated_indexes);
+        } else if cause == Some(GapCause::HostDown) {
+            // The last segment may be in the middle of a write.
+            let last_index = self.blocks.segments.len().saturating_sub(1);
+            for index in truncated_indexes.into_iter().filter(|&index| index < last_index) {
+                self.blocks.report_error(index, "is truncated, by damage or by a crash of its host");
+            }
         }
         self.step = match (cause, next) {
             (None, Some(block)) => return self.load_block(&block),
@@ -172,8 +180,10 @@ impl<'a> SeriesReader<'a> {
         self.watermark_ns = i64::MAX;
     }
 
-    fn report_missing_blocks(&mut self) {
-        if self.previous.is_some() {
+    fn report_missing_blocks(&mut self, truncated_indexes: BTreeSet<usize>) {
+        if !truncated_indexes.is_empty() {
+            truncated_indexes.into_iter().for_each(|index| self.blocks.report_error(index, "is truncated"));
+        } else if self.previous.is_some() {
             self.blocks.report_error(self.previous_segment_index, "is truncated, or the segment after it is missing");
         } else if let Some(part) = self.parts.first() {
             let path = part.directory.0.display();
@@ -225,6 +235,8 @@ impl<'a> SeriesReader<'a> {
         }
         let preceding = part.directory.get_path(SeriesFile::Segment, header.session.saturating_sub(1));
         let is_truncated = fs::metadata(preceding).map_or(0, |file| file.len()) < block.summary.preceding_bytes;
+        let is_earlier_record_truncated = self.previous.is_some_and(|last| previous.is_none() && !last.is_last)
+            && self.get_part(self.previous_segment_index).manifest.dropped_block_count == Some(0);
         let number = self.blocks.segments[block.segment_index].number;
         let starts_segment = previous.is_none() || self.previous_segment_index != block.segment_index;
         let failure_marker =
@@ -235,7 +247,7 @@ impl<'a> SeriesReader<'a> {
         };
         Some(if is_expired {
             GapCause::SizeBound
-        } else if !is_expected || is_truncated {
+        } else if !is_expected || is_truncated || is_earlier_record_truncated {
             GapCause::Damaged
         } else if header.dropped_count > 0 || failure_marker.is_some_and(|path| path.exists()) {
             GapCause::WriteFailed

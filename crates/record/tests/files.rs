@@ -136,6 +136,28 @@ fn host_restart_after_a_torn_tail_continues_on_a_new_clock() {
 }
 
 #[test]
+fn truncated_segment_of_an_earlier_start_or_record_is_named() {
+    for (is_archived, kept_percent) in [(false, 0), (false, 50), (true, 0), (true, 50)] {
+        let directory = create_record(5, 1 << 30);
+        let segment = fs::File::options().write(true).open(&list_segments(directory.path())[0]).unwrap();
+        segment.set_len(segment.metadata().unwrap().len() * kept_percent / 100).unwrap();
+        let mut manifest = Manifest { host_count: 1 + u32::from(is_archived), ..create_manifest() };
+        manifest.start_record(directory.path()).unwrap();
+        let mut writer = RecordWriter::open_directory(directory.path(), 1, 1 << 30).unwrap();
+        write_samples(&mut writer, 10..12, 100);
+        manifest.dropped_block_count = Some(writer.finish_record(1000 * BLOCK_NS));
+        manifest.write_file(directory.path()).unwrap();
+
+        let record = Record::open_directories(&[directory.path()]).unwrap();
+        let mut events = record.read_aircraft(0);
+        events.by_ref().for_each(drop);
+        let errors = events.list_file_errors();
+        let is_advice = |error: &str| error.contains("00000000.segment is truncated") && error.contains("restore it");
+        assert!(matches!(&errors[..], [error] if is_advice(error)), "{is_archived}, {kept_percent}%: {errors:?}");
+    }
+}
+
+#[test]
 fn alignment_of_several_hosts_follows_a_new_frame_time_but_no_short_clock_fault() {
     const STEP_FRAMES: u64 = 180_000;
     let directory = tempdir().unwrap();
