@@ -20,12 +20,9 @@ pub struct LatestSetpoints {
 impl LatestSetpoints {
     pub fn new(journal: &JournalSummary) -> Self {
         let mut latest = Self::default();
-        journal
-            .executed_setpoints
-            .iter()
-            .flatten()
-            .chain(&journal.open)
-            .for_each(|record| latest.observe_record(record));
+        for record in journal.executed_setpoints.iter().flatten().chain(&journal.open) {
+            latest.observe_record(record);
+        }
         latest
     }
 
@@ -46,10 +43,8 @@ impl LatestSetpoints {
     /// future shows that the wall clock has stepped back, and supersedes nothing.
     pub fn is_superseded(&self, submission: &Submission) -> bool {
         let latest_ms = submission.spec.action.get_setpoint_index().and_then(|index| self.issued_at_ms[index]);
-        submission
-            .issued_at_ms
-            .zip(latest_ms)
-            .is_some_and(|(issued_ms, latest_ms)| issued_ms < latest_ms && latest_ms <= submission.now_unix_ms)
+        let times_ms = submission.issued_at_ms.zip(latest_ms);
+        times_ms.is_some_and(|(issued_ms, latest_ms)| issued_ms < latest_ms && latest_ms <= submission.now_unix_ms)
     }
 }
 
@@ -66,12 +61,12 @@ impl Uplink {
         for (index, sequence) in summary.history.sequences.into_iter().enumerate() {
             // If the surface remembers the command's epoch, a report without the setpoint is only older.
             let is_reverted = |executed: &&CommandRecord| {
-                let epoch = executed.signed.as_ref().map(|command| command.body.actuator_boot.into());
+                let epoch = executed.signed.as_ref().map(|command| command.body.incarnation.to_epoch());
                 executed.get_sequence() > Some(sequence)
                     && epoch.is_none_or(|epoch| !(first_epoch..=summary.epoch).contains(&epoch))
             };
             let Some(reverted) = self.setpoints.executed[index].as_ref().filter(is_reverted) else { continue };
-            if self.monitor.get_boot(Process::SURFACES, now_ns) != Some(summary.epoch.into())
+            if self.monitor.get_epoch(now_ns) != Some(summary.epoch)
                 || self.queue.iter().any(|open| open.record.spec.action == reverted.spec.action)
             {
                 continue;

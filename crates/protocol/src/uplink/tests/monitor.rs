@@ -24,19 +24,19 @@ fn heartbeat_of_another_boot_proves_no_boot_without_a_new_nonce() {
     let delayed = Heartbeat { boot: BootId([1; 8]), ..gateway.heartbeats[&Process::CARGO].clone() };
     for _ in 0..2 {
         gateway.receive_message(Process::CARGO, &Message::Heartbeat(delayed.clone()));
-        assert_eq!(gateway.uplink.monitor.get_boot(Process::CARGO, gateway.now_ns), None);
+        assert_eq!(gateway.uplink.monitor.get_incarnation(Process::CARGO, gateway.now_ns), None);
     }
     gateway.run_frames(2);
-    assert_eq!(gateway.uplink.monitor.get_boot(Process::CARGO, gateway.now_ns), Some(BOOT));
+    assert_eq!(gateway.uplink.monitor.get_incarnation(Process::CARGO, gateway.now_ns), Some(INCARNATION));
 }
 
 #[test]
 fn epoch_is_known_only_from_a_majority_of_the_lanes() {
-    for (lane_count, expected) in [(1, None), (2, Some(BOOT))] {
+    for (lane_count, expected) in [(1, None), (2, Some(EPOCH))] {
         let mut gateway = TestGateway::with_complete_journal();
         gateway.update_lanes(|index, report| report.first_epoch = report.first_epoch.filter(|_| index < lane_count));
         gateway.run_frames(1);
-        assert_eq!(gateway.uplink.monitor.get_boot(Process::SURFACES, gateway.now_ns), expected);
+        assert_eq!(gateway.uplink.monitor.get_epoch(gateway.now_ns), expected);
     }
 }
 
@@ -71,10 +71,15 @@ fn aircraft_is_starting_until_it_has_flown_and_its_marks_are_read() {
 #[test]
 fn aircraft_is_unreachable_after_5_s_without_a_first_heartbeat_or_10_s_without_a_lane_s() {
     let start_ns = FRAME.get_start_ns();
-    let uplink = Uplink::new(create_config(Process::GATEWAY), JournalSummary::default(), start_ns);
-    for (offset_ns, expected) in [(-1, AircraftMode::Starting), (1, AircraftMode::Unreachable)] {
-        assert_eq!(uplink.get_status(start_ns + 5000 * MILLISECOND_NS + offset_ns).mode, expected);
-        assert_eq!(uplink.monitor.get_status(true, start_ns + 10_000 * MILLISECOND_NS + offset_ns).mode, expected);
+    let mut uplink = Uplink::new(create_config(Process::GATEWAY), JournalSummary::default(), start_ns);
+    for timeout_ns in [5000 * MILLISECOND_NS, 10_000 * MILLISECOND_NS] {
+        for (offset_ns, expected) in [(-1, AircraftMode::Starting), (1, AircraftMode::Unreachable)] {
+            assert_eq!(uplink.get_status(start_ns + timeout_ns + offset_ns).mode, expected, "timeout_ns {timeout_ns}");
+        }
+        let mut nonce = 0;
+        uplink.monitor.poll_challenges(false, start_ns, |_, sent_nonce| nonce = sent_nonce);
+        let heartbeat = Heartbeat { nonce, ..create_heartbeat(Process::CARGO) };
+        uplink.monitor.handle_heartbeat(Process::CARGO, heartbeat, start_ns, start_ns);
     }
 }
 
