@@ -54,6 +54,40 @@ simulated seeds of that build.
 | "5 frames were missed without entering the safe state" | By reading: a remote surface that had lost an output counted from an earlier one, or recorded late. | The surface's own moves. Stalled loopback hosts did not reproduce it. |
 | "50 outputs in a row left out" a sensor | By reading: a channel on the sensor's own host counted as proof that the sample had crossed the network. | It must be on another host. Starved loopback hosts did not reproduce it. |
 
+## A surface that is killed with its host
+
+A setpoint was reported as executed 23 frames after its binding, and the gateway had rightly refused it. The surface had been stopped before the
+setpoint's frame, and its host was killed later. In that gap the lanes' majority stood for a move. The next epoch's base did retract the effect, but its
+violation was already in the report. An inferred effect's findings now wait for the end of the record, and go with it.
+
+Reading the code showed the opposite case. A stopped surface that resumes catches up on outputs that were on time, and its events can be lost with
+the host. The effect then counts from the first majority after the surface's last event, not from the first one in the gap. Counting those frames as
+applied too was rejected: a surface that was killed long before its host would get outputs that it never had.
+
+## Aligning hosts without following frame time
+
+The reader [followed each step of frame time](checks-across-cold-starts.md) on each host. Any host that adopted a step late, early or alone was then
+up to an hour from the others. Three of three fleets with overlapping faults had false violations.
+
+| Option | Why or why not |
+|---|---|
+| Ignore a step that a later one undoes; take the gateway's step from `signed.expiry` | Each covers one of the observed cases, and not a gateway that is cut off during the step. |
+| The hosts' wall clocks | The faults that step frame time are faults of those clocks. They only double the weight of an overlap that they confirm. |
+| One time axis that never steps | Chosen. A host's clock does not step, so a session needs one distance, taken from the longest run of frame times that it shares with another. |
+
+The checker already judged such an axis, since the simulator and a single host have one. The same records, checked again:
+
+| Fleet | Violations before | After |
+|---|---|---|
+| Two channels hold a time one hour back for 2.6 s | 7 of P1 | 0 |
+| The gateway records a step of +3,600 s 4 ms after an acknowledgement | 1 of P3 | 0 |
+| The gateway records a step of -1.41 s 140 ms after one | 21 of P1, 9 of P3 | 0 |
+
+Their counts of frames and commands are unchanged. Periods of one frame time share their shift, so that the hosts' errors in measuring steps don't
+add up. A tolerance of 500 ms for that was wrong: a host that had not followed a step of 200 ms pulled the others with it. It is 100 ms.
+
+## Other reports
+
 "Sampled 5 to 20 ms before the frame began" is the product's. Both times are on one host's clock. With simulated hops of 0.2 to 20 ms and no
 fault, a sensor led a lane by up to 8.7 ms. The simulator passes that, because the checker adds the known delay to its tolerance.
 

@@ -15,7 +15,7 @@ The reader ignored a step of frame time inside a session, while a host that rest
 
 Following every block would move a whole host for one process's clock fault. Three of the remaining P1 results are outputs that left their history, which
 the independent check found too. The others that the report lists are on one aircraft, between two cold starts 4 s apart: three hosts did not follow the
-frame time in between. A gateway replica that records no frame time is still aligned by its wall clock.
+frame time in between. The reader now has [an axis that never steps](checker-surface.md#aligning-hosts-without-following-frame-time).
 
 ## "Frames were missed without entering the safe state"
 

@@ -156,7 +156,10 @@ impl CoverageTracker {
             self.last_times_ns[Process::AIRFRAME.get_index()] = times_ns.into_iter().flatten().min();
         }
         let (aircraft, host) = (self.aircraft, event.clock.host);
-        let get_frame = |time_ns: i64| (time_ns >= 0).then(|| Frame::from_time_ns(time_ns));
+        let get_frame = |aligned_ns: i64| {
+            let frame_time_ns = event.frame_time_ns.saturating_sub(event.aligned_ns.saturating_sub(aligned_ns));
+            (frame_time_ns >= 0).then(|| Frame::from_time_ns(frame_time_ns))
+        };
         let create_gap =
             |cause, first_frame, last_frame| Gap { aircraft, host: Some(host), first_frame, last_frame, cause };
         match event.timed.event {

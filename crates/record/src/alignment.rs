@@ -1,93 +1,279 @@
-//! Aligns the hosts' clocks by frame time, which a cold start can step in either direction.
+//! Places the sessions of an aircraft's hosts on one time axis that never steps.
+//!
+//! Frame time steps at a cold start, in either direction, and the hosts adopt a step at different moments or not at
+//! all. A host's own clock does not step. So each session keeps its clock, and frame time only gives the distance
+//! between two sessions: the one at which they show the same frame times for longest.
 
-use std::collections::VecDeque;
+use std::cmp::Reverse;
+use std::ops::RangeInclusive;
 
-use crate::Event;
+use crate::block::BlockHeader;
 use crate::segments::BlockReader;
-use crate::writer::estimate_frame_time_ns;
+use crate::{ClockId, FRAME_NS};
 
-/// A session's offset is the median over this many blocks, so that a clock's cold start or fault does not set it.
-const ALIGNMENT_BLOCK_COUNT: usize = 64;
-/// With several hosts, the offset follows their drift by this much a block. A larger difference is a step.
-pub const MAX_SLEW_NS: i64 = 1_000_000;
-const MAX_DRIFT_NS: u64 = 500_000_000;
-/// A step that this many later blocks show too is a new frame time, which a host that restarts after it adopts as well.
-/// One process's clock fault is corrected sooner.
-pub const STEP_CONFIRMATION_COUNT: usize = 2;
+/// An offset is the median over this many blocks.
+const MEDIAN_BLOCK_COUNT: usize = 64;
+/// Fewer consecutive blocks with another offset are a delay or one process's clock fault.
+const MIN_PERIOD_BLOCK_COUNT: usize = 3;
+/// A smaller change of the offset is drift.
+const MIN_STEP_NS: u64 = 5 * FRAME_NS as u64;
+const MAX_ERROR_NS: u64 = 500_000_000;
+/// With several hosts, the offset follows their drift by this much a block.
+const MAX_SLEW_NS: i64 = 1_000_000;
 
-pub fn is_within_drift(first_ns: i64, second_ns: i64) -> bool {
-    first_ns.abs_diff(second_ns) < MAX_DRIFT_NS
-}
-
-/// A new offset, which applies from the first event that shows it, and at the latest from the host time `end_ns`.
+/// The readings of a clock between two of its steps.
 #[derive(Clone, Copy)]
-pub struct OffsetStep {
-    pub offset_ns: i64,
-    pub end_ns: i64,
-}
-
-impl OffsetStep {
-    pub fn applies_to(self, time_ns: i64, event: &Event) -> bool {
-        let shows_offset = |frame_time_ns: i64| is_within_drift(frame_time_ns.saturating_sub(time_ns), self.offset_ns);
-        time_ns >= self.end_ns || estimate_frame_time_ns(event).is_some_and(shows_offset)
-    }
-}
-
-/// Returns a session's initial offset from its blocks' `offsets_ns`. With `follows_steps`, later steps don't count.
-pub fn estimate_first_offset_ns(offsets_ns: impl Iterator<Item = i64>, follows_steps: bool) -> Option<i64> {
-    let mut offsets_ns: Vec<_> = offsets_ns.take(ALIGNMENT_BLOCK_COUNT).collect();
-    let is_confirmed = |window: &&[i64]| window.iter().all(|&offset_ns| is_within_drift(offset_ns, window[0]));
-    if follows_steps && let Some(&[first_ns, ..]) = offsets_ns.windows(STEP_CONFIRMATION_COUNT + 1).find(is_confirmed) {
-        offsets_ns.retain(|&offset_ns| is_within_drift(offset_ns, first_ns));
-    }
-    offsets_ns.sort_unstable();
-    offsets_ns.get(offsets_ns.len() / 2).copied()
-}
-
-#[derive(Clone, Copy)]
-struct BlockOffset {
-    block_index: usize,
+struct Period {
     start_ns: i64,
-    offset_ns: i64,
+    end_ns: i64,
+    /// Aligned time minus the clock's reading.
+    shift_ns: i64,
+    /// The host time from which it applies.
+    host_start_ns: i64,
+    block_count: usize,
 }
 
-/// The backward steps that a host's reader has yet to pass. An event before one must not be aligned after it, or the
-/// merge would hold back this host while the others run ahead.
-#[derive(Default)]
-pub struct BackwardSteps {
-    steps: VecDeque<BlockOffset>,
-    read_block_count: usize,
+impl Period {
+    /// Negative if the periods are disjoint.
+    fn measure_overlap_ns(&self, other: &Self) -> i64 {
+        self.end_ns.min(other.end_ns).saturating_sub(self.start_ns.max(other.start_ns))
+    }
+
+    fn get_length_ns(&self) -> i64 {
+        self.end_ns.saturating_sub(self.start_ns)
+    }
 }
 
-impl BackwardSteps {
-    pub fn from_blocks(blocks: BlockReader) -> Self {
-        let offsets = blocks.map(|block| block.header).enumerate().filter_map(|(block_index, header)| {
-            Some(BlockOffset { block_index, start_ns: header.start_ns, offset_ns: header.frame_offset_ns? })
-        });
-        let (offsets, mut steps, mut previous_ns) = (offsets.collect::<Vec<_>>(), VecDeque::new(), i64::MIN);
-        for window in offsets.windows(STEP_CONFIRMATION_COUNT + 1) {
-            let offset_ns = window[0].offset_ns;
-            if window.iter().all(|block| is_within_drift(block.offset_ns, offset_ns)) {
-                if offset_ns < previous_ns && !is_within_drift(offset_ns, previous_ns) {
-                    steps.push_back(window[0]);
-                }
-                previous_ns = offset_ns;
-            }
+/// One run of a host's writer.
+#[derive(Clone)]
+pub struct Session {
+    pub clock: ClockId,
+    /// Aligned time minus host time, as of the last block that was followed.
+    pub offset_ns: i64,
+    /// The aligned time of the last drain.
+    end_ns: i64,
+    frame_periods: Vec<Period>,
+    wall_period: Period,
+    /// Sessions with the same index have fixed distances.
+    group_index: usize,
+}
+
+impl Session {
+    /// Starts at the session's first frame time, or without one at its wall time.
+    fn from_headers(clock: ClockId, headers: &[BlockHeader]) -> Self {
+        let (first, last) = (headers[0], headers[headers.len() - 1]);
+        let (mut first_offset_ns, mut last_offset_ns, mut frame_periods) = (None, None, Vec::new());
+        for blocks in split_at_steps(headers) {
+            let (start, end) = (blocks[0], blocks[blocks.len() - 1]);
+            let (start_offset_ns, end_offset_ns) = (find_median_ns(blocks.iter()), find_median_ns(blocks.iter().rev()));
+            first_offset_ns.get_or_insert(start_offset_ns);
+            let shift_ns = last_offset_ns.unwrap_or(start_offset_ns).saturating_sub(start_offset_ns);
+            last_offset_ns = Some(end_offset_ns.saturating_add(shift_ns));
+            frame_periods.push(Period {
+                start_ns: start.start_ns.saturating_add(start_offset_ns),
+                end_ns: end.end_ns.saturating_add(end_offset_ns),
+                shift_ns,
+                host_start_ns: start.start_ns,
+                block_count: blocks.len(),
+            });
         }
-        Self { steps, read_block_count: 0 }
+        let offset_ns = first_offset_ns.unwrap_or(first.wall_offset_ns);
+        let wall_period = Period {
+            start_ns: first.start_ns.saturating_add(first.wall_offset_ns),
+            end_ns: last.end_ns.saturating_add(first.wall_offset_ns),
+            shift_ns: offset_ns.saturating_sub(first.wall_offset_ns),
+            host_start_ns: first.start_ns,
+            block_count: headers.len(),
+        };
+        let end_ns = last.end_ns.saturating_add(last_offset_ns.unwrap_or(offset_ns));
+        Self { clock, offset_ns, end_ns, frame_periods, wall_period, group_index: 0 }
     }
 
-    /// A block's events are released only after the next block is read.
-    pub fn count_block(&mut self) {
-        self.steps.pop_front_if(|step| step.block_index + 1 < self.read_block_count);
-        self.read_block_count += 1;
+    /// For a session that began after the alignment was computed. It continues the frame time of `previous`.
+    pub fn from_new_block(clock: ClockId, header: BlockHeader, previous: Option<&Self>) -> Self {
+        let mut session = Self::from_headers(clock, &[header]);
+        session.move_by(previous.map_or(0, |previous| previous.get_shift_ns(i64::MAX)));
+        session
     }
 
-    pub fn align_time_ns(&self, time_ns: i64, offset_ns: i64) -> i64 {
-        let pending =
-            self.steps.iter().filter(|step| step.offset_ns.saturating_add_unsigned(MAX_DRIFT_NS) <= offset_ns);
-        pending
-            .map(|step| step.start_ns.saturating_add(step.offset_ns))
-            .fold(time_ns.saturating_add(offset_ns), i64::min)
+    /// Returns aligned time minus frame time, at the host time `time_ns`.
+    pub fn get_shift_ns(&self, time_ns: i64) -> i64 {
+        let index = self.frame_periods.partition_point(|period| period.host_start_ns <= time_ns);
+        self.frame_periods.get(index.saturating_sub(1)).unwrap_or(&self.wall_period).shift_ns
+    }
+
+    pub fn follow_drift(&mut self, header: &BlockHeader) {
+        let Some(frame_offset_ns) = header.frame_offset_ns else { return };
+        let error_ns =
+            frame_offset_ns.saturating_add(self.get_shift_ns(header.start_ns)).saturating_sub(self.offset_ns);
+        if error_ns.unsigned_abs() < MAX_ERROR_NS {
+            self.offset_ns = self.offset_ns.saturating_add(error_ns.clamp(-MAX_SLEW_NS, MAX_SLEW_NS));
+        }
+    }
+
+    fn get_start_ns(&self) -> i64 {
+        self.wall_period.start_ns.saturating_add(self.wall_period.shift_ns)
+    }
+
+    fn move_by(&mut self, distance_ns: i64) {
+        let periods = self.frame_periods.iter_mut().chain([&mut self.wall_period]);
+        for time_ns in periods.map(|period| &mut period.shift_ns).chain([&mut self.offset_ns, &mut self.end_ns]) {
+            *time_ns = time_ns.saturating_add(distance_ns);
+        }
+    }
+}
+
+/// Returns the blocks of each frame time that lasts, or else all that show one.
+fn split_at_steps(headers: &[BlockHeader]) -> Vec<Vec<&BlockHeader>> {
+    let is_continuous = |first: &&BlockHeader, second: &&BlockHeader| {
+        first.get_offset_ns().abs_diff(second.get_offset_ns()) < MIN_STEP_NS
+    };
+    let blocks: Vec<_> = headers.iter().filter(|header| header.frame_offset_ns.is_some()).collect();
+    let mut periods: Vec<Vec<_>> = Vec::new();
+    for run in blocks.chunk_by(is_continuous).filter(|run| run.len() >= MIN_PERIOD_BLOCK_COUNT) {
+        match periods.last_mut().filter(|period| is_continuous(&period[period.len() - 1], &run[0])) {
+            Some(period) => period.extend(run),
+            None => periods.push(run.to_vec()),
+        }
+    }
+    if periods.is_empty() && !blocks.is_empty() { vec![blocks] } else { periods }
+}
+
+fn find_median_ns<'a>(blocks: impl Iterator<Item = &'a &'a BlockHeader>) -> i64 {
+    let mut offsets_ns: Vec<_> = blocks.take(MEDIAN_BLOCK_COUNT).map(|header| header.get_offset_ns()).collect();
+    offsets_ns.sort_unstable();
+    offsets_ns[offsets_ns.len() / 2]
+}
+
+/// Returns the sessions in the `blocks` of `host`, oldest first and not yet aligned.
+pub fn list_sessions(host: u32, blocks: BlockReader) -> Vec<Session> {
+    let segments = blocks.segments.clone();
+    let get_clock = |segment_index: usize, session| ClockId { host, part: segments[segment_index].part, session };
+    let mut blocks =
+        blocks.map(|block| (get_clock(block.segment_index, block.header.session), block.header)).peekable();
+    let mut sessions = Vec::new();
+    while let Some(&(clock, _)) = blocks.peek() {
+        let own = std::iter::from_fn(|| blocks.next_if(|(own, _)| *own == clock));
+        sessions.push(Session::from_headers(clock, &own.map(|(_, header)| header).collect::<Vec<_>>()));
+    }
+    sessions
+}
+
+/// The indexes of a session and of one of its `frame_periods`.
+type PeriodIndex = (usize, usize);
+
+/// Aligns `sessions`, in which each host's are consecutive and oldest first.
+pub fn align_sessions(sessions: &mut [Session]) {
+    sessions.iter_mut().enumerate().for_each(|(index, session)| session.group_index = index);
+    let overlaps = list_overlaps(sessions);
+    for &(longer, shorter) in &overlaps {
+        let (fixed, moved) = (sessions[longer.0].group_index, sessions[shorter.0].group_index);
+        if fixed == moved {
+            continue;
+        }
+        let distance_ns = get_period(sessions, longer).shift_ns.saturating_sub(get_period(sessions, shorter).shift_ns);
+        if limit_distance_ns(sessions, fixed, moved, distance_ns) == distance_ns {
+            merge_groups(sessions, fixed, moved, distance_ns);
+        }
+    }
+    join_remaining_groups(sessions);
+    unify_shifts(sessions, overlaps);
+    // The axis starts at the first frame time that lasts.
+    let periods = sessions.iter().flat_map(|session| &session.frame_periods);
+    let origin = periods.max_by_key(|period| {
+        (period.block_count.min(MEDIAN_BLOCK_COUNT / 2), Reverse(period.start_ns.saturating_add(period.shift_ns)))
+    });
+    let distance_ns = origin.map_or(0, |period| period.shift_ns.saturating_neg());
+    sessions.iter_mut().for_each(|session| session.move_by(distance_ns));
+}
+
+fn get_period(sessions: &[Session], (session_index, period_index): PeriodIndex) -> Period {
+    sessions[session_index].frame_periods[period_index]
+}
+
+/// Returns the pairs of periods that share frame times, the longer one first, in falling order of their evidence.
+fn list_overlaps(sessions: &[Session]) -> Vec<(PeriodIndex, PeriodIndex)> {
+    let list_indexes =
+        |(index, session): (usize, &Session)| (0..session.frame_periods.len()).map(move |period| (index, period));
+    let indexes = sessions.iter().enumerate().flat_map(list_indexes);
+    let mut periods: Vec<_> = indexes.map(|index| (get_period(sessions, index), index)).collect();
+    periods.sort_by_key(|(period, _)| period.start_ns);
+    let get_wall_lead_ns = |(period, (index, _)): &(Period, PeriodIndex)| {
+        period.shift_ns.saturating_sub(sessions[*index].wall_period.shift_ns)
+    };
+    let mut overlaps = Vec::new();
+    for (position, first) in periods.iter().enumerate() {
+        for second in periods[position + 1..].iter().take_while(|(period, _)| period.start_ns < first.0.end_ns) {
+            // After a backward step a frame time occurs twice, and the wall clocks help to tell which one is shared.
+            let factor = if get_wall_lead_ns(first).abs_diff(get_wall_lead_ns(second)) < MAX_ERROR_NS { 2 } else { 1 };
+            let is_longer = first.0.get_length_ns() >= second.0.get_length_ns();
+            let pair = if is_longer { (first.1, second.1) } else { (second.1, first.1) };
+            overlaps.push((Reverse(first.0.measure_overlap_ns(&second.0).saturating_mul(factor)), pair));
+        }
+    }
+    overlaps.sort_unstable();
+    overlaps.into_iter().map(|(_, pair)| pair).collect()
+}
+
+/// Returns `distance_ns` if moving the group `moved` by it keeps each host's sessions in order with those of the group
+/// `fixed`, and otherwise the nearest distance that does.
+fn limit_distance_ns(sessions: &[Session], fixed: usize, moved: usize, distance_ns: i64) -> i64 {
+    let members: Vec<_> = sessions.iter().filter(|session| [fixed, moved].contains(&session.group_index)).collect();
+    let mut allowed_ns: RangeInclusive<i64> = i64::MIN..=i64::MAX;
+    for [earlier, later] in members.array_windows().filter(|[earlier, later]| earlier.clock.host == later.clock.host) {
+        let downtime_ns = later.get_start_ns().saturating_sub(earlier.end_ns);
+        allowed_ns = match (earlier.group_index == moved, later.group_index == moved) {
+            (false, true) => downtime_ns.saturating_neg().max(*allowed_ns.start())..=*allowed_ns.end(),
+            (true, false) => *allowed_ns.start()..=downtime_ns.min(*allowed_ns.end()),
+            _ => allowed_ns,
+        };
+    }
+    let limited_ns = distance_ns.min(*allowed_ns.end()).max(*allowed_ns.start());
+    if limited_ns.abs_diff(distance_ns) < MAX_ERROR_NS { distance_ns } else { limited_ns }
+}
+
+fn merge_groups(sessions: &mut [Session], fixed: usize, moved: usize, distance_ns: i64) {
+    for session in sessions.iter_mut().filter(|session| session.group_index == moved) {
+        session.move_by(distance_ns);
+        session.group_index = fixed;
+    }
+}
+
+/// A group that shares no frame time with the others continues their nearest frame time, or without one their wall time.
+fn join_remaining_groups(sessions: &mut [Session]) {
+    let mut indexes: Vec<_> = (0..sessions.len()).collect();
+    indexes.sort_by_key(|&index| Reverse(sessions[index].frame_periods.iter().map(Period::get_length_ns).max()));
+    let Some(fixed) = indexes.first().map(|&index| sessions[index].group_index) else { return };
+    for index in indexes {
+        let (moved, has_frame_time) = (sessions[index].group_index, !sessions[index].frame_periods.is_empty());
+        if moved == fixed {
+            continue;
+        }
+        let list_periods = |session: &Session| match has_frame_time {
+            true => session.frame_periods.clone(),
+            false => vec![session.wall_period],
+        };
+        let own_periods = list_periods(&sessions[index]);
+        let others = sessions.iter().filter(|session| session.group_index == fixed).flat_map(list_periods);
+        let pairs = others.flat_map(|other| own_periods.iter().map(move |own| (own, other)));
+        let nearest = pairs.max_by_key(|(own, other)| own.measure_overlap_ns(other));
+        let distance_ns = nearest.map_or(0, |(own, other)| other.shift_ns.saturating_sub(own.shift_ns));
+        merge_groups(sessions, fixed, moved, limit_distance_ns(sessions, fixed, moved, distance_ns));
+    }
+}
+
+/// Each host measures a step with an error of its own. A period that lies mostly in a longer one takes the shift of
+/// that, so the errors do not add up.
+fn unify_shifts(sessions: &mut [Session], mut overlaps: Vec<(PeriodIndex, PeriodIndex)>) {
+    overlaps.sort_by_key(|&(longer, _)| Reverse(get_period(sessions, longer).get_length_ns()));
+    let mut unified = std::collections::BTreeSet::new();
+    for (longer_index, index) in overlaps {
+        let (longer, period) = (get_period(sessions, longer_index), get_period(sessions, index));
+        if longer.shift_ns.abs_diff(period.shift_ns) < MIN_STEP_NS
+            && period.measure_overlap_ns(&longer) > period.get_length_ns() / 2
+            && unified.insert(index)
+        {
+            sessions[index.0].frame_periods[index.1].shift_ns = longer.shift_ns;
+        }
     }
 }

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 
+use crate::alignment::{align_sessions, list_sessions};
 use crate::block::hash_id;
 use crate::layout::{SERIES_PREFIX, SeriesDirectory, SeriesFile, get_archive_directory, list_numbers};
 use crate::manifest::get_manifest_paths;
@@ -24,8 +25,11 @@ pub struct ClockId {
 #[derive(Clone, Debug, PartialEq)]
 pub struct RecordedEvent {
     pub clock: ClockId,
-    /// The event's time on an axis that all hosts share, to within a few frames. It is near the frame time.
+    /// The event's time on an axis that all hosts share, to within a few frames. It starts at the frame time, and never
+    /// steps.
     pub aligned_ns: i64,
+    /// The frame time that the event's host followed, to within a few frames.
+    pub frame_time_ns: i64,
     pub timed: TimedEvent,
 }
 
@@ -252,10 +256,14 @@ impl Record {
                 }
             }
         }
+        let list_own = |&host: &u32| list_sessions(host, open_blocks(&self.list_series_parts(aircraft, host)));
+        let mut sessions: Vec<_> = self.hosts.keys().flat_map(list_own).collect();
+        align_sessions(&mut sessions);
         let series = processes.into_iter().filter_map(|(host, processes)| {
             let parts = self.list_series_parts(aircraft, host);
+            let own = sessions.extract_if(.., |session| session.clock.host == host).collect();
             (!parts.is_empty() || !processes.is_empty())
-                .then(|| SeriesReader::new(parts, host, processes.into_iter().collect(), selection_ns.to_vec()))
+                .then(|| SeriesReader::new(parts, host, processes.into_iter().collect(), selection_ns.to_vec(), own))
         });
         let series: Vec<_> = series.collect();
         AircraftReader { heads: vec![None; series.len()], series }

@@ -7,9 +7,7 @@ use std::collections::VecDeque;
 use std::fs;
 use std::ops::RangeInclusive;
 
-use crate::alignment::{
-    BackwardSteps, MAX_SLEW_NS, OffsetStep, STEP_CONFIRMATION_COUNT, estimate_first_offset_ns, is_within_drift,
-};
+use crate::alignment::Session;
 use crate::block::{BlockHeader, decode_chunk};
 use crate::entry::{migrate_entries, peek_time_ns};
 use crate::late_blocks::LateBlocks;
@@ -84,9 +82,9 @@ pub struct SeriesReader<'a> {
     selection_ns: Vec<RangeInclusive<i64>>,
     previous: Option<BlockHeader>,
     previous_segment_index: usize,
-    offset_ns: i64,
-    offset_step: Option<OffsetStep>,
-    backward_steps: BackwardSteps,
+    /// The aligned sessions that are not yet read.
+    sessions: VecDeque<Session>,
+    session: Option<Session>,
     late_blocks: LateBlocks,
     queues: [EntryQueue; Process::COUNT],
     /// The time of each queue's first entry; `i64::MAX` if it is empty.
@@ -103,11 +101,10 @@ impl<'a> SeriesReader<'a> {
         host: u32,
         processes: Vec<Process>,
         selection_ns: Vec<RangeInclusive<i64>>,
+        sessions: VecDeque<Session>,
     ) -> Self {
         let blocks = open_blocks(&parts);
-        let has_other_hosts = parts.iter().any(|part| part.manifest.host_count > 1);
         Self {
-            backward_steps: if has_other_hosts { BackwardSteps::from_blocks(blocks.clone()) } else { <_>::default() },
             late_blocks: LateBlocks::from_blocks(blocks.clone()),
             blocks,
             decodes_entries: true,
@@ -117,8 +114,8 @@ impl<'a> SeriesReader<'a> {
             previous_segment_index: 0,
             selection_ns,
             previous: None,
-            offset_ns: 0,
-            offset_step: None,
+            sessions,
+            session: None,
             queues: <_>::default(),
             head_times_ns: [i64::MAX; Process::COUNT],
             watermark_ns: i64::MIN,
@@ -158,7 +155,6 @@ impl<'a> SeriesReader<'a> {
 
     fn read_block(&mut self) {
         let next = self.blocks.next();
-        self.backward_steps.count_block();
         self.late_blocks.count_block();
         let cause = next.as_ref().map_or_else(|| self.find_tail_gap(), |block| self.find_gap_before(block));
         if cause == Some(GapCause::Damaged) && self.blocks.errors.is_empty() {
@@ -261,7 +257,9 @@ impl<'a> SeriesReader<'a> {
         for index in 0..self.processes.len() {
             let event = Event::Unrecorded { cause, phase };
             let mut marker = self.locate_event(self.processes[index], time_ns.unwrap_or(0), event);
-            marker.aligned_ns = time_ns.map_or(i64::MIN / 4, |_| marker.aligned_ns);
+            if time_ns.is_none() {
+                (marker.aligned_ns, marker.frame_time_ns) = (i64::MIN / 4, i64::MIN / 4);
+            }
             self.markers.push_back(marker);
         }
     }
@@ -280,24 +278,20 @@ impl<'a> SeriesReader<'a> {
         let (clock, host_count) =
             (ClockId { part: part.index, session: header.session, ..self.clock }, part.manifest.host_count);
         if self.previous.replace(header).is_none() || clock != self.clock {
-            (self.offset_ns, self.offset_step) = (self.estimate_session_offset_ns(block), None);
+            let index = self.sessions.iter().position(|session| session.clock == clock);
+            let aligned = index.and_then(|index| self.sessions.drain(..=index).next_back());
+            self.session = aligned.or_else(|| Some(Session::from_new_block(clock, header, self.session.as_ref())));
         }
         (self.clock, self.previous_segment_index) = (clock, block.segment_index);
-        let Some(offset_ns) = header.frame_offset_ns.filter(|_| host_count > 1) else { return };
-        if is_within_drift(offset_ns, self.offset_ns) {
-            self.offset_ns += (offset_ns - self.offset_ns).clamp(-MAX_SLEW_NS, MAX_SLEW_NS);
-        } else if self.offset_step.is_none_or(|step| !is_within_drift(offset_ns, step.offset_ns))
-            && self.is_step_confirmed(block, offset_ns)
-        {
-            self.offset_step = Some(OffsetStep { offset_ns, end_ns: header.end_ns });
+        if let Some(session) = self.session.as_mut().filter(|_| host_count > 1) {
+            session.follow_drift(&header);
         }
     }
 
-    /// A host that has only the airframe may never show its offset again. A delay can't cause a forward step.
-    fn is_step_confirmed(&self, block: &Block, offset_ns: i64) -> bool {
-        let later_ns: Vec<_> = self.iter_later_offsets_ns(block).take(STEP_CONFIRMATION_COUNT).collect();
-        later_ns.iter().all(|&later_ns| is_within_drift(later_ns, offset_ns))
-            && (later_ns.len() == STEP_CONFIRMATION_COUNT || offset_ns > self.offset_ns && !block.header.is_last)
+    /// Returns aligned time and frame time, each minus the host time `time_ns`.
+    fn get_offsets_ns(&self, time_ns: i64) -> (i64, i64) {
+        let Some(session) = &self.session else { return (0, 0) };
+        (session.offset_ns, session.offset_ns.saturating_sub(session.get_shift_ns(time_ns)))
     }
 
     /// If the body is damaged, the gap starts at `start_ns`.
@@ -308,22 +302,10 @@ impl<'a> SeriesReader<'a> {
                 (header.start_ns.saturating_add(offset_ns), header.end_ns.saturating_add(offset_ns));
             self.selection_ns.iter().any(|selected| start_ns <= *selected.end() && end_ns >= *selected.start())
         };
-        if (is_selected(self.offset_ns) || is_selected(header.get_offset_ns())) && self.queue_chunks(block).is_none() {
+        let (_, frame_offset_ns) = self.get_offsets_ns(header.start_ns);
+        if (is_selected(frame_offset_ns) || is_selected(header.get_offset_ns())) && self.queue_chunks(block).is_none() {
             (self.step, self.watermark_ns) = (Step::MarkDamage(start_ns..=header.end_ns), i64::MAX);
         }
-    }
-
-    /// Returns the offsets that the blocks after `first` show in its session.
-    fn iter_later_offsets_ns(&self, first: &Block) -> impl Iterator<Item = i64> {
-        let get_session = |block: &Block| (self.blocks.segments[block.segment_index].part, block.header.session);
-        let later = self.blocks.clone().take_while(move |block| get_session(block) == get_session(first));
-        later.filter_map(|block| block.header.frame_offset_ns)
-    }
-
-    fn estimate_session_offset_ns(&self, first: &Block) -> i64 {
-        let offsets_ns = first.header.frame_offset_ns.into_iter().chain(self.iter_later_offsets_ns(first));
-        estimate_first_offset_ns(offsets_ns, self.get_part(first.segment_index).manifest.host_count > 1)
-            .unwrap_or(first.header.wall_offset_ns)
     }
 
     /// Returns `None` if the block's body is damaged.
@@ -353,16 +335,15 @@ impl<'a> SeriesReader<'a> {
         });
         queue.position = queue.bytes.len() - bytes.len();
         self.head_times_ns[index] = queue.get_head_time_ns();
-        if let Some(step) = self.offset_step.take_if(|step| step.applies_to(time_ns, &event)) {
-            self.offset_ns = step.offset_ns;
-        }
         self.locate_event(Process::from_index(index).expect("there is one queue for each process"), time_ns, event)
     }
 
     fn locate_event(&self, process: Process, time_ns: i64, event: Event) -> RecordedEvent {
+        let (offset_ns, frame_offset_ns) = self.get_offsets_ns(time_ns);
         RecordedEvent {
             clock: self.clock,
-            aligned_ns: self.backward_steps.align_time_ns(time_ns, self.offset_ns),
+            aligned_ns: time_ns.saturating_add(offset_ns),
+            frame_time_ns: time_ns.saturating_add(frame_offset_ns),
             timed: TimedEvent { process, time_ns, event },
         }
     }

@@ -294,7 +294,7 @@ impl Pending {
 }
 
 /// Returns the frame time at which `event` was recorded, if the event shows it to within a frame.
-pub(crate) fn estimate_frame_time_ns(event: &Event) -> Option<i64> {
+fn estimate_frame_time_ns(event: &Event) -> Option<i64> {
     match event {
         Event::Clock { frame_time_ns } => Some(*frame_time_ns),
         Event::Applied { frame, offset_us, .. } => {

@@ -135,37 +135,84 @@ fn host_restart_after_a_torn_tail_continues_on_a_new_clock() {
     assert_ne!(events[0].clock, events.last().unwrap().clock);
 }
 
-#[test]
-fn alignment_of_several_hosts_follows_a_new_frame_time_but_no_short_clock_fault() {
-    const STEP_FRAMES: u64 = 180_000;
+/// The times at which a host samples, and its frame time minus those times, in blocks.
+type Period = (std::ops::Range<u64>, i64);
+
+/// Writes the record of one of three hosts. Each session has a clock of its own.
+fn write_host(host_index: u32, sessions: &[&[Period]]) -> TempDir {
     let directory = tempdir().unwrap();
-    let mut writer = RecordWriter::open_directory(directory.path(), 1, 1 << 30).unwrap();
-    write_samples(&mut writer, 0..10, 0);
-    write_samples(&mut writer, 18_010..18_012, STEP_FRAMES);
-    write_samples(&mut writer, 12..70, 0);
-    write_samples(&mut writer, 18_070..18_075, STEP_FRAMES);
-    let dropped_block_count = Some(writer.finish_record(1000 * BLOCK_NS));
-    Manifest { dropped_block_count, host_count: 2, ..create_manifest() }.write_file(directory.path()).unwrap();
-    let events = read_events(&[directory.path()]);
-    let samples = events.iter().filter(|event| matches!(event.timed.event, Event::Sample { .. }));
-    let offsets: Vec<_> = samples.map(|event| (event.aligned_ns - event.timed.time_ns) / FRAME_NS).collect();
-    assert_eq!(offsets, [vec![0; 700], vec![STEP_FRAMES as i64; 50]].concat());
+    for (index, periods) in sessions.iter().enumerate() {
+        let skew_ns = (i64::from(host_index) * 10 + index as i64) * 1000 * BLOCK_NS;
+        let mut writer = RecordWriter::open_directory(directory.path(), 1, 1 << 30).unwrap();
+        for (blocks, lead) in periods.iter() {
+            for tick in blocks.start * 10..blocks.end * 10 {
+                let time_ns = tick as i64 * FRAME_NS + skew_ns;
+                let event = Event::Sample {
+                    frame: Frame((1_000_000 + tick).strict_add_signed(lead * 10)),
+                    values: [tick as f32].into_iter().collect(),
+                };
+                writer.append_event(0, &TimedEvent { process: Process::SENSORS[0], time_ns, event });
+                if tick % 10 == 9 {
+                    writer.write_blocks(time_ns + 1);
+                }
+            }
+        }
+    }
+    Manifest { host_index, host_count: 3, ..create_manifest() }.write_file(directory.path()).unwrap();
+    directory
+}
+
+/// Asserts that the aligned time of every sample is its true time plus one constant.
+#[track_caller]
+fn assert_aligned(hosts: &[&[&[Period]]]) {
+    let directories: Vec<_> = (0..).zip(hosts).map(|(index, sessions)| write_host(index, sessions)).collect();
+    let mut errors = std::collections::BTreeSet::new();
+    for event in Record::open_directories(&directories).unwrap().read_aircraft(0) {
+        if let Event::Sample { values, .. } = event.timed.event {
+            errors.insert(event.aligned_ns / FRAME_NS - values[0] as i64);
+        }
+    }
+    assert_eq!(Vec::from_iter(errors), [1_000_000]);
 }
 
 #[test]
-fn event_before_a_backward_step_of_frame_time_is_not_aligned_after_it() {
-    let directory = tempdir().unwrap();
-    let mut writer = RecordWriter::open_directory(directory.path(), 1, 1 << 30).unwrap();
-    write_samples(&mut writer, 100..105, 1000);
-    writer.append_event(0, &TimedEvent { event: Event::Started { pid: 1 }, ..create_sample(0, 290 * FRAME_NS) });
-    writer.write_blocks(291 * FRAME_NS);
-    write_samples(&mut writer, 110..120, 800);
-    let dropped_block_count = Some(writer.finish_record(1000 * BLOCK_NS));
-    Manifest { dropped_block_count, host_count: 2, ..create_manifest() }.write_file(directory.path()).unwrap();
-    let events = read_events(&[directory.path()]);
-    assert!(events.is_sorted_by_key(|event| event.aligned_ns));
-    let samples = events.iter().filter(|event| matches!(event.timed.event, Event::Sample { .. }));
-    assert!(samples.map(|event| event.aligned_ns / FRAME_NS).eq((1000..1050).chain(1100..1200)));
+fn hosts_stay_aligned_whenever_each_adopts_a_step_of_frame_time() {
+    for step in [18_000, 7, 1, -1, -7, -18_000] {
+        let first: &[&[Period]] = &[&[(0..50, 0), (55..100, step)]];
+        assert_aligned(&[first, &[&[(0..60, 0), (60..100, step)]], &[&[(0..50, 0)], &[(56..100, step)]]]);
+        assert_aligned(&[first, &[&[(0..70, 0)]], &[&[(88..90, step)]]]);
+    }
+}
+
+#[test]
+fn frame_time_that_only_one_host_shows_moves_none_of_its_events() {
+    for (lead, end) in [(18_000, 52), (-18_000, 60), (-20, 60)] {
+        let steady: &[&[Period]] = &[&[(0..100, 0)]];
+        let faulty = [(0..50, 0), (50..end, lead), (end..100, 0)];
+        assert_aligned(&[steady, &[&faulty], &[&faulty[..1], &faulty[1..]]]);
+    }
+}
+
+#[test]
+fn restart_of_all_hosts_keeps_the_order_of_their_sessions_when_frame_time_steps_back() {
+    let host: &[&[Period]] = &[&[(0..50, 0)], &[(50..100, -20)]];
+    let directories = [write_host(0, host), write_host(1, host)];
+    let events = Record::open_directories(&directories).unwrap().read_aircraft(0).collect::<Vec<_>>();
+    let ticks = events.iter().filter_map(|event| match &event.timed.event {
+        Event::Sample { values, .. } => Some(values[0]),
+        _ => None,
+    });
+    assert!(ticks.is_sorted() && events.is_sorted_by_key(|event| event.aligned_ns));
+}
+
+#[test]
+fn frame_time_of_an_event_follows_a_step() {
+    let directory = write_host(0, &[&[(0..50, 0), (50..100, 18_000)]]);
+    for event in read_events(&[directory.path()]) {
+        if let Event::Sample { frame, .. } = event.timed.event {
+            assert_eq!(event.frame_time_ns, frame.get_start_ns());
+        }
+    }
 }
 
 #[test]

@@ -11,7 +11,9 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use gerrow_law::{Law, LawDescription, select_replay_law};
-use gerrow_record::{ClockId, Event, Frame, GapCause, Manifest, Note, Process, RecordedEvent, Role, TimedEvent};
+use gerrow_record::{
+    ClockId, Event, FaultPhase, Frame, GapCause, Manifest, Note, Process, RecordedEvent, Role, TimedEvent,
+};
 
 use crate::Report;
 use crate::clocks::Clocks;
@@ -24,7 +26,7 @@ use crate::frames::Frames;
 use crate::frames::safe_state::Change;
 use crate::frames::tally::{Acceptance, Application, SurfaceMove, Tallies};
 use crate::history::{EpochStart, History, Snapshot};
-use crate::impairments::{Kind, SECOND_NS, create_span_before};
+use crate::impairments::{Kind, SECOND_NS, Span, create_span_before};
 use crate::moment::Moment;
 use crate::omissions::Omissions;
 use crate::rejoin::Rejoins;
@@ -57,6 +59,10 @@ pub struct AircraftChecker {
     last_applied: Frame,
     /// The surface has recorded what it did with every output up to this time.
     surface_horizon_ns: i64,
+    /// From that time to the start of the latest gap in the surface's record.
+    undecided_span: Option<Span>,
+    /// The frames in that span that a majority of the devices accepted. A stalled surface may take them in the gap.
+    undecided_arrivals: Vec<(Frame, Moment)>,
     /// The latest moment at which the host of the surface was recording.
     surface_end: Option<Moment>,
     /// The host and the time of the last gap that was judged. The reader marks it for each of the host's processes.
@@ -85,6 +91,8 @@ impl AircraftChecker {
             last_tallied: None,
             last_applied: Frame(0),
             surface_horizon_ns: i64::MIN,
+            undecided_span: None,
+            undecided_arrivals: Vec::new(),
             surface_end: None,
             last_gap: None,
         }
@@ -93,7 +101,12 @@ impl AircraftChecker {
     /// Takes the next event of a flight on one clock, in time order. The `Window` event must arrive within a second
     /// of the start of its first frame, or earlier.
     pub fn observe_event(&mut self, timed: TimedEvent) {
-        self.observe_recorded(RecordedEvent { clock: ClockId::default(), aligned_ns: timed.time_ns, timed });
+        self.observe_recorded(RecordedEvent {
+            clock: ClockId::default(),
+            aligned_ns: timed.time_ns,
+            frame_time_ns: timed.time_ns,
+            timed,
+        });
     }
 
     /// As [`Self::observe_event`], for an event from a record on disk.
@@ -212,6 +225,9 @@ impl AircraftChecker {
                 safe_state.add_change(Change::Entry { frame, last_applied: self.last_applied }, moment);
             }
             Event::SafeOutput { frame, entered: false } => safe_state.add_change(Change::Exit(frame), moment),
+            Event::Unrecorded { phase: FaultPhase::Start, .. } => {
+                self.undecided_span = Some(self.surface_horizon_ns.saturating_add(1)..=moment.aligned_ns);
+            }
             Event::Stall { duration_us } => safe_state.add_stall(duration_us),
             _ => {}
         }

@@ -10,6 +10,7 @@ use std::collections::{HashMap, VecDeque};
 
 use gerrow_record::{CommandId, CommandSpec, CommandState, Event, FRAME_NS, Frame, Process, RecordedEvent, Sequence};
 
+use self::timing::Findings;
 use crate::context::Context;
 use crate::moment::Moment;
 
@@ -58,6 +59,8 @@ struct Execution {
     has_failed: bool,
     /// Order past an unreachable actuator relies on this.
     are_clocks_bounded: bool,
+    /// Those of an inferred effect wait for the end of the record, since the effect can be retracted.
+    pending_findings: Option<Findings>,
 }
 
 /// An actuator's `Executed` event, which must match an effect.

@@ -15,15 +15,37 @@ pub const MAX_TTL_NS: i64 = 120 * SECOND_NS;
 /// Stalls shorter than this in total can't make the gateway refuse a command or a command expire.
 const MIN_HARMFUL_STALL_NS: i64 = 5 * FRAME_NS;
 
+/// What one effect adds to the report.
+#[derive(Clone, Default)]
+pub struct Findings {
+    violations: Vec<(Promise, Frame, String)>,
+    is_contested: bool,
+    is_second: bool,
+    first_binding_delay_frames: u64,
+    is_first_binding_overrun: bool,
+}
+
+impl Findings {
+    pub fn add_to_report(self, context: &mut Context) {
+        self.violations.into_iter().for_each(|(promise, frame, detail)| context.add_violation(promise, frame, detail));
+        context.report.failures.f2 += u64::from(self.is_contested);
+        context.report.overruns.first_binding += u64::from(self.is_first_binding_overrun);
+        let counts = &mut context.report.commands.counts;
+        counts.executed_twice += u64::from(self.is_second);
+        counts.first_binding_to_execution_frames_max =
+            counts.first_binding_to_execution_frames_max.max(self.first_binding_delay_frames);
+    }
+}
+
 impl Ledger {
     pub fn judge_effect(&mut self, context: &mut Context, id: &CommandId, effect: Effect) {
         let Effect { device_frame: frame, bound_frame, aligned_ns: time_ns, .. } = effect;
         let is_contested = self.takeover_frames.iter().any(|takeover| (bound_frame..=frame).contains(takeover));
-        context.report.failures.f2 += u64::from(is_contested);
+        let mut findings = Findings { is_contested, ..<_>::default() };
         let command = self.get_command(id);
         if frame < bound_frame || frame > bound_frame + MAX_EXECUTION_FRAMES {
             let detail = format!("command `{id}` executed outside 0 to 5 frames after its bound frame {bound_frame}");
-            context.add_violation(Promise::P3, frame, detail);
+            findings.violations.push((Promise::P3, frame, detail));
         }
         let span = time_ns.saturating_sub(10 * FRAME_NS)..=time_ns.saturating_add(SECOND_NS / 2);
         let unknown = context.impairments.find_affected(&[Kind::Byzantine, Kind::Unrecorded], span);
@@ -31,23 +53,27 @@ impl Ledger {
         if ((binders | unknown) & ProcessSet::CHANNELS).count_members() < 2 {
             let count = binders.count_members();
             let detail = format!("command `{id}` executed, but {count} channels bound it to frame {bound_frame}");
-            context.add_violation(Promise::P3, frame, detail);
+            findings.violations.push((Promise::P3, frame, detail));
         }
         let span = time_ns.saturating_sub(MAX_TTL_NS)..=time_ns;
         let span = command.submissions.first().map_or(span, |first| first.aligned_ns.min(time_ns)..=time_ns);
         let are_clocks_bounded = context.impairments.are_clocks_bounded(ProcessSet::ACTUATORS, span);
         if are_clocks_bounded && effect.actuator != Process::SURFACES {
-            command.judge_host_time(context, id, &effect);
+            command.judge_host_time(context, id, &effect, &mut findings);
         }
         match command.executions.last() {
-            None => command.judge_first_binding(context, id, &effect),
+            None => command.judge_first_binding(context, id, &effect, &mut findings),
             Some(previous) => {
                 let detail = format!("command `{id}` executed again, after frame {}", previous.effect.frame);
-                context.add_violation(Promise::P2, frame, detail);
-                context.report.commands.counts.executed_twice += u64::from(command.executions.len() == 1);
+                findings.violations.push((Promise::P2, frame, detail));
+                findings.is_second = command.executions.len() == 1;
             }
         }
-        command.executions.push(Execution { effect, has_failed: false, are_clocks_bounded });
+        let mut pending_findings = Some(findings);
+        if let Some(findings) = pending_findings.take_if(|_| !effect.is_inferred) {
+            findings.add_to_report(context);
+        }
+        command.executions.push(Execution { effect, has_failed: false, are_clocks_bounded, pending_findings });
     }
 
     /// `frame` only locates a violation.
@@ -166,32 +192,31 @@ impl Command {
     }
 
     /// Checks the five frames against the hosts' clocks, since the effect's frame comes from the actuator.
-    fn judge_host_time(&self, context: &mut Context, id: &CommandId, effect: &Effect) {
+    fn judge_host_time(&self, context: &Context, id: &CommandId, effect: &Effect, findings: &mut Findings) {
         let bindings = self.bindings.iter().filter(|binding| binding.frame == effect.bound_frame);
         let delay_ns = bindings.map(|binding| effect.moment.bound_since_ns(binding.moment)).min().unwrap_or(0);
         let tolerance_ns = SYNC_TOLERANCE_NS + get_max_delay_ns(&context.conditions.bus);
         if delay_ns > (MAX_EXECUTION_FRAMES as i64 + 1) * FRAME_NS + tolerance_ns {
             let detail = format!("command `{id}` reached its device {} ms after its binding", delay_ns / 1_000_000);
-            context.add_violation(Promise::P3, effect.frame, detail);
+            findings.violations.push((Promise::P3, effect.frame, detail));
         }
     }
 
-    fn judge_first_binding(&self, context: &mut Context, id: &CommandId, effect: &Effect) {
+    fn judge_first_binding(&self, context: &Context, id: &CommandId, effect: &Effect, findings: &mut Findings) {
         let mut bindings = self.bindings.iter();
         let first = bindings.find(|binding| self.find_healthy_binders(context, binding.frame).count_members() >= 2);
         let Some(first) = first else { return };
         let delay_frames = effect.device_frame.count_since(first.frame);
-        let max_delay_frames = &mut context.report.commands.counts.first_binding_to_execution_frames_max;
-        *max_delay_frames = delay_frames.max(*max_delay_frames);
+        findings.first_binding_delay_frames = delay_frames;
         if delay_frames <= MAX_EXECUTION_FRAMES {
             return;
         }
         let (span, needed) = (first.moment.aligned_ns..=effect.aligned_ns, effect.actuator.into());
         if sum_outages_ns(context, needed, span.clone()) == 0 && were_processes_up(context, needed, span) {
             let detail = format!("command `{id}` executed {delay_frames} frames after its first binding; expected 5");
-            context.add_violation(Promise::P3, effect.frame, detail);
+            findings.violations.push((Promise::P3, effect.frame, detail));
         } else {
-            context.report.overruns.first_binding += 1;
+            findings.is_first_binding_overrun = true;
         }
     }
 }

@@ -48,6 +48,48 @@ fn hosts_with_unrelated_clocks_give_the_report_of_one() {
     }
 }
 
+fn list_details(flight: &Flight, host_count: u32) -> Vec<String> {
+    check_directories(&write_flight(flight, host_count)).violations.into_iter().map(|found| found.detail).collect()
+}
+
+#[test]
+fn p1_votes_are_judged_when_two_channels_hold_an_earlier_frame_time_for_a_while() {
+    let mut flight = Flight::with_missed(1600..1700, true);
+    for (channel, frame) in
+        Process::CHANNELS[..2].iter().flat_map(|&channel| (1610..1690).map(move |frame| (channel, frame)))
+    {
+        flight.add_event(channel, frame, 0, Event::Clock { frame_time_ns: get_time_ns(frame - 1000, 0) });
+    }
+    assert_eq!(list_details(&flight, 13), [""; 0]);
+    flight.remove_events(&Process::CHANNELS[..2], 1300..1301);
+    assert!(list_details(&flight, 13)[0].contains("has the votes of 1 healthy channels"));
+}
+
+/// A cold start skips the frames 1390 to 1489, and the gateway records the new frame time only after `drop` executed.
+#[test]
+fn p3_acknowledgement_is_judged_when_the_gateway_records_a_step_late() {
+    let mut flight = Flight::with_missed(1300..1490, true);
+    flight.remove_events(&[Process::SURFACES], 1391..1491);
+    flight.events.extend(Flight::with_missed(1300..1490, true).events.into_iter().filter(|event| {
+        event.process == Process::SURFACES && matches!(event.event, Event::Applied { frame: Frame(1490), .. })
+    }));
+    flight.add_event(Process::SURFACES, 1490, 0, Event::Missed { frame: Frame(1390), count: 100 });
+    flight.add_event(Process::SURFACES, 1490, 1, Event::Note { frame: Frame(1490), note: Note::ClockJump });
+    for process in flight.manifest.surface_lanes.iter_onboard() {
+        flight.add_event(process, 1490, 2, Event::Clock { frame_time_ns: get_time_ns(1490, 2) });
+    }
+    for frame in (FRAMES.start..1390).chain(1490..FRAMES.end) {
+        let own_frame = if (1490..1530).contains(&frame) { frame - 100 } else { frame };
+        flight.add_event(Process::GATEWAY, frame, 0, Event::Clock { frame_time_ns: get_time_ns(own_frame, 0) });
+    }
+    for event in flight.events.iter_mut().filter(|event| event.time_ns >= get_time_ns(1490, 0)) {
+        event.time_ns -= 100 * FRAME_NS;
+    }
+    assert_eq!(list_details(&flight, 13), [""; 0]);
+    flight.get_event(Process::CLIENT, DROP_FRAME - 100, 900).time_ns -= 30 * FRAME_NS;
+    assert!(list_details(&flight, 13)[0].contains("before it executed"));
+}
+
 #[test]
 fn lost_host_causes_no_violation_and_unchecks_only_its_actuator() {
     for (lost_host, unchecked_count) in [(0, 0), (1, 0), (3, 1000), (4, 0)] {

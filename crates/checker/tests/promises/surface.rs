@@ -185,7 +185,12 @@ fn p5_last_outage_needs_the_safe_state_for_as_long_as_the_surface_ran() {
         for timed in flight.sort_events() {
             let clock =
                 ClockId { host: u32::from([AIRFRAME, Process::CARGO].contains(&timed.process)), ..<_>::default() };
-            checker.observe_recorded(RecordedEvent { clock, aligned_ns: timed.time_ns, timed });
+            checker.observe_recorded(RecordedEvent {
+                clock,
+                aligned_ns: timed.time_ns,
+                frame_time_ns: timed.time_ns,
+                timed,
+            });
         }
         checker.finish_report().violations
     };
@@ -240,4 +245,44 @@ fn p5_users_surface_that_did_not_take_a_reset_may_leave_the_safe_output_with_its
     flight.remove_events(&[Process::SURFACES], 1211..1217);
     flight.add_event(Process::SURFACES, 1217, 0, Event::Missed { frame: Frame(1211), count: 6 });
     assert_eq!(flight.assert_clean().frames.missed, 16);
+}
+
+/// The surface stops before `climb`, its record has a gap from frame 1120, and it restarts on the record of `base`.
+/// The lane applies the records of `applied`, and no other from `climb` to frame 1140.
+fn create_killed_surface(base: u64, applied: std::ops::Range<u64>) -> Flight {
+    let mut flight = Flight::from_plan(Plan { missed: 1130..1140, reset: true, base: Some(base), ..<_>::default() });
+    flight.remove_events(&[AIRFRAME], CLIMB_FRAME..1140);
+    flight.remove_events(&[Process::DEVICES[0]], CLIMB_FRAME..applied.start);
+    flight.remove_events(&[Process::DEVICES[0]], applied.end..1130);
+    for (frame, phase) in [(1120, FaultPhase::Start), (1138, FaultPhase::End)] {
+        flight.add_event(AIRFRAME, frame, 0, Event::Unrecorded { cause: GapCause::HostDown, phase });
+    }
+    flight.add_event(AIRFRAME, 1138, 1, Event::Started { pid: 2 });
+    flight.add_epoch(1138, 2, EpochCause::Restart, base, None);
+    flight.get_event(Process::CLIENT, CLIMB_FRAME, 900).time_ns = get_time_ns(1139, 0);
+    flight
+}
+
+#[test]
+fn p3_setpoint_that_a_killed_surface_does_not_remember_did_not_execute() {
+    for first_applied in [CLIMB_FRAME, CLIMB_FRAME + 10] {
+        let mut flight = create_killed_surface(CLIMB_FRAME - 1, first_applied..1130);
+        flight.events.retain(|event| !matches!(event.event, Event::Executed { .. }));
+        let (id, reason) = (create_id("climb"), "expired".to_owned());
+        flight.get_event(Process::CLIENT, 1139, 0).event = Event::Reported { id, state: CommandState::Refused, reason };
+        let counts = flight.assert_clean().commands.counts;
+        assert_eq!((counts.executed, counts.first_binding_to_execution_frames_max), (1, 0));
+    }
+}
+
+#[test]
+fn p3_setpoint_that_a_killed_surface_remembers_executed_with_the_first_majority() {
+    for end in [1110, 1130] {
+        assert_eq!(create_killed_surface(end - 1, CLIMB_FRAME..end).assert_clean().commands.counts.executed, 2);
+        create_killed_surface(end - 1, CLIMB_FRAME + 6..end).assert_violation(P3, "outside 0 to 5 frames");
+        let mut flight = create_killed_surface(end - 1, CLIMB_FRAME..end);
+        let (id, reason) = (create_id("climb"), "expired".to_owned());
+        flight.get_event(Process::CLIENT, 1139, 0).event = Event::Reported { id, state: CommandState::Refused, reason };
+        flight.assert_violation(P2, "executed, and was reported refused");
+    }
 }
