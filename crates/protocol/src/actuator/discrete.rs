@@ -51,7 +51,7 @@ impl DiscreteActuator {
         command: &SignedCommand,
         context: &mut Context,
     ) -> Option<&mut PendingCommand> {
-        let key @ (sequence, boot) = (command.body.sequence, command.body.actuator_boot);
+        let key @ (sequence, boot) = (command.body.sequence, BootId(command.body.incarnation.0));
         let own_key = (sequence, context.endpoint.boot);
         let known = self.pending.get(&key).map(|pending| &pending.command);
         let is_authentic = known.or(self.receipts.get(&key).map(|entry| &entry.command)) == Some(command)
@@ -96,7 +96,7 @@ impl DiscreteActuator {
             if (Some(frame), command.body.expiry) > (pending.bound_frame, pending.command.body.expiry) {
                 (pending.bound_frame, pending.command) = (Some(frame), command);
             }
-        } else if let Some(entry) = self.receipts.get(&(command.body.sequence, command.body.actuator_boot))
+        } else if let Some(entry) = self.receipts.get(&(command.body.sequence, BootId(command.body.incarnation.0)))
             && let Some(Outcome::Executed { .. }) = entry.get_outcome()
             // The late deliveries that queue up during a pause would overflow the recorder's ring.
             && is_in_window
@@ -139,11 +139,6 @@ impl DiscreteActuator {
         let evicted = (self.receipts.len() > MAX_RECEIPTS).then(|| self.receipts.pop_first()).flatten();
         let closed = executed.into_iter().chain(evicted.map(|(key, _)| key));
         self.closed_through = closed.map(|(sequence, _)| sequence).fold(self.closed_through, Ord::max);
-    }
-
-    /// Returns the command about which the device is asked next.
-    fn find_unconfirmed(&self) -> Option<CommandKey> {
-        self.pending.iter().find(|(_, pending)| pending.is_unconfirmed).map(|(&key, _)| key)
     }
 
     /// Takes the next step toward the actuation of the first command that is bound.
@@ -201,7 +196,7 @@ impl Machine for DiscreteActuator {
         if !self.device.poll_request(context) {
             return;
         }
-        if let Some((sequence, command_boot)) = self.find_unconfirmed() {
+        if let Some((&(sequence, command_boot), _)) = self.pending.iter().find(|(_, pending)| pending.is_unconfirmed) {
             self.device.send_query(sequence, command_boot, context);
         } else if !self.device.has_replied() {
             self.device.send_query(Sequence(0), context.endpoint.boot, context);
