@@ -9,7 +9,7 @@ use gerrow_record::{Digest, Epoch, FRAME_NS};
 
 use super::*;
 use crate::fixtures::*;
-use crate::message::Proof;
+use crate::message::{Incarnation, Proof};
 
 const PEERS: [Process; 2] = [Process::LANES[1], Process::LANES[2]];
 
@@ -41,7 +41,7 @@ fn start_lane() -> (Lane, TestProcess) {
         process.set_frame(frame);
         deliver_report(&mut lane, &mut process, &create_report());
     }
-    assert!(lane.marks.is_started());
+    assert!(lane.frames.is_started());
     process.outbox.clear();
     (lane, process)
 }
