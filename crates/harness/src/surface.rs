@@ -3,13 +3,13 @@
 use std::hash::{Hash, Hasher};
 use std::rc::Rc;
 
-use gerrow_law::driver::SAFE_STATE_MISSED_FRAMES;
 use gerrow_law::surface::{Freshness, Surface, SurfaceMemory, SurfaceReport, SurfaceRequest, SurfacesActuation};
 use gerrow_record::{FRAME_NS, Frame, Process};
 
 use crate::{DeviceMessage, Environment, HarnessNode, World};
 
-const TIMEOUT_FRAMES: u64 = SAFE_STATE_MISSED_FRAMES + 1;
+/// From a move to the timer's next tick, which comes only after a missed frame.
+const FIRST_TICK_FRAMES: u64 = 2;
 /// As on a real host, the memory is also written once a second, without an fsync.
 const CHECKPOINT_INTERVAL_FRAMES: u64 = 50;
 /// Like a socket's buffer, this bounds the reports that wait for a paused lane.
@@ -122,7 +122,7 @@ impl<N: HarnessNode> World<N> {
     ) {
         if self.devices.get_airframe().handle_actuation(get_lane_index(lane), actuation) {
             self.devices.surface_host.next_tick =
-                Some((actuation.summary.frame + TIMEOUT_FRAMES, self.now_ns + TIMEOUT_FRAMES as i64 * FRAME_NS));
+                Some((actuation.summary.frame + FIRST_TICK_FRAMES, self.now_ns + FIRST_TICK_FRAMES as i64 * FRAME_NS));
         }
         self.serve_surface(environment);
     }

@@ -17,6 +17,8 @@ pub struct Lane {
     /// Since the last outcome.
     has_gap: bool,
     has_restarted: bool,
+    /// The last frame that the surface remembered at its start, until a lane that knows its own frames has reached it.
+    surface_base: Option<Frame>,
     /// Where it last started.
     host: Option<u32>,
     /// It has applied no output since it last started.
@@ -31,6 +33,7 @@ impl Lane {
             first_due: None,
             has_gap: false,
             has_restarted: false,
+            surface_base: None,
             host: None,
             is_recovering: true,
         }
@@ -54,6 +57,15 @@ impl Lane {
         (self.has_restarted, self.is_recovering) = (true, true);
     }
 
+    pub fn mark_surface_start(&mut self, base: Frame) {
+        self.surface_base = Some(base);
+    }
+
+    /// The lane's request has told the surface its last frame, unless it has lost its record.
+    pub fn mark_fence(&mut self) {
+        self.surface_base.take_if(|_| !self.has_gap);
+    }
+
     pub fn is_recovering(&self) -> bool {
         self.is_recovering
     }
@@ -69,7 +81,10 @@ impl Lane {
     }
 
     fn judge_outcome(&mut self, context: &mut Context, frames: Range<Frame>, verb: &str, time_ns: i64) {
-        let next = self.next.unwrap_or(frames.start);
+        // Only the lane's record and the running surface know the frames after the surface's stored one.
+        let is_forgotten =
+            self.has_gap && self.has_restarted && self.surface_base.take().is_some_and(|base| base < frames.start);
+        let next = self.next.filter(|_| !is_forgotten).unwrap_or(frames.start);
         self.judge_skipped(context, next..frames.start);
         if frames.start < next
             && (!self.has_restarted || context.impairments.are_clocks_bounded(self.process, time_ns..=time_ns))

@@ -123,6 +123,31 @@ fn p4_order_across_a_restart_is_excused_only_by_a_clock_fault() {
 }
 
 #[test]
+fn p4_missed_frame_may_repeat_only_after_the_lane_lost_its_record_and_the_surface_its_count() {
+    for (is_record_lost, has_surface_started, frame, expected) in
+        [(true, true, 1992, false), (false, true, 1992, true), (true, false, 1992, true), (true, true, 1989, true)]
+    {
+        let mut flight = Flight::with_missed(1990..2000, true);
+        if is_record_lost {
+            for phase in [FaultPhase::Start, FaultPhase::End] {
+                flight.add_event(SURFACES, 2000, 100, Event::Unrecorded { cause: GapCause::HostDown, phase });
+            }
+        }
+        if has_surface_started {
+            flight.add_epoch(2000, 200, EpochCause::Restart, 1989, None);
+        }
+        flight.add_event(SURFACES, 2000, 300, Event::Started { pid: 2 });
+        flight.add_event(SURFACES, 2000, 400, Event::Missed { frame: Frame(frame), count: 2000 - frame });
+        let violations = flight.check_events().violations;
+        assert_eq!(
+            violations.iter().any(|violation| violation.detail.contains("already had")),
+            expected,
+            "{violations:?}"
+        );
+    }
+}
+
+#[test]
 fn p4_late_output_is_caught_by_its_offset_and_by_the_host_clock() {
     let mut flight = Flight::new();
     edit_applied(&mut flight, 1200, |_, _, offset_us| *offset_us = 20_000);

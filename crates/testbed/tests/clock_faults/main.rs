@@ -46,6 +46,11 @@ fn p4_step_that_hides_a_lane_s_pause_is_not_blamed_on_the_sensors() {
 }
 
 #[test]
+fn p4_computer_that_drifts_on_a_slow_path_does_not_move_frame_time() {
+    check_scenario("drifting-computer", 4);
+}
+
+#[test]
 fn p3_one_sensor_flies_without_a_repair_in_every_frame() {
     check_scenario("one-sensor", 8);
 }

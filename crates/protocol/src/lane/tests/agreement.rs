@@ -43,6 +43,17 @@ fn chosen_record_is_applied_only_in_its_frame() {
 }
 
 #[test]
+fn p4_lock_from_a_peer_that_is_ahead_is_not_applied_at_the_next_report() {
+    let (mut lane, mut process) = start_lane();
+    let state = LaneState { lock: Lock::Chosen(create_first_record(FRAME)), ..LaneState::default() };
+    let mut context = process.create_context();
+    context.sender_lead_ns = FRAME_NS / 2;
+    lane.handle_peer_state(PEERS[0], state, &mut context);
+    deliver_report(&mut lane, &mut process, &SurfaceReport { number: 2, ..create_report() });
+    assert_eq!((lane.agreement.get_lock().get_frame(), process.take_actuations().len()), (FRAME, 0));
+}
+
+#[test]
 fn frame_is_open_only_while_it_is_current_unmarked_and_of_normal_length() {
     let (mut lane, mut process) = start_lane();
     assert_eq!(lane.frames.check_frame(FRAME, &process.create_context()), Ok(()));
