@@ -181,10 +181,11 @@ impl DiscreteMemory {
         self.effects_before.unwrap_or(self.effects)
     }
 
-    /// Removes the unconfirmed execution. Its sequence number stays used, so it never starts again.
+    /// Removes the unconfirmed execution, which the physics never got and so must not count. Its sequence number stays
+    /// used, so it never starts again.
     pub fn withdraw_effect(&mut self) {
         if let Some(effects_before) = self.effects_before.take() {
-            self.effects = Discretes { effect_count: self.effects.effect_count, ..effects_before };
+            self.effects = effects_before;
             self.executions.pop_back();
             self.revision += 1;
         }

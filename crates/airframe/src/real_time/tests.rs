@@ -122,6 +122,7 @@ fn p3_kill_before_the_request_is_marked_as_sent_never_delivers_the_effect_late()
             airframe.poll_timers(DeviceTime { host_ns: 0, running_ns }, &mut actions);
             running_ns += FRAME_NS;
             let request = list_requests(&actions).pop().unwrap();
+            assert_eq!(request["effect_count"], request["release_count"]);
             ["step", "release_count"].map(|key| request[key].as_u64().unwrap())
         };
         assert_eq!(poll_request(&mut airframe, true), [probe_step, 0]);
