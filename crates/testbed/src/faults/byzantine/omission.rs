@@ -1,13 +1,13 @@
 //! The mode `omit`: every message is well-formed and could be the result of loss, and always favours one outcome.
 
-use gerrow_protocol::message::Message;
+use gerrow_protocol::message::{Message, RoleReport};
 use gerrow_record::Process;
 
 use super::{Adversary, Envelope, Episode, Treatment};
 
 impl Adversary {
     /// A channel denies having one sensor's sample, a sensor leaves out one channel, and a controller serves only one
-    /// lane of three. No computer admits to holding a command or a lock.
+    /// lane of three and answers no clock probe. No computer admits to holding a command.
     pub(super) fn omit_input(&mut self, episode: Episode, envelope: &mut Envelope) -> Treatment {
         let index = episode.variant as usize % 3;
         match &mut envelope.message {
@@ -22,7 +22,14 @@ impl Adversary {
             Message::Delivery(_) if self.get_lanes().len() == 1 => return Treatment::Withheld,
             Message::Delivery(_) => envelope.receiver = Process::LANES[index],
             Message::Heads { marks, .. } => marks.clear(),
-            Message::Entry(_) | Message::Records(_) => return Treatment::Withheld,
+            Message::Heartbeat(heartbeat) => {
+                let RoleReport::Controller { head_sequences, .. } = &mut heartbeat.report else {
+                    return Treatment::Unchanged;
+                };
+                *head_sequences = Default::default();
+            }
+            Message::Entry(_) | Message::Records(_) | Message::CommandDelivery(_) => return Treatment::Withheld,
+            Message::ClockReply { .. } if Process::CONTROLLERS.contains(&self.process) => return Treatment::Withheld,
             _ => return Treatment::Unchanged,
         }
         Treatment::Altered
