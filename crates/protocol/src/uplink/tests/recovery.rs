@@ -119,6 +119,17 @@ fn command_is_resumed_only_above_every_mark_of_complete_chains() {
 }
 
 #[test]
+fn inherited_command_that_names_an_earlier_boot_is_not_signed_again() {
+    let own = Command { incarnation: Incarnation([1; 8]), ..create_command(5, ReleaseCargo) };
+    let mut gateway = restart_with_commands(std::slice::from_ref(&own));
+    gateway.run_frames(200);
+    let probe = find_probe(&gateway);
+    close_version(&mut gateway, probe);
+    assert_eq!(gateway.journal["5"].signed, Some(sign_command(own)));
+    assert_eq!(gateway.journal["5"].state, CommandState::Refused);
+}
+
+#[test]
 fn inherited_command_is_refused_only_by_a_new_closure_and_a_complete_chain() {
     let own = create_command(5, ReleaseCargo);
     for (mark, is_probe, expected) in [
