@@ -214,6 +214,15 @@ fn p3_setpoint_executes_when_the_surface_moves_to_a_descendant_of_its_record() {
     flight.assert_violation(P3, "before it executed");
 }
 
+/// A kill of the airframe's host drops the end of its record, and the surface remembers more than that shows.
+#[test]
+fn p3_setpoint_whose_move_is_unrecorded_is_not_late_by_the_frame_of_the_next_base() {
+    let mut flight = create_rewind(EpochCause::Restart, 1199);
+    flight.remove_events(&[AIRFRAME, Process::DEVICES[0], Process::SURFACES], CLIMB_FRAME..1200);
+    let report = flight.check_events();
+    assert!(report.violations.iter().all(|violation| violation.promise != P3), "{:?}", report.violations);
+}
+
 /// The lane applied `climb`, and the surface timed out without it.
 #[test]
 fn p2_setpoint_that_a_users_surface_never_reported_did_not_execute() {
