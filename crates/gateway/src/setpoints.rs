@@ -54,7 +54,7 @@ pub fn list_violations(envelope: &Envelope, setpoints: Setpoints) -> Vec<String>
 
 #[cfg(test)]
 mod tests {
-    use gerrow_protocol::message::{FrameRecord, SurfacesReport};
+    use gerrow_protocol::message::{FrameRecord, LaneReport};
     use gerrow_protocol::uplink::AircraftStatus;
 
     use super::*;
@@ -65,11 +65,11 @@ mod tests {
     #[test]
     fn applied_setpoint_outside_the_envelope_raises_an_alert() {
         let law = gerrow_law::create_reference_law().get_description().clone();
-        let (report, record): (SurfacesReport, FrameRecord) = postcard::from_bytes(&[0; 1024]).unwrap();
+        let (report, record): (LaneReport, FrameRecord) = postcard::from_bytes(&[0; 1024]).unwrap();
         let summarize_flight = |altitude_m, airspeed_m_s| {
             let setpoints = Setpoints { altitude_m, airspeed_m_s, heading_deg: 360.0 };
             let summary = Some(FrameRecord { setpoints, ..record.clone() }.create_summary(record.parent));
-            let surfaces = Some(SurfacesReport { summary, ..report.clone() });
+            let surfaces = Some(LaneReport { summary, ..report.clone() });
             summarize_aircraft(0, &AircraftStatus { surfaces, ..create_healthy_status() }, &law.envelope)
         };
         assert_eq!(summarize_flight(10_000.0, 140.0).alert, AlertLevel::None);

@@ -1,5 +1,8 @@
 //! What a role's state machine can see and do during one call.
 
+use std::sync::Arc;
+
+use gerrow_law::Law;
 use gerrow_record::{Event, FRAME_NS, Frame, Note, Process, Topology};
 
 use crate::clock::FrameClock;
@@ -13,9 +16,10 @@ use crate::wire::Codec;
 const COSTLY_OPERATIONS_PER_FRAME: u8 = 12;
 
 /// What every onboard process has, whatever its role.
-#[derive(Clone, Debug)]
+#[derive(Clone)]
 pub struct Endpoint {
     pub codec: Codec,
+    pub law: Arc<dyn Law>,
     pub clock: FrameClock,
     pub tuning: Tuning,
     pub boot: BootId,

@@ -2,8 +2,8 @@
 
 use std::sync::LazyLock;
 
-use gerrow_law::Setpoints;
 use gerrow_law::driver::Mark;
+use gerrow_law::{Setpoints, create_reference_law};
 use gerrow_record::{CommandAction, CommandSpec, Digest, Epoch, Event, Frame, Process, Sequence, Topology};
 
 use crate::clock::{ClockOutput, FrameClock};
@@ -150,6 +150,7 @@ impl TestProcess {
             clock: create_clock(process, FRAME.get_start_ns()),
             tuning: Tuning::default(),
             boot: BOOT,
+            law: create_reference_law(),
             is_heartbeat_due: false,
             costly_operations: Default::default(),
         };

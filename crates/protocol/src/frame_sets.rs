@@ -6,22 +6,14 @@ use serde::{Deserialize, Serialize};
 /// Which of the 64 frames up to the latest had some event.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct RecentFrames {
-    latest: Frame,
-    mask: u64,
+    pub latest: Frame,
+    pub mask: u64,
 }
 
 impl RecentFrames {
-    pub fn new(latest: Frame, mask: u64) -> Self {
-        Self { latest, mask }
-    }
-
-    pub fn get_latest(&self) -> Frame {
-        self.latest
-    }
-
     pub fn insert_frame(&mut self, frame: Frame) {
         let latest = self.latest.max(frame);
-        *self = Self { latest, mask: self.get_mask(latest) | Self::new(frame, 1).get_mask(latest) };
+        *self = Self { latest, mask: self.get_mask(latest) | Self { latest: frame, mask: 1 }.get_mask(latest) };
     }
 
     /// Bit N stands for the frame N before `frame`.

@@ -113,6 +113,10 @@ impl KeyRing {
         self.compute_mac(peer, &encode_statement(purpose, digest))
     }
 
+    pub fn compute_channel_tags(&self, purpose: Purpose, digest: Digest) -> [Tag; 3] {
+        Process::CHANNELS.map(|channel| self.compute_tag(channel, purpose, digest))
+    }
+
     pub fn verify_tag(&self, peer: Process, purpose: Purpose, digest: Digest, tag: &Tag) -> bool {
         self.compute_tag(peer, purpose, digest).matches(tag)
     }

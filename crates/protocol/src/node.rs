@@ -8,6 +8,7 @@ pub use gerrow_law::driver::{
 use gerrow_record::{Event, Process};
 
 use crate::command_record::{ChainWrite, CommandRecord};
+use crate::message::Condition;
 
 /// A state machine. `now_ns` is the process's local monotonic clock, read after the input arrived.
 ///
@@ -22,17 +23,14 @@ pub trait Node {
     /// Passes a lane a report of its surface. A driver looks for one at each wake-up, and need not wake for it.
     fn handle_surface_report(&mut self, _now_ns: i64, _report: &SurfaceReport, _outbox: &mut Outbox) {}
 
-    /// Says whether the flight recorder loses this node's events, which an onboard node reports in its heartbeats.
-    fn set_record_failing(&mut self, _is_failing: bool) {}
-
-    /// Says whether the process's file can't be written, and whether it was damaged at the start. Both are only reported.
-    fn set_storage_health(&mut self, _is_failing: bool, _was_damaged: bool) {}
+    /// Says whether the node's flight record or file has `condition`, which an onboard node reports and doesn't act on.
+    fn set_condition(&mut self, _condition: Condition, _is_active: bool) {}
 
     /// Acts on the inputs so far and on expired timers.
     fn poll(&mut self, now_ns: i64, outbox: &mut Outbox) -> Wakeup;
 
     /// Records what is still unrecorded, before an orderly exit.
-    fn shut_down(&mut self, now_ns: i64, outbox: &mut Outbox);
+    fn shut_down(&mut self, _now_ns: i64, _outbox: &mut Outbox) {}
 }
 
 /// When a node must be polled again, besides on a prompt datagram.

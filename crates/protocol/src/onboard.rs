@@ -70,7 +70,7 @@ impl OnboardNode {
     ) -> Self {
         let (process, topology) = (config.keys.get_process(), config.keys.get_topology());
         let machine = match process.get_role() {
-            Role::Channel(index) => AnyMachine::Channel(Channel::new(index, law)),
+            Role::Channel(_) => AnyMachine::Channel(Channel::default()),
             Role::Controller(index) => AnyMachine::Controller(Controller::new(index, &config)),
             Role::Sensor(_) => AnyMachine::Sensor(Sensor::new(sensor_driver.expect("a sensor has a driver"))),
             Role::DiscreteActuator => AnyMachine::DiscreteActuator(DiscreteActuator::default()),
@@ -79,6 +79,7 @@ impl OnboardNode {
         };
         let endpoint = Endpoint {
             codec: Codec { keys: config.keys, fingerprint: config.fingerprint },
+            law,
             clock: FrameClock::new(process, topology, config.boot, config.clock_offset_ns, now_ns),
             tuning: config.tuning,
             boot: config.boot,
@@ -169,14 +170,11 @@ impl Node for OnboardNode {
         self.observer.observe_actions(&outbox.actions[action_count..]);
     }
 
-    fn set_record_failing(&mut self, is_failing: bool) {
-        self.is_record_failing = is_failing;
-        self.observer.set_own_condition(Condition::RecordFailing, is_failing);
-    }
-
-    fn set_storage_health(&mut self, is_failing: bool, was_damaged: bool) {
-        self.observer.set_own_condition(Condition::StorageFailing, is_failing);
-        self.observer.set_own_condition(Condition::StorageDamaged, was_damaged);
+    fn set_condition(&mut self, condition: Condition, is_active: bool) {
+        if condition == Condition::RecordFailing {
+            self.is_record_failing = is_active;
+        }
+        self.observer.set_own_condition(condition, is_active);
     }
 
     fn poll(&mut self, now_ns: i64, outbox: &mut Outbox) -> Wakeup {

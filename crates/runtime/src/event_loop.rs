@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::Context;
 use gerrow_law::driver::{DiscreteDriver, SurfacesDriver};
+use gerrow_protocol::message::Condition;
 use gerrow_protocol::node::{Action, Actuation, Node, Outbox, Wakeup};
 use gerrow_record::{Event, Frame, Note, Role};
 use signal_hook::consts::{SIGCONT, SIGTERM};
@@ -118,8 +119,9 @@ impl EventLoop {
                 }
                 None => {}
             }
-            node.set_record_failing(self.recorder.get_ring().is_record_failing());
-            node.set_storage_health(self.storage.is_failing(), self.storage.was_damaged());
+            node.set_condition(Condition::RecordFailing, self.recorder.get_ring().is_record_failing());
+            node.set_condition(Condition::StorageFailing, self.storage.is_failing());
+            node.set_condition(Condition::StorageDamaged, self.storage.was_damaged());
             let wakeup = (!has_more || batch_count == MAX_BATCH_COUNT).then(|| node.poll(now_ns, outbox));
             self.perform_actions(now_ns, node, finish_actions)?;
             if let Some(wakeup) = wakeup {

@@ -91,7 +91,7 @@ fn inherit_status(current: &mut AircraftStatus, previous: &AircraftStatus) {
 
 #[cfg(test)]
 mod tests {
-    use gerrow_protocol::message::SurfacesReport;
+    use gerrow_protocol::message::LaneReport;
     use gerrow_protocol::uplink::Health;
     use gerrow_record::Frame;
 
@@ -101,12 +101,12 @@ mod tests {
     #[test]
     fn record_goes_back_only_with_the_frame_time() {
         let mut table = StatusTable::new(1);
-        let (report, record): (SurfacesReport, FrameRecord) = postcard::from_bytes(&[0; 1024]).unwrap();
+        let (report, record): (LaneReport, FrameRecord) = postcard::from_bytes(&[0; 1024]).unwrap();
         for (time_frame, reported_frame, expected) in [(900, 900, 900), (910, 750, 900), (920, 920, 920), (20, 19, 19)]
         {
             let applied = Some(FrameRecord { frame: Frame(reported_frame), ..record.clone() });
             let (surfaces, frame_time_ns) =
-                (Some(SurfacesReport { applied, ..report.clone() }), Some(Frame(time_frame).get_start_ns()));
+                (Some(LaneReport { applied, ..report.clone() }), Some(Frame(time_frame).get_start_ns()));
             let status = AircraftStatus { surfaces, frame_time_ns, ..create_healthy_status() };
             let shown = table.observe_status(TimedStatus { index: 0, status, time_ns: 0 }).unwrap().status.clone();
             assert_eq!(shown.surfaces.unwrap().applied.unwrap().frame, Frame(expected));

@@ -15,15 +15,10 @@ use crate::node::{Action, Actuation};
 const MIN_RETRY_NS: i64 = 5 * MILLISECOND_NS;
 const MAX_RETRY_NS: i64 = 80 * MILLISECOND_NS;
 
-#[derive(Clone, Debug, Hash)]
-struct OutstandingRequest {
-    request: DiscreteRequest,
-    first_sent_ns: i64,
-}
-
 #[derive(Clone, Debug, Default, Hash)]
 pub struct DeviceClient {
-    outstanding: Option<OutstandingRequest>,
+    /// With the time at which it was first sent.
+    outstanding: Option<(DiscreteRequest, i64)>,
     /// Until then, no request is repeated: neither an outstanding one, nor an actuation that the device declined.
     retry_ns: Option<i64>,
     request_count: u64,
@@ -47,7 +42,7 @@ impl DeviceClient {
             context.send_message([Process::GATEWAY], &Message::MarkReply { nonce, mark: reply.mark });
         }
         let is_final = reply.status != ExecutionStatus::InProgress;
-        let request = self.outstanding.take_if(|outstanding| outstanding.request.id == reply.id && is_final)?.request;
+        let (request, _) = self.outstanding.take_if(|(request, _)| request.id == reply.id && is_final)?;
         let is_declined =
             matches!((&request.operation, reply.status), (DiscreteOperation::Execute(_), ExecutionStatus::NotExecuted));
         self.retry_ns = self.retry_ns.filter(|_| is_declined);
@@ -64,11 +59,11 @@ impl DeviceClient {
             context.wake_at(retry_ns);
             return false;
         }
-        let Some(mut outstanding) = self.outstanding.take() else { return true };
-        if let DiscreteOperation::Query { fencing_token, .. } = &mut outstanding.request.operation {
+        let Some((mut request, first_sent_ns)) = self.outstanding.take() else { return true };
+        if let DiscreteOperation::Query { fencing_token, .. } = &mut request.operation {
             *fencing_token = self.last_token;
         }
-        self.send_request(outstanding, context);
+        self.send_request(request, first_sent_ns, context);
         false
     }
 
@@ -131,14 +126,14 @@ impl DeviceClient {
 
     fn start_request(&mut self, sequence: Sequence, operation: DiscreteOperation, context: &mut Context) {
         let request = DiscreteRequest { id: self.allocate_id(context), sequence, operation };
-        self.send_request(OutstandingRequest { request, first_sent_ns: context.get_now_ns() }, context);
+        self.send_request(request, context.get_now_ns(), context);
     }
 
-    fn send_request(&mut self, outstanding: OutstandingRequest, context: &mut Context) {
+    fn send_request(&mut self, request: DiscreteRequest, first_sent_ns: i64, context: &mut Context) {
         let now_ns = context.get_now_ns();
-        let retry_ns = now_ns + (now_ns - outstanding.first_sent_ns).clamp(MIN_RETRY_NS, MAX_RETRY_NS);
+        let retry_ns = now_ns + (now_ns - first_sent_ns).clamp(MIN_RETRY_NS, MAX_RETRY_NS);
         context.wake_at(retry_ns);
-        context.outbox.actions.push(Action::Actuate(Actuation::Discrete(outstanding.request.clone())));
-        (self.outstanding, self.retry_ns) = (Some(outstanding), Some(retry_ns));
+        context.outbox.actions.push(Action::Actuate(Actuation::Discrete(request.clone())));
+        (self.outstanding, self.retry_ns) = (Some((request, first_sent_ns)), Some(retry_ns));
     }
 }

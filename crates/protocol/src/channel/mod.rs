@@ -22,10 +22,9 @@ mod states;
 mod transfer;
 
 use std::hash::{Hash, Hasher};
-use std::sync::Arc;
 
 use commands::CommandQueue;
-use gerrow_law::{Law, LawError};
+use gerrow_law::LawError;
 use gerrow_record::{Digest, Event, FRAME_NS, Frame, Inputs, Note, Process, Role};
 use parent::{Parent, ParentTracker};
 use samples::{SampleSet, SensorMask, create_mask, iter_sensors};
@@ -54,10 +53,8 @@ struct Attempt {
     sent_in_round: u8,
 }
 
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub struct Channel {
-    index: usize,
-    law: Arc<dyn Law>,
     frame: Frame,
     jump_count: u8,
     samples: SampleSet,
@@ -78,27 +75,6 @@ pub struct Channel {
 }
 
 impl Channel {
-    pub fn new(index: usize, law: Arc<dyn Law>) -> Self {
-        Self {
-            index,
-            law,
-            frame: Frame(0),
-            jump_count: 0,
-            samples: SampleSet::default(),
-            parents: ParentTracker::default(),
-            commands: CommandQueue::default(),
-            attempts: Vec::new(),
-            timer: RoundTimer::default(),
-            last_repair_round: 0,
-            last_exchanges: [None; 3],
-            has_requested: [false; 3],
-            request_frames: [Frame(0); 3],
-            attestation_request_frame: Frame(0),
-            recent_votes: RecentFrames::default(),
-            law_failed: false,
-        }
-    }
-
     /// Moves to the clock's frame, or to `message_frame` if that is about to begin.
     fn advance_frame(&mut self, message_frame: Frame, context: &mut Context) {
         let upcoming = Frame::from_time_ns(context.get_clock().get_frame_time_ns() + MAX_CLOCK_LEAD_NS);
@@ -134,7 +110,7 @@ impl Channel {
             || lanes.needs_every_path(frame) && self.samples.get_relayed_mask() != 0
             || parent.is_some_and(|parent| held & create_mask(|sensor| parent.inputs.samples[sensor].is_none()) != 0);
         let mut message = None;
-        for (step, peer) in [1, 2].map(|step| (step, (self.index + step) % 3)) {
+        for (step, peer) in [1, 2].map(|step| (step, (context.get_process().get_index() + step) % 3)) {
             let is_reply = self.has_requested[peer] && self.samples.has_more_than(peer);
             // A peer that lacks a sample in every frame soon may not ask any more.
             let may_lack_sample =
@@ -225,28 +201,28 @@ impl Channel {
 
     /// Votes for the record of `parent` and `inputs`, once in each repair round.
     fn cast_vote(&mut self, parent: Parent, inputs: &FrameInputs, repair_round: u8, note: Note, context: &mut Context) {
-        let digest =
-            match self.attempts.iter().position(|attempt| attempt.parent == parent && attempt.inputs == *inputs) {
-                Some(index) if self.attempts[index].sent_in_round >= repair_round => None,
-                Some(index) => {
-                    self.attempts[index].sent_in_round = repair_round;
-                    self.attempts[index].digest
-                }
-                None if self.attempts.len() == MAX_VOTES_PER_FRAME => None,
-                None => {
-                    let digest = self.compute_vote(parent, inputs.clone(), note, context);
-                    if let Some(command) = inputs.command.as_ref().filter(|_| self.law_failed) {
-                        let without_command = FrameInputs { command: None, ..inputs.clone() };
-                        self.cast_vote(parent, &without_command, repair_round, note, context);
-                        if !self.law_failed {
-                            self.commands.failed_setpoint = Some(command.body.sequence);
-                            return;
-                        }
+        let earlier = self.attempts.iter().position(|attempt| attempt.parent == parent && attempt.inputs == *inputs);
+        let digest = match earlier {
+            Some(index) if self.attempts[index].sent_in_round >= repair_round => None,
+            Some(index) => {
+                self.attempts[index].sent_in_round = repair_round;
+                self.attempts[index].digest
+            }
+            None if self.attempts.len() == MAX_VOTES_PER_FRAME => None,
+            None => {
+                let digest = self.compute_vote(parent, inputs.clone(), note, context);
+                if let Some(command) = inputs.command.as_ref().filter(|_| self.law_failed) {
+                    let without_command = FrameInputs { command: None, ..inputs.clone() };
+                    self.cast_vote(parent, &without_command, repair_round, note, context);
+                    if !self.law_failed {
+                        self.commands.failed_setpoint = Some(command.body.sequence);
+                        return;
                     }
-                    self.attempts.push(Attempt { parent, inputs: inputs.clone(), digest, sent_in_round: repair_round });
-                    digest
                 }
-            };
+                self.attempts.push(Attempt { parent, inputs: inputs.clone(), digest, sent_in_round: repair_round });
+                digest
+            }
+        };
         let Some(Computed { digest, record, .. }) = digest.and_then(|digest| self.parents.states.get_computed(digest))
         else {
             return;
@@ -270,7 +246,7 @@ impl Channel {
         context: &mut Context,
     ) -> Option<Digest> {
         let (frame, buffer) = (self.frame, self.parents.states.take_state_buffer());
-        let result = self.parents.get_base(parent)?.compute_record(&*self.law, frame, inputs, buffer);
+        let result = self.parents.get_base(parent)?.compute_record(&*context.endpoint.law, frame, inputs, buffer);
         self.law_failed = matches!(result, Err(LawError::Failed(_)));
         if let Err(LawError::Failed(reason)) = &result {
             context.record_event(Event::LawFailed { frame, reason: reason.chars().take(200).collect() });
@@ -340,28 +316,26 @@ impl Machine for Channel {
                     }
                 }
                 if let Some(parent) = &parent {
-                    self.parents.handle_peer_parent(peer, frame, parent, &*self.law, context);
+                    self.parents.handle_peer_parent(peer, frame, parent, context);
                 }
             }
             (Role::Channel(_), Message::StateRequest { state_digest, chunk_mask }) => {
                 transfer::send_chunks(&self.parents.states, sender, state_digest, chunk_mask, context);
             }
-            (Role::Channel(peer), Message::StateChunk(chunk)) => {
-                self.parents.handle_chunk(peer, &chunk, &*self.law, context)
-            }
+            (Role::Channel(peer), Message::StateChunk(chunk)) => self.parents.handle_chunk(peer, &chunk, context),
             (Role::Surfaces, Message::Attestation { sensor, sample }) => {
                 self.samples.add_attestation(sensor.into(), sample)
             }
             (Role::Surfaces, Message::Status(status)) => {
                 let frame = status.frame;
-                self.parents.handle_status(sender, status, &*self.law, context);
+                self.parents.handle_status(sender, status, context);
                 self.advance_frame(frame, context);
             }
             (Role::Gateway | Role::Channel(_), Message::Uplink { command, release }) => {
                 self.commands.handle_uplink(sender, command, release, context)
             }
-            (Role::Sensor(_), _) => {}
             (Role::Gateway, Message::HeadRequest { .. }) => self.commands.send_highest_entry(context),
+            (Role::Sensor(_), _) => {}
             (_, Message::Entry(entry)) => self.commands.handle_entry(sender, entry, context),
             _ => {}
         }

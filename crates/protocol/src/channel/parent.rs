@@ -4,7 +4,6 @@
 //! lanes announce any other outcome, and a channel that has reason to doubt asks them. A wrong assumption costs a vote
 //! and never a wrong output.
 
-use gerrow_law::Law;
 use gerrow_record::{Digest, Epoch, Frame, Note, Process};
 
 use super::states::{Base, Computed, MAX_PARENT_AGE_FRAMES, StateCache};
@@ -43,31 +42,24 @@ impl ParentTracker {
         self.own_votes[frame.0 as usize % 2] = Some((frame, digest));
     }
 
-    pub fn handle_status(&mut self, sender: Process, status: Status, law: &dyn Law, context: &mut Context) {
+    pub fn handle_status(&mut self, sender: Process, status: Status, context: &mut Context) {
         self.lanes.update_status(sender, status, context.get_frame());
         if let Some(Lock::Chosen(lock)) = self.lanes.get_lock()
             && self.states.get_computed(lock.digest).is_none()
-            && self.states.learn_record(StateCache::LANES_SOURCE, &lock.record, law)
+            && self.states.learn_record(StateCache::LANES_SOURCE, &lock.record, &*context.endpoint.law)
         {
             context.record_note(Note::ParentRecomputed);
         }
     }
 
-    pub fn handle_peer_parent(
-        &mut self,
-        peer: usize,
-        frame: Frame,
-        parent: &FrameRecord,
-        law: &dyn Law,
-        context: &mut Context,
-    ) {
+    pub fn handle_peer_parent(&mut self, peer: usize, frame: Frame, parent: &FrameRecord, context: &mut Context) {
         let is_recent = parent.frame < frame
             && (context.get_frame() - MAX_PARENT_AGE_FRAMES..=context.get_frame()).contains(&parent.frame);
         let mut digest = self.states.find_digest(parent);
         if digest.is_none()
             && is_recent
             && context.admit_costly_operation(Process::CHANNELS[peer])
-            && self.states.learn_record(peer, parent, law)
+            && self.states.learn_record(peer, parent, &*context.endpoint.law)
         {
             context.record_note(Note::ParentRecomputed);
             digest = self.states.find_digest(parent);
@@ -75,12 +67,12 @@ impl ParentTracker {
         (self.peer_parents[peer], self.peer_parent_frame) = (Some((frame, digest)), parent.frame);
     }
 
-    pub fn handle_chunk(&mut self, peer: usize, chunk: &StateChunk, law: &dyn Law, context: &mut Context) {
+    pub fn handle_chunk(&mut self, peer: usize, chunk: &StateChunk, context: &mut Context) {
         if let Some(computed) = self.transfer.as_mut().and_then(|transfer| transfer.add_chunk(peer, chunk)) {
             context.record_note(Note::StateFetched);
             self.transfer = None;
             self.states.insert_computed(computed);
-            self.states.recompute_pending(law);
+            self.states.recompute_pending(&*context.endpoint.law);
         }
     }
 

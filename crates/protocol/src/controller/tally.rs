@@ -134,28 +134,18 @@ impl Exclusions {
 
 #[cfg(test)]
 mod tests {
-    use gerrow_law::Setpoints;
     use gerrow_record::Digest;
 
     use super::*;
+    use crate::fixtures::create_record;
     use crate::keys::Tag;
 
     /// Returns a frame in which each channel computed its entry of `outputs` from the same parent and inputs.
     fn create_tally(frame: u64, outputs: [f32; 3]) -> Tally {
         let mut tally = Tally { frame: Frame(frame), ..Tally::default() };
         for (channel, output) in outputs.into_iter().enumerate() {
-            let record = FrameRecord {
-                frame: Frame(frame),
-                parent: Digest::GENESIS,
-                inputs: Default::default(),
-                state_digest: Digest::GENESIS,
-                setpoints: Setpoints { altitude_m: 0.0, heading_deg: 0.0, airspeed_m_s: 0.0 },
-                epoch: Default::default(),
-                is_ordinary: false,
-                setpoint_history: Default::default(),
-                output: [output].into_iter().collect(),
-                sensor_flags: Default::default(),
-            };
+            let output = [output].into_iter().collect();
+            let record = FrameRecord { output, ..create_record(Frame(frame), Digest::GENESIS) };
             tally.add_vote(channel, Vote { record, proof: Proof([Tag::default(); 3].into()), repair_round: 0 });
         }
         tally

@@ -7,7 +7,7 @@ use crate::SAFE_STATE_MISSED_FRAMES;
 use crate::context::Context;
 use crate::frame_sets::RecentFrames;
 use crate::lane_view::REDUNDANT_FRAMES;
-use crate::message::{LaneState, Message, Status, SurfacesReport};
+use crate::message::{LaneReport, LaneState, Message, Status};
 use crate::node::TrafficClass;
 
 /// While frames are being missed, the repairs may be the cause.
@@ -127,17 +127,17 @@ impl Lane {
         }
     }
 
-    pub(super) fn describe_surface(&self, frame: Frame) -> SurfacesReport {
+    pub(super) fn describe_surface(&self, frame: Frame) -> LaneReport {
         let report = self.link.get_report();
         let summary = report.and_then(|report| report.summary);
         let safe_state = self.announced.is_safe || summary.is_none();
         let (outputs, missed_count) = report.zip(summary).map_or_else(Default::default, |(report, last)| {
             let open_count = if safe_state { frame.count_since(last.frame + 1) } else { 0 };
-            (RecentFrames::new(last.frame, report.recent_outputs), report.missed_count + open_count)
+            (RecentFrames { latest: last.frame, mask: report.recent_outputs }, report.missed_count + open_count)
         });
         // The report may be some frames old, and this lane's applications stand in for the outputs since.
-        let unreported_count = if safe_state { 0 } else { frame.count_since(outputs.get_latest()).min(64) as u32 };
-        SurfacesReport {
+        let unreported_count = if safe_state { 0 } else { frame.count_since(outputs.latest).min(64) as u32 };
+        LaneReport {
             frame,
             first_epoch: report.filter(|_| self.frames.is_started()).map(|report| report.known_epochs.first),
             summary,

@@ -124,11 +124,7 @@ pub struct Release {
 
 impl Release {
     pub fn new(keys: &KeyRing, settled_below: Sequence) -> Self {
-        let digest = hash_value(&settled_below);
-        Self {
-            settled_below,
-            tags: Process::CHANNELS.map(|channel| keys.compute_tag(channel, Purpose::Release, digest)),
-        }
+        Self { settled_below, tags: keys.compute_channel_tags(Purpose::Release, hash_value(&settled_below)) }
     }
 
     /// Returns whether the gateway tagged this for the channel that owns `keys`.
@@ -186,13 +182,6 @@ pub struct Receipt {
     pub signature: SignatureBytes,
 }
 
-impl Receipt {
-    pub fn new(keys: &KeyRing, command: &SignedCommand, outcome: Outcome) -> Self {
-        let digest = command.body.compute_digest((command.signature, outcome));
-        Self { outcome, signer: keys.get_process(), signature: keys.sign_digest(Purpose::Receipt, digest) }
-    }
-}
-
 /// A version of a command with its receipt, if any.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct LogEntry {
@@ -202,7 +191,8 @@ pub struct LogEntry {
 
 impl LogEntry {
     pub fn sign_outcome(keys: &KeyRing, command: SignedCommand, outcome: Outcome) -> Self {
-        Self { receipt: Some(Receipt::new(keys, &command, outcome)), command }
+        let signature = keys.sign_digest(Purpose::Receipt, command.body.compute_digest((command.signature, outcome)));
+        Self { command, receipt: Some(Receipt { outcome, signer: keys.get_process(), signature }) }
     }
 
     pub fn get_sequence(&self) -> Sequence {

@@ -25,9 +25,7 @@ pub struct Sample {
 
 impl Sample {
     pub fn new(keys: &KeyRing, frame: Frame, values: Values) -> Self {
-        let digest = hash_value(&(frame, &values));
-        let tags = Process::CHANNELS.map(|channel| keys.compute_tag(channel, Purpose::Sample, digest));
-        Self { frame, values, tags }
+        Self { frame, tags: keys.compute_channel_tags(Purpose::Sample, hash_value(&(frame, &values))), values }
     }
 
     /// Returns whether `sensor` tagged this sample for the channel that owns `keys`.
@@ -98,9 +96,8 @@ pub struct Proof(pub ArrayVec<Tag, 3>);
 
 impl Proof {
     pub fn new(keys: &KeyRing, digest: Digest) -> Self {
-        Self(
-            keys.get_topology().get_lanes().iter().map(|&lane| keys.compute_tag(lane, Purpose::Vote, digest)).collect(),
-        )
+        let lanes = keys.get_topology().get_lanes();
+        Self(lanes.iter().map(|&lane| keys.compute_tag(lane, Purpose::Vote, digest)).collect())
     }
 
     /// Returns whether `channel` voted for `digest`. `keys` are those of a lane.

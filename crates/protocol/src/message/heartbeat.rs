@@ -43,13 +43,13 @@ pub enum RoleReport {
     /// The latest sample, which reaches the ground also while no record is applied.
     Sensor { sample: Option<(Frame, Values)> },
     /// What one lane knows about the surface.
-    Surfaces(Box<SurfacesReport>),
+    Surfaces(Box<LaneReport>),
     /// Its device is read by a request for the mark.
     DiscreteActuator,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct SurfacesReport {
+pub struct LaneReport {
     pub frame: Frame,
     /// The epoch in which the surface last lost its memory; `None` while the lane starts.
     pub first_epoch: Option<Epoch>,
@@ -64,7 +64,7 @@ pub struct SurfacesReport {
     pub missed_count: u64,
 }
 
-impl SurfacesReport {
+impl LaneReport {
     pub fn has_flown(&self) -> bool {
         self.summary.is_some()
     }

@@ -24,7 +24,7 @@ pub use frame::{
 use gerrow_law::driver::Mark;
 use gerrow_record::{Digest, Frame, Sequence};
 pub(crate) use heartbeat::get_heartbeat_interval_frames;
-pub use heartbeat::{Heartbeat, RoleReport, SurfacesReport};
+pub use heartbeat::{Heartbeat, LaneReport, RoleReport};
 pub use lane::{CertifiedRecord, LaneState, Lock, Status};
 pub use observation::{Condition, Observation, ObservationPage, ObservedChange};
 use serde::{Deserialize, Serialize};

@@ -8,7 +8,7 @@ use gerrow_record::{Digest, Event, FRAME_NS, Frame, Note, Process};
 use crate::config::NodeConfig;
 use crate::config::Tuning;
 use crate::fixtures::*;
-use crate::message::Message;
+use crate::message::{Condition, Message};
 use crate::node::{Action, Actuation, Node, Outbox, SensorDriver, SurfacesActuation};
 use crate::role::Machine;
 use crate::sensor::Sensor;
@@ -100,7 +100,7 @@ fn p2_heartbeat_proves_no_boot_without_the_gateway_s_challenge_and_the_device_s_
             outbox,
         );
     }
-    node.set_record_failing(true);
+    node.set_condition(Condition::RecordFailing, true);
     _ = node.poll(now_ns, outbox);
     let [Message::Heartbeat(heartbeat)] = &take_messages(outbox, Process::GATEWAY)[..] else {
         panic!("expected one heartbeat")

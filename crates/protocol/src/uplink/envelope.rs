@@ -33,7 +33,7 @@ impl Uplink {
             CommandAction::SetAltitude => setpoints.altitude_m,
             _ => setpoints.airspeed_m_s,
         };
-        let summary = self.monitor.get_surfaces_report(self.time.get_now_ns()).and_then(|report| report.summary);
+        let summary = self.monitor.select_lane_report(self.time.get_now_ns()).and_then(|report| report.summary);
         let current = action.get_setpoint_index().and_then(|index| {
             let executed = self.setpoints.executed[index].as_ref();
             let sequence = executed.and_then(CommandRecord::get_sequence).unwrap_or_default();

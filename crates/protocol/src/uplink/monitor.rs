@@ -5,7 +5,7 @@ use gerrow_record::{Epoch, FRAME_NS, Frame, Process, Role, Topology};
 use super::{AircraftMode, AircraftStatus, Gap, GapCause, Health, ProcessStatus};
 use crate::MILLISECOND_NS;
 use crate::config::BootId;
-use crate::message::{Heartbeat, Incarnation, RoleReport, SurfacesReport, get_heartbeat_interval_frames};
+use crate::message::{Heartbeat, Incarnation, LaneReport, RoleReport, get_heartbeat_interval_frames};
 
 const CHALLENGE_INTERVAL_NS: i64 = 100 * MILLISECOND_NS;
 /// After this many unanswered challenges, their interval grows by the same factor.
@@ -68,7 +68,7 @@ impl Monitor {
         } else if is_fresh {
             peer.heard = Some(Heard { heartbeat, received_ns: now_ns, sent_ns });
             peer.mismatch = None;
-            if let Some(&SurfacesReport { safe_state, summary, missed_count, .. }) = self.get_surfaces_report(now_ns) {
+            if let Some(&LaneReport { safe_state, summary, missed_count, .. }) = self.select_lane_report(now_ns) {
                 self.safe_state_since_ns = safe_state.then(|| self.safe_state_since_ns.unwrap_or(now_ns));
                 self.missed_frame_count = self.missed_frame_count.max(summary.and(Some(missed_count)));
             }
@@ -179,7 +179,7 @@ impl Monitor {
     }
 
     /// Returns a lane's report with the time of its arrival.
-    fn get_lane_report(&self, lane: Process, now_ns: i64) -> Option<(&SurfacesReport, i64)> {
+    fn get_lane_report(&self, lane: Process, now_ns: i64) -> Option<(&LaneReport, i64)> {
         let heard = self.get_recent(lane, now_ns)?;
         let RoleReport::Surfaces(report) = &heard.heartbeat.report else { return None };
         Some((report, heard.received_ns))
@@ -187,16 +187,16 @@ impl Monitor {
 
     /// Returns the latest report of a lane that is flying, or else of any. A lane that is cut off believes in a safe
     /// state that the surface is not in.
-    pub fn get_surfaces_report(&self, now_ns: i64) -> Option<&SurfacesReport> {
+    pub fn select_lane_report(&self, now_ns: i64) -> Option<&LaneReport> {
         let reports = self.topology.get_lanes().iter().filter_map(|&lane| self.get_lane_report(lane, now_ns));
-        let get_rank = |&(report, received_ns): &(&SurfacesReport, i64)| {
+        let get_rank = |&(report, received_ns): &(&LaneReport, i64)| {
             (report.has_flown(), !report.safe_state && now_ns - received_ns < LINK_TIMEOUT_NS, received_ns)
         };
         reports.max_by_key(get_rank).map(|(report, _)| report)
     }
 
     fn is_faulty(&self, process: Process, now_ns: i64) -> bool {
-        let surfaces = self.get_surfaces_report(now_ns);
+        let surfaces = self.select_lane_report(now_ns);
         match process.get_role() {
             Role::Channel(index) => {
                 let active =
@@ -220,7 +220,7 @@ impl Monitor {
             Some(_) if self.is_faulty(process, now_ns) => Health::Faulty,
             Some(_) => Health::Healthy,
         };
-        let active = self.get_surfaces_report(now_ns).map(|report| Role::Controller(report.active_controller.into()));
+        let active = self.select_lane_report(now_ns).map(|report| Role::Controller(report.active_controller.into()));
         let report = self.get_report(process, now_ns);
         ProcessStatus {
             process,
@@ -235,7 +235,7 @@ impl Monitor {
     }
 
     pub fn get_status(&self, gaps: Vec<Gap>, now_ns: i64) -> AircraftStatus {
-        let (surfaces, uptime_ns) = (self.get_surfaces_report(now_ns), now_ns - self.start_ns);
+        let (surfaces, uptime_ns) = (self.select_lane_report(now_ns), now_ns - self.start_ns);
         let is_heard = |process: Process| self.get_heartbeat(process).is_some();
         // `flying` tells a client that it can submit, so it waits for the catch-up that follows the gateway's start.
         let is_caught_up =

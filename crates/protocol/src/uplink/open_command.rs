@@ -180,10 +180,8 @@ impl OpenCommand {
         let mut versions = self.record.signed.iter().chain(&self.record.unsettled);
         let is_own = self.record.mark == Some(mark) || versions.any(|version| version.body.compute_mark() == mark);
         let is_answer = |(LogEntry { command, receipt }, signed): (&LogEntry, &SignedCommand)| {
-            let probe = SignedCommand::create_probe(
-                Command { expiry: command.body.expiry, ..signed.body.clone() },
-                probe_nonce,
-            );
+            let body = Command { expiry: command.body.expiry, ..signed.body.clone() };
+            let probe = SignedCommand::create_probe(body, probe_nonce);
             receipt.is_some() && !self.is_closed && command == if self.may_be_stale { &probe } else { signed }
         };
         !self.record.state.is_final()

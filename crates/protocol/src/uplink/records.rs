@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::command_record::{ChainState, CommandRecord};
 use crate::keys::KeyRing;
-use crate::message::{ChainEntry, ChainRecord, LogEntry, SurfacesReport};
+use crate::message::{ChainEntry, ChainRecord, LaneReport, LogEntry};
 
 pub const DEFAULT_TTL_MS: u32 = 10_000;
 pub const MAX_TTL_MS: u32 = 120_000;
@@ -180,7 +180,7 @@ pub struct AircraftStatus {
     pub accepts_commands: bool,
     /// One for each onboard process, by process index.
     pub processes: Vec<ProcessStatus>,
-    pub surfaces: Option<SurfacesReport>,
+    pub surfaces: Option<LaneReport>,
     /// The highest count that a lane has reported. It stays while the aircraft is unreachable.
     pub missed_frame_count: Option<u64>,
     /// The processes whose events are not reaching the flight record.

@@ -19,16 +19,13 @@ const WINDOW_NS: i64 = 200 * MILLISECOND_NS;
 pub struct Refills {
     /// What the current poll has journaled.
     pub new_entries: Vec<ChainEntry>,
-    requests: Vec<(usize, RecordRequest)>,
+    /// Each controller's requests that wait for the journal.
+    pub requests: Vec<(usize, RecordRequest)>,
     /// For each controller, the number of the latest window with a request, and how many it had.
     request_counts: [(i64, u8); 2],
 }
 
 impl Refills {
-    pub fn needs_journal(&self) -> bool {
-        !self.requests.is_empty()
-    }
-
     pub fn handle_request(&mut self, controller: usize, request: RecordRequest, now_ns: i64) {
         let (window, count) = &mut self.request_counts[controller];
         *count = if std::mem::replace(window, now_ns / WINDOW_NS) == *window { count.saturating_add(1) } else { 1 };

@@ -53,7 +53,7 @@ impl Uplink {
     pub(super) fn restore_setpoints(&mut self, now_ns: i64, outbox: &mut Outbox) {
         let is_due = self.setpoints.last_restore_ns.is_none_or(|last_ns| now_ns >= last_ns + RESTORE_INTERVAL_NS)
             && self.find_gap(Process::SURFACES).is_none_or(|gap| !gap.is_progressing);
-        let report = self.monitor.get_surfaces_report(now_ns).filter(|report| is_due && !report.safe_state);
+        let report = self.monitor.select_lane_report(now_ns).filter(|report| is_due && !report.safe_state);
         let Some((first_epoch, summary)) = report.and_then(|report| report.first_epoch.zip(report.summary)) else {
             return;
         };

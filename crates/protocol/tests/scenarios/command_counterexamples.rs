@@ -30,8 +30,8 @@ fn p2_refusal_by_channels_is_no_proof() {
     aircraft.restart_process(CHANNEL_A, Disk::Empty);
     let command = aircraft.history.find_record("cargo").and_then(|record| record.signed.clone()).unwrap();
     for channel in [CHANNEL_A, CHANNEL_C] {
-        let receipt =
-            Some(Receipt { signer: Process::CARGO, ..Receipt::new(get_keys(channel), &command, Outcome::Closed) });
+        let forged = LogEntry::sign_outcome(get_keys(channel), command.clone(), Outcome::Closed);
+        let receipt = forged.receipt.map(|receipt| Receipt { signer: Process::CARGO, ..receipt });
         aircraft.send_message(
             channel,
             Process::GATEWAY,

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use gerrow_law::Law;
 use gerrow_protocol::config::NodeConfig;
+use gerrow_protocol::message::Condition;
 use gerrow_protocol::node::{Action, DiscreteReply, Node, Outbox, SurfaceReport, Wakeup};
 use gerrow_protocol::wire::peek_header;
 use gerrow_record::Process;
@@ -149,12 +150,8 @@ impl<N: Node> Node for FaultyNode<N> {
         });
     }
 
-    fn set_record_failing(&mut self, is_failing: bool) {
-        self.inner.set_record_failing(is_failing);
-    }
-
-    fn set_storage_health(&mut self, is_failing: bool, was_damaged: bool) {
-        self.inner.set_storage_health(is_failing, was_damaged);
+    fn set_condition(&mut self, condition: Condition, is_active: bool) {
+        self.inner.set_condition(condition, is_active);
     }
 
     fn poll(&mut self, host_ns: i64, outbox: &mut Outbox) -> Wakeup {

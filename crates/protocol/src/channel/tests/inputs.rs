@@ -90,11 +90,11 @@ fn peer_s_parent_is_taken_only_if_it_is_recent_recomputable_and_within_the_rate_
         (compute_child(FRAME), 0, false),
         (FrameRecord { output: Default::default(), ..compute_child(FRAME - 6) }, 0, false),
     ] {
-        let (Channel { mut parents, law, .. }, mut process) = start_channel();
+        let (Channel { mut parents, .. }, mut process) = start_channel();
         parents.states.insert_computed(base.clone());
         let context = &mut process.create_context();
         assert!((0..spent_count).all(|_| context.admit_costly_operation(PEER)));
-        parents.handle_peer_parent(1, FRAME, &record, &*law, context);
+        parents.handle_peer_parent(1, FRAME, &record, context);
         assert_eq!(parents.states.find_digest(&record), expected.then(|| record.compute_digest()), "{record:?}");
         assert_eq!(process.take_events().len(), usize::from(expected));
     }

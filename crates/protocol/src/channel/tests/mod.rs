@@ -12,7 +12,7 @@ use crate::fixtures::*;
 const PEER: Process = Process::CHANNELS[1];
 
 fn start_channel() -> (Channel, TestProcess) {
-    (Channel::new(0, create_reference_law()), TestProcess::new(Process::CHANNELS[0]))
+    (Channel::default(), TestProcess::new(Process::CHANNELS[0]))
 }
 
 /// Runs the law on one sample.

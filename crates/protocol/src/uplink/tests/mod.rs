@@ -13,7 +13,7 @@ use gerrow_record::{CommandAction, CommandState, Digest, FRAME_NS, Topology};
 
 use super::*;
 use crate::fixtures::*;
-use crate::message::{Ancestry, ChainRecord, Command, Incarnation, LogEntry, Outcome, SignedCommand, SurfacesReport};
+use crate::message::{Ancestry, ChainRecord, Command, Incarnation, LaneReport, LogEntry, Outcome, SignedCommand};
 use crate::node::Action;
 
 const CHANNEL: Process = Process::CHANNELS[0];
@@ -36,7 +36,7 @@ struct TestGateway {
 }
 
 fn create_heartbeat(process: Process) -> Heartbeat {
-    let surfaces = SurfacesReport {
+    let surfaces = LaneReport {
         frame: FRAME,
         first_epoch: Some(EPOCH),
         summary: Some(create_record(FRAME, Digest::GENESIS).create_summary(Digest::GENESIS)),
@@ -106,7 +106,7 @@ impl TestGateway {
         self.heartbeats.get_mut(&process).unwrap()
     }
 
-    fn update_lanes(&mut self, update_report: impl Fn(usize, &mut SurfacesReport)) {
+    fn update_lanes(&mut self, update_report: impl Fn(usize, &mut LaneReport)) {
         for (index, lane) in Process::LANES.into_iter().enumerate() {
             let RoleReport::Surfaces(report) = &mut self.get_heartbeat(lane).report else { unreachable!() };
             update_report(index, report);
