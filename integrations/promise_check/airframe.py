@@ -15,6 +15,8 @@ SAFE_OUTPUT = (0.0, 0.0, 0.35)
 # The rest of the output's frame, 5 missed frames, and 2 for the airframe's step and request.
 SAFE_OUTPUT_DELAY_NS = 8 * FRAME_NS
 MAX_STALL_REQUEST_COUNT = 25
+# How long the signals of one fault can take.
+KILL_DELAY_NS = 5 * FRAME_NS
 
 
 def encode_output(values: Iterable[float]) -> bytes:
@@ -74,6 +76,24 @@ def identify_action(before: PhysicsRequest, after: PhysicsRequest) -> str | None
     return "release-cargo" if is_release else None
 
 
+def find_witness(flight: Flight, recorded: list[Json], time_ns: int) -> Json | None:
+    """Returns the latest recorded execution.
+
+    A kill can come between an effect and its event, for which the controllers' latest delivery then stands.
+    """
+    count = bisect.bisect(recorded, time_ns, key=get_time_ns)
+    witness = recorded[count - 1] if count else None
+    kills = [fault for fault in flight.faults if (fault.target, fault.kind) == (AIRFRAME, "kill")]
+    if not any(abs(kill.start_ns - time_ns) < KILL_DELAY_NS for kill in kills):
+        return witness
+    sends = flight.by_name["sent"][: bisect.bisect(flight.by_name["sent"], time_ns, key=get_time_ns)]
+    sent = next((event for event in reversed(sends) if "id" in event), None)
+    if sent is None or (witness and witness["id"] == sent["id"]):
+        return witness
+    frame = (time_ns - flight.get_frame_start_ns(sent["frame"])) // FRAME_NS + sent["frame"]
+    return {"id": sent["id"], "bound_frame": sent["frame"], "frame": max(frame, sent["frame"])}
+
+
 def adopt_effects(flight: Flight, requests: list[PhysicsRequest]) -> list[Violation]:
     """Replaces the recorded discrete executions by the physical effects, with their times and actions.
 
@@ -88,14 +108,11 @@ def adopt_effects(flight: Flight, requests: list[PhysicsRequest]) -> list[Violat
         if replace(before, time_ns=after.time_ns, controls=after.controls) == after:
             continue
         # On one host the simulated world has no replica, so it goes back or starts anew with the airframe's disk.
-        if flight.is_on_one_host() and AIRFRAME in flight.list_lost_disks(before.time_ns, after.time_ns):
-            if after.session != before.session:
-                before = replace(initial, session=after.session)
-            if after.effect_count <= before.effect_count:
-                continue
-        count = bisect.bisect(recorded, after.time_ns, key=get_time_ns)
-        if (action := identify_action(before, after)) and count:
-            executions.append(recorded[count - 1] | {"time_ns": after.time_ns, "process": ACTUATOR_OF_ACTION[action]})
+        has_lost_world = flight.is_on_one_host() and AIRFRAME in flight.list_lost_disks(before.time_ns, after.time_ns)
+        if has_lost_world and after.effect_count == before.effect_count:
+            continue
+        if (action := identify_action(before, after)) and (witness := find_witness(flight, recorded, after.time_ns)):
+            executions.append(witness | {"time_ns": after.time_ns, "process": ACTUATOR_OF_ACTION[action]})
         else:
             violations.append(flight.report_violation("P2.effect", f"no execution changes {before} to {after}"))
     flight.set_executions(executions)

@@ -78,9 +78,11 @@ class Client:
             connection.close()
             return None, {}
 
-    def record_request(self, method: str, aircraft: int, body: Json, wait_ms: int = 0) -> Exchange:
+    def record_request(
+        self, method: str, aircraft: int, body: Json, wait_ms: int = 0, replica: int | None = None
+    ) -> Exchange:
         """Submits (POST), reads (GET) or cancels (DELETE) the command that `body` describes."""
-        is_post, replica = method == "POST", next(self.replicas)
+        is_post, replica = method == "POST", next(self.replicas) if replica is None else replica
         quoted_id = urllib.parse.quote(body["id"], safe="")
         path = f"/v1/aircraft/{aircraft}/commands" if is_post else f"/v1/commands/{quoted_id}"
         sent_body = body if is_post else None
@@ -96,7 +98,8 @@ class Client:
         exchange = self.record_request("POST", aircraft, body | {"is_new_id": True} if is_new_id else body, wait_ms)
         while exchange.is_retryable() and time.monotonic() < deadline:
             time.sleep(0.02)
-            exchange = self.record_request("POST", aircraft, body, wait_ms)
+            next_replica = (exchange.replica + 1) % len(self.addresses)
+            exchange = self.record_request("POST", aircraft, body, wait_ms, next_replica)
         return exchange
 
 

@@ -10,7 +10,7 @@ import time
 from collections import defaultdict
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager, suppress
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
@@ -42,22 +42,30 @@ class PhysicsRequest:
 class Model:
     """One aircraft's step and effects, without what arrived after its deadline."""
 
+    session: int | None = None
     step: int = 0
     last_effect: int = 0
-    failed_effects: list[int] = field(default_factory=list)
-    # The number of the effects that occurred, the releases and the valve.
-    effects: tuple[int, int, bool] = (0, 0, False)
+    failed_effect: int | None = None
+    # Counts the effects that occurred. A request's `effect_count` also numbers the failed and the withdrawn ones.
+    effect_count: int = 0
+    release_count: int = 0
+    is_fuel_cut: bool = False
 
     def apply_request(self, request: dict[str, Any], arrival_s: float) -> bool:
         """Returns False if the request gets only a reply: it is late, or its `step` is not above the model's."""
+        if request["session"] != self.session:
+            self.session, self.step, self.last_effect, self.failed_effect = request["session"], 0, 0, None
         if arrival_s >= request.get("deadline_s", math.inf) or request["step"] <= self.step:
             return False
-        number = request["effect_count"]
-        if number != self.last_effect and arrival_s >= request.get("effect_deadline_s", math.inf):
-            self.failed_effects.append(number)
+        number, effect_deadline_s = request["effect_count"], request.get("effect_deadline_s")
+        if number != self.last_effect and effect_deadline_s is not None:
+            is_late = arrival_s >= effect_deadline_s
+            self.effect_count += not is_late
+            if is_late or number == self.failed_effect:
+                self.failed_effect = number if is_late else None
         self.step, self.last_effect = request["step"], number
-        if "effect_deadline_s" not in request or number not in self.failed_effects:
-            self.effects = (number - len(self.failed_effects), request["release_count"], request["is_fuel_cut"])
+        if effect_deadline_s is None or number != self.failed_effect:
+            self.release_count, self.is_fuel_cut = request["release_count"], request["is_fuel_cut"]
         return True
 
 
@@ -77,7 +85,7 @@ def serve_requests(server: socket.socket, directory: Path, aircraft_count: int) 
         os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(1))
     # The narrowest of several readings, since this process can pause between the two clocks.
     clock_offset_ns = max(read_host_time_ns() - time.time_ns() for _ in range(100))
-    models: defaultdict[tuple[int, int], Model] = defaultdict(Model)
+    models: defaultdict[int, Model] = defaultdict(Model)
     with ExitStack() as stack:
         files = [stack.enter_context(get_request_path(directory, n).open("w")) for n in range(aircraft_count)]
         while (message := server.recvmsg(4096, socket.CMSG_SPACE(TIMESPEC.size)))[0]:
@@ -85,18 +93,18 @@ def serve_requests(server: socket.socket, directory: Path, aircraft_count: int) 
             request = json.loads(datagram)
             seconds, nanoseconds = TIMESPEC.unpack(timestamp)
             time_ns = seconds * SECOND_NS + nanoseconds + clock_offset_ns
-            model = models[request["aircraft"], request["session"]]
+            model = models[request["aircraft"]]
             is_applied = model.apply_request(request, time_ns / SECOND_NS)
             reply = {name: request[name] for name in ("version", "session")} | {
                 "step": model.step,
-                "failed_effect": model.failed_effects[-1] if model.failed_effects else None,
+                "failed_effect": model.failed_effect,
                 "clock_s": read_host_time_ns() / SECOND_NS,
                 "quantities": request["initial"] | CONSTANT_QUANTITIES,
             }
             server.sendto(json.dumps(reply).encode(), sender)
             if is_applied:
                 controls = [request["controls"][name] for name in CONTROL_NAMES]
-                row = [time_ns, controls, request["session"], *model.effects]
+                row = [time_ns, controls, model.session, model.effect_count, model.release_count, model.is_fuel_cut]
                 print(json.dumps(row), file=files[request["aircraft"]])
 
 

@@ -492,11 +492,30 @@ def test_p2_only_replicas_may_forget_a_refusal_and_only_before_it_can_reach_the_
     assert may_forget_refusal(Flight(0, [], faults, gateway_count), "a", "release-cargo", 0, 10 * SECOND_NS) == expected
 
 
-def test_physics_only_reply_to_a_request_with_an_old_step():
-    model, request = Model(), {"step": 9, "effect_count": 1, "release_count": 1, "is_fuel_cut": False}
-    assert model.apply_request(request, 0)
-    assert not model.apply_request(request | {"step": 5, "effect_count": 0, "release_count": 0}, 0)
-    assert (model.step, model.effects) == (9, (1, 1, False))
+@pytest.mark.parametrize(
+    ("fields", "expected"),
+    [
+        pytest.param({"effect_deadline_s": 2}, (1, 1, None), id="on time"),
+        pytest.param({"effect_deadline_s": 0}, (0, 0, 1), id="late effect"),
+        pytest.param({"effect_deadline_s": 2, "deadline_s": 0}, (0, 0, None), id="late request"),
+        pytest.param({"effect_deadline_s": 2, "step": 5}, (0, 0, None), id="old step"),
+        pytest.param({"release_count": 0}, (0, 0, None), id="withdrawn"),
+    ],
+)
+def test_physics_count_only_an_effect_that_occurs(fields, expected):
+    model = Model(session=7, step=5)
+    request = {"session": 7, "step": 6, "effect_count": 1, "release_count": 1, "is_fuel_cut": False}
+    model.apply_request(request | fields, arrival_s=1)
+    assert (model.effect_count, model.release_count, model.failed_effect) == expected
+
+
+def test_p2_effect_whose_event_a_kill_destroyed_belongs_to_the_latest_delivery(pickled_evidence):
+    evidence = pickle.loads(pickled_evidence)
+    execution = evidence.get_execution(1)
+    evidence.remove_events([execution])
+    assert "P3.window" in evidence.list_violated_clauses()
+    evidence.faults.append(Fault(0, "airframe", "kill", "keep", execution["time_ns"], execution["time_ns"]))
+    assert evidence.list_violated_clauses() == set()
 
 
 def test_timeline_has_the_replies_events_and_faults_of_a_command(pickled_evidence):
