@@ -81,18 +81,41 @@ Errors of the check that these runs showed, and what replaced each:
 - It compared a sample with the clock of a lane that had not yet adopted the new frame time. In a cold start it also tries the lanes' next clocks.
 - It expected one digest from two channels that held different renewals of one setpoint. It still compares their outputs.
 - It expected an outcome for a release whose device was stopped 6 ms after the effect, before any receipt, and lost its only disk. Nothing can know that outcome.
+- It took a lanes' majority just before a kill of the airframe for a move. The physics or the next epoch must now show it.
+- It lent an effect the previous command's ID when a kill came between the request and its event. The controllers' latest delivery now lends its own.
+- Its physics kept an old session's step, and it expected an empty hold when a stale disk brought that session back.
+- It required the surface to be safe at the instant at which a resuming lane said so. The report may be a frame old.
+- It called a sample early whose frame number a cold start repeated. Such a sample must now stay unused.
+- Its retries could hit one stopped replica three times, since all threads shared one rotation. A retry now goes to the next replica.
 
 | Commit | Campaign | IDs | Faults | Result |
 |---|---|---|---|---|
 | `af4acef` | six short forms | | | All held. |
 | `af4acef` | three short `restarts` forms | | | Three of the check's errors above, and finding 6. |
-| `8fada8f` | `overlapping-single` | 47,164 | 1,545 | Two of the check's errors above. Findings 7 and 8. 19 gaps, and 8 `unknown` IDs behind them. |
+| `8fada8f` | `overlapping-single`, on shared cores | 47,164 | 1,545 | Failed: the check's errors, and findings 7 and 8. 19 gaps, and 8 `unknown` IDs behind them. |
+| `8fada8f` | `overlapping`, on shared cores | 51,665 | 1,610 | Failed: the check's errors, and finding 7. No `unknown` ID. |
+| `8fada8f` | `redundant` | 51,083 | 1,775 | Held. |
+| `8fada8f` | `one-gateway` | 50,382 | 1,684 | Failed: findings 6, 9 (4 gaps) and 10 (8 IDs). |
+| `8fada8f` | `one-lane`, load 30 | 50,843 | 1,759 | Failed: findings 11 and 14. |
+| `8fada8f` | `one-machine` | 49,895 | 1,701 | Failed: findings 9 (4 gaps) and 10 (2 IDs). |
+| `8fada8f` | `overlapping` | 58,199 | 1,558 | Failed: the check's errors, and findings 8 and 14. No `unknown` ID. |
+| `8fada8f` | `overlapping-single` | 48,136 | 1,545 | Held. 17 gaps, and 6 `unknown` IDs behind them. |
+| `8fada8f` | `restarts`, load 35 | 41,119 | 618 | Failed: finding 13, and an error of the check. No `unknown` ID. |
+| `8fada8f` | `restarts-one-gateway`, load 26 | 51,350 | 600 | Failed: the check's errors, and findings 6, 11, 12 and 14. No `unknown` ID. |
+| `8fada8f` | `restarts-one-machine` | 45,672 | 600 | Failed: the check's errors, finding 12, and 21 IDs `unknown` after [clean restarts](whole-host-restart.md). |
+| `030cc8b` | three short forms | | | `restarts-one-gateway` failed by finding 6. |
 
-Each run had seed 0 and an optimized debug build.
+Each run had seed 0, an optimized debug build and, unless noted, an 8-core machine of its own. The runs of `8fada8f` also had the surface's changes up to `47db18d`.
 
-6. `gerrow check` took the lanes' majority for a move while the airframe's machine was stopped and its record lost, and reported a refused setpoint as late.
-7. `gerrow check` misaligned a host whose frame time had been an hour back for 2.6 s, and missed its votes.
-8. A gateway on a damaged disk showed an executed command as `sent` for 11 ms.
+6. `gerrow check` took the lanes' majority for a move while the airframe's machine was stopped, and reported a refused setpoint as late.
+7. `gerrow check` misaligned hosts around a cold start, and missed votes or saw acknowledgements before executions.
+8. A gateway on a damaged disk showed an executed command as `sent`, for 11 ms and for 2 s.
+9. A controller on an empty disk showed as healthy long before its log was refilled. Both controllers and the gateway lost their disks 1.3 s apart, each after a healthy status, and typed IDs stayed locked out.
+10. A command that was never bound stayed `unknown` after a kill of its actuator, or of the airframe's machine.
+11. An effect that a restarted airframe withdrew kept its number, so the physics counted it.
+12. `lost` became `refused` when the journal was lost half a second later.
+13. After a clean restart with the wall clocks behind, lanes repeated the frames after the surface's last move.
+14. On saturated cores: a late safe output, a lane's early safe state, a late send, and a replica that closed connections 6 s after its start.
 
 ## The earlier series, on one lane and one gateway
 

@@ -24,6 +24,12 @@ def encode_output(values: Iterable[float]) -> bytes:
     return struct.pack("3f", *values)
 
 
+def has_reached_physics(requests: list[PhysicsRequest], output: Json) -> bool:
+    bounds_ns = output["arrival_ns"], output["arrival_ns"] + SAFE_OUTPUT_DELAY_NS
+    first, last = (bisect.bisect(requests, ns, key=lambda request: request.time_ns) for ns in bounds_ns)
+    return any(encode_output(request.controls) == encode_output(output["output"]) for request in requests[first:last])
+
+
 def check_controls(flight: Flight, requests: list[PhysicsRequest]) -> Iterator[Violation]:
     """The physics see a subsequence of the outputs, none of them late, and a reset after each safe output."""
     outputs = [encode_output(event["output"]) for event in flight.outputs]
@@ -109,7 +115,7 @@ def adopt_effects(flight: Flight, requests: list[PhysicsRequest]) -> list[Violat
             continue
         # On one host the simulated world has no replica, so it goes back or starts anew with the airframe's disk.
         has_lost_world = flight.is_on_one_host() and AIRFRAME in flight.list_lost_disks(before.time_ns, after.time_ns)
-        if has_lost_world and after.effect_count == before.effect_count:
+        if has_lost_world and (after.session != before.session or after.effect_count <= before.effect_count):
             continue
         if (action := identify_action(before, after)) and (witness := find_witness(flight, recorded, after.time_ns)):
             executions.append(witness | {"time_ns": after.time_ns, "process": ACTUATOR_OF_ACTION[action]})

@@ -4,7 +4,7 @@ import bisect
 import json
 import subprocess
 from collections import defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Any
@@ -116,10 +116,12 @@ class Flight:
         faults: Iterable[Fault],
         gateway_count: int = 1,
         has_good_links: bool = True,
+        has_reached_physics: Callable[[Json], bool] | None = None,
     ) -> None:
         self.aircraft = aircraft
         self.events = events
         self.has_good_links = has_good_links
+        self.has_reached_physics = has_reached_physics
         self.by_name: dict[str, list[Json]] = defaultdict(list)
         self.by_id: dict[tuple[str, str], list[Json]] = defaultdict(list)
         self.by_frame: dict[tuple[str, int], list[Json]] = defaultdict(list)
@@ -160,15 +162,17 @@ class Flight:
         return list(find_quorum_events(accepted, len(self.lanes) // 2 + 1))
 
     def has_moved_surface(self, output: Json) -> bool:
-        """A kill of the airframe's machine destroys the tail of its record, and with it the last moves."""
-        if self.has_move_event(output):
+        """A kill of the airframe can destroy the event of a move, which the physics or the next epoch then shows."""
+        if self.has_move_event(output) or not self.by_name["epoch_began"]:
             return True
         time_ns = output["time_ns"]
-        gaps = [event for event in self.by_name["unrecorded"] if event["process"] == AIRFRAME]
-        phases = [event["phase"] for event in gaps if event["time_ns"] <= time_ns + 2 * FRAME_NS]
         kills = [fault for fault in self.faults if (fault.target, fault.kind) == (AIRFRAME, "kill")]
-        is_lost = phases[-1:] == ["start"] and not any(kill.start_ns <= time_ns <= kill.end_ns for kill in kills)
-        return is_lost or not self.by_name["epoch_began"]
+        if not any(kill.start_ns - RECOVERY_NS < time_ns < kill.end_ns for kill in kills):
+            return False
+        is_remembered = any(
+            event["digest"] == output["digest"] for event in self.by_frame["epoch_began", output["frame"]]
+        )
+        return is_remembered or bool(self.has_reached_physics and self.has_reached_physics(output))
 
     def has_move_event(self, applied: Json) -> bool:
         return any(move["digest"] == applied["digest"] for move in self.by_frame["surface_moved", applied["frame"]])

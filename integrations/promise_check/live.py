@@ -9,7 +9,7 @@ from dataclasses import replace
 from functools import partial
 from pathlib import Path
 
-from promise_check.airframe import check_airframe
+from promise_check.airframe import check_airframe, has_reached_physics
 from promise_check.campaign import SUMMARY_FILE_NAME, Plan, fly_fleet, read_exchanges, read_summary
 from promise_check.client import Exchange
 from promise_check.commands import check_commands
@@ -71,10 +71,17 @@ def check_flight(
 
 def check_aircraft(binary: str, directory: Path, aircraft: int) -> tuple[list[Violation], Counter[str]]:
     summary, exchanges = read_summary(directory), read_exchanges(directory, aircraft)
-    flight = Flight(aircraft, export_events(binary, directory, aircraft), summary.faults, summary.layout.gateway_count)
+    events, requests = export_events(binary, directory, aircraft), read_requests(directory, aircraft)
+    flight = Flight(
+        aircraft,
+        events,
+        summary.faults,
+        summary.layout.gateway_count,
+        has_reached_physics=partial(has_reached_physics, requests),
+    )
     readings = [reading for reading in summary.gap_readings if reading.aircraft == aircraft]
     gaps = GapHistory(readings, summary.fault_mode == "overlapping")
-    violations = list(check_flight(flight, exchanges, read_requests(directory, aircraft), gaps))
+    violations = list(check_flight(flight, exchanges, requests, gaps))
     violations += check_placement(flight) if summary.layout.onboard_host_count else ()
     violations = add_timelines(flight, exchanges, violations)
     states = {exchange.command_id: exchange.reply["state"] for exchange in exchanges if exchange.status == 200}

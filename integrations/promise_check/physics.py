@@ -46,7 +46,7 @@ class Model:
     step: int = 0
     last_effect: int = 0
     failed_effect: int | None = None
-    # Counts the effects that occurred. A request's `effect_count` also numbers the failed and the withdrawn ones.
+    # Counts the effects that occurred. A request's `effect_count` also numbers the failed ones.
     effect_count: int = 0
     release_count: int = 0
     is_fuel_cut: bool = False
@@ -54,13 +54,13 @@ class Model:
     def apply_request(self, request: dict[str, Any], arrival_s: float) -> bool:
         """Returns False if the request gets only a reply: it is late, or its `step` is not above the model's."""
         if request["session"] != self.session:
-            self.session, self.step, self.last_effect, self.failed_effect = request["session"], 0, 0, None
+            self.session, self.step, self.failed_effect = request["session"], 0, None
         if arrival_s >= request.get("deadline_s", math.inf) or request["step"] <= self.step:
             return False
         number, effect_deadline_s = request["effect_count"], request.get("effect_deadline_s")
-        if number != self.last_effect and effect_deadline_s is not None:
-            is_late = arrival_s >= effect_deadline_s
-            self.effect_count += not is_late
+        if number != self.last_effect:
+            is_late = effect_deadline_s is not None and arrival_s >= effect_deadline_s
+            self.effect_count += number - self.last_effect - is_late
             if is_late or number == self.failed_effect:
                 self.failed_effect = number if is_late else None
         self.step, self.last_effect = request["step"], number

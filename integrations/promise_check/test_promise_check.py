@@ -5,12 +5,13 @@ import os
 import pickle
 import subprocess
 from dataclasses import replace
+from functools import partial
 from pathlib import Path
 
 import pytest
 
 from promise_check import live, runs
-from promise_check.airframe import SAFE_OUTPUT
+from promise_check.airframe import SAFE_OUTPUT, has_reached_physics
 from promise_check.campaign import Plan, fly_fleet, read_exchanges, read_summary
 from promise_check.commands import Command, Observation, check_refusal_without_majority, may_forget_refusal
 from promise_check.fleet import check_placement
@@ -499,7 +500,7 @@ def test_p2_only_replicas_may_forget_a_refusal_and_only_before_it_can_reach_the_
         pytest.param({"effect_deadline_s": 0}, (0, 0, 1), id="late effect"),
         pytest.param({"effect_deadline_s": 2, "deadline_s": 0}, (0, 0, None), id="late request"),
         pytest.param({"effect_deadline_s": 2, "step": 5}, (0, 0, None), id="old step"),
-        pytest.param({"release_count": 0}, (0, 0, None), id="withdrawn"),
+        pytest.param({"release_count": 0}, (1, 0, None), id="no deadline"),
     ],
 )
 def test_physics_count_only_an_effect_that_occurs(fields, expected):
@@ -516,6 +517,19 @@ def test_p2_effect_whose_event_a_kill_destroyed_belongs_to_the_latest_delivery(p
     assert "P3.window" in evidence.list_violated_clauses()
     evidence.faults.append(Fault(0, "airframe", "kill", "keep", execution["time_ns"], execution["time_ns"]))
     assert evidence.list_violated_clauses() == set()
+
+
+@pytest.mark.parametrize("is_received", [False, True])
+def test_p1_output_just_before_a_kill_of_the_airframe_counts_only_if_the_physics_got_it(pickled_evidence, is_received):
+    evidence = pickle.loads(pickled_evidence)
+    output = evidence.get_applied()
+    evidence.remove_events(evidence.list_events("surface_moved", frame=output["frame"]))
+    kill = Fault(0, "airframe", "kill", "keep", output["time_ns"] + 1, output["time_ns"] + 2)
+    request = replace(evidence.requests[0], time_ns=output["arrival_ns"] + 1, controls=output["output"])
+    flight = Flight(
+        0, evidence.events, [kill], has_reached_physics=partial(has_reached_physics, [request] * is_received)
+    )
+    assert (output["frame"] in flight.output_frames) == is_received
 
 
 def test_timeline_has_the_replies_events_and_faults_of_a_command(pickled_evidence):
