@@ -79,3 +79,25 @@ sequence number at the controller was rejected: no old signature covers a parent
 | 69200 | A setpoint's 2 s for a proof start at its expiry. |
 | 77152 | Inquiries about unresolved commands leave 5 ms apart, however many are due. |
 | 85475 | A first binding needs a version that is valid for the whole window, or is the last. |
+
+## Size
+
+This redesign and [the surface's](surface-history.md) were to take 1,000 lines out of `crates/protocol`. They did not: the crate is about as large as before.
+The recovery paths that went were replaced by merges, heads, waivers and the migration of two stored formats, and the fixes to the clock added 110 lines.
+
+| Commit | Lines | Without inline tests | Also without comments and blank lines | Characters of those, without whitespace |
+|---|---|---|---|---|
+| 7151f6f | 8,994 | 8,880 | 6,970 | 241,757 |
+| 18e83b1, both redesigns | 9,264 | 9,130 | 7,148 | 251,947 |
+| b783b51, after a second reading | 8,977 | 8,853 | 6,888 | 248,898 |
+
+```sh
+find crates/protocol/src -name '*.rs' | grep -vE 'tests(/|\.rs)|fixtures' | xargs cat | wc -l
+```
+
+The other columns cut each file at `mod tests {`. The second reading found no dead mechanism and no long duplicate. Of its 287 lines, about 55 are layout, since
+`rustfmt` keeps an enum's variants on one line once each has a doc comment. 16 moved to the harness, their only user, and 10 are an inline test's. The rest were constructors that
+listed defaults, types and accessors with one use, and two readers of the old command layouts. Each step left `gerrow export` of seeds 0 to 47 byte-identical.
+
+The migration of the journal's rows, 100 lines, could move to the gateway. It stays, because the protocol's scenario tests fly on migrated rows, and would then have to build the gateway
+for each planted bug.
