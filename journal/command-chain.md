@@ -83,7 +83,7 @@ sequence number at the controller was rejected: no old signature covers a parent
 ## Size
 
 This redesign and [the surface's](surface-history.md) were to take 1,000 lines out of `crates/protocol`. They did not: the crate is about as large as before.
-The recovery paths that went were replaced by merges, heads, waivers and the migration of two stored formats, and the fixes to the clock added 110 lines.
+The recovery paths that went were replaced by merges, heads, waivers and the migration of two stored formats, and the fixes to clocks and timers added 110 lines.
 
 | Commit | Lines | Without inline tests | Also without comments and blank lines | Characters of those, without whitespace |
 |---|---|---|---|---|
@@ -97,7 +97,7 @@ find crates/protocol/src -name '*.rs' | grep -vE 'tests(/|\.rs)|fixtures' | xarg
 
 The other columns cut each file at `mod tests {`. The second reading found no dead mechanism and no long duplicate. Of its 287 lines, about 55 are layout, since
 `rustfmt` keeps an enum's variants on one line once each has a doc comment. 16 moved to the harness, their only user, and 10 are an inline test's. The rest were constructors that
-listed defaults, types and accessors with one use, and two readers of the old command layouts. Each step left `gerrow export` of seeds 0 to 47 byte-identical.
+listed defaults, types and accessors with one use, and two readers of the old command layouts. These changes left `gerrow export` of seeds 0 to 47 byte-identical.
 
 The migration of the journal's rows, 100 lines, could move to the gateway. It stays, because the protocol's scenario tests fly on migrated rows, and would then have to build the gateway
 for each planted bug.
