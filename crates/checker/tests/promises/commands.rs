@@ -19,6 +19,22 @@ fn create_failure(state: CommandState) -> Flight {
     flight
 }
 
+/// The next gateway records the submission of an inherited command again, after the gap.
+#[test]
+fn p3_acknowledged_effect_may_be_in_a_gap_that_precedes_the_first_recorded_submission() {
+    let (mut flight, spec) = (Flight::new(), create_release("inherited"));
+    flight.add_command(&spec, 2, 1800);
+    for process in [Process::CLIENT, Process::GATEWAY, Process::AIRFRAME] {
+        flight.remove_events(&[process], 1790..1810);
+        for (frame, phase) in [(1790, FaultPhase::Start), (1810, FaultPhase::End)] {
+            flight.add_event(process, frame, 0, Event::Unrecorded { cause: GapCause::HostDown, phase });
+        }
+    }
+    flight.add_event(Process::CLIENT, 1900, 0, Event::Submitted { spec: spec.clone(), position: 2 });
+    flight.add_event(Process::CLIENT, 1900, 1, Event::Acknowledged { id: spec.id, frame: Frame(1800) });
+    flight.assert_clean();
+}
+
 #[test]
 fn p2_second_effect_is_a_violation_whatever_disks_were_lost() {
     let mut flight = Flight::new();
