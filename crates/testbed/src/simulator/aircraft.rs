@@ -4,9 +4,10 @@ use std::ops::Range;
 
 use gerrow_airframe::DiscreteBackup;
 use gerrow_fleet::ProcessId;
+use gerrow_protocol::decode_stored_entry;
 use gerrow_protocol::keys::derive_key_rings;
 use gerrow_protocol::node::Action;
-use gerrow_record::{Event, FRAME_NS, FaultPhase, GapCause, Process, ProcessSet, Role, TimedEvent};
+use gerrow_record::{Event, FRAME_NS, FaultPhase, GapCause, Process, ProcessSet, Role, Sequence, TimedEvent};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
@@ -181,6 +182,13 @@ impl<'a> SimulatedAircraft<'a> {
         if increment > 0 {
             self.record_event(Event::Counter { name: name.to_owned(), increment });
         }
+    }
+
+    /// Returns whether the file of either controller has the record `sequence`.
+    pub fn is_record_logged(&self, sequence: Sequence) -> bool {
+        let files = Process::CONTROLLERS.map(|controller| self.world.get_instance(controller).disk.read_entries());
+        let mut entries = files.iter().flatten().filter_map(|bytes| decode_stored_entry(bytes));
+        entries.any(|entry| entry.to_record().sequence == sequence)
     }
 
     /// Records what is still unrecorded.

@@ -1,7 +1,7 @@
 //! One aircraft's flight: the cold start, the measured interval with its faults and uplinks, and the recovery.
 
 use gerrow_checker::Promise;
-use gerrow_protocol::uplink::DEFAULT_TTL_MS;
+use gerrow_protocol::uplink::{DEFAULT_TTL_MS, GapCause};
 use gerrow_record::{CommandAction, CommandSpec, Event, FRAME_NS, Frame};
 use rand::Rng;
 
@@ -99,13 +99,15 @@ impl<'a, 'w> Flight<'a, 'w> {
         })
     }
 
-    /// Requires that every gap ends. An operator waives one only if the journal was lost and no controller was spared.
+    /// Requires that every gap ends. An operator waives one only if the faults can have destroyed each copy of its record.
     fn close_gaps(&mut self) -> Result<(), Failure> {
-        let may_lose_records = self.simulation.may_lose_journal() && !self.simulation.are_controllers_spared();
+        let simulation = self.simulation;
         self.wait_until("the recovery", RECOVERY_TIMEOUT_NS, |aircraft| {
-            let (uplink, _) = aircraft.world.get_uplink()?;
-            let gap = uplink.iter_gaps().next()?;
-            if may_lose_records && !gap.is_progressing && uplink.waive_gap(gap.actuator) {
+            let gap = aircraft.world.get_uplink()?.0.iter_gaps().next()?;
+            if let (GapCause::RecordMissing { sequence }, false) = (gap.cause, gap.is_progressing)
+                && simulation.may_lose_record(aircraft.is_record_logged(sequence))
+                && aircraft.world.get_uplink()?.0.waive_gap(gap.actuator)
+            {
                 aircraft.add_count("simulator.gaps_waived", 1);
             }
             Some((Promise::P2, gap.to_string()))
