@@ -274,3 +274,71 @@ fn p3_setpoint_of_an_earlier_history_does_not_hold_up_the_next_for_its_time_to_l
     aircraft.set_altitude("new", 3600.0);
     aircraft.wait_for_state("new", CommandState::Executed, TWO_SECONDS_FRAMES);
 }
+
+#[test]
+fn p3_command_for_an_earlier_boot_of_its_actuator_is_not_bound() {
+    for are_channels_restarted in [false, true] {
+        let mut aircraft = Aircraft::start_flying();
+        aircraft.drop_packets(|packet| packet.involves_process(Process::GATEWAY));
+        aircraft.release_cargo("cargo");
+        aircraft.restart_process(Process::CARGO, Disk::Keep);
+        aircraft.run_frames(55);
+        for channel in Process::CHANNELS.into_iter().filter(|_| are_channels_restarted) {
+            aircraft.restart_process(channel, Disk::Keep);
+        }
+        aircraft.run_frames(3);
+        aircraft.clear_filters();
+        aircraft.drop_packets(|packet| packet.receiver == Process::GATEWAY);
+        aircraft.run_frames(20);
+        aircraft.clear_filters();
+        aircraft.wait_for_state("cargo", CommandState::Executed, 50);
+        assert_eq!(aircraft.history.count_frames_to_execution("cargo"), Some(0));
+    }
+}
+
+#[test]
+fn p2_channels_that_missed_the_restart_of_an_actuator_bind_its_command_at_once() {
+    let mut aircraft = Aircraft::start_flying();
+    aircraft.drop_packets(|packet| packet.sender == Process::CARGO && [CHANNEL_A, CHANNEL_B].contains(&packet.receiver));
+    aircraft.restart_process(Process::CARGO, Disk::Keep);
+    aircraft.run_frames(250);
+    aircraft.clear_filters();
+    aircraft.release_cargo("cargo");
+    aircraft.wait_for_state("cargo", CommandState::Executed, 1);
+}
+
+#[test]
+fn p2_cancelled_commands_are_never_unknown_over_the_longest_supported_round_trip() {
+    let mut aircraft = start_with_ground_round_trip(70);
+    aircraft.drop_packets(|packet| matches!(packet.message, Message::Uplink { .. }));
+    let ids = ["0", "1", "2", "3"];
+    for id in ids {
+        aircraft.release_cargo(id);
+        aircraft.run_frames(1);
+        aircraft.call_gateway(|uplink, _| uplink.cancel_command(&id.parse().unwrap()));
+        aircraft.run_frames(5);
+    }
+    aircraft.wait_until(250, |aircraft| {
+        assert!(ids.iter().all(|id| aircraft.history.get_state(id) != Some(CommandState::Unknown)));
+        ids.iter().all(|id| aircraft.history.get_state(id) == Some(CommandState::Refused))
+    });
+}
+
+#[test]
+fn p2_forward_step_of_the_gateways_clock_does_not_end_the_wait_for_earlier_commands() {
+    let mut aircraft = Aircraft::start_flying();
+    aircraft.drop_packets(|packet| packet.sender == Process::GATEWAY);
+    aircraft.release_cargo("cargo");
+    aircraft.run_frames(1);
+    let delayed = aircraft.find_packet(|packet| matches!(packet.message, Message::Uplink { .. }));
+    aircraft.restart_process(Process::GATEWAY, Disk::Empty);
+    aircraft.clear_filters();
+    aircraft.run_frames(1);
+    aircraft.step_clock(Process::GATEWAY, 100_000 * MILLISECOND_NS);
+    aircraft.run_frames(40);
+    Process::CHANNELS.into_iter().for_each(|receiver| aircraft.send_packet(Packet { receiver, ..delayed.clone() }));
+    aircraft.wait_until(5, |aircraft| !aircraft.history.executed_ids.is_empty());
+    aircraft.release_cargo("cargo");
+    aircraft.wait_for_state("cargo", CommandState::Executed, 2 * TWO_SECONDS_FRAMES);
+    assert_eq!(aircraft.history.list_executed_ids(), ["cargo"]);
+}
