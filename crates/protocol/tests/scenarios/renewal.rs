@@ -299,7 +299,8 @@ fn p3_command_for_an_earlier_boot_of_its_actuator_is_not_bound() {
 #[test]
 fn p2_channels_that_missed_the_restart_of_an_actuator_bind_its_command_at_once() {
     let mut aircraft = Aircraft::start_flying();
-    aircraft.drop_packets(|packet| packet.sender == Process::CARGO && [CHANNEL_A, CHANNEL_B].contains(&packet.receiver));
+    aircraft
+        .drop_packets(|packet| packet.sender == Process::CARGO && [CHANNEL_A, CHANNEL_B].contains(&packet.receiver));
     aircraft.restart_process(Process::CARGO, Disk::Keep);
     aircraft.run_frames(250);
     aircraft.clear_filters();
