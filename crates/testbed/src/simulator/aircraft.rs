@@ -1,5 +1,6 @@
 //! One simulated aircraft: its event loop, and the faults that stop its processes.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use gerrow_airframe::DiscreteBackup;
@@ -44,6 +45,10 @@ pub(super) struct SimulatedAircraft<'a> {
     suspensions: Vec<Suspension>,
     /// The discrete devices' memory at their last restart.
     device_backup: DiscreteBackup,
+    /// How many of the journal's writes were durable when the gateway was last polled. It has sent their datagrams.
+    released_write_count: usize,
+    /// The records whose copies to the controllers had not left the gateway when it was killed.
+    unsent_sequences: BTreeSet<Sequence>,
     /// The time that the clocks of the computers and lanes have missed while suspended, because they stepped back.
     pub hidden_ns: i64,
     /// The processes that are about to be stopped, as soon as one of them is between two actions.
@@ -108,6 +113,8 @@ impl<'a> SimulatedAircraft<'a> {
             environment,
             suspensions,
             device_backup: DiscreteBackup::default(),
+            released_write_count: 0,
+            unsent_sequences: BTreeSet::new(),
             hidden_ns: 0,
             pending_stops: ProcessSet::default(),
             running_process: Process::RUNNER,
@@ -150,6 +157,9 @@ impl<'a> SimulatedAircraft<'a> {
         self.world.poll_process(process, environment);
 
         let instance = self.world.get_instance_mut(process);
+        if process == Process::GATEWAY {
+            self.released_write_count = instance.disk.count_durable_writes(now_ns);
+        }
         let (trigger, actions) = (instance.node.as_mut()?.take_fired_trigger(), &mut instance.outbox.actions);
         let is_cut = self.pending_stops.has_any(process)
             && trigger.is_none()
@@ -184,11 +194,16 @@ impl<'a> SimulatedAircraft<'a> {
         }
     }
 
-    /// Returns whether the file of either controller has the record `sequence`.
-    pub fn is_record_logged(&self, sequence: Sequence) -> bool {
+    /// Returns whether the faults can have destroyed each copy of the record `sequence`. A spared controller keeps what
+    /// reaches it, but a kill or the ground link can drop the copies, and the journal be lost before they are repeated.
+    pub fn may_lose_record(&self, sequence: Sequence) -> bool {
+        let simulation = self.environment.simulation;
+        let ground_link = &simulation.scenario.ground_link;
+        let may_drop_copies = ground_link.loss + ground_link.corrupt > 0.0 || self.unsent_sequences.contains(&sequence);
         let files = Process::CONTROLLERS.map(|controller| self.world.get_instance(controller).disk.read_entries());
         let mut entries = files.iter().flatten().filter_map(|bytes| decode_stored_entry(bytes));
-        entries.any(|entry| entry.to_record().sequence == sequence)
+        let is_logged = entries.any(|entry| entry.to_record().sequence == sequence);
+        simulation.may_lose_journal() && (may_drop_copies && !is_logged || !simulation.are_controllers_spared())
     }
 
     /// Records what is still unrecorded.
@@ -249,6 +264,11 @@ impl<'a> SimulatedAircraft<'a> {
     pub fn kill_process(&mut self, process: Process) {
         let instance = self.world.get_instance(process);
         let unsynced_count = instance.disk.count_writes() - instance.disk.count_durable_writes(self.world.get_now_ns());
+        if process == Process::GATEWAY {
+            let write_count = instance.disk.count_writes();
+            let writes = instance.disk.iter_journal_writes(self.released_write_count.min(write_count)..write_count);
+            self.unsent_sequences.extend(writes.filter_map(|write| Some(write.record.as_ref()?.sequence)));
+        }
         let kept_count = self.environment.random.random_range(0..=unsynced_count);
         self.add_count("simulator.outboxes_cut", (!instance.outbox.actions.is_empty()).into());
         self.add_count("simulator.unsynced_writes_lost", (unsynced_count - kept_count) as u64);

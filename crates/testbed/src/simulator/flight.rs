@@ -101,11 +101,10 @@ impl<'a, 'w> Flight<'a, 'w> {
 
     /// Requires that every gap ends. An operator waives one only if the faults can have destroyed each copy of its record.
     fn close_gaps(&mut self) -> Result<(), Failure> {
-        let simulation = self.simulation;
         self.wait_until("the recovery", RECOVERY_TIMEOUT_NS, |aircraft| {
             let gap = aircraft.world.get_uplink()?.0.iter_gaps().next()?;
             if let (GapCause::RecordMissing { sequence }, false) = (gap.cause, gap.is_progressing)
-                && simulation.may_lose_record(aircraft.is_record_logged(sequence))
+                && aircraft.may_lose_record(sequence)
                 && aircraft.world.get_uplink()?.0.waive_gap(gap.actuator)
             {
                 aircraft.add_count("simulator.gaps_waived", 1);

@@ -99,14 +99,6 @@ impl Simulation {
         self.scenario.faults.iter().all(is_harmless)
     }
 
-    /// Returns whether the faults can destroy each copy of a record. A spared controller keeps one that `is_logged`, but
-    /// the ground link can drop its copies and the journal be lost before they are repeated.
-    fn may_lose_record(&self, is_logged: bool) -> bool {
-        let ground_link = &self.scenario.ground_link;
-        let may_drop_copies = !is_logged && ground_link.loss + ground_link.corrupt > 0.0;
-        self.may_lose_journal() && (may_drop_copies || !self.are_controllers_spared())
-    }
-
     /// P2 assumes that the journal, the device or a running controller remembers.
     fn may_lose_device_memory(&self) -> bool {
         !self.may_lose_journal() || self.are_controllers_spared()
