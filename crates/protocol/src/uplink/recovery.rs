@@ -54,6 +54,9 @@ impl HeadReader {
 pub struct Recovery {
     /// When the commands and closures of earlier boots will have expired; `None` once they have.
     expiry_wait_end_ns: Option<i64>,
+    /// How much of the wait passed in late polls, and so may have been a step of the clock.
+    unverified_ns: i64,
+    last_poll_ns: i64,
     /// No version that an earlier boot signed expires later.
     pub earlier_expiry: Option<Frame>,
     readers: [HeadReader; 2],
@@ -70,7 +73,22 @@ impl Recovery {
     /// `has_waited` says that an earlier leader of this generation has.
     pub fn new(has_waited: bool, now_ns: i64) -> Self {
         let expiry_wait_end_ns = (!has_waited).then_some(now_ns + EXPIRY_WAIT_NS);
-        Self { expiry_wait_end_ns, progress_ns: expiry_wait_end_ns.unwrap_or(now_ns), ..Self::default() }
+        let progress_ns = expiry_wait_end_ns.unwrap_or(now_ns);
+        Self { expiry_wait_end_ns, last_poll_ns: now_ns, progress_ns, ..Self::default() }
+    }
+
+    /// Returns the next deadline while the wait lasts. A pause looks like a forward step of the clock, so its time counts
+    /// only if the aircraft's `reported_frame` confirms the expiry.
+    fn poll_expiry_wait(&mut self, reported_frame: Option<Frame>, now_ns: i64) -> Option<i64> {
+        let last_frame = reported_frame.map(|frame| frame + VALIDITY_FRAMES);
+        self.earlier_expiry = self.earlier_expiry.into_iter().chain(last_frame).min();
+        let end_ns = self.expiry_wait_end_ns?;
+        self.unverified_ns += (now_ns - std::mem::replace(&mut self.last_poll_ns, now_ns) - 2 * FRAME_NS).max(0);
+        let is_confirmed = reported_frame > self.earlier_expiry.map(|expiry| expiry + 1);
+        let end_ns = if is_confirmed { end_ns } else { end_ns + self.unverified_ns };
+        self.note_progress(now_ns);
+        self.expiry_wait_end_ns.take_if(|_| now_ns >= end_ns);
+        self.expiry_wait_end_ns.map(|_| end_ns.min(now_ns + FRAME_NS))
     }
 
     pub fn have_earlier_commands_expired(&self) -> bool {
@@ -262,15 +280,13 @@ impl Uplink {
 
     /// Sends the requests that are due, and returns the next deadline.
     pub(super) fn poll_recovery(&mut self, now_ns: i64, outbox: &mut Outbox) -> Option<i64> {
-        let last_frame = self.monitor.get_reported_frame(now_ns).map(|frame| frame + VALIDITY_FRAMES);
         let recovery = &mut self.recovery;
-        recovery.earlier_expiry = recovery.earlier_expiry.into_iter().chain(last_frame).min();
-        recovery.expiry_wait_end_ns.take_if(|end_ns| now_ns >= *end_ns);
+        let wait_deadline_ns = recovery.poll_expiry_wait(self.monitor.get_reported_frame(now_ns), now_ns);
         if !recovery.has_read_heads && self.monitor.is_link_up(now_ns) && recovery.channel_backoff.poll_retry(now_ns) {
             send_message(&self.codec, &Process::CHANNELS, &Message::HeadRequest { nonce: 0, below: None }, outbox);
         }
-        if recovery.expiry_wait_end_ns.is_some() {
-            return recovery.expiry_wait_end_ns;
+        if wait_deadline_ns.is_some() {
+            return wait_deadline_ns;
         }
         self.request_heads(now_ns, outbox).into_iter().chain(self.request_records(now_ns, outbox)).min()
     }
