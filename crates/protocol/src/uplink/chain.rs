@@ -20,6 +20,7 @@ const CLOSURE_INTERVAL_NS: i64 = 10_000 * MILLISECOND_NS;
 struct PendingRequest {
     nonce: u64,
     closure: Option<Mark>,
+    started_ns: i64,
     backoff: Backoff,
 }
 
@@ -35,6 +36,8 @@ pub struct Chain {
     pub unchecked_mark: Option<Mark>,
     /// Where the next request for missing records starts.
     pub fetch_cursor: Option<Mark>,
+    /// How long the latest answered request took.
+    pub round_trip_ns: Option<i64>,
     request: Option<PendingRequest>,
     closed_through: Sequence,
     next_closure_ns: Option<i64>,
@@ -61,9 +64,10 @@ impl Chain {
     }
 
     /// Returns whether the reply answers the outstanding request.
-    pub fn handle_mark(&mut self, nonce: u64, mark: Option<Mark>) -> bool {
+    pub fn handle_mark(&mut self, nonce: u64, mark: Option<Mark>, now_ns: i64) -> bool {
         let is_answer = |request: &mut PendingRequest| request.nonce == nonce && mark >= request.closure;
-        let Some(PendingRequest { closure, .. }) = self.request.take_if(is_answer) else { return false };
+        let Some(PendingRequest { closure, started_ns, .. }) = self.request.take_if(is_answer) else { return false };
+        self.round_trip_ns = Some(now_ns - started_ns);
         self.closed_through = closure.map_or(self.closed_through, |closure| closure.sequence);
         self.unchecked_mark = mark.filter(|_| mark != closure);
         if !self.has_read_mark {
@@ -88,10 +92,13 @@ impl Chain {
         if self.request.is_none() && !self.needs_check() && self.next_closure_ns <= Some(now_ns) {
             *last_nonce = last_nonce.wrapping_add(1);
             let closure = self.head.filter(|_| self.has_read_mark);
-            self.request = Some(PendingRequest { nonce: *last_nonce, closure, backoff: Backoff::default() });
+            self.request =
+                Some(PendingRequest { nonce: *last_nonce, closure, started_ns: now_ns, backoff: Backoff::default() });
             self.next_closure_ns = closure.map(|_| now_ns + CLOSURE_INTERVAL_NS);
         }
-        let Some(PendingRequest { nonce, closure, backoff }) = &mut self.request else { return self.next_closure_ns };
+        let Some(PendingRequest { nonce, closure, backoff, .. }) = &mut self.request else {
+            return self.next_closure_ns;
+        };
         if backoff.poll_retry(now_ns) {
             send(&Message::MarkRequest { nonce: *nonce, closure: closure.map(|mark| (mark, last_frame)) });
         }

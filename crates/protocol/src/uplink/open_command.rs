@@ -13,8 +13,6 @@ use crate::message::{ChainEntry, ChainRecord, Command, LogEntry, Message, Outcom
 use crate::node::{Action, Outbox};
 use crate::{EXECUTION_WINDOW_FRAMES, MILLISECOND_NS};
 
-/// How long after it can be closed a rejected command without proof is reported as `unknown`.
-const PROOF_TIMEOUT_NS: i64 = 2000 * MILLISECOND_NS;
 /// How many times the controllers are asked for the receipt of a command whose actuator can't know the outcome.
 const INDETERMINATE_INQUIRIES: u8 = 100;
 
@@ -234,13 +232,13 @@ impl OpenCommand {
     }
 
     /// Reports a rejected command as `unknown` if its proof is overdue, and otherwise returns when it will be.
-    pub fn check_proof_timeout(&mut self, now_ns: i64) -> Option<i64> {
+    pub fn check_proof_timeout(&mut self, proof_timeout_ns: i64, now_ns: i64) -> Option<i64> {
         let is_reported = self.record.state == CommandState::Unknown || self.record.state.is_final();
         let cause = self.record.rejection_cause.filter(|_| !is_reported)?;
         // The surface closes a setpoint only after its expiry.
         let signed_ns = self.signed_ns.filter(|_| self.get_actuator() == Process::SURFACES);
         let expiry_ns = signed_ns.map(|signed_ns| signed_ns + VALIDITY_FRAMES as i64 * FRAME_NS);
-        let timeout_ns = expiry_ns.into_iter().fold(self.deadline_ns, i64::max) + PROOF_TIMEOUT_NS;
+        let timeout_ns = expiry_ns.into_iter().fold(self.deadline_ns, i64::max) + proof_timeout_ns;
         if now_ns < timeout_ns {
             return Some(timeout_ns);
         }
