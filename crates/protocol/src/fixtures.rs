@@ -151,6 +151,7 @@ impl TestProcess {
             tuning: Tuning::default(),
             boot: BOOT,
             law: create_reference_law(),
+            peer_boots: Default::default(),
             is_heartbeat_due: false,
             costly_operations: Default::default(),
         };

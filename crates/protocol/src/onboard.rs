@@ -83,6 +83,7 @@ impl OnboardNode {
             clock: FrameClock::new(process, topology, config.boot, config.clock_offset_ns, now_ns),
             tuning: config.tuning,
             boot: config.boot,
+            peer_boots: Default::default(),
             is_heartbeat_due: false,
             costly_operations: Default::default(),
         };
@@ -119,11 +120,14 @@ impl Node for OnboardNode {
         let action_count = context.outbox.actions.len();
         self.observer.observe_message(sender, &message, context.get_frame());
         match message {
-            Message::ClockProbe { nonce, .. } => {
-                context.send_message([sender], &Message::ClockReply { nonce, synchronized });
+            Message::ClockProbe { nonce, boot } => {
+                context.endpoint.peer_boots[sender.get_index()] = Some(boot);
+                let boot = context.endpoint.boot;
+                context.send_message([sender], &Message::ClockReply { nonce, synchronized, boot });
             }
             Message::ClockHint => _ = context.endpoint.clock.accept_hint(),
-            Message::ClockReply { nonce, synchronized } => {
+            Message::ClockReply { nonce, synchronized, boot } => {
+                context.endpoint.peer_boots[sender.get_index()] = Some(boot);
                 context.endpoint.clock.handle_reply(sender, nonce, sent_ns, synchronized);
             }
             Message::ClockFloor(floor) if sender.get_role() == Role::Surfaces => {

@@ -23,6 +23,8 @@ pub struct CommandQueue {
     /// The gateway's last statement that raised `settled_below`.
     release: Option<Release>,
     last_binding: Option<(Frame, Sequence)>,
+    /// The latest frame in which an actuator was asked for its boot.
+    boot_probe_frame: Option<Frame>,
     /// The sequence number and expiry of the command that each peer last relayed, which it does while that is eligible.
     peer_commands: [(Sequence, Frame); 3],
     /// The eligible command, and the frame after which the gateway is told that its receipt is overdue.
@@ -153,9 +155,16 @@ impl CommandQueue {
         }
         context.wake_in_frame(frame + 1, 0);
         let Some(command) = self.find_eligible(frame) else { return };
-        let sequence = command.body.sequence;
-        if command.get_actuator() != Process::SURFACES {
-            self.announce_binding(frame, command.clone(), context);
+        let (sequence, actuator) = (command.body.sequence, command.get_actuator());
+        if actuator != Process::SURFACES {
+            // P3: no other boot executes this version, so a ground round trip would follow its binding.
+            if context.endpoint.peer_boots[actuator.get_index()].is_none_or(|boot| boot.0 == command.body.incarnation.0)
+            {
+                self.announce_binding(frame, command.clone(), context);
+            } else if self.boot_probe_frame.replace(frame) != Some(frame) {
+                // This channel may have missed a restart.
+                context.send_message([actuator], &Message::ClockProbe { nonce: 0, boot: context.endpoint.boot });
+            }
         }
         self.report_overdue_receipt(sequence, context);
     }

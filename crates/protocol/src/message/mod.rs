@@ -80,7 +80,7 @@ pub enum Message {
     /// Between onboard processes. By `boot`, a computer observes a restart.
     ClockProbe { nonce: u64, boot: BootId },
     /// The header's `sent_ns` is the clock reading.
-    ClockReply { nonce: u64, synchronized: bool },
+    ClockReply { nonce: u64, synchronized: bool, boot: BootId },
     /// Onboard process to gateway.
     Heartbeat(Heartbeat),
     /// Gateway to onboard process: asks for a heartbeat that repeats `nonce`.

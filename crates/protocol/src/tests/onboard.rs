@@ -82,7 +82,7 @@ fn start_node(process: Process) -> OnboardNode {
     for witness in get_keys(process).get_topology().iter_onboard() {
         for message in take_messages(outbox, witness) {
             let Message::ClockProbe { nonce, .. } = message else { continue };
-            let reply = Message::ClockReply { nonce, synchronized: true };
+            let reply = Message::ClockReply { nonce, synchronized: true, boot: BOOT };
             node.handle_datagram(now_ns, &encode_datagram(witness, process, now_ns, &reply), outbox);
         }
     }

@@ -59,8 +59,8 @@ fn cold_start_converges_in_any_order_with_clocks_hours_apart() {
 /// Makes `liar` answer each probe with the prober's own time.
 fn echo_clock_probes(aircraft: &mut Aircraft, liar: Process) {
     aircraft.add_filter(move |packet| match packet.message {
-        Message::ClockProbe { nonce, .. } if packet.receiver == liar => {
-            let message = Message::ClockReply { nonce, synchronized: true };
+        Message::ClockProbe { nonce, boot } if packet.receiver == liar => {
+            let message = Message::ClockReply { nonce, synchronized: true, boot };
             vec![Packet { sender: liar, receiver: packet.sender, message, ..packet }]
         }
         _ => vec![packet],
