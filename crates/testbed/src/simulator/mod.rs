@@ -216,3 +216,6 @@ fn remove_simulated_record(directory: &Path) -> anyhow::Result<()> {
     }
     Ok(())
 }
+
+#[cfg(test)]
+mod tests;
