@@ -8,7 +8,7 @@ use gerrow_record::{Digest, Event, FRAME_NS, Frame, Note, Process};
 use crate::config::NodeConfig;
 use crate::config::Tuning;
 use crate::fixtures::*;
-use crate::message::Message;
+use crate::message::{Condition, Message};
 use crate::node::{Action, Actuation, Node, Outbox, SensorDriver, SurfacesActuation};
 use crate::role::Machine;
 use crate::sensor::Sensor;
@@ -82,7 +82,7 @@ fn start_node(process: Process) -> OnboardNode {
     for witness in get_keys(process).get_topology().iter_onboard() {
         for message in take_messages(outbox, witness) {
             let Message::ClockProbe { nonce, .. } = message else { continue };
-            let reply = Message::ClockReply { nonce, synchronized: true };
+            let reply = Message::ClockReply { nonce, synchronized: true, boot: BOOT };
             node.handle_datagram(now_ns, &encode_datagram(witness, process, now_ns, &reply), outbox);
         }
     }
@@ -100,7 +100,7 @@ fn p2_heartbeat_proves_no_boot_without_the_gateway_s_challenge_and_the_device_s_
             outbox,
         );
     }
-    node.set_record_failing(true);
+    node.set_condition(Condition::RecordFailing, true);
     _ = node.poll(now_ns, outbox);
     let [Message::Heartbeat(heartbeat)] = &take_messages(outbox, Process::GATEWAY)[..] else {
         panic!("expected one heartbeat")
