@@ -59,7 +59,7 @@ fn p2_rate_limit_drops_no_first_delivery_inside_its_window() {
         let (mut actuator, mut process) = (DiscreteActuator::default(), TestProcess::new(Process::CARGO));
         while process.create_context().admit_costly_operation(controller) {}
         // A command for an earlier boot is queried even outside its window, once its signature is verified.
-        let command = sign_command(Command { actuator_boot: Default::default(), ..create_command(1, ReleaseCargo) });
+        let command = sign_command(Command { incarnation: Default::default(), ..create_command(1, ReleaseCargo) });
         process.deliver_message(&mut actuator, controller, bind_command(command, bound_frame, 2));
         let [Actuation::Discrete(query)] = &process.take_actuations()[..] else { panic!("expected one query") };
         assert_eq!(query.sequence.0 == 1, expected, "bound_frame {bound_frame}");
