@@ -74,6 +74,7 @@ impl Lane {
         self.is_recovering = false;
         self.next = self.next.or(self.first_due.map(|first| first.min(frame)));
         self.judge_outcome(context, frame..frame + 1, "applied", time_ns);
+        self.mark_fence();
     }
 
     pub fn judge_missed(&mut self, context: &mut Context, frames: Range<Frame>, time_ns: i64) {
