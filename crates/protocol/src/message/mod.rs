@@ -24,7 +24,7 @@ pub use frame::{
 use gerrow_law::driver::Mark;
 use gerrow_record::{Digest, Frame, Sequence};
 pub(crate) use heartbeat::get_heartbeat_interval_frames;
-pub use heartbeat::{Heartbeat, RoleReport, SurfacesReport};
+pub use heartbeat::{Heartbeat, LaneReport, RoleReport};
 pub use lane::{CertifiedRecord, LaneState, Lock, Status};
 pub use observation::{Condition, Observation, ObservationPage, ObservedChange};
 use serde::{Deserialize, Serialize};
@@ -80,7 +80,7 @@ pub enum Message {
     /// Between onboard processes. By `boot`, a computer observes a restart.
     ClockProbe { nonce: u64, boot: BootId },
     /// The header's `sent_ns` is the clock reading.
-    ClockReply { nonce: u64, synchronized: bool },
+    ClockReply { nonce: u64, synchronized: bool, boot: BootId },
     /// Onboard process to gateway.
     Heartbeat(Heartbeat),
     /// Gateway to onboard process: asks for a heartbeat that repeats `nonce`.
