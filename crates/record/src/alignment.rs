@@ -172,10 +172,11 @@ pub fn align_sessions(sessions: &mut [Session]) {
             continue;
         }
         let distance_ns = get_period(sessions, longer).shift_ns.saturating_sub(get_period(sessions, shorter).shift_ns);
-        if limit_distance_ns(sessions, fixed, moved, distance_ns) == distance_ns {
+        if limit_distance_ns(sessions, fixed, moved, distance_ns).abs_diff(distance_ns) < MIN_STEP_NS {
             merge_groups(sessions, fixed, moved, distance_ns);
         }
     }
+    join_successive_groups(sessions);
     join_remaining_groups(sessions);
     unify_shifts(sessions, overlaps);
     // The axis starts at the first frame time that lasts.
@@ -228,8 +229,7 @@ fn limit_distance_ns(sessions: &[Session], fixed: usize, moved: usize, distance_
             _ => allowed_ns,
         };
     }
-    let limited_ns = distance_ns.min(*allowed_ns.end()).max(*allowed_ns.start());
-    if limited_ns.abs_diff(distance_ns) < MAX_ERROR_NS { distance_ns } else { limited_ns }
+    distance_ns.min(*allowed_ns.end()).max(*allowed_ns.start())
 }
 
 fn merge_groups(sessions: &mut [Session], fixed: usize, moved: usize, distance_ns: i64) {
@@ -239,7 +239,31 @@ fn merge_groups(sessions: &mut [Session], fixed: usize, moved: usize, distance_n
     }
 }
 
-/// A group that shares no frame time with the others continues their nearest frame time, or without one their wall time.
+/// After a restart of all hosts, a session continues the frame time of its predecessor, or without one its wall time.
+/// The nearest come first, so that no group is left to fit between two that are already joined.
+fn join_successive_groups(sessions: &mut [Session]) {
+    let get_periods = |sessions: &[Session], index: usize| {
+        let (earlier, later) = (&sessions[index - 1], &sessions[index]);
+        let periods = earlier.frame_periods.last().copied().zip(later.frame_periods.first().copied());
+        (periods.is_none(), periods.unwrap_or((earlier.wall_period, later.wall_period)))
+    };
+    let mut indexes: Vec<_> =
+        (1..sessions.len()).filter(|&index| sessions[index - 1].clock.host == sessions[index].clock.host).collect();
+    indexes.sort_by_key(|&index| {
+        let (is_wall_time, (earlier, later)) = get_periods(sessions, index);
+        (is_wall_time, later.start_ns.abs_diff(earlier.end_ns))
+    });
+    for index in indexes {
+        let (fixed, moved) = (sessions[index - 1].group_index, sessions[index].group_index);
+        if fixed != moved {
+            let (_, (earlier, later)) = get_periods(sessions, index);
+            let distance_ns = earlier.shift_ns.saturating_sub(later.shift_ns);
+            merge_groups(sessions, fixed, moved, limit_distance_ns(sessions, fixed, moved, distance_ns));
+        }
+    }
+}
+
+/// A group that shares no frame time and no host with the others continues their nearest frame time, or without one their wall time.
 fn join_remaining_groups(sessions: &mut [Session]) {
     let mut indexes: Vec<_> = (0..sessions.len()).collect();
     indexes.sort_by_key(|&index| Reverse(sessions[index].frame_periods.iter().map(Period::get_length_ns).max()));
@@ -258,7 +282,7 @@ fn join_remaining_groups(sessions: &mut [Session]) {
         let pairs = others.flat_map(|other| own_periods.iter().map(move |own| (own, other)));
         let nearest = pairs.max_by_key(|(own, other)| own.measure_overlap_ns(other));
         let distance_ns = nearest.map_or(0, |(own, other)| other.shift_ns.saturating_sub(own.shift_ns));
-        merge_groups(sessions, fixed, moved, limit_distance_ns(sessions, fixed, moved, distance_ns));
+        merge_groups(sessions, fixed, moved, distance_ns);
     }
 }
 

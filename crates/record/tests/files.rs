@@ -217,7 +217,7 @@ fn frame_time_that_only_one_host_shows_moves_none_of_its_events() {
 
 #[test]
 fn restart_of_all_hosts_keeps_the_order_of_their_sessions_when_frame_time_steps_back() {
-    let host: &[&[Period]] = &[&[(0..50, 0)], &[(50..100, -20)]];
+    let host: &[&[Period]] = &[&[(0..50, 0)], &[(50..70, -10)], &[(70..80, -15)], &[(80..120, -25)]];
     let directories = [write_host(0, host), write_host(1, host)];
     let events = Record::open_directories(&directories).unwrap().read_aircraft(0).collect::<Vec<_>>();
     let ticks = events.iter().filter_map(|event| match &event.timed.event {
