@@ -104,6 +104,8 @@ Errors of the check that these runs showed, and what replaced each:
 | `8fada8f` | `restarts-one-gateway`, load 26 | 51,350 | 600 | Failed: the check's errors, and findings 6, 11, 12 and 14. No `unknown` ID. |
 | `8fada8f` | `restarts-one-machine` | 45,672 | 600 | Failed: the check's errors, finding 12, and 21 IDs `unknown` after [clean restarts](whole-host-restart.md). |
 | `030cc8b` | three short forms | | | `restarts-one-gateway` failed by finding 6. |
+| `c26a3f3` | `one-machine`, on shared cores | 50,015 | 1,601 | Failed: finding 9 (4 gaps). No `unknown` ID. |
+| `c26a3f3` | `restarts-one-machine`, on shared cores | 52,949 | 600 | Failed: findings 12 and 15, and the check missed an effect in a new session's first request. 12 IDs were lost with the devices' disk before any receipt. |
 
 Each run had seed 0, an optimized debug build and, unless noted, an 8-core machine of its own. The runs of `8fada8f` also had the surface's changes up to `47db18d`.
 
@@ -116,6 +118,7 @@ Each run had seed 0, an optimized debug build and, unless noted, an 8-core machi
 12. `lost` became `refused` when the journal was lost half a second later.
 13. After a clean restart with the wall clocks behind, lanes repeated the frames after the surface's last move.
 14. On saturated cores: a late safe output, a lane's early safe state, a late send, and a replica that closed connections 6 s after its start.
+15. An airframe on a stale disk sent an unconfirmed effect again, which the physics failed as late. The gateway, on a stale disk too, showed an executed command as `failed`.
 
 ## The earlier series, on one lane and one gateway
 

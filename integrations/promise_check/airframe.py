@@ -114,9 +114,11 @@ def adopt_effects(flight: Flight, requests: list[PhysicsRequest]) -> list[Violat
         if replace(before, time_ns=after.time_ns, controls=after.controls) == after:
             continue
         # On one host the simulated world has no replica, so it goes back or starts anew with the airframe's disk.
-        has_lost_world = flight.is_on_one_host() and AIRFRAME in flight.list_lost_disks(before.time_ns, after.time_ns)
-        if has_lost_world and (after.session != before.session or after.effect_count <= before.effect_count):
-            continue
+        if flight.is_on_one_host() and AIRFRAME in flight.list_lost_disks(before.time_ns, after.time_ns):
+            if after.effect_count <= before.effect_count:
+                continue
+            if after.session != before.session:
+                before = replace(before, session=after.session, release_count=0, is_fuel_cut=False)
         if (action := identify_action(before, after)) and (witness := find_witness(flight, recorded, after.time_ns)):
             executions.append(witness | {"time_ns": after.time_ns, "process": ACTUATOR_OF_ACTION[action]})
         else:

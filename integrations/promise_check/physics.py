@@ -53,11 +53,12 @@ class Model:
 
     def apply_request(self, request: dict[str, Any], arrival_s: float) -> bool:
         """Returns False if the request gets only a reply: it is late, or its `step` is not above the model's."""
+        number, effect_deadline_s = request["effect_count"], request.get("effect_deadline_s")
         if request["session"] != self.session:
             self.session, self.step, self.failed_effect = request["session"], 0, None
+            self.last_effect = number - (effect_deadline_s is not None)
         if arrival_s >= request.get("deadline_s", math.inf) or request["step"] <= self.step:
             return False
-        number, effect_deadline_s = request["effect_count"], request.get("effect_deadline_s")
         if number != self.last_effect:
             is_late = effect_deadline_s is not None and arrival_s >= effect_deadline_s
             self.effect_count += number - self.last_effect - is_late

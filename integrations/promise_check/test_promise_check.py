@@ -501,6 +501,8 @@ def test_p2_only_replicas_may_forget_a_refusal_and_only_before_it_can_reach_the_
         pytest.param({"effect_deadline_s": 2, "deadline_s": 0}, (0, 0, None), id="late request"),
         pytest.param({"effect_deadline_s": 2, "step": 5}, (0, 0, None), id="old step"),
         pytest.param({"release_count": 0}, (1, 0, None), id="no deadline"),
+        pytest.param({"session": 8, "effect_count": 9}, (0, 1, None), id="another session's totals"),
+        pytest.param({"session": 8, "effect_deadline_s": 2}, (1, 1, None), id="another session's first effect"),
     ],
 )
 def test_physics_count_only_an_effect_that_occurs(fields, expected):
