@@ -28,7 +28,7 @@ impl Traffic {
     fn classify_message(message: &Message) -> Self {
         use Message::*;
         match message {
-            ClockProbe { .. } | ClockReply { .. } | ClockFloor(_) | ClockHint => Self::Clock,
+            ClockProbe { .. } | ClockReply { .. } | ClockFloor { .. } | ClockHint => Self::Clock,
             Heartbeat(_) | Challenge { .. } | ObservationRequest { .. } => Self::Heartbeat,
             Sample(_) | SampleRequest | Exchange(_) | Vote(_) | Delivery(_) | LaneState(_) => Self::Frame,
             Status(_) | StatusRequest | StateRequest { .. } | StateChunk(_) => Self::Frame,

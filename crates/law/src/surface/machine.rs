@@ -100,6 +100,7 @@ pub struct Surface {
     candidates: ArrayVec<(Frame, Digest, u8), MAX_CANDIDATE_COUNT>,
     recent_outputs: u64,
     clock_frame: Frame,
+    is_clock_stored: bool,
     report_count: u64,
     is_report_due: bool,
     changes: Vec<SurfaceChange>,
@@ -128,6 +129,7 @@ impl Surface {
             candidates: ArrayVec::new(),
             recent_outputs: 0,
             clock_frame,
+            is_clock_stored: true,
             report_count: 0,
             is_report_due: false,
             changes: Vec::new(),
@@ -187,6 +189,7 @@ impl Surface {
         // While outputs come, a lane that is ahead must not move the aircraft's time.
         if self.get_timeout_frame().is_none() {
             self.clock_frame = self.clock_frame.max(request.marked_through);
+            self.is_clock_stored &= request.marked_through == Frame(0);
         }
         let needs_seed = |seed: &Summary| {
             let is_older = |own: Summary| own.get_rank() < seed.get_rank();
@@ -233,6 +236,7 @@ impl Surface {
                 durable_sequence: self.durable_sequence,
                 durable_mark: self.durable_mark,
                 clock_frame: self.clock_frame,
+                is_clock_stored: self.is_clock_stored,
                 recent_outputs: self.recent_outputs,
                 missed_count: self.memory.missed_count,
             }
@@ -285,7 +289,7 @@ impl Surface {
         let earlier_outputs = if last_frame.is_some() { self.recent_outputs } else { u64::MAX };
         self.recent_outputs = earlier_outputs.unbounded_shl(age_frames.min(64) as u32) | 1;
         (memory.summary, memory.missed_count) = (Some(summary), memory.missed_count + age_frames - 1);
-        self.clock_frame = summary.frame;
+        (self.clock_frame, self.is_clock_stored) = (summary.frame, false);
         self.candidates.retain(|(frame, ..)| *frame > summary.frame);
         self.is_report_due |= was_safe || summary.frame.0 % REPORT_INTERVAL_FRAMES < age_frames;
         self.changes.push(SurfaceChange::Moved { summary, was_safe });

@@ -170,6 +170,8 @@ pub struct SurfaceReport {
     pub durable_mark: Option<Mark>,
     /// A lower bound of the current frame: the latest one that was used, plus those that the surface has counted since.
     pub clock_frame: Frame,
+    /// Whether that count began at the stored frame, and neither an output nor a lane has corrected it since the start.
+    pub is_clock_stored: bool,
     /// Bit N is set if the frame N before the summary's moved the surface.
     pub recent_outputs: u64,
     /// The frames without an output between the first output and the last.

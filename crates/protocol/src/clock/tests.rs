@@ -135,11 +135,11 @@ fn verification_makes_the_clock_suspect_unless_the_rate_limit_defers_its_round()
 fn floor_moves_only_a_synchronized_clock_and_only_forward() {
     for (floor, expected) in [(FRAME - 5, FRAME), (FRAME, FRAME), (FRAME + 1, FRAME + 2)] {
         let mut clock = create_clock(Process::CHANNELS[0], START_NS);
-        _ = clock.jump_past(floor, &mut Outbox::default());
+        _ = clock.jump_past(floor, 0, &mut Outbox::default());
         assert_eq!(clock.get_frame(), expected);
     }
     let mut clock = create_unset_clock(Process::CHANNELS[0]);
-    _ = clock.jump_past(FRAME + 5, &mut Outbox::default());
+    _ = clock.jump_past(FRAME + 5, 0, &mut Outbox::default());
     assert!(!clock.is_synchronized());
 }
 

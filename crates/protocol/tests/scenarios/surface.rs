@@ -301,6 +301,15 @@ fn p4_surface_keeps_the_frame_numbers_from_repeating_when_every_clock_and_record
 }
 
 #[test]
+fn p4_frames_after_the_surface_s_checkpoint_are_not_used_again_when_it_restarts_with_everything_else() {
+    for mut aircraft in start_both() {
+        aircraft.run_frames(130);
+        aircraft.world.start_surface(SurfaceRestart::Killed);
+        check_cold_start(&mut aircraft, 0);
+    }
+}
+
+#[test]
 fn p4_frames_that_a_safe_state_has_missed_are_not_used_again_after_a_cold_start() {
     for restart in [None, Some(SurfaceRestart::Empty)] {
         for mut aircraft in start_both() {

@@ -25,6 +25,7 @@ fn create_report() -> SurfaceReport {
         durable_sequence: Default::default(),
         durable_mark: None,
         clock_frame: Frame(0),
+        is_clock_stored: false,
         recent_outputs: 0,
         missed_count: 0,
     }
