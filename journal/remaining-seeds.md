@@ -100,3 +100,41 @@ The fixes shifted each schedule onto an older fault. The exports differ from 715
 
 **59036 and 79302 were a false alarm.** The checker dropped a role change that a controller recorded during its Byzantine fault, and took the active controller for the standby
 ever after. It now keeps every role change. The clause is still judged only outside faults, and now also catches a controller that became the standby during one.
+
+## Commands, after the chain and the surface
+
+Seeds 0 to 69,999 of d660d62 had 11 failures about commands, and 85475 failed again. They have four causes. Each of the first three has a test in
+`crates/protocol/tests/scenarios/renewal.rs` that fails without its fix.
+
+**33521: a fuel cut executes twice.** A gateway started on a damaged journal, and its clock stepped forward by 111 s. That ended its wait of 1.8 s at once, so it
+read the marks while a command of its last boot was still queued at the channels. The controllers had not reported that record either. The command executed, and its
+retry was taken for a new ID. The first reading of the violation, a controller that repeats a confirmed command, was wrong.
+
+| Option | Result |
+|---|---|
+| Wait for the aircraft's frames alone | Not built: it adds a ground round trip to each start, and never ends without a link. |
+| Don't count the time by which a poll is late | Not enough: each pause would lengthen the wait. |
+| Count that time only if the aircraft's frames confirm the expiry | Chosen. The wait never ends earlier than before. The gateway wakes in each frame of it. |
+
+A scenario with such steps and kills failed none of 40 seeds before the fix either, so only the scripted test shows it.
+
+**8244, 19948, 64127: late after the first binding.** The actuator had restarted over a second earlier, and a paused or distant gateway still sent a version for the old
+boot. The channels bound it, the actuator closed it, and the version for the new boot came a ground round trip later.
+
+| Option | Result |
+|---|---|
+| The new boot executes the old version | Unsafe: it doesn't know what the old boot closed. |
+| The channel asks the actuator before each binding | Not built: two more hops for each command. |
+| The channel compares the boot in the actuator's clock probes | Chosen. Replies now carry it too, since the channels of 19948 had restarted. On a mismatch the channel probes once a frame, in case it missed the restart. |
+
+With kills of the actuators and pauses of the gateway at each command, 27 of 30 seeds failed before, and 0 of 30 after. 19948 also showed that each closure in a burst challenged the
+actuator again, which hid a boot that the gateway already knew, so it renewed the other commands for the old one.
+
+**43677, 59926, 85475: `unknown` after a cancellation.** We blamed a link above the supported 1.4 s, but 59926 has 1.02 s. Since the chain, a refusal needs the receipt, perhaps
+an earlier request for the mark, and the closure: up to three round trips, against a fixed timeout of 2 s. The timeout now adds four times the shortest of the chains' latest round trips.
+With round trips of 1.2 to 2.9 s, 1 of 24 seeds failed before, and none after. Restarting the timeout at each answer would not do there: the first can take over 2 s.
+
+**6464, 18427, 30516, 33647, 67833: a gap that never ends. The simulator was wrong.** Both copies of a record were dropped by the ground link, or in 33647 never left a killed
+gateway. A descendant reached the aircraft, and the journal was lost before a controller had fetched the parent. No copy exists, and the gap is the right answer. Preventing it needs a
+controller's acknowledgement before each descendant is sent or closed, which would delay a fuel cut by a round trip. The simulator assumed that a spared controller has every record. It now waives a
+record if neither controller's file has it, and either the link loses datagrams or a kill held its copies. Any other gap is still a violation.
