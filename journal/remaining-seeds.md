@@ -132,8 +132,8 @@ actuator again, which hid a boot that the gateway already knew, so it renewed th
 
 **43677, 59926, 85475: `unknown` after a cancellation.** We blamed a link above the supported 1.4 s, but 59926 has 1.02 s. Since the chain, a refusal needs the receipt, perhaps
 an earlier request for the mark, and the closure: up to three round trips, against a fixed timeout of 2 s. The timeout now adds four times the shortest of the chains' latest round trips.
-With round trips of 1.2 to 2.9 s, 1 of 24 seeds failed before, and none after. Restarting the timeout at each answer would not do there: the first can take over 2 s.
-On that link, 4 of 100 more seeds refuse a command at the end of its time to live, since most versions expire in transit. That is the limit of 1.4 s, and the checker still calls it a violation.
+With round trips of 1.2 to 2.9 s, 17 of 124 seeds failed before, 16 of them first on this, and none does so after. Restarting the timeout at each answer would not do there: the first can take over 2 s.
+On that link, 4 of the 124 still refuse a command at the end of its time to live, since most versions expire in transit. That is the limit of 1.4 s, and the checker still calls it a violation.
 
 **6464, 18427, 30516, 33647, 67833: a gap that never ends. The simulator was wrong.** Both copies of a record were dropped by the ground link, or in 33647 never left a killed
 gateway. A descendant reached the aircraft, and the journal was lost before a controller had fetched the parent. No copy exists, and the gap is the right answer. Preventing it needs a
