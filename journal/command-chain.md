@@ -69,6 +69,11 @@ sequence number at the controller was rejected: no old signature covers a parent
 - *The first query that a device remembers bounds what it has forgotten.* Seed 4910 delivered a query from before an actuation to a device that had lost its memory since, and the executed
   command was reported `lost`. 7151f6f has the same fault, but its simulator never restarted a device. A query now counts only with the device's current fencing token.
 - *An inherited command can wait 0.7 s for a dead actuator's mark.* That delayed a fuel cut behind it past the promised 2 s. It now waits 100 ms.
+- *A controller that runs is a copy.* A promise check replaced the disks of one controller, the other and the gateway within 3 s, each after the status showed
+  every process healthy, and 1,778 IDs were locked out. The refill took 64 records every 200 ms. A controller is now `starting` until it has the heads that the
+  journal had at its return and every parent that the journal can supply, and asks again 40 ms after an answer. Showing every missing parent would raise an alert for a lost datagram.
+- *The controllers can fetch an inherited command's outcome.* They ask once a second. The journal was lost 470 ms after it showed `lost`, and the command came back as
+  `refused`, since only the gateway knew of the binding. The gateway now sends that outcome with its commit.
 
 ## Seeds with other causes
 

@@ -146,7 +146,7 @@ fn p1_report_names_a_channel_whose_wrong_vote_arrives_a_frame_late() {
     controller.poll(&mut process.create_context());
     assert_eq!(
         controller.create_report(FRAME + 2),
-        RoleReport::Controller { excluded_channels: 0b100, head_sequences: Default::default() }
+        RoleReport::Controller { excluded_channels: 0b100, head_sequences: Default::default(), lacks_parents: false }
     );
 }
 

@@ -38,8 +38,9 @@ pub struct Heartbeat {
 pub enum RoleReport {
     /// `law_failed` is about its latest computation.
     Channel { recent_votes: u64, law_failed: bool },
-    /// Bit N of `excluded_channels` stands for `channel:N`. The heads are its log's, for each of `Process::ACTUATORS`.
-    Controller { excluded_channels: u8, head_sequences: [Sequence; 4] },
+    /// Bit N of `excluded_channels` stands for `channel:N`. The rest is about its log, with a head for each of
+    /// `Process::ACTUATORS`.
+    Controller { excluded_channels: u8, head_sequences: [Sequence; 4], lacks_parents: bool },
     /// The latest sample, which reaches the ground also while no record is applied.
     Sensor { sample: Option<(Frame, Values)> },
     /// What one lane knows about the surface.

@@ -92,6 +92,12 @@ impl OpenCommand {
         self.record.signed.as_ref().map(|command| &command.body)
     }
 
+    /// Returns the record that has its outcome, unless that is an earlier boot's refusal or is on another fork.
+    pub fn find_chain_record(&self) -> Option<ChainRecord> {
+        let record = self.chain_record.clone().or_else(|| self.get_sent().map(Command::to_record));
+        record.filter(|record| Some(record.compute_mark()) == self.record.mark)
+    }
+
     pub fn has_version(&self, command: &SignedCommand) -> bool {
         self.get_sent().is_some_and(|body| (body.sequence, &body.spec) == (command.body.sequence, &command.body.spec))
     }

@@ -146,7 +146,7 @@ pub enum AircraftMode {
 #[serde(rename_all = "snake_case")]
 pub enum Health {
     Healthy,
-    /// It is running, and its clock is not yet synchronized.
+    /// It is running, and its clock is not yet synchronized, or a controller's log has not caught up with the journal.
     Starting,
     /// An excluded channel, a channel whose law fails, or a sensor whose samples are invalid, frozen or in disagreement.
     Faulty,

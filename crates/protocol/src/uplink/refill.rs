@@ -6,13 +6,14 @@
 use gerrow_law::driver::Mark;
 use gerrow_record::{Process, Sequence};
 
+use super::chain::Chain;
 use super::{StoredRecord, Uplink, send_message};
 use crate::MILLISECOND_NS;
-use crate::message::{ChainEntry, ChainRecord, Message, Outcome, RecordRequest};
+use crate::message::{ChainEntry, ChainRecord, Message, Outcome, RecordRequest, RoleReport};
 use crate::node::{Outbox, TrafficClass};
 
 /// Bounds the time that a lying controller can take from the gateway's other aircraft.
-const MAX_REQUESTS_PER_WINDOW: u8 = 4;
+const MAX_REQUESTS_PER_WINDOW: u8 = 6;
 const WINDOW_NS: i64 = 200 * MILLISECOND_NS;
 
 #[derive(Clone, Debug, Default)]
@@ -23,6 +24,16 @@ pub struct Refills {
     pub requests: Vec<(usize, RecordRequest)>,
     /// For each controller, the number of the latest window with a request, and how many it had.
     request_counts: [(i64, u8); 2],
+    /// For each controller, what its log must reach before it counts as a copy of the journal.
+    pub catch_ups: [Option<CatchUp>; 2],
+}
+
+#[derive(Clone, Debug)]
+pub struct CatchUp {
+    /// The journal's heads when the controller started or returned.
+    head_sequences: [Sequence; 4],
+    /// Whether the journal had none of the parents that the controller last asked for, as after a waiver.
+    is_exhausted: bool,
 }
 
 impl Refills {
@@ -36,7 +47,20 @@ impl Refills {
 }
 
 impl Uplink {
-    pub(super) fn compare_heads(&mut self, controller: usize, head_sequences: [Sequence; 4], now_ns: i64) {
+    /// Takes in the latest heartbeat of `controller`. `has_returned` says that it follows a start or a silence.
+    pub(super) fn compare_heads(&mut self, controller: usize, has_returned: bool, now_ns: i64) {
+        let report = self.monitor.get_heartbeat(Process::CONTROLLERS[controller]).map(|heartbeat| &heartbeat.report);
+        let Some(&RoleReport::Controller { head_sequences, lacks_parents, .. }) = report else { return };
+        let catch_up = &mut self.refills.catch_ups[controller];
+        if has_returned {
+            let head_sequences = self.chains.each_ref().map(Chain::get_head_sequence);
+            *catch_up = Some(CatchUp { head_sequences, is_exhausted: false });
+        }
+        catch_up.take_if(|catch_up| {
+            let has_heads =
+                head_sequences.iter().zip(&catch_up.head_sequences).all(|(held, required)| held >= required);
+            has_heads && (!lacks_parents || catch_up.is_exhausted)
+        });
         let heads = self.chains.iter().zip(head_sequences);
         let marks = heads.filter_map(|(chain, sequence)| chain.head.filter(|head| head.sequence != sequence)).collect();
         if let Some(request) = RecordRequest::from_marks(&marks, &mut None, false) {
@@ -52,6 +76,9 @@ impl Uplink {
         for (controller, request) in std::mem::take(&mut self.refills.requests) {
             let entries = request
                 .list_entries(|mark| Ok(find_record(mark)?.map(|stored| stored.into_entry(&self.codec.keys))))?;
+            if let Some(catch_up) = self.refills.catch_ups[controller].as_mut().filter(|_| request.with_ancestors) {
+                catch_up.is_exhausted = entries.is_empty();
+            }
             for page in Message::iter_record_pages(&entries) {
                 send_message(&self.codec, &[Process::CONTROLLERS[controller]], &page, outbox);
             }

@@ -23,6 +23,8 @@ use crate::node::Outbox;
 /// The log holds this many of the newest records of the surface's chain, and all of the other chains.
 pub const MAX_SURFACE_RECORDS: usize = 12_288;
 const PARENT_REQUEST_INTERVAL_NS: i64 = 200 * MILLISECOND_NS;
+/// How long after a missing parent has arrived the next ones are requested.
+const PAGE_INTERVAL_NS: i64 = 40 * MILLISECOND_NS;
 const OUTCOME_REQUEST_INTERVAL_NS: i64 = 1000 * MILLISECOND_NS;
 
 /// The records for which the gateway is asked.
@@ -42,6 +44,7 @@ pub struct CommandLog {
     surface_marks: BTreeSet<Mark>,
     missing_parents: Backlog,
     missing_outcomes: Backlog,
+    has_new_parent: bool,
     file: LogFile,
     has_been_polled: bool,
 }
@@ -77,6 +80,7 @@ impl CommandLog {
         let (mark, actuator) = (record.compute_mark(), record.get_actuator());
         let is_full = actuator == Process::SURFACES && self.surface_marks.len() == MAX_SURFACE_RECORDS;
         let was_missing = self.missing_parents.marks.remove(&mark);
+        self.has_new_parent |= was_missing;
         match self.entries.get(&mark) {
             Some(known) if !entry.supersedes(known) => return false,
             Some(_) => {}
@@ -107,6 +111,10 @@ impl CommandLog {
         true
     }
 
+    pub fn lacks_parents(&self) -> bool {
+        !self.missing_parents.marks.is_empty()
+    }
+
     /// Answers a `message` of the gateway.
     pub fn answer_request(&self, message: Message, context: &mut Context) {
         let entries = match message {
@@ -129,6 +137,10 @@ impl CommandLog {
     pub fn poll_refill(&mut self, context: &mut Context) {
         if !std::mem::replace(&mut self.has_been_polled, true) {
             self.file.undecodable_entries.iter().for_each(|_| context.record_note(Note::LogEntryUndecodable));
+        }
+        if std::mem::take(&mut self.has_new_parent) {
+            let next_request_ns = &mut self.missing_parents.next_request_ns;
+            *next_request_ns = Some(context.get_now_ns() + PAGE_INTERVAL_NS).min(*next_request_ns);
         }
         for (backlog, interval_ns, with_ancestors) in [
             (&mut self.missing_parents, PARENT_REQUEST_INTERVAL_NS, true),

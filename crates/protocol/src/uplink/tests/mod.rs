@@ -13,7 +13,9 @@ use gerrow_record::{CommandAction, CommandState, Digest, FRAME_NS, Topology};
 
 use super::*;
 use crate::fixtures::*;
-use crate::message::{Ancestry, ChainRecord, Command, Incarnation, LaneReport, LogEntry, Outcome, SignedCommand};
+use crate::message::{
+    Ancestry, ChainRecord, Command, Incarnation, LaneReport, LogEntry, Outcome, RoleReport, SignedCommand,
+};
 use crate::node::Action;
 
 const CHANNEL: Process = Process::CHANNELS[0];

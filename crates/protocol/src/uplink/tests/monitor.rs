@@ -1,6 +1,7 @@
 //! P5: what the gateway concludes from heartbeats.
 
 use super::*;
+use crate::message::RecordRequest;
 
 fn get_status(gateway: &TestGateway) -> AircraftStatus {
     gateway.uplink.get_status(gateway.now_ns)
@@ -91,9 +92,9 @@ fn status_names_the_faulty_processes_by_the_active_controller_s_report() {
     gateway.update_lanes(|_, report| (report.active_controller, report.applied) = (1, Some(applied.clone())));
     gateway.get_heartbeat(Process::CHANNELS[0]).report = RoleReport::Channel { recent_votes: 0, law_failed: true };
     gateway.get_heartbeat(Process::CONTROLLERS[0]).report =
-        RoleReport::Controller { excluded_channels: 0b010, head_sequences: Default::default() };
+        RoleReport::Controller { excluded_channels: 0b010, head_sequences: Default::default(), lacks_parents: false };
     gateway.get_heartbeat(Process::CONTROLLERS[1]).report =
-        RoleReport::Controller { excluded_channels: 0b100, head_sequences: Default::default() };
+        RoleReport::Controller { excluded_channels: 0b100, head_sequences: Default::default(), lacks_parents: false };
     gateway.get_heartbeat(Process::CARGO).synchronized = false;
     gateway.run_frames(1);
     let list_processes = |predicate: fn(&ProcessStatus) -> bool| -> Vec<_> {
@@ -103,4 +104,33 @@ fn status_names_the_faulty_processes_by_the_active_controller_s_report() {
     assert_eq!(list_processes(|status| status.health == Health::Faulty), expected);
     assert_eq!(list_processes(|status| status.health == Health::Starting), [Process::CARGO]);
     assert_eq!(list_processes(|status| status.active), [Process::CONTROLLERS[1]]);
+}
+
+/// P2: an operator who waits for `healthy` before the next restart loses no record.
+#[test]
+fn controller_is_starting_until_its_log_has_the_heads_and_every_parent_that_the_journal_can_supply() {
+    let (mut gateway, controller) = (TestGateway::with_complete_journal(), Process::CONTROLLERS[1]);
+    gateway.submit_action("cargo", ReleaseCargo);
+    let head = gateway.get_signed("cargo").unwrap().sequence;
+    let report_log = |gateway: &mut TestGateway, boot, sequence, lacks_parents| {
+        let heartbeat = gateway.get_heartbeat(controller);
+        heartbeat.boot = BootId([boot; 8]);
+        heartbeat.report =
+            RoleReport::Controller { excluded_channels: 0, head_sequences: [sequence; 4], lacks_parents };
+        gateway.run_frames(3);
+        get_status(gateway).processes[controller.get_index()].health
+    };
+    for (boot, sequence, lacks_parents, expected) in [
+        (101, Sequence(0), false, Health::Starting),
+        (101, head, true, Health::Starting),
+        (101, head, false, Health::Healthy),
+        (101, head, true, Health::Healthy),
+        (102, head, true, Health::Starting),
+    ] {
+        assert_eq!(report_log(&mut gateway, boot, sequence, lacks_parents), expected, "boot {boot}, {sequence:?}");
+    }
+    let request = RecordRequest::from_marks(&[PARENT].into(), &mut None, true).unwrap();
+    gateway.run_frames(10);
+    gateway.receive_message(controller, &Message::RecordRequest(request));
+    assert_eq!(report_log(&mut gateway, 102, head, true), Health::Healthy);
 }

@@ -118,3 +118,29 @@ fn inquiries_that_a_pause_has_made_due_together_are_spaced() {
         1
     );
 }
+
+/// P2: only the gateway knows that it was bound, so after the journal's loss it would be `refused`.
+#[test]
+fn inherited_command_that_is_lost_reaches_the_controllers_with_its_outcome() {
+    let (earlier, command) = start_with_command();
+    let row = CommandRecord { first_bound_frame: Some(FRAME), generation: None, ..earlier.journal["cargo"].clone() };
+    let row = CommandRecord { cancel_requested: true, ..row };
+    let mut gateway = TestGateway::new(complete_journal(JournalSummary { open: vec![row], ..Default::default() }));
+    let find_probe = |gateway: &TestGateway| {
+        gateway.sent.iter().find_map(|(_, message)| match message {
+            Message::Inquiry { command, close: true } => Some(command.clone()),
+            _ => None,
+        })
+    };
+    gateway.wait_until(|gateway| find_probe(gateway).is_some()).unwrap();
+    let closure = LogEntry::sign_outcome(get_keys(Process::CARGO), find_probe(&gateway).unwrap(), Outcome::Closed);
+    gateway.receive_message(Process::CARGO, &Message::Entry(closure));
+    gateway.wait_until(|gateway| gateway.journal["cargo"].state == CommandState::Lost).unwrap();
+    let outcome = Outcome::Rejected { cause: RejectionCause::Cancelled, bound_frame: Some(FRAME) };
+    let entry = ChainEntry::seal_record(get_keys(Process::GATEWAY), command.to_record(), Some(outcome));
+    for controller in Process::CONTROLLERS {
+        assert!(
+            gateway.sent.contains(&(controller, Message::Records(Box::new([entry.clone()].into_iter().collect()))))
+        );
+    }
+}

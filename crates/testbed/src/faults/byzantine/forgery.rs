@@ -112,7 +112,7 @@ impl Adversary {
     pub(super) fn falsify_report(&mut self, message: &mut Message) {
         match message {
             Message::Heartbeat(heartbeat) => match &mut heartbeat.report {
-                RoleReport::Controller { excluded_channels, head_sequences } => {
+                RoleReport::Controller { excluded_channels, head_sequences, .. } => {
                     (*excluded_channels, *head_sequences) =
                         (u8::MAX, [Sequence(self.draw_element(&EXTREME_INTEGERS)); 4])
                 }
