@@ -130,7 +130,8 @@ fn controller_is_starting_until_its_log_has_the_heads_and_every_parent_that_the_
         assert_eq!(report_log(&mut gateway, boot, sequence, lacks_parents), expected, "boot {boot}, {sequence:?}");
     }
     let request = RecordRequest::from_marks(&[PARENT].into(), &mut None, true).unwrap();
-    gateway.run_frames(10);
+    // The next window of the rate limit, which a heartbeat in every frame uses up.
+    gateway.now_ns += 10 * FRAME_NS;
     gateway.receive_message(controller, &Message::RecordRequest(request));
     assert_eq!(report_log(&mut gateway, 102, head, true), Health::Healthy);
 }
