@@ -82,7 +82,7 @@ impl ServedAircraft {
                 stored,
                 (link.read_revision(), link.read_surface_memory()),
                 replica_hosts.clone(),
-                io.running_ns,
+                io.get_time().running_ns,
             )))
         } else {
             AirframeState::Remote { replica: stored.map(Box::new) }
@@ -110,7 +110,7 @@ impl ServedAircraft {
     pub fn handle_tick(&mut self, law: &LawDescription, safe_controls: Controls, io: &mut ProcessIo) {
         (0..self.lane_devices.len()).for_each(|index| self.serve_lane(index, io));
         if let AirframeState::Recovering(recovery) = &mut self.state {
-            if !recovery.is_complete(io.running_ns) {
+            if !recovery.is_complete(io.get_time().running_ns) {
                 return io.queue_item(&recovery.awaited_hosts, self.number, &Item::CheckpointRequest);
             }
             let DeviceProcessConfig { seed, external, .. } = *io.config;
@@ -128,14 +128,15 @@ impl ServedAircraft {
             }
             let (checkpoint, freshness) = recovery.take_checkpoint(initial, unix_time_us);
             io.aircraft_by_session.insert(checkpoint.session, self.number);
-            let external = external.map(|_| ExternalPhysics::new(self.number, law.initial_setpoints, io.running_ns));
+            let external =
+                external.map(|_| ExternalPhysics::new(self.number, law.initial_setpoints, io.get_time().running_ns));
             let surface =
                 Surface::start(self.topology.get_lanes().len(), checkpoint.surface.clone(), freshness, unix_time_us);
             self.state = AirframeState::Running(RealTimeAirframe::resume_from(
                 checkpoint,
                 (surface, safe_controls),
                 external,
-                io.running_ns,
+                io.get_time().running_ns,
             ));
         }
         let AirframeState::Running(airframe) = &mut self.state else { return };
@@ -173,7 +174,7 @@ impl ServedAircraft {
             (Item::Checkpoint(replica), AirframeState::Recovering(recovery))
                 if self.replica_hosts.contains(&sender) =>
             {
-                recovery.handle_reply(sender, replica.map(|replica| *replica), io.running_ns);
+                recovery.handle_reply(sender, replica.map(|replica| *replica), io.get_time().running_ns);
             }
             (Item::Checkpoint(Some(checkpoint)), AirframeState::Remote { replica }) if is_from_airframe => {
                 *replica = Some(checkpoint.clone());

@@ -6,13 +6,14 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use gerrow_law::driver::DiscreteReply;
-use gerrow_record::{Event, FRAME_NS, Process};
+use gerrow_record::{Event, Process};
 use gerrow_runtime::clock::read_monotonic_ns;
 use gerrow_runtime::recorder::Recorder;
 use gerrow_runtime::{bind_socket, watchdog};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
 use super::config::DeviceProcessConfig;
+use super::running_clock::RunningClock;
 use crate::checkpoint::CheckpointWriter;
 use crate::external::PhysicsRequest;
 use crate::network::{DeviceKey, Header, HostConnection, Item, LaneMessage, encode_item, seal_datagram, send_wakeup};
@@ -36,8 +37,7 @@ pub(super) struct ProcessIo<'a> {
     pub actions: Vec<AirframeAction>,
     /// The host's monotonic time.
     pub now_ns: i64,
-    /// Like `now_ns`, but a stall of this process counts as one frame.
-    pub running_ns: i64,
+    running_clock: RunningClock,
 }
 
 impl<'a> ProcessIo<'a> {
@@ -58,15 +58,21 @@ impl<'a> ProcessIo<'a> {
             actuator_addresses: BTreeMap::new(),
             actions: Vec::new(),
             now_ns: read_monotonic_ns(),
-            running_ns: 0,
+            running_clock: RunningClock::default(),
         })
     }
 
     pub fn read_clock(&mut self) {
+        self.advance_clocks(false);
+    }
+
+    pub fn begin_tick(&mut self) {
+        self.advance_clocks(true);
+    }
+
+    fn advance_clocks(&mut self, is_tick: bool) {
         let previous_ns = std::mem::replace(&mut self.now_ns, read_monotonic_ns());
-        let stall_ns = (self.now_ns - previous_ns - FRAME_NS).max(0);
-        self.running_ns += self.now_ns - previous_ns - stall_ns;
-        if stall_ns > 0 {
+        if let Some(stall_ns) = self.running_clock.advance_by(self.now_ns - previous_ns, is_tick) {
             let event = Event::Stall { duration_us: stall_ns as u64 / 1000 };
             for &aircraft in self.aircraft_by_session.values() {
                 self.recorder.record_event(aircraft, self.now_ns, &event);
@@ -75,7 +81,7 @@ impl<'a> ProcessIo<'a> {
     }
 
     pub fn get_time(&self) -> DeviceTime {
-        DeviceTime { host_ns: self.now_ns, running_ns: self.running_ns }
+        DeviceTime { host_ns: self.now_ns, running_ns: self.running_clock.running_ns }
     }
 
     /// Sleeps until a wake-up, an actuator, the external physics, a signal or `deadline_ns`.

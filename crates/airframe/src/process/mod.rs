@@ -7,6 +7,7 @@
 mod aircraft;
 mod config;
 mod io;
+mod running_clock;
 
 use std::collections::BTreeMap;
 use std::io::ErrorKind;
@@ -71,7 +72,7 @@ impl<'a> DeviceProcess<'a> {
             if is_last || self.io.now_ns >= next_tick_ns {
                 (last_tick_ns, next_tick_ns) = (self.io.now_ns, (self.io.now_ns / TICK_NS + 1) * TICK_NS);
                 self.receive_host_items();
-                self.io.read_clock();
+                self.io.begin_tick();
                 for aircraft in self.aircraft.values_mut() {
                     aircraft.handle_tick(self.law, self.safe_controls, &mut self.io);
                 }
