@@ -139,3 +139,39 @@ On that link, 4 of the 124 still refuse a command at the end of its time to live
 gateway. A descendant reached the aircraft, and the journal was lost before a controller had fetched the parent. No copy exists, and the gap is the right answer. Preventing it needs a
 controller's acknowledgement before each descendant is sent or closed, which would delay a fuel cut by a round trip. The simulator assumed that a spared controller has every record. It now waives a
 record if neither controller's file has it, and either the link loses datagrams or a kill held its copies. Any other gap is still a violation.
+
+## Frames and clocks, after the chain and the surface
+
+Seeds `0..70000` had eight such failures, with four causes. All four were in the product.
+
+**11697, 19471, 49673: a second outcome.** The computers restarted during a safe state, with wall clocks that were behind, and a lane had lost its record. The floor was the
+surface's last output, so the missed frames after it were marked again. On real processes the same floor put frame time 1.4 and 4 s back, which prolongs every signed expiry.
+
+| Option | Result |
+|---|---|
+| A cold start prefers any running clock | Not built: the only running computer may lie, and in 11697 none ran. |
+| The gateway supplies the floor | Not built: it follows the aircraft's time, and its own clock faults would then move the aircraft. |
+| The surface reports a frame that its timer advances | Chosen. It counted those frames for its timeout anyway. While it is safe, a lane's request raises the count, which repairs it after a restart. |
+| A lane's request always raises the count | Rejected: one partitioned lane that drifts would keep making a flying aircraft jump. |
+| A restarted surface adds a margin to its stored frame | Rejected: each of its restarts would make right clocks jump. |
+| Only a clock that is behind a stored frame jumps 2 s further | Chosen. The checkpoint is up to 1 s old, and a power loss of everything repeated outputs on real processes. |
+
+Drawn conditions on three hosts, each replaced 20 times a minute for 2 s, failed 11 of 200 seeds before, and 4 with the count. In all four the surface had restarted too, so
+no process or disk knew the frames. The checker now allows a repetition only then: the lane has lost its record, the surface has started since it last heard that lane,
+and the frame is after the surface's stored one. With a restart of the surface every 1.5 s as well, 22 of 1,600 seeds fail without the margin and 8 with it.
+
+*Still open:* those 8, of which one was read. Every clock and record is lost, and the new time falls after the surface's stored frame but before the last one used. Frame numbers that had
+outputs then come again, and the checker, which keeps its evidence by frame, reports a P1 violation.
+
+**31075, 46555, 52871: a sample before its frame.** A partition left one lane 7 to 12 ms behind. It learned a lock from a peer, and rightly didn't apply it, since the datagram
+came from the future. At its next wake-up a report of the surface, which has no send time, applied it: in two of the seeds 2 and 4 ms after the real deadline. A report now applies nothing.
+`partitioned-hosts` went from 28 failing seeds of 200 to 0.
+
+**66038: frame time ran 0.3% fast.** The bounds of a round lose the path's delay at each end, and so did the computer's own reading, whose width is zero. With one witness
+ahead, that reading became the lower bound and said "2.5 ms ahead". So on a slow path one drifting or lying computer moved all clocks. The own reading is now as
+wide as the subtraction. `drifting-computer` went from 38 failing seeds of 40 to 0.
+
+**9314: the standby sent.** A backlog ran at 25 commands a frame. By the code, a thirteenth for one actuator exceeds the controller's 12 signature checks, and the standby takes over 5 ms later.
+The first delivery of a command with two valid tags, inside its window, now doesn't count. A liar can't repeat that, whereas a higher limit would only move the failure.
+
+Missed frames before and after all but the margin: `machine-down` 2 and 1 of 240,000, `one-faulty` 0 and 0 of 200,000, a replaying sensor 0 and 0 of 20,000.
