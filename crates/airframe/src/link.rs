@@ -25,8 +25,8 @@ const MAX_QUANTITIES_AGE_NS: i64 = 2_000_000_000;
 /// Holds the expiry and the quantities.
 type QuantitiesMailbox<'a> = Mailbox<'a, 64>;
 /// Holds a report or a memory.
-type SurfaceMailbox<'a> = Mailbox<'a, 1728>;
-type RequestMailbox<'a> = Mailbox<'a, 224>;
+type SurfaceMailbox<'a> = Mailbox<'a, 1744>;
+type RequestMailbox<'a> = Mailbox<'a, 240>;
 type OutputEncoding = Encoding<192>;
 
 // A lane's ring has the counts of written and of read outputs, and then the slots.
