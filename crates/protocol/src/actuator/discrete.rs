@@ -41,6 +41,7 @@ pub struct DiscreteActuator {
     receipts: BTreeMap<CommandKey, LogEntry>,
     /// No command up to this may be actuated: a later one has executed (P3), or its receipt may have been evicted.
     closed_through: Sequence,
+    clock_jump_count: u8,
 }
 
 impl DiscreteActuator {
@@ -204,6 +205,11 @@ impl Machine for DiscreteActuator {
     }
 
     fn poll(&mut self, context: &mut Context) {
+        // P3: a jump back could reopen a window that has passed. The controllers repeat the deliveries that are current.
+        let jump_count = context.get_clock().get_jump_count();
+        if std::mem::replace(&mut self.clock_jump_count, jump_count) != jump_count {
+            self.pending.values_mut().for_each(|pending| pending.bound_frame = None);
+        }
         if !self.device.poll_request(context) {
             return;
         }

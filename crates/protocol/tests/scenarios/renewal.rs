@@ -343,3 +343,24 @@ fn p2_forward_step_of_the_gateways_clock_does_not_end_the_wait_for_earlier_comma
     aircraft.wait_for_state("cargo", CommandState::Executed, 2 * TWO_SECONDS_FRAMES);
     assert_eq!(aircraft.history.list_executed_ids(), ["cargo"]);
 }
+
+#[test]
+fn p3_delivery_that_waited_in_a_pause_does_not_execute_after_the_frame_time_goes_back() {
+    let mut aircraft = Aircraft::start_flying();
+    aircraft.pause_process(Process::CARGO, 10 * FRAME_NS);
+    aircraft.release_cargo("cargo");
+    aircraft.wait_for_state("cargo", CommandState::Bound, 2);
+    let bound_frame = aircraft.history.journal[0].bound_frame;
+    aircraft.run_frames(1);
+    aircraft.rewrite_packets(|packet| {
+        if packet.receiver == Process::CARGO && matches!(packet.message, Message::ClockReply { .. }) {
+            packet.sent_ns -= 8 * FRAME_NS;
+        }
+    });
+    aircraft.drop_packets(|packet| matches!(packet.message, Message::CommandDelivery(_)));
+    aircraft.run_frames(20);
+    assert!(aircraft.history.executed_ids.is_empty());
+    aircraft.clear_filters();
+    aircraft.wait_for_state("cargo", CommandState::Executed, 100);
+    assert!(aircraft.history.journal[0].bound_frame > bound_frame);
+}
