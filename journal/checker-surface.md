@@ -86,6 +86,18 @@ The checker already judged such an axis, since the simulator and a single host h
 Their counts of frames and commands are unchanged. Periods of one frame time share their shift, so that the hosts' errors in measuring steps don't
 add up. A tolerance of 500 ms for that was wrong: a host that had not followed a step of 200 ms pulled the others with it. It is 100 ms.
 
+Sessions on either side of a restart of all hosts share no frame time. The first version joined such groups longest first, and left a short one to fit
+between two others. All hosts of a loopback fleet have the same clock, which gives the true alignment. One fleet with 1,536 sessions had:
+
+| Reader | Violations of P1, P3 and P4 | Pairs of sessions over 100 ms wrong | Worst |
+|---|---|---|---|
+| Follows each step | 40, 19 and 72 | not measured | |
+| One axis, longest group first | 0, 14 and 0 | 960 | 5,806 ms |
+| One axis, successive groups nearest first | 0, 0 and 0 | 0 | 90 ms |
+
+"The safe output began as late as 479 ms" on starved cores is no false alarm. The device process counted up to a frame at each reading of its clock, and its
+timer took one step in a tick of many readings.
+
 ## Other reports
 
 "Sampled 5 to 20 ms before the frame began" is the product's. Both times are on one host's clock. With simulated hops of 0.2 to 20 ms and no
