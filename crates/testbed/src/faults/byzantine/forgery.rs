@@ -95,7 +95,7 @@ impl Adversary {
                 let entries = Box::new([ChainEntry::Signed(self.forge_entry(frame))].into_iter().collect());
                 (&COMPUTERS_AND_GATEWAY[3..], Message::Records(entries))
             }
-            13 => (&Process::COMPUTERS, Message::ClockFloor(frame + 1000)),
+            13 => (&Process::COMPUTERS, Message::ClockFloor { floor: frame + 1000, margin_frames: 0 }),
             _ => {
                 let status = Status {
                     frame,
@@ -112,7 +112,7 @@ impl Adversary {
     pub(super) fn falsify_report(&mut self, message: &mut Message) {
         match message {
             Message::Heartbeat(heartbeat) => match &mut heartbeat.report {
-                RoleReport::Controller { excluded_channels, head_sequences } => {
+                RoleReport::Controller { excluded_channels, head_sequences, .. } => {
                     (*excluded_channels, *head_sequences) =
                         (u8::MAX, [Sequence(self.draw_element(&EXTREME_INTEGERS)); 4])
                 }
