@@ -197,6 +197,17 @@ fn list_one_lane_scenarios() -> Vec<Scenario> {
             ],
             ..base
         },
+        // A cancelled command is not signed again, so its closure is its outcome.
+        Scenario {
+            name: "cancellations",
+            large_bound: 3,
+            liars: &[],
+            script: vec![release_cargo.clone()],
+            window: 0..1,
+            classes: &[Class::Device, Class::CommandRestart, Class::Cancellation],
+            goals: vec![(2, ClosedByCancellation), (1, ExecutedDespiteCancellation)],
+            ..base
+        },
         Scenario {
             name: "device-restarts",
             liars: &[],
