@@ -43,6 +43,8 @@ pub(super) struct SimulatedAircraft<'a> {
     suspensions: Vec<Suspension>,
     /// The discrete devices' memory at their last restart.
     device_backup: DiscreteBackup,
+    /// See [`Simulation::may_lose_journal_and_logs`].
+    pub relies_on_devices: bool,
     /// The time that the clocks of the computers and lanes have missed while suspended, because they stepped back.
     pub hidden_ns: i64,
     /// The processes that are about to be stopped, as soon as one of them is between two actions.
@@ -107,6 +109,7 @@ impl<'a> SimulatedAircraft<'a> {
             environment,
             suspensions,
             device_backup: DiscreteBackup::default(),
+            relies_on_devices: simulation.may_lose_journal_and_logs(aircraft),
             hidden_ns: 0,
             pending_stops: ProcessSet::default(),
             running_process: Process::RUNNER,
@@ -279,7 +282,7 @@ impl<'a> SimulatedAircraft<'a> {
         }
         let earlier_backup = std::mem::replace(&mut self.device_backup, self.world.back_up_discrete_devices());
         let backup = match restart_disk {
-            _ if !simulation.may_lose_device_memory() => None,
+            _ if self.relies_on_devices => None,
             RestartDisk::Keep => None,
             RestartDisk::Stale => Some(earlier_backup),
             RestartDisk::Damaged | RestartDisk::Empty => Some(DiscreteBackup::default()),
@@ -302,9 +305,9 @@ impl<'a> SimulatedAircraft<'a> {
 
     pub fn restart_process(&mut self, process: Process, restart_disk: RestartDisk) {
         let restart_disk = if process == Process::GATEWAY { self.restart_replicas(restart_disk) } else { restart_disk };
-        self.restart_discrete_devices(process, restart_disk);
         let is_replicated = process == Process::GATEWAY && self.world.journal_generation.is_some();
         let min_write_count = if is_replicated { self.world.count_irreplaceable_writes() } else { 0 };
+        self.restart_discrete_devices(process, restart_disk);
         let (now_ns, instance) = (self.world.get_now_ns(), self.world.get_instance_mut(process));
         let (disk, random) = (&mut instance.disk, &mut self.environment.random);
         match restart_disk {

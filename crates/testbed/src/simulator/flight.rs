@@ -101,7 +101,7 @@ impl<'a, 'w> Flight<'a, 'w> {
 
     /// Requires that every gap ends. An operator waives one only if the journal was lost and no controller was spared.
     fn close_gaps(&mut self) -> Result<(), Failure> {
-        let may_lose_records = self.simulation.may_lose_journal() && !self.simulation.are_controllers_spared();
+        let may_lose_records = self.aircraft.relies_on_devices;
         self.wait_until("the recovery", RECOVERY_TIMEOUT_NS, |aircraft| {
             let (uplink, _) = aircraft.world.get_uplink()?;
             let gap = uplink.iter_gaps().next()?;

@@ -30,7 +30,7 @@ use rayon::prelude::*;
 use self::aircraft::SimulatedAircraft;
 pub use self::campaign::{Campaign, CampaignResult, SeedSet};
 use self::flight::{Failure, Flight};
-use crate::scenario::{Fault, FaultKind, Overrides, RestartDisk, Scenario, Schedule, Target};
+use crate::scenario::{Fault, FaultKind, Occurrence, Overrides, RestartDisk, Scenario, Schedule, Target};
 
 type Generator = rand_xoshiro::Xoshiro256PlusPlus;
 
@@ -52,6 +52,19 @@ pub struct Simulation {
     /// With drawn conditions the client also cancels commands, and ends each flight with a new command for each
     /// actuator. A scenario file's report counts only what the file asks for.
     is_drawn: bool,
+}
+
+/// `process` is the gateway or a controller. A target that is drawn during the flight counts for every candidate.
+fn may_hit_process(fault: &Fault, occurrence: &Occurrence, process: Process) -> bool {
+    let is_candidate = |target: &Target| match *target {
+        Target::Named(own) => own == process,
+        Target::Host(_) => occurrence.host_processes.has_any(process),
+        Target::AllLanes | Target::Lane | Target::Channel | Target::Sensor | Target::Actuator => false,
+        Target::ActiveController | Target::StandbyController | Target::Controller | Target::Computer => {
+            process != Process::GATEWAY
+        }
+    };
+    fault.targets.iter().any(is_candidate) && (process == Process::GATEWAY || !occurrence.is_gateway_only)
 }
 
 impl Simulation {
@@ -81,27 +94,26 @@ impl Simulation {
         Ok(SimulatedAirframe::new(self.law.get_description(), self.scenario.seed, aircraft, origin)?)
     }
 
-    fn may_lose_journal(&self) -> bool {
-        let loses_disk = |fault: &&Fault| matches!(fault.kind, FaultKind::Kill { disk } if disk != RestartDisk::Keep);
-        self.scenario.faults.iter().filter(loses_disk).any(|fault| fault.stops_gateway() || fault.hits_host())
+    fn iter_occurrences(&self, aircraft: u32) -> impl Iterator<Item = (&Fault, &Occurrence)> {
+        let occurrences = self.schedule.aircraft[aircraft as usize].occurrences.iter();
+        occurrences.map(|occurrence| (&self.scenario.faults[occurrence.entry as usize], occurrence))
     }
 
-    /// Returns whether both controllers run, tell the truth and can be reached throughout.
-    fn are_controllers_spared(&self) -> bool {
-        let spares_controllers = |target: &Target| match *target {
-            Target::Named(process) => !Process::CONTROLLERS.contains(&process),
-            Target::AllLanes | Target::Lane | Target::Channel | Target::Sensor | Target::Actuator => true,
-            _ => false,
+    /// Returns whether `aircraft` can lose its journal while no controller is certain to run and to be reachable. P2 then
+    /// relies on the devices' memory alone.
+    fn may_lose_journal_and_logs(&self, aircraft: u32) -> bool {
+        let loses_journal = |(fault, occurrence): (&Fault, &Occurrence)| {
+            matches!(fault.kind, FaultKind::Kill { disk } if disk != RestartDisk::Keep)
+                && may_hit_process(fault, occurrence, Process::GATEWAY)
         };
-        let is_harmless = |fault: &Fault| {
-            !matches!(fault.kind, FaultKind::Partition { .. }) && fault.targets.iter().all(spares_controllers)
+        let may_lose_log = |controller| {
+            self.iter_occurrences(aircraft).any(|(fault, occurrence)| {
+                let is_partition = matches!(fault.kind, FaultKind::Partition { .. });
+                may_hit_process(fault, occurrence, controller)
+                    || is_partition && may_hit_process(fault, occurrence, Process::GATEWAY)
+            })
         };
-        self.scenario.faults.iter().all(is_harmless)
-    }
-
-    /// P2 assumes that the journal, the device or a running controller remembers.
-    fn may_lose_device_memory(&self) -> bool {
-        !self.may_lose_journal() || self.are_controllers_spared()
+        self.iter_occurrences(aircraft).any(loses_journal) && Process::CONTROLLERS.into_iter().all(may_lose_log)
     }
 
     /// A replicated journal is simulated as one disk with the committed writes, and a new leader as a restart.

@@ -36,7 +36,7 @@ pub(super) fn draw_surface_faults(interval_s: f64, duration_ns: i64, random: &mu
 impl SimulatedAircraft<'_> {
     pub(super) fn perform_surface_fault(&mut self, (_, phase, restart): SurfaceFault) {
         let is_loss = matches!(restart, SurfaceRestart::Empty | SurfaceRestart::PowerLost { lost_count: 1.. });
-        let violates_assumption = is_loss && !self.environment.simulation.may_lose_device_memory();
+        let violates_assumption = is_loss && self.relies_on_devices;
         let restart = if violates_assumption { SurfaceRestart::PowerLost { lost_count: 0 } } else { restart };
         let mode = restart.get_disk_mode();
         self.record_event(create_fault_event("kill", Some(mode), Process::AIRFRAME, phase, self.world.get_frame()));
