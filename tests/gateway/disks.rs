@@ -239,13 +239,11 @@ fn clean_restart_of_the_fleet_leaves_no_command_unknown_and_locks_no_id_out() {
     assert_eq!(fleet.check_record()["commands"]["executed"], executed_count + actions.len());
 }
 
-/// Returns once `requests` are sent to an aircraft that can't execute them before the result is dropped.
-fn send_without_controllers(fleet: &Fleet, requests: &[CommandRequest]) -> Pause {
+/// Returns once `request` is sent to an aircraft that can't execute it before the result is dropped.
+fn send_without_controllers(fleet: &Fleet, request: &CommandRequest) -> Pause {
     let pause = fleet.pause_processes(0, &Process::CONTROLLERS);
-    for request in requests {
-        let is_sent = |command: &Command| matches!(command.state, CommandState::Sent | CommandState::Bound);
-        wait_until(&request.id, || fleet.client.submit_command(0, request, Duration::ZERO).ok().filter(is_sent));
-    }
+    let is_sent = |command: &Command| matches!(command.state, CommandState::Sent | CommandState::Bound);
+    wait_until(&request.id, || fleet.client.submit_command(0, request, Duration::ZERO).ok().filter(is_sent));
     pause
 }
 
@@ -259,7 +257,7 @@ fn create_open_requests() -> [CommandRequest; 2] {
 fn command_that_is_sent_at_a_clean_stop_has_one_outcome_after_the_restart_and_after_a_restore() {
     for request in create_open_requests() {
         let (mut fleet, backups) = (Fleet::start_processes(1), tempfile::tempdir().unwrap());
-        let _pause = send_without_controllers(&fleet, std::slice::from_ref(&request));
+        let _pause = send_without_controllers(&fleet, &request);
         fleet.restart_fleet(|data| back_up_journal_and_devices(data, backups.path()));
         let command = wait_until_final(&fleet, &request);
         fleet.wait_until_flying();
@@ -269,6 +267,89 @@ fn command_that_is_sent_at_a_clean_stop_has_one_outcome_after_the_restart_and_af
         let restored = wait_until_final(&fleet, &request);
         assert_eq!((restored.state, restored.executed_frame), (command.state, command.executed_frame));
         assert_eq!(fleet.check_record()["commands"]["executed"], 1 + u64::from(command.executed_frame.is_some()));
+    }
+}
+
+/// P2
+#[test]
+fn executed_command_is_not_shown_as_open_by_a_stale_journal() {
+    for request in create_open_requests() {
+        let fleet = &Fleet::start_processes(1);
+        let backup_directory = fleet.directory.path().join("backup");
+        let pause = send_without_controllers(fleet, &request);
+        let gateway_pause = Pause::new(vec![fleet.get_gateway_pid()]);
+        copy_directory(&fleet.get_journal_directory(), &backup_directory);
+        drop((gateway_pause, pause));
+        let executed = wait_until_final(fleet, &request);
+        assert_eq!(executed.state, CommandState::Executed);
+
+        fleet.replace_gateway(|directory| {
+            remove_directory(directory);
+            copy_directory(&backup_directory, directory);
+        });
+        thread::scope(|scope| {
+            let found = scope.spawn(|| fleet.client.get_command(&executed.id, Duration::ZERO));
+            let resubmitted = fleet.client.submit_command(0, &request, Duration::ZERO);
+            for command in [found.join().unwrap(), resubmitted] {
+                assert_eq!(command.unwrap().executed_frame, executed.executed_frame);
+            }
+        });
+    }
+}
+
+/// P2: the backup has the command as `queued`, and only the aircraft knows that it has executed since.
+#[test]
+fn queued_command_of_a_stale_journal_is_unknown_while_its_aircraft_is_unreachable() {
+    let fleet = Fleet::start_processes(1);
+    let (backup_directory, [request, _]) = (fleet.directory.path().join("backup"), create_open_requests());
+    let onboard: Vec<_> = Topology::ONE_LANE.iter_onboard().map(|process| fleet.get_pid(0, process)).collect();
+    let pause = Pause::new(onboard.clone());
+    fleet.replace_gateway(|_| {});
+    let request = CommandRequest { is_new_id: true, ..request };
+    assert_eq!(fleet.client.submit_command(0, &request, Duration::ZERO).unwrap().state, CommandState::Queued);
+    fleet.replace_gateway(|directory| copy_directory(directory, &backup_directory));
+    drop(pause);
+    let outcome = wait_until_final(&fleet, &request);
+
+    let pause = Pause::new(onboard);
+    fleet.replace_gateway(|directory| {
+        remove_directory(directory);
+        copy_directory(&backup_directory, directory);
+    });
+    let unconfirmed = fleet.client.get_command(&outcome.id, TIMEOUT).unwrap();
+    assert_eq!(unconfirmed.state, CommandState::Unknown);
+    assert_eq!(fleet.client.submit_command(0, &request, Duration::ZERO).unwrap(), unconfirmed);
+    drop(pause);
+    let recovered = wait_until_final(&fleet, &request);
+    assert_eq!((recovered.state, recovered.executed_frame), (outcome.state, outcome.executed_frame));
+}
+
+/// P2
+#[test]
+fn cancellation_is_stored_while_the_state_of_its_command_is_unconfirmed() {
+    let fleet = Fleet::start_processes(1);
+    let pause = fleet.pause_processes(0, &Topology::ONE_LANE.iter_onboard().collect::<Vec<_>>());
+    fleet.replace_gateway(|_| {});
+    let request = create_generated_request("drop", "release-cargo");
+    fleet.client.submit_command(0, &request, Duration::ZERO).unwrap();
+    fleet.replace_gateway(|_| {});
+    assert_eq!(fleet.run_client(&["cancel", "drop", "--timeout-ms", "1"]).status.code(), Some(3));
+    drop(pause);
+    assert_eq!(wait_until_final(&fleet, &request).reason.as_deref(), Some("cancelled"));
+}
+
+/// P2
+#[test]
+fn command_that_is_sent_when_the_whole_host_is_killed_has_an_outcome() {
+    for request in create_open_requests() {
+        let mut fleet = Fleet::start_processes(1);
+        let _pause = send_without_controllers(&fleet, &request);
+        fleet.kill_supervisor();
+        fleet.restart_fleet(|_| {});
+        assert_eq!(wait_until_final(&fleet, &request).executed_frame, None);
+        fleet.wait_until_flying();
+        assert_eq!(fleet.run_uplink(0, "later", &request.action, request.value).state, CommandState::Executed);
+        assert_eq!(fleet.check_record()["commands"]["executed"], 1);
     }
 }
 

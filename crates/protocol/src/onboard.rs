@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use gerrow_law::Law;
-use gerrow_record::{FRAME_NS, Frame, Process, Role};
+use gerrow_record::{FRAME_NS, Frame, Process, ProcessSet, Role};
 
 use crate::actuator::DiscreteActuator;
 use crate::channel::Channel;
@@ -19,7 +19,7 @@ use crate::node::{DiscreteReply, Node, Outbox, SensorDriver, SurfaceReport, Wake
 use crate::observer::Observer;
 use crate::role::Machine;
 use crate::sensor::Sensor;
-use crate::wire::{Authenticated, Codec, record_refusal};
+use crate::wire::{Authenticated, Codec, record_mismatch};
 
 const STALE_FRAMES: u64 = 10;
 
@@ -57,8 +57,7 @@ pub struct OnboardNode {
     heartbeat_count: u64,
     heartbeat_period: Option<u64>,
     challenge_nonce: u64,
-    /// A bit for each peer whose refusal has been recorded.
-    refused_peers: u16,
+    mismatched_peers: ProcessSet,
 }
 
 impl OnboardNode {
@@ -71,7 +70,7 @@ impl OnboardNode {
     ) -> Self {
         let (process, topology) = (config.keys.get_process(), config.keys.get_topology());
         let machine = match process.get_role() {
-            Role::Channel(index) => AnyMachine::Channel(Channel::new(index, law)),
+            Role::Channel(_) => AnyMachine::Channel(Channel::default()),
             Role::Controller(index) => AnyMachine::Controller(Controller::new(index, &config)),
             Role::Sensor(_) => AnyMachine::Sensor(Sensor::new(sensor_driver.expect("a sensor has a driver"))),
             Role::DiscreteActuator => AnyMachine::DiscreteActuator(DiscreteActuator::default()),
@@ -80,6 +79,7 @@ impl OnboardNode {
         };
         let endpoint = Endpoint {
             codec: Codec { keys: config.keys, fingerprint: config.fingerprint },
+            law,
             clock: FrameClock::new(process, topology, config.boot, config.clock_offset_ns, now_ns),
             tuning: config.tuning,
             boot: config.boot,
@@ -95,7 +95,7 @@ impl OnboardNode {
             heartbeat_count: 0,
             heartbeat_period: None,
             challenge_nonce: 0,
-            refused_peers: 0,
+            mismatched_peers: ProcessSet::default(),
         }
     }
 }
@@ -113,7 +113,7 @@ impl Node for OnboardNode {
         let context = &mut Context::new(&mut self.endpoint, now_ns, outbox);
         let Authenticated { sender, sent_ns, message } = match context.endpoint.codec.open_datagram(datagram) {
             Ok(authenticated) => authenticated,
-            Err(rejection) => return record_refusal(rejection, &mut self.refused_peers, context.outbox),
+            Err(rejection) => return record_mismatch(rejection, &mut self.mismatched_peers, context.outbox),
         };
         let synchronized = context.get_clock().is_synchronized();
         let action_count = context.outbox.actions.len();
@@ -170,14 +170,11 @@ impl Node for OnboardNode {
         self.observer.observe_actions(&outbox.actions[action_count..]);
     }
 
-    fn set_record_failing(&mut self, is_failing: bool) {
-        self.is_record_failing = is_failing;
-        self.observer.set_own_condition(Condition::RecordFailing, is_failing);
-    }
-
-    fn set_storage_health(&mut self, is_failing: bool, was_damaged: bool) {
-        self.observer.set_own_condition(Condition::StorageFailing, is_failing);
-        self.observer.set_own_condition(Condition::StorageDamaged, was_damaged);
+    fn set_condition(&mut self, condition: Condition, is_active: bool) {
+        if condition == Condition::RecordFailing {
+            self.is_record_failing = is_active;
+        }
+        self.observer.set_own_condition(condition, is_active);
     }
 
     fn poll(&mut self, now_ns: i64, outbox: &mut Outbox) -> Wakeup {

@@ -4,7 +4,6 @@
 //! lanes announce any other outcome, and a channel that has reason to doubt asks them. A wrong assumption costs a vote
 //! and never a wrong output.
 
-use gerrow_law::Law;
 use gerrow_record::{Digest, Epoch, Frame, Note, Process};
 
 use super::states::{Base, Computed, MAX_PARENT_AGE_FRAMES, StateCache};
@@ -21,12 +20,6 @@ pub struct Parent {
     pub epoch: Epoch,
     /// Whether the safe state has come since, so that its state is not continued.
     pub needs_reset: bool,
-}
-
-impl Parent {
-    fn continue_from(parent: &Computed) -> Self {
-        Self { digest: parent.digest, epoch: parent.record.epoch, needs_reset: false }
-    }
 }
 
 #[derive(Clone, Debug, Default, Hash)]
@@ -49,31 +42,24 @@ impl ParentTracker {
         self.own_votes[frame.0 as usize % 2] = Some((frame, digest));
     }
 
-    pub fn handle_status(&mut self, sender: Process, status: Status, law: &dyn Law, context: &mut Context) {
+    pub fn handle_status(&mut self, sender: Process, status: Status, context: &mut Context) {
         self.lanes.update_status(sender, status, context.get_frame());
         if let Some(Lock::Chosen(lock)) = self.lanes.get_lock()
             && self.states.get_computed(lock.digest).is_none()
-            && self.states.learn_record(StateCache::LANES_SOURCE, &lock.record, law)
+            && self.states.learn_record(StateCache::LANES_SOURCE, &lock.record, &*context.endpoint.law)
         {
             context.record_note(Note::ParentRecomputed);
         }
     }
 
-    pub fn handle_peer_parent(
-        &mut self,
-        peer: usize,
-        frame: Frame,
-        parent: &FrameRecord,
-        law: &dyn Law,
-        context: &mut Context,
-    ) {
+    pub fn handle_peer_parent(&mut self, peer: usize, frame: Frame, parent: &FrameRecord, context: &mut Context) {
         let is_recent = parent.frame < frame
             && (context.get_frame() - MAX_PARENT_AGE_FRAMES..=context.get_frame()).contains(&parent.frame);
         let mut digest = self.states.find_digest(parent);
         if digest.is_none()
             && is_recent
             && context.admit_costly_operation(Process::CHANNELS[peer])
-            && self.states.learn_record(peer, parent, law)
+            && self.states.learn_record(peer, parent, &*context.endpoint.law)
         {
             context.record_note(Note::ParentRecomputed);
             digest = self.states.find_digest(parent);
@@ -81,12 +67,12 @@ impl ParentTracker {
         (self.peer_parents[peer], self.peer_parent_frame) = (Some((frame, digest)), parent.frame);
     }
 
-    pub fn handle_chunk(&mut self, peer: usize, chunk: &StateChunk, law: &dyn Law, context: &mut Context) {
+    pub fn handle_chunk(&mut self, peer: usize, chunk: &StateChunk, context: &mut Context) {
         if let Some(computed) = self.transfer.as_mut().and_then(|transfer| transfer.add_chunk(peer, chunk)) {
             context.record_note(Note::StateFetched);
             self.transfer = None;
             self.states.insert_computed(computed);
-            self.states.recompute_pending(law);
+            self.states.recompute_pending(&*context.endpoint.law);
         }
     }
 
@@ -116,9 +102,9 @@ impl ParentTracker {
             Some(record) if record.frame == frame => self.states.get_computed(record.parent),
             _ => self.states.get_computed(lock.get_digest()).filter(|_| !lock.is_expired(frame)),
         };
-        parent
-            .filter(|parent| parent.record.frame < frame && parent.record.epoch >= lock.get_epoch())
-            .map(Parent::continue_from)
+        let Computed { digest, record, .. } = parent?;
+        let is_valid = record.frame < frame && record.epoch >= lock.get_epoch();
+        is_valid.then_some(Parent { digest: *digest, epoch: record.epoch, needs_reset: false })
     }
 
     fn is_parent_stated(&self, frame: Frame, context: &Context) -> bool {
@@ -165,7 +151,7 @@ impl ParentTracker {
     }
 
     /// P5: fetches the state of a recent lock that can't be recomputed.
-    pub fn fetch_state(&mut self, own_index: usize, frame: Frame, context: &mut Context) {
+    pub fn fetch_state(&mut self, frame: Frame, context: &mut Context) {
         let is_recent = |record: &FrameRecord| (record.frame..=record.frame + MAX_PARENT_AGE_FRAMES).contains(&frame);
         let lock = self.lanes.get_lock().filter(|lock| self.states.get_computed(lock.get_digest()).is_none());
         let Some(missing) = lock.and_then(Lock::get_record).filter(|record| is_recent(record)) else {
@@ -174,8 +160,6 @@ impl ParentTracker {
         };
         // The frames chosen during a transfer are recomputed afterwards, so a newer one doesn't restart it.
         self.transfer.take_if(|transfer| !is_recent(&transfer.record));
-        self.transfer
-            .get_or_insert_with(|| Box::new(Transfer::new(missing.clone())))
-            .request_chunks(own_index, context);
+        self.transfer.get_or_insert_with(|| Box::new(Transfer::new(missing.clone()))).request_chunks(context);
     }
 }

@@ -7,7 +7,7 @@ use crate::SAFE_STATE_MISSED_FRAMES;
 use crate::context::Context;
 use crate::frame_sets::RecentFrames;
 use crate::lane_view::REDUNDANT_FRAMES;
-use crate::message::{LaneState, Message, Status, SurfacesReport};
+use crate::message::{LaneReport, LaneState, Message, Status};
 use crate::node::TrafficClass;
 
 /// While frames are being missed, the repairs may be the cause.
@@ -87,17 +87,15 @@ impl Lane {
         if !receivers.is_empty() {
             let (lock, accepted) = (self.agreement.get_lock().clone(), self.agreement.get_accepted().cloned());
             let state = Box::new(LaneState { is_request, lock, accepted, deliveries: self.deliveries });
-            context.send_message(
-                Process::LANES.into_iter().filter(|&lane| receivers.has_any(lane)),
-                &Message::LaneState(state),
-            );
+            let lanes = Process::LANES.into_iter().filter(|&lane| receivers.has_any(lane));
+            context.send_message(lanes, &Message::LaneState(state));
         }
     }
 
     /// Asks for what the current frame lacks: a record from the computers, or a peer's acceptance.
     pub(super) fn request_input(&mut self, context: &mut Context) {
         let (frame, lock_frame) = (context.get_frame(), self.agreement.get_lock().get_frame());
-        if frame <= lock_frame.max(self.marks.get_marked_through()) {
+        if frame <= lock_frame.max(self.frames.get_marked_through()) {
             return context.wake_in_frame(frame + 1, self.timer.compute_offset_ns(frame + 1, context));
         }
         context.wake_in_frame(frame + 1, 0);
@@ -129,25 +127,25 @@ impl Lane {
         }
     }
 
-    pub(super) fn describe_surface(&self, frame: Frame) -> SurfacesReport {
+    pub(super) fn describe_surface(&self, frame: Frame) -> LaneReport {
         let report = self.link.get_report();
         let summary = report.and_then(|report| report.summary);
         let safe_state = self.announced.is_safe || summary.is_none();
         let (outputs, missed_count) = report.zip(summary).map_or_else(Default::default, |(report, last)| {
             let open_count = if safe_state { frame.count_since(last.frame + 1) } else { 0 };
-            (RecentFrames::new(last.frame, report.recent_outputs), report.missed_count + open_count)
+            (RecentFrames { latest: last.frame, mask: report.recent_outputs }, report.missed_count + open_count)
         });
         // The report may be some frames old, and this lane's applications stand in for the outputs since.
-        let unreported_count = if safe_state { 0 } else { frame.count_since(outputs.get_latest()).min(64) as u32 };
-        SurfacesReport {
+        let unreported_count = if safe_state { 0 } else { frame.count_since(outputs.latest).min(64) as u32 };
+        LaneReport {
             frame,
-            first_epoch: report.filter(|_| self.marks.is_started()).map(|report| report.known_epochs.first),
+            first_epoch: report.filter(|_| self.frames.is_started()).map(|report| report.known_epochs.first),
             summary,
             applied: self.agreement.get_last_chosen().cloned(),
             safe_state,
             active_controller: self.deliveries.get_active_controller() as u8,
             recent_applied: outputs.get_mask(frame)
-                | self.marks.applied.get_mask(frame) & !u64::MAX.unbounded_shl(unreported_count),
+                | self.frames.applied.get_mask(frame) & !u64::MAX.unbounded_shl(unreported_count),
             missed_count,
         }
     }

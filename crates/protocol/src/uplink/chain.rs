@@ -5,7 +5,7 @@
 //! mark is the head or one of its ancestors, and nothing is missing, an ID that the journal lacks has had no outcome.
 
 use gerrow_law::driver::Mark;
-use gerrow_record::{Frame, Process, Sequence};
+use gerrow_record::{Frame, Sequence};
 
 use super::StoredChain;
 use super::latency::Backoff;
@@ -17,15 +17,14 @@ use crate::message::Message;
 const CLOSURE_INTERVAL_NS: i64 = 10_000 * MILLISECOND_NS;
 
 #[derive(Clone, Debug, Hash)]
-struct MarkRequest {
+struct PendingRequest {
     nonce: u64,
     closure: Option<Mark>,
     backoff: Backoff,
 }
 
-#[derive(Clone, Debug, Hash)]
+#[derive(Clone, Debug, Default, Hash)]
 pub struct Chain {
-    pub actuator: Process,
     pub head: Option<Mark>,
     pub state: ChainState,
     /// Whether the head descends from the mark, which was read when no earlier boot could raise it any more.
@@ -36,25 +35,15 @@ pub struct Chain {
     pub unchecked_mark: Option<Mark>,
     /// Where the next request for missing records starts.
     pub fetch_cursor: Option<Mark>,
-    request: Option<MarkRequest>,
+    request: Option<PendingRequest>,
     closed_through: Sequence,
     next_closure_ns: Option<i64>,
 }
 
 impl Chain {
-    pub fn new(actuator: Process, stored: StoredChain, generation: Option<u64>) -> Self {
-        Self {
-            actuator,
-            head: stored.head,
-            has_read_mark: generation.is_some() && stored.state.verified_generation == generation,
-            state: stored.state,
-            first_mark_sequence: None,
-            unchecked_mark: None,
-            fetch_cursor: None,
-            request: None,
-            closed_through: Sequence(0),
-            next_closure_ns: None,
-        }
+    pub fn new(StoredChain { head, state }: StoredChain, generation: Option<u64>) -> Self {
+        let has_read_mark = generation.is_some() && state.verified_generation == generation;
+        Self { head, state, has_read_mark, ..Self::default() }
     }
 
     pub fn get_head_sequence(&self) -> Sequence {
@@ -73,8 +62,8 @@ impl Chain {
 
     /// Returns whether the reply answers the outstanding request.
     pub fn handle_mark(&mut self, nonce: u64, mark: Option<Mark>) -> bool {
-        let is_answer = |request: &mut MarkRequest| request.nonce == nonce && mark >= request.closure;
-        let Some(MarkRequest { closure, .. }) = self.request.take_if(is_answer) else { return false };
+        let is_answer = |request: &mut PendingRequest| request.nonce == nonce && mark >= request.closure;
+        let Some(PendingRequest { closure, .. }) = self.request.take_if(is_answer) else { return false };
         self.closed_through = closure.map_or(self.closed_through, |closure| closure.sequence);
         self.unchecked_mark = mark.filter(|_| mark != closure);
         if !self.has_read_mark {
@@ -99,10 +88,10 @@ impl Chain {
         if self.request.is_none() && !self.needs_check() && self.next_closure_ns <= Some(now_ns) {
             *last_nonce = last_nonce.wrapping_add(1);
             let closure = self.head.filter(|_| self.has_read_mark);
-            self.request = Some(MarkRequest { nonce: *last_nonce, closure, backoff: Backoff::default() });
+            self.request = Some(PendingRequest { nonce: *last_nonce, closure, backoff: Backoff::default() });
             self.next_closure_ns = closure.map(|_| now_ns + CLOSURE_INTERVAL_NS);
         }
-        let Some(MarkRequest { nonce, closure, backoff }) = &mut self.request else { return self.next_closure_ns };
+        let Some(PendingRequest { nonce, closure, backoff }) = &mut self.request else { return self.next_closure_ns };
         if backoff.poll_retry(now_ns) {
             send(&Message::MarkRequest { nonce: *nonce, closure: closure.map(|mark| (mark, last_frame)) });
         }

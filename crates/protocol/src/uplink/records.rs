@@ -2,12 +2,12 @@
 
 use gerrow_law::driver::Mark;
 use gerrow_law::{Envelope, Setpoints, Values};
-use gerrow_record::{CommandAction, CommandSpec, CommandState, Frame, Process, Sequence};
+use gerrow_record::{CommandSpec, Frame, Process, Sequence};
 use serde::{Deserialize, Serialize};
 
 use crate::command_record::{ChainState, CommandRecord};
 use crate::keys::KeyRing;
-use crate::message::{ChainEntry, ChainRecord, LogEntry, SurfacesReport};
+use crate::message::{ChainEntry, ChainRecord, LaneReport, LogEntry};
 
 pub const DEFAULT_TTL_MS: u32 = 10_000;
 pub const MAX_TTL_MS: u32 = 120_000;
@@ -133,22 +133,6 @@ pub struct JournalSummary {
     pub now_unix_ms: u64,
 }
 
-impl JournalSummary {
-    /// Summarizes a journal's rows, which are in the order of acceptance. The chains stay empty.
-    pub fn from_records<'a>(records: impl Iterator<Item = &'a CommandRecord> + Clone, now_unix_ms: u64) -> Self {
-        let find_executed = |action| {
-            let executed = records.clone().filter(|record| record.state == CommandState::Executed);
-            executed.filter(|record| record.spec.action == action).max_by_key(|record| record.get_sequence()).cloned()
-        };
-        Self {
-            open: records.clone().filter(|record| !record.state.is_final()).cloned().collect(),
-            executed_setpoints: CommandAction::SETPOINTS.map(find_executed),
-            now_unix_ms,
-            ..Self::default()
-        }
-    }
-}
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum AircraftMode {
@@ -196,7 +180,7 @@ pub struct AircraftStatus {
     pub accepts_commands: bool,
     /// One for each onboard process, by process index.
     pub processes: Vec<ProcessStatus>,
-    pub surfaces: Option<SurfacesReport>,
+    pub surfaces: Option<LaneReport>,
     /// The highest count that a lane has reported. It stays while the aircraft is unreachable.
     pub missed_frame_count: Option<u64>,
     /// The processes whose events are not reaching the flight record.

@@ -96,7 +96,7 @@ fn controller_s_head_counts_only_with_an_authentic_entry() {
 #[test]
 fn command_is_resumed_only_above_every_mark_of_complete_chains() {
     let (own, later) = (create_command(5, ReleaseCargo), create_command(6, CutFuelValve));
-    let restarted = Command { actuator_boot: BootId([1; 8]), ..later.clone() };
+    let restarted = Command { incarnation: Incarnation([1; 8]), ..later.clone() };
     let forgotten = create_fork(4, CutFuelValve);
     for (later, fuel_mark, is_resumed) in [
         (&later, Some(None), true),
@@ -116,6 +116,17 @@ fn command_is_resumed_only_above_every_mark_of_complete_chains() {
         let actual = (gateway.get_signed("5").unwrap().expiry > own.expiry, gateway.journal["5"].rejection_cause);
         assert_eq!(actual, (is_resumed, (!is_resumed).then_some(RejectionCause::GatewayRestarted)), "{fuel_mark:?}");
     }
+}
+
+#[test]
+fn inherited_command_that_names_an_earlier_boot_is_not_signed_again() {
+    let own = Command { incarnation: Incarnation([1; 8]), ..create_command(5, ReleaseCargo) };
+    let mut gateway = restart_with_commands(std::slice::from_ref(&own));
+    gateway.run_frames(200);
+    let probe = find_probe(&gateway);
+    close_version(&mut gateway, probe);
+    assert_eq!(gateway.journal["5"].signed, Some(sign_command(own)));
+    assert_eq!(gateway.journal["5"].state, CommandState::Refused);
 }
 
 #[test]
