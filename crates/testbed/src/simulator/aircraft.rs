@@ -1,12 +1,14 @@
 //! One simulated aircraft: its event loop, and the faults that stop its processes.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use gerrow_airframe::DiscreteBackup;
 use gerrow_fleet::ProcessId;
+use gerrow_protocol::decode_stored_entry;
 use gerrow_protocol::keys::derive_key_rings;
 use gerrow_protocol::node::Action;
-use gerrow_record::{Event, FRAME_NS, FaultPhase, GapCause, Process, ProcessSet, Role, TimedEvent};
+use gerrow_record::{Event, FRAME_NS, FaultPhase, GapCause, Process, ProcessSet, Role, Sequence, TimedEvent};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
@@ -43,8 +45,13 @@ pub(super) struct SimulatedAircraft<'a> {
     suspensions: Vec<Suspension>,
     /// The discrete devices' memory at their last restart.
     device_backup: DiscreteBackup,
+    may_lose_journal: bool,
     /// See [`Simulation::may_lose_journal_and_logs`].
     pub relies_on_devices: bool,
+    /// How many of the journal's writes were durable when the gateway was last polled. It has sent their datagrams.
+    released_write_count: usize,
+    /// The records whose copies to the controllers had not left the gateway when it was killed.
+    unsent_sequences: BTreeSet<Sequence>,
     /// The time that the clocks of the computers and lanes have missed while suspended, because they stepped back.
     pub hidden_ns: i64,
     /// The processes that are about to be stopped, as soon as one of them is between two actions.
@@ -109,7 +116,10 @@ impl<'a> SimulatedAircraft<'a> {
             environment,
             suspensions,
             device_backup: DiscreteBackup::default(),
+            may_lose_journal: simulation.may_lose_journal(aircraft),
             relies_on_devices: simulation.may_lose_journal_and_logs(aircraft),
+            released_write_count: 0,
+            unsent_sequences: BTreeSet::new(),
             hidden_ns: 0,
             pending_stops: ProcessSet::default(),
             running_process: Process::RUNNER,
@@ -152,6 +162,9 @@ impl<'a> SimulatedAircraft<'a> {
         self.world.poll_process(process, environment);
 
         let instance = self.world.get_instance_mut(process);
+        if process == Process::GATEWAY {
+            self.released_write_count = instance.disk.count_durable_writes(now_ns);
+        }
         let (trigger, actions) = (instance.node.as_mut()?.take_fired_trigger(), &mut instance.outbox.actions);
         let is_cut = self.pending_stops.has_any(process)
             && trigger.is_none()
@@ -184,6 +197,18 @@ impl<'a> SimulatedAircraft<'a> {
         if increment > 0 {
             self.record_event(Event::Counter { name: name.to_owned(), increment });
         }
+    }
+
+    /// Returns whether the faults can have destroyed each copy of the record `sequence`. A spared controller keeps what
+    /// reaches it, but a kill or the ground link can drop the copies, and the journal be lost before they are repeated.
+    pub fn may_lose_record(&self, sequence: Sequence) -> bool {
+        let simulation = self.environment.simulation;
+        let ground_link = &simulation.scenario.ground_link;
+        let may_drop_copies = ground_link.loss + ground_link.corrupt > 0.0 || self.unsent_sequences.contains(&sequence);
+        let files = Process::CONTROLLERS.map(|controller| self.world.get_instance(controller).disk.read_entries());
+        let mut entries = files.iter().flatten().filter_map(|bytes| decode_stored_entry(bytes));
+        let is_logged = entries.any(|entry| entry.to_record().sequence == sequence);
+        self.relies_on_devices || self.may_lose_journal && may_drop_copies && !is_logged
     }
 
     /// Records what is still unrecorded.
@@ -244,6 +269,11 @@ impl<'a> SimulatedAircraft<'a> {
     pub fn kill_process(&mut self, process: Process) {
         let instance = self.world.get_instance(process);
         let unsynced_count = instance.disk.count_writes() - instance.disk.count_durable_writes(self.world.get_now_ns());
+        if process == Process::GATEWAY {
+            let write_count = instance.disk.count_writes();
+            let writes = instance.disk.iter_journal_writes(self.released_write_count.min(write_count)..write_count);
+            self.unsent_sequences.extend(writes.filter_map(|write| Some(write.record.as_ref()?.sequence)));
+        }
         let kept_count = self.environment.random.random_range(0..=unsynced_count);
         self.add_count("simulator.outboxes_cut", (!instance.outbox.actions.is_empty()).into());
         self.add_count("simulator.unsynced_writes_lost", (unsynced_count - kept_count) as u64);

@@ -99,13 +99,16 @@ impl Simulation {
         occurrences.map(|occurrence| (&self.scenario.faults[occurrence.entry as usize], occurrence))
     }
 
+    fn may_lose_journal(&self, aircraft: u32) -> bool {
+        self.iter_occurrences(aircraft).any(|(fault, occurrence)| {
+            matches!(fault.kind, FaultKind::Kill { disk } if disk != RestartDisk::Keep)
+                && may_hit_process(fault, occurrence, Process::GATEWAY)
+        })
+    }
+
     /// Returns whether `aircraft` can lose its journal while no controller is certain to run and to be reachable. P2 then
     /// relies on the devices' memory alone.
     fn may_lose_journal_and_logs(&self, aircraft: u32) -> bool {
-        let loses_journal = |(fault, occurrence): (&Fault, &Occurrence)| {
-            matches!(fault.kind, FaultKind::Kill { disk } if disk != RestartDisk::Keep)
-                && may_hit_process(fault, occurrence, Process::GATEWAY)
-        };
         let may_lose_log = |controller| {
             self.iter_occurrences(aircraft).any(|(fault, occurrence)| {
                 let is_partition = matches!(fault.kind, FaultKind::Partition { .. });
@@ -113,7 +116,7 @@ impl Simulation {
                     || is_partition && may_hit_process(fault, occurrence, Process::GATEWAY)
             })
         };
-        self.iter_occurrences(aircraft).any(loses_journal) && Process::CONTROLLERS.into_iter().all(may_lose_log)
+        self.may_lose_journal(aircraft) && Process::CONTROLLERS.into_iter().all(may_lose_log)
     }
 
     /// A replicated journal is simulated as one disk with the committed writes, and a new leader as a restart.
@@ -228,3 +231,6 @@ fn remove_simulated_record(directory: &Path) -> anyhow::Result<()> {
     }
     Ok(())
 }
+
+#[cfg(test)]
+mod tests;
