@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use gerrow_law::driver::Mark;
-use gerrow_record::{FRAME_NS, Frame, Process, RejectionCause, Sequence};
+use gerrow_record::{Digest, FRAME_NS, Frame, Process, RejectionCause, Sequence};
 
 use super::latency::Backoff;
 use super::{Gap, GapCause, StoredRecord, Uplink, VALIDITY_FRAMES, send_message};
@@ -28,6 +28,9 @@ const SECOND_CONTROLLER_TIMEOUT_NS: i64 = 2000 * MILLISECOND_NS;
 const PROGRESS_TIMEOUT_NS: i64 = 3000 * MILLISECOND_NS;
 /// Both controllers' answers to one round of requests fit.
 const MAX_FETCHED_ENTRIES: usize = 1024;
+
+/// Stands among the missing records for whatever a blank device has forgotten, until both controllers are read.
+const UNREAD_LOG: Mark = Mark { sequence: Sequence(0), digest: Digest::GENESIS };
 
 /// Reads the heads of one boot of a controller, a page at a time.
 #[derive(Clone, Debug, Default, Hash)]
@@ -93,6 +96,10 @@ impl Recovery {
 
     pub fn have_earlier_commands_expired(&self) -> bool {
         self.expiry_wait_end_ns.is_none()
+    }
+
+    fn has_read_both_controllers(&self) -> bool {
+        self.readers.iter().all(HeadReader::is_finished)
     }
 
     pub fn note_progress(&mut self, now_ns: i64) {
@@ -218,6 +225,11 @@ impl Uplink {
         }
         for (index, actuator) in Process::ACTUATORS.into_iter().enumerate() {
             if self.chains[index].needs_check() {
+                let is_blank = !self.chains[index].has_read_mark && self.chains[index].unchecked_mark.is_none();
+                if is_blank && !self.recovery.has_read_both_controllers() {
+                    self.chains[index].state.missing.insert(UNREAD_LOG);
+                    self.store_chain(actuator, None, None, outbox);
+                }
                 match self.chains[index].unchecked_mark {
                     Some(mark) if is_unknown(self, mark)? => self.merge_marks(actuator, &[mark], outbox),
                     // The first mark, by which a device that later has none is known to have lost its memory.
@@ -363,13 +375,14 @@ impl Uplink {
                 self.chains[index].state.missing.clear();
             }
             let chain = &mut self.chains[index];
+            let is_filled = self.recovery.has_read_both_controllers() && chain.state.missing.remove(&UNREAD_LOG);
             let is_verified = chain.has_read_mark && self.recovery.has_read_heads && self.generation.is_some();
             let has_changed = is_verified
                 && std::mem::replace(&mut chain.state.verified_generation, self.generation) != self.generation;
-            if has_changed || waivers.has_any(actuator) {
+            if has_changed || is_filled || waivers.has_any(actuator) {
                 self.store_chain(actuator, None, None, outbox);
             }
-            if has_just_read {
+            if has_just_read || is_filled {
                 self.wake_unresolved(actuator);
             }
         }

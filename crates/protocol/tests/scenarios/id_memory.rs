@@ -348,3 +348,26 @@ fn p2_setpoint_that_only_the_surface_remembers_stays_in_force_and_is_neither_ref
     assert_eq!((aircraft.history.get_state("climb"), count_signatures(&aircraft, "climb")), (None, 1));
     assert!(has_missing_record(&mut aircraft, Process::SURFACES));
 }
+
+#[test]
+fn p2_blank_device_needs_both_controllers_however_long_one_is_cut_off() {
+    let mut aircraft = Aircraft::start_flying();
+    aircraft.release_cargo("cargo");
+    aircraft.run_frames(100);
+    aircraft
+        .drop_packets(|packet| packet.involves_process(Process::GATEWAY) && packet.involves_process(SECOND_CONTROLLER));
+    replace_machine(&mut aircraft);
+    aircraft.submit_new_id("generated", CommandAction::ReleaseCargo);
+    // The second boot reads the mark that the first has raised.
+    for _ in 0..2 {
+        aircraft.release_cargo("cargo");
+        aircraft.run_frames(400);
+        assert!(has_missing_record(&mut aircraft, Process::CARGO));
+        aircraft.restart_process(Process::GATEWAY, Disk::Keep);
+    }
+    aircraft.clear_filters();
+    aircraft.release_cargo("typed");
+    aircraft.wait_for_state("typed", CommandState::Executed, 150);
+    assert_eq!(aircraft.history.get_state("cargo"), Some(CommandState::Executed));
+    assert_eq!(aircraft.history.list_executed_ids(), ["cargo", "generated", "typed"]);
+}

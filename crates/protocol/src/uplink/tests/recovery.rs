@@ -51,6 +51,15 @@ fn generated_id_waits_for_the_expiry_of_earlier_commands_and_for_its_own_mark_on
     }
 }
 
+/// Returns a gateway with an empty journal, whose cargo device has its first mark.
+fn start_with_intact_device() -> TestGateway {
+    let content = crate::message::ChainContent::Merge(Process::CARGO);
+    let first = crate::message::ChainRecord { sequence: Sequence(1), parents: Default::default(), content };
+    let mut gateway = TestGateway::new(JournalSummary::default());
+    gateway.marks.insert(Process::CARGO, Some(first.compute_mark()));
+    gateway
+}
+
 #[test]
 fn typed_id_needs_its_own_mark_and_one_controller_and_waits_2_s_for_the_other_if_that_is_running() {
     let [first, second] = Process::CONTROLLERS;
@@ -61,7 +70,7 @@ fn typed_id_needs_its_own_mark_and_one_controller_and_waits_2_s_for_the_other_if
         (vec![first, second], None, Err(GapCause::ControllersUnread)),
         (vec![Process::CARGO], None, Err(GapCause::MarkUnread)),
     ] {
-        let mut gateway = TestGateway::new(JournalSummary::default());
+        let mut gateway = start_with_intact_device();
         gateway.logs.retain(|process, _| !silent.contains(process));
         gateway.marks.retain(|process, _| !silent.contains(process));
         gateway.heartbeats.retain(|&process, _| Some(process) != stopped);
@@ -84,7 +93,7 @@ fn controller_s_head_counts_only_with_an_authentic_entry() {
     for (entry, has_gap) in
         [(ChainEntry::Signed(entry), true), (ChainEntry::Signed(forged), false), (forged_seal, false)]
     {
-        let mut gateway = TestGateway::new(JournalSummary::default());
+        let mut gateway = start_with_intact_device();
         gateway.logs.insert(Process::CONTROLLERS[0], vec![entry]);
         gateway.run_frames(300);
         let expected = has_gap.then_some(GapCause::RecordMissing { sequence: PARENT.sequence });
