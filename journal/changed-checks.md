@@ -24,7 +24,7 @@ The first row hid two wrong results. Both need the journal and the devices to lo
 - The gateway took the empty controller's answer after 2 s without the other, which was running with an intact log. A retry then executed
   again, or was refused. With 25% bursty loss on the ground link, 15 of 200 seeds failed; with 5% independent loss, 0 of 100.
   A blank mark is now a stored gap until both controllers are read. A stale device looks intact, so that case remains: waiting for both at
-  every start would lock typed IDs out while one controller is dead.
+  every start would lock typed IDs out while one controller is dead. With two empty restarts 0 of 100 seeds fail, and with a stale one 4 of 100.
 - A single gateway showed a refusal that only the device's mark held, and its retry executed. 7151f6f had waited for a controller.
 
 The condition is still wider than the assumption: it is fixed for a whole flight, and a randomly drawn controller counts as both.

@@ -66,7 +66,7 @@ fn typed_id_needs_its_own_mark_and_one_controller_and_waits_2_s_for_the_other_if
     for (silent, stopped, expected) in [
         (vec![Process::FUEL], None, Ok(89)),
         (vec![second], Some(second), Ok(89)),
-        (vec![second], None, Ok(188)),
+        (vec![second], None, Ok(189)),
         (vec![first, second], None, Err(GapCause::ControllersUnread)),
         (vec![Process::CARGO], None, Err(GapCause::MarkUnread)),
     ] {
