@@ -24,6 +24,8 @@ fn create_report() -> SurfaceReport {
         executions: Default::default(),
         durable_sequence: Default::default(),
         durable_mark: None,
+        clock_frame: Frame(0),
+        is_clock_stored: false,
         recent_outputs: 0,
         missed_count: 0,
     }
