@@ -142,7 +142,7 @@ record if neither controller's file has it, and either the link loses datagrams 
 
 ## Frames and clocks, after the chain and the surface
 
-Seeds `0..70000` had eight such failures, with four causes. All four were in the product.
+Seeds `0..70000` had eight such failures, with four causes. All four were in the product. Above that range, 80083, 81803, 87187 and 94263 had the first message below; they were not read, and pass now.
 
 **11697, 19471, 49673: a second outcome.** The computers restarted during a safe state, with wall clocks that were behind, and a lane had lost its record. The floor was the
 surface's last output, so the missed frames after it were marked again. On real processes the same floor put frame time 1.4 and 4 s back, which prolongs every signed expiry.
