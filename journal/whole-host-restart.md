@@ -30,6 +30,14 @@ The cost is that such a command is `refused` or `lost`, although its time to liv
 
 The copy is taken only if the disk has the same session and is at most 64 steps older. So an operator's restore, or an empty disk, means what it did before.
 
+## Found by the promise check
+
+| Result | Cause | Fix |
+|---|---|---|
+| An executed command became `failed`, 5 times in 600 faults. | A stale checkpoint held its effect as unconfirmed, and the physics rightly failed the repetition. | The failure of an earlier boot's effect is no proof, so the device answers "unknown". |
+| A command that was never bound stayed `unknown` after a kill of its actuator. | The device had forgotten its boots earlier, and an idle actuator sent no query. | An idle actuator queries every 0.5 s. |
+| A setpoint stayed `unknown` after the airframe's machine returned empty. | Probably the second replica answered more than 200 ms after the first. Not reproduced in 14 restarts. | The airframe waits 1.5 s for a majority. |
+
 ## What remains
 
 - **A power loss without replicas.** Take a snapshot while a command is in flight, let it execute, cut the power before the receipt leaves, and restore the snapshot.

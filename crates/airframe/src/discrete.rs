@@ -166,6 +166,20 @@ impl DiscreteDevices {
 }
 
 impl DiscreteMemory {
+    /// Ends the unconfirmed effect without an outcome: its status is `Unknown` from now on.
+    pub fn forget_effect(&mut self) {
+        let Some((effects_before, execution)) =
+            self.effects_before.take().and_then(|before| Some((before, self.executions.pop_back()?)))
+        else {
+            return;
+        };
+        self.effects = Discretes { effect_count: self.effects.effect_count, ..effects_before };
+        for device in self.devices.values_mut().filter(|device| device.executed_through == execution.sequence) {
+            device.evicted_through = execution.sequence;
+        }
+        self.revision += 1;
+    }
+
     /// Called when this copy may be stale: the absence of an execution then proves nothing about any boot so far.
     pub fn forget_boots(&mut self) {
         self.devices.values_mut().for_each(|device| device.boots.clear());

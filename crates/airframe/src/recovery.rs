@@ -9,6 +9,8 @@ use crate::local_replica::LocalReplica;
 
 /// The replicas are on the channels' hosts, so an aircraft that waits for all of them could hardly fly.
 const FIRST_REPLY_TIMEOUT_NS: i64 = 10_000_000_000;
+/// Without a majority of the replicas, a setpoint in flight stays `unknown`, so a slow host gets longer.
+const MAJORITY_TIMEOUT_NS: i64 = 1_500_000_000;
 const OTHER_REPLIES_TIMEOUT_NS: i64 = 200_000_000;
 
 pub(crate) struct Recovery {
@@ -52,7 +54,9 @@ impl Recovery {
         self.newest = replica.into_iter().chain(self.newest.take()).max_by_key(Checkpoint::get_rank);
         // An airframe that has moved to this host may have its only replica on the last one to start.
         if self.newest.is_some() {
-            self.deadline_ns = self.deadline_ns.min(running_ns + OTHER_REPLIES_TIMEOUT_NS);
+            let has_proof = self.surface.is_some() || self.has_majority();
+            let timeout_ns = if has_proof { OTHER_REPLIES_TIMEOUT_NS } else { MAJORITY_TIMEOUT_NS };
+            self.deadline_ns = self.deadline_ns.min(running_ns + timeout_ns);
         }
     }
 
@@ -66,6 +70,10 @@ impl Recovery {
 
     pub fn get_session(&self) -> Option<u32> {
         self.newest.as_ref().map(|checkpoint| checkpoint.session)
+    }
+
+    fn has_majority(&self) -> bool {
+        2 * self.replica_count > self.host_count
     }
 
     pub fn is_complete(&self, running_ns: i64) -> bool {
@@ -88,7 +96,7 @@ impl Recovery {
             // Even if the replicas agree: every host may have been restored from a backup.
             None if checkpoint.is_final => Freshness::Final,
             // One replica may have been cut off.
-            None if 2 * self.replica_count > self.host_count => Freshness::Current,
+            None if self.has_majority() => Freshness::Current,
             None => Freshness::Unproven,
         };
         (checkpoint, freshness)

@@ -24,6 +24,8 @@ const OUTPUT_JITTER_NS: i64 = FRAME_NS / 4;
 const MAX_OUTPUT_AGE_NS: i64 = (SAFE_STATE_MISSED_FRAMES as i64 + 2) * FRAME_NS;
 /// External physics fails an effect that arrives late, so one with less time than this is declined, and bound again.
 const EFFECT_TRANSIT_NS: i64 = FRAME_NS / 4;
+/// The deadline of an effect that an earlier boot started, which has passed.
+const INHERITED_DEADLINE_NS: i64 = 0;
 const CHECKPOINT_INTERVAL_NS: i64 = 1_000_000_000;
 /// The steps that a killed airframe can have made since its last checkpoint. It resumes after them, so neither its
 /// position nor the step of the external physics goes back.
@@ -82,7 +84,7 @@ pub(crate) struct RealTimeAirframe {
     safe_controls: Controls,
     devices: DiscreteDevices,
     effect: Option<EffectState>,
-    /// Of the effect that is in progress. That of an earlier boot has passed.
+    /// Of the effect that is in progress.
     effect_deadline_ns: i64,
     /// As in [`Checkpoint`]. After a restart, it stays until the physics has shown whether it got that request.
     unsent_step: Option<u64>,
@@ -142,7 +144,7 @@ impl RealTimeAirframe {
             devices: DiscreteDevices::new(devices, rand::random()),
             mark_replies: BTreeMap::new(),
             effect: None,
-            effect_deadline_ns: 0,
+            effect_deadline_ns: INHERITED_DEADLINE_NS,
             unsent_step,
             probe_step: unsent_step.map(|step| step.saturating_sub(MAX_UNANSWERED_FRAMES + 1)),
             frame: None,
@@ -336,6 +338,10 @@ impl RealTimeAirframe {
     fn confirm_effect(&mut self, actions: &mut Vec<AirframeAction>) {
         let (Some(EffectState::Answered { has_failed }), None) = (self.effect, self.unsynced_revision) else { return };
         self.effect = None;
+        // P2: the physics also fails an earlier boot's effect that did occur, if this checkpoint is stale.
+        if has_failed && self.effect_deadline_ns == INHERITED_DEADLINE_NS {
+            self.devices.memory.forget_effect();
+        }
         let (reply, failure) = self.devices.confirm_effect(has_failed);
         actions.extend(failure.map(AirframeAction::Record));
         actions.extend(reply.map(|(actuator, reply)| AirframeAction::Reply(actuator, reply)));

@@ -108,6 +108,20 @@ fn p2_confirmation_needs_the_sync_and_the_physics_also_after_a_kill() {
 }
 
 #[test]
+fn p2_failure_of_an_earlier_boot_s_effect_is_no_proof() {
+    for (is_restarted, expected) in [(false, ExecutionStatus::Failed), (true, ExecutionStatus::Unknown)] {
+        let (airframe, mut actions, _) = release_cargo(true);
+        let mut airframe = if is_restarted { resume_airframe(*airframe.create_checkpoint(false)) } else { airframe };
+        airframe.poll_timers(<_>::default(), &mut actions);
+        sync_revision(&mut airframe, u64::MAX);
+        let (step, quantities) = (airframe.step, Quantities::default());
+        let reply = json!({"version": 1, "session": 0, "step": step, "failed_effect": 1, "quantities": quantities});
+        airframe.handle_physics_reply(&serde_json::from_value(reply).unwrap(), <_>::default(), &mut actions);
+        assert_eq!((get_status(&mut airframe), airframe.devices.memory.effects.release_count), (expected, 0));
+    }
+}
+
+#[test]
 fn p3_kill_before_the_request_is_marked_as_sent_never_delivers_the_effect_late() {
     let executed = ExecutionStatus::Executed { bound_frame: Frame(1), executed_frame: Frame(1) };
     let probe_step = FIRST_STEP - MAX_UNANSWERED_FRAMES;
@@ -203,6 +217,15 @@ fn airframe_without_any_checkpoint_waits_for_the_other_hosts() {
     assert!(!recovery.is_complete(100 * FRAME_NS));
     recovery.handle_reply(2, Some(create_checkpoint()), 0);
     assert!(recovery.is_complete(100 * FRAME_NS));
+}
+
+#[test]
+fn p2_airframe_waits_longer_for_a_majority_of_the_replicas_than_for_the_rest() {
+    let mut recovery = Recovery::new(None, (None, None), vec![1, 2, 3], 0);
+    for (host_index, expected) in [(1, false), (2, true)] {
+        recovery.handle_reply(host_index, Some(create_checkpoint()), 0);
+        assert_eq!(recovery.is_complete(50 * FRAME_NS), expected);
+    }
 }
 
 /// An airframe with one fenced lane. Frame N ends at N + 1 frames on the host's clock, and its output is a throttle of N.

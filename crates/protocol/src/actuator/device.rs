@@ -14,6 +14,8 @@ use crate::node::{Action, Actuation};
 /// A request is repeated after as long as it has been outstanding, within these bounds.
 const MIN_RETRY_NS: i64 = 5 * MILLISECOND_NS;
 const MAX_RETRY_NS: i64 = 80 * MILLISECOND_NS;
+/// Counted from a reply, since each query replaces the fencing token that a closure needs.
+const REGISTRATION_INTERVAL_NS: i64 = 500 * MILLISECOND_NS;
 
 #[derive(Clone, Debug, Default, Hash)]
 pub struct DeviceClient {
@@ -22,6 +24,7 @@ pub struct DeviceClient {
     /// Until then, no request is repeated: neither an outstanding one, nor an actuation that the device declined.
     retry_ns: Option<i64>,
     request_count: u64,
+    last_reply_ns: i64,
     actuated_through: Sequence,
     /// The sequence number and the fencing token of the latest reply.
     last_reply: Option<(Sequence, u64)>,
@@ -31,6 +34,12 @@ pub struct DeviceClient {
 }
 
 impl DeviceClient {
+    /// Returns whether the device has had no query for so long that it may have forgotten this boot. It could then not
+    /// deny a command that names it, once this process has restarted.
+    pub fn is_registration_due(&self, now_ns: i64) -> bool {
+        !self.has_replied() || now_ns >= self.last_reply_ns + REGISTRATION_INTERVAL_NS
+    }
+
     pub fn has_replied(&self) -> bool {
         self.last_reply.is_some()
     }
@@ -46,6 +55,7 @@ impl DeviceClient {
         let is_declined =
             matches!((&request.operation, reply.status), (DiscreteOperation::Execute(_), ExecutionStatus::NotExecuted));
         self.retry_ns = self.retry_ns.filter(|_| is_declined);
+        self.last_reply_ns = context.get_now_ns();
         self.last_reply = Some((request.sequence, reply.fencing_token));
         match request.operation {
             DiscreteOperation::Query { command_boot, .. } => Some((request.sequence, BootId(command_boot))),

@@ -213,9 +213,10 @@ impl Machine for DiscreteActuator {
         if !self.device.poll_request(context) {
             return;
         }
+        let is_idle = !self.device.has_replied() || self.pending.values().all(|pending| pending.bound_frame.is_none());
         if let Some((&(sequence, command_boot), _)) = self.pending.iter().find(|(_, pending)| pending.is_unconfirmed) {
             self.device.send_query(sequence, command_boot, context);
-        } else if !self.device.has_replied() {
+        } else if is_idle && self.device.is_registration_due(context.get_now_ns()) {
             self.device.send_query(Sequence(0), context.endpoint.boot, context);
         } else if context.get_clock().is_verified() {
             self.actuate_command(context);

@@ -213,6 +213,19 @@ fn p2_refused_id_is_not_signed_after_a_power_loss_of_the_aircraft_during_a_slow_
 }
 
 #[test]
+fn p2_device_that_lost_its_memory_earlier_answers_for_the_first_command_since_then() {
+    let mut aircraft = Aircraft::start_flying();
+    aircraft.world.restart_discrete_devices(Some(Default::default()));
+    aircraft.run_frames(50);
+    aircraft.drop_packets(|packet| matches!(packet.message, Message::CommandDelivery(_) | Message::Inquiry { .. }));
+    aircraft.release_cargo("cargo");
+    aircraft.run_frames(5);
+    aircraft.restart_process(Process::CARGO, Disk::Keep);
+    aircraft.clear_filters();
+    aircraft.wait_for_state("cargo", CommandState::Executed, 200);
+}
+
+#[test]
 fn p2_gateway_refills_two_controllers_that_lost_their_disks_together() {
     let mut aircraft = refuse_release();
     erase_controllers(&mut aircraft);
