@@ -18,7 +18,7 @@ holds every ancestor of the mark. [protocol.md](../docs/protocol.md#remembering-
 | Is a log complete? | coverage, `journal_through`, `complete_through`, uptimes, the lanes' lock | nobody asks; a record is fetched by its digest |
 | Is something lost for good? | gap markers in three logs, under the ID `gap` | a parent that the journal lacks |
 | How does a controller get the log? | acknowledged pages from the gateway, and a cursor on the other controller | it asks for the parents and outcomes that it lacks |
-| When is a refusal final? | after fsyncs at three processes, or at one and 300 ms | when the mark has passed it |
+| When is a refusal final? | after fsyncs at three processes, or at one and 300 ms | when the mark has passed it and, with a single gateway, the running controllers hold it |
 | What stops a second execution of an ID? | the gateway's import, a search by ID in the controller, and another in the actuator's log | the gateway alone; the actuator has no disk |
 | What is a refusal? | a command with expiry 0 | a variant of `ChainContent` |
 | The actuator restarted with a command in flight | `lost` | closed for the old boot, then signed for the new one |
@@ -72,6 +72,9 @@ sequence number at the controller was rejected: no old signature covers a parent
 - *A controller that runs is a copy.* A promise check replaced the disks of one controller, the other and the gateway within 3 s, each after the status showed
   every process healthy, and 1,778 IDs were locked out. The refill took 64 records every 200 ms. A controller is now `starting` until it has the heads that the
   journal had at its return and every parent that the journal can supply, and asks again 40 ms after an answer. Showing every missing parent would raise an alert for a lost datagram.
+- *The mark makes a refusal final.* With both copies for the controllers lost on the way, the journal and the device then lost their one machine, and the retry
+  executed. A single gateway now waits for the heads in the heartbeats, and asks for those at once. It waits 300 ms for the second controller, since the first may lie, and for none
+  that is silent, since a lost command must be reported while both are down.
 - *The controllers can fetch an inherited command's outcome.* They ask once a second. The journal was lost 470 ms after it showed `lost`, and the command came back as
   `refused`, since only the gateway knew of the binding. The gateway now sends that outcome with its commit.
 

@@ -40,6 +40,8 @@ pub struct OpenCommand {
     pub is_closed: bool,
     /// The sequence number through which the chain must be closed before it is refused or lost.
     pub closure_sequence: Option<Sequence>,
+    /// When its device was first seen to have closed the chain that far.
+    pub closed_ns: Option<i64>,
     /// The record that this boot has signed for it.
     pub chain_record: Option<ChainRecord>,
     pub backoff: Backoff,
@@ -70,6 +72,7 @@ impl OpenCommand {
             failed_channels: ProcessSet::default(),
             is_closed: false,
             closure_sequence: None,
+            closed_ns: None,
             chain_record: None,
             backoff: Backoff::default(),
             bindings: Default::default(),

@@ -4,17 +4,20 @@
 //! controller asks for whatever it lacks.
 
 use gerrow_law::driver::Mark;
-use gerrow_record::{Process, Sequence};
+use gerrow_record::{FRAME_NS, Process, Sequence};
 
 use super::chain::Chain;
+use super::open_command::OpenCommand;
 use super::{StoredRecord, Uplink, send_message};
 use crate::MILLISECOND_NS;
-use crate::message::{ChainEntry, ChainRecord, Message, Outcome, RecordRequest, RoleReport};
+use crate::message::{ChainEntry, ChainRecord, Message, Outcome, RecordRequest, RoleReport, get_chain_index};
 use crate::node::{Outbox, TrafficClass};
 
 /// Bounds the time that a lying controller can take from the gateway's other aircraft.
 const MAX_REQUESTS_PER_WINDOW: u8 = 6;
 const WINDOW_NS: i64 = 200 * MILLISECOND_NS;
+/// How long after its closure a rejection that one controller holds waits for the other, which may be lying.
+const SECOND_COPY_TIMEOUT_NS: i64 = 300 * MILLISECOND_NS;
 
 #[derive(Clone, Debug, Default)]
 pub struct Refills {
@@ -26,6 +29,11 @@ pub struct Refills {
     request_counts: [(i64, u8); 2],
     /// For each controller, what its log must reach before it counts as a copy of the journal.
     pub catch_ups: [Option<CatchUp>; 2],
+    /// Whether a rejection waits for a controller's heartbeat.
+    is_copy_awaited: bool,
+    /// Whether the current poll asks the controllers for a heartbeat, and when the next one may.
+    is_probe_due: bool,
+    next_probe_ns: i64,
 }
 
 #[derive(Clone, Debug)]
@@ -51,6 +59,9 @@ impl Uplink {
     pub(super) fn compare_heads(&mut self, controller: usize, has_returned: bool, now_ns: i64) {
         let report = self.monitor.get_heartbeat(Process::CONTROLLERS[controller]).map(|heartbeat| &heartbeat.report);
         let Some(&RoleReport::Controller { head_sequences, lacks_parents, .. }) = report else { return };
+        if std::mem::take(&mut self.refills.is_copy_awaited) {
+            Process::ACTUATORS.into_iter().for_each(|actuator| self.wake_unresolved(actuator));
+        }
         let catch_up = &mut self.refills.catch_ups[controller];
         if has_returned {
             let head_sequences = self.chains.each_ref().map(Chain::get_head_sequence);
@@ -66,6 +77,27 @@ impl Uplink {
         if let Some(request) = RecordRequest::from_marks(&marks, &mut None, false) {
             self.refills.handle_request(controller, request, now_ns);
         }
+    }
+
+    /// P2: a single journal can be lost together with the device. Returns when to ask again, unless the running controllers
+    /// hold the chain of the rejected command `open` through `sequence`.
+    pub(super) fn poll_copies(&mut self, open: &OpenCommand, sequence: Sequence) -> Option<i64> {
+        let (now_ns, index) = (self.time.get_now_ns(), get_chain_index(open.get_actuator()));
+        let has_copy = |controller: Process| {
+            let report = self.monitor.get_heartbeat(controller).map(|heartbeat| &heartbeat.report);
+            matches!(report, Some(RoleReport::Controller { head_sequences, .. }) if head_sequences[index] >= sequence)
+        };
+        let mut running = Process::CONTROLLERS.into_iter().filter(|&process| self.monitor.is_running(process, now_ns));
+        let is_overdue = open.closed_ns.is_some_and(|closed_ns| now_ns >= closed_ns + SECOND_COPY_TIMEOUT_NS);
+        if running.clone().all(has_copy) || is_overdue && running.any(has_copy) {
+            return None;
+        }
+        if now_ns >= self.refills.next_probe_ns {
+            self.refills.is_probe_due = true;
+            self.refills.next_probe_ns = now_ns + (now_ns - open.deadline_ns).clamp(FRAME_NS, SECOND_COPY_TIMEOUT_NS);
+        }
+        self.refills.is_copy_awaited = true;
+        Some(self.refills.next_probe_ns)
     }
 
     pub(super) fn answer_refills<E>(
@@ -97,6 +129,12 @@ impl Uplink {
         let copy_count = if entries.iter().all(|entry| entry.get_signed().is_some()) { 1 } else { 2 };
         for page in (0..copy_count).flat_map(|_| Message::iter_record_pages(&entries)) {
             self.codec.send_message(0, Process::CONTROLLERS, TrafficClass::Background, &page, outbox);
+        }
+        if std::mem::take(&mut self.refills.is_probe_due) {
+            for controller in Process::CONTROLLERS {
+                let Some(heartbeat) = self.monitor.get_heartbeat(controller) else { continue };
+                self.send_probe(controller, heartbeat.nonce, outbox);
+            }
         }
     }
 }

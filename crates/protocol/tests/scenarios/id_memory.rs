@@ -348,3 +348,30 @@ fn p2_setpoint_that_only_the_surface_remembers_stays_in_force_and_is_neither_ref
     assert_eq!((aircraft.history.get_state("climb"), count_signatures(&aircraft, "climb")), (None, 1));
     assert!(has_missing_record(&mut aircraft, Process::SURFACES));
 }
+
+#[test]
+fn p2_single_gateway_shows_a_refusal_only_once_a_controller_holds_it() {
+    let mut aircraft = Aircraft::start_flying();
+    aircraft.run_frames(100);
+    aircraft.drop_packets(|packet| packet.sender == Process::GATEWAY && matches!(packet.message, Message::Records(_)));
+    aircraft.submit_command("cargo", CommandAction::ReleaseCargo, None, 0);
+    aircraft.run_frames(50);
+    assert_eq!(aircraft.history.get_state("cargo"), Some(CommandState::Queued));
+    aircraft.clear_filters();
+    aircraft.wait_for_state("cargo", CommandState::Refused, 40);
+    replace_machine(&mut aircraft);
+    assert_release_stays_refused(&mut aircraft, RejectionCause::ExpiredInQueue);
+}
+
+#[test]
+fn p2_refusal_waits_under_1_s_for_a_controller_that_never_takes_it() {
+    let mut aircraft = Aircraft::start_flying();
+    aircraft.run_frames(100);
+    aircraft.drop_packets(|packet| {
+        packet.involves_process(SECOND_CONTROLLER) && matches!(packet.message, Message::Records(_))
+    });
+    aircraft.submit_command("cargo", CommandAction::ReleaseCargo, None, 0);
+    aircraft.run_frames(10);
+    assert_eq!(aircraft.history.get_state("cargo"), Some(CommandState::Queued));
+    aircraft.wait_for_state("cargo", CommandState::Refused, 40);
+}

@@ -182,7 +182,13 @@ impl TestGateway {
         for _ in 0..frame_count {
             self.now_ns += FRAME_NS;
             self.heartbeats.values_mut().for_each(|heartbeat| heartbeat.counter += 1);
-            for (process, heartbeat) in self.heartbeats.clone() {
+            for (process, mut heartbeat) in self.heartbeats.clone() {
+                // Unless the test sets its report, a controller holds every record.
+                if Process::CONTROLLERS.contains(&process) && heartbeat.report == RoleReport::DiscreteActuator {
+                    let head_sequences = self.uplink.chains.each_ref().map(Chain::get_head_sequence);
+                    heartbeat.report =
+                        RoleReport::Controller { excluded_channels: 0, head_sequences, lacks_parents: false };
+                }
                 self.receive_message(process, &Message::Heartbeat(heartbeat));
             }
             self.poll_uplink();
