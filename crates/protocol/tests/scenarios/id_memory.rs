@@ -375,3 +375,26 @@ fn p2_refusal_waits_under_1_s_for_a_controller_that_never_takes_it() {
     assert_eq!(aircraft.history.get_state("cargo"), Some(CommandState::Queued));
     aircraft.wait_for_state("cargo", CommandState::Refused, 40);
 }
+
+#[test]
+fn p2_blank_device_needs_both_controllers_however_long_one_is_cut_off() {
+    let mut aircraft = Aircraft::start_flying();
+    aircraft.release_cargo("cargo");
+    aircraft.run_frames(100);
+    aircraft
+        .drop_packets(|packet| packet.involves_process(Process::GATEWAY) && packet.involves_process(SECOND_CONTROLLER));
+    replace_machine(&mut aircraft);
+    aircraft.submit_new_id("generated", CommandAction::ReleaseCargo);
+    // The second boot reads the mark that the first has raised.
+    for _ in 0..2 {
+        aircraft.release_cargo("cargo");
+        aircraft.run_frames(400);
+        assert!(has_missing_record(&mut aircraft, Process::CARGO));
+        aircraft.restart_process(Process::GATEWAY, Disk::Keep);
+    }
+    aircraft.clear_filters();
+    aircraft.release_cargo("typed");
+    aircraft.wait_for_state("typed", CommandState::Executed, 150);
+    assert_eq!(aircraft.history.get_state("cargo"), Some(CommandState::Executed));
+    assert_eq!(aircraft.history.list_executed_ids(), ["cargo", "generated", "typed"]);
+}

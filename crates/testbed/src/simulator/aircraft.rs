@@ -45,6 +45,9 @@ pub(super) struct SimulatedAircraft<'a> {
     suspensions: Vec<Suspension>,
     /// The discrete devices' memory at their last restart.
     device_backup: DiscreteBackup,
+    may_lose_journal: bool,
+    /// See [`Simulation::may_lose_journal_and_logs`].
+    pub relies_on_devices: bool,
     /// How many of the journal's writes were durable when the gateway was last polled. It has sent their datagrams.
     released_write_count: usize,
     /// The records whose copies to the controllers had not left the gateway when it was killed.
@@ -113,6 +116,8 @@ impl<'a> SimulatedAircraft<'a> {
             environment,
             suspensions,
             device_backup: DiscreteBackup::default(),
+            may_lose_journal: simulation.may_lose_journal(aircraft),
+            relies_on_devices: simulation.may_lose_journal_and_logs(aircraft),
             released_write_count: 0,
             unsent_sequences: BTreeSet::new(),
             hidden_ns: 0,
@@ -203,7 +208,7 @@ impl<'a> SimulatedAircraft<'a> {
         let files = Process::CONTROLLERS.map(|controller| self.world.get_instance(controller).disk.read_entries());
         let mut entries = files.iter().flatten().filter_map(|bytes| decode_stored_entry(bytes));
         let is_logged = entries.any(|entry| entry.to_record().sequence == sequence);
-        simulation.may_lose_journal() && (may_drop_copies && !is_logged || !simulation.are_controllers_spared())
+        self.relies_on_devices || self.may_lose_journal && may_drop_copies && !is_logged
     }
 
     /// Records what is still unrecorded.
@@ -307,7 +312,7 @@ impl<'a> SimulatedAircraft<'a> {
         }
         let earlier_backup = std::mem::replace(&mut self.device_backup, self.world.back_up_discrete_devices());
         let backup = match restart_disk {
-            _ if !simulation.may_lose_device_memory() => None,
+            _ if self.relies_on_devices => None,
             RestartDisk::Keep => None,
             RestartDisk::Stale => Some(earlier_backup),
             RestartDisk::Damaged | RestartDisk::Empty => Some(DiscreteBackup::default()),
@@ -330,9 +335,9 @@ impl<'a> SimulatedAircraft<'a> {
 
     pub fn restart_process(&mut self, process: Process, restart_disk: RestartDisk) {
         let restart_disk = if process == Process::GATEWAY { self.restart_replicas(restart_disk) } else { restart_disk };
-        self.restart_discrete_devices(process, restart_disk);
         let is_replicated = process == Process::GATEWAY && self.world.journal_generation.is_some();
         let min_write_count = if is_replicated { self.world.count_irreplaceable_writes() } else { 0 };
+        self.restart_discrete_devices(process, restart_disk);
         let (now_ns, instance) = (self.world.get_now_ns(), self.world.get_instance_mut(process));
         let (disk, random) = (&mut instance.disk, &mut self.environment.random);
         match restart_disk {
