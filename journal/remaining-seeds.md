@@ -139,3 +139,11 @@ On that link, 4 of the 124 still refuse a command at the end of its time to live
 gateway. A descendant reached the aircraft, and the journal was lost before a controller had fetched the parent. No copy exists, and the gap is the right answer. Preventing it needs a
 controller's acknowledgement before each descendant is sent or closed, which would delay a fuel cut by a round trip. The simulator assumed that a spared controller has every record. It now waives a
 record if neither controller's file has it, and either the link loses datagrams or a kill held its copies. Any other gap is still a violation.
+
+With these fixes, seeds 70,000 to 102,399 had two more:
+
+**101712: an effect 209 ms after its binding.** A delivery waited in a paused actuator's socket while every computer and the lane restarted, and the frame time went back by 7 frames. The actuator
+followed, which reopened the window. It now discards its bindings at each jump of its clock, and the controllers repeat the current ones.
+
+**78217: refusals with everything up. The checker was wrong.** The client sent 59 setpoints a second for 50 s, and the aircraft executed exactly 50, one in each frame, until the backlog reached the time to live
+of 10 s. A command that lived that long, behind more commands than 20 a second can execute in that time, now counts as an overrun. A slower aircraft fails with a shorter backlog.

@@ -36,6 +36,8 @@ impl Findings {
             counts.first_binding_to_execution_frames_max.max(self.first_binding_delay_frames);
     }
 }
+/// The time that each earlier command may take. An aircraft must execute 20 a second, and can't exceed one in a frame.
+const MAX_COMMAND_INTERVAL_NS: i64 = SECOND_NS / 20;
 
 impl Ledger {
     pub fn judge_effect(&mut self, context: &mut Context, id: &CommandId, effect: Effect) {
@@ -150,7 +152,7 @@ impl Ledger {
     /// commands that were open when it was submitted, so it needs what they need.
     fn was_path_timely(&self, context: &Context, id: &CommandId, time_ns: i64) -> bool {
         let Some(submitted_ns) = self.commands.get(id).and_then(Command::get_submitted_ns) else { return false };
-        let (mut start_ns, mut actuators) = (submitted_ns, ProcessSet::default());
+        let (mut start_ns, mut actuators, mut backlog_ns) = (submitted_ns, ProcessSet::default(), 0);
         for command in self.iter_commands_through(id) {
             let (Some(own_ns), Some((spec, _))) = (command.get_submitted_ns(), &command.accepted) else { continue };
             if own_ns < submitted_ns.saturating_sub(MAX_TTL_NS) {
@@ -158,12 +160,16 @@ impl Ledger {
             }
             if !command.was_final_by(submitted_ns) || own_ns == submitted_ns {
                 (start_ns, actuators) = (own_ns, actuators | spec.action.get_actuator());
+                backlog_ns += MAX_COMMAND_INTERVAL_NS;
             }
         }
+        let ttl_ns = context.conditions.ttl_ms.map_or(MAX_TTL_NS, |ttl_ms| i64::from(ttl_ms) * 1_000_000);
+        let has_expired_in_backlog = backlog_ns.min(time_ns.saturating_sub(submitted_ns) + FRAME_NS) > ttl_ns;
         let span = start_ns.saturating_sub(get_view_age_ns(context))..=time_ns;
         // A setpoint on which the law fails is in no record, so it expires, and holds up its successors until then.
         let failed_count = self.law_failures_ns.iter().filter(|&&failed_ns| failed_ns >= Some(start_ns)).count();
         context.is_ground_link_timely()
+            && !has_expired_in_backlog
             && !(actuators.has_any(Process::SURFACES) && failed_count >= 2)
             && sum_outages_ns(context, actuators | Process::GATEWAY, span.clone()) < MIN_HARMFUL_STALL_NS
             && were_processes_up(context, actuators | Process::GATEWAY, span)

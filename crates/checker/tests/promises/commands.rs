@@ -303,6 +303,31 @@ fn p5_gateway_signs_nothing_for_one_healthy_channel() {
 }
 
 #[test]
+fn p2_refusal_is_an_overrun_only_if_the_backlog_outlasts_the_time_to_live_at_20_commands_a_second() {
+    for (earlier_count, refusal_frame, is_overrun) in [(20, 1750, true), (19, 1750, false), (20, 1740, false)] {
+        let mut flight = Flight::new();
+        flight.manifest.conditions.ttl_ms = Some(1000);
+        for index in 0..earlier_count {
+            let id = format!("earlier-{index}");
+            flight.add_event(
+                Process::CLIENT,
+                1699,
+                0,
+                Event::Submitted { spec: create_release(&id), position: 2 + index },
+            );
+            flight.add_event(Process::CLIENT, 1710, 0, Event::Cancelled { id: create_id(&id) });
+            flight.add_event(Process::CLIENT, 1720, 0, create_report(&id, CommandState::Refused));
+        }
+        flight.add_event(Process::CLIENT, 1700, 0, Event::Submitted { spec: create_release("late"), position: 30 });
+        flight.add_event(Process::CLIENT, refusal_frame, 0, create_report("late", CommandState::Refused));
+        match is_overrun {
+            true => assert_eq!(flight.assert_clean().overruns.lost_or_refused, 1),
+            false => _ = flight.assert_violation(P2, "`late` was reported refused"),
+        }
+    }
+}
+
+#[test]
 fn p2_cancellation_does_not_excuse_unknown_even_if_a_refusal_follows() {
     let mut flight = create_failure(CommandState::Unknown);
     flight.add_event(Process::CLIENT, 1710, 0, Event::Cancelled { id: create_id("late") });
