@@ -106,7 +106,7 @@ Errors of the check that these runs showed, and what replaced each:
 | `030cc8b` | three short forms | | | `restarts-one-gateway` failed by finding 6. |
 | `c26a3f3` | `one-machine`, on shared cores | 50,015 | 1,601 | Failed: finding 9 (4 gaps). No `unknown` ID. |
 | `c26a3f3` | `restarts-one-machine`, on shared cores | 52,949 | 600 | Failed: findings 12 and 15, and the check missed an effect in a new session's first request. 12 IDs were lost with the devices' disk before any receipt. |
-| `c26a3f3` | `simulated`, nine files | | | One report counted 15 switchovers, and its export had 16. All nine had held at `8fada8f`. |
+| `c26a3f3` | `simulated`, nine files | | | One report counted 15 switchovers, and its export had 16: the check counted a Byzantine controller's event, which proves nothing. All nine had held at `8fada8f`. |
 
 Each run had seed 0, an optimized debug build and, unless noted, an 8-core machine of its own. The runs of `8fada8f` also had the surface's changes up to `47db18d`.
 

@@ -50,7 +50,11 @@ def count_report_fields(flight: Flight, commands: list[Command]) -> Counter[str]
         counts["commands.acknowledged"] += bool(flight.by_id["acknowledged", command.id])
         for state in ("refused", "lost", "unknown"):
             counts[f"commands.{state}"] += last_state == state
-    counts["switchovers"] = len(flight.by_name["switchover"])
+    lies = [fault for fault in flight.faults if fault.kind == "byzantine"]
+    counts["switchovers"] = sum(
+        not any(lie.target == event["process"] and lie.start_ns <= event["time_ns"] <= lie.end_ns for lie in lies)
+        for event in flight.by_name["switchover"]
+    )
     return counts
 
 
