@@ -213,6 +213,19 @@ fn p2_refused_id_is_not_signed_after_a_power_loss_of_the_aircraft_during_a_slow_
 }
 
 #[test]
+fn p2_device_that_lost_its_memory_earlier_answers_for_the_first_command_since_then() {
+    let mut aircraft = Aircraft::start_flying();
+    aircraft.world.restart_discrete_devices(Some(Default::default()));
+    aircraft.run_frames(50);
+    aircraft.drop_packets(|packet| matches!(packet.message, Message::CommandDelivery(_) | Message::Inquiry { .. }));
+    aircraft.release_cargo("cargo");
+    aircraft.run_frames(5);
+    aircraft.restart_process(Process::CARGO, Disk::Keep);
+    aircraft.clear_filters();
+    aircraft.wait_for_state("cargo", CommandState::Executed, 200);
+}
+
+#[test]
 fn p2_gateway_refills_two_controllers_that_lost_their_disks_together() {
     let mut aircraft = refuse_release();
     erase_controllers(&mut aircraft);
@@ -347,6 +360,33 @@ fn p2_setpoint_that_only_the_surface_remembers_stays_in_force_and_is_neither_ref
     aircraft.run_frames(650);
     assert_eq!((aircraft.history.get_state("climb"), count_signatures(&aircraft, "climb")), (None, 1));
     assert!(has_missing_record(&mut aircraft, Process::SURFACES));
+}
+
+#[test]
+fn p2_single_gateway_shows_a_refusal_only_once_a_controller_holds_it() {
+    let mut aircraft = Aircraft::start_flying();
+    aircraft.run_frames(100);
+    aircraft.drop_packets(|packet| packet.sender == Process::GATEWAY && matches!(packet.message, Message::Records(_)));
+    aircraft.submit_command("cargo", CommandAction::ReleaseCargo, None, 0);
+    aircraft.run_frames(50);
+    assert_eq!(aircraft.history.get_state("cargo"), Some(CommandState::Queued));
+    aircraft.clear_filters();
+    aircraft.wait_for_state("cargo", CommandState::Refused, 40);
+    replace_machine(&mut aircraft);
+    assert_release_stays_refused(&mut aircraft, RejectionCause::ExpiredInQueue);
+}
+
+#[test]
+fn p2_refusal_waits_under_1_s_for_a_controller_that_never_takes_it() {
+    let mut aircraft = Aircraft::start_flying();
+    aircraft.run_frames(100);
+    aircraft.drop_packets(|packet| {
+        packet.involves_process(SECOND_CONTROLLER) && matches!(packet.message, Message::Records(_))
+    });
+    aircraft.submit_command("cargo", CommandAction::ReleaseCargo, None, 0);
+    aircraft.run_frames(10);
+    assert_eq!(aircraft.history.get_state("cargo"), Some(CommandState::Queued));
+    aircraft.wait_for_state("cargo", CommandState::Refused, 40);
 }
 
 #[test]
