@@ -27,6 +27,8 @@ fn supervised_processes_map_no_file_on_disk() {
     supervisor.wait().unwrap();
     for memory_map in memory_maps {
         assert!(memory_map.contains("/memfd:gerrow"), "{memory_map}");
-        assert!(memory_map.lines().all(|line| !line.contains(" /") || line.contains(" /memfd:")), "{memory_map}");
+        // Like a memory file, one in /dev/shm has no disk to be reclaimed to.
+        let is_in_memory = |line: &str| line.contains(" /memfd:") || line.contains(" /dev/shm/gerrow-");
+        assert!(memory_map.lines().all(|line| !line.contains(" /") || is_in_memory(line)), "{memory_map}");
     }
 }
