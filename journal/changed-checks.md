@@ -23,8 +23,11 @@ The first row hid two wrong results. Both need the journal and the devices to lo
 
 - The gateway took the empty controller's answer after 2 s without the other, which was running with an intact log. A retry then executed
   again, or was refused. With 25% bursty loss on the ground link, 15 of 200 seeds failed; with 5% independent loss, 0 of 100.
-  A blank mark is now a stored gap until both controllers are read. A stale device looks intact, so that case remains: waiting for both at
-  every start would lock typed IDs out while one controller is dead. With two empty restarts 0 of 100 seeds fail, and with a stale one 4 of 100.
+  A blank mark is now a stored gap until both controllers are read. Waiting for both at
+  every start would lock typed IDs out while one controller is dead. With two empty restarts 0 of 100 seeds failed, and with a stale one 4 of 100.
+  So a device that can't prove its memory current now stores that, and reports it with its mark until it accepts a closure at or above the mark.
+  The gateway stores the same gap for it, and still merges the mark: 0 of 100 fail. The flag is durable, since the next start may be a current one.
+  A closure from before the loss that arrives within its 1.8 s clears the flag too, just as it gives a blank device a mark.
 - A single gateway showed a refusal that only the device's mark held, and its retry executed. 7151f6f had waited for a controller.
 
 The condition is still wider than the assumption: it is fixed for a whole flight, and a randomly drawn controller counts as both.

@@ -31,6 +31,7 @@ struct DeviceMemory {
     executed_through: Sequence,
     evicted_through: Sequence,
     mark: Option<Mark>,
+    is_mark_unproven: bool,
     /// The actuator's latest boots, each with the sequence number above which all its executions are known.
     boots: VecDeque<([u8; 8], Sequence)>,
 }
@@ -65,7 +66,7 @@ impl From<DiscreteMemoryV1> for DiscreteMemory {
             // The mark of a command that is older than the chains has no digest.
             let mark =
                 Some(Mark { sequence: executed_through, digest: Digest::GENESIS }).filter(|mark| mark.sequence.0 > 0);
-            (actuator, DeviceMemory { executed_through, evicted_through, mark, boots })
+            (actuator, DeviceMemory { executed_through, evicted_through, mark, is_mark_unproven: false, boots })
         });
         Self { revision, effects, effects_before, executions, devices: devices.collect() }
     }
@@ -120,7 +121,7 @@ impl DiscreteDevices {
             DiscreteOperation::Mark(closure) => {
                 let closure =
                     closure.filter(|closure| closure.fencing_token == fencing_token && now_ns < closure.deadline_ns);
-                closure.into_iter().for_each(|closure| self.memory.raise_mark(actuator, closure.mark));
+                closure.into_iter().for_each(|closure| self.memory.apply_closure(actuator, closure.mark));
                 (false, id.boot)
             }
         };
@@ -141,7 +142,7 @@ impl DiscreteDevices {
             _ if is_query && !self.memory.has_boot(actuator, id.boot) => ExecutionStatus::InProgress,
             status => status,
         };
-        (DiscreteReply { id, status, fencing_token, mark: self.memory.get_mark(actuator) }, event)
+        (self.memory.create_reply(actuator, id, status, fencing_token), event)
     }
 
     /// Ends the unconfirmed effect. Returns the reply for its actuator, if that is waiting, and an event if it failed.
@@ -159,7 +160,7 @@ impl DiscreteDevices {
         let waiting = self.connections.iter().find(|(_, connection)| connection.sequence == sequence);
         let reply = waiting.map(|(&actuator, &Connection { fencing_token, last_request: id, .. })| {
             let status = memory.get_status(actuator, sequence, id.boot);
-            (actuator, DiscreteReply { id, status, fencing_token, mark: memory.get_mark(actuator) })
+            (actuator, memory.create_reply(actuator, id, status, fencing_token))
         });
         (reply, has_failed.then_some(Event::EffectFailed { sequence }))
     }
@@ -180,9 +181,13 @@ impl DiscreteMemory {
         self.revision += 1;
     }
 
-    /// Called when this copy may be stale: the absence of an execution then proves nothing about any boot so far.
+    /// Called when this copy may be stale: the absence of an execution then proves nothing about any boot so far,
+    /// and each mark is only a lower bound.
     pub fn forget_boots(&mut self) {
-        self.devices.values_mut().for_each(|device| device.boots.clear());
+        for device in self.devices.values_mut() {
+            device.boots.clear();
+            device.is_mark_unproven = true;
+        }
         self.revision += 1;
     }
 
@@ -207,6 +212,25 @@ impl DiscreteMemory {
 
     pub fn get_mark(&self, actuator: Process) -> Option<Mark> {
         self.devices.get(&actuator)?.mark
+    }
+
+    fn create_reply(
+        &self,
+        actuator: Process,
+        id: RequestId,
+        status: ExecutionStatus,
+        fencing_token: u64,
+    ) -> DiscreteReply {
+        let is_mark_unproven = self.devices.get(&actuator).is_some_and(|device| device.is_mark_unproven);
+        DiscreteReply { id, status, fencing_token, mark: self.get_mark(actuator), is_mark_unproven }
+    }
+
+    fn apply_closure(&mut self, actuator: Process, mark: Mark) {
+        self.raise_mark(actuator, mark);
+        let device = self.devices.get_mut(&actuator).filter(|device| device.mark == Some(mark));
+        if device.is_some_and(|device| std::mem::take(&mut device.is_mark_unproven)) {
+            self.revision += 1;
+        }
     }
 
     fn raise_mark(&mut self, actuator: Process, mark: Mark) {

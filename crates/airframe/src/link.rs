@@ -247,6 +247,7 @@ pub(crate) mod tests {
         let create_execution =
             |index: usize| Execution { sequence: Sequence(!index as u64), frame: Frame(!index as u64) };
         SurfaceMemory {
+            is_mark_unproven: true,
             revision: u64::MAX,
             epoch: Epoch(u64::MAX),
             known_epochs: KnownEpochs {
@@ -275,6 +276,7 @@ pub(crate) mod tests {
             closure,
         };
         let report = SurfaceReport {
+            is_mark_unproven: true,
             summary: memory.summary,
             grants: [Some(LaneGrant { boot, fencing_token: number, answered_number: number }); _],
             executions: memory.executions.clone(),

@@ -42,7 +42,8 @@ pub fn serve_actuator(hardware: &Hardware) -> io::Result<()> {
             _ => {}
         }
         let status = memory.executions.get(&sequence).copied().unwrap_or(ExecutionStatus::NotExecuted);
-        hardware.socket.send_message(hardware.name, &DiscreteReply { id, status, fencing_token, mark: memory.mark });
+        let reply = DiscreteReply { id, status, fencing_token, mark: memory.mark, is_mark_unproven: false };
+        hardware.socket.send_message(hardware.name, &reply);
     }
     Ok(())
 }

@@ -28,6 +28,8 @@ pub struct SurfaceMemory {
     pub executions: ArrayVec<Execution, MAX_EXECUTION_COUNT>,
     /// The highest record that was executed or closed.
     pub mark: Option<Mark>,
+    /// Whether the surface may have forgotten a higher mark, and has accepted no closure at or above `mark` since.
+    pub is_mark_unproven: bool,
     pub missed_count: u64,
 }
 
@@ -94,6 +96,7 @@ pub struct Surface {
     durable_revision: u64,
     durable_sequence: Sequence,
     durable_mark: Option<Mark>,
+    is_durable_mark_unproven: bool,
     lanes: [Option<LaneSlot>; MAX_LANE_COUNT],
     last_token: u64,
     /// The records that a minority has sent, oldest first, each with a bit for each lane.
@@ -124,6 +127,7 @@ impl Surface {
             durable_revision: 0,
             durable_sequence: Sequence(0),
             durable_mark: None,
+            is_durable_mark_unproven: true,
             lanes: [None; _],
             last_token: start_time_us,
             candidates: ArrayVec::new(),
@@ -201,7 +205,8 @@ impl Surface {
             self.begin_next_epoch(EpochCause::Seeded);
         }
         let mark = request.closure.filter(|closure| arrival_ns < closure.deadline_ns).map(|closure| closure.mark);
-        if mark > self.memory.mark {
+        if mark > self.memory.mark || self.memory.is_mark_unproven && mark.is_some() && mark == self.memory.mark {
+            self.memory.is_mark_unproven = false;
             (self.memory.mark, self.memory.revision) = (mark, self.memory.revision + 1);
         }
         let revision = self.memory.revision;
@@ -213,6 +218,7 @@ impl Surface {
     pub fn handle_synced(&mut self, memory: &SurfaceMemory) {
         if memory.revision > self.durable_revision {
             (self.durable_revision, self.durable_mark) = (memory.revision, memory.mark);
+            self.is_durable_mark_unproven = memory.is_mark_unproven;
             self.durable_sequence = memory.get_last_sequence();
             self.answer_requests();
         }
@@ -235,6 +241,7 @@ impl Surface {
                 executions: self.memory.executions.clone(),
                 durable_sequence: self.durable_sequence,
                 durable_mark: self.durable_mark,
+                is_mark_unproven: self.is_durable_mark_unproven,
                 clock_frame: self.clock_frame,
                 is_clock_stored: self.is_clock_stored,
                 recent_outputs: self.recent_outputs,
@@ -301,6 +308,7 @@ impl Surface {
         let epoch = Epoch(self.start_time_us.max(known.0 + EPOCH_MARGIN + self.start_time_us % EPOCH_MARGIN));
         if let Some(first_forgotten) = first_forgotten {
             self.memory.known_epochs.forget_epochs(first_forgotten..epoch);
+            self.memory.is_mark_unproven = true;
         }
         self.memory.revision += 1;
         self.begin_epoch(epoch, if first_forgotten.is_some() { EpochCause::MemoryLost } else { EpochCause::Restart });

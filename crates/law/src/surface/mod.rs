@@ -168,6 +168,8 @@ pub struct SurfaceReport {
     /// The executions up to this one are durable.
     pub durable_sequence: Sequence,
     pub durable_mark: Option<Mark>,
+    /// [`SurfaceMemory::is_mark_unproven`], as stored with `durable_mark`.
+    pub is_mark_unproven: bool,
     /// A lower bound of the current frame: the latest one that was used, plus those that the surface has counted since.
     pub clock_frame: Frame,
     /// Whether that count began at the stored frame, and neither an output nor a lane has corrected it since the start.

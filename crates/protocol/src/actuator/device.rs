@@ -48,7 +48,8 @@ impl DeviceClient {
     pub fn handle_reply(&mut self, reply: DiscreteReply, context: &mut Context) -> Option<(Sequence, BootId)> {
         self.last_token = reply.fencing_token;
         if let Some((_, nonce)) = self.mark_request.filter(|(id, _)| *id == reply.id) {
-            context.send_message([Process::GATEWAY], &Message::MarkReply { nonce, mark: reply.mark });
+            let message = Message::MarkReply { nonce, mark: reply.mark, is_unproven: reply.is_mark_unproven };
+            context.send_message([Process::GATEWAY], &message);
         }
         let is_final = reply.status != ExecutionStatus::InProgress;
         let (request, _) = self.outstanding.take_if(|(request, _)| request.id == reply.id && is_final)?;

@@ -36,7 +36,7 @@ fn run_device(actuator: &mut DiscreteActuator, process: &mut TestProcess, status
         if matches!(request.operation, DiscreteOperation::Execute(_)) {
             return Actuation::Discrete(request).get_deadline_mut().copied();
         }
-        let reply = DiscreteReply { id: request.id, status, fencing_token: 1, mark: None };
+        let reply = DiscreteReply { id: request.id, status, fencing_token: 1, mark: None, is_mark_unproven: false };
         actuator.handle_device_reply(reply, &mut process.create_context());
         actuator.poll(&mut process.create_context());
     }

@@ -91,7 +91,8 @@ impl Receipts {
         if let Some((MarkRequest { nonce, .. }, _)) =
             self.mark_request.take_if(|(_, number)| *number <= grant.answered_number)
         {
-            context.send_message([Process::GATEWAY], &Message::MarkReply { nonce, mark: report.durable_mark });
+            let message = Message::MarkReply { nonce, mark: report.durable_mark, is_unproven: report.is_mark_unproven };
+            context.send_message([Process::GATEWAY], &message);
         }
     }
 }

@@ -63,7 +63,8 @@ pub enum Message {
     /// the given frame has passed.
     MarkRequest { nonce: u64, closure: Option<(Mark, Frame)> },
     /// Actuator to gateway: the device's durable mark, read after the request arrived. `None` if it has none.
-    MarkReply { nonce: u64, mark: Option<Mark> },
+    /// With `is_unproven`, the device may have forgotten a higher one.
+    MarkReply { nonce: u64, mark: Option<Mark>, is_unproven: bool },
     /// Actuator to controller: the command has no receipt, and is or is not being executed.
     InquiryReply { sequence: Sequence, in_progress: bool },
     /// A command with its receipt, if any. It authenticates itself, so any process may relay it.

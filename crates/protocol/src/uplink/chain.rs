@@ -32,6 +32,8 @@ pub struct Chain {
     pub has_read_mark: bool,
     /// That mark's sequence number, if this boot read it.
     pub first_mark_sequence: Option<Sequence>,
+    /// Whether that mark was blank or possibly stale, so that it may not descend from every executed record.
+    pub is_first_mark_unproven: bool,
     /// A mark of the device for which the journal has not been searched.
     pub unchecked_mark: Option<Mark>,
     /// Where the next request for missing records starts.
@@ -64,7 +66,7 @@ impl Chain {
     }
 
     /// Returns whether the reply answers the outstanding request.
-    pub fn handle_mark(&mut self, nonce: u64, mark: Option<Mark>, now_ns: i64) -> bool {
+    pub fn handle_mark(&mut self, nonce: u64, mark: Option<Mark>, is_unproven: bool, now_ns: i64) -> bool {
         let is_answer = |request: &mut PendingRequest| request.nonce == nonce && mark >= request.closure;
         let Some(PendingRequest { closure, started_ns, .. }) = self.request.take_if(is_answer) else { return false };
         self.round_trip_ns = Some(now_ns - started_ns);
@@ -72,6 +74,7 @@ impl Chain {
         self.unchecked_mark = mark.filter(|_| mark != closure);
         if !self.has_read_mark {
             self.first_mark_sequence = Some(mark.map(|mark| mark.sequence).unwrap_or_default());
+            self.is_first_mark_unproven = is_unproven || mark.is_none();
         }
         true
     }

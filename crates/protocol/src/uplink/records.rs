@@ -42,9 +42,9 @@ pub enum GapCause {
     MarkUnread,
     #[error("no controller has reported its newest records since the gateway started")]
     ControllersUnread,
-    /// Sequence number 0 stands for the records that a blank device may have had.
+    /// Sequence number 0 stands for the records that a blank or stale device may have had.
     #[error("{}", match sequence.0 {
-        0 => "its device has no mark, and only one controller's log has been read".to_owned(),
+        0 => "its device may have lost records, and only one controller's log has been read".to_owned(),
         number => format!("the journal lacks record {number}, and no controller has supplied it"),
     })]
     RecordMissing { sequence: Sequence },

@@ -29,7 +29,7 @@ const PROGRESS_TIMEOUT_NS: i64 = 3000 * MILLISECOND_NS;
 /// Both controllers' answers to one round of requests fit.
 const MAX_FETCHED_ENTRIES: usize = 1024;
 
-/// Stands among the missing records for whatever a blank device has forgotten, until both controllers are read.
+/// Stands among the missing records for what a blank or stale device has forgotten, until both controllers are read.
 const UNREAD_LOG: Mark = Mark { sequence: Sequence(0), digest: Digest::GENESIS };
 
 /// Reads the heads of one boot of a controller, a page at a time.
@@ -225,8 +225,8 @@ impl Uplink {
         }
         for (index, actuator) in Process::ACTUATORS.into_iter().enumerate() {
             if self.chains[index].needs_check() {
-                let is_blank = !self.chains[index].has_read_mark && self.chains[index].unchecked_mark.is_none();
-                if is_blank && !self.recovery.has_read_both_controllers() {
+                let is_unproven = !self.chains[index].has_read_mark && self.chains[index].is_first_mark_unproven;
+                if is_unproven && !self.recovery.has_read_both_controllers() {
                     self.chains[index].state.missing.insert(UNREAD_LOG);
                     self.store_chain(actuator, None, None, outbox);
                 }

@@ -411,3 +411,39 @@ fn p2_blank_device_needs_both_controllers_however_long_one_is_cut_off() {
     assert_eq!(aircraft.history.get_state("cargo"), Some(CommandState::Executed));
     assert_eq!(aircraft.history.list_executed_ids(), ["cargo", "generated", "typed"]);
 }
+
+#[test]
+fn p2_stale_device_needs_both_controllers_until_a_closure_proves_its_mark() {
+    let mut aircraft = Aircraft::start_flying();
+    aircraft.run_frames(100);
+    let (journal, devices) = (aircraft.back_up_journal(), aircraft.world.back_up_discrete_devices());
+    aircraft.release_cargo("cargo");
+    aircraft.run_frames(100);
+    aircraft
+        .drop_packets(|packet| packet.involves_process(Process::GATEWAY) && packet.involves_process(SECOND_CONTROLLER));
+    aircraft.world.restart_discrete_devices(Some(devices));
+    // A restart with current memory must not make the stale mark proven.
+    aircraft.world.restart_discrete_devices(None);
+    aircraft.world.start_surface(SurfaceRestart::PowerLost { lost_count: 0 });
+    aircraft.restart_process(FIRST_CONTROLLER, Disk::Empty);
+    aircraft.restore_journal(journal);
+    aircraft.release_cargo("cargo");
+    aircraft.run_frames(400);
+    assert_eq!(aircraft.history.list_executed_ids(), ["cargo"]);
+    assert!(has_missing_record(&mut aircraft, Process::CARGO));
+    assert!(has_missing_record(&mut aircraft, Process::SURFACES));
+    aircraft.clear_filters();
+    aircraft.run_frames(100);
+    assert!(aircraft.find_gap(Process::CARGO).is_none());
+    aircraft.release_cargo("typed");
+    aircraft.wait_for_state("typed", CommandState::Executed, 150);
+    assert_eq!(aircraft.history.get_state("cargo"), Some(CommandState::Executed));
+
+    aircraft.kill_process(SECOND_CONTROLLER);
+    aircraft.restart_process(Process::GATEWAY, Disk::Keep);
+    aircraft.run_frames(300);
+    assert!(aircraft.find_gap(Process::CARGO).is_none() && aircraft.find_gap(Process::SURFACES).is_none());
+    aircraft.release_cargo("one-controller");
+    aircraft.wait_for_state("one-controller", CommandState::Executed, 150);
+    assert_eq!(aircraft.history.list_executed_ids(), ["cargo", "typed", "one-controller"]);
+}

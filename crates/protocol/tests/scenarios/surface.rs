@@ -328,7 +328,7 @@ fn p2_mark_is_raised_by_an_execution_or_a_timely_closure_and_is_read_from_the_di
         aircraft.send_message(Process::GATEWAY, Process::SURFACES, Message::MarkRequest { nonce, closure });
         aircraft.run_frames(1);
         aircraft.traffic.iter().find_map(|packet| match packet.message {
-            Message::MarkReply { nonce: actual, mark } if actual == nonce => Some(mark),
+            Message::MarkReply { nonce: actual, mark, .. } if actual == nonce => Some(mark),
             _ => None,
         })
     };

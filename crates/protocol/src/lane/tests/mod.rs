@@ -24,6 +24,7 @@ fn create_report() -> SurfaceReport {
         executions: Default::default(),
         durable_sequence: Default::default(),
         durable_mark: None,
+        is_mark_unproven: false,
         clock_frame: Frame(0),
         is_clock_stored: false,
         recent_outputs: 0,

@@ -166,7 +166,7 @@ impl TestGateway {
                 (Message::Challenge { nonce }, Some(heartbeat), ..) => return heartbeat.nonce = nonce,
                 (Message::MarkRequest { nonce, closure }, _, Some(mark), _) => {
                     *mark = closure.map(|(mark, _)| mark).max(*mark);
-                    Message::MarkReply { nonce, mark: *mark }
+                    Message::MarkReply { nonce, mark: *mark, is_unproven: false }
                 }
                 (Message::HeadRequest { nonce, .. }, .., Some(log)) => Message::Heads {
                     nonce,

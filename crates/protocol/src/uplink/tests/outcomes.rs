@@ -95,7 +95,10 @@ fn single_gateway_shows_a_refusal_once_the_mark_names_it_and_replicas_at_once() 
         else {
             panic!("expected a request for the mark")
         };
-        gateway.receive_message(Process::CARGO, &Message::MarkReply { nonce: *nonce, mark: first_mark });
+        gateway.receive_message(
+            Process::CARGO,
+            &Message::MarkReply { nonce: *nonce, mark: first_mark, is_unproven: false },
+        );
         gateway.run_frames(1);
         assert_eq!(gateway.journal["cargo"].state, expected, "the device has declined the closure");
         gateway.marks.insert(Process::CARGO, first_mark);
