@@ -44,6 +44,7 @@ struct HeadReader {
     unchecked: Vec<Mark>,
     /// The marks that the journal lacks. A controller may lie, so they count only once their entries are verified.
     claims: BTreeSet<Mark>,
+    last_page_ns: i64,
     backoff: Backoff,
 }
 
@@ -115,7 +116,7 @@ impl Recovery {
         let is_descending = reader.below.iter().chain(marks.iter()).is_sorted_by(|higher, lower| higher > lower);
         if is_descending && reader.nonce.take_if(|expected| *expected == nonce).is_some() {
             (reader.below, reader.has_last_page) = (marks.last().copied(), marks.len() < PAGE_MARKS);
-            (reader.unchecked, reader.backoff) = (marks.to_vec(), Backoff::default());
+            (reader.unchecked, reader.backoff, reader.last_page_ns) = (marks.to_vec(), Backoff::default(), now_ns);
             if !self.has_read_heads {
                 self.note_progress(now_ns);
             }
@@ -322,7 +323,10 @@ impl Uplink {
         let deadlines_ns = readers.filter_map(|(reader, controller)| {
             let heartbeat =
                 self.monitor.get_heartbeat(controller).filter(|_| self.monitor.is_running(controller, now_ns))?;
-            if reader.boot != Some(heartbeat.boot) {
+            // A claim for which no entry comes may be a past lie, which would keep this boot unread for good.
+            let is_stuck = !reader.claims.is_empty()
+                && now_ns >= reader.last_page_ns.max(self.recovery.progress_ns) + PROGRESS_TIMEOUT_NS;
+            if reader.boot != Some(heartbeat.boot) || is_stuck {
                 *reader = HeadReader { boot: Some(heartbeat.boot), ..HeadReader::default() };
             }
             if reader.is_finished() || !reader.unchecked.is_empty() {

@@ -413,6 +413,25 @@ fn p2_blank_device_needs_both_controllers_however_long_one_is_cut_off() {
 }
 
 #[test]
+fn p2_gap_of_a_blank_device_ends_once_a_controller_stops_claiming_a_false_head() {
+    let mut aircraft = Aircraft::start_flying();
+    aircraft.release_cargo("cargo");
+    aircraft.run_frames(100);
+    aircraft.rewrite_packets(|packet| {
+        if let (SECOND_CONTROLLER, Message::Heads { marks, .. }) = (packet.sender, &mut packet.message) {
+            marks.iter_mut().for_each(|mark| mark.digest.0[0] ^= 1);
+        }
+    });
+    replace_machine(&mut aircraft);
+    aircraft.run_frames(400);
+    assert!(has_missing_record(&mut aircraft, Process::CARGO));
+    aircraft.clear_filters();
+    aircraft.run_frames(300);
+    assert!(aircraft.find_gap(Process::CARGO).is_none());
+    assert_eq!(aircraft.history.get_state("cargo"), Some(CommandState::Executed));
+}
+
+#[test]
 fn p2_stale_device_needs_both_controllers_until_a_closure_proves_its_mark() {
     let mut aircraft = Aircraft::start_flying();
     aircraft.run_frames(100);
