@@ -98,6 +98,7 @@ The recovery paths that went were replaced by merges, heads, waivers and the mig
 | 7151f6f | 8,994 | 8,880 | 6,970 | 241,757 |
 | 18e83b1, both redesigns | 9,264 | 9,130 | 7,148 | 251,947 |
 | b783b51, after a second reading | 8,977 | 8,853 | 6,888 | 248,898 |
+| 1899510, after the fixes that the campaigns led to | 9,208 | | | |
 
 ```sh
 find crates/protocol/src -name '*.rs' | grep -vE 'tests(/|\.rs)|fixtures' | xargs cat | wc -l

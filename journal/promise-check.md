@@ -107,6 +107,15 @@ Errors of the check that these runs showed, and what replaced each:
 | `c26a3f3` | `one-machine`, on shared cores | 50,015 | 1,601 | Failed: finding 9 (4 gaps). No `unknown` ID. |
 | `c26a3f3` | `restarts-one-machine`, on shared cores | 52,949 | 600 | Failed: findings 12 and 15, and the check missed an effect in a new session's first request. 12 IDs were lost with the devices' disk before any receipt. |
 | `c26a3f3` | `simulated`, nine files | | | One report counted 15 switchovers, and its export had 16: the check counted a Byzantine controller's event, which proves nothing. All nine had held at `8fada8f`. |
+| `4dc52b8` | `redundant` | 50,559 | 1,701 | Held. |
+| `4dc52b8` | `one-gateway` | 50,815 | 1,700 | Held. |
+| `4dc52b8` | `one-lane` | 50,497 | 1,742 | Held. |
+| `4dc52b8` | `one-machine` | 50,460 | 1,650 | Held. |
+| `4dc52b8` | `overlapping` | 54,869 | 1,573 | Failed: 3 `P4.clock`, 3 `P5.safe_state`, 3 `liveness.commands`. |
+| `4dc52b8` | `overlapping-single` | 53,645 | 1,545 | Held; 4 IDs `unknown`. |
+| `4dc52b8` | `restarts` | 33,211 | 618 | Failed: a late safe output in each fleet. |
+| `4dc52b8` | `restarts-one-gateway` | 46,678 | 600 | Failed: 2 `P2.once`, 1 `P2.target`, 8 `P3.window`. |
+| `4dc52b8` | `restarts-one-machine` | 52,802 | 600 | Held; 4 IDs `unknown`. |
 
 Each run had seed 0, an optimized debug build and, unless noted, an 8-core machine of its own. The runs of `8fada8f` also had the surface's changes up to `47db18d`.
 
@@ -120,6 +129,10 @@ Each run had seed 0, an optimized debug build and, unless noted, an 8-core machi
 13. After a clean restart with the wall clocks behind, lanes repeated the frames after the surface's last move.
 14. On saturated cores: a late safe output, a lane's early safe state, a late send, and a replica that closed connections 6 s after its start.
 15. An airframe on a stale disk sent an unconfirmed effect again, which the physics failed as late. The gateway, on a stale disk too, showed an executed command as `failed`.
+
+The runs of `4dc52b8` had a load average of 6 to 23 on 8 cores, and 64 in `restarts`; that of the two overlapping campaigns was not kept. Their failures are open. We read one `P2.once`:
+a change of the fuel valve 5 ms after a cargo release got the release's ID, because a kill of the airframe had destroyed the next command's event and the controller had just sent the
+release again. That is the check's attribution, and a `P3.window` result for the next command would follow from it. The other `P2.once` and the `P3.window` results were not read.
 
 ## The earlier series, on one lane and one gateway
 

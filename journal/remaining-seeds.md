@@ -183,3 +183,15 @@ wide as the subtraction. `drifting-computer` went from 38 failing seeds of 40 to
 The first delivery of a command with two valid tags, inside its window, now doesn't count. A liar can't repeat that, whereas a higher limit would only move the failure.
 
 Missed frames before and after all but the margin: `machine-down` 2 and 1 of 240,000, `one-faulty` 0 and 0 of 200,000, a replaying sensor 0 and 0 of 20,000.
+
+## The whole range
+
+Commit 4dc52b8 failed 20 of the seeds `0..102400`, and 2 of the new seeds `300000..310000`. 7151f6f had failed 83. None of the 22 is a repeated, reordered or falsely refused command.
+
+**14 seeds: a false head.** A controller claimed a head while it lied, and never supplied its entry. The gateway read each boot's heads once, so that controller stayed unread after
+its fault had ended, and with it the gap of a blank device stayed open. A claim without an entry for 3 s now makes the gateway read the heads again. All 14 pass.
+
+**Open: 3726, 45272, 45328, 58580, 94716, 96685.** The standby sends. In the two that were read, the actuator ignores the first delivery, both controllers send 5 ms later, and the
+command executes once, in its bound frame. The guess is that the delivery makes an idle actuator correct its clock, and that the jump discards the binding (8ed39aa).
+
+**Open, not read: 68723** (executed 17 frames after its first binding) and **73668** (a missing record that no controller supplies).
