@@ -116,6 +116,15 @@ Errors of the check that these runs showed, and what replaced each:
 | `4dc52b8` | `restarts` | 33,211 | 618 | Failed: a late safe output in each fleet. |
 | `4dc52b8` | `restarts-one-gateway` | 46,678 | 600 | Failed: 2 `P2.once`, 1 `P2.target`, 8 `P3.window`. |
 | `4dc52b8` | `restarts-one-machine` | 52,802 | 600 | Held; 4 IDs `unknown`. |
+| `1899510` | `redundant`, load average 79 | 60,394 | 1,500 | Failed: 45 `api.reply`, 1 `liveness.commands`. |
+| `1899510` | `one-gateway`, load average 24 | 50,724 | 1,543 | Failed: `gerrow check` reports an acknowledgement without a timely execution. |
+| `1899510` | `one-lane`, load average 19 | 50,503 | 1,717 | Held. |
+| `1899510` | `one-machine`, load average 5 | 50,532 | 1,676 | Failed: 4 IDs stay `unknown`. |
+| `1899510` | `overlapping`, load average 59 | 60,145 | 1,558 | Failed: 1 `P4.clock`, 2 `P5.safe_state`, 5 `api.reply`, a late safe output. |
+| `1899510` | `overlapping-single`, load average 13 | 52,445 | 1,545 | Held; 12 IDs `unknown`. |
+| `1899510` | `restarts`, load average 45 | 39,439 | 618 | Failed: 1 `P5.safe_state`. |
+| `1899510` | `restarts-one-gateway`, load average 19 | 48,942 | 600 | Failed: 1 `P2.once`, 4 `P3.window`, 1 `api.reply`, and as `one-gateway`. |
+| `1899510` | `restarts-one-machine`, load average 10 | 52,369 | 600 | Held; 12 IDs `unknown`. |
 
 Each run had seed 0, an optimized debug build and, unless noted, an 8-core machine of its own. The runs of `8fada8f` also had the surface's changes up to `47db18d`.
 
@@ -133,6 +142,10 @@ Each run had seed 0, an optimized debug build and, unless noted, an 8-core machi
 The runs of `4dc52b8` had a load average of 6 to 23 on 8 cores, and 64 in `restarts`; that of the two overlapping campaigns was not kept. Their failures are open. We read one `P2.once`:
 a change of the fuel valve 5 ms after a cargo release got the release's ID, because a kill of the airframe had destroyed the next command's event and the controller had just sent the
 release again. That is the check's attribution, and a `P3.window` result for the next command would follow from it. The other `P2.once` and the `P3.window` results were not read.
+
+`1899510` differs from `4dc52b8` only in how a gateway reads the controllers after a stale device, yet three campaigns that had held failed. One passing run therefore proves little.
+In `one-machine`, a fuel cut was signed, its actuator was killed before the first binding, and the restarted one had "no record": finding 10 is not fully fixed. The P3 reports of
+`gerrow check` and the `P2.once` of this series were not read.
 
 ## The earlier series, on one lane and one gateway
 

@@ -195,3 +195,6 @@ its fault had ended, and with it the gap of a blank device stayed open. A claim 
 command executes once, in its bound frame. The guess is that the delivery makes an idle actuator correct its clock, and that the jump discards the binding (8ed39aa).
 
 **Open, not read: 68723** (executed 17 frames after its first binding) and **73668** (a missing record that no controller supplies).
+
+With the false head fixed, 1899510 ran the whole range again, and failed exactly those 8. Of the new seeds `400000..410000` it failed one, which was not read: in 404405 a sample
+precedes its frame by 13 ms.

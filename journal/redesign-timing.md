@@ -1,0 +1,37 @@
+# What the device's authority costs the main job
+
+**Question.** The [surface's reports](surface-history.md) and the [command chain](command-chain.md) add no datagram and no wake-up to an ordinary frame. Do they cost frames?
+All runs are the reference scenario, and alternate with the parent, 64b7c1d, unless another is named. Figures are in the order of the runs.
+
+## Separate machines
+
+| Fleet | Build | Missed per million | Frames in the safe state | CPU for a frame, µs |
+|---|---|---|---|---|
+| 96 aircraft on four sets of 12 four-core machines, 20 s, no LTO | parent | 229; 0; 0; 62; 42; 31; 21; 10 | 0 | 1,551 (mean) |
+| | 18e83b1 | 323; 0; 1,375; 10; 83; 240; 167; 94 | 0 | 1,623 (mean) |
+| 400 aircraft on 50 four-core machines, 60 s | parent, no LTO | 133; 85; 5,045 | 0; 0; 169 | 1,591; 1,565; 1,700 |
+| | 4dc52b8, with LTO | 703; 138; 1,850 | 2; 13; 111 | 1,566; 1,544; 1,582 |
+
+No run had a violation. The redesign missed more in 8 of the 11 pairs. Its mean is six times the parent's in the first series and half of it in the second, where one run decides.
+So **"no more misses than before" is not shown**, and a loss is more likely than not. In the first series its runs also had more steal time (20% of a core against 17%), and most of its
+misses were frames that came so late that only one lane applied them. The simulator shows no difference: 0 and 0 of 120,000 frames with hops of 0.3 to 4.5 ms, and the same latency.
+We found no mechanism but the 5% more CPU time, and have not profiled it. It was merged because it fails 8 seeds where 7151f6f failed 83, some with wrong results.
+
+## One machine
+
+400 aircraft on 32 cores, 60 s, missed of 1.2 million frames. The first three series ran on other virtual machines than the last, whose cores are slower.
+
+| Series | Build | Missed | Violations | Uplink p99, ms | CPU for a frame, µs |
+|---|---|---|---|---|---|
+| 1 | 7151f6f | 0; 0; 0 | 0 | 29; 28; 26 | 381; 392; 372 |
+| | normal priority on several hosts, and the first seed fixes | 1,156; 0; 0 | 0 | 29; 26; 32 | 382; 387; 367 |
+| 2 | the same | 5; 0; 0; 5 | 0 | 42; 26; 27; 27 | 440; 361; 382; 375 |
+| | 314e4a1 | 1; 0; 0; 0 | 0 | 30; 31; 29; 26 | 394; 385; 385; 352 |
+| 3 | 314e4a1 | 230,070; 35,802; 0 | 0 | 3,664; 977; 26 | 610; 476; 357 |
+| | 4dc52b8 | 18,273; 186,801; 0 | 38; 64; 0 | 1,050; 8,397; 30 | 477; 491; 371 |
+| 4 | parent, no LTO | 0; 0; 0 | 0 | 34; 37; 36 | 529; 523; 507 |
+| | 4dc52b8, with LTO | 0; 0; 0 | 0 | 48; 38; 36 | 534; 535; 509 |
+
+- The 1,156 are unexplained: no stall was recorded, and the same seed missed 5 and 0 in series 2. Every miss of series 2 was in a stall of the host.
+- In the first two pairs of series 3, the host withheld 700 to 1,300 CPU seconds in each run. The four violations that we read are safe outputs that began after 160 to 165 ms, where 120 are due; the older checker has no such clause.
+- Under that starvation, 62 to 70% of the missed frames were in the safe state, against 8 to 14% before. Leaving it now waits for a report of the one device process, which is the likely cause.
