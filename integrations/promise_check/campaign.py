@@ -14,6 +14,7 @@ from pathlib import Path
 
 from promise_check.client import LOAD_ACTIONS, Client, Exchange, Operator
 from promise_check.clock import RecoveryTimeoutError, read_host_time_ns, wait_until
+from promise_check.cores import CoreSample, sample_cores
 from promise_check.faults import Injector, Placement, Step
 from promise_check.fleet import Fleet, Layout
 from promise_check.flight import (
@@ -35,7 +36,7 @@ from promise_check.gaps import GapReading
 from promise_check.physics import run_physics
 from promise_check.schedule import FaultMode, Schedule, Wave
 
-SUMMARY_VERSION = 4
+SUMMARY_VERSION = 5
 SUMMARY_FILE_NAME = "campaign.json"
 MAX_COMMANDS_PER_OPERATOR_S = 5.0
 # For the physics to get the last effect.
@@ -64,6 +65,7 @@ class Summary:
     violations: list[Violation]
     # In time order. The last ones show the gaps that outlasted the faults.
     gap_readings: list[GapReading]
+    core_samples: list[CoreSample]
 
 
 def read_summary(directory: Path) -> Summary:
@@ -73,8 +75,9 @@ def read_summary(directory: Path) -> Summary:
     faults = [Fault(**fields) for fields in stored["faults"]]
     violations = [Violation(**fields) for fields in stored["violations"]]
     readings = [GapReading(**fields) for fields in stored["gap_readings"]]
+    samples = [CoreSample(**fields) for fields in stored["core_samples"]]
     layout = Layout(**stored["layout"])
-    return Summary(layout, stored["fault_mode"], stored["fault_counts"], faults, violations, readings)
+    return Summary(layout, stored["fault_mode"], stored["fault_counts"], faults, violations, readings, samples)
 
 
 def get_exchange_path(directory: Path, aircraft: int) -> Path:
@@ -93,6 +96,7 @@ class Campaign:
         self.client = Client(fleet.gateway_addresses)
         self.violations: list[Violation] = []
         self.gap_monitor = GapMonitor(self.client)
+        self.core_samples: list[CoreSample] = []
         self.fault_counts: Counter[str] = Counter()
         self.injector = Injector(fleet, self.find_placement(), seed)
         self.probes = [Operator(self.client, number, "probe", seed) for number in self.numbers]
@@ -203,9 +207,10 @@ class Campaign:
         plan, rates, stop_event = self.plan, self.create_operators(), threading.Event()
         operators = [*rates, *self.probes]
         rounds = Schedule(plan.layout, self.injector.placement, self.seed).generate_rounds(plan.fault_mode)
-        with ThreadPoolExecutor(len(operators) + 2 * len(self.numbers) + 1) as pool:
+        with ThreadPoolExecutor(len(operators) + 2 * len(self.numbers) + 2) as pool:
             loads = [pool.submit(operator.run_load, rate, stop_event) for operator, rate in rates.items()]
             loads.append(pool.submit(self.gap_monitor.poll_gaps, stop_event))
+            loads.append(pool.submit(sample_cores, self.core_samples, stop_event))
             try:
                 with self.report_timeout(None):
                     while (
@@ -238,5 +243,5 @@ def fly_fleet(binary: str, directory: Path, plan: Plan, seed: str) -> None:
         with get_exchange_path(directory, number).open("w") as file:
             file.writelines(json.dumps(vars(e)) + "\n" for e in campaign.client.history if e.aircraft == number)
     results = (dict(campaign.fault_counts), campaign.injector.faults, campaign.violations)
-    summary = asdict(Summary(layout, plan.fault_mode, *results, campaign.gap_monitor.readings))
+    summary = asdict(Summary(layout, plan.fault_mode, *results, campaign.gap_monitor.readings, campaign.core_samples))
     (directory / SUMMARY_FILE_NAME).write_text(json.dumps({"version": SUMMARY_VERSION} | summary))

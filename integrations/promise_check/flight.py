@@ -39,13 +39,17 @@ DISCRETE_ACTUATORS = ("actuator:cargo", "actuator:engine", "actuator:fuel")
 
 @dataclass(frozen=True)
 class Violation:
-    """`clause` is a row of docs/promise-check.md. A stall of the host can cause one that `depends_on_timing`."""
+    """`clause` is a row of docs/promise-check.md. A stall of the host can cause one that `depends_on_timing`.
+
+    The `timeline` is printed. The longer `excerpt` of the evidence goes only to a file.
+    """
 
     clause: str
     aircraft: int | None
     detail: str
     depends_on_timing: bool = False
     timeline: str = ""
+    excerpt: str = ""
 
 
 @dataclass(frozen=True)

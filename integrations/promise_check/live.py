@@ -3,7 +3,7 @@
 import gc
 import os
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import replace
 from functools import partial
@@ -20,7 +20,7 @@ from promise_check.frames import check_frames
 from promise_check.gaps import GapHistory, check_final_gaps
 from promise_check.history import check_applied_values, check_replies, check_settlement, read_commands
 from promise_check.physics import PhysicsRequest, read_requests
-from promise_check.runs import check_product_verdicts
+from promise_check.runs import check_product_verdicts, list_product_violations
 from promise_check.timeline import add_timelines
 
 FLEET_COUNT = 3
@@ -47,9 +47,9 @@ def shorten_plan(plan: Plan) -> Plan:
     return Plan(replace(plan.layout, aircraft_count=2), 16, 300, 20, plan.fault_mode)
 
 
-def run_campaign(binary: str, directory: Path, plan: Plan, seed: int, fleet_count: int) -> None:
-    with ProcessPoolExecutor(fleet_count) as pool:
-        indexes = range(fleet_count)
+def run_campaign(binary: str, directory: Path, plan: Plan, seed: int, indexes: Sequence[int]) -> None:
+    """A fleet's load and faults depend on `seed` and its index, and not on which other fleets fly."""
+    with ProcessPoolExecutor(len(indexes)) as pool:
         flights = [pool.submit(fly_fleet, binary, directory / f"fleet-{n}", plan, f"{seed} {n}") for n in indexes]
         for flight in flights:
             flight.result()
@@ -69,7 +69,10 @@ def check_flight(
     yield from check_final_gaps(flight, gaps)
 
 
-def check_aircraft(binary: str, directory: Path, aircraft: int) -> tuple[list[Violation], Counter[str]]:
+def check_aircraft(
+    binary: str, directory: Path, aircraft: int, known_violations: list[Violation]
+) -> tuple[list[Violation], Counter[str]]:
+    """Also returns `known_violations`, with their timelines."""
     summary, exchanges = read_summary(directory), read_exchanges(directory, aircraft)
     events, requests = export_events(binary, directory, aircraft), read_requests(directory, aircraft)
     flight = Flight(
@@ -81,9 +84,9 @@ def check_aircraft(binary: str, directory: Path, aircraft: int) -> tuple[list[Vi
     )
     readings = [reading for reading in summary.gap_readings if reading.aircraft == aircraft]
     gaps = GapHistory(readings, summary.fault_mode == "overlapping")
-    violations = list(check_flight(flight, exchanges, requests, gaps))
+    violations = [*known_violations, *check_flight(flight, exchanges, requests, gaps)]
     violations += check_placement(flight) if summary.layout.onboard_host_count else ()
-    violations = add_timelines(flight, exchanges, violations)
+    violations = add_timelines(flight, exchanges, requests, summary.core_samples, violations)
     states = {exchange.command_id: exchange.reply["state"] for exchange in exchanges if exchange.status == 200}
     effect_count = sum(execution["process"] != SURFACES for execution in flight.executions)
     totals = {"IDs": len(states), "requests": len(exchanges), "effects": effect_count, "outputs": len(flight.outputs)}
@@ -98,14 +101,17 @@ def list_fleet_directories(directory: Path) -> list[Path]:
 def check_campaign(binary: str, directory: Path) -> tuple[list[Violation], Counter[str]]:
     """Returns the violations, and the counts of IDs, their last states, effects and faults."""
     summaries = {path: read_summary(path) for path in list_fleet_directories(directory)}
-    jobs = [(path, number) for path, summary in summaries.items() for number in range(summary.layout.aircraft_count)]
+    jobs, found = [], []
+    for path, summary in summaries.items():
+        known = [*summary.violations, *check_product_verdicts(binary, path), *list_product_violations(binary, path)]
+        jobs += [(path, n, [v for v in known if v.aircraft == n]) for n in range(summary.layout.aircraft_count)]
+        found.append((path, [violation for violation in known if violation.aircraft is None]))
     # The events have no reference cycles, and the collector would scan a million of them again and again.
     with ProcessPoolExecutor(min(len(jobs), len(os.sched_getaffinity(0))), initializer=gc.disable) as pool:
         results = list(pool.map(partial(check_aircraft, binary), *zip(*jobs, strict=True)))
-    found = [(path, violations) for (path, _), (violations, _) in zip(jobs, results, strict=True)]
+    found += [(path, violations) for (path, _, _), (violations, _) in zip(jobs, results, strict=True)]
     counts = sum((counts for _, counts in results), Counter[str]())
-    for path, summary in summaries.items():
-        found.append((path, [*summary.violations, *check_product_verdicts(binary, path)]))
+    for summary in summaries.values():
         for name, count in summary.fault_counts.items():
             counts.update(dict.fromkeys(["faults", *(f"{word} faults" for word in name.split())], count))
     return [replace(v, detail=f"{path.name}: {v.detail}") for path, violations in found for v in violations], counts

@@ -15,6 +15,7 @@ from promise_check.formats import check_event_formats, check_report_format
 from promise_check.frames import check_frames
 
 MAXIMUM_FIELDS = ("frames.longest_missed_run", "frame_latency_us.max")
+MAX_EXPLAINED_COUNT = 12
 
 
 def has_good_links(conditions: Json) -> bool:
@@ -78,6 +79,22 @@ def check_product_verdicts(binary: str, directory: Path) -> Iterator[Violation]:
                 f"`gerrow {subcommand}` exited with {result.returncode}: {findings or result.stdout}{result.stderr}"
             )
             yield Violation(clause, None, detail)
+
+
+def list_product_violations(binary: str, directory: Path) -> list[Violation]:
+    """Returns the violations in the report of `gerrow check`, with the output of `gerrow explain` as each excerpt."""
+    hosts = list_host_directories(directory)
+    if not (path := Path(hosts[0]) / "report.json").exists():
+        return []
+    violations = []
+    for entry in json.loads(path.read_text())["violations"][:MAX_EXPLAINED_COUNT]:
+        selections = [[f"--aircraft={entry['aircraft']}", f"--frame={entry['frame']}"]]
+        selections += [[f"--command={command_id}"] for command_id in re.findall("command `(.*?)`", entry["detail"])]
+        commands = [[binary, "explain", *hosts, *selection] for selection in reversed(selections)]
+        excerpt = "".join(subprocess.run(command, capture_output=True, text=True).stdout for command in commands)
+        detail = f"{entry['promise']} in frame {entry['frame']}: {entry['detail']}"
+        violations.append(Violation(f"report.verdict.{entry['promise']}", entry["aircraft"], detail, excerpt=excerpt))
+    return violations
 
 
 def check_run_directory(binary: str, directory: Path) -> Iterator[Violation]:

@@ -11,6 +11,7 @@ from pathlib import Path
 import pytest
 
 from promise_check import live, runs
+from promise_check.__main__ import format_violations
 from promise_check.airframe import SAFE_OUTPUT, has_reached_physics
 from promise_check.campaign import Plan, fly_fleet, read_exchanges, read_summary
 from promise_check.commands import Command, Observation, check_refusal_without_majority, may_forget_refusal
@@ -27,12 +28,13 @@ from promise_check.flight import (
     SURFACES,
     Fault,
     Flight,
+    Violation,
     export_events,
 )
 from promise_check.frames import check_deadlines, check_sample_times
 from promise_check.gaps import GapHistory, GapReading
 from promise_check.physics import Model, read_requests
-from promise_check.timeline import create_timeline
+from promise_check.timeline import create_excerpt, create_timeline
 
 BINARY = os.environ["GERROW_BINARY"]
 
@@ -43,7 +45,7 @@ def list_failures(violations):
 
 @pytest.mark.parametrize("name", ["redundant", "one-gateway", "overlapping-single", "restarts-one-machine"])
 def test_p1_to_p5_hold_while_processes_and_machines_fail_under_load(tmp_path, name):
-    live.run_campaign(BINARY, tmp_path, live.shorten_plan(live.PLANS[name]), seed=0, fleet_count=1)
+    live.run_campaign(BINARY, tmp_path, live.shorten_plan(live.PLANS[name]), seed=0, indexes=[0])
     violations, counts = live.check_campaign(BINARY, tmp_path)
     assert list_failures(violations) == []
     assert all(counts[key] for key in ("effects", "executed", "refused", "machine faults", "lane faults"))
@@ -540,6 +542,15 @@ def test_timeline_has_the_replies_events_and_faults_of_a_command(pickled_evidenc
     fault = Fault(0, "channel:1", "kill", "stale", execution["time_ns"], execution["time_ns"])
     timeline = create_timeline(Flight(0, evidence.events, [fault]), evidence.exchanges, str(execution))
     assert all(text in timeline for text in ("POST", "actuator:cargo executed", "FAULT kill stale"))
+    excerpt = create_excerpt(Flight(0, evidence.events, [fault]), evidence.requests, [], str(execution))
+    assert all(text in excerpt for text in ("PhysicsRequest", "surface_moved", execution["id"], "FAULT kill stale"))
+
+
+def test_violations_file_is_bounded_and_has_an_excerpt_of_each_clause():
+    failures = [Violation(clause, 0, "detail", excerpt=f"{clause} event\n" * 200_000) for clause in "AAAABC"]
+    contents = format_violations(failures)
+    assert len(contents) < 1 << 20
+    assert all(text in contents for text in (b"A event", b"B event", b"C event"))
 
 
 @pytest.mark.parametrize(

@@ -2,15 +2,22 @@
 
 import re
 from collections import Counter
+from collections.abc import Iterable
 from dataclasses import replace
 
 from promise_check.client import Exchange
+from promise_check.cores import CoreSample
 from promise_check.flight import FRAME_NS, SECOND_NS, Flight, Json, Violation
+from promise_check.physics import PhysicsRequest
 
 MAX_LINE_COUNT = 70
 MAX_REPEAT_COUNT = 2
 FAULT_LEAD_NS = 12 * SECOND_NS
 EVENT_RADIUS_NS = 12 * FRAME_NS
+MAX_EXCERPT_TIME_COUNT = 3
+EXCERPT_RADIUS_NS = 8 * FRAME_NS
+EXCERPT_CONTEXT_NS = 3 * SECOND_NS
+COMMAND_NAME_PATTERN = r"(?:operator\d+|probe)-\d+-\d+"
 COMMON_EVENT_FIELDS = ("event", "aircraft", "process", "label", "host", "time_ns", "arrival_ns", "id", "output")
 FREQUENT_EVENTS = (
     "sample",
@@ -77,25 +84,63 @@ def list_time_lines(flight: Flight, time_ns: int) -> list[Line]:
     return [*drop_repeats(list(map(describe_event, events))), *describe_faults(flight, time_ns, time_ns + SECOND_NS)]
 
 
+def find_times_ns(flight: Flight, detail: str) -> list[int]:
+    """Returns the host's times that `detail` names or else those of its frames."""
+    times_ns = [int(text) for text in re.findall(r"(?:time_ns': |time_ns=|start_ns=|^at )(\d+)", detail)]
+    frames = re.findall(r"(?:frames?|between|to) (\d{6,})", detail) if flight.outputs else []
+    return list(dict.fromkeys(times_ns or (flight.get_frame_start_ns(int(frame)) for frame in frames)))
+
+
+def format_lines(lines: Iterable[Line], max_count: int | None = None) -> str:
+    ordered = sorted(lines, key=lambda line: line[0])[:max_count]
+    return "".join(f"{time_ns / SECOND_NS:.4f} {text}\n" for time_ns, _, text in ordered)
+
+
 def create_timeline(flight: Flight, exchanges: list[Exchange], detail: str) -> str:
-    if match := re.search(r"(?:operator\d+|probe)-\d+-\d+", detail):
-        lines = list_command_lines(flight, exchanges, match[0])
-    elif match := re.search(r"time_ns(?:': |=)(\d+)", detail):
-        lines = list_time_lines(flight, int(match[1]))
-    elif (match := re.search(r"(?:frames?|between) (\d{6,})", detail)) and flight.outputs:
-        lines = list_time_lines(flight, flight.get_frame_start_ns(int(match[1])))
-    else:
-        return ""
-    lines.sort(key=lambda line: line[0])
-    return "".join(f"{time_ns / SECOND_NS:.4f} {text}\n" for time_ns, _, text in lines[:MAX_LINE_COUNT])
+    if match := re.search(COMMAND_NAME_PATTERN, detail):
+        return format_lines(list_command_lines(flight, exchanges, match[0]), MAX_LINE_COUNT)
+    times_ns = find_times_ns(flight, detail)
+    return format_lines(list_time_lines(flight, times_ns[-1]), MAX_LINE_COUNT) if times_ns else ""
 
 
-def add_timelines(flight: Flight, exchanges: list[Exchange], violations: list[Violation]) -> list[Violation]:
-    """Only the first violation of each clause gets one."""
-    counts, results = Counter[str](), []
+def create_excerpt(flight: Flight, requests: list[PhysicsRequest], samples: list[CoreSample], detail: str) -> str:
+    """Returns every event and request to the physics near the times of `detail`, and the rare events further out."""
+    names = "|".join(re.findall(COMMAND_NAME_PATTERN, detail))
+    own = [e for e in flight.executions + flight.by_name["signed"] if names and re.match(rf"({names})(?!\d)", e["id"])]
+    times_ns = [*find_times_ns(flight, detail), *(event["time_ns"] for event in own)][:MAX_EXCERPT_TIME_COUNT]
+
+    def is_near(time_ns: int, radius_ns: int) -> bool:
+        return any(abs(time_ns - center_ns) < radius_ns for center_ns in times_ns)
+
+    lines: list[Line] = []
+    for event in (event for event in flight.events if is_near(event["time_ns"], EXCERPT_CONTEXT_NS)):
+        is_rare = event["event"] not in (*FREQUENT_EVENTS, "missed", "surface_moved") and "id" not in event
+        if is_rare or is_near(event["time_ns"], EXCERPT_RADIUS_NS):
+            fields = {key: value for key, value in event.items() if key not in ("values", "inputs", "sensor_flags")}
+            fields |= {key: event[key][:8] for key in ("digest", "parent") if event.get(key)}
+            fields |= {"reset": event["inputs"]["reset"]} if "inputs" in event else {}
+            time_ns, key, text = describe_event(fields)
+            lines.append((time_ns, key, f"{text} {event.get('id', '')}".rstrip()))
+    lines += [(r.time_ns, None, str(r)) for r in requests if is_near(r.time_ns, EXCERPT_RADIUS_NS)]
+    lines += [(s.time_ns, None, f"idle {s.idle_share:.0%}") for s in samples if is_near(s.time_ns, EXCERPT_CONTEXT_NS)]
+    return format_lines([*lines, *{line for ns in times_ns for line in describe_faults(flight, ns, ns + SECOND_NS)}])
+
+
+def add_timelines(
+    flight: Flight,
+    exchanges: list[Exchange],
+    requests: list[PhysicsRequest],
+    samples: list[CoreSample],
+    violations: list[Violation],
+) -> list[Violation]:
+    """Only the first violation of each clause gets a timeline and an excerpt."""
+    clauses, results = set(), []
     for violation in violations:
-        counts[violation.clause] += not violation.depends_on_timing
-        is_first = not violation.depends_on_timing and counts[violation.clause] == 1
-        timeline = create_timeline(flight, exchanges, violation.detail) if is_first else ""
-        results.append(replace(violation, timeline=timeline))
+        if violation.depends_on_timing or violation.clause in clauses:
+            results.append(violation)
+            continue
+        clauses.add(violation.clause)
+        timeline = create_timeline(flight, exchanges, violation.detail)
+        excerpt = violation.excerpt + create_excerpt(flight, requests, samples, violation.detail)
+        results.append(replace(violation, timeline=timeline, excerpt=excerpt))
     return results
