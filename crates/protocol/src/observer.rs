@@ -9,7 +9,9 @@ use gerrow_record::{Event, Frame, Process, ProcessSet, Role, Topology};
 
 use crate::SAFE_STATE_MISSED_FRAMES;
 use crate::config::BootId;
-use crate::message::{Condition, Message, Observation, ObservationPage, ObservedChange};
+use crate::message::Condition::{self, *};
+use crate::message::ObservedChange::{self, *};
+use crate::message::{Message, Observation, ObservationPage};
 use crate::node::Action;
 
 const RETAINED_OBSERVATIONS: usize = 256;
@@ -28,7 +30,7 @@ const MAX_RUN_FRAMES: u64 = 3000;
 const BURST_OBSERVATIONS: u16 = 32;
 const OBSERVATION_INTERVAL_FRAMES: u16 = 500;
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct Observer {
     process: Process,
     topology: Topology,
@@ -37,8 +39,8 @@ pub struct Observer {
     /// The latest frame in which the streaming peers were due.
     counted_frame: Frame,
     repair_frame: Frame,
-    unheard_frames: [u16; Process::PEER_COUNT],
-    first_unheard_frames: [Frame; Process::PEER_COUNT],
+    /// For each peer, the first of the frames in which it has not been heard, and their number.
+    silences: [Option<(Frame, u16)>; Process::PEER_COUNT],
     /// The subjects of each condition.
     subjects: [ProcessSet; Condition::COUNT],
     /// The first frame, the frame after the last, and the number of missed frames.
@@ -57,24 +59,7 @@ pub struct Observer {
 
 impl Observer {
     pub fn new(process: Process, topology: Topology) -> Self {
-        Self {
-            process,
-            topology,
-            frame: None,
-            counted_frame: Frame(0),
-            repair_frame: Frame(0),
-            unheard_frames: Default::default(),
-            first_unheard_frames: Default::default(),
-            subjects: Default::default(),
-            missed_run: None,
-            has_flown: false,
-            outage_start: None,
-            boots: Default::default(),
-            bucket_levels: Default::default(),
-            retained: VecDeque::new(),
-            oldest_index: 0,
-            unsent_index: 0,
-        }
+        Self { process, topology, ..Self::default() }
     }
 
     pub fn observe_message(&mut self, sender: Process, message: &Message, frame: Frame) {
@@ -83,7 +68,7 @@ impl Observer {
             Message::ClockProbe { boot, .. } if self.process.is_computer() => {
                 let is_restart = self.boots[sender.get_index()].replace(*boot).is_some_and(|known| known != *boot);
                 if is_restart && self.admit_observation(sender) {
-                    self.add_observation(frame, sender, ObservedChange::Booted(*boot));
+                    self.add_observation(frame, sender, Booted(*boot));
                 }
             }
             Message::Status(status) if sender.get_role() == Role::Surfaces && status.is_repair_request() => {
@@ -95,14 +80,14 @@ impl Observer {
             }
             _ => {}
         }
-        self.unheard_frames[sender.get_index()] = 0;
-        self.set_condition(Condition::Silent, sender, false, frame);
+        self.silences[sender.get_index()] = None;
+        self.set_condition(Silent, sender, false, frame);
     }
 
     /// Called in each poll while the clock is synchronized.
     pub fn observe_frame(&mut self, frame: Frame, boot: BootId) {
         if self.frame.replace(frame).is_none() {
-            self.add_observation(frame, self.process, ObservedChange::Booted(boot));
+            self.add_observation(frame, self.process, Booted(boot));
         }
         if matches!(self.process.get_role(), Role::Channel(_)) {
             self.count_streaming_frame(frame);
@@ -114,19 +99,15 @@ impl Observer {
             let Action::Record(event) = action else { continue };
             match *event {
                 Event::Sent { frame, id: None } => self.count_streaming_frame(frame),
-                Event::Switchover { frame, subject } => {
-                    self.add_observation(frame, subject, ObservedChange::Switchover)
-                }
-                Event::Excluded { frame, subject } => self.set_condition(Condition::Excluded, subject, true, frame),
-                Event::Readmitted { frame, subject } => self.set_condition(Condition::Excluded, subject, false, frame),
-                Event::LawFailed { .. } => self.set_own_condition(Condition::LawFailing, true),
-                Event::Vote { .. } => self.set_own_condition(Condition::LawFailing, false),
+                Event::Switchover { frame, subject } => self.add_observation(frame, subject, Switchover),
+                Event::Excluded { frame, subject } => self.set_condition(Excluded, subject, true, frame),
+                Event::Readmitted { frame, subject } => self.set_condition(Excluded, subject, false, frame),
+                Event::LawFailed { .. } => self.set_own_condition(LawFailing, true),
+                Event::Vote { .. } => self.set_own_condition(LawFailing, false),
                 Event::Fenced { frame, .. } if frame > Frame(0) && !self.has_flown => {
                     (self.has_flown, self.outage_start) = (true, Some(frame + 1));
                 }
-                Event::SafeState { frame, entered } => {
-                    self.set_condition(Condition::SafeState, self.process, entered, frame);
-                }
+                Event::SafeState { frame, entered } => self.set_condition(SafeState, self.process, entered, frame),
                 Event::Missed { frame, count } => {
                     let (first, _, earlier_count) = self.missed_run.unwrap_or((frame, frame, 0));
                     self.missed_run = Some((first, frame + count, earlier_count.saturating_add(count)));
@@ -135,16 +116,12 @@ impl Observer {
                     if !std::mem::replace(&mut self.has_flown, true) {
                         self.missed_run = None;
                     }
-                    if let Some(first) =
-                        self.outage_start.take().filter(|&first| frame >= first + SAFE_STATE_MISSED_FRAMES)
-                    {
+                    let is_long = |&first: &Frame| frame >= first + SAFE_STATE_MISSED_FRAMES;
+                    if let Some(first) = self.outage_start.take().filter(is_long) {
                         self.missed_run = Some((first, frame, frame.count_since(first)));
                     }
-                    for (condition, mask) in [
-                        (Condition::SensorInvalid, sensor_flags.invalid),
-                        (Condition::SensorFrozen, sensor_flags.frozen),
-                        (Condition::SensorDisagreeing, sensor_flags.disagreeing),
-                    ] {
+                    let masks = [sensor_flags.invalid, sensor_flags.frozen, sensor_flags.disagreeing];
+                    for (condition, mask) in [SensorInvalid, SensorFrozen, SensorDisagreeing].into_iter().zip(masks) {
                         for (index, sensor) in Process::SENSORS.into_iter().enumerate() {
                             self.set_condition(condition, sensor, mask >> index & 1 == 1, frame);
                         }
@@ -168,7 +145,7 @@ impl Observer {
         let is_over =
             |&mut (first, end, _): &mut (Frame, Frame, u64)| frame > (end + RUN_GAP_FRAMES).min(first + MAX_RUN_FRAMES);
         if let Some((first, end, count)) = self.missed_run.take_if(|run| self.has_flown && is_over(run)) {
-            let change = ObservedChange::MissedFrames { count, span: end.count_since(first) };
+            let change = MissedFrames { count, span: end.count_since(first) };
             self.add_observation(first, self.process, change);
             self.outage_start = None;
         }
@@ -211,13 +188,10 @@ impl Observer {
     }
 
     fn count_unheard_frames(&mut self, peer: Process, frame_count: u16, timeout_frames: u16, frame: Frame) {
-        let unheard_frames = self.unheard_frames[peer.get_index()].saturating_add(frame_count);
-        self.unheard_frames[peer.get_index()] = unheard_frames;
-        if unheard_frames == frame_count {
-            self.first_unheard_frames[peer.get_index()] = frame;
-        }
-        if unheard_frames >= timeout_frames {
-            self.set_condition(Condition::Silent, peer, true, self.first_unheard_frames[peer.get_index()]);
+        let (first_frame, unheard_count) = self.silences[peer.get_index()].get_or_insert((frame, 0));
+        *unheard_count = unheard_count.saturating_add(frame_count);
+        if let Some(first_frame) = (*unheard_count >= timeout_frames).then_some(*first_frame) {
+            self.set_condition(Silent, peer, true, first_frame);
         }
     }
 
@@ -227,10 +201,10 @@ impl Observer {
         }
         if !is_active {
             self.subjects[condition as usize].remove_process(subject);
-            self.add_observation(frame, subject, ObservedChange::Left(condition));
-        } else if condition == Condition::SafeState || self.admit_observation(subject) {
+            self.add_observation(frame, subject, Left(condition));
+        } else if condition == SafeState || self.admit_observation(subject) {
             self.subjects[condition as usize].insert_process(subject);
-            self.add_observation(frame, subject, ObservedChange::Entered(condition));
+            self.add_observation(frame, subject, Entered(condition));
         }
     }
 

@@ -39,7 +39,7 @@ const STORED_CODES: [u8; NAMES.len()] =
 const LANE_LABELS: [&str; 3] = ["lane:0", "lane:1", "lane:2"];
 
 /// One process, as seen from one aircraft. Text formats hold its label and binary formats its stored code.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Process(u8);
 
 /// The job of a process, with its index among the processes of that job.

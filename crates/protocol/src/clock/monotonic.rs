@@ -1,6 +1,6 @@
 //! The local clock, with backward steps removed.
 
-#[derive(Clone, Debug, Hash)]
+#[derive(Clone, Debug, Default, Hash)]
 pub struct MonotonicTime {
     now_ns: i64,
     removed_ns: i64,
