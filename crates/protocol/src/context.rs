@@ -1,4 +1,4 @@
-//! What a role's state machine can see and do during one call.
+//! What each onboard role implements, and what it can see and do during one call.
 
 use std::sync::Arc;
 
@@ -8,12 +8,34 @@ use gerrow_record::{Event, FRAME_NS, Frame, Note, Process, Topology};
 use crate::clock::FrameClock;
 use crate::config::{BootId, MAX_CLOCK_LEAD_NS, Tuning};
 use crate::keys::KeyRing;
-use crate::message::{LogEntry, Message};
-use crate::node::{Outbox, TrafficClass};
+use crate::message::{LogEntry, Message, RoleReport};
+use crate::node::{DiscreteReply, Outbox, SurfaceReport, TrafficClass};
 use crate::wire::Codec;
 
 /// The costly operations, such as a signature check or a recomputed frame, that one computer can cause in a frame.
 const COSTLY_OPERATIONS_PER_FRAME: u8 = 12;
+
+/// The part of a process that differs by role.
+pub trait Machine {
+    /// `sender` is authenticated, but may lie if it is a computer or a sensor.
+    fn handle_message(&mut self, sender: Process, message: Message, context: &mut Context);
+
+    fn handle_device_reply(&mut self, _reply: DiscreteReply, _context: &mut Context) {}
+
+    fn handle_surface_report(&mut self, _report: &SurfaceReport, _context: &mut Context) {}
+
+    /// Called only while the clock is synchronized.
+    fn poll(&mut self, context: &mut Context);
+
+    fn shut_down(&mut self, _context: &mut Context) {}
+
+    /// Returns whether the gateway may count on the process, given a synchronized clock.
+    fn is_ready(&self) -> bool {
+        true
+    }
+
+    fn create_report(&self, frame: Frame) -> RoleReport;
+}
 
 /// What every onboard process has, whatever its role.
 #[derive(Clone)]

@@ -8,14 +8,13 @@ use gerrow_record::{CommandAction, CommandSpec, Digest, Epoch, Event, Frame, Pro
 
 use crate::clock::{ClockOutput, FrameClock};
 use crate::config::{BootId, Fingerprint, NodeConfig, Tuning};
-use crate::context::{Context, Endpoint};
+use crate::context::{Context, Endpoint, Machine};
 use crate::keys::{KeyRing, derive_key_rings};
 use crate::message::{
     Ancestry, CertifiedRecord, Command, FrameRecord, Incarnation, Lock, LogEntry, Message, Outcome, SignedCommand,
     Status,
 };
 use crate::node::{Action, Actuation, Outbox, TrafficClass};
-use crate::role::Machine;
 use crate::wire::{Codec, decode_unauthenticated};
 
 /// The frame in which each test starts.

@@ -24,7 +24,6 @@ pub mod migration;
 pub mod node;
 mod observer;
 mod onboard;
-mod role;
 mod rounds;
 mod sensor;
 #[cfg(test)]

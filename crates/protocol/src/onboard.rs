@@ -11,13 +11,12 @@ use crate::actuator::DiscreteActuator;
 use crate::channel::Channel;
 use crate::clock::{ClockOutput, FrameClock};
 use crate::config::NodeConfig;
-use crate::context::{Context, Endpoint};
+use crate::context::{Context, Endpoint, Machine};
 use crate::controller::Controller;
 use crate::lane::Lane;
 use crate::message::{Condition, Heartbeat, Message, get_heartbeat_interval_frames};
 use crate::node::{DiscreteReply, Node, Outbox, SensorDriver, SurfaceReport, Wakeup};
 use crate::observer::Observer;
-use crate::role::Machine;
 use crate::sensor::Sensor;
 use crate::wire::{Authenticated, Codec, record_mismatch};
 

@@ -6,11 +6,10 @@ use std::rc::Rc;
 use gerrow_record::{Event, Frame, Process, Role};
 
 use crate::MILLISECOND_NS;
-use crate::context::Context;
+use crate::context::{Context, Machine};
 use crate::lane_view::REDUNDANT_FRAMES;
 use crate::message::{Message, RoleReport, Sample};
 use crate::node::SensorDriver;
-use crate::role::Machine;
 
 #[derive(Clone)]
 pub struct Sensor {

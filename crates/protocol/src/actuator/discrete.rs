@@ -12,10 +12,9 @@ use gerrow_record::{Event, Frame, Note, Process, Sequence};
 use super::device::DeviceClient;
 use crate::EXECUTION_WINDOW_FRAMES;
 use crate::config::BootId;
-use crate::context::Context;
+use crate::context::{Context, Machine};
 use crate::keys::Purpose;
 use crate::message::{CommandDelivery, LogEntry, MAX_IN_FLIGHT_COMMANDS, Message, Outcome, RoleReport, SignedCommand};
-use crate::role::Machine;
 
 const MAX_RECEIPTS: usize = 4 * MAX_IN_FLIGHT_COMMANDS;
 

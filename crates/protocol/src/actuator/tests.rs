@@ -5,10 +5,10 @@ use gerrow_record::CommandAction::{CutFuelValve, ReleaseCargo};
 use gerrow_record::{Frame, Process};
 
 use super::DiscreteActuator;
+use crate::context::Machine;
 use crate::fixtures::*;
 use crate::message::{Binding, Command, CommandDelivery, Incarnation, Message, Outcome, SignedCommand};
 use crate::node::Actuation;
-use crate::role::Machine;
 
 fn create_delivery(frame: Frame, channel_count: usize) -> Message {
     bind_command(sign_command(create_command(1, ReleaseCargo)), frame, channel_count)

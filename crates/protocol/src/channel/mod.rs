@@ -31,12 +31,11 @@ use samples::{SampleSet, SensorMask, create_mask, iter_sensors};
 use states::Computed;
 
 use crate::config::{MAX_CLOCK_LEAD_NS, MAX_HOP_DELAY_NS};
-use crate::context::Context;
+use crate::context::{Context, Machine};
 use crate::frame_sets::RecentFrames;
 use crate::lane_view::REDUNDANT_FRAMES;
 use crate::message::{Exchange, FrameInputs, MAX_VOTES_PER_FRAME, Message, Proof, RoleReport, SignedCommand, Vote};
 use crate::node::TrafficClass;
-use crate::role::Machine;
 use crate::rounds::RoundTimer;
 
 const CHECKPOINT_INTERVAL_FRAMES: u64 = 3000;

@@ -14,10 +14,9 @@ pub use log::decode_stored_entry;
 use tally::{Candidate, Exclusions, Tally};
 
 use crate::config::NodeConfig;
-use crate::context::Context;
+use crate::context::{Context, Machine};
 use crate::lane_view::{LaneView, REDUNDANT_FRAMES};
 use crate::message::{Delivery, Lock, Message, RoleReport, Status};
-use crate::role::Machine;
 
 #[derive(Clone, Debug, Default, Hash)]
 pub struct Controller {

@@ -150,12 +150,12 @@ impl RecordRequest {
 }
 
 /// Returns the highest of `marks` that are below `end`, in descending order.
-pub fn list_marks_below(marks: &BTreeSet<Mark>, end: Option<Mark>) -> MarkPage {
+pub(crate) fn list_marks_below(marks: &BTreeSet<Mark>, end: Option<Mark>) -> MarkPage {
     let below = end.map_or(marks.range(..), |end| marks.range(..end));
     Box::new(below.rev().take(PAGE_MARKS).copied().collect())
 }
 
 /// Returns the index of `actuator` in [`Process::ACTUATORS`].
-pub fn get_chain_index(actuator: Process) -> usize {
+pub(crate) fn get_chain_index(actuator: Process) -> usize {
     Process::ACTUATORS.iter().position(|&other| other == actuator).unwrap_or(0)
 }

@@ -11,7 +11,7 @@ use crate::keys::{KeyRing, Purpose, SignatureBytes, Tag, hash_value};
 pub const MAX_IN_FLIGHT_COMMANDS: usize = 64;
 
 /// The action names, by their index in version 1 of the stored formats.
-pub const V1_ACTION_NAMES: [&str; 6] =
+pub(crate) const V1_ACTION_NAMES: [&str; 6] =
     ["set-altitude", "set-heading", "set-airspeed", "release-cargo", "restart-engine", "cut-fuel-valve"];
 
 /// A command's parent on its actuator's chain, or else the stored format whose encoding its signatures cover.

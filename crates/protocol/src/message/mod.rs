@@ -8,25 +8,14 @@ mod lane;
 mod observation;
 
 use arrayvec::ArrayVec;
-pub use chain::{
-    ChainContent, ChainEntry, ChainRecord, MAX_PARENTS, MarkPage, PAGE_ENTRIES, PAGE_MARKS, RecordRequest,
-};
-pub(crate) use chain::{get_chain_index, list_marks_below};
-pub(crate) use command::V1_ACTION_NAMES;
-pub use command::{
-    Ancestry, Binding, Command, CommandDelivery, Incarnation, LogEntry, MAX_IN_FLIGHT_COMMANDS, Outcome, Receipt,
-    Release, SignedCommand,
-};
-pub use frame::{
-    Delivery, Exchange, FrameInputs, FrameRecord, MAX_VOTES_PER_FRAME, Proof, STATE_CHUNK_BYTES, Sample, StateChunk,
-    Vote,
-};
+pub use chain::*;
+pub use command::*;
+pub use frame::*;
 use gerrow_law::driver::Mark;
 use gerrow_record::{Digest, Frame, Sequence};
-pub(crate) use heartbeat::get_heartbeat_interval_frames;
-pub use heartbeat::{Heartbeat, LaneReport, RoleReport};
-pub use lane::{CertifiedRecord, LaneState, Lock, Status};
-pub use observation::{Condition, Observation, ObservationPage, ObservedChange};
+pub use heartbeat::*;
+pub use lane::*;
+pub use observation::*;
 use serde::{Deserialize, Serialize};
 
 use crate::config::BootId;

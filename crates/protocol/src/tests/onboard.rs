@@ -7,10 +7,10 @@ use gerrow_record::{Digest, Event, FRAME_NS, Frame, Note, Process};
 
 use crate::config::NodeConfig;
 use crate::config::Tuning;
+use crate::context::Machine;
 use crate::fixtures::*;
 use crate::message::{Condition, Message};
 use crate::node::{Action, Actuation, Node, Outbox, SensorDriver, SurfacesActuation};
-use crate::role::Machine;
 use crate::sensor::Sensor;
 use crate::{MILLISECOND_NS, OnboardNode};
 
