@@ -1,13 +1,13 @@
-//! A lane's link to its surface: the requests that it sends, and the latest report.
+//! A lane's link to its surface: the requests that it sends, the latest report, and the gateway's requests for the mark.
 //!
 //! An ordinary frame needs no report. While a lane waits for one, it asks once in each frame and wakes more often to look.
 
 use gerrow_law::driver::Mark;
 use gerrow_law::surface::{Closure, LaneGrant, SetpointHistory, Summary, SurfaceReport, SurfaceRequest};
-use gerrow_record::{Event, FRAME_NS, Frame};
+use gerrow_record::{Event, FRAME_NS, Frame, Process};
 
 use crate::context::Context;
-use crate::message::Lock;
+use crate::message::{Lock, Message};
 use crate::node::{Action, Actuation};
 
 const POLL_INTERVAL_NS: i64 = FRAME_NS / 10;
@@ -25,6 +25,10 @@ pub struct SurfaceLink {
     request_count: u64,
     request_frame: Option<Frame>,
     waiting_since: Option<Frame>,
+    /// The gateway's nonce, and the number of the first request that followed its message.
+    mark_request: Option<(u64, u64)>,
+    /// The mark to which that message raises the surface's, with the frame of its deadline.
+    closure: Option<(Mark, Frame)>,
 }
 
 impl SurfaceLink {
@@ -74,17 +78,23 @@ impl SurfaceLink {
         self.request_count + 1
     }
 
-    /// `is_awaited` is set while a reply of the lane depends on a report. `closure` has the frame of its deadline.
-    pub fn poll_request(
-        &mut self,
-        (lock, marked_through): (&Lock, Frame),
-        is_awaited: bool,
-        closure: Option<(Mark, Frame)>,
-        context: &mut Context,
-    ) {
+    pub fn request_mark(&mut self, nonce: u64, closure: Option<(Mark, Frame)>) {
+        if self.mark_request.is_none_or(|(held, _)| (held, self.closure) != (nonce, closure)) {
+            (self.mark_request, self.closure) = (Some((nonce, self.schedule_request())), closure);
+        }
+    }
+
+    /// `is_awaited` is set while a receipt depends on a report.
+    pub fn poll_request(&mut self, lock: &Lock, marked_through: Frame, is_awaited: bool, context: &mut Context) {
+        if let Some((report, grant)) = self.report.as_ref().zip(self.grant)
+            && let Some((nonce, _)) = self.mark_request.take_if(|(_, number)| *number <= grant.answered_number)
+        {
+            let reply = Message::MarkReply { nonce, mark: report.durable_mark, is_unproven: report.is_mark_unproven };
+            context.send_message([Process::GATEWAY], &reply);
+        }
         let frame = context.get_frame();
         let is_epoch_expired = lock.is_expired(frame);
-        let is_waiting = is_awaited || is_epoch_expired || self.is_unknown;
+        let is_waiting = is_awaited || self.mark_request.is_some() || is_epoch_expired || self.is_unknown;
         self.waiting_since = is_waiting.then(|| self.waiting_since.unwrap_or(frame));
         if let Some(since) = self.waiting_since {
             let interval_ns = if frame <= since + POLLED_FRAMES { POLL_INTERVAL_NS } else { FRAME_NS };
@@ -97,7 +107,7 @@ impl SurfaceLink {
         }
         self.request_count += 1;
         // P2: a suspect clock may put the deadline too late.
-        let closure = closure.filter(|_| context.get_clock().is_verified());
+        let closure = self.closure.filter(|_| self.mark_request.is_some() && context.get_clock().is_verified());
         context.outbox.actions.push(Action::Actuate(Actuation::SurfaceRequest(SurfaceRequest {
             boot: context.endpoint.boot.0,
             number: self.request_count,

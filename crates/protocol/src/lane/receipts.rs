@@ -1,38 +1,26 @@
-//! P2 and P3: a setpoint's outcome and the surface's mark, as read from its reports.
+//! P2 and P3: a setpoint's outcome, as read from the surface's reports.
 //!
 //! A lane decides nothing here. The channels put a setpoint only into a record of the epoch that it names, before its
 //! expiry, and on a parent whose setpoints are all older. The surface lists those that have moved it.
 
-use gerrow_law::driver::Mark;
 use gerrow_law::surface::{Execution, SurfaceReport};
 use gerrow_record::{Event, Frame, Note, Process};
 
-use super::link::SurfaceLink;
+use super::Lane;
 use crate::context::Context;
 use crate::message::{Command, FrameRecord, LogEntry, MAX_IN_FLIGHT_COMMANDS, Message, Outcome, SignedCommand};
 
-/// Each `u64` is the number of the first request to the surface that followed the gateway's message.
 #[derive(Clone, Debug, Default, Hash)]
 pub struct Receipts {
     /// The commands of chosen records that may yet turn out to have moved the surface, with those records' frames.
     chosen: Vec<(SignedCommand, Frame)>,
+    /// Each with the number of the first request to the surface that followed the gateway's inquiry.
     closures: Vec<(SignedCommand, u64)>,
-    mark_request: Option<(MarkRequest, u64)>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct MarkRequest {
-    pub nonce: u64,
-    pub closure: Option<(Mark, Frame)>,
 }
 
 impl Receipts {
     pub fn is_report_awaited(&self) -> bool {
-        !self.chosen.is_empty() || !self.closures.is_empty() || self.mark_request.is_some()
-    }
-
-    pub fn get_closure(&self) -> Option<(Mark, Frame)> {
-        self.mark_request?.0.closure
+        !self.chosen.is_empty() || !self.closures.is_empty()
     }
 
     pub fn observe_chosen(&mut self, record: &FrameRecord) {
@@ -40,35 +28,25 @@ impl Receipts {
             push_command(&mut self.chosen, (**command).clone(), record.frame);
         }
     }
+}
 
+impl Lane {
     /// Any report proves an execution. Only one that is newer than the inquiry proves that there was none, since the
     /// command may name an epoch that is newer than the lane knows.
-    pub fn handle_inquiry(
-        &mut self,
-        command: SignedCommand,
-        close: bool,
-        link: &mut SurfaceLink,
-        context: &mut Context,
-    ) {
-        match link.get_report().and_then(|report| find_outcome(report, &command.body)) {
+    pub(super) fn handle_inquiry(&mut self, command: SignedCommand, close: bool, context: &mut Context) {
+        match self.link.get_report().and_then(|report| find_outcome(report, &command.body)) {
             Some(outcome @ Outcome::Executed { .. }) => send_receipt(&[], command, outcome, context),
-            _ if close && self.closures.iter().all(|(held, _)| *held != command) => {
-                push_command(&mut self.closures, command, link.schedule_request())
+            _ if close && self.receipts.closures.iter().all(|(held, _)| *held != command) => {
+                push_command(&mut self.receipts.closures, command, self.link.schedule_request())
             }
             _ => {}
         }
     }
 
-    pub fn handle_mark_request(&mut self, request: MarkRequest, link: &mut SurfaceLink) {
-        if self.mark_request.is_none_or(|(held, _)| held != request) {
-            self.mark_request = Some((request, link.schedule_request()));
-        }
-    }
-
     /// Sends what the latest report proves.
-    pub fn send_replies(&mut self, link: &SurfaceLink, context: &mut Context) {
-        let Some((report, grant)) = link.get_report().zip(link.get_grant()) else { return };
-        self.chosen.retain(|(command, chosen_frame)| match find_outcome(report, &command.body) {
+    pub(super) fn send_receipts(&mut self, context: &mut Context) {
+        let Some((report, grant)) = self.link.get_report().zip(self.link.get_grant()) else { return };
+        self.receipts.chosen.retain(|(command, chosen_frame)| match find_outcome(report, &command.body) {
             Some(outcome @ Outcome::Executed { executed_frame: frame, .. }) => {
                 context.record_event(Event::Executed { id: command.body.spec.id.clone(), frame, bound_frame: frame });
                 send_receipt(&Process::COMPUTERS, command.clone(), outcome, context);
@@ -80,19 +58,13 @@ impl Receipts {
                 !is_passed || find_execution(report, &command.body).is_some()
             }
         });
-        for (command, _) in self.closures.extract_if(.., |(_, number)| *number <= grant.answered_number) {
+        for (command, _) in self.receipts.closures.extract_if(.., |(_, number)| *number <= grant.answered_number) {
             if let Some(outcome) = find_outcome(report, &command.body) {
                 if outcome == Outcome::Closed {
                     context.record_note(Note::CommandClosed);
                 }
                 send_receipt(&[], command, outcome, context);
             }
-        }
-        if let Some((MarkRequest { nonce, .. }, _)) =
-            self.mark_request.take_if(|(_, number)| *number <= grant.answered_number)
-        {
-            let message = Message::MarkReply { nonce, mark: report.durable_mark, is_unproven: report.is_mark_unproven };
-            context.send_message([Process::GATEWAY], &message);
         }
     }
 }
