@@ -124,12 +124,8 @@ impl Channel {
             self.last_exchanges[peer] = (is_complete || repair_round > 0).then_some(repair_round);
             self.has_requested[peer] &= !is_reply;
             let message = message.get_or_insert_with(|| {
-                Message::Exchange(Exchange {
-                    frame,
-                    parent: parent.cloned(),
-                    samples: self.samples.get_samples().clone(),
-                    is_request,
-                })
+                let (parent, samples) = (parent.cloned(), self.samples.get_samples().clone());
+                Message::Exchange(Exchange { frame, parent, samples, is_request })
             });
             // A peer that lacks something wakes for the background socket too.
             let class = if is_request { TrafficClass::Prompt } else { TrafficClass::Background };
@@ -158,11 +154,8 @@ impl Channel {
             context.send_message(iter_sensors(undecided), &Message::AttestationRequest);
         }
         let unattested = self.samples.adopt_attestations(undecided);
-        if unattested != 0 && context.wait_in_frame(self.frame, 2 * context.get_hop_delay_ns()) {
-            unattested
-        } else {
-            0
-        }
+        let is_overdue = unattested != 0 && context.wait_in_frame(self.frame, 2 * context.get_hop_delay_ns());
+        if is_overdue { unattested } else { 0 }
     }
 
     fn cast_votes(&mut self, parent: Parent, context: &mut Context) {
@@ -184,11 +177,10 @@ impl Channel {
         let inputs = FrameInputs { samples: self.samples.get_values(), command, reset: parent.needs_reset };
         let is_in_doubt =
             repair_round > 1 && inputs.command.as_ref().is_some_and(|command| !self.commands.is_agreed(command));
-        let without_command = is_in_doubt.then(|| FrameInputs { command: None, ..inputs.clone() });
+        let without_command =
+            is_in_doubt.then(|| (FrameInputs { command: None, ..inputs.clone() }, Note::FallbackVote));
         let disputed = self.samples.get_disputed_mask() | unattested;
-        for (inputs, note) in
-            [(inputs, Note::RepairVote)].into_iter().chain(without_command.zip(Some(Note::FallbackVote)))
-        {
+        for (inputs, note) in [(inputs, Note::RepairVote)].into_iter().chain(without_command) {
             for sensor in (0..3).filter(|sensor| disputed & (1 << sensor) != 0) {
                 let mut fallback = inputs.clone();
                 fallback.samples[sensor] = None;
@@ -209,10 +201,15 @@ impl Channel {
             }
             None if self.attempts.len() == MAX_VOTES_PER_FRAME => None,
             None => {
-                let digest = self.compute_vote(parent, inputs.clone(), note, context);
+                let digest = self.run_law(parent, inputs.clone(), note, context);
                 if let Some(command) = inputs.command.as_ref().filter(|_| self.law_failed) {
-                    let without_command = FrameInputs { command: None, ..inputs.clone() };
-                    self.cast_vote(parent, &without_command, repair_round, note, context);
+                    self.cast_vote(
+                        parent,
+                        &FrameInputs { command: None, ..inputs.clone() },
+                        repair_round,
+                        note,
+                        context,
+                    );
                     if !self.law_failed {
                         self.commands.failed_setpoint = Some(command.body.sequence);
                         return;
@@ -222,10 +219,8 @@ impl Channel {
                 digest
             }
         };
-        let Some(Computed { digest, record, .. }) = digest.and_then(|digest| self.parents.states.get_computed(digest))
-        else {
-            return;
-        };
+        let computed = digest.and_then(|digest| self.parents.states.get_computed(digest));
+        let Some(Computed { digest, record, .. }) = computed else { return };
         // Each of three lanes' controllers is on a machine that may stall, and a frame waits for no machine.
         let is_for_both = context.get_topology().has_redundant_lanes()
             || record.inputs.command.is_some()
@@ -236,14 +231,8 @@ impl Channel {
         context.send_message(controllers.into_iter().take(1 + usize::from(is_for_both)), &Message::Vote(vote));
     }
 
-    /// Runs the law, records the vote and returns its digest. `note` is recorded if it is not the frame's first.
-    fn compute_vote(
-        &mut self,
-        parent: Parent,
-        inputs: FrameInputs,
-        note: Note,
-        context: &mut Context,
-    ) -> Option<Digest> {
+    /// Records the vote and returns its digest. `note` is recorded if it is not the frame's first.
+    fn run_law(&mut self, parent: Parent, inputs: FrameInputs, note: Note, context: &mut Context) -> Option<Digest> {
         let (frame, buffer) = (self.frame, self.parents.states.take_state_buffer());
         let result = self.parents.get_base(parent)?.compute_record(&*context.endpoint.law, frame, inputs, buffer);
         self.law_failed = matches!(result, Err(LawError::Failed(_)));
@@ -254,19 +243,9 @@ impl Channel {
         let Computed { digest, ref record, ref state } = computed;
         let FrameInputs { ref samples, ref command, reset } = record.inputs;
         let round = self.attempts.iter().filter(|attempt| attempt.digest.is_some()).count() as u8;
-        let inputs = Inputs {
-            samples: samples.clone(),
-            command: command.as_ref().map(|command| command.body.spec.clone()),
-            reset,
-        };
-        context.record_event(Event::Vote {
-            frame,
-            round,
-            digest,
-            parent: record.parent,
-            inputs,
-            output: record.output.clone(),
-        });
+        let spec = command.as_ref().map(|command| command.body.spec.clone());
+        let (inputs, output) = (Inputs { samples: samples.clone(), command: spec, reset }, record.output.clone());
+        context.record_event(Event::Vote { frame, round, digest, parent: record.parent, inputs, output });
         if reset || round > 0 {
             context.record_note(if reset { Note::ResetVote } else { note });
         }
@@ -319,7 +298,7 @@ impl Machine for Channel {
                 }
             }
             (Role::Channel(_), Message::StateRequest { state_digest, chunk_mask }) => {
-                transfer::send_chunks(&self.parents.states, sender, state_digest, chunk_mask, context);
+                self.parents.states.send_chunks(sender, state_digest, chunk_mask, context);
             }
             (Role::Channel(peer), Message::StateChunk(chunk)) => self.parents.handle_chunk(peer, &chunk, context),
             (Role::Surfaces, Message::Attestation { sensor, sample }) => {

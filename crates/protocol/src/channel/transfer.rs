@@ -68,25 +68,19 @@ impl Transfer {
     }
 }
 
-/// Answers a peer's request. Each 16 chunks count as one costly operation.
-pub fn send_chunks(
-    states: &StateCache,
-    receiver: Process,
-    state_digest: Digest,
-    chunk_mask: u64,
-    context: &mut Context,
-) {
-    let Some(Computed { state, .. }) = states.find_computed(|computed| computed.record.state_digest == state_digest)
-    else {
-        return;
-    };
-    let indexes = (0..count_chunks(state.len()).min(64)).filter(|index| chunk_mask & (1 << index) != 0);
-    for (sent_count, index) in indexes.enumerate() {
-        if sent_count % 16 == 0 && !context.admit_costly_operation(receiver) {
-            return;
+impl StateCache {
+    /// Answers a peer's request. Each 16 chunks count as one costly operation.
+    pub fn send_chunks(&self, receiver: Process, state_digest: Digest, chunk_mask: u64, context: &mut Context) {
+        let computed = self.find_computed(|computed| computed.record.state_digest == state_digest);
+        let Some(Computed { state, .. }) = computed else { return };
+        let indexes = (0..count_chunks(state.len()).min(64)).filter(|index| chunk_mask & (1 << index) != 0);
+        for (sent_count, index) in indexes.enumerate() {
+            if sent_count % 16 == 0 && !context.admit_costly_operation(receiver) {
+                return;
+            }
+            let bytes = state.chunks(STATE_CHUNK_BYTES).nth(index).unwrap_or_default().to_vec();
+            let chunk = StateChunk { state_digest, state_bytes: state.len() as u32, index: index as u8, bytes };
+            context.send_message([receiver], &Message::StateChunk(chunk));
         }
-        let bytes = state.chunks(STATE_CHUNK_BYTES).nth(index).unwrap_or_default().to_vec();
-        let chunk = StateChunk { state_digest, state_bytes: state.len() as u32, index: index as u8, bytes };
-        context.send_message([receiver], &Message::StateChunk(chunk));
     }
 }
