@@ -5,8 +5,6 @@ use crate::MILLISECOND_NS;
 
 /// A setpoint waits up to a frame for its binding, so an earlier resend would be the rule.
 const MIN_BINDING_TIMEOUT_NS: i64 = 22 * MILLISECOND_NS;
-/// The receipt follows the binding by an fsync at most. It is one datagram, so it is the likeliest to be lost.
-const MIN_RECEIPT_TIMEOUT_NS: i64 = 5 * MILLISECOND_NS;
 /// Below a satellite link's round trip, so that a loss there costs less than another round trip.
 pub const MAX_RETRY_NS: i64 = 160 * MILLISECOND_NS;
 
@@ -20,8 +18,8 @@ pub struct LatencyEstimate {
 impl LatencyEstimate {
     /// From a command's signing to its binding.
     pub const BINDING: Self = Self { min_timeout_ns: MIN_BINDING_TIMEOUT_NS, mean_ns: 0, deviation_ns: 0 };
-    /// From a command's binding to its receipt.
-    pub const RECEIPT: Self = Self { min_timeout_ns: MIN_RECEIPT_TIMEOUT_NS, ..Self::BINDING };
+    /// From a command's binding to its receipt, an fsync at most. That is one datagram, so the likeliest to be lost.
+    pub const RECEIPT: Self = Self { min_timeout_ns: 5 * MILLISECOND_NS, ..Self::BINDING };
 
     pub fn add_sample(&mut self, latency_ns: i64) {
         let error_ns = latency_ns.min(MAX_RETRY_NS) - self.mean_ns;

@@ -2,10 +2,11 @@
 
 use gerrow_record::{Epoch, FRAME_NS, Frame, Process, Role, Topology};
 
-use super::{AircraftMode, AircraftStatus, Gap, GapCause, Health, ProcessStatus};
+use super::{AircraftMode, AircraftStatus, GapCause, Health, ProcessStatus, Uplink};
 use crate::MILLISECOND_NS;
 use crate::config::BootId;
-use crate::message::{Heartbeat, Incarnation, LaneReport, RoleReport, get_heartbeat_interval_frames};
+use crate::message::{Heartbeat, Incarnation, LaneReport, Message, RoleReport, get_heartbeat_interval_frames};
+use crate::node::{Outbox, TrafficClass};
 
 const CHALLENGE_INTERVAL_NS: i64 = 100 * MILLISECOND_NS;
 /// After this many unanswered challenges, their interval grows by the same factor.
@@ -42,15 +43,14 @@ pub struct Monitor {
     last_nonce: u64,
     /// When the gateway learned of the current safe state.
     safe_state_since_ns: Option<i64>,
-    start_ns: i64,
     missed_frame_count: Option<u64>,
 }
 
 impl Monitor {
-    pub fn new(topology: Topology, boot: BootId, now_ns: i64) -> Self {
+    pub fn new(topology: Topology, boot: BootId) -> Self {
         let last_nonce = u64::from_le_bytes(boot.0) >> 1 | 1;
         let peers = std::array::from_fn(|_| Peer { challenge_nonce: Some(last_nonce), ..Peer::default() });
-        Self { topology, peers, last_nonce, safe_state_since_ns: None, start_ns: now_ns, missed_frame_count: None }
+        Self { topology, peers, last_nonce, safe_state_since_ns: None, missed_frame_count: None }
     }
 
     pub fn handle_mismatch(&mut self, process: Process, part: &'static str) {
@@ -80,31 +80,6 @@ impl Monitor {
         self.last_nonce += 1;
         let peer = &mut self.peers[process.get_index()];
         (peer.challenge_nonce, peer.last_challenge_ns) = (Some(self.last_nonce), None);
-    }
-
-    /// Challenges each process whose boot is in doubt or whose heartbeat is overdue, and returns the next deadline. A
-    /// process answers at once, and from then on reports to this replica of the gateway. With `is_urgent`, an
-    /// unsynchronized process is challenged too, and there is no backoff.
-    pub fn poll_challenges(&mut self, is_urgent: bool, now_ns: i64, mut send: impl FnMut(Process, u64)) -> Option<i64> {
-        let deadlines_ns = self.topology.iter_onboard().map(|process| {
-            let peer = &mut self.peers[process.get_index()];
-            let heard = peer
-                .heard
-                .as_ref()
-                .filter(|heard| peer.challenge_nonce.is_none() && (heard.heartbeat.synchronized || !is_urgent));
-            let overdue_ns =
-                heard.map(|heard| heard.received_ns + get_heartbeat_interval_frames(process) as i64 * FRAME_NS * 3 / 2);
-            let backoff = if peer.unanswered_count < CHALLENGE_BACKOFF || is_urgent { 1 } else { CHALLENGE_BACKOFF };
-            let interval_ns = CHALLENGE_INTERVAL_NS * i64::from(backoff);
-            let due_ns = overdue_ns.max(peer.last_challenge_ns.map(|last_ns| last_ns + interval_ns));
-            due_ns.filter(|&due_ns| now_ns < due_ns).unwrap_or_else(|| {
-                send(process, peer.challenge_nonce.unwrap_or(self.last_nonce));
-                (peer.last_challenge_ns, peer.unanswered_count) =
-                    (Some(now_ns), peer.unanswered_count.saturating_add(1));
-                now_ns + interval_ns
-            })
-        });
-        deadlines_ns.min()
     }
 
     pub fn get_heartbeat(&self, process: Process) -> Option<&Heartbeat> {
@@ -211,22 +186,51 @@ impl Monitor {
             _ => false,
         }
     }
+}
+
+impl Uplink {
+    /// Challenges each process whose boot is in doubt or whose heartbeat is overdue, and returns the next deadline. A
+    /// process answers at once, and from then on reports to this replica of the gateway. While a command is blocked, an
+    /// unsynchronized process is challenged too, and there is no backoff.
+    pub(super) fn poll_challenges(&mut self, now_ns: i64, outbox: &mut Outbox) -> Option<i64> {
+        let is_urgent = self.queue.iter().any(|open| open.blocked_since_ns.is_some());
+        let deadlines_ns = self.monitor.topology.iter_onboard().map(|process| {
+            let peer = &mut self.monitor.peers[process.get_index()];
+            let is_current =
+                |heard: &&Heard| peer.challenge_nonce.is_none() && (heard.heartbeat.synchronized || !is_urgent);
+            let timeout_ns = get_heartbeat_interval_frames(process) as i64 * FRAME_NS * 3 / 2;
+            let overdue_ns = peer.heard.as_ref().filter(is_current).map(|heard| heard.received_ns + timeout_ns);
+            let backoff = if peer.unanswered_count < CHALLENGE_BACKOFF || is_urgent { 1 } else { CHALLENGE_BACKOFF };
+            let interval_ns = CHALLENGE_INTERVAL_NS * i64::from(backoff);
+            let due_ns = overdue_ns.max(peer.last_challenge_ns.map(|last_ns| last_ns + interval_ns));
+            due_ns.filter(|&due_ns| now_ns < due_ns).unwrap_or_else(|| {
+                let challenge = Message::Challenge { nonce: peer.challenge_nonce.unwrap_or(self.monitor.last_nonce) };
+                self.codec.send_message(0, [process], TrafficClass::Prompt, &challenge, outbox);
+                peer.last_challenge_ns = Some(now_ns);
+                peer.unanswered_count = peer.unanswered_count.saturating_add(1);
+                now_ns + interval_ns
+            })
+        });
+        deadlines_ns.min()
+    }
 
     fn get_process_status(&self, process: Process, now_ns: i64) -> ProcessStatus {
-        let Peer { heard, mismatch, .. } = &self.peers[process.get_index()];
-        let health = match self.get_recent(process, now_ns) {
+        let Peer { heard, mismatch, .. } = &self.monitor.peers[process.get_index()];
+        let (role, catch_ups) = (process.get_role(), &self.refills.catch_ups);
+        let is_catching_up = matches!(role, Role::Controller(index) if catch_ups[index].is_some());
+        let health = match self.monitor.get_recent(process, now_ns) {
             None => Health::Silent,
-            Some(heard) if !heard.heartbeat.synchronized => Health::Starting,
-            Some(_) if self.is_faulty(process, now_ns) => Health::Faulty,
+            Some(heard) if !heard.heartbeat.synchronized || is_catching_up => Health::Starting,
+            Some(_) if self.monitor.is_faulty(process, now_ns) => Health::Faulty,
             Some(_) => Health::Healthy,
         };
-        let active = self.select_lane_report(now_ns).map(|report| Role::Controller(report.active_controller.into()));
-        let report = self.get_report(process, now_ns);
+        let active = self.monitor.select_lane_report(now_ns).map(|report| usize::from(report.active_controller));
+        let report = self.monitor.get_report(process, now_ns);
         ProcessStatus {
             process,
             pid: heard.as_ref().map(|heard| heard.heartbeat.pid),
             health,
-            active: active == Some(process.get_role()),
+            active: active.map(Role::Controller) == Some(role),
             age_ns: heard.as_ref().map(|heard| now_ns - heard.received_ns),
             recent_votes: if let Some(&RoleReport::Channel { recent_votes, .. }) = report { recent_votes } else { 0 },
             sample: if let Some(RoleReport::Sensor { sample }) = report { sample.clone() } else { None },
@@ -234,31 +238,33 @@ impl Monitor {
         }
     }
 
-    pub fn get_status(&self, gaps: Vec<Gap>, now_ns: i64) -> AircraftStatus {
-        let (surfaces, uptime_ns) = (self.select_lane_report(now_ns), now_ns - self.start_ns);
-        let is_heard = |process: Process| self.get_heartbeat(process).is_some();
+    pub fn get_status(&self, now_ns: i64) -> AircraftStatus {
+        let mut time = self.time.clone();
+        time.advance_to(now_ns);
+        let (monitor, now_ns, gaps) = (&self.monitor, time.get_now_ns(), Vec::from_iter(self.iter_gaps()));
+        let (surfaces, uptime_ns) = (monitor.select_lane_report(now_ns), now_ns - self.started_ns);
+        let (onboard, is_heard) = (monitor.topology.iter_onboard(), |process| self.get_heartbeat(process).is_some());
         // `flying` tells a client that it can submit, so it waits for the catch-up that follows the gateway's start.
         let is_caught_up =
             gaps.iter().all(|gap| !gap.is_progressing || matches!(gap.cause, GapCause::RecordMissing { .. }));
         let is_overdue = uptime_ns >= 2 * FIRST_CONTACT_TIMEOUT_NS
-            || uptime_ns > FIRST_CONTACT_TIMEOUT_NS && !self.topology.iter_onboard().any(is_heard);
+            || uptime_ns > FIRST_CONTACT_TIMEOUT_NS && !onboard.clone().any(is_heard);
         let mode = match surfaces {
             None if is_overdue || Process::LANES.into_iter().any(is_heard) => AircraftMode::Unreachable,
             Some(report) if report.has_flown() && report.safe_state => AircraftMode::SafeState,
             Some(report) if report.has_flown() && is_caught_up => AircraftMode::Flying,
             _ => AircraftMode::Starting,
         };
-        let is_unrecorded = |&process: &Process| {
-            self.get_recent(process, now_ns).is_some_and(|heard| heard.heartbeat.is_record_failing)
-        };
+        let is_unrecorded =
+            |&process: &_| monitor.get_recent(process, now_ns).is_some_and(|heard| heard.heartbeat.is_record_failing);
         AircraftStatus {
             mode,
-            frame_time_ns: self.estimate_frame_time_ns(now_ns),
-            accepts_commands: is_caught_up && self.has_two_channels(now_ns),
-            processes: self.topology.iter_onboard().map(|process| self.get_process_status(process, now_ns)).collect(),
+            frame_time_ns: monitor.estimate_frame_time_ns(now_ns),
+            accepts_commands: is_caught_up && monitor.has_two_channels(now_ns),
+            processes: onboard.clone().map(|process| self.get_process_status(process, now_ns)).collect(),
             surfaces: surfaces.cloned(),
-            missed_frame_count: self.missed_frame_count,
-            unrecorded: self.topology.iter_onboard().filter(is_unrecorded).collect(),
+            missed_frame_count: monitor.missed_frame_count,
+            unrecorded: onboard.filter(is_unrecorded).collect(),
             gaps,
             unresponsive: Vec::new(),
         }

@@ -73,14 +73,16 @@ fn aircraft_is_starting_until_it_has_flown_and_its_marks_are_read() {
 fn aircraft_is_unreachable_after_5_s_without_a_first_heartbeat_or_10_s_without_a_lane_s() {
     let start_ns = FRAME.get_start_ns();
     let mut uplink = Uplink::new(create_config(Process::GATEWAY), JournalSummary::default(), start_ns);
+    let mut outbox = Outbox::default();
     for timeout_ns in [5000 * MILLISECOND_NS, 10_000 * MILLISECOND_NS] {
         for (offset_ns, expected) in [(-1, AircraftMode::Starting), (1, AircraftMode::Unreachable)] {
             assert_eq!(uplink.get_status(start_ns + timeout_ns + offset_ns).mode, expected, "timeout_ns {timeout_ns}");
         }
-        let mut nonce = 0;
-        uplink.monitor.poll_challenges(false, start_ns, |_, sent_nonce| nonce = sent_nonce);
-        let heartbeat = Heartbeat { nonce, ..create_heartbeat(Process::CARGO) };
-        uplink.monitor.handle_heartbeat(Process::CARGO, heartbeat, start_ns, start_ns);
+        uplink.poll_challenges(start_ns, &mut outbox);
+        if let [Message::Challenge { nonce }] = take_messages(&mut outbox, Process::CARGO)[..] {
+            let heartbeat = Heartbeat { nonce, ..create_heartbeat(Process::CARGO) };
+            uplink.monitor.handle_heartbeat(Process::CARGO, heartbeat, start_ns, start_ns);
+        }
     }
 }
 
