@@ -99,6 +99,8 @@ pub struct StoredChain {
     pub state: ChainState,
 }
 
+pub(super) type FindRecord<'a, E> = &'a mut dyn FnMut(Mark) -> Result<Option<StoredRecord>, E>;
+
 /// The journal's answer to a mark.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct StoredRecord {

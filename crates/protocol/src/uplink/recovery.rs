@@ -11,7 +11,7 @@ use gerrow_law::driver::Mark;
 use gerrow_record::{Digest, FRAME_NS, Frame, Process, RejectionCause, Sequence};
 
 use super::latency::Backoff;
-use super::{Gap, GapCause, StoredRecord, Uplink, VALIDITY_FRAMES, send_message};
+use super::{FindRecord, Gap, GapCause, Uplink, VALIDITY_FRAMES, send_message};
 use crate::command_record::{ChainWrite, CommandRecord};
 use crate::config::BootId;
 use crate::message::{
@@ -150,18 +150,13 @@ impl Uplink {
         has_missing
     }
 
-    /// Signs the next record of the chain of `actuator`, whose parents are the head and `other_parents`.
-    pub(super) fn extend_chain(
-        &mut self,
-        actuator: Process,
-        content: ChainContent,
-        other_parents: &[Mark],
-    ) -> ChainRecord {
+    /// Signs the next record of the chain of the content's actuator. Its parents are the head and `other_parents`.
+    pub(super) fn extend_chain(&mut self, content: ChainContent, other_parents: &[Mark]) -> ChainRecord {
         other_parents.iter().for_each(|parent| self.sequences.observe_sequence(parent.sequence));
         let sequence = self.sequences.allocate_sequence(self.monitor.get_reported_frame(self.time.get_now_ns()));
-        let chain = &mut self.chains[get_chain_index(actuator)];
-        let record =
-            ChainRecord { sequence, parents: chain.head.iter().chain(other_parents).copied().collect(), content };
+        let mut record = ChainRecord { sequence, parents: Default::default(), content };
+        let chain = &mut self.chains[get_chain_index(record.get_actuator())];
+        record.parents = chain.head.iter().chain(other_parents).copied().collect();
         chain.head = Some(record.compute_mark());
         record
     }
@@ -185,7 +180,7 @@ impl Uplink {
             open.reject_command(RejectionCause::GatewayRestarted, self.time.get_now_ns());
             open.journal_changes(outbox);
         }
-        let record = self.extend_chain(actuator, ChainContent::Merge(actuator), marks);
+        let record = self.extend_chain(ChainContent::Merge(actuator), marks);
         let chain = &mut self.chains[get_chain_index(actuator)];
         chain.state.missing.extend(marks);
         chain.request_closure();
@@ -209,11 +204,7 @@ impl Uplink {
     }
 
     /// Merges the marks and the heads that the journal lacks, and imports the missing records that have arrived.
-    pub(super) fn advance_recovery<E>(
-        &mut self,
-        outbox: &mut Outbox,
-        find_record: &mut impl FnMut(Mark) -> Result<Option<StoredRecord>, E>,
-    ) -> Result<(), E> {
+    pub(super) fn advance_recovery<E>(&mut self, outbox: &mut Outbox, find_record: FindRecord<E>) -> Result<(), E> {
         let mut is_unknown = |uplink: &Self, mark: Mark| {
             Ok(!uplink.chains.iter().any(|chain| chain.state.missing.contains(&mark)) && find_record(mark)?.is_none())
         };

@@ -3,12 +3,11 @@
 //! A record is sent when it is signed, and a head again when a controller's heartbeat shows another. From there the
 //! controller asks for whatever it lacks.
 
-use gerrow_law::driver::Mark;
 use gerrow_record::{FRAME_NS, Process, Sequence};
 
 use super::chain::Chain;
 use super::open_command::OpenCommand;
-use super::{StoredRecord, Uplink, send_message};
+use super::{FindRecord, Uplink, send_message};
 use crate::MILLISECOND_NS;
 use crate::message::{ChainEntry, ChainRecord, Message, Outcome, RecordRequest, RoleReport, get_chain_index};
 use crate::node::{Outbox, TrafficClass};
@@ -100,11 +99,7 @@ impl Uplink {
         Some(self.refills.next_probe_ns)
     }
 
-    pub(super) fn answer_refills<E>(
-        &mut self,
-        outbox: &mut Outbox,
-        find_record: &mut impl FnMut(Mark) -> Result<Option<StoredRecord>, E>,
-    ) -> Result<(), E> {
+    pub(super) fn answer_refills<E>(&mut self, outbox: &mut Outbox, find_record: FindRecord<E>) -> Result<(), E> {
         for (controller, request) in std::mem::take(&mut self.refills.requests) {
             let entries = request
                 .list_entries(|mark| Ok(find_record(mark)?.map(|stored| stored.into_entry(&self.codec.keys))))?;
