@@ -164,12 +164,8 @@ impl Machine for Controller {
 
     fn create_report(&self, _frame: Frame) -> RoleReport {
         let excluded_channels = (0..3).map(|channel| u8::from(self.exclusions.is_excluded(channel)) << channel).sum();
-        let log = &self.commands.log;
-        RoleReport::Controller {
-            excluded_channels,
-            head_sequences: log.head_sequences,
-            lacks_parents: log.lacks_parents(),
-        }
+        let (head_sequences, lacks_parents) = (self.commands.log.head_sequences, self.commands.log.lacks_parents());
+        RoleReport::Controller { excluded_channels, head_sequences, lacks_parents }
     }
 }
 

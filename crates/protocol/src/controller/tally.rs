@@ -113,9 +113,7 @@ impl Exclusions {
     pub fn expire_evidence(&mut self, frame: Frame, outbox: &mut Outbox) {
         let is_idle = frame.0.abs_diff(self.last_judged.0) > u64::from(READMISSION_FRAMES);
         for channel in 0..3 {
-            if self.is_excluded(channel)
-                && (is_idle || frame.0.abs_diff(self.last_evidence[channel].0) > EVIDENCE_FRAMES)
-            {
+            if is_idle || frame.0.abs_diff(self.last_evidence[channel].0) > EVIDENCE_FRAMES {
                 self.set_remaining_frames(channel, 0, frame, outbox);
             }
         }

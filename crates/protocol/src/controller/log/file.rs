@@ -1,5 +1,8 @@
 //! The file of a controller's command log: its entries in any order, and its compaction.
 
+use std::collections::BTreeMap;
+use std::ops::Bound;
+
 use gerrow_law::driver::Mark;
 use gerrow_record::Sequence;
 use serde::{Deserialize, Serialize};
@@ -21,11 +24,8 @@ enum Stored {
     CommandV1(SignedCommandV1, Option<(Outcome, SignatureBytes)>),
     ConfirmationV1,
     #[serde(skip_serializing)]
-    CommandV2(
-        SignedCommandV2,
-        Option<Receipt>,
-        #[expect(dead_code, reason = "it is only part of the layout")] Sequence,
-    ),
+    #[expect(dead_code, reason = "the sequence number is only part of the layout")]
+    CommandV2(SignedCommandV2, Option<Receipt>, Sequence),
     CoverageV2(Option<Sequence>),
     ChainV3(ChainEntry),
 }
@@ -60,8 +60,8 @@ pub struct LogFile {
     entry_count: usize,
     /// Stored entries that this build can't decode. They stay in the file, for a build that can.
     pub undecodable_entries: Vec<Vec<u8>>,
-    /// The replacement of the file so far: the entries up to a mark, and those written since the compaction began.
-    compaction: Option<(Option<Mark>, Vec<Vec<u8>>)>,
+    /// The replacement of the file so far: the entries before a bound, and those written since the compaction began.
+    compaction: Option<(Bound<Mark>, Vec<Vec<u8>>)>,
 }
 
 impl LogFile {
@@ -76,28 +76,20 @@ impl LogFile {
         file
     }
 
-    /// Returns the write that stores `entry`. `find_next` returns the first of the `live_count` entries above a mark.
-    pub fn write_entry<'a>(
-        &mut self,
-        entry: &ChainEntry,
-        live_count: usize,
-        find_next: impl Fn(Option<Mark>) -> Option<(Mark, &'a ChainEntry)>,
-    ) -> Action {
+    /// Returns the write that stores `entry`, which is among the `live` ones.
+    pub fn write_entry(&mut self, entry: &ChainEntry, live: &BTreeMap<Mark, Box<ChainEntry>>) -> Action {
         self.entry_count += 1;
-        if self.entry_count > 2 * live_count + self.undecodable_entries.len() + COMPACTION_SLACK_ENTRIES {
-            self.compaction.get_or_insert_with(|| (None, self.undecodable_entries.clone()));
+        if self.entry_count > 2 * live.len() + self.undecodable_entries.len() + COMPACTION_SLACK_ENTRIES {
+            self.compaction.get_or_insert_with(|| (Bound::Unbounded, self.undecodable_entries.clone()));
         }
-        if let Some((mut cursor, mut encoded_entries)) = self.compaction.take() {
-            encoded_entries.push(encode_entry(entry));
-            for _ in 0..COMPACTION_STEP_ENTRIES {
-                let Some((mark, live_entry)) = find_next(cursor) else {
-                    self.entry_count = encoded_entries.len();
-                    return Action::Rewrite(encoded_entries);
-                };
-                cursor = Some(mark);
-                encoded_entries.push(encode_entry(live_entry));
-            }
-            self.compaction = Some((cursor, encoded_entries));
+        if let Some((start, mut encoded_entries)) = self.compaction.take() {
+            let step = live.range((start, Bound::Unbounded)).take(COMPACTION_STEP_ENTRIES);
+            encoded_entries.extend([entry].into_iter().chain(step.clone().map(|(_, live)| &**live)).map(encode_entry));
+            let Some((&last, _)) = step.clone().nth(COMPACTION_STEP_ENTRIES - 1) else {
+                self.entry_count = encoded_entries.len();
+                return Action::Rewrite(encoded_entries);
+            };
+            self.compaction = Some((Bound::Excluded(last), encoded_entries));
         }
         Action::Append(encode_entry(entry))
     }

@@ -8,7 +8,6 @@ mod file;
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::hash::{Hash, Hasher};
-use std::ops::Bound::{Excluded, Unbounded};
 
 use file::LogFile;
 pub use file::decode_stored_entry;
@@ -67,11 +66,7 @@ impl CommandLog {
     /// Stores `entry` and returns true, unless the log knows as much.
     pub fn append_entry(&mut self, entry: &ChainEntry, outbox: &mut Outbox) -> bool {
         let is_new = self.insert_entry(entry);
-        let find_next = |after: Option<Mark>| {
-            let next = self.entries.range((after.map_or(Unbounded, Excluded), Unbounded)).next();
-            next.map(|(&mark, entry)| (mark, &**entry))
-        };
-        outbox.actions.extend(is_new.then(|| self.file.write_entry(entry, self.entries.len(), find_next)));
+        outbox.actions.extend(is_new.then(|| self.file.write_entry(entry, &self.entries)));
         is_new
     }
 
