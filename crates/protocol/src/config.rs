@@ -65,9 +65,7 @@ impl Tuning {
 
     pub fn validate_ranges(&self) -> Result<(), String> {
         let (delay_us, max_us) = (i64::from(self.hop_delay_us), MAX_HOP_DELAY_NS / 1000);
-        (100..=max_us)
-            .contains(&delay_us)
-            .then_some(())
-            .ok_or(format!("tuning.hop_delay_us is {delay_us}; expected 100 to {max_us}"))
+        let is_valid = (100..=max_us).contains(&delay_us);
+        is_valid.then_some(()).ok_or(format!("tuning.hop_delay_us is {delay_us}; expected 100 to {max_us}"))
     }
 }

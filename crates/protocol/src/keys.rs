@@ -156,24 +156,18 @@ pub fn derive_key_rings(fleet_secret: &[u8], aircraft: u32, topology: Topology) 
         let context = [&aircraft.to_le_bytes()[..], &[kind, first as u8, second as u8]].concat();
         *blake3::keyed_hash(&root, &context).as_bytes()
     };
-    let get_process = |index| Process::from_index(index).expect("index below PEER_COUNT");
     let signing_keys: [_; Process::PEER_COUNT] = std::array::from_fn(|index| {
-        let signs = topology.has_peer(get_process(index))
-            && !matches!(get_process(index).get_role(), Role::Sensor(_) | Role::Controller(_));
-        signs.then(|| SigningKey::from_bytes(&derive_key(0, index, index)))
+        let process = Process::from_index(index).filter(|&process| topology.has_peer(process))?;
+        let signs = !matches!(process.get_role(), Role::Sensor(_) | Role::Controller(_));
+        signs.then(|| Box::new(SigningKey::from_bytes(&derive_key(0, index, index))))
     });
-    let create_ring = |index: usize| KeyRing {
-        aircraft,
-        topology,
-        process: get_process(index),
-        mac_keys: std::array::from_fn(|peer| {
+    let verifying_keys = signing_keys.each_ref().map(|key| Some(key.as_ref()?.verifying_key().to_bytes()));
+    let create_ring = |(index, process): (usize, Process)| {
+        let mac_keys = std::array::from_fn(|peer| {
             *derive_key(1, index.min(peer), index.max(peer)).first_chunk().expect("a key has 32 bytes")
-        }),
-        signing_key: signing_keys[index].clone().map(Box::new),
-        verifying_keys: signing_keys
-            .each_ref()
-            .map(|key| key.as_ref().map(|key| key.verifying_key().to_bytes()))
-            .into(),
+        });
+        let (signing_key, verifying_keys) = (signing_keys[index].clone(), Box::new(verifying_keys));
+        KeyRing { aircraft, process, topology, mac_keys, signing_key, verifying_keys }
     };
-    (0..topology.count_peers()).map(create_ring).collect()
+    topology.iter_peers().enumerate().map(create_ring).collect()
 }

@@ -60,18 +60,13 @@ pub struct OnboardNode {
 }
 
 impl OnboardNode {
-    /// Panics if `config.keys` are not those of an onboard process, or if a sensor gets no `sensor_driver`.
-    pub fn new(
-        config: NodeConfig,
-        law: Arc<dyn Law>,
-        sensor_driver: Option<Rc<dyn SensorDriver>>,
-        now_ns: i64,
-    ) -> Self {
+    /// Panics if `config.keys` are not those of an onboard process, or if a sensor gets no `driver`.
+    pub fn new(config: NodeConfig, law: Arc<dyn Law>, driver: Option<Rc<dyn SensorDriver>>, now_ns: i64) -> Self {
         let (process, topology) = (config.keys.get_process(), config.keys.get_topology());
         let machine = match process.get_role() {
             Role::Channel(_) => AnyMachine::Channel(Channel::default()),
             Role::Controller(index) => AnyMachine::Controller(Controller::new(index, &config)),
-            Role::Sensor(_) => AnyMachine::Sensor(Sensor::new(sensor_driver.expect("a sensor has a driver"))),
+            Role::Sensor(_) => AnyMachine::Sensor(Sensor::new(driver.expect("a sensor has a driver"))),
             Role::DiscreteActuator => AnyMachine::DiscreteActuator(DiscreteActuator::default()),
             Role::Surfaces => AnyMachine::Lane(Lane::new(process.get_lane().expect("a lane has an index"), &config)),
             Role::Gateway | Role::OffBus => panic!("{process} is not an onboard process"),

@@ -213,13 +213,11 @@ impl LogEntry {
     /// holds for one incarnation, after which the gateway signs the command for the next.
     pub fn supersedes(&self, known: &Self) -> bool {
         let is_same_incarnation = self.command.body.incarnation == known.command.body.incarnation;
-        let get_rank = |entry: &Self| match entry.get_outcome().filter(|_| is_same_incarnation) {
-            _ if entry.get_final_outcome().is_some() => (3, None),
-            outcome => {
-                (outcome.map_or(0, |outcome| 1 + u8::from(outcome == Outcome::Closed)), Some(entry.command.body.expiry))
-            }
+        let get_rank = |entry: &Self| {
+            let outcome = entry.get_outcome().filter(|_| is_same_incarnation);
+            (outcome.map(|outcome| outcome == Outcome::Closed), entry.command.body.expiry)
         };
-        get_rank(self) > get_rank(known)
+        known.get_final_outcome().is_none() && (self.get_final_outcome().is_some() || get_rank(self) > get_rank(known))
     }
 
     /// Returns whether the entry is authentic. The gateway and the actuators never lie, so only what a computer
@@ -228,14 +226,11 @@ impl LogEntry {
         if sender == Process::GATEWAY || sender.is_actuator() {
             return true;
         }
-        match self.receipt {
-            None => self.command.verify_signature(keys),
-            Some(Receipt { outcome, signer, signature }) => {
-                let digest = self.command.body.compute_digest((self.command.signature, outcome));
-                let actuators = keys.get_topology().iter_actuator_processes(self.command.get_actuator());
-                actuators.chain([Process::GATEWAY]).any(|process| process == signer)
-                    && keys.verify_signature(signer, Purpose::Receipt, digest, &signature)
-            }
-        }
+        let Self { command, receipt } = self;
+        let Some(Receipt { outcome, signer, signature }) = *receipt else { return command.verify_signature(keys) };
+        let digest = command.body.compute_digest((command.signature, outcome));
+        let mut actuators = keys.get_topology().iter_actuator_processes(command.get_actuator());
+        (signer == Process::GATEWAY || actuators.any(|process| process == signer))
+            && keys.verify_signature(signer, Purpose::Receipt, digest, &signature)
     }
 }

@@ -99,12 +99,6 @@ impl Proof {
         let lanes = keys.get_topology().get_lanes();
         Self(lanes.iter().map(|&lane| keys.compute_tag(lane, Purpose::Vote, digest)).collect())
     }
-
-    /// Returns whether `channel` voted for `digest`. `keys` are those of a lane.
-    pub fn verify_vote(&self, keys: &KeyRing, channel: Process, digest: Digest) -> bool {
-        let tag = keys.get_process().get_lane().and_then(|lane| self.0.get(lane));
-        tag.is_some_and(|tag| keys.verify_tag(channel, Purpose::Vote, digest, tag))
-    }
 }
 
 /// A certificate: a record with the proof of each channel that voted for it.
@@ -117,10 +111,10 @@ pub struct Delivery {
 impl Delivery {
     /// Returns the record's digest if two distinct channels voted for it. `keys` are those of a lane.
     pub fn verify_votes(&self, keys: &KeyRing) -> Option<Digest> {
-        let digest = self.record.compute_digest();
-        let proofs = Process::CHANNELS.into_iter().zip(&self.proofs);
-        let votes = proofs
-            .filter(|(channel, proof)| proof.as_ref().is_some_and(|proof| proof.verify_vote(keys, *channel, digest)));
+        let (digest, lane) = (self.record.compute_digest(), keys.get_process().get_lane()?);
+        let tags = self.proofs.iter().map(|proof| proof.as_ref()?.0.get(lane));
+        let is_valid = |channel, tag| keys.verify_tag(channel, Purpose::Vote, digest, tag);
+        let votes = tags.zip(Process::CHANNELS).filter(|&(tag, channel)| tag.is_some_and(|tag| is_valid(channel, tag)));
         (votes.take(2).count() == 2).then_some(digest)
     }
 }
