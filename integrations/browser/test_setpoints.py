@@ -28,6 +28,13 @@ def wait_for_altitude_setpoint(fleet, altitude_m, aircraft=0):
     )
 
 
+def select_all_aircraft(fleet, page):
+    page.goto(fleet.url)
+    page.get_by_text("Send a setpoint to 0 selected aircraft").click()
+    expect(page.get_by_label("Select aircraft 0")).to_be_visible()
+    page.get_by_role("button", name="Select matches").click()
+
+
 def test_setpoint_is_sent_under_the_shown_id_and_plotted(fleet, page):
     page.goto(f"{fleet.url}/#/aircraft/0")
     command_id = page.locator("#next-id").inner_text()
@@ -132,10 +139,7 @@ def test_setpoint_for_several_aircraft_has_an_outcome_for_each(fleet, page):
 
 @in_both_browsers
 def test_refusal_in_a_group_stays_until_it_is_dismissed(fleet, page):
-    page.goto(fleet.url)
-    page.get_by_text("Send a setpoint to 0 selected aircraft").click()
-    expect(page.get_by_label("Select aircraft 0")).to_be_visible()
-    page.get_by_role("button", name="Select matches").click()
+    select_all_aircraft(fleet, page)
     fleet.send_request("aircraft/1/commands?wait_ms=20000", {"id": "slow", "action": "set-airspeed", "value": 106})
     enter_text(page, "Altitude (m)", "3900")
     page.get_by_role("button", name="Send", exact=True).click()
@@ -154,10 +158,7 @@ def test_refusal_in_a_group_stays_until_it_is_dismissed(fleet, page):
 
 @in_both_browsers
 def test_empty_value_and_large_change_for_a_group_get_a_message(fleet, page):
-    page.goto(fleet.url)
-    page.get_by_text("Send a setpoint to 0 selected aircraft").click()
-    expect(page.get_by_label("Select aircraft 0")).to_be_visible()
-    page.get_by_role("button", name="Select matches").click()
+    select_all_aircraft(fleet, page)
     enter_text(page, "Altitude (m)", " ")
     expect(page.locator("#setpoint-error")).to_contain_text("Altitude not sent: the field is empty")
     enter_text(page, "Altitude (m)", "3500")
