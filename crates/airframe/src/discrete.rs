@@ -181,6 +181,12 @@ impl DiscreteMemory {
         self.revision += 1;
     }
 
+    /// Returns the event for the unconfirmed effect, if that is an earlier boot's.
+    pub fn describe_inherited_effect(&self) -> Option<Event> {
+        let &Execution { sequence, bound_frame, delay_frames, .. } = self.effects_before.and(self.executions.back())?;
+        Some(Event::EffectInherited { sequence, frame: bound_frame + delay_frames.into(), bound_frame })
+    }
+
     /// Called when this copy may be stale: the absence of an execution then proves nothing about any boot so far,
     /// and each mark is only a lower bound.
     pub fn forget_boots(&mut self) {

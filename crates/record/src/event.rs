@@ -224,6 +224,8 @@ pub enum Event {
     EpochBegan { epoch: Epoch, cause: EpochCause, frame: Frame, digest: Digest, setpoints: Option<Setpoints> },
     /// A lane, when a report gives it a new fencing token. `frame` is that of the surface's last output, or 0.
     Fenced { fencing_token: u64, epoch: Epoch, frame: Frame },
+    /// The airframe, before it confirms an effect that an earlier boot started. A kill can precede that boot's `Effect`.
+    EffectInherited { sequence: Sequence, frame: Frame, bound_frame: Frame },
 }
 
 impl Event {

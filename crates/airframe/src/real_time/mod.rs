@@ -341,6 +341,8 @@ impl RealTimeAirframe {
         // P2: the physics also fails an earlier boot's effect that did occur, if this checkpoint is stale.
         if has_failed && self.effect_deadline_ns == INHERITED_DEADLINE_NS {
             self.devices.memory.forget_effect();
+        } else if self.effect_deadline_ns == INHERITED_DEADLINE_NS {
+            actions.extend(self.devices.memory.describe_inherited_effect().map(AirframeAction::Record));
         }
         let (reply, failure) = self.devices.confirm_effect(has_failed);
         actions.extend(failure.map(AirframeAction::Record));

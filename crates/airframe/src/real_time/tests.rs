@@ -122,6 +122,22 @@ fn p2_failure_of_an_earlier_boot_s_effect_is_no_proof() {
 }
 
 #[test]
+fn p3_effect_of_an_earlier_boot_is_recorded_before_its_confirmation() {
+    for (is_restarted, failed_effect) in [(true, None), (true, Some(1)), (false, None)] {
+        let (airframe, mut actions) = (release_cargo(true).0, Vec::new());
+        let mut airframe = if is_restarted { resume_airframe(*airframe.create_checkpoint(false)) } else { airframe };
+        airframe.poll_timers(<_>::default(), &mut Vec::new());
+        sync_revision(&mut airframe, u64::MAX);
+        let mut reply = json!({"version": 1, "session": 0, "step": airframe.step, "quantities": Quantities::default()});
+        reply["failed_effect"] = json!(failed_effect);
+        airframe.handle_physics_reply(&serde_json::from_value(reply).unwrap(), <_>::default(), &mut actions);
+        let expected = Event::EffectInherited { sequence: Sequence(5), frame: Frame(1), bound_frame: Frame(1) };
+        let is_recorded = matches!(&actions[1], AirframeAction::Record(event) if *event == expected);
+        assert_eq!(is_recorded, is_restarted && failed_effect.is_none(), "{actions:?}");
+    }
+}
+
+#[test]
 fn p3_kill_before_the_request_is_marked_as_sent_never_delivers_the_effect_late() {
     let executed = ExecutionStatus::Executed { bound_frame: Frame(1), executed_frame: Frame(1) };
     let probe_step = FIRST_STEP - MAX_UNANSWERED_FRAMES;

@@ -19,6 +19,7 @@ pub const MAX_EXECUTION_FRAMES: u64 = 5;
 #[derive(Clone)]
 struct Signature {
     spec: CommandSpec,
+    sequence: Sequence,
     expiry: Frame,
 }
 
@@ -136,8 +137,8 @@ impl Ledger {
                 }
             }
             Event::Cancelled { id } => _ = self.get_command(id).cancelled_ns.get_or_insert(aligned_ns),
-            Event::Signed { spec, expiry, .. } => {
-                let signature = Signature { spec: spec.clone(), expiry: *expiry };
+            Event::Signed { spec, sequence, expiry } => {
+                let signature = Signature { spec: spec.clone(), sequence: *sequence, expiry: *expiry };
                 self.get_command(&spec.id).signatures.push(signature);
             }
             Event::Bound { id, frame } => {
@@ -179,6 +180,29 @@ impl Ledger {
                 applications.retain(|(frame, _)| *frame != execution.effect.frame);
             }
         }
+    }
+
+    /// Returns an effect that a restarted device inherited, unless it has an event of its own. Its time is estimated
+    /// from its binding.
+    pub fn find_unrecorded_effect(
+        &self,
+        sequence: Sequence,
+        frame: Frame,
+        bound_frame: Frame,
+    ) -> Option<(CommandId, Effect)> {
+        self.commands.iter().find_map(|(id, command)| {
+            let is_recorded = command.executions.iter().any(|execution| execution.effect.bound_frame == bound_frame);
+            let signature = command.signatures.iter().find(|signature| signature.sequence == sequence)?;
+            let binding = command.bindings.iter().find(|binding| binding.frame == bound_frame && !is_recorded)?;
+            let aligned_ns =
+                binding.moment.aligned_ns + frame.count_since(bound_frame).min(MAX_EXECUTION_FRAMES) as i64 * FRAME_NS;
+            let (moment, actuator) =
+                (Moment { clock: None, aligned_ns, ..binding.moment }, signature.spec.action.get_actuator());
+            Some((
+                id.clone(),
+                Effect { moment, actuator, frame, aligned_ns, bound_frame, device_frame: frame, is_inferred: false },
+            ))
+        })
     }
 
     pub fn mark_started(&mut self, sequence: Sequence, id: &CommandId) {

@@ -93,7 +93,7 @@ fn is_circumstance(event: &Event) -> bool {
     use Event::*;
     matches!(event, Fault(_) | Gap { .. } | SafeOutput { .. } | EffectFailed { .. } | Recovered { .. })
         || matches!(event, Started { .. } | Switchover { .. } | SafeState { .. } | PeerRefused { .. })
-        || matches!(event, EpochBegan { .. } | Fenced { .. })
+        || matches!(event, EpochBegan { .. } | Fenced { .. } | EffectInherited { .. })
 }
 
 pub fn has_frame(event: &Event, expected: Frame) -> bool {

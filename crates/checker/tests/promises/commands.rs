@@ -57,6 +57,23 @@ fn p2_device_decides_what_executed() {
 }
 
 #[test]
+fn p3_restarted_device_reports_the_effect_whose_event_a_kill_destroyed() {
+    let create_flight = |has_own_event: bool, sequence: u64, frame: u64| {
+        let (mut flight, bound_frame) = (Flight::new(), Frame(DROP_FRAME));
+        if !has_own_event {
+            flight.get_event(Process::AIRFRAME, DROP_FRAME, 405).event = Event::Stall { duration_us: 1 };
+        }
+        let inherited = Event::EffectInherited { sequence: Sequence(sequence), frame: Frame(frame), bound_frame };
+        flight.add_event(Process::AIRFRAME, DROP_FRAME + 100, 0, inherited);
+        flight
+    };
+    create_flight(false, DROP_FRAME, DROP_FRAME).assert_clean();
+    create_flight(true, DROP_FRAME, DROP_FRAME).assert_clean();
+    create_flight(false, DROP_FRAME + 1, DROP_FRAME).assert_violation(P3, "but did not execute");
+    create_flight(false, DROP_FRAME, DROP_FRAME + 6).assert_violation(P3, "outside 0 to 5 frames");
+}
+
+#[test]
 fn p3_late_effect_is_caught_by_the_host_clock() {
     let mut flight = Flight::new();
     flight.get_event(Process::AIRFRAME, DROP_FRAME, 405).time_ns += 110 * FRAME_NS;
