@@ -82,19 +82,36 @@ def identify_action(before: PhysicsRequest, after: PhysicsRequest) -> str | None
     return "release-cargo" if is_release else None
 
 
-def find_witness(flight: Flight, recorded: list[Json], time_ns: int) -> Json | None:
-    """Returns the latest recorded execution.
+def list_inherited_executions(flight: Flight) -> list[Json]:
+    """Returns the executions that only a restarted airframe recorded, each at the time of its first delivery."""
+    executions = {}
+    for event in flight.by_name["effect_inherited"]:
+        frames = {name: event[name] for name in ("frame", "bound_frame")}
+        for command_id in {
+            signed["id"] for signed in flight.by_name["signed"] if signed["sequence"] == event["sequence"]
+        }:
+            sends = [sent for sent in flight.by_id["sent", command_id] if sent["frame"] == event["bound_frame"]]
+            if sends and all(
+                own["bound_frame"] != event["bound_frame"] for own in flight.by_id["executed", command_id]
+            ):
+                executions[command_id, event["bound_frame"]] = sends[0] | frames
+    return list(executions.values())
 
-    A kill can come between an effect and its event, for which the controllers' latest delivery then stands.
+
+def find_witness(flight: Flight, recorded: list[Json], previous_ns: int, time_ns: int) -> Json | None:
+    """Returns the latest recorded execution. `previous_ns` is the time of the previous effect.
+
+    On one host, a kill can destroy both an effect's event and the only memory of it. The controllers' latest delivery
+    of a command that has no recorded execution then stands for the event.
     """
     count = bisect.bisect(recorded, time_ns, key=get_time_ns)
     witness = recorded[count - 1] if count else None
-    kills = [fault for fault in flight.faults if (fault.target, fault.kind) == (AIRFRAME, "kill")]
-    if not any(abs(kill.start_ns - time_ns) < KILL_DELAY_NS for kill in kills):
+    is_disk_lost = AIRFRAME in flight.list_lost_disks(time_ns - KILL_DELAY_NS, time_ns + KILL_DELAY_NS)
+    if (witness and witness["time_ns"] > previous_ns) or not is_disk_lost or not flight.is_on_one_host():
         return witness
-    sends = flight.by_name["sent"][: bisect.bisect(flight.by_name["sent"], time_ns, key=get_time_ns)]
-    sent = next((event for event in reversed(sends) if "id" in event), None)
-    if sent is None or (witness and witness["id"] == sent["id"]):
+    recorded_ids = {execution["id"] for execution in recorded}
+    sends = [sent for sent in flight.by_name["sent"] if "id" in sent and previous_ns < sent["time_ns"] < time_ns]
+    if not (sent := next((sent for sent in reversed(sends) if sent["id"] not in recorded_ids), None)):
         return witness
     frame = (time_ns - flight.get_frame_start_ns(sent["frame"])) // FRAME_NS + sent["frame"]
     return {"id": sent["id"], "bound_frame": sent["frame"], "frame": max(frame, sent["frame"])}
@@ -107,8 +124,9 @@ def adopt_effects(flight: Flight, requests: list[PhysicsRequest]) -> list[Violat
     effect must still lie between that ID's submission and its acknowledgement, once, in order and before its expiry.
     """
     recorded = [event for event in flight.executions if event["process"] != SURFACES]
+    recorded = sorted(recorded + list_inherited_executions(flight), key=get_time_ns)
     executions = [event for event in flight.executions if event["process"] == SURFACES]
-    violations = []
+    violations, previous_ns = [], 0
     initial = replace(requests[0], effect_count=0, release_count=0, is_fuel_cut=False)
     for before, after in itertools.pairwise([initial, *requests]):
         if replace(before, time_ns=after.time_ns, controls=after.controls) == after:
@@ -119,7 +137,8 @@ def adopt_effects(flight: Flight, requests: list[PhysicsRequest]) -> list[Violat
                 continue
             if after.session != before.session:
                 before = replace(before, session=after.session, release_count=0, is_fuel_cut=False)
-        if (action := identify_action(before, after)) and (witness := find_witness(flight, recorded, after.time_ns)):
+        witness, previous_ns = find_witness(flight, recorded, previous_ns, after.time_ns), after.time_ns
+        if (action := identify_action(before, after)) and witness:
             executions.append(witness | {"time_ns": after.time_ns, "process": ACTUATOR_OF_ACTION[action]})
         else:
             violations.append(flight.report_violation("P2.effect", f"no execution changes {before} to {after}"))

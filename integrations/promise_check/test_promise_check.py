@@ -514,13 +514,31 @@ def test_physics_count_only_an_effect_that_occurs(fields, expected):
     assert (model.effect_count, model.release_count, model.failed_effect) == expected
 
 
-def test_p2_effect_whose_event_a_kill_destroyed_belongs_to_the_latest_delivery(pickled_evidence):
+@pytest.mark.parametrize("witness", [None, "inherited", "delivery"])
+def test_p2_effect_whose_event_a_kill_destroyed_needs_another_witness(pickled_evidence, witness):
     evidence = pickle.loads(pickled_evidence)
     execution = evidence.get_execution(1)
+    if witness == "inherited":
+        fields = {name: execution[name] for name in ("aircraft", "host", "time_ns", "frame", "bound_frame")}
+        sequence = evidence.list_events("signed", id=execution["id"])[-1]["sequence"]
+        inherited = fields | {"event": "effect_inherited", "process": "airframe", "sequence": sequence}
+        evidence.events.insert(evidence.events.index(execution), inherited)
+    if witness == "delivery":
+        for event in evidence.list_events("started"):
+            event["host"] = 0
     evidence.remove_events([execution])
-    assert "P3.window" in evidence.list_violated_clauses()
-    evidence.faults.append(Fault(0, "airframe", "kill", "keep", execution["time_ns"], execution["time_ns"]))
-    assert evidence.list_violated_clauses() == set()
+    evidence.faults.append(Fault(0, "airframe", "kill", "empty", execution["time_ns"], execution["time_ns"]))
+    assert evidence.list_violated_clauses() & {"P2.once", "P3.window"} == (
+        set() if witness else {"P2.once", "P3.window"}
+    )
+
+
+def test_p2_duplicate_delivery_just_before_a_kill_does_not_take_the_next_effect(pickled_evidence):
+    evidence = pickle.loads(pickled_evidence)
+    execution, duplicate = evidence.get_execution(1), evidence.list_events("sent", id=evidence.get_execution()["id"])[0]
+    evidence.events.append(duplicate | {"time_ns": execution["time_ns"]})
+    evidence.faults.append(Fault(0, "airframe", "kill", "empty", execution["time_ns"], execution["time_ns"]))
+    assert not evidence.list_violated_clauses() & {"P2.once", "P3.window"}
 
 
 @pytest.mark.parametrize("is_received", [False, True])
