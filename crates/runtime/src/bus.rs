@@ -228,7 +228,7 @@ fn send_batch(socket: &UdpSocket, batch: &[(SocketAddrAny, [IoSlice; 2])]) {
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use std::net::Ipv4Addr;
 
     use gerrow_protocol::keys::{KeyRing, derive_key_rings};
@@ -251,7 +251,7 @@ mod tests {
         Routes { peers: std::array::from_fn(get_endpoint), gateway_replicas: (90..93).map(get_address).collect() }
     }
 
-    fn bind_channels(test_index: u16, uses_plain_calls: bool) -> [Bus; 3] {
+    pub(crate) fn bind_channels(test_index: u16, uses_plain_calls: bool) -> [Bus; 3] {
         let create_router = |process| Router::new(derive_keys(process), create_routes(test_index), None);
         Process::CHANNELS.map(|process| Bus::bind_endpoint(create_router(process), uses_plain_calls).unwrap())
     }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::Context;
-use gerrow_law::driver::{DiscreteDriver, SurfacesDriver};
+use gerrow_law::driver::{DiscreteDriver, SurfaceReport, SurfacesDriver};
 use gerrow_protocol::message::Condition;
 use gerrow_protocol::node::{Action, Actuation, Node, Outbox, Wakeup};
 use gerrow_record::{Event, Frame, Note, Role};
@@ -35,6 +35,8 @@ pub struct EventLoop {
     recorder: Recorder,
     storage: Storage,
     outbox: Outbox,
+    /// Those of the current batch.
+    surface_reports: Vec<SurfaceReport>,
     is_terminated: Arc<AtomicBool>,
 }
 
@@ -59,7 +61,10 @@ impl EventLoop {
             bus.watch_descriptor(driver.as_fd().try_clone_to_owned()?);
         }
         let outbox = Outbox { actions: Vec::with_capacity(16), bytes: Vec::with_capacity(4096) };
-        Ok((Self { aircraft, bus, driver, recorder, storage, outbox, is_terminated }, entries))
+        Ok((
+            Self { aircraft, bus, driver, recorder, storage, outbox, surface_reports: Vec::new(), is_terminated },
+            entries,
+        ))
     }
 
     /// Drives `node` until SIGTERM, and then shuts it down. `finish_actions` runs whenever its actions are performed.
@@ -92,7 +97,10 @@ impl EventLoop {
         loop {
             let has_more = self.bus.receive_batch();
             batch_count += 1;
-            // Read after receiving, so that no datagram seems to have arrived before it was sent.
+            if let Some(ActuatorDriver::Surfaces(driver)) = &mut self.driver {
+                self.surface_reports.extend(std::iter::from_fn(|| driver.receive_report()));
+            }
+            // Read after receiving, so that no datagram or report seems to have arrived before it was sent.
             let now_ns = read_monotonic_ns();
             if batch_count == 1 {
                 watchdog::begin_work(now_ns);
@@ -112,8 +120,8 @@ impl EventLoop {
                         node.handle_device_reply(now_ns, reply, outbox);
                     }
                 }
-                Some(ActuatorDriver::Surfaces(driver)) => {
-                    while let Some(report) = driver.receive_report() {
+                Some(ActuatorDriver::Surfaces(_)) => {
+                    for report in self.surface_reports.drain(..) {
                         node.handle_surface_report(now_ns, &report, outbox);
                     }
                 }
@@ -161,5 +169,56 @@ impl EventLoop {
         self.outbox.clear();
         finish_actions(node);
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use gerrow_law::driver::SurfacesActuation;
+    use gerrow_law::surface::{Freshness, Surface, SurfaceRequest};
+
+    use super::*;
+    use crate::bus::tests::bind_channels;
+    use crate::recorder::tests::create_recorder;
+
+    /// Returns one report, whose `number` is the time at which it was read.
+    struct TimedDriver(Option<SurfaceReport>);
+
+    impl SurfacesDriver for TimedDriver {
+        fn send_actuation(&mut self, _: &SurfacesActuation) {}
+
+        fn send_request(&mut self, _: &SurfaceRequest) {}
+
+        fn receive_report(&mut self) -> Option<SurfaceReport> {
+            std::thread::sleep(std::time::Duration::from_millis(1));
+            Some(SurfaceReport { number: read_monotonic_ns() as u64, ..self.0.take()? })
+        }
+    }
+
+    /// Holds the age of each report at its `now_ns`.
+    struct ReportAges(Vec<i64>);
+
+    impl Node for ReportAges {
+        fn handle_datagram(&mut self, _: i64, _: &[u8], _: &mut Outbox) {}
+
+        fn handle_surface_report(&mut self, now_ns: i64, report: &SurfaceReport, _: &mut Outbox) {
+            self.0.push(now_ns - report.number as i64);
+        }
+
+        fn poll(&mut self, now_ns: i64, _: &mut Outbox) -> Wakeup {
+            Wakeup { deadline_ns: now_ns + 1, on_background: false }
+        }
+    }
+
+    #[test]
+    fn p5_time_of_a_lane_s_events_does_not_precede_the_report_that_causes_them() {
+        let mut surface = Surface::start(1, None, Freshness::Current, 1);
+        surface.handle_synced(&surface.get_memory().clone());
+        let driver = ActuatorDriver::Surfaces(Box::new(TimedDriver(surface.take_report())));
+        let ([bus, ..], directory) = (bind_channels(6, false), tempfile::tempdir().unwrap());
+        let (mut event_loop, _) = EventLoop::new(0, bus, Some(driver), create_recorder(), directory.path()).unwrap();
+        let mut node = ReportAges(Vec::new());
+        _ = event_loop.handle_wakeup(&mut node, &mut |_| {}).unwrap();
+        assert!(matches!(node.0[..], [age_ns] if age_ns >= 0), "{:?}", node.0);
     }
 }

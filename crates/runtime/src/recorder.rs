@@ -259,10 +259,10 @@ impl Recorder {
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use super::*;
 
-    fn create_recorder() -> Recorder {
+    pub(crate) fn create_recorder() -> Recorder {
         Recorder::new(Ring::new(SharedMemory::create_private(Ring::compute_size_bytes(1)).unwrap()), Process::SURFACES)
     }
 
