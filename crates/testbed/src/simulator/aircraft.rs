@@ -208,7 +208,8 @@ impl<'a> SimulatedAircraft<'a> {
         let files = Process::CONTROLLERS.map(|controller| self.world.get_instance(controller).disk.read_entries());
         let mut entries = files.iter().flatten().filter_map(|bytes| decode_stored_entry(bytes));
         let is_logged = entries.any(|entry| entry.to_record().sequence == sequence);
-        self.relies_on_devices || self.may_lose_journal && may_drop_copies && !is_logged
+        // Sequence number 0 stands for a controller that has not been read, and by now both are running.
+        sequence > Sequence(0) && !is_logged && (self.relies_on_devices || self.may_lose_journal && may_drop_copies)
     }
 
     /// Records what is still unrecorded.
