@@ -14,6 +14,8 @@ const HEARTBEAT_AGE_NS: i64 = 3 * SECOND_NS;
 pub const MAX_TTL_NS: i64 = 120 * SECOND_NS;
 /// Stalls shorter than this in total can't make the gateway refuse a command or a command expire.
 const MIN_HARMFUL_STALL_NS: i64 = 5 * FRAME_NS;
+/// The time that each earlier command may take. An aircraft must execute 20 a second, and can't exceed one in a frame.
+const MAX_COMMAND_INTERVAL_NS: i64 = SECOND_NS / 20;
 
 /// What one effect adds to the report.
 #[derive(Clone, Default)]
@@ -36,8 +38,6 @@ impl Findings {
             counts.first_binding_to_execution_frames_max.max(self.first_binding_delay_frames);
     }
 }
-/// The time that each earlier command may take. An aircraft must execute 20 a second, and can't exceed one in a frame.
-const MAX_COMMAND_INTERVAL_NS: i64 = SECOND_NS / 20;
 
 impl Ledger {
     pub fn judge_effect(&mut self, context: &mut Context, id: &CommandId, effect: Effect) {
@@ -160,7 +160,10 @@ impl Ledger {
             }
             if !command.was_final_by(submitted_ns) || own_ns == submitted_ns {
                 (start_ns, actuators) = (own_ns, actuators | spec.action.get_actuator());
-                backlog_ns += MAX_COMMAND_INTERVAL_NS;
+                // A backlog that the aircraft did not execute is no excuse.
+                if own_ns == submitted_ns || command.was_acknowledged_by(time_ns) {
+                    backlog_ns += MAX_COMMAND_INTERVAL_NS;
+                }
             }
         }
         let ttl_ns = context.conditions.ttl_ms.map_or(MAX_TTL_NS, |ttl_ms| i64::from(ttl_ms) * 1_000_000);

@@ -321,19 +321,19 @@ fn p5_gateway_signs_nothing_for_one_healthy_channel() {
 
 #[test]
 fn p2_refusal_is_an_overrun_only_if_the_backlog_outlasts_the_time_to_live_at_20_commands_a_second() {
-    for (earlier_count, refusal_frame, is_overrun) in [(20, 1750, true), (19, 1750, false), (20, 1740, false)] {
+    let cases = [(20, 1750, true), (19, 1750, false), (0, 1750, false), (20, 1740, false)];
+    for (executed_count, refusal_frame, is_overrun) in cases {
         let mut flight = Flight::new();
         flight.manifest.conditions.ttl_ms = Some(1000);
-        for index in 0..earlier_count {
-            let id = format!("earlier-{index}");
-            flight.add_event(
-                Process::CLIENT,
-                1699,
-                0,
-                Event::Submitted { spec: create_release(&id), position: 2 + index },
-            );
-            flight.add_event(Process::CLIENT, 1710, 0, Event::Cancelled { id: create_id(&id) });
-            flight.add_event(Process::CLIENT, 1720, 0, create_report(&id, CommandState::Refused));
+        for index in 0..20 {
+            let (spec, position) = (create_release(&format!("earlier-{index}")), 2 + index);
+            flight.add_event(Process::CLIENT, 1699, 0, Event::Submitted { spec: spec.clone(), position });
+            if index < executed_count {
+                flight.add_command(&spec, position, 1705 + index);
+            } else {
+                flight.add_event(Process::CLIENT, 1710, 0, Event::Cancelled { id: spec.id.clone() });
+                flight.add_event(Process::CLIENT, 1730, 0, create_report(spec.id.as_str(), CommandState::Refused));
+            }
         }
         flight.add_event(Process::CLIENT, 1700, 0, Event::Submitted { spec: create_release("late"), position: 30 });
         flight.add_event(Process::CLIENT, refusal_frame, 0, create_report("late", CommandState::Refused));
