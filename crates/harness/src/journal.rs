@@ -101,14 +101,14 @@ impl Journal {
 
     /// Lets `uplink` search the committed records. Returns whether it asked.
     pub fn serve_lookups(&self, uplink: &mut Uplink, outbox: &mut Outbox) -> bool {
-        let find_record = |mark| {
+        let mut find_record = |mark| {
             let committed = self.chain_records.get(&mark).filter(|(_, is_committed)| *is_committed);
             Ok::<_, Infallible>(committed.map(|(record, _)| StoredRecord {
                 command: record.get_spec().and_then(|spec| self.rows.get(&spec.id)?.committed.clone()),
                 record: record.clone(),
             }))
         };
-        uplink.needs_journal() && uplink.read_journal(outbox, find_record).is_ok()
+        uplink.needs_journal() && uplink.read_journal(outbox, &mut find_record).is_ok()
     }
 }
 

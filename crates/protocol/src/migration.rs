@@ -47,9 +47,8 @@ pub(crate) struct SignedCommandV2 {
 
 impl From<SignedCommandV1> for SignedCommand {
     fn from(command: SignedCommandV1) -> Self {
-        let SignedCommandV1(CommandSpecV1(spec), sequence, expiry, predecessor, earlier, incarnation, signature) =
-            command;
-        let earlier_expiry = Some(earlier);
+        let SignedCommandV1(spec, sequence, expiry, predecessor, earlier_expiry, incarnation, signature) = command;
+        let (spec, earlier_expiry) = (spec.0, Some(earlier_expiry));
         SignedCommandV2 { spec, sequence, expiry, predecessor, incarnation, earlier_expiry, signature }.into()
     }
 }

@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 
+use gerrow_protocol::message::Message;
 use gerrow_protocol::node::Action;
 use gerrow_protocol::wire::{MAX_DATAGRAM_BYTES, peek_header};
 use gerrow_runtime::clock::read_monotonic_ns;
@@ -88,7 +89,7 @@ impl<N: UplinkNode> Driver<'_, N> {
     /// A probe depends on no write, so it waits for no commit.
     pub(super) fn send_probes(&mut self, now_ns: i64) {
         for Probe { index, process, nonce, replica } in self.effects.routes.poll_probes(now_ns) {
-            self.slots[index].node.borrow().send_probe(process, nonce, &mut self.outbox);
+            self.slots[index].node.borrow().send_request(process, &Message::Challenge { nonce }, &mut self.outbox);
             for action in self.outbox.actions.drain(..) {
                 if let Action::Send { class, datagram, .. } = action {
                     let address = self.links[index].addresses[process.get_index()][class as usize];

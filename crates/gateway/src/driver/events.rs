@@ -1,6 +1,7 @@
 //! Connects each aircraft's event collector and alert latch to its node and to the journal.
 
 use anyhow::Result;
+use gerrow_protocol::message::Message;
 use gerrow_protocol::uplink::{AircraftStatus, Uplink};
 use gerrow_record::Process;
 use gerrow_runtime::clock::read_monotonic_ns;
@@ -38,7 +39,12 @@ impl<N: UplinkNode> Driver<'_, N> {
             slot.collector.handle_page(process, boot, &heartbeat.observations, read_monotonic_ns())
         {
             self.call_node(index, |node, _, outbox| {
-                Uplink::request_observations((*node).borrow(), process, boot, first_index, outbox)
+                Uplink::send_request(
+                    (*node).borrow(),
+                    process,
+                    &Message::ObservationRequest { boot, first_index },
+                    outbox,
+                )
             });
         }
     }

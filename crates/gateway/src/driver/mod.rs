@@ -320,7 +320,8 @@ impl<'a, N: UplinkNode> Driver<'a, N> {
         if self.slots[index].node.borrow().needs_journal() {
             let aircraft = self.gateway.get_aircraft_range().start + index as u32;
             let (uplink, outbox): (&mut Uplink, _) = (self.slots[index].node.borrow_mut(), &mut self.outbox);
-            let read_records = |view: JournalView| uplink.read_journal(outbox, |mark| view.find_record(aircraft, mark));
+            let read_records =
+                |view: JournalView| uplink.read_journal(outbox, &mut |mark| view.find_record(aircraft, mark));
             if let Err(error) = self.reader.begin_read().and_then(read_records) {
                 self.gateway.report_read_error(error);
             }

@@ -124,7 +124,7 @@ impl Channel {
             self.last_exchanges[peer] = (is_complete || repair_round > 0).then_some(repair_round);
             self.has_requested[peer] &= !is_reply;
             let message = message.get_or_insert_with(|| {
-                let (parent, samples) = (parent.cloned(), self.samples.get_samples().clone());
+                let (parent, samples) = (parent.cloned(), self.samples.held.clone());
                 Message::Exchange(Exchange { frame, parent, samples, is_request })
             });
             // A peer that lacks something wakes for the background socket too.

@@ -46,7 +46,7 @@ impl ParentTracker {
         self.lanes.update_status(sender, status, context.get_frame());
         if let Some(Lock::Chosen(lock)) = self.lanes.get_lock()
             && self.states.get_computed(lock.digest).is_none()
-            && self.states.learn_record(StateCache::LANES_SOURCE, &lock.record, &*context.endpoint.law)
+            && self.states.learn_record(StateCache::LANES_SOURCE, &lock.record, &*context.endpoint.law).is_some()
         {
             context.record_note(Note::ParentRecomputed);
         }
@@ -56,13 +56,9 @@ impl ParentTracker {
         let is_recent = parent.frame < frame
             && (context.get_frame() - MAX_PARENT_AGE_FRAMES..=context.get_frame()).contains(&parent.frame);
         let mut digest = self.states.find_digest(parent);
-        if digest.is_none()
-            && is_recent
-            && context.admit_costly_operation(Process::CHANNELS[peer])
-            && self.states.learn_record(peer, parent, &*context.endpoint.law)
-        {
-            context.record_note(Note::ParentRecomputed);
-            digest = self.states.find_digest(parent);
+        if digest.is_none() && is_recent && context.admit_costly_operation(Process::CHANNELS[peer]) {
+            digest = self.states.learn_record(peer, parent, &*context.endpoint.law);
+            digest.inspect(|_| context.record_note(Note::ParentRecomputed));
         }
         (self.peer_parents[peer], self.peer_parent_frame) = (Some((frame, digest)), parent.frame);
     }

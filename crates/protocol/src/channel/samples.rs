@@ -28,7 +28,7 @@ pub fn iter_sensors(mask: SensorMask) -> impl Iterator<Item = Process> {
 pub struct SampleSet {
     frame: Frame,
     /// The first authentic sample of each sensor.
-    held: [Option<Sample>; 3],
+    pub held: [Option<Sample>; 3],
     received_directly: SensorMask,
     /// For each sensor, the last frame in which its own sample came early enough for a vote.
     last_usable: [Frame; 3],
@@ -104,10 +104,6 @@ impl SampleSet {
         sensors & create_mask(|sensor| self.attestations[sensor].is_none())
     }
 
-    pub fn get_samples(&self) -> &[Option<Sample>; 3] {
-        &self.held
-    }
-
     pub fn get_values(&self) -> Samples {
         get_values(&self.held)
     }
@@ -161,9 +157,8 @@ impl SampleSet {
 
     /// Returns whether this channel holds a sample that `peer` last said it lacks.
     pub fn has_more_than(&self, peer: usize) -> bool {
-        self.peer_reports[peer]
-            .as_ref()
-            .is_some_and(|report| self.get_held_mask() & create_mask(|sensor| report[sensor].is_none()) != 0)
+        let report = self.peer_reports[peer].iter().flatten();
+        report.zip(&self.held).any(|(reported, held)| reported.is_none() && held.is_some())
     }
 
     /// Returns whether a peer last said that it holds exactly `samples`.

@@ -130,14 +130,14 @@ impl StateCache {
         self.pending.iter_mut().for_each(|pending| pending.retain(is_recent));
     }
 
-    /// Takes in a record for which this channel did not vote. Returns whether it could be recomputed.
-    pub fn learn_record(&mut self, source: usize, record: &FrameRecord, law: &dyn Law) -> bool {
+    /// Takes in a record for which this channel did not vote. Returns its digest if it could be recomputed.
+    pub fn learn_record(&mut self, source: usize, record: &FrameRecord, law: &dyn Law) -> Option<Digest> {
         if !self.pending[source].contains(record) {
             self.pending[source].truncate(MAX_PARENT_AGE_FRAMES as usize);
             self.pending[source].push_front(record.clone());
         }
         self.recompute_pending(law);
-        self.find_digest(record).is_some()
+        self.find_digest(record)
     }
 
     /// Recomputes every pending record that descends from a held one.

@@ -65,10 +65,7 @@ impl SurfaceLink {
             // A blank mark must go on showing the gateway that the surface has lost its memory.
             self.seed = Some(Summary { history: SetpointHistory { mark: None, ..summary.history }, ..summary });
         }
-        match &mut self.report {
-            Some(held) => held.as_mut().clone_from(report),
-            None => self.report = Some(Box::new(report.clone())),
-        }
+        self.report.get_or_insert_with(|| Box::new(report.clone())).as_mut().clone_from(report);
         true
     }
 

@@ -1,10 +1,10 @@
 //! What the channels report about an open command. One may lie, so a report counts once two have made it.
 
-use gerrow_record::{Process, ProcessSet, RejectionCause, Sequence};
+use gerrow_record::{Process, RejectionCause, Sequence};
 
 use super::Uplink;
 use super::open_command::OpenCommand;
-use crate::config::BootId;
+
 use crate::message::Binding;
 
 impl Uplink {
@@ -28,12 +28,9 @@ impl Uplink {
 
     /// A failure of the law that a channel does not survive shows as its restart. That counts against the first command
     /// of the queue, the only one that the channel can have computed.
-    pub(super) fn detect_channel_restart(&mut self, process: Process, earlier_boot: Option<BootId>, now_ns: i64) {
-        if ProcessSet::CHANNELS.has_any(process)
-            && earlier_boot.zip(self.get_heartbeat(process)).is_some_and(|(boot, heartbeat)| heartbeat.boot != boot)
-            && let Some(sequence) = self.queue.front().and_then(|open| open.record.get_sequence())
-        {
-            self.count_law_failure(process, sequence, now_ns);
+    pub(super) fn count_channel_restart(&mut self, channel: Process, now_ns: i64) {
+        if let Some(sequence) = self.queue.front().and_then(|open| open.record.get_sequence()) {
+            self.count_law_failure(channel, sequence, now_ns);
         }
     }
 

@@ -99,7 +99,8 @@ pub struct StoredChain {
     pub state: ChainState,
 }
 
-pub(super) type FindRecord<'a, E> = &'a mut dyn FnMut(Mark) -> Result<Option<StoredRecord>, E>;
+/// Searches the committed records of one aircraft.
+pub type FindRecord<'a, E> = &'a mut dyn FnMut(Mark) -> Result<Option<StoredRecord>, E>;
 
 /// The journal's answer to a mark.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -128,7 +128,7 @@ impl Uplink {
         if std::mem::take(&mut self.refills.is_probe_due) {
             for controller in Process::CONTROLLERS {
                 let Some(heartbeat) = self.monitor.get_heartbeat(controller) else { continue };
-                self.send_probe(controller, heartbeat.nonce, outbox);
+                self.send_request(controller, &Message::Challenge { nonce: heartbeat.nonce }, outbox);
             }
         }
     }

@@ -3,7 +3,7 @@
 use gerrow_record::{CommandSpec, CommandState, Event, Note, Process};
 
 use super::open_command::OpenCommand;
-use super::{CommandRecord, DEFAULT_TTL_MS, JournalSummary, Submission, Uplink};
+use super::{CommandRecord, DEFAULT_TTL_MS, Submission, Uplink};
 use crate::MILLISECOND_NS;
 use crate::node::Outbox;
 
@@ -18,14 +18,6 @@ pub struct LatestSetpoints {
 }
 
 impl LatestSetpoints {
-    pub fn new(journal: &JournalSummary) -> Self {
-        let mut latest = Self::default();
-        for record in journal.executed_setpoints.iter().flatten().chain(&journal.open) {
-            latest.observe_record(record);
-        }
-        latest
-    }
-
     pub fn observe_record(&mut self, record: &CommandRecord) {
         let Some(index) = record.spec.action.get_setpoint_index() else { return };
         if record.restores.is_none() {
@@ -64,13 +56,11 @@ impl Uplink {
                 let epoch = executed.signed.as_ref().map(|command| command.body.incarnation.to_epoch());
                 executed.get_sequence() > Some(sequence)
                     && epoch.is_none_or(|epoch| !(first_epoch..=summary.epoch).contains(&epoch))
+                    && self.monitor.get_epoch(now_ns) == Some(summary.epoch)
+                    && self.queue.iter().all(|open| open.record.spec.action != executed.spec.action)
             };
             let Some(reverted) = self.setpoints.executed[index].as_ref().filter(is_reverted) else { continue };
-            if self.monitor.get_epoch(now_ns) != Some(summary.epoch)
-                || self.queue.iter().any(|open| open.record.spec.action == reverted.spec.action)
-            {
-                continue;
-            }
+
             let id = format!("restore-{}-{frame}-{index}", self.codec.keys.get_aircraft());
             let spec = CommandSpec { id: id.try_into().expect("below 64 bytes"), ..reverted.spec.clone() };
             let restores = reverted.restores.clone().or_else(|| Some(reverted.spec.id.clone()));

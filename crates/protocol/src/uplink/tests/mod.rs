@@ -8,10 +8,12 @@ mod setpoints;
 
 use std::collections::BTreeMap;
 
+use gerrow_law::driver::Mark;
 use gerrow_record::CommandAction::{CutFuelValve, ReleaseCargo, SetAltitude};
 use gerrow_record::{CommandAction, CommandState, Digest, FRAME_NS, Topology};
 
 use super::*;
+use crate::config::BootId;
 use crate::fixtures::*;
 use crate::message::{
     Ancestry, ChainRecord, Command, Incarnation, LaneReport, LogEntry, Outcome, RoleReport, SignedCommand,
@@ -134,10 +136,10 @@ impl TestGateway {
     }
 
     fn poll_uplink(&mut self) {
-        let find_record = |mark| {
+        let mut find_record = |mark| {
             Ok::<_, ()>(self.records.get(&mark).map(|record| StoredRecord { record: record.clone(), command: None }))
         };
-        self.uplink.read_journal(&mut self.outbox, find_record).unwrap();
+        self.uplink.read_journal(&mut self.outbox, &mut find_record).unwrap();
         _ = self.uplink.poll(self.now_ns, &mut self.outbox);
         let mut outbox = std::mem::take(&mut self.outbox);
         for process in get_keys(Process::GATEWAY).get_topology().iter_onboard() {
