@@ -99,15 +99,6 @@ pub struct ChainState {
     pub verified_generation: Option<u64>,
 }
 
-impl ChainState {
-    /// Returns the state of a chain of which a damaged journal has kept only `records`.
-    pub fn from_records<'a>(records: impl Iterator<Item = &'a ChainRecord> + Clone) -> Self {
-        let held: BTreeSet<_> = records.clone().map(ChainRecord::compute_mark).collect();
-        let missing = records.flat_map(|record| &record.parents).filter(|parent| !held.contains(parent));
-        Self { missing: missing.copied().collect(), verified_generation: None }
-    }
-}
-
 /// One atomic change of the chain of `actuator`.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ChainWrite {

@@ -79,8 +79,15 @@ pub fn repair_chains(entries: &[Entry], rows: &mut Vec<ChainRow>, values: &mut V
     }
     values.retain(|value| !value.key.starts_with(STATE_KEY_PREFIX));
     for (key, records) in chains {
-        values.push(StoredValue::encode_json(key, &ChainState::from_records(records.into_iter())));
+        values.push(StoredValue::encode_json(key, &compute_chain_state(&records)));
     }
+}
+
+/// Returns the state of a chain of which a damaged journal has kept only `records`.
+pub(super) fn compute_chain_state(records: &[&ChainRecord]) -> ChainState {
+    let held: HashSet<_> = records.iter().map(|record| record.compute_mark()).collect();
+    let missing = records.iter().flat_map(|record| &record.parents).filter(|parent| !held.contains(parent));
+    ChainState { missing: missing.copied().collect(), verified_generation: None }
 }
 
 impl JournalView<'_> {

@@ -1,13 +1,14 @@
 //! Reads versions 1 and 2 of the journal, which had no chains. These layouts are frozen (journal/journal-version-3.md).
 
 use anyhow::{Result, ensure};
-use gerrow_protocol::migration::{CommandRecordV1, CommandRecordV2, chain_migrated_records};
+
 use gerrow_record::CommandId;
 use rusqlite::{Connection, Row};
 use serde::Deserialize;
 
 use super::chains::{ChainRow, insert_record};
 use super::checksum::{Damage, decode_row};
+use super::old_rows::{CommandRecordV1, CommandRecordV2, chain_migrated_records};
 use super::raft_log::{ReplicaState, read_state};
 use super::schema::read_version;
 use super::snapshot::Rows;

@@ -13,6 +13,7 @@ mod diverged;
 mod events;
 mod history;
 mod migration;
+mod old_rows;
 mod owner;
 mod raft_log;
 mod reader;
