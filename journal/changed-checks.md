@@ -3,7 +3,7 @@
 ## Problem
 
 The surface's history and the command chain deleted or altered about 110 tests, and several clauses, goals, planted bugs and simulated
-faults. A replaced check must be as strict. Each change since 7151f6f was read apart from its writing, except the promise check's. The
+faults. A replaced check must be as strict. Each change since 7151f6f was read apart from its writing. The
 verdicts are model-labelled.
 
 ## Weaker, and restored
@@ -65,3 +65,38 @@ With a user's surface, which records nothing, a needless reset is no longer a vi
 signed again for the next boot learns of the stray execution, and reports it. It needs a command that is not signed again. The new
 `cancellations` catches it with three deviations, and `actuations-in-flight`, which also restarts the controllers, in 2 of 16 seeds. Shorter
 times to live alone failed 2 of 144.
+
+## The fixes that followed the campaigns
+
+These verdicts are model-labelled too. With the three tightened checks, seeds 0 to 599 and the 134 of `.ci/fixed-seeds.txt` pass.
+
+| Change | Verdict | What would pass | Now |
+|---|---|---|---|
+| The simulator's waiver of a gap | Wider | A gateway that never finishes reading the controllers, on any lossy ground link; one that never fetches a record that a controller holds, if faults hit both | Neither is waived. Seeds 0 to 199 count as many waivers as before. |
+| 312e60e: an expiry behind a backlog | Wider | An overloaded aircraft that stops executing altogether, since refused commands counted as backlog | Only executed commands count, so the aircraft must have held 20 a second. |
+| a5c74a2: gaps from a command's bindings on | Wider | An acknowledgement without an effect, if a channel binds the command again later, near an unrelated gap | Only the first binding counts. |
+| faa8c28: a move that only the next epoch shows | Wider | A setpoint that a descendant moved late, just before a kill destroyed that event | Kept. No record has the move's time. |
+| 9cbfe6a: a move that a stalled surface may have taken in a gap | Wider | An acknowledgement between the devices' acceptance and the move, just before a gap in the surface's record | Kept. The record allows the earlier move. |
+| 9cbfe6a: the findings of an inferred effect wait | As strict | An effect that a lane claimed, or a client saw, is never retracted. | |
+| 9cbfe6a: the hosts' time axis | As strict | It changes no clause or limit. The joining of sessions that share no frame time was not read. | |
+| c505e09: at most a frame between two ticks | Wider | A device process whose own work delays its ticks. It records that as a stall, which the checker subtracts from a late safe output. | Kept. The promise check's `P5.safe_output` uses the physics' times, and subtracts nothing. |
+
+A gap is still waived whenever the ground link can lose datagrams, the journal can be lost and neither controller has the record. A gateway that sent no copies would pass on such a link, and fails on one without loss.
+
+### The promise check since 64b7c1d
+
+The wider ones are open, since a tighter clause needs the full campaigns.
+
+| Clause | Verdict | What would pass |
+|---|---|---|
+| `may_forget_refusal` | Wider: it no longer needs the loss of both controllers' logs | Three replicas that never close a refusal at its device. A fault of any one replica or lane excuses the next 4 s, although the others work, and the last second before the journal's loss needs none. |
+| A final state that becomes `unknown` after overlapping faults | Wider | `executed` shown as `unknown` with intact logs and no gap in the status. Only a 404 and the flight's end require the gap. |
+| `has_lost_only_receipt` | Wider | On one host, any signed command that no controller confirmed stays `unknown` if the airframe's disk is lost within its time to live, also one that the device had closed before. |
+| `has_hidden_input` | Wider | Channels whose states diverge, with equal outputs, in a frame with a renewed setpoint. |
+| `find_witness`, as of fb82bd7 | Wider | On one host, within 100 ms of the loss of the airframe's disk, a second effect that takes the ID of another delivered command of that action. |
+| An early sample in a cold start | Wider | One that no output used, or whose values a later sample of that frame repeats. Neither changes an output. |
+| `api.gap` | New, with a hole | A gap that rejects a generated ID within 6 s of a gateway's fault, which is when gaps begin. That 503 was excused before too. |
+| `P2.once`, `P2.resend`, `P1.history`, `P1.lanes`, `P4.physics`, `P5.reset`, `P5.safe_output`, `failed` as a final state | Stricter | |
+| A locked-out ID in `P2.outcome` and `P5.refusal` | As strict | `P2.settled` and `api.gap` judge it. |
+| Missed frames by the host's time; a lane's safe state by the surface's; a move that the physics or the next epoch shows | As strict | Each needs its own evidence. |
+| The physics' deadlines and steps; the retry at the next replica; a liar's switchovers | As strict | An effect's time is judged apart from the deadline that its request states. |

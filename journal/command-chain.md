@@ -90,7 +90,7 @@ sequence number at the controller was rejected: no old signature covers a parent
 
 ## Size
 
-This redesign and [the surface's](surface-history.md) were to take 1,000 lines out of `crates/protocol`. They did not: the crate is about as large as before.
+This redesign and [the surface's](surface-history.md) were to take 1,000 lines out of `crates/protocol`. They did not: it has about 100 lines fewer than before, and 4% more characters of code.
 The recovery paths that went were replaced by merges, heads, waivers and the migration of two stored formats, and the fixes to clocks and timers added 110 lines.
 
 | Commit | Lines | Without inline tests | Also without comments and blank lines | Characters of those, without whitespace |
@@ -98,7 +98,9 @@ The recovery paths that went were replaced by merges, heads, waivers and the mig
 | 7151f6f | 8,994 | 8,880 | 6,970 | 241,757 |
 | 18e83b1, both redesigns | 9,264 | 9,130 | 7,148 | 251,947 |
 | b783b51, after a second reading | 8,977 | 8,853 | 6,888 | 248,898 |
-| 1899510, after the fixes that the campaigns led to | 9,208 | | | |
+| 1899510, after the fixes that the campaigns led to | 9,208 | 9,084 | 7,070 | 256,828 |
+| 451fbd3, after a third reading | 8,994 | 8,870 | 6,859 | 254,135 |
+| 7e52a1f, with the journal's old rows in the gateway | 8,877 | 8,753 | 6,755 | 250,404 |
 
 ```sh
 find crates/protocol/src -name '*.rs' | grep -vE 'tests(/|\.rs)|fixtures' | xargs cat | wc -l
@@ -108,5 +110,21 @@ The other columns cut each file at `mod tests {`. The second reading found no de
 `rustfmt` keeps an enum's variants on one line once each has a doc comment. 16 moved to the harness, their only user, and 10 are an inline test's. The rest were constructors that
 listed defaults, types and accessors with one use, and two readers of the old command layouts. These changes left `gerrow export` of seeds 0 to 47 byte-identical.
 
-The migration of the journal's rows, 100 lines, could move to the gateway. It stays, because the protocol's scenario tests fly on migrated rows, and would then have to build the gateway
-for each planted bug.
+The third reading took out 214 lines, and only 1% of the characters: much of it was signatures and literals that `rustfmt` spread over many lines. The rest were
+two constructors that listed defaults, lists of re-exports, wrappers, and state that was kept twice. Another 117 lines moved to the gateway, so the project is no smaller for them: the
+migration of the journal's rows, and the state of a damaged chain. The protocol's scenarios fly on a fixture of the migrated rows, which a test of the gateway compares, so no planted bug
+needs a build of the gateway. After each merge, `report.json` of seeds 0 to 199 and `gerrow export` of seeds 0 to 23 were byte-identical.
+
+Rejected, since they change only the count: moving the 124 lines of inline tests, and `use super::*` for some of the 390 lines of imports. A `Default` for a command's row would save 30 lines,
+but needs a default command.
+
+No long duplicate is left, so 1,000 lines would have to come from whole mechanisms. Each of these would change behaviour. The sizes are estimates.
+
+| Mechanism | Lines | What would be lost |
+|---|---|---|
+| The observer and its pages | 300 | The events that an aircraft observes while the ground link is down. |
+| The readers of stored formats 1 and 2 | 180 | The upgrade from 41f8a46 and 7151f6f in one step. |
+| The transfer of a law's state | 120 | A channel could rejoin only at a reset. |
+| Attestation by the lanes | 70 | Frames, while a sensor lies and a channel is down. |
+| The reports of a failing setpoint | 50 | Its early refusal; it would expire. |
+| The restoration of setpoints | 40 | An operator would repeat them after the surface has lost its memory. |
