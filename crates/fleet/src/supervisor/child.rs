@@ -12,7 +12,9 @@ use gerrow_protocol::node::Node;
 use gerrow_protocol::uplink::Uplink;
 use gerrow_record::{Event, Process, TimedEvent};
 use gerrow_runtime::clock::read_monotonic_ns;
-use gerrow_runtime::process::{bind_lifetime_to_parent, enter_frame_scheduling, take_inherited_files};
+use gerrow_runtime::process::{
+    bind_lifetime_to_parent, disable_wakeup_preemption, enter_frame_scheduling, take_inherited_files,
+};
 use gerrow_runtime::recorder::{Recorder, Ring};
 use gerrow_runtime::{Bus, EventLoop, Mailbox, Router, SharedMemory, watchdog};
 use signal_hook::consts::{SIGHUP, SIGTERM, SIGXFSZ};
@@ -107,6 +109,10 @@ impl OnboardProcess<'_> {
         let mut node = wrap_node(config, Arc::clone(law), &create_node);
         // Start-up work is done at normal priority on any core, where it delays no frame.
         enter_frame_scheduling(launch.core, launch.priority);
+        if launch.priority.is_none() {
+            // The running thread may be about to pass on this process's next datagram (journal/normal-priority.md).
+            let _ = disable_wakeup_preemption();
+        }
         event_loop.run_node(&mut node, &mut finish_actions)
     }
 }

@@ -15,8 +15,8 @@ pub use executable::{Executable, prefault_executable, spawn_with_fixed_layout};
 pub use memory::prefetch_value;
 pub use name_lookup::restrict_name_lookup;
 pub use processes::{
-    ChildExit, get_realtime_priority, read_cpu_time_ns, reap_child, replace_realtime_priority, set_realtime_priority,
-    set_scheduling_priority,
+    ChildExit, disable_wakeup_preemption, get_realtime_priority, read_cpu_time_ns, reap_child,
+    replace_realtime_priority, set_realtime_priority, set_scheduling_priority,
 };
 pub use shared_memory::{PAGE_BYTES, SharedMemory, load_bytes, store_bytes};
 pub use timers::{SignalTimer, register_watchdog_handler};

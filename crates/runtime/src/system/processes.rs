@@ -12,8 +12,16 @@ pub fn set_realtime_priority(priority: i32) -> io::Result<()> {
 
 /// As [`set_realtime_priority`]; `None` is normal scheduling.
 pub fn set_scheduling_priority(priority: Option<i32>) -> io::Result<()> {
-    let policy = if priority.is_some() { libc::SCHED_FIFO } else { libc::SCHED_OTHER };
-    let parameter = libc::sched_param { sched_priority: priority.unwrap_or(0) };
+    set_policy(if priority.is_some() { libc::SCHED_FIFO } else { libc::SCHED_OTHER }, priority.unwrap_or(0))
+}
+
+/// Gives the calling thread `SCHED_BATCH`: it keeps its share of the CPU, and its wake-up preempts no running thread.
+pub fn disable_wakeup_preemption() -> io::Result<()> {
+    set_policy(libc::SCHED_BATCH, 0)
+}
+
+fn set_policy(policy: i32, priority: i32) -> io::Result<()> {
+    let parameter = libc::sched_param { sched_priority: priority };
     // SAFETY: the kernel only reads `parameter`.
     match unsafe { libc::sched_setscheduler(0, policy | libc::SCHED_RESET_ON_FORK, &parameter) } {
         0 => Ok(()),
