@@ -51,3 +51,21 @@ that is merely long would stay there.
 
 The cost is within the machines' noise; at worst it is 3.5 frames for each loop. No run had a safe state or a violation. In set 1, the only one
 counted, the supervisors restarted 27 of the 28.
+
+## No preemption at a wake-up
+
+At normal priority a woken process can still preempt the thread that woke it: the tunnel in the middle of a batch, or a sensor with further
+datagrams to send. `SCHED_BATCH` turns off only that (sched(7); the kernel's wake-up check in `fair.c`), and needs no privilege.
+
+88 aircraft on four sets of 11 four-core machines, 20 s, no LTO, alternating. Two runs on each set, in missed frames per million:
+
+| Policy | Set 1 | Set 2 | Set 3 | Set 4 | Mean | CPU for a frame, µs |
+|---|---|---|---|---|---|---|
+| normal | 57; 23 | 830; 57 | 1,920; 386 | 1,125; 45 | 555 | 1,721 |
+| `SCHED_BATCH` for the onboard processes | 11; 0 | 659; 45 | 2,182; 57 | 477; 0 | 429 | 1,651 |
+| for every process, one run | 0 | 955 | 1,159, with one violation | 34 | 537 | 1,646 |
+| normal, with 88 loops of 0.7 s a minute | 0 | 227 | 13,352 | 205 | | |
+| onboard `SCHED_BATCH`, with those loops | 80 | 57 | 3,307 | 3,955 | | |
+
+The second row was chosen. It is lower in 7 of 8 pairs and takes 4% less CPU, which is a small gain beside the machines' noise. We feared that a spinning
+neighbour would cost more, since nothing preempts it until the next tick. It was worse on two sets and better on two.

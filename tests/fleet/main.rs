@@ -108,10 +108,16 @@ fn second_start_continues_the_data_directory() {
     run_gerrow(directory.path(), "check data", 0);
 }
 
-fn has_realtime_priority(pid: u32) -> bool {
+const SCHED_FIFO: &str = "1";
+const SCHED_BATCH: &str = "3";
+
+fn read_scheduling_policy(pid: u32) -> String {
     const POLICY_FIELD_INDEX: usize = 38;
-    const SCHED_FIFO: &str = "1";
-    read_process_fields(pid).unwrap()[POLICY_FIELD_INDEX] == SCHED_FIFO
+    read_process_fields(pid).unwrap().swap_remove(POLICY_FIELD_INDEX)
+}
+
+fn has_realtime_priority(pid: u32) -> bool {
+    read_scheduling_policy(pid) == SCHED_FIFO
 }
 
 /// Which of the two cases runs depends on the user's privileges.
@@ -129,7 +135,8 @@ fn fleet_on_several_hosts_has_normal_priority_and_no_warning_about_it() {
     let hosts = prepare_fleet(directory.path(), 4, 2);
     let start_host = |host: &String| Service::start_process(directory.path(), &format_host_command("fleet.toml", host));
     let services: Vec<_> = hosts.iter().map(start_host).collect();
-    services[0].wait_until_healthy(None);
+    let pid = find_pid(&services[0].wait_until_healthy(None), "channel:0");
+    assert_eq!(read_scheduling_policy(pid), SCHED_BATCH);
     for service in services {
         assert!(!service.list_children().into_iter().any(has_realtime_priority));
         assert!(!service.read_output().contains("real-time"));
