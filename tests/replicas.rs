@@ -198,6 +198,33 @@ fn commands_flow_and_stay_known_when_the_leader_pauses_or_loses_its_disk() {
     group.assert_executions(&commands);
 }
 
+/// P2: nothing is refused for a fault of one replica.
+#[test]
+fn gap_that_stays_open_holds_no_other_typed_id_after_a_change_of_the_leader() {
+    let mut group = Group::prepare_files(20);
+    group.start_hosts(0..4);
+    group.release_cargo(0, "forgotten");
+    group.services[3].take().unwrap().stop_process();
+    (0..3).for_each(|index| group.kill_host(index));
+    let onboard = group.directory.path().join(&group.hosts[3]).join("data/aircraft-0");
+    let journals = (0..3).map(|index| group.get_journal_directory(index));
+    for directory in journals.chain(["controller-0", "controller-1"].map(|name| onboard.join(name))) {
+        fs::remove_dir_all(directory).unwrap();
+    }
+    group.spawn_hosts(0..4);
+    let fetch_aircraft = || group.create_client(0).fetch_json::<Aircraft>("/v1/aircraft/0").ok();
+    wait_until("the gap", || fetch_aircraft()?.gaps.into_iter().find(|gap| gap.is_waivable));
+    // A new epoch holds typed IDs for its first 5 s.
+    std::thread::sleep(Duration::from_secs(5));
+    let [leader, follower, _] = group.find_roles();
+    group.signal_gateway(leader, Signal::STOP);
+    let request =
+        CommandRequest { id: "cut".into(), action: "cut-fuel-valve".into(), ttl_ms: Some(3000), ..Default::default() };
+    let command = group.create_client(follower).submit_command(0, &request, OUTCOME_TIMEOUT);
+    group.signal_gateway(leader, Signal::CONT);
+    assert_eq!(command.unwrap().state, CommandState::Executed);
+}
+
 #[test]
 fn leader_with_a_full_disk_resigns_and_later_catches_up() {
     let mut group = Group::prepare_files(4);

@@ -9,7 +9,7 @@ use gerrow_protocol::uplink::{Gap, GapCause};
 use gerrow_record::{CommandId, CommandState};
 
 use super::requests::Progress;
-use super::{Driver, UplinkNode};
+use super::{Driver, Slot, UplinkNode};
 use crate::api::{AircraftEvent, ApiError, Command, EventKind};
 use crate::inbox::{Request, Target};
 use crate::journal::read_unix_time_us;
@@ -43,12 +43,16 @@ impl<N: UplinkNode> Driver<'_, N> {
 
     /// Returns whether an absent ID may soon be proven new for `target`, or be fetched from any aircraft.
     pub(super) fn is_recovering(&self, target: Option<Target>) -> bool {
-        // An aircraft that stays unreachable must not delay the others after each change of the leader.
+        // An aircraft that stays unreachable, or a gap that stays open, must not delay the others after each change of
+        // the leader. So only a fetch that has advanced under this leader counts.
         let is_epoch_new = self.effects.group.get_epoch_age() < HOLD_TIMEOUT;
-        let is_awaited =
-            |gap: Gap| gap.is_progressing && (is_epoch_new || matches!(gap.cause, GapCause::RecordMissing { .. }));
+        let is_awaited = |slot: &Slot<N>, Gap { cause, is_progressing, .. }| {
+            let is_fetching =
+                matches!(cause, GapCause::RecordMissing { .. }) && !slot.inherited_gaps.contains(&Some(cause));
+            is_progressing && (is_epoch_new || is_fetching)
+        };
         target.and_then(|target| self.find_gap(target)).is_some_and(|gap| gap.is_progressing)
-            || self.slots.iter().any(|slot| slot.node.borrow().iter_gaps().any(is_awaited))
+            || self.slots.iter().any(|slot| slot.node.borrow().iter_gaps().any(|gap| is_awaited(slot, gap)))
     }
 
     /// Answers with the row `stored`, unless a commit that the journal has lost may have given it an outcome.

@@ -4,7 +4,7 @@
 //! epoch, may follow the loss of a disk.
 
 use gerrow_protocol::config::{BootId, NodeConfig};
-use gerrow_protocol::uplink::{JournalSummary, Uplink};
+use gerrow_protocol::uplink::{GapCause, JournalSummary, Uplink};
 use gerrow_runtime::clock::read_monotonic_ns;
 use gerrow_runtime::print_warning;
 
@@ -32,13 +32,16 @@ impl<N: UplinkNode> Driver<'_, N> {
             let now_unix_ms = read_unix_time_ms();
             let summary = JournalSummary { generation, now_unix_ms, ..view.read_summary(aircraft)? };
             let boot = BootId(getrandom::u64().map_err(anyhow::Error::msg)?.to_le_bytes());
+            let inherited_gaps = (summary.chains.each_ref()).map(|chain| {
+                chain.state.missing.last().map(|mark| GapCause::RecordMissing { sequence: mark.sequence })
+            });
             let uplink = Uplink::new(NodeConfig { boot, ..link.node.clone() }, summary, read_monotonic_ns());
             self.timers.insert((0, self.slots.len()));
             let state = view.decode_value(&format_state_key(aircraft))?.unwrap_or_default();
             let collector = Collector::new(aircraft, link.node.keys.get_topology(), state);
             let alert = AlertLatch::new(aircraft, view.find_alert(aircraft)?);
             let node = (self.wrap_uplink)(aircraft, uplink);
-            self.slots.push(Slot { node, deadline_ns: 0, collector, alert });
+            self.slots.push(Slot { node, deadline_ns: 0, collector, alert, inherited_gaps });
         }
         // The last leader may have died between a commit and its events. A client may see a state twice, too.
         for command in view.list_unrecorded_changes()? {

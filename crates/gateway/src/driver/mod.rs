@@ -22,7 +22,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use gerrow_protocol::node::{Action, Node, Outbox};
-use gerrow_protocol::uplink::{AircraftStatus, Health, Uplink};
+use gerrow_protocol::uplink::{AircraftStatus, GapCause, Health, Uplink};
 use gerrow_record::{CommandId, Event, Process, TimedEvent};
 use gerrow_runtime::clock::read_monotonic_ns;
 use gerrow_runtime::recorder::Ring;
@@ -72,6 +72,8 @@ struct Slot<N> {
     deadline_ns: i64,
     collector: Collector,
     alert: AlertLatch,
+    /// The newest missing record of each chain, when this leadership began.
+    inherited_gaps: [Option<GapCause>; 4],
 }
 
 impl<N: UplinkNode> Slot<N> {
