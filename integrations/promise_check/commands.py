@@ -6,7 +6,7 @@ The client's side is a `Command`. It comes from this package's own requests and 
 
 import itertools
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field, replace
 
 from promise_check.flight import (
@@ -17,6 +17,7 @@ from promise_check.flight import (
     DISCRETE_ACTUATORS,
     FRAME_NS,
     GATEWAY,
+    GATEWAY_HOLD_NS,
     SECOND_NS,
     SENSORS,
     SURFACES,
@@ -29,6 +30,10 @@ WINDOW_FRAME_COUNT = 5
 OUTCOMES = ("executed", "refused", "lost", "failed", "unknown")
 # A starting gateway signs nothing for 1.8 s, and then reads the devices' marks.
 GATEWAY_CATCH_UP_NS = 3 * SECOND_NS
+# After the fault of one replica, another leads within this time.
+FAILOVER_NS = SECOND_NS
+# Suffices for a round trip to the aircraft and a sync there.
+CONTACT_NS = 10 * FRAME_NS
 # An unreachable actuator delays the others' commands by about 2 s, which this time to live outlasts.
 INDEPENDENT_TTL_NS = 5 * SECOND_NS
 
@@ -78,18 +83,43 @@ def read_client_events(flight: Flight, ttl_ns: int) -> list[Command]:
     return list(commands.values())
 
 
+def can_reach(flight: Flight, groups: Sequence[Sequence[str]], time_ns: int) -> bool:
+    """Returns whether the gateway and a majority of each group worked for `CONTACT_NS` from `time_ns`."""
+    end_ns = time_ns + CONTACT_NS
+    replica_faults = [
+        f for f in flight.list_faults(time_ns - GATEWAY_CATCH_UP_NS, end_ns) if f.target in flight.gateways
+    ]
+    targets = {fault.target for fault in flight.list_faults(time_ns, end_ns)}
+    return (
+        len({fault.target for fault in replica_faults}) <= len(flight.gateways) // 2
+        and all(fault.start_ns + FAILOVER_NS <= time_ns for fault in replica_faults)
+        and all(len(targets.intersection(group)) <= len(group) // 2 for group in groups)
+    )
+
+
+def has_contact(flight: Flight, groups: Sequence[Sequence[str]], start_ns: int, end_ns: int) -> bool:
+    return any(can_reach(flight, groups, time_ns) for time_ns in range(start_ns, end_ns - CONTACT_NS, FRAME_NS))
+
+
+def list_device_path(flight: Flight, action: str) -> list[Sequence[str]]:
+    actuator = ACTUATOR_OF_ACTION[action]
+    return [flight.lanes if actuator == SURFACES else [actuator], [AIRFRAME]]
+
+
 def may_forget_refusal(flight: Flight, command_id: str, action: str, shown_ns: int, until_ns: int) -> bool:
-    """Three replicas show an unsigned command's refusal before its device has it, and only a fault delays that."""
+    """Three replicas show an unsigned command's refusal before the aircraft has it.
+
+    They may forget it only if it can't have reached the device, nor a controller that then had no fault.
+    """
     losses = flight.list_journal_losses(shown_ns, until_ns)
     is_signed = any(event["time_ns"] < shown_ns for event in flight.by_id["signed", command_id])
     if len(flight.gateways) == 1 or is_signed or not losses:
         return False
-    actuator = ACTUATOR_OF_ACTION[action]
-    path = {*flight.gateways, *(flight.lanes if actuator == SURFACES else [actuator]), AIRFRAME}
-    return all(
-        any(fault.target in path for fault in flight.list_faults(time_ns - GATEWAY_CATCH_UP_NS, time_ns))
-        for time_ns in range(shown_ns + SECOND_NS, min(loss.start_ns for loss in losses), SECOND_NS)
-    )
+    loss_ns, recovery_ns = min(loss.start_ns for loss in losses), max(loss.end_ns for loss in losses) + GATEWAY_HOLD_NS
+    targets = {fault.target for fault in flight.list_faults(shown_ns, recovery_ns)}
+    paths = [list_device_path(flight, action)]
+    paths += ([[name]] for name in CONTROLLERS if name not in targets)
+    return not any(has_contact(flight, path, shown_ns, loss_ns) for path in paths)
 
 
 def get_last_acceptance(flight: Flight, command: Command, until_ns: int) -> Command:

@@ -16,6 +16,8 @@ SECOND_NS = 1_000_000_000
 FRAME_NS = 20 * MILLISECOND_NS
 END_OF_TIME_NS = 2**63
 RECOVERY_NS = 50 * FRAME_NS
+# After its start, a gateway whose journal may be stale holds requests for this long.
+GATEWAY_HOLD_NS = 5 * SECOND_NS
 
 CHANNELS = ("channel:0", "channel:1", "channel:2")
 CONTROLLERS = ("controller:0", "controller:1")

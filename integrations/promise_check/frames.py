@@ -3,7 +3,7 @@
 import bisect
 import itertools
 import json
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 
 from promise_check.flight import (
@@ -61,20 +61,30 @@ def check_majority(flight: Flight) -> Iterator[Violation]:
                 yield flight.report_violation("P1.inputs", f"frame {frame} has {command}, which was never signed")
 
 
-def has_hidden_input(flight: Flight, vote: Json) -> bool:
-    """A digest also covers a reset's epoch and the signed version of a renewed setpoint, which the export omits."""
+def count_hidden_inputs(flight: Flight, vote: Json) -> int:
+    """A digest also covers a reset's epoch and the signed version of a setpoint, which the export omits.
+
+    Returns how many values they can have had. Only an unexpired version can be bound.
+    """
+    if vote["inputs"]["reset"]:
+        return len(flight.by_frame["vote", vote["frame"]])
     signatures = flight.by_id["signed", command["id"]] if (command := vote["inputs"]["command"]) else []
     frame_end_ns = flight.get_frame_start_ns(vote["frame"] + 1)
-    return vote["inputs"]["reset"] or sum(event["time_ns"] < frame_end_ns for event in signatures) > 1
+    versions = {
+        (e["sequence"], e["expiry"]) for e in signatures if e["time_ns"] < frame_end_ns and e["expiry"] >= vote["frame"]
+    }
+    return max(len(versions), 1)
 
 
 def check_lockstep(flight: Flight) -> Iterator[Violation]:
     """Identical inputs on one parent give identical records, so a healthy voter shows what the law computes."""
     for applied in flight.outputs:
-        results: dict[tuple[str, str], tuple[str, list[float]]] = {}
+        groups: dict[tuple[str, str], list[Json]] = defaultdict(list)
         for vote in flight.by_frame["vote", applied["frame"]]:
-            result = ("" if has_hidden_input(flight, vote) else vote["digest"], vote["output"])
-            is_different = results.setdefault((vote["parent"], json.dumps(vote["inputs"])), result) != result
+            (group := groups[vote["parent"], json.dumps(vote["inputs"])]).append(vote)
+            digest_count = len({other["digest"] for other in group})
+            has_other_digest = vote["digest"] != group[0]["digest"] and digest_count > count_hidden_inputs(flight, vote)
+            is_different = has_other_digest or vote["output"] != group[0]["output"]
             if is_different and not any(flight.has_fault(name, "byzantine", vote["time_ns"]) for name in CHANNELS):
                 yield flight.report_violation("P1.lockstep", f"healthy channels diverge in frame {vote['frame']}")
 

@@ -5,10 +5,8 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 
 from promise_check.client import Exchange
-from promise_check.flight import ACTUATOR_OF_ACTION, SECOND_NS, Flight, Violation
+from promise_check.flight import ACTUATOR_OF_ACTION, GATEWAY_HOLD_NS, SECOND_NS, Flight, Violation
 
-# After its start, a gateway whose journal may be stale holds requests for this long.
-GATEWAY_HOLD_NS = 5 * SECOND_NS
 # Covers a follower's delay of 0.4 s, the refresh of the status, and the interval of the readings.
 STATUS_DELAY_NS = SECOND_NS
 MIN_READING_COUNT = 3
@@ -42,6 +40,13 @@ def has_recent_gateway_fault(flight: Flight, exchange: Exchange) -> bool:
     return any(fault.target in flight.gateways for fault in faults)
 
 
+def may_precede_group_start(flight: Flight, exchange: Exchange) -> bool:
+    """A replica ignores `is_new_id` on a request from before two replicas started, which takes them up to 2 s."""
+    faults = flight.list_faults(exchange.start_ns - SECOND_NS, exchange.end_ns)
+    faults = [fault for fault in faults if fault.target in flight.gateways]
+    return len({fault.target for fault in faults}) >= 2 and any(fault.kind == "kill" for fault in faults)
+
+
 def check_rejections(flight: Flight, exchanges: list[Exchange], gaps: GapHistory) -> Iterator[Violation]:
     """`exchanges` are those of one ID."""
     posts = [(exchange, exchange.body) for exchange in exchanges if exchange.body]
@@ -49,7 +54,8 @@ def check_rejections(flight: Flight, exchanges: list[Exchange], gaps: GapHistory
     for exchange, body in rejections:
         if not gaps.is_visible(ACTUATOR_OF_ACTION[body["action"]], exchange):
             yield flight.report_violation("api.gap", f"no status shows the gap of {exchange}")
-        if (body.get("is_new_id") or not gaps.is_overlapping) and not has_recent_gateway_fault(flight, exchange):
+        is_typed_excused = gaps.is_overlapping or has_recent_gateway_fault(flight, exchange)
+        if not (may_precede_group_start(flight, exchange) if body.get("is_new_id") else is_typed_excused):
             yield flight.report_violation("api.gap", f"a gap locks out {exchange}")
     if rejections:
         others = [exchange for exchange, _ in posts if not exchange.is_gap_rejection()]

@@ -8,7 +8,7 @@ from collections import defaultdict
 from collections.abc import Iterator
 
 from promise_check.client import FINAL_STATES, Exchange
-from promise_check.commands import Command, Observation, may_forget_refusal
+from promise_check.commands import Command, Observation, has_contact, list_device_path, may_forget_refusal
 from promise_check.flight import ACTUATOR_OF_ACTION, AIRFRAME, FRAME_NS, MILLISECOND_NS, Flight, Json, Violation
 from promise_check.formats import is_valid_command
 from promise_check.gaps import GapHistory, check_rejections, has_recent_gateway_fault
@@ -59,10 +59,10 @@ def find_changed_outcome(
         return None
     if state == "refused" and may_forget_refusal(flight, earlier.command_id, action, earlier.end_ns, later.end_ns):
         return None
-    if later.status == 404:
+    if later.status == 404 or later.reply.get("state") == "unknown":
         is_behind_gap = gaps.is_overlapping and gaps.is_visible(ACTUATOR_OF_ACTION[action], later)
         return None if is_behind_gap else ("api.durability", "the outcome was forgotten")
-    if later.status != 200 or (gaps.is_overlapping and later.reply["state"] == "unknown"):
+    if later.status != 200:
         return None
     has_changed = any(earlier.reply[field] != later.reply[field] for field in OUTCOME_FIELDS)
     return ("api.durability", "the outcome changed") if has_changed else None
@@ -118,11 +118,22 @@ def check_applied_values(flight: Flight, history: list[Exchange]) -> Iterator[Vi
 
 
 def has_lost_only_receipt(flight: Flight, command: Command) -> bool:
-    """On one host a device's memory has no replica, so an outcome that no controller has seen is lost with it."""
+    """On one host a device's memory has no replica, so an outcome that no controller has seen is lost with it.
+
+    The loss must come before the gateway could ask for the outcome of the execution or of the last signed version.
+    """
     signatures, confirmations = flight.by_id["signed", command.id], flight.by_id["confirmed", command.id]
     if not flight.is_on_one_host() or not signatures or confirmations:
         return False
-    return AIRFRAME in flight.list_lost_disks(signatures[0]["time_ns"], command.accepted_ns + command.ttl_ns)
+    expiry_ns = flight.get_frame_start_ns(max(event["expiry"] for event in signatures) + 1)
+    decided_ns = min([expiry_ns, *(execution["time_ns"] for execution in flight.executions_by_id[command.id])])
+    return any(
+        loss.target == AIRFRAME
+        and signatures[0]["time_ns"] <= loss.end_ns
+        and loss.start_ns <= command.accepted_ns + command.ttl_ns
+        and not has_contact(flight, list_device_path(flight, command.action), decided_ns, loss.start_ns)
+        for loss in flight.disk_losses
+    )
 
 
 def check_settlement(flight: Flight, commands: list[Command], gaps: GapHistory) -> Iterator[Violation]:

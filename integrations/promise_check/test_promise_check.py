@@ -31,8 +31,9 @@ from promise_check.flight import (
     Violation,
     export_events,
 )
-from promise_check.frames import check_deadlines, check_sample_times
+from promise_check.frames import check_deadlines, check_lockstep, check_sample_times
 from promise_check.gaps import GapHistory, GapReading
+from promise_check.history import has_lost_only_receipt
 from promise_check.physics import Model, read_requests
 from promise_check.timeline import create_excerpt, create_timeline
 
@@ -340,6 +341,18 @@ def reject_generated_id(evidence):
     reject_new_id(evidence, is_new_id=True)
 
 
+def reject_generated_id_after_a_replica_s_restart(evidence):
+    reject_generated_id(evidence)
+    time_ns = evidence.exchanges[-1].start_ns
+    evidence.faults.append(Fault(0, GATEWAYS[0], "kill", "empty", time_ns, time_ns))
+
+
+def show_outcome_as_unknown_without_gap(evidence):
+    leave_unknown_without_gap(evidence)
+    time_ns = evidence.exchanges[-1].start_ns
+    evidence.faults += [Fault(0, name, "kill", "empty", time_ns, time_ns) for name in GATEWAYS]
+
+
 def sign_rejected_command(evidence):
     show_gap_after_overlapping_faults(evidence)
     reject_new_id(evidence)
@@ -443,6 +456,7 @@ CORRUPTIONS = {
     "liveness.frames": [miss_frames],
     "liveness.commands": [lose_command],
     "api.durability": [
+        show_outcome_as_unknown_without_gap,
         forget_command,
         forget_command_with_every_journal,
         forget_command_without_gap,
@@ -454,6 +468,7 @@ CORRUPTIONS = {
         reject_new_id,
         reject_behind_another_gap,
         reject_generated_id,
+        reject_generated_id_after_a_replica_s_restart,
         sign_rejected_command,
     ],
     "api.idempotence": [replace_body, reject_identical_body],
@@ -483,16 +498,52 @@ def test_p2_visible_gap_excuses_a_rejection_and_a_forgotten_outcome(pickled_evid
 
 
 @pytest.mark.parametrize(
-    ("gateway_count", "loss_s", "actuator_pause_s", "expected"),
-    [(3, 0.5, 0, True), (1, 0.5, 0, False), (3, 9, 0, False), (3, 9, 9, True)],
+    ("gateway_count", "loss_s", "paused_processes", "expected"),
+    [
+        (3, 0.1, [], True),
+        (1, 0.1, [], False),
+        (3, 0.5, [], False),
+        (3, 9, ["actuator:cargo", *CONTROLLERS], True),
+        (3, 9, ["actuator:cargo", CONTROLLERS[0]], False),
+        (3, 9, [GATEWAYS[0], *CONTROLLERS], False),
+        (3, 9, GATEWAYS[:2], True),
+    ],
 )
-def test_p2_only_replicas_may_forget_a_refusal_and_only_before_it_can_reach_the_device(
-    gateway_count, loss_s, actuator_pause_s, expected
+def test_p2_only_replicas_may_forget_a_refusal_and_only_before_it_can_reach_the_aircraft(
+    gateway_count, loss_s, paused_processes, expected
 ):
     loss_ns = int(loss_s * SECOND_NS)
     faults = [Fault(0, gateway, "kill", "empty", loss_ns, loss_ns) for gateway in GATEWAYS[:gateway_count]]
-    faults.append(Fault(0, "actuator:cargo", "pause", None, -9 * SECOND_NS, (2 * actuator_pause_s - 9) * SECOND_NS))
+    faults += [Fault(0, process, "pause", None, 0, loss_ns) for process in paused_processes]
     assert may_forget_refusal(Flight(0, [], faults, gateway_count), "a", "release-cargo", 0, 10 * SECOND_NS) == expected
+
+
+@pytest.mark.parametrize(("loss_delay_ms", "expected"), [(10, True), (500, False)])
+def test_p2_receipt_may_be_lost_only_before_the_gateway_can_have_it(pickled_evidence, loss_delay_ms, expected):
+    evidence = pickle.loads(pickled_evidence)
+    execution = evidence.get_execution()
+    evidence.remove_events(evidence.list_events("confirmed", id=execution["id"]))
+    for event in evidence.list_events("started"):
+        event["host"] = 0
+    time_ns = execution["time_ns"]
+    loss_ns = time_ns + loss_delay_ms * MILLISECOND_NS
+    flight = Flight(0, evidence.events, [Fault(0, "airframe", "kill", "empty", loss_ns, loss_ns)])
+    command = Command(execution["id"], "release-cargo", 6 * SECOND_NS, time_ns, time_ns, time_ns, None)
+    assert has_lost_only_receipt(flight, command) == expected
+
+
+@pytest.mark.parametrize(
+    ("expiry_offset", "digests", "is_violation"), [(0, "a", False), (0, "ab", True), (-1, "a", True)]
+)
+def test_p1_each_further_digest_needs_an_unexpired_version(pickled_evidence, expiry_offset, digests, is_violation):
+    evidence = pickle.loads(pickled_evidence)
+    votes = [vote for vote in evidence.list_events("vote") if vote["inputs"]["command"] and not vote["inputs"]["reset"]]
+    vote = next(vote for vote in votes if len(evidence.list_events("signed", id=vote["inputs"]["command"]["id"])) == 1)
+    (signature,) = evidence.list_events("signed", id=vote["inputs"]["command"]["id"])
+    evidence.insert_event(signature, sequence=0, expiry=vote["frame"] + expiry_offset)
+    for digest in digests:
+        evidence.insert_event(vote, digest=digest)
+    assert bool(list(check_lockstep(Flight(0, evidence.events, [])))) == is_violation
 
 
 @pytest.mark.parametrize(
