@@ -25,7 +25,7 @@ The first fix of the second was to compare all of the ID's records with the mark
 
 ## Results
 
-No violation in 13 configurations of 4.0 million states in all, in 3 minutes on 4 cores. `g` is a generated ID, and "machine" is the
+No violation in 15 configurations of 4.2 million states in all, in 3 minutes on 4 cores. `g` is a generated ID, and "machine" is the
 journal and a device together, with one intact controller.
 
 | IDs | Restarts | Losses | Also | States |
@@ -34,13 +34,15 @@ journal and a device together, with one intact controller.
 | `a` | 2 | machine | an old record offered | 51,364 |
 | `a` | 2 | machine | replicas' refusals, waiver | 160,938 |
 | `a` | 1 | machine | all of these, first mark | 86,520 |
+| `a` | 2 | machine | the intact controller unheard | 20,504 |
+| `a`, `g` | 1 | machine | the intact controller unheard | 186,167 |
 | `a`, `g` | 2 | journal | | 509,594 |
 | `a`, `g` | 1 | machine | | 82,015 |
 | `a`, `g` | 1 | journal or mark | an old record offered | 1,570,708 |
 | `a`, `b` on two devices | 1 | machine | | 285,530 |
 | `a`, `b` on two devices | 1 | journal | an old record offered, waiver | 967,564 |
 
-Each of the 22 rules and assumptions has a counterexample when it is dropped. The first mark has none: a device that starts already
+Each of the 24 rules and assumptions has a counterexample when it is dropped. The first mark has none: a device that starts already
 forgets its earlier boots.
 
 ## Limits

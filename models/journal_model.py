@@ -21,8 +21,8 @@ from typing import Literal, NamedTuple, TypeVar
 # `machine` is the journal and a mark at once, and any loss before another is repaired.
 Loss = Literal["journal", "mark", "machine"]
 # `offer`: a controller offers an old record. `replicas`: a refusal is shown before its closure. `first mark`: a chain
-# starts with a record that has no parent.
-Feature = Literal["offer", "replicas", "waiver", "first mark"]
+# starts with a record that has no parent. `unheard`: the intact controller may not answer, as if it were dead.
+Feature = Literal["offer", "replicas", "waiver", "first mark", "unheard"]
 T = TypeVar("T")
 GENERATED_ID = "g"
 
@@ -32,6 +32,8 @@ class Rule(Enum):
     CLOSURES_EXPIRE = "the mark is read after earlier closures have expired"
     WAIT_FOR_MARK = "a generated ID also waits for the mark"
     WAIT_FOR_CONTROLLERS = "a complete journal has the heads of every running controller"
+    UNPROVEN_NEEDS_BOTH = "a mark that is blank or may be stale needs the heads of both controllers"
+    CLOSE_IF_READ = "such a mark gets no closure, which would prove it, until both controllers are read"
     MERGE_KEEPS_HEAD = "a merge descends from the journal's head too"
     MERGE_ABANDONS = "a merge abandons the inherited commands"
     WHOLE_CHAIN = "the journal needs every ancestor of a record"
@@ -112,6 +114,7 @@ class Boot(NamedTuple):
 
     first_marks: tuple[Mark | None, ...] = (None, None)  # None until the mark is read.
     has_heads: tuple[bool, ...] = (False, False)
+    is_first_mark_proven: tuple[bool, ...] = (False, False)
     queue: tuple[str, ...] = ()  # The IDs that may be sent.
     own_ids: frozenset[str] = frozenset()  # Accepted or resumed by this boot.
 
@@ -122,6 +125,7 @@ BLANK = Mark(0, -1)
 class State(NamedTuple):
     signed: frozenset[Mark] = frozenset()
     marks: tuple[Mark, ...] = (BLANK, BLANK)
+    proven: frozenset[int] = frozenset()  # The devices that have had a closure since they last went back.
     logged: frozenset[Mark] = frozenset()  # The least that an intact controller holds.
     executed: frozenset[Mark] = frozenset()
     forgotten: frozenset[Mark] = frozenset()  # Signed before their device lost its memory.
@@ -251,6 +255,15 @@ class Model:
             state = state._replace(logged=state.logged - list_ancestors([mark]) | {mark})
         return state
 
+    def may_close(self, state: State, device: int) -> bool:
+        is_read = state.boot.has_heads[device] or state.boot.is_first_mark_proven[device]
+        return is_read or "unheard" not in self.config.features or not self.has(Rule.CLOSE_IF_READ)
+
+    def close_mark(self, state: State, device: int, mark: Mark) -> State:
+        if "unheard" in self.config.features and mark >= state.marks[device]:
+            state = state._replace(proven=state.proven | {device})
+        return self.raise_mark(state, device, mark)
+
     def execute_record(self, state: State, mark: Mark) -> State:
         (device, _, command_id, _), executed_ids = get_record(mark), state.list_executed_ids()
         if command_id in executed_ids:
@@ -303,9 +316,9 @@ class Model:
         elif not commands and "replicas" in self.config.features:
             after = show_refusal(state, command_id)._replace(unclosed=state.unclosed | {command_id})
             yield Step(f"refuse {command_id} without a closure", after)
-        elif has_mark and not any(self.is_forgotten(state, mark) for mark in commands):
+        elif has_mark and self.may_close(state, device) and not any(self.is_forgotten(state, m) for m in commands):
             closure = state.get_head(device) if self.has(Rule.CLOSE_HEAD) else marks[-1]
-            after = self.raise_mark(state, device, closure) if self.has(Rule.CLOSE_BEFORE_REFUSING) else state
+            after = self.close_mark(state, device, closure) if self.has(Rule.CLOSE_BEFORE_REFUSING) else state
             yield Step(f"close and refuse {command_id}", show_refusal(after, command_id), device)
 
     def iter_row_steps(self, state: State, index: int) -> Iterator[Step]:
@@ -330,18 +343,26 @@ class Model:
 
     def iter_chain_steps(self, state: State, device: int) -> Iterator[Step]:
         boot, mark, head = state.boot, state.marks[device], state.get_head(device)
+        is_closure_due = mark < head and bool({"replicas", "first mark"}.intersection(self.config.features))
+        if "unheard" in self.config.features and head != BLANK:
+            is_closure_due = mark < head or mark == head and device not in state.proven
         if boot.first_marks[device] is None:
-            after = state._replace(boot=boot._replace(first_marks=put_item(boot.first_marks, device, mark)))
+            first_marks = put_item(boot.first_marks, device, mark)
+            is_proven = put_item(boot.is_first_mark_proven, device, device in state.proven)
+            after = state._replace(boot=boot._replace(first_marks=first_marks, is_first_mark_proven=is_proven))
             yield Step(f"read mark {device}", self.merge_marks(after, device, [mark]), device)
         elif head == BLANK and "first mark" in self.config.features:
             yield Step(f"sign first mark {device}", sign_record(state, Record(device, frozenset()))[0])
-        elif mark < head and {"replicas", "first mark"}.intersection(self.config.features):
-            after = self.raise_mark(state, device, head)
+        elif is_closure_due and self.may_close(state, device):
+            after = self.close_mark(state, device, head)
             closed_ids = {get_record(mark).id for mark in list_ancestors([head])}
             yield Step(f"close head {device}", after._replace(unclosed=state.unclosed - closed_ids), device)
         if self.has_intact_controller and not boot.has_heads[device]:
             after = state._replace(boot=boot._replace(has_heads=put_item(boot.has_heads, device, True)))
             yield Step(f"read heads {device}", self.merge_marks(after, device, select_marks(state.logged, device)))
+            may_time_out = boot.is_first_mark_proven[device] or not self.has(Rule.UNPROVEN_NEEDS_BOTH)
+            if "unheard" in self.config.features and may_time_out:
+                yield Step(f"time out {device}", after, is_fair=False)
         missing = select_marks(state.journal.missing, device)
         if missing and self.has(Rule.FETCH):
             yield Step(f"fetch {format_mark(missing[-1])}", self.fetch_record(state, missing[-1]))
@@ -352,6 +373,7 @@ class Model:
         """Yields the state after the device has gone back to each earlier mark."""
         mark = state.marks[device]
         forgotten = state.forgotten.union(select_marks(state.signed, device))
+        state = state._replace(proven=state.proven - {device})
         for earlier in sorted({BLANK, *list_ancestors([mark])} - {mark}) if mark != BLANK else ():
             yield state._replace(marks=put_item(state.marks, device, earlier), forgotten=forgotten)
 
@@ -455,6 +477,7 @@ def list_configs(is_quick: bool) -> list[Config]:
     configs = [
         Config(one_id, 1, machine, ("offer", "replicas", "waiver", "first mark")),
         Config(one_id, 2, machine, ("offer",)),
+        Config(one_id, 2, machine, ("unheard",)),
         Config(one_id, 2, both),
         Config(one_device, 1, machine),
         Config(one_device, 1, journal, ("waiver",)),
@@ -463,6 +486,7 @@ def list_configs(is_quick: bool) -> list[Config]:
     if not is_quick:
         configs += [
             Config(one_id, 3, machine),
+            Config(one_device, 1, machine, ("unheard",)),
             Config(one_id, 2, machine, ("replicas", "waiver")),
             Config(one_device, 2, journal),
             Config(one_device, 1, both, ("offer",)),
@@ -475,6 +499,8 @@ def list_configs(is_quick: bool) -> list[Config]:
         Rule.CLOSURES_EXPIRE: Config(one_device, 2, journal),
         Rule.WAIT_FOR_MARK: Config(one_device, 2, journal),
         Rule.WAIT_FOR_CONTROLLERS: Config(one_id, 1, machine),
+        Rule.UNPROVEN_NEEDS_BOTH: Config(one_id, 1, machine, ("unheard",)),
+        Rule.CLOSE_IF_READ: Config(one_id, 2, machine, ("unheard",)),
         Rule.MERGE_KEEPS_HEAD: Config(one_device, 2, journal),
         Rule.OWN_MARK_ONLY: Config(two_devices, 1, journal),
         Rule.CLOSE_HEAD: Config(one_device, 2, journal),

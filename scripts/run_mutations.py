@@ -153,7 +153,8 @@ def catch_in_model(tree: Path, mutation_name: str, scenario: str) -> str | None:
 
 @functools.cache
 def find_failing_test(tree: Path, mutation_name: str, filters: str) -> str | None:
-    command = ["cargo", "test", "--quiet", "--target-dir", "target", "-p", "gerrow-protocol", "--", *filters.split()]
+    packages = ["-p", "gerrow-protocol", "-p", "gerrow-airframe"]
+    command = ["cargo", "test", "--quiet", "--target-dir", "target", *packages, "--", *filters.split()]
     environment = os.environ | {VARIABLE_NAME: mutation_name}
     result = subprocess.run(command, cwd=tree, env=environment, capture_output=True, text=True, check=False)
     failure = re.search(r"^---- (\S+) stdout ----$", result.stdout, re.MULTILINE)

@@ -187,13 +187,15 @@ impl DiscreteMemory {
         Some(Event::EffectInherited { sequence, frame: bound_frame + delay_frames.into(), bound_frame })
     }
 
-    /// Called when this copy may be stale: the absence of an execution then proves nothing about any boot so far,
-    /// and each mark is only a lower bound.
+    /// Called when this copy may lack an execution by any boot so far, so that its absence proves nothing.
     pub fn forget_boots(&mut self) {
-        for device in self.devices.values_mut() {
-            device.boots.clear();
-            device.is_mark_unproven = true;
-        }
+        self.devices.values_mut().for_each(|device| device.boots.clear());
+        self.distrust_marks();
+    }
+
+    /// Called when this copy may be from a backup, so that each mark is only a lower bound.
+    pub fn distrust_marks(&mut self) {
+        self.devices.values_mut().for_each(|device| device.is_mark_unproven = true);
         self.revision += 1;
     }
 
@@ -231,6 +233,11 @@ impl DiscreteMemory {
         DiscreteReply { id, status, fencing_token, mark: self.get_mark(actuator), is_mark_unproven }
     }
 
+    /// A new device can't be told from one that has lost its memory.
+    fn get_or_create_device(&mut self, actuator: Process) -> &mut DeviceMemory {
+        self.devices.entry(actuator).or_insert_with(|| DeviceMemory { is_mark_unproven: true, ..<_>::default() })
+    }
+
     fn apply_closure(&mut self, actuator: Process, mark: Mark) {
         self.raise_mark(actuator, mark);
         let device = self.devices.get_mut(&actuator).filter(|device| device.mark == Some(mark));
@@ -241,7 +248,7 @@ impl DiscreteMemory {
 
     fn raise_mark(&mut self, actuator: Process, mark: Mark) {
         if Some(mark) > self.get_mark(actuator) {
-            self.devices.entry(actuator).or_default().mark = Some(mark);
+            self.get_or_create_device(actuator).mark = Some(mark);
             self.revision += 1;
         }
     }
@@ -252,7 +259,7 @@ impl DiscreteMemory {
 
     fn register_boot(&mut self, actuator: Process, boot: [u8; 8], actuated_through: Sequence) {
         if !self.has_boot(actuator, boot) {
-            let boots = &mut self.devices.entry(actuator).or_default().boots;
+            let boots = &mut self.get_or_create_device(actuator).boots;
             if boots.len() == MAX_BOOT_COUNT {
                 boots.pop_front();
             }

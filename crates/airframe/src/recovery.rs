@@ -20,6 +20,7 @@ pub(crate) struct Recovery {
     host_count: usize,
     /// The hosts that have sent a checkpoint.
     replica_count: usize,
+    /// Whether this host's memory, which no restore takes back, shows that the stored checkpoint is the last one.
     is_current: bool,
     /// From the host's shared memory, where every change is written first.
     surface: Option<SurfaceMemory>,
@@ -50,7 +51,6 @@ impl Recovery {
     pub fn handle_reply(&mut self, host_index: usize, replica: Option<Checkpoint>, running_ns: i64) {
         self.replica_count += usize::from(replica.is_some() && self.awaited_hosts.contains(&host_index));
         self.awaited_hosts.retain(|&awaited| awaited != host_index);
-        self.is_current |= replica.is_some();
         self.newest = replica.into_iter().chain(self.newest.take()).max_by_key(Checkpoint::get_rank);
         // An airframe that has moved to this host may have its only replica on the last one to start.
         if self.newest.is_some() {
@@ -83,8 +83,11 @@ impl Recovery {
     /// Returns the newest checkpoint that any host has, or else `initial`, and what is known about its surface's memory.
     pub fn take_checkpoint(&mut self, initial: Checkpoint, unix_time_us: u64) -> (Checkpoint, Freshness) {
         let mut checkpoint = self.newest.take().unwrap_or(initial);
-        if !self.is_current && !checkpoint.have_actuators_stopped {
+        if !self.is_current && self.replica_count == 0 && !checkpoint.have_actuators_stopped {
             checkpoint.devices.forget_boots();
+        } else if !self.is_current {
+            // P2: a backup of a clean stop, or a replica that was cut off, lacks what later boots have executed.
+            checkpoint.devices.distrust_marks();
         }
         // A replica that was away may have a higher revision, and must not replace this history when it returns.
         checkpoint.devices.revision = unix_time_us.max(checkpoint.devices.revision + 1);

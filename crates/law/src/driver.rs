@@ -154,8 +154,8 @@ pub struct DiscreteReply {
     pub fencing_token: u64,
     /// `None` if the device has neither executed nor closed a record, or has lost its memory.
     pub mark: Option<Mark>,
-    /// Whether the device has started on memory that may be stale, and has accepted no closure at or above `mark` since.
-    /// Always false for a device that can't lose its memory.
+    /// Whether the device has started on memory that is empty or may be stale, and has accepted no closure at or above `mark`
+    /// since. Always false for a device that can't lose its memory.
     pub is_mark_unproven: bool,
 }
 

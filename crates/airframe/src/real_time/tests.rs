@@ -1,7 +1,7 @@
 use std::cell::RefCell;
 
 use gerrow_law::create_reference_law;
-use gerrow_law::driver::{DiscreteActuation, DiscreteOperation, ExecutionStatus, RequestId};
+use gerrow_law::driver::{Closure, DiscreteActuation, DiscreteOperation, ExecutionStatus, RequestId};
 use gerrow_law::surface::{Freshness, Summary, SurfaceRequest};
 use gerrow_record::Sequence;
 use serde_json::{Value, json};
@@ -205,6 +205,27 @@ fn p2_checkpoint_denies_an_effect_only_with_evidence_that_it_is_current() {
         let mut airframe = resume_airframe(recovery.take_checkpoint(create_checkpoint(), 0).0);
         answer_step(&mut airframe, physics_step);
         assert_eq!(get_status(&mut airframe), expected, "{last_revision:?}");
+    }
+}
+
+#[test]
+fn p2_mark_is_proven_only_by_memory_that_no_restore_takes_back() {
+    let (mut airframe, ..) = release_cargo(true);
+    let DiscreteReply { fencing_token, mark, .. } = query_device(&mut airframe, 3, 5);
+    let closure = Closure { fencing_token, mark: mark.unwrap(), deadline_ns: 1 };
+    let request = create_request(4, DiscreteOperation::Mark(Some(closure)));
+    airframe.devices.handle_request(Process::CARGO, &request, 0, true);
+    for (have_actuators_stopped, has_replicas, has_shared_memory) in
+        [(true, false, false), (true, true, false), (false, true, false), (false, false, true)]
+    {
+        let checkpoint = Checkpoint { have_actuators_stopped, ..*airframe.create_checkpoint(have_actuators_stopped) };
+        let last_revision = has_shared_memory.then_some(checkpoint.devices.revision);
+        let mut recovery = Recovery::new(Some(checkpoint.clone()), (last_revision, None), vec![1, 2], 0);
+        for host_index in [1, 2] {
+            recovery.handle_reply(host_index, has_replicas.then(|| checkpoint.clone()), 0);
+        }
+        let reply = query_device(&mut resume_airframe(recovery.take_checkpoint(create_checkpoint(), 0).0), 5, 5);
+        assert_eq!((reply.mark, reply.is_mark_unproven), (mark, !has_shared_memory), "{have_actuators_stopped}");
     }
 }
 

@@ -5,7 +5,7 @@
 //! mark is the head or one of its ancestors, and nothing is missing, an ID that the journal lacks has had no outcome.
 
 use gerrow_law::driver::Mark;
-use gerrow_record::{Frame, Sequence};
+use gerrow_record::{Digest, Frame, Sequence};
 
 use super::StoredChain;
 use super::latency::Backoff;
@@ -15,6 +15,8 @@ use crate::message::Message;
 
 /// A device can lose its memory at any time, and nothing tells the gateway.
 const CLOSURE_INTERVAL_NS: i64 = 10_000 * MILLISECOND_NS;
+/// Stands among the missing records for what a blank or stale device has forgotten, until both controllers are read.
+pub const UNREAD_LOG: Mark = Mark { sequence: Sequence(0), digest: Digest::GENESIS };
 
 #[derive(Clone, Debug, Hash)]
 struct PendingRequest {
@@ -92,7 +94,9 @@ impl Chain {
         now_ns: i64,
         send: impl FnOnce(&Message),
     ) -> Option<i64> {
-        if self.request.is_none() && !self.needs_check() && self.next_closure_ns <= Some(now_ns) {
+        // P2: a closure tells the device that its mark is current, and the next gateway would then read one controller.
+        let is_withheld = self.needs_check() || self.has_read_mark && self.state.missing.contains(&UNREAD_LOG);
+        if self.request.is_none() && !is_withheld && self.next_closure_ns <= Some(now_ns) {
             *last_nonce = last_nonce.wrapping_add(1);
             let closure = self.head.filter(|_| self.has_read_mark);
             self.request =
@@ -103,7 +107,8 @@ impl Chain {
             return self.next_closure_ns;
         };
         if backoff.poll_retry(now_ns) {
-            send(&Message::MarkRequest { nonce: *nonce, closure: closure.map(|mark| (mark, last_frame)) });
+            // The device may since have executed a later record, and lost its memory.
+            send(&Message::MarkRequest { nonce: *nonce, closure: closure.and(self.head).zip(Some(last_frame)) });
         }
         backoff.next_send_ns
     }

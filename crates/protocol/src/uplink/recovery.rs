@@ -8,8 +8,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use gerrow_law::driver::Mark;
-use gerrow_record::{Digest, FRAME_NS, Frame, Process, RejectionCause, Sequence};
+use gerrow_record::{FRAME_NS, Frame, Process, RejectionCause, Sequence};
 
+use super::chain::UNREAD_LOG;
 use super::latency::Backoff;
 use super::{FindRecord, Gap, GapCause, Uplink, VALIDITY_FRAMES, send_message};
 use crate::command_record::{ChainWrite, CommandRecord};
@@ -28,9 +29,6 @@ const SECOND_CONTROLLER_TIMEOUT_NS: i64 = 2000 * MILLISECOND_NS;
 const PROGRESS_TIMEOUT_NS: i64 = 3000 * MILLISECOND_NS;
 /// Both controllers' answers to one round of requests fit.
 const MAX_FETCHED_ENTRIES: usize = 1024;
-
-/// Stands among the missing records for what a blank or stale device has forgotten, until both controllers are read.
-const UNREAD_LOG: Mark = Mark { sequence: Sequence(0), digest: Digest::GENESIS };
 
 /// Reads the heads of one boot of a controller, a page at a time.
 #[derive(Clone, Debug, Default, Hash)]

@@ -79,7 +79,7 @@ impl Uplink {
     }
 
     /// P2: a single journal can be lost together with the device. Returns when to ask again, unless the running controllers
-    /// hold the chain of the rejected command `open` through `sequence`.
+    /// hold the chain of the rejected command `open` through `sequence`. If none is heard, one runs while the aircraft flies.
     pub(super) fn poll_copies(&mut self, open: &OpenCommand, sequence: Sequence) -> Option<i64> {
         let (now_ns, index) = (self.time.get_now_ns(), get_chain_index(open.get_actuator()));
         let has_copy = |controller: Process| {
@@ -87,8 +87,10 @@ impl Uplink {
             matches!(report, Some(RoleReport::Controller { head_sequences, .. }) if head_sequences[index] >= sequence)
         };
         let mut running = Process::CONTROLLERS.into_iter().filter(|&process| self.monitor.is_running(process, now_ns));
+        let is_flying = self.monitor.select_lane_report(now_ns).is_some_and(|report| !report.safe_state);
         let is_overdue = open.closed_ns.is_some_and(|closed_ns| now_ns >= closed_ns + SECOND_COPY_TIMEOUT_NS);
-        if running.clone().all(has_copy) || is_overdue && running.any(has_copy) {
+        let has_any_copy = running.clone().any(has_copy);
+        if running.all(has_copy) && (has_any_copy || !is_flying) || has_any_copy && is_overdue {
             return None;
         }
         if now_ns >= self.refills.next_probe_ns {

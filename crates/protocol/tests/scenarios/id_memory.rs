@@ -466,3 +466,45 @@ fn p2_stale_device_needs_both_controllers_until_a_closure_proves_its_mark() {
     aircraft.wait_for_state("one-controller", CommandState::Executed, 150);
     assert_eq!(aircraft.history.list_executed_ids(), ["cargo", "typed", "one-controller"]);
 }
+
+#[test]
+fn p2_gateway_that_has_read_one_controller_does_not_prove_a_mark_for_the_next() {
+    for is_blank in [false, true] {
+        let mut aircraft = Aircraft::start_flying();
+        let (journal, devices) = (aircraft.back_up_journal(), aircraft.world.back_up_discrete_devices());
+        aircraft.release_cargo("cargo");
+        aircraft.run_frames(100);
+        aircraft.drop_packets(|packet| {
+            packet.involves_process(Process::GATEWAY) && packet.involves_process(SECOND_CONTROLLER)
+        });
+        aircraft.world.restart_discrete_devices(Some(if is_blank { Default::default() } else { devices }));
+        aircraft.restart_process(FIRST_CONTROLLER, Disk::Empty);
+        aircraft.restore_journal(journal);
+        aircraft.submit_new_id("generated", CommandAction::ReleaseCargo);
+        aircraft.run_frames(700);
+        // The gap is lost with this journal, so only the device can show it again.
+        aircraft.restart_process(Process::GATEWAY, Disk::Empty);
+        aircraft.release_cargo("cargo");
+        aircraft.run_frames(400);
+        assert_eq!(aircraft.history.list_executed_ids(), ["cargo", "generated"], "is_blank: {is_blank}");
+        aircraft.clear_filters();
+        aircraft.wait_for_state("cargo", CommandState::Executed, 150);
+        aircraft.wait_until(10, |aircraft| aircraft.get_status().gaps.is_empty());
+    }
+}
+
+#[test]
+fn p2_refusal_waits_for_an_unheard_controller_while_the_aircraft_flies() {
+    let mut aircraft = Aircraft::start_flying();
+    aircraft.drop_packets(|packet| {
+        packet.involves_process(Process::GATEWAY) && Process::CONTROLLERS.iter().any(|&c| packet.involves_process(c))
+    });
+    aircraft.run_frames(100);
+    aircraft.submit_command("cargo", CommandAction::ReleaseCargo, None, 0);
+    aircraft.run_frames(150);
+    assert_eq!(aircraft.history.get_state("cargo"), Some(CommandState::Unknown));
+    aircraft.clear_filters();
+    aircraft.wait_for_state("cargo", CommandState::Refused, 60);
+    replace_machine(&mut aircraft);
+    assert_release_stays_refused(&mut aircraft, RejectionCause::ExpiredInQueue);
+}
