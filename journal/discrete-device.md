@@ -87,3 +87,21 @@ has restarted too can't answer, and each effect in progress would become `unknow
 
 A pause between the last reading of the clock and the `send` call still made the request late. Only the physics can close that; see
 [physics-deadlines.md](physics-deadlines.md).
+
+## One list for three devices
+
+**Problem.** In the campaign `one-machine`, 4 of 50,532 IDs stayed `unknown`. The one that was read was a fuel cut whose actuator was killed before its first binding.
+
+We first blamed the device's list of boots, which a restart of the airframe can clear, and the actuator's disk, which holds nothing. 816 kills of discrete actuators, each soon after a fault of
+the gateway or the airframe, gave no such result. The cause was found by reading: the 64 executions are one list for all devices, and did not name their device. An eviction therefore raised each device's
+`evicted_through`, up to its latest execution. While an actuator is stopped for 4.5 s, a busy aircraft's other devices can replace the whole list. The first new command after the restart, if it beats the
+gateway's next inquiry, then makes every earlier one unknown. An execution whose receipt died with its actuator was evicted outright. A scripted test reproduces the first case, and covers both.
+
+| Option | Defect |
+|---|---|
+| 64 executions for each device | The checkpoint must fit a page and a datagram of 4,096 bytes. |
+| The gateway holds new commands until the old ones are settled | A fuel cut would wait for inquiries, and the evicted execution is still lost. |
+| Each device keeps its latest execution | The first new command exposes the one before it. |
+| An execution names its device, and each device keeps its last 16 | Chosen. It costs a byte each. A busy device has at least 32. |
+
+The `bool` for a failure became an enum whose first two variants have its encoding, so version 2 of the checkpoint opens unchanged.

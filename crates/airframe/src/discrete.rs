@@ -15,6 +15,8 @@ use crate::signals::Discretes;
 
 /// A gateway has at most this many commands of one aircraft in flight.
 const MAX_EXECUTION_COUNT: usize = 64;
+/// The other devices' executions evict none of these latest ones, since an actuator can be down while they go on.
+const MIN_DEVICE_EXECUTION_COUNT: usize = 16;
 const MAX_BOOT_COUNT: usize = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -22,7 +24,29 @@ struct Execution {
     sequence: Sequence,
     bound_frame: Frame,
     delay_frames: u8,
-    has_failed: bool,
+    result: ExecutionResult,
+}
+
+/// The variant index is the format version. The first two variants are the `bool` of the layout without an actuator.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+enum ExecutionResult {
+    SucceededV2,
+    FailedV2,
+    Succeeded(Process),
+    Failed(Process),
+}
+
+impl Execution {
+    fn get_actuator(&self) -> Option<Process> {
+        match self.result {
+            ExecutionResult::Succeeded(actuator) | ExecutionResult::Failed(actuator) => Some(actuator),
+            ExecutionResult::SucceededV2 | ExecutionResult::FailedV2 => None,
+        }
+    }
+
+    fn has_failed(&self) -> bool {
+        matches!(self.result, ExecutionResult::Failed(_) | ExecutionResult::FailedV2)
+    }
 }
 
 /// The persistent state of one device.
@@ -152,8 +176,8 @@ impl DiscreteDevices {
             return (None, None);
         };
         let sequence = execution.sequence;
-        execution.has_failed = has_failed;
         if has_failed {
+            execution.result = execution.get_actuator().map_or(ExecutionResult::FailedV2, ExecutionResult::Failed);
             memory.effects = Discretes { effect_count: memory.effects.effect_count, ..effects_before };
         }
         memory.revision += 1;
@@ -283,19 +307,35 @@ impl DiscreteMemory {
         let device = self.devices.get_mut(&actuator).filter(|device| sequence > device.executed_through)?;
         device.executed_through = sequence;
         self.raise_mark(actuator, Mark { sequence, digest: actuation.digest });
-        if self.executions.len() == MAX_EXECUTION_COUNT
-            && let Some(evicted) = self.executions.pop_front()
-        {
-            for device in self.devices.values_mut() {
-                device.evicted_through = device.evicted_through.max(evicted.sequence.min(device.executed_through));
-            }
+        if self.executions.len() == MAX_EXECUTION_COUNT {
+            self.evict_execution();
         }
         let delay_frames = frame.count_since(bound_frame) as u8;
-        self.executions.push_back(Execution { sequence, bound_frame, delay_frames, has_failed: false });
+        self.executions.push_back(Execution {
+            sequence,
+            bound_frame,
+            delay_frames,
+            result: ExecutionResult::Succeeded(actuator),
+        });
         self.effects_before = Some(self.effects);
         self.effects.apply_action(action);
         self.revision += 1;
         Some(Event::Effect { id, action, sequence, frame, bound_frame })
+    }
+
+    /// P2: removes the oldest execution that its device can spare. Only that device then can't deny an earlier command.
+    fn evict_execution(&mut self) {
+        let is_spare = |actuator: Process| {
+            let own = self.executions.iter().filter(|execution| execution.get_actuator() == Some(actuator));
+            own.count() > MIN_DEVICE_EXECUTION_COUNT
+        };
+        let index = self.executions.iter().position(|execution| execution.get_actuator().is_none_or(is_spare));
+        let Some(evicted) = self.executions.remove(index.unwrap_or(0)) else { return };
+        for (&actuator, device) in &mut self.devices {
+            if evicted.get_actuator().is_none_or(|owner| owner == actuator) {
+                device.evicted_through = device.evicted_through.max(evicted.sequence.min(device.executed_through));
+            }
+        }
     }
 
     fn get_status(&self, actuator: Process, sequence: Sequence, command_boot: [u8; 8]) -> ExecutionStatus {
@@ -305,7 +345,7 @@ impl DiscreteMemory {
         };
         match self.executions.iter().rev().enumerate().find(|(_, execution)| execution.sequence == sequence) {
             Some((index, _)) if index == 0 && self.effects_before.is_some() => ExecutionStatus::InProgress,
-            Some((_, execution)) if execution.has_failed => ExecutionStatus::Failed,
+            Some((_, execution)) if execution.has_failed() => ExecutionStatus::Failed,
             Some((_, &Execution { bound_frame, delay_frames, .. })) => {
                 ExecutionStatus::Executed { bound_frame, executed_frame: bound_frame + delay_frames.into() }
             }

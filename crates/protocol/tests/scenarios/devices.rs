@@ -2,6 +2,7 @@
 
 use gerrow_harness::DeviceMessage;
 use gerrow_law::driver::{DiscreteOperation, DiscreteRequest};
+use gerrow_protocol::message::Message;
 use gerrow_record::{CommandAction, CommandState, FRAME_NS, Process};
 
 use crate::harness::*;
@@ -151,4 +152,28 @@ fn p3_command_for_a_boot_that_ended_unseen_executes_within_5_frames_of_its_first
     aircraft.clear_filters();
     aircraft.release_cargo("drop");
     aircraft.wait_for_state("drop", CommandState::Executed, 5);
+}
+
+#[test]
+fn p2_executions_of_other_devices_leave_no_command_of_a_killed_actuator_unknown() {
+    for (is_executed, expected) in [(false, CommandState::Lost), (true, CommandState::Executed)] {
+        let mut aircraft = start_with_delay(is_effect_end, MILLISECOND_NS);
+        aircraft.release_cargo("drop");
+        if is_executed {
+            run_until_in_flight(&mut aircraft, is_effect_end);
+        }
+        aircraft.kill_process(Process::CARGO);
+        for index in 0..70 {
+            aircraft.submit_command(&index.to_string(), CommandAction::CutFuelValve, None, 10_000);
+            aircraft.run_frames(3);
+        }
+        // A new command can reach the restarted actuator before the gateway's next inquiry.
+        aircraft.drop_packets(|packet| matches!(packet.message, Message::Inquiry { .. }));
+        aircraft.restart_process(Process::CARGO, Disk::Keep);
+        aircraft.release_cargo("later");
+        aircraft.wait_for_state("later", CommandState::Executed, 50);
+        aircraft.clear_filters();
+        aircraft.run_frames(50);
+        assert_eq!(aircraft.history.get_state("drop"), Some(expected));
+    }
 }
