@@ -364,3 +364,24 @@ fn p3_delivery_that_waited_in_a_pause_does_not_execute_after_the_frame_time_goes
     aircraft.wait_for_state("cargo", CommandState::Executed, 100);
     assert!(aircraft.history.journal[0].bound_frame > bound_frame);
 }
+
+/// Simulator seed 68723.
+#[test]
+fn p3_last_version_is_not_renewed_when_the_estimate_of_the_frame_time_rises() {
+    let mut aircraft = Aircraft::start_flying();
+    let delay_to_gateway = |packet: &mut Packet| {
+        packet.delay_ns += i64::from(packet.receiver == Process::GATEWAY) * 20 * FRAME_NS;
+    };
+    aircraft.rewrite_packets(delay_to_gateway);
+    aircraft.run_frames(100);
+    aircraft.clear_filters();
+    aircraft.drop_packets(|packet| matches!(packet.message, Message::Uplink { .. }));
+    aircraft.submit_command("cargo", CommandAction::ReleaseCargo, None, 1500);
+    aircraft.run_frames(70);
+    let get_expiry = |packet: &Packet| match &packet.message {
+        Message::Uplink { command, .. } => Some((command.body.expiry, command.body.is_last_version)),
+        _ => None,
+    };
+    let versions: Vec<_> = aircraft.traffic.iter().filter_map(get_expiry).collect();
+    assert!(versions[0].1 && versions.iter().all(|version| *version == versions[0]), "{versions:?}");
+}
