@@ -194,7 +194,19 @@ its fault had ended, and with it the gap of a blank device stayed open. A claim 
 **Open: 3726, 45272, 45328, 58580, 94716, 96685.** The standby sends. In the two that were read, the actuator ignores the first delivery, both controllers send 5 ms later, and the
 command executes once, in its bound frame. The guess is that the delivery makes an idle actuator correct its clock, and that the jump discards the binding (8ed39aa).
 
-**Open, not read: 68723** (executed 17 frames after its first binding) and **73668** (a missing record that no controller supplies).
+**68723: executed 17 frames after its first binding.** A gateway resumed from a pause and took old heartbeats for new, so its estimate of the frame time was 17 frames low. It signed a
+last version, which the channels bound in its last frame. The estimate then rose, and it renewed that version.
+
+| Option | Result |
+|---|---|
+| A version is the last only once no renewal can follow in time | Not built: without any fault, a time to live of 300 ms would lose its last 6 frames. |
+| Renew a last version that expired unbound | Not built: a binding's report can be lost. |
+| The boot that signed a last version never renews it | Chosen. A pause can then shorten a time to live that has under 1.7 s left. Migrated commands are all last versions, so another boot still renews. |
+
+**73668: a record that no controller has.** After a gap, the gateway refused over 700 expired commands in one frame. Their copies were pages of 4, sent twice, and it sent 3,655 datagrams in that
+second. The aircraft's record counts 7 mutes and 132 overflows. The closure raised the mark, and the journal was lost 1.5 s later, before the controllers had fetched what they dropped.
+Pages are now filled to the datagram, up to 24 entries. Pacing was not built, since a slow fsync releases the datagrams of many polls at once. Some thousands of refusals in one commit can
+still exceed a controller's burst, which costs a waiver if the journal is lost at once.
 
 With the false head fixed, 1899510 ran the whole range again, and failed exactly those 8. Of the new seeds `400000..410000` it failed one, which was not read: in 404405 a sample
 precedes its frame by 13 ms.

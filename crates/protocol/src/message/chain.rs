@@ -10,13 +10,17 @@ use gerrow_law::driver::Mark;
 use gerrow_record::{CommandSpec, Digest, Process, RejectionCause, Sequence};
 use serde::{Deserialize, Serialize};
 
+use super::Message;
 use super::command::{LogEntry, Outcome};
 use crate::keys::{KeyRing, Purpose, Tag, hash_value};
+use crate::wire::MAX_DATAGRAM_BYTES;
 
 pub const MAX_PARENTS: usize = 8;
-/// The most entries, and the most marks, that fit one datagram.
-pub const PAGE_ENTRIES: usize = 4;
+/// The most entries, and the most marks, in one datagram.
+pub const PAGE_ENTRIES: usize = 24;
 pub const PAGE_MARKS: usize = 48;
+/// Leaves room in a datagram for its header and its MAC.
+const PAGE_BYTES: usize = MAX_DATAGRAM_BYTES - 64;
 /// The most records that are looked up for one [`RecordRequest`].
 const MAX_LOOKUPS: usize = 64;
 
@@ -114,6 +118,19 @@ impl ChainEntry {
             (Self::Signed(entry), Self::Signed(known)) => entry.supersedes(known),
             _ => get_rank(self) > get_rank(known),
         }
+    }
+}
+
+impl Message {
+    /// Returns the fewest [`Message::Records`] that hold `entries`, since a receiver mutes a burst of datagrams.
+    pub fn iter_record_pages(entries: &[ChainEntry]) -> impl Iterator<Item = Self> {
+        let mut entries = entries.iter().peekable();
+        std::iter::from_fn(move || {
+            let mut buffer = &mut [0; PAGE_BYTES][..];
+            let mut fits = |entry: &&ChainEntry| postcard::to_io(entry, &mut buffer).is_ok();
+            let page: ArrayVec<_, _> = (0..PAGE_ENTRIES).map_while(|_| entries.next_if(&mut fits).cloned()).collect();
+            (!page.is_empty()).then(|| Self::Records(Box::new(page)))
+        })
     }
 }
 

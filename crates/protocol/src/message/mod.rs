@@ -94,10 +94,3 @@ pub enum Message {
     /// Gateway to onboard process: asks for the observations of `boot` from `first_index` on, in the next heartbeats.
     ObservationRequest { boot: BootId, first_index: u64 },
 }
-
-impl Message {
-    /// Returns the [`Message::Records`] that hold `entries`.
-    pub fn iter_record_pages(entries: &[ChainEntry]) -> impl Iterator<Item = Self> {
-        entries.chunks(PAGE_ENTRIES).map(|page| Self::Records(Box::new(page.iter().cloned().collect())))
-    }
-}

@@ -508,3 +508,20 @@ fn p2_refusal_waits_for_an_unheard_controller_while_the_aircraft_flies() {
     replace_machine(&mut aircraft);
     assert_release_stays_refused(&mut aircraft, RejectionCause::ExpiredInQueue);
 }
+
+/// Simulator seed 73668.
+#[test]
+fn p2_copies_of_a_burst_of_refusals_stay_below_the_burst_that_a_controller_mutes() {
+    const MAX_BURST_DATAGRAMS: usize = 256;
+    let mut aircraft = Aircraft::start_flying();
+    aircraft.traffic.clear();
+    for index in 0..800 {
+        let spec =
+            CommandSpec { id: format!("{index}").parse().unwrap(), action: CommandAction::CutFuelValve, value: None };
+        aircraft.world.submit_command(Request { spec, ttl_ms: 0, is_new_id: true }, &mut aircraft.script);
+    }
+    aircraft.wait_for_state("799", CommandState::Refused, 10);
+    let is_copy = |packet: &&Packet| (packet.sender, packet.receiver) == (Process::GATEWAY, FIRST_CONTROLLER);
+    let datagram_count = aircraft.traffic.iter().filter(is_copy).count();
+    assert!(datagram_count < MAX_BURST_DATAGRAMS, "{datagram_count} datagrams");
+}
