@@ -42,3 +42,7 @@ A protocol change made the goal `ResetVote` unreachable in `lying-channel` and `
 had moved past the end of the schedule, was wrong: 20 frames in place of 10 changed nothing. `surfaces` had begun to
 confirm every 16th frame to the channels, which keeps that state, and the frame before the window was such a frame. The
 scenarios now start 40 frames later, in the same phase of the heartbeats, and reach the goal again.
+
+`outages` missed `ClosedAfterExpiry` at its large bounds. All 1,517 schedules of two deviations showed only `sent`, `bound` and `executed`: a non-repeatable command needs no frame of its
+own, so both commands were over before the window, and no outage ever met a command in flight. An altitude between them, as in the other scenarios, moves the fuel cut into the window.
+494 of 3,761 schedules then reach the goal. A wider window would have done the same with several times the schedules.
