@@ -12,12 +12,13 @@ use gerrow_runtime::print_warning;
 
 use super::config::{AircraftPlacement, DeviceProcessConfig};
 use super::io::ProcessIo;
+use super::running_clock::RunningClock;
 use crate::checkpoint::{Checkpoint, CheckpointFile, CheckpointWrite, Slot};
 use crate::external::{ExternalPhysics, PhysicsReply};
 use crate::link::{AirframeLink, Arrival, check_arrival};
 use crate::local_replica::LocalReplica;
 use crate::network::{Item, LaneMessage, LaneNews};
-use crate::real_time::{AirframeAction, RealTimeAirframe};
+use crate::real_time::{AirframeAction, DeviceTime, RealTimeAirframe};
 use crate::recovery::Recovery;
 use crate::signals::{Controls, Quantities};
 
@@ -56,6 +57,7 @@ pub(super) struct ServedAircraft {
     local_replica: Option<LocalReplica>,
     file: CheckpointFile,
     state: AirframeState,
+    clock: RunningClock,
 }
 
 impl ServedAircraft {
@@ -82,7 +84,7 @@ impl ServedAircraft {
                 stored,
                 (link.read_revision(), link.read_surface_memory()),
                 replica_hosts.clone(),
-                io.get_time().running_ns,
+                0,
             )))
         } else {
             AirframeState::Remote { replica: stored.map(Box::new) }
@@ -104,13 +106,17 @@ impl ServedAircraft {
             local_replica: None,
             file,
             state,
+            clock: RunningClock::new(io.now_ns),
         })
     }
 
     pub fn handle_tick(&mut self, law: &LawDescription, safe_controls: Controls, io: &mut ProcessIo) {
         (0..self.lane_devices.len()).for_each(|index| self.serve_lane(index, io));
+        // P2: read after the requests, so that no closure is judged by a time before its arrival.
+        io.read_clock();
+        let time = self.advance_clock(true, io);
         if let AirframeState::Recovering(recovery) = &mut self.state {
-            if !recovery.is_complete(io.get_time().running_ns) {
+            if !recovery.is_complete(time.running_ns) {
                 return io.queue_item(&recovery.awaited_hosts, self.number, &Item::CheckpointRequest);
             }
             let DeviceProcessConfig { seed, external, .. } = *io.config;
@@ -128,15 +134,14 @@ impl ServedAircraft {
             }
             let (checkpoint, freshness) = recovery.take_checkpoint(initial, unix_time_us);
             io.aircraft_by_session.insert(checkpoint.session, self.number);
-            let external =
-                external.map(|_| ExternalPhysics::new(self.number, law.initial_setpoints, io.get_time().running_ns));
+            let external = external.map(|_| ExternalPhysics::new(self.number, law.initial_setpoints, time.running_ns));
             let surface =
                 Surface::start(self.topology.get_lanes().len(), checkpoint.surface.clone(), freshness, unix_time_us);
             self.state = AirframeState::Running(RealTimeAirframe::resume_from(
                 checkpoint,
                 (surface, safe_controls),
                 external,
-                io.get_time().running_ns,
+                time.running_ns,
             ));
         }
         let AirframeState::Running(airframe) = &mut self.state else { return };
@@ -146,12 +151,9 @@ impl ServedAircraft {
             LaneMessage::Request(_) => Frame(u64::MAX),
         });
         for (lane, message) in self.lane_messages.drain(..) {
-            if matches!(message, LaneMessage::Request(_)) {
-                io.read_clock();
-            }
             airframe.handle_lane_message(lane, &message, io.now_ns, &mut io.actions);
         }
-        if airframe.poll_timers(io.get_time(), &mut io.actions) {
+        if airframe.poll_timers(time, &mut io.actions) {
             print_warning!("aircraft {}: {}", self.number, io.describe_physics_failure());
         }
         self.perform_actions(io);
@@ -174,7 +176,7 @@ impl ServedAircraft {
             (Item::Checkpoint(replica), AirframeState::Recovering(recovery))
                 if self.replica_hosts.contains(&sender) =>
             {
-                recovery.handle_reply(sender, replica.map(|replica| *replica), io.get_time().running_ns);
+                recovery.handle_reply(sender, replica.map(|replica| *replica), self.clock.running_ns);
             }
             (Item::Checkpoint(Some(checkpoint)), AirframeState::Remote { replica }) if is_from_airframe => {
                 *replica = Some(checkpoint.clone());
@@ -188,8 +190,9 @@ impl ServedAircraft {
     }
 
     pub fn handle_request(&mut self, actuator: Process, request: &DiscreteRequest, io: &mut ProcessIo) {
+        let time = self.advance_clock(false, io);
         let AirframeState::Running(airframe) = &mut self.state else { return };
-        let (time, mut actions) = (io.get_time(), std::mem::take(&mut io.actions));
+        let mut actions = std::mem::take(&mut io.actions);
         let write_ahead = |checkpoint: &Checkpoint| {
             self.local_replica.iter().for_each(|replica| replica.write_checkpoint(checkpoint));
             let is_written = self.file.write_slot(Slot::WriteAhead, checkpoint).is_ok();
@@ -204,8 +207,9 @@ impl ServedAircraft {
     }
 
     pub fn handle_physics_reply(&mut self, reply: &PhysicsReply, io: &mut ProcessIo) {
+        let time = self.advance_clock(false, io);
         let AirframeState::Running(airframe) = &mut self.state else { return };
-        airframe.handle_physics_reply(reply, io.get_time(), &mut io.actions);
+        airframe.handle_physics_reply(reply, time, &mut io.actions);
         self.perform_actions(io);
     }
 
@@ -226,6 +230,13 @@ impl ServedAircraft {
     /// Called once the final checkpoint is on the disk.
     pub fn remove_local_replica(self) {
         self.local_replica.into_iter().for_each(LocalReplica::remove_file);
+    }
+
+    fn advance_clock(&mut self, is_tick: bool, io: &mut ProcessIo) -> DeviceTime {
+        if let (Some(stall_ns), AirframeState::Running(_)) = (self.clock.advance_to(io.now_ns, is_tick), &self.state) {
+            io.recorder.record_event(self.number, io.now_ns, &Event::Stall { duration_us: stall_ns as u64 / 1000 });
+        }
+        DeviceTime { host_ns: io.now_ns, running_ns: self.clock.running_ns }
     }
 
     /// Judges a lane's outputs, and passes the timely ones and its request on.

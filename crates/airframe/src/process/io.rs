@@ -6,18 +6,17 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use gerrow_law::driver::DiscreteReply;
-use gerrow_record::{Event, Process};
+use gerrow_record::Process;
 use gerrow_runtime::clock::read_monotonic_ns;
 use gerrow_runtime::recorder::Recorder;
 use gerrow_runtime::{bind_socket, watchdog};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
 use super::config::DeviceProcessConfig;
-use super::running_clock::RunningClock;
 use crate::checkpoint::CheckpointWriter;
 use crate::external::PhysicsRequest;
 use crate::network::{DeviceKey, Header, HostConnection, Item, LaneMessage, encode_item, seal_datagram, send_wakeup};
-use crate::real_time::{AirframeAction, DeviceTime};
+use crate::real_time::AirframeAction;
 
 pub(super) struct ProcessIo<'a> {
     pub config: &'a DeviceProcessConfig,
@@ -37,7 +36,6 @@ pub(super) struct ProcessIo<'a> {
     pub actions: Vec<AirframeAction>,
     /// The host's monotonic time.
     pub now_ns: i64,
-    running_clock: RunningClock,
 }
 
 impl<'a> ProcessIo<'a> {
@@ -58,30 +56,11 @@ impl<'a> ProcessIo<'a> {
             actuator_addresses: BTreeMap::new(),
             actions: Vec::new(),
             now_ns: read_monotonic_ns(),
-            running_clock: RunningClock::default(),
         })
     }
 
     pub fn read_clock(&mut self) {
-        self.advance_clocks(false);
-    }
-
-    pub fn begin_tick(&mut self) {
-        self.advance_clocks(true);
-    }
-
-    fn advance_clocks(&mut self, is_tick: bool) {
-        let previous_ns = std::mem::replace(&mut self.now_ns, read_monotonic_ns());
-        if let Some(stall_ns) = self.running_clock.advance_by(self.now_ns - previous_ns, is_tick) {
-            let event = Event::Stall { duration_us: stall_ns as u64 / 1000 };
-            for &aircraft in self.aircraft_by_session.values() {
-                self.recorder.record_event(aircraft, self.now_ns, &event);
-            }
-        }
-    }
-
-    pub fn get_time(&self) -> DeviceTime {
-        DeviceTime { host_ns: self.now_ns, running_ns: self.running_clock.running_ns }
+        self.now_ns = read_monotonic_ns();
     }
 
     /// Sleeps until a wake-up, an actuator, the external physics, a signal or `deadline_ns`.

@@ -72,7 +72,6 @@ impl<'a> DeviceProcess<'a> {
             if is_last || self.io.now_ns >= next_tick_ns {
                 (last_tick_ns, next_tick_ns) = (self.io.now_ns, (self.io.now_ns / TICK_NS + 1) * TICK_NS);
                 self.receive_host_items();
-                self.io.begin_tick();
                 for aircraft in self.aircraft.values_mut() {
                     aircraft.handle_tick(self.law, self.safe_controls, &mut self.io);
                 }
