@@ -226,6 +226,8 @@ pub enum Event {
     Fenced { fencing_token: u64, epoch: Epoch, frame: Frame },
     /// The airframe, before it confirms an effect that an earlier boot started. A kill can precede that boot's `Effect`.
     EffectInherited { sequence: Sequence, frame: Frame, bound_frame: Frame },
+    /// The airframe: its process stops in order, so its timers end here.
+    Stopped { pid: u32 },
 }
 
 impl Event {

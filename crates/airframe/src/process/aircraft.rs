@@ -225,6 +225,8 @@ impl ServedAircraft {
         let is_local = |actuator: &Process| *actuator == Process::SURFACES || hosts[actuator] == self.airframe_host;
         checkpoint.have_actuators_stopped = self.link.is_host_stopping() && Process::ACTUATORS.iter().all(is_local);
         self.store_checkpoint(checkpoint, true, io);
+        self.advance_clock(true, io);
+        io.recorder.record_event(self.number, io.now_ns, &Event::Stopped { pid: std::process::id() });
     }
 
     /// Called once the final checkpoint is on the disk.

@@ -65,8 +65,9 @@ pub struct AircraftChecker {
     undecided_span: Option<Span>,
     /// The frames in that span that a majority of the devices accepted. A stalled surface may take them in the gap.
     undecided_arrivals: Vec<(Frame, Moment)>,
-    /// The latest moment at which the host of the surface was recording.
+    /// The latest moment at which the host of the surface was recording, or at which the surface stopped.
     surface_end: Option<Moment>,
+    has_surface_stopped: bool,
     /// The host and the time of the last gap that was judged. The reader marks it for each of the host's processes.
     last_gap: Option<(u32, i64)>,
 }
@@ -97,6 +98,7 @@ impl AircraftChecker {
             undecided_span: None,
             undecided_arrivals: Vec::new(),
             surface_end: None,
+            has_surface_stopped: false,
             last_gap: None,
         }
     }
@@ -124,7 +126,11 @@ impl AircraftChecker {
         if process == self.context.get_surface_recorder() {
             self.store_surface_event(&event.timed.event, moment);
         }
-        if process == Process::AIRFRAME || self.surface_end.is_none_or(|end| end.clock == moment.clock) {
+        let is_on_surface_host = self.surface_end.is_none_or(|end| end.clock == moment.clock);
+        if process == Process::AIRFRAME {
+            (self.surface_end, self.has_surface_stopped) =
+                (Some(moment), matches!(event.timed.event, Event::Stopped { .. }));
+        } else if is_on_surface_host && !self.has_surface_stopped {
             self.surface_end = Some(moment);
         }
         if let (Event::Sample { frame, .. }, Role::Sensor(_)) = (&event.timed.event, process.get_role())
@@ -168,9 +174,9 @@ impl AircraftChecker {
         self.history.change_law(description, law);
     }
 
-    /// Returns the last event's moment on the host of the surface.
+    /// Returns the last event's moment on the host of the surface, unless the surface has recorded its stop.
     pub(crate) fn get_surface_end(&mut self) -> Option<&mut Moment> {
-        self.surface_end.as_mut()
+        self.surface_end.as_mut().filter(|_| !self.has_surface_stopped)
     }
 
     /// Sets the measured interval ahead of its `Window` event.

@@ -175,6 +175,17 @@ fn p5_safe_output_begins_after_exactly_five_frames_whatever_the_faults() {
 }
 
 #[test]
+fn p5_last_outage_is_judged_up_to_the_recorded_stop_of_the_surface() {
+    for (stop_frame, is_violation) in [(1984, false), (1990, true)] {
+        let mut flight = Flight::with_missed(1980..FRAMES.end, true);
+        flight.remove_events(&[AIRFRAME], 1980..FRAMES.end);
+        flight.add_event(AIRFRAME, stop_frame, 0, Event::Stopped { pid: 1 });
+        let violations = flight.check_events().violations;
+        assert_eq!(violations.iter().any(|violation| violation.promise == P5), is_violation, "{violations:?}");
+    }
+}
+
+#[test]
 fn p5_last_outage_needs_the_safe_state_for_as_long_as_the_surface_ran() {
     let create_flight = |last_frame| {
         let mut flight = Flight::with_missed(1980..FRAMES.end, true);
