@@ -20,8 +20,10 @@ use crate::signals::{Controls, Quantities};
 
 /// How much later than a frame after the last output the timer takes over.
 const OUTPUT_JITTER_NS: i64 = FRAME_NS / 4;
+/// How long after its deadline the surface holds an output.
+const HOLD_NS: i64 = SAFE_STATE_MISSED_FRAMES as i64 * FRAME_NS;
 /// P4: how long after its deadline an output may act on the physics: the surface's hold, and two frames of transport.
-const MAX_OUTPUT_AGE_NS: i64 = (SAFE_STATE_MISSED_FRAMES as i64 + 2) * FRAME_NS;
+const MAX_OUTPUT_AGE_NS: i64 = HOLD_NS + 2 * FRAME_NS;
 /// External physics fails an effect that arrives late, so one with less time than this is declined, and bound again.
 const EFFECT_TRANSIT_NS: i64 = FRAME_NS / 4;
 /// The deadline of an effect that an earlier boot started, which has passed.
@@ -99,6 +101,10 @@ pub(crate) struct RealTimeAirframe {
     /// The frame of an output that the physics has not yet had.
     new_output_frame: Option<Frame>,
     output_expiry_ns: i64,
+    /// The end of the last frame in which the surface holds its output, on the host's clock.
+    hold_end_ns: i64,
+    /// A bit for each lane that has asked for a new epoch since the last output.
+    expired_lanes: u8,
     next_step_ns: i64,
     next_checkpoint_ns: i64,
 }
@@ -150,6 +156,8 @@ impl RealTimeAirframe {
             frame: None,
             new_output_frame: None,
             output_expiry_ns: 0,
+            hold_end_ns: 0,
+            expired_lanes: 0,
             next_step_ns: running_ns,
             next_checkpoint_ns: running_ns,
         };
@@ -182,12 +190,17 @@ impl RealTimeAirframe {
     ) {
         let was_driven = self.is_surface_driven();
         match message {
-            LaneMessage::Request(request) => self.surface.handle_request(lane, request, host_ns),
+            LaneMessage::Request(request) => {
+                let is_expired = request.is_epoch_expired && request.epoch == self.surface.get_memory().epoch;
+                self.expired_lanes = self.expired_lanes & !(1 << lane) | u8::from(is_expired) << lane;
+                self.surface.handle_request(lane, request, host_ns);
+            }
             LaneMessage::Output(output) => {
                 if self.surface.handle_actuation(lane, output.fencing_token, &output.summary) {
                     self.frame.take_if(|_| !was_driven);
                     (self.controls, self.new_output_frame) = (output.controls, Some(output.summary.frame));
                     self.output_expiry_ns = output.deadline_ns.saturating_add(MAX_OUTPUT_AGE_NS);
+                    (self.hold_end_ns, self.expired_lanes) = (output.deadline_ns.saturating_add(HOLD_NS), 0);
                 }
             }
         }
@@ -283,6 +296,13 @@ impl RealTimeAirframe {
     /// Returns true if the external physics has just timed out.
     pub fn poll_timers(&mut self, time: DeviceTime, actions: &mut Vec<AirframeAction>) -> bool {
         let running_ns = time.running_ns;
+        // P5: a stall delays the timeout because outputs may be on their way. These lanes have none, and wait for it.
+        if let Some(timeout_frame) = self.surface.get_timeout_frame()
+            && self.expired_lanes.count_ones() >= self.surface.get_lane_majority()
+            && time.host_ns >= self.hold_end_ns
+        {
+            self.surface.check_timeout(timeout_frame);
+        }
         self.handle_surface_changes(actions);
         let is_effect_unsent = self.devices.has_unconfirmed_effect() && self.effect.is_none();
         if is_effect_unsent && self.probe_step.is_none() && !self.is_output_expired(time) {

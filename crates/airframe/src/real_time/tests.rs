@@ -265,6 +265,11 @@ fn p2_airframe_waits_longer_for_a_majority_of_the_replicas_than_for_the_rest() {
     }
 }
 
+fn create_fence() -> SurfaceRequest {
+    let (boot, epoch, marked_through) = ([1; 8], <_>::default(), Frame(0));
+    SurfaceRequest { boot, number: 1, epoch, is_epoch_expired: false, marked_through, seed: None, closure: None }
+}
+
 /// An airframe with one fenced lane. Frame N ends at N + 1 frames on the host's clock, and its output is a throttle of N.
 struct Flight {
     airframe: RealTimeAirframe,
@@ -276,17 +281,7 @@ struct Flight {
 impl Flight {
     fn new() -> Self {
         let mut airframe = resume_airframe(create_checkpoint());
-        let (boot, epoch) = ([1; 8], <_>::default());
-        let fence = SurfaceRequest {
-            boot,
-            number: 1,
-            epoch,
-            is_epoch_expired: false,
-            marked_through: Default::default(),
-            seed: None,
-            closure: None,
-        };
-        airframe.handle_lane_message(0, &LaneMessage::Request(fence), 0, &mut Vec::new());
+        airframe.handle_lane_message(0, &LaneMessage::Request(create_fence()), 0, &mut Vec::new());
         sync_revision(&mut airframe, u64::MAX);
         Self { report: airframe.surface.take_report().unwrap(), airframe, running_ns: 0, actions: Vec::new() }
     }
@@ -336,6 +331,20 @@ fn p4_p5_old_output_never_reaches_the_physics_and_the_timeout_excludes_the_stall
     assert_eq!(requests, [vec![], vec![], vec![], vec![], vec![], vec![], vec![], vec![(1, 0)], vec![(2, 0)]]);
     flight.send_output(139, 0);
     assert_eq!(flight.poll_requests(139), [(3, 0)], "only a reset in the new epoch ends the safe output");
+}
+
+#[test]
+fn p5_stall_does_not_delay_the_timeout_once_the_lanes_have_no_record_to_continue() {
+    // A lane whose clock is ahead must not shorten the hold.
+    for (frame, is_safe) in [(15, false), (16, true)] {
+        let mut flight = Flight::new();
+        flight.send_output(10, 0);
+        flight.poll_requests(10);
+        let request = SurfaceRequest { epoch: flight.report.epoch, is_epoch_expired: true, ..create_fence() };
+        flight.airframe.handle_lane_message(0, &LaneMessage::Request(request), 0, &mut Vec::new());
+        flight.poll_requests(frame);
+        assert_eq!(flight.airframe.is_surface_driven(), !is_safe);
+    }
 }
 
 #[test]

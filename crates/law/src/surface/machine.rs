@@ -146,6 +146,10 @@ impl Surface {
         &self.memory
     }
 
+    pub fn get_lane_majority(&self) -> u32 {
+        self.lane_majority
+    }
+
     /// Returns the frame from which the surface is safe if no further output comes, or `None` while it is safe.
     pub fn get_timeout_frame(&self) -> Option<Frame> {
         let last = self.memory.summary.filter(|summary| summary.epoch == self.memory.epoch)?;
