@@ -67,6 +67,9 @@ renewal, and the epoch on request. One more rule, that a seed counts only before
 
 `lanes-restarts` has no counterexample with 3 deviations any more. Of seeds 0 to 9,999, five failed. Three are under wrong guesses; in 3992 and 9833, a discrete command executed late.
 
+The syncs and the mark came later, with a power loss that keeps any write since the last sync, and three rules: a receipt waits for the sync, an execution raises the mark, and a refusal is shown only
+once its mark is synced. Each is needed, and the model found no fault. `1, 3, 2` now has 320,957 states, and `3, 2, 1` has 644,995. The mark is one bit, for the one setpoint, and a closure has no deadline.
+
 ## Wrong guesses
 
 - The harness timed the surface out by the clock of whichever lane had applied last, and only when some process woke. Both gave false results for P5. It now has its own timer.
