@@ -204,6 +204,19 @@ fn computer_without_a_majority_takes_an_actuator_s_time_only_after_several_attem
 }
 
 #[test]
+fn p4_resuming_channel_does_not_jump_to_the_controllers_before_it_has_asked_the_sensors() {
+    let find = |witnesses: [Process; 2], offset_ns, attempt_count| {
+        let round = Some(Round { attempt_count, ..Round::default() });
+        let clock = FrameClock { round, ..create_clock(Process::CHANNELS[0], START_NS) };
+        let readings = witnesses.into_iter().map(|witness| create_reading(witness, offset_ns, true));
+        clock.find_bounds(readings.collect()).map(|bounds| bounds.compute_correction_ns(0))
+    };
+    assert_eq!([1, 2, 3].map(|count| find(Process::CONTROLLERS, SECOND_NS, count)), [None, None, Some(SECOND_NS)]);
+    assert_eq!(find(Process::CONTROLLERS, 0, 1), Some(0));
+    assert_eq!(find([Process::CHANNELS[1], Process::CONTROLLERS[0]], SECOND_NS, 1), Some(SECOND_NS));
+}
+
+#[test]
 fn first_time_is_the_median_s() {
     let readings = create_computer_readings(&[-SECOND_NS, 9, 5, 1, SECOND_NS]);
     assert_eq!(convergence::choose_first_time(&readings, true).unwrap().lower_ns, 5);
