@@ -85,7 +85,7 @@ A gap is still waived whenever the ground link can lose datagrams, the journal c
 
 ### The promise check since 64b7c1d
 
-The wider ones are open, since a tighter clause needs the full campaigns.
+The table has the verdicts of that reading, and the list below it what has been narrowed since.
 
 | Clause | Verdict | What would pass |
 |---|---|---|
@@ -100,3 +100,15 @@ The wider ones are open, since a tighter clause needs the full campaigns.
 | A locked-out ID in `P2.outcome` and `P5.refusal` | As strict | `P2.settled` and `api.gap` judge it. |
 | Missed frames by the host's time; a lane's safe state by the surface's; a move that the physics or the next epoch shows | As strict | Each needs its own evidence. |
 | The physics' deadlines and steps; the retry at the next replica; a liar's switchovers | As strict | An effect's time is judged apart from the deadline that its request states. |
+
+Narrowed in c0af976, each with a test that the old clause would pass:
+
+- `may_forget_refusal` needs every 200 ms before the journal's loss to lack a path to the device, and to each controller that then had no fault.
+  One replica's fault counts for its first second, and one lane's not at all.
+- A final state that becomes `unknown` needs a visible gap of its actuator at that reply.
+- `has_lost_only_receipt` also needs the loss before the gateway had 200 ms to ask, from the execution or the last version's expiry. A command that was
+  cancelled and closed earlier still passes until that expiry, since the record names no ID for a closure.
+- `has_hidden_input` allows one digest for each unexpired version. A divergence with equal outputs still passes while two versions are live, since a vote's event lacks the version.
+- `api.gap` excuses a generated ID only within 2 s of a restart that overlaps another replica's fault, and never with one gateway.
+
+`find_witness` and the early sample stay. The first needs an ID in the request to the physics. The second can't be avoided when the frame time jumps back, which a sensor learns a round trip later.
