@@ -204,10 +204,15 @@ impl Machine for DiscreteActuator {
     }
 
     fn poll(&mut self, context: &mut Context) {
-        // P3: a jump back could reopen a window that has passed. The controllers repeat the deliveries that are current.
+        // P3: a jump back could reopen a window that has passed. The reply makes the sender repeat a current delivery.
         let jump_count = context.get_clock().get_jump_count();
         if std::mem::replace(&mut self.clock_jump_count, jump_count) != jump_count {
-            self.pending.values_mut().for_each(|pending| pending.bound_frame = None);
+            for (&(sequence, _), pending) in &mut self.pending {
+                if pending.bound_frame.take().is_some() {
+                    let in_progress = pending.is_unconfirmed;
+                    context.send_message(Process::CONTROLLERS, &Message::InquiryReply { sequence, in_progress });
+                }
+            }
         }
         if !self.device.poll_request(context) {
             return;

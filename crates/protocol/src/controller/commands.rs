@@ -31,8 +31,8 @@ enum Stage {
 struct BoundCommand {
     delivery: CommandDelivery,
     stage: Stage,
-    /// `None` when the next step is due at once.
-    timer_ns: Option<i64>,
+    /// When the next step is due.
+    timer_ns: i64,
 }
 
 #[derive(Clone, Debug, Default, Hash)]
@@ -54,9 +54,15 @@ impl CommandDispatcher {
                 (*entries).into_iter().for_each(|entry| self.log_entry(entry, false, context))
             }
             (Role::DiscreteActuator, Message::InquiryReply { sequence, in_progress }) => {
-                if let Some(open) = self.open.get_mut(&sequence).filter(|open| open.stage == Stage::Asking) {
-                    open.stage = if in_progress { Stage::StandingBy } else { Stage::Asking };
-                    open.timer_ns = in_progress.then(|| context.get_now_ns() + get_takeover_delay_ns(context));
+                let Some(open) = self.open.get_mut(&sequence).filter(|open| !open.is_window_over(context)) else {
+                    return;
+                };
+                match (open.stage, in_progress) {
+                    (Stage::Asking, true) => {
+                        (open.stage, open.timer_ns) = (Stage::StandingBy, compute_takeover_ns(context))
+                    }
+                    (Stage::Asking | Stage::Delivering, false) => open.timer_ns = context.get_now_ns(),
+                    _ => {}
                 }
             }
             (Role::Gateway, message) => self.log.answer_request(message, context),
@@ -107,13 +113,9 @@ impl CommandDispatcher {
         }
         self.log_binding(&binding.command, context);
         let delivery = CommandDelivery { frame: binding.frame, command: binding.command, tags };
-        let timer_ns = Some(context.get_now_ns() + get_takeover_delay_ns(context));
-        let sequence = delivery.command.body.sequence;
-        let open = self.open.entry(sequence).or_insert(BoundCommand {
-            delivery: delivery.clone(),
-            stage: Stage::StandingBy,
-            timer_ns,
-        });
+        let timer_ns = compute_takeover_ns(context);
+        let first = BoundCommand { delivery: delivery.clone(), stage: Stage::StandingBy, timer_ns };
+        let open = self.open.entry(delivery.command.body.sequence).or_insert(first);
         if delivery.frame >= open.delivery.frame {
             // The slow inquiries after a window may have put the timer far ahead.
             (open.delivery, open.timer_ns) = (delivery, open.timer_ns.min(timer_ns));
@@ -125,27 +127,30 @@ impl CommandDispatcher {
         self.open.retain(|_, open| frame <= open.delivery.command.body.expiry + INQUIRY_FRAMES_AFTER_EXPIRY);
         for open in self.open.values_mut() {
             if is_active && open.stage != Stage::Delivering {
-                (open.stage, open.timer_ns) = (Stage::Delivering, None);
+                (open.stage, open.timer_ns) = (Stage::Delivering, now_ns);
             }
-            if open.timer_ns.is_none_or(|timer_ns| now_ns >= timer_ns) {
-                open.timer_ns = Some(now_ns + open.take_step(context));
+            if now_ns >= open.timer_ns {
+                open.timer_ns = open.take_step(context);
             }
-            context.wake_at(open.timer_ns.unwrap_or(i64::MAX));
+            context.wake_at(open.timer_ns);
         }
         self.log.poll_refill(context);
     }
 }
 
 impl BoundCommand {
-    /// Asks or delivers, and returns the time until the next step.
+    fn is_window_over(&self, context: &Context) -> bool {
+        context.get_frame() > (self.delivery.frame + EXECUTION_WINDOW_FRAMES).min(self.delivery.command.body.expiry)
+    }
+
+    /// Asks or delivers, and returns the time of the next step.
     fn take_step(&mut self, context: &mut Context) -> i64 {
         let CommandDelivery { frame, command, .. } = &self.delivery;
-        let actuator = command.get_actuator();
-        let is_window_over = context.get_frame() > (*frame + EXECUTION_WINDOW_FRAMES).min(command.body.expiry);
+        let (actuator, is_window_over) = (command.get_actuator(), self.is_window_over(context));
         if is_window_over || self.stage == Stage::StandingBy {
             context.send_message([actuator], &Message::Inquiry { command: command.clone(), close: false });
             if is_window_over {
-                return INQUIRY_INTERVAL_NS;
+                return context.get_now_ns() + INQUIRY_INTERVAL_NS;
             }
             self.stage = Stage::Asking;
         } else {
@@ -155,11 +160,11 @@ impl BoundCommand {
             context.record_event(Event::Sent { frame: *frame, id: Some(command.body.spec.id.clone()) });
             context.send_message([actuator], &Message::CommandDelivery(self.delivery.clone()));
         }
-        get_takeover_delay_ns(context)
+        compute_takeover_ns(context)
     }
 }
 
-/// Returns the time in which a delivery, an fsync and the receipt normally complete.
-fn get_takeover_delay_ns(context: &Context) -> i64 {
-    (5 * MILLISECOND_NS + 2 * context.get_clock().get_round_trip_ns()).min(FRAME_NS)
+/// Returns the time by which a delivery, an fsync and the receipt normally complete.
+fn compute_takeover_ns(context: &Context) -> i64 {
+    context.get_now_ns() + (5 * MILLISECOND_NS + 2 * context.get_clock().get_round_trip_ns()).min(FRAME_NS)
 }

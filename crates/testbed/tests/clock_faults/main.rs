@@ -51,6 +51,11 @@ fn p4_computer_that_drifts_on_a_slow_path_does_not_move_frame_time() {
 }
 
 #[test]
+fn p2_idle_actuator_that_corrects_its_clock_does_not_make_the_standby_send() {
+    check_scenario("idle-actuator", 8);
+}
+
+#[test]
 fn p3_one_sensor_flies_without_a_repair_in_every_frame() {
     check_scenario("one-sensor", 8);
 }
