@@ -80,6 +80,24 @@ fn p4_surfaces_whose_clock_is_behind_applies_no_record_after_its_deadline() {
 }
 
 #[test]
+fn p4_lane_whose_round_keeps_failing_after_a_hint_is_not_misled_by_a_slow_delivery() {
+    let mut aircraft = start_with_settled_clocks();
+    aircraft.drop_packets(|packet| is_clock_reply(packet, Process::SURFACES));
+    aircraft.step_clock(Process::SURFACES, -10 * MILLISECOND_NS);
+    aircraft.run_frames(50);
+    // The delay hides the sender's lead. Each record arrives 25 ms into its frame, which is 15 ms by the lane's clock.
+    aircraft.rewrite_packets(|packet| match packet.message {
+        Message::Vote(_) => packet.delay_ns = 14 * MILLISECOND_NS,
+        Message::Delivery(_) => packet.delay_ns = 10 * MILLISECOND_NS,
+        _ => {}
+    });
+    aircraft.run_frames(20);
+    assert_eq!(aircraft.history.count_events(|event| matches!(event, Event::Applied { .. })), 0);
+    aircraft.clear_filters();
+    aircraft.wait_until(40, |aircraft| aircraft.is_flying());
+}
+
+#[test]
 fn p3_idle_actuator_follows_a_jump_of_the_computers_within_a_frame() {
     let mut aircraft = start_with_settled_clocks();
     let floor = aircraft.get_frame() + 1000;
