@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 use crate::discrete::{DiscreteMemory, DiscreteMemoryV1};
 use crate::model::Model;
 
-pub(crate) const FORMAT_VERSION: u8 = 2;
+pub(crate) const FORMAT_VERSION: u8 = 3;
 const FILE_NAME: &str = "checkpoint";
 pub(crate) const SLOT_BYTES: usize = 4096;
 const FILE_BYTES: usize = 4 * SLOT_BYTES;
@@ -149,6 +149,10 @@ fn decode_page(page: &[u8]) -> anyhow::Result<Option<Checkpoint>> {
             have_actuators_stopped: false,
         }));
     }
+    if let (2, Some((have_actuators_stopped, head))) = (version, bytes.split_last()) {
+        // Version 2 lacks the last field of `surface`, whose default is two zeros. Without a surface, the flag is 0 too.
+        return Ok(Some(postcard::from_bytes(&[head, &[0, 0, *have_actuators_stopped]].concat())?));
+    }
     ensure!(version == FORMAT_VERSION, "its format version is {version}; expected 1 to {FORMAT_VERSION}");
     Ok(Some(postcard::from_bytes(bytes)?))
 }
@@ -241,6 +245,15 @@ mod tests {
             assert_eq!(file.read_checkpoint().unwrap().unwrap().surface, Some(create_largest_memory()));
             assert_eq!(file.0.with_extension("damaged-1").exists(), is_damaged);
         }
+    }
+
+    /// The fixture is a page that commit 13d1683 wrote at a clean stop, without its trailing zeros.
+    #[test]
+    fn page_of_version_2_keeps_the_fields_around_the_new_one() {
+        let checkpoint = decode_page(include_bytes!("../tests/fixtures/checkpoint-version-2")).unwrap().unwrap();
+        let surface = checkpoint.surface.unwrap();
+        assert!(checkpoint.have_actuators_stopped && surface.missed_count > 0 && !surface.executions.is_empty());
+        assert_eq!(surface.frame_floor, <_>::default());
     }
 
     #[test]

@@ -222,7 +222,7 @@ fn decode_arrival(word: u64) -> i64 {
 pub(crate) mod tests {
     use gerrow_law::create_reference_law;
     use gerrow_law::driver::Mark;
-    use gerrow_law::surface::{Closure, Epoch, Execution, Freshness, KnownEpochs, LaneGrant, SetpointHistory, Surface};
+    use gerrow_law::surface::{Closure, Epoch, Execution, FrameFloor, Freshness, KnownEpochs, LaneGrant, SetpointHistory, Surface};
     use gerrow_record::{Digest, Frame, Sequence};
 
     use super::*;
@@ -258,6 +258,7 @@ pub(crate) mod tests {
             executions: std::array::from_fn(create_execution).into(),
             mark: Some(MAX_MARK),
             missed_count: u64::MAX,
+            frame_floor: FrameFloor { reserved_frame: Frame(u64::MAX), offset_frames: Some(i64::MIN) },
         }
     }
 

@@ -72,6 +72,7 @@ impl<N: HarnessNode> World<N> {
     /// Starts the surface, after stopping it if it runs. It records that at its next step.
     pub fn start_surface(&mut self, restart: SurfaceRestart) {
         self.stop_surface();
+        let start_time_us = self.read_surface_wall_clock_us();
         let host = &mut self.devices.surface_host;
         let (stored, freshness) = match restart {
             SurfaceRestart::Killed => (host.written.clone(), Freshness::Current),
@@ -86,13 +87,16 @@ impl<N: HarnessNode> World<N> {
                 (None, Freshness::Unproven)
             }
         };
-        let start_time_us = (self.config.epoch_ns + self.now_ns + host.wall_clock_error_ns) as u64 / 1000;
         let lane_count = self.config.keys[0].get_topology().get_lanes().len();
         let surface = Surface::start(lane_count, stored.as_deref().cloned(), freshness, start_time_us);
         (host.written, host.is_syncing, host.synced_revision) =
             (Some(Rc::new(surface.get_memory().clone())), false, None);
         host.next_tick = Some((Frame(0), self.now_ns));
         self.devices.get_airframe().replace_surface(Some(surface));
+    }
+
+    fn read_surface_wall_clock_us(&self) -> u64 {
+        (self.config.epoch_ns + self.now_ns + self.devices.surface_host.wall_clock_error_ns) as u64 / 1000
     }
 
     pub(super) fn send_actuation(
@@ -166,6 +170,8 @@ impl<N: HarnessNode> World<N> {
 
     /// Does what is due after a call of the surface: the write, the events and the report.
     pub(super) fn serve_surface(&mut self, environment: &mut impl Environment) {
+        let unix_time_us = self.read_surface_wall_clock_us();
+        self.devices.get_airframe().call_surface(|surface| surface.observe_wall_clock(unix_time_us));
         self.write_surface_memory(environment);
         self.record_device_events(environment);
         if let Some(report) = self.devices.get_airframe().call_surface(Surface::take_report).flatten().map(Rc::new) {

@@ -113,6 +113,34 @@ fn p4_clock_counts_from_the_last_move_and_follows_a_lane_only_while_the_surface_
 }
 
 #[test]
+fn p4_lane_without_a_record_continues_after_the_wall_clock_s_count_or_else_after_the_reservation() {
+    let (mut surface, _) = start_surface();
+    surface.observe_wall_clock(START_US);
+    let reserved_frame = surface.get_memory().frame_floor.reserved_frame;
+    for (start_us, marked_through, expected) in
+        [(3 * START_US, 0, Frame(110)), (START_US / 2, 0, reserved_frame), (3 * START_US, 12, Frame(12))]
+    {
+        let mut restarted = Surface::start(3, Some(surface.get_memory().clone()), Freshness::Unproven, start_us);
+        let request = SurfaceRequest { marked_through: Frame(marked_through), ..create_request(1) };
+        assert_eq!(send_request(&mut restarted, 0, request).clock_frame, expected);
+    }
+}
+
+#[test]
+fn p4_reservation_stays_30_s_ahead_with_at_most_one_write_a_minute() {
+    let (mut surface, _) = start_surface();
+    surface.check_timeout(Frame(16));
+    surface.observe_wall_clock(START_US);
+    let first_revision = surface.get_memory().revision;
+    for frame in 17..15_000 {
+        send_request(&mut surface, 0, SurfaceRequest { marked_through: Frame(frame), ..create_request(1) });
+        surface.observe_wall_clock(START_US + (frame - 10) * 20_000);
+        assert!(surface.get_memory().frame_floor.reserved_frame >= Frame(frame + 1500));
+    }
+    assert!(surface.get_memory().revision <= first_revision + 5);
+}
+
+#[test]
 fn p2_move_lists_the_setpoints_of_the_records_that_it_skips_and_reports_them_durable_after_the_sync() {
     let (mut surface, tokens) = start_surface();
     let history = SetpointHistory::default()

@@ -124,8 +124,8 @@ impl Node for OnboardNode {
                 context.endpoint.peer_boots[sender.get_index()] = Some(boot);
                 context.endpoint.clock.handle_reply(sender, nonce, sent_ns, synchronized);
             }
-            Message::ClockFloor { floor, margin_frames } if sender.get_role() == Role::Surfaces => {
-                send_clock_output(context.endpoint.clock.jump_past(floor, margin_frames, context.outbox), context);
+            Message::ClockFloor { floor } if sender.get_role() == Role::Surfaces => {
+                send_clock_output(context.endpoint.clock.jump_past(floor, context.outbox), context);
             }
             Message::Challenge { nonce } if sender == Process::GATEWAY => {
                 self.challenge_nonce = nonce;

@@ -34,8 +34,9 @@ pub fn serve_lanes(hardware: &Hardware) -> io::Result<()> {
             (frame, frame_end_ns) = (frame + 1, frame_end_ns + FRAME_NS);
             surface.check_timeout(frame);
         }
-        // Only a setpoint, a closure or a start changes the revision. The write precedes the movement and the report, so a
-        // real device needs a memory that takes much less than a frame, such as FRAM.
+        surface.observe_wall_clock(read_unix_time_us());
+        // A setpoint, a closure or a start changes the revision, and about once a minute the frame number. The write precedes
+        // the movement and the report, so a real device needs a memory that takes much less than a frame, such as FRAM.
         if surface.get_memory().revision != stored_revision {
             let memory = surface.get_memory().clone();
             hardware.write_memory(&memory)?;

@@ -115,12 +115,12 @@ impl ServedAircraft {
         // P2: read after the requests, so that no closure is judged by a time before its arrival.
         io.read_clock();
         let time = self.advance_clock(true, io);
+        let unix_time_us = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
         if let AirframeState::Recovering(recovery) = &mut self.state {
             if !recovery.is_complete(time.running_ns) {
                 return io.queue_item(&recovery.awaited_hosts, self.number, &Item::CheckpointRequest);
             }
             let DeviceProcessConfig { seed, external, .. } = *io.config;
-            let unix_time_us = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
             let initial = Checkpoint::create_initial(law, seed, self.number);
             if self.replica_hosts.is_empty() {
                 let directory = &io.config.aircraft[&self.number].data_directory;
@@ -153,6 +153,7 @@ impl ServedAircraft {
         for (lane, message) in self.lane_messages.drain(..) {
             airframe.handle_lane_message(lane, &message, io.now_ns, &mut io.actions);
         }
+        airframe.observe_wall_clock(unix_time_us);
         if airframe.poll_timers(time, &mut io.actions) {
             print_warning!("aircraft {}: {}", self.number, io.describe_physics_failure());
         }

@@ -207,6 +207,10 @@ impl RealTimeAirframe {
         self.handle_surface_changes(actions);
     }
 
+    pub fn observe_wall_clock(&mut self, unix_time_us: u64) {
+        self.surface.observe_wall_clock(unix_time_us);
+    }
+
     /// External physics outlives this process, so an effect is first passed to `write_ahead`, which writes it where a
     /// restart finds it. That returns the host's time afterwards, or `None` if it failed.
     pub fn handle_request(

@@ -361,6 +361,9 @@ fn p5_gap_of_five_frames_enters_the_safe_output_also_before_the_timer_runs() {
 #[test]
 fn p2_setpoint_is_stored_before_it_shows_and_reported_after_its_sync_and_other_frames_store_nothing() {
     let mut flight = Flight::new();
+    // The first output reserves the frames of the next minute.
+    flight.send_output(9, 0);
+    flight.actions.clear();
     flight.send_output(10, 0);
     assert!(flight.actions.iter().all(|action| matches!(action, AirframeAction::Record(_))));
     flight.actions.clear();

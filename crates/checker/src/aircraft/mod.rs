@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use gerrow_law::{Law, LawDescription, select_replay_law};
 use gerrow_record::{
-    ClockId, Event, FaultPhase, Frame, GapCause, Manifest, Note, Process, RecordedEvent, Role, TimedEvent,
+    ClockId, EpochCause, Event, FaultPhase, Frame, GapCause, Manifest, Note, Process, RecordedEvent, Role, TimedEvent,
 };
 
 use crate::Report;
@@ -65,7 +65,11 @@ pub struct AircraftChecker {
     undecided_span: Option<Span>,
     /// The frames in that span that a majority of the devices accepted. A stalled surface may take them in the gap.
     undecided_arrivals: Vec<(Frame, Moment)>,
-    /// The latest moment at which the host of the surface was recording, or at which the surface stopped.
+    /// The surface's last output and its time, unless it may have lost its memory since.
+    remembered_move: Option<(Frame, i64)>,
+    /// For each start of the surface that is not yet judged, the last frame that it must have known.
+    surface_floors: VecDeque<Frame>,
+    /// The latest moment at which the host of the surface was recording.
     surface_end: Option<Moment>,
     has_surface_stopped: bool,
     /// The host and the time of the last gap that was judged. The reader marks it for each of the host's processes.
@@ -97,6 +101,8 @@ impl AircraftChecker {
             surface_horizon_ns: i64::MIN,
             undecided_span: None,
             undecided_arrivals: Vec::new(),
+            remembered_move: None,
+            surface_floors: VecDeque::new(),
             surface_end: None,
             has_surface_stopped: false,
             last_gap: None,
@@ -221,10 +227,19 @@ impl AircraftChecker {
             Event::SurfaceMoved { frame, digest, .. } => {
                 let surface_move = SurfaceMove { stamp: safe_state.create_stamp(moment), digest };
                 self.surface_horizon_ns = self.tallies.add_move(frame, surface_move);
+                self.remembered_move = Some((frame, moment.aligned_ns));
             }
             Event::EpochBegan { cause, frame, digest, setpoints, .. } => {
                 safe_state.add_change(Change::Epoch(EpochStart { cause, frame, digest, moment }), moment);
                 self.surface_horizon_ns = moment.aligned_ns;
+                self.remembered_move.take_if(|_| cause == EpochCause::MemoryLost);
+                if let EpochCause::Restart | EpochCause::MemoryLost = cause {
+                    // With its memory, it counts on from its last output by its wall clock.
+                    let counted_frame = self.remembered_move.map(|(moved_frame, moved_ns)| {
+                        moved_frame + Frame::from_time_ns(moment.aligned_ns.saturating_sub(moved_ns).max(0)).0
+                    });
+                    self.surface_floors.push_back(frame.max(counted_frame.unwrap_or_default() - 2));
+                }
                 if setpoints.is_some() {
                     self.history
                         .add_recovery(Snapshot { frame, digest, setpoints, ..<_>::default() }, moment.aligned_ns);

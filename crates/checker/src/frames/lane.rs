@@ -17,7 +17,7 @@ pub struct Lane {
     /// Since the last outcome.
     has_gap: bool,
     has_restarted: bool,
-    /// The last frame that the surface remembered at its start, until a lane that knows its own frames has reached it.
+    /// The last frame that the surface must have known at its start, until a lane that knows its own frames has reached it.
     surface_base: Option<Frame>,
     /// Where it last started.
     host: Option<u32>,
@@ -82,7 +82,7 @@ impl Lane {
     }
 
     fn judge_outcome(&mut self, context: &mut Context, frames: Range<Frame>, verb: &str, time_ns: i64) {
-        // Only the lane's record and the running surface know the frames after the surface's stored one.
+        // Only the lane's record and the running surface know the frames after that one.
         let is_forgotten =
             self.has_gap && self.has_restarted && self.surface_base.take().is_some_and(|base| base < frames.start);
         let next = self.next.filter(|_| !is_forgotten).unwrap_or(frames.start);

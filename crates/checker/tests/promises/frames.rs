@@ -124,17 +124,22 @@ fn p4_order_across_a_restart_is_excused_only_by_a_clock_fault() {
 
 #[test]
 fn p4_missed_frame_may_repeat_only_after_the_lane_lost_its_record_and_the_surface_its_count() {
-    for (is_record_lost, has_surface_started, frame, expected) in
-        [(true, true, 1992, false), (false, true, 1992, true), (true, false, 1992, true), (true, true, 1989, true)]
-    {
+    use EpochCause::{MemoryLost, Restart};
+    for (is_record_lost, start_cause, frame, expected) in [
+        (true, Some(MemoryLost), 1992, false),
+        (true, Some(Restart), 1992, true),
+        (false, Some(MemoryLost), 1992, true),
+        (true, None, 1992, true),
+        (true, Some(MemoryLost), 1989, true),
+    ] {
         let mut flight = Flight::with_missed(1990..2000, true);
         if is_record_lost {
             for phase in [FaultPhase::Start, FaultPhase::End] {
                 flight.add_event(SURFACES, 2000, 100, Event::Unrecorded { cause: GapCause::HostDown, phase });
             }
         }
-        if has_surface_started {
-            flight.add_epoch(2000, 200, EpochCause::Restart, 1989, None);
+        if let Some(cause) = start_cause {
+            flight.add_epoch(2000, 200, cause, 1989, None);
         }
         flight.add_event(SURFACES, 2000, 300, Event::Started { pid: 2 });
         flight.add_event(SURFACES, 2000, 400, Event::Missed { frame: Frame(frame), count: 2000 - frame });

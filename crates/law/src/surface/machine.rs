@@ -4,8 +4,8 @@ use arrayvec::ArrayVec;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Epoch, Execution, KnownEpochs, LaneGrant, MAX_EXECUTION_COUNT, MAX_LANE_COUNT, Summary, SurfaceReport,
-    SurfaceRequest,
+    Epoch, Execution, FrameFloor, KnownEpochs, LaneGrant, MAX_EXECUTION_COUNT, MAX_LANE_COUNT, Summary,
+    SurfaceReport, SurfaceRequest,
 };
 use crate::driver::{Mark, SAFE_STATE_MISSED_FRAMES};
 use crate::{Digest, Frame, Sequence};
@@ -31,6 +31,8 @@ pub struct SurfaceMemory {
     /// Whether the surface may have forgotten a higher mark, and has accepted no closure at or above `mark` since.
     pub is_mark_unproven: bool,
     pub missed_count: u64,
+    #[serde(default)]
+    pub frame_floor: FrameFloor,
 }
 
 impl SurfaceMemory {
@@ -103,7 +105,10 @@ pub struct Surface {
     candidates: ArrayVec<(Frame, Digest, u8), MAX_CANDIDATE_COUNT>,
     recent_outputs: u64,
     clock_frame: Frame,
-    is_clock_stored: bool,
+    /// The bound of the earlier starts' frames, until this one's first output.
+    inherited_frame: Option<Frame>,
+    /// The latest frame that was used since the last reading of the wall clock.
+    untimed_frame: Option<Frame>,
     report_count: u64,
     is_report_due: bool,
     changes: Vec<SurfaceChange>,
@@ -120,6 +125,7 @@ impl Surface {
             (Some(stored), Freshness::Unproven) => Some(stored.epoch),
         };
         let clock_frame = stored.as_ref().and_then(|stored| stored.summary).map_or(Frame(0), |summary| summary.frame);
+        let inherited_frame = stored.as_ref().map(|stored| stored.frame_floor.find_floor(clock_frame, start_time_us));
         let mut surface = Self {
             lane_majority: lane_count as u32 / 2 + 1,
             start_time_us,
@@ -133,7 +139,8 @@ impl Surface {
             candidates: ArrayVec::new(),
             recent_outputs: 0,
             clock_frame,
-            is_clock_stored: true,
+            inherited_frame: inherited_frame.filter(|&frame| frame > Frame(0)),
+            untimed_frame: None,
             report_count: 0,
             is_report_due: false,
             changes: Vec::new(),
@@ -160,6 +167,7 @@ impl Surface {
     pub fn check_timeout(&mut self, frame: Frame) {
         // Until the first output after a start, `frame` is no frame number.
         self.clock_frame = frame.max(self.clock_frame + 1);
+        self.inherited_frame = self.inherited_frame.map(|inherited_frame| inherited_frame + 1);
         match self.get_timeout_frame() {
             Some(timeout_frame) if frame < timeout_frame => {}
             Some(_) => self.begin_next_epoch(EpochCause::Timeout),
@@ -196,8 +204,13 @@ impl Surface {
         }
         // While outputs come, a lane that is ahead must not move the aircraft's time.
         if self.get_timeout_frame().is_none() {
-            self.clock_frame = self.clock_frame.max(request.marked_through);
-            self.is_clock_stored &= request.marked_through == Frame(0);
+            if request.marked_through > Frame(0) {
+                self.note_used_frame(request.marked_through);
+            } else if let Some(inherited_frame) = self.inherited_frame {
+                // P4: a lane without a record may have used any frame up to this, and continues after it.
+                self.clock_frame = self.clock_frame.max(inherited_frame);
+                self.reserve_frames(inherited_frame);
+            }
         }
         let needs_seed = |seed: &Summary| {
             let is_older = |own: Summary| own.get_rank() < seed.get_rank();
@@ -216,6 +229,15 @@ impl Surface {
         let revision = self.memory.revision;
         self.fence_lane(lane, request.boot).unanswered.get_or_insert((request.number, revision));
         self.answer_requests();
+    }
+
+    /// Called after actuations and requests, with the clock of `start_time_us` if that is a wall clock. Without it, a restart
+    /// that a lane's record doesn't survive moves frame time ahead by up to 150 s.
+    pub fn observe_wall_clock(&mut self, unix_time_us: u64) {
+        if let Some(frame) = self.untimed_frame.take() {
+            let is_output = self.get_timeout_frame().is_some();
+            self.memory.revision += u64::from(self.memory.frame_floor.update_offset(frame, unix_time_us, is_output));
+        }
     }
 
     /// Reports that `memory`, a copy of [`Self::get_memory`] since this start, is durable.
@@ -247,7 +269,6 @@ impl Surface {
                 durable_mark: self.durable_mark,
                 is_mark_unproven: self.is_durable_mark_unproven,
                 clock_frame: self.clock_frame,
-                is_clock_stored: self.is_clock_stored,
                 recent_outputs: self.recent_outputs,
                 missed_count: self.memory.missed_count,
             }
@@ -300,10 +321,20 @@ impl Surface {
         let earlier_outputs = if last_frame.is_some() { self.recent_outputs } else { u64::MAX };
         self.recent_outputs = earlier_outputs.unbounded_shl(age_frames.min(64) as u32) | 1;
         (memory.summary, memory.missed_count) = (Some(summary), memory.missed_count + age_frames - 1);
-        (self.clock_frame, self.is_clock_stored) = (summary.frame, false);
+        (self.clock_frame, self.inherited_frame, self.untimed_frame) = (summary.frame, None, None);
+        self.note_used_frame(summary.frame);
         self.candidates.retain(|(frame, ..)| *frame > summary.frame);
         self.is_report_due |= was_safe || summary.frame.0 % REPORT_INTERVAL_FRAMES < age_frames;
         self.changes.push(SurfaceChange::Moved { summary, was_safe });
+    }
+
+    fn note_used_frame(&mut self, frame: Frame) {
+        (self.clock_frame, self.untimed_frame) = (self.clock_frame.max(frame), self.untimed_frame.max(Some(frame)));
+        self.reserve_frames(frame);
+    }
+
+    fn reserve_frames(&mut self, used_frame: Frame) {
+        self.memory.revision += u64::from(self.memory.frame_floor.reserve_frames(used_frame, self.start_time_us));
     }
 
     /// Begins an epoch above `known` and above those after it that were never stored. If the clock is too far behind for

@@ -3,12 +3,14 @@
 //! [`Surface`] is the device's side as a state machine without I/O, which a driver can embed or port.
 
 mod execution_deltas;
+mod frame_floor;
 mod machine;
 
 use std::fmt;
 use std::ops::Range;
 
 use arrayvec::ArrayVec;
+pub use frame_floor::FrameFloor;
 pub use machine::{EpochCause, Freshness, Surface, SurfaceChange, SurfaceMemory};
 use serde::{Deserialize, Serialize};
 
@@ -20,7 +22,6 @@ pub const MAX_LANE_COUNT: usize = 3;
 pub const MAX_EXECUTION_COUNT: usize = 64;
 /// The most records that one move of the surface can add to its history.
 pub const RECENT_FRAME_COUNT: usize = SAFE_STATE_MISSED_FRAMES as usize;
-
 /// Numbers the intervals between the surface's safe states. It never repeats, and a record moves the surface only in its own.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(transparent)]
@@ -170,10 +171,8 @@ pub struct SurfaceReport {
     pub durable_mark: Option<Mark>,
     /// [`SurfaceMemory::is_mark_unproven`], as stored with `durable_mark`.
     pub is_mark_unproven: bool,
-    /// A lower bound of the current frame: the latest one that was used, plus those that the surface has counted since.
+    /// The latest frame that may have been used, plus those that the surface has counted since. Frame time must pass it.
     pub clock_frame: Frame,
-    /// Whether that count began at the stored frame, and neither an output nor a lane has corrected it since the start.
-    pub is_clock_stored: bool,
     /// Bit N is set if the frame N before the summary's moved the surface.
     pub recent_outputs: u64,
     /// The frames without an output between the first output and the last.

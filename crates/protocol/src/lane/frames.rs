@@ -13,9 +13,6 @@ const SKIPPED_FRAMES: u64 = 2;
 /// At a cold start, clocks that were set from different witnesses need a few rounds to agree.
 const COLD_START_FRAMES: u64 = 15;
 
-/// Twice the interval at which a surface stores its last frame.
-const UNSTORED_FRAMES: u8 = 100;
-
 #[derive(Clone, Debug, Default, Hash)]
 pub struct UsedFrames {
     /// Every frame up to this one is applied or marked missed. `None` if no flight record tells what an earlier boot did.
@@ -93,14 +90,12 @@ impl UsedFrames {
     }
 
     /// No frame number is used twice, and waiting for a clock that restarted far behind could take hours.
-    /// `is_stored` says that `known_frame` is from the surface's disk, so that later frames may have been used.
-    pub fn raise_clock_floor(&mut self, known_frame: Frame, is_stored: bool, context: &mut Context) {
-        let last_used = self.get_marked_through().max(known_frame);
+    pub fn raise_clock_floor(&mut self, known_frame: Frame, context: &mut Context) {
+        let last_used = self.get_marked_through().max(known_frame).max(self.fenced_frame.unwrap_or_default());
         if context.get_frame() + SAFE_STATE_MISSED_FRAMES < last_used
             && context.poll_interval(&mut self.next_floor_ns, FRAME_NS)
         {
-            let margin_frames = if is_stored && self.marked_through.is_none() { UNSTORED_FRAMES } else { 0 };
-            context.send_message(Process::COMPUTERS, &Message::ClockFloor { floor: last_used, margin_frames });
+            context.send_message(Process::COMPUTERS, &Message::ClockFloor { floor: last_used });
         }
     }
 }

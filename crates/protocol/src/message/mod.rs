@@ -75,8 +75,8 @@ pub enum Message {
     Heartbeat(Heartbeat),
     /// Gateway to onboard process: asks for a heartbeat that repeats `nonce`.
     Challenge { nonce: u64 },
-    /// Lane to computer: `floor` is already used, so a time behind it must move past it, and past `margin_frames` more.
-    ClockFloor { floor: Frame, margin_frames: u8 },
+    /// Lane to computer: `floor` is already used, so a time behind it must move past it.
+    ClockFloor { floor: Frame },
     /// Between onboard processes: prompts the receiver to check its clock.
     ClockHint,
     /// Lane to lane.

@@ -116,7 +116,7 @@ fn p4_only_a_lane_raises_a_computer_s_clock() {
             sender,
             channel,
             FRAME.get_start_ns(),
-            &Message::ClockFloor { floor: FRAME + 100, margin_frames: 0 },
+            &Message::ClockFloor { floor: FRAME + 100 },
         );
         start_node(channel).handle_datagram(FRAME.get_start_ns(), &datagram, outbox);
         let jump = Event::Note { frame: FRAME + 101, note: Note::ClockJump };

@@ -102,7 +102,7 @@ fn p3_idle_actuator_follows_a_jump_of_the_computers_within_a_frame() {
     let mut aircraft = start_with_settled_clocks();
     let floor = aircraft.get_frame() + 1000;
     for computer in Process::COMPUTERS {
-        aircraft.send_message(Process::SURFACES, computer, Message::ClockFloor { floor, margin_frames: 0 });
+        aircraft.send_message(Process::SURFACES, computer, Message::ClockFloor { floor });
     }
     aircraft.run_for(FRAME_NS);
     let has_jumped = |(process, event): &(Process, Event)| {

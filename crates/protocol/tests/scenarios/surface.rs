@@ -310,6 +310,21 @@ fn p4_frames_after_the_surface_s_checkpoint_are_not_used_again_when_it_restarts_
 }
 
 #[test]
+fn p4_frames_after_the_surface_s_last_sync_are_not_used_again_after_a_power_loss_of_everything() {
+    // The clocks restart between the stored frame and the last one. The surface's own is right, or has gone far back.
+    for (wall_clock_error_ns, max_skipped_frames) in [(0, 5), (-HOUR_NS, 7500)] {
+        for mut aircraft in start_both() {
+            aircraft.run_frames(400);
+            aircraft.world.devices.surface_host.wall_clock_error_ns = wall_clock_error_ns;
+            aircraft.world.start_surface(SurfaceRestart::PowerLost { lost_count: 0 });
+            let last_frame = aircraft.get_frame();
+            check_cold_start(&mut aircraft, 0);
+            assert!(aircraft.get_frame() <= last_frame + 52 + max_skipped_frames);
+        }
+    }
+}
+
+#[test]
 fn p4_frames_that_a_safe_state_has_missed_are_not_used_again_after_a_cold_start() {
     for restart in [None, Some(SurfaceRestart::Empty)] {
         for mut aircraft in start_both() {

@@ -26,7 +26,6 @@ fn create_report() -> SurfaceReport {
         durable_mark: None,
         is_mark_unproven: false,
         clock_frame: Frame(0),
-        is_clock_stored: false,
         recent_outputs: 0,
         missed_count: 0,
     }

@@ -95,7 +95,7 @@ impl Adversary {
                 let entries = Box::new([ChainEntry::Signed(self.forge_entry(frame))].into_iter().collect());
                 (&COMPUTERS_AND_GATEWAY[3..], Message::Records(entries))
             }
-            13 => (&Process::COMPUTERS, Message::ClockFloor { floor: frame + 1000, margin_frames: 0 }),
+            13 => (&Process::COMPUTERS, Message::ClockFloor { floor: frame + 1000 }),
             _ => {
                 let status = Status {
                     frame,
