@@ -135,18 +135,18 @@ fn verification_makes_the_clock_suspect_unless_the_rate_limit_defers_its_round()
 fn floor_moves_only_a_synchronized_clock_and_only_forward() {
     for (floor, expected) in [(FRAME - 5, FRAME), (FRAME, FRAME), (FRAME + 1, FRAME + 2)] {
         let mut clock = create_clock(Process::CHANNELS[0], START_NS);
-        _ = clock.jump_past(floor, 0, &mut Outbox::default());
+        _ = clock.jump_past(floor, &mut Outbox::default());
         assert_eq!(clock.get_frame(), expected);
     }
     let mut clock = create_unset_clock(Process::CHANNELS[0]);
-    _ = clock.jump_past(FRAME + 5, 0, &mut Outbox::default());
+    _ = clock.jump_past(FRAME + 5, &mut Outbox::default());
     assert!(!clock.is_synchronized());
 }
 
 /// Returns the correction that `readings` give the last computer in the attempt `attempt_count` of a round.
-fn find_correction_ns(state: State, attempt_count: u32, readings: &[Reading]) -> Option<i64> {
+fn find_correction_ns(is_synchronized: bool, attempt_count: u32, readings: &[Reading]) -> Option<i64> {
     let round = Some(Round { attempt_count, ..Round::default() });
-    let clock = FrameClock { state, round, ..create_unset_clock(Process::CONTROLLERS[1]) };
+    let clock = FrameClock { is_synchronized, round, ..create_unset_clock(Process::CONTROLLERS[1]) };
     clock.find_bounds(readings.iter().copied().collect()).map(|bounds| bounds.compute_correction_ns(0))
 }
 
@@ -157,7 +157,7 @@ fn create_computer_readings(offsets_ns: &[i64]) -> Vec<Reading> {
 
 #[test]
 fn pair_of_computers_sets_the_time_only_as_a_majority() {
-    let find = |offsets_ns: &[_]| find_correction_ns(State::Verified, 1, &create_computer_readings(offsets_ns));
+    let find = |offsets_ns: &[_]| find_correction_ns(true, 1, &create_computer_readings(offsets_ns));
     assert_eq!(find(&[SECOND_NS, SECOND_NS]), Some(SECOND_NS));
     assert_eq!(find(&[SECOND_NS, SECOND_NS, -SECOND_NS]), None);
 }
@@ -166,7 +166,7 @@ fn pair_of_computers_sets_the_time_only_as_a_majority() {
 fn starting_computer_prefers_two_running_clocks_to_an_actuator_s_wall_clock() {
     let mut readings = create_computer_readings(&[SECOND_NS, SECOND_NS]);
     readings.extend([Process::CHANNELS[2], Process::CARGO].map(|witness| create_reading(witness, -SECOND_NS, false)));
-    assert_eq!(find_correction_ns(State::Unset, 2, &readings), Some(SECOND_NS));
+    assert_eq!(find_correction_ns(false, 2, &readings), Some(SECOND_NS));
 }
 
 #[test]
@@ -175,7 +175,7 @@ fn one_lying_computer_moves_a_starting_computer_at_most_half_a_cluster_radius_fr
         [create_reading(Process::CHANNELS[1], SECOND_NS, true), create_reading(Process::CARGO, SECOND_NS, false)];
     for lie_ns in (-10..=10).map(|error_ms| SECOND_NS + error_ms * MILLISECOND_NS).chain([0, -SECOND_NS]) {
         let readings = [healthy[0], healthy[1], create_reading(Process::CHANNELS[0], lie_ns, true)];
-        let error_ns = find_correction_ns(State::Unset, 2, &readings).unwrap() - SECOND_NS;
+        let error_ns = find_correction_ns(false, 2, &readings).unwrap() - SECOND_NS;
         assert!(error_ns.abs() <= CLUSTER_RADIUS_NS / 2, "lie_ns {lie_ns}, error_ns {error_ns}");
     }
 }
@@ -184,22 +184,23 @@ fn one_lying_computer_moves_a_starting_computer_at_most_half_a_cluster_radius_fr
 fn lying_computer_and_lying_sensor_are_no_majority_at_a_cold_start() {
     let mut readings = [Process::CHANNELS[0], Process::SENSORS[0]].map(|liar| create_reading(liar, 0, true)).to_vec();
     readings.push(create_reading(Process::CARGO, SECOND_NS, false));
-    assert_eq!(find_correction_ns(State::Unset, 2, &readings), Some(SECOND_NS));
+    assert_eq!(find_correction_ns(false, 2, &readings), Some(SECOND_NS));
 }
 
 #[test]
 fn computer_that_sees_two_clusters_waits_for_the_sensors_and_actuators() {
     let readings = create_computer_readings(&[0, 0, SECOND_NS, SECOND_NS]);
-    let corrections_ns = [1, 2, 3].map(|attempt_count| find_correction_ns(State::Verified, attempt_count, &readings));
+    let corrections_ns = [1, 2, 3].map(|attempt_count| find_correction_ns(true, attempt_count, &readings));
     assert_eq!(corrections_ns, [None, None, Some(0)]);
 }
 
 #[test]
 fn computer_without_a_majority_takes_an_actuator_s_time_only_after_several_attempts() {
     let readings = [create_reading(Process::CARGO, SECOND_NS, false)];
-    for (state, expected_count) in [(State::Unset, 2), (State::Verified, COLD_START_ATTEMPTS)] {
-        let attempt_count = (1..10).find(|&count| find_correction_ns(state, count, &readings) == Some(SECOND_NS));
-        assert_eq!(attempt_count, Some(expected_count), "{state:?}");
+    for (is_synchronized, expected_count) in [(false, 2), (true, COLD_START_ATTEMPTS)] {
+        let attempt_count =
+            (1..10).find(|&count| find_correction_ns(is_synchronized, count, &readings) == Some(SECOND_NS));
+        assert_eq!(attempt_count, Some(expected_count), "is_synchronized: {is_synchronized}");
     }
 }
 
@@ -249,7 +250,7 @@ fn cluster_leads_by_having_two_computers_then_by_its_followers_then_by_its_dista
 #[test]
 fn unsynchronized_computers_set_the_time_only_after_the_cold_start_attempts() {
     let readings = Process::CHANNELS.map(|channel| create_reading(channel, SECOND_NS, false));
-    let attempt_count = (1..10).find(|&count| find_correction_ns(State::Unset, count, &readings).is_some());
+    let attempt_count = (1..10).find(|&count| find_correction_ns(false, count, &readings).is_some());
     assert_eq!(attempt_count, Some(COLD_START_ATTEMPTS));
 }
 
@@ -292,5 +293,5 @@ fn sensor_is_suspect_when_a_hint_comes_while_its_round_keeps_failing() {
 fn sensors_do_not_move_a_computer_that_agrees_with_the_actuators() {
     let mut readings = [Process::SURFACES, Process::CARGO].map(|actuator| create_reading(actuator, 0, true)).to_vec();
     readings.extend(Process::SENSORS.map(|sensor| create_reading(sensor, 3 * MILLISECOND_NS, true)));
-    assert_eq!(find_correction_ns(State::Verified, 3, &readings), Some(0));
+    assert_eq!(find_correction_ns(true, 3, &readings), Some(0));
 }
