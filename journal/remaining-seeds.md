@@ -210,3 +210,20 @@ still exceed a controller's burst, which costs a waiver if the journal is lost a
 
 With the false head fixed, 1899510 ran the whole range again, and failed exactly those 8. Of the new seeds `400000..410000` it failed one, which was not read: in 404405 a sample
 precedes its frame by 13 ms.
+
+## Followers with wrong clocks
+
+**3726, 45272, 45328, 58580, 94716, 96685: the guess was right.** In all six a clock fault left an idle actuator wrong for seconds. The delivery started a round, the jump dropped the binding, and the active
+controller repeated it only after 5 ms, together with the standby.
+
+| Option | Result |
+|---|---|
+| Keep the binding at a jump forward | Rejected: the actuator can't tell its own error from a change of the aircraft's time (101712). |
+| The standby waits longer | Rejected: it slows every takeover. |
+| The actuator tells the controllers that it has dropped the binding | Chosen. The delivering one repeats it at once. `idle-actuator` is the scenario. |
+
+**404405: a lane applied by a clock that it knew to be wrong.** It was 13 ms behind for 3.4 s, and a partition left it too few agreeing computers for a round. It refused each delivery as early, until
+jitter hid the lead in a datagram from a lane that was slightly behind too. A sensor already stopped when a hint came while its round kept failing, and now a lane does. Hosts that step back by 53 ms
+while cut from the channels failed only 1 of 100 seeds, and two variants none, so the regression test is scripted. A first form included the discrete actuators, whose deliveries have their own check.
+
+The repeated frames after the loss of every clock and record are in [frame-floor.md](frame-floor.md).
