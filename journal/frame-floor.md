@@ -31,3 +31,6 @@ which is outside the bound on clock error. Each cold start now keeps the highest
 the age of the last write goes unnoticed.
 
 The checker allowed a lane without a record to repeat any frame after the surface's stored one. If the surface has kept its memory, it now allows only those after the surface's count.
+
+**Seeds `0..5000`,** with the two [clock fixes](remaining-seeds.md#followers-with-wrong-clocks): 0 fail against 1, and 5,989,603 frames are missed against 5,976,464. Of the 13,139 more, 10,319 are unavoidable
+ones. On 265 pairs of seeds, 106 missed more and 114 fewer, with a standard deviation of 125, so the difference is 1.5 standard errors. "No more misses" is not shown, and neither is a loss.
