@@ -32,3 +32,10 @@ its host's clock agrees. One lane's word would let a lane that is cut off stop t
 |---|---|---|---|---|
 | 13d1683 | 3,614; 3,549; 3,502 | 1,167; 1,129; 1,093 | 2,414; 2,324; 2,302 | 16 |
 | With the early timeout | 2,174; 2,197; 2,293 | 0; 0; 0 | 1,034; 1,038; 1,093 | 10 |
+
+## Late commands are still open
+
+No run on one host had one. With 36 aircraft on three hosts that shared the four cores, at normal priority and with no loop, 1 of 146 commands executed 17 frames after its first binding. It was a setpoint. Sensors
+sampled up to 15 ms after their timers, a controller sent 11 ms after its votes, five records in a row were late at the lane, and the probe recorded no stall. It runs at real-time priority, so it doesn't wait for a core as they do.
+
+A probe at the fleet's priority would record those waits. It was not built: any stall of 2 ms excuses the clause, so a fleet that saturates its own cores would pass, and its misses would count as the host's.

@@ -222,7 +222,9 @@ fn decode_arrival(word: u64) -> i64 {
 pub(crate) mod tests {
     use gerrow_law::create_reference_law;
     use gerrow_law::driver::Mark;
-    use gerrow_law::surface::{Closure, Epoch, Execution, FrameFloor, Freshness, KnownEpochs, LaneGrant, SetpointHistory, Surface};
+    use gerrow_law::surface::{
+        Closure, Epoch, Execution, FrameFloor, Freshness, KnownEpochs, LaneGrant, SetpointHistory, Surface,
+    };
     use gerrow_record::{Digest, Frame, Sequence};
 
     use super::*;

@@ -69,7 +69,7 @@ pub struct AircraftChecker {
     remembered_move: Option<(Frame, i64)>,
     /// For each start of the surface that is not yet judged, the last frame that it must have known.
     surface_floors: VecDeque<Frame>,
-    /// The latest moment at which the host of the surface was recording.
+    /// The latest moment at which the host of the surface was recording, or at which the surface stopped.
     surface_end: Option<Moment>,
     has_surface_stopped: bool,
     /// The host and the time of the last gap that was judged. The reader marks it for each of the host's processes.

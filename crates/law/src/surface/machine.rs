@@ -4,8 +4,8 @@ use arrayvec::ArrayVec;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Epoch, Execution, FrameFloor, KnownEpochs, LaneGrant, MAX_EXECUTION_COUNT, MAX_LANE_COUNT, Summary,
-    SurfaceReport, SurfaceRequest,
+    Epoch, Execution, FrameFloor, KnownEpochs, LaneGrant, MAX_EXECUTION_COUNT, MAX_LANE_COUNT, Summary, SurfaceReport,
+    SurfaceRequest,
 };
 use crate::driver::{Mark, SAFE_STATE_MISSED_FRAMES};
 use crate::{Digest, Frame, Sequence};

@@ -112,12 +112,8 @@ fn p2_heartbeat_proves_no_boot_without_the_gateway_s_challenge_and_the_device_s_
 fn p4_only_a_lane_raises_a_computer_s_clock() {
     for (sender, is_raised) in [(Process::SURFACES, true), (Process::CHANNELS[1], false)] {
         let (channel, outbox) = (Process::CHANNELS[0], &mut Outbox::default());
-        let datagram = encode_datagram(
-            sender,
-            channel,
-            FRAME.get_start_ns(),
-            &Message::ClockFloor { floor: FRAME + 100 },
-        );
+        let datagram =
+            encode_datagram(sender, channel, FRAME.get_start_ns(), &Message::ClockFloor { floor: FRAME + 100 });
         start_node(channel).handle_datagram(FRAME.get_start_ns(), &datagram, outbox);
         let jump = Event::Note { frame: FRAME + 101, note: Note::ClockJump };
         assert_eq!(outbox.actions.contains(&Action::Record(jump)), is_raised, "{sender}");
