@@ -110,15 +110,17 @@ pub fn follow_majority(readings: &[Reading], min_size: usize) -> Option<Bounds> 
 }
 
 /// Returns the bounds when no cluster exists, as at a cold start: those of the median actuator, since actuators never
-/// lie, or else those of the median computer.
+/// lie, or else those of the median computer. P4: an actuator that still has the frame time outranks the wall clocks of
+/// those that have restarted.
 pub fn choose_first_time(readings: &[Reading], may_use_computers: bool) -> Option<Bounds> {
-    let find_median = |is_included: fn(Process) -> bool, min_count: usize| {
-        let mut sorted: Readings = readings.iter().copied().filter(|reading| is_included(reading.witness)).collect();
+    let find_median = |is_included: fn(&Reading) -> bool, min_count: usize| {
+        let mut sorted: Readings = readings.iter().copied().filter(is_included).collect();
         sorted.sort_by_key(Reading::get_midpoint_ns);
         (sorted.len() >= min_count).then(|| sorted[sorted.len() / 2])
     };
-    let chosen =
-        find_median(Process::is_actuator, 1).or(find_median(Process::is_computer, 3).filter(|_| may_use_computers))?;
+    let chosen = find_median(|reading| reading.witness.is_actuator() && reading.synchronized, 1)
+        .or(find_median(|reading| reading.witness.is_actuator(), 1))
+        .or(find_median(|reading| reading.witness.is_computer(), 3).filter(|_| may_use_computers))?;
     Some(Bounds::from_cluster(&mut [chosen]))
 }
 

@@ -218,6 +218,15 @@ fn p4_resuming_channel_does_not_jump_to_the_controllers_before_it_has_asked_the_
 }
 
 #[test]
+fn p4_only_running_lane_outranks_the_wall_clocks_of_restarted_actuators() {
+    let mut readings =
+        [Process::SURFACES, Process::CARGO].map(|actuator| create_reading(actuator, SECOND_NS, false)).to_vec();
+    readings.push(create_reading(Process::LANES[2], -SECOND_NS, true));
+    let bounds = convergence::choose_first_time(&readings, false).unwrap();
+    assert_eq!(bounds.compute_correction_ns(0), -SECOND_NS);
+}
+
+#[test]
 fn first_time_is_the_median_s() {
     let readings = create_computer_readings(&[-SECOND_NS, 9, 5, 1, SECOND_NS]);
     assert_eq!(convergence::choose_first_time(&readings, true).unwrap().lower_ns, 5);
