@@ -107,8 +107,8 @@ class Injector:
 
         def update_pids() -> bool:
             pids.clear()
-            children = self.fleet.list_children(target.host).items()
-            pids.update((self.get_child_key(*key), pid) for key, pid in children if pid not in killed_pids)
+            children = self.fleet.list_children(target.host, killed_pids).items()
+            pids.update((self.get_child_key(*key), pid) for key, pid in children)
             return keys <= pids.keys()
 
         wait_until(update_pids, f"a live pid for each process of {target}")

@@ -7,7 +7,7 @@ import random
 import signal
 import subprocess
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Container, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -110,12 +110,15 @@ class Fleet:
         self.supervisors[host].send_signal(signal.SIGKILL)
         self.supervisors[host].wait()
 
-    def list_children(self, host: int) -> dict[tuple[int, str], int]:
-        """Returns the children's pids by aircraft and name, from `gerrow node AIRCRAFT NAME`."""
+    def list_children(self, host: int, killed_pids: Container[int] = ()) -> dict[tuple[int, str], int]:
+        """Returns the children's pids by aircraft and name, from `gerrow node AIRCRAFT NAME`.
+
+        Each of `killed_pids` is a zombie, which has no command line, or has been reused for a new child.
+        """
         children = {}
         for pid in self.list_child_pids(host):
             with contextlib.suppress(OSError, ValueError):
-                if pid not in (known := self.child_keys[host]):
+                if pid not in (known := self.child_keys[host]) or pid in killed_pids:
                     _, _, aircraft, name, _ = read_proc_file(f"{pid}/cmdline").split("\0")
                     known[pid] = int(aircraft), name
                 children[known[pid]] = pid

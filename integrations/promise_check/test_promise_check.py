@@ -15,7 +15,7 @@ from promise_check.__main__ import format_violations
 from promise_check.airframe import SAFE_OUTPUT, has_reached_physics
 from promise_check.campaign import Plan, fly_fleet, read_exchanges, read_summary
 from promise_check.commands import Command, Observation, check_refusal_without_majority, may_forget_refusal
-from promise_check.fleet import check_placement
+from promise_check.fleet import Fleet, check_placement
 from promise_check.flight import (
     CHANNELS,
     CONTROLLERS,
@@ -613,6 +613,17 @@ def test_timeline_has_the_replies_events_and_faults_of_a_command(pickled_evidenc
     assert all(text in timeline for text in ("POST", "actuator:cargo executed", "FAULT kill stale"))
     excerpt = create_excerpt(Flight(0, evidence.events, [fault]), evidence.requests, [], str(execution))
     assert all(text in excerpt for text in ("PhysicsRequest", "surface_moved", execution["id"], "FAULT kill stale"))
+
+
+def test_reused_pid_of_a_killed_child_names_the_new_child(tmp_path, monkeypatch):
+    fleet, command_lines = (
+        Fleet(BINARY, tmp_path, live.REDUNDANT, ""),
+        {"7/cmdline": "gerrow\0node\x001\0sensor:1\0", "8/cmdline": ""},
+    )
+    fleet.child_keys[0] = {7: (0, "channel:0"), 8: (0, "channel:1")}
+    monkeypatch.setattr(fleet, "list_child_pids", lambda _: [7, 8])
+    monkeypatch.setattr("promise_check.fleet.read_proc_file", command_lines.get)
+    assert fleet.list_children(0, killed_pids=[7, 8]) == {(1, "sensor:1"): 7}
 
 
 def test_violations_file_is_bounded_and_has_an_excerpt_of_each_clause():
