@@ -147,6 +147,58 @@ release again. That is the check's attribution, and a `P3.window` result for the
 In `one-machine`, a fuel cut was signed, its actuator was killed before the first binding, and the restarted one had "no record": finding 10 is not fully fixed. The P3 reports of
 `gerrow check` and the `P2.once` of this series were not read.
 
+## On cores that are not saturated
+
+Three fleets need about 8 cores, so `--fleet-index` now flies one on a machine of its own, and each run measures the idle share.
+Runs that repeat one kind of fault found two causes within minutes that full campaigns had shown about once each.
+
+| Finding | Cause | Fix |
+|---|---|---|
+| 16. 1 `P2.once` with 4 `P3.window` | The check's. Near a kill of the airframe it gave an effect the ID of the latest delivery, a suppressed duplicate, although the device had recorded both commands. The physics had two effects for two commands. | `fb82bd7` |
+| 17. "Acknowledged, but did not execute", from `gerrow check` | A kill between an effect and its event left the effect out of the record: 5 times in 150 kills aimed at commands. We did not get the message itself again; the checker's test gives it for such a record. | `78ce96e`: the next boot records it |
+| 18. `P5.safe_state` after 4 misses | A lane read its clock and then the surface's report, so its event preceded the new epoch by 0.2 ms. | `e96db3a` |
+| 19. A safe output after 172 ms | A stall of 19 ms inside a tick advanced the airframe's clock, and was recorded only after the safe output. | `10ab4d4` |
+| 20. Moves without votes, from `gerrow check` | A pause of 1.5 s hit the airframe between its clock reading and the lanes' queue, so right moves got a time before their votes. | `10ab4d4` |
+| 21. `P4.clock`: two sensors 35 ms early for 4 frames | Controllers and lanes restarted on their wall clocks while all channels were paused. The first channel to resume followed the two controllers, and the others followed those three. | `d53247a` |
+| 22. `liveness.commands` after a pause of the leader | With a gap open on any aircraft, each new leader held the typed IDs of all aircraft for 3 s. | `fc87ada` |
+| 23. `P4.clock` by 25 ms or an hour, and `P4.deadline` | Only one lane survived, and a starting computer took the median of its time and the restarted actuators' wall clocks. | A running actuator outranks them |
+| 24. `liveness.recovery` and `liveness.commands` | The check's. The pids wrapped, a new child got a killed one's, and the injector timed out before it recorded the fault. | It reads that pid's command line again |
+| 25. `P4.clock` by 3.6 s | After a cold start an hour behind, the computers jumped to the resumed lane's last frame, and one output moved the surface. They jumped again 20 ms later, by the length of the outage, which we attribute to the surface's newer report. | Open |
+| 26. 242 `P2.settled` after restarts | New in `528f493`, and not read here. `restarts` had no `unknown` ID at `77ac3b3`. | |
+
+None of 16 to 25 was a wrong effect. For 17 we rejected recording the effect first: a kill would then leave an event without an effect, and undoing that for the built-in
+physics takes a synchronous write before each effect. The new event has no ID, since the device stores none; the checkers take it from `signed`.
+
+For 21, 45 such rounds drew all three channels to the controllers' time twice before the fix and never after it, without an early sample in either run. In the second,
+a sensor jumped and returned within 5 ms, four times. We guess that a resuming channel's wide reading completed the controllers' cluster, and did not examine it.
+`gerrow sim --seeds 0..5000` failed only seed 3726 with the fix, as without it.
+
+With the fix of 23, none of those 5,000 seeds failed.
+
+The 45 `api.reply` of `redundant` at a load average of 79 did not recur, and their cause is unknown.
+
+| Product | Campaign | Cores | Idle | IDs | Faults | Result |
+|---|---|---|---|---|---|---|
+| `13d1683` | short `restarts-one-gateway`, with `--strict-timing` | 4 | 64% | 813 | 16 | Failed: 3 runs of missed frames. |
+| `13d1683` | `restarts-one-gateway`, fleet 0 | 8 | 63% | 17,389 | 200 | Held. |
+| `13d1683` | only kills of the gateway and the devices | 4 | 71% | 2,931 | 35 | Failed: finding 16. |
+| `13d1683` | only kills of the airframe | 8 | 74% | 4,549 | 60 | Failed: finding 18. |
+| `13d1683` | `overlapping`, fleet 0 | 8 | 68% | 18,329 | 519 | Held. |
+| `13d1683` | `restarts`, fleet 0 | 8 | 63% | 12,946 | 206 | Held. |
+| with the fix of 17 | only kills of the airframe, beside a compiler | 4 | 24% | 5,524 | 150 | Held, with 5 effects that only the next boot recorded. |
+| `e96db3a` | `overlapping` | 12 | 36% | 53,577 | 1,573 | Held. |
+| `e96db3a` | `restarts`, with 14% stolen | 12 | 26% | 40,334 | 618 | Failed: finding 19. |
+| `e96db3a` | `redundant` | 10 | 25% | 50,878 | 1,583 | Held. |
+| `e96db3a` | `redundant`, to saturate the cores | 7 | | | | Abandoned after 6 minutes, to free them. |
+| `9339150` | all 27 fleets, each on its own machine | 8 | 52 to 89% | 14,540 to 17,908; `restarts` 12,299 to 12,915 | 200 to 600 | 24 held. Failed: `one-machine` 2 (finding 20), `overlapping` 0 (22) and 1 (21). |
+| with the fixes of 21 and 22 | `overlapping` 0, `overlapping-single` 1 and `restarts-one-machine` 2 at once, with the [narrowed clauses](changed-checks.md), beside a simulation at low priority | 12 | 0% | 52,198 | 1,223 | Held; 5 IDs `unknown`. |
+| `e96db3a`, and with the fixes of 21 and 22 | only the faults of finding 21, beside that simulation | 12 | 0% | 4,085; 4,076 | 90 each | Both held. |
+| `77ac3b3` | `restarts` | 12 | 29% | 39,352 | 618 | Held. |
+| `77ac3b3` | `overlapping` | 12 | 33% | 43,588 | 1,325 | Failed: findings 23 and 24. |
+| `528f493` | all 27 fleets, each on its own machine | 8 | 66 to 88% | 11,930 to 18,047 | 200 to 592 | 16 held. Failed: `overlapping` 2 (finding 23), `overlapping-single` 1 (25), and all nine fleets of the restart campaigns (26). |
+
+Each named campaign had seed 0. The runs on 4 to 12 shared cores had an optimized debug build.
+
 ## The earlier series, on one lane and one gateway
 
 Every mode ran once on a release build of commit `f9f7784`, and no clause was violated. Up to four flights ran at a time on 20 cores
