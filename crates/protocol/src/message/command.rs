@@ -100,6 +100,10 @@ impl SignedCommand {
         Self { body, signature }
     }
 
+    pub fn is_probe(&self) -> bool {
+        self.signature.0[1] == [0; 32]
+    }
+
     pub fn verify_signature(&self, keys: &KeyRing) -> bool {
         keys.verify_signature(Process::GATEWAY, Purpose::Command, self.body.compute_digest(()), &self.signature)
     }
