@@ -227,3 +227,16 @@ jitter hid the lead in a datagram from a lane that was slightly behind too. A se
 while cut from the channels failed only 1 of 100 seeds, and two variants none, so the regression test is scripted. A first form included the discrete actuators, whose deliveries have their own check.
 
 The repeated frames after the loss of every clock and record are in [frame-floor.md](frame-floor.md).
+
+## Two false refusals
+
+With the fixes above, the whole range failed two other seeds. In both, a command executed and was reported as refused.
+
+**100612: the product was wrong.** A setpoint was signed for one epoch, closed, signed for a later one, and executed there. The surface then came back stale, and
+later the gateway did, with only the first version. The surface still knew that version's epoch, and denied it. But the gateway's probe stands for every version
+that a forgotten boot may have signed. A lane now closes a probe only if the surface remembers its epoch and all later ones. Dropping the list of earlier epochs would
+have done too, with less code, but it would leave `unknown` what an intact journal can prove closed.
+
+**54173: the simulator was wrong.** Three replicas on an empty journal refused a cancelled command before they knew any frame, so its record had the number 235,190.
+The simulator keeps a refusal in the journal until a device's mark has reached it, and took the mark 92,160,000,102,401 to have done so. It then destroyed the only copy,
+which the fault model excludes. It now follows the records' parents. The mark did not change between the refusal and the retry.
