@@ -5,13 +5,14 @@
 //! mark is the head or one of its ancestors, and nothing is missing, an ID that the journal lacks has had no outcome.
 
 use gerrow_law::driver::Mark;
-use gerrow_record::{Digest, Frame, Sequence};
+use gerrow_record::{Digest, Frame, Process, Sequence};
 
-use super::StoredChain;
 use super::latency::Backoff;
+use super::{JournalSummary, StoredChain};
 use crate::MILLISECOND_NS;
-use crate::command_record::ChainState;
-use crate::message::Message;
+use crate::command_record::{ChainState, ChainWrite, CommandRecord};
+use crate::message::{ChainRecord, Message, get_chain_index};
+use crate::node::{Action, Outbox};
 
 /// A device can lose its memory at any time, and nothing tells the gateway.
 const CLOSURE_INTERVAL_NS: i64 = 10_000 * MILLISECOND_NS;
@@ -28,14 +29,17 @@ struct PendingRequest {
 
 #[derive(Clone, Debug, Default, Hash)]
 pub struct Chain {
+    pub actuator: Process,
     pub head: Option<Mark>,
     pub state: ChainState,
     /// Whether the head descends from the mark, which was read when no earlier boot could raise it any more.
     pub has_read_mark: bool,
     /// That mark's sequence number, if this boot read it.
     pub first_mark_sequence: Option<Sequence>,
-    /// Whether that mark was blank or possibly stale, so that it may not descend from every executed record.
-    pub is_first_mark_unproven: bool,
+    /// Whether it had no gap in the last poll.
+    pub is_complete: bool,
+    /// Whether the next poll gives up the missing records.
+    pub is_waiver_due: bool,
     /// A mark of the device for which the journal has not been searched.
     pub unchecked_mark: Option<Mark>,
     /// Where the next request for missing records starts.
@@ -48,9 +52,16 @@ pub struct Chain {
 }
 
 impl Chain {
-    pub fn new(StoredChain { head, state }: StoredChain, generation: Option<u64>) -> Self {
-        let has_read_mark = generation.is_some() && state.verified_generation == generation;
-        Self { head, state, has_read_mark, ..Self::default() }
+    pub fn new(actuator: Process, journal: &JournalSummary) -> Self {
+        let StoredChain { head, state } = journal.chains[get_chain_index(actuator)].clone();
+        let has_read_mark = journal.generation.is_some() && state.verified_generation == journal.generation;
+        Self { actuator, head, state, has_read_mark, ..Self::default() }
+    }
+
+    /// Journals the state in one write with `record` and `command`.
+    pub fn store_state(&self, record: Option<ChainRecord>, command: Option<CommandRecord>, outbox: &mut Outbox) {
+        let write = ChainWrite { actuator: self.actuator, record, command, state: Some(self.state.clone()) };
+        outbox.actions.push(Action::JournalChain(Box::new(write)));
     }
 
     pub fn get_head_sequence(&self) -> Sequence {
@@ -76,7 +87,7 @@ impl Chain {
         self.unchecked_mark = mark.filter(|_| mark != closure);
         if !self.has_read_mark {
             self.first_mark_sequence = Some(mark.map(|mark| mark.sequence).unwrap_or_default());
-            self.is_first_mark_unproven = is_unproven || mark.is_none();
+            self.state.missing.extend((is_unproven || mark.is_none()).then_some(UNREAD_LOG));
         }
         true
     }

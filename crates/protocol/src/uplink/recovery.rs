@@ -13,13 +13,12 @@ use gerrow_record::{FRAME_NS, Frame, Process, RejectionCause, Sequence};
 use super::chain::UNREAD_LOG;
 use super::latency::Backoff;
 use super::{FindRecord, Gap, GapCause, Uplink, VALIDITY_FRAMES, send_message};
-use crate::command_record::{ChainWrite, CommandRecord};
 use crate::config::BootId;
 use crate::message::{
     ChainContent, ChainEntry, ChainRecord, MAX_PARENTS, MarkPage, Message, PAGE_MARKS, RecordRequest, get_chain_index,
 };
 use crate::migration::is_gap_marker;
-use crate::node::{Action, Outbox};
+use crate::node::Outbox;
 use crate::{EXECUTION_WINDOW_FRAMES, MILLISECOND_NS};
 
 const EXPIRY_WAIT_NS: i64 = (VALIDITY_FRAMES + EXECUTION_WINDOW_FRAMES) as i64 * FRAME_NS;
@@ -97,12 +96,14 @@ impl Recovery {
         self.expiry_wait_end_ns.is_none()
     }
 
-    fn has_read_both_controllers(&self) -> bool {
-        self.readers.iter().all(HeadReader::is_finished)
-    }
-
     pub fn note_progress(&mut self, now_ns: i64) {
         self.progress_ns = self.progress_ns.max(now_ns);
+    }
+
+    fn note_import(&mut self, mark: Mark, now_ns: i64) {
+        self.readers.iter_mut().for_each(|reader| _ = reader.claims.remove(&mark));
+        self.note_progress(now_ns);
+        self.fetch_backoff = Backoff { next_send_ns: Some(now_ns + FRAME_NS / 2), ..Backoff::default() };
     }
 
     pub fn needs_journal(&self) -> bool {
@@ -143,9 +144,9 @@ impl Uplink {
     /// Gives up the missing records of the chain of `actuator`, so that their IDs count as new. Returns false if none is
     /// missing.
     pub fn waive_gap(&mut self, actuator: Process) -> bool {
-        let has_missing = !self.chains[get_chain_index(actuator)].state.missing.is_empty();
-        self.pending_waivers = if has_missing { self.pending_waivers | actuator } else { self.pending_waivers };
-        has_missing
+        let chain = &mut self.chains[get_chain_index(actuator)];
+        chain.is_waiver_due = !chain.state.missing.is_empty();
+        chain.is_waiver_due
     }
 
     /// Signs the next record of the chain of the content's actuator. Its parents are the head and `other_parents`.
@@ -159,18 +160,6 @@ impl Uplink {
         record
     }
 
-    /// Journals the state of the chain of `actuator` in one write with `record` and `command`.
-    fn store_chain(
-        &self,
-        actuator: Process,
-        record: Option<ChainRecord>,
-        command: Option<CommandRecord>,
-        outbox: &mut Outbox,
-    ) {
-        let state = Some(self.chains[get_chain_index(actuator)].state.clone());
-        outbox.actions.push(Action::JournalChain(Box::new(ChainWrite { actuator, record, command, state })));
-    }
-
     /// Makes the head descend from `marks`, which the journal lacks.
     fn merge_marks(&mut self, actuator: Process, marks: &[Mark], outbox: &mut Outbox) {
         // P3: a forgotten boot may have ended these commands, or let a later one overtake them.
@@ -182,7 +171,7 @@ impl Uplink {
         let chain = &mut self.chains[get_chain_index(actuator)];
         chain.state.missing.extend(marks);
         chain.request_closure();
-        self.store_chain(actuator, Some(record.clone()), None, outbox);
+        chain.store_state(Some(record.clone()), None, outbox);
         self.push_sealed_record(record, None);
         self.recovery.fetch_backoff = Backoff::default();
     }
@@ -215,11 +204,6 @@ impl Uplink {
         }
         for (index, actuator) in Process::ACTUATORS.into_iter().enumerate() {
             if self.chains[index].needs_check() {
-                let is_unproven = !self.chains[index].has_read_mark && self.chains[index].is_first_mark_unproven;
-                if is_unproven && !self.recovery.has_read_both_controllers() {
-                    self.chains[index].state.missing.insert(UNREAD_LOG);
-                    self.store_chain(actuator, None, None, outbox);
-                }
                 match self.chains[index].unchecked_mark {
                     Some(mark) if is_unknown(self, mark)? => self.merge_marks(actuator, &[mark], outbox),
                     // The first mark, by which a device that later has none is known to have lost its memory.
@@ -227,7 +211,6 @@ impl Uplink {
                     _ => {}
                 }
                 (self.chains[index].unchecked_mark, self.chains[index].has_read_mark) = (None, true);
-                self.wake_unresolved(actuator);
             }
             let heads = self.take_verified_claims(actuator);
             heads.chunks(MAX_PARENTS - 1).for_each(|marks| self.merge_marks(actuator, marks, outbox));
@@ -239,8 +222,8 @@ impl Uplink {
                 self.chains[index].state.missing.remove(&mark);
                 self.chains[index].state.missing.extend(missing_parents);
                 let command = self.import_entry(&entry);
-                self.store_chain(actuator, Some(record), command, outbox);
-                self.finish_import(mark, index);
+                self.chains[index].store_state(Some(record), command, outbox);
+                self.recovery.note_import(mark, self.time.get_now_ns());
             }
         }
         self.recovery.has_new_entries = false;
@@ -270,16 +253,6 @@ impl Uplink {
         })
     }
 
-    fn finish_import(&mut self, mark: Mark, index: usize) {
-        let now_ns = self.time.get_now_ns();
-        self.recovery.readers.iter_mut().for_each(|reader| _ = reader.claims.remove(&mark));
-        self.recovery.note_progress(now_ns);
-        self.recovery.fetch_backoff = Backoff { next_send_ns: Some(now_ns + FRAME_NS / 2), ..Backoff::default() };
-        if self.chains[index].state.missing.is_empty() {
-            self.wake_unresolved(Process::ACTUATORS[index]);
-        }
-    }
-
     /// Sends the requests that are due, and returns the next deadline.
     pub(super) fn poll_recovery(&mut self, now_ns: i64, outbox: &mut Outbox) -> Option<i64> {
         let recovery = &mut self.recovery;
@@ -296,10 +269,9 @@ impl Uplink {
     /// Reads or raises the marks for which that is due, and returns the next deadline.
     pub(super) fn poll_marks(&mut self, now_ns: i64, outbox: &mut Outbox) -> Option<i64> {
         let last_frame = self.monitor.get_reported_frame(now_ns).map_or(Frame(0), |frame| frame + VALIDITY_FRAMES);
-        let chains =
-            self.chains.iter_mut().zip(Process::ACTUATORS).filter(|_| self.recovery.have_earlier_commands_expired());
-        let deadlines_ns = chains.filter_map(|(chain, actuator)| {
-            let topology = self.codec.keys.get_topology();
+        let chains = self.chains.iter_mut().filter(|_| self.recovery.have_earlier_commands_expired());
+        let deadlines_ns = chains.filter_map(|chain| {
+            let (topology, actuator) = (self.codec.keys.get_topology(), chain.actuator);
             topology.iter_actuator_processes(actuator).find(|&process| self.monitor.is_running(process, now_ns))?;
             let send = |message: &_| send_message(&self.codec, &[actuator], message, outbox);
             chain.poll_mark(&mut self.last_nonce, last_frame, now_ns, send)
@@ -358,24 +330,25 @@ impl Uplink {
                 && self.monitor.is_running(controller, now_ns)
                 && now_ns < *progress_ns + SECOND_CONTROLLER_TIMEOUT_NS
         };
-        let has_read =
+        *has_read_heads |=
             readers.iter().any(HeadReader::is_finished) && !readers.iter().zip(Process::CONTROLLERS).any(is_awaited);
-        let has_just_read = has_read && !std::mem::replace(has_read_heads, true);
-        let waivers = std::mem::take(&mut self.pending_waivers);
         for (index, actuator) in Process::ACTUATORS.into_iter().enumerate() {
-            if waivers.has_any(actuator) {
+            let is_waived = std::mem::take(&mut self.chains[index].is_waiver_due);
+            if is_waived {
                 self.waive_inherited_commands(actuator, outbox);
                 self.chains[index].state.missing.clear();
             }
             let chain = &mut self.chains[index];
-            let is_filled = self.recovery.has_read_both_controllers() && chain.state.missing.remove(&UNREAD_LOG);
+            let is_filled =
+                self.recovery.readers.iter().all(HeadReader::is_finished) && chain.state.missing.remove(&UNREAD_LOG);
             let is_verified = chain.has_read_mark && self.recovery.has_read_heads && self.generation.is_some();
             let has_changed = is_verified
                 && std::mem::replace(&mut chain.state.verified_generation, self.generation) != self.generation;
-            if has_changed || is_filled || waivers.has_any(actuator) {
-                self.store_chain(actuator, None, None, outbox);
+            if has_changed || is_filled || is_waived {
+                chain.store_state(None, None, outbox);
             }
-            if has_just_read || is_filled {
+            let is_complete = self.find_gap(actuator).is_none();
+            if std::mem::replace(&mut self.chains[index].is_complete, is_complete) != is_complete {
                 self.wake_unresolved(actuator);
             }
         }

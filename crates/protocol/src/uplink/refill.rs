@@ -28,8 +28,6 @@ pub struct Refills {
     request_counts: [(i64, u8); 2],
     /// For each controller, what its log must reach before it counts as a copy of the journal.
     pub catch_ups: [Option<CatchUp>; 2],
-    /// Whether a rejection waits for a controller's heartbeat.
-    is_copy_awaited: bool,
     /// Whether the current poll asks the controllers for a heartbeat, and when the next one may.
     is_probe_due: bool,
     next_probe_ns: i64,
@@ -58,9 +56,8 @@ impl Uplink {
     pub(super) fn compare_heads(&mut self, controller: usize, has_returned: bool, now_ns: i64) {
         let report = self.monitor.get_heartbeat(Process::CONTROLLERS[controller]).map(|heartbeat| &heartbeat.report);
         let Some(&RoleReport::Controller { head_sequences, lacks_parents, .. }) = report else { return };
-        if std::mem::take(&mut self.refills.is_copy_awaited) {
-            Process::ACTUATORS.into_iter().for_each(|actuator| self.wake_unresolved(actuator));
-        }
+        // A rejection may be waiting for these heads.
+        Process::ACTUATORS.into_iter().for_each(|actuator| self.wake_unresolved(actuator));
         let catch_up = &mut self.refills.catch_ups[controller];
         if has_returned {
             let head_sequences = self.chains.each_ref().map(Chain::get_head_sequence);
@@ -97,7 +94,6 @@ impl Uplink {
             self.refills.is_probe_due = true;
             self.refills.next_probe_ns = now_ns + (now_ns - open.deadline_ns).clamp(FRAME_NS, SECOND_COPY_TIMEOUT_NS);
         }
-        self.refills.is_copy_awaited = true;
         Some(self.refills.next_probe_ns)
     }
 
