@@ -1,7 +1,7 @@
 # When one controller's answer is enough
 
 **Problem.** A starting gateway can't tell a dead controller from one that it doesn't hear. With one dead, typed IDs must execute, so it goes on without the second after 2 s, but only if the
-device says that its mark is *proven*: that it has forgotten nothing. That statement was false in three ways, and each let a retry execute again beside an intact controller.
+device says that its mark is *proven*: that it has forgotten nothing. That statement was false in several ways, and each let a retry execute again beside an intact controller.
 
 | The mark counted as proven | Fix |
 |---|---|
@@ -22,10 +22,9 @@ finds the marks proven, and needs one controller.
 | A parent in the chain that stands for the unread log | Not built: it needs a second kind of record that cancels it. |
 | Withhold the closure | Chosen. Refusals for that actuator are `unknown` until the gap ends. |
 
-A repeated closure now names the current head, since the device may have executed a later record and lost it between two sends.
-
-*Still open, by reading:* one datagram with a closure can be delayed, for under 1.7 s, past both a later execution and the device's restart on a stale disk. It then proves a stale mark until the next closure, within 10 s.
-A retry executes again only if the journal and one controller are lost in that time, and the other is unheard.
+A closure can also be older than the loss. We took that for too narrow to matter, until a short script executed `cargo` twice with one delayed datagram. A repeated closure now names the current head, and a device
+takes one as proof only if its deadline is 1.8 s after the device's first request, so that it was sent since. The gateway closes an unproven mark again after 500 ms. A token from the device, echoed by the gateway, would
+need no clock, but would change both driver interfaces. The model does not cover this: its closures take no time.
 
 ## A refusal that no controller holds
 

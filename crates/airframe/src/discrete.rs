@@ -6,7 +6,8 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use gerrow_law::driver::{
-    DiscreteActuation, DiscreteOperation, DiscreteReply, DiscreteRequest, ExecutionStatus, Mark, RequestId,
+    Closure, DiscreteActuation, DiscreteOperation, DiscreteReply, DiscreteRequest, ExecutionStatus,
+    MAX_CLOSURE_LIFETIME_NS, Mark, RequestId,
 };
 use gerrow_record::{CommandAction, CommandId, Digest, Event, Frame, Process, Sequence};
 use serde::{Deserialize, Serialize};
@@ -108,13 +109,14 @@ struct Connection {
 pub(crate) struct DiscreteDevices {
     pub memory: DiscreteMemory,
     first_token: u64,
+    first_request_ns: Option<i64>,
     connections: BTreeMap<Process, Connection>,
 }
 
 impl DiscreteDevices {
     /// `first_token` must be drawn at random if the devices have run before.
     pub fn new(memory: DiscreteMemory, first_token: u64) -> Self {
-        Self { memory, first_token, connections: BTreeMap::new() }
+        Self { memory, first_token, first_request_ns: None, connections: BTreeMap::new() }
     }
 
     pub fn has_unconfirmed_effect(&self) -> bool {
@@ -131,6 +133,7 @@ impl DiscreteDevices {
         is_physics_ready: bool,
     ) -> (DiscreteReply, Option<Event>) {
         let DiscreteRequest { id, sequence, .. } = *request;
+        let first_request_ns = *self.first_request_ns.get_or_insert(now_ns);
         let connection = self.connections.get(&actuator);
         let mut fencing_token = connection.map_or(self.first_token, |connection| connection.fencing_token);
         let (is_fencing, command_boot) = match request.operation {
@@ -145,7 +148,12 @@ impl DiscreteDevices {
             DiscreteOperation::Mark(closure) => {
                 let closure =
                     closure.filter(|closure| closure.fencing_token == fencing_token && now_ns < closure.deadline_ns);
-                closure.into_iter().for_each(|closure| self.memory.apply_closure(actuator, closure.mark));
+                if let Some(Closure { mark, deadline_ns, .. }) = closure {
+                    self.memory.raise_mark(actuator, mark);
+                    if deadline_ns >= first_request_ns + MAX_CLOSURE_LIFETIME_NS {
+                        self.memory.prove_mark(actuator, mark);
+                    }
+                }
                 (false, id.boot)
             }
         };
@@ -262,8 +270,7 @@ impl DiscreteMemory {
         self.devices.entry(actuator).or_insert_with(|| DeviceMemory { is_mark_unproven: true, ..<_>::default() })
     }
 
-    fn apply_closure(&mut self, actuator: Process, mark: Mark) {
-        self.raise_mark(actuator, mark);
+    fn prove_mark(&mut self, actuator: Process, mark: Mark) {
         let device = self.devices.get_mut(&actuator).filter(|device| device.mark == Some(mark));
         if device.is_some_and(|device| std::mem::take(&mut device.is_mark_unproven)) {
             self.revision += 1;

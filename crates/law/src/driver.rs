@@ -15,6 +15,10 @@ use crate::{Digest, FRAME_NS, Frame, Sequence, Values};
 /// P5: after this many frames in a row without an output, the surface goes to the safe output.
 pub const SAFE_STATE_MISSED_FRAMES: u64 = 5;
 
+/// No closure's deadline is this long after the gateway sent it. One whose deadline is less than this after the device's
+/// start may be older than what the device has forgotten, so it raises the mark and does not prove it.
+pub const MAX_CLOSURE_LIFETIME_NS: i64 = 90 * FRAME_NS;
+
 /// Opens an aircraft's own devices. Each sensor or actuator process calls one method, once, as it starts. An error ends
 /// that process, which the supervisor starts again.
 pub trait DriverFactory {
@@ -155,7 +159,7 @@ pub struct DiscreteReply {
     /// `None` if the device has neither executed nor closed a record, or has lost its memory.
     pub mark: Option<Mark>,
     /// Whether the device has started on memory that is empty or may be stale, and has accepted no closure at or above `mark`
-    /// since. Always false for a device that can't lose its memory.
+    /// that was [sent since](MAX_CLOSURE_LIFETIME_NS). Always false for a device that can't lose its memory.
     pub is_mark_unproven: bool,
 }
 

@@ -1,6 +1,6 @@
 //! The surface's rules, one at a time.
 
-use gerrow_law::driver::Mark;
+use gerrow_law::driver::{MAX_CLOSURE_LIFETIME_NS, Mark};
 use gerrow_law::surface::*;
 use gerrow_law::{Digest, Frame, Sequence, Setpoints};
 
@@ -201,4 +201,17 @@ fn p1_seed_counts_only_until_the_surface_has_moved_and_only_in_a_new_epoch() {
         );
     }
     assert_eq!(send_request(&mut start_surface().0, 0, seed(11)).summary, Some(create_summary(10)));
+}
+
+#[test]
+fn p2_closure_that_may_precede_the_start_raises_the_mark_and_does_not_prove_it() {
+    let (mut surface, _) = start_surface();
+    for (deadline_ns, expected) in [(MAX_CLOSURE_LIFETIME_NS - 1, true), (MAX_CLOSURE_LIFETIME_NS, false)] {
+        let closure = Some(Closure { mark: create_mark(7), deadline_ns });
+        surface.handle_request(0, &SurfaceRequest { closure, ..create_request(1) }, 0);
+        assert_eq!(
+            (surface.get_memory().mark, surface.get_memory().is_mark_unproven),
+            (Some(create_mark(7)), expected)
+        );
+    }
 }

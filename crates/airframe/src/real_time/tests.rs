@@ -212,7 +212,7 @@ fn p2_checkpoint_denies_an_effect_only_with_evidence_that_it_is_current() {
 fn p2_mark_is_proven_only_by_memory_that_no_restore_takes_back() {
     let (mut airframe, ..) = release_cargo(true);
     let DiscreteReply { fencing_token, mark, .. } = query_device(&mut airframe, 3, 5);
-    let closure = Closure { fencing_token, mark: mark.unwrap(), deadline_ns: 1 };
+    let closure = Closure { fencing_token, mark: mark.unwrap(), deadline_ns: i64::MAX };
     let request = create_request(4, DiscreteOperation::Mark(Some(closure)));
     airframe.devices.handle_request(Process::CARGO, &request, 0, true);
     for (have_actuators_stopped, has_replicas, has_shared_memory) in

@@ -7,7 +7,7 @@ use super::{
     Epoch, Execution, FrameFloor, KnownEpochs, LaneGrant, MAX_EXECUTION_COUNT, MAX_LANE_COUNT, Summary, SurfaceReport,
     SurfaceRequest,
 };
-use crate::driver::{Mark, SAFE_STATE_MISSED_FRAMES};
+use crate::driver::{MAX_CLOSURE_LIFETIME_NS, Mark, SAFE_STATE_MISSED_FRAMES};
 use crate::{Digest, Frame, Sequence};
 
 /// The most records that wait for a majority. One lane's actuations may lead another's by this many frames.
@@ -28,7 +28,7 @@ pub struct SurfaceMemory {
     pub executions: ArrayVec<Execution, MAX_EXECUTION_COUNT>,
     /// The highest record that was executed or closed.
     pub mark: Option<Mark>,
-    /// Whether the surface may have forgotten a higher mark, and has accepted no closure at or above `mark` since.
+    /// Whether the surface may have forgotten a higher mark, and no later closure at or above `mark` has proven it.
     pub is_mark_unproven: bool,
     pub missed_count: u64,
     #[serde(default)]
@@ -99,6 +99,7 @@ pub struct Surface {
     durable_sequence: Sequence,
     durable_mark: Option<Mark>,
     is_durable_mark_unproven: bool,
+    first_request_ns: Option<i64>,
     lanes: [Option<LaneSlot>; MAX_LANE_COUNT],
     last_token: u64,
     /// The records that a minority has sent, oldest first, each with a bit for each lane.
@@ -134,6 +135,7 @@ impl Surface {
             durable_sequence: Sequence(0),
             durable_mark: None,
             is_durable_mark_unproven: true,
+            first_request_ns: None,
             lanes: [None; _],
             last_token: start_time_us,
             candidates: ArrayVec::new(),
@@ -221,10 +223,14 @@ impl Surface {
             self.memory.revision += 1;
             self.begin_next_epoch(EpochCause::Seeded);
         }
-        let mark = request.closure.filter(|closure| arrival_ns < closure.deadline_ns).map(|closure| closure.mark);
-        if mark > self.memory.mark || self.memory.is_mark_unproven && mark.is_some() && mark == self.memory.mark {
-            self.memory.is_mark_unproven = false;
-            (self.memory.mark, self.memory.revision) = (mark, self.memory.revision + 1);
+        let first_request_ns = *self.first_request_ns.get_or_insert(arrival_ns);
+        if let Some(closure) = request.closure.filter(|closure| arrival_ns < closure.deadline_ns) {
+            let (memory, mark) = (&mut self.memory, Some(closure.mark));
+            let is_proof = memory.is_mark_unproven && closure.deadline_ns >= first_request_ns + MAX_CLOSURE_LIFETIME_NS;
+            if mark > memory.mark || is_proof && mark == memory.mark {
+                memory.is_mark_unproven &= !is_proof;
+                (memory.mark, memory.revision) = (mark, memory.revision + 1);
+            }
         }
         let revision = self.memory.revision;
         self.fence_lane(lane, request.boot).unanswered.get_or_insert((request.number, revision));

@@ -16,6 +16,8 @@ use crate::node::{Action, Outbox};
 
 /// A device can lose its memory at any time, and nothing tells the gateway.
 const CLOSURE_INTERVAL_NS: i64 = 10_000 * MILLISECOND_NS;
+/// A device takes a closure as proof of its mark only some time after its start.
+const PROOF_INTERVAL_NS: i64 = 500 * MILLISECOND_NS;
 /// Stands among the missing records for what a blank or stale device has forgotten, until both controllers are read.
 pub const UNREAD_LOG: Mark = Mark { sequence: Sequence(0), digest: Digest::GENESIS };
 
@@ -85,6 +87,9 @@ impl Chain {
         self.round_trip_ns = Some(now_ns - started_ns);
         self.closed_through = closure.map_or(self.closed_through, |closure| closure.sequence);
         self.unchecked_mark = mark.filter(|_| mark != closure);
+        if is_unproven {
+            self.next_closure_ns = self.next_closure_ns.min(Some(now_ns + PROOF_INTERVAL_NS));
+        }
         if !self.has_read_mark {
             self.first_mark_sequence = Some(mark.map(|mark| mark.sequence).unwrap_or_default());
             self.state.missing.extend((is_unproven || mark.is_none()).then_some(UNREAD_LOG));

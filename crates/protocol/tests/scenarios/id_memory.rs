@@ -525,3 +525,29 @@ fn p2_copies_of_a_burst_of_refusals_stay_below_the_burst_that_a_controller_mutes
     let datagram_count = aircraft.traffic.iter().filter(is_copy).count();
     assert!(datagram_count < MAX_BURST_DATAGRAMS, "{datagram_count} datagrams");
 }
+
+#[test]
+fn p2_closure_from_before_the_start_of_a_stale_device_does_not_prove_its_mark() {
+    let mut aircraft = Aircraft::start_flying();
+    aircraft.submit_command("refused", CommandAction::ReleaseCargo, None, 0);
+    aircraft.wait_for_state("refused", CommandState::Refused, 10);
+    let closure = aircraft.find_packet(|packet| {
+        packet.receiver == Process::CARGO && matches!(packet.message, Message::MarkRequest { .. })
+    });
+    let (journal, devices) = (aircraft.back_up_journal(), aircraft.world.back_up_discrete_devices());
+    aircraft.release_cargo("cargo");
+    aircraft.run_frames(5);
+    aircraft
+        .drop_packets(|packet| packet.involves_process(Process::GATEWAY) && packet.involves_process(SECOND_CONTROLLER));
+    aircraft.world.restart_discrete_devices(Some(devices));
+    aircraft.restart_process(FIRST_CONTROLLER, Disk::Empty);
+    aircraft.restore_journal(journal);
+    // The first copy gets the actuator a current fencing token.
+    for _ in 0..2 {
+        aircraft.send_packet(closure.clone());
+        aircraft.run_frames(1);
+    }
+    aircraft.release_cargo("cargo");
+    aircraft.run_frames(400);
+    assert_eq!(aircraft.history.list_executed_ids(), ["cargo"]);
+}
