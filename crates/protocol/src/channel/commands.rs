@@ -133,10 +133,17 @@ impl CommandQueue {
     /// surface only with its ancestors, so that setpoint's successor needs no receipt.
     pub fn find_setpoint(&self, frame: Frame, last_sequence: Sequence) -> Option<&SignedCommand> {
         let is_setpoint = |command: &SignedCommand| command.get_actuator() == Process::SURFACES;
-        let follows_parent =
-            |command: &SignedCommand| is_setpoint(command) && command.body.predecessor == Some(last_sequence);
+        // Nor does it wait for the release of expired setpoints, in which time a backlog's next ones would expire too.
+        let find_expired_predecessor = |command: &&SignedCommand| {
+            let predecessor = &self.entries.get(&command.body.predecessor?)?.command;
+            let has_expired = predecessor.body.is_last_version && predecessor.body.expiry < frame;
+            (has_expired && is_setpoint(command) && is_setpoint(predecessor)).then_some(predecessor)
+        };
+        let is_next = |command: &SignedCommand| {
+            self.is_released(command, frame) || is_setpoint(command) && command.body.predecessor == Some(last_sequence)
+        };
         self.iter_open(frame)
-            .rfind(|command| self.is_released(command, frame) || follows_parent(command))
+            .rfind(|&command| std::iter::successors(Some(command), find_expired_predecessor).any(is_next))
             .filter(|command| is_setpoint(command) && self.may_bind(command, frame))
     }
 

@@ -385,3 +385,15 @@ fn p3_last_version_is_not_renewed_when_the_estimate_of_the_frame_time_rises() {
     let versions: Vec<_> = aircraft.traffic.iter().filter_map(get_expiry).collect();
     assert!(versions[0].1 && versions.iter().all(|version| *version == versions[0]), "{versions:?}");
 }
+
+#[test]
+fn p3_setpoints_that_expire_in_a_backlog_do_not_hold_up_their_successors() {
+    let mut aircraft = Aircraft::start_flying();
+    // Two in each frame is twice what the records can carry.
+    for index in 0..400 {
+        aircraft.submit_command(&index.to_string(), CommandAction::SetAltitude, Some(3500.0), 400);
+        aircraft.run_for(FRAME_NS / 2);
+    }
+    let executed_count = aircraft.history.list_executed_ids().len();
+    assert!(executed_count >= 180, "executed_count {executed_count} in 200 frames");
+}
