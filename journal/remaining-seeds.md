@@ -234,9 +234,25 @@ With the fixes above, the whole range failed two other seeds. In both, a command
 
 **100612: the product was wrong.** A setpoint was signed for one epoch, closed, signed for a later one, and executed there. The surface then came back stale, and
 later the gateway did, with only the first version. The surface still knew that version's epoch, and denied it. But the gateway's probe stands for every version
-that a forgotten boot may have signed. A lane now closes a probe only if the surface remembers its epoch and all later ones. Dropping the list of earlier epochs would
-have done too, with less code, but it would leave `unknown` what an intact journal can prove closed.
+that a forgotten boot may have signed.
+
+| Option | Result |
+|---|---|
+| A lane closes a probe only if the surface remembers its epoch and all later ones | The seeds passed. But a clean stop also counts as a possible loss, so each of the nine fleets of the `restarts` campaigns left 14 to 54 setpoints `unknown`. |
+| A start that is not from a clean stop forgets every earlier epoch | Chosen. The surface has then lost memory anyway. |
+
+That leaves backups of a clean stop, which nobody can tell from the stop itself: the gateway outlives the stop, signs the command again, it executes, and then both the device and the
+journal are restored. The discrete devices had the same hole. An intact controller holds the receipt, but its answer raced with the device's. A controller now answers a probe either way, and a
+closure from an unproven device counts only after both have said no. Such a device needs both controllers anyway.
 
 **54173: the simulator was wrong.** Three replicas on an empty journal refused a cancelled command before they knew any frame, so its record had the number 235,190.
 The simulator keeps a refusal in the journal until a device's mark has reached it, and took the mark 92,160,000,102,401 to have done so. It then destroyed the only copy,
 which the fault model excludes. It now follows the records' parents. The mark did not change between the refusal and the retry.
+
+## A backlog that executes nothing
+
+Seed 509734 sends 60 setpoints a second with 2.2 s to live. In a standing queue each reaches the head as it expires. Its successor then waited for the gateway's release, which
+follows a heartbeat, and expired too: 1 to 4 executed in a second where 50 could. The checker had excused that by the backlog, until it counted only commands that executed.
+
+Refusing at admission what can't make it would need an estimate of the queue's speed, and would refuse some that could execute. Instead a channel now skips a setpoint whose last
+version has expired. That is safe whatever the clocks say, since a record takes only a higher number than its parent's. The seed executes 8,849 of its 11,949 commands, where it executed 4,296.

@@ -173,7 +173,7 @@ fn p2_start_knows_only_the_epochs_that_its_memory_provably_covers_and_repeats_no
     for (stored, freshness, known_count) in [
         (Some(stored), Freshness::Current, 3),
         (Some(stored), Freshness::Final, 2),
-        (Some(stored), Freshness::Unproven, 1),
+        (Some(stored), Freshness::Unproven, 0),
         (None, Freshness::Current, 0),
     ] {
         let memory = Surface::start(3, stored.cloned(), freshness, 2 * START_US).get_memory().clone();

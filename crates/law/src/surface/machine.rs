@@ -119,12 +119,7 @@ impl Surface {
     /// Starts safe, in a new epoch.
     /// `start_time_us` is the Unix time, or any other number that outgrows the epochs and tokens of earlier starts.
     pub fn start(lane_count: usize, stored: Option<SurfaceMemory>, freshness: Freshness, start_time_us: u64) -> Self {
-        let first_forgotten = match (&stored, freshness) {
-            (None, _) => Some(Epoch(0)),
-            (Some(_), Freshness::Current) => None,
-            (Some(stored), Freshness::Final) => Some(Epoch(stored.epoch.0 + 1)),
-            (Some(stored), Freshness::Unproven) => Some(stored.epoch),
-        };
+        let freshness = if stored.is_some() { freshness } else { Freshness::Unproven };
         let clock_frame = stored.as_ref().and_then(|stored| stored.summary).map_or(Frame(0), |summary| summary.frame);
         let inherited_frame = stored.as_ref().map(|stored| stored.frame_floor.find_floor(clock_frame, start_time_us));
         let mut surface = Self {
@@ -147,7 +142,7 @@ impl Surface {
             is_report_due: false,
             changes: Vec::new(),
         };
-        surface.skip_epochs(surface.memory.epoch, first_forgotten);
+        surface.skip_epochs(surface.memory.epoch, freshness);
         surface
     }
 
@@ -200,7 +195,7 @@ impl Surface {
     pub fn handle_request(&mut self, lane: usize, request: &SurfaceRequest, arrival_ns: i64) {
         if request.epoch > self.memory.epoch {
             // This start's epochs may have had the numbers of forgotten ones.
-            self.skip_epochs(request.epoch, Some(self.memory.known_epochs.first));
+            self.skip_epochs(request.epoch, Freshness::Unproven);
         } else if request.is_epoch_expired && request.epoch == self.memory.epoch && self.get_timeout_frame().is_none() {
             self.begin_next_epoch(EpochCause::Expired);
         }
@@ -345,14 +340,18 @@ impl Surface {
 
     /// Begins an epoch above `known` and above those after it that were never stored. If the clock is too far behind for
     /// that, its low digits still separate two starts on the same memory.
-    fn skip_epochs(&mut self, known: Epoch, first_forgotten: Option<Epoch>) {
+    fn skip_epochs(&mut self, known: Epoch, freshness: Freshness) {
         let epoch = Epoch(self.start_time_us.max(known.0 + EPOCH_MARGIN + self.start_time_us % EPOCH_MARGIN));
-        if let Some(first_forgotten) = first_forgotten {
-            self.memory.known_epochs.forget_epochs(first_forgotten..epoch);
-            self.memory.is_mark_unproven = true;
+        match freshness {
+            Freshness::Current => {}
+            Freshness::Final => self.memory.known_epochs.forget_epochs(Epoch(known.0 + 1)..epoch),
+            // P2: a stale journal names an earlier epoch for a setpoint that was signed again for a forgotten one.
+            Freshness::Unproven => self.memory.known_epochs = KnownEpochs { first: epoch, earlier: ArrayVec::new() },
         }
+        let is_current = freshness == Freshness::Current;
+        self.memory.is_mark_unproven |= !is_current;
         self.memory.revision += 1;
-        self.begin_epoch(epoch, if first_forgotten.is_some() { EpochCause::MemoryLost } else { EpochCause::Restart });
+        self.begin_epoch(epoch, if is_current { EpochCause::Restart } else { EpochCause::MemoryLost });
     }
 
     fn begin_next_epoch(&mut self, cause: EpochCause) {

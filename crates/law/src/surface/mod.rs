@@ -38,7 +38,7 @@ impl fmt::Display for Epoch {
 pub struct KnownEpochs {
     /// The epoch that began when the memory was last lost. It and all later ones are known.
     pub first: Epoch,
-    /// Those that the memory had before each of the latest losses.
+    /// Those that the memory had at each of the latest stops, after which a start can't tell it from a backup.
     pub earlier: ArrayVec<Range<Epoch>, 3>,
 }
 

@@ -34,7 +34,7 @@ impl Lane {
     /// Any report proves an execution. Only one that is newer than the inquiry proves that there was none, since the
     /// command may name an epoch that is newer than the lane knows.
     pub(super) fn handle_inquiry(&mut self, command: SignedCommand, close: bool, context: &mut Context) {
-        match self.link.get_report().and_then(|report| find_outcome(report, &command)) {
+        match self.link.get_report().and_then(|report| find_outcome(report, &command.body)) {
             Some(outcome @ Outcome::Executed { .. }) => send_receipt(&[], command, outcome, context),
             _ if close && self.receipts.closures.iter().all(|(held, _)| *held != command) => {
                 push_command(&mut self.receipts.closures, command, self.link.schedule_request())
@@ -46,7 +46,7 @@ impl Lane {
     /// Sends what the latest report proves.
     pub(super) fn send_receipts(&mut self, context: &mut Context) {
         let Some((report, grant)) = self.link.get_report().zip(self.link.get_grant()) else { return };
-        self.receipts.chosen.retain(|(command, chosen_frame)| match find_outcome(report, command) {
+        self.receipts.chosen.retain(|(command, chosen_frame)| match find_outcome(report, &command.body) {
             Some(outcome @ Outcome::Executed { executed_frame: frame, .. }) => {
                 context.record_event(Event::Executed { id: command.body.spec.id.clone(), frame, bound_frame: frame });
                 send_receipt(&Process::COMPUTERS, command.clone(), outcome, context);
@@ -59,7 +59,7 @@ impl Lane {
             }
         });
         for (command, _) in self.receipts.closures.extract_if(.., |(_, number)| *number <= grant.answered_number) {
-            if let Some(outcome) = find_outcome(report, &command) {
+            if let Some(outcome) = find_outcome(report, &command.body) {
                 if outcome == Outcome::Closed {
                     context.record_note(Note::CommandClosed);
                 }
@@ -82,15 +82,12 @@ fn find_execution<'a>(report: &'a SurfaceReport, command: &Command) -> Option<&'
 }
 
 /// Returns `None` while this version of the command can execute, or its execution is not durable.
-fn find_outcome(report: &SurfaceReport, version: &SignedCommand) -> Option<Outcome> {
-    let (command, epoch) = (&version.body, version.body.incarnation.to_epoch());
-    // A probe also stands for the versions that a forgotten boot of the gateway may have signed for any later epoch.
-    let is_known =
-        if version.is_probe() { epoch >= report.known_epochs.first } else { report.known_epochs.contains_epoch(epoch) };
+fn find_outcome(report: &SurfaceReport, command: &Command) -> Option<Outcome> {
+    let epoch = command.incarnation.to_epoch();
     let is_evicted = report.executions.is_full() && command.sequence < report.executions[0].sequence;
     if let Some(&Execution { sequence, frame }) = find_execution(report, command) {
         (sequence <= report.durable_sequence).then_some(Outcome::Executed { bound_frame: frame, executed_frame: frame })
-    } else if is_evicted || epoch > report.epoch || !is_known {
+    } else if is_evicted || epoch > report.epoch || !report.known_epochs.contains_epoch(epoch) {
         Some(Outcome::Indeterminate)
     } else {
         let has_expired = report.summary.is_some_and(|summary| summary.frame >= command.expiry);

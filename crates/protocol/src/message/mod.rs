@@ -93,4 +93,6 @@ pub enum Message {
     SetpointFailed(Sequence),
     /// Gateway to onboard process: asks for the observations of `boot` from `first_index` on, in the next heartbeats.
     ObservationRequest { boot: BootId, first_index: u64 },
+    /// Controller to gateway: its log has no outcome for the command of this probe.
+    Denial(SignedCommand),
 }

@@ -38,6 +38,8 @@ pub struct OpenCommand {
     pub failed_channels: ProcessSet,
     /// Whether its actuator has closed its latest version, and any other record of its ID.
     pub is_closed: bool,
+    /// The record for which each controller has last said that it holds no outcome.
+    pub denied_sequences: [Sequence; 2],
     /// The sequence number through which the chain must be closed before it is refused or lost.
     pub closure_sequence: Option<Sequence>,
     /// When its device was first seen to have closed the chain that far.
@@ -71,6 +73,7 @@ impl OpenCommand {
             overdue_channels: ProcessSet::default(),
             failed_channels: ProcessSet::default(),
             is_closed: false,
+            denied_sequences: Default::default(),
             closure_sequence: None,
             closed_ns: None,
             chain_record: None,

@@ -137,6 +137,29 @@ fn p2_controller_that_hides_its_heads_does_not_outrun_the_one_that_has_them() {
 }
 
 #[test]
+fn p2_slow_controller_is_awaited_for_a_refusal_that_the_proven_mark_has_not_reached() {
+    let mut aircraft = Aircraft::start_with_replicas();
+    aircraft.run_frames(200);
+    let journal = aircraft.back_up_journal();
+    aircraft.drop_packets(|packet| {
+        matches!(packet.message, Message::MarkRequest { .. })
+            || packet.receiver == FIRST_CONTROLLER && matches!(packet.message, Message::Records(_))
+    });
+    [CHANNEL_A, CHANNEL_B].into_iter().for_each(|channel| aircraft.pause_process(channel, 3000 * MILLISECOND_NS));
+    aircraft.run_frames(50);
+    aircraft.release_cargo("cargo");
+    aircraft.wait_for_state("cargo", CommandState::Refused, 60);
+    aircraft.run_frames(100);
+    aircraft.clear_filters();
+    aircraft.rewrite_packets(|packet| {
+        packet.delay_ns +=
+            i64::from(packet.sender == SECOND_CONTROLLER && packet.receiver == Process::GATEWAY) * 300 * MILLISECOND_NS
+    });
+    aircraft.restore_journal(journal);
+    assert_release_stays_refused(&mut aircraft, RejectionCause::ChannelsDown);
+}
+
+#[test]
 fn p2_id_without_proof_is_not_stored_and_its_retry_gets_its_true_outcome() {
     let mut aircraft = Aircraft::start_flying();
     aircraft.release_cargo("old");
@@ -550,4 +573,63 @@ fn p2_closure_from_before_the_start_of_a_stale_device_does_not_prove_its_mark() 
     aircraft.release_cargo("cargo");
     aircraft.run_frames(400);
     assert_eq!(aircraft.history.list_executed_ids(), ["cargo"]);
+}
+
+/// Returns an aircraft whose gateway has signed `climb`, which no channel has received.
+fn sign_undelivered_setpoint() -> Aircraft {
+    let mut aircraft = Aircraft::start_flying();
+    aircraft.run_frames(100);
+    aircraft.drop_packets(|packet| matches!(packet.message, Message::Uplink { .. }));
+    aircraft.set_altitude("climb", 3500.0);
+    aircraft.run_frames(2);
+    aircraft
+}
+
+#[test]
+fn p2_setpoint_of_a_stale_journal_is_not_refused_after_it_has_executed_in_a_forgotten_epoch() {
+    let mut aircraft = sign_undelivered_setpoint();
+    let journal = aircraft.back_up_journal();
+    aircraft.world.start_surface(SurfaceRestart::Killed);
+    aircraft.run_frames(50);
+    aircraft.world.devices.surface_host.fsync_ns = 1000 * MILLISECOND_NS;
+    aircraft.clear_filters();
+    aircraft.wait_until(40, |aircraft| aircraft.get_applied_record().setpoints.altitude_m == 3500.0);
+    aircraft.world.devices.surface_host.fsync_ns = MILLISECOND_NS;
+    aircraft.world.start_surface(SurfaceRestart::PowerLost { lost_count: 0 });
+    aircraft.restore_journal(journal);
+    aircraft.run_frames(400);
+    assert_eq!(aircraft.history.get_state("climb"), Some(CommandState::Unknown));
+}
+
+#[test]
+fn p2_command_of_a_backup_is_not_refused_while_a_controller_may_hold_its_receipt() {
+    let mut aircraft = sign_undelivered_setpoint();
+    aircraft.world.stop_surface();
+    let (journal, surface_host) = (aircraft.back_up_journal(), aircraft.world.devices.surface_host.clone());
+    aircraft.world.start_surface(SurfaceRestart::Stopped);
+    aircraft.clear_filters();
+    aircraft.wait_for_state("climb", CommandState::Executed, 100);
+    aircraft.run_frames(5);
+    aircraft.world.stop_surface();
+    aircraft.world.devices.surface_host = surface_host;
+    aircraft.world.start_surface(SurfaceRestart::Stopped);
+    for process in [FIRST_CONTROLLER, Process::SURFACES, CHANNEL_A, CHANNEL_B, CHANNEL_C] {
+        aircraft.restart_process(process, Disk::Empty);
+    }
+    aircraft.drop_packets(|packet| {
+        packet.receiver == SECOND_CONTROLLER && matches!(packet.message, Message::Inquiry { .. })
+    });
+    aircraft.restore_journal(journal);
+    aircraft.run_frames(400);
+    assert_eq!(aircraft.history.get_state("climb"), Some(CommandState::Unknown));
+    aircraft.clear_filters();
+    aircraft.wait_for_state("climb", CommandState::Executed, 100);
+}
+
+#[test]
+fn p2_setpoint_in_flight_at_a_clean_restart_of_the_gateway_and_the_surface_is_refused() {
+    let mut aircraft = sign_undelivered_setpoint();
+    aircraft.world.start_surface(SurfaceRestart::Stopped);
+    aircraft.restart_process(Process::GATEWAY, Disk::Keep);
+    aircraft.wait_for_state("climb", CommandState::Refused, 300);
 }

@@ -122,7 +122,12 @@ impl CommandLog {
                 let Ok(entries) = request.list_entries(find_entry);
                 entries
             }
-            Message::Inquiry { command, .. } => Vec::from_iter(self.find_verdict(&command).cloned()),
+            Message::Inquiry { command, .. } => match self.find_verdict(&command) {
+                None if command.is_probe() => {
+                    return context.send_message([Process::GATEWAY], &Message::Denial(command));
+                }
+                verdict => Vec::from_iter(verdict.cloned()),
+            },
             _ => return,
         };
         Message::iter_record_pages(&entries).for_each(|page| context.send_message([Process::GATEWAY], &page));

@@ -5,22 +5,16 @@ use gerrow_record::CommandAction::SetAltitude;
 use gerrow_record::Sequence;
 
 use super::*;
-use crate::message::{Command, Outcome, SignedCommand};
+use crate::message::{Command, Outcome};
 
 /// The expiry of every command of the fixtures.
 const EXPIRY: Frame = Frame(FRAME.0 + 20);
 
-fn create_setpoint(epoch: Epoch) -> Command {
-    Command { incarnation: Incarnation::from_epoch(epoch), ..create_command(7, SetAltitude) }
-}
-
-fn find_outcome(epoch: Epoch, report: SurfaceReport, is_answer: bool) -> Option<Outcome> {
-    request_outcome(sign_command(create_setpoint(epoch)), report, is_answer)
-}
-
-/// Returns the receipt for `command`, from a lane that gets `report` after the inquiry.
-fn request_outcome(command: SignedCommand, mut report: SurfaceReport, is_answer: bool) -> Option<Outcome> {
+/// Returns the receipt for the command 7 of `epoch`, from a lane that gets `report` after the inquiry.
+fn find_outcome(epoch: Epoch, mut report: SurfaceReport, is_answer: bool) -> Option<Outcome> {
     let (mut lane, mut process) = start_lane();
+    let command =
+        sign_command(Command { incarnation: Incarnation::from_epoch(epoch), ..create_command(7, SetAltitude) });
     process.deliver_message(&mut lane, Process::GATEWAY, Message::Inquiry { command, close: true });
     report.grants[0].as_mut().unwrap().answered_number = take_requests(&mut process)[0].number - u64::from(!is_answer);
     deliver_report(&mut lane, &mut process, &report);
@@ -68,14 +62,4 @@ fn setpoint_that_the_surface_may_have_forgotten_is_indeterminate() {
     }
     assert_eq!(find_outcome(EPOCH, create_executed_report(8..71, 70), true), Some(Outcome::Closed));
     assert_eq!(find_outcome(EPOCH, create_executed_report(8..72, 71), true), Some(Outcome::Indeterminate));
-}
-
-#[test]
-fn probe_is_closed_only_if_the_surface_has_forgotten_no_later_epoch() {
-    let mut report = create_moved_report(EXPIRY);
-    report.known_epochs.earlier.push(Epoch(10)..Epoch(20));
-    for (epoch, expected) in [(Epoch(19), Outcome::Indeterminate), (EPOCH, Outcome::Closed)] {
-        let probe = SignedCommand::create_probe(create_setpoint(epoch), 1);
-        assert_eq!(request_outcome(probe, report.clone(), true), Some(expected), "epoch {epoch}");
-    }
 }

@@ -175,6 +175,7 @@ impl TestGateway {
                     marks: Box::new(log.iter().map(|entry| entry.to_record().compute_mark()).collect()),
                 },
                 (Message::RecordRequest(_), .., Some(log)) => Message::Records(Box::new(log.iter().cloned().collect())),
+                (Message::Inquiry { command, .. }, .., Some(_)) if command.is_probe() => Message::Denial(command),
                 (message, ..) => return self.sent.push((process, message)),
             };
         self.receive_message(process, &reply);
