@@ -2,6 +2,7 @@
 
 use gerrow_record::{Event, FRAME_NS, Frame, Process, Refusal};
 
+use super::link::SurfaceLink;
 use crate::SAFE_STATE_MISSED_FRAMES;
 use crate::context::Context;
 use crate::frame_sets::RecentFrames;
@@ -23,6 +24,8 @@ pub struct UsedFrames {
     fenced_frame: Option<Frame>,
     is_started: bool,
     next_floor_ns: Option<i64>,
+    /// The unanswered request to the surface that followed the last floor. Its report may raise the floor again.
+    pub floor_request: Option<u64>,
     pub applied: RecentFrames,
 }
 
@@ -60,7 +63,7 @@ impl UsedFrames {
     /// Returns whether the deadline of `frame` is known not to have passed.
     pub fn check_frame(&self, frame: Frame, context: &Context) -> Result<(), Refusal> {
         let clock = context.get_clock();
-        if !self.is_started || !clock.is_verified() {
+        if !self.is_started || !clock.is_verified() || self.floor_request.is_some() {
             Err(Refusal::Starting)
         } else if frame < clock.get_frame() || frame <= self.get_marked_through() || clock.is_prolonged(frame) {
             Err(Refusal::Late)
@@ -90,12 +93,13 @@ impl UsedFrames {
     }
 
     /// No frame number is used twice, and waiting for a clock that restarted far behind could take hours.
-    pub fn raise_clock_floor(&mut self, known_frame: Frame, context: &mut Context) {
+    pub fn raise_clock_floor(&mut self, known_frame: Frame, link: &mut SurfaceLink, context: &mut Context) {
         let last_used = self.get_marked_through().max(known_frame).max(self.fenced_frame.unwrap_or_default());
-        if context.get_frame() + SAFE_STATE_MISSED_FRAMES < last_used
-            && context.poll_interval(&mut self.next_floor_ns, FRAME_NS)
-        {
+        if last_used <= context.get_frame() + SAFE_STATE_MISSED_FRAMES {
+            self.floor_request.take_if(|number| link.get_grant().is_some_and(|grant| *number <= grant.answered_number));
+        } else if context.poll_interval(&mut self.next_floor_ns, FRAME_NS) {
             context.send_message(Process::COMPUTERS, &Message::ClockFloor { floor: last_used });
+            self.floor_request = Some(link.schedule_request());
         }
     }
 }

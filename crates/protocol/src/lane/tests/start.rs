@@ -91,3 +91,20 @@ fn safe_state_is_shown_on_the_surface_s_word_or_after_5_observed_misses_and_not_
         assert_eq!((described.safe_state, described.missed_count), expected, "ages {ages:?}");
     }
 }
+
+#[test]
+fn p4_lane_that_has_raised_the_floor_applies_nothing_until_a_newer_report_confirms_it() {
+    let (mut lane, mut process) = start_lane();
+    let mut report = SurfaceReport { number: 2, clock_frame: FRAME + 100, ..create_report() };
+    deliver_report(&mut lane, &mut process, &report);
+    for (frame, clock_frame, is_open) in [(FRAME + 101, FRAME + 300, false), (FRAME + 301, FRAME + 301, true)] {
+        let number = take_requests(&mut process).pop().unwrap().number;
+        process.set_frame(frame);
+        lane.poll(&mut process.create_context());
+        assert!(lane.frames.check_frame(frame, &process.create_context()).is_err());
+        report.grants[0].as_mut().unwrap().answered_number = number;
+        report = SurfaceReport { number: report.number + 1, clock_frame, ..report };
+        deliver_report(&mut lane, &mut process, &report);
+        assert_eq!(lane.frames.check_frame(frame, &process.create_context()).is_ok(), is_open, "frame {frame}");
+    }
+}
