@@ -627,6 +627,23 @@ fn p2_command_of_a_backup_is_not_refused_while_a_controller_may_hold_its_receipt
 }
 
 #[test]
+fn p2_inherited_release_is_refused_although_the_controllers_have_logged_its_closure_first() {
+    let mut aircraft = Aircraft::start_flying();
+    aircraft.world.restart_discrete_devices(Some(Default::default()));
+    aircraft.run_frames(60);
+    aircraft.drop_packets(|packet| matches!(packet.message, Message::Uplink { .. }));
+    aircraft.release_cargo("cargo");
+    aircraft.run_frames(2);
+    // The mark is not yet proven, so the refusal needs both controllers.
+    [Process::GATEWAY, Process::CARGO].into_iter().for_each(|process| aircraft.restart_process(process, Disk::Keep));
+    aircraft.rewrite_packets(|packet| {
+        let is_inquiry = matches!(packet.message, Message::Inquiry { .. }) && packet.receiver != Process::CARGO;
+        packet.delay_ns += i64::from(is_inquiry) * 50 * MILLISECOND_NS;
+    });
+    aircraft.wait_for_state("cargo", CommandState::Refused, 300);
+}
+
+#[test]
 fn p2_setpoint_in_flight_at_a_clean_restart_of_the_gateway_and_the_surface_is_refused() {
     let mut aircraft = sign_undelivered_setpoint();
     aircraft.world.start_surface(SurfaceRestart::Stopped);

@@ -123,7 +123,7 @@ impl CommandLog {
                 entries
             }
             Message::Inquiry { command, .. } => match self.find_verdict(&command) {
-                None if command.is_probe() => {
+                verdict if command.is_probe() && verdict.and_then(ChainEntry::get_final_outcome).is_none() => {
                     return context.send_message([Process::GATEWAY], &Message::Denial(command));
                 }
                 verdict => Vec::from_iter(verdict.cloned()),
