@@ -99,7 +99,8 @@ impl Frames {
             return Some(Movement { stamp: Some(stamp), ..arrival });
         }
         let (entry, exit) = self.safe_state.find_pending_frames();
-        let is_safe = entry.zip(exit).is_some_and(|(entry, exit)| (entry..exit).contains(&tally.frame));
+        let is_safe = entry.zip(exit).is_some_and(|(entry, exit)| (entry..exit).contains(&tally.frame))
+            || self.safe_state.is_in_recorded_epoch(tally.frame, tally.aligned_ns);
         arrival.filter(|_| !is_safe && !context.is_surface_recorded(tally.aligned_ns..=tally.aligned_ns))
     }
 

@@ -103,6 +103,14 @@ impl SafeState {
         (entry, None)
     }
 
+    /// Returns whether the surface recorded an epoch before `aligned_ns`, and next its exit from the safe output after `frame`.
+    pub fn is_in_recorded_epoch(&self, frame: Frame, aligned_ns: i64) -> bool {
+        self.changes.iter().zip(self.changes.iter().skip(1)).any(|pair| {
+            matches!(pair, ((Change::Epoch(_), stamp), (Change::Exit(exit), _))
+                if stamp.moment.aligned_ns <= aligned_ns && frame < *exit)
+        })
+    }
+
     /// Judges the frames from the last output to `output`, which is that of the frame `missed.end`.
     pub fn judge_outage(&mut self, context: &mut Context, missed: Range<Frame>, output: Movement) -> Outage {
         let count = match output.stamp {

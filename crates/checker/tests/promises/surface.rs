@@ -296,6 +296,19 @@ fn p3_setpoint_that_a_killed_surface_does_not_remember_did_not_execute() {
 }
 
 #[test]
+fn p1_record_of_the_old_epoch_that_the_devices_accept_after_the_surface_s_restart_is_no_output() {
+    let flight = create_killed_surface(1129, CLIMB_FRAME..1130);
+    // The gap and the restart move into the frames that the lane applied, and the surface continues from an earlier one.
+    let mut early = create_killed_surface(1120, CLIMB_FRAME..1130);
+    for event in early.events.iter_mut().filter(|event| event.process == AIRFRAME) {
+        if (get_time_ns(1138, 0)..get_time_ns(1139, 0)).contains(&event.time_ns) {
+            event.time_ns -= get_time_ns(1138, 0) - get_time_ns(1127, 0);
+        }
+    }
+    assert_eq!(early.assert_clean().frames.applied + 3, flight.assert_clean().frames.applied);
+}
+
+#[test]
 fn p3_setpoint_that_a_killed_surface_remembers_executed_with_the_first_majority() {
     for end in [1110, 1130] {
         assert_eq!(create_killed_surface(end - 1, CLIMB_FRAME..end).assert_clean().commands.counts.executed, 2);
