@@ -112,3 +112,20 @@ Narrowed in c0af976, each with a test that the old clause would pass:
 - `api.gap` excuses a generated ID only within 2 s of a restart that overlaps another replica's fault, and never with one gateway.
 
 `find_witness` and the early sample stay. The first needs an ID in the request to the physics. The second can't be avoided when the frame time jumps back, which a sensor learns a round trip later.
+
+## The last fixes, up to 528f493
+
+The verdicts are model-labelled, and come from reading each change. Only seed 54173 was run.
+
+| Change | Verdict | What would pass |
+|---|---|---|
+| 0a7e812, 214747a, dfddcfb, c0af976 | Stricter | Each only narrows an excuse. 214747a has no test of its own. |
+| c96b331 | Stricter | A surface with its memory must count on from its last output. The test that ordinary frames store nothing now skips the first output, and only that. |
+| 28fe1eb | Stricter | It only adds a scenario. |
+| 4ec2fc8 | As strict | The goals, bounds and faults are the same. The release still precedes the window, and the fuel cut is now inside it. |
+| fb82bd7 | Stricter, but for one case | A delivery now stands in only on one host that lost the airframe's disk. There, a second effect can take the ID of an earlier delivery without an event, as listed above. |
+| 78ce96e | Wider | A restarted airframe that confirms an inherited effect which never occurred, or occurred late. The checker takes its frame from the device's memory and its time from the binding, so the host's clock can't contradict it. The promise check still needs the effect at the physics, and uses their time. |
+| d12f1db | Wider | A device process that stops in order by mistake and never returns: no missing safe output is reported after its `stopped`, though the frames count as missed. Up to that event the check is stricter, by as much as 2 s. |
+| a8cb13a | Wider | A gateway that never merges or closes a refusal on a fork. The simulator follows the product's own parents, and then spares that refusal and every earlier write at each later loss of the journal, with no time limit and even if a controller has a copy. |
+
+Seed 54173 is outside the assumption, as a8cb13a says: the gateway was killed 78 ms after it showed the refusal. The promise check's `may_forget_refusal` has the time limit that the simulator lacks.
