@@ -35,3 +35,27 @@ We found no mechanism but the 5% more CPU time, and have not profiled it. It was
 - The 1,156 are unexplained: no stall was recorded, and the same seed missed 5 and 0 in series 2. Every miss of series 2 was in a stall of the host.
 - In the first two pairs of series 3, the host withheld 700 to 1,300 CPU seconds in each run. The four violations that we read are safe outputs that began after 160 to 165 ms, where 120 are due; the older checker has no such clause.
 - Under that starvation, 62 to 70% of the missed frames were in the safe state, against 8 to 14% before. Leaving it now waits for a report of the one device process, which is the likely cause.
+
+## The profile, and a second comparison
+
+`perf` on one of 12 four-core machines with 96 aircraft, in percent of all four cores, of which 64% were halted:
+
+| Part | Share |
+|---|---|
+| The onboard processes, in the kernel | 9.2 |
+| The onboard processes, in user space | 4.6, of which `memmove` 0.5 |
+| The tunnel, and the virtual network device's workers | 14.2 |
+| The idle task's own work, mostly switches and soft interrupts | 4.4 |
+| The machine's memory monitor | 1.5 |
+| A gateway replica, the recorder and the rest | about 2 |
+
+No symbol of the product has over 0.5%. The redesign's larger records can't explain a sixfold loss, since all of user space is an eighth of the busy time.
+So we measured again, with 88 aircraft on four sets of 11 machines for 20 s, both builds without LTO:
+
+| Series | 64b7c1d | With the redesign | CPU for a frame, µs |
+|---|---|---|---|
+| 1 | 11; three runs lost to a port clash of the run before | 1,341; 2,580; 955; 591 | 1,593; 1,709 |
+| 2 | 23; 432; 602; 45 | 4,920; 250; 91; 23 | 1,655; 1,641 |
+| 3 | 91; 34; 80; 11; 4,966; 693; 148; 11 | 57; 23; 830; 57; 1,920; 386; 1,125; 45 | 1,674; 1,721 |
+
+The redesign missed more in 7 of these 13 pairs. The machines decide far more than the build. [`SCHED_BATCH`](normal-priority.md#no-preemption-at-a-wake-up) then took back the CPU time.

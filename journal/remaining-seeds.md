@@ -256,3 +256,7 @@ follows a heartbeat, and expired too: 1 to 4 executed in a second where 50 could
 
 Refusing at admission what can't make it would need an estimate of the queue's speed, and would refuse some that could execute. Instead a channel now skips a setpoint whose last
 version has expired. That is safe whatever the clocks say, since a record takes only a higher number than its parent's. The seed executes 8,849 of its 11,949 commands, where it executed 4,296.
+
+The first form of the controllers' answer passed every seed, and left 301 discrete commands `unknown` in the `restarts` campaigns. A discrete actuator sends its closure to the
+controllers too, and they repeated that in place of a denial. The simulator accepts `unknown` after such faults, and the scripted tests had only setpoints.
+The [journal's model](journal-model.md) has neither versions nor denials.
