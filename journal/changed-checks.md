@@ -129,3 +129,8 @@ The verdicts are model-labelled, and come from reading each change. Only seed 54
 | a8cb13a | Wider | A gateway that never merges or closes a refusal on a fork. The simulator follows the product's own parents, and then spares that refusal and every earlier write at each later loss of the journal, with no time limit and even if a controller has a copy. |
 
 Seed 54173 is outside the assumption, as a8cb13a says: the gateway was killed 78 ms after it showed the refusal. The promise check's `may_forget_refusal` has the time limit that the simulator lacks.
+
+| Later change | Verdict, model-labelled | What would pass |
+|---|---|---|
+| The checker infers no output between a recorded epoch and the next recorded exit from the safe output | Slightly wider | A whole flight between the two that an overflow of the ring hides. The overflow violates `record`. |
+| The surface forgets earlier epochs after a loss; the fixture's controllers deny each probe | As strict | |

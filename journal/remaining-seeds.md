@@ -243,7 +243,8 @@ that a forgotten boot may have signed.
 
 That leaves backups of a clean stop, which nobody can tell from the stop itself: the gateway outlives the stop, signs the command again, it executes, and then both the device and the
 journal are restored. The discrete devices had the same hole. An intact controller holds the receipt, but its answer raced with the device's. A controller now answers a probe either way, and a
-closure from an unproven device counts only after both have said no. Such a device needs both controllers anyway.
+closure for an earlier boot or epoch counts only after both have said no. We first asked that only if the device's mark was unproven, but the gateway's own closure proves
+the mark, so its next boot refused the command.
 
 **54173: the simulator was wrong.** Three replicas on an empty journal refused a cancelled command before they knew any frame, so its record had the number 235,190.
 The simulator keeps a refusal in the journal until a device's mark has reached it, and took the mark 92,160,000,102,401 to have done so. It then destroyed the only copy,

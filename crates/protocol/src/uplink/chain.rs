@@ -38,8 +38,6 @@ pub struct Chain {
     pub has_read_mark: bool,
     /// That mark's sequence number, if this boot read it.
     pub first_mark_sequence: Option<Sequence>,
-    /// Whether this boot read that mark, and the device had forgotten nothing.
-    pub was_mark_proven: bool,
     /// Whether it had no gap in the last poll.
     pub is_complete: bool,
     /// Whether the next poll gives up the missing records.
@@ -94,8 +92,7 @@ impl Chain {
         }
         if !self.has_read_mark {
             self.first_mark_sequence = Some(mark.map(|mark| mark.sequence).unwrap_or_default());
-            self.was_mark_proven = !is_unproven && mark.is_some();
-            self.state.missing.extend((!self.was_mark_proven).then_some(UNREAD_LOG));
+            self.state.missing.extend((is_unproven || mark.is_none()).then_some(UNREAD_LOG));
         }
         true
     }

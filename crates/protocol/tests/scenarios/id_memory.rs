@@ -620,21 +620,23 @@ fn p2_command_of_a_backup_is_not_refused_while_a_controller_may_hold_its_receipt
         packet.receiver == SECOND_CONTROLLER && matches!(packet.message, Message::Inquiry { .. })
     });
     aircraft.restore_journal(journal);
-    aircraft.run_frames(400);
-    assert_eq!(aircraft.history.get_state("climb"), Some(CommandState::Unknown));
+    // The second boot finds a mark that the first has proven.
+    for _ in 0..2 {
+        aircraft.run_frames(400);
+        assert_eq!(aircraft.history.get_state("climb"), Some(CommandState::Unknown));
+        aircraft.restart_process(Process::GATEWAY, Disk::Keep);
+    }
     aircraft.clear_filters();
-    aircraft.wait_for_state("climb", CommandState::Executed, 100);
+    aircraft.wait_for_state("climb", CommandState::Executed, 200);
 }
 
 #[test]
 fn p2_inherited_release_is_refused_although_the_controllers_have_logged_its_closure_first() {
     let mut aircraft = Aircraft::start_flying();
-    aircraft.world.restart_discrete_devices(Some(Default::default()));
-    aircraft.run_frames(60);
     aircraft.drop_packets(|packet| matches!(packet.message, Message::Uplink { .. }));
     aircraft.release_cargo("cargo");
     aircraft.run_frames(2);
-    // The mark is not yet proven, so the refusal needs both controllers.
+    // The command names an earlier boot, so the refusal needs both controllers.
     [Process::GATEWAY, Process::CARGO].into_iter().for_each(|process| aircraft.restart_process(process, Disk::Keep));
     aircraft.rewrite_packets(|packet| {
         let is_inquiry = matches!(packet.message, Message::Inquiry { .. }) && packet.receiver != Process::CARGO;
