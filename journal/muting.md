@@ -20,3 +20,9 @@ tells from a babbling peer.
 **Libraries.** `rustix::net::sendmmsg` replaced 45 lines of unsafe code when the cookie needed a second buffer. `rustix` has no
 `recvmmsg`. The limiter stays hand-written, since it charges a backlog from the time at which the queue was last empty, which a general token
 bucket does not. The mailbox stays too: it is a sequence lock for messages of varying length between processes, and a writer may be killed.
+
+## The gateway's burst after a slow sync
+
+A gateway sends nothing until its earlier writes are durable, so a sync of 0.4 to 1.8 s ends in a burst of every held datagram. The controllers muted it, and lost their
+copies of new records. In seeds 18452 and 99241 of [a trial build](three-machines.md) the journal was lost next, which left a gap that only a waiver ended. The gateway's burst is now 4,096 datagrams at the same
+rate. Mutes of any peer fell from 62 to 2 and from 21 to 14 in those seeds, and both pass. Dropping repeated datagrams from the held ones would treat the cause, and was not built; a burst can still overflow a socket.

@@ -9,6 +9,8 @@ use gerrow_record::Process;
 /// 5,000 datagrams a second, or 100 a frame. A state transfer has 64.
 const DATAGRAM_COST_NS: i64 = 200_000;
 const BURST_NS: i64 = 256 * DATAGRAM_COST_NS;
+/// A gateway holds its datagrams during a sync, and sends them together when that ends.
+const GATEWAY_BURST_NS: i64 = 16 * BURST_NS;
 const MUTE_NS: i64 = 200_000_000;
 
 /// The peers by process index, and then all unauthenticated senders as one source.
@@ -34,7 +36,7 @@ fn get_source_index(sender: Option<Process>) -> usize {
 
 impl RateLimiter {
     pub fn new(now_ns: i64) -> Self {
-        let paid_until_ns = [now_ns - BURST_NS; SOURCE_COUNT];
+        let paid_until_ns = [now_ns - GATEWAY_BURST_NS; SOURCE_COUNT];
         Self { paid_until_ns, drained_ns: now_ns, last_batch_ns: now_ns, muted_sources: 0, unmute_ns: None }
     }
 
@@ -44,7 +46,8 @@ impl RateLimiter {
             return false;
         }
         let paid_until_ns = &mut self.paid_until_ns[get_source_index(sender)];
-        *paid_until_ns = (self.drained_ns - BURST_NS).max(*paid_until_ns) + DATAGRAM_COST_NS;
+        let burst_ns = if sender == Some(Process::GATEWAY) { GATEWAY_BURST_NS } else { BURST_NS };
+        *paid_until_ns = (self.drained_ns - burst_ns).max(*paid_until_ns) + DATAGRAM_COST_NS;
         let is_admitted = *paid_until_ns <= now_ns;
         if !is_admitted {
             self.muted_sources |= 1 << get_source_index(sender);
@@ -106,6 +109,13 @@ mod tests {
         assert_eq!(count_admitted(&mut limiter, 10_000, 1, 500), 500);
         // The allowance for the pause ends with its backlog.
         assert_eq!(count_admitted(&mut limiter, 10_000, 1, 1000), 256);
+    }
+
+    #[test]
+    fn gateway_has_a_longer_burst_at_the_same_rate() {
+        let (mut limiter, source) = (RateLimiter::new(0), Process::GATEWAY.get_index());
+        assert_eq!(count_admitted(&mut limiter, 0, source, 4096), 4096);
+        assert_eq!(count_admitted(&mut limiter, 20, source, 1000), 100);
     }
 
     #[test]
