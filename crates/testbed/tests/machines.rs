@@ -43,7 +43,7 @@ fn a_host_fault_hits_each_onboard_process_of_exactly_one_of_six_aircraft() {
         };
         let targets: Vec<_> =
             collect_events(&["duration_s = 1"], aircraft).into_iter().filter_map(get_target).collect();
-        for class in [ProcessSet::COMPUTERS, ProcessSet::SENSORS, ProcessSet::LANES] {
+        for class in [ProcessSet::CHANNELS, ProcessSet::CONTROLLERS, ProcessSet::SENSORS, ProcessSet::LANES] {
             assert!(targets.iter().filter(|&&target| class.has_any(target)).count() <= 1, "{targets:?}");
         }
         all_targets.extend(targets);

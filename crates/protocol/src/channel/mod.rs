@@ -99,23 +99,29 @@ impl Channel {
         self.parents.states.prune_records(frame);
     }
 
-    /// Sends the exchange to the next channel once the samples are complete. It goes to both peers when it asks for
-    /// samples, the peers may hold others or a repair has failed, and to a peer that has asked when there is something new for it.
+    /// Sends the exchange to the next channel with one lane or after a repair. It goes to both peers when it asks for
+    /// samples, the peers may hold others or a lane asks for a repair, and to a peer that has asked when there is something new for it.
     fn send_exchange(&mut self, parent: Option<Parent>, is_complete: bool, is_request: bool, context: &mut Context) {
         let (lanes, frame) = (&self.parents.lanes, self.frame);
         let (held, repair_round) = (self.samples.get_held_mask(), lanes.get_repair_round(frame));
         let parent = parent.and_then(|parent| self.parents.get_record(parent));
-        let may_peers_differ = self.samples.has_recent_conflict()
+        // An absent sensor may be a lost machine, which leaves the vote nothing to spare.
+        let may_peers_differ = held.count_ones() < 3 && context.get_topology().has_redundant_lanes()
+            || self.samples.has_recent_conflict()
             || lanes.needs_every_path(frame) && self.samples.get_relayed_mask() != 0
             || parent.is_some_and(|parent| held & create_mask(|sensor| parent.inputs.samples[sensor].is_none()) != 0);
         let mut message = None;
+        // With three lanes, the one beside a channel tells it the parent, and the vote masks a sample that it lacks.
+        let needs_ring = !context.get_topology().has_redundant_lanes() || lanes.needs_every_path(frame);
         for (step, peer) in [1, 2].map(|step| (step, (context.get_process().get_index() + step) % 3)) {
             let is_reply = self.has_requested[peer] && self.samples.has_more_than(peer);
             // A peer that lacks a sample in every frame soon may not ask any more.
             let may_lack_sample =
                 lanes.needs_every_path(frame) && frame <= self.request_frames[peer] + REDUNDANT_FRAMES;
             let is_due = match self.last_exchanges[peer] {
-                None => is_complete && (step == 1 || may_peers_differ || may_lack_sample) || repair_round > 1,
+                None => {
+                    is_complete && (step == 1 && needs_ring || may_peers_differ || may_lack_sample) || repair_round > 0
+                }
                 Some(round) => round.max(1) < repair_round,
             };
             if held == 0 || !(is_request || is_reply || is_due) {
@@ -326,9 +332,6 @@ impl Machine for Channel {
         let parent_samples = parent.and_then(|parent| Some(&self.parents.get_record(parent)?.inputs.samples));
         let is_complete = held != 0 && self.samples.get_expected_mask(parent_samples) & !held == 0;
         let repair_round = self.parents.lanes.get_repair_round(frame);
-        if std::mem::replace(&mut self.last_repair_round, repair_round) < repair_round {
-            context.send_message(iter_sensors(!held), &Message::SampleRequest);
-        }
         let is_chosen = self.parents.lanes.is_chosen(frame);
         // P1: the rounds depend on `Tuning`, and may be over before a healthy sensor's sample comes.
         let is_waiting = !is_chosen
@@ -340,6 +343,11 @@ impl Machine for Channel {
             |timer: &RoundTimer<1>| is_complete || held.count_ones() >= min_count && timer.get_round(frame) > 1;
         let is_request =
             held != 0 && !is_chosen && !has_enough(&self.timer) && self.timer.poll_round(frame, 1, context);
+        // No peer may hold the second sample, and a repair's vote on one would compete with the vote on both.
+        let lacks_pair = is_request && held.count_ones() < 2;
+        if std::mem::replace(&mut self.last_repair_round, repair_round) < repair_round || lacks_pair {
+            context.send_message(iter_sensors(!held), &Message::SampleRequest);
+        }
         self.send_exchange(parent, is_complete, is_request, context);
         if let Some(parent) = parent.filter(|_| is_complete || !is_chosen && !is_waiting && has_enough(&self.timer)) {
             self.cast_votes(parent, context);
