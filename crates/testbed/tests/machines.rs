@@ -76,7 +76,7 @@ fn without_loss_no_fault_of_one_machine_costs_a_frame_or_a_setpoint() {
     ];
     kinds.into_par_iter().for_each(|kind| {
         let fault = format!("fault = [{{kind = {kind}, target = 'host', per_minute = 120, duration_ms = 700}}]");
-        let report = check_seeds(&["duration_s = 8", "bus.loss = 0", "uplinks.per_hour = 30000", &fault], 0..1);
+        let report = check_seeds(&["duration_s = 8", "bus.loss = 0", "uplinks.per_hour = 30000", &fault], 0..8);
         let counts = report.commands.counts;
         assert!(report.totals.faults_injected >= 12 && counts.submitted > 30, "{kind}");
         assert_eq!((report.frames.missed, counts.acknowledged), (0, counts.submitted), "{kind}");

@@ -9,7 +9,7 @@
 //! | the peers have not supplied the rest in one round | two samples |
 //! | and a lane asks for repair, or two sensors are silent | one sample |
 //! | both peers dispute a sample, or the only peer does and no lane attests it | also the others alone |
-//! | a repair has failed | also those without a command that a peer lacks |
+//! | two rounds of repair have failed | also those without a command that a peer lacks |
 //! | the law fails on a setpoint | those without it |
 //!
 //! In every 16th frame, a sensor that the parent left out has until mid-frame.
@@ -60,6 +60,8 @@ pub struct Channel {
     parents: ParentTracker,
     commands: CommandQueue,
     attempts: Vec<Attempt>,
+    /// The last frame in which it voted with every expected sample.
+    complete_vote_frame: Frame,
     timer: RoundTimer<1>,
     last_repair_round: u8,
     /// For each peer, the repair round of the last exchange that it was sent in this frame.
@@ -167,11 +169,13 @@ impl Channel {
     fn cast_votes(&mut self, parent: Parent, context: &mut Context) {
         let repair_round = self.parents.lanes.get_repair_round(self.frame);
         let command = match self.attempts.iter().find(|attempt| attempt.parent == parent) {
-            // Two channels have voted without a late sample, and another record would only compete with theirs.
+            // Two channels have voted without a late sample, and another record would only compete with theirs. Two
+            // lanes can't settle that, and a sensor that nobody expected may have a lane beside it that still starts.
             Some(first)
                 if repair_round == 0
                     && !self.parents.lanes.needs_every_path(self.frame)
-                    && self.samples.is_shared_by_peer(&first.inputs.samples) =>
+                    && (self.complete_vote_frame == self.frame
+                        || self.samples.is_shared_by_peer(&first.inputs.samples)) =>
             {
                 return;
             }
@@ -181,8 +185,9 @@ impl Channel {
         };
         let unattested = self.poll_attestations(context);
         let inputs = FrameInputs { samples: self.samples.get_values(), command, reset: parent.needs_reset };
+        // An earlier fallback would compete with the vote of a peer that got the command in the first round.
         let is_in_doubt =
-            repair_round > 1 && inputs.command.as_ref().is_some_and(|command| !self.commands.is_agreed(command));
+            repair_round > 2 && inputs.command.as_ref().is_some_and(|command| !self.commands.is_agreed(command));
         let without_command =
             is_in_doubt.then(|| (FrameInputs { command: None, ..inputs.clone() }, Note::FallbackVote));
         let disputed = self.samples.get_disputed_mask() | unattested;
@@ -275,6 +280,7 @@ impl Hash for Channel {
     fn hash<H: Hasher>(&self, hasher: &mut H) {
         (self.frame, &self.samples, &self.parents, &self.commands, &self.attempts, &self.timer).hash(hasher);
         (self.last_exchanges, self.has_requested, self.request_frames, self.attestation_request_frame).hash(hasher);
+        self.complete_vote_frame.hash(hasher);
     }
 }
 
@@ -351,6 +357,9 @@ impl Machine for Channel {
         self.send_exchange(parent, is_complete, is_request, context);
         if let Some(parent) = parent.filter(|_| is_complete || !is_chosen && !is_waiting && has_enough(&self.timer)) {
             self.cast_votes(parent, context);
+            if is_complete {
+                self.complete_vote_frame = frame;
+            }
         }
         self.commands.bind_discrete_command(context);
         self.parents.request_status(frame, context);
