@@ -4,8 +4,8 @@ use std::fs;
 
 use tempfile::tempdir;
 
-use crate::service::{Service, export_events, run_gerrow};
-use crate::{format_host_command, list_hosts};
+use crate::service::{Service, run_gerrow};
+use crate::{format_host_command, list_executed_ids, list_hosts};
 
 /// P2.
 #[test]
@@ -27,7 +27,8 @@ fn version_3_of_the_fleet_file_keeps_every_outcome_and_setpoint_of_version_2() {
         let aircraft = services[0]
             .wait_for_aircraft(|aircraft| heading_id.is_none() || aircraft["setpoints"] != initial_setpoints);
         services.into_iter().for_each(Service::stop_process);
-        (aircraft["setpoints"].clone(), export_events(root, &hosts.join(" "), "effect").len())
+        let executed_ids = list_executed_ids(root, &hosts.join(" "));
+        (aircraft["setpoints"].clone(), executed_ids.iter().filter(|&id| id == "cargo").count())
     };
     write_file(2);
     run_gerrow(root, "keygen fleet.toml --output-directory keys", 0);

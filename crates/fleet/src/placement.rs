@@ -219,7 +219,10 @@ mod tests {
             let new = create_fleet(host_count, 100, Topology::THREE_LANES);
             let old = Fleet { placement: Placement::SixMachines, ..new.clone() };
             for aircraft in 0..100 {
-                assert_eq!(count_hosts(&old, aircraft, &Process::COMPUTERS), 5);
+                let log_holders = [&Process::CONTROLLERS, &Process::ACTUATORS[1..]].concat();
+                for group in [&Process::COMPUTERS[..], &Process::SENSORS, &Process::LANES, &log_holders] {
+                    assert_eq!(count_hosts(&old, aircraft, group), group.len());
+                }
                 for process in [&Process::CONTROLLERS[..], &Process::LANES, &[Process::AIRFRAME]].concat() {
                     let id = ProcessId { aircraft, process };
                     assert_eq!(old.get_host(id), new.get_host(id), "{id}");
