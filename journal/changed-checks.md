@@ -134,5 +134,3 @@ Seed 54173 is outside the assumption, as a8cb13a says: the gateway was killed 78
 |---|---|---|
 | The checker infers no output between a recorded epoch and the next recorded exit from the safe output | Slightly wider | A whole flight between the two that an overflow of the ring hides. The overflow violates `record`. |
 | The surface forgets earlier epochs after a loss; the fixture's controllers deny each probe | As strict | |
-| `hosts.placement` and the placement's tests, on three machines | Wider by design | A channel and a controller on one machine. That the controllers are apart from the discrete actuators is new. |
-| The input that one channel gets just before the cutoff | As strict | It also runs with a sensor that the channels still expect. |

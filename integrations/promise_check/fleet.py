@@ -76,7 +76,7 @@ class Fleet:
     def write_fleet_file(self) -> None:
         gateway_names = [self.names[host] for host in self.gateway_hosts]
         settings = {
-            "version": 3,
+            "version": 2,
             "aircraft": self.layout.aircraft_count,
             "surface_lanes": self.layout.lane_count,
             "hosts": self.names[: self.gateway_hosts.start],
@@ -136,8 +136,7 @@ def check_placement(flight: Flight) -> Iterator[Violation]:
     hosts: dict[str, set[int]] = defaultdict(set)
     for event in flight.by_name["started"]:
         hosts[event["label"]].add(event["host"])
-    log_holders = [(*CONTROLLERS, f"actuator:{name}") for name in ("cargo", "engine", "fuel")]
-    for group in (CHANNELS, flight.lanes, SENSORS, *log_holders) if flight.lanes[1:] else (CHANNELS + CONTROLLERS,):
+    for group in (CHANNELS + CONTROLLERS, *((flight.lanes, SENSORS) if flight.lanes[1:] else ())):
         group_hosts = [host for name in group for host in hosts[name]]
         if not len(group_hosts) == len(set(group_hosts)) == len(group):
             yield flight.report_violation("hosts.placement", f"{group} are on the hosts {group_hosts}")

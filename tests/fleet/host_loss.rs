@@ -7,17 +7,17 @@ use crate::service::{Service, export_events, run_gerrow, send_signal, wait_for_e
 use crate::wait::wait_until;
 use crate::{format_host_command, list_hosts, write_fleet};
 
-const ONBOARD_HOST_COUNT: usize = 3;
+const ONBOARD_HOST_COUNT: usize = 6;
 /// Three times the gap after which the surface goes to the safe output.
 const OUTAGE_FRAME_COUNT: u64 = 15;
 
 /// P1 to P5.
 #[test]
 fn aircraft_fly_on_while_each_onboard_host_is_paused_and_killed() {
-    let (directory, hosts) = (tempdir().unwrap(), list_hosts(7, ONBOARD_HOST_COUNT as u32 + 2));
+    let (directory, hosts) = (tempdir().unwrap(), list_hosts(7, 8));
     let (onboard, [ground, rig]) = hosts.split_last_chunk().unwrap();
     let keys = format!("hosts = {onboard:?}\ngateway_hosts = ['{ground}']\nairframe_hosts = ['{rig}']");
-    write_fleet(directory.path(), &format!("version = 3\naircraft = 1\n{keys}"));
+    write_fleet(directory.path(), &format!("version = 2\naircraft = 1\n{keys}"));
     let start_host = |host: &String| Service::start_process(directory.path(), &format_host_command("fleet.toml", host));
     let (ground, rig) = (start_host(ground), start_host(rig));
     let mut services: Vec<_> = onboard.iter().map(start_host).collect();

@@ -6,7 +6,6 @@ mod host_loss;
 mod identity;
 #[path = "../support/physics.rs"]
 mod physics;
-mod placement;
 mod record;
 mod service;
 #[path = "../support/wait.rs"]
@@ -27,9 +26,9 @@ fn list_executed_ids(directory: &Path, records: &str) -> Vec<String> {
     events.iter().map(|event| event["id"].as_str().unwrap().to_owned()).collect()
 }
 
-/// Returns up to 8 loopback addresses that are unique to this process and `test_index`, which is below 16.
+/// Returns up to 8 loopback addresses that are unique to this process and `test_index`, which is below 8.
 fn list_hosts(test_index: u32, host_count: u32) -> Vec<String> {
-    let first_address = 127 << 24 | (1 + std::process::id() % 0x1_fff0) << 7 | test_index << 3;
+    let first_address = 127 << 24 | (1 + std::process::id() % 0x3_fff0) << 6 | test_index << 3;
     (0..host_count).map(|index| Ipv4Addr::from_bits(first_address | index).to_string()).collect()
 }
 

@@ -11,10 +11,11 @@ use gerrow_record::Topology;
 use serde::Deserialize;
 
 use crate::{
-    ApiAddress, DEFAULT_BASE_PORT, Fleet, GatewaySettings, Placement, add_multi_host_tuning, get_default_replica_count,
+    ApiAddress, DEFAULT_BASE_PORT, Fleet, GatewaySettings, add_multi_host_tuning, get_default_replica_count,
+    get_default_topology,
 };
 
-const VERSION: u32 = 3;
+const VERSION: u32 = 2;
 const DEFAULT_API_PORT: u16 = 8080;
 const MAX_FILE_BYTES: u64 = 1 << 20;
 
@@ -84,11 +85,9 @@ impl FleetFile {
             ("gateway.port", self.gateway.iter().any(|table| table.port.is_some())),
         ];
         match (version, new_keys.iter().find(|(_, is_present)| *is_present)) {
-            (1, Some((key, _))) => {
-                bail!("the key `{key}` needs `version = 2` or later; CHANGELOG.md has the upgrade step")
-            }
+            (1, Some((key, _))) => bail!("the key `{key}` needs `version = 2`; CHANGELOG.md has the upgrade step"),
             (1, None) => {}
-            (2..=VERSION, _) => ensure!(self.relays.is_none(), "version {version} has no key `relays`; delete it"),
+            (VERSION, _) => ensure!(self.relays.is_none(), "version 2 has no key `relays`; delete it"),
             _ => bail!("version is {version}; this build reads 1 to {VERSION}"),
         }
         Ok(version)
@@ -159,10 +158,9 @@ impl Fleet {
         }
         let onboard_host_count = file.hosts.len();
         let gateway_hosts = onboard_host_count..onboard_host_count + file.gateway_hosts.len();
-        let placement = if version < 3 { Placement::SixMachines } else { Placement::ThreeMachines };
         let (topology, replica_count) = match version {
             1 => (Topology::ONE_LANE, 1),
-            _ => (placement.get_default_topology(onboard_host_count), get_default_replica_count(gateway_hosts.end)),
+            _ => (get_default_topology(onboard_host_count), get_default_replica_count(gateway_hosts.end)),
         };
         let mut fleet = Self {
             aircraft_count: file.aircraft,
@@ -170,7 +168,6 @@ impl Fleet {
             airframe_host_indexes: (gateway_hosts.end..).take(file.airframe_hosts.len()).collect(),
             hosts: [file.hosts, file.gateway_hosts, file.airframe_hosts].concat(),
             topology: file.surface_lanes.unwrap_or(topology),
-            placement,
             base_port: file.base_port.unwrap_or(DEFAULT_BASE_PORT),
             gateways: Vec::new(),
             tuning: file.tuning,
@@ -231,8 +228,6 @@ mod tests {
             ("relays = false", 6, 1, &[0][..]),
             ("version = 2", 2, 1, &[0]),
             ("version = 2", 4, 1, &[0, 1, 2]),
-            ("version = 3", 2, 1, &[0]),
-            ("version = 3", 3, 3, &[0, 1, 2]),
             ("version = 2\nairframe_hosts = ['rig']", 5, 3, &[0, 1, 2]),
             ("version = 2\ngateway_hosts = ['ground']", 5, 3, &[5, 0, 1]),
             ("version = 2\nsurface_lanes = 1\n[[gateway]]\nhost = 'h3'", 5, 1, &[3]),
@@ -247,7 +242,7 @@ mod tests {
     #[test]
     fn errors_name_the_key() {
         for (prefix, expected) in [
-            ("version = 4", "version is 4"),
+            ("version = 3", "version is 3"),
             ("surface_lanes = 3", "`surface_lanes` needs `version = 2`"),
             ("version = 2\nsurface_lanes = 2", "surface_lanes is 2"),
             ("version = 2\nrelays = false", "no key `relays`"),

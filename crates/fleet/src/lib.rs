@@ -21,7 +21,7 @@ pub use addresses::AddressBook;
 pub use file::{DisabledRelays, read_bounded_file};
 pub use identity::read_or_create_fleet_id;
 pub use keys::{HostKeys, read_hexadecimal_key, read_mirrored_secret, read_or_create_secret};
-pub use placement::{Placement, compute_gateway_aircraft};
+pub use placement::compute_gateway_aircraft;
 
 pub const MAX_AIRCRAFT_COUNT: u32 = 100_000;
 /// With 12 hosts or more, 4,000 aircraft then stay below port 16384.
@@ -31,6 +31,8 @@ const LOCAL_BASE_PORT: u16 = 16_384;
 
 /// The replicas of a gateway that survives the loss of one.
 const REPLICA_COUNT: usize = 3;
+/// The fewest onboard hosts on which an aircraft's five computers are apart.
+const MIN_REDUNDANT_HOST_COUNT: usize = 5;
 
 /// The keys of `[tuning]` in 0.1.0, which chose the message pattern.
 const REMOVED_TUNING_KEYS: [&str; 9] = [
@@ -118,8 +120,7 @@ pub struct HostAllocation {
 
 impl HostAllocation {
     pub fn get_topology(&self, host_count: usize, gateway_count: u32) -> Topology {
-        let onboard_host_count = self.get_gateway_hosts(host_count, gateway_count).start;
-        self.topology.unwrap_or(Placement::ThreeMachines.get_default_topology(onboard_host_count))
+        self.topology.unwrap_or(get_default_topology(self.get_gateway_hosts(host_count, gateway_count).start))
     }
 
     fn count_replicas(&self, host_count: usize) -> usize {
@@ -148,12 +149,15 @@ pub struct Fleet {
     /// If it is empty, each airframe is on one of its aircraft's onboard hosts.
     pub airframe_host_indexes: Vec<usize>,
     pub topology: Topology,
-    pub placement: Placement,
     /// Each host's lowest UDP port.
     pub base_port: u16,
     /// They own consecutive, equal ranges of aircraft.
     pub gateways: Vec<GatewaySettings>,
     pub tuning: Tuning,
+}
+
+fn get_default_topology(onboard_host_count: usize) -> Topology {
+    if onboard_host_count >= MIN_REDUNDANT_HOST_COUNT { Topology::THREE_LANES } else { Topology::ONE_LANE }
 }
 
 fn get_default_replica_count(host_count: usize) -> usize {
@@ -190,7 +194,6 @@ impl Fleet {
             onboard_host_count,
             airframe_host_indexes: (gateway_hosts.end..host_count).collect(),
             topology: allocation.get_topology(host_count, gateway_count),
-            placement: Placement::ThreeMachines,
             base_port: DEFAULT_BASE_PORT,
             gateways: (0..gateway_count as usize).map(create_gateway).collect(),
             tuning: Tuning::default(),
@@ -247,7 +250,6 @@ impl Fleet {
             onboard_host_count,
             &self.airframe_host_indexes,
             topology,
-            self.placement,
             base_port,
             gateway_hosts,
             tuning,

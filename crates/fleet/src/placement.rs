@@ -8,7 +8,6 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use gerrow_record::{Manifest, Process, Role, Topology};
-use serde::Serialize;
 
 use crate::{Fleet, GatewaySettings, ProcessId};
 
@@ -19,25 +18,8 @@ pub fn compute_gateway_aircraft(aircraft: u32, aircraft_count: u32, gateway_coun
     first..aircraft_count.min(first + range_length)
 }
 
-/// How many machines an aircraft with three lanes has. Key files and wiring depend on it, so a fleet file's version fixes it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
-pub enum Placement {
-    /// Each has a sensor, a channel and a lane, so fewer datagrams cross the network.
-    ThreeMachines,
-    /// That of version 2: the lanes and the controllers are apart from the channels.
-    SixMachines,
-}
-
-impl Placement {
-    /// Returns three lanes if no machine then has two redundant processes.
-    pub(crate) fn get_default_topology(self, onboard_host_count: usize) -> Topology {
-        let min_host_count = if self == Self::ThreeMachines { 3 } else { 5 };
-        if onboard_host_count >= min_host_count { Topology::THREE_LANES } else { Topology::ONE_LANE }
-    }
-}
-
 /// Returns the index of the unit of an onboard process or the airframe. The airframe is in the last one.
-fn get_unit(topology: Topology, placement: Placement, process: Process) -> usize {
+fn get_unit(topology: Topology, process: Process) -> usize {
     if topology == Topology::ONE_LANE {
         // The aircraft can't fly without the lane's machine anyway. With the sensors and `controller:0` there too, a
         // frame crosses the network twice instead of three times.
@@ -47,13 +29,11 @@ fn get_unit(topology: Topology, placement: Placement, process: Process) -> usize
             _ => 4,
         };
     }
-    // Whatever stores data is in the units 3 to 5 of both placements, so an upgrade moves no file.
-    let is_spread = placement == Placement::SixMachines;
     match (process.get_role(), process.get_lane()) {
-        (Role::Channel(index) | Role::Sensor(index), _) if is_spread => index,
-        (Role::DiscreteActuator, _) if is_spread => process.get_index() - Process::CARGO.get_index(),
-        (Role::Channel(index) | Role::Sensor(index) | Role::Controller(index), _) | (_, Some(index)) => 3 + index,
-        // Apart from the controllers, which hold the other copies of the discrete actuators' outcomes.
+        (Role::Channel(index) | Role::Sensor(index), _) => index,
+        (Role::Controller(index), _) | (_, Some(index)) => 3 + index,
+        // Apart from each other, and from the controllers, which hold the other copies of their outcomes.
+        (Role::DiscreteActuator, _) => process.get_index() - Process::CARGO.get_index(),
         _ => 5,
     }
 }
@@ -65,15 +45,14 @@ impl Fleet {
             Process::GATEWAY => self.get_gateway(id.aircraft).host_indexes[0],
             Process::AIRFRAME if !self.airframe_host_indexes.is_empty() => self.get_airframe_host(id.aircraft),
             process => {
-                (id.aircraft as usize + get_unit(self.topology, self.placement, process) * self.get_stride())
-                    % self.onboard_host_count
+                (id.aircraft as usize + get_unit(self.topology, process) * self.get_stride()) % self.onboard_host_count
             }
         }
     }
 
     /// Returns the distance between the hosts of consecutive units, which spreads out a fleet with few aircraft.
     fn get_stride(&self) -> usize {
-        (self.onboard_host_count / (get_unit(self.topology, self.placement, Process::AIRFRAME) + 1)).max(1)
+        (self.onboard_host_count / (get_unit(self.topology, Process::AIRFRAME) + 1)).max(1)
     }
 
     /// Aircraft whose first hosts are a multiple of the stride apart share their onboard hosts. They get the same few
@@ -89,12 +68,9 @@ impl Fleet {
     pub(crate) fn compute_phase_index(&self, aircraft: u32) -> u32 {
         let host_count = self.onboard_host_count as u32;
         let first_host = aircraft % host_count;
-        // Three machines are a sixth of the hosts apart, and twice that puts a host's bursts a third of a frame apart.
-        let is_doubled = (self.topology, self.placement) == (Topology::THREE_LANES, Placement::ThreeMachines);
-        let get_rank = |host: u32| (if is_doubled { 2 * host % host_count } else { host }, host);
-        let preceding_hosts = (0..host_count).filter(|&host| get_rank(host) < get_rank(first_host));
-        let count_aircraft = |host| self.aircraft_count.saturating_sub(host).div_ceil(host_count);
-        preceding_hosts.map(count_aircraft).sum::<u32>() + aircraft / host_count
+        let preceding_count =
+            first_host * (self.aircraft_count / host_count) + first_host.min(self.aircraft_count % host_count);
+        preceding_count + aircraft / host_count
     }
 
     /// Returns whether the host runs the process, or a replica of it.
@@ -170,17 +146,16 @@ mod tests {
 
     #[test]
     fn no_host_has_two_redundant_processes_and_the_load_is_balanced() {
-        for host_count in 3..=64 {
+        let log_holders = [&Process::CONTROLLERS, &Process::ACTUATORS[1..]].concat();
+        for host_count in 5..=64 {
             let fleet = create_fleet(host_count, 400, Topology::THREE_LANES);
             let onboard_host_count = fleet.onboard_host_count;
             for aircraft in 0..400 {
-                for group in [Process::CHANNELS, Process::SENSORS, Process::LANES] {
-                    assert_eq!(count_hosts(&fleet, aircraft, &group), 3);
+                for group in [&Process::COMPUTERS[..], &Process::SENSORS, &Process::LANES, &log_holders] {
+                    assert_eq!(count_hosts(&fleet, aircraft, group), group.len());
                 }
-                for &actuator in &Process::ACTUATORS[1..] {
-                    assert_eq!(count_hosts(&fleet, aircraft, &[&Process::CONTROLLERS[..], &[actuator]].concat()), 3);
-                }
-                assert_eq!(count_hosts(&fleet, aircraft, &Vec::from_iter(fleet.topology.iter_onboard())), 3);
+                let sensors_and_lanes = [Process::SENSORS, Process::LANES].concat();
+                assert_eq!(count_hosts(&fleet, aircraft, &sensors_and_lanes), onboard_host_count.min(6));
             }
             for host_index in 0..onboard_host_count {
                 let count = fleet.iter_processes(host_index).filter(|id| id.process.is_onboard()).count();
@@ -199,35 +174,10 @@ mod tests {
             assert!((48..=66).contains(&fleet.list_aircraft(host_index).len()));
         }
         for host_index in 0..50 {
-            let aircraft_numbers = fleet.list_aircraft(host_index);
-            let phases = Vec::from_iter(BTreeSet::from_iter(
-                aircraft_numbers.iter().map(|&aircraft| fleet.compute_phase_index(aircraft)),
-            ));
-            // Three bursts of 8 aircraft, each at least a quarter of a frame after the last.
-            let gaps = Vec::from_iter(phases.windows(2).map(|pair| pair[1] - pair[0]).filter(|&gap| gap > 1));
-            assert!(phases.len() == 24 && gaps.len() == 2 && gaps.iter().all(|&gap| gap >= 100), "{phases:?}");
-            assert!(
-                BTreeSet::from_iter(aircraft_numbers.iter().map(|&aircraft| fleet.get_airframe_host(aircraft))).len()
-                    <= 4
-            );
-        }
-    }
-
-    #[test]
-    fn upgrade_to_three_machines_moves_no_process_that_stores_data() {
-        for host_count in 5..=64 {
-            let new = create_fleet(host_count, 100, Topology::THREE_LANES);
-            let old = Fleet { placement: Placement::SixMachines, ..new.clone() };
-            for aircraft in 0..100 {
-                let log_holders = [&Process::CONTROLLERS, &Process::ACTUATORS[1..]].concat();
-                for group in [&Process::COMPUTERS[..], &Process::SENSORS, &Process::LANES, &log_holders] {
-                    assert_eq!(count_hosts(&old, aircraft, group), group.len());
-                }
-                for process in [&Process::CONTROLLERS[..], &Process::LANES, &[Process::AIRFRAME]].concat() {
-                    let id = ProcessId { aircraft, process };
-                    assert_eq!(old.get_host(id), new.get_host(id), "{id}");
-                }
-            }
+            // An aircraft's phase is its number.
+            let phases = Vec::from_iter(fleet.list_aircraft(host_index));
+            assert!(phases.windows(2).all(|pair| (8..=10).contains(&(pair[1] - pair[0]))));
+            assert!(BTreeSet::from_iter(phases.iter().map(|&aircraft| fleet.get_airframe_host(aircraft))).len() <= 4);
         }
     }
 }

@@ -74,7 +74,7 @@ mod tests {
     fn aircraft_with_one_placement_have_consecutive_phases() {
         let fleet = create_fleet(6, 14, Topology::THREE_LANES);
         let phase_indexes: Vec<_> = (0..14).map(|aircraft| fleet.compute_phase_index(aircraft)).collect();
-        assert_eq!(phase_indexes, [0, 5, 10, 3, 8, 12, 1, 6, 11, 4, 9, 13, 2, 7]);
+        assert_eq!(phase_indexes, [0, 3, 6, 8, 10, 12, 1, 4, 7, 9, 11, 13, 2, 5]);
     }
 
     #[test]

@@ -9,7 +9,7 @@
 //! | the peers have not supplied the rest in one round | two samples |
 //! | and a lane asks for repair, or two sensors are silent | one sample |
 //! | both peers dispute a sample, or the only peer does and no lane attests it | also the others alone |
-//! | two rounds of repair have failed | also those without a command that a peer lacks |
+//! | a repair has failed | also those without a command that a peer lacks |
 //! | the law fails on a setpoint | those without it |
 //!
 //! In every 16th frame, a sensor that the parent left out has until mid-frame.
@@ -60,8 +60,6 @@ pub struct Channel {
     parents: ParentTracker,
     commands: CommandQueue,
     attempts: Vec<Attempt>,
-    /// The last frame in which it voted with every expected sample.
-    complete_vote_frame: Frame,
     timer: RoundTimer<1>,
     last_repair_round: u8,
     /// For each peer, the repair round of the last exchange that it was sent in this frame.
@@ -101,29 +99,23 @@ impl Channel {
         self.parents.states.prune_records(frame);
     }
 
-    /// Sends the exchange to the next channel with one lane or after a repair. It goes to both peers when it asks for
-    /// samples, the peers may hold others or a lane asks for a repair, and to a peer that has asked when there is something new for it.
+    /// Sends the exchange to the next channel once the samples are complete. It goes to both peers when it asks for
+    /// samples, the peers may hold others or a repair has failed, and to a peer that has asked when there is something new for it.
     fn send_exchange(&mut self, parent: Option<Parent>, is_complete: bool, is_request: bool, context: &mut Context) {
         let (lanes, frame) = (&self.parents.lanes, self.frame);
         let (held, repair_round) = (self.samples.get_held_mask(), lanes.get_repair_round(frame));
         let parent = parent.and_then(|parent| self.parents.get_record(parent));
-        // An absent sensor may be a lost machine, which leaves the vote nothing to spare.
-        let may_peers_differ = held.count_ones() < 3 && context.get_topology().has_redundant_lanes()
-            || self.samples.has_recent_conflict()
+        let may_peers_differ = self.samples.has_recent_conflict()
             || lanes.needs_every_path(frame) && self.samples.get_relayed_mask() != 0
             || parent.is_some_and(|parent| held & create_mask(|sensor| parent.inputs.samples[sensor].is_none()) != 0);
         let mut message = None;
-        // With three lanes, the one beside a channel tells it the parent, and the vote masks a sample that it lacks.
-        let needs_ring = !context.get_topology().has_redundant_lanes() || lanes.needs_every_path(frame);
         for (step, peer) in [1, 2].map(|step| (step, (context.get_process().get_index() + step) % 3)) {
             let is_reply = self.has_requested[peer] && self.samples.has_more_than(peer);
             // A peer that lacks a sample in every frame soon may not ask any more.
             let may_lack_sample =
                 lanes.needs_every_path(frame) && frame <= self.request_frames[peer] + REDUNDANT_FRAMES;
             let is_due = match self.last_exchanges[peer] {
-                None => {
-                    is_complete && (step == 1 && needs_ring || may_peers_differ || may_lack_sample) || repair_round > 0
-                }
+                None => is_complete && (step == 1 || may_peers_differ || may_lack_sample) || repair_round > 1,
                 Some(round) => round.max(1) < repair_round,
             };
             if held == 0 || !(is_request || is_reply || is_due) {
@@ -169,13 +161,11 @@ impl Channel {
     fn cast_votes(&mut self, parent: Parent, context: &mut Context) {
         let repair_round = self.parents.lanes.get_repair_round(self.frame);
         let command = match self.attempts.iter().find(|attempt| attempt.parent == parent) {
-            // Two channels have voted without a late sample, and another record would only compete with theirs. Two
-            // lanes can't settle that, and a sensor that nobody expected may have a lane beside it that still starts.
+            // Two channels have voted without a late sample, and another record would only compete with theirs.
             Some(first)
                 if repair_round == 0
                     && !self.parents.lanes.needs_every_path(self.frame)
-                    && (self.complete_vote_frame == self.frame
-                        || self.samples.is_shared_by_peer(&first.inputs.samples)) =>
+                    && self.samples.is_shared_by_peer(&first.inputs.samples) =>
             {
                 return;
             }
@@ -185,9 +175,8 @@ impl Channel {
         };
         let unattested = self.poll_attestations(context);
         let inputs = FrameInputs { samples: self.samples.get_values(), command, reset: parent.needs_reset };
-        // An earlier fallback would compete with the vote of a peer that got the command in the first round.
         let is_in_doubt =
-            repair_round > 2 && inputs.command.as_ref().is_some_and(|command| !self.commands.is_agreed(command));
+            repair_round > 1 && inputs.command.as_ref().is_some_and(|command| !self.commands.is_agreed(command));
         let without_command =
             is_in_doubt.then(|| (FrameInputs { command: None, ..inputs.clone() }, Note::FallbackVote));
         let disputed = self.samples.get_disputed_mask() | unattested;
@@ -280,7 +269,6 @@ impl Hash for Channel {
     fn hash<H: Hasher>(&self, hasher: &mut H) {
         (self.frame, &self.samples, &self.parents, &self.commands, &self.attempts, &self.timer).hash(hasher);
         (self.last_exchanges, self.has_requested, self.request_frames, self.attestation_request_frame).hash(hasher);
-        self.complete_vote_frame.hash(hasher);
     }
 }
 
@@ -338,6 +326,9 @@ impl Machine for Channel {
         let parent_samples = parent.and_then(|parent| Some(&self.parents.get_record(parent)?.inputs.samples));
         let is_complete = held != 0 && self.samples.get_expected_mask(parent_samples) & !held == 0;
         let repair_round = self.parents.lanes.get_repair_round(frame);
+        if std::mem::replace(&mut self.last_repair_round, repair_round) < repair_round {
+            context.send_message(iter_sensors(!held), &Message::SampleRequest);
+        }
         let is_chosen = self.parents.lanes.is_chosen(frame);
         // P1: the rounds depend on `Tuning`, and may be over before a healthy sensor's sample comes.
         let is_waiting = !is_chosen
@@ -349,17 +340,9 @@ impl Machine for Channel {
             |timer: &RoundTimer<1>| is_complete || held.count_ones() >= min_count && timer.get_round(frame) > 1;
         let is_request =
             held != 0 && !is_chosen && !has_enough(&self.timer) && self.timer.poll_round(frame, 1, context);
-        // No peer may hold the second sample, and a repair's vote on one would compete with the vote on both.
-        let lacks_pair = is_request && held.count_ones() < 2;
-        if std::mem::replace(&mut self.last_repair_round, repair_round) < repair_round || lacks_pair {
-            context.send_message(iter_sensors(!held), &Message::SampleRequest);
-        }
         self.send_exchange(parent, is_complete, is_request, context);
         if let Some(parent) = parent.filter(|_| is_complete || !is_chosen && !is_waiting && has_enough(&self.timer)) {
             self.cast_votes(parent, context);
-            if is_complete {
-                self.complete_vote_frame = frame;
-            }
         }
         self.commands.bind_discrete_command(context);
         self.parents.request_status(frame, context);

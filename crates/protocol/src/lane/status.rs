@@ -1,6 +1,6 @@
 //! What a lane tells the computers, its peers and the gateway, and when. No promise but liveness depends on it.
 
-use gerrow_record::{Epoch, Event, Frame, Note, Process, ProcessSet, Role};
+use gerrow_record::{Epoch, Event, Frame, Note, Process, ProcessSet};
 
 use super::Lane;
 use crate::SAFE_STATE_MISSED_FRAMES;
@@ -36,14 +36,13 @@ impl Lane {
         Message::Status(Status { frame: context.get_frame(), repair_round, lock, deliveries: self.deliveries })
     }
 
-    /// Returns the computers that this lane keeps informed: those beside it, or all if it is the only lane. A slow machine
-    /// thus asks no other for a repair.
+    /// Returns the computers that this lane keeps informed. In a frame that follows an output, the third lane leaves
+    /// the channels to the other two, one of which is in every majority.
     fn list_computers(&self, has_all_channels: bool) -> impl Iterator<Item = Process> + use<> {
-        let (own_index, is_alone) = (self.index, self.peers.is_empty());
-        Process::COMPUTERS.into_iter().filter(move |computer| match computer.get_role() {
-            Role::Channel(index) | Role::Controller(index) if index == own_index => true,
-            role => is_alone || has_all_channels && matches!(role, Role::Channel(_)),
-        })
+        let channels = Process::CHANNELS.into_iter().take(if has_all_channels || self.index < 2 { 3 } else { 0 });
+        let own = Process::CONTROLLERS.get(self.index).filter(|_| !self.peers.is_empty());
+        channels
+            .chain(Process::CONTROLLERS.into_iter().filter(move |controller| own.is_none_or(|own| own == controller)))
     }
 
     /// Sends the status to all channels, which need a majority's word that a frame had no record, and asks the peers.
@@ -70,9 +69,7 @@ impl Lane {
         let is_awaited = position.1 < context.get_frame();
         let receivers = self.list_computers(announced.has_miss || is_awaited);
         let class = if is_awaited && !is_assumed { TrafficClass::Prompt } else { TrafficClass::Background };
-        let own_channel = Process::CHANNELS.get(self.index).filter(|_| !self.peers.is_empty());
-        let receivers =
-            receivers.filter(|computer| !is_assumed || [own_controller, own_channel].contains(&Some(computer)));
+        let receivers = receivers.filter(|computer| !is_assumed || Some(computer) == own_controller);
         context.send_in_class(receivers, class, &self.create_status(0, context));
         (self.announced.lock, self.announced.active_controller, self.announced.has_miss) = (position, active, false);
     }

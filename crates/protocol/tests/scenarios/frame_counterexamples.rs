@@ -37,13 +37,10 @@ fn start_at_altitude(altitude_m: f32) -> Aircraft {
     aircraft
 }
 
-/// Returns how many second votes there were. The sensor omits its samples to two channels in one of `period_frames` frames.
-fn hand_input_to_one_channel(period_frames: u64) -> usize {
+#[test]
+fn p1_input_handed_to_one_channel_just_before_the_cutoff_costs_no_frame() {
     let mut aircraft = Aircraft::start_flying();
-    aircraft.drop_packets(move |packet| {
-        let is_spared = matches!(&packet.message, Message::Sample(sample) if sample.frame.0 % period_frames != 0);
-        packet.sender == SENSOR && [CHANNEL_A, CHANNEL_B].contains(&packet.receiver) && !is_spared
-    });
+    aircraft.drop_packets(|packet| packet.sender == SENSOR && [CHANNEL_A, CHANNEL_B].contains(&packet.receiver));
     withhold_votes(&mut aircraft, CHANNEL_C);
     aircraft.add_filter(|packet| match (packet.sender, packet.receiver, &packet.message) {
         (CHANNEL_C, CHANNEL_A, Message::Exchange(_)) => {
@@ -59,15 +56,8 @@ fn hand_input_to_one_channel(period_frames: u64) -> usize {
         }
         _ => {}
     });
-    assert_eq!(aircraft.run_frames(400 * period_frames), 0);
-    aircraft.history.count_notes(Note::RepairVote)
-}
-
-#[test]
-fn p1_input_handed_to_one_channel_just_before_the_cutoff_costs_no_frame() {
-    // The channels stop expecting a sensor that omits every sample, and then have no cutoff.
-    let vote_counts = [1, 3].map(hand_input_to_one_channel);
-    assert!(vote_counts[1] > 0, "{vote_counts:?}");
+    assert_eq!(aircraft.run_frames(400), 0);
+    assert!(aircraft.history.count_notes(Note::RepairVote) > 0);
 }
 
 #[test]
