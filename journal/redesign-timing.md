@@ -59,3 +59,4 @@ So we measured again, with 88 aircraft on four sets of 11 machines for 20 s, bot
 | 3 | 91; 34; 80; 11; 4,966; 693; 148; 11 | 57; 23; 830; 57; 1,920; 386; 1,125; 45 | 1,674; 1,721 |
 
 The redesign missed more in 7 of these 13 pairs. The machines decide far more than the build. [`SCHED_BATCH`](normal-priority.md#no-preemption-at-a-wake-up) then took back the CPU time.
+At 400 aircraft that build missed [168, 991 and 784 per million](three-machines.md#what-was-built), and 64b7c1d 552, 1,683 and 3,310.
