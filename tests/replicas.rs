@@ -241,6 +241,34 @@ fn leader_with_a_full_disk_resigns_and_later_catches_up() {
     group.assert_executions(&commands);
 }
 
+/// P2: the replica that joins last has the most advanced of three rebuilt journals.
+#[test]
+fn replicas_that_lose_different_rows_of_one_journal_all_hold_every_command() {
+    let mut group = Group::prepare_files(22);
+    group.start_hosts(0..4);
+    let replicas = group.find_roles();
+    let commands = ["first", "second", "third"].map(|id| group.release_cargo(replicas[0], id));
+    replicas.into_iter().for_each(|index| assert_eq!(group.fetch_history(index).len(), 3));
+    replicas.into_iter().for_each(|index| group.kill_host(index));
+    for (index, lost_id) in replicas.into_iter().zip(["first", "second", "none"]) {
+        let directory = group.get_journal_directory(index);
+        let journal = rusqlite::Connection::open(directory.join("journal.sqlite")).unwrap();
+        journal.execute("UPDATE commands SET entry = x'00' WHERE id = ?", [lost_id]).unwrap();
+        fs::write(directory.join("journal-damage.txt"), "a row is damaged").unwrap();
+    }
+    group.start_hosts([replicas[0], replicas[1]]);
+    let check_retries = |group: &Group, index: usize| {
+        for command in &commands {
+            assert_eq!(group.release_cargo(index, command.id.as_str()).executed_frame, command.executed_frame);
+        }
+    };
+    check_retries(&group, replicas[0]);
+    group.start_hosts([replicas[2]]);
+    let histories = replicas.map(|index| group.fetch_history(index));
+    assert!(histories.iter().all(|history| history.len() == 3 && *history == histories[0]), "{histories:?}");
+    check_retries(&group, replicas[2]);
+}
+
 /// P2: only the aircraft and the absent replica know the first command.
 #[test]
 fn two_bootstrapped_replicas_catch_up_from_the_aircraft_and_the_third_keeps_its_journal() {

@@ -178,8 +178,10 @@ fn build_file(path: &Path, rows: Rows, transactions: Option<&[Transaction]>) -> 
     // Event IDs follow the clock, so of several rebuilt journals the newest is the most advanced.
     let event_ids = entries.iter().map(|entry| entry.event_id).chain(events.iter().map(|event| event.event_id));
     let last_event_id = event_ids.max().unwrap_or(values.len() as u64);
-    let (term, applied) =
-        log_end.unwrap_or((0, LogPosition { term: last_event_id, index: u64::from(last_event_id > 0) }));
+    // P2: Raft takes equal positions for equal contents, and two replicas that salvage one journal lose different rows.
+    let row_count = (entries.len() + chain_rows.len()) as u64;
+    let index = if last_event_id > 0 { (row_count + 1) << u32::BITS | u64::from(getrandom::u32()?) } else { 0 };
+    let (term, applied) = log_end.unwrap_or((0, LogPosition { term: last_event_id, index }));
     let chunks = [
         SnapshotChunk::Commands(entries),
         SnapshotChunk::ChainRecords(chain_rows),

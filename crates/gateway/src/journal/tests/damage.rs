@@ -195,3 +195,14 @@ fn measure_check_and_copy_of_a_million_commands() {
     copy.import_snapshot(|| Ok(chunks.recv()?)).unwrap();
     println!("copy: {:.1?}, {} MB", start.elapsed(), fs::metadata(copy.get_path()).unwrap().len() / 1_000_000);
 }
+
+#[test]
+fn p2_two_rebuilds_of_one_journal_have_different_log_positions() {
+    let (directory, _) = create_closed_journal();
+    let [first, second] = [(); 2].map(|()| {
+        super::super::rebuild::mark_as_damaged(directory.path(), &anyhow::anyhow!("a row is damaged")).unwrap();
+        reopen_journal(&directory);
+        super::super::raft_log::read_log(&open_connection(&directory.path().join(FILE_NAME)).unwrap()).unwrap().applied
+    });
+    assert!(first.term == second.term && first.index != second.index, "{first:?}, {second:?}");
+}
