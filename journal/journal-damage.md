@@ -24,3 +24,12 @@ checks the frames before SQLite opens the file. A reused log normally ends in fr
 only one of the current salt and a valid checksum. A frame that a crash tore looks the same, and is reported too.
 
 **Not covered.** A log that is cut exactly between two frames looks like a stale disk. A version 1 row has no checksum, so the migration finds only rows that don't decode.
+
+## Two salvages with one log position
+
+**Problem.** In the promise check's `overlapping` campaign, a setpoint executed again 224 s after its acknowledgement, with no gap shown. All three journals had been damaged at once. One lost
+that command's row, and rightly listed its record as missing. But a rebuilt journal's log position came from its last event ID alone, so Raft took it for a copy of the leader's, which had the
+row. The leader's chain state replaced its own. When it led five seconds later, the others copied it, with the hole and without the gap. Four earlier runs of the campaign had not shown it.
+
+**Choice.** The position's index now has the row count and 32 random bits, so a follower always copies the leader's salvage, and the fuller one is preferred. A hash of the rows would spare
+identical salvages the copy, which is not worth a second pass. The Raft simulator has no damaged disks, and the flight simulator has one journal for all three replicas, so neither could find it.

@@ -4,6 +4,7 @@
 //! less than the timeout that makes a process silent, so it raises none.
 
 use gerrow_law::{Envelope, Field, LawDescription, Samples, SensorFlags, Setpoints};
+use gerrow_protocol::message::FrameRecord;
 use gerrow_protocol::uplink::{AircraftMode, AircraftStatus, Gap, GapCause, Health, ProcessStatus};
 use gerrow_record::{CommandAction, Frame, Process, Role};
 
@@ -119,10 +120,15 @@ pub fn describe_aircraft(summary: Aircraft, status: &AircraftStatus, law: &LawDe
         _ => record.map(|record| &*record.output),
     };
     let sample_age_ns = status.frame_time_ns.zip(sample_frame).map(|(now_ns, frame)| now_ns - frame.get_start_ns());
+    // The setpoints are the surface's, so a record that changes one counts as applied only once the surface reports it.
+    let get_applied_frame = |record: &FrameRecord| match report.and_then(|report| report.summary) {
+        Some(last) if last.setpoints != record.setpoints => last.frame.min(record.frame).0,
+        _ => record.frame.0,
+    };
     AircraftDetail {
         summary,
         recent_frames,
-        applied_frame: record.map(|record| record.frame.0),
+        applied_frame: record.map(get_applied_frame),
         sample_frame: sample_frame.map(|frame| frame.0),
         sample_age_ms: sample_age_ns.map(convert_to_ms),
         samples: law.sensor_fields.iter().filter_map(select_median).collect(),
