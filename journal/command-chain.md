@@ -90,7 +90,7 @@ sequence number at the controller was rejected: no old signature covers a parent
 
 ## Size
 
-This redesign and [the surface's](surface-history.md) were to take 1,000 lines out of `crates/protocol`. They did not: it has about 100 lines fewer than before, and 4% more characters of code.
+This redesign and [the surface's](surface-history.md) were to take 1,000 lines out of `crates/protocol`. They did not: it has 60 lines fewer than before, and only because 117 moved to the gateway. It has about 4% more characters of code.
 The recovery paths that went were replaced by merges, heads, waivers and the migration of two stored formats, and the fixes to clocks and timers added 110 lines.
 
 | Commit | Lines | Without inline tests | Also without comments and blank lines | Characters of those, without whitespace |
@@ -101,6 +101,7 @@ The recovery paths that went were replaced by merges, heads, waivers and the mig
 | 1899510, after the fixes that the campaigns led to | 9,208 | 9,084 | 7,070 | 256,828 |
 | 451fbd3, after a third reading | 8,994 | 8,870 | 6,859 | 254,135 |
 | 7e52a1f, with the journal's old rows in the gateway | 8,877 | 8,753 | 6,755 | 250,404 |
+| 0f7f34b, after the last fixes | 8,934 | | | |
 
 ```sh
 find crates/protocol/src -name '*.rs' | grep -vE 'tests(/|\.rs)|fixtures' | xargs cat | wc -l

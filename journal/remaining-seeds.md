@@ -261,3 +261,13 @@ version has expired. That is safe whatever the clocks say, since a record takes 
 The first form of the controllers' answer passed every seed, and left 301 discrete commands `unknown` in the `restarts` campaigns. A discrete actuator sends its closure to the
 controllers too, and they repeated that in place of a denial. The simulator accepts `unknown` after such faults, and the scripted tests had only setpoints.
 The [journal's model](journal-model.md) has neither versions nor denials.
+
+## The whole range, build by build
+
+| Build | Seeds | Failing |
+|---|---|---|
+| With the fixes to the standby, the marks and the frame floor | `0..102400` | 54173, 100612 |
+| With those two fixed | the same, and `500000..510000` | 509734 |
+| With the denials and the skipped setpoints | 107,280 of the same and `600000..610000`; the rest had not finished | none |
+| [On three machines](three-machines.md#why-it-was-withdrawn) | the same, and `700000..710000` | 12, of which 3 have no tie to the placement |
+| 0f7f34b | the same, and `800000..810000` | none |
