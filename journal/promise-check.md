@@ -199,6 +199,20 @@ The 45 `api.reply` of `redundant` at a load average of 79 did not recur, and the
 
 Each named campaign had seed 0. The runs on 4 to 12 shared cores had an optimized debug build.
 
+## The last runs
+
+528f493 and 6c0c685 above were trial builds, whose changes are all in 0f7f34b.
+
+| Product | Fleets that held | Violations |
+|---|---|---|
+| With the first form of the controllers' denials | 18 of 27 | 301 `P2.settled` in the restart campaigns ([cause](remaining-seeds.md#two-false-refusals)). One false P1 of `gerrow check`, for a record that the devices accepted just after the surface's restart. |
+| With its second form, the restart campaigns only, on 26 shared cores | 9 of 9 | |
+| [On three machines](three-machines.md) | 27 of 27 | |
+| 0f7f34b | 25 of 27 | In `overlapping`, [a setpoint executed twice](journal-damage.md#two-salvages-with-one-log-position). In another of its fleets, two executed commands lost their position and time to live, and kept their outcomes. That fits the same cause, and was not traced. |
+| With that fix, `overlapping` only, with a fifth of the CPU time stolen | 2 of 3 | **Open:** a lane resumed after 1.4 s, read a report from a safe state 0.5 s earlier, and recorded an entry and an exit 4 ms apart. It should take no safe state from a report that may be older than its pause. |
+
+Each run with a changed product found something that the last had not, so one pass of these campaigns proves little.
+
 ## The earlier series, on one lane and one gateway
 
 Every mode ran once on a release build of commit `f9f7784`, and no clause was violated. Up to four flights ran at a time on 20 cores
