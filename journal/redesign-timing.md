@@ -60,3 +60,6 @@ So we measured again, with 88 aircraft on four sets of 11 machines for 20 s, bot
 
 The redesign missed more in 7 of these 13 pairs. The machines decide far more than the build. [`SCHED_BATCH`](normal-priority.md#no-preemption-at-a-wake-up) then took back the CPU time.
 At 400 aircraft that build missed [168, 991 and 784 per million](three-machines.md#what-was-built), and 64b7c1d 552, 1,683 and 3,310.
+
+On one machine, 400 aircraft for 30 s, alternating and without LTO, neither it nor 64b7c1d missed a frame. The uplink p99 was 68, 45 and 36 ms against 61, 47 and 33, and a frame took
+613, 558 and 417 µs of CPU against 562, 528 and 489.
