@@ -1,0 +1,58 @@
+"""A replica with a full disk advertises log entries that it holds only in memory, which blocks every election.
+
+Steps: Fill the leader's disk. Kill both followers, post one command to the leader, and restart the followers.
+Got: The two healthy replicas elect no leader and execute no command for 30 s. They recover when the third is killed.
+Expected: A command executes within 30 s. docs/gateway.md: "A replica answers 503, and the other two go on."
+Needs: unshare, ip, and root or unprivileged user namespaces.
+"""
+
+import itertools
+
+from deployment import Deployment, read_metric, require_setup, send_request, submit_command
+from fault_injection import enter_private_namespaces, fill_filesystem, mount_tmpfs
+
+from fleet import run_main, wait_until
+
+
+def reproduce_fault(binary: str) -> str | None:
+    enter_private_namespaces()
+    with Deployment(binary) as fleet:
+        for host in fleet.gateway_hosts:
+            mount_tmpfs(fleet, fleet.get_gateway_directory(host), size_mib=64)
+        fleet.start_hosts()
+        fleet.wait_for_steady_state()
+        leader, followers = fleet.get_replica_roles()
+        fill_filesystem(fleet.get_gateway_directory(leader))
+        fleet.stop_hosts(*followers)
+        send_request(
+            leader,
+            "POST",
+            "/v1/aircraft/0/commands",
+            {"id": "during", "action": "set-heading", "value": 90},
+            timeout_s=0.5,
+        )
+        require_setup(
+            read_metric(leader, "journal_failing"), "the leader does not report journal_failing = 1 with a full disk"
+        )
+        fleet.start_hosts(*followers)
+        command_indexes = itertools.count()
+
+        def execute_command() -> bool:
+            return (
+                submit_command(followers[0], f"after-{next(command_indexes)}", is_new_id=True).get("state")
+                == "executed"
+            )
+
+        if not wait_until(execute_command, 30, 0.05):
+            reply = submit_command(followers[0], "last", is_new_id=True)
+            fleet.stop_hosts(leader)
+            require_setup(
+                wait_until(execute_command, 10, 0.05),
+                "no command executed within 10 s after the full replica was killed",
+            )
+            return f"for 30 s a healthy replica replied {reply}; a command executed after the full replica was killed"
+    return None
+
+
+if __name__ == "__main__":
+    run_main(reproduce_fault)

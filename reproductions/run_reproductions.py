@@ -1,0 +1,127 @@
+#!/usr/bin/env python3
+"""Runs reproduction scripts concurrently, each in its own namespaces and on its own cores. Needs root; see README.md.
+
+Exits with 1 unless every script exits with 0.
+"""
+
+import argparse
+import os
+import queue
+import subprocess
+import sys
+import tempfile
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+ROOT = Path(__file__).resolve().parent
+TIMEOUT_S = 900
+VARIANTS = {
+    "added_hosts_and_gateway_execute_again": ["--prepend"],
+    "added_hosts_reset_airframe": ["--from-up"],
+    "damaged_wal_executes_twice": ["--stale-page", "--expired"],
+    "delayed_first_attempt_executes_twice": ["--replicas"],
+    "mavlink_retransmission_undo": ["--failover", "--stream"],
+    "new_secret_voids_controller_logs": ["--empty-disk"],
+    "restoration_undoes_acknowledged_setpoint": ["--replicas"],
+    "stale_replica_loses_setpoint": ["--snapshot"],
+    "superseded_setpoint_after_failover": ["--cancelled"],
+}
+# Their fleets saturate a few cores, so they run last, one at a time, on all.
+LARGE_SCRIPTS = {"dead_hosts_block_sockets"}
+# The kernel ends every process of a pid namespace with its first, so a timeout leaves none behind.
+ISOLATION = [
+    "unshare",
+    "--net",
+    "--mount",
+    "--pid",
+    "--fork",
+    "--kill-child",
+    "--mount-proc",
+    "sh",
+    "-c",
+    'ip link set lo up && mount -t tmpfs tmpfs /dev/shm && timeout --kill-after 20 "$@"',
+    "sh",
+    str(TIMEOUT_S),
+]
+
+
+def find_scripts(selectors: list[str]) -> list[Path]:
+    """A selector is an area, a script's name, or the path of a script or directory. None selects all areas but
+    `fixed`."""
+    if not selectors:
+        return sorted(path for path in ROOT.glob("*/*.py") if path.parent.name not in ("lib", "load", "fixed"))
+    scripts = []
+    for selector in selectors:
+        path = ROOT / selector if (ROOT / selector).is_dir() else Path(selector).resolve()
+        matches = (
+            [path] if path.is_file() else sorted(path.glob("*.py")) or list(ROOT.glob(f"*/{Path(selector).stem}.py"))
+        )
+        scripts += matches or sys.exit(f"no script matches {selector!r}")
+    return scripts
+
+
+def run_script(script: Path, flags: list[str], options: argparse.Namespace, core_groups: queue.Queue[str]) -> int:
+    name = " ".join([f"{script.parent.name}/{script.stem}", *flags])
+    log_path = options.log_directory / f"{script.stem}{''.join(flags)}.log"
+    environment = {
+        "CARGO_TARGET_DIR": str(Path("target/reproductions").resolve()),
+        **os.environ,
+        "PYTHONPATH": str(ROOT / "lib"),
+        "PYTHONDONTWRITEBYTECODE": "1",
+    }
+    cores, start_s = core_groups.get(), time.monotonic()
+    with (
+        open(log_path, "w") as log,
+        tempfile.TemporaryDirectory(prefix="gerrow-", ignore_cleanup_errors=True) as temporary,
+    ):
+        # Some scripts run a service as another user.
+        os.chmod(temporary, 0o1777)
+        command = ["taskset", "--cpu-list", cores, *ISOLATION, sys.executable, str(script), options.binary, *flags]
+        exit_code = subprocess.run(
+            command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, env=environment | {"TMPDIR": temporary}
+        ).returncode
+    core_groups.put(cores)
+    last_line = "".join(log_path.read_text(errors="replace").strip().splitlines()[-1:])
+    print(f"exit {exit_code}  {time.monotonic() - start_s:4.0f} s  {name}: {last_line[:240]}", flush=True)
+    return exit_code
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("binary", type=os.path.abspath, help="the path of gerrow")
+    parser.add_argument("selectors", nargs="*", help=find_scripts.__doc__)
+    parser.add_argument("--control", action="store_true", help="leave each trigger out")
+    parser.add_argument("--cores-per-script", type=int, default=3)
+    parser.add_argument("--log-directory", type=Path, default=Path("target/reproduction-logs"))
+    options = parser.parse_intermixed_args()
+    options.log_directory.mkdir(parents=True, exist_ok=True)
+
+    cores, core_groups = sorted(os.sched_getaffinity(0)), queue.Queue[str]()
+    group_count = max(1, len(cores) // options.cores_per_script)
+    for index in range(group_count):
+        core_groups.put(",".join(map(str, cores[index::group_count])))
+    runs = [
+        (script, flags)
+        for script in find_scripts(options.selectors)
+        for flags in ([["--control"]] if options.control else [[], *([flag] for flag in VARIANTS.get(script.stem, []))])
+    ]
+    with ThreadPoolExecutor(group_count) as executor:
+        exit_codes = list(
+            executor.map(
+                lambda run: run_script(run[0], run[1], options, core_groups),
+                [run for run in runs if run[0].stem not in LARGE_SCRIPTS],
+            )
+        )
+    all_cores = queue.Queue[str]()
+    all_cores.put(",".join(map(str, cores)))
+    exit_codes += [run_script(*run, options, all_cores) for run in runs if run[0].stem in LARGE_SCRIPTS]
+    print(
+        f"{exit_codes.count(0)} of {len(runs)} hold, {exit_codes.count(1)} show their bug, "
+        f"{sum(code not in (0, 1) for code in exit_codes)} failed in the set-up"
+    )
+    sys.exit(int(any(exit_codes)))
+
+
+if __name__ == "__main__":
+    main()
