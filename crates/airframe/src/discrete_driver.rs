@@ -1,6 +1,6 @@
 //! A discrete actuator's driver for a simulated device, which is on the airframe's host.
 
-use std::net::{SocketAddrV4, UdpSocket};
+use std::net::SocketAddrV4;
 use std::os::fd::{AsFd, BorrowedFd};
 
 use gerrow_law::FRAME_NS;
@@ -8,8 +8,8 @@ use gerrow_law::driver::{
     Closure, DiscreteActuation, DiscreteDriver, DiscreteOperation, DiscreteReply, DiscreteRequest, RequestId,
 };
 use gerrow_record::Process;
-use gerrow_runtime::bind_socket;
 use gerrow_runtime::clock::read_monotonic_ns;
+use gerrow_runtime::{DatagramSocket, bind_socket};
 use serde::{Deserialize, Serialize};
 
 use crate::clock_reading::ClockReading;
@@ -27,7 +27,7 @@ pub struct UdpDiscreteDriver {
     config: DiscreteDriverConfig,
     aircraft: u32,
     process: Process,
-    socket: UdpSocket,
+    socket: DatagramSocket,
     /// The latest request, and when it was first sent.
     request: Option<(RequestId, i64)>,
     /// With the token of the same reply. A device whose host has rebooted has another clock, and other tokens.

@@ -1,11 +1,11 @@
 //! The drivers of a sensor and of a lane whose device is simulated.
 
-use std::net::{SocketAddrV4, UdpSocket};
+use std::net::SocketAddrV4;
 
 use gerrow_law::Values;
 use gerrow_law::driver::{SensorDriver, SurfaceReport, SurfaceRequest, SurfacesActuation, SurfacesDriver};
 use gerrow_record::Frame;
-use gerrow_runtime::bind_socket;
+use gerrow_runtime::{DatagramSocket, bind_socket};
 use serde::{Deserialize, Serialize};
 
 use crate::link::{AirframeLink, LaneOutput};
@@ -46,7 +46,7 @@ impl SensorDriver for LinkSensor {
 struct LinkLane {
     link: AirframeLink,
     config: SurfacesDriverConfig,
-    socket: UdpSocket,
+    socket: DatagramSocket,
     report_version: u64,
     news: LaneNews,
 }

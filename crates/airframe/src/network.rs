@@ -3,12 +3,12 @@
 //! A datagram is a header, any number of items and a keyed BLAKE3 hash. Machines are limited by packets and not by
 //! bytes, so one datagram carries the items of many aircraft.
 
-use std::net::{SocketAddrV4, UdpSocket};
+use std::net::SocketAddrV4;
 
 use gerrow_law::driver::{DiscreteReply, DiscreteRequest, Mark, SurfaceReport, SurfaceRequest};
 use gerrow_law::surface::Closure;
 use gerrow_record::{Process, Sequence};
-use gerrow_runtime::Endpoint;
+use gerrow_runtime::{DatagramSocket, Endpoint};
 use serde::{Deserialize, Serialize};
 
 use crate::checkpoint::Checkpoint;
@@ -118,7 +118,7 @@ impl LaneNews {
 }
 
 /// Makes the device process with the prompt address `address` begin its next tick now. A lost wake-up costs only time.
-pub(crate) fn send_wakeup(socket: &UdpSocket, address: SocketAddrV4) {
+pub(crate) fn send_wakeup(socket: &DatagramSocket, address: SocketAddrV4) {
     let _ = socket.send_to(&[], address);
 }
 
@@ -194,7 +194,7 @@ impl HostConnection {
         encoded_ns.saturating_sub(self.clock_offset_ns)
     }
 
-    pub fn queue_item(&mut self, socket: &UdpSocket, now_ns: i64, aircraft: u32, item: &Item) {
+    pub fn queue_item(&mut self, socket: &DatagramSocket, now_ns: i64, aircraft: u32, item: &Item) {
         let earlier_byte_count = self.items.len();
         encode_item(aircraft, item, &mut self.items);
         if self.items.len() > MAX_PACKED_BYTES && earlier_byte_count > 0 {
@@ -203,7 +203,7 @@ impl HostConnection {
     }
 
     /// Sends the queued items, or a keepalive if one is due.
-    pub fn flush_items(&mut self, socket: &UdpSocket, now_ns: i64) {
+    pub fn flush_items(&mut self, socket: &DatagramSocket, now_ns: i64) {
         let is_idle =
             self.sent_ns.is_none_or(|sent_ns| now_ns + self.clock_offset_ns - sent_ns > KEEPALIVE_INTERVAL_NS);
         if is_idle || !self.items.is_empty() {
@@ -216,7 +216,13 @@ impl HostConnection {
 
     /// Returns whether an authentic datagram is recent and newer than all before it. A peer whose echo is not current
     /// gets one to use. `now_ns` must have been read after the datagram was received.
-    pub fn accept_datagram(&mut self, socket: &UdpSocket, now_ns: i64, sent_ns: i64, echo_ns: Option<i64>) -> bool {
+    pub fn accept_datagram(
+        &mut self,
+        socket: &DatagramSocket,
+        now_ns: i64,
+        sent_ns: i64,
+        echo_ns: Option<i64>,
+    ) -> bool {
         let current_echoes = now_ns + self.clock_offset_ns - MAX_ECHO_AGE_NS..=self.sent_ns.unwrap_or(0);
         let Some(echo_ns) = echo_ns.filter(|echo_ns| current_echoes.contains(echo_ns)) else {
             self.send_items(socket, now_ns, Some(sent_ns), 0);
@@ -234,7 +240,7 @@ impl HostConnection {
         self.received.map(|(_, sent_ns)| sent_ns)
     }
 
-    fn send_items(&mut self, socket: &UdpSocket, now_ns: i64, echo_ns: Option<i64>, byte_count: usize) {
+    fn send_items(&mut self, socket: &DatagramSocket, now_ns: i64, echo_ns: Option<i64>, byte_count: usize) {
         let sent_ns = (now_ns + self.clock_offset_ns).max(self.sent_ns.map_or(0, |sent_ns| sent_ns + 1));
         self.sent_ns = Some(sent_ns);
         let header = Header::Host { host_index: self.own_index, sent_ns, echo_ns };
@@ -248,12 +254,12 @@ impl HostConnection {
 
 #[cfg(test)]
 mod tests {
-    use std::net::SocketAddr;
+    use std::net::{SocketAddr, UdpSocket};
 
     use super::*;
 
     struct Peer {
-        socket: UdpSocket,
+        socket: DatagramSocket,
         connection: HostConnection,
     }
 
@@ -295,7 +301,7 @@ mod tests {
                 Endpoint { prompt: address, background: address },
                 DeviceKey::derive_from(b"secret"),
             );
-            Peer { socket: sockets[index].try_clone().unwrap(), connection }
+            Peer { socket: sockets[index].try_clone().unwrap().into(), connection }
         });
         exchange_echoes(&mut sender, &mut receiver);
         [sender, receiver]

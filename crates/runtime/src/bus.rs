@@ -3,6 +3,7 @@
 use std::io::IoSlice;
 use std::net::{SocketAddrV4, UdpSocket};
 use std::os::fd::{AsFd, OwnedFd};
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::anyhow;
@@ -18,6 +19,7 @@ use socket2::SockRef;
 use crate::clock::{WAKEUP_LATENCY_NS, read_monotonic_ns};
 use crate::muting::RateLimiter;
 use crate::router::Router;
+use crate::socket::DatagramSocket;
 use crate::system::ReceiveBatch;
 
 const MAX_SEND_BATCH_COUNT: usize = 16;
@@ -43,7 +45,7 @@ enum PromptState {
 }
 
 /// Returns a non-blocking socket on `address`, or an error that says what to change.
-pub fn bind_socket(address: SocketAddrV4) -> anyhow::Result<UdpSocket> {
+pub fn bind_socket(address: SocketAddrV4) -> anyhow::Result<DatagramSocket> {
     let socket = UdpSocket::bind(address).map_err(|error| match Errno::from_io_error(&error) {
         Some(Errno::ADDRINUSE) => anyhow!(
             "UDP address {address} is in use; stop the program that `ss -ulpn sport = {}` shows, or choose another \
@@ -58,13 +60,13 @@ pub fn bind_socket(address: SocketAddrV4) -> anyhow::Result<UdpSocket> {
     socket.set_nonblocking(true)?;
     SockRef::from(&socket).set_recv_buffer_size(SOCKET_BUFFER_BYTES)?;
     SockRef::from(&socket).set_send_buffer_size(SOCKET_BUFFER_BYTES)?;
-    Ok(socket)
+    Ok(socket.into())
 }
 
 pub struct Bus {
-    prompt: UdpSocket,
+    prompt: Arc<DatagramSocket>,
     /// Only computers are sent anything in the background class.
-    background: Option<UdpSocket>,
+    background: Option<DatagramSocket>,
     /// Also ends a wait. Only a process without a background socket has one.
     device: Option<OwnedFd>,
     router: Router,
@@ -92,7 +94,7 @@ impl Bus {
         prompt.set_read_timeout(Some(Duration::from_nanos(RECEIVE_TIMEOUT_NS as u64)))?;
         let tick_ns = clock_getres(ClockId::MonotonicCoarse).tv_nsec.max(1);
         Ok(Self {
-            prompt,
+            prompt: Arc::new(prompt),
             prompt_state: PromptState::Unknown,
             may_have_more: false,
             answered_wait_ns: None,
@@ -113,9 +115,9 @@ impl Bus {
 
     /// Returns a function with which another thread ends [`Self::wait_for_input`]. It sends an empty datagram, so
     /// the wait needs no further descriptor; a full queue drops it, but then the wait ends anyway.
-    pub(crate) fn create_waker(&self) -> anyhow::Result<impl Fn() + Send + 'static> {
-        let (socket, address) = (self.prompt.try_clone()?, self.own_address);
-        Ok(move || _ = sendto(&socket, &[], SendFlags::DONTWAIT, &address))
+    pub(crate) fn create_waker(&self) -> impl Fn() + Send + 'static {
+        let (socket, address) = (Arc::clone(&self.prompt), self.own_address);
+        move || _ = socket.send_with(|socket| Ok(sendto(socket, &[], SendFlags::DONTWAIT, &address)?))
     }
 
     pub(crate) fn watch_descriptor(&mut self, device: OwnedFd) {
@@ -184,7 +186,7 @@ impl Bus {
     #[cold]
     fn replace_filter(&mut self) -> u32 {
         let muted_sources = self.limiter.get_muted_sources();
-        for socket in self.background.iter().chain([&self.prompt]).map(SockRef::from) {
+        for socket in self.background.iter().chain([&*self.prompt]).map(SockRef::from) {
             // If the kernel refuses the filter, the limiter still drops the datagrams after they are received.
             if muted_sources == 0 || socket.attach_filter(&self.router.build_filter(&self.limiter)).is_err() {
                 let _ = socket.detach_filter();
@@ -213,7 +215,7 @@ impl Bus {
 }
 
 /// Like the network, it drops a datagram that it can't send.
-fn send_batch(socket: &UdpSocket, batch: &[(SocketAddrAny, [IoSlice; 2])]) {
+fn send_batch(socket: &DatagramSocket, batch: &[(SocketAddrAny, [IoSlice; 2])]) {
     let mut controls: ArrayVec<_, MAX_SEND_BATCH_COUNT> =
         batch.iter().map(|_| SendAncillaryBuffer::default()).collect();
     let headers = batch
@@ -223,7 +225,9 @@ fn send_batch(socket: &UdpSocket, batch: &[(SocketAddrAny, [IoSlice; 2])]) {
     let (mut headers, mut index) = (ArrayVec::<_, MAX_SEND_BATCH_COUNT>::from_iter(headers), 0);
     while index < headers.len() {
         // The call stops at the first datagram that fails. An unreachable peer must not silence us to the others.
-        index += sendmmsg(socket, &mut headers[index..], SendFlags::DONTWAIT).unwrap_or(0) + 1;
+        // It reports the error only if that datagram is the first.
+        let result = socket.send_with(|socket| Ok(sendmmsg(socket, &mut headers[index..], SendFlags::DONTWAIT)?));
+        index += result.unwrap_or(0).max(1);
     }
 }
 

@@ -53,7 +53,7 @@ impl EventLoop {
         signal_hook::flag::register(SIGTERM, Arc::clone(&is_terminated))?;
         // Without a handler, the kernel resumes a stopped `ppoll` with the timeout that was left before the pause.
         signal_hook::flag::register(SIGCONT, Arc::default())?;
-        let (mut storage, entries) = Storage::open_directory(data_directory, bus.create_waker()?)?;
+        let (mut storage, entries) = Storage::open_directory(data_directory, bus.create_waker())?;
         if recorder.get_process().get_role() != Role::DiscreteActuator {
             storage.defer_syncs();
         }

@@ -9,7 +9,7 @@ use gerrow_law::driver::DiscreteReply;
 use gerrow_record::Process;
 use gerrow_runtime::clock::read_monotonic_ns;
 use gerrow_runtime::recorder::Recorder;
-use gerrow_runtime::{bind_socket, watchdog};
+use gerrow_runtime::{DatagramSocket, bind_socket, watchdog};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
 use super::config::DeviceProcessConfig;
@@ -22,9 +22,9 @@ pub(super) struct ProcessIo<'a> {
     pub config: &'a DeviceProcessConfig,
     pub recorder: Recorder,
     pub writer: CheckpointWriter,
-    pub actuator_socket: Arc<UdpSocket>,
+    pub actuator_socket: Arc<DatagramSocket>,
     /// Read only at a tick, so the number of hosts doesn't add wake-ups.
-    pub host_socket: UdpSocket,
+    pub host_socket: DatagramSocket,
     pub physics_socket: Option<UdpSocket>,
     /// Why the latest datagram of the external physics was rejected.
     pub physics_error: Option<anyhow::Error>,
@@ -65,7 +65,7 @@ impl<'a> ProcessIo<'a> {
 
     /// Sleeps until a wake-up, an actuator, the external physics, a signal or `deadline_ns`.
     pub fn wait_for_input(&self, deadline_ns: i64) {
-        let sockets = [Some(&*self.actuator_socket), self.physics_socket.as_ref()].into_iter().flatten();
+        let sockets = [Some(&**self.actuator_socket), self.physics_socket.as_ref()].into_iter().flatten();
         let mut descriptors: Vec<_> = sockets.map(|socket| PollFd::new(socket, PollFlags::IN)).collect();
         let timeout = Timespec { tv_sec: 0, tv_nsec: (deadline_ns - read_monotonic_ns()).max(0) };
         watchdog::end_work();
@@ -124,7 +124,7 @@ impl<'a> ProcessIo<'a> {
             let mut items = Vec::new();
             encode_item(aircraft, &Item::Reply(reply), &mut items);
             let datagram = seal_datagram(&key, Header::Device { sent_ns: read_monotonic_ns() }, &items);
-            let _ = self.actuator_socket.send_to(&datagram, address);
+            let _ = self.actuator_socket.send_to(&datagram, *address);
         }
     }
 

@@ -15,7 +15,6 @@ mod statuses;
 
 use std::borrow::BorrowMut;
 use std::collections::{BTreeSet, HashSet};
-use std::net::UdpSocket;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
@@ -26,7 +25,7 @@ use gerrow_protocol::uplink::{AircraftStatus, GapCause, Health, Uplink};
 use gerrow_record::{CommandId, Event, Process, TimedEvent};
 use gerrow_runtime::clock::read_monotonic_ns;
 use gerrow_runtime::recorder::Ring;
-use gerrow_runtime::watchdog;
+use gerrow_runtime::{DatagramSocket, watchdog};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
 use crate::events::{AlertLatch, Collector, ReplicaReporter};
@@ -84,7 +83,7 @@ impl<N: UplinkNode> Slot<N> {
 
 /// Where the nodes' actions go.
 pub struct Effects<'a> {
-    pub socket: UdpSocket,
+    pub socket: DatagramSocket,
     pub routes: RouteTable,
     pub group: Group,
     pub committer: Committer,

@@ -6,6 +6,7 @@ mod datagrams;
 mod executable;
 mod memory;
 mod name_lookup;
+mod port_groups;
 mod processes;
 mod shared_memory;
 mod timers;
@@ -14,6 +15,7 @@ pub use datagrams::ReceiveBatch;
 pub use executable::{Executable, prefault_executable, spawn_with_fixed_layout};
 pub use memory::prefetch_value;
 pub use name_lookup::restrict_name_lookup;
+pub use port_groups::deliver_to_first_socket;
 pub use processes::{
     ChildExit, disable_wakeup_preemption, get_realtime_priority, read_cpu_time_ns, reap_child,
     replace_realtime_priority, set_realtime_priority, set_scheduling_priority,
