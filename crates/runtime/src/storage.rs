@@ -4,6 +4,10 @@
 //! the first invalid entry, so a torn or damaged file looks like a stale disk, from which the protocol catches up. That
 //! file is kept under another name. A replacement is renamed into place. The thread runs
 //! below the frame path and above all other work.
+//!
+//! When an fsync fails, Linux marks the pages that it could not write as clean. Reads still return them, and the next
+//! fsync succeeds without them. So bytes stay in memory until they are synced, and are written again after a failure. A
+//! start can't tell whether its predecessor ended after such a failure, and writes all that it has read again.
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
@@ -58,15 +62,15 @@ pub struct Storage {
 }
 
 impl Storage {
-    /// Creates `directory` if needed, and returns its entries, oldest first. `wake` is called after each sync.
+    /// Returns the entries in `directory`, oldest first. `wake` is called after each sync.
+    ///
+    /// It only reads, since a stalled disk blocks even a `mkdir` of an existing directory. The thread creates `directory`.
     pub fn open_directory(directory: &Path, wake: impl Fn() + Send + 'static) -> anyhow::Result<(Self, Vec<Vec<u8>>)> {
-        // A full disk must not keep the process from flying; the writer creates the directory again.
-        let _ = fs::create_dir_all(directory);
         let path = directory.join(FILE_NAME);
-        let Contents { entries, valid_bytes, damage } = match fs::read(&path) {
-            Ok(bytes) => decode_file(&bytes),
-            Err(error) if error.kind() == ErrorKind::NotFound => Contents::default(),
-            Err(error) => Contents { damage: Some(error.to_string()), ..Contents::default() },
+        let (Contents { entries, damage }, bytes) = match fs::read(&path) {
+            Ok(bytes) => (decode_file(&bytes), bytes),
+            Err(error) if error.kind() == ErrorKind::NotFound => Default::default(),
+            Err(error) => (Contents { damage: Some(error.to_string()), ..Contents::default() }, Vec::new()),
         };
         let quarantine_path = damage.map(|damage| {
             let quarantine_path = find_quarantine_path(&path);
@@ -87,7 +91,8 @@ impl Storage {
             is_directory_durable: false,
             quarantine_path,
             file: None,
-            valid_bytes: valid_bytes as u64,
+            is_replacement_due: bytes.is_empty(),
+            tail: FileTail { unsynced: if bytes.is_empty() { create_header() } else { bytes }, ..FileTail::default() },
             writes: receiver,
             completions: Arc::clone(&completions),
             wake: Box::new(wake),
@@ -174,8 +179,6 @@ fn compute_checksum(entry: &[u8]) -> [u8; 8] {
 #[derive(Default)]
 struct Contents {
     entries: Vec<Vec<u8>>,
-    /// The length of the prefix that holds `entries`.
-    valid_bytes: usize,
     /// Why the rest of the file can't be used.
     damage: Option<String>,
 }
@@ -200,7 +203,33 @@ fn decode_file(bytes: &[u8]) -> Contents {
     });
     let (entries, valid_bytes) = (entries.collect(), bytes.len() - rest.len());
     let damage = (!rest.is_empty()).then(|| format!("the entry at byte {valid_bytes} is incomplete or damaged"));
-    Contents { entries, valid_bytes, damage }
+    Contents { entries, damage }
+}
+
+fn create_header() -> Vec<u8> {
+    [MAGIC, &[VERSION]].concat()
+}
+
+/// The part of the file that is not known to be on the disk.
+#[derive(Default)]
+struct FileTail {
+    offset: u64,
+    unsynced: Vec<u8>,
+    /// How many bytes of `unsynced` the kernel has received since the last failure.
+    written_bytes: usize,
+}
+
+impl FileTail {
+    /// Writes what `file` lacks, and then calls `sync_file`, which returns whether it has synced.
+    fn write_bytes(&mut self, file: &File, sync_file: impl FnOnce(&File) -> io::Result<bool>) -> io::Result<()> {
+        let start = std::mem::take(&mut self.written_bytes);
+        file.write_all_at(&self.unsynced[start..], self.offset + start as u64)?;
+        if sync_file(file)? {
+            self.offset += std::mem::take(&mut self.unsynced).len() as u64;
+        }
+        self.written_bytes = self.unsynced.len();
+        Ok(())
+    }
 }
 
 struct Writer {
@@ -209,8 +238,9 @@ struct Writer {
     /// Set until the damaged file has been renamed to it.
     quarantine_path: Option<PathBuf>,
     file: Option<File>,
-    /// The length of the file's valid prefix, or 0 if the next write replaces the file.
-    valid_bytes: u64,
+    /// Whether `tail` is the whole of a new file.
+    is_replacement_due: bool,
+    tail: FileTail,
     writes: mpsc::Receiver<Write>,
     completions: Arc<Completions>,
     wake: Box<dyn Fn() + Send>,
@@ -227,14 +257,18 @@ impl Writer {
         }
         let _ = sched_setaffinity(None, &self.affinity);
         // A write tries again.
-        self.is_directory_durable = self.valid_bytes > 0 || create_directory_durably(&self.directory).is_ok();
-        let (mut pending, mut write_count, mut oldest_queued_at) = (Vec::new(), 0, None);
+        self.is_directory_durable = !self.is_replacement_due || create_directory_durably(&self.directory).is_ok();
+        let (mut write_count, mut oldest_queued_at) = (0, None);
+        // The node relies on the entries of earlier boots, so they don't wait for its first write.
+        let mut is_rewrite_due = !self.is_replacement_due;
         let is_deferred = self.defers_syncs;
         loop {
             let is_failing = oldest_queued_at.is_some();
             let sync_timeout =
                 self.unsynced_since.map_or(Duration::MAX, |since| DEFERRED_SYNC.saturating_sub(since.elapsed()));
-            let first = match self.writes.recv_timeout(if is_failing { RETRY_INTERVAL } else { sync_timeout }) {
+            let timeout = if is_failing { RETRY_INTERVAL } else { sync_timeout };
+            let is_rewrite = std::mem::take(&mut is_rewrite_due);
+            let first = match self.writes.recv_timeout(if is_rewrite { Duration::ZERO } else { timeout }) {
                 Err(mpsc::RecvTimeoutError::Disconnected) => return,
                 result => result.ok(),
             };
@@ -242,23 +276,23 @@ impl Writer {
                 write_count += u64::from(matches!(write.kind, WriteKind::Append | WriteKind::Replace));
                 oldest_queued_at.get_or_insert(write.queued_at);
                 if matches!(write.kind, WriteKind::Replace | WriteKind::Repair) {
-                    pending.clear();
-                    self.valid_bytes = 0;
+                    (self.tail, self.is_replacement_due) =
+                        (FileTail { unsynced: create_header(), ..FileTail::default() }, true);
                 }
                 for entry in &write.entries {
-                    pending.extend([&(entry.len() as u32).to_le_bytes()[..], &compute_checksum(entry), entry].concat());
+                    let length = (entry.len() as u32).to_le_bytes();
+                    self.tail.unsynced.extend([&length[..], &compute_checksum(entry), entry].concat());
                 }
             }
             let start = oldest_queued_at.unwrap_or_else(Instant::now);
-            let result = if self.valid_bytes == 0 {
-                self.replace_file(&pending)
+            let result = if self.is_replacement_due {
+                self.replace_file()
             } else {
-                self.append_bytes(&pending, is_deferred)
+                self.append_bytes(is_deferred && !is_failing)
             };
             match &result {
-                Ok(()) if is_deferred => pending.clear(),
+                Ok(()) if is_deferred || write_count == 0 => {}
                 Ok(()) => {
-                    pending.clear();
                     if start.elapsed() >= SLOW_SYNC {
                         self.completions.slow_sync_us.fetch_max(start.elapsed().as_micros() as u64, Ordering::Relaxed);
                     }
@@ -278,34 +312,31 @@ impl Writer {
         }
     }
 
-    /// After a failure the file is opened and truncated again: a failed fsync may have discarded the written pages.
-    fn append_bytes(&mut self, bytes: &[u8], is_deferred: bool) -> io::Result<()> {
+    fn append_bytes(&mut self, is_deferred: bool) -> io::Result<()> {
         let file = match self.file.take() {
             Some(file) => file,
             None => {
-                let file = File::options().write(true).open(self.directory.join(FILE_NAME))?;
-                file.set_len(self.valid_bytes)?;
-                file
+                // An earlier boot may have ended before it had synced the file's name.
+                File::open(&self.directory)?.sync_all()?;
+                File::options().write(true).open(self.directory.join(FILE_NAME))?
             }
         };
-        file.write_all_at(bytes, self.valid_bytes)?;
-        if !is_deferred || self.unsynced_since.get_or_insert_with(Instant::now).elapsed() >= DEFERRED_SYNC {
-            self.unsynced_since = None;
-            file.sync_data()?;
-        }
-        self.valid_bytes += bytes.len() as u64;
+        let is_sync_due =
+            !is_deferred || self.unsynced_since.get_or_insert_with(Instant::now).elapsed() >= DEFERRED_SYNC;
+        self.unsynced_since.take_if(|_| is_sync_due);
+        self.tail.write_bytes(&file, |file| if is_sync_due { file.sync_data().map(|()| true) } else { Ok(false) })?;
         self.file = Some(file);
         Ok(())
     }
 
-    fn replace_file(&mut self, bytes: &[u8]) -> io::Result<()> {
-        let (path, contents) = (self.directory.join(FILE_NAME), [MAGIC, &[VERSION], bytes].concat());
+    fn replace_file(&mut self) -> io::Result<()> {
+        let path = self.directory.join(FILE_NAME);
         if !(self.is_directory_durable && self.directory.exists()) {
             create_directory_durably(&self.directory)?;
             self.is_directory_durable = true;
         }
         let file = File::create(path.with_extension("new"))?;
-        file.write_all_at(&contents, 0)?;
+        file.write_all_at(&self.tail.unsynced, 0)?;
         file.sync_data()?;
         if let Some(quarantine_path) = &self.quarantine_path
             && fs::exists(&path)?
@@ -315,7 +346,8 @@ impl Writer {
         self.quarantine_path = None;
         fs::rename(path.with_extension("new"), path)?;
         File::open(&self.directory)?.sync_all()?;
-        (self.file, self.valid_bytes) = (Some(file), contents.len() as u64);
+        self.tail = FileTail { offset: self.tail.unsynced.len() as u64, ..FileTail::default() };
+        (self.file, self.is_replacement_due) = (Some(file), false);
         Ok(())
     }
 }
@@ -366,6 +398,46 @@ mod tests {
             fs::remove_dir(&blocked_path).unwrap();
         });
         assert_eq!(run_boot(directory.path(), 0, |_| {}), [vec![1]]);
+    }
+
+    /// P2: the zeros stand for the pages that a failed fsync has dropped.
+    #[test]
+    fn bytes_of_earlier_deferred_writes_are_written_again_after_a_failed_sync() {
+        let (file, mut tail) = (tempfile::tempfile().unwrap(), FileTail::default());
+        let mut append_byte = |byte, sync_file: fn(&File) -> io::Result<bool>| {
+            tail.unsynced.push(byte);
+            tail.write_bytes(&file, sync_file)
+        };
+        append_byte(1, |_| Ok(true)).unwrap();
+        append_byte(2, |_| Ok(false)).unwrap();
+        append_byte(3, |file| file.write_all_at(&[0, 0], 1).and(Err(ErrorKind::StorageFull.into()))).unwrap_err();
+        append_byte(4, |_| Ok(true)).unwrap();
+        assert_eq!(io::read_to_string(file).unwrap().as_bytes(), [1, 2, 3, 4]);
+    }
+
+    /// P2: the start reads pages that a failed fsync of its predecessor has left only in the page cache.
+    #[test]
+    fn entries_that_a_start_has_read_are_written_again() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join(FILE_NAME);
+        run_boot(directory.path(), 1, |storage| storage.append_entry(vec![1]).unwrap());
+        run_boot(directory.path(), 1, |storage| {
+            fs::write(&path, vec![0; fs::read(&path).unwrap().len()]).unwrap();
+            storage.append_entry(vec![2]).unwrap();
+        });
+        assert_eq!(Storage::read_entries(directory.path()), [vec![1], vec![2]]);
+    }
+
+    /// A stalled disk blocks every `mkdir`, and no frame may wait for it.
+    #[test]
+    fn directory_is_created_by_the_thread_and_not_by_the_start() {
+        let root = tempfile::tempdir().unwrap();
+        let directory = root.path().join("lane");
+        run_boot(&directory, 1, |storage| {
+            assert!(!directory.exists());
+            storage.append_entry(vec![1]).unwrap();
+        });
+        assert_eq!(Storage::read_entries(&directory), [vec![1]]);
     }
 
     #[test]
