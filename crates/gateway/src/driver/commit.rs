@@ -25,6 +25,10 @@ const BINDING_DELAY: Duration = Duration::from_millis(5);
 const PIPELINE_INTERVAL: Duration = Duration::from_millis(2);
 const MAX_PIPELINED_COMMITS: usize = 8;
 
+/// About 64 KiB. A replica that takes over 1 s to apply one transaction counts as stalled. One aircraft's consecutive
+/// writes may depend on each other, so they share a transaction even above this count.
+const MAX_TRANSACTION_WRITES: usize = 128;
+
 /// Bounds the memory behind a hung disk. The state machines resend what is dropped.
 const MAX_HELD_DATAGRAMS: usize = 65_536;
 
@@ -54,16 +58,34 @@ pub struct Committer {
     /// When `transaction` must be committed, unless it is empty.
     due_time: Option<Instant>,
     collecting: Batch,
+    /// The aircraft of the last change in `transaction`, if that is a write.
+    last_aircraft: Option<u32>,
+    /// The transactions that have reached [`MAX_TRANSACTION_WRITES`], oldest first.
+    waiting: VecDeque<(Transaction, Batch)>,
     /// Oldest first, each with the start of its commit.
     committing: VecDeque<(Batch, Instant)>,
 }
 
+fn count_changes(Transaction { writes, edits, events, alerts, .. }: &Transaction) -> usize {
+    writes.len() + edits.len() + events.len() + alerts.len()
+}
+
 impl Committer {
+    /// Begins another transaction if the current one is large and ends with another aircraft's write.
+    fn begin_write(&mut self, aircraft: u32) {
+        let is_boundary = self.last_aircraft.replace(aircraft).is_some_and(|last_aircraft| last_aircraft != aircraft);
+        if is_boundary && self.transaction.writes.len() + self.transaction.chain_changes.len() >= MAX_TRANSACTION_WRITES
+        {
+            self.waiting.push_back((mem::take(&mut self.transaction), mem::take(&mut self.collecting)));
+        }
+        self.collecting.aircraft.insert(aircraft);
+    }
+
     pub fn add_write(&mut self, aircraft: u32, id: CommandId, change: Change) {
+        self.begin_write(aircraft);
         let is_binding = matches!(&change, Change::Record(record) if record.state == CommandState::Bound);
         let due_time = Instant::now() + if is_binding { BINDING_DELAY } else { Duration::ZERO };
         self.due_time = Some(self.due_time.map_or(due_time, |earlier| earlier.min(due_time)));
-        self.collecting.aircraft.insert(aircraft);
         self.collecting.ids.insert(id.clone());
         self.transaction.writes.push(Write { aircraft, id, time_unix_us: read_unix_time_us(), change });
     }
@@ -72,13 +94,13 @@ impl Committer {
         if let Some(command) = command {
             self.add_write(aircraft, command.spec.id.clone(), Change::Record(Box::new(command)));
         }
+        self.begin_write(aircraft);
         self.due_time = Some(Instant::now());
-        self.collecting.aircraft.insert(aircraft);
         self.transaction.chain_changes.push(ChainChange { aircraft, actuator, record, state });
     }
 
     pub fn add_edit(&mut self, edit: ValueEdit, reply: Option<ReplySender>) {
-        self.due_time = Some(Instant::now());
+        (self.due_time, self.last_aircraft) = (Some(Instant::now()), None);
         self.collecting.edit_replies.push(reply);
         self.transaction.edits.push(edit);
     }
@@ -86,7 +108,7 @@ impl Committer {
     /// No datagram waits for these.
     pub fn add_events(&mut self, events: Vec<AircraftEvent>, alert: Option<Alert>) {
         if !events.is_empty() || alert.is_some() {
-            self.due_time = Some(Instant::now());
+            (self.due_time, self.last_aircraft) = (Some(Instant::now()), None);
             self.transaction.events.extend(events);
             self.transaction.alerts.extend(alert);
         }
@@ -107,8 +129,8 @@ impl Committer {
     }
 
     pub fn is_full(&self) -> bool {
-        let Transaction { writes, edits, events, alerts, .. } = &self.transaction;
-        writes.len() + edits.len() + events.len() + alerts.len() >= MAX_WAITING_CHANGES
+        let transactions = self.waiting.iter().map(|(transaction, _)| transaction).chain([&self.transaction]);
+        transactions.map(count_changes).sum::<usize>() >= MAX_WAITING_CHANGES
     }
 
     pub fn is_idle(&self) -> bool {
@@ -119,9 +141,12 @@ impl Committer {
     pub fn start_commit(&mut self) -> Option<Transaction> {
         let may_start = self.committing.len() < MAX_PIPELINED_COMMITS
             && self.committing.back().is_none_or(|(_, start_time)| start_time.elapsed() >= PIPELINE_INTERVAL);
-        self.due_time.take_if(|time| may_start && *time <= Instant::now())?;
-        self.committing.push_back((mem::take(&mut self.collecting), Instant::now()));
-        Some(Transaction { time_unix_us: read_unix_time_us(), ..mem::take(&mut self.transaction) })
+        let (transaction, batch) = self.waiting.pop_front_if(|_| may_start).or_else(|| {
+            self.due_time.take_if(|time| may_start && *time <= Instant::now())?;
+            Some((mem::take(&mut self.transaction), mem::take(&mut self.collecting)))
+        })?;
+        self.committing.push_back((batch, Instant::now()));
+        Some(Transaction { time_unix_us: read_unix_time_us(), ..transaction })
     }
 
     /// Returns what waited for the transaction that has committed, and when the commit started.
@@ -131,6 +156,36 @@ impl Committer {
 
     /// Returns the batches, the latest first.
     pub fn iter_batches(&mut self) -> impl Iterator<Item = &mut Batch> {
-        [&mut self.collecting].into_iter().chain(self.committing.iter_mut().rev().map(|(batch, _)| batch))
+        let waiting = self.waiting.iter_mut().rev().map(|(_, batch)| batch);
+        [&mut self.collecting]
+            .into_iter()
+            .chain(waiting)
+            .chain(self.committing.iter_mut().rev().map(|(batch, _)| batch))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn large_pass_is_split_between_aircraft_and_a_datagram_waits_for_the_last_write_of_its_aircraft() {
+        const WRITES_PER_AIRCRAFT: usize = 20;
+        let (mut committer, address) = (Committer::default(), ([127, 0, 0, 1], 1).into());
+        let expected_aircraft = Vec::from_iter((0..100).flat_map(|aircraft| [aircraft; WRITES_PER_AIRCRAFT]));
+        for (index, &aircraft) in expected_aircraft.iter().enumerate() {
+            let change = Change::Cancelled { operator: String::new() };
+            committer.add_write(aircraft, index.to_string().parse().unwrap(), change);
+        }
+        assert!(committer.hold_datagram(50, address, &[1]));
+        let mut committed_aircraft = Vec::new();
+        while !committer.is_idle() {
+            let aircraft = Vec::from_iter(committer.start_commit().unwrap().writes.iter().map(|write| write.aircraft));
+            assert!(aircraft.len() < MAX_TRANSACTION_WRITES + WRITES_PER_AIRCRAFT, "{}", aircraft.len());
+            assert_eq!(aircraft.len() % WRITES_PER_AIRCRAFT, 0);
+            assert_eq!(committer.finish_commit().unwrap().0.datagrams.len(), usize::from(aircraft.contains(&50)));
+            committed_aircraft.extend(aircraft);
+        }
+        assert_eq!(committed_aircraft, expected_aircraft);
     }
 }
