@@ -6,7 +6,7 @@
 use gerrow_protocol::config::{BootId, NodeConfig};
 use gerrow_protocol::uplink::{GapCause, JournalSummary, Uplink};
 use gerrow_runtime::clock::read_monotonic_ns;
-use gerrow_runtime::print_warning;
+use gerrow_runtime::{print_warning, watchdog};
 
 use super::events::format_state_key;
 use super::routes::RouteTable;
@@ -28,9 +28,13 @@ impl<N: UplinkNode> Driver<'_, N> {
         let is_replicated = self.effects.group.is_replicated();
         let view = self.reader.begin_read()?;
         let generation = is_replicated.then_some(get_epoch(term));
+        let report_progress = || watchdog::begin_work(read_monotonic_ns());
+        let mut open_commands = view.read_open_commands(report_progress)?;
         for (link, aircraft) in self.links.iter().zip(self.gateway.get_aircraft_range()) {
+            report_progress();
+            let open = open_commands.remove(&aircraft).unwrap_or_default();
             let now_unix_ms = read_unix_time_ms();
-            let summary = JournalSummary { generation, now_unix_ms, ..view.read_summary(aircraft)? };
+            let summary = JournalSummary { open, generation, now_unix_ms, ..view.read_summary(aircraft)? };
             let boot = BootId(getrandom::u64().map_err(anyhow::Error::msg)?.to_le_bytes());
             let inherited_gaps = (summary.chains.each_ref()).map(|chain| {
                 chain.state.missing.last().map(|mark| GapCause::RecordMissing { sequence: mark.sequence })

@@ -189,6 +189,7 @@ impl<'a, N: UplinkNode> Driver<'a, N> {
             indexes.sort_unstable();
             indexes.dedup();
             for batch in indexes.chunks(POLL_BATCH_AIRCRAFT) {
+                watchdog::begin_work(read_monotonic_ns());
                 batch.iter().for_each(|&index| self.poll_node(index));
                 if batch.len() == POLL_BATCH_AIRCRAFT {
                     datagram_count += self.receive_datagrams();

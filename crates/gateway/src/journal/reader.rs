@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 use std::path::Path;
 
 use anyhow::{Result, ensure};
-use gerrow_protocol::uplink::JournalSummary;
+use gerrow_protocol::uplink::{CommandRecord, JournalSummary};
 use gerrow_record::{CommandAction, CommandId, Process};
 use rusqlite::{Connection, Params, Transaction, params};
 
-use super::checksum::Damage;
+use super::checksum::{Damage, decode_row};
 use super::transaction::RECORDED_EVENT_KEY;
 use super::{Entry, FILE_NAME, open_connection, query_rows};
 use crate::api::{AircraftEvent, Command, Update};
@@ -91,11 +91,25 @@ impl JournalView<'_> {
         self.list_changes(event_id.parse()?, u32::MAX)
     }
 
+    /// Returns each aircraft's rows whose state is not final, in the order of acceptance. Their number has no bound, so
+    /// they are read in one scan, which calls `report_progress` for each.
+    pub fn read_open_commands(&self, mut report_progress: impl FnMut()) -> Result<BTreeMap<u32, Vec<CommandRecord>>> {
+        let sql = "SELECT entry, number FROM commands INDEXED BY by_state
+                   WHERE state IN ('queued', 'sent', 'bound', 'unknown')";
+        let mut statement = self.connection.prepare_cached(sql)?;
+        let (mut rows, mut entries) = (statement.query([])?, BTreeMap::<i64, Entry>::new());
+        while let Some(row) = rows.next()? {
+            entries.insert(row.get(1)?, decode_row(row)?);
+            report_progress();
+        }
+        let mut commands = BTreeMap::<_, Vec<_>>::new();
+        entries.into_values().for_each(|entry| commands.entry(entry.aircraft).or_default().push(entry.record));
+        Ok(commands)
+    }
+
+    /// Leaves `open` empty; see [`Self::read_open_commands`].
     pub fn read_summary(&self, aircraft: u32) -> Result<JournalSummary> {
-        let sql = "SELECT entry FROM commands INDEXED BY by_state
-                   WHERE state IN ('queued', 'sent', 'bound', 'unknown') AND aircraft = ? ORDER BY number";
-        let open = query_rows::<Entry>(&self.connection, sql, [aircraft])?.into_iter().map(|entry| entry.record);
-        let mut summary = JournalSummary { open: open.collect(), ..JournalSummary::default() };
+        let mut summary = JournalSummary::default();
         for (executed, action) in summary.executed_setpoints.iter_mut().zip(CommandAction::SETPOINTS) {
             *executed = self.find_last_execution(aircraft, action)?.map(|entry| entry.record);
         }

@@ -178,7 +178,8 @@ fn positions_and_summary_survive_a_restart() {
     drop(writer);
 
     let summary = reader.begin_read().unwrap().read_summary(1).unwrap();
-    assert_eq!(summary.open, [CommandRecord::new(open, Some(500))]);
+    let open_commands = reader.begin_read().unwrap().read_open_commands(|| {}).unwrap();
+    assert_eq!(open_commands[&1], [CommandRecord::new(open, Some(500))]);
     assert_eq!(summary.executed_setpoints.map(|record| record.map(|record| record.spec)), [None, Some(new), None]);
     assert_eq!(reader.begin_read().unwrap().list_unrecorded_changes().unwrap().len(), writes.len() - 1);
 
@@ -189,6 +190,31 @@ fn positions_and_summary_survive_a_restart() {
     let view = reader.begin_read().unwrap();
     assert_eq!(view.list_unrecorded_changes().unwrap(), view.list_changes(last_event_id, 10).unwrap());
     assert_eq!(view.list_unrecorded_changes().unwrap(), [command]);
+}
+
+/// The supervisor restarts a gateway that reports no progress during 3 s of CPU time.
+#[test]
+fn start_reads_each_open_command_once_and_in_the_order_of_acceptance() {
+    const AIRCRAFT_COUNT: u32 = 400;
+    const COMMAND_COUNT: u32 = 60_000;
+    let (_directory, mut writer, reader) = create_journal();
+    let states = [CommandState::Unknown, CommandState::Queued, CommandState::Sent];
+    let create_write = |index: u32| {
+        let spec = create_spec(&index.to_string(), CommandAction::SetHeading);
+        let record = CommandRecord { state: states[index as usize % 3], ..CommandRecord::new(spec.clone(), None) };
+        Write { aircraft: index % AIRCRAFT_COUNT, id: spec.id, time_unix_us: 1, change: Change::Record(record.into()) }
+    };
+    writer.commit_writes(&Vec::from_iter((0..COMMAND_COUNT).map(create_write))).unwrap();
+
+    let read_cpu_time =
+        || Duration::try_from(rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime)).unwrap();
+    let (view, start_time, mut row_count) = (reader.begin_read().unwrap(), read_cpu_time(), 0);
+    let open_commands = view.read_open_commands(|| row_count += 1).unwrap();
+    (0..AIRCRAFT_COUNT).for_each(|aircraft| drop(view.read_summary(aircraft).unwrap()));
+    assert!(read_cpu_time() - start_time < Duration::from_secs(1));
+    assert_eq!(row_count, COMMAND_COUNT);
+    let expected_ids = (7..COMMAND_COUNT).step_by(AIRCRAFT_COUNT as usize).map(|index| index.to_string());
+    assert!(open_commands[&7].iter().map(|record| record.spec.id.to_string()).eq(expected_ids));
 }
 
 #[test]
