@@ -11,3 +11,4 @@ mod history;
 mod limits;
 #[path = "../support/wait.rs"]
 mod wait;
+mod write_failures;

@@ -31,6 +31,13 @@ pub enum ApiError {
     Unavailable(String),
 }
 
+impl ApiError {
+    /// Returns the error for a request that may have been stored, and so may still take effect.
+    pub(crate) fn report_unknown_result(cause: impl std::fmt::Display) -> Self {
+        Self::Unavailable(format!("{cause}; the result is unknown, so retry with the same ID"))
+    }
+}
+
 impl From<InvalidCommand> for ApiError {
     fn from(error: InvalidCommand) -> Self {
         Self::Invalid(error.to_string())

@@ -93,7 +93,8 @@ impl<N: UplinkNode> Driver<'_, N> {
             }
             (_, Some(stored)) => return Ok(self.answer_with_row(stored, has_written, may_hold)),
             (_, None) if self.effects.committer.find_command_batch(id).is_some() => {
-                return self.check_journal().map(|()| Progress::Parked { id: id.clone(), has_written });
+                let parked = Progress::Parked { id: id.clone(), has_written };
+                return self.write_failure.as_deref().map(describe_pending_write).map_or(Ok(parked), Err);
             }
             (_, None) if may_hold && !is_new_id && self.is_recovering(target) => return Ok(Progress::Held),
             (&Operation::Submit { aircraft, ref submission, ref operator }, None) => {
@@ -164,20 +165,15 @@ impl<N: UplinkNode> Driver<'_, N> {
             batch.datagrams.clear();
             requests.append(&mut batch.requests);
         }
-        for ParkedRequest { request, .. } in requests {
-            let consequence = match request.operation {
-                // Its write stays queued. Without the cancellation it would go out whenever the disk recovers.
-                Operation::Submit { aircraft, submission, .. } => {
-                    let index = self.get_index(aircraft);
-                    self.slots[index].node.borrow_mut().cancel_command(&submission.spec.id);
-                    self.poll_node(index);
-                    "this submission was not sent and is being cancelled; ask for its ID later"
-                }
-                Operation::Cancel { .. } => "the cancellation is sent when the journal recovers",
-                _ => "ask again later",
-            };
-            let error = ApiError::Unavailable(format!("cannot write the journal ({cause}); {consequence}"));
-            let _ = request.reply.send(Err(error));
+        for ParkedRequest { request, has_written } in requests {
+            // The write stays queued. The cancellation keeps it from going out when the disk recovers, but it is not
+            // durable, and the failed write may be. After a restart the command can execute, so the reply claims neither.
+            if let (Operation::Submit { aircraft, submission, .. }, true) = (request.operation, has_written) {
+                let index = self.get_index(aircraft);
+                self.slots[index].node.borrow_mut().cancel_command(&submission.spec.id);
+                self.poll_node(index);
+            }
+            let _ = request.reply.send(Err(describe_pending_write(&cause)));
         }
     }
 
@@ -205,6 +201,11 @@ impl Effects<'_> {
             self.record_event(command.aircraft, Process::CLIENT, read_monotonic_ns(), event);
         }
     }
+}
+
+/// Returns the error for a request about an ID that has a write whose commit has failed with `cause`.
+fn describe_pending_write(cause: &str) -> ApiError {
+    ApiError::report_unknown_result(format!("cannot write the journal ({cause})"))
 }
 
 fn check_resubmission(stored: &Command, aircraft: u32, spec: &CommandSpec, ttl_ms: u32) -> Result<(), ApiError> {

@@ -7,6 +7,8 @@ mod admission;
 mod events;
 mod statuses;
 mod values;
+#[cfg(test)]
+mod write_tests;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -354,7 +356,9 @@ impl Gateway {
         let admission = &self.get_slot(aircraft)?.admissions[&action.get_actuator()];
         match admission.run_request(slot_policy, || self.0.group.call_leader(operation.clone())).await? {
             Reply::Found(command) if !command.state.is_final() => {
-                Ok(select_later_state(self.find_row(&command.id, None).await?, command))
+                // A repeated call finds its own write, so no error may say that nothing was stored.
+                let row = self.find_row(&command.id, None).await.map_err(ApiError::report_unknown_result)?;
+                Ok(select_later_state(row, command))
             }
             reply => Ok(reply.into_command()),
         }

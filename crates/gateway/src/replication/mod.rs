@@ -45,6 +45,7 @@ const CALL_RETRY_INTERVAL: Duration = Duration::from_millis(5);
 /// About 30,000 commands. A replica that lags by more downloads the journal.
 const RETAINED_LOG_BYTES: usize = 32 << 20;
 
+#[derive(Default)]
 pub struct Membership {
     /// It may be empty for a group of one.
     pub replicas: Vec<ReplicaLink>,
@@ -263,11 +264,10 @@ impl Group {
 
     /// Has the leader's driver perform `operation`, and repeats it at each new leader.
     pub async fn call_leader(&self, mut operation: Operation) -> Result<Reply, ApiError> {
-        let mark_unknown =
-            |cause| ApiError::Unavailable(format!("{cause}; the result is unknown, so retry with the same ID"));
         let sent_time = Instant::now().checked_sub(operation.estimate_age());
         let mut leader = self.wait_for_leader().await?;
         let call = async {
+            let mut unanswered_leader = None;
             loop {
                 if self.view.borrow().may_have_forgotten(sent_time) {
                     operation.mark_as_retry();
@@ -279,15 +279,23 @@ impl Group {
                 } else {
                     self.events.send_event(Event::Call { leader, request });
                 }
-                if let Ok(result) = result.await {
-                    return result;
+                // The earlier call may still be in the buffer of a broken connection, and be accepted after this one.
+                let may_be_stored = unanswered_leader == Some(leader) && matches!(operation, Operation::Submit { .. });
+                match result.await {
+                    Ok(Err(ApiError::Overloaded(_) | ApiError::Unavailable(_))) if may_be_stored => {
+                        return Err(ApiError::report_unknown_result("the connection to the leader was interrupted"));
+                    }
+                    Ok(result) => return result,
+                    Err(_) => unanswered_leader = Some(leader),
                 }
                 sleep(CALL_RETRY_INTERVAL).await;
-                leader = self.wait_for_leader().await.map_err(|error| mark_unknown(error.to_string()))?;
+                leader = self.wait_for_leader().await.map_err(ApiError::report_unknown_result)?;
             }
         };
         let result = timeout(CALL_TIMEOUT, call).await;
-        result.unwrap_or_else(|_| Err(mark_unknown(format!("the journal did not commit within {CALL_TIMEOUT:?}"))))
+        result.unwrap_or_else(|_| {
+            Err(ApiError::report_unknown_result(format!("the journal did not commit within {CALL_TIMEOUT:?}")))
+        })
     }
 
     /// Returns when this replica has had no leader for [`LEADER_TIMEOUT`].

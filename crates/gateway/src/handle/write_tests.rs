@@ -1,0 +1,55 @@
+//! The replies to a submission that may have been stored, with a mock in place of the driver.
+
+use super::*;
+use crate::inbox::create_inbox;
+use crate::journal::tests::{create_journal, fill_journal};
+use crate::replication::{Membership, start_replica};
+
+/// `None` makes the driver drop the request.
+type MockReply = Option<Result<Reply, ApiError>>;
+
+/// Submits a command while every reader is busy.
+fn submit_with_replies(create_replies: fn(Command) -> Vec<MockReply>) -> ApiError {
+    let (directory, mut writer, reader) = create_journal();
+    fill_journal(&mut writer, 1);
+    let stored = reader.begin_read().unwrap().list_changes(0, 1).unwrap().remove(0);
+    let (spec, (driver, inbox)) = (stored.get_spec(), create_inbox().unwrap());
+    let mut replies = create_replies(Command { state: CommandState::Sent, ..stored }).into_iter();
+    std::thread::spawn(move || {
+        for input in inbox.queue {
+            if let Input::Request { request, .. } = input {
+                let _ = replies.next().flatten().map(|reply| request.reply.send(reply).is_ok());
+            }
+        }
+    });
+    let (group, _threads) = start_replica(Membership::default(), writer, driver).unwrap();
+    let (law, status) =
+        (gerrow_law::create_reference_law().get_description().clone(), crate::http::tests::create_healthy_status());
+    let gateway = Gateway::new(0, std::iter::once(status), law, directory.path().into(), group);
+    gateway.0.lookup_permits.forget_permits(usize::MAX);
+    let action = spec.action;
+    let operation =
+        Operation::Submit { aircraft: 0, submission: Submission::new(spec, 500, 0), operator: "day".into() };
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        gateway.0.group.view.clone().wait_for(|view| view.leader.is_some()).await.unwrap();
+        gateway.write_command(0, action, operation, SlotPolicy::Reject).await.unwrap_err()
+    })
+}
+
+fn is_unknown_result(error: &ApiError) -> bool {
+    matches!(error, ApiError::Unavailable(message) if message.contains("the result is unknown"))
+}
+
+#[test]
+fn stored_submission_gets_no_429_while_the_readers_are_busy() {
+    let error = submit_with_replies(|command| vec![Some(Ok(Reply::Found(command)))]);
+    assert!(is_unknown_result(&error), "{error:?}");
+}
+
+#[test]
+fn submission_gets_429_only_if_no_earlier_call_can_still_store_it() {
+    let error = submit_with_replies(|_| vec![None, Some(Err(ApiError::Overloaded(String::new())))]);
+    assert!(is_unknown_result(&error), "{error:?}");
+    let error = submit_with_replies(|_| vec![Some(Err(ApiError::Overloaded(String::new())))]);
+    assert_eq!(error, ApiError::Overloaded(String::new()));
+}
