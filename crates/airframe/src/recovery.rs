@@ -9,7 +9,7 @@ use crate::local_replica::LocalReplica;
 
 /// The replicas are on the channels' hosts, so an aircraft that waits for all of them could hardly fly.
 const FIRST_REPLY_TIMEOUT_NS: i64 = 10_000_000_000;
-/// Without a majority of the replicas, a setpoint in flight stays `unknown`, so a slow host gets longer.
+/// A single replica may be stale, so a slow host gets longer.
 const MAJORITY_TIMEOUT_NS: i64 = 1_500_000_000;
 const OTHER_REPLIES_TIMEOUT_NS: i64 = 200_000_000;
 
@@ -83,10 +83,11 @@ impl Recovery {
     /// Returns the newest checkpoint that any host has, or else `initial`, and what is known about its surface's memory.
     pub fn take_checkpoint(&mut self, initial: Checkpoint, unix_time_us: u64) -> (Checkpoint, Freshness) {
         let mut checkpoint = self.newest.take().unwrap_or(initial);
-        if !self.is_current && self.replica_count == 0 && !checkpoint.have_actuators_stopped {
+        // P2: no replica has acknowledged anything, so each may lack an execution.
+        if !self.is_current && !checkpoint.have_actuators_stopped {
             checkpoint.devices.forget_boots();
         } else if !self.is_current {
-            // P2: a backup of a clean stop, or a replica that was cut off, lacks what later boots have executed.
+            // P2: a backup of a clean stop lacks what later boots have executed.
             checkpoint.devices.distrust_marks();
         }
         // A replica that was away may have a higher revision, and must not replace this history when it returns.
@@ -98,8 +99,6 @@ impl Recovery {
             }
             // Even if the replicas agree: every host may have been restored from a backup.
             None if checkpoint.is_final => Freshness::Final,
-            // One replica may have been cut off.
-            None if self.has_majority() => Freshness::Current,
             None => Freshness::Unproven,
         };
         (checkpoint, freshness)

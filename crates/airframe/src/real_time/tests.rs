@@ -198,7 +198,7 @@ fn p2_checkpoint_denies_an_effect_only_with_evidence_that_it_is_current() {
         (Some(revision + 1), None, 0, Unknown),
         (Some(revision), None, 1000, Unknown),
         (Some(revision), None, 0, NotExecuted),
-        (None, Some(Some(checkpoint.clone())), 0, NotExecuted),
+        (None, Some(Some(checkpoint.clone())), 0, Unknown),
     ] {
         let mut recovery = Recovery::new(Some(checkpoint.clone()), (last_revision, None), vec![1], 0);
         replica_reply.into_iter().for_each(|replica| recovery.handle_reply(1, replica, 0));
@@ -230,11 +230,11 @@ fn p2_mark_is_proven_only_by_memory_that_no_restore_takes_back() {
 }
 
 #[test]
-fn p2_surface_is_current_only_with_shared_memory_or_a_majority_of_the_replicas() {
+fn p2_surface_is_current_only_with_shared_memory() {
     let stored = resume_airframe(create_checkpoint()).create_checkpoint(false);
     for (is_final, has_shared_memory, replying_hosts, expected) in [
         (false, true, &[][..], Freshness::Current),
-        (false, false, &[1, 3], Freshness::Current),
+        (false, false, &[1, 3], Freshness::Unproven),
         (false, false, &[1, 1], Freshness::Unproven),
         (true, false, &[], Freshness::Final),
         (true, false, &[1, 2, 3], Freshness::Final),

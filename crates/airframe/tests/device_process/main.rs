@@ -99,7 +99,7 @@ fn p2_stale_empty_or_damaged_disk_neither_repeats_nor_forgets_an_effect() {
         host.start_process();
 
         let mut actuator = host.start_actuator(ReleaseCargo);
-        assert_eq!(actuator.query_device(10 * index + 1, boot).status, NotExecuted);
+        assert_eq!(actuator.query_device(10 * index + 1, boot).status, Unknown);
         assert!(matches!(status, Executed { .. }) && actuator.execute_command(10 * index) == status);
         let quantities = host.wait_for_quantities(|_| true);
         assert_eq!((quantities.mass_kg, quantities.running_engine_count), (60_000.0 - 1000.0 * index as f32, 1.0));
