@@ -4,8 +4,9 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{Context, ensure};
-use gerrow_fleet::supervisor::{get_gateway_directory, list_gateway_directories, lock_directory};
-use gerrow_gateway::{BackupSummary, back_up_journal, restore_journal};
+use gerrow_fleet::supervisor::{get_gateway_directory, list_gateway_indexes, lock_directory};
+use gerrow_gateway::{BackupOrigin, BackupSummary, back_up_journal, read_backup_origin, restore_journal};
+use gerrow_runtime::files::create_inherited_directory;
 use gerrow_runtime::output::write_result;
 
 #[derive(clap::Args)]
@@ -15,34 +16,47 @@ pub struct Arguments {
     /// The data directory of this machine's `gerrow host` or `gerrow up`
     #[arg(long, value_name = "DIR", default_value = "gerrow-data")]
     data_directory: PathBuf,
-    /// Which [[gateway]] of the fleet file, from 0 [default: the only one in DIR, or else 0]
+    /// Which [[gateway]] of the fleet file, from 0 [default: the one that the backup names, or the only one in DIR]
     #[arg(long, value_name = "N")]
     gateway_index: Option<usize>,
 }
 
 impl Arguments {
-    fn find_journal_directory(&self) -> anyhow::Result<PathBuf> {
-        if let Some(index) = self.gateway_index {
-            return Ok(get_gateway_directory(&self.data_directory, index));
-        }
-        let mut directories = list_gateway_directories(&self.data_directory).unwrap_or_default();
-        let (name, count) = (self.data_directory.display(), directories.len());
+    /// Returns the index of the only gateway in the data directory, or `None` if it has none.
+    fn find_only_gateway(&self) -> anyhow::Result<Option<usize>> {
+        let mut indexes = list_gateway_indexes(&self.data_directory).unwrap_or_default();
+        let (name, count) = (self.data_directory.display(), indexes.len());
         ensure!(count <= 1, "--data-directory {name} holds {count} gateways; choose one with --gateway-index");
-        Ok(directories.pop().unwrap_or_else(|| get_gateway_directory(&self.data_directory, 0)))
+        Ok(indexes.pop())
+    }
+
+    fn find_restored_gateway(&self) -> anyhow::Result<usize> {
+        match (self.gateway_index, read_backup_origin(&self.file)) {
+            (Some(index), _) | (None, BackupOrigin::Gateway(index)) => Ok(index),
+            (None, BackupOrigin::Unknown) => Ok(self.find_only_gateway()?.unwrap_or(0)),
+            (None, BackupOrigin::LaterGateway) => self.find_only_gateway()?.with_context(|| {
+                format!("{} is not a journal of gateway 0; name its gateway with --gateway-index", self.file.display())
+            }),
+        }
     }
 }
 
 pub fn run_backup(arguments: Arguments) -> anyhow::Result<ExitCode> {
-    let (directory, name) = (arguments.find_journal_directory()?, arguments.file.display());
-    let summary = back_up_journal(&directory, &arguments.file)
+    let index = match arguments.gateway_index {
+        Some(index) => index,
+        None => arguments.find_only_gateway()?.unwrap_or(0),
+    };
+    let (directory, name) = (get_gateway_directory(&arguments.data_directory, index), arguments.file.display());
+    let summary = back_up_journal(&directory, index, &arguments.file)
         .with_context(|| format!("cannot back up the journal in {} to {name}", directory.display()))?;
     write_result(&format!("backed up {} to {name}\n", format_summary(&summary)))?;
     Ok(ExitCode::SUCCESS)
 }
 
 pub fn run_restore(arguments: Arguments) -> anyhow::Result<ExitCode> {
-    let directory = arguments.find_journal_directory()?;
+    let directory = get_gateway_directory(&arguments.data_directory, arguments.find_restored_gateway()?);
     let describe_failure = || format!("cannot restore {} to {}", arguments.file.display(), directory.display());
+    create_inherited_directory(&arguments.data_directory).with_context(describe_failure)?;
     let _lock = lock_directory(&arguments.data_directory).with_context(describe_failure)?;
     let (summary, kept_path) = restore_journal(&arguments.file, &directory).with_context(describe_failure)?;
     let kept =

@@ -34,8 +34,8 @@ pub use driver::UplinkNode;
 use driver::{Committer, Driver, Effects};
 pub use handle::{Gateway, SlotPolicy};
 pub use journal::{
-    BackupSummary, FleetId, adopt_journal, back_up_journal, get_state_name, restore_journal, verify_journal_owner,
-    verify_owner,
+    BackupOrigin, BackupSummary, FleetId, adopt_journal, back_up_journal, count_journal_commands, get_state_name,
+    read_backup_origin, restore_journal, verify_journal_owner, verify_owner,
 };
 use journal::{JournalReader, JournalWriter};
 use operators::Authenticator;

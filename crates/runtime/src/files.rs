@@ -2,8 +2,12 @@
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{MetadataExt, lchown};
 use std::path::{Path, PathBuf};
+
+use rustix::fs::{Access, access};
+use rustix::io::Errno;
+use rustix::process::geteuid;
 
 /// Creates `directory` with its ancestors, and syncs them. A synced file is otherwise lost with its directory's entry.
 ///
@@ -30,4 +34,33 @@ pub fn find_unused_path(format_path: impl Fn(u64) -> PathBuf) -> PathBuf {
 /// Returns an unused path under which the damaged file `path` can be kept.
 pub fn find_quarantine_path(path: &Path) -> PathBuf {
     find_unused_path(|number| path.with_added_extension(format!("damaged-{number}")))
+}
+
+/// Gives `path` the owner of its directory if this process is root, so that a service with its own user can open what a
+/// tool has created for it.
+pub fn inherit_owner(path: &Path) -> io::Result<()> {
+    let path = std::path::absolute(path)?;
+    let Some(directory) = path.parent().filter(|_| geteuid().is_root()) else { return Ok(()) };
+    let owner = fs::metadata(directory)?;
+    lchown(path, Some(owner.uid()), Some(owner.gid()))
+}
+
+/// As [`create_directory_durably`], with [`inherit_owner`] for each directory that it creates.
+pub fn create_inherited_directory(directory: &Path) -> io::Result<()> {
+    let directory = std::path::absolute(directory)?;
+    let missing: Vec<_> = directory.ancestors().take_while(|ancestor| !ancestor.exists()).collect();
+    create_directory_durably(&directory)?;
+    missing.into_iter().rev().try_for_each(inherit_owner)
+}
+
+/// Returns an error message if the permissions of `path` forbid this user to read or write it.
+pub fn describe_denied_access(path: &Path) -> Option<String> {
+    (access(path, Access::READ_OK | Access::WRITE_OK) == Err(Errno::ACCESS)).then(|| {
+        format!(
+            "user {} has no permission to read and write {}. It was not changed. Give the data directory to this user \
+             with `chown -R`, or correct its mode",
+            geteuid().as_raw(),
+            path.display()
+        )
+    })
 }

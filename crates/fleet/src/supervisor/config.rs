@@ -1,6 +1,9 @@
 //! What a supervisor is given, and the layout of its directory.
 
+use std::collections::BTreeSet;
+use std::ffi::OsString;
 use std::fs::{self, File};
+use std::io;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
@@ -70,11 +73,16 @@ pub fn get_gateway_directory(directory: &Path, index: usize) -> PathBuf {
     directory.join(DATA_DIRECTORY_NAME).join(format!("{GATEWAY_DIRECTORY_PREFIX}{index}"))
 }
 
+/// Returns the indexes of the gateways that have run under the supervisor of `directory`, in ascending order.
+pub fn list_gateway_indexes(directory: &Path) -> io::Result<Vec<usize>> {
+    let entries = fs::read_dir(directory.join(DATA_DIRECTORY_NAME))?.collect::<Result<Vec<_>, _>>()?;
+    let parse_index = |name: OsString| name.to_str()?.strip_prefix(GATEWAY_DIRECTORY_PREFIX)?.parse().ok();
+    Ok(Vec::from_iter(BTreeSet::from_iter(entries.iter().map(fs::DirEntry::file_name).filter_map(parse_index))))
+}
+
 /// Returns the data directories of the gateways that have run under the supervisor of `directory`.
 pub fn list_gateway_directories(directory: &Path) -> anyhow::Result<Vec<PathBuf>> {
-    let mut entries = fs::read_dir(directory.join(DATA_DIRECTORY_NAME))?.collect::<Result<Vec<_>, _>>()?;
-    entries.retain(|entry| entry.file_name().to_string_lossy().starts_with(GATEWAY_DIRECTORY_PREFIX));
-    Ok(entries.iter().map(fs::DirEntry::path).collect())
+    Ok(list_gateway_indexes(directory)?.into_iter().map(|index| get_gateway_directory(directory, index)).collect())
 }
 
 /// Creates `directory`, and keeps other supervisors out of it until the result is dropped.

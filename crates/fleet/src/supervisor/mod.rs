@@ -47,7 +47,9 @@ use signal_hook::consts::SIGCHLD;
 pub use self::child::{Executor, FlightExecutor, GatewayProcess, OnboardProcess, run_child};
 pub use self::collector::EventSender;
 use self::collector::{Collector, Source};
-pub use self::config::{SupervisorConfig, get_gateway_directory, list_gateway_directories, lock_directory};
+pub use self::config::{
+    SupervisorConfig, get_gateway_directory, list_gateway_directories, list_gateway_indexes, lock_directory,
+};
 pub use self::hang::Hang;
 use self::hang::{ObservedWork, detect_hang};
 pub use self::launch::Launch;

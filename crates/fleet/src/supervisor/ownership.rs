@@ -4,21 +4,27 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 use gerrow_gateway::{FleetId, adopt_journal, verify_journal_owner, verify_owner};
 use gerrow_protocol::decode_stored_entry;
 use gerrow_record::{Process, Role};
 use gerrow_runtime::Storage;
-use gerrow_runtime::files::create_directory_durably;
+use gerrow_runtime::files::{
+    create_directory_durably, create_inherited_directory, describe_denied_access, inherit_owner,
+};
 
 use super::log::log_warning;
 use super::{SupervisorConfig, lock_directory};
 use crate::ProcessId;
 use crate::identity::{read_fleet_id, write_fleet_id};
 
+/// The files of a process's directory from which it starts.
+const STORED_FILE_NAMES: [&str; 4] = ["entries", "checkpoint", "journal.sqlite", "journal.sqlite-wal"];
+
 /// Fails, having written nothing, if the directory or a journal in it belongs to another fleet. Otherwise it stores
 /// this fleet's ID in the directory.
 pub fn claim_directory(config: &SupervisorConfig) -> Result<()> {
+    verify_permissions(config)?;
     let (stored_id, own_id) = (read_fleet_id(&get_id_path(config))?, config.keys.fleet_id);
     let has_command_log =
         |id: &ProcessId| matches!(id.process.get_role(), Role::Controller(_) | Role::DiscreteActuator);
@@ -40,6 +46,18 @@ pub fn claim_directory(config: &SupervisorConfig) -> Result<()> {
     Ok(())
 }
 
+/// Fails if this user can't open a file that the host's processes need. They would take it for damage, and start without it.
+fn verify_permissions(config: &SupervisorConfig) -> Result<()> {
+    let mut directories = BTreeSet::new();
+    for id in config.fleet.iter_processes(config.host_index) {
+        directories
+            .extend([id, ProcessId { process: Process::AIRFRAME, ..id }].map(|id| config.get_data_directory(id)));
+    }
+    let files = directories.iter().flat_map(|directory| STORED_FILE_NAMES.map(|name| directory.join(name)));
+    let mut paths = [get_id_path(config)].into_iter().chain(files);
+    paths.find_map(|path| describe_denied_access(&path)).map_or(Ok(()), |message| Err(anyhow!(message)))
+}
+
 /// Makes the directory and its journals this fleet's, whichever fleet they name, and returns its ID.
 pub fn adopt_directory(config: &SupervisorConfig) -> Result<FleetId> {
     config.keys.validate_owners(&config.fleet, config.host_index)?;
@@ -51,7 +69,10 @@ pub fn adopt_directory(config: &SupervisorConfig) -> Result<FleetId> {
     if read_fleet_id(&get_id_path(config))?.is_some() {
         fs::remove_file(get_id_path(config))?;
     }
-    store_id(config, id).map(|()| id)
+    create_inherited_directory(&config.get_data_root())?;
+    store_id(config, id)?;
+    inherit_owner(&get_id_path(config))?;
+    Ok(id)
 }
 
 fn get_id_path(config: &SupervisorConfig) -> PathBuf {

@@ -1,18 +1,27 @@
 //! Copies of the journal, for `gerrow backup` and `gerrow restore` (journal/journal-bounds.md).
 
-use std::fs::{self, File};
+use std::fs::{self, File, TryLockError};
+use std::io::ErrorKind;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
-use rusqlite::Connection;
+use anyhow::{Context, Result, bail, ensure};
+use gerrow_runtime::files::{create_inherited_directory, find_unused_path, inherit_owner};
+use rusqlite::config::DbConfig;
+use rusqlite::{Connection, OpenFlags};
 use tempfile::NamedTempFile;
 
+use super::checksum::encode_row;
 use super::owner::{find_fleet_id, open_without_writing};
-use super::rebuild::{MARKER_FILE_NAME, move_database};
+use super::rebuild::{MARKER_FILE_NAME, add_suffix, move_database};
 use super::schema::{VERSION, read_version};
 use super::verification::{verify_journal, verify_pages};
+use super::write_ahead_log::find_damage;
 use super::writer::lock_directory;
-use super::{FILE_NAME, FleetId, open_connection};
+use super::{FILE_NAME, FleetId, open_connection, query_rows};
+
+/// The row of `replica_state` in which a backup names its gateway's index. No live journal has it.
+const GATEWAY_INDEX_ROW: i64 = 3;
 
 pub struct BackupSummary {
     /// `None` for a journal that is older than fleet IDs.
@@ -36,12 +45,88 @@ fn verify_copy(path: &Path) -> Result<BackupSummary> {
     Ok(BackupSummary { fleet_id: find_fleet_id(&connection).ok().flatten(), command_count: command_count as u64 })
 }
 
-/// Writes a verified copy of the journal to the new file `backup_path`. The gateway may be running.
-pub fn back_up_journal(data_directory: &Path, backup_path: &Path) -> Result<BackupSummary> {
+/// Copies a database that no process has open, and creates or changes no file beside it.
+fn copy_closed_database(path: &Path, output_directory: &Path) -> Result<NamedTempFile> {
+    let log_path = add_suffix(path, "-wal");
+    let damage_offset = match File::open(&log_path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => None,
+        result => find_damage(result.with_context(|| format!("cannot read {}", log_path.display()))?)?,
+    };
+    if let Some(offset) = damage_offset {
+        bail!(
+            "{} is incomplete or damaged at byte {offset}, so a copy could lack commands. It was not changed. Back up \
+             another replica, or start this gateway first, which keeps the file and recovers the commands",
+            log_path.display()
+        );
+    }
+    copy_database(&open_without_writing(path)?, output_directory)
+}
+
+/// Copies the journal of a gateway that may start or stop at any time.
+fn copy_journal(data_directory: &Path, output_directory: &Path) -> Result<NamedTempFile> {
+    let path = data_directory.join(FILE_NAME);
+    File::open(&path).with_context(|| format!("cannot read {}", path.display()))?;
+    let read_file_versions = || {
+        let paths = [path.clone(), add_suffix(&path, "-wal")];
+        paths.map(|path| fs::metadata(path).ok().map(|file| (file.ino(), file.len(), file.mtime(), file.mtime_nsec())))
+    };
+    loop {
+        let file_versions = read_file_versions();
+        // The lock is released at once, since holding it would keep the gateway from starting.
+        let is_locked = matches!(File::open(data_directory)?.try_lock_shared(), Err(TryLockError::WouldBlock));
+        if is_locked {
+            let connection = Connection::open_with_flags(&path, OpenFlags::SQLITE_OPEN_READ_ONLY)?;
+            connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)?;
+            return copy_database(&connection, output_directory);
+        }
+        let result = copy_closed_database(&path, output_directory);
+        if read_file_versions() == file_versions {
+            return result;
+        }
+    }
+}
+
+/// Version 1 has no table for the index.
+fn store_gateway_index(path: &Path, gateway_index: Option<usize>) -> Result<()> {
+    let connection = open_connection(path)?;
+    if connection.table_exists(None, "replica_state")? {
+        connection.execute("DELETE FROM replica_state WHERE number = ?", [GATEWAY_INDEX_ROW])?;
+        if let Some(index) = gateway_index {
+            connection.execute("INSERT INTO replica_state VALUES (?, ?)", (GATEWAY_INDEX_ROW, encode_row(&index)?))?;
+        }
+    }
+    Ok(())
+}
+
+/// What a backup says about the gateway that wrote it.
+#[derive(Debug, PartialEq, Eq)]
+pub enum BackupOrigin {
+    Gateway(usize),
+    /// It names no gateway, and is not from gateway 0, since its chains begin at a later aircraft.
+    LaterGateway,
+    Unknown,
+}
+
+/// An unreadable backup has an unknown origin; [`restore_journal`] reports the cause.
+pub fn read_backup_origin(backup_path: &Path) -> BackupOrigin {
+    let Ok(connection) = open_without_writing(backup_path) else { return BackupOrigin::Unknown };
+    let indexes = query_rows(&connection, "SELECT entry FROM replica_state WHERE number = ?", [GATEWAY_INDEX_ROW]);
+    let first_aircraft = connection.query_one("SELECT min(aircraft) FROM chain_records", [], |row| row.get(0));
+    match (indexes.unwrap_or_default().pop(), first_aircraft) {
+        (Some(index), _) => BackupOrigin::Gateway(index),
+        (None, Ok(1..=u32::MAX)) => BackupOrigin::LaterGateway,
+        (None, _) => BackupOrigin::Unknown,
+    }
+}
+
+/// Writes a verified copy of the journal of gateway `gateway_index` to the new file `backup_path`. The gateway may be
+/// running.
+pub fn back_up_journal(data_directory: &Path, gateway_index: usize, backup_path: &Path) -> Result<BackupSummary> {
     ensure!(!backup_path.try_exists()?, "the output file exists; choose another name");
     let backup_path = std::path::absolute(backup_path)?;
     let output_directory = backup_path.parent().context("the output path names no file")?;
-    let copy = copy_database(&open_connection(&data_directory.join(FILE_NAME))?, output_directory)?;
+    let copy = copy_journal(data_directory, output_directory)?;
+    store_gateway_index(copy.path(), Some(gateway_index))?;
     let summary = verify_copy(copy.path()).context("the journal is damaged")?;
     copy.persist_noclobber(&backup_path)?;
     File::open(output_directory)?.sync_all()?;
@@ -53,9 +138,11 @@ pub fn back_up_journal(data_directory: &Path, backup_path: &Path) -> Result<Back
 /// P2: nothing marks the result as stale, since no start trusts its disk.
 pub fn restore_journal(backup_path: &Path, data_directory: &Path) -> Result<(BackupSummary, Option<PathBuf>)> {
     File::open(backup_path)?;
+    create_inherited_directory(data_directory)?;
     let directory = lock_directory(data_directory)?;
     let read_backup = || {
-        let copy = copy_database(&open_without_writing(backup_path)?, data_directory)?;
+        let copy = copy_closed_database(backup_path, data_directory)?;
+        store_gateway_index(copy.path(), None)?;
         anyhow::Ok((verify_copy(copy.path())?, copy))
     };
     let (summary, copy) = read_backup().context("the file is not an intact journal")?;
@@ -64,11 +151,11 @@ pub fn restore_journal(backup_path: &Path, data_directory: &Path) -> Result<(Bac
     if let Some((backup_id, stored_id)) = summary.fleet_id.zip(stored_id) {
         ensure!(backup_id == stored_id, "the file belongs to fleet {backup_id}; expected {stored_id}");
     }
+    inherit_owner(copy.path())?;
     // After a crash between the renames, the next start completes the restore from this name.
     let new_path = path.with_added_extension("new");
-    copy.persist(&new_path)?;
-    let mut kept_paths = (1..).map(|number| path.with_added_extension(format!("replaced-{number}")));
-    let kept_path = kept_paths.find(|path| !path.exists()).expect("the numbers don't end");
+    copy.persist(&new_path)?.sync_all()?;
+    let kept_path = find_unused_path(|number| path.with_added_extension(format!("replaced-{number}")));
     let has_journal = path.try_exists()?;
     move_database(&path, &kept_path)?;
     let marker_path = data_directory.join(MARKER_FILE_NAME);

@@ -39,11 +39,11 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::api::{Command, Stage};
-pub use backup::{BackupSummary, back_up_journal, restore_journal};
+pub use backup::{BackupOrigin, BackupSummary, back_up_journal, read_backup_origin, restore_journal};
 pub use chains::ChainChange;
 pub use checksum::is_damage;
 pub use counts::StageCounts;
-pub use owner::{FleetId, adopt_journal, verify_journal_owner, verify_owner};
+pub use owner::{FleetId, adopt_journal, count_journal_commands, verify_journal_owner, verify_owner};
 pub use raft_log::{LogPosition, LogWrite, StoredLog};
 pub use reader::{JournalReader, JournalView};
 pub use rebuild::mark_as_damaged;

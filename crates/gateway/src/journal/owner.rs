@@ -1,17 +1,21 @@
 //! The fleet that a journal belongs to. See `journal/fleet-identity.md`.
 
-use std::fmt;
+use std::collections::BTreeMap;
+use std::io::ErrorKind::NotFound;
 use std::path::Path;
+use std::{fmt, fs};
 
 use anyhow::{Result, bail, ensure};
 use gerrow_protocol::keys::{KeyRing, SignatureBytes};
 use gerrow_protocol::message::SignedCommand;
+use gerrow_runtime::files::inherit_owner;
 use rusqlite::config::DbConfig;
 use rusqlite::{Connection, OpenFlags};
 use serde::{Deserialize, Serialize};
 
 use super::checksum::{decode_row, encode_row};
 use super::migration::find_old_decoder;
+use super::raft_log::read_state;
 use super::rebuild::salvage_table;
 use super::{Entry, FILE_NAME, JournalWriter, query_rows};
 use crate::InvalidSettings;
@@ -80,9 +84,23 @@ pub fn verify_journal_owner<'a>(
 /// Makes the journal in `data_directory`, if there is one, that of fleet `id`.
 pub fn adopt_journal(data_directory: &Path, id: FleetId) -> Result<()> {
     if data_directory.join(FILE_NAME).try_exists()? {
-        JournalWriter::open_journal(data_directory)?.0.set_fleet_id(id)?;
+        let result = JournalWriter::open_journal(data_directory).and_then(|(mut writer, _)| writer.set_fleet_id(id));
+        // Opening may have migrated or rebuilt the journal. The check at the start may still remove the write-ahead log.
+        for file in fs::read_dir(data_directory)? {
+            inherit_owner(&file?.path()).or_else(|error| if error.kind() == NotFound { Ok(()) } else { Err(error) })?;
+        }
+        result?;
     }
     Ok(())
+}
+
+/// Returns how many commands of each aircraft the journal in `data_directory` has, and the index of its last applied log entry. It writes
+/// nothing.
+pub fn count_journal_commands(data_directory: &Path) -> Result<(BTreeMap<u32, u32>, u64)> {
+    let connection = open_without_writing(&data_directory.join(FILE_NAME))?;
+    let mut statement = connection.prepare("SELECT aircraft, count(*) FROM commands GROUP BY aircraft")?;
+    let counts = statement.query_map([], |row| Ok((row.get(0)?, row.get(1)?)))?.collect::<Result<_, _>>()?;
+    Ok((counts, read_state(&connection).map_or(0, |state| state.applied.index)))
 }
 
 /// An ordinary read-only connection creates the `-wal` file and writes the `-shm` file.

@@ -11,8 +11,8 @@ use std::sync::mpsc::{self, Receiver};
 use std::thread;
 use std::time::Duration;
 
-use anyhow::{Result, bail};
-use gerrow_runtime::files::find_quarantine_path;
+use anyhow::{Context, Result, bail};
+use gerrow_runtime::files::{describe_denied_access, find_quarantine_path, find_unused_path};
 use gerrow_runtime::print_warning;
 use rusqlite::{Connection, OpenFlags, Row};
 
@@ -24,13 +24,13 @@ use super::schema::{VERSION, read_version, store_version};
 use super::snapshot::{Rows, SnapshotChunk, load_chunks};
 use super::verification::{verify_journal, verify_pages};
 use super::{FILE_NAME, LogPosition, StoredValue, Transaction, open_connection, write_ahead_log};
+use crate::InvalidSettings;
 use crate::api::AircraftEvent;
 
 /// A start waits this long for the check of the whole file, which then goes on beside the gateway.
 const VERIFICATION_TIMEOUT: Duration = Duration::from_secs(1);
 const VERIFICATION_INTERVAL: Duration = Duration::from_hours(24);
 pub const MARKER_FILE_NAME: &str = "journal-damage.txt";
-/// The database's own file comes last, since a write-ahead log without it would be applied to its successor.
 const FILE_SUFFIXES: [&str; 3] = ["-wal", "-shm", ""];
 
 /// Makes the next start rebuild the journal.
@@ -45,10 +45,17 @@ pub fn prepare_file(data_directory: &Path) -> Result<Receiver<Result<()>>> {
     if path.try_exists()? {
         write_ahead_log::keep_if_damaged(&add_suffix(&path, "-wal"));
         let kept_path = match inspect_file(&path, &marker_path) {
-            Ok(Inspection::Current(results)) => return Ok(results),
+            Ok(Inspection::Current(results)) => {
+                // An interrupted restore must not take effect at a later start.
+                let _ = fs::remove_file(new_path);
+                return Ok(results);
+            }
             Ok(Inspection::Outdated { version, rows, transactions }) => {
                 build_file(&new_path, rows, Some(&transactions))?;
-                path.with_added_extension(format!("version-{version}"))
+                find_unused_path(|number| match number {
+                    1 => path.with_added_extension(format!("version-{version}")),
+                    _ => path.with_added_extension(format!("version-{version}.{number}")),
+                })
             }
             Err(error) if is_damage(&error) => {
                 let (rows, is_outdated) = salvage_rows(&path).unwrap_or_default();
@@ -78,11 +85,29 @@ pub fn prepare_file(data_directory: &Path) -> Result<Receiver<Result<()>>> {
     start_verification(path, VERIFICATION_INTERVAL)
 }
 
+/// The write-ahead log has both names while the database is renamed, so no interruption separates the two.
 pub fn move_database(path: &Path, kept_path: &Path) -> Result<()> {
-    for suffix in FILE_SUFFIXES.into_iter().filter(|suffix| add_suffix(path, suffix).exists()) {
-        fs::rename(add_suffix(path, suffix), add_suffix(kept_path, suffix))?;
+    let directory = File::open(path.parent().context("the database has no directory")?)?;
+    let remove_files = |paths: &[PathBuf]| paths.iter().filter(|path| path.exists()).try_for_each(fs::remove_file);
+    let [log_path, kept_log_path] = [path, kept_path].map(|path| add_suffix(path, "-wal"));
+    if path.try_exists()? {
+        // An interrupted move may have left this link.
+        remove_files(std::slice::from_ref(&kept_log_path))?;
+        if log_path.is_dir() {
+            fs::rename(&log_path, kept_log_path)?;
+        } else if log_path.exists() {
+            fs::hard_link(&log_path, kept_log_path)?;
+        }
+        directory.sync_all()?;
+        fs::rename(path, kept_path)?;
+        directory.sync_all()?;
     }
-    Ok(())
+    let index_path = add_suffix(path, "-shm");
+    if index_path.exists() {
+        fs::rename(index_path, add_suffix(kept_path, "-shm"))?;
+    }
+    remove_files(&[log_path])?;
+    Ok(directory.sync_all()?)
 }
 
 enum Inspection {
@@ -91,6 +116,9 @@ enum Inspection {
 }
 
 fn inspect_file(path: &Path, marker_path: &Path) -> Result<Inspection> {
+    if let Some(message) = FILE_SUFFIXES.iter().find_map(|suffix| describe_denied_access(&add_suffix(path, suffix))) {
+        bail!(InvalidSettings(message));
+    }
     if marker_path.try_exists()? {
         bail!(Damage(fs::read_to_string(marker_path)?));
     }
@@ -107,6 +135,8 @@ fn inspect_file(path: &Path, marker_path: &Path) -> Result<Inspection> {
         let (rows, transactions) = read_old_file(&connection, version)?;
         return Ok(Inspection::Outdated { version, rows, transactions });
     }
+    // A backup is in rollback mode, which can't be left while the check reads it.
+    connection.pragma_update(None, "journal_mode", "WAL")?;
     let results = start_verification(path.to_owned(), Duration::ZERO)?;
     results.recv_timeout(VERIFICATION_TIMEOUT).unwrap_or(Ok(()))?;
     Ok(Inspection::Current(results))
@@ -211,7 +241,7 @@ fn build_file(path: &Path, rows: Rows, transactions: Option<&[Transaction]>) -> 
     Ok(fs::rename(partial_path, path)?)
 }
 
-fn add_suffix(path: &Path, suffix: &str) -> PathBuf {
+pub fn add_suffix(path: &Path, suffix: &str) -> PathBuf {
     let mut path = path.to_owned();
     path.as_mut_os_string().push(suffix);
     path

@@ -48,7 +48,7 @@ fn extend_checksum(mut checksum: [u32; 2], bytes: &[u8], is_big_endian: bool) ->
 }
 
 /// Returns the offset of an invalid header, or of the first invalid frame if it is corrupt or hides a commit.
-fn find_damage(file: File) -> io::Result<Option<usize>> {
+pub fn find_damage(file: File) -> io::Result<Option<usize>> {
     let read_bytes = |byte_count: usize| {
         let mut bytes = Vec::with_capacity(byte_count);
         (&file).take(byte_count as u64).read_to_end(&mut bytes).map(|_| bytes)

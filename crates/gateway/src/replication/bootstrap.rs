@@ -5,6 +5,7 @@
 
 use std::fs;
 use std::io::{self, ErrorKind};
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -80,6 +81,8 @@ pub fn request_bootstrap(data_directories: &[PathBuf], absent_host: &str) -> Res
     for path in data_directories.iter().map(|directory| directory.join(REQUEST_FILE_NAME)) {
         let write_request = || {
             fs::write(&path, absent_host)?;
+            // The umask may forbid the gateway's user to read it.
+            fs::set_permissions(&path, fs::Permissions::from_mode(0o644))?;
             let file = fs::File::open(&path)?;
             file.lock().map(|()| file)
         };

@@ -52,9 +52,9 @@ fn restore_refuses_a_running_gateway_another_fleet_and_a_damaged_backup_and_keep
     fill_journal(&mut writer, 50);
     fill_journal(&mut target_writer, 3);
     let (path, damaged_path) = (source.path().join("backup"), source.path().join("damaged"));
-    let summary = back_up_journal(source.path(), &path).unwrap();
+    let summary = back_up_journal(source.path(), 0, &path).unwrap();
     assert_eq!((summary.fleet_id, summary.command_count), (Some(FleetId(1)), 50));
-    assert!(back_up_journal(source.path(), &path).is_err());
+    assert!(back_up_journal(source.path(), 0, &path).is_err());
     let mut bytes = fs::read(&path).unwrap();
     let offset = bytes.windows(6).rposition(|window| window == b"\x05night").unwrap();
     bytes[offset + 1] ^= 1;
@@ -72,4 +72,132 @@ fn restore_refuses_a_running_gateway_another_fleet_and_a_damaged_backup_and_keep
     let kept = JournalReader::open_file(&restore_journal(&path, target.path()).unwrap().1.unwrap()).unwrap();
     assert_eq!(kept.begin_read().unwrap().list_changes(0, 99).unwrap().len(), 3);
     assert_eq!(count_commands(target.path()), 50);
+}
+
+fn read_files(directory: &Path) -> Vec<(std::path::PathBuf, Vec<u8>)> {
+    let paths: std::collections::BTreeSet<_> =
+        fs::read_dir(directory).unwrap().map(|file| file.unwrap().path()).collect();
+    paths.into_iter().map(|path| (path.clone(), fs::read(path).unwrap())).collect()
+}
+
+/// Returns a journal as a kill leaves it, with all of its `command_count` commands in the write-ahead log.
+fn create_killed_journal(command_count: u64) -> TempDir {
+    let ((directory, mut writer, _reader), copy) = (create_journal(), tempfile::tempdir().unwrap());
+    for index in 0..command_count {
+        let spec = create_spec(&format!("drop-{index}"), CommandAction::ReleaseCargo);
+        writer.commit_writes(&[create_submission(0, &spec, "night")]).unwrap();
+    }
+    for (path, bytes) in read_files(directory.path()) {
+        fs::write(copy.path().join(path.file_name().unwrap()), bytes).unwrap();
+    }
+    copy
+}
+
+#[test]
+fn backup_of_a_stopped_gateway_changes_no_file_and_refuses_a_damaged_log() {
+    let (source, output) = (create_killed_journal(20), tempfile::tempdir().unwrap());
+    let back_up = |name: &str| {
+        let files = read_files(source.path());
+        let result = back_up_journal(source.path(), 0, &output.path().join(name));
+        assert!(read_files(source.path()) == files, "{name}");
+        result.map(|summary| summary.command_count)
+    };
+    assert_eq!(back_up("intact").unwrap(), 20);
+    let log_path = source.path().join("journal.sqlite-wal");
+    let mut bytes = fs::read(&log_path).unwrap();
+    let offset = bytes.len() / 2 + 100;
+    bytes[offset] ^= 1;
+    fs::write(&log_path, bytes).unwrap();
+    let error = back_up("damaged").unwrap_err().to_string();
+    assert!(error.contains("journal.sqlite-wal is incomplete or damaged"), "{error}");
+    assert!(!output.path().join("damaged").exists());
+}
+
+#[test]
+fn backup_of_a_closed_journal_creates_no_file_beside_it() {
+    let (source, output) = (create_killed_journal(3), tempfile::tempdir().unwrap());
+    open_connection(&source.path().join(FILE_NAME)).unwrap().execute_batch("PRAGMA wal_checkpoint").unwrap();
+    let directory = fs::File::open(source.path()).unwrap();
+    directory.set_modified(SystemTime::UNIX_EPOCH).unwrap();
+    assert_eq!(back_up_journal(source.path(), 0, &output.path().join("backup")).unwrap().command_count, 3);
+    assert_eq!(directory.metadata().unwrap().modified().unwrap(), SystemTime::UNIX_EPOCH);
+}
+
+/// The reader stands for a check of the whole file that outlasts the start.
+#[test]
+fn restored_journal_opens_while_its_check_is_reading() {
+    let ((source, mut writer, _reader), target) = (create_journal(), tempfile::tempdir().unwrap());
+    fill_journal(&mut writer, 5);
+    let path = source.path().join("backup");
+    back_up_journal(source.path(), 0, &path).unwrap();
+    restore_journal(&path, target.path()).unwrap();
+    super::super::rebuild::prepare_file(target.path()).unwrap();
+    let reader = JournalReader::open_journal(target.path()).unwrap();
+    let view = reader.begin_read().unwrap();
+    view.get_last_event_id().unwrap();
+    JournalWriter::open_journal(target.path()).unwrap();
+}
+
+/// A directory under the new name makes the rename of the database fail.
+#[test]
+fn interrupted_move_leaves_the_journal_with_its_log() {
+    let directory = create_killed_journal(10);
+    let [path, kept_path] = [FILE_NAME, "kept"].map(|name| directory.path().join(name));
+    fs::create_dir(&kept_path).unwrap();
+    super::super::rebuild::move_database(&path, &kept_path).unwrap_err();
+    assert_eq!(count_journal_commands(directory.path()).unwrap().0[&0], 10);
+    fs::remove_dir(&kept_path).unwrap();
+    super::super::rebuild::move_database(&path, &kept_path).unwrap();
+    let kept = JournalReader::open_file(&kept_path).unwrap();
+    assert_eq!(kept.begin_read().unwrap().list_changes(0, 99).unwrap().len(), 10);
+}
+
+#[test]
+fn backup_names_its_gateway() {
+    let ((source, mut writer, _reader), target) = (create_journal(), tempfile::tempdir().unwrap());
+    let spec = create_spec("drop", CommandAction::ReleaseCargo);
+    writer.commit_writes(&[create_transition(7, &spec, CommandState::Executed, 1)]).unwrap();
+    let path = source.path().join("backup");
+    back_up_journal(source.path(), 2, &path).unwrap();
+    assert_eq!(read_backup_origin(&path), BackupOrigin::Gateway(2));
+    restore_journal(&path, target.path()).unwrap();
+    assert_eq!(read_backup_origin(&target.path().join(FILE_NAME)), BackupOrigin::LaterGateway);
+}
+
+#[test]
+fn second_migration_keeps_the_old_file_of_the_first() {
+    let (bytes, backups) = (super::chains::VERSION_1.0, tempfile::tempdir().unwrap());
+    let (directory, backup_path) = (super::chains::install_journal(bytes), backups.path().join("backup"));
+    fs::write(&backup_path, bytes).unwrap();
+    drop(JournalWriter::open_journal(directory.path()).unwrap());
+    restore_journal(&backup_path, directory.path()).unwrap();
+    drop(JournalWriter::open_journal(directory.path()).unwrap());
+    assert!(fs::read(directory.path().join("journal.sqlite.version-1")).unwrap() == bytes);
+    assert!(directory.path().join("journal.sqlite.version-1.2").exists());
+}
+
+/// Root has every permission, so a test that runs as root gives the directory and one thread to another user.
+#[test]
+fn restored_journal_belongs_to_the_directorys_user_and_a_denied_one_is_no_damage() {
+    use std::os::unix::fs::{PermissionsExt, chown};
+    const SERVICE_UID: u32 = 65_534;
+    let (source, root) = (create_killed_journal(3), tempfile::tempdir().unwrap());
+    let (backup_path, directory) = (source.path().join("backup"), root.path().join("data/gateway-0"));
+    let is_root = rustix::process::geteuid().is_root();
+    chown(root.path(), is_root.then_some(SERVICE_UID), None).unwrap();
+    back_up_journal(source.path(), 0, &backup_path).unwrap();
+    restore_journal(&backup_path, &directory).unwrap();
+    let run_service = move || {
+        if is_root {
+            rustix::thread::set_thread_uid(rustix::process::Uid::from_raw(SERVICE_UID)).unwrap();
+        }
+        let set_mode = |mode| fs::set_permissions(directory.join(FILE_NAME), fs::Permissions::from_mode(mode)).unwrap();
+        set_mode(0o000);
+        let error = JournalWriter::open_journal(&directory).err().unwrap();
+        assert!(error.is::<crate::InvalidSettings>() && error.to_string().contains("no permission"), "{error}");
+        set_mode(0o600);
+        let _writer = JournalWriter::open_journal(&directory).unwrap();
+        assert_eq!(count_commands(&directory), 3);
+    };
+    std::thread::spawn(run_service).join().unwrap();
 }
