@@ -24,10 +24,20 @@ def get_release_button(page: Page) -> Locator:
 
 def confirm_release(page: Page, aircraft: int, click_count: int = 1) -> str:
     """Returns the command ID that the confirmation shows."""
-    dialog = page.get_by_role("dialog", name=f"Release cargo on aircraft {aircraft}?")
+    return confirm_hazard(page, "Release cargo", aircraft, click_count)
+
+
+def send_hazard(page: Page, label: str) -> str:
+    """Presses the action's button in the view of aircraft 0, and confirms it."""
+    page.locator("main").get_by_role("button", name=label).click()
+    return confirm_hazard(page, label, 0)
+
+
+def confirm_hazard(page: Page, label: str, aircraft: int, click_count: int = 1) -> str:
+    dialog = page.get_by_role("dialog", name=f"{label} on aircraft {aircraft}?")
     dialog.get_by_role("textbox").fill(str(aircraft))
     command_id = dialog.locator("code").inner_text()
-    dialog.get_by_role("button", name="Release cargo").click(click_count=click_count)
+    dialog.get_by_role("button", name=label).click(click_count=click_count)
     return command_id
 
 

@@ -56,8 +56,8 @@ def test_p2_timeout_is_unknown_and_the_retry_reuses_the_id_after_a_reload(fleet,
         route.fetch()
         route.abort()
 
-    page.route("**/v1/aircraft/0/commands", drop_reply)
-    for pattern in ("**/v1/commands/*", "**/v1/events"):
+    page.route("**/v1/aircraft/0/commands*", drop_reply)
+    for pattern in ("**/v1/command?*", "**/v1/events"):
         page.route(pattern, lambda route: route.abort())
     page.goto(f"{fleet.url}/#/aircraft/0")
     release_button = get_release_button(page)
@@ -67,10 +67,10 @@ def test_p2_timeout_is_unknown_and_the_retry_reuses_the_id_after_a_reload(fleet,
     wait_until(lambda: fleet.send_request(f"commands/{command_id}")["state"] == "executed", "the execution")
 
     page.reload()
-    page.unroute("**/v1/aircraft/0/commands")
     expect(page.locator(".submissions .badge")).to_have_text("unknown")
     release_button.click()
     assert confirm_release(page, 0) == command_id
+    page.unroute("**/v1/aircraft/0/commands*")
     expect(page.locator(".submissions .badge")).to_have_text("executed")
     assert fleet.list_executed_ids("actuator:cargo") == [command_id]
 
@@ -209,7 +209,7 @@ def test_p2_one_confirmation_replaces_an_expired_command_unless_it_executed(flee
         const sendRequest = window.fetch;
         window.fetch = async (url, options) => {
             const isSubmission = options.method === "POST";
-            if (!url.includes("commands") || (isSubmission && window.isConnected)) return sendRequest(url, options);
+            if (!url.includes("command") || (isSubmission && window.isConnected)) return sendRequest(url, options);
             if (isSubmission && isDelivered) await sendRequest(url, options);
             throw new Error("timeout");
         };

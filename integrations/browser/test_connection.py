@@ -82,3 +82,19 @@ def test_command_executes_whichever_replica_is_paused(replicas, page):
             expect(page.locator(".submissions li", has_text=command_ids[-1]).locator(".badge")).to_have_text("executed")
             expect(page.locator("tbody code")).to_have_text(command_ids[::-1])
             expect(page.locator("#connection-error")).to_be_hidden()
+
+
+@pytest.mark.parametrize("command_id", ["/f8/drop", "..", "f8/./drop"])
+def test_cancellation_behind_a_proxy_names_the_chosen_id(protected_fleet, page, tmp_path, command_id):
+    fleet = protected_fleet
+    with run_proxy(tmp_path / "proxy", fleet.url, use_tls=False, path_prefix="/gerrow") as proxy:
+        page.goto(f"{proxy.url}/#/commands")
+        enter_text(page, "Operator token", fleet.token)
+        with fleet.pause_processes(0, "actuator:cargo"):
+            for submitted_id in ("f8/drop", command_id):
+                body = {"id": submitted_id, "action": "release-cargo", "ttl_ms": 120_000}
+                fleet.send_request("aircraft/0/commands", body)
+            with page.expect_response(lambda response: response.request.method == "DELETE"):
+                page.locator(f"button[name=cancel][value='{command_id}']").click()
+            commands = fleet.send_request("commands")["commands"]
+    assert [command["id"] for command in commands if command["cancel_requested"]] == [command_id]

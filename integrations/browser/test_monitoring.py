@@ -183,3 +183,40 @@ def test_every_view_fits_phones_and_tablets(fleet, large_fleet, page):
             page.set_viewport_size({"width": width, "height": 800})
             expect(page.locator(selector).first).to_be_visible()
             assert page.locator("html, .panel, tr, td, button").evaluate_all(list_overflows) == [], (path, width)
+
+
+def test_readings_age_while_no_reply_arrives(fleet, page):
+    open_aircraft(page, fleet.url)
+    with fleet.pause_processes(0, "gateway"):
+        expect(page.locator(".plot strong")).to_have_text(["no data"] * 3)
+        expect(page.locator("dl div", has_text="Data age")).to_contain_text(re.compile(r"age[2-9]\.\d s"))
+        page.get_by_role("link", name="Fleet").click()
+        expect(page.locator("td.age").first).to_have_text(re.compile(r"^([4-9]\.\d|\d\d) s"))
+
+
+def test_banner_dates_the_page_by_its_oldest_part(fleet, page):
+    set_hidden = """value => {
+        Object.defineProperty(document, "hidden", {value, configurable: true});
+        document.onvisibilitychange();
+    }"""
+    open_aircraft(page, fleet.url)
+    expect(page.locator(".history")).to_contain_text("No commands.")
+    page.wait_for_timeout(1000)
+    page.evaluate(set_hidden, True)
+    hiding_time_s = time.time()
+    page.wait_for_timeout(6000)
+    with fleet.pause_processes(0, "gateway"):
+        expect(page.locator("#connection-error")).to_contain_text("The data shown is from")
+        page.evaluate(set_hidden, False)
+        banner = page.locator("#connection-error").inner_text()
+    earlier_times = [time.strftime("%T", time.gmtime(hiding_time_s + offset_s)) for offset_s in range(-10, 4)]
+    assert re.search(r"\d\d:\d\d:\d\d", banner)[0] in earlier_times
+
+
+def test_alert_that_has_ended_does_not_hide_a_live_one(fleet, large_fleet, page):
+    raise_alert(large_fleet[3])
+    large_fleet[3]["unacknowledged_alert"]["end_time_unix_us"] = 1
+    page.goto(fleet.url)
+    expect(page.locator("#alerts li")).to_contain_text("now ended")
+    raise_alert(large_fleet[7])
+    expect(page.locator("#alerts li")).to_contain_text("Aircraft 7")

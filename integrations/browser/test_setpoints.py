@@ -169,3 +169,11 @@ def test_empty_value_and_large_change_for_a_group_get_a_message(fleet, page):
     expect(page.get_by_role("dialog")).to_contain_text("for 2 of 2 aircraft")
     expect(page.get_by_role("dialog")).to_contain_text("−2650 m from the current setpoint of 3000 m")
     assert list_commands(fleet) == []
+
+
+def test_double_click_sends_one_setpoint_and_shows_no_error(fleet, page):
+    open_aircraft(page, fleet.url)
+    page.get_by_label("Altitude (m)").fill("3200")
+    page.get_by_role("button", name="Set altitude").dblclick()
+    expect(page.locator(".submissions .badge")).to_have_text("executed")
+    assert page.locator("#setpoint-error").text_content() == ""

@@ -29,6 +29,11 @@ export const HAZARD_LABELS = {
   "cut-fuel-valve": "Cut fuel valve",
 };
 
+export const FUEL_CUT = "cut-fuel-valve";
+
+/** @type {Record<string, string>} */
+export const INVERSE_ACTIONS = { [FUEL_CUT]: "restart-engine", "restart-engine": FUEL_CUT };
+
 /** @type {Record<string, string>} */
 const CONSEQUENCES = {
   refused: "Did not execute",

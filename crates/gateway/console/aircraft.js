@@ -13,6 +13,7 @@ import { createLiveTelemetry } from "./telemetry.js";
 /** @typedef {import("./api.js").AircraftDetail} AircraftDetail */
 
 const RECENT_ROW_COUNT = 8;
+const POLL_PERIOD_MS = 250;
 
 /** @param {import("./api.js").FrameStrip} strip @param {AircraftDetail} aircraft */
 function createFrameStrip({ process, frames }, aircraft) {
@@ -37,8 +38,8 @@ function createFrameStrip({ process, frames }, aircraft) {
   );
 }
 
-/** @param {AircraftDetail} aircraft */
-function createSummary(aircraft) {
+/** @param {AircraftDetail} aircraft @param {number} requestTimeMs */
+function createSummary(aircraft, requestTimeMs) {
   /** @param {string} label @param {import("./dom.js").Child[]} values */
   const createItem = (label, ...values) =>
     createElement("div", {}, createElement("dt", {}, label), createElement("dd", {}, ...values));
@@ -51,7 +52,7 @@ function createSummary(aircraft) {
         createItem(label, ...createProcessChips(aircraft, group)),
       ),
       createItem("Missed frames", aircraft.missed_frame_count?.toLocaleString("en") ?? "no data"),
-      createItem("Data age", formatAge(aircraft.data_age_ms)),
+      createItem("Data age", formatAge(aircraft.data_age_ms, requestTimeMs)),
     ),
     // The line is always there, so that an alert does not move the controls.
     createElement("p", { class: `alert ${aircraft.alert}`, role: "status" }, describeAlert(aircraft) || "No alert"),
@@ -68,8 +69,12 @@ export function createAircraftView(session, number) {
   const legend = createElement("p", { class: "legend" }, ...legendItems);
   /** @type {AircraftDetail} */
   let detail;
+  /** When `detail` was requested, by `performance.now()`. It is no older than that, however long the reply took. */
+  let detailTimeMs = 0;
+  /** @type {import("./api.js").Point[]} */
+  let points = [];
   const commandPanel = createCommandPanel(session, number, () => detail);
-  const history = createHistoryTable(session.operator);
+  const history = createHistoryTable(session);
   const telemetry = createLiveTelemetry(number);
   const events = createEventTable();
   const eventsLink = createElement("a", { href: `#/events?aircraft=${number}` }, "Show all");
@@ -89,27 +94,27 @@ export function createAircraftView(session, number) {
   const element = createElement("div");
   const showContent = (/** @type {Element} */ child) => child.parentNode || element.replaceChildren(child);
 
-  /** @param {AircraftDetail} aircraft */
-  function renderAircraft(aircraft) {
+  function renderAircraft() {
     const nowMs = getGatewayTimeMs();
-    const points = telemetry.addPoint(aircraft, nowMs);
-    detail = aircraft;
-    updateChildren(summary, createSummary(aircraft));
+    updateChildren(summary, createSummary(detail, detailTimeMs));
     updateChildren(
       plots,
       QUANTITIES.map((quantity) => createPlot(quantity, points, nowMs)),
     );
     updateChildren(
       strips,
-      aircraft.recent_frames.map((strip) => createFrameStrip(strip, aircraft)),
+      detail.recent_frames.map((strip) => createFrameStrip(strip, detail)),
     );
     showContent(content);
   }
 
   async function refreshView() {
     try {
-      const loading = telemetry.loadMissingPoints(getGatewayTimeMs());
-      renderAircraft((await Promise.all([sendRequest("GET", `aircraft/${number}`), loading]))[0]);
+      const [requestTimeMs, gatewayTimeMs] = [performance.now(), getGatewayTimeMs()];
+      const loading = telemetry.loadMissingPoints(gatewayTimeMs);
+      [detail] = await Promise.all([sendRequest("GET", `aircraft/${number}`), loading]);
+      [detailTimeMs, points] = [requestTimeMs, telemetry.addPoint(detail, gatewayTimeMs)];
+      renderAircraft();
     } catch (error) {
       if (getStatus(error) !== 404) throw error;
       showContent(notFoundPanel);
@@ -118,5 +123,10 @@ export function createAircraftView(session, number) {
     await Promise.all([history, events].map((table) => table.loadPage({ aircraft: number, limit: RECENT_ROW_COUNT })));
   }
 
-  return { element, poll: { periodMs: 250, sendRequests: refreshView }, renderSession: commandPanel.renderOutcomes };
+  return {
+    element,
+    poll: { periodMs: POLL_PERIOD_MS, sendRequests: refreshView },
+    renderSession: commandPanel.renderOutcomes,
+    renderAges: () => content.parentNode && performance.now() - detailTimeMs > 2 * POLL_PERIOD_MS && renderAircraft(),
+  };
 }

@@ -15,6 +15,9 @@ import { notifyPolls } from "./polling.js";
 
 /** @typedef {import("./api.js").Alert} Alert */
 
+/** A press within this time after one alert has displaced another was meant for the other. */
+const REACTION_TIME_MS = 1000;
+
 /** @param {Alert} alert @param {boolean} disabled */
 function createAlertItem({ aircraft, time_unix_us, end_time_unix_us, reasons }, disabled) {
   const timeMs = time_unix_us / 1000;
@@ -44,6 +47,17 @@ export function createAlertBar(operator) {
   /** @type {number[]} */
   let criticalNumbers = [];
   let [isExpanded, errorText] = [false, ""];
+  /** The aircraft whose alert the collapsed bar shows, and when it displaced one that is still unacknowledged. */
+  let [shownNumber, displacementTimeMs] = [NaN, -Infinity];
+
+  /** Returns the oldest alert that has not ended, or else the oldest. */
+  function selectAlert() {
+    const all = [...alerts.values()];
+    const selected = all.find(({ end_time_unix_us }) => end_time_unix_us === null) ?? all.at(0);
+    if (alerts.has(shownNumber) && selected?.aircraft !== shownNumber) displacementTimeMs = performance.now();
+    shownNumber = selected?.aircraft ?? NaN;
+    return selected ? [selected] : [];
+  }
 
   function renderAlerts() {
     isExpanded &&= alerts.size > 1;
@@ -51,9 +65,7 @@ export function createAlertBar(operator) {
       ? `Still critical: aircraft ${criticalNumbers.join(", ")}`
       : "No critical alert";
     const note = alerts.size ? errorText : idleText;
-    const items = [...alerts.values()]
-      .slice(0, isExpanded ? undefined : 1)
-      .map((alert) => createAlertItem(alert, disabled));
+    const items = (isExpanded ? [...alerts.values()] : selectAlert()).map((alert) => createAlertItem(alert, disabled));
     if (note) items.push(createElement("li", {}, createElement("p", {}, note)));
     const expandAttributes = { name: "expand", hidden: alerts.size < 2, "aria-expanded": String(isExpanded) };
     updateChildren(bar, [
@@ -78,9 +90,10 @@ export function createAlertBar(operator) {
     }
   }
 
-  addButtonListener(bar, "acknowledge", (number) =>
-    acknowledgeAlerts([...alerts.values()].filter(({ aircraft }) => aircraft === Number(number))),
-  );
+  addButtonListener(bar, "acknowledge", (number) => {
+    if (!isExpanded && performance.now() - displacementTimeMs < REACTION_TIME_MS) return;
+    acknowledgeAlerts([...alerts.values()].filter(({ aircraft }) => aircraft === Number(number)));
+  });
   addButtonListener(bar, "acknowledge-all", () => acknowledgeAlerts([...alerts.values()]));
   addButtonListener(bar, "expand", () => {
     isExpanded = !isExpanded;

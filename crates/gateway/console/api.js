@@ -36,9 +36,9 @@ import { sendRequest } from "./connection.js";
  * @typedef {Record<string, string | number>} Query
  */
 
-/** @param {string} id */
+/** The ID is in the query, since browsers and proxies normalize a path. @param {string} id */
 export function getCommandPath(id) {
-  return `commands/${encodeURIComponent(id)}`;
+  return `command?${new URLSearchParams({ id })}`;
 }
 
 /** @param {string} path @param {Query} query */

@@ -22,7 +22,8 @@ export function createCommandPanel({ operator, store }, aircraft, getDetail) {
     outcomes.element.scrollIntoView({ block: "nearest" });
   }
 
-  /** Pressing an action again while its outcome is open retries it. @param {string} action */
+  /** Pressing an action again while its outcome is open retries it, unless its inverse was sent in between.
+   * @param {string} action */
   async function sendHazard(action) {
     const open = store
       .listSubmissions()
@@ -37,7 +38,7 @@ export function createCommandPanel({ operator, store }, aircraft, getDetail) {
 
   const getValueRange = (/** @type {string} */ action) => getDetail().setpoint_ranges[action];
   const { forms, message } = createSetpointForms(operator, getValueRange, async (quantity, value) => {
-    const isConfirmed = await confirmLargeChange(aircraft, quantity, value, getDetail().setpoints?.[quantity.field]);
+    const isConfirmed = await confirmLargeChange(store, getDetail(), quantity, value);
     if (isConfirmed) submitCommand(quantity.action, value);
     return isConfirmed;
   });

@@ -136,7 +136,9 @@ export function formatTime(timeUnixMs) {
   return new Date(timeUnixMs).toISOString().slice(0, 19).replace("T", " ");
 }
 
-/** @param {number | null} ageMs */
-export function formatAge(ageMs) {
-  return ageMs === null ? "no data" : `${(ageMs / 1000).toFixed(ageMs < 10_000 ? 1 : 0)} s`;
+/** @param {number | null} earlierAgeMs the age at `timeMs` @param {number} timeMs on the clock of `performance.now()` */
+export function formatAge(earlierAgeMs, timeMs = performance.now()) {
+  if (earlierAgeMs === null) return "no data";
+  const ageMs = earlierAgeMs + performance.now() - timeMs;
+  return `${(ageMs / 1000).toFixed(ageMs < 10_000 ? 1 : 0)} s`;
 }

@@ -5,6 +5,7 @@ import { getValueRange } from "./connection.js";
 import { addButtonListener, createAircraftLink, createBadge, createElement, formatAge, updateChildren } from "./dom.js";
 import { InputError } from "./input.js";
 import { createOutcomeList, needsAttention } from "./outcomes.js";
+import { MAX_READING_AGE_MS } from "./plot.js";
 import { PROCESS_GROUPS, createProcessChips, describeAlert, listRecentRestarts } from "./processes.js";
 import { bindFilterForm, getRoute, storeParameters } from "./route.js";
 import { confirmGroupChange, createSetpointForms } from "./setpoints.js";
@@ -48,8 +49,8 @@ function searchFleet(fleet, search) {
   });
 }
 
-/** @param {Aircraft} aircraft @param {boolean} checked */
-function createAircraftRow(aircraft, checked) {
+/** @param {Aircraft} aircraft @param {boolean} checked @param {number} requestTimeMs */
+function createAircraftRow(aircraft, checked, requestTimeMs) {
   const { number } = aircraft;
   const unhealthyActuators = createProcessChips(aircraft, "actuator").filter((chip) => !chip.matches(".healthy"));
   const checkbox = { type: "checkbox", value: number, checked, "aria-label": `Select aircraft ${number}` };
@@ -63,7 +64,7 @@ function createAircraftRow(aircraft, checked) {
       ? unhealthyActuators
       : [createElement("span", { class: "chip healthy" }, "all healthy")],
     missed: [aircraft.missed_frame_count?.toLocaleString("en") ?? "no data"],
-    age: [formatAge(aircraft.data_age_ms)],
+    age: [formatAge(aircraft.data_age_ms, requestTimeMs)],
     cause: [describeAlert(aircraft)],
   };
   return createRow(number, { class: aircraft.alert, "data-aircraft": number }, cells);
@@ -95,7 +96,7 @@ function createGroupPanel(session, selection) {
   const { forms, message } = createSetpointForms(operator, getValueRange, async (quantity, value) => {
     const selected = (session.fleet ?? []).filter(({ number }) => selection.has(number));
     if (!selected.length) throw new InputError("no aircraft is selected");
-    if (!(await confirmGroupChange(selected, quantity, value))) return false;
+    if (!(await confirmGroupChange(store, selected, quantity, value))) return false;
     const targets = selected.map(({ number }) => ({ aircraft: number, id: generateId() }));
     store.submitCommands(targets, quantity.action, value);
     return true;
@@ -123,7 +124,7 @@ export function createFleetView(session) {
   const table = createTable(
     HEADINGS,
     (/** @type {Aircraft} */ { number }) => number,
-    (aircraft) => createAircraftRow(aircraft, selection.has(aircraft.number)),
+    (aircraft) => createAircraftRow(aircraft, selection.has(aircraft.number), session.fleetRequestTimeMs),
   );
   const searchAttributes = { name: "search", type: "search", placeholder: "7, 20-29, critical", autocomplete: "off" };
   const form = createElement(
@@ -180,5 +181,9 @@ export function createFleetView(session) {
     renderFleet(true);
   });
 
-  return { element: createElement("div", {}, counters, groupPanel.element, panel), renderSession: renderFleet };
+  return {
+    element: createElement("div", {}, counters, groupPanel.element, panel),
+    renderSession: renderFleet,
+    renderAges: () => performance.now() - session.fleetRequestTimeMs > MAX_READING_AGE_MS && renderFleet(),
+  };
 }

@@ -50,8 +50,8 @@ function createCommandRow(command, operator) {
   return createRow(id, { "data-id": id }, cells);
 }
 
-/** @param {Operator} operator */
-export function createHistoryTable(operator) {
+/** @param {import("./main.js").Session} session */
+export function createHistoryTable({ operator, store }) {
   const emptyText = createElement("p", { class: "muted" });
   const cancelError = createElement("p", { class: "alert critical", role: "alert" });
   const table = createTable(
@@ -71,6 +71,7 @@ export function createHistoryTable(operator) {
   }
 
   addButtonListener(table.element, "cancel", async (id) => {
+    store.handleCancellation(id);
     const deadlineMs = performance.now() + MAX_TTL_MS;
     for (let canRetry = true; canRetry; await waitForDelay(RETRY_DELAY_MS)) {
       try {
@@ -106,8 +107,8 @@ export function createHistoryTable(operator) {
 }
 
 /** @param {import("./main.js").Session} session */
-export function createHistoryView({ operator }) {
-  return createSearchView(createHistoryTable(operator), "command", [
+export function createHistoryView(session) {
+  return createSearchView(createHistoryTable(session), "command", [
     createFilterInput("ID starts with", "search", { type: "search" }),
     createFilterSelect("Action", "action", ACTIONS),
     createFilterSelect("State", "state", STATES, "a cancelled command is refused or lost"),

@@ -26,13 +26,16 @@ import { createPastFlightView } from "./telemetry.js";
 
 /**
  * @typedef {{operator: import("./api.js").Operator, store: import("./submissions.js").SubmissionStore,
- *   fleet: import("./api.js").Aircraft[] | null}} Session
- *   The state that outlives a view.
- * @typedef {{element: Element, poll?: import("./polling.js").Poll, renderSession?: () => void}} View
- *   `renderSession` is called after the session's fleet or submissions have changed.
+ *   fleet: import("./api.js").Aircraft[] | null, fleetRequestTimeMs: number}} Session
+ *   The state that outlives a view. The time is on the clock of `performance.now()`.
+ * @typedef {{element: Element, poll?: import("./polling.js").Poll, renderSession?: () => void,
+ *   renderAges?: () => unknown}} View
+ *   `renderSession` is called after the session's fleet or submissions have changed, and `renderAges` on a timer,
+ *   since data also ages while no reply arrives.
  */
 
 const POLL_PERIOD_MS = 1000;
+const AGE_PERIOD_MS = 200;
 
 /** @param {string} reason */
 async function promptForToken(reason) {
@@ -114,13 +117,15 @@ function handleEvent(type, data) {
 }
 
 async function refreshFleet() {
+  const requestTimeMs = performance.now();
   /** @type {import("./api.js").Aircraft[]} */
   const fleet = (await sendRequest("GET", "aircraft")).aircraft;
   alertBar.showFleet(fleet);
-  session.fleet = fleet;
+  [session.fleet, session.fleetRequestTimeMs] = [fleet, requestTimeMs];
   scheduleRender();
 }
 
+let renderRequest = 0;
 const main = findElement("main", HTMLElement);
 const operator = await authenticateOperator();
 const alertBar = createAlertBar(operator);
@@ -129,12 +134,12 @@ const session = {
   operator,
   store: createSubmissionStore(operator, scheduleRender),
   fleet: null,
+  fleetRequestTimeMs: 0,
 };
 /** @type {View} */
 let view;
 let viewController = new AbortController();
 let streamController = new AbortController();
-let renderRequest = 0;
 
 findElement("#operator", HTMLElement).textContent = `${operator.name} · ${operator.rights} rights`;
 const signOutButton = findElement("#sign-out", HTMLButtonElement);
@@ -146,12 +151,15 @@ signOutButton.onclick = () => {
   reloadPage();
 };
 window.onhashchange = showView;
+const renderAges = () => document.hidden || view.renderAges?.();
 document.onvisibilitychange = () => {
+  renderAges();
   restartViewPoll();
   restartEventStream();
 };
 ignoreMisdirectedClicks();
 showView();
+setInterval(renderAges, AGE_PERIOD_MS);
 restartEventStream();
 pollUntilAborted({ periodMs: POLL_PERIOD_MS, eventType: "aircraft", sendRequests: refreshFleet });
 pollUntilAborted({ periodMs: POLL_PERIOD_MS, sendRequests: refreshRestarts });

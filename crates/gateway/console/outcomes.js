@@ -3,6 +3,7 @@
 import { HAZARD_LABELS, describeOutcome, describeRequest, isFinal } from "./actions.js";
 import { addButtonListener, createAircraftLink, createBadge, createElement, updateChildren } from "./dom.js";
 import { confirmHazard } from "./hazards.js";
+import { generateId } from "./submissions.js";
 
 /** @typedef {import("./submissions.js").Submission} Submission */
 
@@ -15,7 +16,7 @@ export function needsAttention({ outcome: { state } }) {
 function createOutcomeItem(submission) {
   const { aircraft, request, outcome, isSuperseded } = submission;
   const { label, note } = describeOutcome(outcome);
-  const isUnknown = outcome.state === "unknown";
+  const canRetry = outcome.state === "unknown" && !isSuperseded;
   return createElement(
     "li",
     { "data-key": request.id, "data-id": request.id },
@@ -23,7 +24,10 @@ function createOutcomeItem(submission) {
     createAircraftLink(aircraft),
     describeRequest(request),
     createElement("code", {}, request.id),
-    isUnknown && !isSuperseded && createElement("button", { name: "retry", value: request.id }, "Retry"),
+    canRetry && createElement("button", { name: "retry", value: request.id }, "Retry"),
+    canRetry &&
+      request.action in HAZARD_LABELS &&
+      createElement("button", { name: "repeat", value: request.id }, "New command"),
     needsAttention(submission) && createElement("button", { name: "dismiss", value: request.id }, "Dismiss"),
     createElement("p", { class: "muted" }, isSuperseded ? `Superseded by a later command. ${note}` : note),
   );
@@ -78,6 +82,13 @@ export function createOutcomeList(store, isListed, hasGroups = false) {
     const { aircraft, request } = submission;
     if (request.action in HAZARD_LABELS && !(await confirmHazard(store, aircraft, request.action, id))) return;
     store.retrySubmission(submission);
+  });
+  addButtonListener(list, "repeat", async (earlierId) => {
+    const submission = findSubmission(earlierId);
+    if (!submission) return;
+    const [{ aircraft, request }, id] = [submission, generateId()];
+    if (await confirmHazard(store, aircraft, request.action, id))
+      store.submitCommands([{ aircraft, id }], request.action);
   });
   addButtonListener(list, "dismiss", (id) => {
     const submission = findSubmission(id);

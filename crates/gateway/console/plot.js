@@ -9,7 +9,7 @@ export const PLOT_DURATION_MS = 60_000;
 
 /** A longer interval without data is drawn as a gap. */
 export const MAX_POINT_GAP_MS = 2000;
-const MAX_READING_AGE_MS = 1500;
+export const MAX_READING_AGE_MS = 1500;
 const [LEFT, RIGHT, TOP, BOTTOM] = [42, 400, 8, 138];
 
 /** Shifts each angle by whole periods to the one nearest its predecessor, so that 359 to 1 is a small step.

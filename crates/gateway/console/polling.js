@@ -11,8 +11,11 @@ import { findElement, formatTime } from "./dom.js";
 /** Bounds the load of one page on the gateway during a burst of events. */
 const MIN_POLL_GAP_MS = 150;
 
-/** @type {Set<{eventType?: string, error: string, endWait: (value: void) => void}>} */
+/** @type {Set<{poll: Poll, error: string, endWait: (value: void) => void}>} */
 const runningPolls = new Set();
+/** The gateway's time at each poll's last success. It outlives the poll's pause in a hidden tab.
+ * @type {WeakMap<Poll, number>} */
+const updateTimesMs = new WeakMap();
 
 /** @param {string} message empty while the gateway replies */
 export function showConnectionError(message) {
@@ -23,26 +26,35 @@ export function showConnectionError(message) {
 
 /** @param {string} eventType */
 export function notifyPolls(eventType) {
-  for (const poll of runningPolls) if (poll.eventType === eventType) poll.endWait();
+  for (const { poll, endWait } of runningPolls) if (poll.eventType === eventType) endWait();
+}
+
+/** Dates the page by its oldest part. */
+function showPollErrors() {
+  const error = [...runningPolls].find(({ error }) => error)?.error;
+  const timesMs = [...runningPolls].flatMap(({ poll }) => updateTimesMs.get(poll) ?? []);
+  const staleText = timesMs.length ? ` The data shown is from ${formatTime(Math.min(...timesMs)).slice(11)} UTC.` : "";
+  showConnectionError(error ? error + staleText : "");
 }
 
 /** @param {Poll} poll @param {AbortSignal} [signal] */
-export async function pollUntilAborted({ periodMs, eventType, sendRequests }, signal) {
-  const state = { eventType, error: "", endWait: () => {} };
+export async function pollUntilAborted(poll, signal) {
+  const { periodMs, sendRequests } = poll;
+  const state = { poll, error: "", endWait: () => {} };
   runningPolls.add(state);
-  let staleText = "";
+  showPollErrors();
   while (!signal?.aborted) {
     // Created before the request, so that an event that arrives during it causes another.
     const eventArrival = new Promise((resolve) => (state.endWait = () => resolve(null)));
     try {
       await sendRequests();
       state.error = "";
-      staleText = ` The data shown is from ${formatTime(getGatewayTimeMs()).slice(11)} UTC.`;
+      updateTimesMs.set(poll, getGatewayTimeMs());
     } catch (error) {
       if (getStatus(error) === 401) return reloadPage();
-      state.error = `Update failed: ${getMessage(error)}.${staleText}`;
+      state.error = `Update failed: ${getMessage(error)}.`;
     }
-    showConnectionError([...runningPolls].find(({ error }) => error)?.error ?? "");
+    showPollErrors();
     await Promise.all([waitForDelay(MIN_POLL_GAP_MS), Promise.race([eventArrival, waitForDelay(periodMs)])]);
   }
   runningPolls.delete(state);

@@ -5,7 +5,11 @@ import { requestConfirmation } from "./dialog.js";
 import { createElement, findElement } from "./dom.js";
 import { InputError, parseSetpoint } from "./input.js";
 
-/** @typedef {import("./actions.js").Quantity} Quantity */
+/**
+ * @typedef {import("./actions.js").Quantity} Quantity
+ * @typedef {import("./api.js").Aircraft} Aircraft
+ * @typedef {import("./submissions.js").SubmissionStore} SubmissionStore
+ */
 
 /**
  * `sendSetpoint` gets valid values only, and returns false if the operator went back.
@@ -33,12 +37,19 @@ export function createSetpointForms(operator, getValueRange, sendSetpoint) {
       message.textContent = text;
       input.ariaInvalid = String(Boolean(text));
     };
-    input.oninput = () => showError("");
+    /** Whether a send emptied the field. A second click or Enter then finds nothing to send, which is no error. */
+    let isSent = false;
+    input.oninput = () => {
+      isSent = false;
+      showError("");
+    };
     form.addEventListener("submit", async (event) => {
       event.preventDefault();
+      if (isSent) return;
       try {
         showError("");
-        if (await sendSetpoint(quantity, parseSetpoint(input.value, unit, getValueRange(action)))) input.value = "";
+        isSent = await sendSetpoint(quantity, parseSetpoint(input.value, unit, getValueRange(action)));
+        if (isSent) input.value = "";
       } catch (error) {
         if (!(error instanceof InputError)) throw error;
         showError(`${label} not sent: ${error.message}.`);
@@ -51,37 +62,41 @@ export function createSetpointForms(operator, getValueRange, sendSetpoint) {
   return { forms: QUANTITIES.map(createForm), message };
 }
 
-/** Returns null if the change is small.
- * @param {Quantity} quantity @param {number} value
- * @param {number | undefined} currentValue the aircraft's setpoint, if it is known */
-function describeLargeChange({ unit, largeChange, period }, value, currentValue) {
-  if (currentValue === undefined) return "a change from an unknown setpoint";
-  const change = getDifference(value, currentValue, period);
-  if (Math.abs(change) <= largeChange) return null;
-  const changeText = `${change > 0 ? "+" : "−"}${formatQuantity(Math.abs(change), unit)}`;
-  return `a change of ${changeText} from the current setpoint of ${formatQuantity(currentValue, unit)}`;
+/** Returns the largest change from any setpoint that `value` may replace, or null if all are small.
+ * @param {SubmissionStore} store @param {Aircraft} aircraft @param {Quantity} quantity @param {number} value */
+function findLargeChange(store, { number, setpoints }, { action, field, unit, largeChange, period }, value) {
+  if (!setpoints) return { number, size: 0, text: "a change from an unknown setpoint" };
+  const getSize = (/** @type {number} */ reference) => Math.abs(getDifference(value, reference, period));
+  const references = [setpoints[field], ...store.listPendingValues(number, action)];
+  const [reference] = references.sort((first, second) => getSize(second) - getSize(first));
+  const size = getSize(reference);
+  if (size <= largeChange) return null;
+  const changeText = `${getDifference(value, reference, period) > 0 ? "+" : "−"}${formatQuantity(size, unit)}`;
+  const name = reference === setpoints[field] ? "the current" : "your earlier";
+  return {
+    number,
+    size,
+    text: `a change of ${changeText} from ${name} setpoint of ${formatQuantity(reference, unit)}`,
+  };
 }
 
 /** Returns true without a dialog if the change is small.
- * @param {number} aircraft @param {Quantity} quantity @param {number} value @param {number | undefined} currentValue */
-export async function confirmLargeChange(aircraft, quantity, value, currentValue) {
-  const change = describeLargeChange(quantity, value, currentValue);
+ * @param {SubmissionStore} store @param {Aircraft} aircraft @param {Quantity} quantity @param {number} value */
+export async function confirmLargeChange(store, aircraft, quantity, value) {
+  const change = findLargeChange(store, aircraft, quantity, value);
   if (!change) return true;
+  const { label, unit } = quantity;
   return requestConfirmation({
-    title: `Set the ${quantity.label.toLowerCase()} of aircraft ${aircraft} to ${formatQuantity(value, quantity.unit)}?`,
-    paragraphs: [createElement("p", {}, `This is ${change}.`)],
+    title: `Set the ${label.toLowerCase()} of aircraft ${aircraft.number} to ${formatQuantity(value, unit)}?`,
+    paragraphs: [createElement("p", {}, `This is ${change.text}.`)],
     confirmLabel: "Send",
   });
 }
 
-/** @param {import("./api.js").Aircraft[]} selected @param {Quantity} quantity @param {number} value */
-export function confirmGroupChange(selected, quantity, value) {
-  const { field, label, unit, period } = quantity;
-  const changes = selected.flatMap(({ number, setpoints }) => {
-    const text = describeLargeChange(quantity, value, setpoints?.[field]);
-    const size = setpoints ? Math.abs(getDifference(value, setpoints[field], period)) : 0;
-    return text ? { number, text, size } : [];
-  });
+/** @param {SubmissionStore} store @param {Aircraft[]} selected @param {Quantity} quantity @param {number} value */
+export function confirmGroupChange(store, selected, quantity, value) {
+  const { label, unit } = quantity;
+  const changes = selected.flatMap((aircraft) => findLargeChange(store, aircraft, quantity, value) ?? []);
   const [largest] = changes.sort((first, second) => second.size - first.size);
   const warning =
     largest &&

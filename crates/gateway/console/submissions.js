@@ -4,15 +4,17 @@
 // retry repeats its ID, which the gateway deduplicates (P2), and its `issued_at_ms`, by which the gateway expires it
 // and orders it among the aircraft's setpoints (journal/console-order.md).
 
-import { HAZARD_LABELS, isFinal } from "./actions.js";
+import { FUEL_CUT, HAZARD_LABELS, INVERSE_ACTIONS, isFinal } from "./actions.js";
 import { getCommandPath } from "./api.js";
 import { RETRY_DELAY_MS, getGatewayTimeMs, getMessage, getStatus, sendRequest, waitForDelay } from "./connection.js";
 import { openStoredValue } from "./storage.js";
 
 /**
  * @typedef {import("./api.js").Command} Command
+ * @typedef {{issuedAtMs: number, followsCancellation: boolean}} Retry
+ *   The operator's latest confirmation of an open non-repeatable command.
  * @typedef {{aircraft: number, request: import("./api.js").CommandRequest, attemptCount: number,
- *   isSuperseded: boolean, outcome: import("./api.js").Outcome}} Submission
+ *   isSuperseded: boolean, outcome: import("./api.js").Outcome, retry?: Retry, isCancelled?: boolean}} Submission
  *   The state is the gateway's, or `sending`, `unknown` after a timeout, or `rejected` if the request was not stored.
  * @typedef {ReturnType<typeof createSubmissionStore>} SubmissionStore
  */
@@ -20,6 +22,8 @@ import { openStoredValue } from "./storage.js";
 /** A browser opens six connections to a host, and a request that waits for one is already using up its timeout. */
 const MAX_PARALLEL_REQUESTS = 3;
 const TTL_MS = 10_000;
+/** How long the gateway may hold a retry for its outcome. It is below the delay of a failover. */
+const OUTCOME_WAIT_MS = 500;
 
 /** The estimate of the gateway's clock goes back by less than this, unless that clock was stepped. */
 const MAX_CLOCK_CORRECTION_MS = 5000;
@@ -48,6 +52,17 @@ export function generateId() {
   return `console-${bytes.map((byte) => byte.toString(16).padStart(2, "0")).join("")}`;
 }
 
+/** @param {Submission} submission */
+function getLastIssueTimeMs({ request, retry }) {
+  return retry?.issuedAtMs ?? request.issued_at_ms;
+}
+
+/** Every copy of a tab derives the same ID, so their retries make one command between them. @param {string} id */
+function getSuccessorId(id) {
+  const [prefix, digits, count = 1] = id.split("-");
+  return `${prefix}-${digits}-${Number(count) + 1}`;
+}
+
 /** Returns a function that runs at most `MAX_PARALLEL_REQUESTS` tasks at once. The newest task goes first, so that a
  * fuel cut does not wait for a setpoint to the whole fleet. */
 function createLimiter() {
@@ -69,7 +84,7 @@ export function createSubmissionStore(operator, handleChange) {
   const storage = openStoredValue(operator, "submissions", /** @type {Submission[]} */ ([]));
   /** Newest first. */
   let submissions = storage.loadValue();
-  for (const { outcome } of submissions) if (!isFinal(outcome.state)) outcome.state = "unknown";
+  let lastIssueTimeMs = Math.max(0, ...submissions.map(getLastIssueTimeMs));
   /** By aircraft. @type {Map<number, Promise<void>>} */
   const lastDeliveries = new Map();
   const runLimited = createLimiter();
@@ -90,7 +105,7 @@ export function createSubmissionStore(operator, handleChange) {
   }
 
   /** Returns whether a gateway gave a definite reply. @param {Submission} submission */
-  async function sendAttempt(submission) {
+  async function sendAttempt(submission, query = "") {
     // Only the first attempt can vouch that no gateway and no aircraft has seen the ID.
     const createBody = () => {
       submission.attemptCount += 1;
@@ -98,7 +113,7 @@ export function createSubmissionStore(operator, handleChange) {
       return { ...submission.request, is_new_id: submission.attemptCount === 1 };
     };
     try {
-      setOutcome(submission, await sendRequest("POST", `aircraft/${submission.aircraft}/commands`, createBody));
+      setOutcome(submission, await sendRequest("POST", `aircraft/${submission.aircraft}/commands${query}`, createBody));
       return true;
     } catch (error) {
       // A 4xx reply proves that this attempt was not stored, but says nothing about another one.
@@ -109,19 +124,29 @@ export function createSubmissionStore(operator, handleChange) {
     }
   }
 
-  /** @param {Submission} submission */
+  /** Returns the aircraft's commands that were issued after `timeMs`, oldest first.
+   * @param {number} aircraft @param {number} timeMs */
+  function listLaterSubmissions(aircraft, timeMs) {
+    const later = submissions.filter((other) => other.aircraft === aircraft && other.request.issued_at_ms > timeMs);
+    return later.sort((first, second) => first.request.issued_at_ms - second.request.issued_at_ms);
+  }
+
+  /** A setpoint is given up only for a correction that directly follows it, since a command between the two may rely on it.
+   * @param {Submission} submission */
   function needsRetry(submission) {
-    const { request, isSuperseded, outcome } = submission;
+    const { aircraft, request, outcome } = submission;
+    const [next] = listLaterSubmissions(aircraft, request.issued_at_ms);
+    const isCorrected = !(request.action in HAZARD_LABELS) && next?.request.action === request.action;
     return (
-      !hasExpired(request.issued_at_ms) && !isSuperseded && !isFinal(outcome.state) && submissions.includes(submission)
+      !hasExpired(request.issued_at_ms) && !isCorrected && !isFinal(outcome.state) && submissions.includes(submission)
     );
   }
 
   /** @param {Submission} submission */
-  async function deliverSubmission(submission) {
-    while (!(await runLimited(() => sendAttempt(submission)))) {
+  async function deliverSubmission(submission, canRepeat = () => needsRetry(submission), query = "") {
+    while (!(await runLimited(() => sendAttempt(submission, query)))) {
       await waitForDelay(RETRY_DELAY_MS);
-      if (!needsRetry(submission)) break;
+      if (!canRepeat()) break;
     }
   }
 
@@ -131,44 +156,88 @@ export function createSubmissionStore(operator, handleChange) {
     setOutcome(submission, { state: "sending", reason: null });
     const delivery = Promise.resolve(lastDeliveries.get(submission.aircraft)).then(() => deliver(submission));
     lastDeliveries.set(submission.aircraft, delivery);
+    return delivery;
   }
 
-  /** Asks for the outcome of a non-repeatable command, and sends a new one if it can't execute any more and is not known
-   * to have. The operator's confirmation is valid for one time to live. @param {Submission} submission */
-  function retryHazard(submission) {
-    const issuedAtMs = getIssueTimeMs(submissions[0]?.request.issued_at_ms ?? 0);
-    sendSubmission(submission, async () => {
-      while (!hasExpired(issuedAtMs) && submissions.includes(submission)) {
-        const hasReply = await runLimited(() => sendAttempt(submission));
-        const { state, cancel_requested, stages } = submission.outcome;
-        if (["executed", "failed"].includes(state) || cancel_requested || submission.isSuperseded) return;
-        // Only the gateway's own `unknown` has stages.
-        if (
-          isFinal(state) ||
-          (hasReply && stages && state === "unknown" && hasExpired(submission.request.issued_at_ms))
-        ) {
-          const successor = createSubmission(submission.aircraft, generateId(), submission.request.action, issuedAtMs);
-          submission.isSuperseded = true;
-          storeSubmissions([successor, ...submissions]);
-          return deliverSubmission(successor);
-        }
-        await waitForDelay(RETRY_DELAY_MS);
-      }
+  /** A confirmation is valid for one time to live. @param {Submission} submission @param {Retry} retry */
+  function isRetryValid(submission, retry) {
+    return submission.retry === retry && !hasExpired(retry.issuedAtMs) && submissions.includes(submission);
+  }
+
+  /** Returns a new command in place of a retried one that provably never executes, unless the retry has been cancelled.
+   * @param {Submission} submission @param {Retry} retry */
+  function createSuccessor(submission, retry) {
+    const { aircraft, request, outcome, isSuperseded } = submission;
+    const id = getSuccessorId(request.id);
+    if (!["refused", "lost"].includes(outcome.state) || !isRetryValid(submission, retry)) return null;
+    if (outcome.cancel_requested && !retry.followsCancellation) return null;
+    if (submissions.some((other) => other.request.id === id)) return null;
+    // The attempt count of 1 keeps it from vouching that its ID is new.
+    const successor = {
+      ...createSubmission(aircraft, id, request.action, retry.issuedAtMs),
+      attemptCount: 1,
+      isSuperseded,
+    };
+    [submission.isSuperseded, submission.retry] = [true, undefined];
+    storeSubmissions([successor, ...submissions]);
+    return successor;
+  }
+
+  /** Repeats the ID of a non-repeatable command. Its successor goes out only ahead of the aircraft's later commands.
+   * @param {Submission} submission @param {Retry} retry */
+  async function sendRetry(submission, retry) {
+    const { aircraft, request } = submission;
+    const canRepeat = () =>
+      needsRetry(submission) || (isRetryValid(submission, retry) && !isFinal(submission.outcome.state));
+    // An expired or accepted command can't be overtaken, so only its successor is at stake.
+    const mustYield = () =>
+      (hasExpired(request.issued_at_ms) || isAccepted) &&
+      submissions.some(
+        (other) =>
+          other.aircraft === aircraft &&
+          other.request.action === FUEL_CUT &&
+          getLastIssueTimeMs(other) > retry.issuedAtMs,
+      );
+    const isAccepted = Boolean(submission.outcome.stages);
+    const delivery = sendSubmission(submission, async () => {
+      const reply = deliverSubmission(submission, canRepeat, `?wait_ms=${OUTCOME_WAIT_MS}`).then(() => true);
+      while (!(await Promise.race([reply, waitForDelay(OUTCOME_WAIT_MS)])) && !mustYield());
+      const successor = createSuccessor(submission, retry);
+      if (successor) await deliverSubmission(successor);
     });
+    await delivery;
+    while (lastDeliveries.get(aircraft) === delivery && isRetryValid(submission, retry)) {
+      const successor = createSuccessor(submission, retry);
+      if (successor) sendSubmission(successor);
+      await waitForDelay(RETRY_DELAY_MS);
+    }
+    if (submission.retry === retry) submission.retry = undefined;
+    storeSubmissions();
+  }
+
+  /** @param {Submission} submission */
+  function retryHazard(submission) {
+    lastIssueTimeMs = getIssueTimeMs(lastIssueTimeMs);
+    const followsCancellation = Boolean(submission.isCancelled || submission.outcome.cancel_requested);
+    submission.retry = { issuedAtMs: lastIssueTimeMs, followsCancellation };
+    sendRetry(submission, submission.retry);
   }
 
   /** Sends one new command to each of `targets`. It removes earlier executions from the list, and no other outcome.
    * @param {{aircraft: number, id: string}[]} targets @param {string} action @param {number} [value] */
   function submitCommands(targets, action, value) {
-    const issuedAtMs = getIssueTimeMs(submissions[0]?.request.issued_at_ms ?? 0);
+    const issuedAtMs = (lastIssueTimeMs = getIssueTimeMs(lastIssueTimeMs));
     const numbers = new Set(targets.map(({ aircraft }) => aircraft));
     const retained = submissions.filter(
       ({ aircraft, request, outcome }) =>
         outcome.state !== "executed" || (request.action in HAZARD_LABELS && !numbers.has(aircraft)),
     );
     for (const submission of retained) {
-      const hasSameTarget = numbers.has(submission.aircraft) && submission.request.action === action;
-      submission.isSuperseded ||= hasSameTarget && !(action in HAZARD_LABELS);
+      const isSuperseded = [action, INVERSE_ACTIONS[action]].includes(submission.request.action);
+      if (!numbers.has(submission.aircraft) || !isSuperseded) continue;
+      submission.isSuperseded = true;
+      // The new command takes the place of a successor.
+      if (submission.request.action === action) submission.retry = undefined;
     }
     const added = targets.map(({ aircraft, id }) => createSubmission(aircraft, id, action, issuedAtMs, value));
     storeSubmissions([...added, ...retained]);
@@ -187,6 +256,23 @@ export function createSubmissionStore(operator, handleChange) {
     }
   }
 
+  /** Puts the commands of the page's previous load back into their queues, in the operator's order. */
+  function resumeSubmissions() {
+    const steps = submissions.flatMap((submission) => {
+      const { request, retry, outcome } = submission;
+      if (isFinal(outcome.state))
+        return retry ? { timeMs: retry.issuedAtMs, resume: () => sendRetry(submission, retry) } : [];
+      outcome.state = "unknown";
+      // The tab may be a duplicate of one that sends this ID too.
+      submission.attemptCount ||= 1;
+      const first = { timeMs: request.issued_at_ms, resume: () => sendSubmission(submission) };
+      return retry ? [first, { timeMs: retry.issuedAtMs, resume: () => sendRetry(submission, retry) }] : first;
+    });
+    steps.sort((first, second) => first.timeMs - second.timeMs);
+    for (const { timeMs, resume } of steps) if (!hasExpired(timeMs)) resume();
+  }
+
+  resumeSubmissions();
   return {
     listSubmissions: () => submissions,
     submitCommands,
@@ -195,6 +281,20 @@ export function createSubmissionStore(operator, handleChange) {
       submission.request.action in HAZARD_LABELS ? retryHazard(submission) : sendSubmission(submission),
     async refreshOutcomes() {
       await Promise.all(submissions.map((submission) => runLimited(() => refreshOutcome(submission))));
+    },
+    /** Returns the setpoints of this tab that the aircraft's last status may lack.
+     * @param {number} aircraft @param {string} action */
+    listPendingValues: (aircraft, action) =>
+      submissions.flatMap(({ aircraft: number, request, outcome: { state } }) => {
+        const isPending = state === "executed" ? !hasExpired(request.issued_at_ms) : !isFinal(state);
+        return number === aircraft && request.action === action && isPending ? (request.value ?? []) : [];
+      }),
+    /** A cancellation also withdraws an earlier retry. @param {string} id */
+    handleCancellation(id) {
+      const submission = submissions.find(({ request }) => request.id === id);
+      if (!submission) return;
+      [submission.isCancelled, submission.retry] = [true, undefined];
+      storeSubmissions();
     },
     /** @param {Command} command */
     handleCommand(command) {

@@ -113,7 +113,7 @@ impl Client {
 
     /// Returns a command, after waiting up to `wait` for its outcome.
     pub fn get_command(&self, id: &CommandId, wait: Duration) -> Result<Command, ClientError> {
-        let path = format!("{}?wait_ms={}", format_command_path(id), wait.as_millis());
+        let path = format!("{}&wait_ms={}", format_command_path(id), wait.as_millis());
         self.send_request(Method::GET, &path, None, wait)
     }
 
@@ -216,8 +216,9 @@ fn convert_error(url: &str, method: &Method, error: ureq::Error) -> ClientError 
     ClientError::Unreachable { url: url.to_owned(), cause: error.to_string(), advice }
 }
 
+/// The ID is in the query, since a proxy normalizes a path.
 fn format_command_path(id: &CommandId) -> String {
-    format!("/v1/commands/{}", utf8_percent_encode(id.as_str(), NON_ALPHANUMERIC))
+    format!("/v1/command?id={}", utf8_percent_encode(id.as_str(), NON_ALPHANUMERIC))
 }
 
 /// Returns an ID that no other client chooses.

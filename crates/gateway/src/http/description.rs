@@ -56,7 +56,7 @@ fn complete_operation(operation: &mut Value, gateway: &Gateway) {
                 json!({"type": "integer", "minimum": aircraft.start, "maximum": aircraft.end - 1})
             }
             (Some("path"), Some("actuator")) => json!({"type": "string", "enum": Process::ACTUATORS}),
-            (Some("path"), Some("id")) => json!({"type": "string", "minLength": 1, "maxLength": 64}),
+            (_, Some("id")) => json!({"type": "string", "minLength": 1, "maxLength": 64}),
             (Some("query"), Some("action")) => json!({"type": "string", "enum": CommandAction::ALL}),
             (Some("query"), Some("state")) => json!({"type": "string", "enum": CommandState::ALL}),
             _ => parameter["schema"].take(),

@@ -38,7 +38,8 @@ pub type QueryResult<T> = Result<Query<T>, QueryRejection>;
 #[openapi(
     info(title = "Gerrow ground gateway"),
     paths(
-        submit_command, get_command, cancel_command, waive_gap, search_history, list_aircraft, get_aircraft, get_operator,
+        submit_command, get_command, cancel_command, get_command_by_query, cancel_command_by_query,
+        waive_gap, search_history, list_aircraft, get_aircraft, get_operator,
         get_gateway, get_metrics, events::stream_events, history::search_events, history::get_telemetry,
         history::acknowledge_alert
     ),
@@ -58,6 +59,7 @@ pub fn create_router(gateway: Gateway, authenticator: Arc<Authenticator>) -> Rou
         .route("/v1/commands", get(search_history))
         // An ID may contain slashes, encoded or not, so nothing can follow it in a path.
         .route("/v1/commands/{*id}", get(get_command).delete(cancel_command))
+        .route("/v1/command", get(get_command_by_query).delete(cancel_command_by_query))
         .route("/v1/events", get(events::stream_events).layer(Extension(authenticator.clone())))
         .route("/v1/gateway", get(get_gateway))
         .route("/v1/operator", get(get_operator))
@@ -164,6 +166,43 @@ async fn cancel_command(
     id: PathResult<String>,
 ) -> Reply<Command> {
     gateway.cancel_command(&parse_path_id(&id?)?, &operator).await.map(Json)
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct IdQuery {
+    /// Unlike a path, a query is not normalized by browsers and proxies, so it carries any ID.
+    id: String,
+}
+
+/// Get a command with any ID
+#[utoipa::path(get, path = "/v1/command", params(IdQuery, WaitQuery),
+    responses(
+        (status = 200, description = "The command", body = Command),
+        (status = 404, description = "The journal does not hold the ID", body = ErrorBody),
+    ))]
+async fn get_command_by_query(
+    gateway: State<Gateway>,
+    id: QueryResult<IdQuery>,
+    query: QueryResult<WaitQuery>,
+) -> Reply<Command> {
+    get_command(gateway, Ok(Path(id?.0.id)), query).await
+}
+
+/// Cancel a command with any ID
+#[utoipa::path(delete, path = "/v1/command", params(IdQuery),
+    responses(
+        (status = 200, description = "The command", body = Command),
+        (status = 403, description = "The operator's rights do not cover the action", body = ErrorBody),
+        (status = 404, description = "The journal does not hold the ID", body = ErrorBody),
+        (status = 409, description = "The command had already executed", body = ErrorBody),
+    ))]
+async fn cancel_command_by_query(
+    gateway: State<Gateway>,
+    operator: Extension<Operator>,
+    id: QueryResult<IdQuery>,
+) -> Reply<Command> {
+    cancel_command(gateway, operator, Ok(Path(id?.0.id))).await
 }
 
 /// Waive a gap

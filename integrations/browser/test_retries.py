@@ -1,0 +1,188 @@
+"""Retries, and the order of a tab's commands, against scripted replies in place of the gateway's."""
+
+from urllib.parse import parse_qs, urlsplit
+
+import pytest
+from playwright.sync_api import expect
+
+from browser.operations import confirm_hazard, enter_text, open_aircraft, send_hazard
+from fleet import wait_until
+
+RELEASE, CUT, RESTART = "Release cargo", "Cut fuel valve", "Restart engine"
+
+
+class ScriptedGateway:
+    """Accepts submissions, in the state that `states` has for their ID or else their action; by default `executed`."""
+
+    def __init__(self, page, url):
+        self.page, self.url, self.states, self.commands, self.unanswered_actions = page, url, {}, {}, set()
+        self.clock_lead_ms = 0
+        self.attach_page(page)
+
+    def attach_page(self, page):
+        page.route("**/v1/aircraft/0/commands*", self.handle_submission)
+        page.route("**/v1/command?*", self.handle_lookup)
+        page.route("**/v1/commands/*", self.handle_lookup)
+        page.route("**/v1/gateway", self.handle_description)
+        open_aircraft(page, self.url)
+
+    def handle_description(self, route):
+        description = route.fetch().json()
+        route.fulfill(json=description | {"time_unix_ms": description["time_unix_ms"] + self.clock_lead_ms})
+
+    def send_command(self, route, command_id):
+        command = self.commands[command_id]
+        state = self.states.get(command_id) or self.states.get(command["action"], "executed")
+        route.fulfill(json=command | {"state": state, "reason": None, "stages": []})
+
+    def handle_submission(self, route):
+        body = route.request.post_data_json
+        if body["action"] in self.unanswered_actions:
+            return route.abort()
+        self.commands.setdefault(body["id"], body)
+        self.send_command(route, body["id"])
+
+    def handle_lookup(self, route):
+        url = urlsplit(route.request.url)
+        [command_id] = parse_qs(url.query).get("id", [url.path.split("/")[-1]])
+        self.send_command(route, command_id) if command_id in self.commands else route.abort()
+
+    def advance_clock(self, duration_ms):
+        self.clock_lead_ms += duration_ms
+        # The second reply was requested after the change, and the page has handled it when it asks for a third.
+        for _ in range(3):
+            self.page.wait_for_event("request", lambda request: request.url.endswith("/v1/gateway"))
+
+    def list_actions(self):
+        return [command["action"] for command in self.commands.values()]
+
+    def wait_for_commands(self, count):
+        wait_until(lambda: self.page.wait_for_timeout(20) or len(self.commands) >= count, f"{count} commands")
+
+
+@pytest.fixture
+def gateway(fleet, page):
+    yield ScriptedGateway(page, fleet.url)
+    page.unroute_all(behavior="ignoreErrors")
+
+
+def get_badges(page):
+    return page.locator(".submissions .badge")
+
+
+def test_p2_retry_of_an_unknown_release_repeats_only_its_id(gateway, page):
+    gateway.states["release-cargo"] = "unknown"
+    first_id = send_hazard(page, RELEASE)
+    gateway.advance_clock(11_000)
+    page.get_by_role("button", name="Retry").click()
+    assert confirm_hazard(page, RELEASE, 0) == first_id
+    enter_text(page, "Heading (°)", "95")
+    expect(page.locator(".submissions li", has_text="set-heading")).to_contain_text("executed")
+    assert gateway.list_actions() == ["release-cargo", "set-heading"]
+
+    page.get_by_role("button", name="New command").click()
+    expect(page.get_by_role("dialog")).to_contain_text("can both execute")
+    second_id = confirm_hazard(page, RELEASE, 0)
+    gateway.wait_for_commands(3)
+    assert list(gateway.commands)[::2] == [first_id, second_id]
+
+
+def test_p2_duplicated_tabs_replace_a_refused_release_by_one_command(gateway, page):
+    first_id = page.locator("#next-id").inner_text()
+    gateway.states[first_id] = "unknown"
+    send_hazard(page, RELEASE)
+    gateway.advance_clock(11_000)
+    stored_values = page.evaluate("({...sessionStorage})")
+    for _ in range(2):
+        gateway.states[first_id] = "unknown"
+        page.evaluate("values => Object.assign(sessionStorage, values)", stored_values)
+        page.reload()
+        page.get_by_role("button", name="Retry").click()
+        gateway.states[first_id] = "refused"
+        confirm_hazard(page, RELEASE, 0)
+        expect(get_badges(page)).to_have_text(["executed", "refused"])
+    assert gateway.list_actions() == ["release-cargo"] * 2
+
+
+def test_p3_press_after_the_inverse_action_is_a_new_command(gateway, page):
+    gateway.states |= {"cut-fuel-valve": "sent", "restart-engine": "sent"}
+    command_ids = [send_hazard(page, label) for label in (CUT, RESTART, CUT)]
+    assert len(set(command_ids)) == 3
+    gateway.wait_for_commands(3)
+    assert list(gateway.commands) == command_ids
+
+
+def test_p3_unanswered_command_keeps_its_position_across_a_reload(gateway, page):
+    gateway.unanswered_actions.add("cut-fuel-valve")
+    send_hazard(page, CUT)
+    page.reload()
+    send_hazard(page, RESTART)
+    gateway.unanswered_actions.clear()
+    gateway.wait_for_commands(2)
+    assert gateway.list_actions() == ["cut-fuel-valve", "restart-engine"]
+
+
+def test_p3_setpoint_before_a_release_is_not_given_up_for_one_after_it(gateway, page):
+    gateway.unanswered_actions |= {"set-altitude", "release-cargo"}
+    enter_text(page, "Altitude (m)", "2500")
+    send_hazard(page, RELEASE)
+    enter_text(page, "Altitude (m)", "3200")
+    for _ in range(2):
+        page.wait_for_event("requestfailed", lambda request: request.method == "POST")
+    gateway.unanswered_actions.clear()
+    gateway.wait_for_commands(3)
+    assert [command.get("value") for command in gateway.commands.values()] == [2500, None, 3200]
+
+
+@pytest.mark.parametrize("is_cancelled_first", [True, False])
+def test_cancellation_withdraws_only_the_confirmations_before_it(gateway, page, is_cancelled_first):
+    first_id = page.locator("#next-id").inner_text()
+    gateway.states[first_id] = "sent"
+    send_hazard(page, CUT)
+    gateway.wait_for_commands(1)
+    if is_cancelled_first:
+        gateway.commands[first_id]["cancel_requested"] = True
+        expect(page.locator(".submissions li")).to_contain_text("is in progress")
+    assert send_hazard(page, CUT) == first_id
+    gateway.commands[first_id]["cancel_requested"] = True
+    gateway.states[first_id] = "refused"
+    expect(get_badges(page).last).to_have_text("cancelled")
+    if is_cancelled_first:
+        gateway.wait_for_commands(2)
+    gateway.advance_clock(11_000)
+    assert len(gateway.commands) == 1 + is_cancelled_first
+
+
+@pytest.mark.parametrize("is_answered", [True, False])
+def test_retried_release_does_not_hold_a_fuel_cut(gateway, page, is_answered):
+    gateway.states["release-cargo"] = "sent"
+    send_hazard(page, RELEASE)
+    expect(get_badges(page)).to_have_text("sent")
+    if not is_answered:
+        gateway.unanswered_actions.add("release-cargo")
+    # The page's clock stops, so no confirmation expires.
+    page.unroute("**/v1/gateway")
+    page.route("**/v1/gateway", lambda route: None)
+    page.evaluate("performance.now = (timeMs => () => timeMs)(performance.now())")
+    send_hazard(page, RELEASE)
+    send_hazard(page, CUT)
+    gateway.wait_for_commands(2)
+    assert gateway.list_actions() == ["release-cargo", "cut-fuel-valve"]
+
+
+def test_retry_that_expires_in_the_queue_does_not_stay_sending(gateway, page):
+    gateway.unanswered_actions |= {"cut-fuel-valve", "set-heading"}
+    send_hazard(page, CUT)
+    gateway.advance_clock(11_000)
+    enter_text(page, "Heading (°)", "95")
+    send_hazard(page, CUT)
+    expect(get_badges(page).last).to_have_text("sending")
+    gateway.advance_clock(11_000)
+    expect(get_badges(page)).to_have_text(["unknown", "unknown"])
+
+
+def test_change_from_an_open_setpoint_is_confirmed(gateway, page):
+    gateway.states["set-altitude"] = "sent"
+    enter_text(page, "Altitude (m)", "3900")
+    enter_text(page, "Altitude (m)", "2100")
+    expect(page.get_by_role("dialog")).to_contain_text("−1800 m from your earlier setpoint of 3900 m")
