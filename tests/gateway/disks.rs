@@ -382,3 +382,23 @@ fn stale_journal_learns_the_outcomes_that_it_lacks_and_repeats_nothing() {
     assert_eq!(fleet.run_uplink(0, "later", "release-cargo", None).state, CommandState::Executed);
     assert_eq!(fleet.check_record()["commands"]["executed"], 3 + u64::from(in_flight.executed_frame.is_some()));
 }
+
+#[test]
+fn fetched_setpoint_keeps_its_operator_and_times_and_supersedes_an_older_one() {
+    let fleet = Fleet::start_processes(1);
+    let later_ms = gerrow_gateway::api::read_unix_time_ms();
+    let create_heading = |id, issued_at_ms| CommandRequest {
+        issued_at_ms: Some(issued_at_ms),
+        ttl_ms: Some(120_000),
+        ..create_request(id, "set-heading", Some(200.0))
+    };
+    let accepted = wait_until_final(&fleet, &create_heading("later", later_ms));
+    for (id, change_disk) in [("after-loss", remove_directory as fn(&Path)), ("after-restart", |_| {})] {
+        fleet.replace_gateway(change_disk);
+        let earlier = wait_until_final(&fleet, &create_heading(id, later_ms - 1));
+        assert_eq!(earlier.reason.as_deref(), Some("a setpoint that was issued later has replaced it"));
+    }
+    let fetched = fleet.client.get_command(&accepted.id, TIMEOUT).unwrap();
+    assert_eq!((fetched.state, fetched.operator, fetched.ttl_ms), (accepted.state, accepted.operator, Some(120_000)));
+    assert!((1000 * later_ms..=accepted.stages[0].time_unix_us).contains(&fetched.stages[0].time_unix_us));
+}

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use gerrow_law::Setpoints;
-use gerrow_protocol::uplink::{AircraftMode, DEFAULT_TTL_MS, Health, MAX_TTL_MS};
+use gerrow_protocol::uplink::{AircraftMode, DEFAULT_TTL_MS, Health, MAX_ISSUE_LEAD_MS, MAX_TTL_MS};
 use gerrow_record::{CommandAction, CommandId, CommandSpec, CommandState, InvalidCommand, Process};
 use serde::{Deserialize, Deserializer, Serialize, de};
 use utoipa::{IntoParams, ToSchema};
@@ -85,9 +85,6 @@ fn deserialize_integer<'de, D: Deserializer<'de>, T: TryFrom<u64>>(deserializer:
     Option::deserialize(deserializer)?.map(convert_number).transpose()
 }
 
-/// How far `issued_at_ms` may be ahead of the gateway's clock.
-const MAX_CLOCK_LEAD_MS: u64 = 1000;
-
 pub fn read_unix_time_ms() -> u64 {
     std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
 }
@@ -105,9 +102,9 @@ impl CommandRequest {
     /// A time in the future would extend the time to live.
     pub fn validate_issue_time(&self, now_ms: u64) -> Result<(), ApiError> {
         let issued_at_ms = self.issued_at_ms.unwrap_or(now_ms);
-        if issued_at_ms > now_ms + MAX_CLOCK_LEAD_MS {
+        if issued_at_ms > now_ms + MAX_ISSUE_LEAD_MS {
             return Err(ApiError::Invalid(format!(
-                "issued_at_ms is {issued_at_ms}; expected at most {MAX_CLOCK_LEAD_MS} ms after the gateway's {now_ms}"
+                "issued_at_ms is {issued_at_ms}; expected at most {MAX_ISSUE_LEAD_MS} ms after the gateway's {now_ms}"
             )));
         }
         Ok(())
@@ -141,7 +138,7 @@ pub struct Command {
     #[schema(value_type = String)]
     pub action: CommandAction,
     pub value: Option<f32>,
-    /// Null for a command that the gateway learned from the aircraft's logs.
+    /// Null for a command that an earlier release accepted, and that the gateway learned from the aircraft's logs.
     pub ttl_ms: Option<u32>,
     /// `queued`, `sent`, `bound` or `unknown`, or one of the final states `executed`, `refused`, `lost` and `failed`.
     #[schema(value_type = String)]

@@ -47,12 +47,14 @@ impl Journal {
 
     pub fn create_summary(&self, generation: Option<u64>, now_unix_ms: u64) -> JournalSummary {
         let chains = Process::ACTUATORS.map(|actuator| self.chains.get(&actuator).cloned().unwrap_or_default());
-        let (closed, open): (Vec<_>, _) = self.list_records().into_iter().partition(|record| record.state.is_final());
+        let records = self.list_records();
+        let ranked_setpoints = records.iter().filter(|record| record.spec.value.is_some()).cloned().collect();
+        let (closed, open): (Vec<_>, _) = records.into_iter().partition(|record| record.state.is_final());
         let executed_setpoints = CommandAction::SETPOINTS.map(|action| {
             let executed = closed.iter().filter(|record| record.state == CommandState::Executed);
             executed.filter(|record| record.spec.action == action).max_by_key(|record| record.get_sequence()).cloned()
         });
-        JournalSummary { open, executed_setpoints, chains, generation, now_unix_ms }
+        JournalSummary { open, executed_setpoints, ranked_setpoints, chains, generation, now_unix_ms }
     }
 
     /// Returns the part of `write` that changed the journal, if any.

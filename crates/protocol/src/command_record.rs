@@ -6,17 +6,25 @@ use gerrow_law::driver::Mark;
 use gerrow_record::{CommandId, CommandSpec, CommandState, Frame, Process, RejectionCause, Sequence};
 use serde::{Deserialize, Serialize};
 
-use crate::message::{ChainRecord, Outcome, SignedCommand};
+use crate::message::{ChainRecord, Issuer, Origin, Outcome, SignedCommand};
+
+/// What is known about a command's acceptance. Version 3 of the journal stored the first two variants, as an `Option`.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Acceptance {
+    Unknown,
+    /// The Unix time at which `ttl_ms` starts.
+    StartTime(u64),
+    Origin(Box<Origin>),
+}
 
 /// One row of the gateway's journal.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct CommandRecord {
     #[serde(with = "gerrow_record::named_spec")]
     pub spec: CommandSpec,
-    /// `None` for a command that the gateway learned from the aircraft's logs.
+    /// `None` for a command that the gateway learned from a record without an origin.
     pub ttl_ms: Option<u32>,
-    /// The Unix time at which `ttl_ms` starts.
-    pub issued_at_ms: Option<u64>,
+    pub acceptance: Acceptance,
     pub state: CommandState,
     /// The binding under which the command executed, can still execute, or was lost.
     pub bound_frame: Option<Frame>,
@@ -47,7 +55,7 @@ impl CommandRecord {
         Self {
             spec,
             ttl_ms,
-            issued_at_ms: None,
+            acceptance: Acceptance::Unknown,
             state: CommandState::Queued,
             bound_frame: None,
             first_bound_frame: None,
@@ -61,6 +69,40 @@ impl CommandRecord {
             unsettled: Vec::new(),
             generation: None,
             is_waived: false,
+        }
+    }
+
+    /// Returns the record of a queued command, with all that `origin` says about it.
+    pub fn from_origin(spec: CommandSpec, origin: Origin) -> Self {
+        let restores = if let Issuer::Restoration { id, .. } = &origin.issuer { Some(id.clone()) } else { None };
+        let record = Self::new(spec, Some(origin.ttl_ms));
+        Self { restores, acceptance: Acceptance::Origin(Box::new(origin)), ..record }
+    }
+
+    pub fn get_origin(&self) -> Option<&Origin> {
+        if let Acceptance::Origin(origin) = &self.acceptance { Some(origin) } else { None }
+    }
+
+    /// Returns the Unix time at which `ttl_ms` starts. A client's clock that is ahead does not prolong it.
+    pub fn get_start_time_ms(&self) -> Option<u64> {
+        match &self.acceptance {
+            Acceptance::Unknown => None,
+            Acceptance::StartTime(time_ms) => Some(*time_ms),
+            Acceptance::Origin(origin) => Some(origin.get_issue_time_ms().min(origin.received_at_ms)),
+        }
+    }
+
+    /// Returns the Unix time at which an operator issued this setpoint. `None` for any other command.
+    pub fn get_setpoint_time_ms(&self) -> Option<u64> {
+        let time_ms = self.get_origin().map(Origin::get_issue_time_ms).or(self.get_start_time_ms());
+        time_ms.filter(|_| self.restores.is_none() && self.spec.action.get_setpoint_index().is_some())
+    }
+
+    /// Returns the command's rank among the setpoints: its sequence number, or that of the command that it restores.
+    pub fn get_original_sequence(&self) -> Option<Sequence> {
+        match self.get_origin() {
+            Some(&Origin { issuer: Issuer::Restoration { sequence, .. }, .. }) => Some(sequence),
+            _ => self.get_sequence(),
         }
     }
 

@@ -15,6 +15,13 @@ use crate::api::read_unix_time_ms;
 use crate::events::{AlertLatch, Collector, ReplicaReporter};
 use crate::replication::get_epoch;
 
+/// P3: the state machine takes the two clocks' readings for one instant. The wall clock is read last, so that a delay
+/// between them can only shorten a time to live.
+fn create_uplink(config: NodeConfig, summary: JournalSummary) -> Uplink {
+    let now_ns = read_monotonic_ns();
+    Uplink::new(config, JournalSummary { now_unix_ms: read_unix_time_ms(), ..summary }, now_ns)
+}
+
 impl<N: UplinkNode> Driver<'_, N> {
     /// The requests that waited are dropped, upon which their callers repeat them at the next leader.
     pub(super) fn change_leadership(&mut self, term: Option<u64>) -> anyhow::Result<()> {
@@ -33,13 +40,12 @@ impl<N: UplinkNode> Driver<'_, N> {
         for (link, aircraft) in self.links.iter().zip(self.gateway.get_aircraft_range()) {
             report_progress();
             let open = open_commands.remove(&aircraft).unwrap_or_default();
-            let now_unix_ms = read_unix_time_ms();
-            let summary = JournalSummary { open, generation, now_unix_ms, ..view.read_summary(aircraft)? };
+            let summary = JournalSummary { open, generation, ..view.read_summary(aircraft)? };
             let boot = BootId(getrandom::u64().map_err(anyhow::Error::msg)?.to_le_bytes());
             let inherited_gaps = (summary.chains.each_ref()).map(|chain| {
                 chain.state.missing.last().map(|mark| GapCause::RecordMissing { sequence: mark.sequence })
             });
-            let uplink = Uplink::new(NodeConfig { boot, ..link.node.clone() }, summary, read_monotonic_ns());
+            let uplink = create_uplink(NodeConfig { boot, ..link.node.clone() }, summary);
             self.timers.insert((0, self.slots.len()));
             let state = view.decode_value(&format_state_key(aircraft))?.unwrap_or_default();
             let collector = Collector::new(aircraft, link.node.keys.get_topology(), state);
@@ -63,5 +69,37 @@ impl<N: UplinkNode> Driver<'_, N> {
             print_warning!("gateway: this replica is now the leader");
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use gerrow_protocol::keys::derive_key_rings;
+    use gerrow_protocol::node::{Action, Node, Outbox};
+    use gerrow_protocol::uplink::{CommandRecord, Submission};
+    use gerrow_record::{CommandAction, CommandSpec, Process, Topology};
+
+    use super::*;
+
+    #[test]
+    fn time_to_live_includes_the_time_in_which_the_summary_was_read() {
+        let config = NodeConfig {
+            keys: derive_key_rings(&[0; 32], 0, Topology::THREE_LANES).remove(Process::GATEWAY.get_index()),
+            fingerprint: Default::default(),
+            tuning: Default::default(),
+            boot: BootId([0; 8]),
+            pid: 0,
+            clock_offset_ns: 0,
+            stored_entries: Vec::new(),
+            last_recorded_frame: None,
+        };
+        let (read_start_ms, generation) = (read_unix_time_ms() - 60_000, Some(1));
+        let spec = CommandSpec { id: "drop".parse().unwrap(), action: CommandAction::ReleaseCargo, value: None };
+        let row = CommandRecord { generation, ..CommandRecord::from(&Submission::new(spec, 30_000, read_start_ms)) };
+        let summary = JournalSummary { open: vec![row], generation, now_unix_ms: read_start_ms, ..Default::default() };
+        let mut outbox = Outbox::default();
+        _ = create_uplink(config, summary).poll(read_monotonic_ns(), &mut outbox);
+        let is_rejection = |action: &Action| matches!(action, Action::Journal(row) if row.rejection_cause.is_some());
+        assert!(outbox.actions.iter().any(is_rejection));
     }
 }

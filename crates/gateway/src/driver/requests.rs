@@ -99,9 +99,11 @@ impl<N: UplinkNode> Driver<'_, N> {
             (_, None) if may_hold && !is_new_id && self.is_recovering(target) => return Ok(Progress::Held),
             (&Operation::Submit { aircraft, ref submission, ref operator }, None) => {
                 self.check_journal()?;
-                let submission = Submission { now_unix_ms: read_unix_time_ms(), ..submission.clone() };
-                let (record, index) = (Box::new(CommandRecord::from(&submission)), self.get_index(aircraft));
-                let now_ns = self.slots[index].read_local_ns();
+                let index = self.get_index(aircraft);
+                // P3: in this order, a delay between the two readings shortens the time to live.
+                let (now_ns, now_unix_ms) = (self.slots[index].read_local_ns(), read_unix_time_ms());
+                let submission = Submission { now_unix_ms, operator: Some(operator.clone()), ..submission.clone() };
+                let record = Box::new(CommandRecord::from(&submission));
                 let result = self.slots[index].node.borrow_mut().submit_command(now_ns, submission);
                 result.map_err(|error| match error {
                     SubmitError::IdUnproven(gap) => describe_unproven_id(aircraft, gap),

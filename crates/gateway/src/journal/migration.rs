@@ -1,4 +1,5 @@
-//! Reads versions 1 and 2 of the journal, which had no chains. These layouts are frozen (journal/journal-version-3.md).
+//! Reads the earlier versions of the journal. Versions 1 and 2 had no chains, and their layouts are frozen
+//! (journal/journal-version-3.md). The rows of version 3 are valid in version 4, which adds variants and a column.
 
 use anyhow::{Result, ensure};
 
@@ -85,7 +86,7 @@ fn decode_version_2_row(row: &Row) -> Result<Entry> {
     Ok(decode_row::<OldEntry<CommandRecordV2>>(row)?.migrate_entry(|record, _| record.migrate_record()))
 }
 
-/// Returns the decoder of the table `commands`, if the file has an earlier version. Where the header is damaged, the
+/// Returns the decoder of the table `commands`, if the file has version 1 or 2. Where the header is damaged, the
 /// tables tell.
 pub fn find_old_decoder(connection: &Connection) -> Option<fn(&Row) -> Result<Entry>> {
     let lacks_table = |name| connection.table_exists(None, name) == Ok(false);
@@ -98,14 +99,17 @@ pub fn find_old_decoder(connection: &Connection) -> Option<fn(&Row) -> Result<En
     }
 }
 
-/// Returns everything in an intact file of version 1 or 2, and the transactions that its log holds beyond its rows.
+/// Returns everything in an intact file of an earlier version, and the transactions that its log holds beyond its rows.
 pub fn read_old_file(connection: &Connection, version: u32) -> Result<(Rows, Vec<Transaction>)> {
-    let decode_entry = if version == 1 { decode_version_1_row } else { decode_version_2_row };
+    let decode_entry = find_old_decoder(connection).unwrap_or(decode_row);
     let mut statement = connection.prepare("SELECT entry FROM commands ORDER BY number")?;
     let mut rows =
         Rows { entries: statement.query_and_then([], decode_entry)?.collect::<Result<_>>()?, ..Rows::default() };
     if version == 1 {
         return Ok((rows, Vec::new()));
+    }
+    if version > 2 {
+        rows.chain_rows = query_rows(connection, "SELECT entry FROM chain_records ORDER BY number", [])?;
     }
     rows.values = query_rows(connection, "SELECT entry FROM stored_values ORDER BY number", [])?;
     rows.events = query_rows(connection, "SELECT entry FROM events ORDER BY number", [])?;
@@ -118,16 +122,22 @@ pub fn read_old_file(connection: &Connection, version: u32) -> Result<(Rows, Vec
     ensure!(indexes.eq((applied.index + 1..).take(unapplied.len())), Damage("its log has a gap".into()));
     rows.log_end = Some((term, unapplied.last().map_or(applied, |&(position, _)| position)));
     let payloads = unapplied.iter().map(|(_, data)| data).filter(|data| !data.is_empty());
-    let transactions = payloads.map(|data| Ok(postcard::from_bytes::<TransactionV2>(data)?.into()));
+    let transactions = payloads.map(|data| match version {
+        2 => Ok(postcard::from_bytes::<TransactionV2>(data)?.into()),
+        _ => Ok(postcard::from_bytes(data)?),
+    });
     Ok((rows, transactions.collect::<Result<_>>()?))
 }
 
-/// Applies `transactions` to the migrated rows in `connection`, and then gives every command its record on a chain.
+/// Applies `transactions` to the migrated rows in `connection`, and then creates the chains, if it has none.
 ///
 /// The result depends only on the log, so replicas with the same last entry need no copy from each other.
 pub fn finish_migration(connection: &Connection, transactions: &[Transaction], last_event_id: &mut u64) -> Result<()> {
     for transaction in transactions {
         apply_transaction(connection, transaction, last_event_id)?;
+    }
+    if connection.prepare("SELECT 1 FROM chain_records")?.exists([])? {
+        return Ok(());
     }
     delete_values(connection, &("epoch/".into().."epoch0".into()))?;
     let mut statement = connection.prepare("SELECT DISTINCT aircraft FROM commands ORDER BY aircraft")?;

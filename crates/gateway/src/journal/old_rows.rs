@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use gerrow_protocol::message::{ChainContent, ChainRecord, MAX_PARENTS, SignedCommand};
 use gerrow_protocol::migration::{CommandSpecV1, REFUSAL_EXPIRY_V2, SignedCommandV1, SignedCommandV2};
-use gerrow_protocol::uplink::CommandRecord;
+use gerrow_protocol::uplink::{Acceptance, CommandRecord};
 use gerrow_record::{CommandId, CommandSpec, CommandState, Frame, Process, RejectionCause, Sequence};
 use serde::Deserialize;
 
@@ -65,7 +65,7 @@ impl CommandRecordV2 {
     pub fn migrate_record(self) -> CommandRecord {
         let signed = self.signed.map(SignedCommand::from);
         CommandRecord {
-            issued_at_ms: self.issued_at_ms,
+            acceptance: self.issued_at_ms.map_or(Acceptance::Unknown, Acceptance::StartTime),
             state: self.state,
             bound_frame: self.bound_frame,
             first_bound_frame: self.first_bound_frame,

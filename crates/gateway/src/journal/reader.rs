@@ -4,14 +4,14 @@ use std::collections::BTreeMap;
 use std::path::Path;
 
 use anyhow::{Result, ensure};
-use gerrow_protocol::uplink::{CommandRecord, JournalSummary};
+use gerrow_protocol::uplink::{CommandRecord, JournalSummary, MAX_ISSUE_LEAD_MS};
 use gerrow_record::{CommandAction, CommandId, Process};
 use rusqlite::{Connection, Params, Transaction, params};
 
 use super::checksum::{Damage, decode_row};
 use super::transaction::RECORDED_EVENT_KEY;
 use super::{Entry, FILE_NAME, open_connection, query_rows};
-use crate::api::{AircraftEvent, Command, Update};
+use crate::api::{AircraftEvent, Command, Update, read_unix_time_ms};
 
 pub struct JournalReader {
     connection: Connection,
@@ -109,7 +109,8 @@ impl JournalView<'_> {
 
     /// Leaves `open` empty; see [`Self::read_open_commands`].
     pub fn read_summary(&self, aircraft: u32) -> Result<JournalSummary> {
-        let mut summary = JournalSummary::default();
+        let ranked_setpoints = self.list_ranked_setpoints(aircraft, read_unix_time_ms())?;
+        let mut summary = JournalSummary { ranked_setpoints, ..JournalSummary::default() };
         for (executed, action) in summary.executed_setpoints.iter_mut().zip(CommandAction::SETPOINTS) {
             *executed = self.find_last_execution(aircraft, action)?.map(|entry| entry.record);
         }
@@ -124,6 +125,29 @@ impl JournalView<'_> {
                    WHERE aircraft = ? AND action = ? AND sequence IS NOT NULL AND state = 'executed'
                    ORDER BY sequence DESC LIMIT 1";
         Ok(query_rows(&self.connection, sql, params![aircraft, action.get_name()])?.pop())
+    }
+
+    /// Returns [`JournalSummary::ranked_setpoints`].
+    fn list_ranked_setpoints(&self, aircraft: u32, now_unix_ms: u64) -> Result<Vec<CommandRecord>> {
+        let mut entries = Vec::new();
+        for action in CommandAction::SETPOINTS {
+            let sql = "SELECT entry FROM commands INDEXED BY by_setpoint_time
+                       WHERE aircraft = ? AND action = ? AND setpoint_time_ms <= ? ORDER BY setpoint_time_ms DESC LIMIT 1";
+            let parameters = params![aircraft, action.get_name(), (now_unix_ms + MAX_ISSUE_LEAD_MS) as i64];
+            entries.extend(query_rows::<Entry>(&self.connection, sql, parameters)?);
+            entries.extend(self.find_last_original(aircraft, action)?);
+        }
+        Ok(entries.into_iter().map(|entry| entry.record).collect())
+    }
+
+    /// Returns the last execution of `action` that is no restoration.
+    fn find_last_original(&self, aircraft: u32, action: CommandAction) -> Result<Option<Entry>> {
+        let sql = "SELECT entry FROM commands INDEXED BY by_sequence
+                   WHERE aircraft = ? AND action = ? AND sequence IS NOT NULL AND state = 'executed'
+                   ORDER BY sequence DESC";
+        let mut statement = self.connection.prepare_cached(sql)?;
+        let mut entries = statement.query_and_then(params![aircraft, action.get_name()], decode_row::<Entry>)?;
+        entries.find(|entry| !entry.as_ref().is_ok_and(|entry| entry.record.restores.is_some())).transpose()
     }
 
     pub(super) fn query_commands(&self, sql: &str, parameters: impl Params) -> Result<Vec<Command>> {

@@ -6,7 +6,7 @@ use rusqlite::Connection;
 use super::checksum::Damage;
 
 /// Covers the schema, the encoding of the rows, and the messages between replicas.
-pub const VERSION: u32 = 3;
+pub const VERSION: u32 = 4;
 
 /// `application_id` is this plus the version, which tells a damaged version number from a newer one.
 const APPLICATION_ID_BASE: u32 = u32::from_be_bytes(*b"GRW\0");
@@ -26,6 +26,7 @@ pub const TABLES: &str = "
         state TEXT NOT NULL,
         sequence INTEGER,
         event_id INTEGER NOT NULL,
+        setpoint_time_ms INTEGER,
         entry BLOB NOT NULL
     ) STRICT;
     CREATE TABLE chain_records (
@@ -60,6 +61,7 @@ pub const INDEXES: &str = "
     CREATE INDEX by_state ON commands (state);
     CREATE INDEX by_event ON commands (event_id);
     CREATE INDEX by_sequence ON commands (aircraft, action, sequence);
+    CREATE INDEX by_setpoint_time ON commands (aircraft, action, setpoint_time_ms);
     CREATE UNIQUE INDEX by_mark ON chain_records (aircraft, actuator, sequence, digest);
     CREATE INDEX events_by_time ON events (time_unix_us);
     CREATE INDEX events_by_aircraft ON events (aircraft, time_unix_us, kind);

@@ -4,8 +4,9 @@ use std::collections::HashMap;
 use std::ops::Range;
 
 use anyhow::Result;
+use gerrow_protocol::message::Origin;
 use gerrow_protocol::uplink::CommandRecord;
-use gerrow_record::{CommandId, Sequence};
+use gerrow_record::{CommandId, CommandState, Sequence};
 use rusqlite::types::Value;
 use rusqlite::{Connection, params, params_from_iter};
 use serde::{Deserialize, Serialize};
@@ -18,7 +19,7 @@ use super::{Entry, StoredValue, get_state_name, query_rows};
 use crate::api::{AircraftEvent, Alert, Command, Stage};
 
 pub const RECORDED_EVENT_KEY: &str = "record/last-event-id";
-pub const COLUMN_NAMES: &str = "id, aircraft, action, operator, position, state, sequence, event_id";
+pub const COLUMN_NAMES: &str = "id, aircraft, action, operator, position, state, sequence, event_id, setpoint_time_ms";
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Transaction {
@@ -163,15 +164,24 @@ fn apply_write(connection: &Connection, slot: &mut Option<Entry>, write: &Write)
             let previous = query_rows::<Entry>(connection, sql, [aircraft])?.pop().and_then(|entry| entry.position);
             *slot = create_entry((**record).clone(), Some(previous.unwrap_or(0) + 1), Some(operator.clone()));
         }
-        (Change::Record(record), None) => *slot = create_entry((**record).clone(), None, None),
+        (Change::Record(record), None) => {
+            let origin = record.get_origin().filter(|_| record.restores.is_none());
+            *slot = create_entry((**record).clone(), None, origin.and_then(Origin::get_operator).map(str::to_owned));
+            // The command is from the aircraft's logs, and its record has the time of its acceptance.
+            if let Some((entry, origin)) = slot.as_mut().zip(origin) {
+                entry.stages.retain(|stage| stage.state != CommandState::Queued);
+                let time_unix_us = origin.received_at_ms.saturating_mul(1000);
+                entry.stages.insert(0, Stage { state: CommandState::Queued, time_unix_us });
+            }
+        }
         (Change::Record(record), Some(entry)) if record.supersedes(&entry.record) => {
             if record.state != entry.record.state {
                 entry.stages.push(Stage { state: record.state, time_unix_us });
             }
-            // A record from the aircraft's logs has no time to live, and a resubmission is compared with the client's.
-            let (ttl_ms, issued_at_ms) =
-                (entry.record.ttl_ms.or(record.ttl_ms), entry.record.issued_at_ms.or(record.issued_at_ms));
-            entry.record = CommandRecord { ttl_ms, issued_at_ms, ..(**record).clone() };
+            // A record from the aircraft's logs may be of another acceptance, and a resubmission is compared with this one.
+            let CommandRecord { ttl_ms, acceptance, restores, .. } = entry.record.clone();
+            entry.record =
+                CommandRecord { ttl_ms: ttl_ms.or(record.ttl_ms), acceptance, restores, ..(**record).clone() };
         }
         (Change::Cancelled { operator }, Some(entry)) if entry.cancelled_by.is_none() => {
             entry.cancelled_by = Some(operator.clone());
@@ -182,7 +192,7 @@ fn apply_write(connection: &Connection, slot: &mut Option<Entry>, write: &Write)
 }
 
 /// Returns the values of [`COLUMN_NAMES`].
-pub fn list_columns(entry: &Entry) -> [Value; 8] {
+pub fn list_columns(entry: &Entry) -> [Value; 9] {
     let record = &entry.record;
     [
         record.spec.id.as_str().to_owned().into(),
@@ -193,15 +203,16 @@ pub fn list_columns(entry: &Entry) -> [Value; 8] {
         get_state_name(record.state).to_owned().into(),
         record.get_sequence().map(encode_sequence).into(),
         (entry.event_id as i64).into(),
+        record.get_setpoint_time_ms().map(|time_ms| time_ms as i64).into(),
     ]
 }
 
 pub fn store_entry(connection: &Connection, entry: &Entry, is_stored: bool) -> Result<()> {
-    // The update leaves `action` and `operator` out of its assignments, so that SQLite skips their indexes.
+    // The update leaves out the columns that never change, so that SQLite skips their indexes.
     let sql = if is_stored {
-        "UPDATE commands SET state = ?6, sequence = ?7, event_id = ?8, entry = ?9 WHERE id = ?1 AND aircraft = ?2"
+        "UPDATE commands SET state = ?6, sequence = ?7, event_id = ?8, entry = ?10 WHERE id = ?1 AND aircraft = ?2"
     } else {
-        "INSERT INTO commands VALUES (NULL, ?1, ?2, ?3, ?4, ?5, ?6, ?7, ?8, ?9)"
+        "INSERT INTO commands VALUES (NULL, ?1, ?2, ?3, ?4, ?5, ?6, ?7, ?8, ?9, ?10)"
     };
     let values = list_columns(entry).into_iter().chain([encode_row(entry)?.into()]);
     connection.prepare_cached(sql)?.execute(params_from_iter(values))?;

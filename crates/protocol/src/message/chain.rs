@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Message;
 use super::command::{LogEntry, Outcome};
+use super::origin::Origin;
 use crate::keys::{KeyRing, Purpose, Tag, hash_value};
 use crate::wire::MAX_DATAGRAM_BYTES;
 
@@ -33,6 +34,24 @@ pub enum ChainContent {
     Refusal(#[serde(with = "gerrow_record::named_spec")] CommandSpec, RejectionCause),
     /// Joins the forks of this actuator's chain. Without parents, it begins the chain.
     Merge(Process),
+    /// What the first two variants hold, with the origin that each command has since version 4.
+    CommandWithOrigin {
+        #[serde(with = "gerrow_record::named_spec")]
+        spec: CommandSpec,
+        origin: Box<Origin>,
+        refusal_cause: Option<RejectionCause>,
+    },
+}
+
+impl ChainContent {
+    /// `refusal_cause` is given for a command that is never signed.
+    pub fn from_command(spec: CommandSpec, origin: Option<&Origin>, refusal_cause: Option<RejectionCause>) -> Self {
+        match (origin, refusal_cause) {
+            (Some(origin), _) => Self::CommandWithOrigin { spec, origin: Box::new(origin.clone()), refusal_cause },
+            (None, Some(cause)) => Self::Refusal(spec, cause),
+            (None, None) => Self::Command(spec),
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -52,14 +71,31 @@ impl ChainRecord {
 
     pub fn get_spec(&self) -> Option<&CommandSpec> {
         match &self.content {
-            ChainContent::Command(spec) | ChainContent::Refusal(spec, _) => Some(spec),
+            ChainContent::Command(spec)
+            | ChainContent::Refusal(spec, _)
+            | ChainContent::CommandWithOrigin { spec, .. } => Some(spec),
             ChainContent::Merge(_) => None,
+        }
+    }
+
+    pub fn get_origin(&self) -> Option<&Origin> {
+        if let ChainContent::CommandWithOrigin { origin, .. } = &self.content { Some(origin) } else { None }
+    }
+
+    /// Returns why the gateway rejected the command, if it did so before it signed it.
+    pub fn get_refusal_cause(&self) -> Option<RejectionCause> {
+        match self.content {
+            ChainContent::Refusal(_, cause) => Some(cause),
+            ChainContent::CommandWithOrigin { refusal_cause, .. } => refusal_cause,
+            ChainContent::Command(_) | ChainContent::Merge(_) => None,
         }
     }
 
     pub fn get_actuator(&self) -> Process {
         match &self.content {
-            ChainContent::Command(spec) | ChainContent::Refusal(spec, _) => spec.action.get_actuator(),
+            ChainContent::Command(spec)
+            | ChainContent::Refusal(spec, _)
+            | ChainContent::CommandWithOrigin { spec, .. } => spec.action.get_actuator(),
             ChainContent::Merge(actuator) => *actuator,
         }
     }

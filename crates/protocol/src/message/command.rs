@@ -5,6 +5,7 @@ use gerrow_record::{CommandSpec, Digest, Epoch, Frame, Process, RejectionCause, 
 use serde::{Deserialize, Serialize};
 
 use super::chain::{ChainContent, ChainRecord};
+use super::origin::Origin;
 use crate::keys::{KeyRing, Purpose, SignatureBytes, Tag, hash_value};
 
 /// Enough for 100 commands a second over a 600 ms link, and few enough that no resend looks like babbling.
@@ -15,11 +16,26 @@ pub(crate) const V1_ACTION_NAMES: [&str; 6] =
     ["set-altitude", "set-heading", "set-airspeed", "release-cargo", "restart-engine", "cut-fuel-valve"];
 
 /// A command's parent on its actuator's chain, or else the stored format whose encoding its signatures cover.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Ancestry {
+    /// For a command that was accepted without an [`Origin`], before version 4.
     Parent(Mark),
-    Version1 { earlier_expiry: Frame },
+    Version1 {
+        earlier_expiry: Frame,
+    },
     Version2,
+    ParentAndOrigin(Mark, Box<Origin>),
+}
+
+impl Ancestry {
+    /// Returns the ancestry with which a version of a command has `record`.
+    pub fn from_record(record: &ChainRecord) -> Self {
+        match (record.parents.first(), record.get_origin()) {
+            (Some(&parent), Some(origin)) => Self::ParentAndOrigin(parent, Box::new(origin.clone())),
+            (Some(&parent), None) => Self::Parent(parent),
+            (None, _) => Self::Version2,
+        }
+    }
 }
 
 /// A discrete actuator's boot, or the surface's epoch. Signatures cover both as the same 8 bytes.
@@ -56,8 +72,12 @@ pub struct Command {
 impl Command {
     /// Returns the command's record on its actuator's chain, which is the same for all its versions.
     pub fn to_record(&self) -> ChainRecord {
-        let parent = if let Ancestry::Parent(parent) = self.ancestry { Some(parent) } else { None };
-        let content = ChainContent::Command(self.spec.clone());
+        let (parent, origin) = match &self.ancestry {
+            Ancestry::ParentAndOrigin(parent, origin) => (Some(*parent), Some(&**origin)),
+            Ancestry::Parent(parent) => (Some(*parent), None),
+            Ancestry::Version1 { .. } | Ancestry::Version2 => (None, None),
+        };
+        let content = ChainContent::from_command(self.spec.clone(), origin, None);
         ChainRecord { sequence: self.sequence, parents: parent.into_iter().collect(), content }
     }
 
@@ -70,7 +90,7 @@ impl Command {
         let Self { spec: CommandSpec { id, action, value }, sequence, expiry, predecessor, incarnation, .. } = self;
         let name = action.get_name();
         match self.ancestry {
-            Ancestry::Parent(_) => hash_value(&(self, suffix)),
+            Ancestry::Parent(_) | Ancestry::ParentAndOrigin(..) => hash_value(&(self, suffix)),
             Ancestry::Version1 { earlier_expiry } => {
                 let index = V1_ACTION_NAMES.iter().take_while(|&&other| other != name).count();
                 hash_value(&((id, index, value), sequence, expiry, predecessor, earlier_expiry, incarnation, suffix))

@@ -6,6 +6,7 @@ mod frame;
 mod heartbeat;
 mod lane;
 mod observation;
+mod origin;
 
 use arrayvec::ArrayVec;
 pub use chain::*;
@@ -16,6 +17,7 @@ use gerrow_record::{Digest, Frame, Sequence};
 pub use heartbeat::*;
 pub use lane::*;
 pub use observation::*;
+pub use origin::*;
 use serde::{Deserialize, Serialize};
 
 use crate::config::BootId;

@@ -1,11 +1,15 @@
 //! Keys, datagrams, and the messages that a computer relays.
 
-use gerrow_record::CommandAction::ReleaseCargo;
-use gerrow_record::{Digest, Event, Process, Topology};
+use gerrow_law::driver::Mark;
+use gerrow_law::surface::SetpointHistory;
+use gerrow_record::CommandAction::{ReleaseCargo, SetAltitude};
+use gerrow_record::{Digest, Epoch, Event, Frame, Process, Sequence, Topology};
 
 use crate::fixtures::*;
 use crate::keys::{Purpose, Tag, derive_key_rings};
-use crate::message::{Command, LogEntry, Message, Outcome, Sample};
+use crate::message::{
+    Ancestry, Command, FrameRecord, Issuer, LaneState, Lock, LogEntry, Message, Origin, Outcome, Sample,
+};
 use crate::node::{Outbox, TrafficClass};
 use crate::wire::{Codec, MAX_DATAGRAM_BYTES, Rejection, peek_header, record_mismatch};
 
@@ -54,6 +58,43 @@ fn datagram_is_rejected_past_the_limits_of_its_size_and_version() {
     assert_eq!(find_rejection(codec, |body| body[0] = Purpose::Sample as u8), Some(Rejection::InvalidMac));
     let mismatch = Rejection::Mismatch { peer: SENDER, part: "wire version" };
     assert_eq!(find_rejection(codec, |body| body[0] = 127), Some(mismatch));
+}
+
+#[test]
+fn lane_state_with_two_records_of_the_largest_size_fits_a_datagram() {
+    // The numbers of the year 2100.
+    let (frame, time_ms) = (Frame(205_000_000_000), 4_100_000_000_000);
+    let mark = Mark { sequence: Sequence(1024 * frame.0), ..PARENT };
+    let (long_id, restoration_id) = ("x".repeat(64), format!("restore-65535-{frame}-2"));
+    let restoration = Issuer::Restoration { id: long_id.parse().unwrap(), sequence: mark.sequence };
+    let operators = (1..=64).map(|length| Issuer::from_operator(Some(&long_id[..length]), &long_id.parse().unwrap()));
+    for (id, issuer) in operators.map(|issuer| (&long_id, issuer)).chain([(&restoration_id, restoration)]) {
+        let origin = Origin { received_at_ms: time_ms, issued_at_ms: Some(time_ms), ttl_ms: 120_000, issuer };
+        let command = Command {
+            spec: create_spec(id, SetAltitude),
+            ancestry: Ancestry::ParentAndOrigin(mark, Box::new(origin)),
+            expiry: frame,
+            predecessor: Some(mark.sequence),
+            ..create_command(mark.sequence.0, SetAltitude)
+        };
+        let mut record = FrameRecord {
+            epoch: Epoch(1000 * time_ms),
+            output: postcard::from_bytes(&[gerrow_law::MAX_FIELD_COUNT as u8; 128]).unwrap(),
+            setpoint_history: SetpointHistory {
+                sequences: [mark.sequence; _],
+                recent: [mark.sequence; _],
+                mark: Some(mark),
+            },
+            ..create_record(frame, Digest::GENESIS)
+        };
+        record.inputs.samples = std::array::from_fn(|_| Some(record.output.clone()));
+        record.inputs.command = Some(Box::new(sign_command(command)));
+        let record = certify_record(record);
+        let state = LaneState { lock: Lock::Chosen(record.clone()), accepted: Some(record), ..LaneState::default() };
+        let datagram = encode_datagram(SENDER, RECEIVER, 0, &Message::LaneState(Box::new(state)));
+        // The delivery runs of a lane in flight have up to four frame numbers more.
+        assert!(datagram.len() + 4 * 6 <= MAX_DATAGRAM_BYTES, "{} bytes", datagram.len());
+    }
 }
 
 #[test]

@@ -47,6 +47,8 @@ impl Uplink {
                 && (!open.is_rejected() || open.get_sent().is_some())
         };
         let open_commands = self.queue.iter().chain(self.unresolved.commands.values()).filter(may_execute);
-        open_commands.filter_map(|open| open.record.spec.value).chain([current.unwrap_or(get_value(initial))])
+        let displaced = action.get_setpoint_index().and_then(|index| self.setpoints.find_displaced(index));
+        let records = open_commands.map(|open| &open.record).chain(displaced);
+        records.filter_map(|record| record.spec.value).chain([current.unwrap_or(get_value(initial))])
     }
 }

@@ -26,6 +26,8 @@ pub struct OpenCommand {
     /// Whether `record` is from a journal that may be stale, or from a controller. A forgotten boot may then have signed,
     /// renewed or rejected the command, so this one must not sign it before the marks rule that out.
     pub may_be_stale: bool,
+    /// Whether `record` is from a controller. The journal may then have a final row of the same ID, which stays.
+    pub is_imported: bool,
     /// Since when the aircraft has been reachable and unable to take it, or an inherited one has delayed another.
     pub blocked_since_ns: Option<i64>,
     /// When this boot last signed it.
@@ -58,8 +60,8 @@ impl OpenCommand {
     /// `now_unix_ms` is the Unix time at `now_ns`.
     pub fn new(record: CommandRecord, now_unix_ms: u64, now_ns: i64) -> Self {
         let ttl_ms = record.ttl_ms.filter(|_| record.rejection_cause.is_none());
-        let remaining_ms = ttl_ms.zip(record.issued_at_ms).map_or(0, |(ttl_ms, issued_at_ms)| {
-            u64::from(ttl_ms.min(MAX_TTL_MS)).saturating_sub(now_unix_ms.saturating_sub(issued_at_ms))
+        let remaining_ms = ttl_ms.zip(record.get_start_time_ms()).map_or(0, |(ttl_ms, start_time_ms)| {
+            u64::from(ttl_ms.min(MAX_TTL_MS)).saturating_sub(now_unix_ms.saturating_sub(start_time_ms))
         });
         Self {
             has_been_sent: record.signed.is_some(),
@@ -67,6 +69,7 @@ impl OpenCommand {
             is_dirty: true,
             deadline_ns: now_ns + remaining_ms as i64 * MILLISECOND_NS,
             may_be_stale: false,
+            is_imported: false,
             blocked_since_ns: None,
             signed_ns: None,
             bound_ns: None,

@@ -7,10 +7,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::command_record::{ChainState, CommandRecord};
 use crate::keys::KeyRing;
-use crate::message::{ChainEntry, ChainRecord, LaneReport, LogEntry};
+use crate::message::{ChainEntry, ChainRecord, Issuer, LaneReport, LogEntry, Origin};
 
 pub const DEFAULT_TTL_MS: u32 = 10_000;
 pub const MAX_TTL_MS: u32 = 120_000;
+/// How far `issued_at_ms` may be ahead of the gateway's clock.
+pub const MAX_ISSUE_LEAD_MS: u64 = 1000;
 
 /// The queue length up to which any command is accepted. P3's order makes a fuel cut wait a frame for each.
 pub const MAX_OPEN_COMMANDS: usize = crate::message::MAX_IN_FLIGHT_COMMANDS;
@@ -55,6 +57,7 @@ pub enum GapCause {
 pub struct Submission {
     pub spec: CommandSpec,
     pub ttl_ms: u32,
+    pub operator: Option<String>,
     /// The Unix time of the client's first attempt, if the client gave it.
     pub issued_at_ms: Option<u64>,
     /// The Unix time at which the request reached the gateway.
@@ -73,6 +76,7 @@ impl Submission {
         Self {
             spec,
             ttl_ms,
+            operator: None,
             issued_at_ms: None,
             received_at_ms: now_unix_ms,
             now_unix_ms,
@@ -84,11 +88,9 @@ impl Submission {
 
 impl From<&Submission> for CommandRecord {
     fn from(submission: &Submission) -> Self {
-        let received_at_ms = submission.received_at_ms;
-        Self {
-            issued_at_ms: Some(submission.issued_at_ms.unwrap_or(received_at_ms).min(received_at_ms)),
-            ..Self::new(submission.spec.clone(), Some(submission.ttl_ms))
-        }
+        let Submission { ref spec, ttl_ms, issued_at_ms, received_at_ms, .. } = *submission;
+        let issuer = Issuer::from_operator(submission.operator.as_deref(), &spec.id);
+        Self::from_origin(spec.clone(), Origin { received_at_ms, issued_at_ms, ttl_ms, issuer })
     }
 }
 
@@ -131,6 +133,9 @@ pub struct JournalSummary {
     pub open: Vec<CommandRecord>,
     /// For each of `CommandAction::SETPOINTS`, the executed row with the highest sequence number.
     pub executed_setpoints: [Option<CommandRecord>; 3],
+    /// Further setpoint rows, in any order. For each action they include the executed row with the highest sequence
+    /// number that is no restoration, and the row with the latest issue time that is not in the future.
+    pub ranked_setpoints: Vec<CommandRecord>,
     /// One for each of `Process::ACTUATORS`.
     pub chains: [StoredChain; 4],
     /// Replicas only: a number that stays the same as long as each leader is proven to have all that its predecessors

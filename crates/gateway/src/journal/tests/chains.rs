@@ -5,7 +5,7 @@ use std::fs;
 
 use gerrow_law::driver::Mark;
 use gerrow_protocol::message::{ChainContent, ChainRecord};
-use gerrow_protocol::uplink::ChainState;
+use gerrow_protocol::uplink::{Acceptance, ChainState};
 use gerrow_record::Process;
 use serde_json::{Value, json};
 
@@ -19,6 +19,9 @@ pub const VERSION_1: (&[u8], &str) =
 /// A replica's file whose last two commands, last events and alert are only in its Raft log.
 pub const VERSION_2: (&[u8], &str) =
     (include_bytes!("../../../fixtures/journal-v2.sqlite"), include_str!("../../../fixtures/journal-v2.json"));
+
+const VERSION_3: (&[u8], &str) =
+    (include_bytes!("../../../fixtures/journal-v3.sqlite"), include_str!("../../../fixtures/journal-v3.json"));
 
 pub fn install_journal(bytes: &[u8]) -> TempDir {
     let directory = tempfile::tempdir().unwrap();
@@ -63,10 +66,10 @@ fn commit_chain(writer: &mut JournalWriter, ids: &[&str]) -> Vec<Mark> {
     marks
 }
 
-/// P2. Commits 41f8a46 and 7151f6f wrote the journals under a secret of zeros, and their API gave the JSON files.
+/// P2. Commits 41f8a46, 7151f6f and 829db40 wrote the journals, and their API gave the JSON files.
 #[test]
-fn versions_1_and_2_migrate_with_every_field_and_every_command_on_a_chain() {
-    for (version, (bytes, expected)) in [(1, VERSION_1), (2, VERSION_2)] {
+fn versions_1_to_3_migrate_with_every_field_and_every_command_on_a_chain() {
+    for (version, (bytes, expected)) in [(1, VERSION_1), (2, VERSION_2), (3, VERSION_3)] {
         let (directory, expected): (_, Value) = (install_journal(bytes), serde_json::from_str(expected).unwrap());
         let expected_commands = expected["commands"].as_array().unwrap();
         for _ in 0..2 {
@@ -106,6 +109,46 @@ fn version_2_keeps_its_term_and_the_position_of_its_last_entry() {
     drop(connection);
     let log = JournalWriter::open_journal(directory.path()).unwrap().0.read_log().unwrap();
     assert_eq!((log.term, log.base, log.applied, log.entries.len()), (old_log.term, last, last, 0));
+}
+
+#[test]
+fn version_3_keeps_its_unapplied_entries_and_ranks_its_setpoints() {
+    let directory = install_journal(VERSION_3.0);
+    let connection = open_connection(&directory.path().join(FILE_NAME)).unwrap();
+    let applied = raft_log::read_state(&connection).unwrap().applied;
+    let spec = create_spec("unapplied", CommandAction::ReleaseCargo);
+    let transaction = Transaction { writes: vec![create_submission(0, &spec, "day")], ..Transaction::default() };
+    let position = LogPosition { index: applied.index + 1, ..applied };
+    let row = checksum::encode_row(&(position, postcard::to_stdvec(&transaction).unwrap())).unwrap();
+    connection.execute("REPLACE INTO raft_log VALUES (?, ?)", (position.index as i64, row)).unwrap();
+    drop(connection);
+    let reader = reopen_journal(&directory);
+    let view = reader.begin_read().unwrap();
+    assert_eq!(view.find_command(&spec.id).unwrap().unwrap().position, Some(5));
+    let sql = "SELECT entry FROM commands WHERE setpoint_time_ms NOTNULL ORDER BY setpoint_time_ms";
+    let ids = Vec::from_iter(view.query_commands(sql, []).unwrap().into_iter().map(|command| command.id.to_string()));
+    assert_eq!(ids, ["climb", "slow", "Kurs Süd"]);
+}
+
+#[test]
+fn summary_has_the_latest_issue_time_and_the_last_execution_that_is_no_restoration() {
+    let (_directory, mut writer, reader) = create_journal();
+    let now_ms = crate::api::read_unix_time_ms();
+    let rows = [
+        ("original", CommandState::Executed, now_ms - 3, None),
+        ("cancelled", CommandState::Lost, now_ms - 1, None),
+        ("superseded", CommandState::Refused, now_ms - 2, None),
+        ("future", CommandState::Lost, now_ms + 3_600_000, None),
+        ("restoration", CommandState::Executed, now_ms, "older".parse().ok()),
+    ];
+    for ((id, state, time_ms, restores), sequence) in rows.into_iter().zip(1..) {
+        let mut write = create_transition(0, &create_spec(id, CommandAction::SetHeading), state, sequence);
+        let Change::Record(record) = &mut write.change else { unreachable!() };
+        (record.acceptance, record.restores) = (Acceptance::StartTime(time_ms), restores);
+        writer.commit_writes(&[write]).unwrap();
+    }
+    let ranked = reader.begin_read().unwrap().read_summary(0).unwrap().ranked_setpoints;
+    assert_eq!(Vec::from_iter(ranked.iter().map(|record| record.spec.id.as_str())), ["cancelled", "original"]);
 }
 
 #[test]

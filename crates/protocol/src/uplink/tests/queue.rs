@@ -39,10 +39,8 @@ fn sequence_numbers_start_above_those_of_the_current_frame_and_well_above_the_jo
             gateway.get_signed(id).unwrap()
         });
         assert!(expected.contains(&first.sequence.0), "{first:?}");
-        assert_eq!(
-            (second.sequence.0, second.ancestry),
-            (first.sequence.0 + 1, Ancestry::Parent(first.compute_mark()))
-        );
+        let parents = second.to_record().parents.to_vec();
+        assert_eq!((second.sequence.0, parents), (first.sequence.0 + 1, vec![first.compute_mark()]));
     }
 }
 

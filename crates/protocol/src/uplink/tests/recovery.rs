@@ -6,7 +6,7 @@ use super::*;
 fn restart_with_commands(commands: &[Command]) -> TestGateway {
     let create_row = |command: &Command| CommandRecord {
         state: CommandState::Sent,
-        issued_at_ms: Some(0),
+        acceptance: Acceptance::StartTime(0),
         mark: Some(command.compute_mark()),
         signed: Some(sign_command(command.clone())),
         ..CommandRecord::new(command.spec.clone(), Some(MAX_TTL_MS))

@@ -29,7 +29,8 @@ fn report_altitude(gateway: &mut TestGateway, [first_epoch, epoch]: [Epoch; 2], 
 
 #[test]
 fn setpoint_is_superseded_only_by_one_that_was_issued_later_and_not_in_the_future() {
-    for (issue_delta_ms, clock_step_ms, is_superseded) in [(-1, 0, true), (0, 0, false), (1, 1, false), (-1, -1, false)]
+    for (issue_delta_ms, clock_step_ms, is_superseded) in
+        [(-1, 0, true), (0, 0, false), (1, 1, false), (-1, -1000, true), (-1, -1001, false)]
     {
         let mut gateway = TestGateway::with_complete_journal();
         gateway.submit_action("first", SetAltitude);
@@ -83,7 +84,7 @@ fn executed_setpoint_is_restored_once_and_only_if_the_surface_has_lost_it_with_i
         let records = || gateway.uplink.queue.iter().map(|open| &open.record);
         let restored: Vec<_> = records().map(|record| record.restores.as_ref().unwrap().as_str()).collect();
         assert_eq!(restored, expected, "{is_complete}, epochs {epochs:?}, sequence {sequence}, {safe_state}");
-        assert!(records().all(|record| record.issued_at_ms == issued_at_ms && record.spec.id.as_str() != "5"));
+        assert!(records().all(|record| record.get_start_time_ms() == issued_at_ms && record.spec.id.as_str() != "5"));
     }
 }
 
@@ -96,7 +97,82 @@ fn restoration_repeats_neither_an_older_setpoint_nor_one_that_did_not_execute() 
         let entry = create_entry(create_command(sequence, SetAltitude), Some(outcome));
         gateway.uplink.import_entry(&ChainEntry::Signed(entry));
         report_altitude(&mut gateway, [Epoch(901); 2], 0);
-        gateway.run_frames(1);
+        let frame_count = gateway.wait_until(|gateway| !gateway.uplink.queue.is_empty());
+        // A closure for one epoch leaves the outcome open, so the restoration waits for the controllers.
+        assert_eq!(frame_count, Some(if outcome == Outcome::Closed { 151 } else { 1 }));
         assert_eq!(gateway.uplink.queue[0].record.restores, expected.parse().ok());
+    }
+}
+
+/// Submits an altitude that was issued `lead_ms` after now, and returns why it is rejected.
+fn submit_altitude(gateway: &mut TestGateway, id: &str, lead_ms: i64) -> Option<RejectionCause> {
+    let issued_at_ms = gateway.get_unix_ms().checked_add_signed(lead_ms);
+    gateway.submit_command(Submission { issued_at_ms, ..gateway.create_submission(id, SetAltitude) });
+    gateway.journal[id].rejection_cause
+}
+
+#[test]
+fn client_s_clock_lead_orders_setpoints_and_does_not_prolong_the_time_to_live() {
+    let mut gateway = TestGateway::with_complete_journal();
+    assert_eq!(submit_altitude(&mut gateway, "later", 900), None);
+    assert_eq!(submit_altitude(&mut gateway, "earlier", 800), Some(RejectionCause::Superseded));
+    assert_eq!(gateway.wait_for_rejection("later"), Some((500, RejectionCause::Expired)));
+}
+
+#[test]
+fn issue_time_from_before_a_step_of_the_clock_hides_no_later_one() {
+    let mut gateway = TestGateway::with_complete_journal();
+    let future_ms = gateway.get_unix_ms() + 3_600_000;
+    gateway.submit_command(Submission::new(create_spec("future", SetAltitude), DEFAULT_TTL_MS, future_ms));
+    assert_eq!(submit_altitude(&mut gateway, "later", 0), None);
+    assert_eq!(submit_altitude(&mut gateway, "earlier", -1), Some(RejectionCause::Superseded));
+}
+
+#[test]
+fn issue_time_outlives_a_restart_and_the_loss_of_the_journal() {
+    for ttl_ms in [DEFAULT_TTL_MS, 0] {
+        let mut earlier = TestGateway::with_complete_journal();
+        let submission = earlier.create_submission("later", SetAltitude);
+        earlier.submit_command(Submission { ttl_ms, operator: Some("day".into()), ..submission });
+        let row = earlier.journal["later"].clone();
+        let record = earlier.records[&row.mark.unwrap()].clone();
+
+        let mut refilled = TestGateway::with_complete_journal();
+        let imported = refilled.uplink.import_entry(&ChainEntry::seal_record(get_keys(Process::GATEWAY), record, None));
+        assert_eq!(imported.map(|row| (row.ttl_ms, row.acceptance)), Some((row.ttl_ms, row.acceptance.clone())));
+        let journal = JournalSummary { ranked_setpoints: vec![row], ..JournalSummary::default() };
+        for mut gateway in [refilled, TestGateway::new(complete_journal(journal))] {
+            assert_eq!(submit_altitude(&mut gateway, "earlier", -1), Some(RejectionCause::Superseded));
+        }
+    }
+}
+
+/// Returns the ID that the first open command restores.
+fn get_restored_id(gateway: &TestGateway) -> Option<&str> {
+    Some(gateway.uplink.queue.front()?.record.restores.as_ref()?.as_str())
+}
+
+#[test]
+fn restoration_waits_3_s_for_the_outcome_of_a_later_setpoint_and_then_has_the_rank_of_its_original() {
+    let later = create_command(6, SetAltitude);
+    let mut gateway = TestGateway::new(create_journal(true));
+    gateway.uplink.import_entry(&ChainEntry::Signed(create_entry(later.clone(), None)));
+    report_altitude(&mut gateway, [Epoch(901); 2], 0);
+    assert_eq!(gateway.wait_until(|gateway| get_restored_id(gateway) == Some("5")), Some(151));
+    let restoration = gateway.uplink.queue[0].get_sent().unwrap().clone();
+    let receipts = [restoration.clone(), later].map(|command| create_entry(command, Some(create_execution(FRAME))));
+    for receipt in receipts.clone() {
+        gateway.receive_message(Process::SURFACES, &Message::Entry(receipt));
+    }
+    gateway.poll_uplink();
+
+    let executed_setpoints = [Some(gateway.journal[restoration.spec.id.as_str()].clone()), None, None];
+    let ranked_setpoints = vec![gateway.journal["6"].clone()];
+    let journal = JournalSummary { executed_setpoints, ranked_setpoints, ..JournalSummary::default() };
+    let mut refilled = TestGateway::with_complete_journal();
+    receipts.into_iter().for_each(|receipt| _ = refilled.uplink.import_entry(&ChainEntry::Signed(receipt)));
+    for mut gateway in [gateway, TestGateway::new(complete_journal(journal)), refilled] {
+        report_altitude(&mut gateway, [Epoch(901); 2], restoration.sequence.0);
+        assert!(gateway.wait_until(|gateway| get_restored_id(gateway) == Some("6")).is_some());
     }
 }
