@@ -1,4 +1,4 @@
-"""A restart makes the gateway forget a setpoint's `issued_at_ms`, so a delayed older setpoint executes.
+"""Checks that a delayed older setpoint is refused after a restart of the gateway, also on an empty disk.
 
 Steps: `gerrow up`. (a) Altitude 5000 executes, and the gateway restarts on an empty disk. Altitude 1000, issued
 earlier and delayed in its client, then arrives. (b) Heading 200 is accepted and expires in the safe state, and the
@@ -7,8 +7,8 @@ restart.
 
 Promise (API-6): a setpoint is `refused` if one of the same action with a later `issued_at_ms` was accepted.
 
-Cause: the latest issue time is only in memory. A start rebuilds it from the open commands and the last executed one
-(crates/protocol/src/uplink/mod.rs, Uplink::new), and a command that is fetched from the aircraft has no time.
+The steps name the failure that the script detects. Its cause and its fix are in
+journal/bug-024-issue-time-forgotten.md.
 """
 
 import os

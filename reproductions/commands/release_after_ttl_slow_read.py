@@ -1,4 +1,4 @@
-"""A cargo release executes after its time to live, if the new leader's disk is slow to read at a takeover.
+"""Checks that a new leader's slow disk reads don't prolong a release's time to live.
 
 Steps (three replicas, equal clocks): both controllers are paused, so a release with `ttl_ms` 6000 stays open. Each
 read of the followers' disks takes 100 ms. The leader is killed, and a follower takes over. The controllers resume
@@ -7,8 +7,8 @@ delayed.
 
 Promise: API-4, "Commands execute ... never after ttl_ms, counted from issued_at_ms or the acceptance."
 
-Cause: `change_leadership` reads the wall clock before `read_summary` and the monotonic clock after it, and
-`OpenCommand::new` takes the two for one instant. So every inherited command's deadline moves by the time of the read.
+The steps name the failure that the script detects. Its cause and its fix are in
+journal/bug-027-late-release-after-slow-read.md.
 """
 
 import contextlib

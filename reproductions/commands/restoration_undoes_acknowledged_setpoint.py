@@ -1,5 +1,4 @@
-"""The gateway restores an older setpoint over a later one that it acknowledges at the same time, and never corrects
-that.
+"""Checks that no restoration undoes a later setpoint whose receipt arrives at the same time.
 
 Steps: heading 100 executes. The downlink fades, and heading 200 executes while its receipt reaches only the
 controllers. During the fade the aircraft restarts, and its surface loses its memory; the controllers keep their
@@ -10,9 +9,8 @@ second attempt then fails.
 
 Promise: FLT-4, "Acknowledged setpoints that it forgets are restored"; API-4 (order).
 
-Cause: `restore_setpoints` waits only for commands of the same action in `queue`, not in `unresolved`. It queues the
-older value before the controllers have answered for the later one. The restoration has the higher sequence number,
-so it then counts as the latest acknowledged setpoint.
+The steps name the failure that the script detects. Its cause and its fix are in
+journal/bug-022-restoration-undoes-setpoint.md.
 """
 
 import contextlib

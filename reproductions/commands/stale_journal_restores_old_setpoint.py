@@ -1,5 +1,4 @@
-"""A gateway on a stale journal restores an old setpoint before it has fetched the acknowledged one, which is then
-lost for good.
+"""Checks that a gateway on a stale journal restores the latest acknowledged setpoint.
 
 Steps (single gateway): heading 100 executes, and the journal is copied. Heading 200 executes and is acknowledged. While
 the ground link is down, the gateway restarts on the copy, and the aircraft restarts without its surface's memory; the
@@ -10,9 +9,8 @@ every fourth run fails.
 
 Promise: FLT-4, "Acknowledged setpoints that it forgets are restored", with an intact controller's log (DUR-2).
 
-Cause: `restore_setpoints` also runs while the surface's chain has a gap, if that has made no progress for 3 s, as is
-always so when a link returns. The restoration has the higher sequence number, so it then counts as the latest
-acknowledged setpoint.
+The steps name the failure that the script detects. Its cause and its fix are in
+journal/bug-022-restoration-undoes-setpoint.md.
 """
 
 import shutil

@@ -1,4 +1,4 @@
-"""After a change of the leader, a delayed older setpoint undoes an acknowledged later one that has been restored.
+"""Checks that a delayed older setpoint is refused after a change of the leader.
 
 Steps (three replicas): heading 200 executes. The airframe's host restarts on an empty disk, and the gateway restores
 the heading. The leader is killed. A request for heading 100 then arrives whose `issued_at_ms` is 1 s earlier than
@@ -8,8 +8,8 @@ With `--cancelled`, the later setpoint is accepted and cancelled while both cont
 
 Promise: API-6, "A setpoint is refused if one of the same action with a later issued_at_ms was accepted."
 
-Cause: `LatestSetpoints::issued_at_ms` exists only in memory. `Uplink::new` rebuilds it from the open commands and
-the last executed one, and `observe_record` skips that one if it is a restoration.
+The steps name the failure that the script detects. Its cause and its fix are in
+journal/bug-024-issue-time-forgotten.md.
 """
 
 import signal

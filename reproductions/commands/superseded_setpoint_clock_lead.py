@@ -1,4 +1,4 @@
-"""A setpoint with an earlier `issued_at_ms` executes after one with a later `issued_at_ms`, with no fault at all.
+"""Checks that a client's clock lead of under 1 s does not let an older setpoint undo a later one.
 
 Steps: a client whose clock is 0.8 s ahead of the gateway's (the API allows 1 s) issues heading 100 and, 0.1 s later,
 heading 200. The second request arrives first and executes; the first arrives right after it. With `--control` the
@@ -6,8 +6,7 @@ client's clock is 0.2 s behind instead.
 
 Promise: API-6, "A setpoint is refused if one of the same action with a later issued_at_ms was accepted."
 
-Cause: `CommandRecord::from(&Submission)` stores min(issued_at_ms, received_at_ms), and `LatestSetpoints::is_superseded`
-compares the next request's unclamped `issued_at_ms` with that clamped time.
+The steps name the failure that the script detects. Its cause and its fix are in journal/bug-023-client-clock-lead.md.
 """
 
 import time
