@@ -6,22 +6,31 @@
 //!
 //! An open read transaction, of any process, keeps the log from being reused, and SQLite can't end it. The writer first
 //! warns, and at a limit it fails as on a full disk until the reader has ended (journal/journal-bounds.md).
+//!
+//! When an fsync fails, Linux marks the pages that it could not write as clean, and the next fsync succeeds without them.
+//! SQLite repeats only what failed: not the frames of earlier unsynced commits, nor the pages that earlier passes have
+//! copied into the database. The log holds both, so after any I/O error they are written again before the next
+//! transaction or checkpoint (journal/bug-014-commits-after-failed-fsync.md).
 
+use std::fs::File;
+use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use gerrow_runtime::print_warning;
-use rusqlite::Connection;
+use rusqlite::{Connection, ErrorCode};
 
 use super::open_connection;
+use super::rebuild::add_suffix;
+use super::write_ahead_log::rewrite_frames;
 
 /// A checkpoint needs both. The interval spreads its cost under load, and otherwise the log stays short, since an
 /// fsync that extends the file costs more.
 pub const MIN_LOG_PAGES: i64 = 1000;
 const MIN_INTERVAL: Duration = Duration::from_secs(2);
-/// 256 MiB. Past it SQLite's automatic checkpoint runs.
+/// 256 MiB. Past it the writer copies the log itself.
 const MAX_LOG_PAGES: i64 = 65_536;
 /// 4 GiB. The log also takes no more than it leaves free on its disk.
 const MAX_HELD_LOG_PAGES: i64 = 16 * MAX_LOG_PAGES;
@@ -32,6 +41,9 @@ const BACKGROUND_PASS_COUNT: usize = 3;
 pub struct Checkpointer {
     path: PathBuf,
     thread: Option<JoinHandle<Result<()>>>,
+    is_rewrite_due: bool,
+    /// It stays open, since closing any descriptor of the file releases all of SQLite's locks in this process.
+    database: Option<File>,
     last_start_time: Instant,
     is_log_held: bool,
     pub(super) max_held_pages: i64,
@@ -39,22 +51,71 @@ pub struct Checkpointer {
 
 impl Checkpointer {
     pub fn new(path: PathBuf, writer: &Connection) -> Result<Self> {
-        writer.pragma_update(None, "wal_autocheckpoint", MAX_LOG_PAGES)?;
+        // The automatic checkpoint discards its errors.
+        writer.pragma_update(None, "wal_autocheckpoint", 0)?;
         Ok(Self {
             path,
             thread: None,
+            // An earlier process may have ended after a failed fsync, or before an fsync.
+            is_rewrite_due: true,
+            database: None,
             last_start_time: Instant::now(),
             is_log_held: false,
             max_held_pages: MAX_HELD_LOG_PAGES,
         })
     }
 
-    /// Fails while the log is at its limit. Call it between two transactions of `writer`.
-    pub fn enforce_log_limit(&mut self, writer: &Connection) -> Result<()> {
-        let read_counts = |row: &rusqlite::Row| Ok((row.get::<_, i64>(1)?, row.get::<_, i64>(2)?));
-        let (page_count, copied_count) =
-            writer.prepare_cached("PRAGMA wal_checkpoint(NOOP)")?.query_one([], read_counts)?;
-        // The automatic checkpoint has copied every page that no reader holds.
+    /// Every result of a write to the journal must pass through here.
+    pub fn observe_result<T>(&mut self, result: Result<T>) -> Result<T> {
+        let error = result.as_ref().err().and_then(|error| error.downcast_ref::<rusqlite::Error>());
+        self.is_rewrite_due |= error.and_then(rusqlite::Error::sqlite_error_code) == Some(ErrorCode::SystemIoFailure);
+        result
+    }
+
+    /// Waits for the thread. What it has not copied stays in the log.
+    pub fn join_thread(&mut self) {
+        let result = self.thread.take().map(|thread| thread.join().expect("a checkpoint does not panic"));
+        if let Some(Err(error)) = result.map(|result| self.observe_result(result)) {
+            print_warning!("gateway: a checkpoint of {} failed ({error}); check the disk", self.path.display());
+        }
+    }
+
+    /// Makes everything that SQLite takes for written durable, if an fsync may have failed.
+    pub fn rewrite_if_due(&mut self, writer: &Connection) -> Result<()> {
+        if !self.is_rewrite_due {
+            return Ok(());
+        }
+        self.join_thread();
+        let (page_count, copied_count) = count_log_pages(writer)?;
+        if copied_count > 0 && self.database.is_none() {
+            self.database = Some(File::options().write(true).open(&self.path)?);
+        }
+        if page_count > 0 {
+            let database = self.database.as_ref();
+            let write_page = |page: &[u8], offset| database.map_or(Ok(()), |file| file.write_all_at(page, offset));
+            rewrite_frames(&add_suffix(&self.path, "-wal"), page_count as u64, copied_count as u64, write_page)?;
+            database.map(File::sync_data).transpose()?;
+        }
+        self.is_rewrite_due = false;
+        Ok(())
+    }
+
+    /// A complete checkpoint lets SQLite reuse the log, so the thread's failure must be handled first.
+    fn run_writer_checkpoint(&mut self, writer: &Connection, mode: &str) -> Result<i64> {
+        self.join_thread();
+        self.rewrite_if_due(writer)?;
+        self.observe_result(run_checkpoint(writer, mode))
+    }
+
+    /// Fails while earlier writes can't be made durable, or the log is at its limit. Call it before each transaction.
+    pub fn prepare_transaction(&mut self, writer: &Connection) -> Result<()> {
+        self.rewrite_if_due(writer)?;
+        let (mut page_count, mut copied_count) = count_log_pages(writer)?;
+        if page_count >= MAX_LOG_PAGES && self.thread.as_ref().is_none_or(JoinHandle::is_finished) {
+            self.run_writer_checkpoint(writer, "PASSIVE")?;
+            (page_count, copied_count) = count_log_pages(writer)?;
+        }
+        // That checkpoint has copied every page that no reader holds.
         let is_held = page_count - copied_count > MAX_LOG_PAGES;
         if is_held && !self.is_log_held {
             print_warning!("gateway: {}", self.describe_held_log(page_count));
@@ -67,7 +128,7 @@ impl Checkpointer {
         }
         if page_count > max_pages {
             // It waits for the readers for at most the connection's busy timeout.
-            ensure!(run_checkpoint(writer, "TRUNCATE")? == 0, self.describe_held_log(page_count));
+            ensure!(self.run_writer_checkpoint(writer, "TRUNCATE")? == 0, self.describe_held_log(page_count));
         }
         Ok(())
     }
@@ -84,9 +145,10 @@ impl Checkpointer {
 
     /// Takes the next step, between two transactions of `writer`.
     pub fn advance_checkpoint(&mut self, writer: &Connection) -> Result<()> {
-        if self.thread.take_if(|thread| thread.is_finished()).is_some() {
-            run_checkpoint(writer, "PASSIVE")?;
+        if self.thread.as_ref().is_some_and(JoinHandle::is_finished) {
+            self.run_writer_checkpoint(writer, "PASSIVE")?;
         } else if self.thread.is_none()
+            && !self.is_rewrite_due
             && self.last_start_time.elapsed() >= MIN_INTERVAL
             && run_checkpoint(writer, "NOOP")? >= MIN_LOG_PAGES
         {
@@ -100,13 +162,15 @@ impl Checkpointer {
     }
 }
 
-impl Drop for Checkpointer {
-    fn drop(&mut self) {
-        let _ = self.thread.take().map(JoinHandle::join);
-    }
+/// Returns the number of pages in the log, and how many of them have been copied into the database.
+fn count_log_pages(connection: &Connection) -> Result<(i64, i64)> {
+    Ok(connection.prepare_cached("PRAGMA wal_checkpoint(NOOP)")?.query_one([], |row| Ok((row.get(1)?, row.get(2)?)))?)
 }
 
 /// Returns the number of pages in the log.
 pub fn run_checkpoint(connection: &Connection, mode: &str) -> Result<i64> {
     Ok(connection.prepare_cached(&format!("PRAGMA wal_checkpoint({mode})"))?.query_one([], |row| row.get(1))?)
 }
+
+#[cfg(test)]
+mod tests;

@@ -49,7 +49,10 @@ impl JournalWriter {
         connection.pragma_update(None, "cache_size", -32 * 1024)?;
         let (checkpointer, state) = (Checkpointer::new(path, &connection)?, read_state(&connection)?);
         let data_directory = data_directory.to_owned();
-        Ok((Self { checkpointer, connection, state, data_directory, _directory_lock: directory }, verification_results))
+        let mut writer = Self { checkpointer, connection, state, data_directory, _directory_lock: directory };
+        // A replica acknowledges the entries that it finds in its log without another write.
+        writer.checkpointer.rewrite_if_due(&writer.connection)?;
+        Ok((writer, verification_results))
     }
 
     pub fn get_directory(&self) -> &Path {
@@ -79,7 +82,7 @@ impl JournalWriter {
         })
     }
 
-    /// Call it after each transaction's result has been passed on. A failed checkpoint loses nothing, and is repeated.
+    /// Call it after each transaction's result has been passed on. The next transaction repairs a failure.
     pub fn advance_checkpoint(&mut self) {
         let _ = self.checkpointer.advance_checkpoint(&self.connection);
     }
@@ -90,13 +93,29 @@ impl JournalWriter {
         is_synced: bool,
         write: impl FnOnce(&Connection, &mut ReplicaState) -> Result<T>,
     ) -> Result<T> {
-        self.checkpointer.enforce_log_limit(&self.connection)?;
-        self.connection.pragma_update(None, "synchronous", if is_synced { "FULL" } else { "NORMAL" })?;
-        let transaction = self.connection.transaction_with_behavior(TransactionBehavior::Immediate)?;
-        let mut state = self.state;
-        let result = write(&transaction, &mut state)?;
-        transaction.commit()?;
-        self.state = state;
-        Ok(result)
+        self.checkpointer.prepare_transaction(&self.connection)?;
+        let commit_changes = || {
+            self.connection.pragma_update(None, "synchronous", if is_synced { "FULL" } else { "NORMAL" })?;
+            let transaction = self.connection.transaction_with_behavior(TransactionBehavior::Immediate)?;
+            let mut state = self.state;
+            let result = write(&transaction, &mut state)?;
+            transaction.commit()?;
+            self.state = state;
+            Ok(result)
+        };
+        self.checkpointer.observe_result(commit_changes())
+    }
+}
+
+impl Drop for JournalWriter {
+    /// The last connection to close copies the rest of the log and deletes it. While the log is the only durable copy of
+    /// some pages, this one therefore stays open until the process ends.
+    fn drop(&mut self) {
+        self.checkpointer.join_thread();
+        if self.checkpointer.rewrite_if_due(&self.connection).is_err()
+            && let Ok(replacement) = Connection::open_in_memory()
+        {
+            std::mem::forget(std::mem::replace(&mut self.connection, replacement));
+        }
     }
 }
