@@ -1,17 +1,17 @@
 //! P2: each actuator's hash chain. Its records are never changed or deleted, and its state is a replicated value.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::BTreeMap;
 
 use anyhow::{Result, ensure};
 use gerrow_law::driver::Mark;
 use gerrow_protocol::message::ChainRecord;
-use gerrow_protocol::uplink::{ChainState, StoredChain, StoredRecord};
+use gerrow_protocol::uplink::{ChainState, CommandRecord, StoredChain, StoredRecord};
 use gerrow_record::Process;
 use rusqlite::types::Value;
-use rusqlite::{Connection, params, params_from_iter};
+use rusqlite::{Connection, Row, params, params_from_iter};
 use serde::{Deserialize, Serialize};
 
-use super::checksum::{Damage, encode_row};
+use super::checksum::{Damage, decode_row, encode_row};
 use super::transaction::{encode_sequence, find_entry};
 use super::values::insert_value;
 use super::{Entry, JournalView, StoredValue, query_rows};
@@ -60,42 +60,79 @@ pub fn apply_changes(connection: &Connection, changes: &[ChainChange]) -> Result
     last_states.into_iter().try_for_each(|(key, state)| insert_value(connection, &StoredValue::encode_json(key, state)))
 }
 
-/// Makes the intact rows of a damaged journal consistent, so that every lost command is missing from its chain.
-pub fn repair_chains(entries: &[Entry], rows: &mut Vec<ChainRow>, values: &mut Vec<StoredValue>) {
-    // An open command is settled only through its record.
-    for Entry { aircraft, record, .. } in entries.iter().filter(|entry| !entry.record.state.is_final()) {
-        let versions = record.signed.iter().chain(&record.unsettled);
-        rows.extend(versions.map(|version| ChainRow { aircraft: *aircraft, record: version.body.to_record() }));
-    }
-    let ids: HashSet<_> = entries.iter().map(|entry| (entry.aircraft, &entry.record.spec.id)).collect();
-    let mut marks = HashSet::new();
-    rows.retain(|&ChainRow { aircraft, ref record }| {
-        record.get_spec().is_none_or(|spec| ids.contains(&(aircraft, &spec.id)))
-            && marks.insert((aircraft, record.compute_mark()))
-    });
-    let mut chains = BTreeMap::<_, Vec<_>>::new();
-    for ChainRow { aircraft, record } in rows.iter() {
-        chains.entry(format_state_key(*aircraft, record.get_actuator())).or_default().push(record);
-    }
-    values.retain(|value| !value.key.starts_with(STATE_KEY_PREFIX));
-    for (key, records) in chains {
-        values.push(StoredValue::encode_json(key, &compute_chain_state(&records)));
-    }
+/// Returns whether the row that has the ID of the command in `row` is absent, or is open and fails `is_current`.
+fn is_row_outdated(
+    connection: &Connection,
+    row: &ChainRow,
+    is_current: impl Fn(&CommandRecord) -> bool,
+) -> Result<bool> {
+    let Some(spec) = row.record.get_spec() else { return Ok(false) };
+    let command = find_entry(connection, row.aircraft, &spec.id)?.map(|entry| entry.record);
+    Ok(command.is_none_or(|command| !command.state.is_final() && command.spec == *spec && !is_current(&command)))
 }
 
-/// Returns the state of a chain of which a damaged journal has kept only `records`.
-pub(super) fn compute_chain_state(records: &[&ChainRecord]) -> ChainState {
-    let held: HashSet<_> = records.iter().map(|record| record.compute_mark()).collect();
-    let missing = records.iter().flat_map(|record| &record.parents).filter(|parent| !held.contains(parent));
-    ChainState { missing: missing.copied().collect(), verified_generation: None }
+/// P2: checks that none of the newest `limit` records is newer than its command's row, which a start would sign again.
+///
+/// A record and its row change in one transaction, but a lost write or a damaged write-ahead log can take back one page.
+pub fn verify_chains(connection: &Connection, limit: u32) -> Result<()> {
+    let mut statement = connection.prepare("SELECT entry FROM chain_records ORDER BY number DESC LIMIT ?")?;
+    for row in statement.query_and_then([limit], decode_row)? {
+        let is_outdated = is_row_outdated(connection, &row?, |command| command.mark.is_some())?;
+        ensure!(!is_outdated, Damage("a command's row is older than its record on the chain".into()));
+    }
+    Ok(())
+}
+
+/// Makes the intact rows of a damaged journal consistent, so that every command whose row is lost or outdated is missing
+/// from its chain.
+pub fn repair_chains(connection: &Connection) -> Result<()> {
+    let list_versions = |command: &CommandRecord| {
+        Vec::from_iter(command.signed.iter().chain(&command.unsettled).map(|version| version.body.to_record()))
+    };
+    // An open command is settled only through its record.
+    for entry in connection.prepare("SELECT entry FROM commands")?.query_and_then([], decode_row::<Entry>)? {
+        let Entry { aircraft, record: command, .. } = entry?;
+        let versions = if command.state.is_final() { Vec::new() } else { list_versions(&command) };
+        versions.into_iter().try_for_each(|record| insert_record(connection, &ChainRow { aircraft, record }))?;
+    }
+    let mut scan = connection.prepare("SELECT entry, number FROM chain_records")?;
+    let decode_numbered_row = |row: &Row| anyhow::Ok((decode_row::<ChainRow>(row)?, row.get::<_, i64>(1)?));
+    let mut outdated_numbers = Vec::new();
+    for result in scan.query_and_then([], decode_numbered_row)? {
+        let (row, number) = result?;
+        let has_record = |command: &CommandRecord| {
+            command.mark == Some(row.record.compute_mark()) || list_versions(command).contains(&row.record)
+        };
+        outdated_numbers.extend(is_row_outdated(connection, &row, has_record)?.then_some(number));
+    }
+    for number in outdated_numbers {
+        connection.execute("DELETE FROM chain_records WHERE number = ?", [number])?;
+    }
+    let mut states = BTreeMap::<_, ChainState>::new();
+    for result in scan.query_and_then([], decode_numbered_row)? {
+        let (ChainRow { aircraft, record }, _) = result?;
+        let state = states.entry(format_state_key(aircraft, record.get_actuator())).or_default();
+        for &parent in &record.parents {
+            let is_missing = find_chain_row(connection, aircraft, record.get_actuator(), parent)?.is_none();
+            state.missing.extend(is_missing.then_some(parent));
+        }
+    }
+    connection.execute("DELETE FROM stored_values WHERE key GLOB ? || '*'", [STATE_KEY_PREFIX])?;
+    states.into_iter().try_for_each(|(key, state)| insert_value(connection, &StoredValue::encode_json(key, &state)))
+}
+
+fn find_chain_row(connection: &Connection, aircraft: u32, actuator: Process, mark: Mark) -> Result<Option<ChainRow>> {
+    let sql = "SELECT entry FROM chain_records WHERE aircraft = ? AND actuator = ? AND sequence = ? AND digest = ?";
+    let parameters = params![aircraft, actuator.get_name(), encode_sequence(mark.sequence), mark.digest.0];
+    Ok(query_rows(connection, sql, parameters)?.pop())
 }
 
 impl JournalView<'_> {
     pub fn find_record(&self, aircraft: u32, mark: Mark) -> Result<Option<StoredRecord>> {
-        let sql = "SELECT entry FROM chain_records WHERE aircraft = ? AND actuator = ? AND sequence = ? AND digest = ?";
         for actuator in Process::ACTUATORS {
-            let parameters = params![aircraft, actuator.get_name(), encode_sequence(mark.sequence), mark.digest.0];
-            let Some(ChainRow { record, .. }) = query_rows(&self.connection, sql, parameters)?.pop() else { continue };
+            let Some(ChainRow { record, .. }) = find_chain_row(&self.connection, aircraft, actuator, mark)? else {
+                continue;
+            };
             ensure!(record.compute_mark() == mark, Damage("the index of marks is wrong".into()));
             let entry = record.get_spec().map(|spec| find_entry(&self.connection, aircraft, &spec.id)).transpose()?;
             return Ok(Some(StoredRecord { record, command: entry.flatten().map(|entry| entry.record) }));

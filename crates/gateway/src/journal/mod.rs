@@ -18,6 +18,7 @@ mod owner;
 mod raft_log;
 mod reader;
 mod rebuild;
+mod salvage;
 mod schema;
 mod snapshot;
 #[cfg(test)]

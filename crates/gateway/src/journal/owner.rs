@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use super::checksum::{decode_row, encode_row};
 use super::migration::find_old_decoder;
 use super::raft_log::read_state;
-use super::rebuild::salvage_table;
+use super::salvage::salvage_table;
 use super::{Entry, FILE_NAME, JournalWriter, query_rows};
 use crate::InvalidSettings;
 
@@ -73,7 +73,7 @@ pub fn verify_journal_owner<'a>(
     find_keys: impl Fn(u32) -> Option<&'a KeyRing>,
 ) -> Result<()> {
     let path = data_directory.join(FILE_NAME);
-    // A rebuild takes nothing from a file that can't be opened.
+    // A file that can't be opened names no owner.
     let Ok(connection) = open_without_writing(&path) else { return Ok(()) };
     let stored_id = find_fleet_id(&connection).ok().flatten();
     let entries = std::iter::once_with(|| list_newest_signed_entries(&connection)).flatten();

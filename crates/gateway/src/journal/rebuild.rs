@@ -3,7 +3,6 @@
 //! A rebuilt journal has a log position below that of any group, so a replica's peers then replace it with theirs. A
 //! single gateway fills its gaps from the aircraft. The old file is kept.
 
-use std::collections::HashSet;
 use std::fs::{self, File};
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
@@ -14,21 +13,25 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use gerrow_runtime::files::{describe_denied_access, find_quarantine_path, find_unused_path};
 use gerrow_runtime::print_warning;
-use rusqlite::{Connection, OpenFlags, Row};
+use rusqlite::Connection;
 
-use super::chains::repair_chains;
-use super::checksum::{Damage, decode_row, is_damage};
-use super::migration::{find_old_decoder, finish_migration, read_old_file};
+use super::chains::verify_chains;
+use super::checksum::{Damage, is_damage};
+use super::migration::{finish_migration, read_old_file};
 use super::raft_log::{ReplicaState, store_state};
+use super::salvage::salvage_journal;
 use super::schema::{VERSION, read_version, store_version};
 use super::snapshot::{Rows, SnapshotChunk, load_chunks};
 use super::verification::{verify_journal, verify_pages};
-use super::{FILE_NAME, LogPosition, StoredValue, Transaction, open_connection, write_ahead_log};
+use super::{FILE_NAME, LogPosition, Transaction, open_connection, write_ahead_log};
 use crate::InvalidSettings;
-use crate::api::AircraftEvent;
 
 /// A start waits this long for the check of the whole file, which then goes on beside the gateway.
 const VERIFICATION_TIMEOUT: Duration = Duration::from_secs(1);
+/// It checks this many of the newest chain records in any case. Only recent pages can have lost a write unnoticed.
+const START_CHECK_RECORDS: u32 = 10_000;
+/// A salvage inserts into the indexes in random order.
+const BUILD_CACHE_KIB: i64 = 64 * 1024;
 const VERIFICATION_INTERVAL: Duration = Duration::from_hours(24);
 pub const MARKER_FILE_NAME: &str = "journal-damage.txt";
 const FILE_SUFFIXES: [&str; 3] = ["-wal", "-shm", ""];
@@ -43,24 +46,28 @@ pub fn prepare_file(data_directory: &Path) -> Result<Receiver<Result<()>>> {
     let (path, marker_path) = (data_directory.join(FILE_NAME), data_directory.join(MARKER_FILE_NAME));
     let new_path = path.with_added_extension("new");
     if path.try_exists()? {
-        write_ahead_log::keep_if_damaged(&add_suffix(&path, "-wal"));
-        let kept_path = match inspect_file(&path, &marker_path) {
+        // A checkpoint may have copied pages of the commits that a damaged log has lost, so any page may be inconsistent.
+        let is_log_damaged = write_ahead_log::keep_if_damaged(&add_suffix(&path, "-wal"));
+        let timeout = if is_log_damaged { Duration::MAX } else { VERIFICATION_TIMEOUT };
+        let kept_path = match inspect_file(&path, &marker_path, timeout) {
             Ok(Inspection::Current(results)) => {
                 // An interrupted restore must not take effect at a later start.
                 let _ = fs::remove_file(new_path);
                 return Ok(results);
             }
             Ok(Inspection::Outdated { version, rows, transactions }) => {
-                build_file(&new_path, rows, Some(&transactions))?;
+                build_file(&new_path, |connection| {
+                    let mut state = load_rows(connection, rows)?;
+                    finish_migration(connection, &transactions, &mut state.last_event_id)?;
+                    store_state(connection, &state)
+                })?;
                 find_unused_path(|number| match number {
                     1 => path.with_added_extension(format!("version-{version}")),
                     _ => path.with_added_extension(format!("version-{version}.{number}")),
                 })
             }
             Err(error) if is_damage(&error) => {
-                let (rows, is_outdated) = salvage_rows(&path).unwrap_or_default();
-                let command_count = rows.entries.len();
-                build_file(&new_path, rows, is_outdated.then_some(&[]))?;
+                let command_count = build_file(&new_path, |connection| salvage_journal(&path, connection))?;
                 let kept_path = find_quarantine_path(&path);
                 print_warning!(
                     "gateway: {} is damaged ({error:#}). It is kept as {}. A new journal has its {command_count} intact \
@@ -74,7 +81,7 @@ pub fn prepare_file(data_directory: &Path) -> Result<Receiver<Result<()>>> {
         };
         move_database(&path, &kept_path)?;
     } else if !new_path.try_exists()? {
-        build_file(&new_path, Rows::default(), None)?;
+        build_file(&new_path, |connection| load_rows(connection, Rows::default()))?;
     }
     // SQLite too discards a write-ahead log that has no database.
     for obsolete_path in [marker_path, add_suffix(&path, "-wal")].into_iter().filter(|path| path.exists()) {
@@ -115,7 +122,7 @@ enum Inspection {
     Outdated { version: u32, rows: Rows, transactions: Vec<Transaction> },
 }
 
-fn inspect_file(path: &Path, marker_path: &Path) -> Result<Inspection> {
+fn inspect_file(path: &Path, marker_path: &Path, verification_timeout: Duration) -> Result<Inspection> {
     if let Some(message) = FILE_SUFFIXES.iter().find_map(|suffix| describe_denied_access(&add_suffix(path, suffix))) {
         bail!(InvalidSettings(message));
     }
@@ -132,13 +139,17 @@ fn inspect_file(path: &Path, marker_path: &Path) -> Result<Inspection> {
     let connection = open_connection(path)?;
     if let version @ ..VERSION = read_version(&connection)? {
         verify_pages(&connection)?;
+        if version > 2 {
+            verify_chains(&connection, u32::MAX)?;
+        }
         let (rows, transactions) = read_old_file(&connection, version)?;
         return Ok(Inspection::Outdated { version, rows, transactions });
     }
     // A backup is in rollback mode, which can't be left while the check reads it.
     connection.pragma_update(None, "journal_mode", "WAL")?;
+    verify_chains(&connection, START_CHECK_RECORDS)?;
     let results = start_verification(path.to_owned(), Duration::ZERO)?;
-    results.recv_timeout(VERIFICATION_TIMEOUT).unwrap_or(Ok(()))?;
+    results.recv_timeout(verification_timeout).unwrap_or(Ok(()))?;
     Ok(Inspection::Current(results))
 }
 
@@ -157,88 +168,49 @@ fn start_verification(path: PathBuf, first_delay: Duration) -> Result<Receiver<R
     Ok(results)
 }
 
-/// Also returns whether the file has an earlier version.
-fn salvage_rows(path: &Path) -> Result<(Rows, bool)> {
-    let connection = Connection::open_with_flags(path, OpenFlags::SQLITE_OPEN_READ_ONLY)?;
-    // With this setting SQLite tolerates a truncated file and a damaged schema.
-    connection.pragma_update(None, "writable_schema", true)?;
-    let old_decoder = find_old_decoder(&connection);
-    let decode_entry = old_decoder.unwrap_or(decode_row);
-    let (mut entries, mut keys) = (salvage_table(&connection, "commands", decode_entry), HashSet::new());
-    entries.retain(|entry| keys.insert((entry.aircraft, entry.record.spec.id.clone())));
-    let (mut values, mut keys) =
-        (salvage_table::<StoredValue>(&connection, "stored_values", decode_row), HashSet::new());
-    values.retain(|value| keys.insert(value.key.clone()));
-    let (mut events, mut keys) = (salvage_table::<AircraftEvent>(&connection, "events", decode_row), HashSet::new());
-    events.retain(|event| keys.insert(event.event_id));
-    let mut chain_rows = Vec::new();
-    if old_decoder.is_none() {
-        chain_rows = salvage_table(&connection, "chain_records", decode_row);
-        repair_chains(&entries, &mut chain_rows, &mut values);
-    }
-    Ok((Rows { entries, chain_rows, values, events, log_end: None }, old_decoder.is_some()))
-}
-
-/// After a page that can't be read, the scan starts again further on, in growing steps.
-pub fn salvage_table<T>(connection: &Connection, table: &str, decode: fn(&Row) -> Result<T>) -> Vec<T> {
-    let (mut intact_rows, mut last_number) = (Vec::new(), 0_i64);
-    let mut scan_rows = |last_number: &mut i64| {
-        let mut statement = connection.prepare(&format!("SELECT entry, number FROM {table} WHERE number > ?"))?;
-        let mut rows = statement.query([*last_number])?;
-        while let Some(row) = rows.next()? {
-            // Retention deletes a table's first rows. Later numbers are counted, since one may be damaged.
-            *last_number = if *last_number == 0 { row.get::<_, u32>(1).unwrap_or(1).into() } else { *last_number + 1 };
-            intact_rows.extend(decode(row));
-        }
-        rusqlite::Result::Ok(())
-    };
-    let mut step = 1;
-    while let (start_number, Err::<(), rusqlite::Error>(_)) = (last_number, scan_rows(&mut last_number))
-        && step < i64::from(u32::MAX)
-    {
-        step = if last_number == start_number { step + 1 + step / 8 } else { 1 };
-        last_number += step;
-    }
-    intact_rows
-}
-
-/// `path` appears only when it is complete. Rows of an earlier version come with their unapplied `transactions`.
-fn build_file(path: &Path, rows: Rows, transactions: Option<&[Transaction]>) -> Result<()> {
-    let Rows { entries, chain_rows, values, events, log_end } = rows;
+/// Returns the position of a journal that no Raft log has led to.
+pub fn create_log_position(last_event_id: u64, row_count: u64) -> Result<LogPosition> {
+    // P2: Raft takes equal positions for equal contents, and two replicas that salvage one journal lose different rows.
+    let index = if last_event_id > 0 { (row_count + 1) << u32::BITS | u64::from(getrandom::u32()?) } else { 0 };
     // Event IDs follow the clock, so of several rebuilt journals the newest is the most advanced.
+    Ok(LogPosition { term: last_event_id, index })
+}
+
+/// Creates the tables with `rows`, and returns the state that it has stored.
+pub fn load_rows(connection: &Connection, rows: Rows) -> Result<ReplicaState> {
+    let Rows { entries, chain_rows, values, events, log_end } = rows;
     let event_ids = entries.iter().map(|entry| entry.event_id).chain(events.iter().map(|event| event.event_id));
     let last_event_id = event_ids.max().unwrap_or(values.len() as u64);
-    // P2: Raft takes equal positions for equal contents, and two replicas that salvage one journal lose different rows.
-    let row_count = (entries.len() + chain_rows.len()) as u64;
-    let index = if last_event_id > 0 { (row_count + 1) << u32::BITS | u64::from(getrandom::u32()?) } else { 0 };
-    let (term, applied) = log_end.unwrap_or((0, LogPosition { term: last_event_id, index }));
+    let (term, applied) =
+        log_end.unwrap_or((0, create_log_position(last_event_id, (entries.len() + chain_rows.len()) as u64)?));
     let chunks = [
         SnapshotChunk::Commands(entries),
         SnapshotChunk::ChainRecords(chain_rows),
         SnapshotChunk::Values(values),
         SnapshotChunk::Events(events),
     ];
-    let mut chunks = chunks.into_iter();
-    let read_chunk = || Ok(chunks.next().unwrap_or(SnapshotChunk::End { applied, last_event_id }));
+    let (mut chunks, mut state) = (chunks.into_iter(), ReplicaState { term, ..ReplicaState::default() });
+    load_chunks(connection, &mut state, || Ok(chunks.next().unwrap_or(SnapshotChunk::End { applied, last_event_id })))?;
+    Ok(state)
+}
 
+/// Calls `fill_database` in one transaction on an empty database. `path` appears only when it is complete.
+pub fn build_file<T>(path: &Path, fill_database: impl FnOnce(&Connection) -> Result<T>) -> Result<T> {
     let partial_path = path.with_extension("partial");
     let file = File::create(&partial_path)?;
     let mut connection = Connection::open(&partial_path)?;
     connection.pragma_update(None, "journal_mode", "OFF")?;
     connection.pragma_update(None, "synchronous", "OFF")?;
+    connection.pragma_update(None, "cache_size", -BUILD_CACHE_KIB)?;
     let transaction = connection.transaction()?;
-    let mut state = ReplicaState { term, ..ReplicaState::default() };
-    load_chunks(&transaction, &mut state, read_chunk)?;
-    if let Some(transactions) = transactions {
-        finish_migration(&transaction, transactions, &mut state.last_event_id)?;
-        store_state(&transaction, &state)?;
-    }
+    let result = fill_database(&transaction)?;
     store_version(&transaction, VERSION)?;
     transaction.commit()?;
     connection.pragma_update(None, "journal_mode", "WAL")?;
     drop(connection);
     file.sync_all()?;
-    Ok(fs::rename(partial_path, path)?)
+    fs::rename(partial_path, path)?;
+    Ok(result)
 }
 
 pub fn add_suffix(path: &Path, suffix: &str) -> PathBuf {

@@ -32,6 +32,7 @@ pub fn verify_journal(path: &Path) -> Result<()> {
     verify_columns(&transaction, "chain_records", chains::COLUMN_NAMES, chains::list_columns)?;
     verify_columns(&transaction, "stored_values", "key", |value: &StoredValue| [value.key.clone().into()])?;
     verify_columns(&transaction, "events", events::COLUMN_NAMES, events::list_columns)?;
+    chains::verify_chains(&transaction, u32::MAX)?;
     verify_pages(&transaction)
 }
 

@@ -74,12 +74,13 @@ fn damaged_file_is_kept_and_only_intact_rows_carry_over() {
         let offset = bytes.windows(6).rposition(|window| window == b"\x05night").unwrap();
         bytes[offset + 1] ^= 1;
     };
-    let cases: [(&str, DamageFile, usize); 6] = [
+    let cases: [(&str, DamageFile, usize); 7] = [
         ("a row's bit", flip_row_bit, COMMAND_COUNT - 1),
         ("the version's bit", |bytes| bytes[63] ^= 1, COMMAND_COUNT),
         ("an index page", |bytes| bytes[7 * 4096..8 * 4096].fill(0), COMMAND_COUNT),
         ("the last page", |bytes| bytes.truncate(bytes.len() - 4096), COMMAND_COUNT / 2),
-        ("the header", |bytes| bytes[0] ^= 1, 0),
+        ("the header", |bytes| bytes[0] ^= 1, COMMAND_COUNT),
+        ("the first page", |bytes| bytes[..4096].fill(0), COMMAND_COUNT),
         ("everything", Vec::clear, 0),
     ];
     for (name, damage_file, min_intact_count) in cases {
@@ -96,6 +97,61 @@ fn damaged_file_is_kept_and_only_intact_rows_carry_over() {
         assert!(fs::read(kept_path).unwrap() == bytes, "{name}");
         verify_journal(&path).unwrap();
     }
+}
+
+/// A download moves the tables' roots, so only the file's own schema leads to the rows.
+#[test]
+fn flipped_bit_in_the_header_of_a_downloaded_journal_loses_no_row() {
+    let ((source_directory, expected), (directory, mut writer, reader)) = (create_closed_journal(), create_journal());
+    let (sender, chunks) = std::sync::mpsc::channel();
+    reopen_journal(&source_directory).export_snapshot(|chunk| sender.send(chunk).is_ok()).unwrap();
+    writer.import_snapshot(|| Ok(chunks.recv()?)).unwrap();
+    drop((writer, reader));
+    let intact = fs::read(directory.path().join(FILE_NAME)).unwrap();
+    for offset in [0, 16, 17, 18, 19, 20, 21, 22, 23, 28, 31, 47, 59, 100] {
+        let mut bytes = intact.clone();
+        bytes[offset] ^= 1;
+        let directory = super::chains::install_journal(&bytes);
+        assert!(read_contents(&reopen_journal(&directory)).unwrap() == expected, "offset {offset}");
+        assert!(list_kept_files(&directory, "salvage").is_empty());
+    }
+}
+
+/// P2: each table matches its indexes, and a start would sign the queued row again.
+#[test]
+fn row_that_is_older_than_its_chain_record_is_damage_and_the_record_is_fetched_again() {
+    let (directory, mut writer, reader) = create_journal();
+    let spec = create_spec("drop", CommandAction::ReleaseCargo);
+    writer.commit_writes(&[create_submission(0, &spec, "day")]).unwrap();
+    let find_row = |connection: &Connection| transaction::find_entry(connection, 0, &spec.id).unwrap().unwrap();
+    let queued = find_row(&writer.connection);
+    writer.commit_writes(&[create_transition(0, &spec, CommandState::Executed, 1)]).unwrap();
+    let mark = find_row(&writer.connection).record.mark.unwrap();
+    transaction::store_entry(&writer.connection, &queued, true).unwrap();
+    assert!(is_damage(&verify_journal(&writer.get_path()).unwrap_err()));
+    drop((writer, reader));
+
+    let reader = reopen_journal(&directory);
+    let view = reader.begin_read().unwrap();
+    assert_eq!(view.find_command(&spec.id).unwrap(), Some(queued.into()));
+    assert_eq!(view.find_record(0, mark).unwrap(), None);
+    verify_journal(&directory.path().join(FILE_NAME)).unwrap();
+}
+
+/// A client sees an entry's effect before that is synced, so after a power cut it can be in the log alone.
+#[test]
+fn rebuild_applies_the_entries_that_only_the_log_holds() {
+    let (directory, mut writer, reader) = create_journal();
+    fill_journal(&mut writer, 3);
+    let (base, spec) = (writer.state.applied, create_spec("last", CommandAction::ReleaseCargo));
+    let transaction = Transaction { writes: vec![create_submission(0, &spec, "day")], ..Transaction::default() };
+    let data = postcard::to_stdvec(&transaction).unwrap().into();
+    let entries = vec![raft::eraftpb::Entry { term: base.term, index: base.index + 1, data, ..Default::default() }];
+    writer.append_entries(&[LogWrite { number: 0, term: base.term, base, entries, committed: Vec::new() }]).unwrap();
+    drop((writer, reader));
+    mark_as_damaged(directory.path(), &anyhow::anyhow!("found by a reader")).unwrap();
+    let command = reopen_journal(&directory).begin_read().unwrap().find_command(&spec.id).unwrap().unwrap();
+    assert_eq!((command.operator.as_deref(), command.ttl_ms), (Some("day"), Some(500)));
 }
 
 #[test]

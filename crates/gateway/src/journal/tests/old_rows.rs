@@ -5,7 +5,6 @@ use gerrow_protocol::uplink::CommandRecord;
 use gerrow_record::CommandAction::{self, ReleaseCargo, SetAltitude};
 use gerrow_record::{CommandSpec, CommandState, Frame};
 
-use crate::journal::chains::compute_chain_state;
 use crate::journal::old_rows::{CommandRecordV1, CommandRecordV2, chain_migrated_records};
 
 /// 7151f6f wrote these under the keys of the protocol's scenario tests.
@@ -61,6 +60,11 @@ fn migrated_rows_with_an_outcome_are_ancestors_of_one_head_for_each_actuator() {
     let is_parent = |mark| records.iter().any(|record| record.parents.contains(&mark));
     assert!(rows.iter().all(|row| row.mark.is_some_and(is_parent) == row.state.is_final()));
     assert_eq!(records.iter().filter(|record| !is_parent(record.compute_mark())).count(), 2);
-    assert!(compute_chain_state(&Vec::from_iter(&records)).missing.is_empty());
-    assert_eq!(Vec::from_iter(compute_chain_state(&Vec::from_iter(&records[1..])).missing), [rows[0].mark.unwrap()]);
+    let list_missing_parents = |records: &[ChainRecord]| {
+        let parents = records.iter().flat_map(|record| record.parents.iter().copied());
+        let missing = parents.filter(|&parent| records.iter().all(|record| record.compute_mark() != parent));
+        Vec::from_iter(std::collections::BTreeSet::from_iter(missing))
+    };
+    assert!(list_missing_parents(&records).is_empty());
+    assert_eq!(list_missing_parents(&records[1..]), [rows[0].mark.unwrap()]);
 }
