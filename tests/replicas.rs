@@ -5,6 +5,8 @@ mod health;
 #[allow(dead_code)]
 #[path = "fleet/service.rs"]
 mod service;
+#[path = "replicas/tokens.rs"]
+mod tokens;
 #[path = "support/wait.rs"]
 mod wait;
 

@@ -1,13 +1,16 @@
 //! `gerrow token`.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::Arc;
 
-use anyhow::Context;
-use gerrow_gateway::operators::{Operator, Rights, TokenFile};
+use anyhow::{Context, Result, ensure};
+use gerrow_gateway::operators::{GroupTokens, Operator, Rights, TokenFile, fetch_group_tokens};
 use gerrow_law::Law;
 use gerrow_runtime::output::{write_required, write_result};
+use gerrow_runtime::print_warning;
+
+use super::client::UNKNOWN_EXIT_CODE;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -27,6 +30,9 @@ enum Operation {
         file: FileArgument,
     },
     /// Remove an operator; a running gateway refuses the token at once
+    #[command(
+        after_help = "Exit code 0: revoked. 2: nothing was changed. 3: the other replicas may still accept the token."
+    )]
     Revoke {
         name: String,
         #[command(flatten)]
@@ -43,21 +49,63 @@ struct FileArgument {
     token_file: PathBuf,
 }
 
-pub fn run_command(arguments: Arguments, _law: &Arc<dyn Law>) -> anyhow::Result<ExitCode> {
+/// Applies `change` to the file, which first gets the replicas' tokens. The inner error says why they may lack the change.
+fn change_tokens(path: &Path, change: impl FnOnce(&mut TokenFile) -> Result<()>) -> Result<Result<GroupTokens>> {
+    let group = fetch_group_tokens(path);
+    let changed = TokenFile::update_file(path, |tokens| {
+        if let Ok(GroupTokens::Committed(committed)) = &group {
+            tokens.include_tokens(committed.clone());
+        }
+        change(tokens).map(|()| tokens.clone())
+    })?;
+    Ok(group.and_then(|_| {
+        let group = fetch_group_tokens(path)?;
+        if let GroupTokens::Committed(committed) = &group {
+            ensure!(committed.has_merged(&changed), "the replicas' journal lacks the change");
+        }
+        Ok(group)
+    }))
+}
+
+pub fn run_command(arguments: Arguments, _law: &Arc<dyn Law>) -> Result<ExitCode> {
     match arguments.operation {
         Operation::Add { name, rights, file } => {
             // The token is printed first: an operator whose token nobody has seen would be of no use.
-            TokenFile::update_file(&file.token_file, |tokens| {
+            let confirmation = change_tokens(&file.token_file, |tokens| {
                 let token = tokens.add_operator(Operator { name, rights })?;
                 write_required(&format!("{token}\n")).context("the operator was not added")
             })?;
+            if let Err(error) = confirmation {
+                print_warning!(
+                    "warning: {error:#}; the other replicas accept the token once this one has reached them"
+                );
+            }
         }
         Operation::Revoke { name, file } => {
-            TokenFile::update_file(&file.token_file, |tokens| tokens.revoke_operator(&name))?;
+            match change_tokens(&file.token_file, |tokens| tokens.revoke_operator(&name))? {
+                Ok(GroupTokens::Committed(_) | GroupTokens::NotReplicated) => {}
+                Ok(GroupTokens::NoGateway) => print_warning!(
+                    "warning: no running gateway uses {}. If its gateway has replicas that are running, revoke {name} on \
+                     one of their machines too",
+                    file.token_file.display()
+                ),
+                Err(error) => {
+                    print_warning!(
+                        "unknown: {error:#}, so the other replicas may still accept the token. It is revoked in this \
+                         file; revoke {name} on the machine of a working replica too"
+                    );
+                    return Ok(ExitCode::from(UNKNOWN_EXIT_CODE));
+                }
+            }
         }
         Operation::List(FileArgument { token_file }) => {
             let tokens = TokenFile::read_file(&token_file)?;
-            let tokens = tokens.with_context(|| format!("{} does not exist", token_file.display()))?;
+            let mut tokens = tokens.with_context(|| format!("{} does not exist", token_file.display()))?;
+            match fetch_group_tokens(&token_file) {
+                Ok(GroupTokens::Committed(committed)) => tokens.include_tokens(committed),
+                Ok(_) => {}
+                Err(error) => print_warning!("warning: {error:#}; the other replicas' operators may differ"),
+            }
             let lines = tokens.iter_operators().map(|operator| format!("{:<10} {}\n", operator.rights, operator.name));
             write_result(&lines.collect::<String>())?;
         }

@@ -5,6 +5,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use gerrow_record::CommandState;
+use rustix::process::{Pid, Resource, Rlimit, prlimit};
 
 use crate::fleet::{Fleet, TIMEOUT, create_request, get_http_status};
 use crate::wait::wait_until;
@@ -92,4 +93,21 @@ fn oversized_and_slow_clients_are_disconnected() {
     });
     assert!(start.elapsed().as_secs() < 30, "the stalled reader was dropped after {:?}", start.elapsed());
     wait_for_close(stalled_reader);
+}
+
+#[test]
+fn connection_beyond_the_limit_of_open_files_gets_503() {
+    const DESCRIPTOR_LIMIT: u64 = 256;
+    let fleet = Fleet::start_processes(1);
+    let limit = Rlimit { current: Some(DESCRIPTOR_LIMIT), maximum: Some(DESCRIPTOR_LIMIT) };
+    let status = std::fs::read_to_string(format!("/proc/{}/status", fleet.get_gateway_pid().as_raw_nonzero())).unwrap();
+    let supervisor_pid = status.lines().find_map(|line| line.strip_prefix("PPid:")?.trim().parse().ok()).unwrap();
+    prlimit(Pid::from_raw(supervisor_pid), Resource::Nofile, limit).unwrap();
+    fleet.restart_gateway(true);
+    let _streams: Vec<_> = (0..DESCRIPTOR_LIMIT).map(|_| fleet.open_request("GET /v1/events", "", "")).collect();
+    let mut stream = TcpStream::connect(&fleet.address).unwrap();
+    stream.set_read_timeout(Some(Duration::from_secs(4))).unwrap();
+    let mut status_line = [0; 12];
+    stream.read_exact(&mut status_line).unwrap();
+    assert_eq!(&status_line, b"HTTP/1.1 503");
 }

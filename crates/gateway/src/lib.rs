@@ -59,6 +59,7 @@ pub fn run_gateway<N: UplinkNode>(
     let listen_ip = config.listen_address.ip();
     let authenticator =
         Authenticator::new(config.token_file, listen_ip.to_canonical().is_loopback(), config.replicas.len() > 1)?;
+    let authenticator = std::sync::Arc::new(authenticator);
     let SocketAddr::V4(link_address) = config.link_address else {
         bail!("link_address is {}; expected an IPv4 address", config.link_address);
     };

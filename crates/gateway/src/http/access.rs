@@ -13,6 +13,7 @@ use axum::http::uri::Authority;
 use axum::http::{HeaderMap, HeaderName, Method};
 use axum::middleware::Next;
 use axum::response::Response;
+use tokio::time::{Instant, timeout};
 use tower_http::cors::{AllowHeaders, AllowOrigin, CorsLayer};
 
 use crate::Gateway;
@@ -20,6 +21,9 @@ use crate::api::ApiError;
 use crate::operators::{Authenticator, Operator};
 
 const PROXY_ADVICE: &str = "Behind a proxy, the gateway needs operator tokens; see `gerrow token add`";
+/// These report that a replica has no majority, so it serves them to the tokens that it last knew.
+const DIAGNOSTIC_PATHS: [&str; 2] = ["/metrics", "/v1/gateway"];
+const DIAGNOSTIC_MERGE_TIMEOUT: Duration = Duration::from_millis(250);
 
 /// Lets the console of one replica use the others.
 pub fn create_cors_layer(gateway: Gateway) -> CorsLayer {
@@ -64,13 +68,15 @@ pub async fn identify_operator(
     mut request: Request,
     next: Next,
 ) -> Result<Response, ApiError> {
-    // A replica's file may be stale. Reads go on without a majority, so that its metrics can say so.
-    if request.method() != Method::GET || authenticate_headers(&authenticator, request.headers()).is_err() {
-        tokio::select! {
-            biased;
-            result = authenticator.wait_until_current() => result?,
-            outage = gateway.get_group().wait_for_outage() => return Err(outage),
+    let is_read = [Method::GET, Method::HEAD].contains(request.method());
+    let merge = authenticator.wait_until_current(&gateway, Instant::now());
+    match authenticate_headers(&authenticator, request.headers()) {
+        Err(error) if !request.headers().contains_key(AUTHORIZATION) => return Err(error),
+        Ok(_) if is_read && !authenticator.requires_token() => {}
+        Ok(_) if is_read && DIAGNOSTIC_PATHS.contains(&request.uri().path()) => {
+            let _ = timeout(DIAGNOSTIC_MERGE_TIMEOUT, merge).await;
         }
+        _ => merge.await?,
     }
     let operator = authenticate_headers(&authenticator, request.headers())?;
     request.extensions_mut().insert(operator);

@@ -15,15 +15,17 @@ use axum::response::sse::{Event, Sse};
 use gerrow_record::CommandState;
 use serde::Serialize;
 use tokio::sync::broadcast::Receiver;
-use tokio::time::{Interval, MissedTickBehavior};
+use tokio::time::{Instant, Interval, MissedTickBehavior, sleep_until};
 
 use super::access::authenticate_headers;
 use crate::Gateway;
 use crate::api::{ApiError, Command, Update};
 use crate::operators::Authenticator;
 
-/// How often the stream sends a comment and checks its token again.
+/// How often the stream sends a comment.
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(2);
+/// How often the stream checks its token again, and how old the replicas' tokens may be at that check.
+const TOKEN_CHECK_INTERVAL: Duration = Duration::from_millis(750);
 
 /// The fields of one server-sent event.
 #[derive(utoipa::ToSchema)]
@@ -58,9 +60,17 @@ pub async fn stream_events(
     let mut keep_alive = tokio::time::interval(KEEP_ALIVE_INTERVAL);
     keep_alive.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let updates = gateway.subscribe_updates();
-    let queue = VecDeque::new();
-    let subscription =
-        Subscription { gateway, authenticator, headers, updates, keep_alive, last_event_id, is_behind: true, queue };
+    let subscription = Subscription {
+        gateway,
+        authenticator,
+        headers,
+        next_check_time: Instant::now(),
+        updates,
+        keep_alive,
+        last_event_id,
+        is_behind: true,
+        queue: VecDeque::new(),
+    };
     let stream = Sse::new(futures_util::stream::unfold(subscription, |mut subscription| async {
         let event = subscription.wait_for_event().await.ok()?;
         Some((Ok::<_, ApiError>(event), subscription))
@@ -73,6 +83,7 @@ struct Subscription {
     gateway: Gateway,
     authenticator: Arc<Authenticator>,
     headers: HeaderMap,
+    next_check_time: Instant,
     updates: Receiver<Update>,
     keep_alive: Interval,
     last_event_id: u64,
@@ -83,6 +94,7 @@ struct Subscription {
 impl Subscription {
     async fn wait_for_event(&mut self) -> Result<Event, ApiError> {
         loop {
+            self.check_token().await?;
             if let Some(event) = self.queue.pop_front() {
                 return Ok(event);
             }
@@ -91,15 +103,26 @@ impl Subscription {
                 continue;
             }
             tokio::select! {
-                _ = self.keep_alive.tick() => {
-                    authenticate_headers(&self.authenticator, &self.headers)?;
-                    return Ok(Event::default().comment(""));
-                }
+                _ = self.keep_alive.tick() => return Ok(Event::default().comment("")),
+                () = sleep_until(self.next_check_time) => {}
                 // Another replica may have the changes that this one no longer gets.
                 error = self.gateway.get_group().wait_for_outage() => return Err(error),
                 update = self.updates.recv() => self.queue_update(&update.unwrap_or(Update::Reload)),
             }
         }
+    }
+
+    async fn check_token(&mut self) -> Result<(), ApiError> {
+        let now = Instant::now();
+        if now >= self.next_check_time {
+            if self.authenticator.requires_token() {
+                let oldest_time = now.checked_sub(TOKEN_CHECK_INTERVAL).unwrap_or(now);
+                self.authenticator.wait_until_current(&self.gateway, oldest_time).await?;
+            }
+            authenticate_headers(&self.authenticator, &self.headers)?;
+            self.next_check_time = now + TOKEN_CHECK_INTERVAL;
+        }
+        Ok(())
     }
 
     async fn read_changes(&mut self) -> Result<(), ApiError> {

@@ -16,9 +16,11 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow};
 use axum::Router;
+use gerrow_runtime::print_warning;
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
+use rustix::process::{Resource, getrlimit};
 use socket2::SockRef;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::Semaphore;
@@ -29,6 +31,8 @@ use crate::operators::Authenticator;
 const MAX_CONNECTIONS: usize = 4096;
 /// For one address beyond loopback, so that one machine can't take every connection.
 const MAX_PEER_CONNECTIONS: usize = 512;
+/// For the journal's readers, the peers' connections and the connection that is being refused.
+const RESERVED_DESCRIPTOR_COUNT: usize = 128;
 const MAX_HEADER_BYTES: usize = 16 * 1024;
 /// For a request's headers. It also ends an idle connection.
 const HEADER_TIMEOUT: Duration = Duration::from_secs(10);
@@ -36,7 +40,7 @@ const HEADER_TIMEOUT: Duration = Duration::from_secs(10);
 const WRITE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Binds `address` and serves the API and the console on the current Tokio runtime. Returns the bound address.
-pub fn start_server(address: SocketAddr, gateway: Gateway, authenticator: Authenticator) -> Result<SocketAddr> {
+pub fn start_server(address: SocketAddr, gateway: Gateway, authenticator: Arc<Authenticator>) -> Result<SocketAddr> {
     let bind_listener = || {
         let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
         socket.set_reuseaddr(true)?;
@@ -51,14 +55,32 @@ pub fn start_server(address: SocketAddr, gateway: Gateway, authenticator: Authen
         _ => anyhow!("cannot listen on {address}: {error}"),
     })?;
     let bound_address = listener.local_addr()?;
-    let authenticator = Arc::new(authenticator);
-    tokio::spawn(authenticator.clone().replicate_tokens(gateway.clone()));
-    tokio::spawn(accept_connections(listener, routes::create_router(gateway, authenticator)));
+    authenticator.start_tasks(&gateway);
+    tokio::spawn(accept_connections(
+        listener,
+        routes::create_router(gateway, authenticator),
+        compute_connection_limit()?,
+    ));
     Ok(bound_address)
 }
 
-async fn accept_connections(listener: TcpListener, router: Router) {
-    let permits = Arc::new(Semaphore::new(MAX_CONNECTIONS));
+/// Without a free descriptor, a connection can be neither served nor refused, and the journal can open no file.
+fn compute_connection_limit() -> Result<usize> {
+    let Some(descriptor_limit) = getrlimit(Resource::Nofile).current else { return Ok(MAX_CONNECTIONS) };
+    let other_count = std::fs::read_dir("/proc/self/fd")?.count() + RESERVED_DESCRIPTOR_COUNT;
+    let connection_limit = (descriptor_limit as usize).saturating_sub(other_count).clamp(1, MAX_CONNECTIONS);
+    if connection_limit < MAX_CONNECTIONS {
+        print_warning!(
+            "gateway: the limit of {descriptor_limit} open files permits {connection_limit} HTTP connections, not \
+             {MAX_CONNECTIONS}; raise `ulimit -Hn` (LimitNOFILE= under systemd) to {}",
+            MAX_CONNECTIONS + other_count
+        );
+    }
+    Ok(connection_limit)
+}
+
+async fn accept_connections(listener: TcpListener, router: Router, connection_limit: usize) {
+    let permits = Arc::new(Semaphore::new(connection_limit));
     // Each connection holds a clone of its address's counter.
     let mut peers = HashMap::<IpAddr, Arc<()>>::new();
     loop {

@@ -58,7 +58,8 @@ fn start_test_server(writer: JournalWriter, is_loopback: bool) -> ((Runtime, Rep
     let gateway = Gateway::new(0, std::iter::repeat_n(status, AIRCRAFT_COUNT), law, directory.clone(), group);
     let authenticator = Authenticator::new(directory.join(TOKEN_FILE_NAME), is_loopback, false).unwrap();
     let runtime = Runtime::new().unwrap();
-    let address = runtime.block_on(async { start_server(([127, 0, 0, 1], 0).into(), gateway, authenticator).unwrap() });
+    let address =
+        runtime.block_on(async { start_server(([127, 0, 0, 1], 0).into(), gateway, authenticator.into()).unwrap() });
     ((runtime, threads), address)
 }
 
@@ -108,6 +109,26 @@ fn every_api_route_needs_a_token_beyond_loopback_whatever_the_host_header() {
     for headers in [&authorized, "Host: localhost\r\n"] {
         assert_eq!(send_request(address, "GET /v1/aircraft", headers).0, 401);
     }
+}
+
+#[test]
+fn stream_ends_after_a_revocation_while_it_replays() {
+    let (directory, mut writer, _reader) = create_journal();
+    fill_journal(&mut writer, 30_000);
+    let (path, operator) =
+        (directory.path().join(TOKEN_FILE_NAME), Operator { name: "day".into(), rights: Rights::View });
+    let token = TokenFile::update_file(&path, |tokens| tokens.add_operator(operator)).unwrap();
+    let (_runtime, address) = start_test_server(writer, false);
+    let mut stream = std::net::TcpStream::connect(address).unwrap();
+    write!(stream, "GET /v1/events HTTP/1.0\r\nAuthorization: Bearer {token}\r\nLast-Event-ID: 0\r\n\r\n").unwrap();
+    stream.read_exact(&mut [0; 1000]).unwrap();
+    TokenFile::update_file(&path, |tokens| tokens.revoke_operator("day")).unwrap();
+    std::thread::sleep(Duration::from_secs(2));
+    let mut rest = String::new();
+    // The gateway resets a connection that has accepted no data for `WRITE_TIMEOUT`.
+    let _ = stream.read_to_string(&mut rest);
+    let command_count = rest.matches("event: command").count();
+    assert!(command_count < 25_000, "the replay went on for {command_count} commands");
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! Checks tokens against the current token file, so that a revocation needs no restart.
 //!
 //! Each replica merges its file with a replicated value and writes the result back, so `gerrow token` on any one of
-//! their machines changes all of them.
+//! their machines changes all of them. A replica may have been paused or cut off, so it merges again for each request.
 
 use std::fs;
 use std::os::unix::fs::MetadataExt;
@@ -11,19 +11,29 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use gerrow_runtime::print_warning;
-use tokio::sync::watch;
-use tokio::time::timeout;
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, timeout};
 
-use super::{Operator, Rights, TokenFile};
+use super::{Operator, Rights, TokenFile, confirmation};
 use crate::api::ApiError;
+use crate::replication::get_epoch;
 use crate::{Gateway, InvalidSettings};
 
 const VALUE_KEY: &str = "operators/tokens";
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
-const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(2);
+const MERGE_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The inode number and the change time of a file.
 type FileVersion = (u64, i64, i64);
+
+/// The replicated value.
+#[derive(Default, Serialize, Deserialize)]
+struct SharedTokens {
+    #[serde(flatten)]
+    tokens: TokenFile,
+    /// The epoch of the journal in which a replica last merged it.
+    epoch: Option<u64>,
+}
 
 #[derive(Default)]
 struct Cache {
@@ -37,8 +47,8 @@ pub struct Authenticator {
     path: PathBuf,
     is_replicated: bool,
     cache: Mutex<Cache>,
-    /// False until a replica has merged the group's tokens once.
-    has_caught_up: watch::Sender<bool>,
+    /// When the latest successful merge started. Its lock is held during a merge, which serves all requests before it.
+    merge_time: tokio::sync::Mutex<Option<Instant>>,
 }
 
 impl Authenticator {
@@ -61,7 +71,7 @@ impl Authenticator {
         );
         let tokens = (has_file || !is_loopback).then(TokenFile::default);
         let cache = Mutex::new(Cache { tokens, ..Cache::default() });
-        Ok(Self { path, is_replicated, cache, has_caught_up: watch::Sender::new(!is_replicated) })
+        Ok(Self { path, is_replicated, cache, merge_time: Default::default() })
     }
 
     pub fn requires_token(&self) -> bool {
@@ -77,24 +87,51 @@ impl Authenticator {
         operator.cloned().ok_or_else(|| ApiError::Unauthenticated("the token is unknown or revoked".into()))
     }
 
-    pub async fn wait_until_current(&self) -> Result<(), ApiError> {
-        match timeout(CATCH_UP_TIMEOUT, self.has_caught_up.subscribe().wait_for(|&has_caught_up| has_caught_up)).await {
-            Ok(_) => Ok(()),
-            Err(_) => Err(ApiError::Unavailable(
-                "this replica has not reached a majority since its start, so it can't check tokens".into(),
-            )),
+    /// Waits until the cache has every change that any replica had committed at `time`.
+    pub async fn wait_until_current(&self, gateway: &Gateway, time: Instant) -> Result<(), ApiError> {
+        if !self.is_replicated {
+            return Ok(());
         }
+        let merge = async {
+            let mut merge_time = self.merge_time.lock().await;
+            if *merge_time <= Some(time) {
+                let start_time = Instant::now();
+                self.merge_with_group(gateway).await?;
+                *merge_time = Some(start_time);
+            }
+            Ok(())
+        };
+        let describe_timeout = |_| {
+            let cause = format!("this replica of the gateway did not catch up within {MERGE_TIMEOUT:?}");
+            ApiError::Unavailable(format!("{cause}, so it can't check tokens; use another"))
+        };
+        tokio::select! {
+            biased;
+            result = timeout(MERGE_TIMEOUT, merge) => result.map_err(describe_timeout)?,
+            outage = gateway.get_group().wait_for_outage() => Err(outage),
+        }
+    }
+
+    /// Returns the replicas' tokens after a merge with the file, or `None` if the gateway is not replicated.
+    pub(super) async fn fetch_committed_tokens(&self, gateway: &Gateway) -> Result<Option<TokenFile>, ApiError> {
+        if !self.is_replicated {
+            return Ok(None);
+        }
+        self.wait_until_current(gateway, Instant::now()).await?;
+        Ok(Some(gateway.get_local_value::<SharedTokens>(VALUE_KEY).await?.unwrap_or_default().tokens))
     }
 
     fn refresh_cache(&self) -> Result<MutexGuard<'_, Cache>, ApiError> {
         let mut cache = self.cache.lock().expect("no holder panics");
         let file_version = fs::metadata(&self.path).ok().map(|file| (file.ino(), file.ctime(), file.ctime_nsec()));
         if file_version != cache.file_version {
-            let file = TokenFile::read_file(&self.path).map_err(|error| ApiError::Unavailable(format!("{error:#}")))?;
+            let file = TokenFile::read_checked(&self.path);
+            let (file, is_edited) = file.map_err(|error| ApiError::Unavailable(format!("{error:#}")))?.unzip();
             // A deleted file must not open the gateway to everyone.
             let mut tokens = file.clone().unwrap_or_default();
             if self.is_replicated {
-                if let Some(previous) = cache.file.as_ref().filter(|_| file.is_some()) {
+                // A file that `gerrow token` wrote lists its revocations. It may be a new one, or an old copy.
+                if let Some(previous) = cache.file.as_ref().filter(|_| is_edited == Some(true)) {
                     tokens.revoke_missing(previous);
                 }
                 tokens = tokens.merge_with(cache.tokens.take().unwrap_or_default());
@@ -104,14 +141,23 @@ impl Authenticator {
         Ok(cache)
     }
 
-    pub async fn replicate_tokens(self: Arc<Self>, gateway: Gateway) {
-        if !self.is_replicated {
-            return;
+    /// Spawns the tasks that merge the file and answer `gerrow token`.
+    pub fn start_tasks(self: &Arc<Self>, gateway: &Gateway) {
+        confirmation::start_listener(self.clone(), gateway.clone(), &self.path);
+        if self.is_replicated {
+            tokio::spawn(self.clone().replicate_tokens(gateway.clone()));
+        }
+    }
+
+    async fn replicate_tokens(self: Arc<Self>, gateway: Gateway) {
+        if self.requires_token() {
+            confirmation::mark_as_replicated(&self.path);
         }
         let mut last_failure = None;
         loop {
             // An outage of the group is reported elsewhere.
-            if let Ok(Some(tokens)) = self.merge_with_group(&gateway).await {
+            let is_current = self.wait_until_current(&gateway, Instant::now()).await.is_ok();
+            if let Some(tokens) = self.find_unstored_tokens().filter(|_| is_current) {
                 let failure =
                     tokio::task::block_in_place(|| self.store_tokens(tokens)).err().map(|error| format!("{error:#}"));
                 if let Some(cause) = failure.as_ref().filter(|_| failure != last_failure) {
@@ -123,25 +169,36 @@ impl Authenticator {
         }
     }
 
-    /// Returns the tokens if the file differs from them.
-    async fn merge_with_group(&self, gateway: &Gateway) -> Result<Option<TokenFile>, ApiError> {
+    async fn merge_with_group(&self, gateway: &Gateway) -> Result<(), ApiError> {
+        let epoch = Some(get_epoch(gateway.get_group().wait_for_leader().await?.term));
         let local = self.refresh_cache()?.tokens.clone();
-        let shared = match local {
-            Some(local) => {
-                let merge = |shared: Option<TokenFile>| Ok(shared.unwrap_or_default().merge_with(local.clone()));
-                Some(gateway.update_value(VALUE_KEY, merge).await?)
+        if local.is_none() && gateway.get_value::<SharedTokens>(VALUE_KEY).await?.is_none() {
+            return Ok(());
+        }
+        let merge = |shared: Option<SharedTokens>| {
+            let mut shared = shared.unwrap_or_default();
+            // A journal of an earlier epoch may be a backup that lacks revocations, so only token files vouch for operators.
+            if shared.epoch != epoch {
+                shared.tokens.operators.clear();
             }
-            None => gateway.get_value(VALUE_KEY).await?,
+            Ok(SharedTokens { tokens: shared.tokens.merge_with(local.clone().unwrap_or_default()), epoch })
         };
+        let shared = gateway.update_value(VALUE_KEY, merge).await?.tokens;
         let mut cache = self.refresh_cache()?;
-        cache.tokens = cache.tokens.take().into_iter().chain(shared).reduce(TokenFile::merge_with);
-        self.has_caught_up.send_replace(true);
-        Ok(cache.tokens.clone().filter(|_| cache.tokens != cache.file))
+        cache.tokens.get_or_insert_default().include_tokens(shared);
+        Ok(())
+    }
+
+    /// Returns the tokens if the file differs from them.
+    fn find_unstored_tokens(&self) -> Option<TokenFile> {
+        let cache = self.refresh_cache().ok()?;
+        cache.tokens.clone().filter(|_| cache.tokens != cache.file)
     }
 
     fn store_tokens(&self, tokens: TokenFile) -> Result<()> {
+        confirmation::mark_as_replicated(&self.path);
         TokenFile::update_file(&self.path, |file| {
-            *file = std::mem::take(file).merge_with(tokens);
+            file.include_tokens(tokens);
             Ok(())
         })
     }
@@ -172,5 +229,29 @@ mod tests {
         fs::set_permissions(&path, fs::Permissions::from_mode(0o644)).unwrap();
         let error = Authenticator::new(path, false, false).unwrap().authenticate_token(Some(&token));
         assert!(matches!(error, Err(ApiError::Unavailable(message)) if message.contains("chmod 600")));
+    }
+
+    #[test]
+    fn only_an_edit_revokes_the_operators_that_a_file_lacks() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join(TOKEN_FILE_NAME);
+        let add_operator = |path: &std::path::Path, name: &str| {
+            let operator = Operator { name: name.into(), rights: Rights::View };
+            TokenFile::update_file(path, |tokens| tokens.add_operator(operator)).unwrap()
+        };
+        let first_token = add_operator(&path, "day");
+        let authenticator = Authenticator::new(path.clone(), false, true).unwrap();
+        let is_accepted = |token: &String| authenticator.authenticate_token(Some(token)).is_ok();
+        assert!(is_accepted(&first_token));
+
+        fs::rename(&path, path.with_extension("damaged")).unwrap();
+        let second_token = add_operator(&path, "night");
+        assert_eq!([&first_token, &second_token].map(is_accepted), [true, true]);
+
+        let edited_path = path.with_extension("edited");
+        add_operator(&edited_path, "unused");
+        fs::write(&edited_path, r#"{"version": 1, "operators": []}"#).unwrap();
+        fs::rename(edited_path, &path).unwrap();
+        assert!(!is_accepted(&second_token));
     }
 }

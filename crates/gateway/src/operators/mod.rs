@@ -3,6 +3,7 @@
 //! A token is 256 random bits, so a plain hash protects it and no key stretching is needed.
 
 mod authenticator;
+mod confirmation;
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
@@ -21,6 +22,7 @@ use utoipa::ToSchema;
 
 use crate::api::ApiError;
 pub(crate) use authenticator::Authenticator;
+pub use confirmation::{GroupTokens, fetch_group_tokens};
 
 const TOKEN_FILE_VERSION: u32 = 1;
 
@@ -124,6 +126,11 @@ impl TokenFile {
 
     /// Returns `None` if the file does not exist.
     pub fn read_file(path: &Path) -> Result<Option<Self>> {
+        Ok(Self::read_checked(path)?.map(|(tokens, _)| tokens))
+    }
+
+    /// Also returns whether the file may have been edited, since its checksum is absent or wrong.
+    fn read_checked(path: &Path) -> Result<Option<(Self, bool)>> {
         let parse_file = || {
             let file = match File::open(path) {
                 Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
@@ -137,17 +144,16 @@ impl TokenFile {
             let version = tokens.version;
             ensure!(version == TOKEN_FILE_VERSION, "its version is {version}; expected {TOKEN_FILE_VERSION}");
             // An edit is permitted, so a mismatch can't be an error.
-            if serde_json::from_str::<StoredChecksum>(text)?
-                .checksum
-                .is_some_and(|stored| stored != tokens.compute_checksum())
-            {
+            let StoredChecksum { checksum } = serde_json::from_str(text)?;
+            let is_edited = checksum != Some(tokens.compute_checksum());
+            if is_edited && checksum.is_some() {
                 print_warning!(
                     "warning: {} does not match its checksum. If you edited it, delete the key `checksum`; otherwise \
                      restore it and check the disk.",
                     path.display()
                 );
             }
-            Ok(Some(tokens))
+            Ok(Some((tokens, is_edited)))
         };
         parse_file().with_context(|| format!("cannot use the token file {}", path.display()))
     }
@@ -221,6 +227,15 @@ impl TokenFile {
         self.operators.sort_by_key(|entry| (entry.token_hash, entry.operator.rights, entry.operator.name.clone()));
         self.operators.dedup_by_key(|entry| entry.token_hash);
         self
+    }
+
+    pub fn include_tokens(&mut self, other: Self) {
+        *self = std::mem::take(self).merge_with(other);
+    }
+
+    /// Returns whether this has every operator and revocation of `other`.
+    pub fn has_merged(&self, other: &Self) -> bool {
+        self.clone().merge_with(other.clone()) == self.clone().merge_with(Self::default())
     }
 
     /// Revokes the tokens that an edit has removed from `previous`.

@@ -1,0 +1,79 @@
+//! Changes of the token file, at replicas that lag, are down or start from a backup.
+
+use gerrow_gateway::operators::Operator;
+
+use super::*;
+
+impl Group {
+    #[track_caller]
+    fn run_token(&self, index: usize, arguments: &str, expected_code: i32) -> String {
+        let arguments = format!("token {arguments} --token-file {}/tokens.json", self.hosts[index]);
+        run_gerrow(self.directory.path(), &arguments, expected_code)
+    }
+
+    fn add_operator(&self, index: usize, name: &str) -> String {
+        self.run_token(index, &format!("add {name} --rights hazardous"), 0).lines().next().unwrap().to_owned()
+    }
+
+    /// Returns the replica's first decision.
+    fn is_token_accepted(&self, index: usize, token: &str) -> bool {
+        let client = Client::new(&self.get_url(index), Some(token));
+        wait_until("a decision", || match client.fetch_json::<Operator>("/v1/operator") {
+            Ok(operator) => Some(operator.name != "loopback"),
+            Err(error) => matches!(error, ClientError::Status { status: 401, .. }).then_some(false),
+        })
+    }
+}
+
+#[test]
+fn token_change_applies_at_every_replica_when_the_command_returns() {
+    let mut group = Group::prepare_files(29);
+    group.start_hosts(0..4);
+    let [leader, follower, other] = group.find_roles();
+    let first_token = group.add_operator(leader, "day");
+    wait_until("the first token", || (0..3).all(|index| group.is_token_accepted(index, &first_token)).then_some(()));
+    let token = group.add_operator(leader, "night");
+    assert!(group.is_token_accepted(follower, &token) && group.is_token_accepted(other, &token));
+
+    group.signal_gateway(follower, Signal::STOP);
+    group.run_token(leader, "revoke night", 0);
+    assert!(!group.is_token_accepted(other, &token));
+    let mut stream = TcpStream::connect((group.hosts[follower].as_str(), API_PORT)).unwrap();
+    let body = r#"{"id": "drop", "action": "release-cargo"}"#;
+    let headers = format!("Authorization: Bearer {token}\r\nContent-Length: {}", body.len());
+    write!(stream, "POST /v1/aircraft/0/commands HTTP/1.0\r\n{headers}\r\n\r\n{body}").unwrap();
+    group.signal_gateway(follower, Signal::CONT);
+    let status_line = BufReader::new(stream).lines().next().unwrap().unwrap();
+    assert!(status_line.contains(" 401 ") || status_line.contains(" 503 "), "{status_line}");
+
+    wait_until("the follower's merge", || (!group.is_token_accepted(follower, &token)).then_some(()));
+    group.kill_host(follower);
+    assert!(group.run_token(follower, "revoke day", 3).contains("may still accept the token"));
+    assert!(group.list_executed_ids().is_empty());
+}
+
+#[test]
+fn restored_backup_revives_no_revoked_token() {
+    let mut group = Group::prepare_files(30);
+    group.start_hosts(0..4);
+    let tokens = ["revoked", "kept"].map(|name| group.add_operator(0, name));
+    wait_until("the tokens", || (0..3).all(|index| group.is_token_accepted(index, &tokens[1])).then_some(()));
+    let data_directory = group.hosts[0].clone();
+    run_gerrow(group.directory.path(), &format!("backup backup.sqlite --data-directory {data_directory}"), 0);
+    group.run_token(0, "revoke revoked", 0);
+    let token_file = group.directory.path().join(&data_directory).join("tokens.json");
+    let saved_file = group.directory.path().join("saved.json");
+    fs::copy(&token_file, &saved_file).unwrap();
+    for index in 0..3 {
+        group.services[index].take().unwrap().stop_process();
+    }
+    (0..3).for_each(|index| fs::remove_dir_all(group.directory.path().join(&group.hosts[index])).unwrap());
+    run_gerrow(group.directory.path(), &format!("restore backup.sqlite --data-directory {data_directory}"), 0);
+    group.spawn_hosts(0..3);
+    wait_until("a token file", || token_file.exists().then_some(()));
+    assert!(!group.is_token_accepted(0, &tokens[0]));
+
+    fs::rename(saved_file, token_file).unwrap();
+    wait_until("the saved token", || group.is_token_accepted(1, &tokens[1]).then_some(()));
+    assert!(!group.is_token_accepted(1, &tokens[0]));
+}
