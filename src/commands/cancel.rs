@@ -28,7 +28,7 @@ pub fn run_command(arguments: Arguments, _law: &Arc<dyn Law>) -> anyhow::Result<
     let timeout = Duration::from_millis(arguments.timeout_ms.into());
     let mut is_requested = false;
     // The cancellation goes first, since a starting gateway holds a look-up until it has resumed the command.
-    let result = follow_command(timeout, |wait| {
+    let result = follow_command(timeout, false, |wait| {
         if is_requested {
             return client.get_command(id, wait);
         }

@@ -44,18 +44,27 @@ impl ClientArguments {
 /// Repeats the idempotent `send_request` until the command has an outcome.
 ///
 /// Once any request may have reached the gateway, every failure gives the state `unknown`, or else, if nothing is known of
-/// the command, the inner error with the reason.
+/// the command, the inner error with the reason. With `may_be_retry`, an earlier run may have sent such a request, so
+/// only a reply that the command itself is invalid or conflicts shows that it was not accepted.
 pub fn follow_command(
     timeout: Duration,
+    may_be_retry: bool,
     mut send_request: impl FnMut(Duration) -> Result<Command, ClientError>,
 ) -> Result<Result<Command, String>> {
     let deadline = Instant::now() + timeout;
     let (mut latest, mut may_be_accepted) = (None, false);
+    let is_rejection = |error: &ClientError| match may_be_retry {
+        true => matches!(error, ClientError::Status { status: 400 | 409, .. }),
+        false => !error.is_indeterminate(),
+    };
     let reason = loop {
         let reason = match send_request(deadline.saturating_duration_since(Instant::now()).min(MAX_REQUEST_WAIT)) {
             Ok(command) if command.has_outcome() => return Ok(Ok(command)),
             Ok(command) => format!("still {} after {timeout:?}", get_state_name(latest.insert(command).state)),
-            Err(error) if !may_be_accepted && !error.is_indeterminate() => return Err(error.into()),
+            Err(error @ ClientError::Status { status: 401 | 403, .. }) if may_be_retry && !may_be_accepted => {
+                break error.to_string();
+            }
+            Err(error) if !may_be_accepted && is_rejection(&error) => return Err(error.into()),
             Err(error) => {
                 std::thread::sleep(RETRY_INTERVAL);
                 error.to_string()

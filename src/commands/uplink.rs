@@ -58,7 +58,7 @@ pub fn run_command(arguments: Arguments, _law: &Arc<dyn Law>) -> Result<ExitCode
     let id_stream = if is_json { Stream::Error } else { Stream::Output };
     id_stream.print_line(format!("id: {}", request.id.escape_debug()));
 
-    let command = follow_command(timeout, |wait| {
+    let command = follow_command(timeout, !is_new_id, |wait| {
         if request.issued_at_ms.is_none() {
             request.issued_at_ms = Some(client.fetch_gateway_time_ms(issue_time)?);
         }

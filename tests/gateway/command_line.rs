@@ -1,4 +1,5 @@
 use std::io::Write;
+use std::net::TcpListener;
 use std::process::{self, Stdio};
 
 use gerrow_gateway::api::{self, Command, HistoryPage};
@@ -72,4 +73,20 @@ fn exit_codes_tell_outcomes_from_bad_input() {
     assert_eq!(fleet.run_client(&[&arguments[..], &["--timeout-ms", "100"]].concat()).status.code(), Some(3));
     assert_eq!(fleet.run_client(&["cancel", "a"]).status.code(), Some(0));
     assert_eq!(fleet.run_client(&arguments).status.code(), Some(1));
+}
+
+#[test]
+fn retry_with_an_id_is_unknown_unless_the_gateway_judges_the_command() {
+    let fleet = Fleet::start_processes(1);
+    let run_release = |options: &[&str]| {
+        fleet.run_client(&[&["uplink", "0", "release-cargo", "--yes"], options].concat()).status.code()
+    };
+    assert_eq!(run_release(&["--id", "drop"]), Some(0));
+    let down = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string();
+    assert_eq!(run_release(&["--gateway", &down, "--timeout-ms", "300", "--id", "drop"]), Some(3));
+    assert_eq!(run_release(&["--gateway", &down]), Some(2));
+    assert_eq!(run_release(&["--id", "drop", "--ttl-ms", "9000"]), Some(2));
+    let token_file = fleet.directory.path().join("tokens.json");
+    fleet.run_client(&["token", "add", "day", "--rights", "view", "--token-file", token_file.to_str().unwrap()]);
+    assert_eq!([run_release(&["--id", "drop"]), run_release(&[])], [Some(3), Some(2)]);
 }

@@ -21,7 +21,7 @@ use crate::api::{Command, CommandRequest, ErrorBody, GatewayInfo};
 
 /// How long the gateway may take beyond the time for which a request asks it to wait.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(3);
-/// The same for the first of several replicas. A paused one accepts connections and never replies.
+/// The same for each replica but the last. A paused one accepts connections and never replies.
 const FAILOVER_TIMEOUT: Duration = Duration::from_millis(500);
 
 #[derive(Debug, thiserror::Error)]
@@ -149,7 +149,7 @@ impl Client {
         let urls = self.lock_urls().clone();
         let mut failure = None;
         for (index, url) in urls.iter().enumerate() {
-            let timeout = wait + if index == 0 && urls.len() > 1 { FAILOVER_TIMEOUT } else { REPLY_TIMEOUT };
+            let timeout = wait + if index + 1 < urls.len() { FAILOVER_TIMEOUT } else { REPLY_TIMEOUT };
             let error = match self.send_to_replica(url, &method, path, body.as_ref(), timeout) {
                 Ok(reply) => return Ok(reply),
                 Err(error) => error,
@@ -226,4 +226,22 @@ pub fn generate_command_id() -> anyhow::Result<String> {
     let mut bytes = [0; 10];
     getrandom::fill(&mut bytes).map_err(|error| anyhow::anyhow!("cannot draw a command ID: {error}"))?;
     Ok(hex::encode(bytes))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::TcpListener;
+
+    use super::*;
+
+    #[test]
+    fn every_replica_but_the_last_gets_the_short_timeout() {
+        let bind_listener = || TcpListener::bind("127.0.0.1:0").unwrap();
+        let (paused, [first_down, last_down]) =
+            (bind_listener(), [(); 2].map(|()| bind_listener().local_addr().unwrap()));
+        let client = Client::new(&format!("{first_down},{},{last_down}", paused.local_addr().unwrap()), None);
+        let start_time = Instant::now();
+        assert!(matches!(client.fetch_json::<GatewayInfo>("/v1/gateway"), Err(ClientError::NoReply(_))));
+        assert!((FAILOVER_TIMEOUT..REPLY_TIMEOUT).contains(&start_time.elapsed()), "{:?}", start_time.elapsed());
+    }
 }
