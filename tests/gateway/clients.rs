@@ -143,3 +143,20 @@ fn safe_state_shows_current_values_and_its_missed_frames_stay_counted() {
     fleet.wait_until_flying();
     assert_not_lower();
 }
+
+#[test]
+fn search_finds_any_id_and_a_wrong_method_gets_an_error_body() {
+    let fleet = Fleet::start_processes(1);
+    for id in ["a\0b", "a\0c", "A\0bcd", " b", "b"] {
+        fleet.run_uplink(0, id, "set-heading", Some(1.0));
+    }
+    let search_ids = |text: &str| {
+        let page: Value = fleet.client.fetch_json(&format!("/v1/commands?search={text}")).unwrap();
+        page["commands"].as_array().unwrap().iter().map(|command| command["id"].clone()).collect::<Vec<_>>()
+    };
+    assert_eq!(search_ids("a%00b"), ["A\0bcd", "a\0b"]);
+    assert_eq!(search_ids("%20b"), [" b"]);
+    assert_eq!(search_ids("%20%20b%20"), ["b"]);
+    let (status, body) = fleet.send_request("GET /v1/aircraft/0/commands", "", "");
+    assert!(status == 405 && body.starts_with(r#"{"error":"#), "{status} {body}");
+}

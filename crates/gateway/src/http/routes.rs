@@ -7,7 +7,7 @@ use axum::body::{Body, to_bytes};
 use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::extract::{Extension, Path, Query, State};
 use axum::http::header::{CACHE_CONTROL, CONTENT_TYPE, RETRY_AFTER, WWW_AUTHENTICATE, X_CONTENT_TYPE_OPTIONS};
-use axum::http::{HeaderValue, StatusCode, Uri};
+use axum::http::{HeaderValue, Method, StatusCode, Uri};
 use axum::middleware::{from_fn_with_state, map_response_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
@@ -67,6 +67,7 @@ pub fn create_router(gateway: Gateway, authenticator: Arc<Authenticator>) -> Rou
         .route_layer(from_fn_with_state((gateway.clone(), authenticator.clone()), access::identify_operator))
         .route("/openapi.json", get(describe_api))
         .merge(console::create_router())
+        .method_not_allowed_fallback(reject_method)
         .with_state(gateway.clone())
         .fallback(async |uri: Uri| ApiError::NotFound(format!("there is no path {}; see /openapi.json", uri.path())))
         .layer(from_fn_with_state((gateway.clone(), authenticator), access::check_origin))
@@ -288,6 +289,11 @@ async fn get_metrics(State(gateway): State<Gateway>) -> impl IntoResponse {
     let fleet = gateway.list_aircraft().unwrap_or_default();
     let text = gateway.get_metrics().encode_text(&fleet, gateway.get_group(), counts);
     ([(CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], text)
+}
+
+async fn reject_method(method: Method, uri: Uri) -> impl IntoResponse {
+    let error = format!("{} does not take the method {method}; see /openapi.json", uri.path());
+    (StatusCode::METHOD_NOT_ALLOWED, Json(ErrorBody { error }))
 }
 
 async fn describe_api(State(gateway): State<Gateway>) -> Json<serde_json::Value> {

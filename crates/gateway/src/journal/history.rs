@@ -22,9 +22,10 @@ struct Condition {
     value: Value,
 }
 
-fn list_conditions(query: &HistoryQuery) -> Vec<Condition> {
+fn list_conditions(query: &HistoryQuery, search: Option<&str>) -> Vec<Condition> {
     let convert_text = |text: &str| Value::from(text.to_owned());
-    let prefix = query.search.as_deref().map(str::trim).filter(|prefix| !prefix.is_empty());
+    // SQLite's NOCASE stops at a NUL, so the caller compares the rest.
+    let prefix = search.and_then(|text| text.split('\0').next()).filter(|prefix| !prefix.is_empty());
     let candidates = [
         // No UTF-8 text contains the byte FF.
         ("by_folded_id", "id COLLATE NOCASE >= ?V AND id COLLATE NOCASE < ?V || x'FF'", prefix.map(convert_text)),
@@ -36,13 +37,27 @@ fn list_conditions(query: &HistoryQuery) -> Vec<Condition> {
     candidates.into_iter().filter_map(|(index, sql, value)| Some(Condition { index, sql, value: value? })).collect()
 }
 
+fn has_prefix(id: &str, prefix: &str) -> bool {
+    id.as_bytes().get(..prefix.len()).is_some_and(|start| start.eq_ignore_ascii_case(prefix.as_bytes()))
+}
+
 impl JournalView<'_> {
+    /// Returns `text` without surrounding spaces, unless it has leading ones and is the start of an ID with them.
+    fn select_prefix<'a>(&self, text: &'a str) -> Result<&'a str> {
+        let prefix = text.trim_end();
+        let sql = "SELECT 1 FROM commands INDEXED BY by_folded_id
+                   WHERE id COLLATE NOCASE >= ?1 AND id COLLATE NOCASE < ?1 || x'FF'";
+        let is_literal = prefix != text.trim() && self.connection.prepare_cached(sql)?.exists([prefix])?;
+        Ok(if is_literal { prefix } else { text.trim() })
+    }
+
     /// Returns up to `limit` matching commands, newest first.
     pub fn search_history(&self, query: &HistoryQuery, limit: u32) -> Result<HistoryPage> {
         let sql = "SELECT coalesce(max(number), 0) + 1 FROM commands";
         let end: i64 = self.connection.prepare_cached(sql)?.query_one([], |row| row.get(0))?;
         let before = query.before.map_or(end, |before| before.min(end as u64) as i64);
-        let conditions = list_conditions(query);
+        let search = query.search.as_deref().map(|text| self.select_prefix(text)).transpose()?;
+        let conditions = list_conditions(query, search);
 
         // The request examines the numbers from `lowest` to `before`.
         let (mut lowest, mut access) = (before - MAX_EXAMINED_ROWS, "NOT INDEXED".to_owned());
@@ -64,7 +79,8 @@ impl JournalView<'_> {
         while let Some(row) = rows.next()? {
             let command = Command::from(decode_row::<Entry>(row)?);
             let time_ms = command.stages.first().map_or(0, |stage| stage.time_unix_us / 1000);
-            if query.since_ms.is_none_or(|since_ms| since_ms <= time_ms)
+            if search.is_none_or(|prefix| has_prefix(command.id.as_str(), prefix))
+                && query.since_ms.is_none_or(|since_ms| since_ms <= time_ms)
                 && query.until_ms.is_none_or(|until_ms| time_ms <= until_ms)
             {
                 commands.push(command);
