@@ -35,7 +35,7 @@ use driver::{Committer, Driver, Effects};
 pub use handle::{Gateway, SlotPolicy};
 pub use journal::{
     BackupOrigin, BackupSummary, FleetId, adopt_journal, back_up_journal, count_journal_commands, get_state_name,
-    read_backup_origin, restore_journal, verify_journal_owner, verify_owner,
+    merge_journals, read_backup_origin, restore_journal, verify_journal_owner, verify_owner,
 };
 use journal::{JournalReader, JournalWriter};
 use operators::Authenticator;

@@ -99,7 +99,18 @@ pub fn adopt_journal(data_directory: &Path, id: FleetId) -> Result<()> {
 pub fn count_journal_commands(data_directory: &Path) -> Result<(BTreeMap<u32, u32>, u64)> {
     let connection = open_without_writing(&data_directory.join(FILE_NAME))?;
     let mut statement = connection.prepare("SELECT aircraft, count(*) FROM commands GROUP BY aircraft")?;
-    let counts = statement.query_map([], |row| Ok((row.get(0)?, row.get(1)?)))?.collect::<Result<_, _>>()?;
+    let mut counts: BTreeMap<u32, u32> =
+        statement.query_map([], |row| Ok((row.get(0)?, row.get(1)?)))?.collect::<Result<_, _>>()?;
+    // An aircraft without a command can have chains and events. Older versions lack these tables.
+    for table in
+        ["chain_records", "events"].into_iter().filter(|&table| connection.table_exists(None, table) == Ok(true))
+    {
+        for aircraft in
+            connection.prepare(&format!("SELECT DISTINCT aircraft FROM {table}"))?.query_map([], |row| row.get(0))?
+        {
+            counts.entry(aircraft?).or_default();
+        }
+    }
     Ok((counts, read_state(&connection).map_or(0, |state| state.applied.index)))
 }
 

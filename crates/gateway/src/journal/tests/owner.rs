@@ -92,3 +92,36 @@ fn fleet_id_survives_a_download() {
     writer.import_snapshot(|| Ok(chunks.recv()?)).unwrap();
     assert_eq!(super::super::owner::find_fleet_id(&writer.connection).unwrap(), Some(FleetId(1)));
 }
+
+/// P2.
+#[test]
+fn merged_journal_has_each_aircrafts_rows_from_its_own_source() {
+    let directories = [[0, 1], [2, 3]].map(|aircraft_numbers| {
+        let (directory, mut writer, _reader) = create_journal();
+        for aircraft in aircraft_numbers {
+            let spec = create_spec(&format!("drop-{aircraft}"), CommandAction::ReleaseCargo);
+            let execution = create_transition(aircraft, &spec, CommandState::Executed, 1);
+            writer.commit_writes(&[create_submission(aircraft, &spec, "night"), execution]).unwrap();
+            let values =
+                [format!("mavlink/{aircraft}"), "shared".into()].map(|key| StoredValue::encode_json(key, &aircraft));
+            let edits = vec![ValueEdit::Put(values.into())];
+            writer.commit_transaction(&Transaction { edits, ..Transaction::default() }).unwrap();
+        }
+        directory
+    });
+    let (output, aircraft_sets) = (tempfile::tempdir().unwrap(), [[0, 1].into(), [2].into()]);
+    let sources = [0, 1].map(|index| (directories[index].path(), &aircraft_sets[index]));
+    merge_journals(&sources, FleetId(1), output.path()).unwrap();
+    assert!(!is_accepted(output.path(), Some(2), "own"));
+    assert_eq!(count_journal_commands(output.path()).unwrap().0, [(0, 1), (1, 1), (2, 1)].into());
+
+    let (_writer, reader) =
+        (JournalWriter::open_journal(output.path()), JournalReader::open_journal(output.path()).unwrap());
+    let view = reader.begin_read().unwrap();
+    let commands = view.list_changes(0, 9).unwrap();
+    assert!(commands.is_sorted_by(|earlier, later| earlier.event_id < later.event_id), "{commands:?}");
+    assert!(commands.iter().all(|command| (command.state, command.position) == (CommandState::Executed, Some(1))));
+    assert_eq!([2, 3].map(|aircraft| view.read_chain(aircraft, Process::CARGO).unwrap().head.is_some()), [true, false]);
+    let values = ["mavlink/2", "mavlink/3", "shared"].map(|key| view.decode_value::<u32>(key).unwrap());
+    assert_eq!(values, [Some(2), None, Some(1)]);
+}
