@@ -14,6 +14,7 @@ use tokio::time::timeout;
 
 use super::Membership;
 
+/// TCP's handshake and the authentication each take one round trip, and each has this timeout.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_millis(500);
 const MAX_FRAME_BYTES: usize = 256 << 20;
 
@@ -43,12 +44,10 @@ pub struct Connection {
 
 impl Connection {
     pub async fn connect_to_peer(membership: &Membership, peer_index: usize) -> Result<Self> {
-        let connect = async {
-            let mut stream = BufStream::new(TcpStream::connect(membership.replicas[peer_index].address).await?);
-            stream.write_u8(membership.own_index as u8).await?;
-            Self::authenticate_peer(membership, stream, peer_index).await
-        };
-        timeout(HANDSHAKE_TIMEOUT, connect).await?
+        let connect = TcpStream::connect(membership.replicas[peer_index].address);
+        let mut stream = BufStream::new(timeout(HANDSHAKE_TIMEOUT, connect).await??);
+        stream.write_u8(membership.own_index as u8).await?;
+        timeout(HANDSHAKE_TIMEOUT, Self::authenticate_peer(membership, stream, peer_index)).await?
     }
 
     pub async fn accept_peer(membership: &Membership, stream: TcpStream) -> Result<Self> {
@@ -83,7 +82,7 @@ impl Connection {
         // Both sides prove the key before either allocates memory for a frame.
         connection.write_mac(&[]).await?;
         connection.flush_frames().await?;
-        connection.verify_mac(&[]).await?;
+        connection.verify_mac(&[], HANDSHAKE_TIMEOUT).await?;
         Ok(connection)
     }
 
@@ -102,25 +101,34 @@ impl Connection {
         Ok(self.stream.flush().await?)
     }
 
-    pub async fn read_frame<T: DeserializeOwned>(&mut self, read_timeout: Duration) -> Result<T> {
-        let read = async {
-            let byte_count = self.stream.read_u32_le().await? as usize;
-            ensure!(byte_count <= MAX_FRAME_BYTES, "a frame has {byte_count} bytes; the limit is {MAX_FRAME_BYTES}");
-            let mut payload = vec![0; byte_count];
-            self.stream.read_exact(&mut payload).await?;
-            self.verify_mac(&payload).await?;
-            Ok(postcard::from_bytes(&payload)?)
-        };
-        timeout(read_timeout, read).await.with_context(|| format!("no frame arrived within {read_timeout:?}"))?
+    /// Fails if no byte arrives for `idle_timeout`. A large frame on a slow link may take any time.
+    pub async fn read_frame<T: DeserializeOwned>(&mut self, idle_timeout: Duration) -> Result<T> {
+        let mut length = [0; 4];
+        self.read_bytes(&mut length, idle_timeout).await?;
+        let byte_count = u32::from_le_bytes(length) as usize;
+        ensure!(byte_count <= MAX_FRAME_BYTES, "a frame has {byte_count} bytes; the limit is {MAX_FRAME_BYTES}");
+        let mut payload = vec![0; byte_count];
+        self.read_bytes(&mut payload, idle_timeout).await?;
+        self.verify_mac(&payload, idle_timeout).await?;
+        Ok(postcard::from_bytes(&payload)?)
+    }
+
+    async fn read_bytes(&mut self, mut buffer: &mut [u8], idle_timeout: Duration) -> Result<()> {
+        while !buffer.is_empty() {
+            let result = timeout(idle_timeout, self.stream.read_buf(&mut buffer)).await;
+            let byte_count = result.with_context(|| format!("nothing arrived for {idle_timeout:?}"))??;
+            ensure!(byte_count > 0, "the peer has closed the connection");
+        }
+        Ok(())
     }
 
     async fn write_mac(&mut self, payload: &[u8]) -> Result<()> {
         Ok(self.stream.write_all(self.sending.compute_next_mac(payload).as_bytes()).await?)
     }
 
-    async fn verify_mac(&mut self, payload: &[u8]) -> Result<()> {
+    async fn verify_mac(&mut self, payload: &[u8], idle_timeout: Duration) -> Result<()> {
         let mut mac = [0; blake3::OUT_LEN];
-        self.stream.read_exact(&mut mac).await?;
+        self.read_bytes(&mut mac, idle_timeout).await?;
         // `Hash` compares in constant time.
         ensure!(self.receiving.compute_next_mac(payload) == mac, AuthenticationFailure);
         Ok(())

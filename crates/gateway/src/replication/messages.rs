@@ -22,6 +22,8 @@ pub enum Body {
         term: u64,
         applied: LogPosition,
     },
+    /// A Raft message with log entries. These keep their order, and all other messages may overtake them.
+    RaftAppend(Vec<u8>),
 }
 
 pub struct Download {

@@ -24,7 +24,15 @@ const LEASE_NS: i64 = (ELECTION_TICKS.start as i64 - 1) * TICK_NS;
 const ABSENCE_NS: i64 = 1000 * MILLISECOND_NS;
 /// A leader appends an empty entry after this time without a commit, so that an idle group notices a failed disk.
 const IDLE_ENTRY_INTERVAL_NS: i64 = 1000 * MILLISECOND_NS;
-const MAX_MESSAGE_BYTES: u64 = 1 << 20;
+const MAX_MESSAGE_BYTES: u64 = 64 << 10;
+/// The library repeats its first append to a follower for each answer to a heartbeat, also while that append is still on
+/// the link. Repetitions are therefore limited to 1 Mbit/s.
+const REPETITION_NS_PER_BYTE: i64 = 8000;
+const MAX_REPETITION_DELAY_NS: i64 = 10_000 * MILLISECOND_NS;
+/// The part of a measured round trip that [`ELECTION_TICKS`] covers. It includes the wait for the peer's tick.
+const COVERED_ROUND_TRIP_NS: i64 = 4 * TICK_NS;
+/// How much one status can raise the estimate of a round trip, since a pause delays a few statuses by any time.
+const MAX_ROUND_TRIP_STEP_NS: i64 = MILLISECOND_NS;
 const MAX_IN_FLIGHT_MESSAGES: usize = 64;
 /// A peer that downloads the journal then needs every entry that was added during the download.
 const DOWNLOAD_RETENTION_FACTOR: usize = 8;
@@ -44,6 +52,16 @@ struct Peer {
     status: Option<(Status, i64)>,
     /// The term in which this replica, as the leader, found the peer's committed entries in its own log.
     admitted_term: Option<u64>,
+    /// The position before the entries of the last append to it, and when that append may be repeated.
+    last_append: Option<(LogPosition, i64)>,
+    round_trip_ns: Option<i64>,
+}
+
+impl Peer {
+    /// Returns how much longer than usual an election with this peer must wait, for a request and its answer.
+    fn get_election_extension_ns(&self) -> i64 {
+        2 * (self.round_trip_ns.unwrap_or(0).min(ABSENCE_NS) - COVERED_ROUND_TRIP_NS).max(0)
+    }
 }
 
 pub struct Replica {
@@ -58,6 +76,8 @@ pub struct Replica {
     peers: Vec<Peer>,
     announced_term: u64,
     next_campaign_ns: i64,
+    /// How much time the election timer has yet to skip, because of long round trips.
+    election_delay_ns: i64,
     last_commit_ns: Option<i64>,
     disk: DiskMonitor,
     /// A follower with a stalled disk takes no part in Raft, which bounds the writes that wait in memory.
@@ -101,6 +121,7 @@ impl Replica {
             peers: vec![Peer::default(); config.replica_count],
             announced_term: 0,
             next_campaign_ns: now_ns,
+            election_delay_ns: 0,
             last_commit_ns: None,
             disk: DiskMonitor::default(),
             is_suspended: false,
@@ -153,11 +174,11 @@ impl Replica {
 
     /// Returns the time before which a peer supports no other leader.
     pub fn get_lease_end_ns(&self) -> Option<i64> {
-        let statuses = self.peers.iter().filter_map(|peer| Some(peer.status?.0));
-        statuses
-            .filter(|status| status.term == self.get_term())
-            .filter_map(|status| Some(status.echoed_ns? + LEASE_NS))
-            .max()
+        let get_end_ns = |peer: &Peer| {
+            let (status, _) = peer.status.filter(|(status, _)| status.term == self.get_term())?;
+            Some(status.echoed_ns? + LEASE_NS + peer.get_election_extension_ns() * 3 / 4)
+        };
+        self.peers.iter().filter_map(get_end_ns).max()
     }
 
     /// Drops `data` unless this replica leads `term`.
@@ -191,6 +212,7 @@ impl Replica {
         if is_idle && self.config.replica_count > 1 {
             self.propose_entry(self.get_term(), Vec::new());
         }
+        self.slow_election_timer(now_ns);
         let may_campaign = self.is_electable(self.get_last_position()) && is_synced && now_ns >= self.next_campaign_ns;
         if !self.is_leading() && !may_campaign {
             // A follower ignores candidates until this counter shows that its leader is silent.
@@ -205,6 +227,10 @@ impl Replica {
 
     pub fn handle_envelope(&mut self, sender: usize, envelope: Envelope, now_ns: i64) {
         if self.peers[sender].boot != Some(envelope.sender_boot) {
+            // A boot's statuses precede its appends, so this append is from an earlier boot.
+            if matches!(envelope.body, Body::RaftAppend(_)) {
+                return;
+            }
             self.peers[sender] = Peer { boot: Some(envelope.sender_boot), ..Peer::default() };
             self.node.raft.msgs.retain(|message| message.to != convert_to_id(sender));
             self.send_status(sender, now_ns);
@@ -213,7 +239,7 @@ impl Replica {
             _ if envelope.receiver_boot != Some(self.boot) => {}
             Body::Status(status) => self.handle_status(sender, status, now_ns),
             _ if !self.is_participating() || self.is_suspended => {}
-            Body::Raft(bytes) => {
+            Body::Raft(bytes) | Body::RaftAppend(bytes) => {
                 let Ok(message) = Message::parse_from_bytes(&bytes) else { return };
                 let is_candidacy =
                     matches!(message.msg_type, MessageType::MsgRequestPreVote | MessageType::MsgRequestVote);
@@ -243,7 +269,7 @@ impl Replica {
         self.node.on_persist_ready(number);
         self.node.advance_apply_to(applied_index);
         while let Some((_, message)) = self.unsynced_messages.pop_front_if(|(awaited, _)| *awaited <= number) {
-            self.send_raft_message(&message);
+            self.send_raft_message(&message, now_ns);
         }
     }
 
@@ -267,6 +293,18 @@ impl Replica {
 
     fn is_leading(&self) -> bool {
         self.node.raft.state == StateRole::Leader
+    }
+
+    /// Takes back some ticks of the election timer, so that its timeout exceeds the round trip to the nearest peer.
+    fn slow_election_timer(&mut self, now_ns: i64) {
+        let present =
+            self.peers.iter().filter(|peer| peer.status.is_some_and(|(_, time_ns)| now_ns - time_ns < ABSENCE_NS));
+        let extension_ns = present.map(Peer::get_election_extension_ns).min().unwrap_or(0);
+        self.election_delay_ns += TICK_NS * extension_ns / (ELECTION_TICKS.start as i64 * TICK_NS + extension_ns);
+        if self.election_delay_ns >= TICK_NS {
+            self.election_delay_ns -= TICK_NS;
+            self.node.raft.election_elapsed = self.node.raft.election_elapsed.saturating_sub(1);
+        }
     }
 
     fn has_commit_since(&self, time_ns: i64) -> bool {
@@ -357,7 +395,11 @@ impl Replica {
     }
 
     fn handle_status(&mut self, sender: usize, status: Status, now_ns: i64) {
-        self.peers[sender].status = Some((status, now_ns));
+        let peer = &mut self.peers[sender];
+        peer.status = Some((status, now_ns));
+        let max_round_trip_ns = peer.round_trip_ns.map(|round_trip_ns| round_trip_ns + MAX_ROUND_TRIP_STEP_NS);
+        peer.round_trip_ns =
+            status.echoed_ns.map(|echoed_ns| now_ns - echoed_ns).into_iter().chain(max_round_trip_ns).min();
         let term = self.get_term();
         if self.is_participating() && status.term > term {
             self.node.raft.become_follower(status.term, INVALID_ID);
@@ -373,7 +415,7 @@ impl Replica {
         if self.peers[sender].admitted_term.replace(term) != Some(term) {
             // The library never lowers its record of what a follower holds, which an earlier boot may have raised.
             let mut progress = Progress::new(common.index + 1, MAX_IN_FLIGHT_MESSAGES);
-            progress.recent_active = true;
+            (progress.recent_active, self.peers[sender].last_append) = (true, None);
             *self.node.raft.mut_prs().get_mut(convert_to_id(sender)).expect("every peer is a voter") = progress;
             self.node.raft.msgs.retain(|message| message.to != convert_to_id(sender));
             self.node.raft.send_append(convert_to_id(sender));
@@ -388,7 +430,7 @@ impl Replica {
             if message.msg_type == MessageType::MsgAppendResponse {
                 self.unsynced_messages.push_back((number, message));
             } else {
-                self.send_raft_message(&message);
+                self.send_raft_message(&message, now_ns);
             }
         }
         for read in ready.take_read_states() {
@@ -421,13 +463,27 @@ impl Replica {
         self.node.skip_bcast_commit(log.last_index() > log.committed + 2);
     }
 
-    fn send_raft_message(&mut self, message: &Message) {
+    fn send_raft_message(&mut self, message: &Message, now_ns: i64) {
         use MessageType::{MsgAppend, MsgHeartbeat, MsgReadIndexResp};
         let receiver = message.to as usize - 1;
         let needs_admission = matches!(message.msg_type, MsgAppend | MsgHeartbeat | MsgReadIndexResp);
-        if !needs_admission || self.peers[receiver].admitted_term == Some(message.term) {
-            self.send_body(receiver, Body::Raft(message.write_to_bytes().expect("a message has no required field")));
+        let peer = &mut self.peers[receiver];
+        if needs_admission && peer.admitted_term != Some(message.term) {
+            return;
         }
+        if message.msg_type == MsgAppend && !message.entries.is_empty() {
+            let position = LogPosition { term: message.log_term, index: message.index };
+            if peer.last_append.is_some_and(|(last, repetition_ns)| last == position && now_ns < repetition_ns) {
+                return;
+            }
+            let delay_ns = (i64::from(message.compute_size()) * REPETITION_NS_PER_BYTE).min(MAX_REPETITION_DELAY_NS);
+            peer.last_append = Some((position, now_ns + delay_ns));
+        }
+        let bytes = message.write_to_bytes().expect("a message has no required field");
+        self.send_body(
+            receiver,
+            if message.msg_type == MsgAppend { Body::RaftAppend(bytes) } else { Body::Raft(bytes) },
+        );
     }
 
     fn create_status(&self, now_ns: i64) -> Status {

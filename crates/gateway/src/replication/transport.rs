@@ -1,4 +1,6 @@
-//! The connections between replicas: one in each direction for messages, and one for each download of the journal.
+//! The connections between replicas: two in each direction, and one for each download of the journal.
+//!
+//! Log entries have their own connection, since a heartbeat that waited behind them on a slow link would cause an election.
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -13,7 +15,7 @@ use tokio::sync::{Semaphore, mpsc};
 
 use super::Membership;
 use super::connection::{AuthenticationFailure, Connection};
-use super::messages::Envelope;
+use super::messages::{Body, Envelope};
 use super::service::{Event, EventSender};
 use crate::api::ApiError;
 use crate::inbox::{Operation, Relay, Reply, TimedStatus};
@@ -22,8 +24,11 @@ use crate::journal::{JournalReader, SnapshotChunk};
 const RECONNECT_INTERVAL: Duration = Duration::from_millis(50);
 /// A replica sends on each tick. A new connection after this time avoids TCP's backoff at the end of a partition.
 const MESSAGE_TIMEOUT: Duration = Duration::from_secs(1);
-const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(10);
+/// For the connections that may fill their link.
+const TRANSFER_TIMEOUT: Duration = Duration::from_secs(10);
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_QUEUED_MESSAGES: usize = 16_384;
+const MAX_QUEUED_APPENDS: usize = 1024;
 const MAX_QUEUED_CHUNKS: usize = 4;
 const MAX_CONNECTIONS: usize = 64;
 
@@ -48,14 +53,16 @@ pub enum PeerMessage {
 
 /// The first frame of a connection.
 #[derive(Serialize, Deserialize)]
-enum Purpose {
+pub(super) enum Purpose {
     Messages,
     Download,
+    /// Its frames are `Option<Envelope>`, where `None` only keeps the connection alive.
+    Appends,
 }
 
 pub struct Transport {
-    /// By replica index, with `None` for this replica.
-    queues: Vec<Option<mpsc::Sender<PeerMessage>>>,
+    /// The queues of messages and of appends by replica index, with `None` for this replica.
+    queues: Vec<Option<(mpsc::Sender<PeerMessage>, mpsc::Sender<Envelope>)>>,
 }
 
 impl Transport {
@@ -63,9 +70,10 @@ impl Transport {
     pub fn start_tasks(membership: &Arc<Membership>, data_directory: PathBuf, events: &EventSender) -> Result<Self> {
         let mut queues = vec![None; membership.count_replicas()];
         for index in membership.iter_peers() {
-            let (sender, receiver) = mpsc::channel(MAX_QUEUED_MESSAGES);
-            queues[index] = Some(sender);
-            tokio::spawn(maintain_connection(membership.clone(), index, receiver, events.clone()));
+            let (message_sender, messages) = mpsc::channel(MAX_QUEUED_MESSAGES);
+            let (append_sender, appends) = mpsc::channel(MAX_QUEUED_APPENDS);
+            queues[index] = Some((message_sender, append_sender));
+            tokio::spawn(maintain_connections(membership.clone(), index, messages, appends, events.clone()));
         }
         if membership.count_replicas() > 1 {
             let address = membership.replicas[membership.own_index].address;
@@ -79,27 +87,37 @@ impl Transport {
 
     /// The message is lost if the connection is down or breaks. [`Event::Connected`] follows when it is back.
     pub fn send_message(&self, receiver: usize, message: PeerMessage) {
-        // Datagrams may be lost, so they leave half of the queue to the other messages.
-        let reserved_count = if matches!(message, PeerMessage::Relay(_)) { MAX_QUEUED_MESSAGES / 2 } else { 0 };
-        if let Some(queue) = self.queues[receiver].as_ref().filter(|queue| queue.capacity() > reserved_count) {
-            let _ = queue.try_send(message);
+        let Some((messages, appends)) = &self.queues[receiver] else { return };
+        match message {
+            PeerMessage::Replica(envelope @ Envelope { body: Body::RaftAppend(_), .. }) => {
+                _ = appends.try_send(envelope)
+            }
+            // Datagrams may be lost, so they leave half of the queue to the other messages.
+            PeerMessage::Relay(_) if messages.capacity() <= MAX_QUEUED_MESSAGES / 2 => {}
+            message => _ = messages.try_send(message),
         }
     }
 }
 
-async fn maintain_connection(
+/// Both connections end together, so that the appends don't wait for TCP's backoff after a partition either.
+async fn maintain_connections(
     membership: Arc<Membership>,
     peer_index: usize,
-    mut queue: mpsc::Receiver<PeerMessage>,
+    mut messages: mpsc::Receiver<PeerMessage>,
+    mut appends: mpsc::Receiver<Envelope>,
     events: EventSender,
 ) {
     let mut has_warned = false;
     loop {
-        match Connection::connect_to_peer(&membership, peer_index).await {
-            Ok(connection) => {
+        let connect = || Connection::connect_to_peer(&membership, peer_index);
+        match tokio::try_join!(connect(), connect()) {
+            Ok((message_connection, append_connection)) => {
                 has_warned = false;
                 events.send_event(Event::Connected(peer_index));
-                let _ = send_messages(connection, &mut queue).await;
+                tokio::select! {
+                    _ = send_messages(message_connection, &mut messages) => {}
+                    _ = send_appends(append_connection, &mut appends) => {}
+                }
             }
             Err(error) if error.is::<AuthenticationFailure>() && !has_warned => {
                 has_warned = true;
@@ -111,7 +129,7 @@ async fn maintain_connection(
             Err(_) => {}
         }
         tokio::time::sleep(RECONNECT_INTERVAL).await;
-        while queue.try_recv().is_ok() {}
+        while messages.try_recv().is_ok() || appends.try_recv().is_ok() {}
     }
 }
 
@@ -125,6 +143,18 @@ async fn send_messages(mut connection: Connection, queue: &mut mpsc::Receiver<Pe
         }
     }
     Ok(())
+}
+
+async fn send_appends(mut connection: Connection, queue: &mut mpsc::Receiver<Envelope>) -> Result<()> {
+    SockRef::from(connection.get_socket()).set_tcp_user_timeout(Some(TRANSFER_TIMEOUT))?;
+    connection.write_frame(&Purpose::Appends).await?;
+    loop {
+        if queue.is_empty() {
+            connection.flush_frames().await?;
+        }
+        let envelope = tokio::time::timeout(KEEPALIVE_INTERVAL, queue.recv()).await.ok();
+        connection.write_frame(&envelope.map(|envelope| envelope.context("the queue is closed")).transpose()?).await?;
+    }
 }
 
 async fn accept_connections(
@@ -156,17 +186,24 @@ async fn serve_connection(
 ) -> Result<()> {
     let mut connection = Connection::accept_peer(membership, stream).await?;
     let sender = connection.peer_index;
-    if let Purpose::Download = connection.read_frame(MESSAGE_TIMEOUT).await? {
-        return upload_journal(connection, data_directory, events.clone()).await;
-    }
-    events.send_event(Event::Connected(sender));
-    loop {
-        events.send_event(Event::Message { sender, message: connection.read_frame(MESSAGE_TIMEOUT).await? });
+    match connection.read_frame(MESSAGE_TIMEOUT).await? {
+        Purpose::Download => upload_journal(connection, data_directory, events.clone()).await,
+        Purpose::Appends => loop {
+            if let Some(envelope) = connection.read_frame(TRANSFER_TIMEOUT).await? {
+                events.send_event(Event::Message { sender, message: PeerMessage::Replica(envelope) });
+            }
+        },
+        Purpose::Messages => {
+            events.send_event(Event::Connected(sender));
+            loop {
+                events.send_event(Event::Message { sender, message: connection.read_frame(MESSAGE_TIMEOUT).await? });
+            }
+        }
     }
 }
 
 async fn upload_journal(mut connection: Connection, data_directory: PathBuf, events: EventSender) -> Result<()> {
-    SockRef::from(connection.get_socket()).set_tcp_user_timeout(Some(DOWNLOAD_TIMEOUT))?;
+    SockRef::from(connection.get_socket()).set_tcp_user_timeout(Some(TRANSFER_TIMEOUT))?;
     let (sender, mut chunks) = mpsc::channel(MAX_QUEUED_CHUNKS);
     tokio::task::spawn_blocking(move || {
         let reader = JournalReader::open_journal(&data_directory);
@@ -190,7 +227,7 @@ pub fn download_journal(membership: Arc<Membership>, source: usize) -> mpsc::Rec
             let mut connection = Connection::connect_to_peer(&membership, source).await?;
             connection.write_frame(&Purpose::Download).await?;
             connection.flush_frames().await?;
-            while sender.send(Ok(connection.read_frame(DOWNLOAD_TIMEOUT).await?)).await.is_ok() {}
+            while sender.send(Ok(connection.read_frame(TRANSFER_TIMEOUT).await?)).await.is_ok() {}
             anyhow::Ok(())
         };
         if let Err(error) = download.await {

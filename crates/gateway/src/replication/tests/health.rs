@@ -5,16 +5,16 @@ use super::*;
 const SECOND_NS: i64 = 1000 * MILLISECOND_NS;
 
 impl Simulation {
-    fn run_for_seconds(&mut self, duration_s: i64) {
+    pub(super) fn run_for_seconds(&mut self, duration_s: i64) {
         (0..duration_s * SECOND_NS / STEP_NS).for_each(|_| self.run_step());
     }
 
-    fn get_replica(&self, index: usize) -> &Replica {
+    pub(super) fn get_replica(&self, index: usize) -> &Replica {
         self.hosts[index].replica.as_ref().unwrap()
     }
 
     /// Returns the leader, and then the other two.
-    fn find_roles(&self) -> [usize; 3] {
+    pub(super) fn find_roles(&self) -> [usize; 3] {
         [0, 1, 2].map(|offset| (self.find_leader().unwrap() + offset) % 3)
     }
 

@@ -1,6 +1,7 @@
 //! Three replicas under virtual time, with seeded faults.
 
 mod health;
+mod links;
 
 use std::collections::{HashMap, VecDeque};
 
@@ -52,12 +53,18 @@ struct Host {
     busy_ns: i64,
 }
 
+/// Each envelope has the earliest time of its arrival.
+type Link = VecDeque<(i64, Envelope)>;
+
 struct Simulation {
     random: Xoshiro256PlusPlus,
     now_ns: i64,
     hosts: [Host; 3],
-    /// By sender and receiver.
-    links: [[VecDeque<Envelope>; 3]; 3],
+    /// By sender and receiver: the connection of the messages, and that of the appends.
+    links: [[[Link; 2]; 3]; 3],
+    latency_ns: i64,
+    /// The time that each byte of an append occupies its connection.
+    append_ns_per_byte: i64,
     is_cut: [[bool; 3]; 3],
     /// For each epoch, the longest state that a replica has shown in it.
     shown: HashMap<u64, Vec<u64>>,
@@ -68,6 +75,7 @@ struct Simulation {
     download_count: u32,
     has_slow_disks: bool,
     is_idle: bool,
+    retained_bytes: usize,
 }
 
 impl Simulation {
@@ -77,6 +85,8 @@ impl Simulation {
             now_ns: 0,
             hosts: Default::default(),
             links: Default::default(),
+            latency_ns: 0,
+            append_ns_per_byte: 0,
             is_cut: Default::default(),
             shown: HashMap::new(),
             is_lossless,
@@ -84,13 +94,15 @@ impl Simulation {
             download_count: 0,
             has_slow_disks: false,
             is_idle: false,
+            retained_bytes: 2048,
         };
         simulation.end_faults();
         simulation
     }
 
     fn start_host(&mut self, index: usize) {
-        let (config, host) = (ReplicaConfig { index, replica_count: 3, retained_bytes: 2048 }, &mut self.hosts[index]);
+        let (config, host) =
+            (ReplicaConfig { index, replica_count: 3, retained_bytes: self.retained_bytes }, &mut self.hosts[index]);
         host.replica = Some(Replica::new(config, host.disk.log.clone(), self.random.random(), self.now_ns));
         host.jobs.clear();
     }
@@ -181,9 +193,11 @@ impl Simulation {
         let (now_ns, host) = (self.now_ns, &mut self.hosts[index]);
         let replica = host.replica.as_mut().unwrap();
         for sender in 0..3 {
-            let link = &mut self.links[sender][index];
-            for envelope in link.drain(..self.random.random_range(0..=link.len())) {
-                replica.handle_envelope(sender, envelope, now_ns);
+            for link in &mut self.links[sender][index] {
+                let due_count = link.partition_point(|&(arrival_ns, _)| arrival_ns <= now_ns);
+                for (_, envelope) in link.drain(..self.random.random_range(0..=due_count)) {
+                    replica.handle_envelope(sender, envelope, now_ns);
+                }
             }
         }
         if (now_ns + index as i64 * STEP_NS) % TICK_NS == 0 {
@@ -203,7 +217,12 @@ impl Simulation {
         for output in replica.take_outputs(now_ns) {
             match output {
                 Output::Send { receiver, .. } if self.is_cut[index][receiver] || self.random.random_bool(0.01) => {}
-                Output::Send { receiver, envelope } => self.links[index][receiver].push_back(envelope),
+                Output::Send { receiver, envelope } => {
+                    let byte_count = if let Body::RaftAppend(bytes) = &envelope.body { bytes.len() } else { 0 };
+                    let link = &mut self.links[index][receiver][usize::from(byte_count > 0)];
+                    let start_ns = link.back().map_or(0, |&(arrival_ns, _)| arrival_ns).max(now_ns + self.latency_ns);
+                    link.push_back((start_ns + byte_count as i64 * self.append_ns_per_byte, envelope));
+                }
                 Output::Readable(number) => {
                     assert!(
                         !self.is_lossless || host.disk.values.len() >= self.read_lengths[number as usize],
