@@ -4,7 +4,7 @@
 //! less than the timeout that makes a process silent, so it raises none.
 
 use gerrow_law::{Envelope, Field, LawDescription, Samples, SensorFlags, Setpoints};
-use gerrow_protocol::message::FrameRecord;
+use gerrow_protocol::message::{FrameRecord, LaneReport};
 use gerrow_protocol::uplink::{AircraftMode, AircraftStatus, Gap, GapCause, Health, ProcessStatus};
 use gerrow_record::{CommandAction, Frame, Process, Role};
 
@@ -116,6 +116,7 @@ pub fn describe_aircraft(summary: Aircraft, status: &AircraftStatus, law: &LawDe
     let current = summary.setpoints.or(Some(law.initial_setpoints));
     let name_range = |action: CommandAction| Some((action.to_string(), compute_range(&law.envelope, action, current)?));
     let output = match status.mode {
+        _ if is_surface_silent(status) => None,
         AircraftMode::SafeState => Some(&*law.safe_output),
         _ => record.map(|record| &*record.output),
     };
@@ -168,11 +169,13 @@ fn get_sensor_flags(status: &AircraftStatus) -> SensorFlags {
 }
 
 fn describe_fault(status: &AircraftStatus, process: Process) -> &'static str {
-    let flags = get_sensor_flags(status);
+    let flags = status.surfaces.as_ref().map(LaneReport::get_sensor_faults).unwrap_or_default();
     match process.get_role() {
+        Role::Sensor(index) if flags.absent >> index & 1 == 1 => "is faulty: no output has its samples",
         Role::Sensor(index) if flags.invalid >> index & 1 == 1 => "is faulty: its samples are invalid",
         Role::Sensor(index) if flags.frozen >> index & 1 == 1 => "is faulty: its values are frozen",
         Role::Sensor(_) => "is faulty: it disagrees with the other sensors",
+        Role::Surfaces => "is faulty: it gets no report from the surface",
         _ => "is faulty",
     }
 }
@@ -230,9 +233,15 @@ pub fn is_uplink_down(status: &AircraftStatus) -> bool {
     heard_count > 0 && status.unresponsive.len() == heard_count
 }
 
+fn is_surface_silent(status: &AircraftStatus) -> bool {
+    status.surfaces.as_ref().is_some_and(|report| report.is_surface_silent)
+}
+
 fn explain_safe_state(status: &AircraftStatus) -> &'static str {
-    // A law fails on every channel when no sensor is left, so the sensors come first.
-    if count_healthy(status, &Process::SENSORS) == 0 {
+    // A law fails on every channel when no sensor is left, so the sensors come before the channels.
+    if is_surface_silent(status) {
+        "the surface does not report, so its output is unknown"
+    } else if count_healthy(status, &Process::SENSORS) == 0 {
         "no healthy sensor"
     } else if count_healthy(status, &Process::CHANNELS) < 2 {
         "fewer than two healthy channels"

@@ -13,7 +13,7 @@ use crate::disagreement::{DisagreementMonitor, create_mask};
 use crate::{FieldRange, Fields, Samples, SensorFlags, Values};
 
 /// Increment it with each change of behavior. A record replays with the revision that flew it.
-pub(crate) const SELECTION_VERSION: u32 = 1;
+pub(crate) const SELECTION_VERSION: u32 = 2;
 
 /// Below 0.5, so that after one wrong selection the prediction is still nearer the healthy sensor.
 const PREDICTION_GAIN: f32 = 0.3;
@@ -49,7 +49,8 @@ impl Selector {
     pub(crate) fn select_values<S: Fields>(&mut self, samples: &Samples, version: u32) -> Option<(S, SensorFlags)> {
         let valid_samples =
             samples.each_ref().map(|sample| sample.as_deref().filter(|values| S::accepts_values(values)));
-        self.update_histories(valid_samples);
+        let frozen_count = self.count_frozen();
+        self.update_histories(valid_samples, version);
 
         let mut flags = SensorFlags::default();
         let mut candidates = [None; 3];
@@ -62,6 +63,13 @@ impl Selector {
         }
         if candidates.iter().all(Option::is_none) {
             return None;
+        }
+        // The prediction has followed the sensor that is now known to be frozen, so it is no evidence against the last one.
+        if version >= 2
+            && self.count_frozen() > frozen_count
+            && let [only] = candidates.iter().flatten().collect::<ArrayVec<_, 3>>()[..]
+        {
+            (self.prediction, self.monitor) = (only.iter().copied().collect(), DisagreementMonitor::default());
         }
         let was_trusted = self.monitor.is_prediction_trusted();
         if version >= 1 {
@@ -84,16 +92,22 @@ impl Selector {
         Some((S::from_values(&selection)?, flags))
     }
 
-    fn update_histories(&mut self, valid_samples: [Option<&[f32]>; 3]) {
+    fn count_frozen(&self) -> usize {
+        self.histories.iter().filter(|history| history.is_frozen()).count()
+    }
+
+    fn update_histories(&mut self, valid_samples: [Option<&[f32]>; 3], version: u32) {
         let hashes = valid_samples.map(|sample| sample.map(hash_values));
         let sample_count = hashes.iter().flatten().count();
         let repeated_count =
             self.histories.iter().zip(hashes).filter(|(history, hash)| *hash == Some(history.sample_hash)).count();
+        // A frame in which no sample changes is no evidence either way, since sensors may update at a lower rate.
+        let has_evidence = if version >= 2 { sample_count > repeated_count } else { sample_count > 1 };
         for (history, hash) in self.histories.iter_mut().zip(hashes) {
             let Some(sample_hash) = hash else { continue };
             if sample_hash != history.sample_hash {
                 *history = SensorHistory { sample_hash, repeat_count: 0 };
-            } else if sample_count > 1 && !history.is_frozen() {
+            } else if has_evidence && !history.is_frozen() {
                 // A second constant sensor is evidence that the quantities themselves are constant.
                 history.repeat_count = if repeated_count == 1 { history.repeat_count + 1 } else { 0 };
             }

@@ -85,3 +85,16 @@ fn record_without_a_selection_version_replays_with_the_first_selection() {
     assert_eq!((step.sensor_flags.used, step.sensor_flags.disagreeing), (0b110, 0));
     assert!(step.output[0] < 0.0, "the first selection follows the biased sensor and descends");
 }
+
+#[test]
+fn slow_sensor_that_has_left_a_frozen_one_is_no_suspect() {
+    let (mut channel, mut flags) = (Channel::new(create_reference_law()), Default::default());
+    let setpoints = channel.law.get_description().initial_setpoints;
+    for frame in 0..60 {
+        let create_sample = |altitude_m| [altitude_m, 90.0, 150.0, 0.0, 3.0, 0.0, 0.0, 0.0].into_iter().collect();
+        let samples = [Some(3000.0), Some(3000.0 - (frame / 5 * 5) as f32), None].map(|value| value.map(create_sample));
+        let step = channel.law.compute_step(&channel.state.clone(), &samples, &setpoints, &mut channel.state);
+        flags = step.unwrap().sensor_flags;
+    }
+    assert_eq!([flags.used, flags.frozen, flags.disagreeing], [0b010, 0b001, 0]);
+}

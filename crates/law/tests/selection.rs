@@ -137,3 +137,13 @@ proptest! {
         prop_assert!((selection[1] - angle_deg).rem_euclid(360.0) <= 1.001);
     }
 }
+
+#[test]
+fn frozen_sensor_beside_one_slower_sensor_is_left_out() {
+    for interval_frames in [2, 5] {
+        let mut channel = Channel::new();
+        let select_step = |index: u32| channel.try_select([&[0.0, 0.0], &[(index / interval_frames) as f32, 0.0], &[]]);
+        let step = (0..=10 * interval_frames).map(select_step).last().unwrap().unwrap();
+        assert_eq!(step.sensor_flags, SensorFlags { used: 0b010, invalid: 0, frozen: 0b001, disagreeing: 0 });
+    }
+}

@@ -11,7 +11,7 @@ use crate::SAFE_STATE_MISSED_FRAMES;
 use crate::config::BootId;
 use crate::message::Condition::{self, *};
 use crate::message::ObservedChange::{self, *};
-use crate::message::{Message, Observation, ObservationPage};
+use crate::message::{Message, Observation, ObservationPage, SensorFaults};
 use crate::node::Action;
 
 const RETAINED_OBSERVATIONS: usize = 256;
@@ -29,6 +29,10 @@ const MAX_RUN_FRAMES: u64 = 3000;
 /// A peer causes this many observations at once, and then one in each interval, so a liar can't evict the others.
 const BURST_OBSERVATIONS: u16 = 32;
 const OBSERVATION_INTERVAL_FRAMES: u16 = 500;
+/// A sensor's fault is reported for this many applied records, which outlasts several heartbeats.
+const SENSOR_FAULT_RECORDS: u8 = 75;
+/// A sensor is absent once this many applied records in a row lack its sample. A late one is awaited in every 16th.
+const ABSENT_SENSOR_RECORDS: u8 = 50;
 
 #[derive(Clone, Debug, Default)]
 pub struct Observer {
@@ -52,6 +56,10 @@ pub struct Observer {
     boots: [Option<BootId>; Process::PEER_COUNT],
     /// A leaky bucket for each subject, which loses 1 in each frame.
     bucket_levels: [u16; Process::PEER_COUNT],
+    /// For invalid, frozen and disagreeing samples, and each sensor, the records for which that is still reported.
+    sensor_fault_counts: [[u8; 3]; 3],
+    /// For each sensor, the latest records in a row without its sample.
+    absent_counts: [u8; 3],
     retained: VecDeque<Observation>,
     oldest_index: u64,
     unsent_index: u64,
@@ -121,6 +129,7 @@ impl Observer {
                         self.missed_run = Some((first, frame, frame.count_since(first)));
                     }
                     let masks = [sensor_flags.invalid, sensor_flags.frozen, sensor_flags.disagreeing];
+                    self.count_sensor_faults(masks, sensor_flags.used);
                     for (condition, mask) in [SensorInvalid, SensorFrozen, SensorDisagreeing].into_iter().zip(masks) {
                         for (index, sensor) in Process::SENSORS.into_iter().enumerate() {
                             self.set_condition(condition, sensor, mask >> index & 1 == 1, frame);
@@ -130,6 +139,26 @@ impl Observer {
                 _ => {}
             }
         }
+    }
+
+    fn count_sensor_faults(&mut self, fault_masks: [u8; 3], used_mask: u8) {
+        for (index, absent_count) in self.absent_counts.iter_mut().enumerate() {
+            let has_bit = |mask: &u8| mask >> index & 1 == 1;
+            let has_sample = has_bit(&used_mask) || fault_masks.iter().any(has_bit);
+            *absent_count = if has_sample { 0 } else { absent_count.saturating_add(1) };
+            for (counts, mask) in self.sensor_fault_counts.iter_mut().zip(&fault_masks) {
+                counts[index] = if has_bit(mask) { SENSOR_FAULT_RECORDS } else { counts[index].saturating_sub(1) };
+            }
+        }
+    }
+
+    /// Returns what a lane's latest records have shown. A heartbeat carries only one of them.
+    pub fn get_sensor_faults(&self) -> SensorFaults {
+        let create_mask = |counts: [u8; 3], min_count| {
+            counts.iter().rfold(0, |mask, &count| mask << 1 | u8::from(count >= min_count))
+        };
+        let [invalid, frozen, disagreeing] = self.sensor_fault_counts.map(|counts| create_mask(counts, 1));
+        SensorFaults { invalid, frozen, disagreeing, absent: create_mask(self.absent_counts, ABSENT_SENSOR_RECORDS) }
     }
 
     pub fn set_own_condition(&mut self, condition: Condition, is_active: bool) {

@@ -14,7 +14,7 @@ use crate::config::NodeConfig;
 use crate::context::{Context, Endpoint, Machine};
 use crate::controller::Controller;
 use crate::lane::Lane;
-use crate::message::{Condition, Heartbeat, Message, get_heartbeat_interval_frames};
+use crate::message::{Condition, Heartbeat, Message, RoleReport, get_heartbeat_interval_frames};
 use crate::node::{DiscreteReply, Node, Outbox, SensorDriver, SurfaceReport, Wakeup};
 use crate::observer::Observer;
 use crate::sensor::Sensor;
@@ -92,6 +92,31 @@ impl OnboardNode {
             challenge_nonce: 0,
             mismatched_peers: ProcessSet::default(),
         }
+    }
+
+    fn send_heartbeat(&mut self, now_ns: i64, is_stopping: bool, outbox: &mut Outbox) {
+        let (mut context, machine) = (Context::new(&mut self.endpoint, now_ns, outbox), self.machine.as_machine());
+        let mut report = machine.create_report(context.get_frame());
+        if let RoleReport::Surfaces(report) = &mut report
+            && report.has_flown()
+        {
+            report.sensor_faults = self.observer.get_sensor_faults();
+            // A silent surface causes no recorded event, since the lane can't know its state.
+            self.observer.set_own_condition(Condition::SafeState, report.safe_state);
+        }
+        self.heartbeat_count += 1;
+        let heartbeat = Heartbeat {
+            boot: context.endpoint.boot,
+            counter: self.heartbeat_count,
+            nonce: self.challenge_nonce,
+            pid: self.pid,
+            is_record_failing: self.is_record_failing,
+            synchronized: context.get_clock().is_synchronized() && machine.is_ready(),
+            is_stopping,
+            report,
+            observations: self.observer.take_page(),
+        };
+        context.send_message([Process::GATEWAY], &Message::Heartbeat(heartbeat));
     }
 }
 
@@ -200,26 +225,17 @@ impl Node for OnboardNode {
         if is_new_period {
             self.observer.finish_interval(interval_frames as u16);
         }
-        if is_new_period || is_requested {
-            self.heartbeat_count += 1;
-            let heartbeat = Heartbeat {
-                boot: context.endpoint.boot,
-                counter: self.heartbeat_count,
-                nonce: self.challenge_nonce,
-                pid: self.pid,
-                is_record_failing: self.is_record_failing,
-                synchronized: synchronized && self.machine.as_machine().is_ready(),
-                report: self.machine.as_machine().create_report(frame),
-                observations: self.observer.take_page(),
-            };
-            context.send_message([Process::GATEWAY], &Message::Heartbeat(heartbeat));
-        }
         let deadline_ns = context.endpoint.clock.schedule_wakeup(context.deadline_ns);
-        Wakeup { deadline_ns, on_background: context.wakes_on_background }
+        let wakeup = Wakeup { deadline_ns, on_background: context.wakes_on_background };
+        if is_new_period || is_requested {
+            self.send_heartbeat(now_ns, false, outbox);
+        }
+        wakeup
     }
 
     fn shut_down(&mut self, now_ns: i64, outbox: &mut Outbox) {
         self.machine.as_machine().shut_down(&mut Context::new(&mut self.endpoint, now_ns, outbox));
+        self.send_heartbeat(now_ns, true, outbox);
     }
 }
 

@@ -110,6 +110,7 @@ impl<N: UplinkNode> Driver<'_, N> {
         self.call_node(index, |node, now_ns, outbox| node.handle_datagram(now_ns, datagram, outbox));
         self.collect_observations(index, process);
         if let Some(heartbeat) = self.slots[index].node.borrow().get_heartbeat(process) {
+            self.has_stop_notice |= heartbeat.is_stopping;
             self.effects.routes.observe_nonce(
                 self.links[index].get_host(process),
                 (index, process),

@@ -46,6 +46,8 @@ const MAX_IDLE_INTERVAL_NS: i64 = 10_000_000;
 /// One aircraft sends about 100 heartbeats in this time, which a socket buffer of the default size holds.
 const BUFFERED_HEARTBEATS_NS: i64 = 4_000_000_000;
 const STATUS_INTERVAL_NS: i64 = 100_000_000;
+/// Bounds the work that a lying process can cause with notices of its stop.
+const MIN_STATUS_INTERVAL_NS: i64 = 10_000_000;
 /// Followers get a status whose mode and health have not changed once in this many intervals.
 const STATUS_RELAY_PERIOD: i64 = 4;
 /// Keeps a flood of datagrams from starving timers and requests.
@@ -118,6 +120,8 @@ pub struct Driver<'a, N> {
     /// The slots to poll in the next pass.
     due_indexes: Vec<usize>,
     last_receive_ns: i64,
+    /// Whether a process has announced its stop since the statuses were last published.
+    has_stop_notice: bool,
     forwarding: datagrams::Forwarding,
     outbox: Outbox,
     effects: Effects<'a>,
@@ -152,6 +156,7 @@ impl<'a, N: UplinkNode> Driver<'a, N> {
             timers: BTreeSet::new(),
             due_indexes: Vec::new(),
             last_receive_ns: read_monotonic_ns(),
+            has_stop_notice: false,
             forwarding: Default::default(),
             outbox: Outbox::default(),
             effects,
@@ -178,7 +183,7 @@ impl<'a, N: UplinkNode> Driver<'a, N> {
             self.effects.record_event(aircraft, Process::GATEWAY, read_monotonic_ns(), event);
         }
         self.publish_stored_alerts()?;
-        let mut status_deadline_ns = 0;
+        let (mut status_deadline_ns, mut published_ns) = (0, 0);
         while !stop_requested.load(Ordering::Relaxed) {
             watchdog::begin_work(read_monotonic_ns());
             inbox.queue.try_iter().try_for_each(|input| self.handle_input(input))?;
@@ -196,7 +201,12 @@ impl<'a, N: UplinkNode> Driver<'a, N> {
                 }
             }
             self.start_commit();
+            // An operator who restarts a machine may ask for the status at once.
+            if std::mem::take(&mut self.has_stop_notice) {
+                status_deadline_ns = status_deadline_ns.min(published_ns + MIN_STATUS_INTERVAL_NS);
+            }
             if now_ns >= status_deadline_ns {
+                published_ns = now_ns;
                 status_deadline_ns = (now_ns / STATUS_INTERVAL_NS + 1) * STATUS_INTERVAL_NS;
                 anyhow::ensure!(self.effects.group.is_running(), "the journal's replica has stopped");
                 if let Ok(Err(error)) = verification_results.try_recv() {

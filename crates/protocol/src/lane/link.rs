@@ -13,6 +13,8 @@ use crate::node::{Action, Actuation};
 const POLL_INTERVAL_NS: i64 = FRAME_NS / 10;
 /// A surface that takes longer than this is down, and the lane looks only when it is awake anyway.
 const POLLED_FRAMES: u64 = 10;
+/// The surface reports every 10th frame. Once its report is older than this, one was lost, and the lane asks in each frame.
+const OVERDUE_REPORT_FRAMES: u64 = 15;
 
 #[derive(Clone, Debug, Default, Hash)]
 pub struct SurfaceLink {
@@ -38,6 +40,13 @@ impl SurfaceLink {
 
     pub fn get_report(&self) -> Option<&SurfaceReport> {
         self.report.as_deref()
+    }
+
+    /// Returns how many frames before `frame` the surface produced the latest report.
+    pub fn get_report_age_frames(&self, frame: Frame) -> u64 {
+        let get_frame =
+            |report: &SurfaceReport| report.summary.map_or(Frame(0), |last| last.frame).max(report.clock_frame);
+        self.get_report().map_or(0, |report| frame.count_since(get_frame(report)))
     }
 
     pub fn get_grant(&self) -> Option<LaneGrant> {
@@ -98,7 +107,8 @@ impl SurfaceLink {
             context.wake_at(context.get_now_ns() + interval_ns);
         }
         // After two missed frames the surface may know more than the peers.
-        let is_needed = is_waiting || frame > lock.get_frame() + 2;
+        let is_needed =
+            is_waiting || frame > lock.get_frame() + 2 || self.get_report_age_frames(frame) > OVERDUE_REPORT_FRAMES;
         if !is_needed || self.request_frame.replace(frame) == Some(frame) {
             return;
         }

@@ -12,6 +12,10 @@ use crate::node::TrafficClass;
 
 /// While frames are being missed, the repairs may be the cause.
 const ROUND_WEIGHT_AFTER_MISS: i64 = 3;
+/// A surface whose latest report is older than this is silent. The lane has then asked for one in half of these frames.
+const SILENT_SURFACE_FRAMES: u64 = 30;
+/// A lane that has not run for longer than this was paused. It needs as long again to get a current report.
+const PAUSE_FRAMES: u64 = SAFE_STATE_MISSED_FRAMES;
 
 /// What a lane has said so far.
 #[derive(Clone, Debug, Default, Hash)]
@@ -28,6 +32,10 @@ pub struct Announcements {
     /// In how many frames since its lock last changed this lane has run and marked a miss.
     pub miss_count: u64,
     is_safe: bool,
+    is_surface_silent: bool,
+    /// The latest frame in which this lane has run, and the first after its latest pause.
+    polled_frame: Frame,
+    resumed_frame: Frame,
 }
 
 impl Lane {
@@ -118,7 +126,19 @@ impl Lane {
         let Some((report, last)) = self.link.get_report().and_then(|report| Some((report, report.summary?))) else {
             return;
         };
-        let is_safe = report.is_safe() || self.announced.miss_count >= SAFE_STATE_MISSED_FRAMES;
+        let (frame, announced) = (context.get_frame(), &mut self.announced);
+        let polled_frame = std::mem::replace(&mut announced.polled_frame, frame);
+        if polled_frame > Frame(0) && frame.0.abs_diff(polled_frame.0) > PAUSE_FRAMES {
+            announced.resumed_frame = frame;
+        }
+        let is_resuming = frame < announced.resumed_frame + PAUSE_FRAMES;
+        let age_frames = self.link.get_report_age_frames(frame);
+        let is_silent = age_frames > SILENT_SURFACE_FRAMES && (announced.is_surface_silent || !is_resuming);
+        context.endpoint.is_heartbeat_due |=
+            std::mem::replace(&mut announced.is_surface_silent, is_silent) != is_silent;
+        // The other lanes may have ended a safe state whose report has waited through this one's pause.
+        let is_outdated = is_resuming && age_frames > 1 && !self.peers.is_empty() && !announced.is_safe;
+        let is_safe = report.is_safe() && !is_outdated || announced.miss_count >= SAFE_STATE_MISSED_FRAMES;
         if std::mem::replace(&mut self.announced.is_safe, is_safe) != is_safe {
             let timeout_frame = last.frame.max(self.agreement.get_lock().get_frame()) + SAFE_STATE_MISSED_FRAMES + 1;
             let frame = if is_safe { timeout_frame } else { last.frame };
@@ -130,9 +150,15 @@ impl Lane {
     pub(super) fn describe_surface(&self, frame: Frame) -> LaneReport {
         let report = self.link.get_report();
         let summary = report.and_then(|report| report.summary);
-        let safe_state = self.announced.is_safe || summary.is_none();
+        let is_surface_silent = self.announced.is_surface_silent;
+        let safe_state = self.announced.is_safe || summary.is_none() || is_surface_silent;
         let (outputs, missed_count) = report.zip(summary).map_or_else(Default::default, |(report, last)| {
-            let open_count = if safe_state { frame.count_since(last.frame + 1) } else { 0 };
+            // A frame that had a record may have moved a silent surface, and a count that included it could go back.
+            let confirmed_count =
+                if report.is_safe() { frame.min(report.clock_frame).count_since(last.frame + 1) } else { 0 };
+            let last_recorded = last.frame.max(self.agreement.get_lock().get_frame());
+            let open_count =
+                confirmed_count.max(if self.announced.is_safe { frame.count_since(last_recorded + 1) } else { 0 });
             (RecentFrames { latest: last.frame, mask: report.recent_outputs }, report.missed_count + open_count)
         });
         // The report may be some frames old, and this lane's applications stand in for the outputs since.
@@ -143,10 +169,13 @@ impl Lane {
             summary,
             applied: self.agreement.get_last_chosen().cloned(),
             safe_state,
+            is_surface_silent,
             active_controller: self.deliveries.get_active_controller() as u8,
             recent_applied: outputs.get_mask(frame)
                 | self.frames.applied.get_mask(frame) & !u64::MAX.unbounded_shl(unreported_count),
             missed_count,
+            // The observer fills them in.
+            sensor_faults: Default::default(),
         }
     }
 }

@@ -29,6 +29,8 @@ pub struct Heartbeat {
     pub pid: u32,
     pub is_record_failing: bool,
     pub synchronized: bool,
+    /// Set in the last heartbeat of a process that stops in order.
+    pub is_stopping: bool,
     pub report: RoleReport,
     pub observations: ObservationPage,
 }
@@ -58,16 +60,42 @@ pub struct LaneReport {
     pub summary: Option<Summary>,
     /// The last record that the lane knows to be chosen, which holds the samples and the output.
     pub applied: Option<FrameRecord>,
+    /// The surface has reported the safe state, or is taken to be in it.
     pub safe_state: bool,
+    /// The lane gets no report from the surface, so the other fields are old.
+    pub is_surface_silent: bool,
     pub active_controller: u8,
     pub recent_applied: u64,
     /// The frames missed since the aircraft's first output.
     pub missed_count: u64,
+    pub sensor_faults: SensorFaults,
+}
+
+/// The faults in a lane's recent records. Bit N of each mask stands for `sensor:N`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct SensorFaults {
+    pub invalid: u8,
+    pub frozen: u8,
+    pub disagreeing: u8,
+    /// None of the records has its sample.
+    pub absent: u8,
 }
 
 impl LaneReport {
     pub fn has_flown(&self) -> bool {
         self.summary.is_some()
+    }
+
+    /// Returns the faults of the recent records and of `applied`, which this lane may only have learned of.
+    pub fn get_sensor_faults(&self) -> SensorFaults {
+        let (recent, last) =
+            (self.sensor_faults, self.applied.as_ref().map(|record| record.sensor_flags).unwrap_or_default());
+        SensorFaults {
+            invalid: recent.invalid | last.invalid,
+            frozen: recent.frozen | last.frozen,
+            disagreeing: recent.disagreeing | last.disagreeing,
+            ..recent
+        }
     }
 
     /// Returns the epoch that a setpoint must name. It is one in which the surface has already moved, so no record

@@ -124,5 +124,7 @@ fn p4_only_a_lane_raises_a_computer_s_clock() {
 fn p4_lane_records_its_last_missed_frames_at_its_shutdown() {
     let mut outbox = Outbox::default();
     start_node(Process::SURFACES).shut_down((FRAME + 3).get_start_ns(), &mut outbox);
+    let heartbeats = take_messages(&mut outbox, Process::GATEWAY);
+    assert!(matches!(&heartbeats[..], [Message::Heartbeat(heartbeat)] if heartbeat.is_stopping));
     assert_eq!(outbox.actions, [Action::Record(Event::Missed { frame: FRAME + 1, count: 2 })]);
 }

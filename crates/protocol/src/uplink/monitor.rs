@@ -160,12 +160,13 @@ impl Monitor {
         Some((report, heard.received_ns))
     }
 
-    /// Returns the latest report of a lane that is flying, or else of any. A lane that is cut off believes in a safe
-    /// state that the surface is not in.
+    /// Returns the report with the surface's newest word, of a lane that is flying or else of any. A lane that is cut off
+    /// believes in a safe state that the surface is not in.
     pub fn select_lane_report(&self, now_ns: i64) -> Option<&LaneReport> {
         let reports = self.topology.get_lanes().iter().filter_map(|&lane| self.get_lane_report(lane, now_ns));
         let get_rank = |&(report, received_ns): &(&LaneReport, i64)| {
-            (report.has_flown(), !report.safe_state && now_ns - received_ns < LINK_TIMEOUT_NS, received_ns)
+            let is_flying = !report.safe_state && now_ns - received_ns < LINK_TIMEOUT_NS;
+            (report.has_flown(), is_flying, report.summary.map(|summary| summary.get_rank()), received_ns)
         };
         reports.max_by_key(get_rank).map(|(report, _)| report)
     }
@@ -180,9 +181,10 @@ impl Monitor {
                     || matches!(self.get_report(active, now_ns), Some(RoleReport::Controller { excluded_channels, .. }) if excluded_channels >> index & 1 != 0)
             }
             Role::Sensor(index) => {
-                let flags = surfaces.and_then(|report| report.applied.as_ref()).map(|applied| applied.sensor_flags);
-                flags.is_some_and(|flags| flags.get_faulty_mask() >> index & 1 != 0)
+                let faults = surfaces.map(LaneReport::get_sensor_faults).unwrap_or_default();
+                (faults.invalid | faults.frozen | faults.disagreeing | faults.absent) >> index & 1 != 0
             }
+            Role::Surfaces => self.get_lane_report(process, now_ns).is_some_and(|(report, _)| report.is_surface_silent),
             _ => false,
         }
     }
@@ -220,6 +222,7 @@ impl Uplink {
         let is_catching_up = matches!(role, Role::Controller(index) if catch_ups[index].is_some());
         let health = match self.monitor.get_recent(process, now_ns) {
             None => Health::Silent,
+            Some(heard) if heard.heartbeat.is_stopping => Health::Silent,
             Some(heard) if !heard.heartbeat.synchronized || is_catching_up => Health::Starting,
             Some(_) if self.monitor.is_faulty(process, now_ns) => Health::Faulty,
             Some(_) => Health::Healthy,

@@ -1,8 +1,9 @@
 //! Three lanes: their agreement, their restarts, and the outcome of a setpoint.
 
+use gerrow_harness::SurfaceRestart;
 use gerrow_protocol::keys::Tag;
 use gerrow_protocol::message::Message;
-use gerrow_protocol::uplink::AircraftMode;
+use gerrow_protocol::uplink::{AircraftMode, Health};
 use gerrow_record::{CommandAction, CommandState, Event, FRAME_NS, Note, Process, Refusal, Topology};
 
 use crate::harness::*;
@@ -235,4 +236,16 @@ fn p2_single_lane_that_crashes_settles_the_setpoint_in_flight() {
     aircraft.clear_filters();
     aircraft.restart_process(Process::SURFACES, Disk::Empty);
     aircraft.wait_for_state("climb", CommandState::Executed, 5);
+}
+
+#[test]
+fn p5_aircraft_whose_surface_has_stopped_is_not_shown_as_flying() {
+    for mut aircraft in [Aircraft::start_flying(), Aircraft::start_with_lanes()] {
+        aircraft.world.stop_surface();
+        aircraft.wait_until(35, |aircraft| aircraft.get_status().mode == AircraftMode::SafeState);
+        aircraft.world.start_surface(SurfaceRestart::Killed);
+        aircraft.wait_until(35, |aircraft| aircraft.get_status().mode == AircraftMode::Flying);
+        aircraft.run_frames(25);
+        assert!(aircraft.get_status().processes.iter().all(|process| process.health == Health::Healthy));
+    }
 }

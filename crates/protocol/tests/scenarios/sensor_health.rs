@@ -27,3 +27,34 @@ fn sensor_that_disagrees_or_freezes_is_the_only_faulty_process() {
         );
     }
 }
+
+fn get_sensor_health(aircraft: &mut Aircraft) -> Health {
+    aircraft.get_status().processes.into_iter().find(|status| status.process == SENSOR).unwrap().health
+}
+
+#[test]
+fn running_sensor_whose_samples_reach_no_output_is_faulty() {
+    let mut aircraft = Aircraft::start_flying();
+    aircraft.drop_packets(|packet| packet.sender == SENSOR && matches!(packet.message, Message::Sample(_)));
+    aircraft.wait_until(75, |aircraft| get_sensor_health(aircraft) == Health::Faulty);
+    aircraft.clear_filters();
+    aircraft.wait_until(40, |aircraft| get_sensor_health(aircraft) == Health::Healthy);
+}
+
+#[test]
+fn sensor_with_one_invalid_sample_a_second_stays_faulty() {
+    let mut aircraft = Aircraft::start_flying();
+    aircraft.rewrite_packets(|packet| {
+        if let (SENSOR, Message::Sample(sample)) = (packet.sender, &mut packet.message)
+            && sample.frame.0 % 50 == 7
+        {
+            sample.values[0] = f32::MAX;
+            *sample = Sample::new(get_keys(SENSOR), sample.frame, sample.values.clone());
+        }
+    });
+    aircraft.run_frames(75);
+    for _ in 0..100 {
+        aircraft.run_frames(1);
+        assert_eq!(get_sensor_health(&mut aircraft), Health::Faulty);
+    }
+}

@@ -3,6 +3,7 @@
 mod agreement;
 mod receipts;
 mod start;
+mod status;
 
 use gerrow_law::surface::{KnownEpochs, LaneGrant, SurfaceRequest};
 use gerrow_record::{Digest, Epoch, FRAME_NS};

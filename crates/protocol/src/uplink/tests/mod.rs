@@ -46,6 +46,8 @@ fn create_heartbeat(process: Process) -> Heartbeat {
         summary: Some(create_record(FRAME, Digest::GENESIS).create_summary(Digest::GENESIS)),
         applied: Some(create_record(FRAME, Digest::GENESIS)),
         safe_state: false,
+        is_surface_silent: false,
+        sensor_faults: Default::default(),
         active_controller: 0,
         recent_applied: 0,
         missed_count: 0,
@@ -57,6 +59,7 @@ fn create_heartbeat(process: Process) -> Heartbeat {
         pid: 0,
         is_record_failing: false,
         synchronized: true,
+        is_stopping: false,
         report: process.get_lane().map_or(RoleReport::DiscreteActuator, |_| RoleReport::Surfaces(Box::new(surfaces))),
         observations: Default::default(),
     }

@@ -137,3 +137,23 @@ fn controller_is_starting_until_its_log_has_the_heads_and_every_parent_that_the_
     gateway.receive_message(controller, &Message::RecordRequest(request));
     assert_eq!(report_log(&mut gateway, 102, head, true), Health::Healthy);
 }
+
+#[test]
+fn status_has_the_newest_summary_whichever_lane_was_heard_last() {
+    for newest_index in 0..3 {
+        let mut gateway = TestGateway::with_complete_journal();
+        gateway.update_lanes(|index, report| {
+            report.summary.as_mut().unwrap().frame = FRAME + u64::from(index == newest_index)
+        });
+        gateway.run_frames(1);
+        assert_eq!(get_status(&gateway).surfaces.unwrap().summary.unwrap().frame, FRAME + 1);
+    }
+}
+
+#[test]
+fn process_that_stops_in_order_is_silent_at_once() {
+    let mut gateway = TestGateway::with_complete_journal();
+    gateway.get_heartbeat(Process::CHANNELS[0]).is_stopping = true;
+    gateway.run_frames(1);
+    assert_eq!(get_status(&gateway).processes[0].health, Health::Silent);
+}

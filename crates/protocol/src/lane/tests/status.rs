@@ -1,0 +1,47 @@
+//! What a lane reports of a surface whose word is old.
+
+use super::*;
+
+/// Returns a lane that has run in each frame up to `FRAME`, whose record the surface has reported.
+fn start_flying_lane() -> (Lane, TestProcess, SurfaceReport) {
+    let (mut lane, mut process) = start_lane();
+    let report = SurfaceReport { clock_frame: FRAME, ..create_moved_report(FRAME) };
+    deliver_report(&mut lane, &mut process, &report);
+    process.outbox.clear();
+    (lane, process, report)
+}
+
+fn count_safe_state_events(process: &mut TestProcess) -> usize {
+    let is_entry = |action: &Action| matches!(action, Action::Record(Event::SafeState { entered: true, .. }));
+    take_actions(&mut process.outbox.actions, |action| is_entry(action).then_some(())).len()
+}
+
+#[test]
+fn p5_safe_state_whose_report_waited_through_a_pause_is_not_recorded() {
+    for (report_age_frames, expected_count) in [(40, 0), (0, 1)] {
+        let (mut lane, mut process, report) = start_flying_lane();
+        process.set_frame(FRAME + 70);
+        let clock_frame = FRAME + 70 - report_age_frames;
+        deliver_report(&mut lane, &mut process, &SurfaceReport { epoch: Epoch(EPOCH.0 + 1), clock_frame, ..report });
+        assert_eq!(count_safe_state_events(&mut process), expected_count, "report_age_frames {report_age_frames}");
+    }
+}
+
+#[test]
+fn missed_frames_are_counted_only_as_far_as_the_surface_has_confirmed_them() {
+    let (mut lane, mut process, report) = start_flying_lane();
+    for frame in (1..=100).map(|offset| FRAME + offset) {
+        process.set_frame(frame);
+        if frame <= FRAME + 50 {
+            lane.change_lock(&process.create_context(), |agreement, _| {
+                agreement.learn_lock(Lock::Chosen(create_first_record(frame)))
+            });
+        }
+        lane.poll(&mut process.create_context());
+    }
+    let silent = lane.describe_surface(FRAME + 100);
+    assert_eq!((silent.safe_state, silent.missed_count), (true, 49));
+    let safe = SurfaceReport { epoch: Epoch(EPOCH.0 + 1), clock_frame: FRAME + 90, ..report };
+    deliver_report(&mut lane, &mut process, &safe);
+    assert_eq!(lane.describe_surface(FRAME + 100).missed_count, 89);
+}
