@@ -186,3 +186,20 @@ fn commands_pass_through_a_follower_while_the_leader_cannot_reach_the_aircraft()
     });
     group.assert_executions(&commands);
 }
+
+/// The aircraft would ignore such a replica as their leader.
+#[test]
+fn replica_with_another_configuration_is_refused_by_name_and_the_others_go_on() {
+    let mut group = Group::prepare_files(17);
+    group.start_hosts([0, 1, 2, 3]);
+    group.kill_host(2);
+    let path = group.directory.path().join("fleet.toml");
+    fs::write(&path, fs::read_to_string(&path).unwrap() + "[tuning]\nhop_delay_us = 3000\n").unwrap();
+    group.spawn_hosts([2]);
+    for index in 0..3 {
+        group.get_service(index).wait_for_output("is refused: its configuration has the hash");
+    }
+    let error = group.submit_release(2, "drop").unwrap_err();
+    assert!(matches!(error, ClientError::Status { status: 503, .. }), "{error}");
+    group.release_cargo(0, "drop");
+}

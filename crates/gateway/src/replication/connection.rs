@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufStream};
@@ -32,8 +32,13 @@ impl FrameAuthenticator {
 }
 
 #[derive(Debug, thiserror::Error)]
-#[error("it has another key, journal version, aircraft range or list of replicas")]
-pub struct AuthenticationFailure;
+pub enum AuthenticationFailure {
+    #[error("it has another key or list of replicas, or is an earlier release")]
+    Key,
+    /// The first lines of the two group names that differ.
+    #[error("its {actual}; this replica's {expected}")]
+    Mismatch { actual: String, expected: String },
+}
 
 pub struct Connection {
     pub peer_index: usize,
@@ -72,7 +77,7 @@ impl Connection {
         stream.flush().await?;
         stream.read_exact(&mut peer_nonce).await?;
         let derive_authenticator = |sender: (usize, [u8; 16]), receiver: (usize, [u8; 16])| {
-            let material = (membership.replicas[peer_index].key, &membership.group_name, sender, receiver);
+            let material = (membership.replicas[peer_index].key, sender, receiver);
             let key = blake3::derive_key("gerrow 2027-01-08 replica connection", &postcard::to_stdvec(&material)?);
             anyhow::Ok(FrameAuthenticator { key, frame_count: 0 })
         };
@@ -81,8 +86,17 @@ impl Connection {
         let mut connection = Self { peer_index, stream, sending, receiving };
         // Both sides prove the key before either allocates memory for a frame.
         connection.write_mac(&[]).await?;
+        connection.write_frame(&membership.group_name).await?;
         connection.flush_frames().await?;
         connection.verify_mac(&[], HANDSHAKE_TIMEOUT).await?;
+        let peer_group_name: String = connection.read_frame(HANDSHAKE_TIMEOUT).await?;
+        if peer_group_name != membership.group_name {
+            let mut line_pairs = peer_group_name.lines().zip(membership.group_name.lines());
+            let (actual, expected) = line_pairs
+                .find(|(actual, expected)| actual != expected)
+                .unwrap_or((&peer_group_name, &membership.group_name));
+            bail!(AuthenticationFailure::Mismatch { actual: actual.into(), expected: expected.into() });
+        }
         Ok(connection)
     }
 
@@ -130,7 +144,7 @@ impl Connection {
         let mut mac = [0; blake3::OUT_LEN];
         self.read_bytes(&mut mac, idle_timeout).await?;
         // `Hash` compares in constant time.
-        ensure!(self.receiving.compute_next_mac(payload) == mac, AuthenticationFailure);
+        ensure!(self.receiving.compute_next_mac(payload) == mac, AuthenticationFailure::Key);
         Ok(())
     }
 }

@@ -394,7 +394,7 @@ fn restarted_replica_does_not_vote_again_in_a_term_that_it_may_have_forgotten() 
 
 #[tokio::test]
 async fn replicas_connect_only_with_the_same_key_and_group_name() {
-    for (key, group_name, is_accepted) in [(1, "a", true), (2, "a", false), (1, "b", false)] {
+    for (key, group_name, is_accepted) in [(1, "a", true), (2, "a", false), (1, "b", false), (1, "a\nb", false)] {
         let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
         let create_membership = |own_index, key, group_name: &str| {
             let link = ReplicaLink {
