@@ -26,6 +26,7 @@ mod telemetry;
 use std::net::SocketAddr;
 
 use anyhow::{Context, Result, bail, ensure};
+use gerrow_protocol::config::Fingerprint;
 use gerrow_protocol::uplink::Uplink;
 use gerrow_record::TimedEvent;
 
@@ -33,16 +34,31 @@ pub use config::{AircraftLink, GatewayConfig, InvalidSettings, ReplicaLink};
 pub use driver::UplinkNode;
 use driver::{Committer, Driver, Effects};
 pub use handle::{Gateway, SlotPolicy};
+use journal::JournalReader;
 pub use journal::{
     BackupOrigin, BackupSummary, FleetId, adopt_journal, back_up_journal, count_journal_commands, get_state_name,
     merge_journals, read_backup_origin, restore_journal, verify_journal_owner, verify_owner,
 };
-use journal::{JournalReader, JournalWriter};
 use operators::Authenticator;
 use replication::Membership;
 pub use replication::request_bootstrap;
 
 const MILLISECOND_NS: i64 = 1_000_000;
+
+/// Returns a line for each property that all replicas must share. The aircraft would ignore a leader with another
+/// fingerprint. `aircraft` is not empty.
+fn format_group_name(aircraft: &[AircraftLink], replica_count: usize) -> String {
+    let (node, version) = (&aircraft[0].node, journal::VERSION);
+    let Fingerprint { law, build, configuration } = node.fingerprint;
+    let ([law, build, configuration], first_aircraft) =
+        ([law, build, configuration].map(hex::encode), node.keys.get_aircraft());
+    format!(
+        "journal version is {version}\ncontrol law has the hash {law}\nbuild has the hash {build}\n\
+         first aircraft is {first_aircraft}\naircraft count is {}\nreplica count is {replica_count}\n\
+         configuration has the hash {configuration}",
+        aircraft.len()
+    )
+}
 
 /// Runs the gateway on the calling thread until `config.stop_requested` is set.
 ///
@@ -76,14 +92,15 @@ pub fn run_gateway<N: UplinkNode>(
     let find_keys =
         |aircraft: u32| Some(&config.aircraft.get(aircraft.checked_sub(first_aircraft)? as usize)?.node.keys);
     verify_journal_owner(&directory, config.fleet_id, find_keys)?;
-    let (mut writer, verification_results) = JournalWriter::open_journal(&directory).with_context(describe_failure)?;
+    let is_replicated = config.replicas.len() > 1;
+    let (mut writer, verification_results) =
+        journal::open_for_gateway(&directory, is_replicated, &config.stop_requested).with_context(describe_failure)?;
     if let Some(Err(error)) = config.fleet_id.map(|id| writer.set_fleet_id(id)) {
         gerrow_runtime::print_warning!("gateway: cannot store the fleet ID in the journal: {error:#}");
     }
     let reader = JournalReader::open_journal(&directory).with_context(describe_failure)?;
     let (inbox_sender, inbox) = inbox::create_inbox()?;
-    let group_name =
-        format!("{} {first_aircraft} {} {}", journal::VERSION, config.aircraft.len(), config.replicas.len());
+    let group_name = format_group_name(&config.aircraft, config.replicas.len());
     let membership = Membership { replicas: config.replicas, own_index: config.replica_index, group_name };
     let (group, replica_threads) = replication::start_replica(membership, writer, inbox_sender)?;
     let statuses = config.aircraft.iter().map(driver::create_initial_status);

@@ -22,6 +22,7 @@ mod rebuild;
 mod salvage;
 mod schema;
 mod snapshot;
+mod start;
 #[cfg(test)]
 pub mod tests;
 mod transaction;
@@ -52,6 +53,7 @@ pub use reader::{JournalReader, JournalView};
 pub use rebuild::mark_as_damaged;
 pub use schema::VERSION;
 pub use snapshot::SnapshotChunk;
+pub use start::open_for_gateway;
 pub use transaction::{Applied, Change, Committed, Transaction, ValueEdit, Write};
 pub use values::StoredValue;
 pub use writer::JournalWriter;
@@ -114,8 +116,8 @@ pub fn read_unix_time_us() -> u64 {
 }
 
 fn open_connection(path: &Path) -> Result<Connection> {
-    let connection =
-        Connection::open_with_flags(path, OpenFlags::SQLITE_OPEN_READ_WRITE | OpenFlags::SQLITE_OPEN_NO_MUTEX)?;
+    let flags = OpenFlags::SQLITE_OPEN_READ_WRITE | OpenFlags::SQLITE_OPEN_NO_MUTEX;
+    let connection = Connection::open_with_flags_and_vfs(path, flags, start::get_vfs_name())?;
     connection.busy_timeout(Duration::from_secs(5))?;
     connection.pragma_update(None, "synchronous", "FULL")?;
     connection.set_prepared_statement_cache_capacity(64);

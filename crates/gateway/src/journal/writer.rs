@@ -49,10 +49,7 @@ impl JournalWriter {
         connection.pragma_update(None, "cache_size", -32 * 1024)?;
         let (checkpointer, state) = (Checkpointer::new(path, &connection)?, read_state(&connection)?);
         let data_directory = data_directory.to_owned();
-        let mut writer = Self { checkpointer, connection, state, data_directory, _directory_lock: directory };
-        // A replica acknowledges the entries that it finds in its log without another write.
-        writer.checkpointer.rewrite_if_due(&writer.connection)?;
-        Ok((writer, verification_results))
+        Ok((Self { checkpointer, connection, state, data_directory, _directory_lock: directory }, verification_results))
     }
 
     pub fn get_directory(&self) -> &Path {

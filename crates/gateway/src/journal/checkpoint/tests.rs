@@ -69,7 +69,8 @@ fn log_is_written_again_after_a_failed_commit_and_at_a_start() {
     // The reader keeps the log, as a kill does.
     reader.begin_read().unwrap().get_last_event_id().unwrap();
     drop(writer);
-    assert!(is_written_by(&log, || drop(JournalWriter::open_journal(directory.path()).unwrap())));
+    let mut writer = JournalWriter::open_journal(directory.path()).unwrap().0;
+    assert!(is_written_by(&log, || run_empty_transaction(&mut writer)));
 }
 
 #[test]
