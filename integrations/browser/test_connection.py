@@ -10,7 +10,7 @@ from playwright.sync_api import expect
 from proxy import run_proxy
 
 from browser.operations import add_token, confirm_release, enter_text, get_release_button, open_aircraft
-from fleet import Fleet
+from fleet import Fleet, wait_until
 
 
 @pytest.fixture
@@ -98,3 +98,30 @@ def test_cancellation_behind_a_proxy_names_the_chosen_id(protected_fleet, page, 
                 page.locator(f"button[name=cancel][value='{command_id}']").click()
             commands = fleet.send_request("commands")["commands"]
     assert [command["id"] for command in commands if command["cancel_requested"]] == [command_id]
+
+
+def test_six_windows_leave_a_connection_for_a_command(fleet, get_browser):
+    with get_browser("chromium").new_context() as context:
+        pages = [context.new_page() for _ in range(6)]
+        for page in pages:
+            with page.expect_request("**/v1/events"):
+                page.goto(f"{fleet.url}/#/aircraft/0")
+        get_release_button(pages[0]).click()
+        confirm_release(pages[0], 0)
+        expect(pages[0].locator(".submissions .badge")).to_have_text("executed")
+
+
+def test_outcomes_outlast_a_sign_in_while_the_replica_that_served_the_page_is_paused(replicas, page):
+    token = add_token(replicas[0], "day", "hazardous")
+    for replica in replicas:
+        wait_until((replica.data_directory / "tokens.json").exists, "the replicated token file")
+    page.route("**/v1/aircraft/0/commands", lambda route: route.abort())
+    page.goto(f"{replicas[0].url}/#/aircraft/0")
+    enter_text(page, "Operator token", token)
+    get_release_button(page).click()
+    command_id = confirm_release(page, 0)
+    with replicas[0].pause_processes(0, "gateway"):
+        page.wait_for_event("response", lambda response: response.ok and not response.url.startswith(replicas[0].url))
+        page.get_by_role("button", name="Sign out").click()
+        enter_text(page, "Operator token", token)
+        expect(page.locator(".submissions")).to_contain_text(command_id)

@@ -186,3 +186,42 @@ def test_change_from_an_open_setpoint_is_confirmed(gateway, page):
     enter_text(page, "Altitude (m)", "3900")
     enter_text(page, "Altitude (m)", "2100")
     expect(page.get_by_role("dialog")).to_contain_text("−1800 m from your earlier setpoint of 3900 m")
+
+
+def test_p3_dismissed_command_keeps_its_position(gateway, page):
+    gateway.unanswered_actions.add("cut-fuel-valve")
+    send_hazard(page, CUT)
+    page.get_by_role("button", name="Dismiss").click()
+    expect(get_badges(page)).to_have_count(0)
+    send_hazard(page, RESTART)
+    gateway.unanswered_actions.clear()
+    gateway.wait_for_commands(2)
+    assert gateway.list_actions() == ["cut-fuel-valve", "restart-engine"]
+
+
+def test_fuel_cut_does_not_wait_for_a_setpoint_to_the_whole_fleet(fleet, page):
+    template = fleet.send_request("aircraft")["aircraft"][0]
+    statuses, held_routes = [template | {"number": number} for number in range(40)], []
+    page.route("**/v1/aircraft", lambda route: route.fulfill(json={"aircraft": statuses}))
+    page.route("**/v1/aircraft/*/commands", lambda route: held_routes.append(route))
+    page.goto(f"{fleet.url}/#/?search=1-39")
+    page.evaluate("AbortSignal.timeout = () => undefined")
+    page.get_by_text("Send a setpoint to 0 selected aircraft").click()
+    statuses.insert(20, statuses.pop(1))
+    page.wait_for_event("response", lambda response: response.url.endswith("/v1/aircraft"))
+    expect(page.get_by_label("Select aircraft 39")).to_be_attached()
+    page.get_by_role("button", name="Select matches").click()
+    enter_text(page, "Heading (°)", "95")
+    page.get_by_role("button", name="Send", exact=True).click()
+    open_aircraft(page, fleet.url, 1)
+    page.locator("main").get_by_role("button", name=CUT).click()
+    confirm_hazard(page, CUT, 1)
+
+    answered_count = 0
+    while not any(route.request.post_data_json["action"] == "cut-fuel-valve" for route in held_routes):
+        route = held_routes[answered_count]
+        route.fulfill(json=route.request.post_data_json | {"state": "executed", "reason": None})
+        answered_count += 1
+        wait_until(lambda: page.wait_for_timeout(20) or len(held_routes) >= answered_count + 3, "3 requests")  # noqa: B023
+    assert answered_count <= 6
+    page.unroute_all(behavior="ignoreErrors")

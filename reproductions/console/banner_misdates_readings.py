@@ -3,8 +3,7 @@
 Steps: open an aircraft, and switch to another tab for 25 s. Stop the gateway, wait 5 s, and switch back.
 Control: the tab stays visible.
 Promise: CON-3 and console: Alerts, the banner gives the time of the last update.
-Cause: console/main.js stops the view's poll in a hidden tab, and polling.js takes the banner's time from the first
-failing poll, which is the fleet's, not the view's.
+The cause and the fix are in journal/bug-076-stale-readings.md.
 """
 
 import calendar

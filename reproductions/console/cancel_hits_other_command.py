@@ -4,8 +4,7 @@ Steps: nginx has `location /gerrow/ { proxy_pass http://GATEWAY/; }`, as in the 
 releases are open while the cargo actuator pauses: `f8/drop` and `/f8/drop`. Press Cancel in the row of `/f8/drop`.
 Control: the second ID is `f9/drop`.
 Promise: CON-3, the console works behind a proxy; an ID is any text, and a cancellation ends that command.
-Cause: console/api.js getCommandPath puts the ID into the path, where nginx decodes %2F, merges slashes and resolves
-dots. history.js does not compare the reply's ID with the one that it cancelled.
+The cause and the fix are in journal/bug-071-cancel-hits-other-command.md.
 """
 
 import subprocess

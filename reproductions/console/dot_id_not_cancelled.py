@@ -2,7 +2,7 @@
 
 Steps: pause actuator:cargo, `gerrow uplink 0 release-cargo --id ..`, press Cancel, resume. Control: the ID `...`.
 Promise: gateway: Commands, an ID is any text of 1 to 64 bytes; console: Cancel in the history.
-Cause: console/api.js getCommandPath; the browser resolves the segment, and sends DELETE /v1/.
+The cause and the fix are in journal/bug-071-cancel-hits-other-command.md.
 """
 
 import subprocess

@@ -2,7 +2,7 @@
 
 Steps: type 3200 and double-click Set. Control: one click.
 Promise: CON-2 and console: Sending a command, such a message means that nothing was sent.
-Cause: console/setpoints.js clears the field after the first click, and the second submits the empty field.
+The cause and the fix are in journal/bug-078-double-click-not-sent.md.
 """
 
 import time

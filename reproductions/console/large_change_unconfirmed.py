@@ -2,7 +2,7 @@
 
 Steps: the setpoint is 3000 m. While the gateway pauses for about 1 s, set 3900 and then 2100. Control: no pause.
 Promise: CON-2, changes over 1000 m need confirmation.
-Cause: console/command.js compares with the last polled setpoint, and ignores the tab's own open command.
+The cause and the fix are in journal/bug-075-large-change-unconfirmed.md.
 """
 
 import time

@@ -2,7 +2,7 @@
 
 Steps: stop the gateway; confirm Cut fuel valve, Restart engine and Cut fuel valve; resume. Control: no pause.
 Promise: CON-1, commands execute in the operator's order.
-Cause: console/command.js turns the third press into a retry of the first, although another command lies between them.
+The cause and the fix are in journal/bug-072-console-order.md.
 """
 
 import time

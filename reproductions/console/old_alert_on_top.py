@@ -3,7 +3,7 @@
 Steps: put aircraft 0 into the safe state for 2 s and leave its alert. Put aircraft 1 into the safe state. Read the bar
 on the Commands view. Control: aircraft 0's alert is acknowledged first.
 Promise: console: Alerts, the bar above every view shows that an aircraft has turned critical.
-Cause: console/alerts.js keeps alerts oldest first and shows only the first.
+The cause and the fix are in journal/bug-077-ended-alert-on-top.md.
 """
 
 import time

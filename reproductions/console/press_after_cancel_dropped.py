@@ -4,8 +4,7 @@ Steps: pause actuator:fuel. Confirm Cut fuel valve, press Cancel in the history,
 Resume the actuator. Control: the actuator resumes, and the cancellation ends, before the second press.
 Promise: CON-1 and console: Sending a command, if the open command is refused with no known execution, a new command
 follows.
-Cause: console/command.js turns the press into a retry, and submissions.js retryHazard returns at `cancel_requested`,
-also if the cancellation preceded the confirmation.
+The cause and the fix are in journal/bug-073-confirmed-command-not-sent.md.
 """
 
 import time

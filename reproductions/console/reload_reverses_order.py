@@ -3,7 +3,7 @@
 Steps: a TCP relay in front of the gateway delays one request by 5 s. Confirm Cut fuel valve, which is that request;
 reload; confirm Restart engine. Control: no reload.
 Promise: CON-1, commands execute in the operator's order.
-Cause: console/submissions.js restores open commands from storage, but not their place in `lastDeliveries`.
+The cause and the fix are in journal/bug-072-console-order.md.
 """
 
 import contextlib

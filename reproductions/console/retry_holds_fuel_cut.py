@@ -4,7 +4,7 @@ Steps: stop actuator:cargo. Confirm Release cargo; it stays `sent`. Press and co
 Confirm Cut fuel valve. Control: no second press.
 Promise: CON-1 and console: Sending a command, the next command waits only while the gateway gives no reply; gateway:
 Commands, an unresponsive actuator's commands are given up within 2 s when another actuator's command waits.
-Cause: console/submissions.js retryHazard keeps the aircraft's queue until the old command is final or 10 s have passed.
+The cause and the fix are in journal/bug-074-retry-holds-fuel-cut.md.
 """
 
 import time

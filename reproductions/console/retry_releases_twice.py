@@ -4,7 +4,7 @@ Steps: the link from the aircraft to the ground fails just as the operator confi
 and its receipt is lost. The console shows `unknown` with a Retry button. The operator confirms Retry, and the link
 returns 5 s later. Control: the link returns 4 s before the Retry is confirmed.
 Promise: "without a command being lost or sent twice" (the brief); CON-1, Retry keeps an open command's ID.
-Cause: console/submissions.js retryHazard treats the gateway's `unknown`, "may have executed", like a refusal.
+The cause and the fix are in journal/bug-070-retry-releases-twice.md.
 """
 
 import subprocess

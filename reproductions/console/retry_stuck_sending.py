@@ -4,8 +4,7 @@ Steps: stop the gateway. Cut fuel, and wait until it has expired. Set a heading,
 After 15 s kill the gateway, which restarts. Control: no heading.
 Promise: CON-1 and console: Sending a command, `sending` is in progress, a command expires after 10 s, and is then
 `unknown` or final.
-Cause: console/submissions.js retryHazard sets `sending`; if it waits 10 s behind another command its loop never runs,
-and refreshOutcome skips `sending`.
+The cause and the fix are in journal/bug-073-confirmed-command-not-sent.md.
 """
 
 import signal

@@ -3,7 +3,7 @@
 Steps: open an aircraft, stop the gateway, and read the page after 2.3 s and 10 s. Control: stop the three sensors
 instead.
 Promise: CON-3, readings over 1.5 s old show `no data`.
-Cause: console/aircraft.js renders only when a reply arrives.
+The cause and the fix are in journal/bug-076-stale-readings.md.
 """
 
 import time

@@ -4,8 +4,7 @@ Steps: during a 5 s pause of the gateway, set 2500 m, confirm Release cargo, and
 is a heading.
 Promise: CON-1, commands execute in the operator's order: the page repeats a command until it expires, and the next
 one waits.
-Cause: console/submissions.js needsRetry stops at isSuperseded, although a command of another action is queued
-between the two.
+The cause and the fix are in journal/bug-073-confirmed-command-not-sent.md.
 """
 
 import time

@@ -10,11 +10,7 @@ With --control the same hosts are killed and routed to the same link, but have s
 Promises: liveness in docs/fault-model.md, FLT-2 and B6 (these aircraft have no fault at all); docs/architecture.md:
 "Aircraft share nothing but a ground gateway".
 
-Cause: the device process sends to all hosts through one socket (crates/airframe/src/process/io.rs, host_socket),
-whose send buffer crates/runtime/src/bus.rs, bind_socket, sets. The kernel queues 208 KiB for each unresolved
-neighbor for 3 s, and charges it to that socket. Once the buffer is full, every send fails with EAGAIN, to the live
-hosts too. That takes five dead hosts if net.core.wmem_max allows the full 512 KiB. The gateway's link socket is
-shared in the same way.
+The cause and the fix are in journal/bug-034-dead-hosts-fill-send-buffer.md.
 """
 
 import json

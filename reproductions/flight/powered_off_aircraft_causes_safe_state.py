@@ -7,11 +7,7 @@ the machines of aircraft 0 are powered; the others do not answer ARP. Aircraft 0
 Promise (B6, FLT-2, OPS-9): an aircraft whose machines all run, without loss, misses no frame and stays out of the safe
 state. Hosts start in any order.
 
-Cause: Linux holds datagrams for an unresolved neighbour for 3 s (up to unres_qlen_bytes, 208 KiB, for each address),
-and charges them to the sender's SO_SNDBUF. The device process has one non-blocking socket for all hosts
-(airframe/src/ process/io.rs, host_socket) and sends in each tick to every host, silent or not. Once the buffer (1
-MiB, or 416 KiB where net.core.wmem_max is 212992) is full, send_to fails with EAGAIN for the running hosts too, and
-their sensors fall silent.
+The cause and the fix are in journal/bug-034-dead-hosts-fill-send-buffer.md.
 """
 
 import collections

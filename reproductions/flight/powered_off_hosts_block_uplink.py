@@ -7,10 +7,7 @@ turns ARP off on the interface, so that the same datagrams are simply lost.
 Promise (B2, B3, FLT-2, OPS-9, API-9): an aircraft whose processes are running and connected, without loss, has every
 command executed within 5 frames of its binding, and raises no alert. Hosts start in any order.
 
-Cause: Linux holds datagrams for an unresolved neighbour for 3 s (up to unres_qlen_bytes for each address), and charges
-them to the sender's SO_SNDBUF. The gateway has one non-blocking UDP socket for all aircraft, and sends each silent
-machine over 10 probes and challenges a second (driver/routes.rs, uplink/monitor.rs). The buffer fills, send_to fails
-with EAGAIN for every destination, and the error is discarded (driver/datagrams.rs, send_through_replica).
+The cause and the fix are in journal/bug-034-dead-hosts-fill-send-buffer.md.
 """
 
 import collections

@@ -10,9 +10,7 @@ The first argument is unused; the program is built from GERROW_URL.
 Promise: LAW-3. docs/control-law.md: a sample that "repeated bit for bit in 10 frames in which every other sample
 changed" is `frozen` and left out. Here that holds in 375 frames.
 
-Cause: `update_histories` (crates/law/src/selection.rs) sets `repeat_count` to 0 whenever a second sensor repeats
-too, so it needs 10 consecutive changes of the others. The prediction then stays with the frozen sample, and the
-healthy sensor becomes the suspect.
+The cause and the fix are in journal/bug-089-frozen-beside-slow-sensor.md.
 """
 
 import subprocess

@@ -8,9 +8,7 @@ restart gerrow` does. Then read the stored events. `--control` sleeps for 4 s be
 Promises: OPS-9, hosts can be restarted one at a time (docs/deployment.md, Rolling restart); FLT-2, one machine costs
 no frame.
 
-Cause: a process that stops on SIGTERM does not tell the gateway, which shows its last heartbeat as `healthy` for 0.7
-to 2.8 s (protocol/src/uplink/monitor.rs). The documented condition therefore holds while the restarted machine's
-processes are still down.
+The cause and the fix are in journal/bug-048-rolling-restart.md.
 """
 
 import json

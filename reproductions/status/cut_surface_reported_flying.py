@@ -8,9 +8,7 @@ With --control there is no cut.
 Promises API-9 (the alert is `critical` in the safe state, and `none` only while flying) and B4 (a frame without an
 output is marked missed).
 
-Cause: crates/protocol/src/lane/status.rs, record_safe_state and describe_surface. A lane takes a silent surface for
-safe only if the lane itself misses frames, and counts its own applications as outputs, however old the last report
-is.
+The cause and the fix are in journal/bug-079-silent-surface-shown-flying.md.
 """
 
 import time

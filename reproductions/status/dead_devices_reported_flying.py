@@ -7,7 +7,7 @@ With --control the firmware is not killed.
 
 Promises API-9 (`none` means flying) and B4 (a frame without an output is marked missed).
 
-Cause: as in cut_surface_reported_flying.py. A lane ignores the age of the surface's last report.
+The cause and the fix are in journal/bug-079-silent-surface-shown-flying.md.
 """
 
 import contextlib

@@ -6,9 +6,7 @@ argument is unused; the program is built from GERROW_URL.
 
 Promise: API-9 and LAW-3; docs/gateway.md gives a `warning` if a sensor is silent or faulty.
 
-Cause: a sensor's health is its process's heartbeat plus the law's flags `invalid`, `frozen` and `disagreeing`
-(`SensorFlags::get_faulty_mask`, crates/law/src/interface.rs). An absent sample sets none of them, and the heartbeat
-goes on.
+The cause and the fix are in journal/bug-081-sensor-faults-without-alert.md.
 """
 
 from engineer_tools import IS_CONTROL, poll_under_sensor_fault, require_setup

@@ -7,10 +7,7 @@ With --control the machines of two channels are cut off instead, which also caus
 
 Promise (API-9, gateway.md "Alerts and metrics"): `alert` is `critical` in the safe state, and `none` only while flying.
 
-Cause: a lane that gets no report from the surface keeps its last one, and calls itself safe only if it also has no
-records (crates/protocol/src/lane/status.rs, record_safe_state and describe_surface). The gateway prefers any lane
-that says it is flying to the lane that has the surface's current report (crates/protocol/src/uplink/monitor.rs,
-select_lane_report).
+The cause and the fix are in journal/bug-079-silent-surface-shown-flying.md.
 """
 
 import sys

@@ -6,8 +6,7 @@ With --control, every sample is NaN. The first argument is unused; the program i
 
 Promise: LAW-3; docs/control-law.md: "A flag other than `used` raises an alert."
 
-Cause: the alert comes from the flags of the one frame that a lane's heartbeat reports; the flags of the frames
-between are not latched.
+The cause and the fix are in journal/bug-081-sensor-faults-without-alert.md.
 """
 
 from engineer_tools import IS_CONTROL, poll_under_sensor_fault

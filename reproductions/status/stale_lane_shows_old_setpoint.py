@@ -7,8 +7,7 @@ With --control there is no cut.
 
 Promises: FLT-2 and API-9 (one faulty lane changes nothing but the alert), and API-2 (`executed` follows the execution).
 
-Cause: crates/protocol/src/uplink/monitor.rs, select_lane_report takes the flying lane that was heard last, and
-crates/protocol/src/lane/status.rs, describe_surface, sends the summary of the lane's last report, however old that is.
+The cause and the fix are in journal/bug-080-stale-lane-report.md.
 """
 
 import time

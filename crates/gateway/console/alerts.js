@@ -39,6 +39,9 @@ function createAlertItem({ aircraft, time_unix_us, end_time_unix_us, reasons }, 
 
 /** @param {import("./api.js").Operator} operator */
 export function createAlertBar(operator) {
+  // A copy has none of the previous operator's listeners.
+  const previousBar = findElement("#alerts", HTMLElement);
+  previousBar.replaceWith(previousBar.cloneNode(true));
   const bar = findElement("#alerts", HTMLElement);
   const disabled = operator.rights === "view";
   /** In the order in which they appeared, so that none takes the position of a button that is about to be pressed.

@@ -51,25 +51,20 @@ export function storeToken(token) {
   sessionStorage.setItem(TOKEN_KEY, token);
 }
 
-/** Loads the page again, from another replica if the one that served it has stopped replying. */
-export function reloadPage() {
-  if (currentUrl === PAGE_URL) location.reload();
-  else location.replace(currentUrl + location.hash);
-}
-
 /** @returns {Record<string, string>} */
 function createHeaders() {
   return getToken() ? { Authorization: `Bearer ${getToken()}` } : {};
 }
 
 /** Throws if another replica could give a better reply.
- * @param {string} url @param {string} method @param {string} path @param {object} [body] */
-async function sendToReplica(url, method, path, body) {
+ * @param {string} url @param {string} method @param {string} path @param {Record<string, string>} headers
+ * @param {object} [body] */
+async function sendToReplica(url, method, path, headers, body) {
   let response, reply;
   try {
     response = await fetch(`${url}v1/${path}`, {
       method,
-      headers: { ...createHeaders(), ...(body && { "Content-Type": "application/json" }) },
+      headers: { ...headers, ...(body && { "Content-Type": "application/json" }) },
       body: body && JSON.stringify(body),
       signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
     });
@@ -87,9 +82,9 @@ async function sendToReplica(url, method, path, body) {
  * @param {() => object} [createBody] called for each attempt @returns {Promise<any>}
  */
 export async function sendRequest(method, path, createBody) {
-  const attempts = [];
+  const [attempts, headers] = [/** @type {ReturnType<typeof sendToReplica>[]} */ ([]), createHeaders()];
   for (const url of new Set([currentUrl, ...replicaUrls])) {
-    const attempt = sendToReplica(url, method, path, createBody?.());
+    const attempt = sendToReplica(url, method, path, headers, createBody?.());
     attempts.push(attempt);
     if (await Promise.race([Promise.any(attempts), attempt, waitForDelay(FAILOVER_DELAY_MS)]).catch(() => null)) break;
   }

@@ -10,11 +10,17 @@ import { pollUntilAborted } from "./polling.js";
 const EXAMINED_COMMAND_COUNT = 50;
 const HISTORY_PERIOD_MS = 500;
 
-/** Describes the latest of `commands` that executed, and the latest that may have.
- * @param {(import("./api.js").Outcome & {id: string})[]} commands newest first */
+/** @typedef {import("./api.js").Outcome & {id: string}} EarlierCommand */
+
+/** Returns the latest of `commands` that executed, and the latest that may have.
+ * @param {EarlierCommand[]} commands newest first */
+function selectEarlierCommands(commands) {
+  return [commands.find(({ state }) => state === "executed"), commands.find(({ state }) => !isFinal(state))];
+}
+
+/** @param {EarlierCommand[]} commands newest first */
 function describeEarlierCommands(commands) {
-  const executed = commands.find(({ state }) => state === "executed");
-  const open = commands.find(({ state }) => !isFinal(state));
+  const [executed, open] = selectEarlierCommands(commands);
   const sentences = [];
   if (executed) {
     const stage = executed.stages?.at(-1);
@@ -56,8 +62,8 @@ export async function confirmHazard(store, aircraft, action, id) {
     const absentOwnCommands = ownCommands.filter((own) => commands.every((command) => command.id !== own.id));
     notice.textContent = describeEarlierCommands([...commands, ...absentOwnCommands].filter(isOther));
     // What the operator has typed so far did not take these commands into account.
-    const newCommands = commands.filter(
-      ({ id, state }) => !knownIds.has(id) && (state === "executed" || !isFinal(state)),
+    const newCommands = selectEarlierCommands(commands.filter(isOther)).flatMap((command) =>
+      command && !knownIds.has(command.id) ? command : [],
     );
     for (const command of newCommands) knownIds.add(command.id);
     if (newCommands.length) clearConfirmation();

@@ -7,7 +7,6 @@ import {
   getStatus,
   getToken,
   refreshGateway,
-  reloadPage,
   sendRequest,
   storeToken,
   waitForDelay,
@@ -18,7 +17,7 @@ import { createNotFoundPanel, findElement, ignoreMisdirectedClicks } from "./dom
 import { createEventView } from "./events.js";
 import { createFleetView } from "./fleet.js";
 import { createHistoryView } from "./history.js";
-import { notifyPolls, pollUntilAborted, showConnectionError } from "./polling.js";
+import { TOKEN_REJECTED_EVENT, notifyPolls, pollUntilAborted, showConnectionError } from "./polling.js";
 import { refreshRestarts } from "./processes.js";
 import { getRoute } from "./route.js";
 import { createSubmissionStore } from "./submissions.js";
@@ -78,6 +77,7 @@ function createView() {
 }
 
 function showView() {
+  if (sessionController.signal.aborted) return;
   // A confirmation must not outlive the view of the aircraft that it names.
   closeConfirmation();
   view = createView();
@@ -94,14 +94,19 @@ function showView() {
 function restartViewPoll() {
   viewController.abort();
   viewController = new AbortController();
-  if (view.poll && !document.hidden) pollUntilAborted(view.poll, viewController.signal);
+  if (view.poll && !document.hidden && !sessionController.signal.aborted)
+    pollUntilAborted(view.poll, viewController.signal);
 }
 
-/** A browser opens six connections to a host, so the event streams of hidden tabs would block the visible one. */
+/** A browser opens six connections to a host, and six event streams would block every command. So only the window that
+ * was last shown or focused has one, and the others rely on their polls. */
 function restartEventStream() {
   streamController.abort();
   streamController = new AbortController();
-  if (!document.hidden) watchEvents(streamController.signal, handleEvent);
+  if (document.hidden || sessionController.signal.aborted) return;
+  streamStartMs = Date.now();
+  streamChannel.postMessage(streamStartMs);
+  watchEvents(streamController.signal, handleEvent);
 }
 
 /** Renders once for all the changes of one animation frame. */
@@ -116,7 +121,8 @@ function handleEvent(type, data) {
   notifyPolls(type);
 }
 
-async function refreshFleet() {
+/** @param {{showFleet: (fleet: import("./api.js").Aircraft[]) => void}} alertBar */
+async function refreshFleet(alertBar) {
   const requestTimeMs = performance.now();
   /** @type {import("./api.js").Aircraft[]} */
   const fleet = (await sendRequest("GET", "aircraft")).aircraft;
@@ -125,43 +131,69 @@ async function refreshFleet() {
   scheduleRender();
 }
 
-let renderRequest = 0;
+/** Shows the views until the operator signs out or the token is rejected. The page is not loaded again for that: the
+ * replica that served it may be down, and another's origin lacks this tab's commands.
+ * @param {import("./api.js").Operator} operator */
+async function runSession(operator) {
+  sessionController = new AbortController();
+  const { signal } = sessionController;
+  const alertBar = createAlertBar(operator);
+  session = {
+    operator,
+    store: createSubmissionStore(operator, scheduleRender, signal),
+    fleet: null,
+    fleetRequestTimeMs: 0,
+  };
+  operatorLabel.textContent = `${operator.name} · ${operator.rights} rights`;
+  signOutButton.hidden = !getToken();
+  showView();
+  restartEventStream();
+  pollUntilAborted(
+    { periodMs: POLL_PERIOD_MS, eventType: "aircraft", sendRequests: () => refreshFleet(alertBar) },
+    signal,
+  );
+  for (const sendRequests of [refreshRestarts, refreshGateway, session.store.refreshOutcomes]) {
+    pollUntilAborted({ periodMs: POLL_PERIOD_MS, sendRequests }, signal);
+  }
+  await new Promise((resolve) => (signal.onabort = resolve));
+  closeConfirmation();
+  for (const controller of [viewController, streamController]) controller.abort();
+  for (const element of [main, operatorLabel, findElement("#alerts", HTMLElement)]) element.replaceChildren();
+  signOutButton.hidden = true;
+}
+
+function renderAges() {
+  if (!document.hidden && !sessionController.signal.aborted) view.renderAges?.();
+}
+
 const main = findElement("main", HTMLElement);
-const operator = await authenticateOperator();
-const alertBar = createAlertBar(operator);
+const operatorLabel = findElement("#operator", HTMLElement);
+const signOutButton = findElement("#sign-out", HTMLButtonElement);
+const streamChannel = new BroadcastChannel("gerrow-event-stream");
 /** @type {Session} */
-const session = {
-  operator,
-  store: createSubmissionStore(operator, scheduleRender),
-  fleet: null,
-  fleetRequestTimeMs: 0,
-};
+let session;
 /** @type {View} */
-let view;
+let view = { element: main };
+let sessionController = new AbortController();
 let viewController = new AbortController();
 let streamController = new AbortController();
+let [renderRequest, streamStartMs] = [0, 0];
 
-findElement("#operator", HTMLElement).textContent = `${operator.name} · ${operator.rights} rights`;
-const signOutButton = findElement("#sign-out", HTMLButtonElement);
-signOutButton.hidden = !getToken();
+sessionController.abort();
 signOutButton.onclick = () => {
   storeToken("");
-  // A stalled gateway delays the reload.
-  main.remove();
-  reloadPage();
+  sessionController.abort();
 };
+addEventListener(TOKEN_REJECTED_EVENT, () => sessionController.abort());
+streamChannel.onmessage = (/** @type {MessageEvent<number>} */ { data }) =>
+  data >= streamStartMs && streamController.abort();
+window.onfocus = () => streamController.signal.aborted && restartEventStream();
 window.onhashchange = showView;
-const renderAges = () => document.hidden || view.renderAges?.();
 document.onvisibilitychange = () => {
   renderAges();
   restartViewPoll();
   restartEventStream();
 };
 ignoreMisdirectedClicks();
-showView();
 setInterval(renderAges, AGE_PERIOD_MS);
-restartEventStream();
-pollUntilAborted({ periodMs: POLL_PERIOD_MS, eventType: "aircraft", sendRequests: refreshFleet });
-pollUntilAborted({ periodMs: POLL_PERIOD_MS, sendRequests: refreshRestarts });
-pollUntilAborted({ periodMs: POLL_PERIOD_MS, sendRequests: refreshGateway });
-pollUntilAborted({ periodMs: POLL_PERIOD_MS, sendRequests: session.store.refreshOutcomes });
+for (;;) await runSession(await authenticateOperator());

@@ -1,12 +1,15 @@
 // Repeats requests, and marks the page as stale while one of them fails (journal/console-updates.md).
 
-import { getGatewayTimeMs, getMessage, getStatus, reloadPage, waitForDelay } from "./connection.js";
+import { getGatewayTimeMs, getMessage, getStatus, waitForDelay } from "./connection.js";
 import { findElement, formatTime } from "./dom.js";
 
 /**
  * @typedef {{periodMs: number, eventType?: string, sendRequests: () => Promise<void>}} Poll
  *   `sendRequests` is called every `periodMs`, and early after `notifyPolls(eventType)`.
  */
+
+/** The window gets this event when the gateway rejects the token of a poll. */
+export const TOKEN_REJECTED_EVENT = "tokenrejected";
 
 /** Bounds the load of one page on the gateway during a burst of events. */
 const MIN_POLL_GAP_MS = 150;
@@ -51,10 +54,10 @@ export async function pollUntilAborted(poll, signal) {
       state.error = "";
       updateTimesMs.set(poll, getGatewayTimeMs());
     } catch (error) {
-      if (getStatus(error) === 401) return reloadPage();
+      if (getStatus(error) === 401 && !signal?.aborted) dispatchEvent(new Event(TOKEN_REJECTED_EVENT));
       state.error = `Update failed: ${getMessage(error)}.`;
     }
-    showPollErrors();
+    if (!signal?.aborted) showPollErrors();
     await Promise.all([waitForDelay(MIN_POLL_GAP_MS), Promise.race([eventArrival, waitForDelay(periodMs)])]);
   }
   runningPolls.delete(state);

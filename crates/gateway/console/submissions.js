@@ -14,7 +14,8 @@ import { openStoredValue } from "./storage.js";
  * @typedef {{issuedAtMs: number, followsCancellation: boolean}} Retry
  *   The operator's latest confirmation of an open non-repeatable command.
  * @typedef {{aircraft: number, request: import("./api.js").CommandRequest, attemptCount: number,
- *   isSuperseded: boolean, outcome: import("./api.js").Outcome, retry?: Retry, isCancelled?: boolean}} Submission
+ *   isSuperseded: boolean, outcome: import("./api.js").Outcome, retry?: Retry, isCancelled?: boolean,
+ *   isDismissed?: boolean}} Submission
  *   The state is the gateway's, or `sending`, `unknown` after a timeout, or `rejected` if the request was not stored.
  * @typedef {ReturnType<typeof createSubmissionStore>} SubmissionStore
  */
@@ -63,35 +64,57 @@ function getSuccessorId(id) {
   return `${prefix}-${digits}-${Number(count) + 1}`;
 }
 
-/** Returns a function that runs at most `MAX_PARALLEL_REQUESTS` tasks at once. The newest task goes first, so that a
- * fuel cut does not wait for a setpoint to the whole fleet. */
+/** Returns a function that runs at most `MAX_PARALLEL_REQUESTS` tasks at once. A priority is read when a slot becomes
+ * free, and of the tasks with the highest, the newest goes first. */
 function createLimiter() {
-  /** @type {((value: void) => void)[]} */
+  /** @type {{getPriority: () => number, start: (value: void) => void}[]} */
   const waiters = [];
   let taskCount = 0;
-  /** @template T @param {() => Promise<T>} runTask */
-  return async (runTask) => {
-    if (++taskCount > MAX_PARALLEL_REQUESTS) await new Promise((resolve) => waiters.push(resolve));
+  /** @template T @param {() => number} getPriority @param {() => Promise<T>} runTask */
+  return async (getPriority, runTask) => {
+    if (++taskCount > MAX_PARALLEL_REQUESTS) await new Promise((start) => waiters.push({ getPriority, start }));
     return runTask().finally(() => {
       taskCount -= 1;
-      waiters.pop()?.();
+      const priorities = waiters.map((waiter) => waiter.getPriority());
+      waiters.splice(priorities.lastIndexOf(Math.max(...priorities)), 1)[0]?.start();
     });
   };
 }
 
-/** @param {import("./api.js").Operator} operator @param {() => void} handleChange */
-export function createSubmissionStore(operator, handleChange) {
+/** After `signal` aborts, the store sends and stores nothing, so that the next operator's token carries none of its commands.
+ * @param {import("./api.js").Operator} operator @param {() => void} handleChange @param {AbortSignal} signal */
+export function createSubmissionStore(operator, handleChange, signal) {
   const storage = openStoredValue(operator, "submissions", /** @type {Submission[]} */ ([]));
   /** Newest first. */
   let submissions = storage.loadValue();
   let lastIssueTimeMs = Math.max(0, ...submissions.map(getLastIssueTimeMs));
   /** By aircraft. @type {Map<number, Promise<void>>} */
   const lastDeliveries = new Map();
-  const runLimited = createLimiter();
+  const limitTask = createLimiter();
+  /** The aircraft with an open non-repeatable command. @type {Set<number>} */
+  let urgentAircraft = new Set();
+
+  /** A fuel cut, and any command that it waits behind, must not wait for a setpoint to the whole fleet.
+   * @template T @param {Submission} submission @param {boolean} isDelivery @param {() => Promise<T>} runTask */
+  function runLimited({ aircraft }, isDelivery, runTask) {
+    const getPriority = () => 2 * Number(urgentAircraft.has(aircraft)) + Number(isDelivery);
+    return limitTask(getPriority, () =>
+      signal.aborted ? /** @type {Promise<T>} */ (new Promise(() => {})) : runTask(),
+    );
+  }
 
   /** @param {Submission[]} newSubmissions */
   function storeSubmissions(newSubmissions = submissions) {
-    submissions = newSubmissions;
+    if (signal.aborted) return;
+    // A dismissed command keeps its position in the queue for as long as it can execute.
+    submissions = newSubmissions.filter(
+      ({ isDismissed, request, outcome }) =>
+        !isDismissed || !(isFinal(outcome.state) || hasExpired(request.issued_at_ms)),
+    );
+    const urgent = submissions.filter(
+      ({ request, outcome }) => request.action in HAZARD_LABELS && !isFinal(outcome.state),
+    );
+    urgentAircraft = new Set(urgent.map(({ aircraft }) => aircraft));
     storage.storeValue(submissions);
     handleChange();
   }
@@ -144,7 +167,7 @@ export function createSubmissionStore(operator, handleChange) {
 
   /** @param {Submission} submission */
   async function deliverSubmission(submission, canRepeat = () => needsRetry(submission), query = "") {
-    while (!(await runLimited(() => sendAttempt(submission, query)))) {
+    while (!(await runLimited(submission, true, () => sendAttempt(submission, query)))) {
       await waitForDelay(RETRY_DELAY_MS);
       if (!canRepeat()) break;
     }
@@ -274,13 +297,14 @@ export function createSubmissionStore(operator, handleChange) {
 
   resumeSubmissions();
   return {
-    listSubmissions: () => submissions,
+    listSubmissions: () => submissions.filter(({ isDismissed }) => !isDismissed),
     submitCommands,
     /** @param {Submission} submission */
     retrySubmission: (submission) =>
       submission.request.action in HAZARD_LABELS ? retryHazard(submission) : sendSubmission(submission),
     async refreshOutcomes() {
-      await Promise.all(submissions.map((submission) => runLimited(() => refreshOutcome(submission))));
+      const open = submissions.filter(({ outcome }) => !isFinal(outcome.state));
+      await Promise.all(open.map((submission) => runLimited(submission, false, () => refreshOutcome(submission))));
     },
     /** Returns the setpoints of this tab that the aircraft's last status may lack.
      * @param {number} aircraft @param {string} action */
@@ -303,7 +327,8 @@ export function createSubmissionStore(operator, handleChange) {
     },
     /** @param {Submission[]} dismissed */
     dismissSubmissions(dismissed) {
-      storeSubmissions(submissions.filter((submission) => !dismissed.includes(submission)));
+      for (const submission of dismissed) [submission.isDismissed, submission.retry] = [true, undefined];
+      storeSubmissions();
     },
   };
 }

@@ -28,7 +28,7 @@ fn p5_safe_state_whose_report_waited_through_a_pause_is_not_recorded() {
 }
 
 #[test]
-fn missed_frames_are_counted_only_as_far_as_the_surface_has_confirmed_them() {
+fn frames_with_a_record_count_as_missed_only_on_the_surface_s_word() {
     let (mut lane, mut process, report) = start_flying_lane();
     for frame in (1..=100).map(|offset| FRAME + offset) {
         process.set_frame(frame);
@@ -43,5 +43,5 @@ fn missed_frames_are_counted_only_as_far_as_the_surface_has_confirmed_them() {
     assert_eq!((silent.safe_state, silent.missed_count), (true, 49));
     let safe = SurfaceReport { epoch: Epoch(EPOCH.0 + 1), clock_frame: FRAME + 90, ..report };
     deliver_report(&mut lane, &mut process, &safe);
-    assert_eq!(lane.describe_surface(FRAME + 100).missed_count, 89);
+    assert_eq!(lane.describe_surface(FRAME + 100).missed_count, 99);
 }
