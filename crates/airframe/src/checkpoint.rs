@@ -3,10 +3,10 @@
 //! The file has a page for each [`Slot`], which is overwritten in place and has a checksum. The two synced slots are
 //! used in turn, so a power loss during a write never destroys the last synced checkpoint.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::{self, Receiver, SyncSender};
 use std::thread::{self, JoinHandle};
@@ -20,9 +20,10 @@ use serde::{Deserialize, Serialize};
 use crate::discrete::{DiscreteMemory, DiscreteMemoryV1};
 use crate::model::Model;
 
-pub(crate) const FORMAT_VERSION: u8 = 3;
+pub(crate) const FORMAT_VERSION: u8 = 4;
 const FILE_NAME: &str = "checkpoint";
 pub(crate) const SLOT_BYTES: usize = 4096;
+/// Only earlier releases wrote the fourth page.
 const FILE_BYTES: usize = 4 * SLOT_BYTES;
 
 /// The syncs of different aircraft overlap, so one slow call doesn't delay every command of the host.
@@ -45,16 +46,42 @@ pub(crate) struct Checkpoint {
     /// Whether the discrete actuators stopped with the airframe. No later checkpoint then has another execution by a boot
     /// in `devices`, however stale this one is.
     pub have_actuators_stopped: bool,
+    pub version: Version,
 }
+
+/// Orders the checkpoints of one airframe. Those of earlier releases have the default.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Version {
+    /// Above that of every checkpoint that the boot has read.
+    pub generation: u64,
+    /// Counts the checkpoints of the boot, from 1.
+    pub number: u64,
+    pub boot: u64,
+}
+
+type Rank = (Version, u64, u64, u64, bool);
 
 /// The layout of version 1: `session`, `step`, `is_final`, `model`, `devices` and `unsent_step`.
 type CheckpointV1 = (u32, u64, bool, Model, DiscreteMemoryV1, Option<u64>);
 
 impl Checkpoint {
     /// Returns the key by which the later of two checkpoints is the greater.
-    pub fn get_rank(&self) -> (u64, u64, u64, bool) {
-        (self.devices.revision, self.surface.as_ref().map_or(0, |surface| surface.revision), self.step, self.is_final)
+    pub fn get_rank(&self) -> Rank {
+        let surface_revision = self.surface.as_ref().map_or(0, |surface| surface.revision);
+        (self.version, self.devices.revision, surface_revision, self.step, self.is_final)
     }
+
+    /// Returns whether `session`, which is at `step`, began without this checkpoint and must yield to its longer flight.
+    pub fn outlasts_session(&self, session: u32, step: u64) -> bool {
+        self.session != session && self.step > step
+    }
+}
+
+/// Returns a key for the checkpoint in `data_directory`, if it has one. A starting airframe prefers the greatest.
+/// The file is not changed.
+pub fn read_checkpoint_rank(data_directory: &Path) -> anyhow::Result<Option<impl Ord + use<>>> {
+    let (checkpoint, _) = CheckpointFile::new(data_directory).read_slots()?;
+    Ok(checkpoint.as_ref().map(Checkpoint::get_rank))
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -62,8 +89,6 @@ pub(crate) enum Slot {
     FirstSynced,
     SecondSynced,
     Unsynced,
-    /// The only one that the main thread writes.
-    WriteAhead,
 }
 
 #[derive(Clone, Debug)]
@@ -74,22 +99,33 @@ impl CheckpointFile {
         Self(data_directory.join(FILE_NAME))
     }
 
-    /// Returns the newest valid slot. Fails only for a file of an unknown format version.
-    /// An unreadable file counts as damaged.
-    pub fn read_checkpoint(&self) -> anyhow::Result<Option<Checkpoint>> {
+    /// Returns the newest valid slot, and whether the file is damaged. One that the disk can't read counts as damaged.
+    fn read_slots(&self) -> anyhow::Result<(Option<Checkpoint>, bool)> {
+        let describe_failure = || format!("cannot read {}", self.0.display());
         let bytes = match fs::read(&self.0) {
-            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok((None, false)),
+            Err(error) if error.kind() == ErrorKind::PermissionDenied => {
+                return Err(error).with_context(describe_failure);
+            }
             result => result.unwrap_or_default(),
         };
         let (mut checkpoints, mut is_damaged) = (Vec::new(), false);
         for page in bytes.chunks(SLOT_BYTES).filter(|page| page.iter().any(|&byte| byte != 0)) {
-            let checkpoint = decode_page(page).with_context(|| format!("cannot read {}", self.0.display()))?;
+            let checkpoint = decode_page(page).with_context(describe_failure)?;
             is_damaged |= checkpoint.is_none();
             checkpoints.extend(checkpoint);
         }
         // Version 1 ends after its last used slot.
         let is_version_1 = checkpoints.first().is_some_and(|checkpoint| checkpoint.surface.is_none());
-        if is_damaged || bytes.len() != FILE_BYTES && !(is_version_1 && bytes.len().is_multiple_of(SLOT_BYTES)) {
+        is_damaged |= bytes.len() != FILE_BYTES && !(is_version_1 && bytes.len().is_multiple_of(SLOT_BYTES));
+        Ok((checkpoints.into_iter().max_by_key(Checkpoint::get_rank), is_damaged))
+    }
+
+    /// Returns the newest valid slot, and renames a damaged file. Fails only for a file of an unknown format version, or
+    /// without read permission.
+    pub fn read_checkpoint(&self) -> anyhow::Result<Option<Checkpoint>> {
+        let (checkpoint, is_damaged) = self.read_slots()?;
+        if is_damaged {
             let (path, quarantine_path) = (self.0.display(), find_quarantine_path(&self.0));
             match fs::rename(&self.0, &quarantine_path) {
                 Ok(()) => print_warning!(
@@ -99,10 +135,10 @@ impl CheckpointFile {
                 Err(error) => print_warning!("warning: {path} is damaged, and cannot be renamed: {error}"),
             }
         }
-        Ok(checkpoints.into_iter().max_by_key(Checkpoint::get_rank))
+        Ok(checkpoint)
     }
 
-    pub fn write_slot(&self, slot: Slot, checkpoint: &Checkpoint) -> io::Result<File> {
+    fn write_slot(&self, slot: Slot, checkpoint: &Checkpoint) -> io::Result<File> {
         let open_file = || File::options().create(true).truncate(false).write(true).open(&self.0);
         let file = open_file().or_else(|_| self.0.parent().map_or(Ok(()), fs::create_dir_all).and(open_file()))?;
         let payload = postcard::to_stdvec(&(FORMAT_VERSION, checkpoint)).map_err(io::Error::other)?;
@@ -115,16 +151,40 @@ impl CheckpointFile {
         Ok(file)
     }
 
-    fn write_synced(&self, checkpoint: &Checkpoint) -> io::Result<()> {
+    fn find_older_synced_slot(&self) -> Slot {
         let bytes = fs::read(&self.0).unwrap_or_default();
         let [first_rank, second_rank] = [Slot::FirstSynced, Slot::SecondSynced]
             .map(|slot| Some(decode_page(bytes.chunks(SLOT_BYTES).nth(slot as usize)?).ok()??.get_rank()));
-        let slot = if first_rank <= second_rank { Slot::FirstSynced } else { Slot::SecondSynced };
-        self.write_slot(slot, checkpoint)?.sync_data()?;
-        if let (None, Some(directory)) = (first_rank, self.0.parent()) {
+        if first_rank <= second_rank { Slot::FirstSynced } else { Slot::SecondSynced }
+    }
+}
+
+/// What a writer knows about one file. After a failed sync, reading the file would show pages that the disk lacks.
+#[derive(Default)]
+struct SyncState {
+    /// The slot that doesn't hold the last synced checkpoint.
+    free_slot: Option<Slot>,
+    /// The inode whose directory entry has been synced.
+    linked_inode: Option<u64>,
+}
+
+impl SyncState {
+    /// `sync_file` makes a file or a directory durable.
+    fn write_synced(
+        &mut self,
+        CheckpointWrite { file, checkpoint, .. }: &CheckpointWrite,
+        mut sync_file: impl FnMut(&File) -> io::Result<()>,
+    ) -> io::Result<()> {
+        let slot = *self.free_slot.get_or_insert_with(|| file.find_older_synced_slot());
+        let handle = file.write_slot(slot, checkpoint)?;
+        sync_file(&handle)?;
+        let inode = Some(handle.metadata()?.ino());
+        if let Some(directory) = file.0.parent().filter(|_| self.linked_inode != inode) {
             create_directory_durably(directory)?;
-            File::open(directory)?.sync_all()?;
+            sync_file(&File::open(directory)?)?;
         }
+        self.free_slot = Some(if slot == Slot::FirstSynced { Slot::SecondSynced } else { Slot::FirstSynced });
+        self.linked_inode = inode;
         Ok(())
     }
 }
@@ -147,11 +207,17 @@ fn decode_page(page: &[u8]) -> anyhow::Result<Option<Checkpoint>> {
             unsent_step,
             surface: None,
             have_actuators_stopped: false,
+            version: Version::default(),
         }));
     }
+    // The default of `Checkpoint::version`, which versions 2 and 3 lack.
+    let default_version: &[u8] = &[0; 3];
     if let (2, Some((have_actuators_stopped, head))) = (version, bytes.split_last()) {
         // Version 2 lacks the last field of `surface`, whose default is two zeros. Without a surface, the flag is 0 too.
-        return Ok(Some(postcard::from_bytes(&[head, &[0, 0, *have_actuators_stopped]].concat())?));
+        return Ok(Some(postcard::from_bytes(&[head, &[0, 0, *have_actuators_stopped], default_version].concat())?));
+    }
+    if version == 3 {
+        return Ok(Some(postcard::from_bytes(&[bytes, default_version].concat())?));
     }
     ensure!(version == FORMAT_VERSION, "its format version is {version}; expected 1 to {FORMAT_VERSION}");
     Ok(Some(postcard::from_bytes(bytes)?))
@@ -195,9 +261,10 @@ impl CheckpointWriter {
         let start_thread = |_| {
             let (sender, writes) = mpsc::sync_channel::<CheckpointWrite>(MAX_QUEUED_WRITE_COUNT);
             let (result_sender, wake_reader) = (result_sender.clone(), wake_reader.clone());
+            let mut states = BTreeMap::<u32, SyncState>::new();
             let perform_write = move |write: CheckpointWrite| {
                 let result = match write.is_synced {
-                    true => write.file.write_synced(&write.checkpoint),
+                    true => states.entry(write.aircraft).or_default().write_synced(&write, File::sync_data),
                     false => write.file.write_slot(Slot::Unsynced, &write.checkpoint).map(drop),
                 };
                 if (write.is_synced || result.is_err()) && result_sender.send((write, result)).is_ok() {
@@ -254,6 +321,39 @@ mod tests {
         let surface = checkpoint.surface.unwrap();
         assert!(checkpoint.have_actuators_stopped && surface.missed_count > 0 && !surface.executions.is_empty());
         assert_eq!(surface.frame_floor, <_>::default());
+    }
+
+    /// The fixture is a page that commit 829db40 wrote at a clean stop, after a release, a fuel cut and a setpoint.
+    #[test]
+    fn page_of_version_3_keeps_its_effects_and_ranks_below_any_later_one() {
+        let checkpoint = decode_page(include_bytes!("../tests/fixtures/checkpoint-version-3")).unwrap().unwrap();
+        let effects = checkpoint.devices.effects;
+        assert!(checkpoint.have_actuators_stopped && effects.is_fuel_cut && effects.release_count == 1);
+        assert_eq!(checkpoint.surface.as_ref().unwrap().executions.len(), 1);
+        let later = Checkpoint { version: Version { generation: 1, number: 1, boot: 0 }, ..create_checkpoint(0) };
+        assert!(checkpoint.get_rank() < later.get_rank());
+    }
+
+    #[test]
+    fn write_after_a_failed_sync_spares_the_last_synced_slot_and_syncs_the_directory() {
+        let (directory, mut state) = (tempfile::tempdir().unwrap(), SyncState::default());
+        let file = CheckpointFile::new(directory.path());
+        // Returns whether the directory was synced.
+        let mut write_step = |step: u64, has_failure: bool| {
+            let (file, checkpoint, mut is_linked) = (file.clone(), Box::new(create_checkpoint(step)), false);
+            let result =
+                state.write_synced(&CheckpointWrite { aircraft: 0, file, checkpoint, is_synced: true }, |file| {
+                    is_linked |= file.metadata()?.is_dir();
+                    if has_failure { Err(ErrorKind::Other.into()) } else { Ok(()) }
+                });
+            assert_eq!(result.is_err(), has_failure);
+            is_linked
+        };
+        assert_eq!([write_step(1, true), write_step(2, false), write_step(3, true)], [false, true, false]);
+        write_step(4, true);
+        let bytes = fs::read(&file.0).unwrap();
+        let steps = bytes.chunks(SLOT_BYTES).take(2).map(|page| decode_page(page).unwrap().unwrap().step);
+        assert_eq!(steps.collect::<Vec<_>>(), [2, 4]);
     }
 
     #[test]

@@ -213,6 +213,63 @@ impl DiscreteMemory {
         self.revision += 1;
     }
 
+    /// Moves the unconfirmed execution to `frame`, in which its effect starts.
+    pub fn postpone_effect(&mut self, frame: Frame) {
+        if let Some(execution) = self.effects_before.and(self.executions.back_mut()) {
+            execution.delay_frames = frame.count_since(execution.bound_frame) as u8;
+        }
+    }
+
+    /// Returns whether `other`, a copy from which this one may not descend, has a confirmed effect that this one lacks.
+    pub fn lacks_effects(&self, other: &Self) -> bool {
+        self.iter_missing(other).next().is_some()
+            || other.get_confirmed_effects().release_count > self.effects.release_count
+    }
+
+    /// Adds the confirmed effects of `other`. This copy must have no unconfirmed one.
+    pub fn merge_effects(&mut self, other: &Self) {
+        let count_releases = |own: &Self, other: &Self| {
+            let is_release = |execution: &&Execution| execution.result == ExecutionResult::Succeeded(Process::CARGO);
+            own.get_confirmed_effects().release_count + own.iter_missing(other).filter(is_release).count() as u64
+        };
+        let find_last_valve_sequence = |memory: &Self| {
+            let is_valve = |execution: &&Execution| matches!(execution.result, ExecutionResult::Succeeded(actuator) if actuator != Process::CARGO);
+            memory.iter_confirmed().filter(is_valve).map(|execution| execution.sequence).max()
+        };
+        let is_valve_older = find_last_valve_sequence(self) < find_last_valve_sequence(other);
+        self.effects = Discretes {
+            effect_count: self.effects.effect_count.max(other.effects.effect_count),
+            // Either copy may have evicted some of the releases that the other lacks.
+            release_count: count_releases(self, other).max(count_releases(other, self)),
+            is_fuel_cut: if is_valve_older { other.get_confirmed_effects() } else { self.effects }.is_fuel_cut,
+        };
+        let missing: Vec<_> = self.iter_missing(other).copied().collect();
+        self.executions.extend(missing);
+        self.executions.make_contiguous().sort_by_key(|execution| execution.sequence);
+        for (&actuator, other_device) in &other.devices {
+            let device = self.get_or_create_device(actuator);
+            device.executed_through = device.executed_through.max(other_device.executed_through);
+            device.evicted_through = device.evicted_through.max(other_device.evicted_through);
+        }
+        while self.executions.len() > MAX_EXECUTION_COUNT {
+            self.evict_execution();
+        }
+        self.revision += 1;
+    }
+
+    fn iter_confirmed(&self) -> impl Iterator<Item = &Execution> {
+        self.executions.iter().rev().skip(self.effects_before.is_some().into())
+    }
+
+    /// Yields the confirmed executions of `other` that this copy neither has nor can have evicted.
+    fn iter_missing<'a>(&self, other: &'a Self) -> impl Iterator<Item = &'a Execution> {
+        other.iter_confirmed().filter(|execution| {
+            let get_evicted_through = |actuator| self.devices.get(&actuator).map(|device| device.evicted_through);
+            execution.get_actuator().is_some_and(|actuator| Some(execution.sequence) > get_evicted_through(actuator))
+                && self.executions.iter().all(|own| own.sequence != execution.sequence)
+        })
+    }
+
     /// Returns the event for the unconfirmed effect, if that is an earlier boot's.
     pub fn describe_inherited_effect(&self) -> Option<Event> {
         let &Execution { sequence, bound_frame, delay_frames, .. } = self.effects_before.and(self.executions.back())?;

@@ -80,8 +80,17 @@ pub(crate) struct ExternalPhysics {
 }
 
 impl ExternalPhysics {
-    pub fn new(aircraft: u32, initial: Setpoints, now_ns: i64) -> Self {
-        Self { aircraft, initial, answered_step: None, answered_ns: Some(now_ns), reading: None }
+    pub fn new(aircraft: u32, initial: Setpoints) -> Self {
+        Self { aircraft, initial, answered_step: None, answered_ns: None, reading: None }
+    }
+
+    /// Forgets the server's step, which belongs to a session that has ended.
+    pub fn forget_step(&mut self) {
+        self.answered_step = None;
+    }
+
+    pub fn start_timeout(&mut self, now_ns: i64) {
+        self.answered_ns = Some(now_ns);
     }
 
     pub fn create_request(

@@ -21,10 +21,11 @@ mod network;
 mod noise;
 mod process;
 mod real_time;
-mod recovery;
+mod replication;
 mod signals;
 mod simulated;
 
+pub use checkpoint::read_checkpoint_rank;
 pub use determinism::{TraceFrame, TraceRecorder, find_concurrent_difference};
 pub use discrete_driver::{DiscreteDriverConfig, UdpDiscreteDriver};
 pub use link::{AirframeLink, LINK_BYTES};

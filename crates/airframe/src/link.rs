@@ -10,12 +10,13 @@
 use std::sync::atomic::{AtomicU64, Ordering, fence};
 
 use gerrow_law::LawDescription;
-use gerrow_law::surface::{MAX_LANE_COUNT, Summary, SurfaceMemory, SurfaceReport, SurfaceRequest};
+use gerrow_law::surface::{MAX_LANE_COUNT, Summary, SurfaceReport, SurfaceRequest};
 use gerrow_record::Event;
 use gerrow_runtime::SharedMemory;
 use gerrow_runtime::clock::read_monotonic_ns;
 use serde::{Deserialize, Serialize};
 
+use crate::checkpoint::{Checkpoint, SLOT_BYTES};
 use crate::mailbox::{Encoding, Mailbox};
 use crate::signals::{Controls, FieldMapping, Quantities, UnknownField};
 
@@ -24,8 +25,8 @@ const MAX_QUANTITIES_AGE_NS: i64 = 2_000_000_000;
 
 /// Holds the expiry and the quantities.
 type QuantitiesMailbox<'a> = Mailbox<'a, 64>;
-/// Holds a report or a memory.
-type SurfaceMailbox<'a> = Mailbox<'a, 1744>;
+type ReportMailbox<'a> = Mailbox<'a, 1744>;
+pub(crate) type CheckpointMailbox<'a> = Mailbox<'a, SLOT_BYTES>;
 type RequestMailbox<'a> = Mailbox<'a, 240>;
 type OutputEncoding = Encoding<192>;
 
@@ -39,9 +40,8 @@ const LANE_WORD_COUNT: usize =
 
 // The index of each part's first word, after the quantities.
 const REPORT_INDEX: usize = QuantitiesMailbox::WORD_COUNT;
-const MEMORY_INDEX: usize = REPORT_INDEX + SurfaceMailbox::WORD_COUNT;
-const REVISION_INDEX: usize = MEMORY_INDEX + SurfaceMailbox::WORD_COUNT;
-const HOST_STOP_INDEX: usize = REVISION_INDEX + 1;
+const CHECKPOINT_INDEX: usize = REPORT_INDEX + ReportMailbox::WORD_COUNT;
+const HOST_STOP_INDEX: usize = CHECKPOINT_INDEX + CheckpointMailbox::WORD_COUNT;
 const LANES_INDEX: usize = HOST_STOP_INDEX + 1;
 
 /// The size of a link's memory.
@@ -108,11 +108,11 @@ impl AirframeLink {
     }
 
     pub(crate) fn write_report(&self, report: &SurfaceReport) {
-        self.get_surface_mailbox(REPORT_INDEX).write_value(report);
+        (Mailbox(&self.memory[REPORT_INDEX..]) as ReportMailbox).write_value(report);
     }
 
     pub(crate) fn take_report(&self, seen_version: &mut u64) -> Option<SurfaceReport> {
-        self.get_surface_mailbox(REPORT_INDEX).take_value(seen_version)
+        (Mailbox(&self.memory[REPORT_INDEX..]) as ReportMailbox).take_value(seen_version)
     }
 
     pub(crate) fn write_request(&self, lane: usize, request: &SurfaceRequest) {
@@ -124,21 +124,12 @@ impl AirframeLink {
     }
 
     /// The supervisor keeps the link while the device process restarts, so the next start finds this without a disk.
-    pub(crate) fn write_surface_memory(&self, memory: &SurfaceMemory) {
-        self.get_surface_mailbox(MEMORY_INDEX).write_value(memory);
+    pub(crate) fn write_checkpoint(&self, checkpoint: &Checkpoint) {
+        (Mailbox(&self.memory[CHECKPOINT_INDEX..]) as CheckpointMailbox).write_value(checkpoint);
     }
 
-    pub(crate) fn read_surface_memory(&self) -> Option<SurfaceMemory> {
-        self.get_surface_mailbox(MEMORY_INDEX).read_value()
-    }
-
-    /// Notes for the next start that discrete devices below `revision` are stale.
-    pub(crate) fn write_revision(&self, revision: u64) {
-        self.memory[REVISION_INDEX].store(revision, Ordering::SeqCst);
-    }
-
-    pub(crate) fn read_revision(&self) -> Option<u64> {
-        Some(self.memory[REVISION_INDEX].load(Ordering::SeqCst)).filter(|&revision| revision > 0)
+    pub(crate) fn read_checkpoint(&self) -> Option<Checkpoint> {
+        (Mailbox(&self.memory[CHECKPOINT_INDEX..]) as CheckpointMailbox).read_value()
     }
 
     /// Tells the device process that no process of this host will outlive it. `memory` is that of a link.
@@ -188,10 +179,6 @@ impl AirframeLink {
         &slot[0]
     }
 
-    fn get_surface_mailbox(&self, index: usize) -> SurfaceMailbox<'_> {
-        Mailbox(&self.memory[index..])
-    }
-
     fn get_lane(&self, lane: usize) -> LaneWords<'_> {
         let words = &self.memory[LANES_INDEX + lane * LANE_WORD_COUNT..][..LANE_WORD_COUNT];
         let (header, rest) = words.split_at(RING_HEADER_WORD_COUNT);
@@ -224,6 +211,7 @@ pub(crate) mod tests {
     use gerrow_law::driver::Mark;
     use gerrow_law::surface::{
         Closure, Epoch, Execution, FrameFloor, Freshness, KnownEpochs, LaneGrant, SetpointHistory, Surface,
+        SurfaceMemory,
     };
     use gerrow_record::{Digest, Frame, Sequence};
 
@@ -291,9 +279,10 @@ pub(crate) mod tests {
         link.write_output(2, &create_output(u64::MAX));
         link.write_request(2, &request);
         link.write_report(&report);
-        link.write_surface_memory(&memory);
+        let initial = Checkpoint::create_initial(create_reference_law().get_description(), 1, 0);
+        link.write_checkpoint(&Checkpoint { surface: Some(memory.clone()), ..initial });
         assert_eq!((link.take_request(2, &mut 0), link.take_report(&mut 0)), (Some(request), Some(report)));
-        assert_eq!(link.read_surface_memory(), Some(memory));
+        assert_eq!(link.read_checkpoint().unwrap().surface, Some(memory));
     }
 
     #[test]

@@ -1,4 +1,4 @@
-//! A copy of an airframe's checkpoint in the kernel's memory, for an airframe that has no replica on another host.
+//! A copy of an airframe's checkpoint in the kernel's memory.
 //!
 //! It outlives a killed supervisor, and no restore of a disk takes it back. So it proves that the disk was kept, and has
 //! the writes that were still queued. A reboot erases it, and a clean stop removes it.
@@ -12,15 +12,15 @@ use gerrow_runtime::SharedMemory;
 use rustix::fs::OFlags;
 use rustix::process::geteuid;
 
-use crate::checkpoint::{Checkpoint, FORMAT_VERSION, SLOT_BYTES};
+use crate::checkpoint::{Checkpoint, FORMAT_VERSION};
+use crate::link::CheckpointMailbox;
 use crate::mailbox::Mailbox;
 use crate::real_time::UNSAVED_STEP_COUNT;
-
-type CheckpointMailbox<'a> = Mailbox<'a, SLOT_BYTES>;
 
 const FILE_BYTES: usize = 8 * CheckpointMailbox::WORD_COUNT;
 
 pub(crate) struct LocalReplica {
+    pub session: u32,
     path: PathBuf,
     memory: SharedMemory,
 }
@@ -32,7 +32,7 @@ impl LocalReplica {
         let path = PathBuf::from(format!("/dev/shm/gerrow-{FORMAT_VERSION}-{:.16}-{session}", directory_hash.to_hex()));
         let memory = map_file(&path).with_context(|| format!("cannot open {}", path.display()));
         // A file that misses this start's checkpoints must not prove an older one current.
-        Ok(Self { memory: memory.inspect_err(|_| _ = fs::remove_file(&path))?, path })
+        Ok(Self { memory: memory.inspect_err(|_| _ = fs::remove_file(&path))?, path, session })
     }
 
     /// Returns the last checkpoint of the previous start, if `stored` lacks only the writes that a kill can drop.

@@ -11,15 +11,17 @@ use gerrow_record::{Process, Sequence};
 use gerrow_runtime::{DatagramSocket, Endpoint};
 use serde::{Deserialize, Serialize};
 
-use crate::checkpoint::Checkpoint;
 use crate::clock_reading::ClockReading;
 use crate::link::LaneOutput;
+use crate::replication::{ReplicaReply, ReplicaRequest};
 use crate::signals::Quantities;
 
-const WIRE_VERSION: u8 = 2;
+const WIRE_VERSION: u8 = 3;
 pub(crate) const MAX_DATAGRAM_BYTES: usize = 4096;
-/// With the header and the hash, this fits an Ethernet frame. Only a checkpoint or a report can be larger.
+/// With the header and the hash, this fits an Ethernet frame. A larger item is sent in fragments.
 const MAX_PACKED_BYTES: usize = 1380;
+/// Leaves room for the other fields of an [`Item::Fragment`].
+const MAX_FRAGMENT_BYTES: usize = MAX_PACKED_BYTES - 32;
 
 /// A datagram counts only if it echoes one that its receiver sent within this time, so a recording can't be replayed.
 const MAX_ECHO_AGE_NS: i64 = 3_000_000_000;
@@ -70,11 +72,21 @@ pub(crate) enum Item {
     Report(Box<SurfaceReport>),
     /// `None` silences the sensors.
     Quantities(Option<Quantities>),
-    /// From the airframe to a host that keeps a replica, or back in reply to a request.
-    Checkpoint(Option<Box<Checkpoint>>),
-    CheckpointRequest,
+    ReplicaRequest(ReplicaRequest),
+    ReplicaReply(ReplicaReply),
+    Fragment(Fragment),
     Request(DiscreteRequest),
     Reply(DiscreteReply),
+}
+
+/// A part of an encoded item. IP's own fragments would do, but many networks drop them.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Fragment {
+    /// The same in all parts of one item.
+    id: u64,
+    offset: usize,
+    is_last: bool,
+    bytes: Vec<u8>,
 }
 
 /// What a lane's device passes on to the surface.
@@ -164,6 +176,8 @@ pub(crate) struct HostConnection {
     /// Of the peer's clock, from that datagram.
     reading: Option<ClockReading>,
     items: Vec<u8>,
+    /// The ID of the item whose fragments are arriving, and its bytes so far.
+    partial_item: (u64, Vec<u8>),
     /// Whether the queued items must not wait for the peer's tick.
     pub is_urgent: bool,
 }
@@ -180,6 +194,7 @@ impl HostConnection {
             received: None,
             reading: None,
             items: Vec::new(),
+            partial_item: (0, Vec::new()),
             is_urgent: false,
         }
     }
@@ -197,9 +212,31 @@ impl HostConnection {
     pub fn queue_item(&mut self, socket: &DatagramSocket, now_ns: i64, aircraft: u32, item: &Item) {
         let earlier_byte_count = self.items.len();
         encode_item(aircraft, item, &mut self.items);
-        if self.items.len() > MAX_PACKED_BYTES && earlier_byte_count > 0 {
+        if self.items.len() - earlier_byte_count > MAX_PACKED_BYTES {
+            let (id, encoding) = (rand::random(), self.items.split_off(earlier_byte_count));
+            for (offset, bytes) in (0..).step_by(MAX_FRAGMENT_BYTES).zip(encoding.chunks(MAX_FRAGMENT_BYTES)) {
+                let fragment =
+                    Fragment { id, offset, is_last: offset + bytes.len() == encoding.len(), bytes: bytes.into() };
+                self.queue_item(socket, now_ns, aircraft, &Item::Fragment(fragment));
+            }
+        } else if self.items.len() > MAX_PACKED_BYTES {
             self.send_items(socket, now_ns, self.get_echo_ns(), earlier_byte_count);
         }
+    }
+
+    /// Returns `item`, or the item that it completes if it is a fragment. Accepted datagrams are in order.
+    pub fn reassemble_item(&mut self, item: Item) -> Option<Item> {
+        let Item::Fragment(Fragment { id, offset, is_last, bytes }) = item else { return Some(item) };
+        if offset == 0 {
+            self.partial_item = (id, Vec::new());
+        }
+        let (partial_id, encoding) = &mut self.partial_item;
+        if (id, offset) != (*partial_id, encoding.len()) {
+            return None;
+        }
+        encoding.extend(bytes);
+        let (_, item): (u32, _) = postcard::from_bytes(is_last.then_some(encoding)?).ok()?;
+        Some(item)
     }
 
     /// Sends the queued items, or a keepalive if one is due.
@@ -257,6 +294,7 @@ mod tests {
     use std::net::{SocketAddr, UdpSocket};
 
     use super::*;
+    use crate::checkpoint::Checkpoint;
 
     struct Peer {
         socket: DatagramSocket,
@@ -320,6 +358,35 @@ mod tests {
         let datagrams = [(); 2].map(|()| receiver.receive_datagram());
         assert!(datagrams.iter().all(|datagram| datagram.len() <= 1452));
         assert_eq!(datagrams.iter().map(|datagram| receiver.accept_datagram(0, datagram)).sum::<Option<_>>(), Some(50));
+    }
+
+    #[test]
+    fn large_checkpoint_fits_ethernet_frames_and_arrives_whole_or_not_at_all() {
+        let [mut sender, mut receiver] = connect_peers();
+        let initial = Checkpoint::create_initial(gerrow_law::create_reference_law().get_description(), 1, 0);
+        let mut surface = crate::link::tests::create_largest_memory();
+        surface.executions.iter_mut().step_by(2).for_each(|execution| execution.frame.0 /= 3);
+        // The second half of one checkpoint follows the first half of another.
+        for (step, lost_index, expected) in [(1, Some(1), None), (2, Some(0), None), (3, None, Some(3))] {
+            let checkpoint = Some(Box::new(Checkpoint { step, surface: Some(surface.clone()), ..initial.clone() }));
+            let item = Item::ReplicaReply(ReplicaReply::State { boot: 0, checkpoint, is_live: true });
+            sender.connection.queue_item(&sender.socket, 0, 0, &item);
+            sender.connection.flush_items(&sender.socket, 0);
+            let mut received_step = None;
+            for index in 0..2 {
+                let datagram = receiver.receive_datagram();
+                assert!(datagram.len() <= 1472, "{}", datagram.len());
+                let (_, items) = open_datagram(&datagram, &|_| Some(sender.connection.key)).unwrap();
+                for (_, item) in items.filter(|_| lost_index != Some(index)) {
+                    if let Some(Item::ReplicaReply(ReplicaReply::State { checkpoint, .. })) =
+                        receiver.connection.reassemble_item(item)
+                    {
+                        received_step = Some(checkpoint.unwrap().step);
+                    }
+                }
+            }
+            assert_eq!(received_step, expected);
+        }
     }
 
     #[test]

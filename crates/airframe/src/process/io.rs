@@ -118,6 +118,12 @@ impl<'a> ProcessIo<'a> {
         self.connections.values_mut().for_each(|connection| connection.flush_items(&self.host_socket, self.now_ns));
     }
 
+    /// Sends what must not wait for the end of the next tick.
+    pub fn flush_urgent_connections(&mut self) {
+        let connections = self.connections.values_mut().filter(|connection| connection.is_urgent);
+        connections.for_each(|connection| connection.flush_items(&self.host_socket, self.now_ns));
+    }
+
     pub fn send_reply(&self, aircraft: u32, process: Process, reply: DiscreteReply) {
         let key = self.find_key(Header::Actuator { aircraft, process });
         if let Some((key, address)) = key.zip(self.actuator_addresses.get(&(aircraft, process))) {

@@ -25,7 +25,6 @@ use self::io::ProcessIo;
 use crate::external::PhysicsReply;
 use crate::link::AirframeLink;
 use crate::network::{Header, Item, MAX_DATAGRAM_BYTES, open_datagram};
-use crate::signals::{Controls, FieldMapping};
 
 const TICK_NS: i64 = FRAME_NS / 2;
 /// Bounds the ticks that wake-ups can cause.
@@ -35,8 +34,6 @@ const MAX_DATAGRAM_COUNT: usize = 1024;
 
 pub struct DeviceProcess<'a> {
     io: ProcessIo<'a>,
-    law: &'a LawDescription,
-    safe_controls: Controls,
     aircraft: BTreeMap<u32, ServedAircraft>,
     buffer: Vec<u8>,
     is_disk_failing: bool,
@@ -46,16 +43,15 @@ impl<'a> DeviceProcess<'a> {
     /// Binds the sockets and reads the checkpoints. `open_link` returns the link of an aircraft.
     pub fn new(
         config: &'a DeviceProcessConfig,
-        law: &'a LawDescription,
+        law: &LawDescription,
         recorder: Recorder,
         open_link: impl Fn(u32) -> anyhow::Result<AirframeLink>,
     ) -> anyhow::Result<Self> {
         let (mut io, mut aircraft) = (ProcessIo::new(config, recorder)?, BTreeMap::new());
         for (&number, placement) in &config.aircraft {
-            aircraft.insert(number, ServedAircraft::new(number, placement, open_link(number)?, &mut io)?);
+            aircraft.insert(number, ServedAircraft::new(number, placement, law, open_link(number)?, &mut io)?);
         }
-        let safe_controls = FieldMapping::new(law)?.convert_output(&law.safe_output);
-        Ok(Self { io, law, safe_controls, aircraft, buffer: vec![0; MAX_DATAGRAM_BYTES], is_disk_failing: false })
+        Ok(Self { io, aircraft, buffer: vec![0; MAX_DATAGRAM_BYTES], is_disk_failing: false })
     }
 
     /// Serves the aircraft until `is_stopping` is set, and then stores their checkpoints.
@@ -73,16 +69,18 @@ impl<'a> DeviceProcess<'a> {
                 (last_tick_ns, next_tick_ns) = (self.io.now_ns, (self.io.now_ns / TICK_NS + 1) * TICK_NS);
                 self.receive_host_items();
                 for aircraft in self.aircraft.values_mut() {
-                    aircraft.handle_tick(self.law, self.safe_controls, &mut self.io);
+                    aircraft.handle_tick(&mut self.io);
                 }
                 self.io.flush_connections();
             }
+            self.io.flush_urgent_connections();
             if is_last {
                 break;
             }
             self.io.wait_for_input(next_tick_ns);
         }
         self.aircraft.values_mut().for_each(|aircraft| aircraft.store_final_checkpoint(&mut self.io));
+        self.io.flush_connections();
         watchdog::end_work();
         self.io.writer.finish_writes();
         self.aircraft.into_values().for_each(ServedAircraft::remove_local_replica);
@@ -99,7 +97,9 @@ impl<'a> DeviceProcess<'a> {
                 && connection.accept_datagram(&io.host_socket, io.now_ns, sent_ns, echo_ns)
             {
                 for (number, item) in items {
-                    if let Some(aircraft) = self.aircraft.get_mut(&number) {
+                    let item =
+                        io.connections.get_mut(&host_index).and_then(|connection| connection.reassemble_item(item));
+                    if let Some((aircraft, item)) = self.aircraft.get_mut(&number).zip(item) {
                         aircraft.handle_item(host_index, item, io);
                     }
                 }

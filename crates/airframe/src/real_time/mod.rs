@@ -6,16 +6,19 @@
 use std::collections::BTreeMap;
 
 use gerrow_law::LawDescription;
-use gerrow_law::driver::{DiscreteOperation, DiscreteReply, DiscreteRequest, SAFE_STATE_MISSED_FRAMES};
+use gerrow_law::driver::{
+    DiscreteActuation, DiscreteOperation, DiscreteReply, DiscreteRequest, ExecutionStatus, SAFE_STATE_MISSED_FRAMES,
+};
 use gerrow_law::surface::{Surface, SurfaceReport};
 use gerrow_record::{Event, FRAME_NS, Frame, Process};
 
-use crate::checkpoint::Checkpoint;
+use crate::checkpoint::{Checkpoint, Version};
 use crate::discrete::{DiscreteDevices, DiscreteMemory};
 use crate::external::{ExternalPhysics, MAX_UNANSWERED_FRAMES, PhysicsReply, PhysicsRequest, RequestDeadlines};
 use crate::model::Model;
 use crate::network::LaneMessage;
 use crate::noise::NoiseStream;
+use crate::replication::ReplicaRequest;
 use crate::signals::{Controls, Quantities};
 
 /// How much later than a frame after the last output the timer takes over.
@@ -51,13 +54,35 @@ pub(crate) enum AirframeAction {
     PublishReport(Box<SurfaceReport>),
     RequestPhysics(PhysicsRequest),
     Reply(Process, DiscreteReply),
-    /// Write the checkpoint where a restart finds it, before the next action.
-    WriteAhead(Box<Checkpoint>),
-    /// Write the checkpoint and send it to the replicas. A synced write ends in [`RealTimeAirframe::handle_synced`].
+    /// Write the checkpoint where a restart of this process finds it, before the next action, and then to the disk.
+    /// A synced write ends in [`RealTimeAirframe::handle_synced`].
     Store {
         checkpoint: Box<Checkpoint>,
         is_synced: bool,
+        replication: Replication,
     },
+    RequestReplica(usize, ReplicaRequest),
+    WarnOfPhysicsTimeout,
+    WarnOfStaleStart,
+}
+
+/// What waits for the replicas of a checkpoint.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Replication {
+    Background,
+    /// The later actions, requests, lanes' messages and polls wait until a write quorum has received it. That ends in
+    /// [`RealTimeAirframe::handle_barrier_passed`].
+    Barrier,
+    /// It has an outcome, which this host and a write quorum must sync. That ends in
+    /// [`RealTimeAirframe::handle_outcomes_synced`].
+    Synced,
+}
+
+/// An effect that is in the devices' memory, and waits at its barrier.
+struct PreparedEffect {
+    actuation: DiscreteActuation,
+    event: Event,
+    memory_before: DiscreteMemory,
 }
 
 /// What the physics has said about the effect that is in progress.
@@ -73,7 +98,7 @@ enum EffectState {
 }
 
 pub(crate) struct RealTimeAirframe {
-    pub session: u32,
+    session: u32,
     step: u64,
     model: Model,
     external: Option<ExternalPhysics>,
@@ -85,17 +110,20 @@ pub(crate) struct RealTimeAirframe {
     controls: Controls,
     safe_controls: Controls,
     devices: DiscreteDevices,
+    prepared_effect: Option<PreparedEffect>,
     effect: Option<EffectState>,
     /// Of the effect that is in progress.
     effect_deadline_ns: i64,
     /// As in [`Checkpoint`]. After a restart, it stays until the physics has shown whether it got that request.
     unsent_step: Option<u64>,
-    /// Until that result is on the disk, requests have this step. The physics has passed it, and so only replies.
+    /// Until then, requests have this step. The physics has passed it, and so only replies.
     probe_step: Option<u64>,
-    /// The revision that must be on the disk before an effect is confirmed.
-    unsynced_revision: Option<u64>,
-    /// Each actuator's latest answer about its mark, which waits for that revision too.
-    mark_replies: BTreeMap<Process, DiscreteReply>,
+    /// The last revision of the devices' memory that is on this host's disk.
+    synced_revision: Option<u64>,
+    /// Each actuator's latest answer about its mark, with the revision for which it waits.
+    mark_replies: BTreeMap<Process, (u64, DiscreteReply)>,
+    /// While an outcome is not synced: each actuator's latest answer that has one.
+    outcome_replies: Option<BTreeMap<Process, DiscreteReply>>,
     /// The frame of the next step. `None` until the first output, while the aircraft is held.
     frame: Option<Frame>,
     /// The frame of an output that the physics has not yet had.
@@ -122,6 +150,7 @@ impl Checkpoint {
             unsent_step: None,
             surface: None,
             have_actuators_stopped: false,
+            version: Version::default(),
         }
     }
 }
@@ -131,11 +160,12 @@ impl RealTimeAirframe {
     pub fn resume_from(
         checkpoint: Checkpoint,
         (surface, safe_controls): (Surface, Controls),
-        external: Option<ExternalPhysics>,
+        mut external: Option<ExternalPhysics>,
         running_ns: i64,
     ) -> Self {
         let Checkpoint { session, step, is_final, model, devices, unsent_step, .. } = checkpoint;
         let unsent_step = unsent_step.filter(|_| external.is_some());
+        external.iter_mut().for_each(|physics| physics.start_timeout(running_ns));
         let mut airframe = Self {
             session,
             step,
@@ -146,9 +176,11 @@ impl RealTimeAirframe {
             synced_surface_revision: 0,
             controls: safe_controls,
             safe_controls,
-            unsynced_revision: Some(devices.revision),
+            synced_revision: None,
             devices: DiscreteDevices::new(devices, rand::random()),
             mark_replies: BTreeMap::new(),
+            outcome_replies: None,
+            prepared_effect: None,
             effect: None,
             effect_deadline_ns: INHERITED_DEADLINE_NS,
             unsent_step,
@@ -159,13 +191,27 @@ impl RealTimeAirframe {
             hold_end_ns: 0,
             expired_lanes: 0,
             next_step_ns: running_ns,
-            next_checkpoint_ns: running_ns,
+            next_checkpoint_ns: running_ns + CHECKPOINT_INTERVAL_NS,
         };
         airframe.advance_model(if is_final { 0 } else { UNSAVED_STEP_COUNT });
         airframe
     }
 
-    pub fn create_checkpoint(&self, is_final: bool) -> Box<Checkpoint> {
+    /// The first call of a boot. No replica that it has not read can then bring back what it goes on to deny.
+    pub fn store_start(&mut self, actions: &mut Vec<AirframeAction>) {
+        self.store_checkpoint(Replication::Barrier, actions);
+        if self.devices.memory.effects.effect_count > 0 {
+            self.store_checkpoint(Replication::Synced, actions);
+        }
+    }
+
+    pub fn store_final(&mut self, have_actuators_stopped: bool, actions: &mut Vec<AirframeAction>) {
+        self.withdraw_prepared_effect();
+        let checkpoint = Box::new(Checkpoint { have_actuators_stopped, ..*self.create_checkpoint(true) });
+        actions.push(AirframeAction::Store { checkpoint, is_synced: true, replication: Replication::Background });
+    }
+
+    fn create_checkpoint(&self, is_final: bool) -> Box<Checkpoint> {
         let Self { session, step, model, unsent_step, .. } = *self;
         let (devices, surface) = (self.devices.memory.clone(), Some(self.surface.get_memory().clone()));
         Box::new(Checkpoint {
@@ -177,6 +223,7 @@ impl RealTimeAirframe {
             unsent_step,
             surface,
             have_actuators_stopped: false,
+            version: Version::default(),
         })
     }
 
@@ -188,7 +235,11 @@ impl RealTimeAirframe {
         host_ns: i64,
         actions: &mut Vec<AirframeAction>,
     ) {
-        let was_driven = self.is_surface_driven();
+        // P2: what decides whether the surface denies a setpoint.
+        let get_evidence = |surface: &Surface| {
+            (surface.get_memory().executions.last().copied(), surface.get_memory().known_epochs.first)
+        };
+        let (was_driven, evidence) = (self.is_surface_driven(), get_evidence(&self.surface));
         match message {
             LaneMessage::Request(request) => {
                 let is_expired = request.is_epoch_expired && request.epoch == self.surface.get_memory().epoch;
@@ -204,6 +255,9 @@ impl RealTimeAirframe {
                 }
             }
         }
+        if get_evidence(&self.surface) != evidence {
+            self.store_checkpoint(Replication::Barrier, actions);
+        }
         self.handle_surface_changes(actions);
     }
 
@@ -211,54 +265,118 @@ impl RealTimeAirframe {
         self.surface.observe_wall_clock(unix_time_us);
     }
 
-    /// External physics outlives this process, so an effect is first passed to `write_ahead`, which writes it where a
-    /// restart finds it. That returns the host's time afterwards, or `None` if it failed.
     pub fn handle_request(
         &mut self,
         (actuator, request): (Process, &DiscreteRequest),
         time: DeviceTime,
-        mut write_ahead: impl FnMut(&Checkpoint) -> Option<i64>,
         actions: &mut Vec<AirframeAction>,
     ) {
-        let mut memory_before = self.devices.memory.clone();
+        let memory_before = self.devices.memory.clone();
         let is_physics_ready = (self.external.as_ref())
             .is_none_or(|physics| physics.is_ready(self.step, time.running_ns) && !self.is_output_expired(time));
-        let is_mark_request = matches!(request.operation, DiscreteOperation::Mark(_));
-        let (reply, effect) = self.devices.handle_request(actuator, request, time.host_ns, is_physics_ready);
-        if let (Some(effect), DiscreteOperation::Execute(actuation)) = (effect, &request.operation) {
-            let is_timely = |host_ns: i64| host_ns + EFFECT_TRANSIT_NS < actuation.deadline_ns;
-            let unsent = Checkpoint { unsent_step: Some(self.step + 1), ..*self.create_checkpoint(false) };
-            if self.external.is_some() && !write_ahead(&unsent).is_some_and(is_timely) {
-                memory_before.revision = self.devices.memory.revision + 1;
-                self.devices.memory = memory_before;
-                write_ahead(&self.create_checkpoint(false));
-                return;
+        let (reply, event) = self.devices.handle_request(actuator, request, time.host_ns, is_physics_ready);
+        let revision = self.devices.memory.revision;
+        match (event, &request.operation) {
+            (Some(event), DiscreteOperation::Execute(actuation)) => {
+                self.prepared_effect = Some(PreparedEffect { actuation: actuation.clone(), event, memory_before });
+                self.unsent_step = Some(self.step + 1);
+                self.store_checkpoint(Replication::Barrier, actions);
+                self.send_reply(actuator, reply, actions);
             }
-            self.effect_deadline_ns = actuation.deadline_ns;
-            self.start_effect(actions);
-            actions.push(AirframeAction::Record(effect));
-        } else if self.devices.memory.revision != memory_before.revision {
-            self.unsynced_revision =
-                self.unsynced_revision.max(is_mark_request.then_some(self.devices.memory.revision));
-            self.store_checkpoint(actions);
-        }
-        if is_mark_request && self.unsynced_revision.is_some() {
-            self.mark_replies.insert(actuator, reply);
-        } else {
-            actions.push(AirframeAction::Reply(actuator, reply));
+            (_, DiscreteOperation::Mark(_)) if self.synced_revision < Some(revision) => {
+                let earlier = self.mark_replies.insert(actuator, (revision, reply));
+                if earlier.is_none_or(|(earlier_revision, _)| earlier_revision < revision) {
+                    self.store_checkpoint(Replication::Background, actions);
+                }
+            }
+            _ => {
+                if revision != memory_before.revision {
+                    self.store_checkpoint(Replication::Background, actions);
+                }
+                self.send_reply(actuator, reply, actions);
+            }
         }
     }
 
+    /// Starts the prepared effect, if there is one and it is still on time.
+    pub fn handle_barrier_passed(&mut self, time: DeviceTime, actions: &mut Vec<AirframeAction>) {
+        let Some(PreparedEffect { actuation, event, .. }) = &self.prepared_effect else { return };
+        let is_late = self.external.is_some()
+            && (time.host_ns + EFFECT_TRANSIT_NS >= actuation.deadline_ns || self.is_output_expired(time));
+        let (mut event, start_frame) = (event.clone(), actuation.find_execution_frame(time.host_ns));
+        let (Event::Effect { frame, .. }, Some(start_frame), false) = (&mut event, start_frame, is_late) else {
+            self.withdraw_prepared_effect();
+            return self.store_checkpoint(Replication::Barrier, actions);
+        };
+        *frame = start_frame.max(*frame);
+        self.devices.memory.postpone_effect(*frame);
+        (self.effect_deadline_ns, self.unsent_step) = (actuation.deadline_ns, None);
+        self.prepared_effect = None;
+        self.start_effect(actions);
+        actions.push(AirframeAction::Record(event));
+        self.confirm_effect(actions);
+        if self.effect.is_some() {
+            // A checkpoint without `unsent_step` states that the request has left.
+            self.store_checkpoint(Replication::Background, actions);
+        }
+    }
+
+    fn withdraw_prepared_effect(&mut self) {
+        if let Some(PreparedEffect { mut memory_before, .. }) = self.prepared_effect.take() {
+            memory_before.revision = self.devices.memory.revision + 1;
+            (self.devices.memory, self.unsent_step) = (memory_before, None);
+        }
+    }
+
+    pub fn has_unsynced_outcome(&self) -> bool {
+        self.outcome_replies.is_some()
+    }
+
+    pub fn handle_outcomes_synced(&mut self, actions: &mut Vec<AirframeAction>) {
+        let replies = self.outcome_replies.take().into_iter().flatten();
+        actions.extend(replies.map(|(actuator, reply)| AirframeAction::Reply(actuator, reply)));
+    }
+
+    /// Takes the effects and the session of `replica`, if this airframe has started without them. Returns false if that
+    /// must wait for the effect in progress.
+    pub fn merge_replica(&mut self, replica: &Checkpoint, actions: &mut Vec<AirframeAction>) -> bool {
+        let lacks_effects = self.devices.memory.lacks_effects(&replica.devices);
+        let lacks_session = replica.outlasts_session(self.session, self.step);
+        if !lacks_effects && !lacks_session {
+            return true;
+        } else if self.devices.has_unconfirmed_effect() {
+            return false;
+        }
+        self.devices.memory.merge_effects(&replica.devices);
+        if lacks_session {
+            (self.session, self.step, self.model) = (replica.session, replica.step, replica.model);
+            self.external.iter_mut().for_each(ExternalPhysics::forget_step);
+        }
+        actions.push(AirframeAction::WarnOfStaleStart);
+        self.store_checkpoint(Replication::Synced, actions);
+        true
+    }
+
+    fn send_reply(&mut self, actuator: Process, mut reply: DiscreteReply, actions: &mut Vec<AirframeAction>) {
+        let has_outcome = matches!(reply.status, ExecutionStatus::Executed { .. } | ExecutionStatus::Failed);
+        if let Some(replies) = self.outcome_replies.as_mut().filter(|_| has_outcome) {
+            replies.insert(actuator, reply);
+            reply.status = ExecutionStatus::InProgress;
+        }
+        actions.push(AirframeAction::Reply(actuator, reply));
+    }
+
     pub fn handle_physics_reply(&mut self, reply: &PhysicsReply, time: DeviceTime, actions: &mut Vec<AirframeAction>) {
-        let Some(physics) = &mut self.external else { return };
+        let Some(physics) = self.external.as_mut().filter(|_| reply.session == self.session) else { return };
         physics.read_clock(reply, time.host_ns);
-        if let Some(probe_step) = self.probe_step {
+        if let Some(probe_step) = self.probe_step.take() {
             return self.resolve_unsent_effect(probe_step, reply.step, actions);
         }
         if reply.step > self.step {
             // The checkpoint was stale, and the server ignores requests until they pass its step.
-            (self.step, self.effect) = (reply.step, None);
-            self.devices.memory.forget_boots();
+            if self.prepared_effect.is_none() {
+                (self.step, self.effect) = (reply.step, None);
+            }
         } else if physics.accept_reply(reply, time.running_ns) {
             actions.push(AirframeAction::PublishQuantities(Some(reply.quantities)));
             if matches!(self.effect, Some(EffectState::Requested { first_step }) if reply.step >= first_step) {
@@ -281,8 +399,8 @@ impl RealTimeAirframe {
             memory.forget_boots();
         }
         memory.revision += 1;
-        self.unsynced_revision = Some(memory.revision);
-        self.store_checkpoint(actions);
+        // A later start would take the next steps for the effect's.
+        self.store_checkpoint(Replication::Barrier, actions);
     }
 
     pub fn handle_synced(&mut self, checkpoint: &Checkpoint, actions: &mut Vec<AirframeAction>) {
@@ -290,15 +408,12 @@ impl RealTimeAirframe {
             self.synced_surface_revision = memory.revision;
             self.surface.handle_synced(memory);
         }
-        self.unsynced_revision.take_if(|unsynced_revision| checkpoint.devices.revision >= *unsynced_revision);
-        let mark_replies = self.mark_replies.extract_if(.., |_, _| self.unsynced_revision.is_none());
-        actions.extend(mark_replies.map(|(actuator, reply)| AirframeAction::Reply(actuator, reply)));
-        self.probe_step.take_if(|_| self.unsent_step.is_none() && self.unsynced_revision.is_none());
-        self.confirm_effect(actions);
+        let revision = *self.synced_revision.insert(checkpoint.devices.revision);
+        let mark_replies = self.mark_replies.extract_if(.., |_, (awaited_revision, _)| *awaited_revision <= revision);
+        actions.extend(mark_replies.map(|(actuator, (_, reply))| AirframeAction::Reply(actuator, reply)));
     }
 
-    /// Returns true if the external physics has just timed out.
-    pub fn poll_timers(&mut self, time: DeviceTime, actions: &mut Vec<AirframeAction>) -> bool {
+    pub fn poll_timers(&mut self, time: DeviceTime, actions: &mut Vec<AirframeAction>) {
         let running_ns = time.running_ns;
         // P5: a stall delays the timeout because outputs may be on their way. These lanes have none, and wait for it.
         if let Some(timeout_frame) = self.surface.get_timeout_frame()
@@ -311,10 +426,11 @@ impl RealTimeAirframe {
         let is_effect_unsent = self.devices.has_unconfirmed_effect() && self.effect.is_none();
         if is_effect_unsent && self.probe_step.is_none() && !self.is_output_expired(time) {
             self.start_effect(actions);
+            self.confirm_effect(actions);
         }
         if running_ns >= self.next_checkpoint_ns {
             self.next_checkpoint_ns = running_ns + CHECKPOINT_INTERVAL_NS;
-            self.store_checkpoint(actions);
+            self.store_checkpoint(Replication::Background, actions);
         }
         if let Some(output_frame) = self.new_output_frame.take() {
             let frame = self.frame.unwrap_or(output_frame);
@@ -336,31 +452,23 @@ impl RealTimeAirframe {
             }
         }
         actions.extend(self.surface.take_report().map(|report| AirframeAction::PublishReport(Box::new(report))));
-        let has_timed_out = self.external.as_mut().is_some_and(|physics| physics.check_timeout(running_ns));
-        actions.extend(has_timed_out.then_some(AirframeAction::PublishQuantities(None)));
-        has_timed_out
+        if self.external.as_mut().is_some_and(|physics| physics.check_timeout(running_ns)) {
+            actions.extend([AirframeAction::PublishQuantities(None), AirframeAction::WarnOfPhysicsTimeout]);
+        }
     }
 
     /// An effect gets a step of its own: a server acts only on a higher step, and its reply names nothing else.
     fn start_effect(&mut self, actions: &mut Vec<AirframeAction>) {
         self.advance_model(1);
-        self.devices.memory.revision += 1;
-        self.unsynced_revision = Some(self.devices.memory.revision);
-        if self.external.is_some() {
-            self.effect = Some(EffectState::Requested { first_step: self.step });
-            // A checkpoint without `unsent_step` states that the request has left.
-            self.publish_step(actions);
-            actions.push(AirframeAction::WriteAhead(self.create_checkpoint(false)));
-            self.store_checkpoint(actions);
-        } else {
-            self.effect = Some(EffectState::Answered { has_failed: false });
-            self.store_checkpoint(actions);
-            self.publish_step(actions);
-        }
+        self.effect = Some(match self.external {
+            Some(_) => EffectState::Requested { first_step: self.step },
+            None => EffectState::Answered { has_failed: false },
+        });
+        self.publish_step(actions);
     }
 
     fn confirm_effect(&mut self, actions: &mut Vec<AirframeAction>) {
-        let (Some(EffectState::Answered { has_failed }), None) = (self.effect, self.unsynced_revision) else { return };
+        let Some(EffectState::Answered { has_failed }) = self.effect else { return };
         self.effect = None;
         // P2: the physics also fails an earlier boot's effect that did occur, if this checkpoint is stale.
         if has_failed && self.effect_deadline_ns == INHERITED_DEADLINE_NS {
@@ -370,22 +478,25 @@ impl RealTimeAirframe {
         }
         let (reply, failure) = self.devices.confirm_effect(has_failed);
         actions.extend(failure.map(AirframeAction::Record));
-        actions.extend(reply.map(|(actuator, reply)| AirframeAction::Reply(actuator, reply)));
-        self.store_checkpoint(actions);
+        self.store_checkpoint(Replication::Synced, actions);
+        self.outcome_replies.get_or_insert_default().extend(reply);
     }
 
     /// A change of the memory is stored before the flight record, the physics or a lane can show it.
     fn handle_surface_changes(&mut self, actions: &mut Vec<AirframeAction>) {
         if self.surface.get_memory().revision != self.stored_surface_revision {
-            self.store_checkpoint(actions);
+            self.store_checkpoint(Replication::Background, actions);
         }
         actions.extend(self.surface.take_changes().flat_map(Event::describe_change).map(AirframeAction::Record));
     }
 
-    fn store_checkpoint(&mut self, actions: &mut Vec<AirframeAction>) {
+    pub fn store_checkpoint(&mut self, replication: Replication, actions: &mut Vec<AirframeAction>) {
+        if replication == Replication::Synced {
+            self.outcome_replies.get_or_insert_default();
+        }
         self.stored_surface_revision = self.surface.get_memory().revision;
-        let is_synced = self.unsynced_revision.is_some() || self.synced_surface_revision < self.stored_surface_revision;
-        actions.push(AirframeAction::Store { checkpoint: self.create_checkpoint(false), is_synced });
+        let is_synced = !self.mark_replies.is_empty() || self.synced_surface_revision < self.stored_surface_revision;
+        actions.push(AirframeAction::Store { checkpoint: self.create_checkpoint(false), is_synced, replication });
     }
 
     /// After a stall, the surface can hold an old output until a newer one or its timeout comes.

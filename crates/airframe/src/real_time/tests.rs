@@ -1,7 +1,5 @@
-use std::cell::RefCell;
-
 use gerrow_law::create_reference_law;
-use gerrow_law::driver::{Closure, DiscreteActuation, DiscreteOperation, ExecutionStatus, RequestId};
+use gerrow_law::driver::{DiscreteActuation, DiscreteOperation, ExecutionStatus, RequestId};
 use gerrow_law::surface::{Freshness, Summary, SurfaceRequest};
 use gerrow_record::Sequence;
 use serde_json::{Value, json};
@@ -9,16 +7,19 @@ use serde_json::{Value, json};
 use super::*;
 use crate::link::LaneOutput;
 use crate::link::tests::create_output;
-use crate::recovery::Recovery;
 
 const FIRST_STEP: u64 = 100;
 
 fn create_checkpoint() -> Checkpoint {
-    Checkpoint { step: FIRST_STEP, ..Checkpoint::create_initial(create_reference_law().get_description(), 1, 0) }
+    Checkpoint {
+        session: 0,
+        step: FIRST_STEP,
+        ..Checkpoint::create_initial(create_reference_law().get_description(), 1, 0)
+    }
 }
 
 fn resume_airframe(checkpoint: Checkpoint) -> RealTimeAirframe {
-    let physics = ExternalPhysics::new(0, create_reference_law().get_description().initial_setpoints, 0);
+    let physics = ExternalPhysics::new(0, create_reference_law().get_description().initial_setpoints);
     let surface = Surface::start(1, checkpoint.surface.clone(), Freshness::Current, 1);
     RealTimeAirframe::resume_from(checkpoint, (surface, <_>::default()), Some(physics), 0)
 }
@@ -26,12 +27,6 @@ fn resume_airframe(checkpoint: Checkpoint) -> RealTimeAirframe {
 fn answer_step(airframe: &mut RealTimeAirframe, step: u64) {
     let reply = json!({"version": 1, "session": 0, "step": step, "quantities": Quantities::default()});
     airframe.handle_physics_reply(&serde_json::from_value(reply).unwrap(), <_>::default(), &mut Vec::new());
-}
-
-fn sync_revision(airframe: &mut RealTimeAirframe, revision: u64) {
-    let mut checkpoint = airframe.create_checkpoint(false);
-    checkpoint.devices.revision = revision;
-    airframe.handle_synced(&checkpoint, &mut Vec::new());
 }
 
 fn list_requests(actions: &[AirframeAction]) -> Vec<Value> {
@@ -56,9 +51,9 @@ fn get_status(airframe: &mut RealTimeAirframe) -> ExecutionStatus {
     query_device(airframe, 3, 5).status
 }
 
-/// Returns the airframe, its actions and the last checkpoint that it wrote ahead.
-fn release_cargo(is_write_timely: bool) -> (RealTimeAirframe, Vec<AirframeAction>, Checkpoint) {
-    let (mut airframe, mut actions, written) = (resume_airframe(create_checkpoint()), Vec::new(), RefCell::new(None));
+/// Returns the airframe after the barrier of a release, its actions, and the checkpoint of that barrier.
+fn release_cargo(is_barrier_timely: bool) -> (RealTimeAirframe, Vec<AirframeAction>, Checkpoint) {
+    let (mut airframe, mut actions) = (resume_airframe(create_checkpoint()), Vec::new());
     answer_step(&mut airframe, FIRST_STEP);
     let actuation = DiscreteActuation {
         digest: gerrow_record::Digest([1; 16]),
@@ -69,40 +64,57 @@ fn release_cargo(is_write_timely: bool) -> (RealTimeAirframe, Vec<AirframeAction
         last_frame: Frame(1),
         deadline_ns: FRAME_NS,
     };
-    let write_ahead = |checkpoint: &Checkpoint| {
-        written.replace(Some(checkpoint.clone()));
-        Some(if is_write_timely { 0 } else { FRAME_NS - 1 })
-    };
     let request = create_request(2, DiscreteOperation::Execute(actuation));
-    airframe.handle_request((Process::CARGO, &request), <_>::default(), write_ahead, &mut actions);
-    (airframe, actions, written.take().unwrap())
+    airframe.handle_request((Process::CARGO, &request), <_>::default(), &mut actions);
+    assert!(list_requests(&actions).is_empty());
+    let prepared = find_stored(&std::mem::take(&mut actions), Replication::Barrier);
+    let host_ns = if is_barrier_timely { 0 } else { FRAME_NS - 1 };
+    airframe.handle_barrier_passed(DeviceTime { host_ns, running_ns: 0 }, &mut actions);
+    (airframe, actions, prepared)
+}
+
+#[track_caller]
+fn find_stored(actions: &[AirframeAction], expected: Replication) -> Checkpoint {
+    let stored = actions.iter().find_map(|action| match action {
+        AirframeAction::Store { checkpoint, replication, .. } if *replication == expected => Some(checkpoint),
+        _ => None,
+    });
+    *stored.unwrap().clone()
 }
 
 #[test]
-fn p3_effect_whose_deadline_passes_during_its_write_is_withdrawn_from_the_disk_too() {
-    let (mut airframe, actions, written) = release_cargo(false);
-    assert!(actions.is_empty(), "{actions:?}");
+fn p3_effect_whose_deadline_passes_at_its_barrier_is_withdrawn_from_the_replicas_too() {
+    let (mut airframe, actions, _) = release_cargo(false);
+    assert_eq!(actions.len(), 1, "{actions:?}");
     assert_eq!(get_status(&mut airframe), ExecutionStatus::NotExecuted);
-    assert_eq!(get_status(&mut resume_airframe(written)), ExecutionStatus::NotExecuted);
+    assert_eq!(
+        get_status(&mut resume_airframe(find_stored(&actions, Replication::Barrier))),
+        ExecutionStatus::NotExecuted
+    );
 }
 
 #[test]
-fn p2_confirmation_needs_the_sync_and_the_physics_also_after_a_kill() {
-    for (is_killed, is_sync_first) in [(false, false), (false, true), (true, false), (true, true)] {
+fn p2_confirmation_needs_the_physics_and_then_a_sync_also_after_a_kill() {
+    let request_status = |airframe: &mut RealTimeAirframe| {
+        let query = DiscreteOperation::Query { command_boot: [1; 8], actuated_through: Sequence(5), fencing_token: 0 };
+        let mut actions = Vec::new();
+        airframe.handle_request((Process::CARGO, &create_request(3, query)), <_>::default(), &mut actions);
+        let [AirframeAction::Reply(_, reply)] = &actions[..] else { panic!("{actions:?}") };
+        reply.status
+    };
+    for is_killed in [false, true] {
         let (airframe, mut actions, _) = release_cargo(true);
-        let [AirframeAction::RequestPhysics(_), AirframeAction::WriteAhead(sent), ..] = &actions[..] else {
-            panic!("{actions:?}")
-        };
-        let mut airframe = if is_killed { resume_airframe(*sent.clone()) } else { airframe };
+        assert!(matches!(actions[0], AirframeAction::RequestPhysics(_)), "{actions:?}");
+        let mut airframe =
+            if is_killed { resume_airframe(find_stored(&actions, Replication::Background)) } else { airframe };
         airframe.poll_timers(<_>::default(), &mut actions);
-        let (step, revision) = (airframe.step, airframe.devices.memory.revision);
-        answer_step(&mut airframe, step - 1);
-        sync_revision(&mut airframe, revision - 1);
-        for is_sync in [is_sync_first, !is_sync_first] {
-            assert_eq!(get_status(&mut airframe), ExecutionStatus::InProgress);
-            if is_sync { sync_revision(&mut airframe, revision) } else { answer_step(&mut airframe, step) }
+        for step in [airframe.step - 1, airframe.step] {
+            airframe.handle_outcomes_synced(&mut actions);
+            answer_step(&mut airframe, step);
+            assert_eq!(request_status(&mut airframe), ExecutionStatus::InProgress);
         }
-        assert!(matches!(get_status(&mut airframe), ExecutionStatus::Executed { .. }));
+        airframe.handle_outcomes_synced(&mut actions);
+        assert!(matches!(request_status(&mut airframe), ExecutionStatus::Executed { .. }));
         assert_eq!(airframe.devices.memory.effects.release_count, 1);
     }
 }
@@ -113,7 +125,6 @@ fn p2_failure_of_an_earlier_boot_s_effect_is_no_proof() {
         let (airframe, mut actions, _) = release_cargo(true);
         let mut airframe = if is_restarted { resume_airframe(*airframe.create_checkpoint(false)) } else { airframe };
         airframe.poll_timers(<_>::default(), &mut actions);
-        sync_revision(&mut airframe, u64::MAX);
         let (step, quantities) = (airframe.step, Quantities::default());
         let reply = json!({"version": 1, "session": 0, "step": step, "failed_effect": 1, "quantities": quantities});
         airframe.handle_physics_reply(&serde_json::from_value(reply).unwrap(), <_>::default(), &mut actions);
@@ -127,7 +138,6 @@ fn p3_effect_of_an_earlier_boot_is_recorded_before_its_confirmation() {
         let (airframe, mut actions) = (release_cargo(true).0, Vec::new());
         let mut airframe = if is_restarted { resume_airframe(*airframe.create_checkpoint(false)) } else { airframe };
         airframe.poll_timers(<_>::default(), &mut Vec::new());
-        sync_revision(&mut airframe, u64::MAX);
         let mut reply = json!({"version": 1, "session": 0, "step": airframe.step, "quantities": Quantities::default()});
         reply["failed_effect"] = json!(failed_effect);
         airframe.handle_physics_reply(&serde_json::from_value(reply).unwrap(), <_>::default(), &mut actions);
@@ -145,24 +155,25 @@ fn p3_kill_before_the_request_is_marked_as_sent_never_delivers_the_effect_late()
         [(FIRST_STEP, ExecutionStatus::NotExecuted), (FIRST_STEP + 1, executed), (probe_step, ExecutionStatus::Unknown)]
     {
         let (mut airframe, mut running_ns) = (resume_airframe(release_cargo(true).2), 0);
-        // Returns the step and the release count of the next request, after a sync.
-        let mut poll_request = |airframe: &mut RealTimeAirframe, is_synced: bool| {
+        // Returns the step and the release count of the next request.
+        let mut poll_request = |airframe: &mut RealTimeAirframe| {
             let mut actions = Vec::new();
-            sync_revision(airframe, if is_synced { airframe.devices.memory.revision } else { 0 });
             airframe.poll_timers(DeviceTime { host_ns: 0, running_ns }, &mut actions);
             running_ns += FRAME_NS;
             let request = list_requests(&actions).pop().unwrap();
             assert_eq!(request["effect_count"], request["release_count"]);
             ["step", "release_count"].map(|key| request[key].as_u64().unwrap())
         };
-        assert_eq!(poll_request(&mut airframe, true), [probe_step, 0]);
+        assert_eq!(poll_request(&mut airframe), [probe_step, 0]);
         assert_eq!(get_status(&mut airframe), ExecutionStatus::InProgress);
-        answer_step(&mut airframe, physics_step);
-        assert_eq!(poll_request(&mut airframe, false), [probe_step, 0]);
-        let [step, release_count] = poll_request(&mut airframe, true);
+        let reply = json!({"version": 1, "session": 0, "step": physics_step, "quantities": Quantities::default()});
+        let mut actions = Vec::new();
+        airframe.handle_physics_reply(&serde_json::from_value(reply).unwrap(), <_>::default(), &mut actions);
+        assert_eq!(find_stored(&actions, Replication::Barrier).unsent_step, None);
+        let [step, release_count] = poll_request(&mut airframe);
         assert!(step > FIRST_STEP && release_count == u64::from(expected == executed), "{expected:?}");
         answer_step(&mut airframe, step);
-        poll_request(&mut airframe, true);
+        poll_request(&mut airframe);
         assert_eq!(get_status(&mut airframe), expected);
     }
 }
@@ -187,84 +198,6 @@ fn p3_unconfirmed_effect_keeps_its_deadline_through_a_stall_a_silence_and_a_kill
     assert!(poll_deadline_s(&mut resume_airframe(*airframe.create_checkpoint(false)), 0) < 0.0);
 }
 
-#[test]
-fn p2_checkpoint_denies_an_effect_only_with_evidence_that_it_is_current() {
-    use ExecutionStatus::{NotExecuted, Unknown};
-    let (_, _, checkpoint) = release_cargo(false);
-    let revision = checkpoint.devices.revision;
-    for (last_revision, replica_reply, physics_step, expected) in [
-        (None, None, 0, Unknown),
-        (None, Some(None), 0, Unknown),
-        (Some(revision + 1), None, 0, Unknown),
-        (Some(revision), None, 1000, Unknown),
-        (Some(revision), None, 0, NotExecuted),
-        (None, Some(Some(checkpoint.clone())), 0, Unknown),
-    ] {
-        let mut recovery = Recovery::new(Some(checkpoint.clone()), (last_revision, None), vec![1], 0);
-        replica_reply.into_iter().for_each(|replica| recovery.handle_reply(1, replica, 0));
-        let mut airframe = resume_airframe(recovery.take_checkpoint(create_checkpoint(), 0).0);
-        answer_step(&mut airframe, physics_step);
-        assert_eq!(get_status(&mut airframe), expected, "{last_revision:?}");
-    }
-}
-
-#[test]
-fn p2_mark_is_proven_only_by_memory_that_no_restore_takes_back() {
-    let (mut airframe, ..) = release_cargo(true);
-    let DiscreteReply { fencing_token, mark, .. } = query_device(&mut airframe, 3, 5);
-    let closure = Closure { fencing_token, mark: mark.unwrap(), deadline_ns: i64::MAX };
-    let request = create_request(4, DiscreteOperation::Mark(Some(closure)));
-    airframe.devices.handle_request(Process::CARGO, &request, 0, true);
-    for (have_actuators_stopped, has_replicas, has_shared_memory) in
-        [(true, false, false), (true, true, false), (false, true, false), (false, false, true)]
-    {
-        let checkpoint = Checkpoint { have_actuators_stopped, ..*airframe.create_checkpoint(have_actuators_stopped) };
-        let last_revision = has_shared_memory.then_some(checkpoint.devices.revision);
-        let mut recovery = Recovery::new(Some(checkpoint.clone()), (last_revision, None), vec![1, 2], 0);
-        for host_index in [1, 2] {
-            recovery.handle_reply(host_index, has_replicas.then(|| checkpoint.clone()), 0);
-        }
-        let reply = query_device(&mut resume_airframe(recovery.take_checkpoint(create_checkpoint(), 0).0), 5, 5);
-        assert_eq!((reply.mark, reply.is_mark_unproven), (mark, !has_shared_memory), "{have_actuators_stopped}");
-    }
-}
-
-#[test]
-fn p2_surface_is_current_only_with_shared_memory() {
-    let stored = resume_airframe(create_checkpoint()).create_checkpoint(false);
-    for (is_final, has_shared_memory, replying_hosts, expected) in [
-        (false, true, &[][..], Freshness::Current),
-        (false, false, &[1, 3], Freshness::Unproven),
-        (false, false, &[1, 1], Freshness::Unproven),
-        (true, false, &[], Freshness::Final),
-        (true, false, &[1, 2, 3], Freshness::Final),
-    ] {
-        let checkpoint = Checkpoint { is_final, ..*stored.clone() };
-        let shared = (None, checkpoint.surface.clone().filter(|_| has_shared_memory));
-        let mut recovery = Recovery::new(Some(checkpoint.clone()), shared, vec![1, 2, 3], 0);
-        replying_hosts.iter().for_each(|&host_index| recovery.handle_reply(host_index, Some(checkpoint.clone()), 0));
-        assert_eq!(recovery.take_checkpoint(create_checkpoint(), 0).1, expected, "{replying_hosts:?}");
-    }
-}
-
-#[test]
-fn airframe_without_any_checkpoint_waits_for_the_other_hosts() {
-    let mut recovery = Recovery::new(None, (None, None), vec![1, 2, 3], 0);
-    recovery.handle_reply(1, None, 0);
-    assert!(!recovery.is_complete(100 * FRAME_NS));
-    recovery.handle_reply(2, Some(create_checkpoint()), 0);
-    assert!(recovery.is_complete(100 * FRAME_NS));
-}
-
-#[test]
-fn p2_airframe_waits_longer_for_a_majority_of_the_replicas_than_for_the_rest() {
-    let mut recovery = Recovery::new(None, (None, None), vec![1, 2, 3], 0);
-    for (host_index, expected) in [(1, false), (2, true)] {
-        recovery.handle_reply(host_index, Some(create_checkpoint()), 0);
-        assert_eq!(recovery.is_complete(50 * FRAME_NS), expected);
-    }
-}
-
 fn create_fence() -> SurfaceRequest {
     let (boot, epoch, marked_through) = ([1; 8], <_>::default(), Frame(0));
     SurfaceRequest { boot, number: 1, epoch, is_epoch_expired: false, marked_through, seed: None, closure: None }
@@ -282,7 +215,7 @@ impl Flight {
     fn new() -> Self {
         let mut airframe = resume_airframe(create_checkpoint());
         airframe.handle_lane_message(0, &LaneMessage::Request(create_fence()), 0, &mut Vec::new());
-        sync_revision(&mut airframe, u64::MAX);
+        airframe.handle_synced(&airframe.create_checkpoint(false), &mut Vec::new());
         Self { report: airframe.surface.take_report().unwrap(), airframe, running_ns: 0, actions: Vec::new() }
     }
 
@@ -368,7 +301,11 @@ fn p2_setpoint_is_stored_before_it_shows_and_reported_after_its_sync_and_other_f
     assert!(flight.actions.iter().all(|action| matches!(action, AirframeAction::Record(_))));
     flight.actions.clear();
     flight.send_output(11, 9);
-    let [AirframeAction::Store { checkpoint, is_synced: true }, AirframeAction::Record(_)] = &flight.actions[..] else {
+    let [
+        AirframeAction::Store { checkpoint, is_synced: true, replication: Replication::Barrier },
+        AirframeAction::Record(_),
+    ] = &flight.actions[..]
+    else {
         panic!("{:?}", flight.actions)
     };
     let checkpoint = checkpoint.clone();

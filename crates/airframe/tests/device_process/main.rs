@@ -99,7 +99,7 @@ fn p2_stale_empty_or_damaged_disk_neither_repeats_nor_forgets_an_effect() {
         host.start_process();
 
         let mut actuator = host.start_actuator(ReleaseCargo);
-        assert_eq!(actuator.query_device(10 * index + 1, boot).status, Unknown);
+        assert_eq!(actuator.query_device(10 * index + 1, boot).status, NotExecuted);
         assert!(matches!(status, Executed { .. }) && actuator.execute_command(10 * index) == status);
         let quantities = host.wait_for_quantities(|_| true);
         assert_eq!((quantities.mass_kg, quantities.running_engine_count), (60_000.0 - 1000.0 * index as f32, 1.0));
@@ -120,7 +120,9 @@ fn p2_device_that_lost_its_only_copy_does_not_deny_an_effect() {
 
 #[test]
 fn p2_only_copy_settles_commands_if_it_is_current_and_denies_no_effect_if_it_is_stale() {
-    for restart_process in [Host::resume_process, Host::start_process] {
+    for (restart_process, has_shared_memory) in
+        [(Host::resume_process as fn(&mut Host), true), (Host::start_process, false)]
+    {
         let [mut host] = start_hosts(None);
         let (mut actuator, path) = (host.start_actuator(ReleaseCargo), host.get_checkpoint_path());
         actuator.execute_command(1);
@@ -128,11 +130,16 @@ fn p2_only_copy_settles_commands_if_it_is_current_and_denies_no_effect_if_it_is_
         let stale_bytes = fs::read(&path).unwrap();
         host.resume_process();
         assert_eq!(host.start_actuator(ReleaseCargo).query_device(2, actuator.id.boot).status, NotExecuted);
-        assert!(matches!(actuator.execute_command(2), Executed { .. }));
+        let executed = actuator.execute_command(2);
+        assert!(matches!(executed, Executed { .. }));
         host.stop_process();
         fs::write(&path, stale_bytes).unwrap();
         restart_process(&mut host);
-        assert_eq!(host.start_actuator(ReleaseCargo).query_device(2, actuator.id.boot).status, Unknown);
+        let mut later_boot = host.start_actuator(ReleaseCargo);
+        let status = wait_until("the outcome", || {
+            Some(later_boot.query_device(2, actuator.id.boot).status).filter(|status| *status != InProgress)
+        });
+        assert_eq!(status, if has_shared_memory { executed } else { Unknown });
     }
 }
 

@@ -101,8 +101,11 @@ fn checkpoint_of_version_1_keeps_its_effects_and_gets_a_surface() {
         host.start_process();
         let quantities = host.wait_for_quantities(|_| true);
         assert_eq!((quantities.mass_kg, quantities.running_engine_count), (58_000.0, 1.0));
-        let status =
-            host.start_actuator(CommandAction::ReleaseCargo).query_device(FIRST_RELEASE_SEQUENCE, [0; 8]).status;
+        let mut actuator = host.start_actuator(CommandAction::ReleaseCargo);
+        let status = wait_until("the outcome", || {
+            Some(actuator.query_device(FIRST_RELEASE_SEQUENCE, [0; 8]).status)
+                .filter(|status| *status != ExecutionStatus::InProgress)
+        });
         assert!(matches!(status, ExecutionStatus::Executed { .. }), "{status:?}");
         assert_eq!(execute_setpoint(std::slice::from_ref(&host), sequence).executions.len() as u64, sequence);
         host.stop_process();

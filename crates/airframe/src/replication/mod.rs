@@ -1,0 +1,265 @@
+//! An airframe with the replicas of its checkpoint, as a state machine without I/O.
+//!
+//! Two rules keep its answers right when its host loses everything (journal/bug-001-release-repeats-after-stale-replica.md):
+//!
+//! - A *barrier*: nothing shows an effect, a new setpoint or a start until a write quorum has received its checkpoint.
+//!   That takes a round trip and no disk, and meanwhile the airframe is stalled.
+//! - An effect's outcome is reported only once this host and a write quorum have synced it.
+
+mod quorum;
+mod recovery;
+mod replica;
+mod writer;
+
+use std::collections::VecDeque;
+
+use gerrow_law::driver::DiscreteRequest;
+use gerrow_law::surface::Surface;
+use gerrow_record::{Frame, Process};
+
+pub(crate) use self::quorum::Quorums;
+pub(crate) use self::recovery::LocalCopies;
+use self::recovery::Recovery;
+pub(crate) use self::replica::{Replica, ReplicaReply, ReplicaRequest};
+use self::writer::ReplicaWriter;
+use crate::checkpoint::{Checkpoint, Version};
+use crate::external::{ExternalPhysics, PhysicsReply};
+use crate::network::LaneMessage;
+use crate::real_time::{AirframeAction, DeviceTime, RealTimeAirframe, Replication};
+use crate::signals::Controls;
+
+/// Over 2.5 s of three lanes' messages.
+const MAX_LANE_MESSAGE_COUNT: usize = 2048;
+
+/// What an airframe needs besides its checkpoint.
+pub(crate) struct AirframeSetup {
+    pub lane_count: usize,
+    pub safe_controls: Controls,
+    pub external: Option<ExternalPhysics>,
+    pub quorums: Quorums,
+    /// Drawn at random at each start.
+    pub boot: u64,
+}
+
+#[expect(clippy::large_enum_variant, reason = "the largest variant is the one that each frame uses")]
+enum State {
+    Recovering(Box<Recovery>),
+    Running(RealTimeAirframe),
+}
+
+pub(crate) struct ReplicatedAirframe {
+    setup: AirframeSetup,
+    state: State,
+    writer: ReplicaWriter,
+    /// Of the last checkpoint.
+    version: Version,
+    /// The number of the last checkpoint that this host has synced.
+    synced_number: u64,
+    /// What has come from the lanes since the last tick, or since the barrier.
+    lane_messages: VecDeque<(usize, LaneMessage)>,
+    /// While a barrier is not passed: the actions that follow it.
+    held_actions: Option<Vec<AirframeAction>>,
+    new_actions: Vec<AirframeAction>,
+}
+
+impl ReplicatedAirframe {
+    /// `initial` is used if no host has a checkpoint.
+    pub fn new(setup: AirframeSetup, local: LocalCopies, initial: Checkpoint) -> Self {
+        Self {
+            state: State::Recovering(Box::new(Recovery::new(setup.quorums.clone(), local, initial))),
+            writer: ReplicaWriter::new(setup.quorums.clone(), setup.boot),
+            version: Version { generation: 0, number: 0, boot: setup.boot },
+            setup,
+            synced_number: 0,
+            lane_messages: VecDeque::new(),
+            held_actions: None,
+            new_actions: Vec::new(),
+        }
+    }
+
+    pub fn is_running(&self) -> bool {
+        matches!(self.state, State::Running(_))
+    }
+
+    /// Returns whether it waits at a barrier. That time must not count on [`DeviceTime::running_ns`].
+    pub fn is_stalled(&self) -> bool {
+        self.held_actions.is_some()
+    }
+
+    /// Its deadline is on this host's clock.
+    pub fn queue_lane_message(&mut self, lane: usize, message: LaneMessage) {
+        if self.is_running() {
+            if self.lane_messages.len() == MAX_LANE_MESSAGE_COUNT {
+                self.lane_messages.pop_front();
+            }
+            self.lane_messages.push_back((lane, message));
+        }
+    }
+
+    pub fn handle_tick(&mut self, time: DeviceTime, unix_time_us: u64, actions: &mut Vec<AirframeAction>) {
+        if let State::Recovering(recovery) = &mut self.state
+            && let Some((checkpoint, freshness)) = recovery.poll_checkpoint(time.running_ns)
+        {
+            self.version.generation = checkpoint.version.generation + 1;
+            let surface = Surface::start(self.setup.lane_count, checkpoint.surface.clone(), freshness, unix_time_us);
+            let (surface, external) = ((surface, self.setup.safe_controls), self.setup.external.take());
+            self.state = State::Running(RealTimeAirframe::resume_from(checkpoint, surface, external, time.running_ns));
+            self.call_airframe(time, actions, RealTimeAirframe::store_start);
+        }
+        if !self.is_stalled() {
+            let mut messages = std::mem::take(&mut self.lane_messages);
+            // The lanes' backlogs are merged by frame. Requests come last, since a fence voids the outputs before it.
+            messages.make_contiguous().sort_by_key(|(_, message)| match message {
+                LaneMessage::Output(output) => output.summary.frame,
+                LaneMessage::Request(_) => Frame(u64::MAX),
+            });
+            self.call_airframe(time, actions, |airframe, actions| {
+                for (lane, message) in messages.drain(..) {
+                    airframe.handle_lane_message(lane, &message, time.host_ns, actions);
+                }
+                airframe.observe_wall_clock(unix_time_us);
+            });
+            self.lane_messages = messages;
+        }
+        if !self.is_stalled() {
+            self.call_airframe(time, actions, |airframe, actions| airframe.poll_timers(time, actions));
+        }
+        self.send_requests(time, actions);
+    }
+
+    /// A stalled airframe drops the request, which its actuator repeats.
+    pub fn handle_request(
+        &mut self,
+        (actuator, request): (Process, &DiscreteRequest),
+        time: DeviceTime,
+        actions: &mut Vec<AirframeAction>,
+    ) {
+        if !self.is_stalled() {
+            self.call_airframe(time, actions, |airframe, actions| {
+                airframe.handle_request((actuator, request), time, actions)
+            });
+        }
+    }
+
+    pub fn handle_physics_reply(&mut self, reply: &PhysicsReply, time: DeviceTime, actions: &mut Vec<AirframeAction>) {
+        self.call_airframe(time, actions, |airframe, actions| airframe.handle_physics_reply(reply, time, actions));
+    }
+
+    pub fn handle_synced(&mut self, checkpoint: &Checkpoint, time: DeviceTime, actions: &mut Vec<AirframeAction>) {
+        self.synced_number = checkpoint.version.number;
+        self.call_airframe(time, actions, |airframe, actions| airframe.handle_synced(checkpoint, actions));
+    }
+
+    pub fn handle_replica_reply(
+        &mut self,
+        (host_index, reply): (usize, ReplicaReply),
+        time: DeviceTime,
+        actions: &mut Vec<AirframeAction>,
+    ) {
+        match reply {
+            ReplicaReply::State { boot, checkpoint, is_live } if boot == self.version.boot => {
+                let is_read = match (&mut self.state, checkpoint) {
+                    (State::Recovering(recovery), checkpoint) => {
+                        recovery.handle_state(host_index, checkpoint.map(|checkpoint| *checkpoint), is_live);
+                        true
+                    }
+                    (State::Running(_), None) => true,
+                    (State::Running(_), Some(checkpoint)) => self.merge_replica(&checkpoint, time, actions),
+                };
+                self.writer.mark_read(host_index, is_read);
+            }
+            ReplicaReply::Acknowledgement { boot, received_number, synced_number } if boot == self.version.boot => {
+                self.writer.handle_acknowledgement(host_index, received_number, synced_number);
+            }
+            ReplicaReply::Unread => self.writer.mark_read(host_index, false),
+            ReplicaReply::State { .. } | ReplicaReply::Acknowledgement { .. } => {}
+        }
+        let was_stalled = self.is_stalled();
+        self.call_airframe(time, actions, |_, _| {});
+        // The output that has waited goes to the physics before the next setpoint can stall it again.
+        if was_stalled && !self.is_stalled() {
+            self.call_airframe(time, actions, |airframe, actions| airframe.poll_timers(time, actions));
+        }
+    }
+
+    /// Stores the last checkpoint of this boot.
+    pub fn store_final(&mut self, have_actuators_stopped: bool, time: DeviceTime, actions: &mut Vec<AirframeAction>) {
+        self.call_airframe(time, actions, |airframe, actions| airframe.store_final(have_actuators_stopped, actions));
+    }
+
+    /// Takes what a replica that has replied late holds beyond this airframe. Returns whether it may now be replaced.
+    fn merge_replica(&mut self, replica: &Checkpoint, time: DeviceTime, actions: &mut Vec<AirframeAction>) -> bool {
+        let is_ahead =
+            replica.version.boot != self.version.boot && replica.version.generation >= self.version.generation;
+        if is_ahead {
+            self.version.generation = replica.version.generation + 1;
+        }
+        let mut is_merged = false;
+        self.call_airframe(time, actions, |airframe, actions| {
+            is_merged = airframe.merge_replica(replica, actions);
+            if is_ahead {
+                airframe.store_checkpoint(Replication::Background, actions);
+            }
+        });
+        is_merged
+    }
+
+    /// Calls a running airframe, and passes on those of its actions that no barrier holds.
+    fn call_airframe(
+        &mut self,
+        time: DeviceTime,
+        actions: &mut Vec<AirframeAction>,
+        call: impl FnOnce(&mut RealTimeAirframe, &mut Vec<AirframeAction>),
+    ) {
+        let State::Running(airframe) = &mut self.state else { return };
+        let last_number = self.version.number;
+        call(airframe, &mut self.new_actions);
+        loop {
+            for mut action in self.new_actions.drain(..) {
+                let AirframeAction::Store { checkpoint, is_synced, replication } = &mut action else {
+                    self.held_actions.as_mut().unwrap_or(actions).push(action);
+                    continue;
+                };
+                self.version.number += 1;
+                checkpoint.version = self.version;
+                if *replication == Replication::Barrier {
+                    self.writer.barrier_number = self.version.number;
+                    self.held_actions.get_or_insert_default();
+                } else if *replication == Replication::Synced {
+                    self.writer.sync_number = self.version.number;
+                }
+                *is_synced |= self.synced_number < self.writer.sync_number;
+                self.writer.replace_checkpoint(checkpoint);
+                actions.push(action);
+            }
+            if let Some(held_actions) = self.held_actions.take_if(|_| self.writer.is_barrier_passed()) {
+                actions.extend(held_actions);
+                airframe.handle_barrier_passed(time, &mut self.new_actions);
+            } else if airframe.has_unsynced_outcome()
+                && self.synced_number >= self.writer.sync_number
+                && self.writer.is_synced()
+            {
+                airframe.handle_outcomes_synced(&mut self.new_actions);
+            } else {
+                break;
+            }
+        }
+        if self.version.number != last_number {
+            self.send_requests(time, actions);
+        }
+    }
+
+    fn send_requests(&mut self, time: DeviceTime, actions: &mut Vec<AirframeAction>) {
+        let is_awaited = match &self.state {
+            State::Running(airframe) => {
+                self.is_stalled() || airframe.has_unsynced_outcome() && !self.writer.is_synced()
+            }
+            State::Recovering(_) => true,
+        };
+        let requests = self.writer.poll_requests(is_awaited, time.host_ns);
+        actions.extend(requests.map(|(host_index, request)| AirframeAction::RequestReplica(host_index, request)));
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,70 @@
+//! Which sets of replica hosts suffice for a write, and for a read.
+//!
+//! The replicas are in two groups, on the channels' hosts and on the lanes'. A write needs a quorum of either group, and a
+//! read one of each. A flight needs a majority of both, so an aircraft that can fly has a write quorum.
+
+/// The hosts of three channels, or of the lanes. `None` is the airframe's own host, which is no replica.
+pub(crate) type Group = Vec<Option<usize>>;
+
+#[derive(Clone, Debug)]
+pub(crate) struct Quorums(pub [Group; 2]);
+
+impl Quorums {
+    pub fn list_hosts(&self) -> Vec<usize> {
+        list_distinct_hosts(&self.0.concat())
+    }
+
+    /// Two of a group of three hosts, or one of a smaller group.
+    pub fn is_write_quorum(&self, has_host: impl Fn(usize) -> bool) -> bool {
+        self.iter_counts(has_host).any(|(count, host_count)| count >= host_count.div_ceil(2).max(1))
+    }
+
+    /// Intersects every write quorum.
+    pub fn is_read_quorum(&self, has_host: impl Fn(usize) -> bool) -> bool {
+        self.iter_counts(has_host).all(|(count, host_count)| count + host_count.div_ceil(2).max(1) > host_count)
+    }
+
+    /// Returns whether these hosts and the airframe's own have a majority of the channels and of the lanes.
+    pub fn allows_flight(&self, has_host: impl Fn(usize) -> bool) -> bool {
+        self.0.iter().all(|group| 2 * group.iter().filter(|host| host.is_none_or(&has_host)).count() > group.len())
+    }
+
+    /// Returns whether the airframe waits for a write quorum before it acts. It must not if it can fly without one.
+    pub fn has_barriers(&self) -> bool {
+        !self.allows_flight(|_| false)
+    }
+
+    /// Yields, for each group, the number of its hosts that satisfy `has_host`, and of all its hosts.
+    fn iter_counts(&self, has_host: impl Fn(usize) -> bool) -> impl Iterator<Item = (usize, usize)> {
+        let count_hosts = move |hosts: Vec<usize>| (hosts.iter().filter(|&&host| has_host(host)).count(), hosts.len());
+        self.0.iter().map(list_distinct_hosts).map(count_hosts)
+    }
+}
+
+fn list_distinct_hosts(group: &Group) -> Vec<usize> {
+    let mut hosts: Vec<_> = group.iter().flatten().copied().collect();
+    hosts.sort_unstable();
+    hosts.dedup();
+    hosts
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn quorums_intersect_and_a_flight_has_a_write_quorum_in_every_placement_on_five_hosts() {
+        let has_host = |set: u32| move |host: usize| set >> host & 1 == 1;
+        for (placement, lane_count) in (0..5usize.pow(6)).flat_map(|placement| [(placement, 1), (placement, 3)]) {
+            let get_host = |index: u32| (placement / 5usize.pow(index) % 5).checked_sub(1);
+            let quorums = Quorums([(0..3).map(get_host).collect(), (3..3 + lane_count).map(get_host).collect()]);
+            for set in 0..16 {
+                let (is_write_quorum, allows_flight) =
+                    (quorums.is_write_quorum(has_host(set)), quorums.allows_flight(has_host(set)));
+                assert!(!is_write_quorum || !quorums.is_read_quorum(has_host(!set)), "{quorums:?} {set:b}");
+                assert!(is_write_quorum || !allows_flight || !quorums.has_barriers(), "{quorums:?} {set:b}");
+                assert!(allows_flight || !quorums.is_read_quorum(has_host(set)), "{quorums:?} {set:b}");
+            }
+        }
+    }
+}

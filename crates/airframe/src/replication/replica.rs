@@ -1,0 +1,81 @@
+//! A copy of an airframe's checkpoint on another host, and the messages that keep it current.
+
+use serde::{Deserialize, Serialize};
+
+use crate::checkpoint::{Checkpoint, Version};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum ReplicaRequest {
+    /// From then on, only this `boot` of the airframe may write.
+    Read { boot: u64 },
+    Write {
+        checkpoint: Box<Checkpoint>,
+        /// A checkpoint with this number or a higher one must be synced.
+        sync_number: u64,
+        /// Whether the airframe waits for the acknowledgement.
+        is_awaited: bool,
+    },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum ReplicaReply {
+    State {
+        boot: u64,
+        checkpoint: Option<Box<Checkpoint>>,
+        /// Whether an airframe has sent `checkpoint` to this process. One from the disk may be a restored copy.
+        is_live: bool,
+    },
+    /// The numbers are those of checkpoints of `boot`, or 0.
+    Acknowledgement { boot: u64, received_number: u64, synced_number: u64 },
+    /// The write was refused, since its boot has not read this process's checkpoint.
+    Unread,
+}
+
+/// A checkpoint for the disk, and whether to sync it.
+pub(crate) type DiskWrite = (Box<Checkpoint>, bool);
+
+pub(crate) struct Replica {
+    checkpoint: Option<Box<Checkpoint>>,
+    is_live: bool,
+    reader_boot: Option<u64>,
+    /// Of the last write that this process has synced.
+    synced: Option<Version>,
+}
+
+impl Replica {
+    pub fn new(stored: Option<Checkpoint>) -> Self {
+        Self { checkpoint: stored.map(Box::new), is_live: false, reader_boot: None, synced: None }
+    }
+
+    pub fn handle_request(&mut self, request: ReplicaRequest) -> (ReplicaReply, Option<DiskWrite>) {
+        match request {
+            ReplicaRequest::Read { boot } => {
+                self.reader_boot = Some(boot);
+                (ReplicaReply::State { boot, checkpoint: self.checkpoint.clone(), is_live: self.is_live }, None)
+            }
+            ReplicaRequest::Write { checkpoint, sync_number, .. } => {
+                let (version, held_version) = (checkpoint.version, self.checkpoint.as_ref().map(|held| held.version));
+                if self.reader_boot != Some(version.boot) || Some(version) < held_version {
+                    return (ReplicaReply::Unread, None);
+                }
+                let is_new = !std::mem::replace(&mut self.is_live, true) || Some(version) != held_version;
+                let write = is_new.then(|| (checkpoint.clone(), self.get_synced_number(version.boot) < sync_number));
+                self.checkpoint = Some(checkpoint);
+                (self.create_acknowledgement(version), write)
+            }
+        }
+    }
+
+    pub fn handle_synced(&mut self, version: Version) -> ReplicaReply {
+        self.synced = Some(version);
+        self.create_acknowledgement(version)
+    }
+
+    fn get_synced_number(&self, boot: u64) -> u64 {
+        self.synced.filter(|synced| synced.boot == boot).map_or(0, |synced| synced.number)
+    }
+
+    fn create_acknowledgement(&self, Version { boot, number, .. }: Version) -> ReplicaReply {
+        ReplicaReply::Acknowledgement { boot, received_number: number, synced_number: self.get_synced_number(boot) }
+    }
+}

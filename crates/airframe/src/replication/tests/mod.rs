@@ -1,0 +1,231 @@
+//! The airframe's recovery under loss, partitions, restarts, and stale or empty disks.
+
+mod flight;
+mod world;
+
+use gerrow_law::driver::ExecutionStatus::{Executed, InProgress, Unknown};
+use gerrow_record::CommandAction::{self, CutFuelValve, ReleaseCargo, RestartEngine};
+use rand::Rng;
+use rand::seq::IndexedRandom;
+
+use self::flight::Flight;
+use self::world::{AIRFRAME_HOST, Restart, World};
+
+/// The hosts of the channels and of the lanes.
+type Placement = ([usize; 3], &'static [usize]);
+
+const SEPARATE_HOST: Placement = ([1, 2, 3], &[4, 5, 6]);
+const FIVE_HOSTS: Placement = ([0, 1, 2], &[3, 4, 0]);
+const TWO_HOSTS_ONE_LANE: Placement = ([0, 1, 0], &[0]);
+const ONE_HOST: Placement = ([0; 3], &[0]);
+/// Those in which no flight is possible without a replica.
+const BARRIER_PLACEMENTS: [Placement; 6] =
+    [SEPARATE_HOST, FIVE_HOSTS, ([1, 2, 3], &[0]), ([1, 2, 3], &[4]), ([0, 1, 2], &[0, 1, 2]), ([1; 3], &[1])];
+const RESTARTS: [Restart; 4] = [Restart::Process, Restart::KeptDisk, Restart::StaleDisk, Restart::EmptyDisk];
+const ACTIONS: [CommandAction; 4] = [ReleaseCargo, ReleaseCargo, CutFuelValve, RestartEngine];
+
+fn start_flight(seed: u64, (channel_hosts, lane_hosts): Placement) -> Flight {
+    let mut flight = Flight::new(World::new(seed, channel_hosts, lane_hosts));
+    flight.world.start_hosts();
+    flight.advance_time(200);
+    flight
+}
+
+/// Keeps a command in flight for a random time of up to `max_step_count` steps.
+fn run_load(flight: &mut Flight, max_step_count: u32, check_step: impl Fn(&Flight)) {
+    for _ in 0..flight.world.random.random_range(0..max_step_count) {
+        if flight.is_idle() {
+            let action = *ACTIONS.choose(&mut flight.world.random).unwrap();
+            flight.submit_command(action);
+        }
+        flight.advance_step();
+        check_step(flight);
+    }
+}
+
+fn cut_links(world: &mut World, hosts: impl IntoIterator<Item = usize>) {
+    world.cuts.extend(hosts.into_iter().map(|host| (AIRFRAME_HOST, host)));
+}
+
+fn get_levels(flight: &Flight) -> (u64, u64, bool) {
+    (flight.world.physics.session, flight.world.physics.release_count, flight.world.physics.is_fuel_cut)
+}
+
+/// Runs `run_seed` for each seed below `GERROW_SEED_COUNT`, or else `default_count`.
+fn run_seeds(default_count: u64, run_seed: fn(u64)) {
+    let seed_count = std::env::var("GERROW_SEED_COUNT").map_or(default_count, |count| count.parse().unwrap());
+    for seed in 0..seed_count {
+        assert!(std::panic::catch_unwind(|| run_seed(seed)).is_ok(), "seed {seed} failed");
+    }
+}
+
+#[test]
+fn p2_fault_of_one_machine_undoes_no_effect_and_leaves_no_outcome_unknown() {
+    run_seeds(60, |seed| {
+        let mut flight = start_flight(seed, BARRIER_PLACEMENTS[seed as usize % BARRIER_PLACEMENTS.len()]);
+        let (first_epoch, (session, ..)) = (flight.report.as_ref().unwrap().known_epochs.first, get_levels(&flight));
+        let check_step = |flight: &Flight| {
+            assert!(get_levels(flight).0 == session && get_levels(flight).1 >= flight.count_releases());
+        };
+        // A boot's first query registers it, and no barrier follows that.
+        ACTIONS.into_iter().for_each(|action| _ = flight.execute_command(action));
+        flight.world.loss = 0.05;
+        for _ in 0..6 {
+            flight.world.back_up_disks();
+            run_load(&mut flight, 200, check_step);
+            let (hosts, world) = (flight.world.list_hosts(), &mut flight.world);
+            let host =
+                if world.random.random_bool(0.7) { AIRFRAME_HOST } else { *hosts.choose(&mut world.random).unwrap() };
+            for other in hosts.into_iter().filter(|_| world.random.random_bool(0.7)) {
+                world.cuts.insert((host, other));
+            }
+            run_load(&mut flight, 50, check_step);
+            let restart = *RESTARTS.choose(&mut flight.world.random).unwrap();
+            flight.world.stop_host(host, restart);
+            run_load(&mut flight, 100, check_step);
+            flight.world.cuts.clear();
+            flight.world.start_host(host);
+            flight.advance_time(1500);
+        }
+        assert!(flight.is_idle() && flight.outcomes.iter().all(|(_, status)| *status != Unknown));
+        assert_eq!(flight.report.as_ref().unwrap().known_epochs.first, first_epoch);
+        let valve = flight
+            .outcomes
+            .iter()
+            .rfind(|(action, status)| *action != ReleaseCargo && matches!(status, Executed { .. }));
+        assert_eq!(get_levels(&flight), (session, flight.count_releases(), valve.unwrap().0 == CutFuelValve));
+    });
+}
+
+#[test]
+fn p2_no_answer_is_wrong_under_any_faults_and_commands_execute_after_them() {
+    run_seeds(160, |seed| {
+        let placements = [&BARRIER_PLACEMENTS[..], &[TWO_HOSTS_ONE_LANE, ONE_HOST]].concat();
+        let mut flight = start_flight(seed, placements[seed as usize % placements.len()]);
+        (flight.world.loss, flight.world.physics_loss) = (0.2, 0.1);
+        for _ in 0..40 {
+            let (hosts, world) = (flight.world.list_hosts(), &mut flight.world);
+            let [host, other] = [(); 2].map(|()| *hosts.choose(&mut world.random).unwrap());
+            let restart = *RESTARTS.choose(&mut world.random).unwrap();
+            match world.random.random_range(0..10) {
+                0 => world.back_up_disks(),
+                1 => world.cuts.clear(),
+                2 => world.cuts.extend([(AIRFRAME_HOST, host), (other, AIRFRAME_HOST)]),
+                3 => world.stop_host(host, restart),
+                4 => hosts.into_iter().for_each(|host| world.stop_host(host, restart)),
+                5 | 6 => {
+                    world.stop_host(AIRFRAME_HOST, restart);
+                    world.start_host(AIRFRAME_HOST);
+                }
+                _ => world.start_hosts(),
+            }
+            let max_step_count = *[10, 100, 1500].choose(&mut world.random).unwrap();
+            run_load(&mut flight, max_step_count, |_| {});
+        }
+        (flight.world.loss, flight.world.physics_loss) = (0.0, 0.0);
+        flight.world.cuts.clear();
+        flight.world.start_hosts();
+        flight.advance_time(11_000);
+        assert!(flight.is_idle() && matches!(flight.execute_command(ReleaseCargo), Executed { .. }));
+    });
+}
+
+#[test]
+fn p2_acknowledged_effects_survive_a_power_cut_of_every_host_and_the_loss_of_any_one_disk() {
+    for placement in [SEPARATE_HOST, FIVE_HOSTS, TWO_HOSTS_ONE_LANE, ONE_HOST] {
+        let hosts = start_flight(0, placement).world.list_hosts();
+        for &lost_host in &hosts {
+            let mut flight = start_flight(0, placement);
+            for action in [ReleaseCargo, CutFuelValve] {
+                flight.submit_command(action);
+                while !flight.is_idle() {
+                    flight.advance_step();
+                }
+            }
+            let (session, ..) = get_levels(&flight);
+            for &host in &hosts {
+                let is_lost = host == lost_host && hosts.len() > 1;
+                flight.world.stop_host(host, if is_lost { Restart::EmptyDisk } else { Restart::KeptDisk });
+            }
+            flight.world.physics = <_>::default();
+            flight.world.start_hosts();
+            flight.advance_time(500);
+            assert_eq!(get_levels(&flight), (session, 1, true));
+        }
+    }
+}
+
+#[test]
+fn p2_effect_needs_the_replicas_of_the_channels_or_of_the_lanes() {
+    let mut flight = start_flight(0, SEPARATE_HOST);
+    for hosts in [[1, 2, 3, 4], [3, 4, 5, 6]] {
+        flight.world.cuts.clear();
+        cut_links(&mut flight.world, hosts);
+        assert!(matches!(flight.execute_command(ReleaseCargo), Executed { .. }));
+    }
+    cut_links(&mut flight.world, [2]);
+    assert_eq!((flight.execute_command(ReleaseCargo), get_levels(&flight).1), (InProgress, 2));
+}
+
+#[test]
+fn empty_airframe_waits_for_replicas_that_start_late_or_yields_to_them() {
+    for placement in [SEPARATE_HOST, FIVE_HOSTS, TWO_HOSTS_ONE_LANE] {
+        let mut flight = start_flight(0, placement);
+        [ReleaseCargo, CutFuelValve].into_iter().for_each(|action| _ = flight.execute_command(action));
+        flight.advance_time(20_000);
+        flight.execute_command(ReleaseCargo);
+        let expected = get_levels(&flight);
+        flight.world.list_hosts().into_iter().for_each(|host| flight.world.stop_host(host, Restart::KeptDisk));
+        flight.world.stop_host(AIRFRAME_HOST, Restart::EmptyDisk);
+        flight.world.start_host(AIRFRAME_HOST);
+        flight.advance_time(12_000);
+        assert_eq!(get_levels(&flight) == expected, placement != TWO_HOSTS_ONE_LANE);
+        flight.world.start_hosts();
+        flight.advance_time(500);
+        assert_eq!(get_levels(&flight), expected);
+    }
+}
+
+#[test]
+fn p2_late_replica_adds_its_effects_to_those_since_a_stale_start() {
+    let mut flight = start_flight(0, ([0, 1, 2], &[0, 1, 2]));
+    flight.execute_command(ReleaseCargo);
+    cut_links(&mut flight.world, [2]);
+    [ReleaseCargo, CutFuelValve].into_iter().for_each(|action| _ = flight.execute_command(action));
+    flight.world.stop_host(1, Restart::KeptDisk);
+    flight.world.stop_host(AIRFRAME_HOST, Restart::EmptyDisk);
+    flight.world.cuts.clear();
+    flight.world.start_host(AIRFRAME_HOST);
+    flight.advance_time(3000);
+    assert!(matches!(flight.execute_command(ReleaseCargo), Executed { .. }));
+    flight.world.start_hosts();
+    flight.advance_time(500);
+    assert_eq!(get_levels(&flight), (flight.world.physics.session, 3, true));
+}
+
+#[test]
+fn first_start_flies_with_any_one_host_away() {
+    for (channel_hosts, lane_hosts) in [SEPARATE_HOST, FIVE_HOSTS] {
+        for absent_host in 1..=4 {
+            let mut flight = Flight::new(World::new(0, channel_hosts, lane_hosts));
+            flight.world.start_hosts();
+            flight.world.stop_host(absent_host, Restart::EmptyDisk);
+            flight.advance_time(1600);
+            assert!(matches!(flight.execute_command(CutFuelValve), Executed { .. }));
+        }
+    }
+}
+
+#[test]
+fn stalled_disks_delay_an_outcome_and_neither_an_output_nor_an_effect() {
+    for placement in [SEPARATE_HOST, ONE_HOST] {
+        let mut flight = start_flight(0, placement);
+        flight.world.hosts.values_mut().for_each(|host| host.is_disk_stalled = true);
+        let step = flight.world.physics.step;
+        assert_eq!(flight.execute_command(CutFuelValve), InProgress);
+        assert!(flight.world.physics.is_fuel_cut && flight.world.physics.step >= step + 49);
+        flight.world.hosts.values_mut().for_each(|host| host.is_disk_stalled = false);
+        flight.advance_time(500);
+        assert!(matches!(flight.outcomes[..], [(_, Executed { .. })]));
+    }
+}
