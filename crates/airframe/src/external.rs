@@ -18,6 +18,10 @@ const INTERFACE_VERSION: u32 = 1;
 pub(crate) const MAX_UNANSWERED_FRAMES: u64 = 3;
 /// After this long without a reply, the sensors fall silent and the aircraft enters the safe state.
 const REPLY_TIMEOUT_NS: i64 = 1_000_000_000;
+/// Every JSON parser holds the integers up to this one exactly.
+pub(crate) const MAX_STEP: u64 = 1 << 53;
+/// A server is ahead of the airframe once this many replies in a row have the same higher step.
+const MIN_AHEAD_REPLY_COUNT: u32 = 3;
 /// Earlier than any clock's time.
 const PAST_TIME_S: f64 = -1e18;
 
@@ -61,6 +65,7 @@ impl PhysicsReply {
     pub fn parse_datagram(datagram: &[u8]) -> anyhow::Result<Self> {
         let reply: Self = serde_json::from_slice(datagram)?;
         ensure!(reply.version == INTERFACE_VERSION, "version is {}; expected {INTERFACE_VERSION}", reply.version);
+        ensure!(reply.step <= MAX_STEP, "step is {}; expected at most {MAX_STEP}", reply.step);
         for (range, &value) in Quantities::RANGES.iter().zip(reply.quantities.to_values().iter()) {
             ensure!(range.contains_value(value), "{} is {value}; expected {} to {}", range.name, range.min, range.max);
         }
@@ -72,6 +77,12 @@ impl PhysicsReply {
 pub(crate) struct ExternalPhysics {
     aircraft: u32,
     initial: Setpoints,
+    /// The highest step of a request, and when the first with that step was sent.
+    last_request: Option<(u64, i64)>,
+    /// A reply with a lower step may show another boot's levels. `None` until the first reply after a stale start.
+    min_step: Option<u64>,
+    /// The step of the latest replies that were ahead of the airframe, and their number.
+    ahead_replies: (u64, u32),
     answered_step: Option<u64>,
     /// The time of the last reply, or else of the start. `None` once the timeout has passed.
     answered_ns: Option<i64>,
@@ -81,12 +92,21 @@ pub(crate) struct ExternalPhysics {
 
 impl ExternalPhysics {
     pub fn new(aircraft: u32, initial: Setpoints) -> Self {
-        Self { aircraft, initial, answered_step: None, answered_ns: None, reading: None }
+        Self {
+            aircraft,
+            initial,
+            last_request: None,
+            min_step: Some(0),
+            ahead_replies: (0, 0),
+            answered_step: None,
+            answered_ns: None,
+            reading: None,
+        }
     }
 
-    /// Forgets the server's step, which belongs to a session that has ended.
+    /// Called if the server may have had other requests with this airframe's steps.
     pub fn forget_step(&mut self) {
-        self.answered_step = None;
+        (self.last_request, self.min_step, self.answered_step) = (None, None, None);
     }
 
     pub fn start_timeout(&mut self, now_ns: i64) {
@@ -94,12 +114,14 @@ impl ExternalPhysics {
     }
 
     pub fn create_request(
-        &self,
+        &mut self,
         (session, step): (u32, u64),
         controls: Controls,
         discretes: Discretes,
         deadlines: RequestDeadlines,
+        host_ns: i64,
     ) -> PhysicsRequest {
+        self.last_request = self.last_request.filter(|&(last_step, _)| last_step >= step).or(Some((step, host_ns)));
         let Self { aircraft, initial, .. } = *self;
         let convert_deadline_s =
             |deadline_ns: Option<i64>| Some(self.reading?.convert_time_ns(deadline_ns?) as f64 / 1e9);
@@ -112,10 +134,10 @@ impl ExternalPhysics {
             controls,
             discretes,
             deadline_s: convert_deadline_s(deadlines.controls_ns),
-            // Without a reading, an effect is one of an earlier boot, and late unless the server has already had it.
-            effect_deadline_s: deadlines
-                .effect_ns
-                .map(|_| convert_deadline_s(deadlines.effect_ns).unwrap_or(PAST_TIME_S)),
+            // An effect of an earlier boot, or past its deadline, is late on any clock that a restarted server may have.
+            effect_deadline_s: (deadlines.effect_ns).map(|deadline_ns| {
+                convert_deadline_s(Some(deadline_ns).filter(|_| host_ns < deadline_ns)).unwrap_or(PAST_TIME_S)
+            }),
         }
     }
 
@@ -123,15 +145,37 @@ impl ExternalPhysics {
     pub fn read_clock(&mut self, reply: &PhysicsReply, host_ns: i64) {
         self.reading = reply.clock_s.map(|clock_s| {
             let reading = ClockReading { remote_ns: (clock_s * 1e9) as i64, local_ns: host_ns };
-            // During a silence the server's machine may have rebooted, which restarts its clock.
-            let earlier = self.reading.filter(|_| self.answered_ns.is_some());
-            earlier.filter(|earlier| earlier.convert_time_ns(host_ns) > reading.remote_ns).unwrap_or(reading)
+            // The server may have restarted with another clock. The earlier reading stays only if this reply, which was
+            // written after its request was sent, agrees with it.
+            let request = self.last_request.filter(|&(step, _)| step == reply.step && Some(step) > self.answered_step);
+            let is_better = |earlier: &ClockReading| {
+                request.is_some_and(|(_, sent_ns)| earlier.convert_time_ns(sent_ns) <= reading.remote_ns)
+                    && earlier.convert_time_ns(host_ns) > reading.remote_ns
+            };
+            self.reading.filter(|_| self.answered_ns.is_some()).filter(is_better).unwrap_or(reading)
         });
     }
 
-    /// Returns false for a reply that a later one has overtaken.
-    pub fn accept_reply(&mut self, reply: &PhysicsReply, now_ns: i64) -> bool {
-        let is_newest = Some(reply.step) >= self.answered_step;
+    /// Returns the step with which an airframe at `step` must continue, if the server may be ignoring its requests.
+    pub fn find_next_step(&mut self, reply: &PhysicsReply, step: u64) -> Option<u64> {
+        let (last_step, last_count) = std::mem::take(&mut self.ahead_replies);
+        if reply.step > step {
+            self.ahead_replies = (reply.step, if reply.step == last_step { last_count + 1 } else { 1 });
+            if self.ahead_replies.1 < MIN_AHEAD_REPLY_COUNT {
+                return None;
+            }
+        } else if self.min_step.is_some() {
+            return None;
+        }
+        // At step 0 the server has had no levels.
+        self.min_step = Some(if reply.step == 0 { step } else { step.max(reply.step + 1) });
+        self.min_step
+    }
+
+    /// Returns false for a reply that a later one has overtaken, or that answers no request of an airframe at `step`.
+    pub fn accept_reply(&mut self, reply: &PhysicsReply, step: u64, now_ns: i64) -> bool {
+        let is_own = self.min_step.is_some_and(|min_step| (min_step..=step).contains(&reply.step));
+        let is_newest = is_own && Some(reply.step) >= self.answered_step;
         if is_newest {
             (self.answered_step, self.answered_ns) = (Some(reply.step), Some(now_ns));
         }

@@ -14,7 +14,9 @@ use gerrow_record::{Event, FRAME_NS, Frame, Process};
 
 use crate::checkpoint::{Checkpoint, Version};
 use crate::discrete::{DiscreteDevices, DiscreteMemory};
-use crate::external::{ExternalPhysics, MAX_UNANSWERED_FRAMES, PhysicsReply, PhysicsRequest, RequestDeadlines};
+use crate::external::{
+    ExternalPhysics, MAX_STEP, MAX_UNANSWERED_FRAMES, PhysicsReply, PhysicsRequest, RequestDeadlines,
+};
 use crate::model::Model;
 use crate::network::LaneMessage;
 use crate::noise::NoiseStream;
@@ -164,6 +166,8 @@ impl RealTimeAirframe {
         running_ns: i64,
     ) -> Self {
         let Checkpoint { session, step, is_final, model, devices, unsent_step, .. } = checkpoint;
+        // An earlier release adopted any step of a reply, and only a new session takes the server back.
+        let (session, step) = if step > MAX_STEP { (session.wrapping_add(1), 0) } else { (session, step) };
         let unsent_step = unsent_step.filter(|_| external.is_some());
         external.iter_mut().for_each(|physics| physics.start_timeout(running_ns));
         let mut airframe = Self {
@@ -312,7 +316,7 @@ impl RealTimeAirframe {
         self.devices.memory.postpone_effect(*frame);
         (self.effect_deadline_ns, self.unsent_step) = (actuation.deadline_ns, None);
         self.prepared_effect = None;
-        self.start_effect(actions);
+        self.start_effect(time, actions);
         actions.push(AirframeAction::Record(event));
         self.confirm_effect(actions);
         if self.effect.is_some() {
@@ -372,12 +376,11 @@ impl RealTimeAirframe {
         if let Some(probe_step) = self.probe_step.take() {
             return self.resolve_unsent_effect(probe_step, reply.step, actions);
         }
-        if reply.step > self.step {
-            // The checkpoint was stale, and the server ignores requests until they pass its step.
-            if self.prepared_effect.is_none() {
-                (self.step, self.effect) = (reply.step, None);
-            }
-        } else if physics.accept_reply(reply, time.running_ns) {
+        // A prepared effect has named its step.
+        if self.prepared_effect.is_none() {
+            self.step = physics.find_next_step(reply, self.step).unwrap_or(self.step);
+        }
+        if physics.accept_reply(reply, self.step, time.running_ns) {
             actions.push(AirframeAction::PublishQuantities(Some(reply.quantities)));
             if matches!(self.effect, Some(EffectState::Requested { first_step }) if reply.step >= first_step) {
                 let has_failed = reply.failed_effect == Some(self.devices.memory.effects.effect_count);
@@ -425,7 +428,7 @@ impl RealTimeAirframe {
         self.handle_surface_changes(actions);
         let is_effect_unsent = self.devices.has_unconfirmed_effect() && self.effect.is_none();
         if is_effect_unsent && self.probe_step.is_none() && !self.is_output_expired(time) {
-            self.start_effect(actions);
+            self.start_effect(time, actions);
             self.confirm_effect(actions);
         }
         if running_ns >= self.next_checkpoint_ns {
@@ -448,7 +451,7 @@ impl RealTimeAirframe {
                     self.advance_physics(1, time, actions);
                     self.frame = Some(frame + 1);
                 }
-                None => self.publish_step(actions),
+                None => self.publish_step(time, actions),
             }
         }
         actions.extend(self.surface.take_report().map(|report| AirframeAction::PublishReport(Box::new(report))));
@@ -458,13 +461,13 @@ impl RealTimeAirframe {
     }
 
     /// An effect gets a step of its own: a server acts only on a higher step, and its reply names nothing else.
-    fn start_effect(&mut self, actions: &mut Vec<AirframeAction>) {
+    fn start_effect(&mut self, time: DeviceTime, actions: &mut Vec<AirframeAction>) {
         self.advance_model(1);
         self.effect = Some(match self.external {
             Some(_) => EffectState::Requested { first_step: self.step },
             None => EffectState::Answered { has_failed: false },
         });
-        self.publish_step(actions);
+        self.publish_step(time, actions);
     }
 
     fn confirm_effect(&mut self, actions: &mut Vec<AirframeAction>) {
@@ -515,7 +518,7 @@ impl RealTimeAirframe {
     fn advance_physics(&mut self, step_count: u64, time: DeviceTime, actions: &mut Vec<AirframeAction>) {
         if step_count > 0 && !self.is_output_expired(time) {
             self.advance_model(step_count);
-            self.publish_step(actions);
+            self.publish_step(time, actions);
         }
     }
 
@@ -529,7 +532,7 @@ impl RealTimeAirframe {
     }
 
     /// Publishes the result of the last steps, or asks the external physics for it.
-    fn publish_step(&self, actions: &mut Vec<AirframeAction>) {
+    fn publish_step(&mut self, time: DeviceTime, actions: &mut Vec<AirframeAction>) {
         let (controls, memory) = (self.get_controls(), &self.devices.memory);
         let (step, effects) = match self.probe_step {
             Some(probe_step) => (probe_step, memory.get_confirmed_effects()),
@@ -539,12 +542,13 @@ impl RealTimeAirframe {
             controls_ns: self.is_surface_driven().then_some(self.output_expiry_ns),
             effect_ns: (effects != memory.get_confirmed_effects()).then_some(self.effect_deadline_ns),
         };
-        actions.push(match &self.external {
+        actions.push(match &mut self.external {
             Some(physics) => AirframeAction::RequestPhysics(physics.create_request(
                 (self.session, step),
                 controls,
                 effects,
                 deadlines,
+                time.host_ns,
             )),
             None => AirframeAction::PublishQuantities(Some(self.model.get_quantities())),
         });

@@ -178,24 +178,62 @@ fn p3_kill_before_the_request_is_marked_as_sent_never_delivers_the_effect_late()
     }
 }
 
+fn answer_with_clock(airframe: &mut RealTimeAirframe, clock_s: f64, host_ns: i64) {
+    let quantities = Quantities::default();
+    let reply =
+        json!({"version": 1, "session": 0, "step": airframe.step, "clock_s": clock_s, "quantities": quantities});
+    let time = DeviceTime { host_ns, running_ns: 0 };
+    airframe.handle_physics_reply(&serde_json::from_value(reply).unwrap(), time, &mut Vec::new());
+}
+
 #[test]
-fn p3_unconfirmed_effect_keeps_its_deadline_through_a_stall_a_silence_and_a_kill() {
+fn p3_unconfirmed_effect_is_late_on_any_clock_after_its_deadline_or_a_kill() {
     let (mut airframe, _, _) = release_cargo(true);
-    // The server's clock is 7 s ahead, and its second reply waits for 1 s in the socket.
-    for host_ns in [0, 1_000_000_000] {
-        let reply = json!({"version": 1, "session": 0, "step": 0, "clock_s": 7, "quantities": Quantities::default()});
-        let time = DeviceTime { host_ns, running_ns: 0 };
-        airframe.handle_physics_reply(&serde_json::from_value(reply).unwrap(), time, &mut Vec::new());
-    }
+    let reply = json!({"version": 1, "session": 0, "step": 0, "clock_s": 7, "quantities": Quantities::default()});
+    airframe.handle_physics_reply(&serde_json::from_value(reply).unwrap(), <_>::default(), &mut Vec::new());
     let poll_deadline_s = |airframe: &mut RealTimeAirframe, running_ns| {
         let mut actions = Vec::new();
         airframe.poll_timers(DeviceTime { host_ns: running_ns, running_ns }, &mut actions);
         list_requests(&actions).pop().unwrap()["effect_deadline_s"].as_f64().unwrap()
     };
-    for running_ns in [0, 2_000_000_000, 3_000_000_000] {
-        assert!((7.019..=7.02).contains(&poll_deadline_s(&mut airframe, running_ns)));
+    assert!((7.019..=7.02).contains(&poll_deadline_s(&mut airframe, 0)));
+    for running_ns in [FRAME_NS, 2_000_000_000, 3_000_000_000] {
+        assert!(poll_deadline_s(&mut airframe, running_ns) < 0.0);
     }
     assert!(poll_deadline_s(&mut resume_airframe(*airframe.create_checkpoint(false)), 0) < 0.0);
+}
+
+#[test]
+fn p3_p4_deadlines_ignore_a_reply_that_has_waited_and_follow_a_clock_that_has_restarted() {
+    // The server's clock is 7 s ahead. The second reply is read 80 ms late, or is from a new server.
+    for (clock_s, delay_ns, expected_offset_s) in [(7.22, 4 * FRAME_NS, 7.0), (0.01, 0, -0.21), (7.21, 0, 6.99)] {
+        let mut flight = Flight::new();
+        for (frame, clock_s, delay_ns) in [(10, 7.2, 0), (11, clock_s, delay_ns)] {
+            flight.send_output(frame as u64, 0);
+            flight.poll_requests(frame);
+            answer_with_clock(&mut flight.airframe, clock_s, frame * FRAME_NS + delay_ns);
+        }
+        flight.send_output(15, 0);
+        flight.poll_requests(15);
+        let deadline_s = list_requests(&flight.actions)[0]["deadline_s"].as_f64().unwrap();
+        let offset_s = deadline_s - (16 * FRAME_NS + MAX_OUTPUT_AGE_NS) as f64 / 1e9;
+        assert!((expected_offset_s - 0.001..=expected_offset_s).contains(&offset_s), "{offset_s}");
+    }
+}
+
+#[test]
+fn step_of_the_physics_is_adopted_only_if_it_is_valid_and_repeated() {
+    let mut airframe = resume_airframe(create_checkpoint());
+    for (steps, expected) in [([9000, FIRST_STEP, 9000], FIRST_STEP), ([7000, 8000, 9000], FIRST_STEP), ([500; 3], 501)]
+    {
+        steps.into_iter().for_each(|step| answer_step(&mut airframe, step));
+        assert_eq!(airframe.step, expected);
+    }
+    let reply = json!({"version": 1, "session": 0, "step": u64::MAX, "quantities": Quantities::default()});
+    let error = PhysicsReply::parse_datagram(reply.to_string().as_bytes()).err().unwrap();
+    assert_eq!(error.to_string(), "step is 18446744073709551615; expected at most 9007199254740992");
+    let stored = resume_airframe(Checkpoint { step: u64::MAX, ..create_checkpoint() });
+    assert_eq!((stored.session, stored.step), (1, 0));
 }
 
 fn create_fence() -> SurfaceRequest {

@@ -14,7 +14,7 @@ mod writer;
 use std::collections::VecDeque;
 
 use gerrow_law::driver::DiscreteRequest;
-use gerrow_law::surface::Surface;
+use gerrow_law::surface::{Freshness, Surface};
 use gerrow_record::{Frame, Process};
 
 pub(crate) use self::quorum::Quorums;
@@ -102,6 +102,11 @@ impl ReplicatedAirframe {
         {
             self.version.generation = checkpoint.version.generation + 1;
             let surface = Surface::start(self.setup.lane_count, checkpoint.surface.clone(), freshness, unix_time_us);
+            self.setup
+                .external
+                .iter_mut()
+                .filter(|_| freshness != Freshness::Current)
+                .for_each(ExternalPhysics::forget_step);
             let (surface, external) = ((surface, self.setup.safe_controls), self.setup.external.take());
             self.state = State::Running(RealTimeAirframe::resume_from(checkpoint, surface, external, time.running_ns));
             self.call_airframe(time, actions, RealTimeAirframe::store_start);

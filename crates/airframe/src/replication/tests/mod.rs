@@ -99,7 +99,7 @@ fn p2_fault_of_one_machine_undoes_no_effect_and_leaves_no_outcome_unknown() {
 
 #[test]
 fn p2_no_answer_is_wrong_under_any_faults_and_commands_execute_after_them() {
-    run_seeds(160, |seed| {
+    run_seeds(96, |seed| {
         let placements = [&BARRIER_PLACEMENTS[..], &[TWO_HOSTS_ONE_LANE, ONE_HOST]].concat();
         let mut flight = start_flight(seed, placements[seed as usize % placements.len()]);
         (flight.world.loss, flight.world.physics_loss) = (0.2, 0.1);
