@@ -14,7 +14,7 @@ use super::io::ProcessIo;
 use super::running_clock::RunningClock;
 use crate::checkpoint::{Checkpoint, CheckpointFile, CheckpointWrite};
 use crate::external::{ExternalPhysics, PhysicsReply};
-use crate::link::{AirframeLink, Arrival, check_arrival};
+use crate::link::{AirframeLink, Arrival, LaneOutput, check_arrival};
 use crate::local_replica::LocalReplica;
 use crate::network::{Item, LaneMessage, LaneNews};
 use crate::real_time::{AirframeAction, DeviceTime};
@@ -24,11 +24,17 @@ use crate::signals::Quantities;
 /// The parts of a report whose change wakes the lanes' hosts: the epoch, the tokens and what is durable.
 type ReportNews = (Epoch, [Option<u64>; MAX_LANE_COUNT], Sequence, Option<Mark>);
 
+/// An output goes to the airframe's host in this many consecutive ticks. With a lane down the surface needs both others,
+/// so at 1% loss one datagram would miss 20,000 frames in a million, two 200, and three 2.
+const OUTPUT_SEND_COUNT: u8 = 3;
+
 /// The device of a lane on this host.
 struct LaneDevice {
     lane: usize,
     request_version: u64,
     news: LaneNews,
+    /// The outputs to send again, each with the number of its sends so far.
+    sent_outputs: Vec<(LaneOutput, u8)>,
 }
 
 #[expect(clippy::large_enum_variant, reason = "the largest variant is the one that each frame uses")]
@@ -93,7 +99,7 @@ impl ServedAircraft {
         };
         let lane_devices = (0..lanes.len())
             .filter(|&lane| placement.hosts[&lanes[lane]] == own_index)
-            .map(|lane| LaneDevice { lane, request_version: 0, news: LaneNews::default() });
+            .map(|lane| LaneDevice { lane, request_version: 0, news: LaneNews::default(), sent_outputs: Vec::new() });
         Ok(Self {
             number,
             topology,
@@ -211,6 +217,11 @@ impl ServedAircraft {
     /// Judges a lane's outputs, and passes the timely ones and its request on.
     fn serve_lane(&mut self, index: usize, io: &mut ProcessIo) {
         let lane = self.lane_devices[index].lane;
+        self.lane_devices[index].sent_outputs.retain_mut(|(output, send_count)| {
+            io.queue_lane_message(self.airframe_host, self.number, lane, LaneMessage::Output(*output));
+            *send_count += 1;
+            *send_count < OUTPUT_SEND_COUNT
+        });
         while let Some(arrival) = self.link.take_arrival(lane) {
             let (time_ns, event) = match arrival {
                 Arrival::Overrun { event_count, next_arrival_ns } => (next_arrival_ns, Event::Gap { event_count }),
@@ -235,6 +246,9 @@ impl ServedAircraft {
             AirframeState::Local(airframe) => airframe.queue_lane_message(device.lane, message),
             AirframeState::Remote(_) => {
                 io.queue_lane_message(self.airframe_host, self.number, device.lane, message);
+                if let LaneMessage::Output(output) = message {
+                    device.sent_outputs.push((output, 1));
+                }
                 if device.news.observe_message(&message) {
                     io.mark_urgent(&[self.airframe_host]);
                 }

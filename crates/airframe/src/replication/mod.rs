@@ -28,7 +28,7 @@ use crate::network::LaneMessage;
 use crate::real_time::{AirframeAction, DeviceTime, RealTimeAirframe, Replication};
 use crate::signals::Controls;
 
-/// Over 2.5 s of three lanes' messages.
+/// Over 2.5 s of three lanes' messages, with their repetitions.
 const MAX_LANE_MESSAGE_COUNT: usize = 2048;
 
 /// What an airframe needs besides its checkpoint.

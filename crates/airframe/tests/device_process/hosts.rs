@@ -1,10 +1,11 @@
 //! Device processes in threads, with the drivers around them.
 
-use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
+use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4, UdpSocket};
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::thread::{self, JoinHandle};
+use std::time::Duration;
 
 use gerrow_airframe::*;
 use gerrow_law::create_reference_law;
@@ -95,6 +96,31 @@ impl Host {
             is_stopping.store(true, Ordering::Relaxed);
             thread.join().unwrap();
         }
+    }
+
+    /// Restarts the process with a relay on its link to the airframe's host. Returns how many of the next datagrams with an
+    /// output that relay drops. Nothing else that an idle lane's host sends is as large.
+    pub fn insert_lossy_relay(&mut self) -> Arc<AtomicUsize> {
+        const MIN_OUTPUT_BYTES: usize = 110;
+        let endpoint = &mut self.config.peers.get_mut(&AIRFRAME_HOST).unwrap().endpoint;
+        let (relay, destination) = (UdpSocket::bind((*endpoint.background.ip(), 0)).unwrap(), endpoint.background);
+        endpoint.background.set_port(relay.local_addr().unwrap().port());
+        relay.set_read_timeout(Some(Duration::from_millis(100))).unwrap();
+        let (drop_count, mut buffer) = (Arc::new(AtomicUsize::new(0)), [0; 4096]);
+        let weak_count = Arc::downgrade(&drop_count);
+        thread::spawn(move || {
+            while let Some(drop_count) = weak_count.upgrade() {
+                let Ok(byte_count) = relay.recv(&mut buffer) else { continue };
+                if byte_count >= MIN_OUTPUT_BYTES && drop_count.load(Ordering::SeqCst) > 0 {
+                    drop_count.fetch_sub(1, Ordering::SeqCst);
+                } else {
+                    relay.send_to(&buffer[..byte_count], destination).unwrap();
+                }
+            }
+        });
+        self.stop_process();
+        self.start_process();
+        drop_count
     }
 
     pub fn get_checkpoint_path(&self) -> PathBuf {

@@ -1,6 +1,7 @@
 //! What the surface remembers across restarts of its device process.
 
 use std::fs;
+use std::sync::atomic::Ordering;
 
 use gerrow_law::driver::{ExecutionStatus, Mark, SurfaceReport};
 use gerrow_law::surface::Closure;
@@ -28,6 +29,17 @@ fn request_later_report(host: &Host, before: &SurfaceReport) -> SurfaceReport {
     assert!(report.is_safe() && report.epoch > before.epoch);
     assert!(before.grants.iter().flatten().all(|grant| grant.fencing_token < token));
     report
+}
+
+#[test]
+fn f3_output_of_two_lanes_moves_the_surface_although_two_of_its_datagrams_are_lost() {
+    let mut hosts = start_hosts::<4>(None);
+    let drop_count = hosts[1].insert_lossy_relay();
+    let mut lanes = [0, 1].map(|lane| hosts[1 + lane].start_lane(lane));
+    drop_count.store(2, Ordering::SeqCst);
+    lanes.iter_mut().for_each(|lane| lane.send_output((1000, 0), [0.0; 3], TIMEOUT_NS));
+    wait_until("the surface's move", || lanes[1].request_report(None).summary);
+    assert_eq!(drop_count.load(Ordering::SeqCst), 0);
 }
 
 #[test]
