@@ -14,8 +14,8 @@ const BOUND_FRAME: Frame = Frame(1000);
 const WINDOW_FRAMES: u64 = 5;
 const TIMELY_NS: i64 = WINDOW_FRAMES as i64 * FRAME_NS;
 const LATE_NS: i64 = 0;
-const EXECUTION_MARK: Mark = Mark { sequence: Sequence(10), digest: Digest([1; 16]) };
-const CLOSURE_MARK: Mark = Mark { sequence: Sequence(12), digest: Digest([2; 16]) };
+const EXECUTION_MARK: Mark = Mark { sequence: Sequence(20), digest: Digest([1; 16]) };
+const CLOSURE_MARK: Mark = Mark { sequence: Sequence(22), digest: Digest([2; 16]) };
 
 /// Returns the first rule that the driver of `actuator:cargo` or its device breaks. The device's memory must be empty.
 pub fn check_discrete_driver(rig: &mut dyn TestRig) -> anyhow::Result<()> {
@@ -41,12 +41,15 @@ pub fn check_discrete_driver(rig: &mut dyn TestRig) -> anyhow::Result<()> {
     }
 
     let (boot, executed) = (actuator.id.boot, actuator.execute_release(rig, 10).context("execution")?);
+    // A later write, or time for a write-behind cache, would hide a confirmation that was not durable.
+    let mut actuator = actuator.restart_device(rig, (10, boot), executed)?;
+    let (boot, executed) = (actuator.id.boot, actuator.execute_release(rig, 20).context("execution after a restart")?);
     actuator
-        .expect_no_repeat(rig, boot)
+        .expect_no_repeat(rig, (20, boot))
         .context("once: a sequence number at or below an executed one must not execute")?;
 
     let [old_token, token] =
-        [actuator.query_device(11, boot)?, actuator.query_device(11, boot)?].map(|reply| reply.fencing_token);
+        [actuator.query_device(21, boot)?, actuator.query_device(21, boot)?].map(|reply| reply.fencing_token);
     for (rule, closure) in
         [("mark", None), ("deadline", Some((token, LATE_NS))), ("fence", Some((old_token, TIMELY_NS)))]
     {
@@ -57,18 +60,10 @@ pub fn check_discrete_driver(rig: &mut dyn TestRig) -> anyhow::Result<()> {
         );
     }
     let token = wait_until("the closure's mark", || {
-        let token = actuator.query_device(11, boot)?.fencing_token;
+        let token = actuator.query_device(21, boot)?.fencing_token;
         Ok((actuator.request_mark(Some((token, TIMELY_NS)))? == Some(CLOSURE_MARK)).then_some(token))
     })?;
-    drop(actuator);
-    rig.restart_devices()?;
-    let mut actuator = Actuator::start_boot(rig)?;
-    let status = actuator.query_device(10, boot)?.status;
-    ensure!(
-        status == executed,
-        "durable memory: sequence number 10 is {status:?} after a restart; expected {executed:?}"
-    );
-    actuator.expect_no_repeat(rig, boot).context("durable memory: a restart must not let an execution repeat")?;
+    let mut actuator = actuator.restart_device(rig, (20, boot), executed)?;
     let mark = actuator.request_mark(None)?;
     ensure!(
         mark == Some(CLOSURE_MARK),
@@ -76,10 +71,10 @@ pub fn check_discrete_driver(rig: &mut dyn TestRig) -> anyhow::Result<()> {
     );
     // A counter that starts again would pass through the old token within this many queries.
     for _ in 0..100 {
-        let later_token = actuator.query_device(11, boot)?.fencing_token;
+        let later_token = actuator.query_device(21, boot)?.fencing_token;
         ensure!(later_token != token, "fence: the fencing token {token} was given again after a restart");
     }
-    actuator.execute_release(rig, 11).context("execution after a restart, below a closure").map(drop)
+    actuator.execute_release(rig, 21).context("execution after a restart, below a closure").map(drop)
 }
 
 /// One boot of the actuator.
@@ -93,6 +88,31 @@ impl Actuator {
     fn start_boot(rig: &dyn TestRig) -> anyhow::Result<Self> {
         let driver = rig.get_drivers().open_discrete(0, "actuator:cargo").context("cannot open the driver")?;
         Ok(Self { driver, id: RequestId { boot: rand::random(), number: 0 }, actuated_through: Sequence(0) })
+    }
+
+    /// Cuts the power, and returns a new boot if the device still has the status `executed` for `command`.
+    fn restart_device(
+        self,
+        rig: &mut dyn TestRig,
+        command: (u64, [u8; 8]),
+        executed: ExecutionStatus,
+    ) -> anyhow::Result<Self> {
+        let (sequence, command_boot) = command;
+        drop(self);
+        rig.restart_devices()?;
+        let mut actuator = Self::start_boot(rig)?;
+        let status = wait_until("the status after a restart", || {
+            Ok(Some(actuator.query_device(sequence, command_boot)?.status)
+                .filter(|status| *status != ExecutionStatus::InProgress))
+        })?;
+        ensure!(
+            status == executed,
+            "durable memory: sequence number {sequence} is {status:?} after a restart; expected {executed:?}"
+        );
+        actuator
+            .expect_no_repeat(rig, command)
+            .context("durable memory: a restart must not let an execution repeat")?;
+        Ok(actuator)
     }
 
     fn create_request(&mut self, sequence: u64, operation: DiscreteOperation) -> DiscreteRequest {
@@ -157,8 +177,8 @@ impl Actuator {
         Ok(())
     }
 
-    fn expect_no_repeat(&mut self, rig: &dyn TestRig, command_boot: [u8; 8]) -> anyhow::Result<()> {
-        [10, 9].into_iter().try_for_each(|sequence| {
+    fn expect_no_repeat(&mut self, rig: &dyn TestRig, (executed, command_boot): (u64, [u8; 8])) -> anyhow::Result<()> {
+        [executed, executed - 1].into_iter().try_for_each(|sequence| {
             let token = self.query_device(sequence, command_boot)?.fencing_token;
             self.expect_no_release(rig, (sequence, token), TIMELY_NS)
         })

@@ -1,17 +1,24 @@
 //! The rules of the surface (P1, P2, P4, P5).
 
-use anyhow::{Context, ensure};
-use gerrow_law::driver::{Mark, SurfaceReport, SurfaceRequest, SurfacesActuation, SurfacesDriver};
+use anyhow::{Context, bail, ensure};
+use gerrow_law::driver::{
+    Mark, SAFE_STATE_MISSED_FRAMES, SurfaceReport, SurfaceRequest, SurfacesActuation, SurfacesDriver,
+};
 use gerrow_law::surface::{Closure, Epoch, LaneGrant, MAX_LANE_COUNT, SetpointHistory, Summary};
 use gerrow_law::{Digest, FRAME_NS, Frame, LawDescription, Sequence, Values};
 use gerrow_runtime::clock::read_monotonic_ns;
 
 use crate::{TestRig, observe_condition, wait_until};
 
+const FIRST_SETPOINT_MARK: Mark = Mark { sequence: Sequence(9), digest: Digest([3; 16]) };
 const SETPOINT_MARK: Mark = Mark { sequence: Sequence(10), digest: Digest([1; 16]) };
 const CLOSURE_MARK: Mark = Mark { sequence: Sequence(11), digest: Digest([2; 16]) };
 const TIMELY_NS: i64 = FRAME_NS;
 const LATE_NS: i64 = 0;
+/// From the last actuation to the safe output: its own frame, the missed ones, and four for the transport and the rig.
+const MAX_HOLD_NS: i64 = (1 + SAFE_STATE_MISSED_FRAMES as i64 + 4) * FRAME_NS;
+/// A busy machine can only prolong the measurement, so the shortest counts.
+const HOLD_ATTEMPT_COUNT: usize = 20;
 
 /// Returns the first rule that the drivers of `lane_count` lanes or their surface break. Its memory must be empty.
 ///
@@ -29,13 +36,15 @@ pub fn check_surfaces_driver(rig: &mut dyn TestRig, law: &LawDescription, lane_c
     lanes.expect_no_move(rig, majority, TIMELY_NS).context("fence: a new boot must void the lane's earlier token")?;
     lanes.boots[0].fencing_token = new_token;
 
-    let flown_epoch = lanes.execute_setpoint(rig, majority).context("output")?;
-    wait_until("the safe output in a new epoch", || {
-        let report = lanes.boots[0].request_report(None)?;
-        Ok((report.is_safe() && report.epoch > flown_epoch && rig.read_output().as_ref() == Some(&law.safe_output))
-            .then_some(()))
-    })
-    .context("timeout")?;
+    // A later write, or time for a write-behind cache, would hide a setpoint that was reported before it was durable.
+    let before = lanes.execute_setpoint(majority, || true).context("output")?;
+    drop(lanes);
+    rig.restart_devices()?;
+    let mut lanes = Lanes::start_boots(rig, law, lane_count)?;
+    check_restart(&before, &lanes.boots[0].request_report(None)?)?;
+
+    lanes.setpoint_mark = SETPOINT_MARK;
+    let flown_epoch = lanes.check_hold(rig, majority)?;
     lanes.epoch = flown_epoch;
     lanes.expect_no_move(rig, majority, TIMELY_NS).context("epoch: a record of an earlier epoch must be refused")?;
 
@@ -52,10 +61,11 @@ pub fn check_surfaces_driver(rig: &mut dyn TestRig, law: &LawDescription, lane_c
     drop(lanes);
     rig.restart_devices()?;
     let after = Lanes::start_boots(rig, law, lane_count)?.boots[0].request_report(None)?;
-    check_restart(&before, &after, flown_epoch)
+    check_restart(&before, &after)
 }
 
-fn check_restart(before: &SurfaceReport, after: &SurfaceReport, flown_epoch: Epoch) -> anyhow::Result<()> {
+fn check_restart(before: &SurfaceReport, after: &SurfaceReport) -> anyhow::Result<()> {
+    let flown_epoch = before.summary.map_or(before.epoch, |summary| summary.epoch);
     let get_memory = |report: &SurfaceReport| {
         let sequences = report.summary.map(|summary| summary.history.sequences);
         (sequences, report.executions.clone(), report.durable_mark, report.known_epochs.contains_epoch(flown_epoch))
@@ -117,9 +127,12 @@ impl Boot {
 struct Lanes<'a> {
     law: &'a LawDescription,
     boots: Vec<Boot>,
-    /// The epoch and the output of their records.
+    /// The epoch, the setpoint command and the output of their records.
     epoch: Epoch,
+    setpoint_mark: Mark,
     output: Values,
+    /// When the last record was sent.
+    sent_ns: i64,
 }
 
 impl<'a> Lanes<'a> {
@@ -128,13 +141,21 @@ impl<'a> Lanes<'a> {
         let (field, mut output) =
             (law.output_fields.first().context("the law has no output field")?, law.safe_output.clone());
         output[0] += ((field.max - field.min) / 100.0).copysign(field.min.midpoint(field.max) - output[0]);
-        Ok(Self { law, epoch: boots[0].request_report(None)?.epoch, boots, output })
+        Ok(Self {
+            law,
+            epoch: boots[0].request_report(None)?.epoch,
+            setpoint_mark: FIRST_SETPOINT_MARK,
+            boots,
+            output,
+            sent_ns: 0,
+        })
     }
 
     /// The first `lane_count` lanes send the current frame's record, which has a setpoint command.
     fn send_record(&mut self, lane_count: usize, remaining_ns: i64) {
         let (now_ns, history) =
-            (read_monotonic_ns(), SetpointHistory::default().create_child(1, Some((0, SETPOINT_MARK))));
+            (read_monotonic_ns(), SetpointHistory::default().create_child(1, Some((0, self.setpoint_mark))));
+        self.sent_ns = now_ns;
         let frame = Frame::from_time_ns(now_ns);
         let digest = Digest(u128::from(frame.0).to_le_bytes());
         let summary = Summary { epoch: self.epoch, frame, digest, setpoints: self.law.initial_setpoints, history };
@@ -154,16 +175,43 @@ impl<'a> Lanes<'a> {
         Ok(())
     }
 
-    /// Returns the epoch in which the surface last moved, once it has shown the output and has reported the command as durable.
-    fn execute_setpoint(&mut self, rig: &dyn TestRig, lane_count: usize) -> anyhow::Result<Epoch> {
-        let mut was_shown = false;
+    /// Returns the first report with the durable setpoint command after which `is_shown` holds.
+    fn execute_setpoint(
+        &mut self,
+        lane_count: usize,
+        mut is_shown: impl FnMut() -> bool,
+    ) -> anyhow::Result<SurfaceReport> {
+        let (sequence, mut was_shown) = (self.setpoint_mark.sequence, false);
         wait_until("the output of a majority, and its durable setpoint command", || {
             self.send_record(lane_count, TIMELY_NS);
             let report = self.boots[0].request_report(None)?;
-            (self.epoch, was_shown) = (report.epoch, was_shown || rig.read_output().as_ref() == Some(&self.output));
-            let is_executed = report.executions.iter().map(|execution| execution.sequence).eq([SETPOINT_MARK.sequence]);
-            let is_done = was_shown && is_executed && report.durable_sequence == SETPOINT_MARK.sequence;
-            Ok(report.summary.filter(|_| is_done).map(|summary| summary.epoch))
+            (self.epoch, was_shown) = (report.epoch, was_shown || is_shown());
+            let expected = (FIRST_SETPOINT_MARK.sequence.0..=sequence.0).map(Sequence);
+            let is_executed = report.executions.iter().map(|execution| execution.sequence).eq(expected);
+            Ok(Some(report).filter(|report| was_shown && is_executed && report.durable_sequence == sequence))
         })
+    }
+
+    /// Moves the surface and stops sending. Returns the epoch of its last move, if the safe output follows in time.
+    fn check_hold(&mut self, rig: &dyn TestRig, lane_count: usize) -> anyhow::Result<Epoch> {
+        let (output, mut min_hold_ns) = (Some(self.output.clone()), i64::MAX);
+        for _ in 0..HOLD_ATTEMPT_COUNT {
+            self.execute_setpoint(lane_count, || rig.read_output() == output).context("output")?;
+            wait_until("the safe output", || {
+                Ok((rig.read_output().as_ref() == Some(&self.law.safe_output)).then_some(()))
+            })
+            .context("timeout")?;
+            min_hold_ns = min_hold_ns.min(read_monotonic_ns() - self.sent_ns);
+            let flown_epoch = wait_until("a new epoch", || {
+                let report = self.boots[0].request_report(None)?;
+                Ok(report.summary.filter(|_| report.is_safe()).map(|summary| summary.epoch))
+            })
+            .context("timeout")?;
+            if min_hold_ns <= MAX_HOLD_NS {
+                return Ok(flown_epoch);
+            }
+        }
+        let [hold_ms, max_ms] = [min_hold_ns, MAX_HOLD_NS].map(|duration_ns| duration_ns / 1_000_000);
+        bail!("timeout: the safe output came {hold_ms} ms after the last actuation; expected at most {max_ms} ms")
     }
 }

@@ -1,6 +1,8 @@
-//! Shows that the conformance test fails each of these devices once it lacks a deadline, a fence or a durable memory.
+//! Shows that the conformance test fails each of these devices once it lacks a deadline, a fence, a timeout or a durable memory.
 
+use std::cell::Cell;
 use std::os::fd::{AsFd, BorrowedFd};
+use std::rc::Rc;
 use std::{fs, io};
 
 use gerrow::conformance::{TestRig, check_discrete_driver, check_surfaces_driver};
@@ -8,16 +10,21 @@ use gerrow::driver::*;
 use gerrow::{FRAME_NS, Values, create_reference_law};
 
 use super::Rig;
-use crate::firmware::LANE_COUNT;
+use crate::firmware::{LANE_COUNT, read_clock_ns};
 
 #[derive(Clone, Copy, PartialEq)]
 enum Defect {
     Deadline,
     Fence,
     Memory,
+    /// Only a closure writes the memory.
+    LateWrite,
+    /// The surface holds an output for 10 more frames.
+    Timeout,
 }
 
-struct DefectiveRig(Rig, Defect);
+/// The last field says whether a closure has been sent.
+struct DefectiveRig(Rig, Defect, Rc<Cell<bool>>);
 
 impl TestRig for DefectiveRig {
     fn get_drivers(&self) -> &dyn DriverFactory {
@@ -26,7 +33,7 @@ impl TestRig for DefectiveRig {
 
     fn restart_devices(&mut self) -> io::Result<()> {
         self.0.firmware = None;
-        if self.1 == Defect::Memory {
+        if self.1 == Defect::Memory || self.1 == Defect::LateWrite && !self.2.get() {
             fs::remove_dir_all(&self.0.directory)?;
         }
         self.0.restart_devices()
@@ -52,6 +59,7 @@ impl DriverFactory for DefectiveRig {
             defect: self.1,
             lane,
             token: 0,
+            has_closure: self.2.clone(),
         }))
     }
 
@@ -61,6 +69,7 @@ impl DriverFactory for DefectiveRig {
             defect: self.1,
             lane: 0,
             token: 0,
+            has_closure: self.2.clone(),
         }))
     }
 }
@@ -72,6 +81,7 @@ struct Defective<D> {
     lane: usize,
     /// The device's current one.
     token: u64,
+    has_closure: Rc<Cell<bool>>,
 }
 
 impl<D> Defective<D> {
@@ -79,7 +89,8 @@ impl<D> Defective<D> {
         match self.defect {
             Defect::Deadline => *deadline_ns += 50 * FRAME_NS,
             Defect::Fence => *fencing_token = self.token,
-            Defect::Memory => {}
+            Defect::Timeout if *deadline_ns > read_clock_ns() => *deadline_ns += 10 * FRAME_NS,
+            Defect::Memory | Defect::LateWrite | Defect::Timeout => {}
         }
     }
 }
@@ -92,6 +103,7 @@ impl SurfacesDriver for Defective<Box<dyn SurfacesDriver>> {
     }
 
     fn send_request(&mut self, request: &SurfaceRequest) {
+        self.has_closure.update(|has_closure| has_closure || request.closure.is_some());
         self.driver.send_request(request);
     }
 
@@ -114,6 +126,8 @@ impl DiscreteDriver for Defective<Box<dyn DiscreteDriver>> {
         if let DiscreteOperation::Execute(actuation) = &mut request.operation {
             self.apply_defect(&mut actuation.fencing_token, &mut actuation.deadline_ns);
         }
+        self.has_closure
+            .update(|has_closure| has_closure || matches!(request.operation, DiscreteOperation::Mark(Some(_))));
         self.driver.send_request(&request);
     }
 
@@ -125,13 +139,29 @@ impl DiscreteDriver for Defective<Box<dyn DiscreteDriver>> {
 #[test]
 fn each_defect_fails_with_the_name_of_its_rule() {
     let law = create_reference_law();
-    for (defect, rule) in
-        [(Defect::Deadline, "deadline:"), (Defect::Fence, "fence:"), (Defect::Memory, "durable memory:")]
-    {
-        let surface_result =
-            check_surfaces_driver(&mut DefectiveRig(Rig::new(), defect), law.get_description(), LANE_COUNT);
-        for result in [surface_result, check_discrete_driver(&mut DefectiveRig(Rig::new(), defect))] {
+    for (defect, rule) in [
+        (Defect::Deadline, "deadline:"),
+        (Defect::Fence, "fence:"),
+        (Defect::Memory, "durable memory:"),
+        (Defect::LateWrite, "durable memory:"),
+    ] {
+        let surface_result = check_surfaces_driver(
+            &mut DefectiveRig(Rig::new(), defect, Rc::default()),
+            law.get_description(),
+            LANE_COUNT,
+        );
+        for result in [surface_result, check_discrete_driver(&mut DefectiveRig(Rig::new(), defect, Rc::default()))] {
             assert!(result.as_ref().is_err_and(|error| error.to_string().starts_with(rule)), "{rule} {result:?}");
         }
     }
+}
+
+#[test]
+fn surface_that_holds_an_output_too_long_fails() {
+    let mut rig = DefectiveRig(Rig::new(), Defect::Timeout, Rc::default());
+    let result = check_surfaces_driver(&mut rig, create_reference_law().get_description(), LANE_COUNT);
+    assert!(
+        result.as_ref().is_err_and(|error| error.to_string().starts_with("timeout: the safe output came")),
+        "{result:?}"
+    );
 }

@@ -93,7 +93,7 @@ impl Hardware {
 }
 
 /// Returns the time on the clock of every `deadline_ns`.
-fn read_clock_ns() -> i64 {
+pub fn read_clock_ns() -> i64 {
     let time = clock_gettime(ClockId::Boottime);
     time.tv_sec * 1_000_000_000 + time.tv_nsec
 }
