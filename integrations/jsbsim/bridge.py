@@ -25,6 +25,10 @@ MAX_STEP_COUNT = 3000
 # JSBSim's transports have no cargo point mass, so a release takes this mass out of the last fuel tank.
 PALLET_MASS_KG = 250
 TANK_PROPERTIES = {"B747": "propulsion/tank[4]/contents-lbs", "MD11": "propulsion/tank[3]/contents-lbs"}
+# Both clean wings stall at a lift coefficient of 1.2, inside the reference autopilot's envelope. The flaps, which add
+# up to FLAP_LIFT_COEFFICIENT, therefore carry what level flight needs above this one.
+MAX_CLEAN_LIFT_COEFFICIENT = 0.7
+FLAP_LIFT_COEFFICIENT = 1.5
 
 
 @dataclass(frozen=True)
@@ -79,7 +83,9 @@ class Aircraft:
 
     def __init__(self, model_name: str, request: Request) -> None:
         self.session = request.session
-        self.step = request.step
+        # A reply with a request's step would confirm its effect, so the step stays 0 until a request is applied.
+        self.step = 0
+        self.first_step = request.step
         self.effect_count = 0
         self.failed_effect: int | None = None
         self.release_count = 0
@@ -110,11 +116,17 @@ class Aircraft:
         physics["fcs/rudder-cmd-norm"] = -controls["rudder"]
         for engine_index in range(self.engine_count):
             physics[f"fcs/throttle-cmd-norm[{engine_index}]"] = controls["throttle"]
+        physics["fcs/flap-cmd-norm"] = self.compute_flap_command()
         if self.accept_effect(request):
             self.apply_discretes(request)
-        for _ in range(min(request.step - self.step, MAX_STEP_COUNT)):
+        for _ in range(min(request.step - max(self.step, self.first_step), MAX_STEP_COUNT)):
             physics.run()
         self.step = request.step
+
+    def compute_flap_command(self) -> float:
+        physics = self.physics
+        lift_coefficient: float = physics["inertia/weight-lbs"] / max(1.0, physics["aero/qbar-area"])
+        return min(1.0, max(0.0, (lift_coefficient - MAX_CLEAN_LIFT_COEFFICIENT) / FLAP_LIFT_COEFFICIENT))
 
     def accept_effect(self, request: Request) -> bool:
         """Returns False while the request's unconfirmed effect is one that first arrived after its deadline."""

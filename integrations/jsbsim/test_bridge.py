@@ -3,7 +3,7 @@
 import json
 
 import pytest
-from bridge import PALLET_MASS_KG, Bridge, parse_request, read_clock_s
+from bridge import FRAME_S, PALLET_MASS_KG, Bridge, parse_request, read_clock_s
 
 REQUEST = {
     "version": 1,
@@ -67,6 +67,38 @@ def test_p3_effect_is_judged_by_its_first_arrival(bridge):
         reply = send_request(bridge, step=step, **effect)
         assert round((initial_mass_kg - reply["quantities"]["mass_kg"]) / PALLET_MASS_KG) == expected_count
         assert reply["failed_effect"] == expected_failure
+
+
+def test_p3_restarted_bridge_confirms_no_effect_that_it_has_not_judged(bridge):
+    effect = {"effect_count": 1, "is_fuel_cut": True, "effect_deadline_s": read_clock_s()}
+    first = send_request(bridge, step=500, deadline_s=read_clock_s(), **effect)
+    assert first["step"] == 0
+    second = send_request(bridge, step=500, **effect)
+    assert (second["step"], second["failed_effect"], second["quantities"]) == (500, 1, first["quantities"])
+
+
+@pytest.mark.parametrize("altitude_m", [100, 3000, 6000, 10_000])
+def test_model_holds_its_altitude_in_the_steepest_turn_at_the_lowest_airspeed(bridge, altitude_m):
+    """The limits are those of the reference autopilot, whose loops these follow."""
+    airspeed_m_s = 90 + 0.005 * altitude_m
+    initial = REQUEST["initial"] | {"altitude_m": altitude_m, "airspeed_m_s": airspeed_m_s + 30}
+    state = previous = request_quantities(bridge, initial=initial)
+    pitch_integrator_deg, elevator_integrator = state["pitch_deg"], 0
+    for step in range(1, 9000):
+        climb_error_m_s = 0.12 * (altitude_m - state["altitude_m"]) - state["climb_rate_m_s"]
+        pitch_integrator_deg += 0.08 * climb_error_m_s * FRAME_S
+        pitch_error_deg = min(20, pitch_integrator_deg + 0.4 * climb_error_m_s) - state["pitch_deg"]
+        elevator_integrator += 0.02 * pitch_error_deg * FRAME_S
+        pitch_rate_deg_s = (state["pitch_deg"] - previous["pitch_deg"]) / FRAME_S
+        controls = {
+            "elevator": elevator_integrator + 0.08 * pitch_error_deg - 0.12 * pitch_rate_deg_s,
+            "aileron": 0.06 * ((25 if step > 5000 else 0) - state["roll_deg"]),
+            "rudder": 0,
+            "throttle": min(1, max(0, 0.5 + 0.3 * (airspeed_m_s - state["airspeed_m_s"]))),
+        }
+        previous, state = state, request_quantities(bridge, step=step, controls=controls)
+        assert state["altitude_m"] == pytest.approx(altitude_m, abs=60), step
+    assert state["airspeed_m_s"] < airspeed_m_s + 2
 
 
 def test_fuel_cut_stops_one_engine_until_the_restart(bridge):
