@@ -21,6 +21,7 @@ mod network;
 mod noise;
 mod process;
 mod real_time;
+mod recovery;
 mod replication;
 mod signals;
 mod simulated;

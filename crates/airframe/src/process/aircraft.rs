@@ -18,7 +18,8 @@ use crate::link::{AirframeLink, Arrival, LaneOutput, check_arrival};
 use crate::local_replica::LocalReplica;
 use crate::network::{Item, LaneMessage, LaneNews};
 use crate::real_time::{AirframeAction, DeviceTime};
-use crate::replication::{AirframeSetup, LocalCopies, Quorums, Replica, ReplicaRequest, ReplicatedAirframe};
+use crate::recovery::LocalCopies;
+use crate::replication::{AirframeSetup, Quorums, Replica, ReplicaRequest, ReplicatedAirframe};
 use crate::signals::Quantities;
 
 /// The parts of a report whose change wakes the lanes' hosts: the epoch, the tokens and what is durable.

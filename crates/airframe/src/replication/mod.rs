@@ -7,7 +7,6 @@
 //! - An effect's outcome is reported only once this host and a write quorum have synced it.
 
 mod quorum;
-mod recovery;
 mod replica;
 mod writer;
 
@@ -18,14 +17,13 @@ use gerrow_law::surface::{Freshness, Surface};
 use gerrow_record::{Frame, Process};
 
 pub(crate) use self::quorum::Quorums;
-pub(crate) use self::recovery::LocalCopies;
-use self::recovery::Recovery;
 pub(crate) use self::replica::{Replica, ReplicaReply, ReplicaRequest};
 use self::writer::ReplicaWriter;
 use crate::checkpoint::{Checkpoint, Version};
 use crate::external::{ExternalPhysics, PhysicsReply};
 use crate::network::LaneMessage;
 use crate::real_time::{AirframeAction, DeviceTime, RealTimeAirframe, Replication};
+use crate::recovery::{LocalCopies, Recovery};
 use crate::signals::Controls;
 
 /// Over 2.5 s of three lanes' messages, with their repetitions.

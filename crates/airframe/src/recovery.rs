@@ -8,8 +8,8 @@ use std::collections::BTreeMap;
 
 use gerrow_law::surface::Freshness;
 
-use super::quorum::Quorums;
 use crate::checkpoint::Checkpoint;
+use crate::replication::Quorums;
 
 /// Without proof a command in flight stays `unknown`, so a slow host gets this long once the aircraft could fly.
 const UNPROVEN_TIMEOUT_NS: i64 = 1_500_000_000;
@@ -34,7 +34,7 @@ enum Proof {
     Replicas,
 }
 
-pub(super) struct Recovery {
+pub(crate) struct Recovery {
     quorums: Quorums,
     local: LocalCopies,
     initial: Checkpoint,
@@ -173,7 +173,7 @@ mod tests {
     }
 
     #[test]
-    fn p2_only_volatile_memory_proves_a_checkpoint_current() {
+    fn p2_mark_is_proven_only_by_this_host_s_memory_and_a_denial_only_by_volatile_memory() {
         use ExecutionStatus::{NotExecuted, Unknown};
         let [first, second] = [1, 2].map(|boot| Some(create_checkpoint(boot)));
         let stopped = Some(Checkpoint { is_final: true, have_actuators_stopped: true, ..create_checkpoint(1) });
