@@ -52,7 +52,9 @@ def check_rejections(flight: Flight, exchanges: list[Exchange], gaps: GapHistory
     posts = [(exchange, exchange.body) for exchange in exchanges if exchange.body]
     rejections = [(exchange, body) for exchange, body in posts if exchange.is_gap_rejection()]
     for exchange, body in rejections:
-        if not gaps.is_visible(ACTUATOR_OF_ACTION[body["action"]], exchange):
+        # The error names the actuator whose gap may hide the ID.
+        named = [name for name in set(ACTUATOR_OF_ACTION.values()) if f"history of {name} " in exchange.reply["error"]]
+        if not gaps.is_visible(named[0] if named else ACTUATOR_OF_ACTION[body["action"]], exchange):
             yield flight.report_violation("api.gap", f"no status shows the gap of {exchange}")
         is_typed_excused = gaps.is_overlapping or has_recent_gateway_fault(flight, exchange)
         if not (may_precede_group_start(flight, exchange) if body.get("is_new_id") else is_typed_excused):

@@ -1,4 +1,4 @@
-"""A cargo release executes 0.6 s after the gateway has stored its cancellation, on a healthy ground link.
+"""Checks that a cancellation stops an inherited release just after the gateway's start.
 
 Steps (single gateway): both controllers are paused, so a release stays open. The gateway is killed and restarts at
 once. The release is cancelled, and the history shows `cancel_requested`. 0.6 s later the controllers resume, and the
@@ -7,8 +7,8 @@ external physics get the release. With `--control` the gateway is not killed.
 Promise: API-5, "A cancellation before execution gives refused or lost"; only "a sent setpoint can still execute for
 1.7 s".
 
-Cause: `find_rejection_cause` and `create_closing_version` do nothing for an inherited command during the first 1.8
-s, so the cancellation is stored but the actuator gets no closure while the last signed version is valid.
+The steps name the failure that the script detects. Its cause and its fix are in
+journal/bug-028-release-after-cancellation.md.
 """
 
 import signal

@@ -1,4 +1,4 @@
-"""A cargo actuator that executes nothing and keeps restarting blocks a fuel cut until the cut expires.
+"""Checks that a cargo actuator that keeps restarting does not block a fuel cut.
 
 Steps: the cargo actuator gets no datagram from the controllers, and is killed 0.7 s after each start, as with a
 driver that crashes instead of actuating. A release with `ttl_ms` 60000 is submitted, and then a fuel cut with the
@@ -7,8 +7,8 @@ default `ttl_ms`. With `--control` the actuator is not killed, and the fuel cut 
 Promise: API-7, "If an actuator doesn't respond while a later command for another actuator waits, its commands are
 given up within 2 s, whatever their ttl_ms."
 
-Cause: each new boot closes the old version. `handle_verdict` then clears `stalled_actuators`, and `renew_command`
-signs the release for the new boot with a new expiry, so it is never both blocking and expired.
+The steps name the failure that the script detects. Its cause and its fix are in
+journal/bug-029-crash-loop-blocks-fuel-cut.md.
 """
 
 import os

@@ -1,4 +1,4 @@
-"""A first attempt with `is_new_id` that a proxy delays executes a second time after the journal's loss.
+"""Checks that a first attempt with `is_new_id` that a proxy delays does not execute again after the journal's loss.
 
 Steps: the client's first attempt of a release (`is_new_id`, with `issued_at_ms`) waits in a proxy. The client
 retries without the flag on a direct connection, and the release executes. The gateway restarts on an empty disk
@@ -8,9 +8,8 @@ intact. With `--control` the journal is kept.
 Promises: B2 (at most once), DUR-2, and docs/gateway.md: "A replica ignores the flag on a request from before such a
 start."
 
-Cause: `GroupView::may_have_forgotten` is false in a process's first epoch (`is_initial`), even if `issued_at_ms`
-shows that the request is older than the process. The command is signed once the mark is read, before its own record
-is fetched.
+The steps name the failure that the script detects. Its cause and its fix are in
+journal/bug-025-delayed-first-attempt.md.
 """
 
 import http.client

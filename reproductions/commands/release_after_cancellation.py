@@ -1,4 +1,4 @@
-"""Cargo is released about a second after its cancellation was confirmed.
+"""Checks that a cancellation stops a release while the gateway can't reach its actuator.
 
 Steps: six onboard machines, three replicas, external physics. Submit 55 setpoints and then `release-cargo`, which
 waits behind them. Drop the packets between the gateway's machines and the machine of `actuator:cargo`; two channels
@@ -7,9 +7,8 @@ and both controllers stay reachable. Cancel the release, which gets 200. With --
 Promise (API-5): a cancellation before the execution gives `refused` or `lost`. Only a sent setpoint can still
 execute for 1.7 s.
 
-Cause: the gateway sends the closure to the actuator and, as an inquiry, to the controllers, which don't act on it
-(crates/protocol/src/uplink/open_command.rs, send_closure). The channels keep the signed version and bind it until
-its expiry.
+The steps name the failure that the script detects. Its cause and its fix are in
+journal/bug-028-release-after-cancellation.md.
 """
 
 import sys

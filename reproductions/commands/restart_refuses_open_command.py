@@ -1,5 +1,4 @@
-"""A single gateway that restarts on its intact disk refuses an open fuel cut, because an unrelated setpoint was
-refused before.
+"""Checks that an open fuel cut outlives a restart of the gateway after an unrelated refusal.
 
 Steps: `gerrow up`. Pause `actuator:fuel`. Submit `cut-fuel-valve` with `ttl_ms` 60,000, and then an airspeed below
 the minimum, which is `refused`. Kill the gateway, and let the actuator continue once the signed version has expired,
@@ -9,9 +8,8 @@ With --control the airspeed is not submitted.
 Promise (B2; gateway.md "After a start"): exactly once unless both controllers are down; "Open commands go on unless
 the disk proves stale."
 
-Cause: each refusal raises its device's mark to the chain's head. After a start, an open command is resumed only if
-it is above every mark (crates/protocol/src/uplink/queue.rs, is_resumable), even if the journal holds that mark's
-record and so is not stale.
+The steps name the failure that the script detects. Its cause and its fix are in
+journal/bug-032-refusal-drops-open-command.md.
 """
 
 import os

@@ -1,5 +1,4 @@
-"""During a gap, an executed release's ID is accepted for a fuel cut, and the release's own retry then gets 409
-(known item 5).
+"""Checks that an executed release's ID is not accepted for a fuel cut during a gap.
 
 Steps (single gateway): release `job-1` executes. The cargo actuator and `controller:0` are paused, and the gateway and
 `controller:1` restart on empty disks. `job-1` is submitted as a fuel cut. The paused processes resume. With `--control`
@@ -7,7 +6,8 @@ nothing is paused.
 
 Promise: API-1, "The same ID and body return the same command, also after a restart; another body or aircraft gets 409."
 
-Cause: `Uplink::submit_command` looks only at the gap of the submission's own actuator.
+The steps name the failure that the script detects. Its cause and its fix are in
+journal/bug-031-id-reused-during-gap.md.
 """
 
 import os

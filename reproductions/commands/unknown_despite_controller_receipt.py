@@ -1,4 +1,4 @@
-"""An executed release stays `unknown` although both controllers hold its receipt and are healthy.
+"""Checks that a release becomes `executed` when the controllers return late with its receipt.
 
 Steps: the downlink fades, and a release executes while its receipt reaches only the controllers. The aircraft
 restarts, and its device loses its memory; the controllers keep their logs, but are down for the first 20 s after the
@@ -7,8 +7,8 @@ s.
 
 Promise: B2 and B7; docs/gateway.md, `unknown` lasts "until proof arrives". Known item 20 needs the receipt to be lost.
 
-Cause: after an `Indeterminate` answer the controllers are asked `INDETERMINATE_INQUIRIES` (100) times, about 16 s,
-whether or not either runs. Nothing asks again when a controller returns.
+The steps name the failure that the script detects. Its cause and its fix are in
+journal/bug-033-unknown-despite-receipt.md.
 """
 
 import signal

@@ -1,4 +1,4 @@
-"""`gerrow waive` exits with 0 although a gap is left, and gives up IDs that both controllers still hold.
+"""Checks that a gap can't be waived while the controllers that may fill it are unheard.
 
 Steps: release cargo under the ID `drop`. Drop the controllers' datagrams to the gateway, and restart the gateway on
 an empty disk. After 7 s, run `gerrow waive 0 cargo` if the gap `is_waivable`, as the gateway's 503 advises. Read the
@@ -7,9 +7,8 @@ gaps. End the loss, and retry `drop`. With --control no datagram is dropped.
 Promises: OPS-5 (`waive` exits with 0 when no gap is left; a gap that isn't waivable gets 409). docs/gateway.md: "If it
 `is_waivable`, the controllers have lost the commands too".
 
-Cause: `find_gap` (protocol/src/uplink/recovery.rs) reports `RecordMissing` before `ControllersUnread`, and
-`is_waivable` (gateway/src/status.rs) does not ask whether any controller was read. `waive_gap` (driver/gaps.rs) does
-not look for a gap again.
+The steps name the failure that the script detects. Its cause and its fix are in
+journal/bug-026-waiver-with-unheard-controllers.md.
 """
 
 import shutil

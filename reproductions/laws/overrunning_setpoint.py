@@ -1,4 +1,4 @@
-"""A setpoint on which the law overruns the frame is never refused, and a fuel cut behind it never executes.
+"""Checks that a setpoint on which the law overruns the frame is refused, and blocks no fuel cut.
 
 Steps: build a law whose step takes 30 ms while the heading setpoint is 210. Start `gerrow up`, submit that heading, and
 0.1 s later `cut-fuel-valve` (times to live 12 s and 10 s). With --control, the law hangs on that heading instead.
@@ -7,9 +7,8 @@ The first argument is unused; the program is built from GERROW_URL.
 Promise: LAW-1. docs/control-law.md lists an overrun among the failures of a law, and says that a new setpoint on whose
 first frame the law fails is `refused` within 2 s, and that the aircraft flies on. Also B2, for the fuel cut.
 
-Cause: the gateway counts only `SetpointFailed` messages and restarts, and only while the command has no binding
-(`count_law_failure`, crates/protocol/src/uplink/channel_reports.rs). A step of 20 to 100 ms causes neither, so the
-channels compute the command again and again until it expires.
+The steps name the failure that the script detects. Its cause and its fix are in
+journal/bug-090-failing-setpoints-block-fuel-cut.md.
 """
 
 import time

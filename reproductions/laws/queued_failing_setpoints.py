@@ -1,4 +1,4 @@
-"""Setpoints on which the law panics are refused one after another, 1.6 s each, and delay a fuel cut behind them.
+"""Checks that several setpoints on which the law panics are each refused within 2 s, and block no fuel cut.
 
 Steps: build a law that panics for headings of 200 to 210. Start `gerrow up`, submit the headings 201 to 207, 0.1 s
 apart, as an operator who turns a knob does, and then `cut-fuel-valve`. With --control, only one such heading is
@@ -6,8 +6,8 @@ submitted. The first argument is unused; the program is built from GERROW_URL.
 
 Promise: LAW-1, "A setpoint on which the law fails is `refused` within 2 s". Also B2, for the fuel cut.
 
-Cause: a rejected setpoint that was sent stays at the head of the queue until its signed version expires (1.7 s), and
-the next one is tried only then (crates/protocol/src/uplink/channel_reports.rs, `count_law_failure`).
+The steps name the failure that the script detects. Its cause and its fix are in
+journal/bug-090-failing-setpoints-block-fuel-cut.md.
 """
 
 import time

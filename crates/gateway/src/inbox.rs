@@ -14,9 +14,6 @@ use tokio::sync::oneshot;
 use crate::api::{ApiError, Command};
 use crate::journal::{Applied, ValueEdit};
 
-/// A replica that resumes after a pause reads the requests that have waited in its sockets within this time.
-const SOCKET_BACKLOG_TIMEOUT: Duration = Duration::from_secs(1);
-
 pub enum Input {
     /// It is dropped unanswered unless this replica leads `term` until the answer.
     Request {
@@ -101,13 +98,13 @@ pub enum Operation {
 }
 
 impl Operation {
-    /// Returns how long before its reception a submission may have been sent.
-    pub fn estimate_age(&self) -> Duration {
+    /// Returns how long before its reception a submission was issued, if it says so.
+    pub fn compute_age(&self) -> Option<Duration> {
         match *self {
             Self::Submit {
                 submission: Submission { issued_at_ms: Some(issued_at_ms), received_at_ms, .. }, ..
-            } => Duration::from_millis(received_at_ms.saturating_sub(issued_at_ms)),
-            _ => SOCKET_BACKLOG_TIMEOUT,
+            } => Some(Duration::from_millis(received_at_ms.saturating_sub(issued_at_ms))),
+            _ => None,
         }
     }
 

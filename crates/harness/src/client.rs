@@ -114,7 +114,7 @@ impl Client {
             match uplink.submit_command(local_ns, submission) {
                 Ok(()) => {}
                 Err(SubmitError::IdUnproven(Gap {
-                    cause: GapCause::RecordMissing { .. },
+                    cause: GapCause::RecordMissing { .. } | GapCause::ControllerUnheard { .. },
                     is_progressing: false,
                     ..
                 })) if !attempt.is_resubmission && !attempt.was_accepted => {

@@ -40,11 +40,16 @@ pub fn find_reached_goals(log: &EventLog, liars: &[Process]) -> HashSet<Goal> {
     let mut goals = HashSet::new();
     let mut voters = BTreeMap::<(Frame, Digest), ProcessSet>::new();
     let mut applications = Vec::<(Frame, Digest, Digest)>::new();
+    let mut executed_ids = HashSet::new();
     for item in log.iter_items() {
         let (process, event) = match item {
             LogItem::Event(TimedEvent { process, event, .. }) if !liars.contains(process) => (*process, event),
             LogItem::Record(record) => {
                 goals.extend(find_record_goal(record).into_iter().chain([Goal::Reported(record.state)]));
+                // A final row is never written again, unless the journal has lost it.
+                if record.state == CommandState::Executed && !executed_ids.insert(&record.spec.id) {
+                    goals.insert(Goal::ResubmissionRecognized);
+                }
                 continue;
             }
             _ => continue,
@@ -88,7 +93,6 @@ pub fn find_reached_goals(log: &EventLog, liars: &[Process]) -> HashSet<Goal> {
 fn find_record_goal(record: &CommandRecord) -> Option<Goal> {
     match record.state {
         CommandState::Executed if record.cancel_requested => Some(Goal::ExecutedDespiteCancellation),
-        CommandState::Executed if record.ttl_ms.is_none() => Some(Goal::ResubmissionRecognized),
         CommandState::Refused | CommandState::Lost if record.cancel_requested => Some(Goal::ClosedByCancellation),
         CommandState::Refused | CommandState::Lost => record.signed.as_ref().map(|_| Goal::ClosedAfterExpiry),
         _ => None,

@@ -30,6 +30,7 @@ mod sensor;
 mod tests;
 pub mod uplink;
 pub mod wire;
+mod withdrawals;
 
 pub use controller::decode_stored_entry;
 pub use gerrow_law::driver::SAFE_STATE_MISSED_FRAMES;

@@ -54,8 +54,8 @@ fn a_host_fault_hits_each_onboard_process_of_exactly_one_of_six_aircraft() {
 
 #[test]
 fn one_machine_down_costs_under_10_frames_per_million_and_never_two_in_a_row() {
-    let Report { frames, commands, .. } = check_seeds(&[], 0..3);
-    assert_eq!(frames.total, 180_000);
+    let Report { frames, commands, .. } = check_seeds(&[], 0..15);
+    assert_eq!(frames.total, 900_000);
     assert!(frames.missed * 100_000 < frames.total && frames.longest_missed_run <= 1, "{frames:?}");
     assert_eq!(commands.counts.acknowledged, commands.counts.submitted);
 }

@@ -41,18 +41,20 @@ impl<N: UplinkNode> Driver<'_, N> {
         self.slots[self.get_index(aircraft)].node.borrow().iter_gaps().find(|gap| gap.actuator == actuator)
     }
 
-    /// Returns whether an absent ID may soon be proven new for `target`, or be fetched from any aircraft.
-    pub(super) fn is_recovering(&self, target: Option<Target>) -> bool {
+    /// Returns whether an absent ID may soon be proven new for `target`, or, unless `is_id_scoped`, be fetched from any
+    /// aircraft. A long fetch holds only a look-up, since a command must not wait for another aircraft's history.
+    pub(super) fn is_recovering(&self, target: Option<Target>, is_id_scoped: bool) -> bool {
         // An aircraft that stays unreachable, or a gap that stays open, must not delay the others after each change of
         // the leader. So only a fetch that has advanced under this leader counts.
         let is_epoch_new = self.effects.group.get_epoch_age() < HOLD_TIMEOUT;
         let is_awaited = |slot: &Slot<N>, Gap { cause, is_progressing, .. }| {
             let is_fetching =
                 matches!(cause, GapCause::RecordMissing { .. }) && !slot.inherited_gaps.contains(&Some(cause));
-            is_progressing && (is_epoch_new || is_fetching)
+            is_progressing && (is_epoch_new || is_fetching && target.is_none())
         };
         target.and_then(|target| self.find_gap(target)).is_some_and(|gap| gap.is_progressing)
-            || self.slots.iter().any(|slot| slot.node.borrow().iter_gaps().any(|gap| is_awaited(slot, gap)))
+            || !is_id_scoped
+                && self.slots.iter().any(|slot| slot.node.borrow().iter_gaps().any(|gap| is_awaited(slot, gap)))
     }
 
     /// Answers with the row `stored`, unless a commit that the journal has lost may have given it an outcome.
@@ -66,7 +68,9 @@ impl<N: UplinkNode> Driver<'_, N> {
             Progress::Done(stored.into())
         } else if self.check_journal().is_ok() && self.effects.committer.find_command_batch(&stored.id).is_some() {
             Progress::Parked { id: stored.id, has_written }
-        } else if may_hold && (self.effects.group.get_epoch_age() < HOLD_TIMEOUT || self.is_recovering(Some(target))) {
+        } else if may_hold
+            && (self.effects.group.get_epoch_age() < HOLD_TIMEOUT || self.is_recovering(Some(target), true))
+        {
             Progress::Held
         } else {
             let reason = Some("it was open when the gateway started, and its state is not yet confirmed".into());
@@ -103,7 +107,7 @@ impl<N: UplinkNode> Driver<'_, N> {
             let state = if gap.is_progressing {
                 "the gateway is still recovering"
             } else {
-                "only missing records can be waived"
+                "only records that the controllers lack too can be waived"
             };
             return Err(ApiError::Conflict(format!("{state}: {gap}")));
         }

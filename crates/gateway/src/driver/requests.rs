@@ -76,6 +76,10 @@ impl<N: UplinkNode> Driver<'_, N> {
         let stored = self.reader.begin_read().and_then(|view| view.find_command(id));
         let stored = stored.map_err(|error| self.gateway.report_read_error(error))?;
         let is_new_id = matches!(operation, Operation::Submit { submission, .. } if submission.is_new_id);
+        let is_id_scoped = match operation {
+            Operation::Submit { submission, .. } => submission.is_id_scoped,
+            _ => target.is_some(),
+        };
         let (aircraft, change) = match (operation, stored) {
             (Operation::Submit { aircraft, submission, .. }, Some(stored)) => {
                 check_resubmission(&stored, *aircraft, &submission.spec, submission.ttl_ms)?;
@@ -96,7 +100,9 @@ impl<N: UplinkNode> Driver<'_, N> {
                 let parked = Progress::Parked { id: id.clone(), has_written };
                 return self.write_failure.as_deref().map(describe_pending_write).map_or(Ok(parked), Err);
             }
-            (_, None) if may_hold && !is_new_id && self.is_recovering(target) => return Ok(Progress::Held),
+            (_, None) if may_hold && !is_new_id && self.is_recovering(target, is_id_scoped) => {
+                return Ok(Progress::Held);
+            }
             (&Operation::Submit { aircraft, ref submission, ref operator }, None) => {
                 self.check_journal()?;
                 let index = self.get_index(aircraft);
@@ -105,6 +111,9 @@ impl<N: UplinkNode> Driver<'_, N> {
                 let submission = Submission { now_unix_ms, operator: Some(operator.clone()), ..submission.clone() };
                 let record = Box::new(CommandRecord::from(&submission));
                 let result = self.slots[index].node.borrow_mut().submit_command(now_ns, submission);
+                if may_hold && matches!(result, Err(SubmitError::IdUnproven(gap)) if gap.is_progressing) {
+                    return Ok(Progress::Held);
+                }
                 result.map_err(|error| match error {
                     SubmitError::IdUnproven(gap) => describe_unproven_id(aircraft, gap),
                     error => ApiError::Overloaded(error.to_string()),

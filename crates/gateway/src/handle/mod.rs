@@ -164,8 +164,15 @@ impl Gateway {
         self.validate_setpoint(aircraft, &spec).await?;
         let CommandRequest { issued_at_ms, is_new_id, .. } = *request;
         let envelope = Some((self.0.law.envelope, self.0.law.initial_setpoints));
-        let submission =
-            Submission { issued_at_ms, is_new_id, envelope, ..Submission::new(spec, ttl_ms, received_at_ms) };
+        // The MAVLink adapter's IDs name their aircraft and action.
+        let is_id_scoped = spec.id.as_str().starts_with(&format!("mavlink-{aircraft}-{}-", spec.action));
+        let submission = Submission {
+            issued_at_ms,
+            is_new_id,
+            is_id_scoped,
+            envelope,
+            ..Submission::new(spec, ttl_ms, received_at_ms)
+        };
         let action = submission.spec.action;
         let operation = Operation::Submit { aircraft, submission, operator: operator.name.clone() };
         self.write_command(aircraft, action, operation, slot_policy).await

@@ -41,6 +41,8 @@ use transport::Transport;
 /// How long after the loss of a leader requests wait for the next one. Later ones fail at once.
 const LEADER_TIMEOUT: Duration = Duration::from_secs(2);
 const CALL_TIMEOUT: Duration = Duration::from_secs(10);
+/// A replica that resumes after a pause reads the requests that have waited in its sockets within this time.
+const SOCKET_BACKLOG_TIMEOUT: Duration = Duration::from_secs(1);
 const CALL_RETRY_INTERVAL: Duration = Duration::from_millis(5);
 /// About 30,000 commands. A replica that lags by more downloads the journal.
 const RETAINED_LOG_BYTES: usize = 32 << 20;
@@ -74,7 +76,7 @@ pub struct Leader {
 #[derive(Clone, Copy)]
 struct EpochView {
     number: u64,
-    /// When this replica learned of it.
+    /// When this replica learned of it, or when a single gateway started.
     start_time: Instant,
     /// Whether no other epoch can have served a client since this process began to listen.
     is_initial: bool,
@@ -101,14 +103,17 @@ impl GroupView {
             // Until the first leader, `change_time` is the start of the process.
             let is_initial =
                 self.epoch.is_none() && (self.health.len() == 1 || self.change_time.elapsed() < LEADER_TIMEOUT);
-            self.epoch = Some(EpochView { number, start_time: Instant::now(), is_initial });
+            let start_time = if is_initial && self.health.len() == 1 { self.change_time } else { Instant::now() };
+            self.epoch = Some(EpochView { number, start_time, is_initial });
         }
         (self.leader, self.change_time) = (leader, Instant::now());
     }
 
-    /// P2: returns whether an earlier epoch may have served a retry of a request that was sent at `sent_time`.
-    fn may_have_forgotten(&self, sent_time: Option<Instant>) -> bool {
-        self.epoch.is_none_or(|epoch| !epoch.is_initial && sent_time < Some(epoch.start_time))
+    /// P2: returns whether an earlier epoch may have served a retry of a request that arrived at `arrival_time`. One with
+    /// an `age` may have waited in a proxy since before this process.
+    fn may_have_forgotten(&self, arrival_time: Instant, age: Option<Duration>) -> bool {
+        let sent_time = arrival_time.checked_sub(age.unwrap_or(SOCKET_BACKLOG_TIMEOUT));
+        self.epoch.is_none_or(|epoch| (age.is_some() || !epoch.is_initial) && sent_time < Some(epoch.start_time))
     }
 }
 
@@ -264,12 +269,12 @@ impl Group {
 
     /// Has the leader's driver perform `operation`, and repeats it at each new leader.
     pub async fn call_leader(&self, mut operation: Operation) -> Result<Reply, ApiError> {
-        let sent_time = Instant::now().checked_sub(operation.estimate_age());
+        let (arrival_time, age) = (Instant::now(), operation.compute_age());
         let mut leader = self.wait_for_leader().await?;
         let call = async {
             let mut unanswered_leader = None;
             loop {
-                if self.view.borrow().may_have_forgotten(sent_time) {
+                if self.view.borrow().may_have_forgotten(arrival_time, age) {
                     operation.mark_as_retry();
                 }
                 let (reply, result) = oneshot::channel();
@@ -329,5 +334,24 @@ impl Group {
         } else {
             "the gateway's replicas have no leader".into()
         })
+    }
+}
+
+#[cfg(test)]
+mod view_tests {
+    use super::*;
+
+    #[test]
+    fn request_that_was_issued_before_the_first_epoch_may_have_been_forgotten() {
+        for replica_count in [1, 3] {
+            let health = vec![ReplicaHealth::Healthy; replica_count];
+            let mut view =
+                GroupView { leader: None, change_time: Instant::now(), epoch: None, health, awaited_peers: Vec::new() };
+            view.change_leader(Some(Leader { index: 0, term: 1 }));
+            let arrival_time = Instant::now() + Duration::from_millis(100);
+            for (age_ms, expected) in [(None, false), (Some(50), false), (Some(600_000), true)] {
+                assert_eq!(view.may_have_forgotten(arrival_time, age_ms.map(Duration::from_millis)), expected);
+            }
+        }
     }
 }

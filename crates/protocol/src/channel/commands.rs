@@ -5,14 +5,18 @@
 
 use std::collections::BTreeMap;
 
-use gerrow_record::{Event, Frame, Note, Process, Role, Sequence};
+use gerrow_record::{Event, FRAME_NS, Frame, Note, Process, Role, Sequence};
 
 use crate::context::Context;
 use crate::message::{Binding, LogEntry, MAX_IN_FLIGHT_COMMANDS, Message, Outcome, Release, SignedCommand};
+use crate::withdrawals::Withdrawals;
 use crate::{EXECUTION_WINDOW_FRAMES, MAX_EXPIRY_LEAD_FRAMES};
 
 /// Leaves room for the receipts of closed commands between those in flight.
 const MAX_ENTRIES: usize = 8 * MAX_IN_FLIGHT_COMMANDS;
+
+/// A computation that takes less and still outlasts its frame has started late.
+const MIN_OVERRUN_NS: i64 = FRAME_NS / 2;
 
 #[derive(Clone, Debug, Default, Hash)]
 pub struct CommandQueue {
@@ -31,6 +35,13 @@ pub struct CommandQueue {
     awaited_receipt: Option<(Sequence, Frame)>,
     /// The latest setpoint on which the law failed. It is not computed again.
     pub failed_setpoint: Option<Sequence>,
+    /// The latest frame in which the gateway was told of `failed_setpoint`.
+    failure_report_frame: Option<Frame>,
+    /// The binding of the setpoint that the last poll computed, and the time at which that poll began.
+    unreported_binding: Option<(Box<Binding>, i64)>,
+    /// The setpoint whose latest computation outlasted its frame.
+    overrun_setpoint: Option<Sequence>,
+    pub withdrawals: Withdrawals,
 }
 
 impl CommandQueue {
@@ -117,9 +128,10 @@ impl CommandQueue {
 
     /// P3: a first binding waits for the renewal of a version that would expire inside the execution window.
     fn may_bind(&self, SignedCommand { body, .. }: &SignedCommand, frame: Frame) -> bool {
-        body.is_last_version
+        let has_window = body.is_last_version
             || frame + EXECUTION_WINDOW_FRAMES <= body.expiry
-            || self.last_binding.is_some_and(|(_, sequence)| sequence == body.sequence)
+            || self.last_binding.is_some_and(|(_, sequence)| sequence == body.sequence);
+        has_window && !self.withdrawals.contains_sequence(body.sequence)
     }
 
     /// Returns the highest command that may be bound to `frame`.
@@ -133,10 +145,12 @@ impl CommandQueue {
     /// surface only with its ancestors, so that setpoint's successor needs no receipt.
     pub fn find_setpoint(&self, frame: Frame, last_sequence: Sequence) -> Option<&SignedCommand> {
         let is_setpoint = |command: &SignedCommand| command.get_actuator() == Process::SURFACES;
-        // Nor does it wait for the release of expired setpoints, in which time a backlog's next ones would expire too.
+        // Nor does it wait for the release of expired or withdrawn setpoints, in which time a backlog's next ones would
+        // expire too. No record carries a setpoint that is older than its parent's.
         let find_expired_predecessor = |command: &&SignedCommand| {
             let predecessor = &self.entries.get(&command.body.predecessor?)?.command;
-            let has_expired = predecessor.body.is_last_version && predecessor.body.expiry < frame;
+            let has_expired = predecessor.body.is_last_version && predecessor.body.expiry < frame
+                || self.withdrawals.contains_sequence(predecessor.body.sequence);
             (has_expired && is_setpoint(command) && is_setpoint(predecessor)).then_some(predecessor)
         };
         let is_next = |command: &SignedCommand| {
@@ -161,6 +175,15 @@ impl CommandQueue {
             return;
         }
         context.wake_in_frame(frame + 1, 0);
+        let is_awaited = |&sequence: &Sequence| {
+            !self.withdrawals.contains_sequence(sequence)
+                && self.iter_open(frame).any(|open| open.body.sequence == sequence)
+        };
+        if let Some(sequence) = self.failed_setpoint.filter(is_awaited)
+            && self.failure_report_frame.replace(frame) != Some(frame)
+        {
+            context.send_message([Process::GATEWAY], &Message::SetpointFailed(sequence));
+        }
         let Some(command) = self.find_eligible(frame) else { return };
         let (sequence, actuator) = (command.body.sequence, command.get_actuator());
         if actuator != Process::SURFACES {
@@ -181,13 +204,23 @@ impl CommandQueue {
         let frame = context.get_frame();
         match self.awaited_receipt.filter(|&(awaited, _)| awaited == sequence) {
             Some((_, due_frame)) if frame <= due_frame => return,
-            Some(_) if self.failed_setpoint == Some(sequence) => {
-                context.send_message([Process::GATEWAY], &Message::SetpointFailed(sequence))
-            }
             Some(_) => context.send_message([Process::GATEWAY], &Message::ReceiptOverdue(sequence)),
             None => {}
         }
         self.awaited_receipt = Some((sequence, frame + EXECUTION_WINDOW_FRAMES));
+    }
+
+    /// Tells the gateway of the setpoint that the last poll has bound, unless the law has overrun the frame with it. Only
+    /// the next poll can see that. One overrun may be a pause, and two in a row are a failure of the law.
+    pub fn report_setpoint_binding(&mut self, context: &mut Context) {
+        let Some((binding, start_ns)) = self.unreported_binding.take() else { return };
+        let sequence = Some(binding.command.body.sequence);
+        if context.get_frame() <= binding.frame || context.get_now_ns() < start_ns + MIN_OVERRUN_NS {
+            self.overrun_setpoint = None;
+            context.send_message([Process::GATEWAY], &Message::Binding(*binding));
+        } else if std::mem::replace(&mut self.overrun_setpoint, sequence) == sequence {
+            self.failed_setpoint = sequence;
+        }
     }
 
     /// Records and sends the binding of `command` to `frame`, once. For a setpoint the vote is the binding, and this
@@ -198,9 +231,14 @@ impl CommandQueue {
             return;
         }
         context.record_event(Event::Bound { id: command.body.spec.id.clone(), frame });
-        let controllers = if command.get_actuator() == Process::SURFACES { &[][..] } else { &Process::CONTROLLERS };
-        let message = Message::Binding(Binding::new(context.get_keys(), frame, command.clone()));
-        context.send_message(controllers.iter().copied().chain([Process::GATEWAY]), &message);
+        let binding = Binding::new(context.get_keys(), frame, command.clone());
+        if command.get_actuator() == Process::SURFACES {
+            self.unreported_binding = Some((Box::new(binding), context.get_now_ns()));
+            context.wake_at(context.get_now_ns() + 1);
+        } else {
+            context
+                .send_message(Process::CONTROLLERS.into_iter().chain([Process::GATEWAY]), &Message::Binding(binding));
+        }
         // F3: the peers get the command, and the release or the receipt that made it eligible.
         let is_needed =
             |release: &Release| command.body.predecessor.is_some_and(|earlier| earlier < release.settled_below);

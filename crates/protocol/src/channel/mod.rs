@@ -10,7 +10,7 @@
 //! | and a lane asks for repair, or two sensors are silent | one sample |
 //! | both peers dispute a sample, or the only peer does and no lane attests it | also the others alone |
 //! | a repair has failed | also those without a command that a peer lacks |
-//! | the law fails on a setpoint | those without it |
+//! | the law fails on a setpoint, or overruns with it twice | those without it |
 //!
 //! In every 16th frame, a sensor that the parent left out has until mid-frame.
 //! A faulty sensor can give the channels different samples, but they agree on the record without it.
@@ -312,6 +312,7 @@ impl Machine for Channel {
             (Role::Gateway | Role::Channel(_), Message::Uplink { command, release }) => {
                 self.commands.handle_uplink(sender, command, release, context)
             }
+            (Role::Gateway, Message::Withdrawal(sequences)) => self.commands.withdrawals.insert_sequences(sequences),
             (Role::Gateway, Message::HeadRequest { .. }) => self.commands.send_highest_entry(context),
             (Role::Sensor(_), _) => {}
             (_, Message::Entry(entry)) => self.commands.handle_entry(sender, entry, context),
@@ -320,6 +321,7 @@ impl Machine for Channel {
     }
 
     fn poll(&mut self, context: &mut Context) {
+        self.commands.report_setpoint_binding(context);
         self.advance_frame(self.frame, context);
         let (frame, held) = (self.frame, self.samples.get_held_mask());
         let parent = self.parents.find_parent(frame, context);

@@ -68,6 +68,7 @@ pub enum Message {
     /// Between the gateway and a controller, in either direction.
     RecordRequest(RecordRequest),
     /// The answer to a [`RecordRequest`] or to the gateway's inquiry, or records that the gateway has just journaled.
+    /// A controller that has none of the requested records sends an empty one.
     Records(Box<ArrayVec<ChainEntry, PAGE_ENTRIES>>),
     /// Between onboard processes. By `boot`, a computer observes a restart.
     ClockProbe { nonce: u64, boot: BootId },
@@ -91,10 +92,12 @@ pub enum Message {
     Attestation { sensor: u8, sample: Sample },
     /// Channel to gateway: this command has been eligible for a whole execution window, and has no receipt.
     ReceiptOverdue(Sequence),
-    /// Channel to gateway: the law fails with this setpoint, and succeeds without it.
+    /// Channel to gateway: the law fails with this setpoint and succeeds without it, or overruns the frame with it.
     SetpointFailed(Sequence),
     /// Gateway to onboard process: asks for the observations of `boot` from `first_index` on, in the next heartbeats.
     ObservationRequest { boot: BootId, first_index: u64 },
     /// Controller to gateway: its log has no outcome for the command of this probe.
     Denial(SignedCommand),
+    /// Gateway to computer: the gateway has given these commands up, so they are neither bound nor delivered any more.
+    Withdrawal(Vec<Sequence>),
 }

@@ -18,6 +18,8 @@ use crate::node::{Action, Outbox};
 const CLOSURE_INTERVAL_NS: i64 = 10_000 * MILLISECOND_NS;
 /// A device takes a closure as proof of its mark only some time after its start.
 const PROOF_INTERVAL_NS: i64 = 500 * MILLISECOND_NS;
+/// How much longer than two round trips a device may take to answer before it counts as unresponsive.
+const RESPONSE_TIMEOUT_NS: i64 = 100 * MILLISECOND_NS;
 /// Stands among the missing records for what a blank or stale device has forgotten, until both controllers are read.
 pub const UNREAD_LOG: Mark = Mark { sequence: Sequence(0), digest: Digest::GENESIS };
 
@@ -36,8 +38,12 @@ pub struct Chain {
     pub state: ChainState,
     /// Whether the head descends from the mark, which was read when no earlier boot could raise it any more.
     pub has_read_mark: bool,
-    /// That mark's sequence number, if this boot read it.
+    /// That mark's sequence number, if this boot read it. Records that are known to be refused are skipped.
     pub first_mark_sequence: Option<Sequence>,
+    /// When this boot read it.
+    pub first_mark_ns: Option<i64>,
+    /// Whether this boot has found a record that the journal lacked.
+    pub has_merged: bool,
     /// Whether it had no gap in the last poll.
     pub is_complete: bool,
     /// Whether the next poll gives up the missing records.
@@ -51,6 +57,8 @@ pub struct Chain {
     request: Option<PendingRequest>,
     closed_through: Sequence,
     next_closure_ns: Option<i64>,
+    is_probe_due: bool,
+    last_reply_ns: i64,
 }
 
 impl Chain {
@@ -76,6 +84,13 @@ impl Chain {
         self.get_head_sequence()
     }
 
+    /// Has the mark read, unless the device has just answered. Returns whether its answer is overdue.
+    pub fn probe_device(&mut self, round_trip_ns: i64, now_ns: i64) -> bool {
+        self.is_probe_due = self.request.is_none() && now_ns >= self.last_reply_ns + RESPONSE_TIMEOUT_NS;
+        let timeout_ns = RESPONSE_TIMEOUT_NS + 2 * round_trip_ns;
+        self.request.as_ref().is_some_and(|request| now_ns >= request.started_ns + timeout_ns)
+    }
+
     pub fn is_closed_through(&self, sequence: Sequence) -> bool {
         sequence <= self.closed_through
     }
@@ -84,13 +99,14 @@ impl Chain {
     pub fn handle_mark(&mut self, nonce: u64, mark: Option<Mark>, is_unproven: bool, now_ns: i64) -> bool {
         let is_answer = |request: &mut PendingRequest| request.nonce == nonce && mark >= request.closure;
         let Some(PendingRequest { closure, started_ns, .. }) = self.request.take_if(is_answer) else { return false };
-        self.round_trip_ns = Some(now_ns - started_ns);
+        (self.round_trip_ns, self.last_reply_ns) = (Some(now_ns - started_ns), now_ns);
         self.closed_through = closure.map_or(self.closed_through, |closure| closure.sequence);
         self.unchecked_mark = mark.filter(|_| mark != closure);
         if is_unproven {
             self.next_closure_ns = self.next_closure_ns.min(Some(now_ns + PROOF_INTERVAL_NS));
         }
         if !self.has_read_mark {
+            self.first_mark_ns = Some(now_ns);
             self.first_mark_sequence = Some(mark.map(|mark| mark.sequence).unwrap_or_default());
             self.state.missing.extend((is_unproven || mark.is_none()).then_some(UNREAD_LOG));
         }
@@ -112,12 +128,16 @@ impl Chain {
     ) -> Option<i64> {
         // P2: a closure tells the device that its mark is current, and the next gateway would then read one controller.
         let is_withheld = self.needs_check() || self.has_read_mark && self.state.missing.contains(&UNREAD_LOG);
-        if self.request.is_none() && !is_withheld && self.next_closure_ns <= Some(now_ns) {
+        let is_due = !is_withheld && self.next_closure_ns <= Some(now_ns);
+        let is_probe = std::mem::take(&mut self.is_probe_due) && self.has_read_mark;
+        if self.request.is_none() && (is_due || is_probe) {
             *last_nonce = last_nonce.wrapping_add(1);
-            let closure = self.head.filter(|_| self.has_read_mark);
+            let closure = self.head.filter(|_| self.has_read_mark && is_due);
             self.request =
                 Some(PendingRequest { nonce: *last_nonce, closure, started_ns: now_ns, backoff: Backoff::default() });
-            self.next_closure_ns = closure.map(|_| now_ns + CLOSURE_INTERVAL_NS);
+            if is_due {
+                self.next_closure_ns = closure.map(|_| now_ns + CLOSURE_INTERVAL_NS);
+            }
         }
         let Some(PendingRequest { nonce, closure, backoff, .. }) = &mut self.request else {
             return self.next_closure_ns;

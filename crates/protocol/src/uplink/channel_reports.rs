@@ -27,21 +27,24 @@ impl Uplink {
     }
 
     /// A failure of the law that a channel does not survive shows as its restart. That counts against the first command
-    /// of the queue, the only one that the channel can have computed.
+    /// of the queue that is not rejected, the only one that the channel can have computed, unless a binding proves that
+    /// the law has computed it (journal/failing-setpoints.md).
     pub(super) fn count_channel_restart(&mut self, channel: Process, now_ns: i64) {
-        if let Some(sequence) = self.queue.front().and_then(|open| open.record.get_sequence()) {
+        let first = self.queue.iter().find(|open| !open.is_rejected());
+        let unbound = first.filter(|open| open.record.first_bound_frame.is_none());
+        if let Some(sequence) = unbound.and_then(|open| open.record.get_sequence()) {
             self.count_law_failure(channel, sequence, now_ns);
         }
     }
 
-    /// Stops sending a setpoint on which the law fails, unless a binding proves that the law has computed it
-    /// (journal/failing-setpoints.md).
+    /// Gives up a setpoint on which the law fails.
     pub(super) fn count_law_failure(&mut self, channel: Process, sequence: Sequence, now_ns: i64) {
         let open = self.queue.iter_mut().find(|open| open.record.get_sequence() == Some(sequence));
         let Some(open) = open.filter(|open| open.get_actuator() == Process::SURFACES) else { return };
         open.failed_channels.insert_process(channel);
-        if open.failed_channels.count_members() >= 2 && open.record.first_bound_frame.is_none() {
+        if open.failed_channels.count_members() >= 2 {
             open.reject_command(RejectionCause::LawFailed, now_ns);
+            self.stalled_actuators.insert_process(Process::SURFACES);
         }
     }
 }

@@ -41,8 +41,11 @@ impl Uplink {
             let newer = summary.filter(|summary| summary.history.sequences[index] > sequence);
             newer.map(|summary| get_value(summary.setpoints)).or_else(|| executed?.spec.value)
         });
+        let executed = action.get_setpoint_index().and_then(|index| self.setpoints.executed[index].as_ref());
+        let executed_sequence = executed.and_then(CommandRecord::get_sequence);
         let may_execute = move |open: &&OpenCommand| {
             open.record.spec.action == action
+                && open.record.get_sequence().is_none_or(|sequence| Some(sequence) > executed_sequence)
                 && !open.record.state.is_final()
                 && (!open.is_rejected() || open.get_sent().is_some())
         };

@@ -13,8 +13,10 @@ use crate::message::{ChainEntry, ChainRecord, Command, LogEntry, Message, Outcom
 use crate::node::{Action, Outbox};
 use crate::{EXECUTION_WINDOW_FRAMES, MILLISECOND_NS};
 
-/// How many times the controllers are asked for the receipt of a command whose actuator can't know the outcome.
+/// How many times the controllers are asked in quick succession for the receipt of a command whose actuator can't know the
+/// outcome. One that has it may return at any time, so they are then asked at [`SLOW_INQUIRY_INTERVAL_NS`].
 const INDETERMINATE_INQUIRIES: u8 = 100;
+const SLOW_INQUIRY_INTERVAL_NS: i64 = 2000 * MILLISECOND_NS;
 
 #[derive(Clone, Debug, Hash)]
 pub struct OpenCommand {
@@ -28,6 +30,8 @@ pub struct OpenCommand {
     pub may_be_stale: bool,
     /// Whether `record` is from a controller. The journal may then have a final row of the same ID, which stays.
     pub is_imported: bool,
+    /// How often it was signed for a new incarnation while it held up another actuator's command.
+    pub blocking_version_count: u8,
     /// Since when the aircraft has been reachable and unable to take it, or an inherited one has delayed another.
     pub blocked_since_ns: Option<i64>,
     /// When this boot last signed it.
@@ -70,6 +74,7 @@ impl OpenCommand {
             deadline_ns: now_ns + remaining_ms as i64 * MILLISECOND_NS,
             may_be_stale: false,
             is_imported: false,
+            blocking_version_count: 0,
             blocked_since_ns: None,
             signed_ns: None,
             bound_ns: None,
@@ -119,7 +124,20 @@ impl OpenCommand {
     }
 
     pub fn needs_inquiry(&self) -> bool {
-        self.record.signed.is_some() && !self.is_closed && self.remaining_inquiries != Some(0)
+        self.record.signed.is_some() && !self.is_closed
+    }
+
+    /// Returns whether its actuator has long said that it can't know the outcome.
+    pub fn is_inquiry_slow(&self) -> bool {
+        self.remaining_inquiries == Some(0)
+    }
+
+    /// Returns the time of the inquiry that follows one at `now_ns`.
+    pub fn schedule_inquiry(&mut self, now_ns: i64) -> i64 {
+        if self.is_inquiry_slow() {
+            self.backoff.interval_ns = SLOW_INQUIRY_INTERVAL_NS;
+        }
+        self.backoff.schedule_retry(now_ns)
     }
 
     pub fn set_state(&mut self, state: CommandState, reason: Option<String>) {

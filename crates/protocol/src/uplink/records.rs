@@ -50,6 +50,8 @@ pub enum GapCause {
         number => format!("the journal lacks record {number}, and no controller has supplied it"),
     })]
     RecordMissing { sequence: Sequence },
+    #[error("the journal lacks record {}, and a controller that may hold it does not answer", sequence.0)]
+    ControllerUnheard { sequence: Sequence },
 }
 
 /// A client's request for a valid command whose ID the journal doesn't have.
@@ -66,6 +68,8 @@ pub struct Submission {
     pub now_unix_ms: u64,
     /// Whether the client generated the ID for this attempt, which proves that no earlier command has it.
     pub is_new_id: bool,
+    /// Whether only commands of this actuator can have the ID, so that no other actuator's gap can hide it.
+    pub is_id_scoped: bool,
     /// The law's envelope and initial setpoints, if the altitude and the airspeed are to be checked against each other.
     pub envelope: Option<(Envelope, Setpoints)>,
 }
@@ -81,6 +85,7 @@ impl Submission {
             received_at_ms: now_unix_ms,
             now_unix_ms,
             is_new_id: false,
+            is_id_scoped: false,
             envelope: None,
         }
     }

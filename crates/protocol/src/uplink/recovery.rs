@@ -8,11 +8,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use gerrow_law::driver::Mark;
-use gerrow_record::{FRAME_NS, Frame, Process, RejectionCause, Sequence};
+use gerrow_record::{CommandState, FRAME_NS, Frame, Process, RejectionCause, Sequence};
 
 use super::chain::UNREAD_LOG;
 use super::latency::Backoff;
-use super::{FindRecord, Gap, GapCause, Uplink, VALIDITY_FRAMES, send_message};
+use super::{CommandRecord, FindRecord, StoredRecord, Uplink, VALIDITY_FRAMES, send_message};
 use crate::config::BootId;
 use crate::message::{
     ChainContent, ChainEntry, ChainRecord, MAX_PARENTS, MarkPage, Message, PAGE_MARKS, RecordRequest, get_chain_index,
@@ -26,6 +26,10 @@ const EXPIRY_WAIT_NS: i64 = (VALIDITY_FRAMES + EXECUTION_WINDOW_FRAMES) as i64 *
 const SECOND_CONTROLLER_TIMEOUT_NS: i64 = 2000 * MILLISECOND_NS;
 /// How long after its last step a recovery counts as progressing. This decides only who waits, and who is alerted.
 const PROGRESS_TIMEOUT_NS: i64 = 3000 * MILLISECOND_NS;
+/// How long a controller must have answered every request for records in vain before its log counts as exhausted.
+const EXHAUSTION_NS: i64 = 1000 * MILLISECOND_NS;
+/// Bounds the walk over refused records below a mark.
+const MAX_SKIPPED_RECORDS: usize = 1024;
 /// Both controllers' answers to one round of requests fit.
 const MAX_FETCHED_ENTRIES: usize = 1024;
 
@@ -42,6 +46,8 @@ struct HeadReader {
     /// The marks that the journal lacks. A controller may lie, so they count only once their entries are verified.
     claims: BTreeSet<Mark>,
     last_page_ns: i64,
+    /// The first and the last time of its latest uninterrupted run of answers to requests for records.
+    answer_times_ns: Option<(i64, i64)>,
     backoff: Backoff,
 }
 
@@ -61,7 +67,7 @@ pub struct Recovery {
     /// No version that an earlier boot signed expires later.
     pub earlier_expiry: Option<Frame>,
     readers: [HeadReader; 2],
-    has_read_heads: bool,
+    pub has_read_heads: bool,
     /// Verified entries that may be missing from the journal.
     fetched: BTreeMap<Mark, ChainEntry>,
     has_new_entries: bool,
@@ -100,6 +106,28 @@ impl Recovery {
         self.progress_ns = self.progress_ns.max(now_ns);
     }
 
+    pub fn is_progressing(&self, now_ns: i64) -> bool {
+        now_ns < self.progress_ns + PROGRESS_TIMEOUT_NS
+    }
+
+    pub fn has_read_both_logs(&self) -> bool {
+        self.readers.iter().all(HeadReader::is_finished)
+    }
+
+    pub fn note_answer(&mut self, controller: usize, now_ns: i64) {
+        let times_ns = &mut self.readers[controller].answer_times_ns;
+        let run = times_ns.filter(|&(_, last_ns)| now_ns < last_ns + SECOND_CONTROLLER_TIMEOUT_NS);
+        *times_ns = Some((run.map_or(now_ns, |(first_ns, _)| first_ns), now_ns));
+    }
+
+    /// Returns whether both controllers keep answering, and supply none of the missing records.
+    pub fn are_logs_exhausted(&self, now_ns: i64) -> bool {
+        let is_exhausted = |(first_ns, last_ns): (i64, i64)| {
+            last_ns >= first_ns.max(self.progress_ns) + EXHAUSTION_NS && now_ns < last_ns + SECOND_CONTROLLER_TIMEOUT_NS
+        };
+        self.readers.iter().all(|reader| reader.answer_times_ns.is_some_and(is_exhausted))
+    }
+
     fn note_import(&mut self, mark: Mark, now_ns: i64) {
         self.readers.iter_mut().for_each(|reader| _ = reader.claims.remove(&mark));
         self.note_progress(now_ns);
@@ -124,23 +152,6 @@ impl Recovery {
 }
 
 impl Uplink {
-    /// Returns why the journal can't prove an ID new for `actuator`, unless it can.
-    pub(super) fn find_gap(&self, actuator: Process) -> Option<Gap> {
-        let chain = &self.chains[get_chain_index(actuator)];
-        let is_verified = self.generation.is_some() && chain.state.verified_generation == self.generation;
-        let cause = if !chain.has_read_mark {
-            GapCause::MarkUnread
-        } else if let Some(mark) = chain.state.missing.last() {
-            GapCause::RecordMissing { sequence: mark.sequence }
-        } else if !self.recovery.has_read_heads && !is_verified {
-            GapCause::ControllersUnread
-        } else {
-            return None;
-        };
-        let is_progressing = self.time.get_now_ns() < self.recovery.progress_ns + PROGRESS_TIMEOUT_NS;
-        Some(Gap { actuator, cause, is_progressing })
-    }
-
     /// Gives up the missing records of the chain of `actuator`, so that their IDs count as new. Returns false if none is
     /// missing.
     pub fn waive_gap(&mut self, actuator: Process) -> bool {
@@ -170,6 +181,7 @@ impl Uplink {
         let record = self.extend_chain(ChainContent::Merge(actuator), marks);
         let chain = &mut self.chains[get_chain_index(actuator)];
         chain.state.missing.extend(marks);
+        chain.has_merged |= record.parents.iter().any(|parent| marks.contains(parent));
         chain.request_closure();
         chain.store_state(Some(record.clone()), None, outbox);
         self.push_sealed_record(record, None);
@@ -192,6 +204,11 @@ impl Uplink {
 
     /// Merges the marks and the heads that the journal lacks, and imports the missing records that have arrived.
     pub(super) fn advance_recovery<E>(&mut self, outbox: &mut Outbox, find_record: FindRecord<E>) -> Result<(), E> {
+        for index in 0..self.chains.len() {
+            if let Some(mark) = self.chains[index].unchecked_mark.filter(|_| !self.chains[index].has_read_mark) {
+                self.chains[index].first_mark_sequence = Some(self.skip_refused_records(mark, find_record)?);
+            }
+        }
         let mut is_unknown = |uplink: &Self, mark: Mark| {
             Ok(!uplink.chains.iter().any(|chain| chain.state.missing.contains(&mark)) && find_record(mark)?.is_none())
         };
@@ -228,6 +245,28 @@ impl Uplink {
         }
         self.recovery.has_new_entries = false;
         Ok(())
+    }
+
+    /// Returns the highest sequence number at or below `mark` that may be of an execution, or of a closure that the journal
+    /// has forgotten. A refusal raises the mark too, and says nothing about the open commands before it.
+    fn skip_refused_records<E>(&self, mark: Mark, find_record: FindRecord<E>) -> Result<Sequence, E> {
+        let lowest_open = self.queue.iter().find_map(|open| open.record.get_sequence());
+        let mut pending = BTreeSet::from([mark]);
+        for _ in 0..MAX_SKIPPED_RECORDS {
+            let Some(&mark) = pending.last().filter(|mark| lowest_open.is_some_and(|open| open < mark.sequence)) else {
+                break;
+            };
+            let is_refused = |StoredRecord { record, command }: &StoredRecord| {
+                let is_closed = |row: &CommandRecord| matches!(row.state, CommandState::Refused | CommandState::Lost);
+                record.get_spec().is_none()
+                    || record.get_refusal_cause().is_some()
+                    || command.as_ref().is_some_and(is_closed)
+            };
+            let Some(stored) = find_record(mark)?.filter(is_refused) else { break };
+            pending.pop_last();
+            pending.extend(stored.record.parents);
+        }
+        Ok(pending.last().map(|mark| mark.sequence).unwrap_or_default())
     }
 
     /// Removes the claims on the chain of `actuator` whose entries have arrived, and returns those that need a merge.
@@ -339,8 +378,7 @@ impl Uplink {
                 self.chains[index].state.missing.clear();
             }
             let chain = &mut self.chains[index];
-            let is_filled =
-                self.recovery.readers.iter().all(HeadReader::is_finished) && chain.state.missing.remove(&UNREAD_LOG);
+            let is_filled = self.recovery.has_read_both_logs() && chain.state.missing.remove(&UNREAD_LOG);
             let is_verified = chain.has_read_mark && self.recovery.has_read_heads && self.generation.is_some();
             let has_changed = is_verified
                 && std::mem::replace(&mut chain.state.verified_generation, self.generation) != self.generation;

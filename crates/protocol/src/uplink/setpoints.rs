@@ -87,6 +87,7 @@ impl Uplink {
         let is_successor = |open: &OpenCommand| {
             open.record.spec.action == reverted.spec.action
                 && open.needs_inquiry()
+                && !open.is_inquiry_slow()
                 && open.record.get_original_sequence() > reverted.get_original_sequence()
         };
         self.find_gap(Process::SURFACES).is_some() || self.unresolved.commands.values().any(is_successor)

@@ -60,11 +60,11 @@ fn p2_no_timeout_and_no_later_boot_takes_a_record_that_was_not_fetched_for_absen
 }
 
 #[test]
-fn p2_typed_id_needs_neither_the_second_controller_nor_another_actuator() {
-    for disk in [Disk::Keep, Disk::Empty] {
+fn p2_typed_id_needs_only_one_of_the_second_controller_and_another_actuator() {
+    let cases = [Process::CONTROLLERS[1], Process::CARGO].map(|dead| [(dead, Disk::Keep), (dead, Disk::Empty)]);
+    for (dead, disk) in cases.into_iter().flatten() {
         let mut aircraft = Aircraft::start_flying();
-        aircraft.kill_process(Process::CONTROLLERS[1]);
-        aircraft.kill_process(Process::CARGO);
+        aircraft.kill_process(dead);
         aircraft.restart_process(Process::GATEWAY, disk);
         aircraft.set_altitude("climb", 3500.0);
         aircraft.wait_for_state("climb", CommandState::Executed, 100);

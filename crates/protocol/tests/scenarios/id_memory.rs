@@ -170,7 +170,8 @@ fn p2_id_without_proof_is_not_stored_and_its_retry_gets_its_true_outcome() {
     aircraft.release_cargo("old");
     aircraft.wait_for_state("generated", CommandState::Executed, 100);
     aircraft.run_frames(200);
-    assert!(has_missing_record(&mut aircraft, Process::CARGO) && aircraft.history.find_record("old").is_none());
+    let cause = aircraft.find_gap(Process::CARGO).map(|gap| gap.cause);
+    assert!(matches!(cause, Some(GapCause::ControllerUnheard { .. })) && aircraft.history.find_record("old").is_none());
     aircraft.wait_for_state("old", CommandState::Executed, 150);
     aircraft.release_cargo("typed");
     aircraft.wait_for_state("typed", CommandState::Executed, 10);

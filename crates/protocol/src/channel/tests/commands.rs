@@ -116,3 +116,40 @@ fn command_is_agreed_only_if_both_peers_have_relayed_it() {
         assert_eq!(channel.commands.is_agreed(&entry.command), expected);
     }
 }
+
+#[test]
+fn withdrawn_command_is_not_bound_and_only_a_setpoint_follows_it_without_a_release() {
+    for (first, second, is_skipped) in
+        [(SetAltitude, SetAltitude, true), (ReleaseCargo, SetAltitude, false), (SetAltitude, ReleaseCargo, false)]
+    {
+        let (mut channel, mut process) = start_channel();
+        let successor = Command { predecessor: Some(Sequence(1)), ..create_command(2, second) };
+        for command in [create_command(1, first), successor] {
+            process.deliver_message(&mut channel, PEER, Message::Entry(create_entry(command, None)));
+        }
+        for (sender, is_withdrawn) in [(PEER, false), (Process::GATEWAY, true)] {
+            process.deliver_message(&mut channel, sender, Message::Withdrawal(vec![Sequence(1)]));
+            assert_eq!(channel.commands.find_eligible(FRAME).is_none(), is_withdrawn);
+        }
+        let setpoint = channel.commands.find_setpoint(FRAME, Sequence(0)).map(|command| command.body.sequence);
+        assert_eq!(setpoint, is_skipped.then_some(Sequence(2)), "{first}, {second}");
+    }
+}
+
+#[test]
+fn setpoint_fails_without_a_binding_when_the_law_overruns_with_it_twice_in_a_row() {
+    for (durations_ms, binding_count, has_failed) in [([30, 30, 30], 0, true), ([30, 15, 30], 1, false)] {
+        let (mut channel, mut process) = start_channel();
+        let entry = create_entry(create_command(1, SetAltitude), None);
+        process.deliver_message(&mut channel, PEER, Message::Entry(entry.clone()));
+        for (index, duration_ms) in (0..).zip(durations_ms) {
+            process.set_frame(FRAME + 2 * index);
+            channel.commands.announce_binding(FRAME + 2 * index, entry.command.clone(), &mut process.create_context());
+            process.now_ns += duration_ms * crate::MILLISECOND_NS;
+            channel.poll(&mut process.create_context());
+        }
+        let messages = process.take_messages(Process::GATEWAY);
+        assert_eq!(messages.iter().filter(|message| matches!(message, Message::Binding(_))).count(), binding_count);
+        assert_eq!(messages.contains(&Message::SetpointFailed(Sequence(1))), has_failed);
+    }
+}

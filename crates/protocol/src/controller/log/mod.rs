@@ -120,6 +120,9 @@ impl CommandLog {
             Message::RecordRequest(request) => {
                 let find_entry = |mark| Ok::<_, Infallible>(self.entries.get(&mark).map(|entry| (**entry).clone()));
                 let Ok(entries) = request.list_entries(find_entry);
+                if entries.is_empty() {
+                    return context.send_message([Process::GATEWAY], &Message::Records(Box::default()));
+                }
                 entries
             }
             Message::Inquiry { command, .. } => match self.find_verdict(&command) {

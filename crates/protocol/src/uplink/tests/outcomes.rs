@@ -147,3 +147,15 @@ fn inherited_command_that_is_lost_reaches_the_controllers_with_its_outcome() {
         );
     }
 }
+
+#[test]
+fn controllers_are_still_asked_long_after_the_actuator_has_lost_the_outcome() {
+    let (mut gateway, command) = start_with_command();
+    gateway.receive_message(Process::CARGO, &Message::Entry(create_entry(command, Some(Outcome::Indeterminate))));
+    gateway.run_frames(3000);
+    gateway.sent.clear();
+    gateway.run_frames(500);
+    let is_inquiry =
+        |sent: &&_| matches!(sent, (process, Message::Inquiry { .. }) if *process == Process::CONTROLLERS[0]);
+    assert_eq!(gateway.sent.iter().filter(is_inquiry).count(), 5);
+}

@@ -144,3 +144,88 @@ fn renewal_names_the_latest_earlier_command_that_can_still_execute() {
     gateway.run_frames(VALIDITY_FRAMES);
     assert_eq!(gateway.get_signed("third").unwrap().predecessor, Some(first.sequence));
 }
+
+/// Has two channels report `message` about the command `id`.
+fn report_command(gateway: &mut TestGateway, id: &str, create_message: fn(Sequence) -> Message) {
+    let message = create_message(gateway.get_signed(id).unwrap().sequence);
+    Process::CHANNELS[..2].iter().for_each(|&channel| gateway.receive_message(channel, &message));
+}
+
+/// Answers each request to close a version of a cargo command.
+fn close_cargo_versions(gateway: &mut TestGateway) {
+    for (process, message) in std::mem::take(&mut gateway.sent) {
+        if let (Process::CARGO, Message::Inquiry { command, close: true }) = (process, message) {
+            let closure = LogEntry::sign_outcome(get_keys(process), command, Outcome::Closed);
+            gateway.receive_message(process, &Message::Entry(closure));
+        }
+    }
+}
+
+/// Returns the frames until `cut` is first in the queue. `act` runs in each.
+fn measure_wait_frames(gateway: &mut TestGateway, mut act: impl FnMut(&mut TestGateway, u64)) -> u64 {
+    let is_first = |&frame_count: &u64| {
+        act(gateway, frame_count);
+        gateway.run_frames(1);
+        gateway.uplink.queue.front().is_some_and(|open| open.get_id().as_str() == "cut")
+    };
+    (1..600).find(is_first).expect("the fuel cut has expired behind another command")
+}
+
+#[test]
+fn actuator_that_keeps_restarting_holds_up_another_for_2_s_at_most() {
+    for lifetime_frames in [4, 10, 35, 80] {
+        let mut gateway = TestGateway::with_complete_journal();
+        gateway.submit_command(Submission { ttl_ms: 60_000, ..gateway.create_submission("drop", ReleaseCargo) });
+        gateway.submit_action("cut", CutFuelValve);
+        let frame_count = measure_wait_frames(&mut gateway, |gateway, frame_count| {
+            if frame_count % lifetime_frames == 0 {
+                gateway.get_heartbeat(Process::CARGO).boot = BootId(frame_count.to_le_bytes());
+            } else if frame_count % lifetime_frames == 6 {
+                report_command(gateway, "drop", Message::ReceiptOverdue);
+            }
+            close_cargo_versions(gateway);
+        });
+        assert!(frame_count <= 100, "{frame_count} frames with boots of {lifetime_frames} frames");
+    }
+}
+
+#[test]
+fn closure_of_one_command_does_not_renew_the_others_of_a_stalled_actuator() {
+    let mut gateway = TestGateway::with_complete_journal();
+    for index in 0..8 {
+        let submission = gateway.create_submission(&index.to_string(), ReleaseCargo);
+        gateway.submit_command(Submission { ttl_ms: 1000 * (index + 1), ..submission });
+    }
+    gateway.submit_action("cut", CutFuelValve);
+    report_command(&mut gateway, "0", Message::ReceiptOverdue);
+    assert!(measure_wait_frames(&mut gateway, |gateway, _| close_cargo_versions(gateway)) <= 100);
+}
+
+#[test]
+fn waits_for_two_unresponsive_actuators_overlap_and_spare_one_that_responds() {
+    for is_engine_dead in [true, false] {
+        let mut gateway = TestGateway::with_complete_journal();
+        gateway.marks.retain(|&actuator, _| actuator != Process::ENGINE || !is_engine_dead);
+        gateway.submit_action("drop", ReleaseCargo);
+        gateway.submit_action("restart", CommandAction::RestartEngine);
+        gateway.submit_action("cut", CutFuelValve);
+        gateway.run_frames(6);
+        report_command(&mut gateway, "drop", Message::ReceiptOverdue);
+        gateway.run_frames(94);
+        let causes = ["drop", "restart"].map(|id| gateway.journal[id].rejection_cause);
+        assert_eq!(causes, [true, is_engine_dead].map(|is_dead| is_dead.then_some(RejectionCause::Overtaken)));
+    }
+}
+
+#[test]
+fn setpoints_on_which_the_law_fails_hold_up_a_fuel_cut_for_2_s_in_total() {
+    let mut gateway = TestGateway::with_complete_journal();
+    (0..7).for_each(|index| gateway.submit_action(&index.to_string(), SetAltitude));
+    gateway.submit_action("cut", CutFuelValve);
+    let frame_count = measure_wait_frames(&mut gateway, |gateway, frame_count| {
+        if frame_count % 30 == 1 && frame_count < 7 * 30 {
+            report_command(gateway, &(frame_count / 30).to_string(), Message::SetpointFailed);
+        }
+    });
+    assert!(frame_count <= 100, "{frame_count} frames");
+}

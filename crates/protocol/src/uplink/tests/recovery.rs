@@ -42,11 +42,17 @@ fn close_version(gateway: &mut TestGateway, command: SignedCommand) {
 
 #[test]
 fn generated_id_waits_for_the_expiry_of_earlier_commands_and_for_its_own_mark_only() {
-    for (answering, expected) in [(Process::CARGO, Some(VALIDITY_FRAMES + 4)), (Process::FUEL, None)] {
+    for (answering, has_issue_time, expected) in [
+        (Process::CARGO, true, Some(VALIDITY_FRAMES + 4)),
+        (Process::CARGO, false, Some(VALIDITY_FRAMES + 53)),
+        (Process::FUEL, true, None),
+    ] {
         let mut gateway = TestGateway::new(JournalSummary::default());
         gateway.logs.clear();
         gateway.marks.retain(|&actuator, _| actuator == answering);
-        gateway.submit_command(Submission { is_new_id: true, ..gateway.create_submission("cargo", ReleaseCargo) });
+        let issued_at_ms = has_issue_time.then(|| gateway.get_unix_ms());
+        let submission = gateway.create_submission("cargo", ReleaseCargo);
+        gateway.submit_command(Submission { is_new_id: true, issued_at_ms, ..submission });
         assert_eq!(gateway.wait_until(|gateway| gateway.journal["cargo"].signed.is_some()), expected);
     }
 }
@@ -200,4 +206,89 @@ fn sequence_numbers_start_above_the_highest_command_of_a_channel() {
     gateway.run_frames(100);
     gateway.submit_action("cargo", ReleaseCargo);
     assert!(gateway.get_signed("cargo").unwrap().sequence > Sequence(1 << 50));
+}
+
+#[test]
+fn delayed_first_attempt_without_an_issue_time_gets_the_outcome_of_its_retry() {
+    let retry = create_fork(5, ReleaseCargo);
+    let mut gateway = TestGateway::new(JournalSummary::default());
+    gateway.marks.insert(Process::CARGO, Some(retry.compute_mark()));
+    gateway.logs.clear();
+    gateway.submit_command(Submission { is_new_id: true, ..gateway.create_submission("5", ReleaseCargo) });
+    gateway.run_frames(VALIDITY_FRAMES + 30);
+    assert_eq!(gateway.get_signed("5"), None);
+    let entry = ChainEntry::Signed(create_entry(retry.clone(), Some(create_execution(FRAME))));
+    gateway.logs.insert(Process::CONTROLLERS[0], vec![entry]);
+    gateway.run_frames(100);
+    assert_eq!((gateway.journal["5"].state, gateway.get_signed("5")), (CommandState::Executed, Some(retry)));
+}
+
+#[test]
+fn record_counts_as_missing_only_while_both_controllers_say_so() {
+    let (mark, sequence) = (create_command(6, ReleaseCargo).compute_mark(), Sequence(6));
+    let mut gateway = TestGateway::new(JournalSummary::default());
+    gateway.marks.insert(Process::CARGO, Some(mark));
+    for (answering_count, expected) in [
+        (0, GapCause::ControllersUnread),
+        (1, GapCause::ControllerUnheard { sequence }),
+        (2, GapCause::RecordMissing { sequence }),
+        (1, GapCause::ControllerUnheard { sequence }),
+    ] {
+        gateway.logs = Process::CONTROLLERS[..answering_count].iter().map(|&process| (process, Vec::new())).collect();
+        gateway.run_frames(300);
+        let gap = Gap { actuator: Process::CARGO, cause: expected, is_progressing: false };
+        assert_eq!(gateway.uplink.find_gap(Process::CARGO), Some(gap));
+    }
+}
+
+#[test]
+fn typed_id_waits_for_another_actuator_s_gap_while_a_controller_may_fill_it() {
+    let lost_mark = create_command(6, ReleaseCargo).compute_mark();
+    for (other, mark, answering_count, is_id_scoped, is_accepted) in [
+        (Process::FUEL, None, 1, false, false),
+        (Process::FUEL, None, 1, true, true),
+        (Process::FUEL, None, 2, false, true),
+        (Process::FUEL, Some(lost_mark), 1, false, false),
+        (Process::FUEL, Some(lost_mark), 2, false, true),
+        (Process::SURFACES, Some(lost_mark), 1, false, true),
+    ] {
+        let mut gateway = start_with_intact_device();
+        gateway.logs.retain(|process, _| Process::CONTROLLERS[..answering_count].contains(process));
+        gateway.marks.remove(&other);
+        gateway.marks.extend(mark.map(|mark| (other, Some(mark))));
+        gateway.run_frames(300);
+        let submission = Submission { is_id_scoped, ..gateway.create_submission("cargo", ReleaseCargo) };
+        let result = gateway.uplink.submit_command(gateway.now_ns, submission);
+        assert_eq!(result.is_ok(), is_accepted, "{other}, {mark:?}, {answering_count}, {is_id_scoped}");
+    }
+}
+
+#[test]
+fn command_is_resumed_below_a_refusal_unless_that_hides_a_later_command() {
+    let (own, later) = (create_command(5, CutFuelValve), create_command(6, SetAltitude));
+    for (commands, parent, is_resumed) in
+        [(vec![own.clone()], PARENT, true), (vec![own.clone(), later.clone()], later.compute_mark(), false)]
+    {
+        let cause = Some(RejectionCause::Superseded);
+        let content = crate::message::ChainContent::from_command(create_spec("refused", SetAltitude), None, cause);
+        let refusal = ChainRecord { sequence: Sequence(7), parents: [parent].into_iter().collect(), content };
+        let mut gateway = restart_with_commands(&commands);
+        gateway.marks.insert(Process::SURFACES, Some(refusal.compute_mark()));
+        gateway.records.insert(refusal.compute_mark(), refusal);
+        gateway.run_frames(VALIDITY_FRAMES + 20);
+        assert_eq!(gateway.journal["5"].rejection_cause.is_none(), is_resumed);
+        assert_eq!(gateway.get_signed("5").unwrap().expiry > own.expiry, is_resumed);
+    }
+}
+
+#[test]
+fn cancellation_of_an_inherited_command_is_sent_during_the_wait() {
+    let own = create_command(5, ReleaseCargo);
+    let mut gateway = restart_with_commands(std::slice::from_ref(&own));
+    gateway.uplink.cancel_command(&own.spec.id);
+    gateway.poll_uplink();
+    assert_eq!(find_probe(&gateway), sign_command(own.clone()));
+    for computer in Process::COMPUTERS {
+        assert!(gateway.sent.contains(&(computer, Message::Withdrawal(vec![own.sequence]))), "{computer}");
+    }
 }

@@ -176,3 +176,23 @@ fn restoration_waits_3_s_for_the_outcome_of_a_later_setpoint_and_then_has_the_ra
         assert!(gateway.wait_until(|gateway| get_restored_id(gateway) == Some("6")).is_some());
     }
 }
+
+#[test]
+fn unknown_setpoint_limits_the_other_only_until_a_later_one_has_executed() {
+    let envelope = Envelope { min_airspeed_m_s_per_m: 0.125, ..Envelope::WIDEST };
+    let initial = Setpoints { altitude_m: 80.0, heading_deg: 0.0, airspeed_m_s: 130.0 };
+    for (executed_sequence, is_refused) in [(4, true), (6, false)] {
+        let mut gateway = TestGateway::with_complete_journal();
+        let mut fast = create_command(executed_sequence, SetAirspeed);
+        fast.spec.value = Some(200.0);
+        for entry in
+            [create_entry(create_command(5, SetAirspeed), None), create_entry(fast, Some(create_execution(FRAME)))]
+        {
+            gateway.uplink.import_entry(&ChainEntry::Signed(entry));
+        }
+        let mut submission = gateway.create_submission("climb", SetAltitude);
+        (submission.spec.value, submission.envelope) = (Some(1000.0), Some((envelope, initial)));
+        gateway.submit_command(submission);
+        assert_eq!(gateway.journal["climb"].rejection_cause.is_some(), is_refused);
+    }
+}

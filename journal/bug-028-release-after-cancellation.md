@@ -1,0 +1,22 @@
+# A release executed after its cancellation
+
+**Found by** two models, which tested the gateway and clients' histories.
+
+**How it showed.** Cargo was released 0.6 to 0.9 s after the cancellation was stored: in the first 1.8 s after a start (`cancelled_release_after_restart`), or with only
+the link from the gateway to the actuator cut (`release_after_cancellation`).
+
+**Cause.** Only the actuator was told, and for an inherited command only after the wait. The channels went on binding the signed version until its expiry.
+
+**Fix.** The gateway sends a *withdrawal* of each command that it has given up to the channels and the controllers, at once and until the command has expired. They then
+neither bind nor deliver it. Any two channels, both controllers or the actuator are enough, and whatever can't be reached can't be told. A withdrawal names the sequence
+number, so it also covers versions that a forgotten boot signed. An inherited discrete command is closed at once too; the proof still needs the later probe. A cancelled
+setpoint is stopped in the same way, where it could execute for 1.7 s.
+
+A withdrawal is not sent for a version that is closed only because its actuator restarted, since that command is signed again under the same number.
+
+A cancellation can still lose the race during its own commit and one trip to the aircraft. Its reply shows the command's state, and only a final state says who won.
+
+**Tests.** `cancellation_of_an_inherited_command_is_sent_during_the_wait`, `withdrawn_command_is_not_bound_and_only_a_setpoint_follows_it_without_a_release` and
+`command_that_the_gateway_has_withdrawn_is_not_delivered`.
+
+**Cost.** Five datagrams for each retry while a rejected command is unexpired, and one look-up in a normally empty set for each binding.
