@@ -79,6 +79,7 @@ fn every_described_path_is_served_and_every_alert_names_a_metric() {
     for (path, item) in description["paths"].as_object().unwrap() {
         if item["get"].is_object() && path != "/v1/events" {
             let path = path.replace("{aircraft}", "0").replace("{id}", "command-id-7");
+            let path = if path == "/v1/command" { format!("{path}?id=command-id-7") } else { path };
             assert_eq!(fleet.send_request(&format!("GET {path}"), "", "").0, 200, "{path}");
         }
     }
