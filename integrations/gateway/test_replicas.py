@@ -6,6 +6,7 @@ import random
 import shutil
 import socket
 import subprocess
+import urllib.request
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -134,3 +135,17 @@ def test_copy_of_a_message_is_denied_on_another_replica(tmp_path: Path) -> None:
     finally:
         for index in list(group.supervisors):
             group.stop_host(index)
+
+
+def test_command_on_a_link_to_each_replica_executes_once_and_gets_one_acknowledgement(group: Group) -> None:
+    link = mavutil.mavlink_connection(f"udpout:{group.hosts[0]}:{group.mavlink_port}")
+    expected_results = {3100: mavlink.MAV_RESULT_ACCEPTED, 20_000: mavlink.MAV_RESULT_DENIED}
+    for sequence, (altitude_m, expected) in enumerate(expected_results.items()):
+        link.mav.seq = sequence
+        frame = link.mav.command_long_encode(1, 1, mavlink.MAV_CMD_DO_CHANGE_ALTITUDE, 0, altitude_m, *[0] * 6)
+        for host in group.hosts[:3]:
+            link.port.sendto(frame.pack(link.mav), (host, group.mavlink_port))
+        assert link.recv_match(type="COMMAND_ACK", blocking=True, timeout=TIMEOUT_S).result == expected
+        assert link.recv_match(type="COMMAND_ACK", blocking=True, timeout=1) is None
+    with urllib.request.urlopen(f"{group.urls[0]}/v1/commands", timeout=TIMEOUT_S) as response:
+        assert [command["value"] for command in json.load(response)["commands"]] == [3100]

@@ -1,8 +1,10 @@
 import hashlib
 import math
 import os
+import shutil
 import signal
 import time
+import urllib.error
 
 import pytest
 from pymavlink import mavutil
@@ -11,6 +13,7 @@ from pymavlink.dialects.v20 import common as mavlink
 from fleet import TIMEOUT_S, wait_until
 
 ACCEPTED, DENIED, FAILED = mavlink.MAV_RESULT_ACCEPTED, mavlink.MAV_RESULT_DENIED, mavlink.MAV_RESULT_FAILED
+TEMPORARILY_REJECTED = mavlink.MAV_RESULT_TEMPORARILY_REJECTED
 RELEASE_CARGO = (mavlink.MAV_CMD_DO_GRIPPER, 1, mavlink.GRIPPER_ACTION_RELEASE)
 CUT_FUEL, RESTART_ENGINE = (mavlink.MAV_CMD_USER_1, 1), (mavlink.MAV_CMD_DO_ENGINE_CONTROL, 1)
 CHANGE_ALTITUDE = mavlink.MAV_CMD_DO_CHANGE_ALTITUDE
@@ -264,3 +267,83 @@ def test_flood_of_setpoints_does_not_hold_up_a_fuel_cut(fleet, connect_client, s
         time.sleep(0.0005)
     # A full socket buffer may drop the request. Every repeat names the same command.
     assert any(send_long(client, *CUT_FUEL, timeout_s=0.5) == ACCEPTED for _ in range(6))
+
+
+def list_values(fleet):
+    return [command["value"] for command in fleet.send_request("commands")["commands"]]
+
+
+def start_with_signing(fleet, tmp_path):
+    """Returns the key of aircraft 0."""
+    gateway_key, key_file = os.urandom(32).hex(), tmp_path / "mavlink.key"
+    key_file.touch(0o600)
+    key_file.write_text(gateway_key + "\n")
+    fleet.start_processes("--mavlink-signing-key-file", str(key_file))
+    return hashlib.sha256(f"{gateway_key}:0".encode()).digest()
+
+
+def test_unsigned_client_gets_only_telemetry_once_tokens_are_required(fleet, connect_client):
+    token_file = str(fleet.data_directory / "tokens.json")
+    fleet.token = fleet.run_subcommand("token", "add", "ada", "--rights", "view", "--token-file", token_file).strip()
+    client = connect_client(fleet.mavlink_base_port)
+    assert [send_long(client, *RELEASE_CARGO), send_long(client, CHANGE_ALTITUDE, 3100)] == [DENIED] * 2
+    assert client.recv_match(type="GLOBAL_POSITION_INT", blocking=True, timeout=TIMEOUT_S)
+    assert list_values(fleet) == []
+
+
+@pytest.mark.parametrize("keeps_journal", [True, False])
+def test_retransmission_after_a_restart_undoes_no_later_setpoint(fleet, connect_client, keeps_journal):
+    client = connect_client(fleet.mavlink_base_port)
+    assert send_long(client, CHANGE_ALTITUDE, 3100) == ACCEPTED
+    fleet.send_request("aircraft/0/commands?wait_ms=15000", {"id": "later", "action": "set-altitude", "value": 4000})
+    fleet.stop_processes()
+    if not keeps_journal:
+        shutil.rmtree(fleet.data_directory / "data/gateway-0")
+    fleet.start_processes()
+    assert send_long(client, CHANGE_ALTITUDE, 3100, confirmation=1) == TEMPORARILY_REJECTED
+    assert sorted(list_values(fleet)) == [3100, 4000]
+    assert send_long(client, CHANGE_ALTITUDE, 3100) == ACCEPTED
+
+
+def test_retransmission_gets_no_old_result_after_another_clients_setpoint(fleet, connect_client):
+    client, other_client = (connect_client(fleet.mavlink_base_port, source_system=system) for system in (255, 254))
+    assert [send_long(client, CHANGE_ALTITUDE, 3100), send_long(other_client, CHANGE_ALTITUDE, 4000)] == [ACCEPTED] * 2
+    assert send_long(client, CHANGE_ALTITUDE, 3100, confirmation=1) == TEMPORARILY_REJECTED
+
+
+def test_only_one_of_two_concurrent_releases_is_accepted(fleet, connect_client):
+    clients = [connect_client(fleet.mavlink_base_port, source_system=system) for system in (255, 254)]
+    with fleet.pause_processes(0, "gateway"):
+        for client in clients:
+            write_long(client, *RELEASE_CARGO)
+    assert [receive_result(client) for client in clients] == [ACCEPTED, DENIED]
+
+
+def test_another_clients_release_is_denied_after_the_loss_of_the_journal(fleet, connect_client):
+    assert send_long(connect_client(fleet.mavlink_base_port), *RELEASE_CARGO) == ACCEPTED
+    fleet.stop_processes()
+    shutil.rmtree(fleet.data_directory / "data/gateway-0")
+    fleet.start_processes()
+    assert send_long(connect_client(fleet.mavlink_base_port, source_system=254), *RELEASE_CARGO) == DENIED
+
+
+def test_http_client_cannot_take_the_id_of_an_attempt(fleet, connect_client):
+    with pytest.raises(urllib.error.HTTPError, match="400"):
+        fleet.send_request(
+            "aircraft/0/commands", {"id": "mavlink-0-cut-fuel-valve-2", "action": "set-heading", "value": 9}
+        )
+    assert send_long(connect_client(fleet.mavlink_base_port), *CUT_FUEL) == ACCEPTED
+    retry = {"id": "mavlink-0-cut-fuel-valve-1", "action": "cut-fuel-valve"}
+    assert fleet.send_request("aircraft/0/commands", retry)["state"] == "executed"
+
+
+def test_client_catches_up_with_a_timestamp_that_an_earlier_boot_accepted(stopped_fleet, connect_client, tmp_path):
+    fleet = stopped_fleet
+    key = start_with_signing(fleet, tmp_path)
+    fast_client, client = (connect_client(fleet.mavlink_base_port) for _ in range(2))
+    fast_client.setup_signing(key)
+    fast_client.mav.signing.timestamp += 3600 * 100_000
+    assert send_long(fast_client, CHANGE_ALTITUDE, 3100) == ACCEPTED
+    restart_gateway(fleet)
+    client.setup_signing(key)
+    assert any(send_long(client, CHANGE_ALTITUDE, 3200, timeout_s=SILENCE_S) == ACCEPTED for _ in range(10))

@@ -110,7 +110,14 @@ pub fn run_gateway<N: UplinkNode>(
         tokio::runtime::Builder::new_multi_thread().worker_threads(2).thread_name("api").enable_all().build()?;
     let _context = runtime.enter();
     if let Some(base_port) = config.mavlink_base_port {
-        mavlink::start_adapter(gateway.clone(), &directory, listen_ip, base_port, config.mavlink_signing_key)?;
+        mavlink::start_adapter(
+            gateway.clone(),
+            &authenticator,
+            &directory,
+            listen_ip,
+            base_port,
+            config.mavlink_signing_key,
+        )?;
     }
     http::start_server(config.listen_address, gateway.clone(), authenticator)?;
 

@@ -22,6 +22,7 @@ use crate::api::{
     HistoryQuery, parse_actuator, read_unix_time_ms,
 };
 use crate::journal::StageCounts;
+use crate::mavlink::is_attempt_id;
 use crate::operators::{Authenticator, Operator};
 use crate::setpoints::compute_range;
 use crate::{Gateway, console};
@@ -97,8 +98,20 @@ async fn submit_command(
 ) -> Reply<Command> {
     let request = read_request(body).await?;
     let timeout = query?.get_timeout()?;
+    check_reserved_id(&gateway, &request.id).await?;
     gateway.submit_and_wait(aircraft?.0, &request, &operator, timeout).await.map(Json).map_err(|error| match error {
         ApiError::NotFound(message) => ApiError::Invalid(message),
+        error => error,
+    })
+}
+
+/// A command that has such an ID can still be resubmitted.
+async fn check_reserved_id(gateway: &Gateway, id: &str) -> Result<(), ApiError> {
+    if !is_attempt_id(id) {
+        return Ok(());
+    }
+    gateway.find_row(&id.parse()?, None).await.map(drop).map_err(|error| match error {
+        ApiError::NotFound(_) => ApiError::Invalid(format!("id {id:?} is reserved for the MAVLink adapter")),
         error => error,
     })
 }

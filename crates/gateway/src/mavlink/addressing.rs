@@ -7,8 +7,9 @@ use std::time::{Duration, SystemTime};
 
 use serde::{Deserialize, Serialize};
 
+use super::calls::{DUPLICATE_WINDOW, is_within};
+use super::commands::Call;
 use super::request::Request;
-use super::transactions::{Call, RETRANSMISSION_WINDOW};
 use crate::Gateway;
 use crate::api::ApiError;
 
@@ -26,21 +27,19 @@ pub fn get_system_id(aircraft: u32) -> u8 {
     (aircraft % SYSTEM_ID_COUNT + 1) as u8
 }
 
-/// A recent command on a port of one system ID. The journal holds them, so the copies may reach different replicas.
+/// A sender's recent command on a port of one system ID. The journal holds them, so the copies may reach different replicas.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 struct Reception {
     aircraft: u32,
     time: SystemTime,
-    /// The system ID and the component ID. Each link of a client has its own source address.
-    source: (u8, u8),
     request: Request,
 }
 
 impl Reception {
     fn is_copy_of(&self, other: &Self) -> bool {
         self.aircraft != other.aircraft
-            && (self.source, self.request) == (other.source, other.request)
-            && self.time.max(other.time) < self.time.min(other.time) + RETRANSMISSION_WINDOW
+            && self.request == other.request
+            && is_within(self.time, other.time, DUPLICATE_WINDOW)
     }
 }
 
@@ -51,14 +50,15 @@ pub async fn check_single_receiver(
     call: &Call,
     request: Request,
 ) -> Result<(), ApiError> {
-    let Call { caller, arrival_time: time, .. } = *call;
-    let reception = Reception { aircraft, time, source: (caller.system_id, caller.component_id), request };
+    let (caller, time, now) = (call.caller, call.frame.arrival_time, SystemTime::now());
+    let reception = Reception { aircraft, time, request };
     let add_reception = |stored: Option<Vec<Reception>>| {
         let mut receptions = stored.unwrap_or_default();
-        receptions.retain(|other| time < other.time + RETENTION && *other != reception);
+        receptions.retain(|other| (time..now).contains(&other.time) || is_within(time, other.time, RETENTION));
+        receptions.retain(|other| *other != reception);
         if receptions.len() >= MAX_RECEPTION_COUNT {
             return Err(ApiError::Overloaded(format!(
-                "a shared system ID takes {MAX_RECEPTION_COUNT} commands in {RETENTION:?}"
+                "a shared system ID takes {MAX_RECEPTION_COUNT} such commands from one sender in {RETENTION:?}"
             )));
         }
         receptions.push(reception);
@@ -70,7 +70,9 @@ pub async fn check_single_receiver(
         ))),
         None => Ok(()),
     };
-    let key = format!("mavlink/receptions-v1/{}", get_system_id(aircraft));
+    // Each link of a client has its own address. Each `MAV_CMD` has its own limit, so that none blocks a fuel cut.
+    let key =
+        format!("mavlink/receptions-v2/{}/{}/{}", get_system_id(aircraft), caller.format_sender(), caller.command);
     reject_copy(gateway.update_value(&key, add_reception).await?)?;
     tokio::time::sleep(COPY_DELAY).await;
     reject_copy(gateway.get_value(&key).await?.unwrap_or_default())

@@ -7,13 +7,13 @@
 use std::collections::BTreeMap;
 use std::io::ErrorKind;
 use std::path::Path;
+use std::time::SystemTime;
 
 use anyhow::{Result, ensure};
 use gerrow_record::{CommandAction, CommandId};
 use gerrow_runtime::print_warning;
 use serde::{Deserialize, Serialize};
 
-use super::transactions::Caller;
 use crate::Gateway;
 use crate::api::{ApiError, Command};
 use crate::inbox::Target;
@@ -26,13 +26,21 @@ struct Contents {
     attempt_numbers: [u32; 3],
     /// The highest signature timestamp of a command that was accepted under version 1.
     signature_timestamp: u64,
-    /// The same since then, by the sender's `SYSTEM/COMPONENT`.
+    /// The same by the sender's `SYSTEM/COMPONENT`, from the releases without a `CallLog`.
     #[serde(default)]
     sender_timestamps: BTreeMap<String, u64>,
+    /// When the request that armed each attempt arrived.
+    #[serde(default)]
+    rearm_times: [Option<SystemTime>; 3],
 }
 
-const INITIAL_CONTENTS: Contents =
-    Contents { version: 2, attempt_numbers: [1; 3], signature_timestamp: 0, sender_timestamps: BTreeMap::new() };
+const INITIAL_CONTENTS: Contents = Contents {
+    version: 2,
+    attempt_numbers: [1; 3],
+    signature_timestamp: 0,
+    sender_timestamps: BTreeMap::new(),
+    rearm_times: [None; 3],
+};
 
 /// The armed attempt of one action.
 pub struct Attempt {
@@ -40,6 +48,34 @@ pub struct Attempt {
     pub id: CommandId,
     /// `None` until a client has requested the action.
     pub command: Option<Command>,
+    /// The number that a re-arm must name.
+    pub next_number: u32,
+    pub rearm_time: Option<SystemTime>,
+}
+
+/// Returns whether `id` has the form of an attempt's ID, which is reserved for the adapter.
+pub fn is_attempt_id(id: &str) -> bool {
+    let parse_id = || {
+        let (aircraft, rest) = id.strip_prefix("mavlink-")?.split_once('-')?;
+        let (name, number) = rest.rsplit_once('-')?;
+        let action = CommandAction::NON_REPEATABLE.into_iter().find(|action| action.get_name() == name)?;
+        Some(format_attempt_id(aircraft.parse().ok()?, action, number.parse().ok()?))
+    };
+    parse_id().is_some_and(|canonical| canonical == id)
+}
+
+fn format_attempt_id(aircraft: u32, action: CommandAction, number: u32) -> String {
+    format!("mavlink-{aircraft}-{action}-{number}")
+}
+
+fn format_key(aircraft: u32) -> String {
+    format!("mavlink/{aircraft}")
+}
+
+/// Returns, by sender, the highest signature timestamp that an earlier release accepted.
+pub async fn fetch_earlier_timestamps(gateway: &Gateway, aircraft: u32) -> Result<BTreeMap<String, u64>, ApiError> {
+    let contents = gateway.get_value::<Contents>(&format_key(aircraft)).await?;
+    Ok(contents.map(|contents| contents.sender_timestamps).unwrap_or_default())
 }
 
 /// What an aircraft's ports on all replicas keep across restarts.
@@ -60,7 +96,7 @@ impl AttemptStore {
             );
             INITIAL_CONTENTS
         });
-        Self { aircraft, key: format!("mavlink/{aircraft}"), initial }
+        Self { aircraft, key: format_key(aircraft), initial }
     }
 
     pub fn get_signature_timestamp(&self) -> u64 {
@@ -75,65 +111,45 @@ impl AttemptStore {
         loop {
             let next = self.load_attempt(gateway, action_index, attempt.number + 1).await?;
             if next.command.is_none() {
-                return Ok(attempt);
+                let next_number = if attempt.command.is_some() { next.number } else { attempt.number };
+                return Ok(Attempt { next_number, rearm_time: contents.rearm_times[action_index], ..attempt });
             }
             attempt = next;
         }
     }
 
-    async fn load_attempt(&self, gateway: &Gateway, action_index: usize, number: u32) -> Result<Attempt, ApiError> {
+    /// Returns the first attempt from `number` on whose ID no other command has. Earlier releases reserved no IDs.
+    async fn load_attempt(&self, gateway: &Gateway, action_index: usize, mut number: u32) -> Result<Attempt, ApiError> {
         let action = CommandAction::NON_REPEATABLE[action_index];
-        let id = format!("mavlink-{}-{action}-{number}", self.aircraft).parse()?;
-        match gateway.find_row(&id, Some(Target { aircraft: self.aircraft, actuator: action.get_actuator() })).await {
-            Ok(command) if (command.aircraft, command.action) != (self.aircraft, action) => {
-                Err(ApiError::Conflict(format!("id {id} is in use for another command")))
+        let target = Target { aircraft: self.aircraft, actuator: action.get_actuator() };
+        loop {
+            let id = format_attempt_id(self.aircraft, action, number).parse()?;
+            let command = match gateway.find_row(&id, Some(target)).await {
+                Err(ApiError::NotFound(_)) => None,
+                result => Some(result?),
+            };
+            if command.as_ref().is_none_or(|command| (command.aircraft, command.action) == (self.aircraft, action)) {
+                return Ok(Attempt { number, id, command, next_number: number, rearm_time: None });
             }
-            Ok(command) => Ok(Attempt { number, id, command: Some(command) }),
-            Err(ApiError::NotFound(_)) => Ok(Attempt { number, id, command: None }),
-            Err(error) => Err(error),
+            number += 1;
         }
     }
 
-    pub async fn store_attempt_number(
+    /// Arms the attempt `number`, unless that or a later one is armed.
+    pub async fn store_rearm(
         &self,
         gateway: &Gateway,
         action_index: usize,
         number: u32,
-    ) -> Result<(), ApiError> {
-        self.update_contents(gateway, |contents| {
-            contents.attempt_numbers[action_index] = number.max(contents.attempt_numbers[action_index]);
-            Ok(())
-        })
-        .await
-    }
-
-    /// Fails for a frame that another replica or an earlier boot has accepted.
-    pub async fn store_signature_timestamp(
-        &self,
-        gateway: &Gateway,
-        caller: Caller,
-        timestamp: u64,
-    ) -> Result<(), ApiError> {
-        self.update_contents(gateway, |contents| {
-            let sender = format!("{}/{}", caller.system_id, caller.component_id);
-            match contents.sender_timestamps.insert(sender, timestamp) {
-                Some(last) if last >= timestamp => {
-                    Err(ApiError::Unavailable(format!("signature timestamp is {timestamp}; expected above {last}")))
-                }
-                _ => Ok(()),
-            }
-        })
-        .await
-    }
-
-    async fn update_contents(
-        &self,
-        gateway: &Gateway,
-        change: impl Fn(&mut Contents) -> Result<(), ApiError>,
+        arrival_time: SystemTime,
     ) -> Result<(), ApiError> {
         let update = |stored: Option<Contents>| {
             let mut contents = stored.unwrap_or_else(|| self.initial.clone());
-            change(&mut contents).map(|()| contents)
+            if number > contents.attempt_numbers[action_index] {
+                contents.attempt_numbers[action_index] = number;
+                contents.rearm_times[action_index] = Some(arrival_time);
+            }
+            Ok(contents)
         };
         gateway.update_value(&self.key, update).await.map(drop)
     }

@@ -8,11 +8,12 @@ use std::collections::HashMap;
 use std::time::{Duration, SystemTime};
 
 use mavlink::dialects::common::{COMMAND_ACK_DATA, COMMAND_INT_DATA, COMMAND_LONG_DATA, MavCmd, MavMessage, MavResult};
-use mavlink::{MAVLinkMessageRaw, MAVLinkV2MessageRaw, MavHeader, MavlinkReader, MessageData};
+use mavlink::{MAVLinkMessageRaw, MAVLinkV2MessageRaw, MavHeader, MavlinkReader, Message, MessageData};
 use sha2::{Digest, Sha256};
 
 use super::addressing::{COMPONENT_ID, get_system_id};
 use super::request::CommandMessage;
+use super::round_trips::{Echo, decode_echo};
 use super::transactions::Caller;
 
 /// Signature timestamps count units of 10 µs from 2015-01-01.
@@ -27,6 +28,7 @@ pub struct Received {
     pub sequence: u8,
     /// `None` for any other message.
     pub command: Option<CommandMessage>,
+    pub echo: Option<Echo>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -109,9 +111,17 @@ impl Codec {
 
     /// Without signing, MAVLink 1 is accepted too: pymavlink uses it until it has received a MAVLink 2 frame.
     pub fn decode_datagram(&mut self, datagram: &[u8]) -> Vec<Result<Received, Rejection>> {
-        let mut reader = MavlinkReader::with_capacity(datagram.len(), datagram);
-        let frames = std::iter::from_fn(|| reader.read_any_raw_message::<MavMessage>().ok());
-        frames.map(|frame| self.decode_frame(&frame)).collect()
+        split_datagram(datagram).iter().map(|frame| self.decode_frame(frame)).collect()
+    }
+
+    pub fn is_signing(&self) -> bool {
+        self.signing.is_some()
+    }
+
+    /// Makes later messages carry a timestamp above `timestamp`. Returns false if the earlier ones did.
+    pub fn advance_timestamp(&mut self, timestamp: u64) -> bool {
+        let signing = self.signing.as_mut().filter(|signing| signing.sent_timestamp < timestamp);
+        signing.map(|signing| signing.sent_timestamp = timestamp).is_some()
     }
 
     fn decode_frame(&mut self, frame: &MAVLinkMessageRaw) -> Result<Received, Rejection> {
@@ -122,6 +132,7 @@ impl Codec {
             signature_timestamp,
             sequence: frame.sequence(),
             command: decode_command(frame),
+            echo: decode_echo(frame),
         })
     }
 
@@ -156,6 +167,40 @@ impl Codec {
         }
         frame
     }
+}
+
+/// Returns the length of the frame that starts `bytes`, and its message ID.
+fn parse_header(bytes: &[u8]) -> Option<(usize, u32)> {
+    match *bytes {
+        [mavlink::MAV_STX, payload_length, _, _, _, id, ..] => Some((usize::from(payload_length) + 8, id.into())),
+        [mavlink::MAV_STX_V2, payload_length, flags, _, _, _, _, low, middle, high, ..] => {
+            let signature_length = if flags & mavlink::consts::v2::IFLAG_SIGNED == 0 { 0 } else { 13 };
+            Some((usize::from(payload_length) + 12 + signature_length, u32::from_le_bytes([low, middle, high, 0])))
+        }
+        _ => None,
+    }
+}
+
+/// The crate's reader looks for frames inside a message of another dialect, whose checksum it can't verify. A false start
+/// there would hide the frames that follow, so such a message is skipped by its length.
+fn split_datagram(mut bytes: &[u8]) -> Vec<MAVLinkMessageRaw> {
+    let mut frames = Vec::new();
+    while !bytes.is_empty() {
+        let mut skipped_length = 1;
+        if let Some((length, message_id)) = parse_header(bytes)
+            && let Some((candidate, rest)) = bytes.split_at_checked(length)
+        {
+            let frame = MavlinkReader::with_capacity(length, candidate).read_any_raw_message::<MavMessage>().ok();
+            let frame = frame.filter(|frame| frame.payload().len() == usize::from(candidate[1]));
+            let is_foreign = MavMessage::default_message_from_id(message_id).is_none();
+            if frame.is_some() || (is_foreign && (rest.is_empty() || parse_header(rest).is_some())) {
+                skipped_length = length;
+            }
+            frames.extend(frame);
+        }
+        bytes = &bytes[skipped_length..];
+    }
+    frames
 }
 
 /// The crate's parser drops a command or a coordinate frame of another dialect, to which the protocol requires a reply.
@@ -214,6 +259,17 @@ mod tests {
         let mut receiver = create_codec(0, 0);
         for datagram in [encode_heartbeat(&mut Codec::new(0, None)), encode_heartbeat(&mut create_codec(1, 0))] {
             assert_eq!(decode_timestamp(&mut receiver, &datagram), Err(Rejection::Unauthenticated));
+        }
+    }
+
+    #[test]
+    fn message_of_another_dialect_neither_hides_a_frame_nor_yields_its_payload() {
+        let mut codec = Codec::new(0, None);
+        let frame = encode_heartbeat(&mut codec);
+        for payload in [&[1, mavlink::MAV_STX_V2, 200, 0][..], &frame] {
+            // AHRS2 of the dialect `ardupilotmega`.
+            let header = [mavlink::MAV_STX_V2, payload.len() as u8, 0, 0, 0, 1, 1, 178, 0, 0];
+            assert_eq!(codec.decode_datagram(&[&header, payload, &[0, 0], &frame].concat()).len(), 1);
         }
     }
 

@@ -3,30 +3,41 @@
 mod addressing;
 mod attempts;
 mod backlog;
+mod call_store;
+mod calls;
 mod codec;
 mod commands;
 mod port;
+mod queue;
 mod request;
+mod round_trips;
 mod socket;
 mod telemetry;
+#[cfg(test)]
+mod tests;
 mod transactions;
 
 use std::net::{IpAddr, SocketAddr};
 use std::ops::Range;
 use std::path::Path;
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
+use gerrow_runtime::print_warning;
 
 use self::addressing::SYSTEM_ID_COUNT;
 use self::attempts::AttemptStore;
+pub use self::attempts::is_attempt_id;
 use self::codec::{Codec, Signing};
 use self::commands::Commander;
 use self::port::Port;
+use crate::operators::Authenticator;
 use crate::{Gateway, InvalidSettings};
 
 /// Binds one UDP port for each aircraft and spawns the adapter's tasks. It is called inside the Tokio runtime.
 pub fn start_adapter(
     gateway: Gateway,
+    authenticator: &Arc<Authenticator>,
     data_directory: &Path,
     listen_ip: IpAddr,
     base_port: u16,
@@ -44,6 +55,11 @@ pub fn start_adapter(
             "MAVLink system IDs repeat after {SYSTEM_ID_COUNT} aircraft, so several gateways require a signing key"
         ))
     );
+    if signing_key.is_none() && authenticator.requires_token() {
+        print_warning!(
+            "gateway: operator tokens are required and MAVLink has no signing key, so it gets only telemetry"
+        );
+    }
     for aircraft in start..end {
         let port_number = u16::try_from(u64::from(base_port) + u64::from(aircraft)).with_context(|| {
             InvalidSettings(format!("the MAVLink base port {base_port} plus aircraft {aircraft} exceeds 65535"))
@@ -60,7 +76,7 @@ pub fn start_adapter(
         let id_index = aircraft % SYSTEM_ID_COUNT;
         let is_ambiguous = signing.is_none() && id_index + SYSTEM_ID_COUNT < end;
         let commander = Commander { gateway: gateway.clone(), aircraft, attempts };
-        let port = Port::new(commander, socket, Codec::new(aircraft, signing), is_ambiguous);
+        let port = Port::new(commander, socket, Codec::new(aircraft, signing), authenticator, is_ambiguous);
         tokio::spawn(port.serve_clients());
     }
     Ok(())

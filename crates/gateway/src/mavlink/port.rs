@@ -4,23 +4,29 @@
 //! blocking calls.
 
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use mavlink::MAVLinkV2MessageRaw;
 use mavlink::dialects::common::{MavMessage, MavResult, MavSeverity};
-use tokio::net::UdpSocket;
+use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
+use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior};
 
-use super::addressing::check_single_receiver;
-use super::backlog::Backlog;
+use super::call_store::CallStore;
+use super::calls::{Frame, Reception};
 use super::codec::{Codec, Received, Rejection};
 use super::commands::{Commander, Progress};
-use super::request::{Denial, Request, parse_request};
-use super::socket::{Arrival, receive_datagram};
+use super::queue::{Job, Queue};
+use super::request::{Request, SIGNATURE_REQUIRED, UNSUPPORTED, is_setpoint_command, parse_request};
+use super::round_trips::{RoundTrips, create_ping};
+use super::socket::{Arrival, Socket, receive_datagram};
 use super::telemetry::{create_heartbeat, create_state_messages, create_status_text};
-use super::transactions::{Call, Caller, Disposition, Reply, Transactions};
-use crate::api::{AircraftDetail, ApiError};
+use super::transactions::{Caller, Reply, Transactions};
+use crate::Gateway;
+use crate::api::AircraftDetail;
+use crate::operators::Authenticator;
 
 const MAX_DATAGRAM_BYTES: usize = 2048;
 const MAX_CLIENT_COUNT: usize = 16;
@@ -30,38 +36,71 @@ const TELEMETRY_PERIODS_PER_HEARTBEAT: u64 = 5;
 
 struct Client {
     address: SocketAddr,
+    first_arrival_time: SystemTime,
     last_message_time: Instant,
+    round_trips: RoundTrips,
     /// Clients count gaps in this number as loss, so it is not shared between them.
     sequence: u8,
 }
 
+/// The end of a transaction.
+struct Completion {
+    number: u64,
+    reply: Option<Reply>,
+    /// For a frame whose signature timestamp is too low: its source, and the timestamp that it had to exceed.
+    replay: Option<(SocketAddr, u64)>,
+}
+
+/// Its task never waits for the journal, so that telemetry goes on and the socket's buffer stays empty.
 pub struct Port {
-    commander: Commander,
-    socket: UdpSocket,
+    gateway: Gateway,
+    aircraft: u32,
+    receiver_id: u32,
+    socket: Socket,
     codec: Codec,
-    /// Whether a message for this aircraft is valid for another one too.
-    is_ambiguous: bool,
+    /// `None` with signing.
+    authenticator: Option<Arc<Authenticator>>,
     clients: Vec<Client>,
     transactions: Transactions,
-    backlog: Backlog,
-    /// By the number of their transaction.
-    replies: JoinSet<(u64, Reply)>,
+    setpoint_store: CallStore,
+    action_store: CallStore,
+    jobs: UnboundedSender<Job>,
+    completions: JoinSet<Completion>,
     reported_frame: Option<u64>,
     telemetry_count: u64,
     status_text_id: u16,
 }
 
+fn generate_id() -> u64 {
+    getrandom::u64().expect("the kernel provides random numbers")
+}
+
 impl Port {
-    pub fn new(commander: Commander, socket: UdpSocket, codec: Codec, is_ambiguous: bool) -> Self {
+    /// Spawns the tasks that store and start the port's requests.
+    pub fn new(
+        commander: Commander,
+        socket: Socket,
+        codec: Codec,
+        authenticator: &Arc<Authenticator>,
+        is_ambiguous: bool,
+    ) -> Self {
+        let (gateway, aircraft) = (commander.gateway.clone(), commander.aircraft);
+        let authenticator = (!codec.is_signing()).then(|| authenticator.clone());
+        let (jobs, receiver) = unbounded_channel();
+        tokio::spawn(Queue::new(commander, authenticator.clone(), is_ambiguous).start_jobs(receiver));
         Self {
-            commander,
+            setpoint_store: CallStore::start_task(gateway.clone(), aircraft, "setpoints"),
+            action_store: CallStore::start_task(gateway.clone(), aircraft, "actions"),
+            gateway,
+            aircraft,
+            receiver_id: generate_id() as u32,
             socket,
             codec,
-            is_ambiguous,
+            authenticator,
             clients: Vec::new(),
             transactions: Transactions::default(),
-            backlog: Backlog::default(),
-            replies: JoinSet::new(),
+            jobs,
+            completions: JoinSet::new(),
             reported_frame: None,
             telemetry_count: 0,
             status_text_id: 0,
@@ -76,24 +115,20 @@ impl Port {
         loop {
             tokio::select! {
                 result = receive_datagram(&self.socket, &mut buffer) => if let Ok((length, arrival)) = result {
-                    self.handle_datagram(&buffer[..length], arrival).await;
+                    self.handle_datagram(&buffer[..length], arrival);
                 },
-                Some(Ok((number, reply))) = self.replies.join_next() => {
-                    for (caller, reply) in self.transactions.finish_transaction(number, reply, SystemTime::now()) {
-                        self.send_reply(caller, reply);
-                    }
-                }
+                Some(Ok(completion)) = self.completions.join_next() => self.finish_transaction(completion),
                 _ = telemetry_timer.tick(), if !self.clients.is_empty() => self.send_telemetry(),
             }
         }
     }
 
-    async fn handle_datagram(&mut self, datagram: &[u8], arrival: Arrival) {
+    fn handle_datagram(&mut self, datagram: &[u8], arrival: Arrival) {
         for result in self.codec.decode_datagram(datagram) {
             match result {
                 Ok(received) => {
-                    self.register_client(arrival.address);
-                    self.handle_message(received, arrival).await;
+                    let client_index = self.register_client(arrival);
+                    self.handle_message(received, arrival, client_index);
                 }
                 // A client advances its timestamp to that of any signed message, so its retry is accepted.
                 Err(Rejection::StaleTimestamp) => self.send_heartbeat(arrival.address),
@@ -102,59 +137,86 @@ impl Port {
         }
     }
 
-    fn register_client(&mut self, address: SocketAddr) {
+    /// Returns the client's index.
+    fn register_client(&mut self, Arrival { address, time }: Arrival) -> usize {
         let last_message_time = Instant::now();
-        if let Some(client) = self.clients.iter_mut().find(|client| client.address == address) {
-            client.last_message_time = last_message_time;
-            return;
+        if let Some(index) = self.clients.iter().position(|client| client.address == address) {
+            self.clients[index].last_message_time = last_message_time;
+            return index;
         }
         self.clients.sort_by_key(|client| std::cmp::Reverse(client.last_message_time));
         self.clients.truncate(MAX_CLIENT_COUNT - 1);
-        self.clients.push(Client { address, last_message_time, sequence: 0 });
+        let round_trips = RoundTrips::default();
+        self.clients.push(Client { address, first_arrival_time: time, last_message_time, round_trips, sequence: 0 });
         self.send_heartbeat(address);
+        self.send_messages(address, &[create_ping(self.receiver_id)]);
+        self.clients.len() - 1
     }
 
-    async fn handle_message(&mut self, received: Received, arrival: Arrival) {
-        let Received { system_id, component_id, signature_timestamp, sequence, command: Some(message) } = received
-        else {
-            return;
+    fn handle_message(&mut self, received: Received, Arrival { address, time }: Arrival, client_index: usize) {
+        let Received { system_id, component_id, signature_timestamp, sequence, command, echo } = received;
+        let client = &mut self.clients[client_index];
+        if let Some(echo) = echo.filter(|echo| echo.receiver_id == self.receiver_id) {
+            client.round_trips.add_sample(echo, time);
+        }
+        let Some(message) = command else { return };
+        let Some(request) = parse_request(&message, self.aircraft) else { return };
+        let (command, digest, confirmation) = (message.command, message.compute_digest(), message.confirmation);
+        let caller = Caller { address, system_id, component_id, command };
+        // Every call of this `MAV_CMD` gets the same result, so a surplus acknowledgement is harmless.
+        if request == Err(UNSUPPORTED) {
+            return self.send_reply(caller, UNSUPPORTED.into());
+        }
+        let (round_trip_time, link_start_time) = (client.round_trips.estimate_upper_bound(), client.first_arrival_time);
+        let precedes_acknowledgement = self.transactions.was_unacknowledged(caller, digest, time - round_trip_time);
+        let Some(number) = self.transactions.start_transaction(caller, digest) else { return };
+        if self.authenticator.as_ref().is_some_and(|authenticator| authenticator.requires_token()) {
+            return self.finish_transaction(Completion {
+                number,
+                reply: Some(SIGNATURE_REQUIRED.into()),
+                replay: None,
+            });
+        }
+        let (id, receiver_id) = (generate_id(), self.receiver_id);
+        let frame = Frame { id, receiver_id, address, command, digest, sequence, confirmation, arrival_time: time };
+        let is_setpoint = matches!(request, Ok(Request::Setpoint { .. }));
+        let reception = Reception {
+            frame,
+            is_setpoint,
+            signature_timestamp,
+            issue_time: time,
+            link_start_time,
+            round_trip_time,
+            precedes_acknowledgement,
         };
-        let Some(request) = parse_request(&message, self.commander.aircraft) else { return };
-        let call = Call {
-            caller: Caller { address: arrival.address, system_id, component_id, command: message.command },
-            request: request.ok(),
-            sequence,
-            confirmation: message.confirmation,
-            arrival_time: arrival.time,
-        };
-        let progress = match (self.transactions.classify_call(&call), request) {
-            (Disposition::Ignore, _) => return,
-            (Disposition::Answer(reply), _) => Progress::Finished(reply),
-            (Disposition::Execute, Err(Denial(result, reason))) => Progress::Finished(Reply::new(result, reason)),
-            (Disposition::Execute, Ok(request)) => {
-                let result = self.start_request(&call, request, signature_timestamp).await;
-                result.unwrap_or_else(|error| Progress::Finished(error.into()))
+        let store = if is_setpoint_command(command) { &self.setpoint_store } else { &self.action_store };
+        let (verdict, (progress, started)) = (store.add_frame(caller, reception), oneshot::channel());
+        let _ = self.jobs.send(Job { caller, frame, request, read_time: Instant::now(), verdict, progress });
+        let (gateway, store) = (self.gateway.clone(), store.clone());
+        self.completions.spawn(async move {
+            let progress = started.await.unwrap_or(Progress::Ignored);
+            let replay = if let Progress::Replayed(timestamp) = progress { Some((address, timestamp)) } else { None };
+            let mut reply = progress.wait_for_reply(&gateway).await;
+            if let Some(Reply { result: result @ Some(_), .. }) = &mut reply {
+                match store.claim_acknowledgement(caller, id).await {
+                    Ok(false) => reply = None,
+                    // Another replica may have acknowledged a retransmission.
+                    Err(_) if gateway.get_group().is_replicated() => *result = None,
+                    Ok(true) | Err(_) => {}
+                }
             }
-        };
-        let number = self.transactions.start_transaction(call);
-        let reply = progress.wait_for_reply(self.commander.gateway.clone());
-        self.replies.spawn(async move { (number, reply.await) });
+            Completion { number, reply, replay }
+        });
     }
 
-    async fn start_request(
-        &mut self,
-        call: &Call,
-        request: Request,
-        timestamp: Option<u64>,
-    ) -> Result<Progress, ApiError> {
-        let is_setpoint = matches!(request, Request::Setpoint { .. });
-        if is_setpoint && !self.backlog.try_admit_setpoint(call.arrival_time, SystemTime::now()) {
-            return Err(ApiError::Overloaded("setpoints arrive faster than they are stored".into()));
+    fn finish_transaction(&mut self, Completion { number, reply, replay }: Completion) {
+        // Another replica or an earlier boot has accepted that timestamp, so the client could not learn it from this one.
+        if let Some((address, _)) = replay.filter(|&(_, timestamp)| self.codec.advance_timestamp(timestamp)) {
+            self.send_heartbeat(address);
         }
-        if self.is_ambiguous {
-            check_single_receiver(&self.commander.gateway, self.commander.aircraft, call, request).await?;
+        for (caller, reply) in self.transactions.finish_transaction(number, reply, SystemTime::now()) {
+            self.send_reply(caller, reply);
         }
-        self.commander.start_request(call, request, timestamp).await
     }
 
     fn send_reply(&mut self, caller: Caller, Reply { result, text }: Reply) {
@@ -172,7 +234,7 @@ impl Port {
     }
 
     fn get_aircraft(&self) -> Option<AircraftDetail> {
-        self.commander.gateway.get_aircraft_detail(self.commander.aircraft).ok()
+        self.gateway.get_aircraft_detail(self.aircraft).ok()
     }
 
     fn send_heartbeat(&mut self, address: SocketAddr) {
@@ -186,6 +248,7 @@ impl Port {
         self.telemetry_count += 1;
         if self.telemetry_count.is_multiple_of(TELEMETRY_PERIODS_PER_HEARTBEAT) {
             messages.extend(create_heartbeat(&aircraft));
+            messages.push(create_ping(self.receiver_id));
         }
         if std::mem::replace(&mut self.reported_frame, aircraft.sample_frame) != aircraft.sample_frame {
             messages.extend(create_state_messages(&aircraft));
@@ -207,6 +270,6 @@ impl Port {
             client.sequence
         });
         // A failed send is datagram loss, which clients recover from by retrying.
-        let _ = self.socket.try_send_to(encode_frame(&mut self.codec, sequence).raw_bytes(), address);
+        let _ = self.socket.get_ref().send_to(encode_frame(&mut self.codec, sequence).raw_bytes(), address);
     }
 }

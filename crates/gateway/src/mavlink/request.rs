@@ -21,7 +21,16 @@ const PARAMETER_COUNTS: [(MavCmd, usize); 8] = [
     (MavCmd::MAV_CMD_USER_2, 2),
 ];
 
-const UNSUPPORTED: Denial = Denial(MavResult::MAV_RESULT_UNSUPPORTED, "");
+/// How many of the first entries of [`PARAMETER_COUNTS`] are setpoints.
+const SETPOINT_COMMAND_COUNT: usize = 4;
+/// The index of `CommandAction::CutFuelValve` in `CommandAction::NON_REPEATABLE`.
+const FUEL_CUT_INDEX: usize = 2;
+
+pub const UNSUPPORTED: Denial = Denial(MavResult::MAV_RESULT_UNSUPPORTED, "");
+pub const SIGNATURE_REQUIRED: Denial = Denial(
+    MavResult::MAV_RESULT_DENIED,
+    "this gateway requires operator tokens, so MAVLink commands need a signing key",
+);
 
 /// `MAV_FRAME_GLOBAL` and its older synonym `MAV_FRAME_GLOBAL_INT`.
 const MEAN_SEA_LEVEL_FRAMES: [f32; 2] = [0.0, 5.0];
@@ -37,12 +46,37 @@ pub struct CommandMessage {
     pub parameters: [f32; 7],
 }
 
+impl CommandMessage {
+    /// Covers all that a retransmission leaves unchanged.
+    pub fn compute_digest(&self) -> u64 {
+        let mut hasher = blake3::Hasher::new();
+        hasher.update(&[self.target_system, self.target_component, self.coordinate_frame]);
+        hasher.update(&self.command.to_le_bytes()).update(self.parameters.map(f32::to_le_bytes).as_flattened());
+        u64::from_le_bytes(hasher.finalize().as_bytes().as_chunks().0[0])
+    }
+}
+
+pub fn is_setpoint_command(number: u16) -> bool {
+    PARAMETER_COUNTS[..SETPOINT_COMMAND_COUNT].iter().any(|&(command, _)| command as u16 == number)
+}
+
 /// `action_index` is an index of `CommandAction::NON_REPEATABLE`.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Request {
     Setpoint { action: CommandAction, value: f32 },
     NonRepeatable { action_index: usize },
     Rearm { action_index: usize, attempt_number: u32 },
+}
+
+impl Request {
+    pub fn is_fuel_cut(self) -> bool {
+        self == Self::NonRepeatable { action_index: FUEL_CUT_INDEX }
+    }
+
+    /// Returns whether this is a fuel cut or its re-arm.
+    pub fn concerns_fuel_cut(self) -> bool {
+        self.is_fuel_cut() || matches!(self, Self::Rearm { action_index: FUEL_CUT_INDEX, .. })
+    }
 }
 
 /// The result to acknowledge and its reason, which is empty if the result says it all.
@@ -72,9 +106,12 @@ fn is_unset(value: f32) -> bool {
 fn translate_command(command: MavCmd, frame: f32, parameters: [f32; 7]) -> Result<Request, Denial> {
     let [param1, param2, param3, param4, latitude, longitude, altitude] = parameters;
     let has_only_param1 = [param2, param3, param4].into_iter().all(is_unset);
-    let create_setpoint = |action, value| Request::Setpoint { action, value };
+    let create_setpoint = |action, value: f32| {
+        require_condition(value.is_finite(), "the value must be a finite number")?;
+        Ok(Request::Setpoint { action, value })
+    };
     let create_altitude = |frame, value| match MEAN_SEA_LEVEL_FRAMES.contains(&frame) {
-        true => Ok(create_setpoint(CommandAction::SetAltitude, value)),
+        true => create_setpoint(CommandAction::SetAltitude, value),
         false => Err(Denial(MavResult::MAV_RESULT_COMMAND_UNSUPPORTED_MAV_FRAME, "expected MAV_FRAME_GLOBAL")),
     };
     match command {
@@ -91,12 +128,12 @@ fn translate_command(command: MavCmd, frame: f32, parameters: [f32; 7]) -> Resul
         }
         MavCmd::MAV_CMD_CONDITION_YAW => {
             require_condition(has_only_param1, "rate, direction and relative must be 0")?;
-            Ok(create_setpoint(CommandAction::SetHeading, param1))
+            create_setpoint(CommandAction::SetHeading, param1)
         }
         MavCmd::MAV_CMD_DO_CHANGE_SPEED => {
             require_condition(param1 == 0.0, "speed type must be 0 (airspeed)")?;
             require_condition(is_unset(param3) || [-1.0, -2.0].contains(&param3), "throttle must be -1 (no change)")?;
-            Ok(create_setpoint(CommandAction::SetAirspeed, param2))
+            create_setpoint(CommandAction::SetAirspeed, param2)
         }
         MavCmd::MAV_CMD_DO_GRIPPER => {
             // GRIPPER_ACTION_RELEASE is 0 and gripper 0 means all, so a zeroed message would release the cargo.
@@ -111,7 +148,7 @@ fn translate_command(command: MavCmd, frame: f32, parameters: [f32; 7]) -> Resul
         }
         MavCmd::MAV_CMD_USER_1 => {
             require_condition(param1 == 1.0, "param1 must be 1 to cut the fuel valve")?;
-            Ok(Request::NonRepeatable { action_index: 2 })
+            Ok(Request::NonRepeatable { action_index: FUEL_CUT_INDEX })
         }
         MavCmd::MAV_CMD_USER_2 => {
             let action_index = [1.0, 2.0, 3.0].iter().position(|&number| number == param1);
@@ -129,4 +166,25 @@ fn deny_request(reason: &'static str) -> Denial {
 
 fn require_condition(condition: bool, reason: &'static str) -> Result<(), Denial> {
     if condition { Ok(()) } else { Err(deny_request(reason)) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn setpoint_that_is_not_finite_is_denied() {
+        for value in [f32::NAN, f32::INFINITY] {
+            for (command, parameters) in [
+                (MavCmd::MAV_CMD_DO_REPOSITION, [-1.0, 1.0, 0.0, 0.0, f32::NAN, f32::NAN, value]),
+                (MavCmd::MAV_CMD_DO_CHANGE_SPEED, [0.0, value, -1.0, 0.0, 0.0, 0.0, 0.0]),
+                (MavCmd::MAV_CMD_DO_CHANGE_ALTITUDE, [value, 5.0, 0.0, 0.0, 0.0, 0.0, 0.0]),
+            ] {
+                assert_eq!(
+                    translate_command(command, 0.0, parameters),
+                    Err(deny_request("the value must be a finite number"))
+                );
+            }
+        }
+    }
 }

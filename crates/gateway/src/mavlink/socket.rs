@@ -6,11 +6,14 @@ use std::net::SocketAddr;
 use std::os::fd::AsRawFd;
 use std::time::{Duration, SystemTime};
 
+use gerrow_runtime::DatagramSocket;
 use nix::sys::socket::sockopt::ReceiveTimestampns;
 use nix::sys::socket::{ControlMessageOwned, MsgFlags, SockaddrStorage, recvmsg, setsockopt};
 use nix::sys::time::TimeSpec;
 use tokio::io::Interest;
-use tokio::net::UdpSocket;
+use tokio::io::unix::AsyncFd;
+
+pub type Socket = AsyncFd<DatagramSocket>;
 
 #[derive(Clone, Copy)]
 pub struct Arrival {
@@ -18,16 +21,17 @@ pub struct Arrival {
     pub time: SystemTime,
 }
 
-pub fn bind_socket(address: SocketAddr) -> io::Result<UdpSocket> {
+#[expect(deprecated, reason = "the replacement is unsafe, and a `DatagramSocket` owns its descriptor for life")]
+pub fn bind_socket(address: SocketAddr) -> io::Result<Socket> {
     let socket = std::net::UdpSocket::bind(address)?;
     setsockopt(&socket, ReceiveTimestampns, &true)?;
     socket.set_nonblocking(true)?;
-    socket.try_into()
+    AsyncFd::with_interest(socket.into(), Interest::READABLE)
 }
 
 /// Returns the length of the datagram too.
-pub async fn receive_datagram(socket: &UdpSocket, buffer: &mut [u8]) -> io::Result<(usize, Arrival)> {
-    let try_receive = || {
+pub async fn receive_datagram(socket: &Socket, buffer: &mut [u8]) -> io::Result<(usize, Arrival)> {
+    let try_receive = |socket: &DatagramSocket| {
         let (mut buffers, mut control) = ([IoSliceMut::new(buffer)], nix::cmsg_space!(TimeSpec));
         let message =
             recvmsg::<SockaddrStorage>(socket.as_raw_fd(), &mut buffers, Some(&mut control), MsgFlags::empty())?;

@@ -2,20 +2,21 @@
 //!
 //! A `COMMAND_ACK` names only the `MAV_CMD`, so a client matches it to a command by order alone.
 
+use std::collections::VecDeque;
 use std::net::SocketAddr;
-use std::time::{Duration, SystemTime};
+use std::time::SystemTime;
 
 use mavlink::dialects::common::MavResult;
 
-use super::request::Request;
+use super::request::is_setpoint_command;
 
-/// How long after its reply a command is remembered.
-pub const RETRANSMISSION_WINDOW: Duration = Duration::from_secs(5);
-/// The sequence number of a frame wraps at 256, so it identifies a duplicate among a caller's last commands only.
-const MAX_DUPLICATE_DISTANCE: usize = 16;
-const MAX_TRANSACTIONS: usize = 4096;
-/// Four times what executes within the window. It leaves room for a fuel cut, which is another caller.
-const MAX_CALLER_TRANSACTIONS: usize = 1024;
+/// Of one `MAV_CMD`, so that no flood of others leaves a fuel cut without a slot.
+const MAX_SETPOINT_TRANSACTIONS: usize = 4096;
+/// Fewer, since a fuel cut's frame is committed after these.
+const MAX_OTHER_TRANSACTIONS: usize = 256;
+/// One caller gets this fraction of the slots.
+const CALLER_SHARE_DIVISOR: usize = 4;
+const MAX_ACKNOWLEDGED_COUNT: usize = 64;
 
 /// What an acknowledgement must name to reach the call that waits for it.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -27,16 +28,10 @@ pub struct Caller {
     pub command: u16,
 }
 
-/// One received `COMMAND_LONG` or `COMMAND_INT`.
-#[derive(Clone, Copy)]
-pub struct Call {
-    pub caller: Caller,
-    /// `None` if it is invalid.
-    pub request: Option<Request>,
-    pub sequence: u8,
-    /// Above 0 in a retransmission. `COMMAND_INT` has none, and MAVSDK leaves it at 0.
-    pub confirmation: u8,
-    pub arrival_time: SystemTime,
+impl Caller {
+    pub fn format_sender(&self) -> String {
+        format!("{}/{}", self.system_id, self.component_id)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -52,84 +47,88 @@ impl Reply {
     }
 }
 
-/// What to do with a call.
-#[derive(Debug, PartialEq)]
-pub enum Disposition {
-    Execute,
-    /// An acknowledgement that its sender has not yet seen answers it, or the table is full and it will be retried.
-    Ignore,
-    Answer(Reply),
-}
-
 struct Transaction {
     number: u64,
-    call: Call,
+    caller: Caller,
+    digest: u64,
+    is_finished: bool,
     reply: Option<Reply>,
-    reply_time: Option<SystemTime>,
     /// It waited behind a command that got no acknowledgement, for which the client would take its own.
     follows_unknown: bool,
 }
 
 #[derive(Default)]
 pub struct Transactions {
-    /// Oldest first.
+    /// Those whose reply has not been sent, oldest first.
     entries: Vec<Transaction>,
+    /// The digest and the time of the latest acknowledgements, newest first.
+    acknowledged: VecDeque<(Caller, u64, SystemTime)>,
     last_number: u64,
 }
 
 impl Transactions {
-    pub fn classify_call(&mut self, call: &Call) -> Disposition {
-        self.entries
-            .retain(|entry| entry.reply_time.is_none_or(|time| call.arrival_time < time + RETRANSMISSION_WINDOW));
-        let earlier = self.entries.iter().rev().filter(|entry| entry.call.caller == call.caller);
-        if self.entries.len() >= MAX_TRANSACTIONS || earlier.clone().count() >= MAX_CALLER_TRANSACTIONS {
-            return Disposition::Ignore;
-        }
-        let mut candidates = earlier.take(MAX_DUPLICATE_DISTANCE).enumerate().filter(|_| call.request.is_some());
-        let Some((distance, original)) = candidates.find(|(_, entry)| entry.call.request == call.request) else {
-            return Disposition::Execute;
-        };
-        if distance == 0 && original.reply_time.is_none_or(|time| call.arrival_time < time) {
-            return Disposition::Ignore;
-        }
-        // The other requests have the same command ID each time. The third of the setpoints A, B, A is a new command.
-        let is_repeat = call.confirmation > 0 || call.sequence == original.call.sequence;
-        if !is_repeat || !matches!(call.request, Some(Request::Setpoint { .. })) {
-            return Disposition::Execute;
-        }
-        match &original.reply {
-            Some(reply) if distance == 0 => Disposition::Answer(reply.clone()),
-            _ if call.sequence == original.call.sequence || original.reply_time.is_none() => Disposition::Ignore,
-            // It repeats either the first A, which must not undo B, or a lost second A, which has not executed.
-            _ => Disposition::Answer(Reply::new(
-                MavResult::MAV_RESULT_TEMPORARILY_REJECTED,
-                "a later command superseded it; send it again with confirmation 0",
-            )),
+    /// Returns whether the caller's latest frame had `digest`, and its acknowledgement had not been sent at `time`.
+    pub fn was_unacknowledged(&self, caller: Caller, digest: u64, time: SystemTime) -> bool {
+        match self.entries.iter().rfind(|entry| entry.caller == caller) {
+            Some(entry) => entry.digest == digest,
+            None => {
+                let latest = self.acknowledged.iter().find(|&&(other, ..)| other == caller);
+                latest.is_some_and(|&(_, other, sent_time)| {
+                    other == digest && (time..=SystemTime::now()).contains(&sent_time)
+                })
+            }
         }
     }
 
-    /// Returns the number by which the transaction is finished.
-    pub fn start_transaction(&mut self, call: Call) -> u64 {
+    /// Returns the number by which the transaction is finished, or `None` if the table is full.
+    pub fn start_transaction(&mut self, caller: Caller, digest: u64) -> Option<u64> {
+        let limit =
+            if is_setpoint_command(caller.command) { MAX_SETPOINT_TRANSACTIONS } else { MAX_OTHER_TRANSACTIONS };
+        let others = self.entries.iter().filter(|entry| entry.caller.command == caller.command);
+        if others.clone().count() >= limit
+            || others.filter(|entry| entry.caller == caller).count() >= limit / CALLER_SHARE_DIVISOR
+        {
+            return None;
+        }
         self.last_number += 1;
         let number = self.last_number;
-        self.entries.push(Transaction { number, call, reply: None, reply_time: None, follows_unknown: false });
-        number
+        self.entries.push(Transaction {
+            number,
+            caller,
+            digest,
+            is_finished: false,
+            reply: None,
+            follows_unknown: false,
+        });
+        Some(number)
     }
 
-    /// Returns the replies that can now be sent, in order.
-    pub fn finish_transaction(&mut self, number: u64, reply: Reply, now: SystemTime) -> Vec<(Caller, Reply)> {
+    /// Returns the replies that can now be sent, in order. `reply` is `None` for a frame that another one's answers.
+    pub fn finish_transaction(&mut self, number: u64, reply: Option<Reply>, now: SystemTime) -> Vec<(Caller, Reply)> {
         let Some(finished) = self.entries.iter_mut().rfind(|entry| entry.number == number) else { return Vec::new() };
-        finished.reply = Some(reply);
-        let caller = finished.call.caller;
-        let (mut replies, mut is_blocked, mut has_unknown) = (Vec::new(), false, false);
-        for entry in self.entries.iter_mut().filter(|entry| entry.call.caller == caller && entry.reply_time.is_none()) {
-            entry.follows_unknown |= has_unknown;
-            is_blocked |= entry.reply.is_none();
-            if let Some(Reply { result, text }) = entry.reply.clone().filter(|_| !is_blocked) {
-                entry.reply_time = Some(now);
-                has_unknown |= result.is_none();
-                replies.push((caller, Reply { result: result.filter(|_| !entry.follows_unknown), text }));
+        (finished.is_finished, finished.reply) = (true, reply);
+        let (caller, mut replies) = (finished.caller, Vec::new());
+        while let Some(index) = self.entries.iter().position(|entry| entry.caller == caller)
+            && self.entries[index].is_finished
+        {
+            let Transaction { digest, reply, follows_unknown, .. } = self.entries.remove(index);
+            let Some(Reply { result, text }) = reply else { continue };
+            let result = result.filter(|_| !follows_unknown);
+            // The frames with an equal digest that follow directly are its retransmissions.
+            let mut is_retransmission = true;
+            self.entries.retain_mut(|entry| {
+                if entry.caller != caller {
+                    return true;
+                }
+                is_retransmission &= entry.digest == digest;
+                entry.follows_unknown |= result.is_none() && !follows_unknown && !is_retransmission;
+                !(is_retransmission && result.is_some())
+            });
+            if result.is_some() {
+                self.acknowledged.push_front((caller, digest, now));
+                self.acknowledged.truncate(MAX_ACKNOWLEDGED_COUNT);
             }
+            replies.push((caller, Reply { result, text }));
         }
         replies
     }
@@ -137,51 +136,46 @@ impl Transactions {
 
 #[cfg(test)]
 mod tests {
-    use gerrow_record::CommandAction;
+    use mavlink::dialects::common::MavCmd;
 
     use super::*;
 
     const ACCEPTED: MavResult = MavResult::MAV_RESULT_ACCEPTED;
+    const NOW: SystemTime = SystemTime::UNIX_EPOCH;
 
-    fn create_time(time_ms: u8) -> SystemTime {
-        SystemTime::UNIX_EPOCH + Duration::from_millis(time_ms.into())
-    }
-
-    /// The frame with the number `sequence` arrives at that millisecond.
-    fn create_call(value: f32, sequence: u8, confirmation: u8) -> Call {
-        Call {
-            caller: Caller { address: ([127, 0, 0, 1], 1).into(), system_id: 255, component_id: 0, command: 186 },
-            request: Some(Request::Setpoint { action: CommandAction::SetAltitude, value }),
-            sequence,
-            confirmation,
-            arrival_time: create_time(sequence),
-        }
-    }
-
-    #[test]
-    fn retransmission_neither_executes_again_nor_undoes_a_later_command() {
-        let (mut transactions, accepted) = (Transactions::default(), Reply::new(ACCEPTED, ""));
-        let number = transactions.start_transaction(create_call(3100.0, 0, 0));
-        assert_eq!(transactions.classify_call(&create_call(3100.0, 1, 0)), Disposition::Ignore);
-        transactions.finish_transaction(number, accepted.clone(), create_time(10));
-        assert_eq!(transactions.classify_call(&create_call(3100.0, 9, 0)), Disposition::Ignore);
-        assert_eq!(transactions.classify_call(&create_call(3100.0, 11, 1)), Disposition::Answer(accepted));
-
-        transactions.start_transaction(create_call(3200.0, 12, 0));
-        let duplicate = Call { sequence: 0, ..create_call(3100.0, 13, 0) };
-        assert_eq!(transactions.classify_call(&duplicate), Disposition::Ignore);
-        let Disposition::Answer(reply) = transactions.classify_call(&create_call(3100.0, 14, 2)) else { panic!() };
-        assert_eq!(reply.result, Some(MavResult::MAV_RESULT_TEMPORARILY_REJECTED));
-        assert_eq!(transactions.classify_call(&create_call(3100.0, 15, 0)), Disposition::Execute);
-        assert_eq!(transactions.classify_call(&create_call(3300.0, 16, 1)), Disposition::Execute);
+    fn create_caller(port: u16, command: MavCmd) -> Caller {
+        Caller { address: ([127, 0, 0, 1], port).into(), system_id: 255, component_id: 0, command: command as u16 }
     }
 
     #[test]
     fn acknowledgement_is_never_taken_for_that_of_an_earlier_unknown_command() {
-        let mut transactions = Transactions::default();
-        let [first, second] = [3100.0, 3200.0].map(|value| transactions.start_transaction(create_call(value, 0, 0)));
-        transactions.finish_transaction(first, Reply { result: None, text: "unknown".into() }, create_time(1));
-        let replies = transactions.finish_transaction(second, Reply::new(ACCEPTED, "executed"), create_time(2));
+        let (mut transactions, caller) = (Transactions::default(), create_caller(1, MavCmd::MAV_CMD_CONDITION_YAW));
+        let [first, second] = [1, 2].map(|digest| transactions.start_transaction(caller, digest).unwrap());
+        transactions.finish_transaction(first, Some(Reply { result: None, text: "unknown".into() }), NOW);
+        let replies = transactions.finish_transaction(second, Some(Reply::new(ACCEPTED, "executed")), NOW);
         assert_eq!(replies[0].1, Reply { result: None, text: "executed".into() });
+    }
+
+    #[test]
+    fn retransmission_is_acknowledged_only_if_its_original_is_not() {
+        for result in [None, Some(ACCEPTED)] {
+            let (mut transactions, caller) = (Transactions::default(), create_caller(1, MavCmd::MAV_CMD_CONDITION_YAW));
+            let [first, second] = [1, 1].map(|digest| transactions.start_transaction(caller, digest).unwrap());
+            let mut replies = transactions.finish_transaction(first, Some(Reply { result, text: String::new() }), NOW);
+            replies.extend(transactions.finish_transaction(second, Some(Reply::new(ACCEPTED, "")), NOW));
+            assert_eq!(replies.iter().filter(|(_, reply)| reply.result.is_some()).count(), 1);
+        }
+    }
+
+    #[test]
+    fn flood_of_other_commands_leaves_a_slot_for_a_fuel_cut() {
+        let mut transactions = Transactions::default();
+        for command in [MavCmd::MAV_CMD_CONDITION_YAW, MavCmd::MAV_CMD_DO_GRIPPER] {
+            for port in 1..=5 {
+                while transactions.start_transaction(create_caller(port, command), 0).is_some() {}
+            }
+        }
+        assert_eq!(transactions.entries.len(), MAX_SETPOINT_TRANSACTIONS + MAX_OTHER_TRANSACTIONS);
+        assert!(transactions.start_transaction(create_caller(1, MavCmd::MAV_CMD_USER_1), 0).is_some());
     }
 }

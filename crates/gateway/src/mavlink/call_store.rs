@@ -1,0 +1,136 @@
+//! Keeps the [`CallLog`]s of one aircraft in the journal. What has queued up for one sender shares a commit.
+
+use std::collections::BTreeMap;
+use std::time::SystemTime;
+
+use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
+use tokio::sync::oneshot;
+
+use super::attempts::fetch_earlier_timestamps;
+use super::calls::{CallLog, Frame, MAX_FRAME_COUNT, RETENTION, Reception, Verdict, is_within};
+use super::transactions::Caller;
+use crate::Gateway;
+use crate::api::ApiError;
+
+pub type PendingVerdict = oneshot::Receiver<Result<Verdict, ApiError>>;
+
+enum Operation {
+    Add(Reception, oneshot::Sender<Result<Verdict, ApiError>>),
+    Claim { frame_id: u64, reply: oneshot::Sender<Result<bool, ApiError>> },
+}
+
+/// The queue needs no bound: each of the port's transactions has one operation in it at most.
+#[derive(Clone)]
+pub struct CallStore(UnboundedSender<(String, Operation)>);
+
+impl CallStore {
+    /// Stores with different names share no value, so a flood in one delays no commit of another.
+    pub fn start_task(gateway: Gateway, aircraft: u32, name: &str) -> Self {
+        let (sender, receiver) = unbounded_channel();
+        let key_prefix = format!("mavlink/calls-v1/{aircraft}/{name}");
+        let writer = Writer { gateway, aircraft, key_prefix, earlier_timestamps: None, unstored_frames: Vec::new() };
+        tokio::spawn(writer.perform_operations(receiver));
+        Self(sender)
+    }
+
+    pub fn add_frame(&self, caller: Caller, reception: Reception) -> PendingVerdict {
+        let (reply, verdict) = oneshot::channel();
+        let _ = self.0.send((caller.format_sender(), Operation::Add(reception, reply)));
+        verdict
+    }
+
+    /// See [`CallLog::claim_acknowledgement`].
+    pub async fn claim_acknowledgement(&self, caller: Caller, frame_id: u64) -> Result<bool, ApiError> {
+        let (reply, result) = oneshot::channel();
+        let _ = self.0.send((caller.format_sender(), Operation::Claim { frame_id, reply }));
+        result.await.unwrap_or(Ok(false))
+    }
+}
+
+struct Writer {
+    gateway: Gateway,
+    aircraft: u32,
+    key_prefix: String,
+    /// By sender. They are read with the first signed frame.
+    earlier_timestamps: Option<BTreeMap<String, u64>>,
+    /// The first frame of each call that the journal could not store, with its sender.
+    unstored_frames: Vec<(String, Frame)>,
+}
+
+impl Writer {
+    async fn perform_operations(mut self, mut receiver: UnboundedReceiver<(String, Operation)>) {
+        let mut queued = Vec::new();
+        // A larger batch would evict its own frames, and then not recognize its own result.
+        while receiver.recv_many(&mut queued, MAX_FRAME_COUNT).await > 0 {
+            while let Some((sender, _)) = queued.first() {
+                let sender = sender.clone();
+                let batch = queued.extract_if(.., |(other, _)| *other == sender).map(|(_, operation)| operation);
+                self.perform_batch(&sender, batch.collect()).await;
+            }
+        }
+    }
+
+    async fn perform_batch(&mut self, sender: &str, batch: Vec<Operation>) {
+        let (mut receptions, mut verdict_replies, mut claims) = (Vec::new(), Vec::new(), Vec::new());
+        for operation in batch {
+            match operation {
+                Operation::Add(reception, reply) => {
+                    receptions
+                        .push(Reception { issue_time: self.find_issue_time(sender, &reception.frame), ..reception });
+                    verdict_replies.push(reply);
+                }
+                Operation::Claim { frame_id, reply } => claims.push((frame_id, reply)),
+            }
+        }
+        let frame_ids: Vec<_> = claims.iter().map(|&(frame_id, _)| frame_id).collect();
+        let result = self.update_log(sender, &receptions, &frame_ids).await;
+        for (index, (Reception { frame, issue_time, .. }, reply)) in
+            receptions.into_iter().zip(verdict_replies).enumerate()
+        {
+            self.unstored_frames.retain(|(other, first)| (other.as_str(), first.digest) != (sender, frame.digest));
+            if result.is_err() {
+                self.unstored_frames.insert(0, (sender.to_owned(), Frame { arrival_time: issue_time, ..frame }));
+                self.unstored_frames.truncate(MAX_FRAME_COUNT);
+            }
+            let _ = reply.send(result.as_ref().map(|(verdicts, _)| verdicts[index]).map_err(Clone::clone));
+        }
+        for (index, (_, reply)) in claims.into_iter().enumerate() {
+            let _ = reply.send(result.as_ref().map(|(_, grants)| grants[index]).map_err(Clone::clone));
+        }
+    }
+
+    /// A retransmission must not undo a setpoint that was issued after its first frame.
+    fn find_issue_time(&self, sender: &str, frame: &Frame) -> SystemTime {
+        let is_original = |(other, first): &&(String, Frame)| {
+            (other.as_str(), first.digest) == (sender, frame.digest)
+                && frame.confirmation > 0
+                && is_within(first.arrival_time, frame.arrival_time, RETENTION)
+        };
+        self.unstored_frames.iter().find(is_original).map_or(frame.arrival_time, |(_, first)| first.arrival_time)
+    }
+
+    /// Returns the verdict on each of `receptions`, and the result of the claim for each of `frame_ids`.
+    async fn update_log(
+        &mut self,
+        sender: &str,
+        receptions: &[Reception],
+        frame_ids: &[u64],
+    ) -> Result<(Vec<Verdict>, Vec<bool>), ApiError> {
+        if self.earlier_timestamps.is_none() && receptions.iter().any(|frame| frame.signature_timestamp.is_some()) {
+            self.earlier_timestamps = Some(fetch_earlier_timestamps(&self.gateway, self.aircraft).await?);
+        }
+        let earlier_timestamp = self.earlier_timestamps.as_ref().and_then(|timestamps| timestamps.get(sender).copied());
+        let mut results = Default::default();
+        let update = |stored: Option<CallLog>| {
+            let (mut log, now) = (stored.unwrap_or_default(), SystemTime::now());
+            log.signature_timestamp = log.signature_timestamp.max(earlier_timestamp.unwrap_or(0));
+            // Claims go first, since the new frames may evict theirs.
+            let grants = frame_ids.iter().map(|&frame_id| log.claim_acknowledgement(frame_id, now)).collect();
+            results = (receptions.iter().map(|reception| log.add_frame(reception, now)).collect(), grants);
+            Ok(log)
+        };
+        let result = self.gateway.update_value(&format!("{}/{sender}", self.key_prefix), update).await;
+        // The frames may repeat a call that has executed, so no error may become a rejection.
+        result.map(|_| results).map_err(|error| ApiError::Unavailable(error.to_string()))
+    }
+}

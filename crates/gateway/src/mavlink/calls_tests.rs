@@ -1,0 +1,144 @@
+use super::*;
+
+const SETPOINT_COMMAND: u16 = MavCmd::MAV_CMD_DO_CHANGE_ALTITUDE as u16;
+
+fn create_time(time_ms: u64) -> SystemTime {
+    SystemTime::UNIX_EPOCH + Duration::from_secs(1000) + Duration::from_millis(time_ms)
+}
+
+/// A setpoint from an established link to replica 0. Its ID is `time_ms`.
+fn create_setpoint(digest: u64, sequence: u8, confirmation: u8, time_ms: u64) -> Reception {
+    let (address, arrival_time) = (([127, 0, 0, 1], 1).into(), create_time(time_ms));
+    let command = SETPOINT_COMMAND;
+    Reception {
+        frame: Frame { id: time_ms, receiver_id: 0, address, command, digest, sequence, confirmation, arrival_time },
+        is_setpoint: true,
+        signature_timestamp: None,
+        issue_time: arrival_time,
+        link_start_time: SystemTime::UNIX_EPOCH,
+        round_trip_time: Duration::ZERO,
+        precedes_acknowledgement: false,
+    }
+}
+
+fn create_action(command: MavCmd, sequence: u8, time_ms: u64) -> Reception {
+    let setpoint = create_setpoint(command as u64, sequence, 0, time_ms);
+    Reception { frame: Frame { command: command as u16, ..setpoint.frame }, is_setpoint: false, ..setpoint }
+}
+
+fn move_to_other_replica(reception: Reception) -> Reception {
+    let frame = Frame { receiver_id: 1, address: ([127, 0, 0, 1], 2).into(), ..reception.frame };
+    Reception { frame, ..reception }
+}
+
+/// Returns the ID of the call and the frame's role, or `None` if the frame is not handled.
+fn add_frame(log: &mut CallLog, reception: Reception) -> Option<(u64, Role)> {
+    let now = log.entries.iter().map(|entry| entry.frame.arrival_time).fold(reception.frame.arrival_time, Ord::max);
+    let verdict = log.add_frame(&reception, now);
+    // The next frame may reach another replica or a later boot.
+    *log = serde_json::from_str(&serde_json::to_string(log).unwrap()).unwrap();
+    let Verdict::Handle(call) = verdict else { return None };
+    assert_eq!(log.add_frame(&reception, now), verdict, "a repeated update changes the verdict");
+    Some((call.id, call.role))
+}
+
+#[test]
+fn retransmission_joins_its_call_and_a_repeated_value_starts_another() {
+    let mut log = CallLog::default();
+    assert_eq!(add_frame(&mut log, create_setpoint(3100, 0, 0, 0)), Some((0, Role::Original)));
+    assert_eq!(add_frame(&mut log, create_setpoint(3100, 1, 0, 1)), Some((0, Role::Pending)));
+    assert_eq!([0, 1, 0].map(|id| log.claim_acknowledgement(id, create_time(10))), [true, false, true]);
+    let delayed = Reception { precedes_acknowledgement: true, ..create_setpoint(3100, 2, 0, 11) };
+    assert_eq!(add_frame(&mut log, delayed), None);
+    assert_eq!(add_frame(&mut log, create_setpoint(3100, 3, 1, 12)), Some((0, Role::Acknowledged)));
+    assert!(log.claim_acknowledgement(12, create_time(13)));
+
+    assert_eq!(add_frame(&mut log, create_setpoint(3200, 4, 0, 14)), Some((14, Role::Original)));
+    assert_eq!(add_frame(&mut log, create_setpoint(3100, 0, 0, 15)), None);
+    let failover = move_to_other_replica(create_setpoint(3100, 5, 2, 16));
+    assert_eq!(add_frame(&mut log, failover), Some((0, Role::Acknowledged)));
+    assert_eq!(add_frame(&mut log, create_setpoint(3100, 6, 0, 17)), Some((17, Role::Original)));
+    assert_eq!(add_frame(&mut log, create_setpoint(3300, 7, 1, 18)), Some((18, Role::Original)));
+}
+
+#[test]
+fn call_on_several_links_gets_one_command_and_one_acknowledgement() {
+    let mut log = CallLog::default();
+    assert_eq!(add_frame(&mut log, create_setpoint(3100, 0, 0, 0)), Some((0, Role::Original)));
+    assert_eq!(add_frame(&mut log, move_to_other_replica(create_setpoint(3100, 0, 0, 1))), None);
+    assert_eq!(add_frame(&mut log, move_to_other_replica(create_setpoint(3100, 1, 0, 500))), Some((0, Role::Pending)));
+    assert_eq!([0, 500].map(|id| log.claim_acknowledgement(id, create_time(600))), [false, true]);
+    assert_eq!(add_frame(&mut log, create_setpoint(3100, 1, 0, 900)), None);
+
+    let next_run = Reception { link_start_time: create_time(1000), ..create_setpoint(3100, 1, 0, 1000) };
+    assert_eq!(add_frame(&mut log, next_run), Some((1000, Role::Original)));
+}
+
+#[test]
+fn frame_that_waited_in_a_paused_replica_is_ignored() {
+    let mut log = CallLog::default();
+    add_frame(&mut log, create_setpoint(3100, 1, 1, 500));
+    assert_eq!(add_frame(&mut log, move_to_other_replica(create_setpoint(3100, 0, 0, 0))), None);
+}
+
+#[test]
+fn retransmission_within_a_round_trip_of_the_acknowledgement_gets_no_other() {
+    let mut log = CallLog::default();
+    add_frame(&mut log, create_setpoint(3100, 0, 0, 0));
+    log.claim_acknowledgement(0, create_time(50));
+    let create_repeat = |sequence, time_ms| Reception {
+        round_trip_time: Duration::from_millis(600),
+        ..create_setpoint(3100, sequence, 0, time_ms)
+    };
+    assert_eq!(add_frame(&mut log, create_repeat(1, 500)), None);
+    assert_eq!(add_frame(&mut log, create_repeat(2, 1000)), Some((1000, Role::Original)));
+}
+
+#[test]
+fn call_that_its_client_has_given_up_gets_no_acknowledgement() {
+    for (is_retransmitted, expected) in [(false, true), (true, false)] {
+        let mut log = CallLog::default();
+        add_frame(&mut log, create_setpoint(3100, 0, 0, 0));
+        if is_retransmitted {
+            add_frame(&mut log, create_setpoint(3100, 1, 0, 500));
+        }
+        add_frame(&mut log, create_setpoint(3200, 2, 0, 2000));
+        assert_eq!([0, 2000].map(|id| log.claim_acknowledgement(id, create_time(3000))), [expected, true]);
+    }
+}
+
+#[test]
+fn retransmission_of_an_evicted_call_is_never_a_new_one() {
+    let mut log = CallLog::default();
+    for index in 0..=MAX_FRAME_COUNT as u8 {
+        add_frame(&mut log, create_setpoint(index.into(), index, 0, index.into()));
+    }
+    assert_eq!(log.entries.len(), MAX_FRAME_COUNT);
+    assert_eq!(add_frame(&mut log, move_to_other_replica(create_setpoint(0, 0, 0, 99))), None);
+    for confirmation in [1, 2] {
+        let repeat = create_setpoint(0, 100 + confirmation, confirmation, 1000 * u64::from(confirmation));
+        assert_eq!(add_frame(&mut log, repeat), Some((1000, Role::Untraceable)));
+    }
+}
+
+#[test]
+fn release_that_a_rearm_has_overtaken_is_ignored() {
+    let mut log = CallLog::default();
+    add_frame(&mut log, create_action(MavCmd::MAV_CMD_DO_GRIPPER, 254, 0));
+    log.claim_acknowledgement(0, create_time(10));
+    add_frame(&mut log, create_action(MavCmd::MAV_CMD_USER_2, 0, 20));
+    assert_eq!(add_frame(&mut log, create_action(MavCmd::MAV_CMD_DO_GRIPPER, 255, 30)), None);
+    assert_eq!(add_frame(&mut log, create_action(MavCmd::MAV_CMD_DO_GRIPPER, 1, 40)), Some((40, Role::Original)));
+}
+
+#[test]
+fn timestamp_of_every_signed_frame_is_stored() {
+    let mut log = CallLog::default();
+    let create_signed = |timestamp, time_ms| Reception {
+        signature_timestamp: Some(timestamp),
+        ..create_action(MavCmd::MAV_CMD_DO_GRIPPER, timestamp as u8, time_ms)
+    };
+    add_frame(&mut log, create_signed(7, 0));
+    add_frame(&mut log, create_signed(8, 1));
+    assert_eq!(log.add_frame(&move_to_other_replica(create_signed(8, 9000)), create_time(9000)), Verdict::Replay(8));
+}
