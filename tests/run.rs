@@ -190,6 +190,22 @@ fn a_run_replaces_only_an_earlier_run() {
 }
 
 #[test]
+fn a_run_keeps_a_file_from_during_the_last_run_and_a_saved_record() {
+    let _fleet = lock_fleet();
+    let workspace = Workspace::new("aircraft = 1\nduration_s = 2");
+    let [notes, saved] = ["out/data/notes.txt", "out/violations/saved"].map(|path| workspace.get_path(path));
+    let runner = workspace.start_run("out", &[]);
+    wait_until("the data directory", || fs::write(&notes, "keep").ok());
+    runner.wait_with_output().unwrap();
+    fs::create_dir_all(saved.join("record")).unwrap();
+    let saved_manifest = saved.join("record/manifest.json");
+    fs::copy(workspace.get_path("out/record/manifest.json"), &saved_manifest).unwrap();
+    workspace.complete_run(&["--duration-s", "0.2"]);
+    assert!(workspace.get_path("out/report.json").exists());
+    assert_eq!([notes.exists(), saved_manifest.exists()], [true; 2]);
+}
+
+#[test]
 fn an_interrupted_or_killed_runner_leaves_no_process() {
     let _fleet = lock_fleet();
     let scenario = "aircraft = 1\nduration_s = 60\nfault = [{kind = 'pause', target = 'channel', at_s = 0}]";

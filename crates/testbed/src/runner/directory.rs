@@ -44,7 +44,12 @@ impl DataInventory {
 
     /// Lists the files that this run has created, after its processes have exited.
     pub fn write_file(&self) {
-        let run_files = &list_files(&self.data_directory) - &self.user_files;
+        let mut run_files = &list_files(&self.data_directory) - &self.user_files;
+        // The user may have added files during the run. A process writes only into its own directory.
+        run_files.retain(|path| {
+            let has_prefix = |prefix| path.to_string_lossy().starts_with(prefix);
+            path.iter().count() == 2 && has_prefix("gateway-") || path.iter().count() == 3 && has_prefix("aircraft-")
+        });
         // Without the list the next run deletes nothing.
         if let Ok(bytes) = serde_json::to_vec(&run_files) {
             let _ = fs::write(self.data_directory.join(INVENTORY_NAME), bytes);
@@ -85,8 +90,12 @@ pub fn prepare_output_directory(directory: &Path, manifest: &Manifest) -> anyhow
     }
     let inventory = DataInventory::remove_run_files(data_directory)?;
     let excerpts = fs::read_dir(get_excerpt_directory(directory)).into_iter().flatten().flatten();
+    let is_excerpt = |entry: &fs::DirEntry| {
+        let name = entry.file_name();
+        name.to_string_lossy().strip_prefix("host-").is_some_and(|index| index.parse::<usize>().is_ok())
+    };
     excerpts
-        .filter(|entry| previous_kind.is_some() && entry.path().is_dir())
+        .filter(|entry| previous_kind.is_some() && is_excerpt(entry) && entry.path().is_dir())
         .try_for_each(|entry| remove_record(&entry.path()))?;
     remove_record(directory)?;
     // The manifest marks the directory as a run's even if the fleet then fails to start.
