@@ -9,10 +9,7 @@ start that exits with 2 passes too.
 
 Promises: B2 and DUR-2, an ID executes at most once while the device, the journal or a controller's log is intact.
 
-Cause: the placement is (aircraft + unit * stride) % host count (fleet/src/placement.rs), and each process reads only
-its own directory. The new airframe asks only its new channels' hosts for a checkpoint, the controllers start empty
-on other hosts, and the second gateway's journal is empty. So three blank memories prove the ID new, while all three
-old ones remain on disk.
+This is fixed: see journal/bug-039-changed-layout-starts-blank.md.
 """
 
 import sys

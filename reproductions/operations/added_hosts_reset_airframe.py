@@ -9,9 +9,7 @@ exits with 2 passes too.
 Promise: PHY-1, the airframe keeps position, hold, valve and `session` across restarts. It starts anew only "with no
 checkpoint on any host" (docs/airframe.md).
 
-Cause: `ServedAircraft::new` (airframe/src/process/aircraft.rs) asks only the hosts of the channels in the new
-placement. A host that holds the checkpoint, and no longer runs one of those channels, is not asked and does not read
-the file.
+This is fixed: see journal/bug-040-changed-layout-resets-airframe.md.
 """
 
 import subprocess

@@ -6,9 +6,7 @@ runs it as the service's user. The script needs root. An `--adopt-data` that exi
 
 Promise: OPS-4, `--adopt-data` adopts the fleet's own data.
 
-Cause: `write_fleet_id` (fleet/src/identity.rs) creates `data/fleet.id` with mode 0600 and the caller's owner. The
-service ignores the unreadable file, and `claim_directory` falls back to the signatures, which are those of the old
-secret.
+This is fixed: see journal/bug-042-root-leaves-unreadable-files.md.
 """
 
 import os

@@ -7,9 +7,7 @@ backup out.
 
 Promises: DUR-4, a damaged write-ahead log is named and kept as `*.damaged-N`; OPS-1, `backup` verifies the copy.
 
-Cause: `back_up_journal` (journal/backup.rs) opens the live file with the read-write `open_connection`, and does not
-call `write_ahead_log::keep_if_damaged`. On closing, SQLite checkpoints the frames before the damage and deletes the
-log.
+This is fixed: see journal/bug-043-backup-writes-to-its-source.md.
 """
 
 import time

@@ -6,8 +6,7 @@ the disk writable.
 
 Promise: OPS-1, `backup` works on any replica, running or not.
 
-Cause: `back_up_journal` (journal/backup.rs) uses `open_connection`, and SQLite must then create `-wal` and `-shm`
-beside the journal.
+This is fixed: see journal/bug-043-backup-writes-to-its-source.md.
 """
 
 import subprocess

@@ -6,9 +6,7 @@ Steps: fly once, put a UTF-8 byte-order mark before `fleet.toml.id`, run `gerrow
 
 Promise: OPS-4, the fleet ID survives a new secret.
 
-Cause: `read_fleet_id` (fleet/src/identity.rs) does not strip the mark, unlike the readers of the fleet, secret and
-token files. `read_or_create_fleet_id` then warns, derives an ID from the new secret, and moves the right file to
-`fleet.toml.id.damaged-1`.
+This is fixed: see journal/bug-051-byte-order-mark-loses-fleet-id.md.
 """
 
 from operator_procedures import IS_CONTROL, ReconfigurableDeployment, list_addresses, run_isolated

@@ -6,9 +6,7 @@ commands, so each must keep its `position`. `--control` lets the restore finish.
 
 Promises: OPS-1, the backup is installed and the replaced journal is kept; DUR-4, a damaged journal is named.
 
-Cause: `move_database` (journal/rebuild.rs) moves `-wal` before the database. `prepare_file` completes a restore from
-`journal.sqlite.new` only if `journal.sqlite` is absent, so it starts from the last checkpoint and ignores both
-complete copies.
+This is fixed: see journal/bug-046-interrupted-restore-drops-log.md.
 """
 
 import shutil

@@ -7,9 +7,7 @@ keeps the journal passes too.
 
 Promise: OPS-1, `restore` installs the backup.
 
-Cause: `restore_journal` (journal/backup.rs) installs a `NamedTempFile`, which has mode 0600 and the caller's owner.
-`inspect_file` (journal/rebuild.rs) takes EACCES for damage, salvages 0 rows, and moves the file to
-`journal.sqlite.damaged-1`.
+This is fixed: see journal/bug-042-root-leaves-unreadable-files.md.
 """
 
 import os

@@ -6,10 +6,7 @@ stop the gateway's host, run `gerrow restore`, and start the host. `--control` r
 
 Promise: OPS-1, `restore` works on one stopped machine.
 
-Cause: `VACUUM INTO` writes a file in rollback-journal mode (journal/backup.rs, `copy_database`). `prepare_file`
-waits 1 s for `verify_journal`, which then continues and holds a SHARED lock. `JournalWriter::open_journal` next sets
-`journal_mode = WAL`, which needs an EXCLUSIVE lock and fails after the busy timeout of 5 s. Each restart repeats
-this if the check takes over 6 s.
+This is fixed: see journal/bug-041-restored-backup-never-starts.md.
 """
 
 import os

@@ -8,9 +8,7 @@ exits with 2 passes too.
 
 Promise: OPS-1, `restore` installs the backup on one stopped machine.
 
-Cause: `find_journal_directory` (src/commands/backup.rs) defaults to `data/gateway-0` in an empty directory. The
-backup does not name its gateway, no page mentions `--gateway-index`, and the supervisor ignores a journal of a
-gateway that it does not run.
+This is fixed: see journal/bug-045-restore-picks-gateway-zero.md.
 """
 
 import shutil

@@ -6,8 +6,7 @@ mounts.
 
 Promise: OPS-8, the supervisor runs "until SIGINT or SIGTERM" (docs/deployment.md).
 
-Cause: `run_service` (fleet/src/supervisor/service.rs) installs its signal handlers and then calls `start_resolver`,
-whose loop for the host's own name (supervisor/resolver.rs) never reads them.
+This is fixed: see journal/bug-050-sigterm-ignored-while-resolving.md.
 """
 
 import signal

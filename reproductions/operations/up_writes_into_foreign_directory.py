@@ -6,8 +6,7 @@ host` with another fleet's key file instead.
 
 Promise: OPS-4, on another fleet's data `up` and `host` change nothing and exit with 2.
 
-Cause: src/commands/up.rs creates `fleet.secret`, its copy and `fleet.id` before `claim_directory` runs. The copy
-later overrides the fleet's real secret if the operator puts that in the directory.
+This is fixed: see journal/bug-052-up-writes-into-foreign-directory.md.
 """
 
 import subprocess

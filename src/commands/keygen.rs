@@ -6,7 +6,9 @@ use std::process::ExitCode;
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
-use gerrow_fleet::{Fleet, HostKeys, read_hexadecimal_key, read_or_create_fleet_id, read_or_create_secret};
+use gerrow_fleet::{
+    Fleet, HostKeys, LayoutHistory, read_fleet_id, read_hexadecimal_key, read_or_create_fleet_id, read_or_create_secret,
+};
 use gerrow_law::Law;
 use gerrow_runtime::{print_line, print_warning};
 
@@ -29,6 +31,18 @@ pub fn run_command(arguments: Arguments, _law: &Arc<dyn Law>) -> anyhow::Result<
     }
     let advice = "--secret-file must name the fleet's existing secret; omit it to create a secret for a new fleet";
     let given_secret = arguments.secret_file.as_deref().map(read_hexadecimal_key).transpose().context(advice)?;
+    let (id_file, history_file) =
+        (arguments.fleet_file.with_added_extension("id"), LayoutHistory::get_path(&arguments.fleet_file));
+    // Only the fleet's first secret yields its ID, and this one may be a later one.
+    ensure!(
+        !id_file.exists() || read_fleet_id(&id_file)?.is_some(),
+        "{} is damaged. Restore it, or move it away and give the fleet's first secret with --secret-file",
+        id_file.display()
+    );
+    let has_had_keys = given_secret.is_some() || id_file.exists();
+    let mut history = LayoutHistory::read_file(&history_file)?.unwrap_or(LayoutHistory::new(has_had_keys));
+    let is_new_generation = history.add_layout(&fleet)?;
+    history.write_file(&history_file)?;
     fs::create_dir_all(directory).with_context(|| format!("cannot create the directory {}", directory.display()))?;
     let secret_file = arguments.secret_file.unwrap_or_else(|| directory.join("fleet.secret"));
     if !secret_file.exists() {
@@ -37,18 +51,26 @@ pub fn run_command(arguments: Arguments, _law: &Arc<dyn Law>) -> anyhow::Result<
         );
     }
     let secret = given_secret.map_or_else(|| read_or_create_secret(&secret_file), Ok)?;
-    let id_file = arguments.fleet_file.with_added_extension("id");
     let fleet_id = read_or_create_fleet_id(&id_file, &secret)?;
     for (host_index, path) in paths.iter().enumerate() {
         let mut keys = HostKeys::derive_for_host(&fleet, host_index, &secret)?;
-        keys.fleet_id = Some(fleet_id);
+        (keys.fleet_id, keys.generation) = (Some(fleet_id), Some(history.get_generation(host_index)));
         keys.write_file(path)?;
         print_line!("{}", path.display());
     }
+    history.record_keys(directory)?;
+    history.write_file(&history_file)?;
     print_warning!("Copy each file to its host only. Keep {} off the hosts.", secret_file.display());
     print_warning!(
-        "The fleet ID is {fleet_id}. Keep {} beside the fleet file, and use it for no other fleet.",
-        id_file.display()
+        "The fleet ID is {fleet_id}. Keep {} and {} beside the fleet file, and use them for no other fleet.",
+        id_file.display(),
+        history_file.display()
     );
+    if is_new_generation {
+        print_warning!(
+            "This change moves aircraft to other hosts or gateways. If the fleet has flown, stop it and move its data with \
+             `gerrow move-data` (docs/deployment.md, \"Changing the fleet\")."
+        );
+    }
     Ok(ExitCode::SUCCESS)
 }

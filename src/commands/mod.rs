@@ -11,6 +11,7 @@ mod explain;
 mod export;
 mod host;
 mod keygen;
+mod move_data;
 mod node;
 mod replay;
 #[cfg(feature = "testbed")]
@@ -66,6 +67,8 @@ enum Subcommand {
     Keygen(keygen::Arguments),
     /// Start and supervise this machine's share of a fleet file
     Host(host::Arguments),
+    /// Rearrange the hosts' data for a changed fleet file, while the fleet is stopped
+    MoveData(move_data::Arguments),
     /// Let two empty gateway replicas form a group without the third, whose journal is lost
     Bootstrap(bootstrap::Arguments),
     /// Copy a gateway's journal to a new file, also while it runs
@@ -100,6 +103,7 @@ pub fn run_subcommand(law: &Arc<dyn Law>, drivers: Option<&dyn DriverFactory>) -
         Subcommand::Token(arguments) => token::run_command(arguments, law),
         Subcommand::Keygen(arguments) => keygen::run_command(arguments, law),
         Subcommand::Host(arguments) => host::run_command(arguments, law, drivers.is_some()),
+        Subcommand::MoveData(arguments) => move_data::run_command(arguments),
         Subcommand::Bootstrap(arguments) => bootstrap::run_command(arguments, law),
         Subcommand::Backup(arguments) => backup::run_backup(arguments),
         Subcommand::Restore(arguments) => backup::run_restore(arguments),

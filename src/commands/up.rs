@@ -7,10 +7,14 @@ use std::process::ExitCode;
 use std::sync::Arc;
 
 use anyhow::Context;
-use gerrow_fleet::supervisor::{SupervisorConfig, adopt_directory, run_service};
-use gerrow_fleet::{ApiAddress, Fleet, GatewaySettings, HostKeys, read_mirrored_secret, read_or_create_fleet_id};
+use gerrow_fleet::supervisor::{SupervisorConfig, adopt_directory, run_service, verify_directory};
+use gerrow_fleet::{
+    ApiAddress, Fleet, GatewaySettings, HostKeys, peek_mirrored_secret, read_fleet_id, read_mirrored_secret,
+    read_or_create_fleet_id,
+};
 use gerrow_law::Law;
 use gerrow_record::Topology;
+use gerrow_runtime::files::inherit_owner;
 use gerrow_runtime::print_line;
 
 #[derive(clap::Args)]
@@ -92,9 +96,21 @@ pub fn run_command(arguments: Arguments, law: &Arc<dyn Law>, has_user_drivers: b
     let directory = &arguments.service.data_directory;
     fs::create_dir_all(directory).with_context(|| format!("cannot create the directory {}", directory.display()))?;
     // The stored commands and receipts are signed, so a later start in this directory needs the same keys.
-    let secret = read_mirrored_secret(&directory.join("fleet.secret"))?;
+    let (secret_file, id_file) = (directory.join("fleet.secret"), directory.join("fleet.id"));
+    if !arguments.service.adopt_data {
+        // No file may be created in another fleet's directory.
+        let secret = peek_mirrored_secret(&secret_file)?;
+        let mut keys = HostKeys::derive_for_host(&fleet, 0, &secret)?;
+        keys.fleet_id = read_fleet_id(&id_file)?.or(keys.fleet_id);
+        verify_directory(&arguments.service.create_config(fleet.clone(), 0, keys, law.as_ref()))?;
+    }
+    let secret = read_mirrored_secret(&secret_file)?;
     let mut keys = HostKeys::derive_for_host(&fleet, 0, &secret)?;
-    keys.fleet_id = Some(read_or_create_fleet_id(&directory.join("fleet.id"), &secret)?);
+    keys.fleet_id = Some(read_or_create_fleet_id(&id_file, &secret)?);
+    if arguments.service.adopt_data {
+        let paths = [secret_file.with_added_extension("copy"), secret_file, id_file];
+        paths.iter().filter(|path| path.exists()).try_for_each(|path| inherit_owner(path))?;
+    }
     arguments.service.run_or_adopt(SupervisorConfig {
         has_user_drivers,
         ..arguments.service.create_config(fleet, 0, keys, law.as_ref())

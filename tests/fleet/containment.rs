@@ -162,6 +162,17 @@ fn aircraft_flies_while_the_name_of_one_host_does_not_resolve() {
     assert_eq!(services[0].release_cargo("cargo"), "executed");
 }
 
+/// The resolver rejects a name with an empty label without asking a name server.
+#[test]
+fn sigterm_stops_a_host_whose_own_name_does_not_resolve() {
+    let directory = tempdir().unwrap();
+    write_fleet(directory.path(), "aircraft = 1\nhosts = ['absent..invalid']");
+    let mut service = Service::start_process(directory.path(), &format_host_command("fleet.toml", "absent..invalid"));
+    service.wait_for_output("cannot resolve host absent..invalid");
+    send_signal(service.supervisor.id(), Signal::TERM);
+    assert!(wait_until("the supervisor's exit", || service.supervisor.try_wait().unwrap()).success());
+}
+
 #[test]
 fn keygen_refuses_a_missing_secret_file() {
     let directory = tempdir().unwrap();

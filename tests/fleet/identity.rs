@@ -18,7 +18,7 @@ fn read_files(path: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
 }
 
 #[track_caller]
-fn assert_refusal(directory: &Path, arguments: &str, expected_text: &str) {
+pub fn assert_refusal(directory: &Path, arguments: &str, expected_text: &str) {
     let files = read_files(directory);
     let mut service = Service::start_process(directory, arguments);
     let status = crate::wait::wait_until("the supervisor's exit", || service.supervisor.try_wait().unwrap());
@@ -41,6 +41,9 @@ fn host_refuses_foreign_data_and_keeps_its_own_under_a_new_secret() {
         .map(|keys| format!("host fleet.toml --name {host} --key-file {keys}/{host}.keys --data-directory state"));
     fly_and_release(directory, &own, &["first"]);
     assert_refusal(directory, &other, "state belongs to another fleet: its fleet ID is");
+
+    let up = "up --listen 127.0.0.1:0 --data-directory state";
+    assert_refusal(directory, up, "state belongs to another fleet: its fleet ID is");
 
     // Earlier builds stored no ID, so the onboard logs' signatures decide.
     let data = directory.join("state/data");
@@ -68,4 +71,31 @@ fn up_refuses_a_restored_journal_of_another_fleet() {
     let [own_path, other_path] = ["own", "other"].map(|name| directory.path().join(name).join("data/gateway-0"));
     fs::remove_dir_all(&own_path).and_then(|()| fs::rename(other_path, own_path)).unwrap();
     assert_refusal(directory.path(), &own, "journal.sqlite belongs to another fleet");
+}
+
+#[test]
+fn keygen_refuses_a_damaged_fleet_id() {
+    let directory = tempdir().unwrap();
+    write_fleet(directory.path(), "aircraft = 1\nhosts = ['a']");
+    fs::write(directory.path().join("fleet.toml.id"), "1 0").unwrap();
+    assert_refusal(
+        directory.path(),
+        "keygen fleet.toml --output-directory new",
+        "fleet.toml.id is damaged. Restore it",
+    );
+}
+
+/// P2.
+#[test]
+fn up_refuses_a_controllers_log_of_another_fleet() {
+    let directory = tempdir().unwrap();
+    let [own, other] = ["own", "other"].map(|name| format!("up --listen 127.0.0.1:0 --data-directory {name}"));
+    fly_and_release(directory.path(), &other, &["drop"]);
+    fly_and_release(directory.path(), &own, &["own-drop"]);
+    let [own_path, other_path] =
+        ["own", "other"].map(|name| directory.path().join(name).join("data/aircraft-0/controller-1/entries"));
+    fs::copy(other_path, own_path).unwrap();
+    assert_refusal(directory.path(), &own, "controller-1 belongs to another fleet");
+    run_gerrow(directory.path(), &format!("{own} --adopt-data"), 0);
+    Service::start_process(directory.path(), &own).wait_for_output("Started ");
 }

@@ -4,6 +4,7 @@ mod containment;
 mod devices;
 mod host_loss;
 mod identity;
+mod layout;
 #[path = "../support/physics.rs"]
 mod physics;
 mod record;
@@ -150,7 +151,18 @@ fn only_sigint_and_sigterm_stop_a_fleet() {
     service.wait_until_healthy(None);
     let children = service.list_children();
     children.iter().for_each(|&pid| send_signal(pid, Signal::HUP));
-    for (signal, name) in [(Signal::HUP, "SIGHUP"), (Signal::QUIT, "SIGQUIT"), (Signal::USR1, "SIGUSR1")] {
+    for (signal, name) in [
+        (Signal::HUP, "SIGHUP"),
+        (Signal::QUIT, "SIGQUIT"),
+        (Signal::USR1, "SIGUSR1"),
+        (Signal::ABORT, "SIGABRT"),
+        (Signal::BUS, "SIGBUS"),
+        (Signal::FPE, "SIGFPE"),
+        (Signal::ILL, "SIGILL"),
+        (Signal::SEGV, "SIGSEGV"),
+        (Signal::SYS, "SIGSYS"),
+        (Signal::TRAP, "SIGTRAP"),
+    ] {
         send_signal(service.supervisor.id(), signal);
         service.wait_for_output(&format!("Ignored {name}"));
     }

@@ -178,6 +178,12 @@ impl Fleet {
             fleet.gateways.push(table.into_settings(&fleet, default_hosts, base_directory)?);
         }
         fleet.validate_ranges()?;
+        let (used_count, table_count) = (fleet.get_gateway_index(fleet.aircraft_count - 1) + 1, fleet.gateways.len());
+        ensure!(
+            used_count == table_count,
+            "there are {table_count} [[gateway]] tables, and {used_count} ranges of {} hold all aircraft; delete the other tables",
+            fleet.get_gateway_aircraft(0).len()
+        );
         for (index, host) in gateway_hosts.map(|index| (index, &fleet.hosts[index])) {
             let has_gateway = fleet.gateways.iter().any(|gateway| gateway.host_indexes.contains(&index));
             ensure!(has_gateway, "`gateway_hosts` lists {host}, which is no gateway's host");
@@ -211,6 +217,12 @@ mod tests {
             let error = parse_text(&TEXT.replace("host = \"ground", &format!("host = \"{host}"))).unwrap_err();
             assert!(error.to_string().contains(expected), "{error}");
         }
+    }
+
+    #[test]
+    fn gateway_without_aircraft_is_refused() {
+        let error = parse_text(&format!("{}[[gateway]]\n", TEXT.replace("= 9", "= 4"))).unwrap_err();
+        assert!(error.to_string().contains("3 [[gateway]] tables, and 2 ranges of 2"), "{error}");
     }
 
     #[test]

@@ -34,12 +34,16 @@ fn compute_checksum(text: &str) -> String {
 }
 
 /// Returns `None` for an absent or damaged file.
-pub(crate) fn read_fleet_id(path: &Path) -> anyhow::Result<Option<FleetId>> {
+pub fn read_fleet_id(path: &Path) -> anyhow::Result<Option<FleetId>> {
     let text = match fs::read_to_string(path) {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
         result => result.unwrap_or_default(),
     };
-    let body = text.trim().rsplit_once(' ').filter(|&(body, checksum)| compute_checksum(body) == checksum);
+    let body = text
+        .trim_start_matches('\u{feff}')
+        .trim()
+        .rsplit_once(' ')
+        .filter(|&(body, checksum)| compute_checksum(body) == checksum);
     let Some((version, digits)) = body.and_then(|(body, _)| body.split_once(' ')) else {
         print_warning!("warning: {} is damaged or unreadable, and is ignored; check the disk", path.display());
         return Ok(None);
@@ -69,6 +73,8 @@ mod tests {
         assert_ne!(id, derive_fleet_id(b"second"));
         assert_eq!(read_or_create_fleet_id(&path, b"second").unwrap(), id);
         let intact = fs::read(&path).unwrap();
+        fs::write(&path, format!("\u{feff}{}", fs::read_to_string(&path).unwrap().replace('\n', "\r\n"))).unwrap();
+        assert_eq!(read_or_create_fleet_id(&path, b"second").unwrap(), id);
         for offset in 0..intact.len() - 1 {
             let mut bytes = intact.clone();
             bytes[offset] ^= 1;

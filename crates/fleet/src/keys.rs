@@ -9,18 +9,18 @@ use anyhow::{Context, bail, ensure};
 use gerrow_gateway::FleetId;
 use gerrow_protocol::keys::{KeyRing, KeyRingV1, derive_key_rings};
 use gerrow_record::{Process, Topology};
-use gerrow_runtime::files::find_quarantine_path;
+use gerrow_runtime::files::{create_directory_durably, find_quarantine_path};
 use gerrow_runtime::print_warning;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use crate::identity::derive_fleet_id;
-use crate::{Fleet, ProcessId};
+use crate::{Fleet, Generation, ProcessId};
 
-/// Followed by the version, the hash of the rest, and `HostKeys` in postcard. Version 1 holds only the rings, and
-/// version 2 lacks the fleet ID.
+/// Followed by the version, the hash of the rest, and `HostKeys` in postcard. Version 1 holds only the rings,
+/// version 2 lacks the fleet ID, and version 3 the generation.
 const MAGIC: &[u8] = b"gerrow keys\n";
-const VERSION: u8 = 3;
+const VERSION: u8 = 4;
 const SECRET_COPY_VERSION: u8 = 1;
 const MAX_FILE_BYTES: u64 = 1 << 30;
 
@@ -33,6 +33,8 @@ pub struct HostKeys {
     host_ring: Option<HostRing>,
     /// `None` in a key file of version 1 or 2.
     pub fleet_id: Option<FleetId>,
+    /// `None` before version 4, and without a fleet file.
+    pub generation: Option<Generation>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -59,6 +61,7 @@ impl HostKeys {
             rings: rings.filter(|ring| fleet.is_on_host(get_owner(ring), host_index)).collect(),
             host_ring: Some(HostRing { host_index, shared_keys: (0..host_count).map(derive_shared_key).collect() }),
             fleet_id: Some(derive_fleet_id(secret)),
+            generation: None,
         })
     }
 
@@ -70,6 +73,12 @@ impl HostKeys {
     /// valid only for a fleet with one lane, no airframe hosts and no replicated gateway.
     pub fn get_host_key(&self, peer_host_index: usize) -> Option<[u8; 32]> {
         self.host_ring.as_ref()?.shared_keys.get(peer_host_index).copied()
+    }
+
+    /// Returns a value that changes with the secret, and reveals no key.
+    pub(crate) fn compute_digest(&self) -> Option<String> {
+        let key = self.get_host_key(self.host_ring.as_ref()?.host_index)?;
+        Some(hex::encode(&blake3::derive_key("gerrow 2027-01-08 key digest", &key)[..8]))
     }
 
     /// Checks that these are exactly the keys of host `host_index`.
@@ -108,12 +117,16 @@ impl HostKeys {
             ensure!((1..=VERSION).contains(&version), "its version is {version}; this build reads 1 to {VERSION}");
             let parts = rest.split_first_chunk::<32>().filter(|(hash, body)| blake3::hash(body) == **hash);
             let body = parts.context("it is damaged; copy it again")?.1;
-            let (rings, host_ring) = match version {
-                1 => (postcard::from_bytes::<Vec<KeyRingV1>>(body)?.into_iter().map(KeyRing::from).collect(), None),
-                2 => postcard::from_bytes(body)?,
+            let ((rings, host_ring), fleet_id) = match version {
+                1 => (
+                    (postcard::from_bytes::<Vec<KeyRingV1>>(body)?.into_iter().map(KeyRing::from).collect(), None),
+                    None,
+                ),
+                2 => (postcard::from_bytes(body)?, None),
+                3 => postcard::from_bytes(body)?,
                 _ => return Ok(postcard::from_bytes(body)?),
             };
-            Ok(Self { rings, host_ring, fleet_id: None })
+            Ok(Self { rings, host_ring, fleet_id, generation: None })
         };
         read_keys().with_context(|| format!("cannot read the key file {}", path.display()))
     }
@@ -126,20 +139,40 @@ fn get_owner(ring: &KeyRing) -> ProcessId {
 /// Returns the fleet secret in `path`. If there is no such file, it is created with a random secret.
 pub fn read_or_create_secret(path: &Path) -> anyhow::Result<[u8; 32]> {
     if fs::metadata(path).is_err_and(|error| error.kind() == ErrorKind::NotFound) {
-        let mut secret = [0; 32];
-        getrandom::fill(&mut secret).map_err(anyhow::Error::msg)?;
-        create_private_file(path, &encode_secret(&secret))?;
+        create_private_file(path, &encode_secret(&draw_secret()?))?;
     }
     read_hexadecimal_key(path)
+}
+
+fn draw_secret() -> anyhow::Result<[u8; 32]> {
+    let mut secret = [0; 32];
+    getrandom::fill(&mut secret).map_err(anyhow::Error::msg)?;
+    Ok(secret)
+}
+
+fn encode_copy(secret: &[u8; 32]) -> Vec<u8> {
+    [secret, blake3::hash(secret).as_slice(), &[SECRET_COPY_VERSION]].concat()
+}
+
+fn read_secret_copy(copy_path: &Path) -> Option<[u8; 32]> {
+    let bytes = read_private_file(copy_path).ok()?;
+    bytes.first_chunk().copied().filter(|secret| encode_copy(secret) == bytes)
+}
+
+/// As [`read_mirrored_secret`], without writing: where that would create a secret, it returns a random one.
+pub fn peek_mirrored_secret(path: &Path) -> anyhow::Result<[u8; 32]> {
+    match read_secret_copy(&path.with_added_extension("copy")) {
+        Some(secret) => Ok(secret),
+        None if path.try_exists()? => read_hexadecimal_key(path),
+        None => draw_secret(),
+    }
 }
 
 /// As [`read_or_create_secret`], with a copy that has a checksum, from which a damaged file is restored. A changed
 /// digit would otherwise change every key unnoticed, and void the signatures of the stored commands.
 pub fn read_mirrored_secret(path: &Path) -> anyhow::Result<[u8; 32]> {
     let copy_path = path.with_added_extension("copy");
-    let encode_copy = |secret: &[u8; 32]| [secret, blake3::hash(secret).as_slice(), &[SECRET_COPY_VERSION]].concat();
-    let copy_bytes = read_private_file(&copy_path).unwrap_or_default();
-    let copy = copy_bytes.first_chunk().copied().filter(|secret| encode_copy(secret) == copy_bytes);
+    let copy = read_secret_copy(&copy_path);
     let secret = copy.map_or_else(|| read_or_create_secret(path), Ok)?;
     let result = match copy {
         None => restore_private_file(&copy_path, &encode_copy(&secret)),
@@ -198,6 +231,22 @@ pub(crate) fn create_private_file(path: &Path, bytes: &[u8]) -> anyhow::Result<(
     create_file().with_context(|| format!("cannot create {}", path.display()))
 }
 
+/// Creates or replaces `path` atomically, with its directory. It holds no secret, so every user may read it.
+pub(crate) fn replace_file(path: &Path, bytes: &[u8]) -> anyhow::Result<()> {
+    let write_file = || -> anyhow::Result<()> {
+        let path = std::path::absolute(path)?;
+        let directory = path.parent().context("it has no parent directory")?;
+        create_directory_durably(directory)?;
+        let mut file = tempfile::NamedTempFile::new_in(directory)?;
+        file.as_file().set_permissions(fs::Permissions::from_mode(0o644))?;
+        file.write_all(bytes)?;
+        file.as_file().sync_all()?;
+        file.persist(&path).map_err(|failure| failure.error)?;
+        Ok(File::open(directory)?.sync_all()?)
+    };
+    write_file().with_context(|| format!("cannot write {}", path.display()))
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -236,6 +285,16 @@ mod tests {
         let expected = HostKeys { fleet_id: None, ..HostKeys::derive_for_host(&fleet, 0, &[0; 32]).unwrap() };
         let keys = HostKeys::read_file(&path).unwrap();
         assert!(postcard::to_stdvec(&keys).unwrap() == postcard::to_stdvec(&expected).unwrap());
+    }
+
+    /// Commit 829db40 wrote the fixture, for the only host of one aircraft, from a secret of zeros.
+    #[test]
+    fn version_3_key_file_stays_valid_without_a_generation() {
+        let directory = tempfile::tempdir().unwrap();
+        let (fleet, path) = (create_fleet(1, 1, Topology::ONE_LANE), directory.path().join("keys"));
+        create_private_file(&path, include_bytes!("../fixtures/version-3.keys")).unwrap();
+        let [keys, expected] = [HostKeys::read_file(&path), HostKeys::derive_for_host(&fleet, 0, &[0; 32])];
+        assert!(postcard::to_stdvec(&keys.unwrap()).unwrap() == postcard::to_stdvec(&expected.unwrap()).unwrap());
     }
 
     #[test]

@@ -4,6 +4,7 @@ mod addresses;
 mod file;
 mod identity;
 mod keys;
+mod layout;
 mod placement;
 pub mod supervisor;
 
@@ -19,8 +20,9 @@ use gerrow_record::{Process, Topology};
 
 pub use addresses::AddressBook;
 pub use file::{DisabledRelays, read_bounded_file};
-pub use identity::read_or_create_fleet_id;
-pub use keys::{HostKeys, read_hexadecimal_key, read_mirrored_secret, read_or_create_secret};
+pub use identity::{read_fleet_id, read_or_create_fleet_id};
+pub use keys::{HostKeys, peek_mirrored_secret, read_hexadecimal_key, read_mirrored_secret, read_or_create_secret};
+pub use layout::{Generation, LayoutHistory, transfer_data};
 pub use placement::compute_gateway_aircraft;
 
 pub const MAX_AIRCRAFT_COUNT: u32 = 100_000;

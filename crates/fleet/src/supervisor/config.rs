@@ -6,6 +6,7 @@ use std::fs::{self, File};
 use std::io;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
+use std::str::FromStr;
 
 use anyhow::{Context, ensure};
 use gerrow_law::LawDescription;
@@ -15,6 +16,7 @@ use gerrow_runtime::files::create_directory_durably;
 use crate::{Fleet, HostKeys, ProcessId};
 
 const DATA_DIRECTORY_NAME: &str = "data";
+const AIRCRAFT_DIRECTORY_PREFIX: &str = "aircraft-";
 const GATEWAY_DIRECTORY_PREFIX: &str = "gateway-";
 
 pub struct SupervisorConfig {
@@ -55,17 +57,42 @@ impl SupervisorConfig {
     }
 
     pub fn get_data_root(&self) -> PathBuf {
-        self.directory.join(DATA_DIRECTORY_NAME)
+        get_data_root(&self.directory)
     }
 
     pub fn get_data_directory(&self, id: ProcessId) -> PathBuf {
-        let root = self.get_data_root();
         if id.process == Process::GATEWAY {
             get_gateway_directory(&self.directory, self.fleet.get_gateway_index(id.aircraft))
         } else {
-            root.join(format!("aircraft-{}", id.aircraft)).join(id.process.get_label().replace(':', "-"))
+            get_process_directory(&self.directory, id)
         }
     }
+}
+
+pub(crate) fn get_data_root(directory: &Path) -> PathBuf {
+    directory.join(DATA_DIRECTORY_NAME)
+}
+
+/// Returns the file that names the fleet which owns `directory`.
+pub(crate) fn get_id_path(directory: &Path) -> PathBuf {
+    get_data_root(directory).join("fleet.id")
+}
+
+/// Returns the data directory of an onboard process or an airframe under the supervisor of `directory`.
+pub(crate) fn get_process_directory(directory: &Path, ProcessId { aircraft, process }: ProcessId) -> PathBuf {
+    let aircraft_directory = get_data_root(directory).join(format!("{AIRCRAFT_DIRECTORY_PREFIX}{aircraft}"));
+    aircraft_directory.join(process.get_label().replace(':', "-"))
+}
+
+/// Returns the numbers that follow `prefix` in the names under the data root of `directory`, in ascending order.
+fn list_numbers<T: FromStr + Ord>(directory: &Path, prefix: &str) -> io::Result<Vec<T>> {
+    let entries = fs::read_dir(get_data_root(directory))?.collect::<Result<Vec<_>, _>>()?;
+    let parse_number = |name: OsString| name.to_str()?.strip_prefix(prefix)?.parse().ok();
+    Ok(Vec::from_iter(BTreeSet::from_iter(entries.iter().map(fs::DirEntry::file_name).filter_map(parse_number))))
+}
+
+pub(crate) fn list_aircraft_numbers(directory: &Path) -> io::Result<Vec<u32>> {
+    list_numbers(directory, AIRCRAFT_DIRECTORY_PREFIX)
 }
 
 /// Returns the data directory of the fleet file's gateway `index` under the supervisor of `directory`.
@@ -75,9 +102,7 @@ pub fn get_gateway_directory(directory: &Path, index: usize) -> PathBuf {
 
 /// Returns the indexes of the gateways that have run under the supervisor of `directory`, in ascending order.
 pub fn list_gateway_indexes(directory: &Path) -> io::Result<Vec<usize>> {
-    let entries = fs::read_dir(directory.join(DATA_DIRECTORY_NAME))?.collect::<Result<Vec<_>, _>>()?;
-    let parse_index = |name: OsString| name.to_str()?.strip_prefix(GATEWAY_DIRECTORY_PREFIX)?.parse().ok();
-    Ok(Vec::from_iter(BTreeSet::from_iter(entries.iter().map(fs::DirEntry::file_name).filter_map(parse_index))))
+    list_numbers(directory, GATEWAY_DIRECTORY_PREFIX)
 }
 
 /// Returns the data directories of the gateways that have run under the supervisor of `directory`.

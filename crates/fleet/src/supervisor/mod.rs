@@ -16,7 +16,9 @@ mod ownership;
 mod plan;
 mod ports;
 mod promotion;
+pub(crate) mod readiness;
 mod record_monitor;
+pub(crate) mod relocation;
 mod resolver;
 mod scheduling;
 mod service;
@@ -50,11 +52,12 @@ use self::collector::{Collector, Source};
 pub use self::config::{
     SupervisorConfig, get_gateway_directory, list_gateway_directories, list_gateway_indexes, lock_directory,
 };
+pub(crate) use self::config::{get_data_root, get_id_path, get_process_directory, list_aircraft_numbers};
 pub use self::hang::Hang;
 use self::hang::{ObservedWork, detect_hang};
 pub use self::launch::Launch;
 pub use self::options::RuntimeOptions;
-pub use self::ownership::adopt_directory;
+pub use self::ownership::{adopt_directory, verify_directory};
 use self::plan::Plan;
 use self::promotion::{Promoter, ScheduledAircraft, SharedPid};
 pub use self::service::{INVALID_SETTINGS_EXIT_CODE, run_service};

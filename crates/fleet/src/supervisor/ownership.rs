@@ -14,32 +14,46 @@ use gerrow_runtime::files::{
 };
 
 use super::log::log_warning;
-use super::{SupervisorConfig, lock_directory};
+use super::{SupervisorConfig, get_id_path, lock_directory};
 use crate::ProcessId;
 use crate::identity::{read_fleet_id, write_fleet_id};
+use crate::layout::Marker;
 
 /// The files of a process's directory from which it starts.
 const STORED_FILE_NAMES: [&str; 4] = ["entries", "checkpoint", "journal.sqlite", "journal.sqlite-wal"];
 
-/// Fails, having written nothing, if the directory or a journal in it belongs to another fleet. Otherwise it stores
-/// this fleet's ID in the directory.
-pub fn claim_directory(config: &SupervisorConfig) -> Result<()> {
+/// Fails if the directory or a journal in it belongs to another fleet, and otherwise returns the ID that the directory
+/// names. It writes nothing.
+pub fn verify_directory(config: &SupervisorConfig) -> Result<Option<FleetId>> {
     verify_permissions(config)?;
-    let (stored_id, own_id) = (read_fleet_id(&get_id_path(config))?, config.keys.fleet_id);
+    let (stored_id, own_id) = (read_fleet_id(&get_id_path(&config.directory))?, config.keys.fleet_id);
     let has_command_log =
         |id: &ProcessId| matches!(id.process.get_role(), Role::Controller(_) | Role::DiscreteActuator);
-    let commands = config.fleet.iter_processes(config.host_index).filter(has_command_log).flat_map(|id| {
+    let iter_logs = || config.fleet.iter_processes(config.host_index).filter(has_command_log);
+    let iter_commands = |id| {
         let entries = Storage::read_entries(&config.get_data_directory(id)).into_iter().rev();
         entries.filter_map(move |bytes| {
-            Some((config.keys.get_ring(id), decode_stored_entry(&bytes)?.get_signed()?.command.clone()))
+            let command = decode_stored_entry(&bytes)?.get_signed()?.command.clone();
+            // A probe has no signature.
+            (!command.is_probe()).then_some((config.keys.get_ring(id), command))
         })
-    });
-    verify_owner(&config.directory, stored_id, own_id, commands)?;
+    };
+    verify_owner(&config.directory, stored_id, own_id, iter_logs().flat_map(iter_commands))?;
+    // A log names no fleet. If the directory has had no other secret, its signatures show one that was copied there.
+    let stored_digest = Marker::read_file(&config.directory).and_then(|marker| marker.key_digest);
+    if stored_digest.is_some() && stored_digest == config.keys.compute_digest() {
+        iter_logs().try_for_each(|id| verify_owner(&config.get_data_directory(id), None, own_id, iter_commands(id)))?;
+    }
     for directory in list_journal_directories(config) {
         let find_keys = |aircraft| config.keys.get_ring(ProcessId { aircraft, process: Process::GATEWAY });
         verify_journal_owner(&directory, own_id, find_keys)?;
     }
-    if let (None, Some(id)) = (stored_id, own_id) {
+    Ok(stored_id)
+}
+
+/// Calls [`verify_directory`], and stores this fleet's ID in the directory.
+pub fn claim_directory(config: &SupervisorConfig) -> Result<()> {
+    if let (None, Some(id)) = (verify_directory(config)?, config.keys.fleet_id) {
         // A full disk must not keep the aircraft from flying; the next start tries again.
         store_id(config, id).unwrap_or_else(|error| log_warning(format_args!("warning: {error:#}")));
     }
@@ -54,7 +68,7 @@ fn verify_permissions(config: &SupervisorConfig) -> Result<()> {
             .extend([id, ProcessId { process: Process::AIRFRAME, ..id }].map(|id| config.get_data_directory(id)));
     }
     let files = directories.iter().flat_map(|directory| STORED_FILE_NAMES.map(|name| directory.join(name)));
-    let mut paths = [get_id_path(config)].into_iter().chain(files);
+    let mut paths = [get_id_path(&config.directory)].into_iter().chain(files);
     paths.find_map(|path| describe_denied_access(&path)).map_or(Ok(()), |message| Err(anyhow!(message)))
 }
 
@@ -66,23 +80,24 @@ pub fn adopt_directory(config: &SupervisorConfig) -> Result<FleetId> {
     for directory in list_journal_directories(config) {
         adopt_journal(&directory, id).with_context(|| format!("cannot adopt {}", directory.display()))?;
     }
-    if read_fleet_id(&get_id_path(config))?.is_some() {
-        fs::remove_file(get_id_path(config))?;
+    if read_fleet_id(&get_id_path(&config.directory))?.is_some() {
+        fs::remove_file(get_id_path(&config.directory))?;
     }
     create_inherited_directory(&config.get_data_root())?;
     store_id(config, id)?;
-    inherit_owner(&get_id_path(config))?;
+    inherit_owner(&get_id_path(&config.directory))?;
+    if let Some(mut marker) = Marker::read_file(&config.directory) {
+        marker.key_digest = None;
+        marker.write_file(&config.directory)?;
+        inherit_owner(&Marker::get_path(&config.directory))?;
+    }
     Ok(id)
-}
-
-fn get_id_path(config: &SupervisorConfig) -> PathBuf {
-    config.get_data_root().join("fleet.id")
 }
 
 fn store_id(config: &SupervisorConfig, id: FleetId) -> Result<()> {
     let root = config.get_data_root();
     create_directory_durably(&root).with_context(|| format!("cannot create the directory {}", root.display()))?;
-    write_fleet_id(&get_id_path(config), id)
+    write_fleet_id(&get_id_path(&config.directory), id)
 }
 
 fn list_journal_directories(config: &SupervisorConfig) -> BTreeSet<PathBuf> {

@@ -5,20 +5,21 @@
 use std::collections::BTreeMap;
 use std::net::TcpStream;
 use std::os::unix::process::ExitStatusExt;
-use std::sync::mpsc::Receiver;
+use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::ensure;
 use gerrow_record::{FlightKind, Manifest, Process};
 use gerrow_runtime::output::BackgroundOutput;
-use gerrow_runtime::process::iter_terminating_signals;
+use gerrow_runtime::process::{ignore_sent_fault_signals, iter_terminating_signals, take_sent_fault_signals};
 use signal_hook::consts::{SIGINT, SIGKILL, SIGTERM};
 use signal_hook::iterator::Signals;
 use signal_hook::low_level::signal_name;
 
 use super::log::{log_status, log_warning};
 use super::ownership::claim_directory;
+use super::relocation::admit_host;
 use super::resolver::start_resolver;
 use super::{Supervisor, SupervisorConfig};
 use crate::{AddressBook, ProcessId};
@@ -31,7 +32,8 @@ const RESTART_INTERVAL: Duration = Duration::from_secs(1);
 
 pub fn run_service(config: SupervisorConfig) -> anyhow::Result<()> {
     let _output = BackgroundOutput::start()?;
-    let signals = Signals::new(iter_terminating_signals())?;
+    let mut signals = Signals::new(iter_terminating_signals())?;
+    ignore_sent_fault_signals()?;
     let directory = config.directory.clone();
     ensure!(
         !config.has_user_drivers || config.external_airframe.is_none(),
@@ -43,12 +45,16 @@ pub fn run_service(config: SupervisorConfig) -> anyhow::Result<()> {
         "{} holds the record of a scenario; choose another data directory",
         directory.display()
     );
-    let (addresses, address_updates) = start_resolver(config.fleet.clone(), config.host_index)?;
+    let resolver = start_resolver(config.fleet.clone(), config.host_index, || is_stop_requested(&mut signals))?;
+    let Some((addresses, address_updates)) = resolver else { return Ok(()) };
     let mut manifest = Manifest::new(FlightKind::Up, config.law.clone(), config.fleet.aircraft_count);
     manifest.has_user_drivers = config.has_user_drivers;
     let start = Instant::now();
     let mut supervisor = Supervisor::new(config, addresses)?;
     claim_directory(&supervisor.plan.config)?;
+    if !admit_host(&supervisor.plan.config, supervisor.get_addresses(), || is_stop_requested(&mut signals))? {
+        return Ok(());
+    }
     supervisor.describe_host(&mut manifest);
     let log_error = |error| log_warning(format_args!("warning: {error}"));
     let may_write_manifest = manifest
@@ -73,6 +79,32 @@ pub fn run_service(config: SupervisorConfig) -> anyhow::Result<()> {
     result
 }
 
+/// Returns whether SIGINT or SIGTERM has arrived, and logs the other signals.
+fn is_stop_requested(signals: &mut Signals) -> bool {
+    for signal in signals.pending().chain(take_sent_fault_signals()) {
+        if [SIGINT, SIGTERM].contains(&signal) {
+            return true;
+        }
+        let name = signal_name(signal).map_or_else(|| format!("signal {signal}"), str::to_owned);
+        log_warning(format_args!("Ignored {name}; send SIGINT or SIGTERM to stop this host."));
+    }
+    false
+}
+
+/// Returns the next message, or `None` as soon as `is_stopping` returns true.
+pub(super) fn wait_for_message<T>(
+    receiver: &Receiver<T>,
+    mut is_stopping: impl FnMut() -> bool,
+) -> anyhow::Result<Option<T>> {
+    while !is_stopping() {
+        match receiver.recv_timeout(POLL_INTERVAL) {
+            Err(RecvTimeoutError::Timeout) => {}
+            result => return Ok(Some(result?)),
+        }
+    }
+    Ok(None)
+}
+
 fn supervise_processes(
     supervisor: &mut Supervisor,
     start: Instant,
@@ -85,12 +117,8 @@ fn supervise_processes(
     let mut is_flying = false;
     log_status(format_args!("Started {} processes.", supervisor.iter_processes().len()));
     loop {
-        for signal in signals.pending() {
-            if [SIGINT, SIGTERM].contains(&signal) {
-                return Ok(());
-            }
-            let name = signal_name(signal).map_or_else(|| format!("signal {signal}"), str::to_owned);
-            log_warning(format_args!("Ignored {name}; send SIGINT or SIGTERM to stop this host."));
+        if is_stop_requested(&mut signals) {
+            return Ok(());
         }
         for id in address_updates.try_iter().flat_map(|addresses| supervisor.update_addresses(addresses)) {
             log_warning(format_args!("{id} needs the new addresses; restarting it"));

@@ -1,0 +1,142 @@
+//! P2: which hosts store each aircraft's memories, and what a change of the fleet file does to them.
+//!
+//! Placement is arithmetic on the fleet file, so an edit can move an aircraft's logs, checkpoint and journal at once. Three
+//! blank memories look like a first flight: every old ID would be new, and the hold full. See
+//! `journal/bug-039-changed-layout-starts-blank.md`.
+
+mod history;
+mod marker;
+mod transfer;
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use gerrow_record::{Manifest, Process, Topology};
+
+pub use self::history::{Generation, LayoutHistory};
+pub(crate) use self::marker::Marker;
+pub use self::transfer::transfer_data;
+use crate::supervisor::{get_gateway_directory, get_process_directory, list_aircraft_numbers, list_gateway_indexes};
+use crate::{Fleet, ProcessId};
+
+/// What an aircraft stores. Each kind has copies on several hosts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Memory {
+    Log,
+    Checkpoint,
+    Journal,
+}
+
+impl Memory {
+    pub const ALL: [Self; 3] = [Self::Log, Self::Checkpoint, Self::Journal];
+
+    /// Returns whether enough copies stay on their hosts that the others catch up, as after the loss of one disk.
+    pub fn survives_change<Host: Ord>(self, old_hosts: &BTreeSet<Host>, new_hosts: &BTreeSet<Host>) -> bool {
+        let required_count = match self {
+            Self::Log => 1,
+            Self::Checkpoint => new_hosts.len() / 2 + 1,
+            // Two empty replicas wait for the third.
+            Self::Journal => old_hosts.len().min(new_hosts.len()).min(2),
+        };
+        old_hosts.intersection(new_hosts).count() >= required_count
+    }
+
+    /// Returns the processes whose hosts store a copy.
+    fn list_processes(self, topology: Topology) -> Vec<Process> {
+        match self {
+            Self::Log => Process::CONTROLLERS.to_vec(),
+            Self::Checkpoint => [&[Process::AIRFRAME], &Process::CHANNELS[..], topology.get_lanes()].concat(),
+            Self::Journal => vec![Process::GATEWAY],
+        }
+    }
+
+    /// Returns the indexes of the hosts that store a copy.
+    pub fn list_hosts(self, fleet: &Fleet, aircraft: u32) -> BTreeSet<usize> {
+        if self == Self::Journal {
+            return fleet.get_gateway(aircraft).host_indexes.iter().copied().collect();
+        }
+        let get_host = |process| fleet.get_host(ProcessId { aircraft, process });
+        self.list_processes(fleet.topology).into_iter().map(get_host).collect()
+    }
+
+    /// As [`Self::list_hosts`], for the flight that `manifest` describes. It is empty for an aircraft that did not fly.
+    pub fn list_recorded_hosts(self, manifest: &Manifest, aircraft: u32) -> BTreeSet<usize> {
+        let hosts = match manifest.gateway_hosts.get(aircraft as usize) {
+            _ if aircraft >= manifest.aircraft_count => Vec::new(),
+            Some(hosts) if self == Self::Journal => hosts.clone(),
+            _ => Vec::from_iter(
+                self.list_processes(manifest.surface_lanes)
+                    .into_iter()
+                    .map(|process| manifest.get_host(aircraft, process)),
+            ),
+        };
+        hosts.into_iter().map(|host| host as usize).collect()
+    }
+}
+
+/// One copy of a memory, in a host's directory.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Store {
+    /// A controller's log, or the checkpoint under `Process::AIRFRAME`.
+    Aircraft(ProcessId),
+    Gateway(usize),
+}
+
+impl Store {
+    pub fn get_path(self, directory: &Path) -> PathBuf {
+        match self {
+            Self::Aircraft(id) => get_process_directory(directory, id),
+            Self::Gateway(index) => get_gateway_directory(directory, index),
+        }
+    }
+
+    pub fn has_files(self, directory: &Path) -> bool {
+        fs::read_dir(self.get_path(directory)).is_ok_and(|mut files| files.next().is_some())
+    }
+
+    pub fn get_memory(self) -> Memory {
+        match self {
+            Self::Aircraft(id) if id.process == Process::AIRFRAME => Memory::Checkpoint,
+            Self::Aircraft(_) => Memory::Log,
+            Self::Gateway(_) => Memory::Journal,
+        }
+    }
+
+    /// Returns the indexes of the hosts that use this path: none for an aircraft or a gateway that `fleet` lacks.
+    pub fn list_hosts(self, fleet: &Fleet) -> BTreeSet<usize> {
+        match self {
+            Self::Aircraft(id) if id.aircraft >= fleet.aircraft_count => BTreeSet::new(),
+            Self::Aircraft(id) if id.process == Process::AIRFRAME => Memory::Checkpoint.list_hosts(fleet, id.aircraft),
+            Self::Aircraft(id) => [fleet.get_host(id)].into(),
+            Self::Gateway(index) => {
+                fleet.gateways.get(index).into_iter().flat_map(|gateway| gateway.host_indexes.clone()).collect()
+            }
+        }
+    }
+
+    pub fn list_for_aircraft(aircraft: u32) -> [Self; 3] {
+        let [first, second] = Process::CONTROLLERS;
+        [first, second, Process::AIRFRAME].map(|process| Self::Aircraft(ProcessId { aircraft, process }))
+    }
+
+    /// Returns the copies that the host's `directory` holds.
+    pub fn list_present(directory: &Path) -> Vec<Self> {
+        let aircraft =
+            list_aircraft_numbers(directory).unwrap_or_default().into_iter().flat_map(Self::list_for_aircraft);
+        let gateways = list_gateway_indexes(directory).unwrap_or_default().into_iter().map(Self::Gateway);
+        aircraft.chain(gateways).filter(|store| store.has_files(directory)).collect()
+    }
+}
+
+/// Returns the first few of `items` for a message.
+pub(crate) fn format_list(items: &[String]) -> String {
+    const MAX_ITEM_COUNT: usize = 6;
+    match items.split_at_checked(MAX_ITEM_COUNT) {
+        Some((first, rest @ [_, ..])) => format!("{} and {} more", first.join(", "), rest.len()),
+        _ => items.join(", "),
+    }
+}
+
+#[cfg(test)]
+mod tests;

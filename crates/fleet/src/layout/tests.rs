@@ -1,0 +1,171 @@
+use gerrow_record::FlightKind;
+use tempfile::TempDir;
+
+use super::*;
+use crate::HostKeys;
+use crate::supervisor::SupervisorConfig;
+use crate::supervisor::readiness::{Status, is_change_complete};
+use crate::supervisor::relocation::inspect_directory;
+
+const ONE_GATEWAY: &str = "[[gateway]]\nhost = 'h0'";
+
+fn parse_fleet(aircraft_count: u32, hosts: impl IntoIterator<Item = usize>, other_keys: &str) -> Fleet {
+    let hosts = Vec::from_iter(hosts.into_iter().map(|index| format!("h{index}")));
+    let file = tempfile::NamedTempFile::new().unwrap();
+    fs::write(&file, format!("version = 2\naircraft = {aircraft_count}\nhosts = {hosts:?}\n{other_keys}")).unwrap();
+    Fleet::read_file(file.path()).unwrap()
+}
+
+/// Returns the history after `fleets`, and whether the last began a generation.
+fn create_history(fleets: &[&Fleet]) -> (LayoutHistory, bool) {
+    let mut history = LayoutHistory::new(false);
+    let results = Vec::from_iter(fleets.iter().map(|fleet| history.add_layout(fleet).unwrap()));
+    (history, results[fleets.len() - 1])
+}
+
+#[test]
+fn only_a_change_that_a_memory_does_not_survive_begins_a_generation() {
+    let two_gateways = format!("{ONE_GATEWAY}\n{ONE_GATEWAY}");
+    let base = parse_fleet(8, 0..6, ONE_GATEWAY);
+    for (name, fleet, expected) in [
+        ("no change", base.clone(), false),
+        ("more aircraft", parse_fleet(20, 0..6, ONE_GATEWAY), false),
+        ("fewer aircraft", parse_fleet(2, 0..6, ONE_GATEWAY), false),
+        ("one host replaced", parse_fleet(8, [0, 1, 2, 9, 4, 5], ONE_GATEWAY), false),
+        ("one lane", parse_fleet(8, 0..6, &format!("surface_lanes = 1\n{ONE_GATEWAY}")), false),
+        ("replicas", parse_fleet(8, 0..6, ""), false),
+        ("more hosts", parse_fleet(8, 0..12, ONE_GATEWAY), true),
+        ("other order", parse_fleet(8, [2, 3, 4, 5, 0, 1], ONE_GATEWAY), true),
+        ("other gateway host", parse_fleet(8, 0..6, "[[gateway]]\nhost = 'h1'"), true),
+        ("second gateway", parse_fleet(8, 0..6, &two_gateways), true),
+    ] {
+        assert_eq!(create_history(&[&base, &fleet]).1, expected, "{name}");
+    }
+    assert!(create_history(&[&parse_fleet(4, 0..6, &two_gateways), &parse_fleet(5, 0..6, &two_gateways)]).1);
+}
+
+#[test]
+fn aircraft_that_returns_is_compared_with_its_last_layout() {
+    let [first, removed] = [8, 4].map(|count| parse_fleet(count, 0..6, ONE_GATEWAY));
+    assert!(!create_history(&[&first, &removed, &first]).1);
+    let [reordered, returned] = [4, 8].map(|count| parse_fleet(count, [2, 3, 4, 5, 0, 1], ONE_GATEWAY));
+    assert!(create_history(&[&first, &removed, &reordered, &returned]).1);
+}
+
+#[test]
+fn layout_without_a_common_host_counts_once_a_key_file_was_read() {
+    for is_read in [true, false] {
+        let (directory, old_fleet) = (tempfile::tempdir().unwrap(), parse_fleet(1, [0], ""));
+        let (mut history, key_path) = (create_history(&[&old_fleet]).0, directory.path().join("h0.keys"));
+        fs::write(&key_path, "keys").unwrap();
+        history.record_keys(directory.path()).unwrap();
+        let mount_flags = rustix::fs::statvfs(directory.path()).unwrap().f_flag;
+        let has_no_access_times = mount_flags.contains(rustix::fs::StatVfsMountFlags::NOATIME);
+        if is_read {
+            fs::read(&key_path).unwrap();
+        }
+        let path = directory.path().join("layouts");
+        history.write_file(&path).unwrap();
+        let mut history = LayoutHistory::read_file(&path).unwrap().unwrap();
+        history.add_layout(&parse_fleet(1, [1], "")).unwrap();
+        assert_eq!(history.get_generation(0).has_predecessor(), is_read || has_no_access_times);
+    }
+}
+
+#[test]
+fn blank_host_waits_until_every_host_has_its_data_or_the_earlier_layout_never_flew() {
+    let blank = Some(Status::default());
+    let ready = Some(Status { is_ready: true, has_earlier_data: true, is_complete: false });
+    let complete = ready.map(|status| Status { is_complete: true, ..status });
+    let grown = Generation { earlier_host_indexes: vec![vec![0, 1, 2]], ..Generation::default() };
+    let replaced = Generation { earlier_host_indexes: vec![Vec::new()], ..Generation::default() };
+    let unknown = Generation { has_unknown_predecessor: true, ..Generation::default() };
+    for (name, generation, statuses, expected) in [
+        ("the old hosts refuse", &grown, [None, None, None, blank], false),
+        ("one has lost its disk", &grown, [blank, None, None, blank], false),
+        ("a first flight with a host away", &grown, [blank, blank, None, blank], true),
+        ("one has flown", &grown, [blank, blank, ready, blank], false),
+        ("the data has not arrived", &grown, [ready, ready, ready, blank], false),
+        ("one is unheard", &grown, [ready, ready, None, ready], false),
+        ("all have their data", &grown, [ready; 4], true),
+        ("a disk is replaced later", &grown, [None, complete, None, blank], true),
+        ("no old host remains", &replaced, [blank; 4], false),
+        ("one may refuse", &unknown, [None, blank, blank, blank], false),
+        ("none refuses", &unknown, [ready, blank, blank, blank], true),
+    ] {
+        assert_eq!(is_change_complete(generation, &statuses), expected, "{name}");
+    }
+}
+
+/// Returns the directory that host `host_index` of `fleet` has after a flight without markers, as in earlier releases.
+fn create_flown_directory(fleet: &Fleet, host_index: usize) -> TempDir {
+    let directory = tempfile::tempdir().unwrap();
+    let stores = (0..fleet.aircraft_count).flat_map(Store::list_for_aircraft).chain([Store::Gateway(0)]);
+    for store in stores.filter(|store| store.list_hosts(fleet).contains(&host_index)) {
+        let path = store.get_path(directory.path());
+        fs::create_dir_all(&path).and_then(|()| fs::write(path.join("file"), format!("{store:?}"))).unwrap();
+    }
+    let mut manifest = Manifest::new(FlightKind::Up, create_law(), fleet.aircraft_count);
+    fleet.describe_placement(&mut manifest);
+    manifest.host_index = host_index as u32;
+    manifest.write_file(directory.path()).unwrap();
+    directory
+}
+
+fn create_law() -> gerrow_law::LawDescription {
+    gerrow_law::create_reference_law().get_description().clone()
+}
+
+fn create_config(fleet: &Fleet, host_index: usize, directory: &TempDir) -> SupervisorConfig {
+    let keys = HostKeys::derive_for_host(fleet, host_index, b"secret").unwrap();
+    SupervisorConfig::new(fleet.clone(), host_index, keys, create_law(), directory.path().into())
+}
+
+#[test]
+fn host_that_has_flown_refuses_a_layout_that_strands_data() {
+    let (old_fleet, new_fleet) = (parse_fleet(8, 0..6, ONE_GATEWAY), parse_fleet(8, 0..12, ONE_GATEWAY));
+    for host_index in 0..6 {
+        let directory = create_flown_directory(&old_fleet, host_index);
+        assert!(inspect_directory(&create_config(&old_fleet, host_index, &directory)).unwrap().is_ready);
+        let error = inspect_directory(&create_config(&new_fleet, host_index, &directory)).err().unwrap().to_string();
+        assert!(error.contains("/data/aircraft-") && error.contains("gerrow move-data"), "{error}");
+        let fewer_aircraft = parse_fleet(1, 0..6, ONE_GATEWAY);
+        assert!(inspect_directory(&create_config(&fewer_aircraft, host_index, &directory)).is_ok());
+    }
+}
+
+#[test]
+fn both_gateways_refuse_when_an_aircraft_changes_between_them() {
+    let gateways = format!("{ONE_GATEWAY}\n[[gateway]]\nhost = 'h1'");
+    let [old_fleet, new_fleet] = [4, 5].map(|count| parse_fleet(count, 0..6, &gateways));
+    for host_index in 0..2 {
+        let directory = create_flown_directory(&old_fleet, host_index);
+        let error = inspect_directory(&create_config(&new_fleet, host_index, &directory)).err().unwrap().to_string();
+        assert!(error.contains("the data of aircraft 2 was"), "{error}");
+    }
+}
+
+#[test]
+fn controller_that_changes_its_number_keeps_the_hosts_log() {
+    let old_fleet = parse_fleet(1, 0..6, &format!("surface_lanes = 1\n{ONE_GATEWAY}"));
+    let directory = create_flown_directory(&old_fleet, 3);
+    let config = create_config(&parse_fleet(1, 0..6, ONE_GATEWAY), 3, &directory);
+    let inspection = inspect_directory(&config).unwrap();
+    assert!(inspection.is_ready);
+    inspection.retire_surplus(&config).unwrap();
+    let [new_log, old_log, _] = Store::list_for_aircraft(0);
+    assert_eq!(Store::list_present(directory.path()), [new_log]);
+    assert_eq!(fs::read_to_string(new_log.get_path(directory.path()).join("file")).unwrap(), format!("{old_log:?}"));
+}
+
+#[test]
+fn host_that_returns_after_flights_elsewhere_is_not_ready() {
+    let [first, elsewhere] = [0, 1].map(|host| parse_fleet(1, [host], ""));
+    let directory = create_flown_directory(&first, 0);
+    Marker::new(Some(create_history(&[&first]).0.get_generation(0).id), false).write_file(directory.path()).unwrap();
+    let mut config = create_config(&first, 0, &directory);
+    for (fleets, expected) in [(&[&first][..], true), (&[&first, &elsewhere, &first], false)] {
+        config.keys.generation = Some(create_history(fleets).0.get_generation(0));
+        assert_eq!(inspect_directory(&config).unwrap().is_ready, expected);
+    }
+}

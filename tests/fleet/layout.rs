@@ -1,0 +1,93 @@
+//! Changes of the fleet file that move an aircraft's data.
+
+use std::fs;
+use std::path::Path;
+
+use tempfile::tempdir;
+
+use crate::containment::fly_and_release;
+use crate::identity::assert_refusal;
+use crate::service::{Service, run_gerrow};
+use crate::{format_host_command, list_executed_ids, list_hosts};
+
+/// Writes the fleet file, and replaces its key files under the same secret. Each test has its own `base_port`.
+fn configure_fleet(directory: &Path, base_port: u16, hosts: &[String]) {
+    let gateway = format!("[[gateway]]\nhost = {:?}\nlisten = '127.0.0.1:0'\n", hosts[0]);
+    fs::write(
+        directory.join("fleet.toml"),
+        format!("aircraft = 1\nbase_port = {base_port}\nhosts = {hosts:?}\n{gateway}"),
+    )
+    .unwrap();
+    let has_keys = fs::rename(directory.join("keys/fleet.secret"), directory.join("secret")).is_ok()
+        || directory.join("secret").exists();
+    let _ = fs::remove_dir_all(directory.join("keys"));
+    run_gerrow(
+        directory,
+        &format!("keygen fleet.toml --output-directory keys {}", if has_keys { "--secret-file secret" } else { "" }),
+        0,
+    );
+}
+
+fn start_host(directory: &Path, host: &str) -> Service {
+    Service::start_process(directory, &format_host_command("fleet.toml", host))
+}
+
+/// P2: the procedure of docs/deployment.md, for an aircraft that keeps none of its machines.
+#[test]
+fn new_hosts_wait_until_the_data_has_moved_and_then_execute_no_id_again() {
+    let (root, hosts) = (tempdir().unwrap(), list_hosts(7, 3));
+    let (directory, old_host, new_hosts) = (root.path(), &hosts[0], &hosts[1..]);
+    configure_fleet(directory, 7600, &hosts[..1]);
+    fly_and_release(directory, &format_host_command("fleet.toml", old_host), &["first"]);
+    configure_fleet(directory, 7600, new_hosts);
+    let services = [0, 1].map(|index| start_host(directory, &new_hosts[index]));
+    services.iter().for_each(|service| _ = service.wait_for_output("Waiting: this host lacks data"));
+    services.into_iter().for_each(Service::stop_process);
+
+    let move_data = "move-data fleet.toml old --output-directory new";
+    fs::create_dir(directory.join("old")).unwrap();
+    assert!(run_gerrow(directory, move_data, 2).contains(&format!("lacks {old_host}/data")));
+    fs::rename(directory.join(old_host), directory.join("old").join(old_host)).unwrap();
+    run_gerrow(directory, move_data, 0);
+    for host in new_hosts {
+        let data = directory.join(host).join("data");
+        fs::remove_dir_all(&data)
+            .and_then(|()| fs::rename(directory.join("new").join(host).join("data"), data))
+            .unwrap();
+    }
+    let [first, second] = [0, 1].map(|index| start_host(directory, &new_hosts[index]));
+    first.wait_until_healthy(None);
+    assert_eq!(["first", "second"].map(|id| first.release_cargo(id)), ["executed"; 2]);
+    assert_eq!(first.wait_for_json("/v1/commands/second", |_| true)["position"], 2);
+
+    // A disk that is lost after the change needs no operator.
+    let marker_path = directory.join(&new_hosts[0]).join("data/layout.toml");
+    crate::wait::wait_until("the change's end", || {
+        fs::read_to_string(&marker_path).unwrap().contains("is_complete = true").then_some(())
+    });
+    second.stop_process();
+    fs::remove_dir_all(directory.join(&new_hosts[1]).join("data")).unwrap();
+    let second = start_host(directory, &new_hosts[1]);
+    second.wait_for_output("Started ");
+    [first, second].into_iter().for_each(Service::stop_process);
+    assert_eq!(list_executed_ids(directory, &new_hosts.join(" ")), ["second"]);
+}
+
+/// P2.
+#[test]
+fn added_host_needs_no_step_before_the_first_flight_and_is_refused_after_it() {
+    let (root, hosts) = (tempdir().unwrap(), list_hosts(7, 3));
+    let directory = root.path();
+    configure_fleet(directory, 7700, &hosts[..1]);
+    configure_fleet(directory, 7700, &hosts[..2]);
+    let services = [0, 1].map(|index| start_host(directory, &hosts[index]));
+    services[0].wait_until_healthy(None);
+    assert_eq!(services[0].release_cargo("first"), "executed");
+    services.into_iter().for_each(Service::stop_process);
+    configure_fleet(directory, 7700, &[hosts[2].clone(), hosts[1].clone(), hosts[0].clone()]);
+    assert_refusal(
+        directory,
+        &format_host_command("fleet.toml", &hosts[0]),
+        &format!("data/gateway-0 (now on {})", hosts[2]),
+    );
+}
