@@ -73,7 +73,10 @@ impl<N: UplinkNode> Driver<'_, N> {
                 return Ok(Progress::Editing(ValueEdit::Put(Vec::new())));
             }
         };
-        let stored = self.reader.begin_read().and_then(|view| view.find_command(id));
+        let stored = self
+            .reader
+            .begin_read()
+            .and_then(|view| view.find_aircraft_command(id, target.map(|target| target.aircraft)));
         let stored = stored.map_err(|error| self.gateway.report_read_error(error))?;
         let is_new_id = matches!(operation, Operation::Submit { submission, .. } if submission.is_new_id);
         let is_id_scoped = match operation {

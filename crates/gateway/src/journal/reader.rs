@@ -9,7 +9,7 @@ use gerrow_record::{CommandAction, CommandId, Process};
 use rusqlite::{Connection, Params, Transaction, params};
 
 use super::checksum::{Damage, decode_row};
-use super::transaction::RECORDED_EVENT_KEY;
+use super::transaction::{RECORDED_EVENT_KEY, find_entry};
 use super::{Entry, FILE_NAME, open_connection, query_rows};
 use crate::api::{AircraftEvent, Command, Update, read_unix_time_ms};
 
@@ -59,6 +59,18 @@ impl JournalView<'_> {
         };
         ensure!(is_consistent, Damage("the index of IDs is wrong".into()));
         Ok(command)
+    }
+
+    /// As [`Self::find_command`], but prefers the row of `aircraft`. A journal that was merged from several gateways' can
+    /// have one ID for several aircraft.
+    pub fn find_aircraft_command(&self, id: &CommandId, aircraft: Option<u32>) -> Result<Option<Command>> {
+        let first = self.find_command(id)?;
+        let Some(aircraft) =
+            aircraft.filter(|&aircraft| first.as_ref().is_some_and(|first| first.aircraft != aircraft))
+        else {
+            return Ok(first);
+        };
+        Ok(find_entry(&self.connection, aircraft, id)?.map(Command::from).or(first))
     }
 
     /// Returns the first `limit` commands whose latest change is after `event_id`, in the order of those changes.
