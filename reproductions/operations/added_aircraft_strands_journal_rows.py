@@ -16,8 +16,16 @@ import sys
 import time
 
 from deployment import require_setup
+from operator_procedures import (
+    IS_CONTROL,
+    ReconfigurableDeployment,
+    execute_action,
+    list_addresses,
+    retry_action,
+    run_isolated,
+)
+
 from fleet import wait_until
-from operator_procedures import IS_CONTROL, ReconfigurableDeployment, execute_action, list_addresses, retry_action, run_isolated
 
 IS_EXECUTED = "--executed" in sys.argv
 MOVED_AIRCRAFT = 2
@@ -40,7 +48,10 @@ def test_added_aircraft(binary: str) -> str | None:
         require_setup(start_fleet(fleet, 4), "the first start was refused")
         host = fleet.get_gateway_host(MOVED_AIRCRAFT)
         if IS_EXECUTED:
-            replies = [execute_action(fleet.get_gateway_host(aircraft), aircraft, f"drop-{aircraft % 2}", "release-cargo") for aircraft in range(4)]
+            replies = [
+                execute_action(fleet.get_gateway_host(aircraft), aircraft, f"drop-{aircraft % 2}", "release-cargo")
+                for aircraft in range(4)
+            ]
             expected = [replies[MOVED_AIRCRAFT], execute_action(host, MOVED_AIRCRAFT, "turn", "set-heading", value=45)]
         else:
             execute_action(host, MOVED_AIRCRAFT, "turn", "set-heading", value=45)
@@ -55,11 +66,21 @@ def test_added_aircraft(binary: str) -> str | None:
         changes = []
         for command in expected:
             fields = {"value": command["value"]} if command["value"] is not None else {}
-            status, actual = retry_action(fleet.get_gateway_host(MOVED_AIRCRAFT), MOVED_AIRCRAFT, command["id"], command["action"], **fields)
-            differences = {name: (command[name], actual.get(name)) for name in ("state", "operator", "position") if command[name] != actual.get(name)}
+            status, actual = retry_action(
+                fleet.get_gateway_host(MOVED_AIRCRAFT), MOVED_AIRCRAFT, command["id"], command["action"], **fields
+            )
+            differences = {
+                name: (command[name], actual.get(name))
+                for name in ("state", "operator", "position")
+                if command[name] != actual.get(name)
+            }
             changes += [f"{command['id']}: {status} {actual.get('error') or differences}"] if differences else []
         time.sleep(0.5)
-        return f"retries changed {changes}; release_count is {fleet.physics.count_releases(MOVED_AIRCRAFT)}" if changes else None
+        return (
+            f"retries changed {changes}; release_count is {fleet.physics.count_releases(MOVED_AIRCRAFT)}"
+            if changes
+            else None
+        )
 
 
 run_isolated(test_added_aircraft)

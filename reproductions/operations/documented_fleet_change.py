@@ -48,8 +48,7 @@ VARIANTS: dict[str, list[Layout]] = {
 }
 VARIANT = next((argument for argument in sys.argv if argument in VARIANTS), "")
 SSH_FUNCTION = (
-                'ssh() { local host=$1; shift; bash -ec "$(sed "s|/var/lib/gerrow|$PWD/$host|g; s|gerrow:|$UID|" '
-                '<<<"$*")"; }'
+    'ssh() { local host=$1; shift; bash -ec "$(sed "s|/var/lib/gerrow|$PWD/$host|g; s|gerrow:|$UID|" <<<"$*")"; }'
 )
 
 
