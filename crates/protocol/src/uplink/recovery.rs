@@ -12,6 +12,7 @@ use gerrow_record::{CommandState, FRAME_NS, Frame, Process, RejectionCause, Sequ
 
 use super::chain::UNREAD_LOG;
 use super::latency::Backoff;
+use super::unverified::UnverifiedEntries;
 use super::{CommandRecord, FindRecord, StoredRecord, Uplink, VALIDITY_FRAMES, send_message};
 use crate::config::BootId;
 use crate::message::{
@@ -70,6 +71,9 @@ pub struct Recovery {
     pub has_read_heads: bool,
     /// Verified entries that may be missing from the journal.
     fetched: BTreeMap<Mark, ChainEntry>,
+    unverified: UnverifiedEntries,
+    /// Whether the fetch has stalled, so that one controller's unverified record is imported without its outcome.
+    imports_by_digest: bool,
     has_new_entries: bool,
     fetch_backoff: Backoff,
     channel_backoff: Backoff,
@@ -195,11 +199,23 @@ impl Uplink {
             || recovery.readers.iter().any(|reader| !reader.claims.is_empty());
         let has_room = recovery.fetched.len() < MAX_FETCHED_ENTRIES;
         let is_kept = is_fetching && recovery.fetched.get(&mark).map_or(has_room, |known| entry.supersedes(known));
-        if (is_kept || self.is_awaited_verdict(&entry)) && self.verify_entry(sender, &entry, now_ns) {
+        if (is_kept || self.is_awaited_verdict(&entry))
+            && let Some(entry) = self.authenticate_entry(sender, entry, now_ns)
+        {
             self.handle_verdict(&entry, now_ns);
             self.recovery.fetched.extend(is_kept.then_some((mark, entry)));
             self.recovery.has_new_entries |= is_kept;
         }
+    }
+
+    /// Returns `entry` if it is verified, or else what it says once both controllers have sent that.
+    fn authenticate_entry(&mut self, sender: Process, entry: ChainEntry, now_ns: i64) -> Option<ChainEntry> {
+        if self.verify_entry(sender, &entry, now_ns) {
+            return Some(entry);
+        }
+        let controller = Process::CONTROLLERS.iter().position(|&controller| controller == sender)?;
+        let (record, outcome) = self.recovery.unverified.add_entry(controller, &entry)?;
+        Some(ChainEntry::seal_record(&self.codec.keys, record, outcome))
     }
 
     /// Merges the marks and the heads that the journal lacks, and imports the missing records that have arrived.
@@ -288,7 +304,9 @@ impl Uplink {
             let computed =
                 (first.compute_mark() == mark).then(|| ChainEntry::seal_record(&self.codec.keys, first, None));
             let fetched = self.recovery.fetched.get(&mark).filter(|entry| !is_gap_marker(entry));
-            Some((mark, computed.or(fetched.cloned())?))
+            let unverified = self.recovery.unverified.find_record(mark).filter(|_| self.recovery.imports_by_digest);
+            let seal_record = |record: &ChainRecord| ChainEntry::seal_record(&self.codec.keys, record.clone(), None);
+            Some((mark, computed.or(fetched.cloned()).or_else(|| unverified.map(seal_record))?))
         })
     }
 
@@ -348,7 +366,15 @@ impl Uplink {
     fn request_records(&mut self, now_ns: i64, outbox: &mut Outbox) -> Option<i64> {
         if self.chains.iter().all(|chain| chain.state.missing.is_empty()) {
             self.recovery.fetched.retain(|_, _| self.recovery.has_new_entries);
+            self.recovery.imports_by_digest = false;
             return None;
+        }
+        let Recovery { unverified, imports_by_digest, has_new_entries, progress_ns, .. } = &mut self.recovery;
+        let mut missing = self.chains.iter().flat_map(|chain| &chain.state.missing);
+        if (*imports_by_digest || now_ns >= *progress_ns + SECOND_CONTROLLER_TIMEOUT_NS)
+            && missing.any(|&mark| unverified.find_record(mark).is_some())
+        {
+            (*imports_by_digest, *has_new_entries) = (true, true);
         }
         if !self.recovery.has_new_entries && self.recovery.fetch_backoff.poll_retry(now_ns) {
             self.recovery.fetched.clear();

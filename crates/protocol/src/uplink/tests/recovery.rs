@@ -109,6 +109,33 @@ fn controller_s_head_counts_only_with_an_authentic_entry() {
 }
 
 #[test]
+fn entries_of_an_earlier_secret_count_if_both_controllers_agree_and_else_only_by_their_digest() {
+    let old_keys = crate::keys::derive_key_rings(b"earlier", 0, Topology::THREE_LANES);
+    let parent = start_with_intact_device().marks[&Process::CARGO].unwrap();
+    let body = Command { ancestry: Ancestry::Parent(parent), ..create_command(6, ReleaseCargo) };
+    let command = SignedCommand::new(&old_keys[Process::GATEWAY.get_index()], body.clone());
+    let [executed, failed] = [create_execution(FRAME), Outcome::Failed].map(|outcome| {
+        vec![ChainEntry::Signed(LogEntry::sign_outcome(
+            &old_keys[Process::CARGO.get_index()],
+            command.clone(),
+            outcome,
+        ))]
+    });
+    for (logs, expected) in [
+        ([executed.clone(), executed.clone()], CommandState::Executed),
+        ([executed.clone(), failed], CommandState::Unknown),
+        ([executed, Vec::new()], CommandState::Unknown),
+    ] {
+        let mut gateway = start_with_intact_device();
+        gateway.marks.insert(Process::CARGO, Some(body.compute_mark()));
+        gateway.logs.extend(Process::CONTROLLERS.into_iter().zip(logs));
+        gateway.run_frames(500);
+        assert_eq!(gateway.uplink.find_gap(Process::CARGO), None);
+        assert_eq!(gateway.journal["6"].state, expected);
+    }
+}
+
+#[test]
 fn command_is_resumed_only_above_every_mark_of_complete_chains() {
     let (own, later) = (create_command(5, ReleaseCargo), create_command(6, CutFuelValve));
     let restarted = Command { incarnation: Incarnation([1; 8]), ..later.clone() };
