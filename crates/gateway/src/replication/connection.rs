@@ -62,7 +62,8 @@ impl Connection {
             ensure!(membership.iter_peers().any(|index| index == peer_index), "replica {peer_index} is not a peer");
             Self::authenticate_peer(membership, stream, peer_index).await
         };
-        timeout(HANDSHAKE_TIMEOUT, accept).await?
+        // Behind a tunnel, the connection can be accepted before the peer's first byte has begun its way.
+        timeout(2 * HANDSHAKE_TIMEOUT, accept).await?
     }
 
     async fn authenticate_peer(

@@ -35,7 +35,7 @@ pub use bootstrap::request_bootstrap;
 pub use recovery::get_epoch;
 use replica::ReplicaConfig;
 use service::{Event, EventSender, Links, Service};
-use storage::StorageThread;
+use storage::{READ_ONLY_TERM, StorageThread};
 use transport::Transport;
 
 /// How long after the loss of a leader requests wait for the next one. Later ones fail at once.
@@ -173,6 +173,7 @@ pub fn start_replica(
         events: events.clone(),
         driver: driver.clone(),
         runtime: runtime.handle().clone(),
+        has_leader: false,
     };
     let storage = thread::Builder::new().name("journal".into()).spawn(move || storage.run_jobs(job_queue))?;
 
@@ -271,6 +272,9 @@ impl Group {
     pub async fn call_leader(&self, mut operation: Operation) -> Result<Reply, ApiError> {
         let (arrival_time, age) = (Instant::now(), operation.compute_age());
         let mut leader = self.wait_for_leader().await?;
+        if leader.term == READ_ONLY_TERM {
+            return Err(self.describe_outage());
+        }
         let call = async {
             let mut unanswered_leader = None;
             loop {

@@ -12,7 +12,7 @@ use tokio::time::MissedTickBehavior;
 
 use super::messages::Output;
 use super::replica::{Replica, ReplicaConfig, TICK_NS};
-use super::storage::Job;
+use super::storage::{Job, READ_ONLY_TERM};
 use super::transport::{PeerMessage, Transport};
 use super::{GroupView, Leader};
 use crate::inbox::{InboxSender, Input, Relay, ReplySender, Request, TimedStatus};
@@ -34,6 +34,8 @@ pub enum Event {
     /// The log after a download, whether or not it succeeded.
     Reloaded(StoredLog),
     ReadFailure(anyhow::Error),
+    /// Whether a single gateway leads [`READ_ONLY_TERM`].
+    ReadOnly(bool),
     Propose {
         term: u64,
         data: Vec<u8>,
@@ -155,6 +157,10 @@ impl Service {
             Event::Stored { number, applied_index } => self.replica.handle_stored(number, applied_index, now_ns),
             Event::Reloaded(stored) => self.replica = Replica::new(self.config, stored, generate_id(), now_ns),
             Event::ReadFailure(error) => self.links.driver.send_input(Input::ReadFailure(error)),
+            Event::ReadOnly(is_read_only) => {
+                let leader = is_read_only.then_some(Leader { index: self.config.index, term: READ_ONLY_TERM });
+                self.links.view.send_modify(|view| view.change_leader(leader));
+            }
             Event::Propose { term, data } => self.replica.propose_entry(term, data),
             Event::Resign => self.replica.resign_leadership(now_ns),
             Event::Bootstrap { absent_index, reply } => {

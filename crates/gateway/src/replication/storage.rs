@@ -16,6 +16,11 @@ use crate::journal::{JournalWriter, LogWrite, SnapshotChunk, is_damage};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 
+/// A single gateway whose disk fails before its first commit leads this term, in which nothing commits. Its driver then
+/// reports the aircraft's statuses, as one on a stale disk would. The log may hold entries that the rows lack, so it
+/// takes no requests.
+pub const READ_ONLY_TERM: u64 = 0;
+
 pub enum Job {
     Store(LogWrite),
     Download(Download),
@@ -27,6 +32,8 @@ pub struct StorageThread {
     pub events: EventSender,
     pub driver: InboxSender,
     pub runtime: Handle,
+    /// Whether an entry of the current term has been applied.
+    pub has_leader: bool,
 }
 
 impl StorageThread {
@@ -56,6 +63,7 @@ impl StorageThread {
         }
         self.retry_write(|writer| writer.append_entries(writes))?;
         self.events.send_event(Event::Stored { number: last.number, applied_index: self.writer.get_applied_index() });
+        self.has_leader |= committed.last().is_some_and(|entry| entry.term == last.term);
         if !committed.is_empty() {
             self.writer.advance_checkpoint();
         }
@@ -92,6 +100,14 @@ impl StorageThread {
         Some(())
     }
 
+    /// This thread tells the driver itself, so that [`READ_ONLY_TERM`] ends before the next applied entry arrives.
+    fn report_read_only(&self, is_read_only: bool) {
+        if !self.has_leader && self.membership.count_replicas() == 1 {
+            self.driver.send_input(Input::Leadership(is_read_only.then_some(READ_ONLY_TERM)));
+            self.events.send_event(Event::ReadOnly(is_read_only));
+        }
+    }
+
     /// Repeats `write` until it succeeds, since Raft can't take back an entry.
     fn retry_write<T>(&mut self, mut write: impl FnMut(&mut JournalWriter) -> Result<T>) -> Option<T> {
         let mut has_failed = false;
@@ -99,6 +115,7 @@ impl StorageThread {
             match write(&mut self.writer) {
                 Ok(result) => {
                     if has_failed {
+                        self.report_read_only(false);
                         self.driver.send_input(Input::WriteFailure(None));
                     }
                     return Some(result);
@@ -112,6 +129,7 @@ impl StorageThread {
                     has_failed = true;
                     let cause = format!("{}: {error}", self.writer.get_path().display());
                     self.driver.send_input(Input::WriteFailure(Some(cause)));
+                    self.report_read_only(true);
                 }
                 Err(_) => {}
             }
