@@ -1,4 +1,4 @@
-"""A lane that crashes while its host's disk is stalled stays down until the stall ends, although it stores nothing.
+"""Checks that a lane restarts at once while its host's disk is stalled.
 
 Steps, on one onboard host (one lane) with external physics, and one gateway host:
 1. The onboard host's data directory is on its own ext4 file system, which is frozen for 6 s (fsfreeze).
@@ -7,9 +7,8 @@ With --control the lane is killed without a stall.
 
 Promises FLT-6 ("No frame waits for the supervisor, gateway or a disk") and OPS-7 ("A dead process restarts at once").
 
-Cause: crates/runtime/src/storage.rs, Storage::open_directory, calls fs::create_dir_all on the main thread of every
-starting onboard process, and mkdir waits for the file system even if the directory exists. Needs root, a loop
-device, mkfs.ext4 and fsfreeze.
+The steps name the failure that the script detects. Its cause and its fix are in
+journal/bug-037-restart-during-disk-stall.md.
 """
 
 import os

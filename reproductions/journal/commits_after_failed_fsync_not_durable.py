@@ -1,4 +1,4 @@
-"""After one failed fsync, commands that the gateway acknowledges as durable are not, although the disk has recovered.
+"""Checks that commands are durable after an fsync has failed and the disk has recovered.
 
 Steps: a single gateway's directory is ext4 on a thin-provisioned device. The pool is exhausted for about 2 s, during
 one submission, and then freed. The gateway logs "the journal can be written again", and acknowledges five commands.
@@ -7,9 +7,8 @@ the pool.
 
 Promise (API-3, DUR-1): a submission is answered once it is durable.
 
-Cause: after a failed fsync Linux marks the unwritten pages clean, and the next fsync succeeds. The retry (replication/
-storage.rs, retry_write) rewrites only the failed transaction. The frames of the unsynced transaction before it
-(journal/writer.rs, apply_entries) never reach the disk, and that hole invalidates every later frame of the log.
+The steps name the failure that the script detects. Its cause and its fix are in
+journal/bug-014-commits-after-failed-fsync.md.
 """
 
 import time

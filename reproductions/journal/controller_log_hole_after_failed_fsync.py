@@ -1,5 +1,4 @@
-"""A transient write error leaves a hole in both controllers' logs, which cuts off every later record at the next
-reboot.
+"""Checks that a transient write error leaves no hole in the controllers' logs.
 
 Steps: the onboard machine's `data/` is ext4 on a thin-provisioned device, and a single gateway is on another
 machine. The pool is exhausted for 3 s while setpoints flow, and then freed. 5 s later three releases execute, and
@@ -9,9 +8,8 @@ pool.
 
 Promise (DUR-2, B7, API-1): after the loss of the journal, the controllers' logs restore every executed ID.
 
-Cause: with deferred syncs, `valid_bytes` counts bytes that were written and not synced (runtime/src/storage.rs,
-append_bytes). After a failed fdatasync Linux marks those pages clean. The writer truncates only to `valid_bytes`, so
-it never writes them again, and reports the log as healthy. decode_file stops at the hole.
+The steps name the failure that the script detects. Its cause and its fix are in
+journal/bug-015-hole-in-controller-log.md.
 """
 
 import shutil

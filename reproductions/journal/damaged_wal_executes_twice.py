@@ -1,5 +1,4 @@
-"""One flipped byte in the write-ahead log makes the gateway release the cargo a second time, with no retry by any
-client.
+"""Checks that a damaged write-ahead log or a lost page write repeats no release.
 
 Steps (single gateway, two aircraft): right after a restart of the gateway, a release is accepted as `queued`, and
 executes once the marks are read. Setpoints for the other aircraft follow, and the gateway is killed during its next
@@ -12,9 +11,8 @@ has its earlier content. With `--expired` the time to live ends before the resta
 
 Promises: B2 (at most once), API-2 (`executed` is final; `refused` never executes), DUR-2 and DUR-4.
 
-Cause: the checkpoint has already copied later pages into the database, so the log's valid prefix takes back the
-command's row but not its chain record. The chain looks complete, so nothing is fetched or merged, and the `queued`
-row is resumed. `repair_chains` keeps a record whenever any row has its ID, even a row that does not know the record.
+The steps name the failure that the script detects. Its cause and its fix are in
+journal/bug-012-stale-row-executes-twice.md.
 """
 
 import os

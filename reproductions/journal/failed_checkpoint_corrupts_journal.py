@@ -1,4 +1,4 @@
-"""A transient write error during a checkpoint corrupts the journal for good, unnoticed until the page cache is dropped.
+"""Checks that write errors during checkpoints lose no row.
 
 Steps: a single gateway's directory is ext4 on a thin-provisioned device. Twelve clients submit setpoints. The pool is
 exhausted for 2 s at a time, eight times, and is free for the last 7 s. The host stops cleanly (SIGTERM), and the file
@@ -7,10 +7,8 @@ system is unmounted and mounted again. `--control` never exhausts the pool.
 Promise (API-3, DUR-1, DUR-4, DUR-5): an answered command is durable and never deleted, and writes go on after a
 write error.
 
-Cause: a checkpoint that a commit overlaps advances SQLite's nBackfill without an fsync of the database. If the fsync
-of a later pass fails, Linux marks those pages clean. The error is discarded ("A failed checkpoint loses nothing":
-journal/ writer.rs, advance_checkpoint; checkpoint.rs drops the thread's result), the repeated pass copies only the
-later frames, its fsync succeeds, and the write-ahead log, which held the only other copy, is reused.
+The steps name the failure that the script detects. Its cause and its fix are in
+journal/bug-014-commits-after-failed-fsync.md.
 """
 
 import collections

@@ -1,15 +1,14 @@
-"""A cargo release that got 503 "was not sent and is being cancelled" executes after the gateway's next start.
+"""Checks that a release whose commit fails on a full disk is not reported as cancelled and then executed.
 
 Steps (single gateway): the journal's disk is full except for a few pages, so a release's commit fails, and the reply
 is 503 "this submission was not sent and is being cancelled". The operator stops the gateway's host with SIGTERM,
 frees space and starts it again, within the time to live. No client sends anything more. With `--control` space is
 freed without a restart.
 
-Promise: DUR-5 and docs/gateway.md (Journal), "A submission whose own commit failed is cancelled"; API-5.
+Promises: DUR-5 and API-5. A reply claims no outcome that is not durable.
 
-Cause: `handle_write_failure` cancels the command in memory only, and replies before that is durable. The Raft entry
-with the signed command can already be on disk, since only its application failed. The next start applies and resumes
-it.
+The steps name the failure that the script detects. Its cause and its fix are in
+journal/bug-013-failed-commit-executes.md.
 """
 
 import os

@@ -1,14 +1,13 @@
-"""A release whose commit failed, and which the gateway reported as "not sent and being cancelled", executes.
+"""Checks that a release whose fsync fails is not reported as cancelled and then executed.
 
 Steps: one onboard host, one single gateway, external physics. fsync of the gateway fails with EIO. POST release-cargo
 gets 503 "this submission was not sent and is being cancelled". The gateway is stopped with SIGTERM, the fault ends,
 and the supervisor restarts it. No client retries. `--control` ends the fault without the restart.
 
-Promise (docs/gateway.md, Journal; DUR-5): "A submission whose own commit failed is cancelled."
+Promise: DUR-5. A reply claims no outcome that is not durable.
 
-Cause: SQLite writes the commit frame to the write-ahead log before the fsync, and recovers it at the next open even
-though COMMIT returned an error. The cancellation exists only in the memory of the stopped process
-(crates/gateway/src/driver/requests.rs, handle_write_failure).
+The steps name the failure that the script detects. Its cause and its fix are in
+journal/bug-013-failed-commit-executes.md.
 """
 
 import os

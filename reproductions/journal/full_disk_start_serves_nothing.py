@@ -1,12 +1,12 @@
-"""A single gateway that starts on a full disk serves no reads: no status of the aircraft, and no command's outcome.
+"""Checks that a single gateway that starts on a full disk serves reads.
 
 Steps: a release executes. The gateway's host is stopped with SIGTERM, its disk fills, and it is started again. With
 `--control` the disk is not full.
 
 Promise: DUR-5, "On a full disk a single gateway answers new commands with 503 and still serves reads."
 
-Cause: `JournalWriter::open_journal` fails when SQLite can't create the `-shm` file, and `run_gateway` exits before it
-listens. Reads also wait for a leader, which needs a committed entry of the new term.
+The steps name the failure that the script detects. Its cause and its fix are in
+journal/bug-021-start-on-full-disk.md.
 """
 
 import signal

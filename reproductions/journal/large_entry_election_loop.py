@@ -1,4 +1,4 @@
-"""Three replicas on links of 30 Mbit/s elect leaders without end once 8,000 open commands expire together.
+"""Checks that replicas on links of 30 Mbit/s go on when 8,000 open commands expire together.
 
 Steps (400 aircraft, whose hosts are down): each aircraft gets 20 commands with the same `issued_at_ms` and `ttl_ms`.
 They expire. No replica fails and no packet is lost. With `--control` the links are not limited.
@@ -6,9 +6,8 @@ COMMANDS_PER_AIRCRAFT=60 with LINK_BITS_PER_S=100e6 fails too.
 
 Promises: B2 (a command that doesn't execute is reported by ID) and DUR-6.
 
-Cause: a leader refuses all expired commands in one pass, and `Committer::start_commit` makes one Raft entry of any
-size. Heartbeats queue behind it on the same connection, so the followers elect another leader, which builds the same
-entry.
+The steps name the failure that the script detects. Its cause and its fix are in
+journal/bug-018-election-loop.md.
 """
 
 import contextlib

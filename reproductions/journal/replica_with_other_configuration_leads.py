@@ -1,4 +1,4 @@
-"""A gateway replica with another fleet configuration joins the group, becomes its leader, and stops all commands.
+"""Checks that a replica with another fleet configuration never leads.
 
 Steps: restart one of three replicas with a fleet file whose `tuning.hop_delay_us` differs, as after an edit that
 reached only that machine. Restart the leader's machine, as in a rolling restart, at most 8 times or until that
@@ -7,8 +7,8 @@ replica the fleet's own file.
 
 Promises: SEC-5, a peer with another build, law or configuration is ignored; FLT-2, one faulty replica costs no command.
 
-Cause: the replicas' handshake covers only `group_name` (gateway/src/lib.rs): the journal's version, the aircraft
-range and the replica count. The aircraft ignore that leader's datagrams, relayed ones too, and it never resigns.
+The steps name the failure that the script detects. Its cause and its fix are in
+journal/bug-020-replica-with-other-configuration.md.
 """
 
 import time

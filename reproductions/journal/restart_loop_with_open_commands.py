@@ -1,4 +1,4 @@
-"""After a long outage of the ground link, a restarted gateway is killed as hung on every start, and never works again.
+"""Checks that a gateway with 80,000 open commands restarts.
 
 Steps (single gateway, 400 aircraft, whose hosts are down): operators submit 80,000 commands, which is under three
 hours at the brief's 30,000 an hour. Each expires unsent, and stays `unknown` as documented. The gateway is killed
@@ -7,8 +7,8 @@ resolve the open ones. With `--control` there are 400 commands.
 
 Promises: B2 and API-1 ("also after a restart"), OPS-7; with three replicas the same code delays a takeover (DUR-6).
 
-Cause: `change_leadership` calls `read_summary` for each aircraft in one piece of work, and each call reads the open
-rows of all aircraft (`INDEXED BY by_state ... AND aircraft = ?`), so the time is aircraft count times open commands.
+The steps name the failure that the script detects. Its cause and its fix are in
+journal/bug-017-restart-loop.md.
 """
 
 import contextlib

@@ -1,4 +1,4 @@
-"""A replica behind a link of 5 Mbit/s never catches up once it lacks more than 1 MiB of the log.
+"""Checks that a replica behind a link of 5 Mbit/s catches up.
 
 Steps (three replicas, one aircraft): a follower is stopped while 2,000 commands are stored. It starts again behind a
 link that carries 5 Mbit/s, which needs about 3 s for the 2 MB that it lacks. With `--control` the link carries 20
@@ -7,9 +7,8 @@ Mbit/s.
 Promise: DUR-7, "A starting replica catches up before answering"; until it does, the next fault costs the majority
 (DUR-6).
 
-Cause: the leader sends up to `MAX_MESSAGE_BYTES` (1 MiB) in one frame, and the receiver closes the connection unless
-a whole frame arrives within `MESSAGE_TIMEOUT` (1 s). Each new connection repeats the same frame. (The leader also
-repeats that frame for each heartbeat's answer, so the control transfers about ten times what it lacks.)
+The steps name the failure that the script detects. Its cause and its fix are in
+journal/bug-019-slow-link-replica.md.
 """
 
 import time

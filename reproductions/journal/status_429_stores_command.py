@@ -1,4 +1,4 @@
-"""A submission gets 429, although it was stored and releases the cargo.
+"""Checks that a submission that was stored gets no 429.
 
 Steps (three replicas): both controllers are paused, so commands stay open. A follower's disk reads are slow, and
 clients keep its four readers busy. A release is posted to that follower while the leader's connection to it loses
@@ -7,8 +7,8 @@ of it fails with 429. The controllers resume. With `--control` no packets are lo
 
 Promise: API-3, "A 429 stores nothing."
 
-Cause: `Gateway::write_command` passes on the `Overloaded` error of `find_row` after `Reply::Found`, which a repeated
-call gets for its own write.
+The steps name the failure that the script detects. Its cause and its fix are in
+journal/bug-016-stored-despite-429.md.
 """
 
 import signal

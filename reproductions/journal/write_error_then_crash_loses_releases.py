@@ -1,5 +1,4 @@
-"""On one machine, a write error of 2 s makes the next crash lose releases that were acknowledged after the disk
-recovered.
+"""Checks that a crash after a write error of 2 s loses no acknowledged release on a single machine.
 
 Steps: one host runs the aircraft and the gateway, with `data/` on ext4 on a thin-provisioned device. 25 setpoints
 execute, the pool is exhausted for 2 s, and is freed. Three releases are then acknowledged as `executed`. 3 s later
@@ -8,9 +7,8 @@ The host starts. `--control` never exhausts the pool.
 
 Promise (API-1, API-2, API-3, DUR-4): an acknowledged command is durable, and its ID returns it after a restart.
 
-Cause: the journal and both controllers go on after a failed fsync without rewriting the bytes that it dropped; see
-commits_after_failed_fsync_not_durable.py and controller_log_hole_after_failed_fsync.py. All three files end at their
-holes.
+The steps name the failure that the script detects. Its cause and its fix are in
+journal/bug-015-hole-in-controller-log.md.
 """
 
 import time

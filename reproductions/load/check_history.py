@@ -99,7 +99,8 @@ class Checker:
                 def text():
                     return (
                         f"{command_id} {kind}@{request['host']} "
-                        f"{self.format_time(request['start_time'])}..{self.format_time(request['time'])}: {status} {reply}"  # noqa: E501
+                        f"{self.format_time(request['start_time'])}..{self.format_time(request['time'])}: {status} "
+                        f"{reply}"  # noqa: E501
                     )
 
                 self.judge(
