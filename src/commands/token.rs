@@ -1,5 +1,6 @@
 //! `gerrow token`.
 
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::Arc;
@@ -70,11 +71,19 @@ fn change_tokens(path: &Path, change: impl FnOnce(&mut TokenFile) -> Result<()>)
 pub fn run_command(arguments: Arguments, _law: &Arc<dyn Law>) -> Result<ExitCode> {
     match arguments.operation {
         Operation::Add { name, rights, file } => {
+            let is_new_file = !file.token_file.exists();
             // The token is printed first: an operator whose token nobody has seen would be of no use.
             let confirmation = change_tokens(&file.token_file, |tokens| {
                 let token = tokens.add_operator(Operator { name, rights })?;
                 write_required(&format!("{token}\n")).context("the operator was not added")
             })?;
+            if is_new_file && file.token_file.metadata().is_ok_and(|metadata| metadata.uid() == 0) {
+                print_warning!(
+                    "note: {} belongs to root, like its directory. A gateway that runs as another user needs the file in a \
+                     directory that it owns",
+                    file.token_file.display()
+                );
+            }
             if let Err(error) = confirmation {
                 print_warning!(
                     "warning: {error:#}; the other replicas accept the token once this one has reached them"

@@ -12,6 +12,7 @@ use rusqlite::{Connection, OpenFlags};
 use tempfile::NamedTempFile;
 
 use super::checksum::encode_row;
+use super::migration::read_old_file;
 use super::owner::{find_fleet_id, open_without_writing};
 use super::rebuild::{MARKER_FILE_NAME, add_suffix, move_database};
 use super::schema::{VERSION, read_version};
@@ -39,8 +40,10 @@ pub fn copy_database(connection: &Connection, output_directory: &Path) -> Result
 
 fn verify_copy(path: &Path) -> Result<BackupSummary> {
     let connection = open_connection(path)?;
-    // A gateway checks the rows of an older version when it migrates them.
-    if read_version(&connection)? == VERSION { verify_journal(path) } else { verify_pages(&connection) }?;
+    match read_version(&connection)? {
+        VERSION => verify_journal(path)?,
+        version => _ = verify_pages(&connection).and_then(|()| read_old_file(&connection, version))?,
+    }
     let command_count: i64 = connection.query_one("SELECT count(*) FROM commands", [], |row| row.get(0))?;
     Ok(BackupSummary { fleet_id: find_fleet_id(&connection).ok().flatten(), command_count: command_count as u64 })
 }

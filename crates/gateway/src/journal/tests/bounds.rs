@@ -201,3 +201,17 @@ fn restored_journal_belongs_to_the_directorys_user_and_a_denied_one_is_no_damage
     };
     std::thread::spawn(run_service).join().unwrap();
 }
+
+#[test]
+fn old_journal_with_a_wrong_checksum_is_neither_backed_up_nor_restored() {
+    let (source, target) = (super::chains::install_journal(super::chains::VERSION_2.0), tempfile::tempdir().unwrap());
+    let path = source.path().join(FILE_NAME);
+    restore_journal(&path, target.path()).unwrap();
+    let sql = "UPDATE commands SET entry = CAST(entry || x'00' AS BLOB) WHERE number = 1";
+    open_connection(&path).unwrap().execute(sql, []).unwrap();
+    let results = [
+        back_up_journal(source.path(), 0, &target.path().join("backup")).map(drop),
+        restore_journal(&path, target.path()).map(drop),
+    ];
+    assert!(results.into_iter().all(|result| format!("{:#}", result.unwrap_err()).contains("wrong checksum")));
+}
