@@ -118,11 +118,11 @@ impl CommandRecord {
                 Some(Outcome::Executed { bound_frame: self.bound_frame?, executed_frame: self.executed_frame? })
             }
             CommandState::Failed => Some(Outcome::Failed),
-            // Version 1 of the journal has no causes.
-            CommandState::Refused | CommandState::Lost => Some(
-                self.rejection_cause
-                    .map_or(Outcome::Closed, |cause| Outcome::Rejected { cause, bound_frame: self.bound_frame }),
-            ),
+            CommandState::Refused | CommandState::Lost => Some(Outcome::Rejected {
+                // Version 1 of the journal has no causes.
+                cause: self.rejection_cause.unwrap_or(RejectionCause::GatewayRestarted),
+                bound_frame: self.bound_frame.filter(|_| self.state == CommandState::Lost),
+            }),
             _ => None,
         }
     }

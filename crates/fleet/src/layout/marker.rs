@@ -17,6 +17,9 @@ pub(crate) struct Marker {
     pub has_earlier_data: bool,
     /// Whether no data is left to move anywhere in the fleet, so that a blank directory is only a lost disk.
     pub is_complete: bool,
+    /// Whether the last start had the keys with which an airframe copies its checkpoint to other hosts.
+    #[serde(default)]
+    pub has_host_keys: bool,
     /// Names the keys under which all of the directory's data was written, if that is known.
     pub key_digest: Option<String>,
 }
@@ -29,7 +32,14 @@ impl Marker {
     }
 
     pub fn new(generation: Option<String>, has_earlier_data: bool) -> Self {
-        Self { version: VERSION, generation, has_earlier_data, is_complete: false, key_digest: None }
+        Self {
+            version: VERSION,
+            generation,
+            has_earlier_data,
+            is_complete: false,
+            has_host_keys: false,
+            key_digest: None,
+        }
     }
 
     /// A damaged file counts as absent, so the directory's contents are checked again.

@@ -159,6 +159,21 @@ fn controller_that_changes_its_number_keeps_the_hosts_log() {
 }
 
 #[test]
+fn airframe_whose_checkpoint_may_have_no_replica_does_not_move_by_itself() {
+    let old_fleet = parse_fleet(1, 0..5, &format!("surface_lanes = 1\n{ONE_GATEWAY}"));
+    let [old_directory, new_directory] = [4, 0].map(|host_index| create_flown_directory(&old_fleet, host_index));
+    let new_fleet = parse_fleet(1, 0..5, ONE_GATEWAY);
+    fs::remove_dir_all(new_directory.path().join("data/aircraft-0/airframe")).unwrap();
+    assert!(!inspect_directory(&create_config(&new_fleet, 0, &new_directory)).unwrap().is_ready);
+    let config = create_config(&new_fleet, 4, &old_directory);
+    assert!(inspect_directory(&config).is_err());
+    let mut marker = Marker::new(None, false);
+    marker.has_host_keys = true;
+    marker.write_file(old_directory.path()).unwrap();
+    assert!(inspect_directory(&config).is_ok());
+}
+
+#[test]
 fn host_that_returns_after_flights_elsewhere_is_not_ready() {
     let [first, elsewhere] = [0, 1].map(|host| parse_fleet(1, [host], ""));
     let directory = create_flown_directory(&first, 0);

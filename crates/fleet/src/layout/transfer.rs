@@ -158,13 +158,13 @@ impl Transfer<'_> {
         if let Some((_, source)) = ranked.collect::<Result<Vec<_>>>()?.into_iter().max() {
             self.add_copies(&source, checkpoint);
         }
-        // The actuators of earlier releases stored setpoints and commands, which their first start takes over.
+        // Earlier releases stored setpoints in the lanes' logs, and commands, which a controller now reads, in the others.
         for process in self.fleet.topology.iter_onboard().filter(|process| process.is_actuator()) {
             let store = Store::Aircraft(ProcessId { aircraft, process });
-            if let Some(source) =
-                self.list_copies(store).into_iter().max_by_key(|path| Storage::read_entries(path).len())
-            {
-                self.add_copies(&source, store);
+            let reader = if process.get_lane().is_some() { store } else { first_log };
+            let logs = self.list_copies(store).into_iter();
+            if let Some(source) = logs.max_by_key(|path| Storage::read_entries(path).len()) {
+                self.copies.push((source, reader.list_hosts(self.fleet).pop_first().unwrap_or(0), store));
             }
         }
         Ok(())

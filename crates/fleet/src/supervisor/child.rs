@@ -19,6 +19,7 @@ use gerrow_runtime::recorder::{Recorder, Ring};
 use gerrow_runtime::{Bus, EventLoop, Mailbox, Router, SharedMemory, watchdog};
 use signal_hook::consts::{SIGHUP, SIGTERM, SIGXFSZ};
 
+use super::actuator_logs::read_actuator_entries;
 use super::create_signal_flag;
 use super::devices::Drivers;
 use super::launch::{GatewayLaunch, Launch, Membership};
@@ -102,8 +103,11 @@ impl OnboardProcess<'_> {
             Router::new(membership.keys.clone(), membership.routes.clone(), route_updates),
             launch.uses_plain_calls,
         )?;
-        let (event_loop, stored_entries) =
+        let (event_loop, mut stored_entries) =
             EventLoop::new(launch.aircraft, bus, drivers.actuator, recorder, &launch.data_directory)?;
+        if Process::CONTROLLERS.contains(&launch.process) {
+            stored_entries.extend(read_actuator_entries(&launch.data_directory, &stored_entries, &membership.keys));
+        }
         (config.stored_entries, config.last_recorded_frame) = (stored_entries, ring.get_progress().last_recorded_frame);
         let create_node = |config, law| OnboardNode::new(config, law, drivers.sensor.clone(), read_monotonic_ns());
         let mut node = wrap_node(config, Arc::clone(law), &create_node);

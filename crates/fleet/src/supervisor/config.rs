@@ -81,7 +81,12 @@ pub(crate) fn get_id_path(directory: &Path) -> PathBuf {
 /// Returns the data directory of an onboard process or an airframe under the supervisor of `directory`.
 pub(crate) fn get_process_directory(directory: &Path, ProcessId { aircraft, process }: ProcessId) -> PathBuf {
     let aircraft_directory = get_data_root(directory).join(format!("{AIRCRAFT_DIRECTORY_PREFIX}{aircraft}"));
-    aircraft_directory.join(process.get_label().replace(':', "-"))
+    aircraft_directory.join(get_process_name(process))
+}
+
+/// Returns the name of the process's directory.
+pub(super) fn get_process_name(process: Process) -> String {
+    process.get_label().replace(':', "-")
 }
 
 /// Returns the numbers that follow `prefix` in the names under the data root of `directory`, in ascending order.

@@ -3,6 +3,7 @@
 //! Nothing in the frame path waits for the supervisor. The kernel kills every child when the supervisor exits, for
 //! whatever reason.
 
+mod actuator_logs;
 mod child;
 mod collector;
 mod config;

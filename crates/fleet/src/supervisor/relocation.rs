@@ -112,6 +112,7 @@ pub(crate) fn inspect_directory(config: &SupervisorConfig) -> Result<Inspection>
         process if Process::CONTROLLERS.contains(&process) => {
             Store::list_for_aircraft(id.aircraft)[..2].iter().any(|log| log.has_files(directory))
         }
+        Process::AIRFRAME => config.has_user_drivers || stores.contains(&Store::Aircraft(id)),
         _ => true,
     };
     let has_all_stores = fleet.iter_processes(*host_index).all(has_store);
@@ -125,6 +126,15 @@ pub(crate) fn inspect_directory(config: &SupervisorConfig) -> Result<Inspection>
                 is_involved && !survives_change(manifest, memory, aircraft)
             })
         }));
+        // With key files of version 1, the airframe's host had the only checkpoint.
+        if !stored_marker.as_ref().is_some_and(|marker| marker.has_host_keys) {
+            moved.extend((0..fleet.aircraft_count.min(manifest.aircraft_count)).filter(|&aircraft| {
+                let id = ProcessId { aircraft, process: Process::AIRFRAME };
+                manifest.get_host(aircraft, id.process) == manifest.host_index
+                    && fleet.get_host(id) != *host_index
+                    && stores.contains(&Store::Aircraft(id))
+            }));
+        }
         // The manifest can't tell two gateways on the same hosts apart.
         if fleet.gateways.len() > 1 && (manifest.aircraft_count != fleet.aircraft_count || !has_all_stores) {
             moved.extend(stores.iter().flat_map(|&store| list_unserved_aircraft(store, fleet, directory)));
@@ -146,6 +156,7 @@ pub(crate) fn inspect_directory(config: &SupervisorConfig) -> Result<Inspection>
     let has_no_new_aircraft = manifest.is_some_and(|manifest| manifest.aircraft_count >= fleet.aircraft_count);
     let is_ready = is_prepared || has_all_stores && has_no_new_aircraft && !is_outdated;
     let mut marker = current_marker.unwrap_or_else(|| Marker::new(id, !stores.is_empty()));
+    marker.has_host_keys = keys.get_host_key(*host_index).is_some();
     let stored_digest = stored_marker.as_ref().map(|marker| &marker.key_digest);
     marker.key_digest = keys
         .compute_digest()

@@ -70,3 +70,16 @@ fn p2_version_1_refusal_is_copied_to_the_controllers() {
     replace_machine(&mut aircraft);
     assert_release_stays_refused(&mut aircraft, RejectionCause::GatewayRestarted);
 }
+
+#[test]
+fn p2_lost_command_of_version_1_stays_lost_after_the_loss_of_the_journal() {
+    let [_, mut journal]: [Journal; 2] = postcard::from_bytes(MIGRATED_ROWS).unwrap();
+    let row = &mut journal.0[0];
+    assert_eq!(row.rejection_cause, None);
+    (row.state, row.bound_frame) = (CommandState::Lost, Some(Frame(7)));
+    let id = row.spec.id.to_string();
+    let mut aircraft = start_upgraded(journal, None);
+    replace_machine(&mut aircraft);
+    aircraft.run_frames(200);
+    assert_eq!(aircraft.history.get_state(&id), Some(CommandState::Lost));
+}

@@ -12,7 +12,7 @@ use std::hash::{Hash, Hasher};
 use file::LogFile;
 pub use file::decode_stored_entry;
 use gerrow_law::driver::Mark;
-use gerrow_record::{Note, Process, Sequence};
+use gerrow_record::{Digest, Note, Process, Sequence};
 
 use crate::MILLISECOND_NS;
 use crate::context::Context;
@@ -52,6 +52,9 @@ impl CommandLog {
     pub fn load_entries(stored_entries: &[Vec<u8>]) -> Self {
         let mut log = Self::default();
         log.file = LogFile::load_entries(stored_entries, |entry| _ = log.insert_entry(&entry));
+        // Only the journal has the outcomes of commands from before the chains, so the log is incomplete without them.
+        let old_marks = log.missing_outcomes.marks.iter().filter(|mark| mark.digest == Digest::GENESIS);
+        log.missing_parents.marks.extend(old_marks);
         log
     }
 

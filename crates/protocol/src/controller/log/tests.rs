@@ -83,3 +83,22 @@ fn closure_holds_for_its_own_boot_and_an_execution_for_all() {
         assert_eq!([&old, &new].map(|command| log.find_verdict(&sign_command(command.clone())).is_some()), expected);
     }
 }
+
+#[test]
+fn log_is_incomplete_until_it_has_the_outcomes_of_commands_from_before_the_chains() {
+    let command = Command { ancestry: crate::message::Ancestry::Version2, ..create_command(5, ReleaseCargo) };
+    let (record, mut file) = (command.to_record(), Vec::new());
+    append_entries(
+        &mut CommandLog::default(),
+        &mut file,
+        &[ChainEntry::Signed(create_entry(command, Some(Outcome::Closed)))],
+    );
+    let mut log = CommandLog::load_entries(&file);
+    assert!(log.lacks_parents());
+    append_entries(
+        &mut log,
+        &mut file,
+        &[ChainEntry::seal_record(get_keys(Process::GATEWAY), record, Some(Outcome::Failed))],
+    );
+    assert!(!log.lacks_parents() && !CommandLog::load_entries(&file).lacks_parents());
+}
