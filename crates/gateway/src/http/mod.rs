@@ -1,6 +1,7 @@
 //! The HTTP server: connections and their limits.
 
 mod access;
+mod connection;
 mod description;
 mod events;
 mod history;
@@ -118,5 +119,7 @@ async fn serve_connection(stream: TcpStream, router: Router) {
     let mut builder = http1::Builder::new();
     builder.timer(TokioTimer::new()).header_read_timeout(HEADER_TIMEOUT).max_buf_size(MAX_HEADER_BYTES);
     // An error is the peer's, and concerns only this connection.
-    let _ = builder.serve_connection(TokioIo::new(stream), TowerToHyperService::new(router)).await;
+    let _ = builder
+        .serve_connection(TokioIo::new(connection::Connection::new(stream)), TowerToHyperService::new(router))
+        .await;
 }
