@@ -51,6 +51,24 @@ fn id_beyond_the_journal_gets_a_full_replay_and_later_commands() {
 }
 
 #[test]
+fn id_from_another_journal_gets_a_full_replay() {
+    let fleet = Fleet::start_processes(1);
+    fleet.run_uplink(0, "before", "set-heading", Some(1.0));
+    let backup_path = fleet.directory.path().join("backup");
+    fleet.replace_gateway(|directory| std::fs::rename(directory, &backup_path).unwrap());
+    fleet.wait_until_flying();
+    let event_id = fleet.run_uplink(0, "between", "set-heading", Some(2.0)).event_id;
+    fleet.replace_gateway(|directory| {
+        std::fs::remove_dir_all(directory).and_then(|()| std::fs::rename(&backup_path, directory)).unwrap();
+    });
+    fleet.wait_until_flying();
+    fleet.run_uplink(0, "after", "set-heading", Some(3.0));
+    let events = fleet.open_events(&format!("Last-Event-ID: {event_id}\r\n")).take_while(|event| event.name != "ready");
+    let ids: Vec<_> = events.filter(is_execution).map(|event| event.data["id"].clone()).collect();
+    assert_eq!(ids, ["before", "between", "after"]);
+}
+
+#[test]
 fn stream_reports_a_restarted_channel() {
     let fleet = Fleet::start_processes(1);
     let mut events = fleet.open_events("");

@@ -60,6 +60,7 @@ impl<N: UplinkNode> Driver<'_, N> {
             }
         }
         self.recorded_event_id = view.get_last_event_id()?;
+        self.effects.committer.add_edit(view.create_unused_range_edit()?, None);
         self.replica_reporter =
             ReplicaReporter::new(view.decode_value(ReplicaReporter::STATE_KEY)?.unwrap_or_default());
         self.effects.routes =

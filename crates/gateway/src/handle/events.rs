@@ -12,6 +12,12 @@ use crate::operators::{Operator, Rights};
 use crate::telemetry;
 
 impl Gateway {
+    /// Returns whether `event_id` is from another journal, or from a part of this one that was lost.
+    pub(crate) async fn is_foreign_event_id(&self, event_id: u64) -> Result<bool, ApiError> {
+        self.0.group.wait_until_current().await?;
+        self.read_journal(&self.0.lookup_permits, move |view| view.is_foreign_event_id(event_id)).await
+    }
+
     pub async fn search_events(&self, query: EventQuery) -> Result<EventPage, ApiError> {
         let limit = validate_limit(query.limit.unwrap_or(MAX_PAGE_ROWS))?;
         self.0.group.wait_until_current().await?;

@@ -43,7 +43,7 @@ struct StreamEvent {
 /// gateway restored a reverted setpoint. `aircraft` holds an `Aircraft`: each one at the start, then after each change.
 /// `event` holds a stored `AircraftEvent`. `ready` ends the catch-up.
 #[utoipa::path(get, path = "/v1/events",
-    params(("Last-Event-ID" = Option<u64>, Header, description = "Resume after this event; 0, or an ID beyond the journal, replays every command and event")),
+    params(("Last-Event-ID" = Option<u64>, Header, description = "Resume after this event; 0, or an ID that is not from this journal, replays every command and event")),
     responses((status = 200, description = "The stream", content_type = "text/event-stream", body = StreamEvent)))]
 pub async fn stream_events(
     State(gateway): State<Gateway>,
@@ -128,8 +128,8 @@ impl Subscription {
     async fn read_changes(&mut self) -> Result<(), ApiError> {
         // Subscribing first leaves no gap between the journal and the live updates; the IDs remove the overlap.
         self.updates = self.gateway.subscribe_updates();
-        // Such an ID is from another journal, or from a part of this one that was lost, so it says nothing about any row.
-        if self.last_event_id > self.gateway.get_last_event_id().await? {
+        // Such an ID says nothing about any row.
+        if self.gateway.is_foreign_event_id(self.last_event_id).await? {
             self.last_event_id = 0;
         }
         let updates = self.gateway.list_updates(self.last_event_id).await?;

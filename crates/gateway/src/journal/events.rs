@@ -6,7 +6,7 @@ use rusqlite::{Connection, params, params_from_iter};
 
 use super::checksum::encode_row;
 use super::values::insert_value;
-use super::{JournalView, StoredValue, query_rows};
+use super::{JournalView, StoredValue, ValueEdit, query_rows, read_unix_time_us};
 use crate::api::{AircraftEvent, Alert, EventPage, EventQuery};
 
 const RETAINED_EVENTS: i64 = 2_000_000;
@@ -35,6 +35,11 @@ pub fn append_event(connection: &Connection, event: &mut AircraftEvent) -> Resul
     Ok(())
 }
 
+/// The value under this key is the last event ID before a leader's start at `end_us`.
+fn format_unused_range_key(end_us: u64) -> String {
+    format!("stream/unused-before-{end_us:020}")
+}
+
 fn format_alert_key(aircraft: u32) -> String {
     format!("alerts/{aircraft}")
 }
@@ -51,6 +56,21 @@ fn clamp_integer(value: u64) -> i64 {
 }
 
 impl JournalView<'_> {
+    /// Returns the first edit of a new leader. Event IDs follow the clock, so this journal never uses those between its
+    /// last one and now. Another journal, which this one has replaced, may have.
+    pub fn create_unused_range_edit(&self) -> Result<ValueEdit> {
+        let value = StoredValue::encode_json(format_unused_range_key(read_unix_time_us()), &self.get_last_event_id()?);
+        Ok(ValueEdit::Put(vec![value]))
+    }
+
+    /// Returns whether this journal has not used `event_id`, and another may have.
+    pub fn is_foreign_event_id(&self, event_id: u64) -> Result<bool> {
+        let keys = format_unused_range_key(event_id)..format_unused_range_key(u64::MAX);
+        let range_start =
+            self.list_values(&keys, false, 1)?.pop().map(|value| value.json.parse::<u64>()).transpose()?;
+        Ok(event_id > self.get_last_event_id()? || range_start.is_some_and(|start| start < event_id))
+    }
+
     /// Returns up to `limit` matching events, newest first.
     pub fn search_events(&self, query: &EventQuery, limit: u32) -> Result<EventPage> {
         let first_us = query.since_ms.unwrap_or(0).saturating_mul(1000);
