@@ -7,9 +7,7 @@ fuel cut. `--control` uses a limit of 8,192.
 Promise (LIM-3, LIM-5): the gateway serves 4,096 connections and answers further ones with 503, and a start under too
 low a file limit is refused.
 
-Cause: the start requires only 256 descriptors (fleet/src/supervisor/limits.rs, SPARE_DESCRIPTOR_COUNT), and
-MAX_CONNECTIONS (gateway/src/http/mod.rs) ignores RLIMIT_NOFILE. After EMFILE the accept loop sleeps, and clients
-wait in the backlog.
+This is fixed: see journal/bug-067-descriptor-limit.md.
 """
 
 import contextlib

@@ -5,8 +5,7 @@ Steps: send GET /v1/aircraft/0/commands. Store the IDs "a\\0b", "a\\0c" and "a\\
 
 Promise: API-8. Errors are `{"error"}`, and `search` is the start of the ID, which is any text of 1 to 64 bytes.
 
-Causes: `create_router` (http/routes.rs) sets no `method_not_allowed_fallback`. SQLite's NOCASE collation
-(journal/history.rs) stops at a NUL and then compares lengths.
+This is fixed: see journal/bug-069-http-minor-errors.md.
 """
 
 import urllib.parse

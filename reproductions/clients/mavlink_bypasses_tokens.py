@@ -3,10 +3,9 @@
 Steps: start a gateway with MAVLink and no signing key, and add an operator with `view` rights. An HTTP release
 without a token gets 401. Send the release over MAVLink, unsigned. With --control the gateway has a signing key.
 
-Promise: SEC-1, non-repeatable actions need `hazardous` rights once the token file exists. docs/mavlink.md states the
-exception.
+Promise: SEC-1, non-repeatable actions need `hazardous` rights once the token file exists.
 
-Cause: the MAVLink adapter never asks whether the gateway requires tokens.
+This is fixed: see journal/bug-054-mavlink-bypasses-tokens.md.
 """
 
 from deployment import post_command, require_setup

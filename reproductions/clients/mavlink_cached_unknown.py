@@ -8,9 +8,7 @@ the replicas are healthy again. With --control it starts after the pause.
 
 Promise: MAV-2. A command gets one final COMMAND_ACK, and none only while its outcome is `unknown`.
 
-Cause: `classify_call` (mavlink/transactions.rs) answers a retransmission with the stored reply also if that has no
-result. `handle_message` (mavlink/port.rs) stores each such answer as a new transaction, so the 5 s window never
-ends.
+This is fixed: see journal/bug-064-mavlink-cached-unknown.md.
 """
 
 import os

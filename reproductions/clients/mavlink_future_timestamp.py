@@ -7,9 +7,7 @@ the same system ID and a correct clock then sends a fuel cut ten times, and read
 Promises: MAV-2, and docs/mavlink.md: "A frame with a stale timestamp gets a signed heartbeat, from which a client
 with a slow clock catches up."
 
-Cause: the journal's `sender_timestamps` (mavlink/attempts.rs) reject the frame, but `Signing::sent_timestamp`
-(mavlink/codec.rs) starts from the clock, so no message of a restarted gateway, or of another replica, carries the
-timestamp that it requires.
+This is fixed: see journal/bug-063-mavlink-future-timestamp.md.
 """
 
 import os

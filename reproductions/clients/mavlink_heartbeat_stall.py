@@ -5,8 +5,7 @@ listens. The aircraft flies, and /v1/aircraft shows that. With --control the set
 
 Promise: MAV-4. Heartbeats come at 1 Hz unless the aircraft is unreachable.
 
-Cause: `serve_clients` (mavlink/port.rs) awaits `handle_datagram`, and so the commit, in the loop that has the
-telemetry timer.
+This is fixed: see journal/bug-065-mavlink-heartbeat-stall.md.
 """
 
 import time

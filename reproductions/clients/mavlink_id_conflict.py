@@ -6,8 +6,7 @@ client then sends its first fuel cut, and tries the re-arms 2 and 3. With --cont
 Promises: MAV-1 ("Commands from the HTTP API have their own IDs and don't count as attempts"), and SEC-1, by which
 stopping a non-repeatable action needs `hazardous` rights.
 
-Cause: the API accepts IDs that start with `mavlink-`. `load_attempt` (mavlink/attempts.rs) fails on a row with
-another action, for the armed attempt and for the next one, and a re-arm calls it too. Commands are never deleted.
+This is fixed: see journal/bug-061-mavlink-id-conflict.md.
 """
 
 from deployment import require_setup

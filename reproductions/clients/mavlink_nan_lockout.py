@@ -9,9 +9,7 @@ With --control the altitude is 20,000 m, which is invalid too but finite.
 Promises: MAV-3 (unset or out-of-range parameters are denied), MAV-2 (a command gets one final COMMAND_ACK) and LIM-2
 (setpoints can't block a fuel cut).
 
-Cause: `check_single_receiver` (mavlink/addressing.rs) stores the request in the journal before its value is validated.
-serde_json writes a NaN or an infinity as null, and can't read null as an f32. So each later read of
-`mavlink/receptions-v1/SYSTEM` fails in `decode_value` (handle/values.rs), also the one that would remove the entry.
+This is fixed: see journal/bug-060-mavlink-nan-lockout.md.
 """
 
 import math

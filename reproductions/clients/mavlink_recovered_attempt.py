@@ -6,8 +6,7 @@ is kept.
 
 Promises: MAV-1 (DENIED for another client, also after a restart) and MAV-2 (ACCEPTED means executed).
 
-Cause: a recovered command has no `operator`, and `explain_stale_execution` (mavlink/commands.rs) takes none as the
-caller's.
+This is fixed: see journal/bug-059-mavlink-recovered-attempt.md.
 """
 
 import shutil

@@ -7,9 +7,7 @@ began. With --control there is no re-arm.
 
 Promise: MAV-1, B2. A repeated non-repeatable action never executes again.
 
-Cause: `start_request` (mavlink/commands.rs) takes the attempt that is armed when it reads the datagram. It has the
-kernel's arrival time, which precedes the re-arm, but the journal does not store the time of a re-arm
-(mavlink/attempts.rs).
+This is fixed: see journal/bug-056-mavlink-release-after-rearm.md.
 """
 
 import os

@@ -6,10 +6,7 @@ outside the envelope. Repeat that. With --control the client has a link to one r
 
 Promise: MAV-2. A command gets one final COMMAND_ACK. ACCEPTED means that it executed, and FAILED that it never does.
 
-Cause: MAVSDK sends each command on every link. Each replica has its own `Transactions` table and draws a random ID
-for a setpoint (mavlink/commands.rs, `start_request`), so one command becomes three, with three acknowledgements. A
-copy that reaches the leader after a copy with a later arrival time is refused as superseded, and its FAILED arrives
-first.
+This is fixed: see journal/bug-058-mavlink-replica-links.md.
 """
 
 import math

@@ -9,9 +9,7 @@ With --stream nothing is killed, and the client sends 16 other altitudes before 
 
 Promise: MAV-2. A retransmitted setpoint never undoes a later one.
 
-Cause: the table of transactions (mavlink/transactions.rs) is in one process's memory. For a frame that it lacks,
-`classify_call` returns `Execute` whatever `confirmation` is, and the command gets a new ID and a new `issued_at_ms`.
-It also searches only a caller's last 16 commands.
+This is fixed: see journal/bug-057-mavlink-retransmission-undo.md.
 """
 
 import os

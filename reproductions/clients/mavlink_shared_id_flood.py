@@ -7,8 +7,7 @@ and 250. Two clients with different system IDs each send 8 headings a second, on
 
 Promise: LIM-2. Setpoints can't block a fuel cut.
 
-Cause: `check_single_receiver` (mavlink/addressing.rs) keeps at most 256 commands of a system ID for 20 s, and
-reserves none for non-repeatable actions. The limit is not documented.
+This is fixed: see journal/bug-062-mavlink-floods.md.
 """
 
 import time

@@ -6,9 +6,7 @@ retransmission are then delivered to another replica. With --control the bytes a
 
 Promise: SEC-4. Frames that are replayed, at any replica, are dropped.
 
-Cause: the timestamp is stored only in `Commander::start_request` (mavlink/commands.rs). `handle_message`
-(mavlink/port.rs) does not get there for a frame that it ignores or answers as a retransmission, or that the backlog
-rejects.
+This is fixed: see journal/bug-056-mavlink-release-after-rearm.md.
 """
 
 import socket

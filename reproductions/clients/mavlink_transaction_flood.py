@@ -6,8 +6,7 @@ of the four commands.
 
 Promise: LIM-2. Setpoints can't block a fuel cut.
 
-Cause: `classify_call` (mavlink/transactions.rs) ignores every call while the table has 4096 entries. A caller, which
-is a client and a MAV_CMD, may hold 1024, so the four setpoint commands of one client fill it.
+This is fixed: see journal/bug-062-mavlink-floods.md.
 """
 
 import math

@@ -6,8 +6,7 @@ stream has no `Last-Event-ID`.
 
 Promise: SEC-2. Token changes apply to open streams within 2 s.
 
-Cause: `wait_for_event` (http/events.rs) checks the token only in the keep-alive branch of its `select!`, which it
-does not reach while `is_behind` is set or `queue` has events.
+This is fixed: see journal/bug-053-revoked-token-at-replica.md.
 """
 
 import socket

@@ -7,9 +7,7 @@ paused.
 
 Promise: SEC-2. Token changes apply at once, and replicas merge them.
 
-Cause: `identify_operator` (http/access.rs) waits for the group's tokens only once in a process's life
-(`has_caught_up` in operators/authenticator.rs). After that a request is checked against a cache that a 200 ms poll
-refreshes, and the leader does not check the operator again.
+This is fixed: see journal/bug-053-revoked-token-at-replica.md.
 """
 
 import os

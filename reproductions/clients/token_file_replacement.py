@@ -6,9 +6,7 @@ gateway's advice for that case, "move it away and run `gerrow token add`", in on
 
 Promise: SEC-2. Replicas merge their token files and restore a deleted one.
 
-Cause: `refresh_cache` (operators/authenticator.rs) takes each operator that the previous file had and the new one
-lacks as revoked by an edit (`revoke_missing`), unless its 200 ms poll happened to see the file absent. Revocations
-are permanent.
+This is fixed: see journal/bug-055-token-file-replacement.md.
 """
 
 import os

@@ -6,8 +6,7 @@ the retry goes to the gateway.
 
 Promise: CLI-1. Exit code 2 means "not accepted" and 3 "unknown"; `uplink` retries under its ID until --timeout-ms.
 
-Cause: `follow_command` (src/commands/client.rs) starts with `may_be_accepted = false` also for an ID given with
---id, for which an unreachable gateway proves nothing.
+This is fixed: see journal/bug-066-uplink-retry-exit-code.md.
 """
 
 import socket

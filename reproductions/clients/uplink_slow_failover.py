@@ -5,7 +5,7 @@ gateway's. With --control the first is left out.
 
 Promise: CLI-3. The client changes replica after a reply that is 0.5 s late.
 
-Cause: `send_request` (client/mod.rs) uses `FAILOVER_TIMEOUT` only for index 0, also when that URL failed at once.
+This is fixed: see journal/bug-068-uplink-slow-failover.md.
 """
 
 import socket

@@ -6,8 +6,7 @@ status but 200 passes, and so does a `restore` whose output mentions tokens.
 
 Promise: SEC-2, a revoked token is refused.
 
-Cause: the backup holds the replicated value `operators/tokens` (gateway/src/operators/authenticator.rs), from which
-the replicas write new token files. No page says that a backup holds tokens.
+This is fixed: see journal/bug-047-restore-revives-token.md.
 """
 
 import contextlib
