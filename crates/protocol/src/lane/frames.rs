@@ -1,6 +1,6 @@
 //! P4: which frames a lane may still use. It applies a frame or marks it missed, never both, also across its restart.
 
-use gerrow_record::{Event, FRAME_NS, Frame, Process, Refusal};
+use gerrow_record::{Epoch, Event, FRAME_NS, Frame, Process, Refusal};
 
 use super::link::SurfaceLink;
 use crate::SAFE_STATE_MISSED_FRAMES;
@@ -14,6 +14,9 @@ const SKIPPED_FRAMES: u64 = 2;
 /// At a cold start, clocks that were set from different witnesses need a few rounds to agree.
 const COLD_START_FRAMES: u64 = 15;
 
+/// The surface answers a request only once its memory is durable. This long after a floor, its next report will do.
+const FLOOR_ANSWER_TIMEOUT_NS: i64 = 10 * FRAME_NS;
+
 #[derive(Clone, Debug, Default, Hash)]
 pub struct UsedFrames {
     /// Every frame up to this one is applied or marked missed. `None` if no flight record tells what an earlier boot did.
@@ -26,6 +29,8 @@ pub struct UsedFrames {
     next_floor_ns: Option<i64>,
     /// The unanswered request to the surface that followed the last floor. Its report may raise the floor again.
     pub floor_request: Option<u64>,
+    /// The epoch and the number of the latest report when that answer became overdue.
+    overdue_report: Option<(Epoch, u64)>,
     pub applied: RecentFrames,
 }
 
@@ -96,10 +101,16 @@ impl UsedFrames {
     pub fn raise_clock_floor(&mut self, known_frame: Frame, link: &mut SurfaceLink, context: &mut Context) {
         let last_used = self.get_marked_through().max(known_frame).max(self.fenced_frame.unwrap_or_default());
         if last_used <= context.get_frame() + SAFE_STATE_MISSED_FRAMES {
-            self.floor_request.take_if(|number| link.get_grant().is_some_and(|grant| *number <= grant.answered_number));
+            let is_overdue =
+                self.next_floor_ns.is_some_and(|due_ns| context.get_now_ns() >= due_ns + FLOOR_ANSWER_TIMEOUT_NS);
+            let report = link.get_report().filter(|_| is_overdue && self.floor_request.is_some());
+            let rank = report.map(|report| (report.epoch, report.number));
+            self.overdue_report = rank.and(self.overdue_report.or(rank));
+            let is_answered = |number: u64| link.get_grant().is_some_and(|grant| number <= grant.answered_number);
+            self.floor_request.take_if(|number| is_answered(*number) || rank > self.overdue_report);
         } else if context.poll_interval(&mut self.next_floor_ns, FRAME_NS) {
             context.send_message(Process::COMPUTERS, &Message::ClockFloor { floor: last_used });
-            self.floor_request = Some(link.schedule_request());
+            (self.floor_request, self.overdue_report) = (Some(link.schedule_request()), None);
         }
     }
 }

@@ -108,3 +108,17 @@ fn p4_lane_that_has_raised_the_floor_applies_nothing_until_a_newer_report_confir
         assert_eq!(lane.frames.check_frame(frame, &process.create_context()).is_ok(), is_open, "frame {frame}");
     }
 }
+
+#[test]
+fn lane_that_has_raised_the_floor_goes_on_after_a_later_report_of_a_surface_whose_disk_fails() {
+    let (mut lane, mut process) = start_lane();
+    let mut report = SurfaceReport { number: 2, clock_frame: FRAME + 100, ..create_report() };
+    deliver_report(&mut lane, &mut process, &report);
+    // The first of these reports may have waited through a pause of the lane.
+    for (frame, is_open) in [(FRAME + 101, false), (FRAME + 102, true)] {
+        process.set_frame(frame);
+        report.number += 1;
+        deliver_report(&mut lane, &mut process, &report);
+        assert_eq!(lane.frames.check_frame(frame, &process.create_context()).is_ok(), is_open, "frame {frame}");
+    }
+}
