@@ -215,3 +215,15 @@ fn p2_closure_that_may_precede_the_start_raises_the_mark_and_does_not_prove_it()
         );
     }
 }
+
+#[test]
+fn frames_since_a_seed_are_missed_unless_it_is_from_the_file_of_an_earlier_release() {
+    for (seed_epoch, expected) in [(Epoch(1), 999), (Epoch(0), 0)] {
+        let mut surface = Surface::start(3, None, Freshness::Unproven, START_US);
+        let tokens = [0, 1, 2].map(|lane| fence_lane(&mut surface, lane, 1));
+        let seed = Some(Summary { epoch: seed_epoch, ..create_summary(10) });
+        let epoch = send_request(&mut surface, 0, SurfaceRequest { seed, ..create_request(1) }).epoch;
+        assert!(send_majority(&mut surface, tokens, Summary { epoch, ..create_summary(1010) }));
+        assert_eq!(surface.get_memory().missed_count, expected);
+    }
+}

@@ -308,7 +308,8 @@ impl Surface {
 
     fn move_to(&mut self, summary: Summary) {
         let (was_safe, memory) = (self.get_timeout_frame().is_none(), &mut self.memory);
-        let (last_sequence, last_frame) = (memory.get_last_sequence(), memory.summary.map(|last| last.frame));
+        let last_sequence = memory.get_last_sequence();
+        let last_frame = memory.summary.filter(|last| !last.is_migrated()).map(|last| last.frame);
         for (age, &sequence) in summary.history.recent.iter().enumerate().rev() {
             if sequence > last_sequence {
                 if memory.executions.is_full() {

@@ -101,6 +101,11 @@ impl Summary {
     pub fn get_rank(&self) -> (Epoch, Frame) {
         (self.epoch, self.frame)
     }
+
+    /// Returns whether it comes from a lane's file of an earlier release, after which any number of frames had outputs.
+    pub fn is_migrated(&self) -> bool {
+        self.epoch == Epoch(0)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -152,7 +152,8 @@ impl Lane {
         let summary = report.and_then(|report| report.summary);
         let is_surface_silent = self.announced.is_surface_silent;
         let safe_state = self.announced.is_safe || summary.is_none() || is_surface_silent;
-        let (outputs, missed_count) = report.zip(summary).map_or_else(Default::default, |(report, last)| {
+        let last_output = summary.filter(|summary| !summary.is_migrated());
+        let (outputs, missed_count) = report.zip(last_output).map_or_else(Default::default, |(report, last)| {
             // A frame that had a record may have moved a silent surface, and a count that included it could go back.
             let confirmed_count =
                 if report.is_safe() { frame.min(report.clock_frame).count_since(last.frame + 1) } else { 0 };
