@@ -17,7 +17,7 @@ use gerrow_runtime::files::{create_directory_durably, find_quarantine_path};
 use gerrow_runtime::print_warning;
 use serde::{Deserialize, Serialize};
 
-use crate::discrete::{DiscreteMemory, DiscreteMemoryV1};
+use crate::discrete::{DeviceMemoryV1, DeviceMemoryV2, DiscreteMemory, EarlierDiscreteMemory};
 use crate::model::Model;
 
 pub(crate) const FORMAT_VERSION: u8 = 4;
@@ -47,6 +47,8 @@ pub(crate) struct Checkpoint {
     /// in `devices`, however stale this one is.
     pub have_actuators_stopped: bool,
     pub version: Version,
+    /// The Unix time minus the host's monotonic time, which holds until the host reboots.
+    pub wall_clock_offset_us: Option<i64>,
 }
 
 /// Orders the checkpoints of one airframe. Those of earlier releases have the default.
@@ -61,8 +63,8 @@ pub(crate) struct Version {
 
 type Rank = (Version, u64, u64, u64, bool);
 
-/// The layout of version 1: `session`, `step`, `is_final`, `model`, `devices` and `unsent_step`.
-type CheckpointV1 = (u32, u64, bool, Model, DiscreteMemoryV1, Option<u64>);
+/// The fields that every version starts with: `session`, `step`, `is_final`, `model`, `devices` and `unsent_step`.
+type CommonFields<Devices> = (u32, u64, bool, Model, Devices, Option<u64>);
 
 impl Checkpoint {
     /// Returns the key by which the later of two checkpoints is the greater.
@@ -197,30 +199,32 @@ fn decode_page(page: &[u8]) -> anyhow::Result<Option<Checkpoint>> {
     };
     let (version, bytes) = postcard::take_from_bytes::<u8>(payload)?;
     if version == 1 {
-        let (session, step, is_final, model, devices, unsent_step): CheckpointV1 = postcard::from_bytes(bytes)?;
-        return Ok(Some(Checkpoint {
-            session,
-            step,
-            is_final,
-            model,
-            devices: devices.into(),
-            unsent_step,
-            surface: None,
-            have_actuators_stopped: false,
-            version: Version::default(),
-        }));
+        return Ok(Some(migrate_checkpoint::<EarlierDiscreteMemory<DeviceMemoryV1>>(postcard::from_bytes(bytes)?)));
     }
-    // The default of `Checkpoint::version`, which versions 2 and 3 lack.
-    let default_version: &[u8] = &[0; 3];
-    if let (2, Some((have_actuators_stopped, head))) = (version, bytes.split_last()) {
-        // Version 2 lacks the last field of `surface`, whose default is two zeros. Without a surface, the flag is 0 too.
-        return Ok(Some(postcard::from_bytes(&[head, &[0, 0, *have_actuators_stopped], default_version].concat())?));
-    }
-    if version == 3 {
-        return Ok(Some(postcard::from_bytes(&[bytes, default_version].concat())?));
+    if let (2 | 3, Some((have_actuators_stopped, head))) = (version, bytes.split_last()) {
+        // Version 2 lacks the last field of `surface`, whose default is two zeros. Version 3 ends before them.
+        let (fields, surface) = postcard::from_bytes(&[head, &[0, 0]].concat())?;
+        let checkpoint = migrate_checkpoint::<EarlierDiscreteMemory<DeviceMemoryV2>>(fields);
+        return Ok(Some(Checkpoint { surface, have_actuators_stopped: *have_actuators_stopped != 0, ..checkpoint }));
     }
     ensure!(version == FORMAT_VERSION, "its format version is {version}; expected 1 to {FORMAT_VERSION}");
     Ok(Some(postcard::from_bytes(bytes)?))
+}
+
+fn migrate_checkpoint<Devices: Into<DiscreteMemory>>(fields: CommonFields<Devices>) -> Checkpoint {
+    let (session, step, is_final, model, devices, unsent_step) = fields;
+    Checkpoint {
+        session,
+        step,
+        is_final,
+        model,
+        devices: devices.into(),
+        unsent_step,
+        surface: None,
+        have_actuators_stopped: false,
+        version: Version::default(),
+        wall_clock_offset_us: None,
+    }
 }
 
 pub(crate) struct CheckpointWrite {
@@ -301,6 +305,22 @@ mod tests {
     fn create_checkpoint(step: u64) -> Checkpoint {
         let initial = Checkpoint::create_initial(create_reference_law().get_description(), 1, 0);
         Checkpoint { step, surface: Some(create_largest_memory()), ..initial }
+    }
+
+    #[test]
+    fn largest_checkpoint_fits_its_slot() {
+        let directory = tempfile::tempdir().unwrap();
+        let checkpoint = Checkpoint {
+            session: u32::MAX,
+            devices: crate::discrete::tests::create_largest_devices(),
+            unsent_step: Some(u64::MAX),
+            version: Version { generation: u64::MAX, number: u64::MAX, boot: u64::MAX },
+            wall_clock_offset_us: Some(i64::MIN),
+            ..create_checkpoint(u64::MAX)
+        };
+        let file = CheckpointFile::new(directory.path());
+        file.write_slot(Slot::Unsynced, &checkpoint).unwrap();
+        assert_eq!(file.read_checkpoint().unwrap().unwrap().devices, checkpoint.devices);
     }
 
     #[test]

@@ -19,6 +19,7 @@ const MAX_EXECUTION_COUNT: usize = 64;
 /// The other devices' executions evict none of these latest ones, since an actuator can be down while they go on.
 const MIN_DEVICE_EXECUTION_COUNT: usize = 16;
 const MAX_BOOT_COUNT: usize = 8;
+const MAX_RESTART_COUNT: usize = 3;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 struct Execution {
@@ -58,7 +59,39 @@ struct DeviceMemory {
     mark: Option<Mark>,
     is_mark_unproven: bool,
     /// The actuator's latest boots, each with the sequence number above which all its executions are known.
-    boots: VecDeque<([u8; 8], Sequence)>,
+    boots: Boots,
+    /// The sequence number above which the executions of every boot are known, listed or not.
+    known_above: Option<Sequence>,
+    /// The last boot that has passed on a request of the gateway.
+    contacted_boot: Option<[u8; 8]>,
+    restarts: VecDeque<ActuatorRestart>,
+}
+
+type Boots = VecDeque<([u8; 8], Sequence)>;
+
+/// The executions on both sides of a restart of the actuator. The commands that it left without a receipt are `last_before`
+/// and those between the two, so no eviction makes them unknown.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+struct ActuatorRestart {
+    last_before: Sequence,
+    first_after: Option<Sequence>,
+}
+
+impl DeviceMemory {
+    /// P2: returns whether the list of executions would have `sequence`, had `boot` executed it.
+    fn is_complete(&self, sequence: Sequence, boot: [u8; 8]) -> bool {
+        let is_between =
+            |restart: &ActuatorRestart| restart.last_before < sequence && Some(sequence) < restart.first_after;
+        let listed = self.boots.iter().filter(|(listed, _)| *listed == boot).map(|&(_, known_above)| known_above);
+        (sequence > self.evicted_through || self.restarts.iter().any(is_between))
+            && listed.chain(self.known_above).any(|known_above| sequence > known_above)
+    }
+
+    /// A gateway that is cut off names the last boot that it heard, so the contacted one and the next few stay.
+    fn evict_boot(&mut self) {
+        let is_oldest_contacted = self.boots.front().is_some_and(|&(boot, _)| Some(boot) == self.contacted_boot);
+        self.boots.remove(if is_oldest_contacted { MAX_BOOT_COUNT / 2 } else { 0 });
+    }
 }
 
 /// The persistent state of an aircraft's discrete devices.
@@ -73,27 +106,49 @@ pub(crate) struct DiscreteMemory {
     devices: BTreeMap<Process, DeviceMemory>,
 }
 
-/// A [`DiscreteMemory`] as version 1 of the checkpoint holds it, whose devices have no marks.
+/// A [`DiscreteMemory`] as an earlier version of the checkpoint holds it.
 #[derive(Deserialize)]
-pub(crate) struct DiscreteMemoryV1(
+pub(crate) struct EarlierDiscreteMemory<Device>(
     u64,
     Discretes,
     Option<Discretes>,
     VecDeque<Execution>,
-    BTreeMap<Process, DeviceMemoryV1>,
+    BTreeMap<Process, Device>,
 );
 
-type DeviceMemoryV1 = (Sequence, Sequence, VecDeque<([u8; 8], Sequence)>);
+/// The fields `executed_through`, `evicted_through` and `boots`.
+pub(crate) type DeviceMemoryV1 = (Sequence, Sequence, Boots);
+/// The fields up to `boots`. Version 3 has the same.
+pub(crate) type DeviceMemoryV2 = (Sequence, Sequence, Option<Mark>, bool, Boots);
 
-impl From<DiscreteMemoryV1> for DiscreteMemory {
-    fn from(DiscreteMemoryV1(revision, effects, effects_before, executions, devices): DiscreteMemoryV1) -> Self {
-        let devices = devices.into_iter().map(|(actuator, (executed_through, evicted_through, boots))| {
+impl<Device> EarlierDiscreteMemory<Device> {
+    fn convert_devices(self, convert_device: impl Fn(Device) -> DeviceMemoryV2) -> DiscreteMemory {
+        let Self(revision, effects, effects_before, executions, devices) = self;
+        let devices = devices.into_iter().map(|(actuator, device)| {
+            let (executed_through, evicted_through, mark, is_mark_unproven, boots) = convert_device(device);
+            (
+                actuator,
+                DeviceMemory { executed_through, evicted_through, mark, is_mark_unproven, boots, ..<_>::default() },
+            )
+        });
+        DiscreteMemory { revision, effects, effects_before, executions, devices: devices.collect() }
+    }
+}
+
+impl From<EarlierDiscreteMemory<DeviceMemoryV1>> for DiscreteMemory {
+    fn from(memory: EarlierDiscreteMemory<DeviceMemoryV1>) -> Self {
+        memory.convert_devices(|(executed_through, evicted_through, boots)| {
             // The mark of a command that is older than the chains has no digest.
             let mark =
                 Some(Mark { sequence: executed_through, digest: Digest::GENESIS }).filter(|mark| mark.sequence.0 > 0);
-            (actuator, DeviceMemory { executed_through, evicted_through, mark, is_mark_unproven: false, boots })
-        });
-        Self { revision, effects, effects_before, executions, devices: devices.collect() }
+            (executed_through, evicted_through, mark, false, boots)
+        })
+    }
+}
+
+impl From<EarlierDiscreteMemory<DeviceMemoryV2>> for DiscreteMemory {
+    fn from(memory: EarlierDiscreteMemory<DeviceMemoryV2>) -> Self {
+        memory.convert_devices(|device| device)
     }
 }
 
@@ -146,6 +201,7 @@ impl DiscreteDevices {
             }
             DiscreteOperation::Execute(ref actuation) => (actuation.fencing_token == fencing_token, id.boot),
             DiscreteOperation::Mark(closure) => {
+                self.memory.note_contact(actuator, id.boot);
                 let closure =
                     closure.filter(|closure| closure.fencing_token == fencing_token && now_ns < closure.deadline_ns);
                 if let Some(Closure { mark, deadline_ns, .. }) = closure {
@@ -250,6 +306,7 @@ impl DiscreteMemory {
             let device = self.get_or_create_device(actuator);
             device.executed_through = device.executed_through.max(other_device.executed_through);
             device.evicted_through = device.evicted_through.max(other_device.evicted_through);
+            device.restarts.clear();
         }
         while self.executions.len() > MAX_EXECUTION_COUNT {
             self.evict_execution();
@@ -279,7 +336,13 @@ impl DiscreteMemory {
     /// Called when this copy may lack an execution by any boot so far, so that its absence proves nothing.
     pub fn forget_boots(&mut self) {
         self.devices.values_mut().for_each(|device| device.boots.clear());
+        self.forget_unlisted_boots();
         self.distrust_marks();
+    }
+
+    /// Called when this copy may lack an execution by a boot that began after it.
+    pub fn forget_unlisted_boots(&mut self) {
+        self.devices.values_mut().for_each(|device| device.known_above = None);
     }
 
     /// Called when this copy may be from a backup, so that each mark is only a lower bound.
@@ -327,11 +390,17 @@ impl DiscreteMemory {
         self.devices.entry(actuator).or_insert_with(|| DeviceMemory { is_mark_unproven: true, ..<_>::default() })
     }
 
+    /// The closure of `mark` was sent after the devices' start, so every higher record was signed after it too.
     fn prove_mark(&mut self, actuator: Process, mark: Mark) {
-        let device = self.devices.get_mut(&actuator).filter(|device| device.mark == Some(mark));
-        if device.is_some_and(|device| std::mem::take(&mut device.is_mark_unproven)) {
-            self.revision += 1;
+        if let Some(device) = self.devices.get_mut(&actuator).filter(|device| device.mark == Some(mark)) {
+            self.revision += u64::from(std::mem::take(&mut device.is_mark_unproven) || device.known_above.is_none());
+            device.known_above.get_or_insert(mark.sequence);
         }
+    }
+
+    /// It changes no answer until a boot is evicted, so it needs no write of its own.
+    fn note_contact(&mut self, actuator: Process, boot: [u8; 8]) {
+        self.devices.entry(actuator).and_modify(|device| device.contacted_boot = Some(boot));
     }
 
     fn raise_mark(&mut self, actuator: Process, mark: Mark) {
@@ -347,11 +416,17 @@ impl DiscreteMemory {
 
     fn register_boot(&mut self, actuator: Process, boot: [u8; 8], actuated_through: Sequence) {
         if !self.has_boot(actuator, boot) {
-            let boots = &mut self.get_or_create_device(actuator).boots;
-            if boots.len() == MAX_BOOT_COUNT {
-                boots.pop_front();
+            let device = self.get_or_create_device(actuator);
+            if device.boots.len() == MAX_BOOT_COUNT {
+                device.evict_boot();
             }
-            boots.push_back((boot, actuated_through));
+            device.boots.push_back((boot, actuated_through));
+            if device.restarts.back().is_none_or(|restart| restart.first_after.is_some()) {
+                if device.restarts.len() == MAX_RESTART_COUNT {
+                    device.restarts.pop_front();
+                }
+                device.restarts.push_back(ActuatorRestart { last_before: device.executed_through, first_after: None });
+            }
             self.revision += 1;
         }
     }
@@ -370,6 +445,7 @@ impl DiscreteMemory {
         let frame = actuation.find_execution_frame(now_ns)?.max(bound_frame);
         let device = self.devices.get_mut(&actuator).filter(|device| sequence > device.executed_through)?;
         device.executed_through = sequence;
+        device.restarts.iter_mut().for_each(|restart| _ = restart.first_after.get_or_insert(sequence));
         self.raise_mark(actuator, Mark { sequence, digest: actuation.digest });
         if self.executions.len() == MAX_EXECUTION_COUNT {
             self.evict_execution();
@@ -393,7 +469,10 @@ impl DiscreteMemory {
             let own = self.executions.iter().filter(|execution| execution.get_actuator() == Some(actuator));
             own.count() > MIN_DEVICE_EXECUTION_COUNT
         };
-        let index = self.executions.iter().position(|execution| execution.get_actuator().is_none_or(is_spare));
+        let restarts = self.devices.values().flat_map(|device| &device.restarts);
+        let kept: Vec<_> = restarts.map(|restart| restart.last_before).collect();
+        let index = (self.executions.iter())
+            .position(|execution| execution.get_actuator().is_none_or(is_spare) && !kept.contains(&execution.sequence));
         let Some(evicted) = self.executions.remove(index.unwrap_or(0)) else { return };
         for (&actuator, device) in &mut self.devices {
             if evicted.get_actuator().is_none_or(|owner| owner == actuator) {
@@ -403,10 +482,7 @@ impl DiscreteMemory {
     }
 
     fn get_status(&self, actuator: Process, sequence: Sequence, command_boot: [u8; 8]) -> ExecutionStatus {
-        let is_complete = |device: &DeviceMemory| {
-            sequence > device.evicted_through
-                && device.boots.iter().any(|&(boot, known_above)| boot == command_boot && sequence > known_above)
-        };
+        let is_complete = |device: &DeviceMemory| device.is_complete(sequence, command_boot);
         match self.executions.iter().rev().enumerate().find(|(_, execution)| execution.sequence == sequence) {
             Some((index, _)) if index == 0 && self.effects_before.is_some() => ExecutionStatus::InProgress,
             Some((_, execution)) if execution.has_failed() => ExecutionStatus::Failed,
@@ -415,6 +491,39 @@ impl DiscreteMemory {
             }
             None if self.devices.get(&actuator).is_some_and(is_complete) => ExecutionStatus::NotExecuted,
             None => ExecutionStatus::Unknown,
+        }
+    }
+}
+
+#[cfg(test)]
+pub(crate) mod tests {
+    use super::*;
+
+    /// Every list is full, and every number has its longest encoding.
+    pub fn create_largest_devices() -> DiscreteMemory {
+        let (sequence, effects) =
+            (Sequence(u64::MAX), Discretes { effect_count: u64::MAX, release_count: u64::MAX, is_fuel_cut: true });
+        let result = ExecutionResult::Succeeded(Process::FUEL);
+        let device = DeviceMemory {
+            executed_through: sequence,
+            evicted_through: sequence,
+            mark: Some(Mark { sequence, digest: Digest::GENESIS }),
+            is_mark_unproven: true,
+            boots: [([0; 8], sequence); MAX_BOOT_COUNT].into(),
+            known_above: Some(sequence),
+            contacted_boot: Some([0; 8]),
+            restarts: [ActuatorRestart { last_before: sequence, first_after: Some(sequence) }; MAX_RESTART_COUNT]
+                .into(),
+        };
+        // Frame time is an `i64` of nanoseconds.
+        let bound_frame = Frame::from_time_ns(i64::MAX);
+        DiscreteMemory {
+            revision: u64::MAX,
+            effects,
+            effects_before: Some(effects),
+            executions: [Execution { sequence, bound_frame, delay_frames: u8::MAX, result }; MAX_EXECUTION_COUNT]
+                .into(),
+            devices: [Process::CARGO, Process::ENGINE, Process::FUEL].map(|actuator| (actuator, device.clone())).into(),
         }
     }
 }

@@ -115,6 +115,10 @@ impl Recovery {
             }
             checkpoint.version.generation = checkpoint.version.generation.max(copy.version.generation);
         }
+        checkpoint.wall_clock_offset_us.take_if(|_| proof != Some(Proof::Local));
+        if proof.is_none() {
+            checkpoint.devices.forget_unlisted_boots();
+        }
         if proof.is_none() && !checkpoint.have_actuators_stopped {
             checkpoint.devices.forget_boots();
         } else if proof != Some(Proof::Local) {

@@ -3,7 +3,7 @@
 use gerrow_airframe::SimulatedAirframe;
 use gerrow_law::create_reference_law;
 use gerrow_law::driver::ExecutionStatus::{self, Executed, NotExecuted, Unknown};
-use gerrow_law::driver::{DiscreteActuation, DiscreteOperation, DiscreteRequest, RequestId};
+use gerrow_law::driver::{Closure, DiscreteActuation, DiscreteOperation, DiscreteRequest, Mark, RequestId};
 use gerrow_record::{FRAME_NS, Frame, Process, Sequence};
 
 /// The end of frame 15, for a command that is bound to frame 10.
@@ -26,7 +26,9 @@ impl Cargo {
     }
 
     fn query_device(&mut self, boot: u8, sequence: u64, command_boot: u8) -> (ExecutionStatus, u64) {
-        let token_request = self.create_request(boot, 0, DiscreteOperation::Mark(None));
+        let stale_query =
+            DiscreteOperation::Query { command_boot: [0; 8], actuated_through: Sequence(0), fencing_token: u64::MAX };
+        let token_request = self.create_request(boot, 0, stale_query);
         let fencing_token = self.airframe.handle_request(Process::CARGO, &token_request, 0).fencing_token;
         let query =
             DiscreteOperation::Query { command_boot: [command_boot; 8], actuated_through: Sequence(0), fencing_token };
@@ -38,6 +40,15 @@ impl Cargo {
             "a retransmission changes nothing"
         );
         (reply.status, reply.fencing_token)
+    }
+
+    /// Passes on a request of the gateway, which closes `closed` if that is given.
+    fn request_mark(&mut self, boot: u8, closed: Option<u64>) {
+        let fencing_token = self.query_device(boot, 0, boot).1;
+        let mark = closed.map(|sequence| Mark { sequence: Sequence(sequence), digest: gerrow_record::Digest([1; 16]) });
+        let closure = mark.map(|mark| Closure { fencing_token, mark, deadline_ns: i64::MAX });
+        let request = self.create_request(boot, 0, DiscreteOperation::Mark(closure));
+        self.airframe.handle_request(Process::CARGO, &request, 0);
     }
 
     fn prepare_release(&mut self, boot: u8, sequence: u64) -> DiscreteRequest {
@@ -98,4 +109,29 @@ fn p2_evicted_execution_is_unknown_and_never_repeated() {
     assert_eq!((1..=65).map(|index| cargo.release_cargo(1, 2 * index, DEADLINE_NS - 1)).sum::<usize>(), 65);
     assert_eq!([2, 3].map(|sequence| cargo.query_device(2, sequence, 1).0), [Unknown, NotExecuted]);
     assert_eq!(cargo.release_cargo(2, 2, DEADLINE_NS - 1), 0);
+}
+
+#[test]
+fn p2_command_is_denied_after_any_number_of_restarts_of_its_actuator() {
+    // The gateway's last request came through boot 11. Before its first command it closes nothing.
+    for (closed, command_boot) in [(None, 11), (None, 14), (Some(4), 50)] {
+        let mut cargo = Cargo::new();
+        (1..=10).for_each(|boot| _ = cargo.query_device(boot, 0, boot));
+        cargo.request_mark(11, closed);
+        (12..100).for_each(|boot| _ = cargo.query_device(boot, 0, boot));
+        assert_eq!(cargo.query_device(99, 5, command_boot).0, NotExecuted);
+        assert_eq!(cargo.query_device(99, 4, 50).0, Unknown, "it may be from before the device's memory");
+        cargo.airframe.restart_discrete_devices(Some(cargo.airframe.back_up_discrete_devices()), 1 << 32);
+        assert_eq!(cargo.query_device(99, 5, command_boot).0, Unknown);
+    }
+}
+
+#[test]
+fn p2_commands_in_flight_at_a_restart_of_their_actuator_outlive_any_number_of_later_executions() {
+    let mut cargo = Cargo::new();
+    assert_eq!([3, 5].map(|sequence| cargo.release_cargo(1, sequence, 12 * FRAME_NS)), [1, 1]);
+    assert!((7..500).all(|sequence| cargo.release_cargo(2, sequence, 12 * FRAME_NS) == 1));
+    let executed = Executed { bound_frame: Frame(10), executed_frame: Frame(12) };
+    let statuses = [3, 5, 6, 7].map(|sequence| cargo.query_device(2, sequence, 1).0);
+    assert_eq!(statuses, [Unknown, executed, NotExecuted, Unknown]);
 }

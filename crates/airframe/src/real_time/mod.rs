@@ -153,6 +153,7 @@ impl Checkpoint {
             surface: None,
             have_actuators_stopped: false,
             version: Version::default(),
+            wall_clock_offset_us: None,
         }
     }
 }
@@ -228,6 +229,7 @@ impl RealTimeAirframe {
             surface,
             have_actuators_stopped: false,
             version: Version::default(),
+            wall_clock_offset_us: None,
         })
     }
 

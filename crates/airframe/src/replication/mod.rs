@@ -53,6 +53,8 @@ pub(crate) struct ReplicatedAirframe {
     version: Version,
     /// The number of the last checkpoint that this host has synced.
     synced_number: u64,
+    /// As in [`Checkpoint`], at the last tick.
+    wall_clock_offset_us: Option<i64>,
     /// What has come from the lanes since the last tick, or since the barrier.
     lane_messages: VecDeque<(usize, LaneMessage)>,
     /// While a barrier is not passed: the actions that follow it.
@@ -69,6 +71,7 @@ impl ReplicatedAirframe {
             version: Version { generation: 0, number: 0, boot: setup.boot },
             setup,
             synced_number: 0,
+            wall_clock_offset_us: None,
             lane_messages: VecDeque::new(),
             held_actions: None,
             new_actions: Vec::new(),
@@ -95,11 +98,16 @@ impl ReplicatedAirframe {
     }
 
     pub fn handle_tick(&mut self, time: DeviceTime, unix_time_us: u64, actions: &mut Vec<AirframeAction>) {
+        let host_us = time.host_ns / 1000;
+        self.wall_clock_offset_us = Some(unix_time_us as i64 - host_us);
         if let State::Recovering(recovery) = &mut self.state
             && let Some((checkpoint, freshness)) = recovery.poll_checkpoint(time.running_ns)
         {
             self.version.generation = checkpoint.version.generation + 1;
-            let surface = Surface::start(self.setup.lane_count, checkpoint.surface.clone(), freshness, unix_time_us);
+            // P4: the surface counts its downtime by this time, which a step back of the wall clock must not shorten.
+            let start_time_us =
+                unix_time_us.max(checkpoint.wall_clock_offset_us.map_or(0, |offset| (host_us + offset) as u64));
+            let surface = Surface::start(self.setup.lane_count, checkpoint.surface.clone(), freshness, start_time_us);
             self.setup
                 .external
                 .iter_mut()
@@ -224,7 +232,7 @@ impl ReplicatedAirframe {
                     continue;
                 };
                 self.version.number += 1;
-                checkpoint.version = self.version;
+                (checkpoint.version, checkpoint.wall_clock_offset_us) = (self.version, self.wall_clock_offset_us);
                 if *replication == Replication::Barrier {
                     self.writer.barrier_number = self.version.number;
                     self.held_actions.get_or_insert_default();

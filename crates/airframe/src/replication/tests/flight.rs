@@ -27,6 +27,7 @@ pub struct Flight {
     last_sequence: Sequence,
     pub outcomes: Vec<(CommandAction, ExecutionStatus)>,
     pub report: Option<SurfaceReport>,
+    pub has_setpoints: bool,
     history: SetpointHistory,
     /// The setpoints that have been sent, each with its epoch. The throttle is the sequence number of the last.
     setpoints: BTreeMap<Sequence, Epoch>,
@@ -45,6 +46,7 @@ impl Flight {
             last_sequence: Sequence(0),
             outcomes: Vec::new(),
             report: None,
+            has_setpoints: true,
             history: SetpointHistory::default(),
             setpoints: BTreeMap::new(),
             denied_setpoints: BTreeSet::new(),
@@ -182,7 +184,7 @@ impl Flight {
         airframe.queue_lane_message(0, LaneMessage::Request(request));
         let Some(grant) = self.report.as_ref().and_then(|report| report.grants[0]) else { return };
         self.history = self.history.create_child(1, None);
-        if self.world.random.random_bool(0.1) {
+        if self.has_setpoints && self.world.random.random_bool(0.1) {
             let sequence = Sequence(self.setpoints.len() as u64 + 1);
             (self.history.sequences[0], self.history.recent[0]) = (sequence, sequence);
             self.setpoints.insert(sequence, epoch);

@@ -229,3 +229,17 @@ fn stalled_disks_delay_an_outcome_and_neither_an_output_nor_an_effect() {
         assert!(matches!(flight.outcomes[..], [(_, Executed { .. })]));
     }
 }
+
+#[test]
+fn p4_killed_surface_passes_its_last_frame_although_the_wall_clock_has_stepped_back() {
+    let mut flight = start_flight(0, ONE_HOST);
+    flight.has_setpoints = false;
+    // The last checkpoint is then 0.9 s old.
+    flight.advance_time(1700);
+    let last = flight.report.take().unwrap();
+    flight.world.stop_host(AIRFRAME_HOST, Restart::Process);
+    flight.world.wall_clock_error_ns = -500_000_000;
+    flight.world.start_hosts();
+    flight.advance_time(30);
+    assert!(flight.report.unwrap().clock_frame >= last.summary.unwrap().frame);
+}

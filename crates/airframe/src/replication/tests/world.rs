@@ -54,6 +54,7 @@ pub struct Physics {
 pub struct World {
     pub random: Xoshiro256PlusPlus,
     pub now_ns: i64,
+    pub wall_clock_error_ns: i64,
     running_ns: i64,
     quorums: Quorums,
     pub airframe: Option<ReplicatedAirframe>,
@@ -79,6 +80,7 @@ impl World {
         Self {
             random: Xoshiro256PlusPlus::seed_from_u64(seed),
             now_ns: 1_000_000_000,
+            wall_clock_error_ns: 0,
             running_ns: 0,
             hosts: quorums
                 .list_hosts()
@@ -174,7 +176,7 @@ impl World {
             }
         }
         self.list_hosts().into_iter().for_each(|index| self.complete_write(index));
-        let unix_time_us = self.now_ns as u64 / 1000;
+        let unix_time_us = (self.now_ns + self.wall_clock_error_ns) as u64 / 1000;
         self.call_airframe(|airframe, time, actions| airframe.handle_tick(time, unix_time_us, actions));
     }
 
