@@ -11,9 +11,7 @@ With --control, the wall clocks of step 2 are right.
 Promises: FLT-2 (with five or more hosts, one machine costs no command and no frame), OPS-9 (any wall clocks), B5 (a
 restarted channel rejoins within 50 frames), and liveness in docs/fault-model.md.
 
-Cause: crates/protocol/src/clock/convergence.rs, follow_majority. Both clusters have two computers and four
-synchronized sensors and actuators. The last element of the key, -center_ns.abs(), then has each computer choose its
-own cluster. Sensors and actuators move only to three computers, so nothing ever breaks the tie.
+The cause and the fix are in journal/bug-035-clock-tie.md.
 """
 
 import time

@@ -8,11 +8,7 @@ lanes.
 Promises: DUR-8 (events are stored once; none is lost without an outage), and docs/protocol.md: "With one lane, a
 faulty active controller costs one repair."
 
-Cause: `DeliveryRuns::get_active_controller` (protocol/src/frame_sets.rs) prefers the run that began earlier, also if
-it ended one frame ago, and with one lane a gap of one frame starts a new run. So after the deliveries "A, B", A is
-active. The channels vote only to A (channel/mod.rs), whose new run is now the younger one, so B is active, and so
-on. Each controller makes 25 observations a second, the gateway takes 2 a second after the first 512
-(events/collector.rs), and the controllers discard the rest.
+The cause and the fix are in journal/bug-036-switchover-oscillation.md.
 """
 
 import collections

@@ -38,7 +38,14 @@ impl DeliveryRuns {
     }
 
     pub fn insert_delivery(&mut self, controller: usize, frame: Frame) {
+        let previous = self.get_active_controller();
         self.merge_run(controller, (frame, frame));
+        let active = self.get_active_controller();
+        // With one lane, the controller that takes over may have had no votes in this frame. If that ended its run, its
+        // next delivery would hand the role back, and so on in every frame.
+        if active != previous && self.max_step_frames == 1 {
+            self.merge_run(active, (frame, frame));
+        }
     }
 
     pub fn merge_runs(&mut self, other: Self) {
@@ -78,5 +85,22 @@ mod tests {
         let deliveries: [&[usize]; 7] = [&[0], &[1, 0], &[0], &[1], &[0, 1], &[0, 1], &[1]];
         let active: Vec<_> = (100..).zip(deliveries).map(|(frame, controllers)| deliver(frame, controllers)).collect();
         assert_eq!(active, [0, 0, 0, 0, 1, 1, 1]);
+    }
+
+    #[test]
+    fn f2_switchovers_end_after_any_deliveries_once_only_the_active_controller_gets_votes() {
+        // Two bits for each of six frames: which controllers deliver in it.
+        for history in 0..1_u64 << 12 {
+            let mut runs = DeliveryRuns::new(Topology::ONE_LANE);
+            for bit in (0..12).filter(|bit| history >> bit & 1 == 1) {
+                runs.insert_delivery(bit as usize % 2, Frame(100 + bit / 2));
+            }
+            let deliver = |frame| {
+                runs.insert_delivery(runs.get_active_controller(), Frame(frame));
+                runs.get_active_controller()
+            };
+            let active: Vec<_> = (106..112).map(deliver).collect();
+            assert_eq!(active, [active[0]; 6], "history {history:012b}");
+        }
     }
 }

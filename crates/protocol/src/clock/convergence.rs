@@ -90,12 +90,14 @@ pub fn is_contested(readings: &[Reading]) -> bool {
 }
 
 /// Returns the bounds of the leading cluster, if it has `min_size` witnesses. Among those with two computers, the one
-/// with more sensors and actuators leads, which every computer counts alike.
+/// with more sensors and actuators leads, which every computer counts alike. Of two equal clusters the later one leads,
+/// since both would stay if each preferred its own.
 pub fn follow_majority(readings: &[Reading], min_size: usize) -> Option<Bounds> {
     let (_, mut cluster) = iter_clusters(readings).filter(|(_, cluster)| cluster.len() >= min_size).max_by_key(
         |(center_ns, cluster)| {
             let computer_count = count_computers(cluster);
-            (computer_count >= 2, cluster.len() - computer_count, computer_count, -center_ns.abs())
+            let lead_ns = (center_ns - CLUSTER_RADIUS_NS).max(0);
+            (computer_count >= 2, cluster.len() - computer_count, computer_count, lead_ns, -center_ns.abs())
         },
     )?;
     // The others follow the computers, so they would only damp them. P4: sensors must not lead a computer away from the lanes.

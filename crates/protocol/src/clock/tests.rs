@@ -245,7 +245,7 @@ fn correction_discards_both_extremes_and_ends_inside_the_bounds() {
 }
 
 #[test]
-fn cluster_leads_by_having_two_computers_then_by_its_followers_then_by_its_distance() {
+fn cluster_leads_by_having_two_computers_then_by_its_followers_then_by_its_later_time() {
     let find_leader_ns = |computer_offsets_ns: &[_], sensor_count| {
         let mut readings = create_computer_readings(computer_offsets_ns);
         readings.extend(Process::SENSORS[..sensor_count].iter().map(|&sensor| create_reading(sensor, SECOND_NS, true)));
@@ -253,7 +253,20 @@ fn cluster_leads_by_having_two_computers_then_by_its_followers_then_by_its_dista
     };
     assert_eq!(find_leader_ns(&[0, 0, SECOND_NS], 3), 0);
     assert_eq!(find_leader_ns(&[0, 0, 0, SECOND_NS, SECOND_NS], 1), SECOND_NS);
-    assert_eq!(find_leader_ns(&[0, 0, SECOND_NS, SECOND_NS], 0), 0);
+    assert_eq!(find_leader_ns(&[0, 0, SECOND_NS, SECOND_NS], 0), SECOND_NS);
+}
+
+#[test]
+fn computers_of_two_equal_clusters_choose_the_same_one() {
+    let (earlier, later) = ([Process::CHANNELS[0], Process::SENSORS[0]], [Process::CHANNELS[1], Process::SENSORS[1]]);
+    for distance_ns in [5 * MILLISECOND_NS, 50 * MILLISECOND_NS, SECOND_NS] {
+        for (own, other, other_offset_ns) in [(earlier, later, distance_ns), (later, earlier, -distance_ns)] {
+            let mut readings = own.map(|witness| create_reading(witness, 0, true)).to_vec();
+            let others = other.into_iter().chain([Process::CHANNELS[2]]);
+            readings.extend(others.map(|witness| create_reading(witness, other_offset_ns, true)));
+            assert_eq!(find_correction_ns(true, 3, &readings), Some(other_offset_ns.max(0)));
+        }
+    }
 }
 
 #[test]
