@@ -7,6 +7,7 @@ mod service;
 mod wait;
 
 use std::process::{Command, ExitCode};
+use std::sync::atomic::{AtomicU32, Ordering};
 
 use gerrow::{ControlLaw, SensorFlags, Setpoints, define_fields};
 use service::{Service, run_gerrow};
@@ -17,6 +18,10 @@ const PROGRAM_VARIABLE: &str = "GERROW_TEST_FAILING_LAW";
 /// Each failure, and whether it ends the process. Its index is the heading that causes it.
 const FAILURES: [(&str, bool); 5] =
     [("panic", false), ("invalid output", false), ("abort", true), ("endless loop", true), ("deadlock", true)];
+
+/// If set, the law prints in its first frames, and aborts after this many calls.
+const CALL_LIMIT_VARIABLE: &str = "GERROW_TEST_CALL_LIMIT";
+static CALL_COUNT: AtomicU32 = AtomicU32::new(0);
 
 define_fields! { struct Sensors { roll_deg: -180.0..=180.0 wrapping } }
 define_fields! { struct Output { throttle: 0.0..=1.0 } }
@@ -36,6 +41,14 @@ impl ControlLaw for FailingLaw {
     fn initialize_state(&self, _: &Output, _: &Setpoints) {}
 
     fn compute_output(&self, _: &mut (), _: &Sensors, _: SensorFlags, setpoints: &Setpoints) -> Output {
+        if let Ok(limit) = std::env::var(CALL_LIMIT_VARIABLE) {
+            match CALL_COUNT.fetch_add(1, Ordering::Relaxed) {
+                count if count == limit.parse::<u32>().unwrap() => std::process::abort(),
+                count if count < 20 => println!("call {count}"),
+                _ => {}
+            }
+            return Output { throttle: 0.4 };
+        }
         match FAILURES.get(setpoints.heading_deg as usize).map(|&(name, _)| name) {
             Some("panic") => panic!("planted failure"),
             Some("invalid output") => Output { throttle: f32::NAN },
@@ -73,10 +86,25 @@ fn check_failure(heading_deg: usize, name: &str, ends_process: bool) {
     println!("test failing_law: {name} ... ok, with {missed_count} missed frames");
 }
 
+/// `determinism` gives a verdict on a law that prints, and names the frame in which one crashes.
+fn check_determinism_verdicts() {
+    for (call_limit, exit_code, expected) in
+        [(u32::MAX, 0, "100 frames are identical"), (60, 1, "in frame 30, the law ends")]
+    {
+        let mut command = Command::new(std::env::current_exe().unwrap());
+        command.env(PROGRAM_VARIABLE, "1").env(CALL_LIMIT_VARIABLE, call_limit.to_string());
+        let output = command.args(["determinism", "--frames", "100"]).output().unwrap();
+        let text = String::from_utf8_lossy(&output.stdout);
+        assert!(output.status.code() == Some(exit_code) && text.contains(expected), "{output:?}");
+    }
+    println!("test failing_law: determinism ... ok");
+}
+
 fn main() -> ExitCode {
     if std::env::var_os(PROGRAM_VARIABLE).is_some() {
         return gerrow::run_command_line(FailingLaw);
     }
+    check_determinism_verdicts();
     for (heading_deg, (name, ends_process)) in FAILURES.into_iter().enumerate() {
         check_failure(heading_deg, name, ends_process);
     }

@@ -7,8 +7,7 @@ detect. The first argument is unused; the program is built from GERROW_URL.
 
 Promise: LAW-2, "`determinism` exits with 1 for an impure law or undeclared global state".
 
-Cause: crates/airframe/src/determinism.rs exposes hidden state by computing each frame twice with the same inputs, which
-leaves a latch, a minimum or a maximum unchanged, and by four threads that fly only 500 frames from the initial state.
+The cause and the fix are in journal/bug-094-determinism-misses-latch.md.
 """
 
 from engineer_tools import IS_CONTROL, build_user_crate, create_law_source, create_temporary_directory, run_tool

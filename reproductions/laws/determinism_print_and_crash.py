@@ -7,8 +7,7 @@ is unused; the program is built from GERROW_URL.
 Promise: LAW-2; docs/control-law.md: "It exits with 1 at the first frame in which the runs differ or the law fails",
 and a crash is a listed failure. The printing law flies under `up`.
 
-Cause: src/commands/determinism.rs sends the second run's trace through its standard output, and makes the first run
-in its own process.
+The cause and the fix are in journal/bug-095-determinism-verdicts.md.
 """
 
 from engineer_tools import IS_CONTROL, build_user_crate, create_law_source, create_temporary_directory, run_tool

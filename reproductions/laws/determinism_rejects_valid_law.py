@@ -7,8 +7,7 @@ argument is unused; the program is built from GERROW_URL.
 Promise: LAW-2, "The documented steps build a working law". docs/control-law.md: ENVELOPE is "The setpoints that the
 law flies; the gateway refuses the others", so such a setpoint never reaches this law.
 
-Cause: `execute_random_command` (crates/airframe/src/determinism.rs) draws from `action.get_value_range()`, the
-protocol's range, and ignores `description.envelope`.
+The cause and the fix are in journal/bug-095-determinism-verdicts.md.
 """
 
 from engineer_tools import IS_CONTROL, build_user_crate, create_law_source, create_temporary_directory, run_tool

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use gerrow_law::{Law, LawError, Samples, Setpoints, Values};
 use gerrow_record::{CommandAction, Frame};
+use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 use serde::{Deserialize, Serialize};
@@ -14,12 +15,16 @@ use serde_json::Value;
 
 use crate::SimulatedAirframe;
 
-const TRACE_VERSION: u32 = 1;
+const TRACE_VERSION: u32 = 2;
 
 // The share of frames with a command and with a reset, and the share of samples that are absent.
 const COMMAND_PROBABILITY: f64 = 0.002;
 const RESET_PROBABILITY: f64 = 0.0002;
 const ABSENCE_PROBABILITY: f64 = 0.02;
+
+/// At most this many frames, evenly spread over the flight, are computed again, each this many times.
+const MAX_KEPT_FRAMES: usize = 1024;
+const REPLAY_PASS_COUNT: usize = 4;
 
 const THREAD_COUNT: u64 = 4;
 const CONCURRENT_FRAME_COUNT: usize = 500;
@@ -34,8 +39,21 @@ pub struct TraceFrame {
     pub state: Vec<u8>,
 }
 
-impl TraceFrame {
-    /// Writes the format's version, the size of the encoded frame, and the frame.
+/// What a run tells the process that has started it, which outlives a crash of the law.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum TraceMessage {
+    /// The flight's next frame, and the duration of its computation.
+    Frame(TraceFrame, Duration),
+    /// The run is about to compute this frame again.
+    Replay(Frame),
+    /// The run is about to fly on several threads.
+    Threads,
+    /// The run has ended, with the description of a failure if it found one.
+    End(Option<String>),
+}
+
+impl TraceMessage {
+    /// Writes the format's version, the size of the encoded message, and the message.
     pub fn write_to(&self, writer: &mut impl Write) -> anyhow::Result<()> {
         let bytes = postcard::to_stdvec(self)?;
         writer.write_all([TRACE_VERSION, bytes.len() as u32].map(u32::to_le_bytes).as_flattened())?;
@@ -51,7 +69,9 @@ impl TraceFrame {
         reader.take(size.into()).read_to_end(&mut bytes)?;
         Ok(postcard::from_bytes(&bytes)?)
     }
+}
 
+impl TraceFrame {
     /// Names the first field that differs, with both values.
     pub fn describe_difference(&self, other: &Self, law: &dyn Law) -> Option<String> {
         if self.output != other.output {
@@ -91,6 +111,30 @@ fn find_difference(path: &str, first: &Value, second: &Value) -> Option<String> 
     }
 }
 
+/// All that a pure law's result in one frame depends on.
+struct StepArguments {
+    samples: Samples,
+    setpoints: Setpoints,
+    last_output: Values,
+    /// `None` in the first frame and after a reset.
+    state: Option<Vec<u8>>,
+}
+
+impl StepArguments {
+    fn compute_frame(&self, law: &dyn Law) -> TraceFrame {
+        let compute_step = || {
+            let state = match &self.state {
+                Some(state) => state,
+                None => &law.initialize_state(&self.last_output, &self.setpoints)?,
+            };
+            let mut next_state = Vec::with_capacity(state.len());
+            let step = law.compute_step(state, &self.samples, &self.setpoints, &mut next_state)?;
+            Ok::<_, LawError>(TraceFrame { output: Ok(step.output), state: next_state })
+        };
+        compute_step().unwrap_or_else(|error| TraceFrame { output: Err(error.to_string()), state: Vec::new() })
+    }
+}
+
 /// Flies a law on the built-in airframe, with random commands, absent samples and resets.
 pub struct TraceRecorder<'a> {
     law: &'a dyn Law,
@@ -102,8 +146,11 @@ pub struct TraceRecorder<'a> {
     /// `None` before the first frame and after a reset.
     state: Option<Vec<u8>>,
     repeats_frames: bool,
-    /// The duration of each frame's computation.
-    pub step_durations: Vec<Duration>,
+    /// The frames whose numbers are multiples of `kept_interval`.
+    kept_frames: Vec<(Frame, StepArguments, TraceFrame)>,
+    kept_interval: u64,
+    /// The duration of the last frame's computation.
+    pub step_duration: Duration,
 }
 
 impl<'a> TraceRecorder<'a> {
@@ -120,7 +167,9 @@ impl<'a> TraceRecorder<'a> {
             last_output: description.safe_output.clone(),
             state: None,
             repeats_frames,
-            step_durations: Vec::new(),
+            kept_frames: Vec::new(),
+            kept_interval: 1,
+            step_duration: Duration::ZERO,
         })
     }
 
@@ -136,43 +185,66 @@ impl<'a> TraceRecorder<'a> {
             let is_present = sensor_index == present_index || !self.random.random_bool(ABSENCE_PROBABILITY);
             is_present.then(|| self.airframe.read_sample(self.frame, sensor_index))
         });
+        let (setpoints, last_output) = (self.setpoints, self.last_output.clone());
+        let arguments = StepArguments { samples, setpoints, last_output, state: self.state.clone() };
         if self.repeats_frames {
-            let _ = self.compute_frame(&samples);
+            arguments.compute_frame(self.law);
         }
         let start = Instant::now();
-        let result = self.compute_frame(&samples);
-        self.step_durations.push(start.elapsed());
+        let result = arguments.compute_frame(self.law);
+        self.step_duration = start.elapsed();
 
-        let frame = self.frame;
-        self.frame = frame + 1;
-        match result {
-            Ok((output, state)) => {
-                self.airframe.apply_output(frame, &output);
-                (self.last_output, self.state) = (output.clone(), Some(state.clone()));
-                TraceFrame { output: Ok(output), state }
-            }
-            Err(error) => TraceFrame { output: Err(error.to_string()), state: Vec::new() },
+        if let Ok(output) = &result.output {
+            self.airframe.apply_output(self.frame, output);
+            (self.last_output, self.state) = (output.clone(), Some(result.state.clone()));
         }
+        if self.frame.0.is_multiple_of(self.kept_interval) {
+            self.kept_frames.push((self.frame, arguments, result.clone()));
+        }
+        if self.kept_frames.len() > MAX_KEPT_FRAMES {
+            self.kept_interval *= 2;
+            self.kept_frames.retain(|(frame, ..)| frame.0.is_multiple_of(self.kept_interval));
+        }
+        self.frame = self.frame + 1;
+        result
     }
 
-    fn compute_frame(&self, samples: &Samples) -> Result<(Values, Vec<u8>), LawError> {
-        let state = match &self.state {
-            Some(state) => state,
-            None => &self.law.initialize_state(&self.last_output, &self.setpoints)?,
-        };
-        let mut next_state = Vec::with_capacity(state.len());
-        let step = self.law.compute_step(state, samples, &self.setpoints, &mut next_state)?;
-        Ok((step.output, next_state))
+    /// Computes frames of the flight so far again, in random order, and describes one whose result differs. That exposes
+    /// a latch or an extreme value outside the `State`, which a repetition of the latest frame leaves unchanged.
+    /// `announce_frame` is called before each computation.
+    pub fn find_replay_difference(
+        &mut self,
+        mut announce_frame: impl FnMut(Frame) -> anyhow::Result<()>,
+    ) -> anyhow::Result<Option<String>> {
+        for _ in 0..REPLAY_PASS_COUNT {
+            self.kept_frames.shuffle(&mut self.random);
+            for (frame, arguments, expected) in &self.kept_frames {
+                announce_frame(*frame)?;
+                if let Some(difference) = expected.describe_difference(&arguments.compute_frame(self.law), self.law) {
+                    return Ok(Some(format!("frame {frame} differs when it follows another frame: {difference}")));
+                }
+            }
+        }
+        Ok(None)
     }
 
+    /// Sets only what the gateway accepts: the law's envelope, given the other setpoints.
     fn execute_random_command(&mut self) {
         let action = CommandAction::ALL[self.random.random_range(0..CommandAction::ALL.len())];
-        match action.get_setpoint_index().zip(action.get_value_range()) {
-            Some((index, range)) => {
-                let Setpoints { altitude_m, heading_deg, airspeed_m_s } = &mut self.setpoints;
-                *[altitude_m, heading_deg, airspeed_m_s][index] = self.random.random_range(range);
+        let envelope = self.law.get_description().envelope;
+        let Setpoints { altitude_m, heading_deg, airspeed_m_s } = &mut self.setpoints;
+        let (value, min, max) = match action {
+            CommandAction::SetAltitude => {
+                (altitude_m, envelope.min.altitude_m, envelope.compute_max_altitude_m(*airspeed_m_s))
             }
-            None => self.airframe.apply_action(self.frame, action),
+            CommandAction::SetHeading => (heading_deg, envelope.min.heading_deg, envelope.max.heading_deg),
+            CommandAction::SetAirspeed => {
+                (airspeed_m_s, envelope.compute_min_airspeed_m_s(*altitude_m), envelope.max.airspeed_m_s)
+            }
+            _ => return self.airframe.apply_action(self.frame, action),
+        };
+        if min <= max {
+            *value = self.random.random_range(min..=max);
         }
     }
 }

@@ -27,7 +27,7 @@ mod signals;
 mod simulated;
 
 pub use checkpoint::read_checkpoint_rank;
-pub use determinism::{TraceFrame, TraceRecorder, find_concurrent_difference};
+pub use determinism::{TraceFrame, TraceMessage, TraceRecorder, find_concurrent_difference};
 pub use discrete_driver::{DiscreteDriverConfig, UdpDiscreteDriver};
 pub use link::{AirframeLink, LINK_BYTES};
 pub use link_drivers::SurfacesDriverConfig;
