@@ -2,6 +2,8 @@
 
 #[path = "replicas/health.rs"]
 mod health;
+#[path = "replicas/metrics.rs"]
+mod metrics;
 #[allow(dead_code)]
 #[path = "fleet/service.rs"]
 mod service;

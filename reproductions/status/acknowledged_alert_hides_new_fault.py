@@ -1,8 +1,11 @@
 """After an acknowledgement, a second actuator failure raises no alert if an unrelated warning has cleared meanwhile.
 
 Steps: Pause channel:0 and one discrete actuator. Acknowledge the alert. Resume channel:0. Pause a second discrete
-actuator. Got: `unacknowledged_alert` stays null for 10 s. Expected: A new unacknowledged alert. docs/events.md: "A
-new critical condition, a change of mode or a further reason replaces it with an unacknowledged one."
+actuator. Before the fix: `unacknowledged_alert` stays null for 10 s. Expected: A new unacknowledged alert.
+docs/events.md: "A new critical condition, a change of mode or a further reason replaces it with an unacknowledged
+one."
+
+The cause and the fix are in journal/bug-082-alert-hides-fault.md.
 """
 
 import os

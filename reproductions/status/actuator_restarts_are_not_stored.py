@@ -2,8 +2,10 @@
 that.
 
 Steps: Kill actuator:cargo 120 times, 0.3 s after each start. Read /v1/history/events 20 s later.
-Got: 96 to 113 `restarted` events, and no `events_lost`.
+Before the fix: 96 to 113 `restarted` events, and no `events_lost`.
 Expected: 120 `restarted` events, or an `events_lost`.
+
+The cause and the fix are in journal/bug-086-events-dropped-and-delayed.md.
 """
 
 import os

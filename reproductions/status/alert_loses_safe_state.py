@@ -2,7 +2,8 @@
 
 Steps: stop two channels for 2 s, acknowledge nothing, and then stop actuator:cargo. Control: no second fault.
 Promise: DUR-8, a critical alert stays until it is acknowledged.
-Cause: events/alerts.rs raise_alert overwrites the aircraft's only alert.
+
+The cause and the fix are in journal/bug-082-alert-hides-fault.md.
 """
 
 import time

@@ -6,8 +6,7 @@ filled.
 
 Promise: DUR-8. A critical alert stays until it is acknowledged, and events are stored after any outage.
 
-Cause: `collect_events` (driver/events.rs) returns while the journal can't be written, before the alert latch and the
-collector observe the status. The aircraft keeps its own observations, but nobody keeps the gateway's.
+The cause and the fix are in journal/bug-084-status-on-full-disk.md.
 """
 
 import time

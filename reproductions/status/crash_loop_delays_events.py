@@ -1,8 +1,10 @@
 """While one process crash-loops, every event of its aircraft is stored up to 15 s late, including a safe state.
 
 Steps: Every 50 ms, kill sensor:0 if it is running. After 4 s, pause two channels for 0.4 s. Poll for the
-safe_state_entered event. Got: The event is stored after about 15 s. Expected: At most 5 s. docs/events.md states
-about 2 s.
+safe_state_entered event. Before the fix: The event is stored after about 15 s. Expected: At most 5 s. docs/events.md
+states about 2 s.
+
+The cause and the fix are in journal/bug-086-events-dropped-and-delayed.md.
 """
 
 import os

@@ -1,9 +1,10 @@
 """After about 32 observations of one peer, a computer keeps one in 10 s, and no events_lost event reports the rest.
 
 Steps: Pause sensor:0 for 0.25 s (12 frames) 60 times, at intervals of 0.75 s. Read /v1/history/events 17 s later.
-Got: About 36 `silent` events, and no `events_lost`. The rate limit is in protocol/src/observer.rs, and docs/events.md
-    does not state it.
+Before the fix: About 36 `silent` events, and no `events_lost`.
 Expected: 60 `silent` events, or an `events_lost`.
+
+The cause and the fix are in journal/bug-086-events-dropped-and-delayed.md.
 """
 
 import os

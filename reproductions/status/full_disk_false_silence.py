@@ -7,8 +7,7 @@ The same happens to a restarted channel. With `--control` the disk is not full.
 Promises: DUR-5 (on a full disk a single gateway "still serves reads") and API-9 (a process is silent after missing
 heartbeats; alerts follow the table).
 
-Cause: `Committer::hold_datagram` holds every datagram of an aircraft that has an uncommitted write, also the challenge
-without whose answer `Monitor::handle_heartbeat` ignores a new boot's heartbeats.
+The cause and the fix are in journal/bug-084-status-on-full-disk.md.
 """
 
 import signal

@@ -6,10 +6,7 @@ gateway, and read it again. With --control two channels are paused instead, whic
 Promise (API-9, gateway.md "Alerts and metrics"): "a restart of the gateway or of actuator:surfaces sets none of them
 back".
 
-Cause: in the safe state a lane reports the surface's count plus all frames since the surface's last report
-(crates/protocol/src/lane/status.rs, describe_surface, `open_count`), which the surface never confirms. The gateway
-hides the later, lower values with a maximum that it keeps only in memory (crates/protocol/src/uplink/monitor.rs,
-handle_heartbeat). Until the restart, that maximum also hides new missed frames.
+The cause and the fix are in journal/bug-088-counters-go-back.md.
 """
 
 import os

@@ -5,8 +5,7 @@ catch-up lasts, and read its `/metrics`. With --control its disk is kept.
 
 Promise (API-9, DUR-7): restarts don't reset the command counts, and a starting replica catches up before answering.
 
-Cause: `/metrics` reads the local journal's counts without waiting for the catch-up (crates/gateway/src/http/routes.rs,
-`get_local_value`).
+The cause and the fix are in journal/bug-088-counters-go-back.md.
 """
 
 import shutil

@@ -8,9 +8,7 @@ instead.
 
 Promise (DUR-8, events.md): each `safe_state_entered` and `safe_state_left` is stored once, after about 2 s.
 
-Cause: the reports of a silent process are dropped only if they are about a peer, and the safe state's key names lane
-0, so that lane's report stays (crates/gateway/src/events/correlator.rs, `is_about_peer`). `find_proof` also counts
-the lanes that missed frames as absent.
+The cause and the fix are in journal/bug-085-safe-state-events-lost.md.
 """
 
 import os

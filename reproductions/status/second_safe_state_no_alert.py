@@ -5,8 +5,8 @@ for 3 s. Stop both controllers for 2 s, which is a new safe state with another c
 Control: the first safe state ends 3 s before the gateway stops.
 Promise: DUR-8 and events: Alerts, "when ... a past safe state is reported, unacknowledged_alert gets the time and
 the reasons".
-Cause: events/alerts.rs observe_event takes any alert that ended after the event's time as covering it, and
-observe_status dates that end at the gateway's resumption, not at the `safe_state_left` event.
+
+The cause and the fix are in journal/bug-083-safe-state-in-gateway-pause.md.
 """
 
 import time

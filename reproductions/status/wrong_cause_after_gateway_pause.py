@@ -5,8 +5,8 @@ both controllers for 2 s. Resume the gateway, and read the Events view. Control:
 gateway stops.
 Promise: DUR-8 and events: Events, stored "after any outage, with their original times"; the cause names the silent
 processes.
-Cause: the gateway's own Silent report is withdrawn only after its pause (events/collector.rs observe_status), and
-correlator.rs list_absent counts it although both controllers have reported the channels as heard again.
+
+The cause and the fix are in journal/bug-083-safe-state-in-gateway-pause.md.
 """
 
 import time

@@ -9,6 +9,7 @@ mod events;
 mod fleet;
 mod history;
 mod limits;
+mod status;
 #[path = "../support/wait.rs"]
 mod wait;
 mod write_failures;

@@ -20,10 +20,13 @@ type Label<T> = [(&'static str, T); 1];
 /// A name, a description, and the aircraft's value if it has one.
 type AircraftGauge = (&'static str, &'static str, fn(&Aircraft) -> Option<f64>);
 
-const AIRCRAFT_GAUGES: [AircraftGauge; 7] = [
+const AIRCRAFT_GAUGES: [AircraftGauge; 8] = [
     ("gaps", "Actuators that take only generated IDs", |aircraft| Some(aircraft.gaps.len() as f64)),
     ("record_failing", "1 while the flight record loses events", |aircraft| Some(aircraft.record_failing.into())),
     ("alert_level", "0: none, 1: warning, 2: critical", |aircraft| Some(f64::from(aircraft.alert as u8))),
+    ("unacknowledged_alert", "1 until a critical alert is acknowledged", |aircraft| {
+        Some(aircraft.unacknowledged_alert.is_some().into())
+    }),
     ("healthy_channels", "Healthy channels", |aircraft| Some(aircraft.healthy_channel_count.into())),
     ("safe_state", "1 in the safe state", |aircraft| Some((aircraft.mode == AircraftMode::SafeState).into())),
     ("unreachable", "1 while unreachable", |aircraft| Some((aircraft.mode == AircraftMode::Unreachable).into())),
@@ -75,7 +78,9 @@ impl Metrics {
     /// Returns the metrics in the OpenMetrics text format. `counts` is `None` while the journal can't be read.
     pub fn encode_text(&self, fleet: &[Aircraft], group: &Group, counts: Option<StageCounts>) -> String {
         let mut registry = Registry::with_prefix("gerrow");
-        if let Some(counts) = counts {
+        // A replica that has not caught up may have counts of 0, which would look like a reset.
+        let own_health = group.list_replicas()[group.membership.own_index].health;
+        if let Some(counts) = counts.filter(|_| !group.is_replicated() || own_health == ReplicaHealth::Healthy) {
             let (stages, restored) = (Family::<Label<&str>, Counter>::default(), Counter::<u64>::default());
             // Prometheus sees no increase in a series that first appears with the value 1, so each state has one.
             for name in CommandState::ALL.map(get_state_name) {

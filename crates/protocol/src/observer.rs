@@ -56,6 +56,10 @@ pub struct Observer {
     boots: [Option<BootId>; Process::PEER_COUNT],
     /// A leaky bucket for each subject, which loses 1 in each frame.
     bucket_levels: [u16; Process::PEER_COUNT],
+    /// The subjects of each condition whose start the bucket has not yet admitted.
+    deferred_subjects: [ProcessSet; Condition::COUNT],
+    /// For each subject, the first frame and the number of the changes that the bucket has refused for good.
+    omissions: [Option<(Frame, u32)>; Process::PEER_COUNT],
     /// For invalid, frozen and disagreeing samples, and each sensor, the records for which that is still reported.
     sensor_fault_counts: [[u8; 3]; 3],
     /// For each sensor, the latest records in a row without its sample.
@@ -73,10 +77,12 @@ impl Observer {
     pub fn observe_message(&mut self, sender: Process, message: &Message, frame: Frame) {
         self.frame = self.frame.and(Some(frame));
         match message {
-            Message::ClockProbe { boot, .. } if self.process.is_computer() => {
+            Message::ClockProbe { boot, .. } | Message::ClockReply { boot, .. } if self.process.is_computer() => {
                 let is_restart = self.boots[sender.get_index()].replace(*boot).is_some_and(|known| known != *boot);
                 if is_restart && self.admit_observation(sender) {
                     self.add_observation(frame, sender, Booted(*boot));
+                } else if is_restart && self.frame.is_some() {
+                    self.count_omission(sender, frame);
                 }
             }
             Message::Status(status) if sender.get_role() == Role::Surfaces && status.is_repair_request() => {
@@ -179,6 +185,11 @@ impl Observer {
             self.outage_start = None;
         }
         for peer in self.topology.iter_onboard() {
+            let is_due =
+                |(first, _): &mut (Frame, u32)| frame.0.abs_diff(first.0) >= OBSERVATION_INTERVAL_FRAMES.into();
+            if let Some((_, count)) = self.omissions[peer.get_index()].take_if(is_due) {
+                self.add_observation(frame, peer, Omitted { count });
+            }
             if self.process.is_computer() && peer != self.process && !self.get_streaming_peers().contains(&peer) {
                 self.count_unheard_frames(peer, interval_frames, PROBE_TIMEOUT_FRAMES, frame);
             }
@@ -225,6 +236,10 @@ impl Observer {
     }
 
     fn set_condition(&mut self, condition: Condition, subject: Process, is_active: bool, frame: Frame) {
+        if !is_active && self.deferred_subjects[condition as usize].has_any(subject) {
+            self.deferred_subjects[condition as usize].remove_process(subject);
+            self.count_omission(subject, frame);
+        }
         if self.subjects[condition as usize].has_any(subject) == is_active {
             return;
         }
@@ -233,8 +248,17 @@ impl Observer {
             self.add_observation(frame, subject, Left(condition));
         } else if condition == SafeState || self.admit_observation(subject) {
             self.subjects[condition as usize].insert_process(subject);
+            self.deferred_subjects[condition as usize].remove_process(subject);
             self.add_observation(frame, subject, Entered(condition));
+        } else if self.frame.is_some() {
+            self.deferred_subjects[condition as usize].insert_process(subject);
         }
+    }
+
+    #[cold]
+    fn count_omission(&mut self, subject: Process, frame: Frame) {
+        let (_, count) = self.omissions[subject.get_index()].get_or_insert((frame, 0));
+        *count = count.saturating_add(1);
     }
 
     fn admit_observation(&mut self, subject: Process) -> bool {

@@ -56,14 +56,18 @@ impl<N: UplinkNode> Driver<'_, N> {
             timer.resumed_ns = now_ns;
             self.slots.iter_mut().for_each(|slot| slot.collector.reset_contact());
         }
-        // While the journal can't be written, the aircraft keep their observations.
-        if now_ns - timer.resumed_ns < PAUSE_RECOVERY_NS || self.check_journal().is_err() {
+        if now_ns - timer.resumed_ns < PAUSE_RECOVERY_NS {
             return;
         }
-        self.collect_replica_events(now_ns, now_unix_us);
+        // While the journal can't be written, the collectors and the latches keep what they observe.
+        let is_writable = self.check_journal().is_ok();
+        if is_writable {
+            self.collect_replica_events(now_ns, now_unix_us);
+        }
         for ((slot, status), aircraft) in self.slots.iter_mut().zip(statuses).zip(self.gateway.get_aircraft_range()) {
             slot.collector.observe_status(status, now_ns);
-            if (self.collection_timer.tick_count + u64::from(aircraft)).is_multiple_of(COLLECTION_PERIOD)
+            if is_writable
+                && (self.collection_timer.tick_count + u64::from(aircraft)).is_multiple_of(COLLECTION_PERIOD)
                 && let Some((events, state)) = slot.collector.take_events(status, now_ns, now_unix_us)
             {
                 events.iter().for_each(|event| slot.alert.observe_event(event));
@@ -72,7 +76,9 @@ impl<N: UplinkNode> Driver<'_, N> {
                 self.effects.committer.add_edit(ValueEdit::Put(vec![state]), None);
             }
             slot.alert.observe_status(status, slot.collector.has_stable_contact(now_ns), now_unix_us);
-            self.effects.committer.add_events(Vec::new(), slot.alert.take_change());
+            if is_writable {
+                self.effects.committer.add_events(Vec::new(), slot.alert.take_change());
+            }
         }
     }
 

@@ -20,8 +20,10 @@ use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use gerrow_protocol::message::Message;
 use gerrow_protocol::node::{Action, Node, Outbox};
 use gerrow_protocol::uplink::{AircraftStatus, GapCause, Health, Uplink};
+use gerrow_protocol::wire::decode_unauthenticated;
 use gerrow_record::{CommandId, Event, Process, TimedEvent};
 use gerrow_runtime::clock::read_monotonic_ns;
 use gerrow_runtime::recorder::Ring;
@@ -81,6 +83,15 @@ impl<N: UplinkNode> Slot<N> {
     fn read_local_ns(&self) -> i64 {
         self.node.convert_to_local_ns(read_monotonic_ns())
     }
+}
+
+/// Returns whether `datagram` only asks a process about itself. That depends on no write, and a disk that fails must not
+/// make the process look silent.
+fn is_status_request(datagram: &[u8]) -> bool {
+    matches!(
+        decode_unauthenticated(datagram),
+        Some((_, Message::Challenge { .. } | Message::ObservationRequest { .. }))
+    )
 }
 
 /// Where the nodes' actions go.
@@ -356,7 +367,8 @@ impl<'a, N: UplinkNode> Driver<'a, N> {
                 Action::Send { receiver, class, datagram } => {
                     let Some(addresses) = self.links[index].addresses.get(receiver.get_index()) else { continue };
                     let (address, datagram) = (addresses[class as usize], &self.outbox.bytes[datagram]);
-                    if !self.effects.committer.hold_datagram(aircraft, address, datagram) {
+                    if is_status_request(datagram) || !self.effects.committer.hold_datagram(aircraft, address, datagram)
+                    {
                         self.effects.send_datagram(address, datagram);
                     }
                 }

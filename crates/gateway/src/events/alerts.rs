@@ -1,5 +1,7 @@
 //! Latches an aircraft's critical condition until an operator acknowledges it (journal/console-alerts.md).
 
+use std::time::{Duration, UNIX_EPOCH};
+
 use gerrow_protocol::uplink::{AircraftMode, AircraftStatus};
 use gerrow_record::Process;
 
@@ -7,24 +9,38 @@ use super::{AircraftEvent, Alert, EventKind};
 use crate::api::{AlertLevel, ApiError};
 use crate::status::list_alerts;
 
+const SAFE_STATE_PREFIX: &str = "safe state: ";
+/// Begins a reason that an alert has taken over from the unacknowledged one that it replaced.
+const EARLIER_PREFIX: &str = "earlier, at ";
+/// The stored events have any further ones.
+const MAX_EARLIER_REASONS: usize = 32;
+
 pub struct AlertLatch {
     aircraft: u32,
     alert: Option<Alert>,
+    /// The critical reasons of the last status with stable contact. One that ends and returns is a new fault.
+    critical_reasons: Option<Vec<String>>,
     is_dirty: bool,
 }
 
 impl AlertLatch {
     pub fn new(aircraft: u32, alert: Option<Alert>) -> Self {
-        Self { aircraft, alert, is_dirty: false }
+        Self { aircraft, alert, critical_reasons: None, is_dirty: false }
     }
 
     /// Without `has_stable_contact`, a process may be silent only because its first heartbeat is still to come.
     pub fn observe_status(&mut self, status: &AircraftStatus, has_stable_contact: bool, now_unix_us: u64) {
         let (levels, reasons): (Vec<_>, Vec<_>) = list_alerts(status).into_iter().unzip();
         let active = self.alert.as_mut().filter(|alert| alert.end_time_unix_us.is_none());
-        if levels.contains(&AlertLevel::Critical) {
-            let is_known =
-                active.is_some_and(|alert| alert.mode == status.mode && alert.reasons.len() >= reasons.len());
+        let critical = &reasons[..levels.iter().filter(|&&level| level == AlertLevel::Critical).count()];
+        let previous = if has_stable_contact { self.critical_reasons.replace(critical.to_vec()) } else { None };
+        if !critical.is_empty() {
+            let is_known = active.is_some_and(|alert| {
+                let is_repeated = previous.is_some_and(|previous| !contains_reasons(&previous, critical));
+                alert.mode == status.mode
+                    && contains_reasons(&alert.reasons, &reasons)
+                    && !(is_repeated && alert.acknowledged_by.is_some())
+            });
             if !is_known && (has_stable_contact || self.is_new_mode(status.mode)) {
                 self.raise_alert(now_unix_us, status.mode, reasons);
             }
@@ -36,16 +52,27 @@ impl AlertLatch {
     /// Raises the alert for a safe state that no status showed, and gives its cause to one that was too short for any
     /// process to be shown as silent.
     pub fn observe_event(&mut self, event: &AircraftEvent) {
+        // A gateway that was paused or cut off sees the end late, and the alert would cover the next safe state too.
+        let is_ended = |alert: &&mut Alert| {
+            (event.kind, alert.mode) == (EventKind::SafeStateLeft, AircraftMode::SafeState)
+                && (alert.time_unix_us..alert.end_time_unix_us.unwrap_or(u64::MAX)).contains(&event.time_unix_us)
+        };
+        if let Some(alert) = self.alert.as_mut().filter(is_ended) {
+            (alert.end_time_unix_us, self.is_dirty) = (Some(event.time_unix_us), true);
+        }
         if event.kind != EventKind::SafeStateEntered {
             return;
         }
         let is_covering = |alert: &&mut Alert| {
             alert.mode == AircraftMode::SafeState && alert.end_time_unix_us.is_none_or(|end| end >= event.time_unix_us)
         };
-        let reasons = vec![format!("safe state: {}", event.cause)];
+        let reason = format!("{SAFE_STATE_PREFIX}{}", event.cause);
         match self.alert.as_mut().filter(is_covering) {
-            None => self.raise_alert(event.time_unix_us, AircraftMode::SafeState, reasons),
-            Some(alert) if alert.reasons.len() == 1 => (alert.reasons, self.is_dirty) = (reasons, true),
+            None => self.raise_alert(event.time_unix_us, AircraftMode::SafeState, vec![reason]),
+            Some(alert) if alert.reasons.get(1).is_none_or(|second| second.starts_with(EARLIER_PREFIX)) => {
+                alert.reasons.splice(..alert.reasons.len().min(1), [reason]);
+                self.is_dirty = true;
+            }
             Some(_) => {}
         }
     }
@@ -79,10 +106,33 @@ impl AlertLatch {
             && self.alert.as_ref().is_none_or(|alert| alert.end_time_unix_us.is_some() || alert.mode != mode)
     }
 
-    fn raise_alert(&mut self, time_unix_us: u64, mode: AircraftMode, reasons: Vec<String>) {
+    fn raise_alert(&mut self, time_unix_us: u64, mode: AircraftMode, mut reasons: Vec<String>) {
         let aircraft = self.aircraft;
+        if let Some(replaced) = self.alert.take().filter(|alert| alert.acknowledged_by.is_none()) {
+            reasons.extend(list_earlier_reasons(&replaced, &reasons));
+        }
         self.alert =
             Some(Alert { aircraft, time_unix_us, end_time_unix_us: None, mode, reasons, acknowledged_by: None });
         self.is_dirty = true;
     }
+}
+
+/// Returns whether `known` has each of `reasons`. An event may have given a safe state a more precise cause.
+fn contains_reasons(known: &[String], reasons: &[String]) -> bool {
+    let is_safe_state = |reason: &String| reason.starts_with(SAFE_STATE_PREFIX);
+    reasons.iter().all(|reason| known.contains(reason) || is_safe_state(reason) && known.iter().any(is_safe_state))
+}
+
+/// Returns the reasons of `replaced` that `current` lacks, oldest first, each once and with its time.
+fn list_earlier_reasons(replaced: &Alert, current: &[String]) -> Vec<String> {
+    let (mut earlier, own): (Vec<_>, Vec<_>) =
+        replaced.reasons.iter().cloned().partition(|reason| reason.starts_with(EARLIER_PREFIX));
+    let time = humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_micros(replaced.time_unix_us));
+    for reason in own.iter().filter(|reason| !current.contains(reason)) {
+        if !earlier.iter().any(|known| known.split_once(": ").is_some_and(|(_, text)| text == reason)) {
+            earlier.push(format!("{EARLIER_PREFIX}{time}: {reason}"));
+        }
+    }
+    earlier.truncate(MAX_EARLIER_REASONS);
+    earlier
 }

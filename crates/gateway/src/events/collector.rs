@@ -57,6 +57,40 @@ struct Source {
     position: Option<Position>,
     pending: VecDeque<Pending>,
     admitted_until_ns: i64,
+    /// The latest boot that has sent a page, and the arrival of its first.
+    boot: Option<(BootId, i64)>,
+    /// The arrival of the previous boot's first page. All observations of the latest boot are later.
+    previous_boot_ns: Option<i64>,
+    /// When a page last showed that there is more to fetch.
+    backlog_ns: Option<i64>,
+}
+
+impl Source {
+    /// Notes the boot of a page. If the first boot has ended before any of its observations was fetched, the gateway
+    /// reports its start, or this restart would look like a first start.
+    fn observe_boot(&mut self, process: Process, boot: BootId, offset_ns: Option<i64>, now_ns: i64) {
+        if self.boot.is_some_and(|(known, _)| known == boot) {
+            return;
+        }
+        let Some((previous, first_ns)) = self.boot.replace((boot, now_ns)) else { return };
+        self.backlog_ns = None;
+        if self.previous_boot_ns.replace(first_ns).is_none() && self.position.is_none() {
+            let frame = Frame::from_time_ns(offset_ns.map_or(i64::MAX, |offset_ns| first_ns.saturating_sub(offset_ns)));
+            let observation = Observation { frame, subject: process, change: ObservedChange::Booted(previous) };
+            self.add_pending(observation, 0, first_ns);
+        }
+    }
+
+    fn add_pending(&mut self, observation: Observation, discarded_count: u64, received_ns: i64) {
+        self.admitted_until_ns = self.admitted_until_ns.max(received_ns) + OBSERVATION_INTERVAL_NS;
+        self.pending.push_back(Pending { observation, next_position: self.position, discarded_count, received_ns });
+    }
+
+    /// Returns the time from which on observations are still to be fetched.
+    fn find_backlog_start_ns(&self, now_ns: i64) -> Option<i64> {
+        let has_backlog = self.backlog_ns.is_some_and(|backlog_ns| now_ns - backlog_ns <= HEARTBEAT_TIMEOUT_NS);
+        has_backlog.then(|| self.previous_boot_ns.unwrap_or(i64::MIN))
+    }
 }
 
 pub struct Collector {
@@ -66,7 +100,10 @@ pub struct Collector {
     /// By process index. The gateway is a source too: it observes missing heartbeats.
     sources: [Source; Process::PEER_COUNT],
     silent: ProcessSet,
-    backlog_ns: Option<i64>,
+    /// Whether the gateway has had stable contact in every status since `silent` was first set.
+    is_observing: bool,
+    /// The changes of reachability and of the gaps that are still to be stored, each with its time.
+    status_changes: Vec<(i64, EventKind, Process, String)>,
     contact_since_ns: Option<i64>,
     /// The monotonic time minus the aircraft's frame time.
     offset_ns: Option<i64>,
@@ -76,7 +113,17 @@ impl Collector {
     pub fn new(aircraft: u32, topology: Topology, state: CollectorState) -> Self {
         let sources = state.positions.map(|position| Source { position, ..Source::default() });
         let silent = state.correlator.list_subjects(Process::GATEWAY);
-        Self { aircraft, topology, state, sources, silent, backlog_ns: None, contact_since_ns: None, offset_ns: None }
+        Self {
+            aircraft,
+            topology,
+            state,
+            sources,
+            silent,
+            is_observing: false,
+            status_changes: Vec::new(),
+            contact_since_ns: None,
+            offset_ns: None,
+        }
     }
 
     /// Takes the page of a heartbeat of the current `boot`, and returns the index to ask for, if there is a gap.
@@ -87,12 +134,16 @@ impl Collector {
         let burst_ns = MAX_PENDING_OBSERVATIONS as i64 * OBSERVATION_INTERVAL_NS;
         let is_limited =
             source.pending.len() >= MAX_PENDING_OBSERVATIONS || source.admitted_until_ns > now_ns + burst_ns;
-        if end_index <= next_index || is_limited {
+        if is_limited {
+            return None;
+        }
+        source.observe_boot(process, boot, self.offset_ns, now_ns);
+        if end_index <= next_index {
             return None;
         }
         let mut discarded_count = page.first_index.saturating_sub(next_index);
         if discarded_count > 0 || page.has_more {
-            self.backlog_ns = Some(now_ns);
+            source.backlog_ns = Some(now_ns);
         }
         if discarded_count > 0 && !page.is_oldest {
             return Some(next_index);
@@ -100,9 +151,7 @@ impl Collector {
         for (index, &observation) in (page.first_index..end_index).zip(&page.observations) {
             if index >= next_index {
                 source.position = Some((boot, index + 1));
-                source.admitted_until_ns = source.admitted_until_ns.max(now_ns) + OBSERVATION_INTERVAL_NS;
-                let (next_position, discarded_count) = (source.position, std::mem::take(&mut discarded_count));
-                source.pending.push_back(Pending { observation, next_position, discarded_count, received_ns: now_ns });
+                source.add_pending(observation, std::mem::take(&mut discarded_count), now_ns);
             }
         }
         None
@@ -123,19 +172,45 @@ impl Collector {
             status.processes.iter().flat_map(|process| process.age_ns).any(|age| age < CONTACT_TIMEOUT_NS);
         self.contact_since_ns = has_contact.then(|| self.contact_since_ns.unwrap_or(now_ns));
         self.offset_ns = status.frame_time_ns.map(|time_ns| now_ns.saturating_sub(time_ns)).or(self.offset_ns);
-        let Some(frame_time_ns) = status.frame_time_ns.filter(|_| self.has_stable_contact(now_ns)) else { return };
+        if self.status_changes.len() < MAX_PENDING_OBSERVATIONS {
+            self.observe_reachability(status, now_ns);
+            self.observe_gaps(status, now_ns);
+        }
+        let has_room = self.sources[Process::GATEWAY.get_index()].pending.len() < MAX_PENDING_OBSERVATIONS;
+        let frame_time_ns = status.frame_time_ns.filter(|_| self.has_stable_contact(now_ns) && has_room);
+        let was_observing = std::mem::replace(&mut self.is_observing, frame_time_ns.is_some());
+        let Some(frame_time_ns) = frame_time_ns else { return };
         let silent = status.processes.iter().filter(|process| process.health == Health::Silent);
         let previous = std::mem::replace(&mut self.silent, silent.map(|process| process.process).collect());
+        let source = &mut self.sources[Process::GATEWAY.get_index()];
+        if !was_observing && !previous.is_empty() {
+            // A process may have returned unseen. The computers' reports of that come before the repetitions below.
+            let change = ObservedChange::Omitted { count: 0 };
+            source.add_pending(Observation { frame: Frame(0), subject: Process::GATEWAY, change }, 0, now_ns);
+        }
         for process in &status.processes {
-            let change = match (previous.has_any(process.process), self.silent.has_any(process.process)) {
-                (false, true) => ObservedChange::Entered(Condition::Silent),
-                (true, false) => ObservedChange::Left(Condition::Silent),
+            let age_ns = process.age_ns.unwrap_or(STABLE_CONTACT_NS);
+            let (change, age_ns) = match (previous.has_any(process.process), self.silent.has_any(process.process)) {
+                (false, true) => (ObservedChange::Entered(Condition::Silent), age_ns),
+                (true, true) if !was_observing => (ObservedChange::Entered(Condition::Silent), 0),
+                (true, false) => (ObservedChange::Left(Condition::Silent), age_ns),
                 _ => continue,
             };
-            let frame = Frame::from_time_ns(frame_time_ns - process.age_ns.unwrap_or(STABLE_CONTACT_NS));
-            let observation = Observation { frame, subject: process.process, change };
-            let pending = Pending { observation, next_position: None, discarded_count: 0, received_ns: now_ns };
-            self.sources[Process::GATEWAY.get_index()].pending.push_back(pending);
+            let frame = Frame::from_time_ns(frame_time_ns - age_ns);
+            source.add_pending(Observation { frame, subject: process.process, change }, 0, now_ns);
+        }
+    }
+
+    fn observe_reachability(&mut self, status: &AircraftStatus, now_ns: i64) {
+        let is_unreachable = status.mode == AircraftMode::Unreachable;
+        if status.mode != AircraftMode::Starting && is_unreachable != self.state.is_unreachable {
+            self.state.is_unreachable = is_unreachable;
+            let (kind, cause) = match (is_unreachable, self.contact_since_ns) {
+                (true, None) => (EventKind::Unreachable, "the gateway hears no process"),
+                (true, Some(_)) => (EventKind::Unreachable, "the gateway gets no report from actuator:surfaces"),
+                (false, _) => (EventKind::Reachable, "actuator:surfaces reports to the gateway again"),
+            };
+            self.status_changes.push((now_ns, kind, Process::GATEWAY, cause.into()));
         }
     }
 
@@ -155,23 +230,15 @@ impl Collector {
                 events.push(AircraftEvent { frame: Some(frame.0), ..event });
             }
         }
-        let is_unreachable = status.mode == AircraftMode::Unreachable;
-        if status.mode != AircraftMode::Starting && is_unreachable != self.state.is_unreachable {
-            self.state.is_unreachable = is_unreachable;
-            let (kind, cause) = match (is_unreachable, self.contact_since_ns) {
-                (true, None) => (EventKind::Unreachable, "the gateway hears no process"),
-                (true, Some(_)) => (EventKind::Unreachable, "the gateway gets no report from actuator:surfaces"),
-                (false, _) => (EventKind::Reachable, "actuator:surfaces reports to the gateway again"),
-            };
-            events.push(AircraftEvent::new(now_unix_us, self.aircraft, kind, Process::GATEWAY, cause.into()));
+        for (time_ns, kind, process, cause) in self.status_changes.drain(..) {
+            let time_unix_us = now_unix_us.saturating_sub((now_ns - time_ns) as u64 / 1000);
+            events.push(AircraftEvent::new(time_unix_us, self.aircraft, kind, process, cause));
         }
-        self.report_gaps(status, now_unix_us, &mut events);
         (self.state != previous || !events.is_empty()).then_some((events, &self.state))
     }
 
-    fn report_gaps(&mut self, status: &AircraftStatus, now_unix_us: u64, events: &mut Vec<AircraftEvent>) {
-        let mut add_event =
-            |kind, actuator, cause| events.push(AircraftEvent::new(now_unix_us, self.aircraft, kind, actuator, cause));
+    fn observe_gaps(&mut self, status: &AircraftStatus, now_ns: i64) {
+        let mut add_event = |kind, actuator, cause| self.status_changes.push((now_ns, kind, actuator, cause));
         let is_closed = |&actuator: &Process, _: &mut bool| status.gaps.iter().all(|gap| gap.actuator != actuator);
         for (actuator, _) in self.state.gaps.extract_if(.., is_closed) {
             add_event(EventKind::GapClosed, actuator, format!("{actuator} takes every ID again"));
@@ -184,14 +251,16 @@ impl Collector {
     }
 
     fn correlate_due(&mut self, status: &AircraftStatus, now_ns: i64, offset_ns: i64) -> Vec<Finding> {
-        let is_complete = self.backlog_ns.is_none_or(|backlog_ns| now_ns - backlog_ns > HEARTBEAT_TIMEOUT_NS)
-            && (self.contact_since_ns.is_none() || self.has_stable_contact(now_ns));
+        let has_heard_all = self.contact_since_ns.is_none() || self.has_stable_contact(now_ns);
+        // A process in a crash loop always has a backlog, but only of its latest boot.
+        let backlog_start_ns = self.sources.iter().filter_map(|source| source.find_backlog_start_ns(now_ns)).min();
+        let complete_until_ns = backlog_start_ns.unwrap_or(i64::MAX).min(now_ns - REORDER_DELAY_NS);
         let convert_time = |time_ns: i64| Frame::from_time_ns(time_ns.saturating_sub(offset_ns));
         // The estimate of the frame time lags by the ground link's delay, and a liar may name any frame.
         let get_frame =
             |pending: &Pending| pending.observation.frame.min(convert_time(pending.received_ns + CONTACT_TIMEOUT_NS));
         let is_due = |pending: &mut Pending| {
-            is_complete && get_frame(pending) < convert_time(now_ns - REORDER_DELAY_NS)
+            has_heard_all && get_frame(pending) < convert_time(complete_until_ns)
                 || now_ns - pending.received_ns > BACKLOG_TIMEOUT_NS
         };
         let (mut due, mut findings) = (Vec::new(), Vec::new());
@@ -214,9 +283,13 @@ impl Collector {
         }
         due.sort_by_key(|&(sort_key, ..)| sort_key);
         for (_, observer, observation) in due {
-            self.state.correlator.handle_observation(self.topology, observer, observation, &mut findings);
+            if (observer, observation.subject) == (Process::GATEWAY, Process::GATEWAY) {
+                self.state.correlator.orphan_reports(observer);
+            } else {
+                self.state.correlator.handle_observation(self.topology, observer, observation, &mut findings);
+            }
         }
-        if is_complete && self.sources.iter().all(|source| source.pending.is_empty()) {
+        if has_heard_all && backlog_start_ns.is_none() && self.sources.iter().all(|source| source.pending.is_empty()) {
             self.state.correlator.expire_reports(self.topology, status, convert_time(now_ns), &mut findings);
         }
         findings

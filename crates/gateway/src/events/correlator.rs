@@ -75,6 +75,7 @@ fn can_observe(observer: Process, Observation { subject, change, .. }: Observati
     let roles = (observer.get_role(), subject.get_role());
     match change {
         ObservedChange::Booted(_) => observer == subject || observer.is_computer(),
+        ObservedChange::Omitted { .. } => observer.is_onboard(),
         ObservedChange::Switchover => observer == subject && matches!(roles.0, Role::Controller(_)),
         ObservedChange::MissedFrames { .. } => observer == subject && roles.0 == Role::Surfaces,
         ObservedChange::Entered(condition) | ObservedChange::Left(condition) => match condition {
@@ -110,12 +111,18 @@ impl Correlator {
         };
         let name = format_process(topology, subject);
         let mut add_finding = |kind, cause| findings.push(Finding { frame, kind, process: subject, cause });
+        let mut has_moved = false;
         match change {
             ObservedChange::Entered(Condition::SafeState) if frame < self.safe_state_end => {}
             ObservedChange::Entered(condition) => {
                 let key = create_key(condition);
-                self.reports.retain(|report| (report.key, report.observer) != (key, observer));
-                self.reports.push(Report { key, observer, frame, is_orphaned: false });
+                let replaced = self.reports.extract_if(.., |report| (report.key, report.observer) == (key, observer));
+                // The gateway repeats its reports after each interruption of its own.
+                let first_frame = replaced.last().filter(|_| observer == Process::GATEWAY).map(|report| report.frame);
+                self.reports.push(Report { key, observer, frame: first_frame.unwrap_or(frame), is_orphaned: false });
+            }
+            ObservedChange::Left(Condition::SafeState) => {
+                has_moved = self.withdraw_safe_state(create_key(Condition::SafeState), observer, frame);
             }
             ObservedChange::Left(condition) => {
                 let key = create_key(condition);
@@ -140,6 +147,11 @@ impl Correlator {
                 let peer = Process::CONTROLLERS[usize::from(subject == Process::CONTROLLERS[0])];
                 add_finding(EventKind::Switchover, format!("{name} is active, since {peer} missed a delivery"));
             }
+            ObservedChange::Omitted { count } => {
+                let observer_name = format_process(topology, observer);
+                let cause = format!("{observer_name} left out {count} observations of {name}, which changed too often");
+                findings.push(Finding { frame, kind: EventKind::EventsLost, process: subject, cause });
+            }
             ObservedChange::MissedFrames { count, span } => {
                 add_finding(EventKind::FramesMissed, format!("{name} missed {count} of {span} frames"));
                 if count >= SAFE_STATE_MISSED_FRAMES.max(span / 2) {
@@ -149,7 +161,19 @@ impl Correlator {
                 }
             }
         }
-        self.update_confirmed(topology, frame, findings);
+        self.update_confirmed(topology, frame, has_moved, findings);
+    }
+
+    /// Takes a lane's word that the surface has moved in `frame`, which ends every lane's earlier safe state. Returns
+    /// false if that frame precedes the lane's own report: it has then only learned of a new lock before the surface's report.
+    fn withdraw_safe_state(&mut self, key: Key, lane: Process, frame: Frame) -> bool {
+        let own = self.reports.iter_mut().find(|report| (report.key, report.observer) == (key, lane));
+        if let Some(own) = own.filter(|own| frame < own.frame) {
+            own.is_orphaned = true;
+            return false;
+        }
+        self.reports.retain(|report| report.key != key || report.frame > frame);
+        true
     }
 
     /// Drops the orphaned reports that the current `status` contradicts.
@@ -165,7 +189,7 @@ impl Correlator {
             _ => status.processes.iter().any(|process| (process.process, process.health) == (subject, Health::Healthy)),
         };
         self.reports.retain(|report| !report.is_orphaned || !is_contradicted(report.key));
-        self.update_confirmed(topology, frame, findings);
+        self.update_confirmed(topology, frame, status.mode == AircraftMode::Flying, findings);
     }
 
     /// Lanes that were all paused report no safe state, although the surface has entered it by itself.
@@ -201,7 +225,7 @@ impl Correlator {
         Some(if witness_count > 0 || known[1].is_some() { EventKind::Restarted } else { EventKind::Started })
     }
 
-    fn orphan_reports(&mut self, observer: Process) {
+    pub fn orphan_reports(&mut self, observer: Process) {
         self.reports.iter_mut().for_each(|report| report.is_orphaned |= report.observer == observer);
     }
 
@@ -215,12 +239,14 @@ impl Correlator {
         keys.filter(|key| key.condition == Condition::Silent).map(|key| key.subject).chain(resumed).collect()
     }
 
-    /// Returns the first frame and the observers of a condition, if they suffice.
-    fn find_proof(&self, topology: Topology, key: Key) -> Option<(Frame, ProcessSet)> {
+    /// Returns the first frame and the observers of a condition, if they suffice. A safe state stays proven, whichever
+    /// lanes return meanwhile, until the surface `has_moved`.
+    fn find_proof(&self, topology: Topology, key: Key, has_moved: bool) -> Option<(Frame, ProcessSet)> {
         let observers: ProcessSet = self.iter_reports(key).map(|report| report.observer).collect();
         let frame = self.iter_reports(key).map(|report| report.frame).max()?;
         let is_proven = match key.condition {
             Condition::Silent => observers.has_any(Process::GATEWAY) || observers.count_members() >= 2,
+            Condition::SafeState if !has_moved && self.confirmed.contains(&key) => true,
             // A lane that is cut off believes in a safe state while the other two fly on.
             Condition::SafeState => {
                 let absent = self.list_absent(topology, frame, self.confirmed.iter().copied());
@@ -231,34 +257,40 @@ impl Correlator {
         is_proven.then_some((frame, observers))
     }
 
-    fn update_confirmed(&mut self, topology: Topology, frame: Frame, findings: &mut Vec<Finding>) {
+    fn update_confirmed(&mut self, topology: Topology, frame: Frame, has_moved: bool, findings: &mut Vec<Finding>) {
         let mut keys: Vec<_> = self.reports.iter().map(|report| report.key).chain(self.confirmed.clone()).collect();
         // The safe state comes last, since it depends on the silences.
         keys.sort_by_key(|key| key.condition);
         for key @ Key { condition, subject, controller } in keys {
-            let (frame, (kind, cause)) = match (self.find_proof(topology, key), self.confirmed.contains(&key)) {
-                (Some((frame, observers)), false) => {
-                    self.confirmed.push(key);
-                    let (kind, mut cause) = describe_condition(topology, condition, subject, observers, true);
-                    if condition == Condition::SafeState {
-                        let reported = self.reports.iter().map(|report| report.key);
-                        let absent = self.list_absent(topology, frame - SAFE_STATE_MISSED_FRAMES, reported);
-                        cause = explain_missed_frames(topology, absent, self.list_failing_channels()).unwrap_or(cause);
+            let (frame, (kind, cause)) =
+                match (self.find_proof(topology, key, has_moved), self.confirmed.contains(&key)) {
+                    (Some((frame, observers)), false) => {
+                        self.confirmed.push(key);
+                        let (kind, mut cause) = describe_condition(topology, condition, subject, observers, true);
+                        if condition == Condition::SafeState {
+                            let reported = self.reports.iter().map(|report| report.key);
+                            let absent = self.list_absent(topology, frame - SAFE_STATE_MISSED_FRAMES, reported);
+                            cause =
+                                explain_missed_frames(topology, absent, self.list_failing_channels()).unwrap_or(cause);
+                        }
+                        (frame, (kind, cause))
                     }
-                    (frame, (kind, cause))
-                }
-                (None, true) => {
-                    self.confirmed.retain(|&confirmed| confirmed != key);
-                    (frame, describe_condition(topology, condition, subject, controller.into_iter().collect(), false))
-                }
-                _ => continue,
-            };
+                    (None, true) => {
+                        self.confirmed.retain(|&confirmed| confirmed != key);
+                        (
+                            frame,
+                            describe_condition(topology, condition, subject, controller.into_iter().collect(), false),
+                        )
+                    }
+                    _ => continue,
+                };
             if kind == EventKind::SafeStateLeft {
                 self.safe_state_end = frame;
             } else if kind == EventKind::Silent {
                 // Its reports about itself stay true or false until it returns.
-                let is_about_peer = |report: &Report| report.observer == subject && report.key.subject != subject;
-                self.reports.iter_mut().for_each(|report| report.is_orphaned |= is_about_peer(report));
+                let is_about_itself = |key: Key| key.subject == subject && key.condition != Condition::SafeState;
+                let reports = self.reports.iter_mut().filter(|report| report.observer == subject);
+                reports.for_each(|report| report.is_orphaned |= !is_about_itself(report.key));
             }
             findings.push(Finding { frame, kind, process: subject, cause });
         }

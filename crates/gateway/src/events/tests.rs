@@ -7,7 +7,7 @@ use gerrow_protocol::message::{Observation, ObservationPage, ObservedChange};
 use gerrow_protocol::uplink::{AircraftMode, AircraftStatus, Health};
 use gerrow_record::{Frame, Process, Topology};
 
-use super::EventKind::{EventsLost, FramesMissed, Recovered, Restarted, SafeStateEntered, SafeStateLeft};
+use super::EventKind::{EventsLost, FramesMissed, Recovered, Restarted, SafeStateEntered, SafeStateLeft, Started};
 use super::collector::CollectorState;
 use super::*;
 use crate::http::tests::create_healthy_status;
@@ -64,6 +64,24 @@ impl Fixture {
     fn collect_kinds(&mut self) -> Vec<EventKind> {
         self.run_frames(200).into_iter().map(|event| event.kind).collect()
     }
+
+    fn collect_safe_states(&mut self) -> Vec<(EventKind, u64)> {
+        let events =
+            self.run_frames(200).into_iter().filter(|event| matches!(event.kind, SafeStateEntered | SafeStateLeft));
+        events.map(|event| (event.kind, event.frame.unwrap())).collect()
+    }
+
+    /// Sends a page of `boot` that follows one which the gateway has missed.
+    fn send_page_after_gap(&mut self, process: Process, boot: BootId) {
+        let page = ObservationPage { first_index: 1, ..Default::default() };
+        assert_eq!(self.collector.handle_page(process, boot, &page, self.frame.get_start_ns()), Some(0));
+    }
+}
+
+fn create_silent_status(silent: &[Process]) -> AircraftStatus {
+    let mut status = create_healthy_status();
+    silent.iter().for_each(|process| status.processes[process.get_index()].health = Health::Silent);
+    status
 }
 
 #[test]
@@ -174,4 +192,135 @@ fn alert_outlasts_its_cause_and_returns_when_the_aircraft_gets_worse() {
         latch.observe_event(&AircraftEvent::new(time_unix_us, 0, SafeStateEntered, LANES[0], String::new()));
         assert_eq!(latch.take_change().is_some(), is_new);
     }
+}
+
+#[test]
+fn acknowledged_alert_hides_no_fault_that_takes_the_place_of_another_or_returns() {
+    let (mut latch, cargo, fuel) = (AlertLatch::new(0, None), Process::CARGO, Process::ACTUATORS[2]);
+    let steps: [(&[Process], bool); 6] = [
+        (&[cargo, CHANNELS[0]], true),
+        (&[cargo], false),
+        (&[cargo, fuel], true),
+        (&[cargo, fuel], false),
+        (&[cargo], false),
+        (&[cargo, fuel], true),
+    ];
+    for (time_unix_us, (silent, expected)) in (1..).zip(steps) {
+        latch.observe_status(&create_silent_status(silent), true, time_unix_us);
+        assert_eq!(latch.acknowledge_alert(time_unix_us, "day", time_unix_us).is_ok(), expected, "step {time_unix_us}");
+    }
+}
+
+#[test]
+fn alert_keeps_the_reasons_and_the_time_of_the_unacknowledged_one_that_it_replaces() {
+    let mut latch = AlertLatch::new(0, None);
+    for second in [10, 20, 30] {
+        let time_unix_us = second * 1_000_000;
+        latch.observe_event(&AircraftEvent::new(time_unix_us, 0, SafeStateEntered, LANES[0], "no sensor".into()));
+        latch.observe_status(&create_silent_status(&[Process::CARGO]), true, time_unix_us + 1);
+    }
+    let expected = [
+        "actuator:cargo is silent",
+        "earlier, at 1970-01-01T00:00:10Z: safe state: no sensor",
+        "earlier, at 1970-01-01T00:00:10Z: actuator:cargo is silent",
+    ];
+    assert_eq!(latch.take_change().unwrap().reasons, expected);
+}
+
+#[test]
+fn alert_whose_end_the_gateway_saw_late_covers_no_later_safe_state() {
+    let mut latch = AlertLatch::new(0, None);
+    latch.observe_status(&AircraftStatus { mode: AircraftMode::SafeState, ..create_healthy_status() }, true, 10);
+    latch.acknowledge_alert(10, "day", 11).unwrap();
+    latch.observe_status(&create_healthy_status(), true, 90);
+    for (time_unix_us, kind) in [(20, SafeStateLeft), (50, SafeStateEntered), (60, SafeStateLeft)] {
+        latch.observe_event(&AircraftEvent::new(time_unix_us, 0, kind, LANES[0], String::new()));
+    }
+    let alert = latch.take_change().unwrap();
+    assert_eq!((alert.time_unix_us, alert.end_time_unix_us, alert.acknowledged_by), (50, Some(60), None));
+}
+
+#[test]
+fn silence_that_ended_during_the_gateway_s_pause_has_its_true_end_and_causes_no_later_safe_state() {
+    let (mut fixture, lane) = (Fixture::new(Topology::ONE_LANE), LANES[0]);
+    fixture.status = create_silent_status(&[CHANNELS[0], CHANNELS[1], Process::CARGO]);
+    let create_entries = |frame, change| [CHANNELS[0], CHANNELS[1]].map(|channel| (frame, channel, change));
+    CONTROLLERS
+        .into_iter()
+        .for_each(|observer| _ = fixture.send_page(observer, &create_entries(1000, Entered(Silent))));
+    assert_eq!(fixture.collect_kinds(), [EventKind::Silent; 3]);
+
+    (fixture.frame, fixture.status) = (Frame(2000), create_silent_status(&[Process::CARGO]));
+    fixture.collector.reset_contact();
+    CONTROLLERS.into_iter().for_each(|observer| _ = fixture.send_page(observer, &create_entries(1300, Left(Silent))));
+    fixture.send_page(lane, &[(1500, lane, Entered(SafeState)), (1600, lane, Left(SafeState))]);
+    let events = fixture.run_frames(300);
+    let summaries: Vec<_> = events.iter().map(|event| (event.kind, event.frame.unwrap())).collect();
+    assert_eq!(summaries, [(Recovered, 1300), (Recovered, 1300), (SafeStateEntered, 1500), (SafeStateLeft, 1600)]);
+    assert!(!events[2].cause.contains("channel"), "{}", events[2].cause);
+}
+
+#[test]
+fn changes_that_only_the_gateway_sees_wait_for_the_journal() {
+    let mut fixture = Fixture::new(Topology::ONE_LANE);
+    fixture.run_frames(100);
+    let unreachable = AircraftStatus { mode: AircraftMode::Unreachable, ..create_silent_status(&[Process::CARGO]) };
+    for (frame, status) in [(1110, unreachable), (1200, create_healthy_status())] {
+        let now_ns = Frame(frame).get_start_ns();
+        fixture.collector.observe_status(&AircraftStatus { frame_time_ns: Some(now_ns + 1), ..status }, now_ns + 1);
+    }
+    fixture.frame = Frame(2000);
+    let events: Vec<_> = fixture.run_frames(1).iter().map(|event| (event.kind, event.time_unix_us / 20_000)).collect();
+    let expected =
+        [(EventKind::Silent, 1110), (Recovered, 1200), (EventKind::Unreachable, 1110), (EventKind::Reachable, 1200)];
+    assert_eq!(events, expected);
+}
+
+#[test]
+fn lane_that_dies_in_a_safe_state_neither_prolongs_it_nor_hides_the_next() {
+    for dead in LANES {
+        let mut fixture = Fixture::new(Topology::THREE_LANES);
+        fixture.send_page(dead, &[(105, dead, Entered(SafeState))]);
+        for lane in LANES.into_iter().filter(|&lane| lane != dead) {
+            for (first, end) in [(100, 200), (500, 520)] {
+                let run = MissedFrames { count: end - first, span: end - first };
+                let entries = [(first + 5, lane, Entered(SafeState)), (end, lane, Left(SafeState)), (first, lane, run)];
+                fixture.send_page(lane, &entries);
+            }
+        }
+        let expected = [(SafeStateEntered, 105), (SafeStateLeft, 200), (SafeStateEntered, 505), (SafeStateLeft, 520)];
+        assert_eq!(fixture.collect_safe_states(), expected, "{dead:?}");
+    }
+}
+
+#[test]
+fn safe_state_is_stored_once_although_a_lane_withdraws_it_before_the_surface_has_moved() {
+    let mut fixture = Fixture::new(Topology::THREE_LANES);
+    let changes = [(105, Entered(SafeState)), (99, Left(SafeState)), (105, Entered(SafeState)), (150, Left(SafeState))];
+    for lane in &LANES[..2] {
+        fixture.send_page(*lane, &changes.map(|(frame, change)| (frame, *lane, change)));
+    }
+    assert_eq!(fixture.collect_safe_states(), [(SafeStateEntered, 105), (SafeStateLeft, 150)]);
+}
+
+#[test]
+fn crash_loop_delays_no_other_event() {
+    let (mut fixture, lane) = (Fixture::new(Topology::ONE_LANE), LANES[0]);
+    fixture.send_page(lane, &[(1000, lane, Entered(SafeState))]);
+    let mut kinds = Vec::new();
+    for boot in 0..20 {
+        fixture.send_page_after_gap(Process::SENSORS[0], BootId([boot; 8]));
+        kinds.extend(fixture.run_frames(5).into_iter().map(|event| event.kind));
+    }
+    assert!(kinds.contains(&SafeStateEntered), "{kinds:?}");
+}
+
+#[test]
+fn restart_before_the_first_boot_s_observations_are_fetched_is_stored_as_a_restart() {
+    let (mut fixture, process) = (Fixture::new(Topology::ONE_LANE), CONTROLLERS[1]);
+    fixture.run_frames(1);
+    fixture.send_page_after_gap(process, BootId([0; 8]));
+    fixture.run_frames(5);
+    fixture.send_page(process, &[(1005, process, Booted(BOOT))]);
+    assert_eq!(fixture.collect_kinds(), [Started, Restarted]);
 }

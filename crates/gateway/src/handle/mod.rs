@@ -62,6 +62,8 @@ struct Shared {
 struct AircraftSlot {
     /// With the monotonic time at which it was current.
     status: Mutex<Option<(AircraftStatus, i64)>>,
+    /// The latest frame that a client was shown.
+    shown_frame: Mutex<u64>,
     envelope: Envelope,
     unacknowledged_alert: Mutex<Option<Alert>>,
     /// Each command that gets an outcome.
@@ -106,6 +108,7 @@ impl Gateway {
         let initial_time_ns = (!group.is_replicated()).then(read_monotonic_ns);
         let create_slot = |status| AircraftSlot {
             status: Mutex::new(Some(status).zip(initial_time_ns)),
+            shown_frame: Mutex::default(),
             envelope: law.envelope,
             unacknowledged_alert: Mutex::default(),
             outcomes: broadcast::Sender::new(OUTCOME_BUFFER_CAPACITY),

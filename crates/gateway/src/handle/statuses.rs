@@ -16,6 +16,8 @@ use crate::{MILLISECOND_NS, status};
 const MAX_STATUS_AGE_NS: i64 = 2000 * MILLISECOND_NS;
 /// A leader renews every status within this time of its election, or of the end of a pause.
 const RENEWAL_TIMEOUT: Duration = Duration::from_millis(1500);
+/// An estimate that falls by more than the longest ground delay shows that the aircraft's time has gone back.
+const MAX_ESTIMATE_LAG_FRAMES: u64 = 100;
 const RENEWAL_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 impl AircraftSlot {
@@ -28,8 +30,18 @@ impl AircraftSlot {
 
     pub(super) fn summarize_aircraft(&self, number: u32, status: &AircraftStatus) -> Aircraft {
         let unacknowledged_alert = acquire_lock(&self.unacknowledged_alert).clone();
-        Aircraft { unacknowledged_alert, ..status::summarize_aircraft(number, status, &self.envelope) }
+        let summary = status::summarize_aircraft(number, status, &self.envelope);
+        let frame = summary.frame.map(|frame| advance_shown_frame(&mut acquire_lock(&self.shown_frame), frame));
+        Aircraft { unacknowledged_alert, frame, ..summary }
     }
+}
+
+/// Returns the frame to show for `estimate`. A delayed heartbeat lowers the estimate, which is only a lower bound.
+fn advance_shown_frame(shown_frame: &mut u64, estimate: u64) -> u64 {
+    if !(1..=MAX_ESTIMATE_LAG_FRAMES).contains(&shown_frame.saturating_sub(estimate)) {
+        *shown_frame = estimate;
+    }
+    *shown_frame
 }
 
 fn describe_missing_status() -> ApiError {
@@ -89,5 +101,17 @@ impl Gateway {
             None => Update::Reload,
         };
         let _ = self.0.updates.send(update);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn shown_frame_goes_back_only_with_the_aircraft_s_time() {
+        let mut shown_frame = 0;
+        let frames = [900, 874, 901, 20].map(|estimate| advance_shown_frame(&mut shown_frame, estimate));
+        assert_eq!(frames, [900, 900, 901, 20]);
     }
 }

@@ -36,6 +36,8 @@ pub enum ObservedChange {
     Switchover,
     /// The observer, a lane, missed `count` of the `span` frames from the observation's on.
     MissedFrames { count: u64, span: u64 },
+    /// The subject changed so often that the observer left `count` of its restarts and conditions unreported.
+    Omitted { count: u32 },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

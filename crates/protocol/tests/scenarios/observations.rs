@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use gerrow_protocol::config::BootId;
-use gerrow_protocol::message::ObservedChange::{Booted, Entered, Left, MissedFrames};
+use gerrow_protocol::message::ObservedChange::{Booted, Entered, Left, MissedFrames, Omitted};
 use gerrow_protocol::message::{Condition, Message, ObservedChange};
 use gerrow_record::{Process, Topology};
 
@@ -91,4 +91,28 @@ fn liar_that_claims_many_boots_evicts_no_observation() {
     request_all_observations(&mut aircraft, controller);
     aircraft.run_frames(400);
     assert!(reports.take().iter().any(|&(observer, subject, _)| (observer, subject) == (controller, controller)));
+}
+
+#[test]
+fn each_silence_and_restart_beyond_the_rate_limit_is_counted() {
+    const FAULT_COUNT: u32 = 40;
+    let (mut aircraft, sensor) = (Aircraft::start_flying(), Process::SENSORS[0]);
+    let reports = collect_reports(&mut aircraft);
+    for _ in 0..FAULT_COUNT {
+        aircraft.pause_process(sensor, 200 * MILLISECOND_NS);
+        aircraft.kill_process(Process::CARGO);
+        aircraft.restart_process(Process::CARGO, Disk::Keep);
+        aircraft.run_frames(20);
+    }
+    aircraft.run_frames(600);
+    let reports = reports.take();
+    for subject in [sensor, Process::CARGO] {
+        let changes = reports.iter().filter(|report| (report.0, report.1) == (CHANNEL_A, subject));
+        let counts = changes.map(|report| match report.2 {
+            Booted(_) | Entered(Condition::Silent) => 1,
+            Omitted { count } => count,
+            _ => 0,
+        });
+        assert_eq!(counts.sum::<u32>(), FAULT_COUNT, "{subject}");
+    }
 }
