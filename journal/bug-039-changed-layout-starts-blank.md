@@ -14,7 +14,7 @@ checkpoint and the journal at once. Three blank memories prove an ID new, as the
    record's manifest shows that one of its memories doesn't survive the change. That needs no stored layout, so it covers `up` and earlier releases.
 2. **A host that lacks data waits** (`supervisor/readiness.rs`). `keygen` keeps every layout in `FLEET_FILE.layouts`, begins a new *generation* when a
    memory doesn't survive a change, and writes the earlier layouts' hosts into the key files (version 4). The hosts tell each other over TCP whether
-   they have their data. The wait ends when all have, when a majority of each earlier layout's remaining hosts is blank, or when one host has seen either.
+   they have their data. The wait ends when all have, when a majority of each earlier layout's *witnesses* is blank, or when one host has seen either.
 3. **`gerrow move-data`** builds each host's `data/` from copies of the old ones. It writes to a new directory, so an interruption loses nothing.
 
 A change *survives* if one log, a majority of the checkpoint's hosts and enough journals stay: the others then catch up as after a lost disk. So
@@ -33,7 +33,9 @@ since a later layout could take it for a current one. A controller whose number 
 My first design compared layouts only by the directories that a host has. A fleet that moved to other machines and back then looked complete on its old
 disks. A host that was absent from a layout now counts as lacking its data.
 
-**No common host.** If a new layout shares no host with an earlier one, no machine can say that the earlier one never flew. `keygen` then forgets that
+A witness is a remaining host that stored a log or a journal. At first any host counted, but one that ran only channels, or nothing, is blank after a flight too.
+
+**No witness.** If a new layout keeps no witness of an earlier one, no machine can say that the earlier one never flew. `keygen` then forgets that
 layout only if its key files still have the access time 0 that it gave them, on a file system that updates access times. A read through a read-only
 mount, a reflink or `O_NOATIME` leaves no trace, so this evidence is used in no other case.
 
@@ -41,6 +43,9 @@ mount, a reflink or `O_NOATIME` leaves no trace, so this evidence is used in no 
 
 Keys of earlier releases and of `up` have no stored layout. If the first change with this build also drops *every* machine that held an aircraft's data,
 nothing is left that could object. Running `keygen` once on the unchanged file closes that, and the changelog has the step.
+
+Each layout is compared with the one before it. Several `keygen` runs that each replace one machine, with no flight between them, count as that many lost
+disks. Comparing with all earlier layouts would have demanded a move at every second replacement.
 
 ## Tests
 

@@ -13,8 +13,6 @@ had no effect.
   the secret of `up`.
 - `EACCES` is an error in the settings. The supervisor checks the logs, checkpoints, journals and ID before any process starts, exits with 2 and advises
   `chown`. That also covers a directory in which root once ran `gerrow host`, where the airframe would have started anew. The gateway checks again at each of its starts.
-- `bootstrap` had the same mistake under umask 077. Its request file now has mode 0644.
-- The manual put `tokens.json` beside the fleet file, in a directory of root's, where a replica can't rewrite it. It now uses the data directory.
 
 **Tests.** `restored_journal_belongs_to_the_directorys_user_and_a_denied_one_is_no_damage`, which tests the owner only when it runs as root, and the
 scripts `restore_as_root_is_discarded` and `adopt_data_as_root_has_no_effect`.

@@ -10,8 +10,6 @@
 between the steps. Until the rename the old journal is whole; after it the start completes the restore. A start that finds a whole journal removes an
 interrupted restore's file, which could otherwise have been installed months later.
 
-A second migration, after the restore of an old backup, overwrote the kept `journal.sqlite.version-N`. It now takes the next free name.
-
-**Tests.** `interrupted_move_leaves_the_journal_with_its_log` and `second_migration_keeps_the_old_file_of_the_first`.
+**Test.** `interrupted_move_leaves_the_journal_with_its_log`.
 
 **Cost.** The data directory's file system needs hard links.

@@ -8,9 +8,7 @@ lanes.
 Promises: DUR-2 and DUR-3, a gap ends when a controller answers, and is waivable only if the controllers have lost
 the commands.
 
-Cause: `LogEntry::verify_origin` (protocol/src/message/command.rs) accepts a receipt only from a lane of the current
-topology. One that lane 1 or 2 signed counts as forged, and `Uplink::verify_entry` then ignores that controller's
-other entries for 1 s too.
+This is fixed: see journal/bug-044-old-entries-taken-for-forgeries.md.
 """
 
 import shutil

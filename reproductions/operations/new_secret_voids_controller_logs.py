@@ -8,8 +8,7 @@ deleted instead of restored.
 Promises: OPS-2 and DUR-2, no retry executes again while a healthy controller's log is intact; DUR-3, a gap ends when a
 controller answers, and is waivable only if the controllers have lost the commands.
 
-Cause: the controllers keep their entries with the signatures and seals of the old secret. `Uplink::verify_entry`
-(protocol/src/uplink/mod.rs) takes each for a forgery, although the fetched record's digest is the missing mark.
+This is fixed: see journal/bug-044-old-entries-taken-for-forgeries.md.
 """
 
 import shutil

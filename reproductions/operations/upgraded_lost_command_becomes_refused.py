@@ -6,9 +6,7 @@ gateway's machine, and retry the IDs. `--control` runs the first step on the tes
 
 Promise: API-2, `refused` and `lost` are final.
 
-Cause: a row of version 1 has no `rejection_cause`, so `CommandRecord::get_final_outcome`
-(protocol/src/command_record.rs) gives the controllers `Outcome::Closed`, which has no `bound_frame`. A gateway that
-fetches it reports `refused` for a `lost` command.
+This is fixed: see journal/bug-049-lost-becomes-refused.md.
 """
 
 import os

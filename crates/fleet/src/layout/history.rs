@@ -58,6 +58,18 @@ impl Layout {
         }
     }
 
+    /// Returns the indexes in `hosts` of the machines that stored a log or a journal under this layout. Only those can tell
+    /// that it never flew.
+    fn list_witnesses(&self, hosts: &[String]) -> Vec<usize> {
+        let (fleet, mut holders) = (self.to_fleet(), BTreeSet::new());
+        for aircraft in 0..self.aircraft_count {
+            holders
+                .extend([Memory::Log, Memory::Journal].iter().flat_map(|memory| memory.list_hosts(&fleet, aircraft)));
+        }
+        let names = BTreeSet::from_iter(holders.into_iter().map(|index| &self.hosts[index]));
+        (0..hosts.len()).filter(|&index| names.contains(&hosts[index])).collect()
+    }
+
     /// Returns whether the values are those of a fleet, which an edit of the file may have changed.
     fn is_valid(&self) -> bool {
         let mut indexes = self.gateway_host_indexes.iter().flatten().chain(&self.airframe_host_indexes);
@@ -110,7 +122,7 @@ fn updates_access_times(directory: &Path) -> Result<bool> {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Generation {
     pub(crate) id: String,
-    /// For each layout of an earlier generation, the current indexes of those of its hosts that remain.
+    /// For each layout of an earlier generation, the current indexes of the remaining hosts that stored its logs and journals.
     pub(crate) earlier_host_indexes: Vec<Vec<usize>>,
     pub(crate) has_unknown_predecessor: bool,
     /// The generations after which the fleet may have flown without this host.
@@ -175,9 +187,9 @@ impl LayoutHistory {
         if self.entries.last().is_some_and(|last| last.layout == layout) {
             return Ok(false);
         }
-        // Without a common host, no machine can say that a layout never flew. Keys that nobody has read show it too.
-        let has_common_host = |entry: &Entry| entry.layout.hosts.iter().any(|host| layout.hosts.contains(host));
-        self.entries.retain(|entry| has_common_host(entry) || !entry.has_only_unread_keys());
+        // Without a witness, no machine can say that a layout never flew. Keys that nobody has read show it too.
+        self.entries
+            .retain(|entry| !entry.layout.list_witnesses(&layout.hosts).is_empty() || !entry.has_only_unread_keys());
         let previous_id = self.entries.last().map(|last| last.generation.clone());
         let is_new_generation = previous_id.is_some() && !self.do_memories_survive(&layout);
         let generation = match previous_id {
@@ -241,13 +253,11 @@ impl LayoutHistory {
     /// Panics unless [`Self::add_layout`] was called.
     pub fn get_generation(&self, host_index: usize) -> Generation {
         let Entry { generation, layout: Layout { hosts, .. }, .. } = self.get_current();
-        let list_remaining_hosts =
-            |entry: &Entry| (0..hosts.len()).filter(|&index| entry.layout.hosts.contains(&hosts[index])).collect();
         let absence_index = self.entries.iter().rposition(|entry| !entry.layout.hosts.contains(&hosts[host_index]));
         let outdated_entries = self.entries[..absence_index.unwrap_or(0)].iter();
         Generation {
             id: generation.clone(),
-            earlier_host_indexes: self.iter_earlier_entries().map(list_remaining_hosts).collect(),
+            earlier_host_indexes: self.iter_earlier_entries().map(|entry| entry.layout.list_witnesses(hosts)).collect(),
             has_unknown_predecessor: self.has_unknown_predecessor,
             outdated_ids: outdated_entries
                 .map(|entry| entry.generation.clone())

@@ -53,6 +53,20 @@ fn aircraft_that_returns_is_compared_with_its_last_layout() {
 }
 
 #[test]
+fn only_hosts_that_stored_a_log_or_a_journal_can_say_that_a_layout_never_flew() {
+    let [old_fleet, new_fleet] = [12, 24].map(|host_count| parse_fleet(1, 0..host_count, ONE_GATEWAY));
+    assert_eq!(create_history(&[&old_fleet, &new_fleet]).0.get_generation(20).earlier_host_indexes, [[0, 6, 8]]);
+}
+
+#[test]
+fn renamed_host_that_stores_nothing_is_ready() {
+    let fleet = parse_fleet(1, 0..12, ONE_GATEWAY);
+    let directory = create_flown_directory(&fleet, 1);
+    assert!(Store::list_present(directory.path()).is_empty());
+    assert!(inspect_directory(&create_config(&fleet, 1, &directory)).unwrap().is_ready);
+}
+
+#[test]
 fn layout_without_a_common_host_counts_once_a_key_file_was_read() {
     for is_read in [true, false] {
         let (directory, old_fleet) = (tempfile::tempdir().unwrap(), parse_fleet(1, [0], ""));

@@ -47,13 +47,14 @@ pub fn admit_host(
         }
         marker.is_complete = true;
     }
-    inspection.retire_surplus(config)?;
     let directory = config.directory.clone();
     // A full disk must not keep the aircraft from flying; the next start checks the directory again.
     let write_marker = move |marker: &Marker| {
         marker.write_file(&directory).unwrap_or_else(|error| log_warning(format_args!("warning: {error:#}")))
     };
-    if inspection.stored_marker.as_ref() != Some(&marker) {
+    if let Err(error) = inspection.retire_surplus(config) {
+        log_warning(format_args!("warning: {error:#}"));
+    } else if inspection.stored_marker.as_ref() != Some(&marker) {
         write_marker(&marker);
     }
     if let Some(readiness) = readiness.filter(|_| !marker.is_complete) {
@@ -73,7 +74,7 @@ pub(crate) fn inspect_directory(config: &SupervisorConfig) -> Result<Inspection>
     let current_marker = stored_marker.clone().filter(|marker| marker.generation == id);
     let is_prepared = current_marker.is_some() && id.is_some();
     // It names hosts by their indexes, which have probably all changed if this host's has.
-    let manifest = Manifest::read_file(directory).ok().filter(|_| !stores.is_empty());
+    let manifest = Manifest::read_file(directory).ok();
     let survives_change = |manifest: &Manifest, memory: Memory, aircraft| {
         let (old_hosts, new_hosts) =
             (memory.list_recorded_hosts(manifest, aircraft), memory.list_hosts(fleet, aircraft));
@@ -117,7 +118,7 @@ pub(crate) fn inspect_directory(config: &SupervisorConfig) -> Result<Inspection>
     };
     let has_all_stores = fleet.iter_processes(*host_index).all(has_store);
     let mut moved = BTreeSet::new();
-    if let Some(manifest) = manifest.as_ref().filter(|_| !is_prepared) {
+    if let Some(manifest) = manifest.as_ref().filter(|_| !is_prepared && !stores.is_empty()) {
         moved.extend((0..fleet.aircraft_count.min(manifest.aircraft_count)).filter(|&aircraft| {
             Memory::ALL.into_iter().any(|memory| {
                 let is_involved =
