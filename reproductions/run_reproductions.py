@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """Runs reproduction scripts concurrently, each in its own namespaces and on its own cores. Needs root; see README.md.
 
-Exits with 1 unless every script exits with 0.
+Exits with 1 unless every script exits with 0. With --expected-failures it runs the scripts of the open bugs instead,
+and exits with 1 if one that always shows its bug no longer does.
 """
 
 import argparse
@@ -11,21 +12,30 @@ import subprocess
 import sys
 import tempfile
 import time
+import tomllib
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parent
 TIMEOUT_S = 900
 VARIANTS = {
+    "added_aircraft_strands_journal_rows": ["--executed"],
     "added_hosts_and_gateway_execute_again": ["--prepend"],
     "added_hosts_reset_airframe": ["--from-up"],
     "damaged_wal_executes_twice": ["--stale-page", "--expired"],
     "delayed_first_attempt_executes_twice": ["--replicas"],
+    "expiring_setpoints_block_fuel_cut": ["--cargo"],
+    "group_setpoint_blocks_fuel_cut": ["--flying"],
     "mavlink_retransmission_undo": ["--failover", "--stream"],
     "new_secret_voids_controller_logs": ["--empty-disk"],
-    "restoration_undoes_acknowledged_setpoint": ["--replicas"],
+    "restoration_undoes_acknowledged_setpoint": ["--replicas", "--simultaneous"],
+    "restored_uncommitted_refusal_hides_execution": ["--no-restore"],
+    "revoke_is_not_replicated": ["--unwritable"],
+    "root_tools_write_unreadable_files": ["--token"],
     "stale_replica_loses_setpoint": ["--snapshot"],
     "superseded_setpoint_after_failover": ["--cancelled"],
+    "upgrade_forgets_evicted_release": ["--empty-disk"],
+    "upgraded_refusals_become_unknown": ["--at-upgrade"],
 }
 # Their fleets saturate a few cores, so they run last, one at a time, on all.
 LARGE_SCRIPTS = {"dead_hosts_block_sockets"}
@@ -61,6 +71,15 @@ def find_scripts(selectors: list[str]) -> list[Path]:
     return scripts
 
 
+def load_expected_failures() -> dict[tuple[Path, tuple[str, ...]], bool]:
+    """Returns each open bug's script with its flags, and whether it shows the bug in every run."""
+    failures = tomllib.loads((ROOT / "expected-failures.toml").read_text())["failures"]
+    return {
+        (find_scripts([failure["script"]])[0], tuple(failure.get("flags", []))): not failure.get("is_intermittent")
+        for failure in failures
+    }
+
+
 def run_script(script: Path, flags: list[str], options: argparse.Namespace, core_groups: queue.Queue[str]) -> int:
     name = " ".join([f"{script.parent.name}/{script.stem}", *flags])
     log_path = options.log_directory / f"{script.stem}{''.join(flags)}.log"
@@ -92,6 +111,7 @@ def main() -> None:
     parser.add_argument("binary", type=os.path.abspath, help="the path of gerrow")
     parser.add_argument("selectors", nargs="*", help=find_scripts.__doc__)
     parser.add_argument("--control", action="store_true", help="leave each trigger out")
+    parser.add_argument("--expected-failures", action="store_true", help="run those of expected-failures.toml")
     parser.add_argument("--cores-per-script", type=int, default=3)
     parser.add_argument("--log-directory", type=Path, default=Path("target/reproduction-logs"))
     options = parser.parse_intermixed_args()
@@ -106,6 +126,10 @@ def main() -> None:
         for script in find_scripts(options.selectors)
         for flags in ([["--control"]] if options.control else [[], *([flag] for flag in VARIANTS.get(script.stem, []))])
     ]
+    expected_failures = load_expected_failures() if options.expected_failures else {}
+    if options.expected_failures:
+        runs = [(script, list(flags)) for script, flags in expected_failures]
+    runs.sort(key=lambda run: run[0].stem in LARGE_SCRIPTS)
     with ThreadPoolExecutor(group_count) as executor:
         exit_codes = list(
             executor.map(
@@ -120,7 +144,15 @@ def main() -> None:
         f"{exit_codes.count(0)} of {len(runs)} hold, {exit_codes.count(1)} show their bug, "
         f"{sum(code not in (0, 1) for code in exit_codes)} failed in the set-up"
     )
-    sys.exit(int(any(exit_codes)))
+    if not options.expected_failures:
+        sys.exit(int(any(exit_codes)))
+    passed_names = [
+        script.stem
+        for (script, flags), exit_code in zip(runs, exit_codes, strict=True)
+        if exit_code == 0 and expected_failures[script, tuple(flags)]
+    ]
+    if passed_names:
+        sys.exit(f"these no longer show their bug, so update expected-failures.toml and the README: {passed_names}")
 
 
 if __name__ == "__main__":

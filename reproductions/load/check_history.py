@@ -1,7 +1,8 @@
 """Checks a record of run_load.py against the promises. It makes no exception for faults, so read each result with
 the fault list.
 
-Usage: check_history.py OUTPUT_DIRECTORY [EXAMPLE_COUNT]. Exits with 1 if any clause has a violation.
+Usage: check_history.py OUTPUT_DIRECTORY [EXAMPLE_COUNT [CLAUSE...]]. Exits with 1 if any clause has a violation. If
+clauses are named, it exits with 1 if one of those has a violation or was never judged.
 """
 
 from __future__ import annotations
@@ -845,7 +846,8 @@ def main() -> None:
         )
     )
     print(f"{len(checker.counts) - len(checker.violations)} clauses held")
-    sys.exit(1 if checker.violations else 0)
+    required_clauses = sys.argv[3:] or checker.violations
+    sys.exit(int(any(clause in checker.violations or not checker.counts[clause] for clause in required_clauses)))
 
 
 if __name__ == "__main__":
