@@ -148,7 +148,8 @@ pub struct Command {
     pub first_bound_frame: Option<u64>,
     pub executed_frame: Option<u64>,
     pub reason: Option<String>,
-    /// The position among its aircraft's accepted submissions, from 1; null if this journal saw no submission.
+    /// The position among its aircraft's accepted submissions, from 1; null for a restoration, and for a command
+    /// of an earlier release that was fetched from the aircraft.
     pub position: Option<u64>,
     /// Who submitted it.
     pub operator: Option<String>,
@@ -161,6 +162,9 @@ pub struct Command {
     pub stages: Vec<Stage>,
     /// The `Last-Event-ID` of its latest change.
     pub event_id: u64,
+    /// Whether this journal has it from the aircraft, and not from a client. No reply includes it.
+    #[serde(skip)]
+    pub is_fetched: bool,
 }
 
 impl Command {
@@ -178,6 +182,7 @@ impl Command {
             executed_frame: None,
             reason: None,
             position: None,
+            is_fetched: false,
             operator: None,
             cancel_requested: false,
             cancelled_by: None,

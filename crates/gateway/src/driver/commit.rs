@@ -6,7 +6,7 @@
 //!
 //! A leader that has been replaced commits nothing, so nothing that it signs leaves its memory.
 
-use std::collections::{HashSet, VecDeque};
+use std::collections::{HashMap, HashSet, VecDeque};
 use std::mem;
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
@@ -62,6 +62,8 @@ pub struct Committer {
     last_aircraft: Option<u32>,
     /// The transactions that have reached [`MAX_TRANSACTION_WRITES`], oldest first.
     waiting: VecDeque<(Transaction, Batch)>,
+    /// By aircraft, the highest position in this leadership's writes.
+    last_positions: HashMap<u32, u64>,
     /// Oldest first, each with the start of its commit.
     committing: VecDeque<(Batch, Instant)>,
 }
@@ -83,6 +85,10 @@ impl Committer {
 
     pub fn add_write(&mut self, aircraft: u32, id: CommandId, change: Change) {
         self.begin_write(aircraft);
+        if let Change::Submitted { record, .. } | Change::Record(record) = &change {
+            let position = record.get_origin().and_then(|origin| origin.position).unwrap_or(0);
+            self.last_positions.insert(aircraft, self.get_last_position(aircraft).max(position));
+        }
         let is_binding = matches!(&change, Change::Record(record) if record.state == CommandState::Bound);
         let due_time = Instant::now() + if is_binding { BINDING_DELAY } else { Duration::ZERO };
         self.due_time = Some(self.due_time.map_or(due_time, |earlier| earlier.min(due_time)));
@@ -126,6 +132,10 @@ impl Committer {
     /// Returns the batch after which every write of `id` so far is durable.
     pub fn find_command_batch(&mut self, id: &CommandId) -> Option<&mut Batch> {
         self.iter_batches().find(|batch| batch.ids.contains(id))
+    }
+
+    pub fn get_last_position(&self, aircraft: u32) -> u64 {
+        self.last_positions.get(&aircraft).copied().unwrap_or(0)
     }
 
     pub fn is_full(&self) -> bool {

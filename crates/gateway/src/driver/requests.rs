@@ -109,9 +109,13 @@ impl<N: UplinkNode> Driver<'_, N> {
             (&Operation::Submit { aircraft, ref submission, ref operator }, None) => {
                 self.check_journal()?;
                 let index = self.get_index(aircraft);
+                let stored_position = self.reader.begin_read().and_then(|view| view.find_last_position(aircraft));
+                let stored_position = stored_position.map_err(|error| self.gateway.report_read_error(error))?;
+                let position = Some(stored_position.max(self.effects.committer.get_last_position(aircraft)) + 1);
                 // P3: in this order, a delay between the two readings shortens the time to live.
                 let (now_ns, now_unix_ms) = (self.slots[index].read_local_ns(), read_unix_time_ms());
-                let submission = Submission { now_unix_ms, operator: Some(operator.clone()), ..submission.clone() };
+                let submission =
+                    Submission { now_unix_ms, position, operator: Some(operator.clone()), ..submission.clone() };
                 let record = Box::new(CommandRecord::from(&submission));
                 let result = self.slots[index].node.borrow_mut().submit_command(now_ns, submission);
                 if may_hold && matches!(result, Err(SubmitError::IdUnproven(gap)) if gap.is_progressing) {
@@ -133,7 +137,8 @@ impl<N: UplinkNode> Driver<'_, N> {
 
     pub(super) fn handle_applied(&mut self, applied: Applied) {
         let (metrics, commit) = (self.gateway.get_metrics(), self.effects.committer.finish_commit());
-        metrics.observe_latencies(&applied.commands);
+        let accepted = applied.commands.iter().filter(|committed| !committed.command.is_fetched);
+        accepted.for_each(|committed| metrics.observe_latencies(std::slice::from_ref(committed)));
         if let Some((batch, start_time)) = &commit {
             for Committed { command, first_new_stage } in &applied.commands {
                 self.effects.record_client_events(command, *first_new_stage);
@@ -201,7 +206,9 @@ impl<N: UplinkNode> Driver<'_, N> {
 impl Effects<'_> {
     /// Records what a client would on seeing the stages of `command` from `first_stage` on.
     pub(super) fn record_client_events(&mut self, command: &Command, first_stage: usize) {
-        let Some(position) = command.position.filter(|_| self.records_client_events) else { return };
+        let Some(position) = command.position.filter(|_| self.records_client_events && !command.is_fetched) else {
+            return;
+        };
         let id = command.id.clone();
         // The API counts positions from 1, and the record from 0.
         let position = position - 1;

@@ -22,6 +22,8 @@ struct Condition {
     value: Value,
 }
 
+const ANY_ROW: Condition = Condition { index: "by_order", sql: "?V ISNULL", value: Value::Null };
+
 fn list_conditions(query: &HistoryQuery, search: Option<&str>) -> Vec<Condition> {
     let convert_text = |text: &str| Value::from(text.to_owned());
     // SQLite's NOCASE stops at a NUL, so the caller compares the rest.
@@ -53,27 +55,27 @@ impl JournalView<'_> {
 
     /// Returns up to `limit` matching commands, newest first.
     pub fn search_history(&self, query: &HistoryQuery, limit: u32) -> Result<HistoryPage> {
-        let sql = "SELECT coalesce(max(number), 0) + 1 FROM commands";
-        let end: i64 = self.connection.prepare_cached(sql)?.query_one([], |row| row.get(0))?;
-        let before = query.before.map_or(end, |before| before.min(end as u64) as i64);
+        let before = query.before.map_or(i64::MAX, |before| i64::try_from(before).unwrap_or(i64::MAX));
         let search = query.search.as_deref().map(|text| self.select_prefix(text)).transpose()?;
         let conditions = list_conditions(query, search);
 
-        // The request examines the numbers from `lowest` to `before`.
-        let (mut lowest, mut access) = (before - MAX_EXAMINED_ROWS, "NOT INDEXED".to_owned());
-        for condition in &conditions {
+        // The request examines the keys from `lowest` to `before`.
+        let (mut lowest, mut index) = (before, ANY_ROW.index);
+        for condition in conditions.iter().chain(&[ANY_ROW]) {
             if let Some(reach) = self.measure_reach(condition, before)?.filter(|&reach| reach < lowest) {
-                (lowest, access) = (reach, format!("INDEXED BY {}", condition.index));
+                (lowest, index) = (reach, condition.index);
             }
         }
 
-        let mut sql = format!("SELECT entry, number FROM commands {access} WHERE number >= ?1 AND number < ?2");
+        let mut sql = format!(
+            "SELECT entry, order_key FROM commands INDEXED BY {index} WHERE order_key >= ?1 AND order_key < ?2"
+        );
         let mut values = vec![Value::from(lowest), before.into()];
         for condition in conditions {
             values.push(condition.value);
             sql += &format!(" AND {}", condition.sql.replace("?V", &format!("?{}", values.len())));
         }
-        let mut statement = self.connection.prepare_cached(&(sql + " ORDER BY number DESC"))?;
+        let mut statement = self.connection.prepare_cached(&(sql + " ORDER BY order_key DESC"))?;
         let mut rows = statement.query(params_from_iter(values))?;
         let mut commands = Vec::new();
         while let Some(row) = rows.next()? {
@@ -90,24 +92,26 @@ impl JournalView<'_> {
                 break;
             }
         }
-        Ok(HistoryPage { commands, next: (lowest > 1).then_some(lowest as u64) })
+        let has_next =
+            self.connection.prepare_cached("SELECT 1 FROM commands WHERE order_key < ?")?.exists([lowest])?;
+        Ok(HistoryPage { commands, next: has_next.then_some(lowest as u64) })
     }
 
-    /// Returns the lowest number that the budget reaches on the condition's index: 0 if it covers every match, and
+    /// Returns the lowest key that the budget reaches on the condition's index: 0 if it covers every match, and
     /// `None` if the index can't be used.
     fn measure_reach(&self, condition: &Condition, before: i64) -> Result<Option<i64>> {
-        // The ID index is not in the order of numbers, so it helps only if the budget covers all matches.
+        // The ID index is not in the order of keys, so it helps only if the budget covers all matches.
         let is_ordered = condition.index != "by_folded_id";
         let sql = format!(
-            "SELECT number FROM commands INDEXED BY {} WHERE {} {} LIMIT 1 OFFSET {MAX_EXAMINED_ROWS}",
+            "SELECT order_key FROM commands INDEXED BY {} WHERE {} {} LIMIT 1 OFFSET {MAX_EXAMINED_ROWS}",
             condition.index,
             condition.sql.replace("?V", "?1"),
-            if is_ordered { "AND number < ?2 ORDER BY number DESC" } else { "AND ?2 NOTNULL" },
+            if is_ordered { "AND order_key < ?2 ORDER BY order_key DESC" } else { "AND ?2 NOTNULL" },
         );
         let mut statement = self.connection.prepare_cached(&sql)?;
         Ok(match statement.query_one((&condition.value, before), |row| row.get::<_, i64>(0)).optional()? {
             None => Some(0),
-            Some(number) => is_ordered.then_some(number + 1),
+            Some(key) => is_ordered.then_some(key + 1),
         })
     }
 }

@@ -52,7 +52,7 @@ impl<R> OldEntry<R> {
     fn migrate_entry(self, migrate_record: impl FnOnce(R, Option<u64>) -> super::CommandRecord) -> Entry {
         let Self { aircraft, record, position, operator, cancelled_by, stages, event_id } = self;
         let record = migrate_record(record, position);
-        Entry { aircraft, record, position, operator, cancelled_by, stages, event_id }
+        Entry { aircraft, record, position, operator, cancelled_by, stages, event_id, order: Default::default() }
     }
 }
 
@@ -105,6 +105,11 @@ pub fn read_old_file(connection: &Connection, version: u32) -> Result<(Rows, Vec
     let mut statement = connection.prepare("SELECT entry FROM commands ORDER BY number")?;
     let mut rows =
         Rows { entries: statement.query_and_then([], decode_entry)?.collect::<Result<_>>()?, ..Rows::default() };
+    let mut previous_key = 0;
+    for entry in &mut rows.entries {
+        entry.order_after(previous_key);
+        previous_key = entry.order.key;
+    }
     if version == 1 {
         return Ok((rows, Vec::new()));
     }

@@ -39,7 +39,7 @@ use gerrow_protocol::uplink::CommandRecord;
 use gerrow_record::CommandState;
 use rusqlite::{Connection, OpenFlags, Params};
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::api::{Command, Stage};
 pub use backup::{BackupOrigin, BackupSummary, back_up_journal, read_backup_origin, restore_journal};
@@ -70,11 +70,35 @@ pub struct Entry {
     cancelled_by: Option<String>,
     stages: Vec<Stage>,
     event_id: u64,
+    /// The rows of version 3 end before this field.
+    #[serde(deserialize_with = "decode_or_default")]
+    order: HistoryOrder,
+}
+
+/// Where a command stands in the history.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+struct HistoryOrder {
+    /// Unique, and near the Unix time of its acceptance in microseconds. 0 until a migration has assigned it.
+    key: i64,
+    /// Whether the row was created from a record of the aircraft, so that no client's request led to it here.
+    is_fetched: bool,
+}
+
+fn decode_or_default<'de, D: Deserializer<'de>>(deserializer: D) -> Result<HistoryOrder, D::Error> {
+    Ok(HistoryOrder::deserialize(deserializer).unwrap_or_default())
+}
+
+impl Entry {
+    /// Puts the command after the one with `previous_key`, even if the clock has gone back.
+    fn order_after(&mut self, previous_key: i64) {
+        let time_us = self.stages.first().map_or(0, |stage| stage.time_unix_us);
+        self.order.key = (time_us as i64).max(previous_key + 1);
+    }
 }
 
 impl From<Entry> for Command {
     fn from(entry: Entry) -> Self {
-        let Entry { aircraft, record, position, operator, cancelled_by, stages, event_id } = entry;
+        let Entry { aircraft, record, position, operator, cancelled_by, stages, event_id, order } = entry;
         Self {
             id: record.spec.id,
             aircraft,
@@ -93,6 +117,7 @@ impl From<Entry> for Command {
             restores: record.restores,
             stages,
             event_id,
+            is_fetched: order.is_fetched,
         }
     }
 }

@@ -15,7 +15,7 @@ use super::migration::{find_old_decoder, finish_migration};
 use super::raft_log::{ReplicaState, read_state, store_state};
 use super::rebuild::{add_suffix, build_file, create_log_position, load_rows};
 use super::snapshot::Rows;
-use super::transaction::{apply_transaction, find_entry, store_entry};
+use super::transaction::{apply_transaction, find_entry, order_as_newest, store_entry};
 use super::values::insert_value;
 use super::{Entry, FILE_NAME, LogPosition, StoredValue, query_rows};
 use crate::api::AircraftEvent;
@@ -143,11 +143,15 @@ fn apply_remaining_entries(source: &Connection, target: &Connection, last_event_
 fn copy_rows(source: &Connection, target: &Connection) -> Result<u64> {
     let (old_decoder, mut last_event_id) = (find_old_decoder(source), 0);
     // A page that has lost a write can hold an earlier version of a row.
-    scan_table(source, "commands", old_decoder.unwrap_or(decode_row), |entry: Entry| {
+    scan_table(source, "commands", old_decoder.unwrap_or(decode_row), |mut entry: Entry| {
+        if entry.order.key == 0 {
+            order_as_newest(target, &mut entry)?;
+        }
         last_event_id = last_event_id.max(entry.event_id);
         match find_entry(target, entry.aircraft, &entry.record.spec.id)? {
             Some(stored) if stored.event_id >= entry.event_id => Ok(()),
-            stored => store_entry(target, &entry, stored.is_some()),
+            Some(stored) => store_entry(target, &Entry { order: stored.order, ..entry }, true),
+            None => store_entry(target, &entry, false),
         }
     })?;
     scan_table(source, "stored_values", decode_row, |value: StoredValue| insert_value(target, &value))?;

@@ -14,7 +14,7 @@ const APPLICATION_ID_BASE: u32 = u32::from_be_bytes(*b"GRW\0");
 pub const TABLE_NAMES: [&str; 6] =
     ["commands", "chain_records", "events", "stored_values", "raft_log", "replica_state"];
 
-/// A command's `number` is the order of acceptance, and ends every index implicitly.
+/// A command's `number` is the order of insertion, and its `order_key` that of acceptance. They differ after a fetch.
 pub const TABLES: &str = "
     CREATE TABLE commands (
         number INTEGER PRIMARY KEY,
@@ -27,6 +27,7 @@ pub const TABLES: &str = "
         sequence INTEGER,
         event_id INTEGER NOT NULL,
         setpoint_time_ms INTEGER,
+        order_key INTEGER NOT NULL,
         entry BLOB NOT NULL
     ) STRICT;
     CREATE TABLE chain_records (
@@ -55,10 +56,12 @@ pub const TABLES: &str = "
 pub const INDEXES: &str = "
     CREATE UNIQUE INDEX by_id ON commands (id, aircraft);
     CREATE INDEX by_folded_id ON commands (id COLLATE NOCASE);
-    CREATE INDEX by_aircraft ON commands (aircraft);
-    CREATE INDEX by_action ON commands (action);
-    CREATE INDEX by_operator ON commands (operator COLLATE NOCASE);
-    CREATE INDEX by_state ON commands (state);
+    CREATE INDEX by_order ON commands (order_key);
+    CREATE INDEX by_position ON commands (aircraft, position);
+    CREATE INDEX by_aircraft ON commands (aircraft, order_key);
+    CREATE INDEX by_action ON commands (action, order_key);
+    CREATE INDEX by_operator ON commands (operator COLLATE NOCASE, order_key);
+    CREATE INDEX by_state ON commands (state, order_key);
     CREATE INDEX by_event ON commands (event_id);
     CREATE INDEX by_sequence ON commands (aircraft, action, sequence);
     CREATE INDEX by_setpoint_time ON commands (aircraft, action, setpoint_time_ms);

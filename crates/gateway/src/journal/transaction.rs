@@ -15,11 +15,12 @@ use super::chains::{ChainChange, apply_changes};
 use super::checksum::encode_row;
 use super::events::{append_event, store_alert};
 use super::values::{delete_values, find_value, insert_value};
-use super::{Entry, StoredValue, get_state_name, query_rows};
+use super::{Entry, HistoryOrder, JournalView, StoredValue, get_state_name, query_rows};
 use crate::api::{AircraftEvent, Alert, Command, Stage};
 
 pub const RECORDED_EVENT_KEY: &str = "record/last-event-id";
-pub const COLUMN_NAMES: &str = "id, aircraft, action, operator, position, state, sequence, event_id, setpoint_time_ms";
+pub const COLUMN_NAMES: &str =
+    "id, aircraft, action, operator, position, state, sequence, event_id, setpoint_time_ms, order_key";
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Transaction {
@@ -126,6 +127,36 @@ pub fn find_entry(connection: &Connection, aircraft: u32, id: &CommandId) -> Res
     Ok(query_rows(connection, sql, params![id.as_str(), aircraft])?.pop())
 }
 
+fn find_last_position(connection: &Connection, aircraft: u32) -> Result<u64> {
+    let sql = "SELECT entry FROM commands INDEXED BY by_position WHERE aircraft = ? ORDER BY position DESC LIMIT 1";
+    Ok(query_rows::<Entry>(connection, sql, [aircraft])?.pop().and_then(|entry| entry.position).unwrap_or(0))
+}
+
+impl JournalView<'_> {
+    /// Returns the highest position of the commands of `aircraft`, or 0.
+    pub fn find_last_position(&self, aircraft: u32) -> Result<u64> {
+        find_last_position(&self.connection, aircraft)
+    }
+}
+
+/// Makes `entry` the newest command of the history.
+pub fn order_as_newest(connection: &Connection, entry: &mut Entry) -> Result<()> {
+    let mut statement = connection.prepare_cached("SELECT coalesce(max(order_key), 0) FROM commands")?;
+    entry.order_after(statement.query_one([], |row| row.get(0))?);
+    Ok(())
+}
+
+/// Gives a command from the aircraft's logs the first unused key from the time of its acceptance on.
+fn order_as_fetched(connection: &Connection, entry: &mut Entry, received_at_ms: u64) -> Result<()> {
+    // The positions order one aircraft's commands of one millisecond, which a fetch reads backwards.
+    let mut key = (received_at_ms.saturating_mul(1000) + entry.position.unwrap_or(0) % 1000) as i64;
+    while connection.prepare_cached("SELECT 1 FROM commands WHERE order_key = ?")?.exists([key])? {
+        key += 1;
+    }
+    entry.order = HistoryOrder { key, is_fetched: true };
+    Ok(())
+}
+
 fn apply_edit(connection: &Connection, edit: &ValueEdit) -> Result<bool> {
     match edit {
         ValueEdit::Put(values) => values.iter().try_for_each(|value| insert_value(connection, value))?,
@@ -155,23 +186,43 @@ fn apply_write(connection: &Connection, slot: &mut Option<Entry>, write: &Write)
     let Write { aircraft, time_unix_us, .. } = *write;
     let create_entry = |record: CommandRecord, position, operator| {
         let stages = vec![Stage { state: record.state, time_unix_us }];
-        Some(Entry { aircraft, record, position, operator, cancelled_by: None, stages, event_id: 0 })
+        Entry {
+            aircraft,
+            record,
+            position,
+            operator,
+            cancelled_by: None,
+            stages,
+            event_id: 0,
+            order: Default::default(),
+        }
     };
     match (&write.change, slot.as_mut()) {
         (Change::Submitted { record, operator }, None) => {
-            let sql = "SELECT entry FROM commands INDEXED BY by_aircraft
-                       WHERE aircraft = ? AND position IS NOT NULL ORDER BY number DESC LIMIT 1";
-            let previous = query_rows::<Entry>(connection, sql, [aircraft])?.pop().and_then(|entry| entry.position);
-            *slot = create_entry((**record).clone(), Some(previous.unwrap_or(0) + 1), Some(operator.clone()));
+            // The transactions of version 3 have no origins.
+            let position = record.get_origin().and_then(|origin| origin.position);
+            let position =
+                position.map_or_else(|| find_last_position(connection, aircraft).map(|last| last + 1), Ok)?;
+            let entry = create_entry((**record).clone(), Some(position), Some(operator.clone()));
+            order_as_newest(connection, slot.insert(entry))?;
         }
         (Change::Record(record), None) => {
-            let origin = record.get_origin().filter(|_| record.restores.is_none());
-            *slot = create_entry((**record).clone(), None, origin.and_then(Origin::get_operator).map(str::to_owned));
+            let origin = record.get_origin();
+            let (position, operator) =
+                (origin.and_then(|origin| origin.position), origin.and_then(Origin::get_operator));
+            let entry = slot.insert(create_entry((**record).clone(), position, operator.map(str::to_owned)));
             // The command is from the aircraft's logs, and its record has the time of its acceptance.
-            if let Some((entry, origin)) = slot.as_mut().zip(origin) {
+            if let Some(origin) = origin.filter(|_| record.restores.is_none()) {
                 entry.stages.retain(|stage| stage.state != CommandState::Queued);
                 let time_unix_us = origin.received_at_ms.saturating_mul(1000);
                 entry.stages.insert(0, Stage { state: CommandState::Queued, time_unix_us });
+            }
+            match origin {
+                // A restoration that this gateway has just begun has no outcome and no rejection.
+                Some(origin) if position.is_some() || record.rejection_cause.is_some() || record.state.is_final() => {
+                    order_as_fetched(connection, entry, origin.received_at_ms)?
+                }
+                _ => order_as_newest(connection, entry)?,
             }
         }
         (Change::Record(record), Some(entry)) if record.supersedes(&entry.record) => {
@@ -192,7 +243,7 @@ fn apply_write(connection: &Connection, slot: &mut Option<Entry>, write: &Write)
 }
 
 /// Returns the values of [`COLUMN_NAMES`].
-pub fn list_columns(entry: &Entry) -> [Value; 9] {
+pub fn list_columns(entry: &Entry) -> [Value; 10] {
     let record = &entry.record;
     [
         record.spec.id.as_str().to_owned().into(),
@@ -204,15 +255,16 @@ pub fn list_columns(entry: &Entry) -> [Value; 9] {
         record.get_sequence().map(encode_sequence).into(),
         (entry.event_id as i64).into(),
         record.get_setpoint_time_ms().map(|time_ms| time_ms as i64).into(),
+        entry.order.key.into(),
     ]
 }
 
 pub fn store_entry(connection: &Connection, entry: &Entry, is_stored: bool) -> Result<()> {
     // The update leaves out the columns that never change, so that SQLite skips their indexes.
     let sql = if is_stored {
-        "UPDATE commands SET state = ?6, sequence = ?7, event_id = ?8, entry = ?10 WHERE id = ?1 AND aircraft = ?2"
+        "UPDATE commands SET state = ?6, sequence = ?7, event_id = ?8, entry = ?11 WHERE id = ?1 AND aircraft = ?2"
     } else {
-        "INSERT INTO commands VALUES (NULL, ?1, ?2, ?3, ?4, ?5, ?6, ?7, ?8, ?9, ?10)"
+        "INSERT INTO commands VALUES (NULL, ?1, ?2, ?3, ?4, ?5, ?6, ?7, ?8, ?9, ?10, ?11)"
     };
     let values = list_columns(entry).into_iter().chain([encode_row(entry)?.into()]);
     connection.prepare_cached(sql)?.execute(params_from_iter(values))?;

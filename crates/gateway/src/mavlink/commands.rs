@@ -134,7 +134,7 @@ impl Commander {
         let name_prefix = format!("mavlink:{}@", call.caller.format_sender());
         let is_original = |command: &Command| {
             let accepted_us = command.stages.first().map_or(0, |stage| stage.time_unix_us);
-            (command.position, command.value) == (None, Some(value))
+            (command.is_fetched, command.value) == (true, Some(value))
                 && command.operator.as_ref().is_some_and(|name| name.starts_with(&name_prefix))
                 && is_within(
                     SystemTime::UNIX_EPOCH + Duration::from_micros(accepted_us),

@@ -14,6 +14,8 @@ pub struct Origin {
     pub issued_at_ms: Option<u64>,
     pub ttl_ms: u32,
     pub issuer: Issuer,
+    /// Its index in its aircraft's order of acceptance, from 1. A restoration has none.
+    pub position: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -69,7 +69,13 @@ fn lane_state_with_two_records_of_the_largest_size_fits_a_datagram() {
     let restoration = Issuer::Restoration { id: long_id.parse().unwrap(), sequence: mark.sequence };
     let operators = (1..=64).map(|length| Issuer::from_operator(Some(&long_id[..length]), &long_id.parse().unwrap()));
     for (id, issuer) in operators.map(|issuer| (&long_id, issuer)).chain([(&restoration_id, restoration)]) {
-        let origin = Origin { received_at_ms: time_ms, issued_at_ms: Some(time_ms), ttl_ms: 120_000, issuer };
+        let origin = Origin {
+            received_at_ms: time_ms,
+            issued_at_ms: Some(time_ms),
+            ttl_ms: 120_000,
+            issuer,
+            position: Some(1 << 34),
+        };
         let command = Command {
             spec: create_spec(id, SetAltitude),
             ancestry: Ancestry::ParentAndOrigin(mark, Box::new(origin)),

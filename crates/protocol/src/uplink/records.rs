@@ -60,6 +60,8 @@ pub struct Submission {
     pub spec: CommandSpec,
     pub ttl_ms: u32,
     pub operator: Option<String>,
+    /// See [`Origin::position`].
+    pub position: Option<u64>,
     /// The Unix time of the client's first attempt, if the client gave it.
     pub issued_at_ms: Option<u64>,
     /// The Unix time at which the request reached the gateway.
@@ -81,6 +83,7 @@ impl Submission {
             spec,
             ttl_ms,
             operator: None,
+            position: None,
             issued_at_ms: None,
             received_at_ms: now_unix_ms,
             now_unix_ms,
@@ -93,9 +96,9 @@ impl Submission {
 
 impl From<&Submission> for CommandRecord {
     fn from(submission: &Submission) -> Self {
-        let Submission { ref spec, ttl_ms, issued_at_ms, received_at_ms, .. } = *submission;
+        let Submission { ref spec, ttl_ms, issued_at_ms, received_at_ms, position, .. } = *submission;
         let issuer = Issuer::from_operator(submission.operator.as_deref(), &spec.id);
-        Self::from_origin(spec.clone(), Origin { received_at_ms, issued_at_ms, ttl_ms, issuer })
+        Self::from_origin(spec.clone(), Origin { received_at_ms, issued_at_ms, ttl_ms, issuer, position })
     }
 }
 

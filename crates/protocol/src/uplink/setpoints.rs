@@ -111,7 +111,7 @@ impl Uplink {
             let issuer = Issuer::Restoration { id: reverted.restores.unwrap_or(reverted.spec.id), sequence };
             let spec = CommandSpec { id: id.try_into().expect("below 64 bytes"), ..reverted.spec };
             let received_at_ms = self.estimate_unix_ms();
-            let origin = Origin { received_at_ms, issued_at_ms: None, ttl_ms: DEFAULT_TTL_MS, issuer };
+            let origin = Origin { received_at_ms, issued_at_ms: None, ttl_ms: DEFAULT_TTL_MS, issuer, position: None };
             let record = CommandRecord { generation: self.generation, ..CommandRecord::from_origin(spec, origin) };
             self.queue.push_back(OpenCommand::new(record, received_at_ms, now_ns));
             self.setpoints.last_restore_ns = Some(now_ns);

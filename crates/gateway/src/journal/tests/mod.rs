@@ -217,6 +217,35 @@ fn start_reads_each_open_command_once_and_in_the_order_of_acceptance() {
     assert!(open_commands[&7].iter().map(|record| record.spec.id.to_string()).eq(expected_ids));
 }
 
+/// A fetch reads each chain from its newest record backwards.
+#[test]
+fn fetched_commands_keep_their_positions_and_their_order_in_the_history() {
+    let (_directory, mut writer, reader) = create_journal();
+    let create_id = |position: u64| create_spec(&position.to_string(), CommandAction::SetHeading);
+    let fetch_command = |position, received_at_ms| {
+        let issuer = message::Issuer::Operator(None);
+        let origin =
+            message::Origin { received_at_ms, issued_at_ms: None, ttl_ms: 1, issuer, position: Some(position) };
+        let record = CommandRecord::from_origin(create_id(position), origin);
+        let change = Change::Record(CommandRecord { state: CommandState::Executed, ..record }.into());
+        Write { aircraft: 0, id: create_id(position).id, time_unix_us: 9_000_000, change }
+    };
+    let mut writes = vec![create_submission(0, &create_id(1), "day")];
+    writes.extend([(4, 3000), (3, 2000), (2, 2000)].map(|(position, time_ms)| fetch_command(position, time_ms)));
+    // Its time is 1 µs, as after a step of the clock.
+    writes.push(create_submission(0, &create_id(5), "day"));
+    let committed = writer.commit_writes(&writes).unwrap();
+    assert!(committed.iter().map(|committed| committed.command.is_fetched).eq([false, true, true, true, false]));
+
+    let (view, mut query, mut commands) = (reader.begin_read().unwrap(), HistoryQuery::default(), Vec::new());
+    while commands.is_empty() || query.before.is_some() {
+        let page = view.search_history(&query, 2).unwrap();
+        commands.extend(page.commands.into_iter().map(|command| (command.id, command.position)));
+        query.before = page.next;
+    }
+    assert_eq!(commands, [5, 4, 3, 2, 1].map(|position| (create_id(position).id, Some(position))));
+}
+
 #[test]
 fn full_disk_fails_the_whole_transaction_and_a_retry_succeeds() {
     let (_directory, mut writer, reader) = create_journal();
