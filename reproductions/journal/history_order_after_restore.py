@@ -1,11 +1,11 @@
-"""After a restore, the history is not newest first: an old setpoint is listed above the one that the aircraft flies.
+"""Checks that the history is newest first after a restore and a fetch.
 
 Steps: take a backup, execute 200 altitudes in ascending order, and restore the backup. With --control the journal is
 kept.
 
 Promise: API-8, history is newest first.
 
-Cause: journal/history.rs orders by row number, and a fetch inserts its records in the order of their recovery.
+Journal: journal/bug-131-history-order.md
 """
 
 import time
