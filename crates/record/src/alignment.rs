@@ -111,7 +111,12 @@ impl Session {
         }
     }
 
-    fn get_start_ns(&self) -> i64 {
+    /// Returns the aligned start of the first block that shows a frame time.
+    pub fn get_first_frame_ns(&self) -> Option<i64> {
+        self.frame_periods.first().map(|period| period.start_ns.saturating_add(period.shift_ns))
+    }
+
+    pub fn get_start_ns(&self) -> i64 {
         self.wall_period.start_ns.saturating_add(self.wall_period.shift_ns)
     }
 

@@ -30,11 +30,6 @@ pub fn get_record_directory(directory: &Path) -> PathBuf {
     directory.join("record")
 }
 
-/// Returns the directory whose numbered subdirectories each hold a record that a later one has replaced.
-pub(crate) fn get_archive_directory(directory: &Path) -> PathBuf {
-    directory.join("earlier-records")
-}
-
 /// Returns, in ascending order, the N of each entry of `directory` that is named `prefix`, N and `suffix`.
 pub(crate) fn list_numbers(directory: &Path, prefix: &str, suffix: &str) -> Result<Vec<u64>, RecordError> {
     let entries = match fs::read_dir(directory) {
@@ -52,7 +47,7 @@ pub(crate) fn list_numbers(directory: &Path, prefix: &str, suffix: &str) -> Resu
     Ok(numbers)
 }
 
-pub(crate) const SERIES_PREFIX: &str = "aircraft-";
+const SERIES_PREFIX: &str = "aircraft-";
 
 /// The files of a series, each named by a segment's number. The markers are empty, so a full disk can still take one.
 #[derive(Clone, Copy)]
@@ -72,6 +67,11 @@ impl SeriesFile {
     }
 }
 
+/// Returns the aircraft that have a series in the record of the output or data directory `directory`.
+pub(crate) fn list_recorded_aircraft(directory: &Path) -> Result<Vec<u32>, RecordError> {
+    Ok(list_numbers(&get_record_directory(directory), SERIES_PREFIX, "")?.into_iter().flat_map(u32::try_from).collect())
+}
+
 /// The directory of one aircraft's segments on one host.
 #[derive(Clone, Debug)]
 pub(crate) struct SeriesDirectory(pub PathBuf);
@@ -87,5 +87,11 @@ impl SeriesDirectory {
 
     pub fn list_files(&self, file: SeriesFile) -> Result<Vec<u64>, RecordError> {
         list_numbers(&self.0, "", file.get_suffix())
+    }
+
+    /// Returns the number of the first segment of a session that starts now.
+    pub fn find_next_session(&self) -> u64 {
+        let used_numbers = SeriesFile::ALL.into_iter().flat_map(|file| self.list_files(file).unwrap_or_default());
+        used_numbers.max().map_or(0, |last| last + 1)
     }
 }

@@ -3,6 +3,7 @@
 #![forbid(unsafe_code)]
 
 mod alignment;
+mod archive;
 mod block;
 mod command;
 mod entry;

@@ -1,5 +1,6 @@
 //! What one host knows about a flight, besides its events.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::Write;
 use std::path::{Path, PathBuf};
@@ -7,7 +8,8 @@ use std::path::{Path, PathBuf};
 use gerrow_law::LawDescription;
 use serde::{Deserialize, Serialize};
 
-use crate::layout::{get_archive_directory, list_numbers};
+use crate::archive::{archive_record, is_move_incomplete, list_earlier_records, list_record_entries};
+use crate::layout::{SeriesDirectory, list_recorded_aircraft};
 use crate::{FORMAT_VERSION, Process, RecordError, Topology, get_record_directory};
 
 /// Two copies, because no segment can be checked without one.
@@ -91,6 +93,9 @@ pub struct Manifest {
     /// The devices were the user's own, and so recorded nothing.
     #[serde(default)]
     pub has_user_drivers: bool,
+    /// By aircraft, the first segment of the host's latest run, if that continued a record.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub sessions: BTreeMap<u32, u64>,
 }
 
 impl Manifest {
@@ -117,6 +122,7 @@ impl Manifest {
             dropped_block_count: None,
             has_predecessor: false,
             has_user_drivers: false,
+            sessions: BTreeMap::new(),
         }
     }
 
@@ -177,9 +183,10 @@ impl Manifest {
     /// moves that record to `earlier-records`. Call it before the first block is written, and then [`Self::write_file`].
     /// Returns messages for the user.
     pub fn start_record(&mut self, directory: &Path) -> Result<Vec<String>, RecordError> {
-        let record_directory = get_record_directory(directory);
         let reason = match Self::read_copies(directory) {
-            _ if fs::read_dir(&record_directory).map_or(true, |mut entries| entries.next().is_none()) => {
+            _ if is_move_incomplete(directory) => "an earlier start began to move it".to_owned(),
+            _ if list_record_entries(directory)?.is_empty() => {
+                self.has_predecessor = list_earlier_records(directory).is_ok_and(|records| !records.is_empty());
                 return Ok(Vec::new());
             }
             Err(error) => error.to_string(),
@@ -190,18 +197,17 @@ impl Manifest {
                 {
                     Some(field) => format!("{field} has changed"),
                     None => {
+                        let find_session =
+                            |aircraft| (aircraft, SeriesDirectory::new(directory, aircraft).find_next_session());
+                        self.sessions = list_recorded_aircraft(directory)?.into_iter().map(find_session).collect();
                         self.has_predecessor = previous.has_predecessor;
                         return error.into_iter().filter_map(|error| keep_damaged_file(&error).transpose()).collect();
                     }
                 }
             }
         };
-        let archive = get_archive_directory(directory);
-        let earlier = archive.join(list_numbers(&archive, "", "")?.last().map_or(0, |last| last + 1).to_string());
-        let result =
-            fs::create_dir_all(&earlier).and_then(|()| fs::rename(&record_directory, get_record_directory(&earlier)));
-        result.map_err(RecordError::from_io(&earlier))?;
-        self.has_predecessor = true;
+        let earlier = archive_record(directory)?;
+        (self.has_predecessor, self.sessions) = (true, BTreeMap::new());
         Ok(vec![format!("starting a new flight record ({reason}); the previous one is kept in {}", earlier.display())])
     }
 

@@ -4,13 +4,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 
-use crate::alignment::{align_sessions, list_sessions};
+use crate::alignment::{Session, align_sessions, list_sessions};
+use crate::archive::list_earlier_records;
 use crate::block::hash_id;
-use crate::layout::{SERIES_PREFIX, SeriesDirectory, SeriesFile, get_archive_directory, list_numbers};
+use crate::layout::{SeriesDirectory, SeriesFile, list_recorded_aircraft};
 use crate::manifest::get_manifest_paths;
 use crate::segments::{Block, BlockReader};
 use crate::series::{SeriesPart, SeriesReader, open_blocks};
-use crate::{CommandId, FlightKind, Frame, Manifest, RecordError, TimedEvent, get_record_directory};
+use crate::{CommandId, FlightKind, Frame, Manifest, RecordError, TimedEvent};
+
+/// The interval of one block, to which the start of a flight is known.
+const MAX_START_DELAY_NS: i64 = 1_000_000_000;
 
 /// One monotonic clock. The `time_ns` of two events are comparable only if their clocks are equal.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -76,10 +80,8 @@ impl Record {
         let root = Path::new("");
         let mut paths: Vec<_> =
             get_manifest_paths(root).into_iter().filter(|path| directory.join(path).exists()).collect();
-        let numbers = list_numbers(&get_record_directory(directory), SERIES_PREFIX, "")?;
-        for number in
-            numbers.into_iter().flat_map(u32::try_from).filter(|&number| aircraft.is_none_or(|only| only == number))
-        {
+        let numbers = list_recorded_aircraft(directory)?;
+        for number in numbers.into_iter().filter(|&number| aircraft.is_none_or(|only| only == number)) {
             for file in SeriesFile::ALL {
                 let segments = SeriesDirectory::new(directory, number).list_files(file)?;
                 paths.extend(
@@ -206,14 +208,14 @@ impl Record {
     }
 
     fn open_earlier_parts(&mut self, latest: &Part) -> Result<Vec<Part>, RecordError> {
-        let (archive, mut parts) = (get_archive_directory(&latest.directory), Vec::new());
+        let mut parts = Vec::new();
         // An added host can shift the indexes of the others.
         let is_same_flight = |earlier: &Manifest| {
             earlier.kind == latest.manifest.kind
                 && earlier.host_count <= latest.manifest.host_count
                 && (earlier.host_index == latest.manifest.host_index || earlier.host_count < latest.manifest.host_count)
         };
-        for directory in list_numbers(&archive, "", "")?.iter().map(|number| archive.join(number.to_string())) {
+        for (_, directory) in list_earlier_records(&latest.directory)? {
             match self.open_part(&directory) {
                 Ok(part) if is_same_flight(&part.manifest) => parts.push(part),
                 Ok(_) => self.file_errors.push(format!(
@@ -235,12 +237,26 @@ impl Record {
         let parts = self.hosts.get(&host).into_iter().flatten().enumerate();
         let parts = parts.map(|(index, Part { directory, manifest })| SeriesPart {
             index,
+            session: manifest.sessions.get(&aircraft).copied().unwrap_or(0),
             directory: SeriesDirectory::new(directory, aircraft),
             manifest,
         });
         let is_expected =
             |manifest: &Manifest| manifest.iter_recorders(aircraft).any(|(_, own)| own == manifest.host_index);
         parts.filter(|part| is_expected(part.manifest) || part.directory.0.is_dir()).collect()
+    }
+
+    /// Returns the aligned time at which the other hosts began to fly, if the record of `host` begins later, as on a
+    /// replaced disk. A runner marks that itself.
+    fn find_missed_start_ns(&self, host: u32, sessions: &[Session]) -> Option<i64> {
+        let own = sessions.iter().find(|session| session.clock.host == host)?;
+        let manifest = self.get_manifest_of(own.clock);
+        // A host that was added to the fleet has missed nothing of the smaller fleet's flight.
+        let others =
+            sessions.iter().filter(|other| self.get_manifest_of(other.clock).host_count >= manifest.host_count);
+        let start_ns = others.filter_map(Session::get_first_frame_ns).min()?;
+        let is_late = own.get_start_ns().saturating_sub(start_ns) > MAX_START_DELAY_NS;
+        (is_late && manifest.kind == FlightKind::Up).then_some(start_ns)
     }
 
     fn read_selection(&self, aircraft: u32, selection_ns: &[RangeInclusive<i64>]) -> AircraftReader<'_> {
@@ -259,11 +275,16 @@ impl Record {
         let list_own = |&host: &u32| list_sessions(host, open_blocks(&self.list_series_parts(aircraft, host)));
         let mut sessions: Vec<_> = self.hosts.keys().flat_map(list_own).collect();
         align_sessions(&mut sessions);
+        let missed_starts_ns: BTreeMap<_, _> =
+            self.hosts.keys().filter_map(|&host| Some((host, self.find_missed_start_ns(host, &sessions)?))).collect();
         let series = processes.into_iter().filter_map(|(host, processes)| {
             let parts = self.list_series_parts(aircraft, host);
             let own = sessions.extract_if(.., |session| session.clock.host == host).collect();
-            (!parts.is_empty() || !processes.is_empty())
-                .then(|| SeriesReader::new(parts, host, processes.into_iter().collect(), selection_ns.to_vec(), own))
+            (!parts.is_empty() || !processes.is_empty()).then(|| {
+                let mut reader = SeriesReader::new(parts, host, Vec::from_iter(processes), selection_ns.to_vec(), own);
+                reader.missed_start_ns = missed_starts_ns.get(&host).copied();
+                reader
+            })
         });
         let series: Vec<_> = series.collect();
         AircraftReader { heads: vec![None; series.len()], series }

@@ -43,13 +43,22 @@ pub struct BlockReader {
     pub errors: BTreeSet<String>,
     /// The segments that are empty or end inside a block. Only the gap that follows shows whether that is damage.
     pub truncated_indexes: BTreeSet<usize>,
+    /// Whether bytes that no crash explains were skipped since the owner last reset this.
+    pub has_skipped_corruption: bool,
     segment_index: usize,
     cursor: Option<Cursor>,
 }
 
 impl BlockReader {
     pub fn new(segments: Arc<[Segment]>) -> Self {
-        Self { segments, errors: BTreeSet::new(), truncated_indexes: BTreeSet::new(), segment_index: 0, cursor: None }
+        Self {
+            segments,
+            errors: BTreeSet::new(),
+            truncated_indexes: BTreeSet::new(),
+            has_skipped_corruption: false,
+            segment_index: 0,
+            cursor: None,
+        }
     }
 
     pub fn report_error(&mut self, segment_index: usize, problem: &str) {
@@ -80,13 +89,18 @@ impl BlockReader {
             }
         };
         self.truncated_indexes.extend((cursor.size_bytes == 0).then_some(self.segment_index));
+        let block_offset = cursor.offset;
         while cursor.offset < cursor.size_bytes {
             match cursor.read_block(self.segment_index)? {
                 Ok(block) => {
                     self.cursor = Some(cursor);
                     return Ok(Some(block));
                 }
-                Err(Defect::Corrupt) => self.report_error(self.segment_index, "has a corrupt block"),
+                Err(Defect::Corrupt) => {
+                    self.report_error(self.segment_index, "has a corrupt block");
+                    // Only there must a block start. A power loss can leave zeros from anywhere in it to the end.
+                    self.has_skipped_corruption |= cursor.offset == block_offset && !cursor.has_zero_tail()?;
+                }
                 Err(Defect::Incomplete) => _ = self.truncated_indexes.insert(self.segment_index),
             }
             cursor.seek_next_magic()?;
@@ -123,6 +137,12 @@ impl Cursor {
         let mut bytes = vec![0; self.size_bytes.saturating_sub(offset).min(length as u64) as usize];
         self.file.read_exact_at(&mut bytes, offset)?;
         Ok(bytes)
+    }
+
+    /// A block's body ends in fewer zeros than a prefix has bytes.
+    fn has_zero_tail(&self) -> io::Result<bool> {
+        let tail = self.read_bytes(self.size_bytes.saturating_sub(PREFIX_BYTES as u64), PREFIX_BYTES)?;
+        Ok(tail.iter().all(|&byte| byte == 0))
     }
 
     /// Advances only past an intact header.

@@ -19,6 +19,8 @@ use crate::{ClockId, Event, FaultPhase, GapCause, Manifest, Process, RecordedEve
 pub struct SeriesPart<'a> {
     /// Among the host's records, oldest first.
     pub index: usize,
+    /// The latest session that the manifest names.
+    pub session: u64,
     pub directory: SeriesDirectory,
     pub manifest: &'a Manifest,
 }
@@ -74,6 +76,8 @@ enum Step {
 pub struct SeriesReader<'a> {
     pub blocks: BlockReader,
     pub decodes_entries: bool,
+    /// The aligned time from which other hosts recorded a flight that precedes this host's first block.
+    pub missed_start_ns: Option<i64>,
     parts: Vec<SeriesPart<'a>>,
     clock: ClockId,
     /// The processes that this host runs for the aircraft.
@@ -108,6 +112,7 @@ impl<'a> SeriesReader<'a> {
             late_blocks: LateBlocks::from_blocks(blocks.clone()),
             blocks,
             decodes_entries: true,
+            missed_start_ns: None,
             parts,
             clock: ClockId { host, ..<_>::default() },
             processes,
@@ -158,8 +163,12 @@ impl<'a> SeriesReader<'a> {
         let next = self.blocks.next();
         self.late_blocks.count_block();
         let cause = next.as_ref().map_or_else(|| self.find_tail_gap(), |block| self.find_gap_before(block));
+        // A crash leaves a short or zero-filled tail, and so does not explain corrupt bytes before its gap.
+        let is_corrupt = std::mem::take(&mut self.blocks.has_skipped_corruption);
+        let cause =
+            cause.map(|cause| if is_corrupt && cause == GapCause::HostDown { GapCause::Damaged } else { cause });
         let truncated_indexes = std::mem::take(&mut self.blocks.truncated_indexes);
-        if cause == Some(GapCause::Damaged) && self.blocks.errors.len() == earlier_error_count {
+        if cause == Some(GapCause::Damaged) && !is_corrupt && self.blocks.errors.len() == earlier_error_count {
             self.report_missing_blocks(truncated_indexes);
         } else if cause == Some(GapCause::HostDown) {
             // The last segment may be in the middle of a write.
@@ -204,7 +213,7 @@ impl<'a> SeriesReader<'a> {
         let previous = self.get_previous_in(part);
         Some(match part.manifest.dropped_block_count {
             _ if part.has_failed_write(previous.map_or(0, |previous| previous.session)) => GapCause::WriteFailed,
-            _ if previous.is_some_and(|previous| previous.is_last) => {
+            _ if previous.is_some_and(|previous| previous.is_last && previous.session >= part.session) => {
                 return (self.previous_segment_index + 1 < self.blocks.segments.len()).then_some(
                     match part.manifest.dropped_block_count {
                         None => GapCause::HostDown,
@@ -225,14 +234,17 @@ impl<'a> SeriesReader<'a> {
         let same_session = previous.filter(|previous| previous.session == header.session);
         let expected_index = same_session.map_or(0, |previous| previous.index.saturating_add(1));
         let is_expected = header.index == expected_index.saturating_add(header.dropped_count);
-        let is_restart = same_session.is_none() && (header.session > 0 || part.manifest.has_predecessor);
+        let is_restart = same_session.is_none()
+            && (header.session > 0 || part.manifest.has_predecessor || self.missed_start_ns.is_some());
         if is_expected && !is_restart {
             return (header.dropped_count > 0).then_some(GapCause::WriteFailed);
         }
         let preceding = part.directory.get_path(SeriesFile::Segment, header.session.saturating_sub(1));
         let is_truncated = fs::metadata(preceding).map_or(0, |file| file.len()) < block.summary.preceding_bytes;
-        let is_earlier_record_truncated = self.previous.is_some_and(|last| previous.is_none() && !last.is_last)
-            && self.get_part(self.previous_segment_index).manifest.dropped_block_count == Some(0);
+        let is_earlier_record_truncated = self.previous.filter(|_| previous.is_none()).is_some_and(|last| {
+            let earlier = self.get_part(self.previous_segment_index);
+            (!last.is_last || last.session < earlier.session) && earlier.manifest.dropped_block_count == Some(0)
+        });
         let number = self.blocks.segments[block.segment_index].number;
         let starts_segment = previous.is_none() || self.previous_segment_index != block.segment_index;
         let failure_marker =
@@ -254,6 +266,10 @@ impl<'a> SeriesReader<'a> {
 
     fn cross_gap(&mut self, cause: GapCause, next: Option<Block>) {
         self.mark_gap(cause, FaultPhase::Start, self.previous.map(|previous| previous.end_ns));
+        let is_first = self.previous.is_none() && cause == GapCause::HostDown;
+        if let Some(start_ns) = self.missed_start_ns.filter(|_| is_first) {
+            self.markers.iter_mut().for_each(|marker| (marker.aligned_ns, marker.frame_time_ns) = (start_ns, start_ns));
+        }
         let Some(block) = next else {
             self.step = Step::Stop;
             return;

@@ -11,8 +11,9 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use zstd::bulk::Compressor;
 
+use crate::archive::list_earlier_records;
 use crate::block::{BlockHeader, BlockSummary, MAX_BLOCK_BYTES, encode_block, encode_chunk, hash_id};
-use crate::layout::{SeriesDirectory, SeriesFile, get_archive_directory, list_numbers};
+use crate::layout::{SeriesDirectory, SeriesFile, list_recorded_aircraft};
 use crate::{Event, Process, RecordError, TimedEvent, decode_entry, encode_entry, get_record_directory};
 
 pub const DEFAULT_MAX_RECORD_BYTES: u64 = 16 << 30;
@@ -58,8 +59,12 @@ struct Series {
 /// Several writers may share a directory if each has its own aircraft.
 pub struct RecordWriter {
     directory: PathBuf,
+    max_bytes: u64,
     max_series_bytes: u64,
     series: BTreeMap<u32, Series>,
+    /// The earlier records' segments of the aircraft without a series, oldest first.
+    unowned_segments: VecDeque<(u32, Segment)>,
+    is_suspended: bool,
     compressor: Compressor<'static>,
     compressed: Vec<u8>,
     scratch: Vec<u8>,
@@ -73,6 +78,9 @@ impl RecordWriter {
         let path = get_record_directory(directory);
         Ok(Self {
             directory: directory.to_owned(),
+            max_bytes,
+            unowned_segments: list_earlier_segments(directory),
+            is_suspended: false,
             max_series_bytes: max_bytes / u64::from(aircraft_count.max(1)),
             series: BTreeMap::new(),
             compressor: Compressor::new(COMPRESSION_LEVEL).map_err(RecordError::from_io(&path))?,
@@ -82,12 +90,27 @@ impl RecordWriter {
         })
     }
 
+    /// Drops every block as a failed write, until [`Self::resume_writes`].
+    pub fn suspend_writes(&mut self) {
+        self.is_suspended = true;
+    }
+
+    /// Starts the sessions in the directory as it now is. Call it only if no block has been written.
+    pub fn resume_writes(&mut self) {
+        (self.is_suspended, self.unowned_segments) = (false, list_earlier_segments(&self.directory));
+        for (&aircraft, series) in &mut self.series {
+            let new = Series::start_session(&self.directory, aircraft, &mut self.unowned_segments);
+            (series.closed, series.current, series.header.session) = (new.closed, new.current, new.header.session);
+            series.pending.summary.preceding_bytes = new.pending.summary.preceding_bytes;
+        }
+    }
+
     /// Adds whole entries, as [`encode_entry`] concatenates them, to the aircraft's next block.
     pub fn append_entries(&mut self, aircraft: u32, process: Process, entries: &[u8]) {
         if entries.is_empty() {
             return;
         }
-        let open_series = || Series::start_session(&self.directory, aircraft);
+        let open_series = || Series::start_session(&self.directory, aircraft, &mut self.unowned_segments);
         let pending = &mut self.series.entry(aircraft).or_insert_with(open_series).pending;
         pending.add_chunk(process, entries);
         if let Some(start_ns) = pending.start_ns.filter(|_| pending.chunks.len() > MAX_BLOCK_BYTES / 4) {
@@ -134,18 +157,39 @@ impl RecordWriter {
         Duration::try_from_secs_f64(elapsed.as_secs_f64() * kept_bytes as f64 / written_bytes as f64).ok()
     }
 
-    fn list_aircraft(&self) -> Vec<u32> {
+    /// Returns the aircraft for which entries have been appended.
+    pub fn list_aircraft(&self) -> Vec<u32> {
         self.series.keys().copied().collect()
+    }
+
+    /// The aircraft that have left this host keep only the space that the others don't yet need.
+    fn expire_unowned_segments(&mut self) {
+        if self.unowned_segments.is_empty() || self.is_suspended {
+            return;
+        }
+        let reserved_bytes = 2 * (self.max_series_bytes / SEGMENTS_PER_SERIES) * self.series.len() as u64;
+        let closed = self.series.values().flat_map(|series| &series.closed);
+        let segments = closed.chain(self.unowned_segments.iter().map(|(_, segment)| segment));
+        let mut size_bytes = reserved_bytes + segments.map(|segment| segment.size_bytes).sum::<u64>();
+        while let Some((_, oldest)) = self.unowned_segments.pop_front_if(|_| size_bytes > self.max_bytes) {
+            size_bytes -= oldest.size_bytes;
+            oldest.expire_file();
+        }
     }
 
     fn store_pending(&mut self, aircraft: u32, now_ns: i64, is_last: bool) {
         let Some(series) = self.series.get_mut(&aircraft) else { return };
-        series.enforce_size_bound(self.max_series_bytes);
+        if !self.is_suspended {
+            series.enforce_size_bound(self.max_series_bytes);
+        }
         let header = series.build_header(now_ns, is_last);
         self.compressed.clear();
         self.compressed.reserve(zstd::zstd_safe::compress_bound(series.pending.chunks.len()));
         let result = self.compressor.compress_to_buffer(&series.pending.chunks, &mut self.compressed);
         let result = result.map_err(RecordError::from_io(&self.directory)).and_then(|_| {
+            if self.is_suspended {
+                return Err(RecordError::from_reason(&self.directory, "the record could not be started"));
+            }
             encode_block(&header, &mut series.pending.summary, &self.compressed, &mut self.scratch);
             series.written_bytes += self.scratch.len() as u64;
             series.current.append_block(&self.scratch)
@@ -155,6 +199,7 @@ impl RecordWriter {
         self.dropped_block_count += u64::from(result.is_err());
         series.set_write_error(result.err());
         series.pending.clear_entries();
+        self.expire_unowned_segments();
     }
 }
 
@@ -198,17 +243,29 @@ fn list_segments(directory: &SeriesDirectory) -> Vec<Segment> {
     directory.list_files(SeriesFile::Segment).unwrap_or_default().into_iter().map(create_segment).collect()
 }
 
+/// Returns the segments of the earlier records, each with its aircraft, oldest first.
+fn list_earlier_segments(data_directory: &Path) -> VecDeque<(u32, Segment)> {
+    let mut segments = Vec::new();
+    for (_, directory) in list_earlier_records(data_directory).unwrap_or_default() {
+        let start = segments.len();
+        for aircraft in list_recorded_aircraft(&directory).unwrap_or_default() {
+            let own = list_segments(&SeriesDirectory::new(&directory, aircraft));
+            segments.extend(own.into_iter().map(|segment| (aircraft, segment)));
+        }
+        segments[start..].sort_by_key(|(_, segment)| segment.number);
+    }
+    segments.into()
+}
+
 impl Series {
     /// Starts a session in a new segment, so that a torn tail of the previous session stays at the end of its file.
-    fn start_session(data_directory: &Path, aircraft: u32) -> Self {
-        let (archive, directory) =
-            (get_archive_directory(data_directory), SeriesDirectory::new(data_directory, aircraft));
-        let earlier_numbers = list_numbers(&archive, "", "").unwrap_or_default().into_iter();
-        let earlier = earlier_numbers
-            .flat_map(|number| list_segments(&SeriesDirectory::new(&archive.join(number.to_string()), aircraft)));
-        let own = list_segments(&directory);
-        let used_numbers = SeriesFile::ALL.into_iter().flat_map(|file| directory.list_files(file).unwrap_or_default());
-        let session = used_numbers.max().map_or(0, |last| last + 1);
+    /// Takes the aircraft's segments out of `unowned_segments`.
+    fn start_session(data_directory: &Path, aircraft: u32, unowned_segments: &mut VecDeque<(u32, Segment)>) -> Self {
+        let directory = SeriesDirectory::new(data_directory, aircraft);
+        let earlier: VecDeque<_>;
+        (earlier, *unowned_segments) = unowned_segments.drain(..).partition(|(owner, _)| *owner == aircraft);
+        let earlier = earlier.into_iter().map(|(_, segment)| segment);
+        let (own, session) = (list_segments(&directory), directory.find_next_session());
         let preceding = own.last().filter(|segment| segment.number + 1 == session);
         let summary =
             BlockSummary { preceding_bytes: preceding.map_or(0, |segment| segment.size_bytes), ..<_>::default() };

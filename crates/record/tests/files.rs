@@ -157,6 +157,94 @@ fn truncated_segment_of_an_earlier_start_or_record_is_named() {
     }
 }
 
+/// Records two blocks from `first_block` on as one run of a service.
+fn write_run(directory: &Path, mut manifest: Manifest, first_block: u64, is_killed: bool) {
+    manifest.start_record(directory).unwrap();
+    let mut writer = RecordWriter::open_directory(directory, 1, 1 << 30).unwrap();
+    write_samples(&mut writer, first_block..first_block + 2, 0);
+    manifest.dropped_block_count = (!is_killed).then(|| writer.finish_record((first_block as i64 + 2) * BLOCK_NS));
+    manifest.write_file(directory).unwrap();
+}
+
+#[test]
+fn missing_segment_of_the_last_run_is_a_gap() {
+    for (is_killed, is_archived, expected) in
+        [(false, false, GapCause::Damaged), (true, false, GapCause::HostDown), (false, true, GapCause::Damaged)]
+    {
+        let directory = tempdir().unwrap();
+        write_run(directory.path(), create_manifest(), 0, false);
+        write_run(directory.path(), create_manifest(), 10, is_killed);
+        fs::remove_file(&list_segments(directory.path())[1]).unwrap();
+        if is_archived {
+            write_run(directory.path(), Manifest { aircraft_count: 2, ..create_manifest() }, 20, false);
+        }
+        assert_eq!(read_samples(directory.path()).1, [expected]);
+    }
+}
+
+#[test]
+fn corrupt_last_block_of_a_killed_host_is_damage_and_a_zeroed_tail_is_not() {
+    for (is_zeroed, expected) in [(false, GapCause::Damaged), (true, GapCause::HostDown)] {
+        let directory = tempdir().unwrap();
+        write_run(directory.path(), create_manifest(), 0, true);
+        let path = list_segments(directory.path()).remove(0);
+        let mut bytes = fs::read(&path).unwrap();
+        let header_offset = bytes.windows(3).rposition(|window| window == b"GRB").unwrap() + 14;
+        if is_zeroed {
+            bytes[header_offset..].fill(0);
+        } else {
+            bytes[header_offset] ^= 1;
+        }
+        fs::write(&path, bytes).unwrap();
+        assert_eq!(read_samples(directory.path()), ((0..10).collect(), vec![expected]));
+    }
+}
+
+#[test]
+fn record_on_a_volume_of_its_own_stays_there_when_the_fleet_changes() {
+    let (directory, volume) = (tempdir().unwrap(), tempdir().unwrap());
+    fs::create_dir(volume.path().join("lost+found")).unwrap();
+    std::os::unix::fs::symlink(volume.path(), directory.path().join("record")).unwrap();
+    write_run(directory.path(), create_manifest(), 0, false);
+    assert!(!Manifest::read_file(directory.path()).unwrap().has_predecessor);
+    write_run(directory.path(), Manifest { aircraft_count: 2, ..create_manifest() }, 10, false);
+    // A start that was killed after it had moved only the series.
+    let staging = volume.path().join("earlier-records/incomplete/record");
+    fs::create_dir_all(&staging).unwrap();
+    fs::rename(volume.path().join("aircraft-0"), staging.join("aircraft-0")).unwrap();
+    write_run(directory.path(), Manifest { aircraft_count: 2, ..create_manifest() }, 20, false);
+    assert!(volume.path().join("manifest.json").exists() && volume.path().join("lost+found").exists());
+    let expected_frames = (0..20).chain(100..120).chain(200..220).collect();
+    assert_eq!(read_samples(directory.path()), (expected_frames, vec![GapCause::HostDown; 2]));
+}
+
+#[test]
+fn size_bound_covers_the_earlier_records_of_removed_aircraft() {
+    fn sum_segment_bytes(path: &Path) -> u64 {
+        match fs::read_dir(path) {
+            Ok(entries) => entries.map(|entry| sum_segment_bytes(&entry.unwrap().path())).sum(),
+            Err(_) if path.extension().unwrap() == "segment" => path.metadata().unwrap().len(),
+            Err(_) => 0,
+        }
+    }
+    let directory = tempdir().unwrap();
+    for (aircraft_count, frames) in [(4, 0..2000), (1, 2000..2010), (1, 2010..5000)] {
+        let mut manifest = Manifest { aircraft_count, ..create_manifest() };
+        manifest.start_record(directory.path()).unwrap();
+        manifest.write_file(directory.path()).unwrap();
+        let mut writer = RecordWriter::open_directory(directory.path(), aircraft_count, 40_000).unwrap();
+        for frame in frames {
+            let sample = create_sample(frame, frame as i64 * FRAME_NS);
+            (0..aircraft_count).for_each(|aircraft| writer.append_event(aircraft, &sample));
+            if frame % 10 == 9 {
+                writer.write_blocks(sample.time_ns + 1);
+            }
+        }
+        let size_bytes = sum_segment_bytes(directory.path());
+        assert!((20_000..=40_000).contains(&size_bytes), "{size_bytes}");
+    }
+}
+
 /// The times at which a host samples, and its frame time minus those times, in blocks.
 type Period = (std::ops::Range<u64>, i64);
 
