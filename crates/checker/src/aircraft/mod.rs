@@ -265,6 +265,9 @@ impl AircraftChecker {
             (Event::Gap { .. } | Event::Unrecorded { .. }, Some(lane)) => self.lane_histories[lane] = None,
             _ => {}
         }
+        if let Event::Gap { .. } | Event::Unrecorded { .. } = event.timed.event {
+            self.ledger.add_gap_edge(event);
+        }
         let get_span = |duration_us| create_span_before(time_ns, duration_us);
         match &event.timed.event {
             Event::Window { first_frame, frame_count } => self.set_window(*first_frame, *frame_count),

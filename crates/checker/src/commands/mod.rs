@@ -6,15 +6,19 @@
 mod outcomes;
 mod timing;
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::{BTreeSet, HashMap, VecDeque};
 
-use gerrow_record::{CommandId, CommandSpec, CommandState, Event, FRAME_NS, Frame, Process, RecordedEvent, Sequence};
+use gerrow_record::{
+    CommandAction, CommandId, CommandSpec, CommandState, Event, FRAME_NS, Frame, Process, RecordedEvent, Sequence,
+};
 
 use self::timing::Findings;
 use crate::context::Context;
-use crate::moment::Moment;
+use crate::moment::{MAX_ALIGNMENT_ERROR_NS, Moment};
 
 pub const MAX_EXECUTION_FRAMES: u64 = 5;
+/// The two setpoints that limit each other.
+const ENVELOPE_ACTIONS: [CommandAction; 2] = [CommandAction::SetAltitude, CommandAction::SetAirspeed];
 
 #[derive(Clone)]
 struct Signature {
@@ -84,10 +88,16 @@ struct Outcome {
     is_justified: bool,
 }
 
+/// A command's rank in the order of acceptance: the run of positions, since a gateway that lost its journal repeats
+/// them, and its position in that run.
+type Rank = (u64, u64);
+
 #[derive(Clone, Default)]
 struct Command {
     /// The first submission's command, and its rank in the gateway's order of acceptance.
-    accepted: Option<(CommandSpec, u64)>,
+    accepted: Option<(CommandSpec, Rank)>,
+    /// Its index in `Ledger::submitted_ids`, if it is `accepted`.
+    submission_index: usize,
     submissions: Vec<Moment>,
     /// Each submission that changes the command, with its time. Only a gateway that has lost its disk accepts one.
     reuses: Vec<(i64, CommandSpec)>,
@@ -110,10 +120,18 @@ pub struct Ledger {
     commands: HashMap<CommandId, Command>,
     /// The submitted IDs, in the order of their first submissions.
     submitted_ids: Vec<CommandId>,
+    /// The highest rank so far, and the time of the latest first submission.
+    highest_rank: Option<(Rank, i64)>,
+    /// Aligned time minus frame time at the edges of the gaps, in frames.
+    gap_offset_frames: BTreeSet<i64>,
+    /// For `set-altitude` and `set-airspeed`, the indexes in `submitted_ids`.
+    envelope_indexes: [Vec<usize>; 2],
     /// The latest frames with a switchover or a standby's delivery.
     takeover_frames: VecDeque<Frame>,
     /// The command whose effect a discrete device started last.
     last_started: Option<(Sequence, CommandId)>,
+    /// The latest time at which the airframe started, or can have started in a gap.
+    device_start_ns: Option<i64>,
     /// When each channel's law last failed.
     law_failures_ns: [Option<i64>; 3],
 }
@@ -124,15 +142,19 @@ impl Ledger {
         let (process, aligned_ns, moment) = (event.timed.process, event.aligned_ns, Moment::from_event(event));
         match &event.timed.event {
             Event::Submitted { spec, position } => {
-                // A gateway that writes the client's events does so in its order of acceptance, across restarts.
-                let rank = if context.are_faults_recorded() { *position } else { self.submitted_ids.len() as u64 };
                 let command = self.get_command(&spec.id);
                 command.submissions.push(moment);
                 if command.get_spec_at(aligned_ns).is_some_and(|current| current != spec) {
                     command.reuses.push((aligned_ns, spec.clone()));
                 }
                 if command.accepted.is_none() {
-                    command.accepted = Some((spec.clone(), rank));
+                    let rank = self.assign_rank(context, *position, aligned_ns);
+                    self.get_command(&spec.id).accepted = Some((spec.clone(), rank));
+                    let index = self.submitted_ids.len();
+                    self.get_command(&spec.id).submission_index = index;
+                    if let Some(list) = ENVELOPE_ACTIONS.iter().position(|&action| action == spec.action) {
+                        self.envelope_indexes[list].push(index);
+                    }
                     self.submitted_ids.push(spec.id.clone());
                 }
             }
@@ -151,6 +173,25 @@ impl Ledger {
             Event::Acknowledged { id, frame } => self.get_command(id).acknowledgements.push((moment, *frame)),
             _ => {}
         }
+    }
+
+    /// A new leader records inherited submissions in any order, so a lower `position` starts a new run only if the
+    /// journal can have been lost since the previous one. A runner counts the positions itself.
+    fn assign_rank(&mut self, context: &Context, position: u64, time_ns: i64) -> Rank {
+        let ((run, highest_position), previous_ns) = self.highest_rank.unwrap_or(((0, 0), time_ns));
+        let impairments = &context.impairments;
+        let is_new_run = !context.are_faults_recorded()
+            && position <= highest_position
+            && (impairments.has_lost_disk(Process::GATEWAY, previous_ns..=time_ns)
+                || impairments.has_gap_edge(Process::GATEWAY, previous_ns..=time_ns));
+        let rank = (run + u64::from(is_new_run), position);
+        self.highest_rank = Some((rank.max((run, highest_position)), time_ns));
+        rank
+    }
+
+    /// Notes which frames a gap can hold, given the `event` at one of its edges. Frame time can step inside it.
+    pub fn add_gap_edge(&mut self, event: &RecordedEvent) {
+        self.gap_offset_frames.insert(event.aligned_ns.saturating_sub(event.frame_time_ns) / FRAME_NS);
     }
 
     pub fn add_takeover(&mut self, frame: Frame) {
@@ -182,8 +223,8 @@ impl Ledger {
         }
     }
 
-    /// Returns an effect that a restarted device inherited, unless it has an event of its own. Its time is estimated
-    /// from its binding.
+    /// Returns an effect that a restarted device inherited, unless it has an event of its own, or the device has run
+    /// since before its binding and so would have recorded it. Its time is estimated from its binding.
     pub fn find_unrecorded_effect(
         &self,
         sequence: Sequence,
@@ -194,6 +235,9 @@ impl Ledger {
             let is_recorded = command.executions.iter().any(|execution| execution.effect.bound_frame == bound_frame);
             let signature = command.signatures.iter().find(|signature| signature.sequence == sequence)?;
             let binding = command.bindings.iter().find(|binding| binding.frame == bound_frame && !is_recorded)?;
+            if binding.moment.aligned_ns > self.device_start_ns?.saturating_add(MAX_ALIGNMENT_ERROR_NS) {
+                return None;
+            }
             let aligned_ns =
                 binding.moment.aligned_ns + frame.count_since(bound_frame).min(MAX_EXECUTION_FRAMES) as i64 * FRAME_NS;
             let (moment, actuator) =
@@ -203,6 +247,10 @@ impl Ledger {
                 Effect { moment, actuator, frame, aligned_ns, bound_frame, device_frame: frame, is_inferred: false },
             ))
         })
+    }
+
+    pub fn mark_device_start(&mut self, aligned_ns: i64) {
+        self.device_start_ns = Some(aligned_ns);
     }
 
     pub fn mark_started(&mut self, sequence: Sequence, id: &CommandId) {

@@ -1,8 +1,8 @@
 //! The clauses about a command that depend on which processes were healthy at the time.
 
-use gerrow_record::{CommandAction, CommandId, CommandSpec, CommandState, FRAME_NS, Frame, Process, ProcessSet};
+use gerrow_record::{CommandId, CommandSpec, CommandState, FRAME_NS, Frame, Process, ProcessSet};
 
-use super::{Command, Effect, Execution, Ledger, MAX_EXECUTION_FRAMES, Outcome};
+use super::{Command, ENVELOPE_ACTIONS, Effect, Execution, Ledger, MAX_EXECUTION_FRAMES, Outcome};
 use crate::Promise;
 use crate::clocks::SYNC_TOLERANCE_NS;
 use crate::context::{Context, get_max_delay_ns};
@@ -120,20 +120,15 @@ impl Ledger {
     fn may_leave_envelope(&self, context: &Context, id: &CommandId) -> Option<bool> {
         let command = self.commands.get(id)?;
         let (submitted_ns, (spec, _)) = (command.get_submitted_ns()?, command.accepted.as_ref()?);
-        let other_action = match spec.action {
-            CommandAction::SetAltitude => CommandAction::SetAirspeed,
-            CommandAction::SetAirspeed => CommandAction::SetAltitude,
-            _ => return None,
-        };
+        let others = &self.envelope_indexes[1 - ENVELOPE_ACTIONS.iter().position(|&action| action == spec.action)?];
+        let others = &others[..others.partition_point(|&index| index < command.submission_index)];
         let is_outside = |other: Option<&CommandSpec>| {
             let mut setpoints = context.initial_setpoints;
             other.into_iter().chain([spec]).for_each(|spec| spec.apply_to(&mut setpoints));
             setpoints.airspeed_m_s < context.envelope.compute_min_airspeed_m_s(setpoints.altitude_m)
         };
-        for earlier in self.iter_commands_through(id) {
-            let Some((other, _)) = earlier.accepted.as_ref().filter(|(other, _)| other.action == other_action) else {
-                continue;
-            };
+        for earlier in others.iter().rev().map(|&index| &self.commands[&self.submitted_ids[index]]) {
+            let Some((other, _)) = &earlier.accepted else { continue };
             if earlier.was_acknowledged_by(submitted_ns) {
                 return Some(is_outside(Some(other)));
             } else if !earlier.was_final_by(submitted_ns) && is_outside(Some(other)) {
@@ -145,13 +140,17 @@ impl Ledger {
 
     /// Returns the command `id` and those that were submitted before it, newest first.
     fn iter_commands_through(&self, id: &CommandId) -> impl Iterator<Item = &Command> {
-        self.submitted_ids.iter().rev().skip_while(move |&other| other != id).map(|id| &self.commands[id])
+        self.submitted_ids[..=self.commands[id].submission_index].iter().rev().map(|id| &self.commands[id])
     }
 
     /// Returns whether everything that the command needed was up from its submission to `time_ns`. It waits for the
     /// commands that were open when it was submitted, so it needs what they need.
     fn was_path_timely(&self, context: &Context, id: &CommandId, time_ns: i64) -> bool {
         let Some(submitted_ns) = self.commands.get(id).and_then(Command::get_submitted_ns) else { return false };
+        // These need no pass over the earlier commands.
+        if !context.is_ground_link_timely() || !context.is_aircraft_timely() {
+            return false;
+        }
         let (mut start_ns, mut actuators, mut backlog_ns) = (submitted_ns, ProcessSet::default(), 0);
         for command in self.iter_commands_through(id) {
             let (Some(own_ns), Some((spec, _))) = (command.get_submitted_ns(), &command.accepted) else { continue };
@@ -171,9 +170,9 @@ impl Ledger {
         let span = start_ns.saturating_sub(get_view_age_ns(context))..=time_ns;
         // A setpoint on which the law fails is in no record, so it expires, and holds up its successors until then.
         let failed_count = self.law_failures_ns.iter().filter(|&&failed_ns| failed_ns >= Some(start_ns)).count();
-        context.is_ground_link_timely()
-            && !has_expired_in_backlog
-            && !(actuators.has_any(Process::SURFACES) && failed_count >= 2)
+        let has_law_failed = actuators.has_any(Process::SURFACES) && failed_count >= 2;
+        !has_expired_in_backlog
+            && !has_law_failed
             && sum_outages_ns(context, actuators | Process::GATEWAY, span.clone()) < MIN_HARMFUL_STALL_NS
             && were_processes_up(context, actuators | Process::GATEWAY, span)
     }

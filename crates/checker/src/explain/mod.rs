@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use anyhow::{Result, bail};
 use gerrow_law::{Field, Law, Values};
-use gerrow_record::{CommandId, Event, Frame, Process, Record, RecordedEvent};
+use gerrow_record::{CommandId, Event, FlightKind, Frame, Process, Record, RecordedEvent};
 use rayon::prelude::*;
 
 use self::selection::{has_frame, select_events};
@@ -16,7 +16,7 @@ use crate::fleet::check_events;
 use crate::summary::{escape_controls, join_items};
 use crate::{Coverage, Report};
 
-/// How far before a frame its faults and exclusions are searched for: five minutes.
+/// How many frames before a frame or a command are read to judge it: five minutes.
 const LOOKBACK_FRAMES: u64 = 15_000;
 /// A lane records a missed frame when it next runs, and a command lives for up to 6,000 frames.
 const LOOKAHEAD_FRAMES: u64 = 6500;
@@ -48,7 +48,10 @@ fn format_command(record: &Record, aircraft: u32, id: &CommandId, frames: &[Fram
     if frames.is_empty() {
         return Ok(String::new());
     }
-    let frames: Vec<_> = frames.iter().map(|&frame| frame - LOOKBACK_FRAMES..=frame + LOOKAHEAD_FRAMES).collect();
+    // An injected fault can have begun at any earlier time. The record of a service has none.
+    let has_faults = record.get_manifest().kind != FlightKind::Up;
+    let get_start = |frame: Frame| if has_faults { Frame(0) } else { frame - LOOKBACK_FRAMES };
+    let frames: Vec<_> = frames.iter().map(|&frame| get_start(frame)..=frame + LOOKAHEAD_FRAMES).collect();
     let is_subject = |event: &Event| event.get_command_id() == Some(id);
     let (events, mut coverage) = select_events(aircraft, record.read_frames(aircraft, &frames), is_subject)?;
     let times_ns: Vec<_> =
@@ -70,7 +73,10 @@ fn format_command(record: &Record, aircraft: u32, id: &CommandId, frames: &[Fram
 /// Returns what happened in `frame`, which processes were silent, and why any channel was excluded at the time.
 pub fn explain_frame(record: &Record, law: &Arc<dyn Law>, aircraft: u32, frame: Frame) -> Result<String> {
     let read_events = || record.read_frames(aircraft, &[frame - LOOKBACK_FRAMES..=frame + LOOKAHEAD_FRAMES]);
-    let (events, mut coverage) = select_events(aircraft, read_events(), |event| has_frame(event, frame))?;
+    // An exclusion or a fault that is in force can have begun at any earlier time.
+    let history = record.read_frames(aircraft, &[Frame(0)..=frame + LOOKAHEAD_FRAMES]);
+    let (events, _) = select_events(aircraft, history, |event| has_frame(event, frame))?;
+    let mut coverage = visit_events(aircraft, read_events(), |_| Ok(()))?;
     coverage.retain_frames(frame - 1, frame + 1);
     if events.is_empty() {
         let applied = record.read_aircraft(aircraft).filter_map(|event| match event.timed.event {

@@ -6,7 +6,7 @@ use gerrow_record::{AircraftReader, Event, FRAME_NS, FaultPhase, Frame, Recorded
 use crate::Coverage;
 use crate::coverage::visit_events;
 use crate::export::convert_effect;
-use crate::impairments::{Span, create_span_before, has_overlap};
+use crate::impairments::{SECOND_NS, Span, create_span_before, has_overlap};
 
 /// Returns the events that `is_subject` accepts, the faults and exclusions in force at the first of them, the
 /// circumstances between the first and the last, the surface's first move after each binding, and the stalls within a frame of that interval.
@@ -33,7 +33,10 @@ pub fn select_events(
         } else if length > 0 {
             selected.extend(is_circumstance(&event.timed.event).then_some(event));
         } else {
-            selected.retain(|start| !is_ended_by(start, &event));
+            let is_old_stall = |stall: &RecordedEvent| {
+                get_stall_span(stall).is_some() && event.aligned_ns.saturating_sub(stall.aligned_ns) > SECOND_NS
+            };
+            selected.retain(|start| !is_ended_by(start, &event) && !is_old_stall(start));
             selected.extend(is_lasting(&event.timed.event).then_some(event));
         }
         Ok(())

@@ -76,8 +76,11 @@ fn produce_batches<B: Batch>(
     let send_batch = |batch| sender.send(batch).map_err(|_| anyhow::anyhow!("the writer has stopped"));
     let (mut batch, mut coverage, mut tagged, mut line) = (B::default(), Coverage::default(), Vec::new(), Vec::new());
     for aircraft in share {
+        let mut latest_ns = i64::MIN;
         coverage.merge_coverage(visit_events(aircraft, record.read_aircraft(aircraft), |event| {
-            let event = convert_effect(event);
+            // The alignment of a drifting host moves its events back a little from one block to the next.
+            latest_ns = latest_ns.max(event.aligned_ns);
+            let event = RecordedEvent { aligned_ns: latest_ns, ..convert_effect(event) };
             let line_count = if let Event::Missed { count, .. } = event.timed.event { count } else { 1 };
             for index in 0..line_count {
                 serialize_tagged(&event.timed.event, index, &mut tagged)?;

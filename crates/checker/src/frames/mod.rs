@@ -30,6 +30,8 @@ pub const FRAMES_PER_SECOND: u64 = 50;
 pub struct Frames {
     pub lanes: [Lane; 3],
     pub safe_state: SafeState,
+    /// The unchecked frames since the last output.
+    pub unchecked_runs: Vec<Range<Frame>>,
     /// The frames that the report counts: the `Window`, or else all from the first applied one.
     counted: Option<Range<Frame>>,
     has_window: bool,
@@ -46,6 +48,7 @@ impl Frames {
         Self {
             lanes: Process::LANES.map(Lane::new),
             safe_state: <_>::default(),
+            unchecked_runs: Vec::new(),
             counted: None,
             has_window: false,
             last_applied: None,
@@ -102,6 +105,14 @@ impl Frames {
         let is_safe = entry.zip(exit).is_some_and(|(entry, exit)| (entry..exit).contains(&tally.frame))
             || self.safe_state.is_in_recorded_epoch(tally.frame, tally.aligned_ns);
         arrival.filter(|_| !is_safe && !context.is_surface_recorded(tally.aligned_ns..=tally.aligned_ns))
+    }
+
+    /// Returns the first of `frames` that is in `unchecked_runs`, and its start.
+    pub fn find_first_unchecked(&self, frames: Range<Frame>) -> Option<(Frame, Moment)> {
+        let run = self.unchecked_runs.iter().find(|run| run.end > frames.start)?;
+        let frame = Some(run.start.max(frames.start)).filter(|frame| frames.contains(frame))?;
+        let aligned_ns = *self.get_span(frame..frame + 1).start();
+        Some((frame, Moment { clock: None, time_ns: aligned_ns, aligned_ns }))
     }
 
     pub fn get_frame_at(&self, aligned_ns: i64) -> Frame {
@@ -229,6 +240,8 @@ impl Frames {
         let is_known = activity.has_accepting_majority(context) || context.is_surface_recorded(span.clone());
         if missed_lane_count < context.topology.get_lane_majority() && !is_known {
             context.report.frames.unchecked += count;
+            let previous = self.unchecked_runs.pop_if(|run| run.end == frame);
+            self.unchecked_runs.push(previous.map_or(frame, |run| run.start)..frames.end);
             self.missed_run_length = 0;
             return self.safe_state.mark_interruption();
         }

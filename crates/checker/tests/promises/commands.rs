@@ -64,6 +64,7 @@ fn p3_restarted_device_reports_the_effect_whose_event_a_kill_destroyed() {
             flight.get_event(Process::AIRFRAME, DROP_FRAME, 405).event = Event::Stall { duration_us: 1 };
         }
         let inherited = Event::EffectInherited { sequence: Sequence(sequence), frame: Frame(frame), bound_frame };
+        flight.add_event(Process::AIRFRAME, DROP_FRAME + 99, 0, Event::Started { pid: 2 });
         flight.add_event(Process::AIRFRAME, DROP_FRAME + 100, 0, inherited);
         flight
     };
@@ -71,6 +72,10 @@ fn p3_restarted_device_reports_the_effect_whose_event_a_kill_destroyed() {
     create_flight(true, DROP_FRAME, DROP_FRAME).assert_clean();
     create_flight(false, DROP_FRAME + 1, DROP_FRAME).assert_violation(P3, "but did not execute");
     create_flight(false, DROP_FRAME, DROP_FRAME + 6).assert_violation(P3, "outside 0 to 5 frames");
+    // No kill can have destroyed the event of a boot that is still running.
+    let mut flight = create_flight(false, DROP_FRAME, DROP_FRAME);
+    flight.get_event(Process::AIRFRAME, DROP_FRAME + 99, 0).time_ns = get_time_ns(900, 0);
+    flight.assert_violation(P3, "but did not execute");
 }
 
 #[test]

@@ -101,6 +101,35 @@ fn lost_host_causes_no_violation_and_unchecks_only_its_actuator() {
 }
 
 #[test]
+fn host_on_a_replaced_disk_has_a_gap_before_its_record_and_is_judged_after_it() {
+    let mut flight = Flight::new();
+    flight.manifest.kind = FlightKind::Up;
+    flight.remove_events(&[Process::RUNNER], 0..FRAMES.end);
+    flight.remove_events(&Process::SENSORS[1..2], 0..1300);
+    let report = check_directories(&write_flight(&flight, 13));
+    assert_eq!((report.violations, report.verdicts[&Promise::P1].checked), (vec![], Extent::Part));
+    assert_eq!(Vec::from_iter(report.coverage.gap_counts), [(GapCause::HostDown, 1)]);
+    flight.remove_events(&Process::SENSORS[1..2], 1400..1401);
+    assert!(list_details(&flight, 13)[0].contains("which sensor:1 never sent"));
+}
+
+#[test]
+fn explain_shows_an_exclusion_and_a_fault_of_any_age() {
+    let (mut flight, subject) = (Flight::new(), Process::CHANNELS[1]);
+    flight.add_fault("byzantine:wrong-output", subject, 1199..30_000);
+    flight.add_event(Process::CONTROLLERS[0], 1200, 350, Event::Excluded { frame: Frame(1200), subject });
+    for frame in 20_000..20_100 {
+        flight.add_event(Process::SENSORS[0], frame, 50, Event::Sample { frame: Frame(frame), values: <_>::default() });
+    }
+    flight.add_command(&create_release("late"), 2, 20_050);
+    let record_directories = write_flight(&flight, 1);
+    let record = Record::open_directories(&record_directories).unwrap();
+    let text = explain_frame(&record, &create_reference_law(), 0, Frame(20_050)).unwrap();
+    assert!(text.contains("excluded channel:1 in frame 1200") && text.contains("kind=byzantine"), "{text}");
+    assert!(explain_command(&record, &create_id("late")).unwrap().contains("kind=byzantine"));
+}
+
+#[test]
 fn record_of_up_needs_no_window() {
     let mut flight = Flight::with_missed(1200..1300, true);
     flight.manifest.kind = FlightKind::Up;
@@ -164,6 +193,25 @@ fn mcap_is_compressed_and_has_named_fields_on_topics_of_each_aircraft() {
     assert!(bytes.len() * 4 < messages.iter().map(|message| message.data.len()).sum());
     let applied = messages.iter().find(|message| message.channel.topic == "/aircraft_0/lane_2/applied").unwrap();
     assert!(parse_json(&applied.data)["output"][&flight.manifest.law.output_fields[0].name].is_number());
+}
+
+#[test]
+fn mcap_time_never_steps_back_on_a_drifting_host() {
+    let (directory, manifest) = (tempdir().unwrap(), Manifest { host_count: 2, ..Flight::new().manifest });
+    let mut writer = RecordWriter::open_directory(directory.path(), 1, DEFAULT_MAX_RECORD_BYTES).unwrap();
+    for index in 0..20_000 {
+        let time_ns = get_time_ns(1000, index * 100);
+        let event = Event::Clock { frame_time_ns: time_ns - index * 1000 };
+        writer.append_event(0, &TimedEvent { process: Process::GATEWAY, time_ns, event });
+        if index % 1000 == 999 {
+            writer.write_blocks(time_ns + 1);
+        }
+    }
+    manifest.write_file(directory.path()).unwrap();
+    let mut bytes = Vec::new();
+    export_mcap(&Record::open_directories(&[directory.path()]).unwrap(), 0..1, &mut bytes).unwrap();
+    let times_ns: Vec<_> = mcap::MessageStream::new(&bytes).unwrap().map(|message| message.unwrap().log_time).collect();
+    assert!(times_ns.len() >= 20_000 && times_ns.is_sorted());
 }
 
 #[test]

@@ -257,6 +257,16 @@ impl Flight {
         self.events.retain(|event| !(processes.contains(&event.process) && times_ns.contains(&event.time_ns)));
     }
 
+    /// As [`Self::remove_events`], and marks the gap as a reader does.
+    pub fn add_gap(&mut self, processes: &[Process], frames: Range<u64>) {
+        self.remove_events(processes, frames.clone());
+        for &process in processes {
+            for (frame, phase) in [(frames.start, FaultPhase::Start), (frames.end, FaultPhase::End)] {
+                self.add_event(process, frame, 0, Event::Unrecorded { cause: GapCause::HostDown, phase });
+            }
+        }
+    }
+
     /// Returns the event that `process` recorded at `offset_us` in `frame`.
     pub fn get_event(&mut self, process: Process, frame: u64, offset_us: i64) -> &mut TimedEvent {
         let key = (process, get_time_ns(frame, offset_us));

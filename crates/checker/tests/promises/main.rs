@@ -5,6 +5,7 @@ mod coverage;
 mod files;
 mod flight;
 mod frames;
+mod gaps;
 mod lanes;
 mod surface;
 mod version_2;

@@ -1,0 +1,79 @@
+//! What a gap hides is no violation, and a violation beside a gap is still one.
+
+use gerrow_checker::Promise::{P2, P3};
+use gerrow_record::*;
+
+use crate::flight::*;
+
+/// Adds `inherited`, whose whole life is in a gap of the frames 1590 to 1609.
+fn create_hidden_command() -> (Flight, CommandSpec) {
+    let (mut flight, spec) = (Flight::new(), create_release("inherited"));
+    flight.add_command(&spec, 2, 1600);
+    flight.events.retain(|event| !matches!(event.event, Event::Bound { frame: Frame(1600), .. }));
+    flight.add_gap(&[Process::CLIENT, Process::GATEWAY, Process::AIRFRAME], 1590..1610);
+    (flight, spec)
+}
+
+#[test]
+fn p3_acknowledgement_that_a_new_leader_records_late_must_name_a_frame_of_the_gap() {
+    let create_flight = |frame| {
+        let (mut flight, spec) = create_hidden_command();
+        flight.add_command(&create_release("later"), 3, 1800);
+        flight.add_event(Process::CLIENT, 1900, 0, Event::Submitted { spec: spec.clone(), position: 4 });
+        flight.add_event(Process::CLIENT, 1900, 1, Event::Acknowledged { id: spec.id, frame: Frame(frame) });
+        flight
+    };
+    create_flight(1600).assert_clean();
+    create_flight(1850).assert_violation(P3, "but did not execute");
+}
+
+#[test]
+fn p2_resubmission_needs_no_outcome_if_its_position_is_in_a_gap() {
+    let (mut flight, spec) = create_hidden_command();
+    flight.add_command(&create_release("later"), 3, 1800);
+    flight.add_event(Process::CLIENT, 1900, 0, Event::Submitted { spec, position: 2 });
+    flight.assert_clean();
+    flight.add_event(Process::CLIENT, 1901, 0, Event::Submitted { spec: create_release("new"), position: 4 });
+    flight.assert_violation(P2, "`new` has no reported outcome");
+}
+
+/// `first` executes before `second`. A new leader records the submission of `second` first.
+fn create_inherited_pair(positions: [u64; 2]) -> Flight {
+    let mut flight = Flight::new();
+    flight.manifest.kind = FlightKind::Up;
+    flight.remove_events(&[Process::RUNNER], 0..FRAMES.end);
+    flight.add_event(Process::GATEWAY, 1590, 0, Event::Started { pid: 2 });
+    flight.add_command(&create_release("first"), positions[0], 1600);
+    flight.add_command(&create_release("second"), positions[1], 1610);
+    flight.get_event(Process::CLIENT, 1609, 0).time_ns = get_time_ns(1598, 0);
+    flight
+}
+
+#[test]
+fn p3_order_of_a_service_is_that_of_the_positions() {
+    create_inherited_pair([2, 3]).assert_clean();
+    create_inherited_pair([3, 2]).assert_violation(P3, "executed before");
+}
+
+#[test]
+fn p3_positions_may_start_again_after_a_restart_of_the_gateway() {
+    let mut flight = create_inherited_pair([2, 3]);
+    flight.add_event(Process::GATEWAY, 1700, 0, Event::Started { pid: 3 });
+    flight.add_command(&create_release("third"), 0, 1750);
+    flight.assert_clean();
+}
+
+#[test]
+fn p3_setpoint_may_have_executed_in_any_unchecked_frame() {
+    let create_flight = |unchecked_start: u64| {
+        let mut flight = Flight::from_plan(Plan { topology: Topology::THREE_LANES, ..<_>::default() });
+        let [lanes, devices] = [Process::LANES, Process::DEVICES];
+        flight.add_gap(&[Process::AIRFRAME, lanes[1], devices[1]], 1050..FRAMES.end + 1);
+        flight.remove_events(&devices[2..], CLIMB_FRAME..unchecked_start);
+        flight.remove_events(&devices[..1], CLIMB_FRAME..unchecked_start);
+        flight.add_gap(&[lanes[2], devices[2]], unchecked_start..CLIMB_FRAME + 50);
+        flight
+    };
+    create_flight(CLIMB_FRAME - 10).assert_clean();
+    create_flight(CLIMB_FRAME + 10).assert_violation(P3, "outside 0 to 5 frames");
+}
