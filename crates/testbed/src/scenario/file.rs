@@ -106,6 +106,7 @@ impl Scenario {
         check_range("duration_s", self.duration_s, 0.02..=MAX_DURATION_S)?;
         check_range("gateways", self.gateway_count, 1..=self.aircraft_count)?;
         check_range("hosts", self.host_count, 1..=MAX_HOST_COUNT)?;
+        self.validate_host_counts()?;
         self.bus.validate_ranges("bus").map_err(anyhow::Error::msg)?;
         self.ground_link.validate_ranges("ground_link").map_err(anyhow::Error::msg)?;
         self.validate_uplinks()?;
@@ -147,6 +148,21 @@ impl Scenario {
             check_setpoint_range(&law.envelope, &spec, law.initial_setpoints)
                 .with_context(|| format!("[[command]] entry {index}"))
         })
+    }
+
+    /// No placement can be computed unless this succeeds.
+    fn validate_host_counts(&self) -> anyhow::Result<()> {
+        if let Some(count) = self.gateway_replicas {
+            ensure!(matches!(count, 1 | 3), "`gateway_replicas` is {count}; expected 1 or 3");
+        }
+        let (gateway_hosts, airframe_hosts) = (self.gateway_hosts.unwrap_or(0), self.airframe_hosts.unwrap_or(0));
+        ensure!(
+            self.create_fleet().onboard_host_count > 0,
+            "`gateway_hosts` is {gateway_hosts} and `airframe_hosts` is {airframe_hosts}, which leaves none of the \
+             {} hosts onboard; expected at least one",
+            self.host_count
+        );
+        Ok(())
     }
 
     fn validate_uplinks(&self) -> anyhow::Result<()> {
