@@ -87,8 +87,9 @@ fn flipped_bit_in_a_valid_token_file_is_reported() {
     assert!(list_tokens().contains("tokens.json does not match its checksum"));
 }
 
-/// The full disk is a file system in a mount namespace. Where none is permitted, the test has nothing to run.
+/// The full disk is a file system in a mount namespace.
 #[test]
+#[ignore = "needs user namespaces and unshare"]
 fn fleet_starts_on_a_full_disk_and_executes_commands_once_it_has_space() {
     let directory = tempdir().unwrap();
     let create_namespace = |script: &str| {
@@ -99,9 +100,8 @@ fn fleet_starts_on_a_full_disk_and_executes_commands_once_it_has_space() {
     };
     fly_and_release(directory.path(), "up --listen 127.0.0.1:0 --data-directory saved", &["first"]);
     fs::create_dir(directory.path().join("data")).unwrap();
-    if !create_namespace("true").output().is_ok_and(|output| output.status.success()) {
-        return eprintln!("skipped: this user can't mount a file system");
-    }
+    let probe = create_namespace("true").output();
+    assert!(probe.as_ref().is_ok_and(|output| output.status.success()), "cannot mount a file system: {probe:?}");
     let script = format!("cp -a saved/. data && cat /dev/zero > data/filler; exec \"$0\" {UP}");
     let service = Service::start_command(directory.path(), create_namespace(&script));
     service.wait_for_output("aircraft flying");

@@ -142,6 +142,7 @@ fn restored_backup_is_a_stale_journal_and_no_command_executes_twice() {
 
 /// It runs itself in a private network namespace, where it can drop packets.
 #[test]
+#[ignore = "needs user namespaces, unshare and ip"]
 fn commands_pass_through_a_follower_while_the_leader_cannot_reach_the_aircraft() {
     const VARIABLE_NAME: &str = "GERROW_TEST_IN_NAMESPACE";
     if std::env::var_os(VARIABLE_NAME).is_none() {
@@ -150,12 +151,14 @@ fn commands_pass_through_a_follower_while_the_leader_cannot_reach_the_aircraft()
             command.args(["--net", "--map-root-user"]).env(VARIABLE_NAME, "1");
             command
         };
-        if !create_command().args(["ip", "rule"]).output().is_ok_and(|output| output.status.success()) {
-            return eprintln!("skipped: this test needs unshare, ip and user namespaces");
-        }
+        let probe = create_command().args(["ip", "rule"]).output();
+        assert!(probe.as_ref().is_ok_and(|output| output.status.success()), "no network namespace: {probe:?}");
         let test_name = "health::commands_pass_through_a_follower_while_the_leader_cannot_reach_the_aircraft";
-        let output =
-            create_command().arg(std::env::current_exe().unwrap()).args(["--exact", test_name]).output().unwrap();
+        let output = create_command()
+            .arg(std::env::current_exe().unwrap())
+            .args(["--ignored", "--exact", test_name])
+            .output()
+            .unwrap();
         let text = String::from_utf8_lossy(&output.stdout);
         return assert!(text.contains("ok. 1 passed"), "{text}");
     }
