@@ -15,6 +15,7 @@ use gerrow_record::{Event, Process, RecordWriter, TimedEvent, decode_entry, enco
 use gerrow_runtime::clock::read_monotonic_ns;
 use gerrow_runtime::recorder::{ALL_AIRCRAFT, Entry, Recorder, Ring};
 
+use super::manifest_writer::ManifestWriter;
 use super::record_monitor::RecordMonitor;
 
 const DRAIN_INTERVAL: Duration = Duration::from_millis(200);
@@ -69,7 +70,13 @@ pub struct Collector {
 }
 
 impl Collector {
-    pub fn start_threads(sources: Vec<Source>, writer: RecordWriter, aircraft_count: u32) -> anyhow::Result<Self> {
+    /// Without `manifest_writer`, the caller writes the manifest.
+    pub fn start_threads(
+        sources: Vec<Source>,
+        writer: RecordWriter,
+        manifest_writer: Option<ManifestWriter>,
+        aircraft_count: u32,
+    ) -> anyhow::Result<Self> {
         let (events, own_events) = mpsc::channel();
         let (stop_signal, stop_receiver) = mpsc::channel();
         let (full_sender, full_batches) = mpsc::sync_channel(MAX_QUEUED_BATCH_COUNT);
@@ -80,7 +87,8 @@ impl Collector {
         let drainer = Drainer { sources, own_events, refusal_variant: refusal[0], printed_refusals: HashSet::new() };
         let drain = move || drainer.run_drains(&stop_receiver, &empty_batches, &full_sender);
         thread::Builder::new().name("drain".into()).spawn(drain)?;
-        let write = move || write_batches(writer, monitor, aircraft_count, full_batches, &empty_sender);
+        let write =
+            move || write_batches(writer, manifest_writer, monitor, aircraft_count, full_batches, &empty_sender);
         let writer_thread = thread::Builder::new().name("record".into()).spawn(write)?;
         Ok(Self { events: EventSender(events), stop_signal, writer_thread })
     }
@@ -151,21 +159,27 @@ fn print_refusal(Entry { aircraft, process, mut bytes }: Entry<'_>, printed: &mu
 
 fn write_batches(
     mut writer: RecordWriter,
+    mut manifest_writer: Option<ManifestWriter>,
     mut monitor: RecordMonitor,
     aircraft_count: u32,
     batches: Receiver<Batch>,
     empty_batches: &Sender<Batch>,
 ) -> u64 {
+    manifest_writer.iter_mut().for_each(|manifest_writer| manifest_writer.advance_state(&mut writer));
     for (drain_index, mut batch) in (0..DRAINS_PER_BLOCK).cycle().zip(batches) {
+        manifest_writer.iter_mut().for_each(|manifest_writer| manifest_writer.advance_state(&mut writer));
         for (aircraft, process, range) in batch.chunks.drain(..) {
             writer.append_entries(aircraft, process, &batch.bytes[range]);
         }
         for aircraft in (drain_index..aircraft_count).step_by(DRAINS_PER_BLOCK as usize) {
             writer.write_block(aircraft, batch.start_ns);
         }
-        monitor.observe_writer(&writer);
+        monitor.observe_writer(&writer, manifest_writer.as_ref().and_then(ManifestWriter::get_error));
         batch.bytes.clear();
         let _ = empty_batches.send(batch);
     }
-    writer.finish_record(read_monotonic_ns())
+    match manifest_writer {
+        Some(manifest_writer) => manifest_writer.finish_record(writer, read_monotonic_ns()),
+        None => writer.finish_record(read_monotonic_ns()),
+    }
 }

@@ -12,6 +12,7 @@ mod hang;
 mod launch;
 mod limits;
 mod log;
+mod manifest_writer;
 mod options;
 mod ownership;
 mod plan;
@@ -57,6 +58,7 @@ pub(crate) use self::config::{get_data_root, get_id_path, get_process_directory,
 pub use self::hang::Hang;
 use self::hang::{ObservedWork, detect_hang};
 pub use self::launch::Launch;
+use self::manifest_writer::ManifestWriter;
 pub use self::options::RuntimeOptions;
 pub use self::ownership::{adopt_directory, verify_directory};
 use self::plan::Plan;
@@ -149,6 +151,11 @@ impl Supervisor {
 
     /// Opens the record and starts all of the host's processes.
     pub fn start_processes(&mut self) -> anyhow::Result<()> {
+        self.start_recorded_processes(None)
+    }
+
+    /// Without `manifest_writer`, the caller writes the manifest.
+    fn start_recorded_processes(&mut self, manifest_writer: Option<ManifestWriter>) -> anyhow::Result<()> {
         let create_source = |(&id, child): (&ProcessId, &Child)| Source {
             aircraft: self.plan.list_recorded_aircraft(id),
             process: id.process,
@@ -158,7 +165,7 @@ impl Supervisor {
         let SupervisorConfig { fleet, host_index, directory, max_record_bytes, .. } = &self.plan.config;
         let aircraft_count = fleet.list_aircraft(*host_index).len() as u32;
         let writer = RecordWriter::open_directory(directory, aircraft_count, *max_record_bytes)?;
-        self.collector = Some(Collector::start_threads(sources, writer, fleet.aircraft_count)?);
+        self.collector = Some(Collector::start_threads(sources, writer, manifest_writer, fleet.aircraft_count)?);
         self.promoter = Promoter::start_threads(self.iter_scheduled_aircraft())?;
         self.spawn_processes(&self.iter_processes().collect::<Vec<_>>())
     }

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use gerrow_record::RecordWriter;
+use gerrow_record::{RecordError, RecordWriter};
 
 use super::collector::Source;
 use super::log::log_warning;
@@ -22,10 +22,11 @@ impl RecordMonitor {
         Self { sources, was_failing: false, start: Some(Instant::now()) }
     }
 
-    pub fn observe_writer(&mut self, writer: &RecordWriter) {
+    pub fn observe_writer(&mut self, writer: &RecordWriter, manifest_error: Option<&RecordError>) {
         let mut first_error = None;
         for source in &self.sources {
-            let error = source.aircraft.iter().find_map(|&aircraft| writer.get_write_error(aircraft));
+            let error = manifest_error
+                .or_else(|| source.aircraft.iter().find_map(|&aircraft| writer.get_write_error(aircraft)));
             source.ring.set_record_failing(error.is_some());
             first_error = first_error.or(error);
         }

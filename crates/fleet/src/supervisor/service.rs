@@ -18,6 +18,7 @@ use signal_hook::iterator::Signals;
 use signal_hook::low_level::signal_name;
 
 use super::log::{log_status, log_warning};
+use super::manifest_writer::ManifestWriter;
 use super::ownership::claim_directory;
 use super::relocation::admit_host;
 use super::resolver::start_resolver;
@@ -56,26 +57,9 @@ pub fn run_service(config: SupervisorConfig) -> anyhow::Result<()> {
         return Ok(());
     }
     supervisor.describe_host(&mut manifest);
-    let log_error = |error| log_warning(format_args!("warning: {error}"));
-    let may_write_manifest = manifest
-        .start_record(&directory)
-        .map(|notices| notices.iter().for_each(log_warning))
-        .map_err(log_error)
-        .is_ok();
-    let write_manifest = |manifest: &Manifest| {
-        // Otherwise the manifest on disk is that of an earlier record, which could not be moved.
-        if may_write_manifest {
-            manifest.write_file(&directory).unwrap_or_else(log_error);
-        }
-    };
-    supervisor.start_processes()?;
-    let result = thread::scope(|scope| {
-        // A slow or full disk must not delay a restart.
-        scope.spawn(|| write_manifest(&manifest));
-        supervise_processes(&mut supervisor, start, &address_updates, signals)
-    });
-    manifest.dropped_block_count = Some(supervisor.finish_record()?);
-    write_manifest(&manifest);
+    supervisor.start_recorded_processes(Some(ManifestWriter::new(manifest, directory)))?;
+    let result = supervise_processes(&mut supervisor, start, &address_updates, signals);
+    supervisor.finish_record()?;
     result
 }
 
