@@ -7,10 +7,7 @@ ascends with `position`, and run `gerrow check`. With --control nothing is kille
 
 Promise (REC-1): `check` judges P1 to P5 and exits with 1 for a violation, so with 0 if there is none.
 
-Cause: a new leader records the `submitted` events that its predecessor committed and did not record, in the order of
-each row's last change (crates/gateway/src/driver/leadership.rs, `list_unrecorded_changes`). The checker ranks
-commands by the order of those events and ignores their `position` (crates/checker/src/commands/mod.rs,
-`Event::Submitted`).
+Fixed: see journal/bug-098-false-violations-beside-gaps.md.
 """
 
 import itertools

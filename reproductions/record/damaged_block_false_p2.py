@@ -6,9 +6,7 @@ resubmitted.
 
 Promise: REC-2, "A damaged block costs one second of one aircraft", and a verdict is then `partly checked`.
 
-Cause: `find_unrecorded` (crates/checker/src/commands/outcomes.rs) looks for gaps before a command only if it has no
-submission. When the first submission and the acknowledgement are in the gap, the resubmission counts as the first,
-and has no outcome.
+Fixed: see journal/bug-098-false-violations-beside-gaps.md.
 """
 
 import re

@@ -6,8 +6,7 @@ With --control, the frame is 200 s after it. The record comes from `sim`, to sav
 
 Promise: REC-3; docs/record.md: it prints a frame's "faults and stalls, and why any channel was excluded".
 
-Cause: `explain_frame` (crates/checker/src/explain/mod.rs) reads only LOOKBACK_FRAMES = 15,000 frames before the
-frame, and says nothing about that limit.
+Fixed: see journal/bug-100-explain-omits-old-exclusion.md.
 """
 
 import json

@@ -7,10 +7,7 @@ stopped.
 
 Promise: REC-1 and REC-2. docs/record.md and `check --help`: what only a lost host recorded "counts as unchecked".
 
-Cause: with one lane's record left, no majority of the devices is visible, so the first inferred output is the first
-after the host's return. `judge_setpoints` (crates/checker/src/aircraft/judgment.rs) takes that output's frame as the
-setpoint's `device_frame`, and `judge_effect` (commands/timing.rs) compares it with the bound frame, although the
-frames between are unchecked.
+Fixed: see journal/bug-098-false-violations-beside-gaps.md.
 """
 
 import json

@@ -8,8 +8,7 @@ With --control, the disk is not filled. Needs root or user namespaces.
 
 Promise: REC-5 (the tools read a running fleet) and REC-6; the log says "the flight record is being written again".
 
-Cause: crates/fleet/src/supervisor/service.rs calls `write_manifest` once at the start and once at an orderly stop,
-and only logs a failure.
+Fixed: see journal/bug-096-record-without-manifest.md.
 """
 
 import signal

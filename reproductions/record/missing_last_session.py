@@ -6,8 +6,7 @@ With --control, the segment of the first run is removed instead.
 
 Promise: REC-1 (`check` exits with 1 for damage; "no block is corrupt or missing") and REC-2 (all four tools name gaps).
 
-Cause: `find_tail_gap` (crates/record/src/series.rs) takes any block with `is_last` for the end of the record. Only the
-next session's blocks name their predecessor, and the manifest does not name the last session.
+Fixed: see journal/bug-097-missing-last-run-is-no-gap.md.
 """
 
 import time

@@ -7,10 +7,7 @@ With --control, the clients stop 2 s before the kill.
 
 Promise: REC-1 and REC-2: what a gap hides is unchecked, and is no violation.
 
-Cause: a new leader records `submitted` and `acknowledged` again for the commands that it commits from the log's
-tail, at the time of that commit. The first `submitted` and the effect are in the tail of the record that the kill
-destroyed. `find_unrecorded` (crates/checker/src/commands/outcomes.rs) looks back for gaps only if a command has no
-submission, and ignores the acknowledged frame.
+Fixed: see journal/bug-098-false-violations-beside-gaps.md.
 """
 
 import contextlib

@@ -6,9 +6,7 @@ With --control, the second run also has 8 aircraft.
 
 Promise: REC-6, "`--max-record-mib` bounds a host's records".
 
-Cause: `RecordWriter::open_directory` (crates/record/src/writer.rs) divides the whole bound among the current aircraft,
-and `Series::start_session` counts an earlier record's segments only for those. The segments of the other aircraft in
-`earlier-records/` are never counted or deleted.
+Fixed: see journal/bug-099-size-bound-after-shrink.md.
 """
 
 import contextlib

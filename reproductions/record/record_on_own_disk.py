@@ -8,10 +8,7 @@ With --control, DIR/record is a plain directory. A start that is refused passes.
 
 Promise: REC-3, REC-5 and REC-6 (a record that is not written sets `record_failing`).
 
-Cause: `Manifest::start_record` can't rename a mount point to `earlier-records/`.
-crates/fleet/src/supervisor/service.rs:55 then only warns, writes no manifest, and appends the segments to the same
-directory: under no manifest (1), or under the earlier fleet's (2). After a change of law, that also gives a false
-violation of P1. A full disk, on which `earlier-records/N` can't be created, takes the same path.
+Fixed: see journal/bug-096-record-without-manifest.md.
 """
 
 import subprocess

@@ -7,9 +7,7 @@ kept.
 Promise: REC-1 and REC-2. An empty disk is a tolerated fault (FLT-1, FLT-2), and what a host did not record is
 `partly checked`.
 
-Cause: `find_gap_before` (crates/record/src/series.rs) marks no gap before a host's session 0, even if other hosts
-flew long before it. Only `gerrow run` writes a marker session for that (`mark_lost_history`,
-crates/testbed/src/runner/directory.rs); `gerrow host` does not.
+Fixed: see journal/bug-098-false-violations-beside-gaps.md.
 """
 
 import shutil

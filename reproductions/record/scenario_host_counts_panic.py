@@ -5,8 +5,7 @@ and `sim` one with `gateway_replicas = 0`. With --control, the impossible key is
 
 Promise: LIM-5 and REC-7; docs/scenarios.md: "an impossible value ... is an error that names it", with exit code 2.
 
-Cause: the placement is computed before these keys are validated: a remainder by zero at
-crates/fleet/src/placement.rs:48, and an index into an empty list at line 45.
+Fixed: see journal/bug-101-scenario-host-counts-panic.md.
 """
 
 from engineer_tools import IS_CONTROL, create_temporary_directory, run_tool
