@@ -1,4 +1,4 @@
-"""A release that three replicas have shown as `refused` executes on a retry after the journal's loss (known item 2).
+"""Checks that three replicas show no refusal that the loss of their disks would take back.
 
 Steps: the ground link is down. A release is submitted and cancelled, and its state becomes `refused`. All three
 replicas restart on empty disks, and the link returns. The client repeats the same ID and body. With `--control` the
@@ -6,7 +6,7 @@ link returns for 3 s before the disks are lost.
 
 Promise: API-2, "`refused` ... is final ... and never executes".
 
-Cause: `advance_rejection` shows an unsent command's refusal without the device's closure if `generation` is set.
+The steps name the failure that the script detects. Its cause and its fix are in journal/bug-030-refusal-forgotten.md.
 """
 
 import time

@@ -1,5 +1,4 @@
-"""A release that a single gateway has shown as `lost` executes on a retry, with both controllers' logs intact (known
-item 3).
+"""Checks that a single gateway shows no `lost` that no controller holds.
 
 Steps: both controllers are down. A release is submitted and cancelled, and gets a final state. The journal and the
 device then lose their disks, and everything restarts. The client repeats the same ID and body. With `--control` the
@@ -7,7 +6,7 @@ controllers run for 4 s before the disks are lost.
 
 Promise: API-2, "`refused` and `lost` never execute".
 
-Cause: `poll_copies` waits for no controller's copy if none is heard and the aircraft does not fly.
+The steps name the failure that the script detects. Its cause and its fix are in journal/bug-030-refusal-forgotten.md.
 """
 
 import signal

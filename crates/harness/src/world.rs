@@ -2,7 +2,6 @@
 //!
 //! Each process knows when it wakes next, so the next step is a minimum over 16 numbers, with no global queue.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{Hash, Hasher};
 use std::mem;
 use std::rc::Rc;
@@ -10,12 +9,10 @@ use std::sync::Arc;
 
 use gerrow_airframe::{DiscreteBackup, SimulatedAirframe, UnknownField};
 use gerrow_law::Law;
-use gerrow_law::driver::Mark;
 use gerrow_protocol::config::{BootId, Fingerprint, NodeConfig, Tuning};
 use gerrow_protocol::keys::KeyRing;
-use gerrow_protocol::message::ChainRecord;
-use gerrow_protocol::uplink::{ChainWrite, CommandRecord, Uplink};
-use gerrow_record::{CommandId, CommandState, Event, Frame, Process, ProcessSet, Role, TimedEvent, Topology};
+use gerrow_protocol::uplink::{CommandRecord, Uplink};
+use gerrow_record::{CommandId, Event, Frame, Process, ProcessSet, Role, TimedEvent, Topology};
 
 use crate::journal::Journal;
 use crate::{
@@ -257,29 +254,6 @@ impl<N: HarnessNode> World<N> {
                 self.record_event(Process::CLIENT, event, environment);
             }
         }
-    }
-
-    /// Returns how many of the journal's writes it takes to hold every refusal that no device's mark has reached. Those
-    /// rely on the journal alone. `all_records` accumulates the chains' records, including those that the journal loses.
-    pub fn count_irreplaceable_writes(&mut self, all_records: &mut BTreeMap<Mark, ChainRecord>) -> usize {
-        let (disk, airframe) = (&self.instances[Process::GATEWAY.get_index()].disk, self.devices.get_airframe());
-        let records = disk.iter_journal_writes(0..disk.count_writes()).filter_map(|write| write.record.as_ref());
-        all_records.extend(records.map(|record| (record.compute_mark(), record.clone())));
-        // A lower number is not enough: the refusal may be on a fork that the mark's record has not merged.
-        let mut reached: BTreeSet<_> =
-            Process::ACTUATORS.into_iter().filter_map(|actuator| airframe.get_mark(actuator)).collect();
-        for (mark, record) in all_records.iter().rev() {
-            if reached.contains(mark) {
-                reached.extend(&record.parents);
-            }
-        }
-        let is_irreplaceable = |write: &ChainWrite| {
-            let refusal =
-                write.command.as_ref().filter(|row| row.state == CommandState::Refused && row.signed.is_none());
-            refusal.and_then(|row| row.mark).is_some_and(|mark| !reached.contains(&mark))
-        };
-        let writes = disk.iter_journal_writes(0..disk.count_writes()).zip(1..);
-        writes.filter(|(write, _)| is_irreplaceable(write)).last().map_or(0, |(_, write_count)| write_count)
     }
 
     pub fn back_up_discrete_devices(&mut self) -> DiscreteBackup {

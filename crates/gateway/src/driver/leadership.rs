@@ -35,12 +35,13 @@ impl<N: UplinkNode> Driver<'_, N> {
         let is_replicated = self.effects.group.is_replicated();
         let view = self.reader.begin_read()?;
         let generation = is_replicated.then_some(get_epoch(term));
+        let envelope = Some((self.gateway.get_law().envelope, self.gateway.get_law().initial_setpoints));
         let report_progress = || watchdog::begin_work(read_monotonic_ns());
         let mut open_commands = view.read_open_commands(report_progress)?;
         for (link, aircraft) in self.links.iter().zip(self.gateway.get_aircraft_range()) {
             report_progress();
             let open = open_commands.remove(&aircraft).unwrap_or_default();
-            let summary = JournalSummary { open, generation, ..view.read_summary(aircraft)? };
+            let summary = JournalSummary { open, generation, envelope, ..view.read_summary(aircraft)? };
             let boot = BootId(getrandom::u64().map_err(anyhow::Error::msg)?.to_le_bytes());
             let inherited_gaps = (summary.chains.each_ref()).map(|chain| {
                 chain.state.missing.last().map(|mark| GapCause::RecordMissing { sequence: mark.sequence })

@@ -9,7 +9,7 @@ use gerrow_record::{Event, FRAME_NS, Note, Process, Role, Sequence};
 
 use super::log::CommandLog;
 use crate::context::Context;
-use crate::message::{Binding, ChainEntry, CommandDelivery, LogEntry, Message, Outcome, SignedCommand};
+use crate::message::{Binding, ChainEntry, CommandDelivery, LogEntry, MarkPage, Message, Outcome, SignedCommand};
 use crate::withdrawals::Withdrawals;
 use crate::{EXECUTION_WINDOW_FRAMES, MILLISECOND_NS};
 
@@ -53,7 +53,12 @@ impl CommandDispatcher {
                 self.log_entry(ChainEntry::Signed(entry), true, context)
             }
             (Role::Gateway, Message::Records(entries)) => {
-                (*entries).into_iter().for_each(|entry| self.log_entry(entry, false, context))
+                let rejections = entries.iter().filter(|entry| is_sealed_rejection(entry));
+                let marks: MarkPage = Box::new(rejections.map(|entry| entry.to_record().compute_mark()).collect());
+                (*entries).into_iter().for_each(|entry| self.log_entry(entry, false, context));
+                if !marks.is_empty() {
+                    context.send_message([Process::GATEWAY], &Message::RecordsHeld(marks));
+                }
             }
             (Role::DiscreteActuator, Message::InquiryReply { sequence, in_progress }) => {
                 let Some(open) = self.open.get_mut(&sequence).filter(|open| !open.is_window_over(context)) else {
@@ -168,6 +173,10 @@ impl BoundCommand {
         }
         compute_takeover_ns(context)
     }
+}
+
+fn is_sealed_rejection(entry: &ChainEntry) -> bool {
+    matches!(entry, ChainEntry::Sealed { record, outcome: None | Some(Outcome::Rejected { .. }), .. } if record.get_spec().is_some())
 }
 
 /// Returns the time by which a delivery, an fsync and the receipt normally complete.

@@ -100,4 +100,6 @@ pub enum Message {
     Denial(SignedCommand),
     /// Gateway to computer: the gateway has given these commands up, so they are neither bound nor delivered any more.
     Withdrawal(Vec<Sequence>),
+    /// Controller to gateway: its log holds these records of rejected commands, which the gateway has just sent.
+    RecordsHeld(MarkPage),
 }

@@ -44,6 +44,8 @@ pub struct Chain {
     pub first_mark_ns: Option<i64>,
     /// Whether this boot has found a record that the journal lacked.
     pub has_merged: bool,
+    /// For the surface, the next [`super::open_command::OpenCommand::setpoint_number`].
+    pub setpoint_count: u64,
     /// Whether it had no gap in the last poll.
     pub is_complete: bool,
     /// Whether the next poll gives up the missing records.

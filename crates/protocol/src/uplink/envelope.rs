@@ -1,24 +1,39 @@
 //! Keeps the altitude and the airspeed inside the law's envelope, whichever of the open commands execute.
 
 use gerrow_law::Setpoints;
-use gerrow_record::{CommandAction, RejectionCause};
+use gerrow_record::{CommandAction, CommandSpec, Process, RejectionCause};
 
 use super::open_command::OpenCommand;
 use super::{CommandRecord, Submission, Uplink};
+use crate::message::LaneReport;
 
 impl Uplink {
-    /// Checks an altitude against every airspeed with which it may be flown, and an airspeed against every altitude.
+    /// Checks a submission, unless the journal may be stale and no lane has reported the setpoints yet.
     pub(super) fn find_envelope_violation(&self, submission: &Submission) -> Option<RejectionCause> {
-        let ((envelope, initial), value) = submission.envelope.zip(submission.spec.value)?;
-        match submission.spec.action {
+        let has_report = self.monitor.select_lane_report(self.time.get_now_ns()).is_some_and(LaneReport::has_flown);
+        let is_known = has_report || self.find_gap(Process::SURFACES).is_none();
+        self.find_conflict(&submission.spec, self.queue.len()).filter(|_| is_known)
+    }
+
+    /// Checks the command at `index` again before its first signature, for which the lanes must have reported.
+    pub(super) fn find_late_envelope_violation(&self, index: usize) -> Option<RejectionCause> {
+        let record = &self.queue[index].record;
+        self.find_conflict(&record.spec, index).filter(|_| record.restores.is_none())
+    }
+
+    /// Checks an altitude against every airspeed with which it may be flown at `index` of the queue, and an airspeed
+    /// against every altitude.
+    fn find_conflict(&self, spec: &CommandSpec, index: usize) -> Option<RejectionCause> {
+        let ((envelope, initial), value) = self.envelope.zip(spec.value)?;
+        match spec.action {
             CommandAction::SetAirspeed => {
-                let altitudes_m = self.iter_possible_values(CommandAction::SetAltitude, initial);
+                let altitudes_m = self.iter_possible_values(CommandAction::SetAltitude, initial, index);
                 let min_m_s = envelope.compute_min_airspeed_m_s(altitudes_m.reduce(f32::max)?);
                 let max_m_s = envelope.max.airspeed_m_s as u16;
                 (value < min_m_s).then_some(RejectionCause::AirspeedTooLow { min_m_s: min_m_s.ceil() as u16, max_m_s })
             }
             CommandAction::SetAltitude => {
-                let airspeeds_m_s = self.iter_possible_values(CommandAction::SetAirspeed, initial);
+                let airspeeds_m_s = self.iter_possible_values(CommandAction::SetAirspeed, initial, index);
                 let max_m = envelope.compute_max_altitude_m(airspeeds_m_s.reduce(f32::min)?);
                 let min_m = envelope.min.altitude_m.ceil() as u16;
                 (value > max_m).then_some(RejectionCause::AltitudeTooHigh { min_m, max_m: max_m as u16 })
@@ -27,8 +42,13 @@ impl Uplink {
         }
     }
 
-    /// Returns the setpoint of `action`, and the value of each command that may still replace it.
-    fn iter_possible_values(&self, action: CommandAction, initial: Setpoints) -> impl Iterator<Item = f32> {
+    /// Returns the setpoint of `action`, and the value of each command before `end_index` that may still replace it.
+    fn iter_possible_values(
+        &self,
+        action: CommandAction,
+        initial: Setpoints,
+        end_index: usize,
+    ) -> impl Iterator<Item = f32> {
         let get_value = |setpoints: Setpoints| match action {
             CommandAction::SetAltitude => setpoints.altitude_m,
             _ => setpoints.airspeed_m_s,
@@ -49,7 +69,7 @@ impl Uplink {
                 && !open.record.state.is_final()
                 && (!open.is_rejected() || open.get_sent().is_some())
         };
-        let open_commands = self.queue.iter().chain(self.unresolved.commands.values()).filter(may_execute);
+        let open_commands = self.queue.range(..end_index).chain(self.unresolved.commands.values()).filter(may_execute);
         let displaced = action.get_setpoint_index().and_then(|index| self.setpoints.find_displaced(index));
         let records = open_commands.map(|open| &open.record).chain(displaced);
         records.filter_map(|record| record.spec.value).chain([current.unwrap_or(get_value(initial))])

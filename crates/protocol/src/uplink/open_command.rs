@@ -50,6 +50,12 @@ pub struct OpenCommand {
     pub closure_sequence: Option<Sequence>,
     /// When its device was first seen to have closed the chain that far.
     pub closed_ns: Option<i64>,
+    /// The controllers that have confirmed its rejection.
+    pub copy_holders: ProcessSet,
+    /// For a signed setpoint, how many this boot had signed or inherited before it.
+    pub setpoint_number: Option<u64>,
+    /// Whether its actuator has sent a receipt since the latest version.
+    pub has_answer: bool,
     /// The record that this boot has signed for it.
     pub chain_record: Option<ChainRecord>,
     pub backoff: Backoff,
@@ -84,6 +90,9 @@ impl OpenCommand {
             denied_sequences: Default::default(),
             closure_sequence: None,
             closed_ns: None,
+            copy_holders: ProcessSet::default(),
+            setpoint_number: None,
+            has_answer: false,
             chain_record: None,
             backoff: Backoff::default(),
             bindings: Default::default(),
@@ -121,6 +130,27 @@ impl OpenCommand {
     /// Returns whether its actuator has shown that it can't execute any more.
     pub fn has_receipt(&self) -> bool {
         self.record.state.is_final() || self.remaining_inquiries.is_some() || self.is_closed && self.is_rejected()
+    }
+
+    /// Returns whether the controllers must confirm its rejection now. A refusal's record says all, and a signed command's
+    /// outcome is known once its device has closed it. A record that came from a controller needs no copy.
+    pub fn awaits_copies(&self) -> bool {
+        let is_known = match self.record.signed {
+            None => self.record.mark.is_some(),
+            Some(_) => self.closed_ns.is_some() && self.find_chain_record().is_some(),
+        };
+        is_known && !self.is_imported
+    }
+
+    /// Reports that it can't execute, while its final state waits for a controller's copy.
+    pub fn report_closure(&mut self, cause: RejectionCause) {
+        let state = if self.record.first_bound_frame.is_some() { "lost" } else { "refused" };
+        let prefix = if self.record.signed.is_some() { "not executed" } else { "not sent" };
+        let reason = format!(
+            "{prefix}: {cause}; its device has closed it, and it will be {state} once a controller has stored that"
+        );
+        self.record.bound_frame = None;
+        self.set_state(CommandState::Unknown, Some(reason));
     }
 
     pub fn needs_inquiry(&self) -> bool {
@@ -274,6 +304,10 @@ impl OpenCommand {
         let timeout_ns = expiry_ns.into_iter().fold(self.deadline_ns, i64::max) + proof_timeout_ns;
         if now_ns < timeout_ns {
             return Some(timeout_ns);
+        }
+        if self.closed_ns.is_some() {
+            self.report_closure(cause);
+            return None;
         }
         let reason = match self.get_sent() {
             Some(_) => {

@@ -135,7 +135,7 @@ impl StoredRecord {
 }
 
 /// What a starting gateway, or a new leader, reads from its journal for one aircraft.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct JournalSummary {
     /// The rows whose state is not final, in the order of acceptance.
     pub open: Vec<CommandRecord>,
@@ -149,6 +149,8 @@ pub struct JournalSummary {
     /// Replicas only: a number that stays the same as long as each leader is proven to have all that its predecessors
     /// committed, and then increases.
     pub generation: Option<u64>,
+    /// See [`Submission::envelope`]. An inherited command is checked with this.
+    pub envelope: Option<(Envelope, Setpoints)>,
     /// The Unix time at which the summary is passed to the state machine.
     pub now_unix_ms: u64,
 }

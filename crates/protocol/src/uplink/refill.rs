@@ -1,22 +1,24 @@
 //! Copies the chains to both controllers, so that they outlive the gateway's disk.
 //!
 //! A record is sent when it is signed, and a head again when a controller's heartbeat shows another. From there the
-//! controller asks for whatever it lacks.
+//! controller asks for whatever it lacks. A rejection is sent until it is confirmed: a head's number proves nothing about
+//! the records below it.
 
-use gerrow_record::{FRAME_NS, Process, Sequence};
+use gerrow_law::driver::Mark;
+use gerrow_record::{Process, Sequence};
 
 use super::chain::Chain;
 use super::open_command::OpenCommand;
 use super::{FindRecord, Uplink, send_message};
 use crate::MILLISECOND_NS;
-use crate::message::{ChainEntry, ChainRecord, Message, Outcome, RecordRequest, RoleReport, get_chain_index};
+use crate::message::{ChainEntry, ChainRecord, Message, Outcome, RecordRequest, RoleReport};
 use crate::node::{Outbox, TrafficClass};
 
 /// Bounds the time that a lying controller can take from the gateway's other aircraft.
 const MAX_REQUESTS_PER_WINDOW: u8 = 6;
 const WINDOW_NS: i64 = 200 * MILLISECOND_NS;
 /// How long after its closure a rejection that one controller holds waits for the other, which may be lying.
-const SECOND_COPY_TIMEOUT_NS: i64 = 300 * MILLISECOND_NS;
+pub const SECOND_COPY_TIMEOUT_NS: i64 = 300 * MILLISECOND_NS;
 
 #[derive(Clone, Debug, Default)]
 pub struct Refills {
@@ -28,9 +30,6 @@ pub struct Refills {
     request_counts: [(i64, u8); 2],
     /// For each controller, what its log must reach before it counts as a copy of the journal.
     pub catch_ups: [Option<CatchUp>; 2],
-    /// Whether the current poll asks the controllers for a heartbeat, and when the next one may.
-    is_probe_due: bool,
-    next_probe_ns: i64,
 }
 
 #[derive(Clone, Debug)]
@@ -56,7 +55,7 @@ impl Uplink {
     pub(super) fn compare_heads(&mut self, controller: usize, has_returned: bool, now_ns: i64) {
         let report = self.monitor.get_heartbeat(Process::CONTROLLERS[controller]).map(|heartbeat| &heartbeat.report);
         let Some(&RoleReport::Controller { head_sequences, lacks_parents, .. }) = report else { return };
-        // A rejection may be waiting for these heads.
+        // A rejection may be waiting for this controller.
         Process::ACTUATORS.into_iter().for_each(|actuator| self.wake_unresolved(actuator));
         let catch_up = &mut self.refills.catch_ups[controller];
         if has_returned {
@@ -75,26 +74,44 @@ impl Uplink {
         }
     }
 
-    /// P2: a single journal can be lost together with the device. Returns when to ask again, unless the running controllers
-    /// hold the chain of the rejected command `open` through `sequence`. If none is heard, one runs while the aircraft flies.
-    pub(super) fn poll_copies(&mut self, open: &OpenCommand, sequence: Sequence) -> Option<i64> {
-        let (now_ns, index) = (self.time.get_now_ns(), get_chain_index(open.get_actuator()));
-        let has_copy = |controller: Process| {
-            let report = self.monitor.get_heartbeat(controller).map(|heartbeat| &heartbeat.report);
-            matches!(report, Some(RoleReport::Controller { head_sequences, .. }) if head_sequences[index] >= sequence)
+    pub(super) fn handle_held_records(&mut self, controller: Process, marks: &[Mark]) {
+        let is_held = |open: &&OpenCommand| {
+            open.awaits_copies()
+                && !open.copy_holders.has_any(controller)
+                && open.record.mark.is_some_and(|mark| marks.contains(&mark))
         };
-        let mut running = Process::CONTROLLERS.into_iter().filter(|&process| self.monitor.is_running(process, now_ns));
-        let is_flying = self.monitor.select_lane_report(now_ns).is_some_and(|report| !report.safe_state);
-        let is_overdue = open.closed_ns.is_some_and(|closed_ns| now_ns >= closed_ns + SECOND_COPY_TIMEOUT_NS);
-        let has_any_copy = running.clone().any(has_copy);
-        if running.all(has_copy) && (has_any_copy || !is_flying) || has_any_copy && is_overdue {
-            return None;
+        let ids = Vec::from_iter(self.unresolved.commands.values().filter(is_held).map(|open| open.get_id().clone()));
+        for id in ids {
+            self.find_open(&id).map(|open| open.copy_holders.insert_process(controller));
         }
-        if now_ns >= self.refills.next_probe_ns {
-            self.refills.is_probe_due = true;
-            self.refills.next_probe_ns = now_ns + (now_ns - open.deadline_ns).clamp(FRAME_NS, SECOND_COPY_TIMEOUT_NS);
+    }
+
+    /// Returns whether a running controller has not confirmed the rejection of `open`.
+    pub(super) fn needs_copy(&self, open: &OpenCommand) -> bool {
+        let lacks_copy =
+            |process| self.monitor.is_running(process, self.time.get_now_ns()) && !open.copy_holders.has_any(process);
+        open.awaits_copies() && Process::CONTROLLERS.into_iter().any(lacks_copy)
+    }
+
+    /// P2: the journal can be lost together with the device. Returns whether the rejection of `open`, which its device has
+    /// closed, is in the running controllers' logs, and at least in one.
+    pub(super) fn has_enough_copies(&self, open: &OpenCommand) -> bool {
+        let is_overdue =
+            open.closed_ns.is_some_and(|closed_ns| self.time.get_now_ns() >= closed_ns + SECOND_COPY_TIMEOUT_NS);
+        !open.awaits_copies() || open.copy_holders.count_members() > 0 && (is_overdue || !self.needs_copy(open))
+    }
+
+    /// Has this poll, or the next look-up in the journal, send both controllers the rejection of `open`.
+    pub(super) fn send_copy(&mut self, open: &OpenCommand) {
+        if let Some(record) = open.find_chain_record() {
+            let cause = open.record.rejection_cause.filter(|_| open.closed_ns.is_some());
+            let outcome = cause.map(|cause| Outcome::Rejected { cause, bound_frame: open.record.first_bound_frame });
+            self.push_sealed_record(record, outcome);
+        } else if let Some(request) =
+            RecordRequest::from_marks(&open.record.mark.into_iter().collect(), &mut None, false)
+        {
+            self.refills.requests.extend([0, 1].map(|controller| (controller, request.clone())));
         }
-        Some(self.refills.next_probe_ns)
     }
 
     pub(super) fn answer_refills<E>(&mut self, outbox: &mut Outbox, find_record: FindRecord<E>) -> Result<(), E> {
@@ -119,15 +136,13 @@ impl Uplink {
     /// A mark may soon name a refusal or a merge, and no binding brings those to the controllers, so they are sent twice.
     pub(super) fn send_new_entries(&mut self, outbox: &mut Outbox) {
         let entries = std::mem::take(&mut self.refills.new_entries);
-        let copy_count = if entries.iter().all(|entry| entry.get_signed().is_some()) { 1 } else { 2 };
+        // A rejection waits for the confirmation of a standby, which nothing else may wake.
+        let (copy_count, class) = match entries.iter().all(|entry| entry.get_signed().is_some()) {
+            true => (1, TrafficClass::Background),
+            false => (2, TrafficClass::Prompt),
+        };
         for page in (0..copy_count).flat_map(|_| Message::iter_record_pages(&entries)) {
-            self.codec.send_message(0, Process::CONTROLLERS, TrafficClass::Background, &page, outbox);
-        }
-        if std::mem::take(&mut self.refills.is_probe_due) {
-            for controller in Process::CONTROLLERS {
-                let Some(heartbeat) = self.monitor.get_heartbeat(controller) else { continue };
-                self.send_request(controller, &Message::Challenge { nonce: heartbeat.nonce }, outbox);
-            }
+            self.codec.send_message(0, Process::CONTROLLERS, class, &page, outbox);
         }
     }
 }

@@ -148,8 +148,7 @@ fn p2_slow_controller_is_awaited_for_a_refusal_that_the_proven_mark_has_not_reac
     [CHANNEL_A, CHANNEL_B].into_iter().for_each(|channel| aircraft.pause_process(channel, 3000 * MILLISECOND_NS));
     aircraft.run_frames(50);
     aircraft.release_cargo("cargo");
-    aircraft.wait_for_state("cargo", CommandState::Refused, 60);
-    aircraft.run_frames(100);
+    aircraft.wait_for_state("cargo", CommandState::Unknown, 160);
     aircraft.clear_filters();
     aircraft.rewrite_packets(|packet| {
         packet.delay_ns +=
@@ -278,7 +277,7 @@ fn p2_controller_gets_the_record_and_the_outcome_that_it_missed() {
 
 #[test]
 fn p2_refusal_is_not_final_while_only_one_disk_has_it() {
-    for (is_replicated, expected) in [(false, CommandState::Unknown), (true, CommandState::Refused)] {
+    for is_replicated in [false, true] {
         let mut aircraft = Aircraft::new_stopped();
         aircraft.world.journal_generation = is_replicated.then_some(0);
         aircraft.start_all();
@@ -286,7 +285,7 @@ fn p2_refusal_is_not_final_while_only_one_disk_has_it() {
         aircraft.run_frames(50);
         aircraft.submit_command("cargo", CommandAction::ReleaseCargo, None, 500);
         aircraft.run_frames(150);
-        assert_eq!(aircraft.history.get_state("cargo"), Some(expected));
+        assert_eq!(aircraft.history.get_state("cargo"), Some(CommandState::Unknown));
         aircraft.restart_process(Process::GATEWAY, Disk::Keep);
         aircraft.clear_filters();
         aircraft.run_frames(160);

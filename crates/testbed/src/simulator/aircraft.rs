@@ -1,14 +1,12 @@
 //! One simulated aircraft: its event loop, and the faults that stop its processes.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use gerrow_airframe::DiscreteBackup;
 use gerrow_fleet::ProcessId;
-use gerrow_law::driver::Mark;
 use gerrow_protocol::decode_stored_entry;
 use gerrow_protocol::keys::derive_key_rings;
-use gerrow_protocol::message::ChainRecord;
 use gerrow_protocol::node::Action;
 use gerrow_record::{Event, FRAME_NS, FaultPhase, GapCause, Process, ProcessSet, Role, Sequence, TimedEvent};
 use rand::seq::IndexedRandom;
@@ -54,8 +52,6 @@ pub(super) struct SimulatedAircraft<'a> {
     released_write_count: usize,
     /// The records whose copies to the controllers had not left the gateway when it was killed.
     unsent_sequences: BTreeSet<Sequence>,
-    /// Every record that the journal held at a restart.
-    chain_records: BTreeMap<Mark, ChainRecord>,
     /// The time that the clocks of the computers and lanes have missed while suspended, because they stepped back.
     pub hidden_ns: i64,
     /// The processes that are about to be stopped, as soon as one of them is between two actions.
@@ -124,7 +120,6 @@ impl<'a> SimulatedAircraft<'a> {
             relies_on_devices: simulation.may_lose_journal_and_logs(aircraft),
             released_write_count: 0,
             unsent_sequences: BTreeSet::new(),
-            chain_records: BTreeMap::new(),
             hidden_ns: 0,
             pending_stops: ProcessSet::default(),
             running_process: Process::RUNNER,
@@ -341,9 +336,6 @@ impl<'a> SimulatedAircraft<'a> {
 
     pub fn restart_process(&mut self, process: Process, restart_disk: RestartDisk) {
         let restart_disk = if process == Process::GATEWAY { self.restart_replicas(restart_disk) } else { restart_disk };
-        let is_replicated = process == Process::GATEWAY && self.world.journal_generation.is_some();
-        let min_write_count =
-            if is_replicated { self.world.count_irreplaceable_writes(&mut self.chain_records) } else { 0 };
         self.restart_discrete_devices(process, restart_disk);
         let (now_ns, instance) = (self.world.get_now_ns(), self.world.get_instance_mut(process));
         let (disk, random) = (&mut instance.disk, &mut self.environment.random);
@@ -352,7 +344,7 @@ impl<'a> SimulatedAircraft<'a> {
             RestartDisk::Stale => {
                 // Log-uniform, since a copy that lacks only the last few writes is the hardest to tell from a good one.
                 let lost_count = libm::pow(disk.count_writes() as f64 + 1.0, random.random()) as usize;
-                disk.keep_prefix(disk.count_writes().saturating_sub(lost_count).max(min_write_count));
+                disk.keep_prefix(disk.count_writes().saturating_sub(lost_count));
             }
             RestartDisk::Damaged if process != Process::GATEWAY => {
                 let mut entries = disk.read_entries();
@@ -360,7 +352,7 @@ impl<'a> SimulatedAircraft<'a> {
                 disk.replace_entries(entries);
             }
             // A gateway sets a damaged journal aside.
-            RestartDisk::Damaged | RestartDisk::Empty => disk.keep_prefix(min_write_count),
+            RestartDisk::Damaged | RestartDisk::Empty => disk.keep_prefix(0),
         }
         instance.deadline_ns = Some(now_ns + random.random_range(START_TIME_NS));
     }

@@ -179,6 +179,11 @@ impl TestGateway {
                 },
                 (Message::RecordRequest(_), .., Some(log)) => Message::Records(Box::new(log.iter().cloned().collect())),
                 (Message::Inquiry { command, .. }, .., Some(_)) if command.is_probe() => Message::Denial(command),
+                (Message::Records(entries), .., Some(_)) => {
+                    let marks = entries.iter().map(|entry| entry.to_record().compute_mark()).collect();
+                    self.sent.push((process, Message::Records(entries)));
+                    Message::RecordsHeld(Box::new(marks))
+                }
                 (message, ..) => return self.sent.push((process, message)),
             };
         self.receive_message(process, &reply);

@@ -80,11 +80,9 @@ fn cancelled_setpoint_is_unknown_only_2_s_after_its_expiry() {
 }
 
 #[test]
-fn single_gateway_shows_a_refusal_once_the_mark_names_it_and_replicas_at_once() {
-    for (journal, expected) in [
-        (JournalSummary::default(), CommandState::Unknown),
-        (complete_journal(Default::default()), CommandState::Refused),
-    ] {
+fn refusal_is_shown_once_the_mark_names_it() {
+    let expected = CommandState::Unknown;
+    for journal in [JournalSummary::default(), complete_journal(Default::default())] {
         let mut gateway = TestGateway::new(journal);
         gateway.run_frames(100);
         let first_mark = gateway.marks.remove(&Process::CARGO).unwrap();
@@ -158,4 +156,36 @@ fn controllers_are_still_asked_long_after_the_actuator_has_lost_the_outcome() {
     let is_inquiry =
         |sent: &&_| matches!(sent, (process, Message::Inquiry { .. }) if *process == Process::CONTROLLERS[0]);
     assert_eq!(gateway.sent.iter().filter(is_inquiry).count(), 5);
+}
+
+/// The controllers' heartbeats name every head, as they do when a later record has arrived and this one has not.
+#[test]
+fn rejection_is_final_only_once_a_controller_has_confirmed_its_own_record() {
+    for (is_signed, are_controllers_heard) in [(false, true), (true, true), (false, false), (true, false)] {
+        let mut gateway = TestGateway::with_complete_journal();
+        let heartbeats = gateway.heartbeats.clone();
+        gateway.logs.clear();
+        gateway.heartbeats.retain(|process, _| are_controllers_heard || !Process::CONTROLLERS.contains(process));
+        gateway.update_lanes(|_, report| report.safe_state = !are_controllers_heard);
+        gateway.run_frames(100);
+        let ttl_ms = if is_signed { DEFAULT_TTL_MS } else { 0 };
+        gateway.submit_command(Submission { ttl_ms, ..gateway.create_submission("cargo", ReleaseCargo) });
+        gateway.uplink.cancel_command(&"cargo".parse().unwrap());
+        gateway.poll_uplink();
+        if let Some(command) = gateway.get_signed("cargo") {
+            gateway.receive_message(Process::CARGO, &Message::Entry(create_entry(command, Some(Outcome::Closed))));
+        }
+        let frame_count =
+            gateway.wait_until(|gateway| gateway.journal["cargo"].state == CommandState::Unknown).unwrap();
+        assert_eq!(frame_count < 5, !are_controllers_heard, "{frame_count} frames");
+        gateway.run_frames(200);
+        assert!(gateway.journal["cargo"].reason.as_ref().unwrap().contains("its device has closed it"));
+
+        gateway
+            .heartbeats
+            .entry(Process::CONTROLLERS[1])
+            .or_insert(Heartbeat { counter: 1000, ..heartbeats[&Process::CONTROLLERS[1]].clone() });
+        gateway.logs.insert(Process::CONTROLLERS[1], Vec::new());
+        assert!(gateway.wait_until(|gateway| gateway.journal["cargo"].state == CommandState::Refused).is_some());
+    }
 }

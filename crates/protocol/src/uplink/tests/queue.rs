@@ -229,3 +229,22 @@ fn setpoints_on_which_the_law_fails_hold_up_a_fuel_cut_for_2_s_in_total() {
     });
     assert!(frame_count <= 100, "{frame_count} frames");
 }
+
+#[test]
+fn setpoint_is_not_signed_while_it_could_evict_an_outcome_that_the_gateway_lacks() {
+    let mut gateway = TestGateway::with_complete_journal();
+    for index in 0..MAX_OPEN_COMMANDS {
+        gateway
+            .submit_command(Submission { ttl_ms: 100, ..gateway.create_submission(&index.to_string(), SetAltitude) });
+    }
+    gateway.wait_until(|gateway| gateway.uplink.queue.is_empty()).unwrap();
+    ["first", "second"].into_iter().for_each(|id| gateway.submit_action(id, SetAltitude));
+    gateway.run_frames(100);
+    assert_eq!(gateway.get_signed("first"), None);
+    let closure = create_entry(gateway.get_signed("0").unwrap(), Some(Outcome::Closed));
+    gateway.receive_message(Process::SURFACES, &Message::Entry(closure));
+    gateway.submit_action("cut", CutFuelValve);
+    assert!(gateway.get_signed("first").is_some());
+    assert_eq!(gateway.wait_for_rejection("second"), Some((50, RejectionCause::Overtaken)));
+    assert!(gateway.get_signed("cut").is_some());
+}

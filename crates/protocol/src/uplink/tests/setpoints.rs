@@ -196,3 +196,25 @@ fn unknown_setpoint_limits_the_other_only_until_a_later_one_has_executed() {
         assert_eq!(gateway.journal["climb"].rejection_cause.is_some(), is_refused);
     }
 }
+
+#[test]
+fn setpoint_that_precedes_the_first_report_is_checked_against_the_reported_setpoints() {
+    let envelope = Envelope { min_airspeed_m_s_per_m: 0.125, ..Envelope::WIDEST };
+    let too_high = RejectionCause::AltitudeTooHigh { min_m: 0, max_m: 80 };
+    for (initial_m_s, flown_m_s, expected) in [(200.0, 40.0, Some(too_high)), (40.0, 200.0, None)] {
+        let initial = Setpoints { altitude_m: 80.0, heading_deg: 0.0, airspeed_m_s: initial_m_s };
+        let mut gateway = TestGateway::new(JournalSummary::default());
+        let heartbeats = std::mem::take(&mut gateway.heartbeats);
+        gateway.run_frames(150);
+        let submission = gateway.create_submission("climb", SetAltitude);
+        gateway.submit_command(Submission { is_new_id: true, envelope: Some((envelope, initial)), ..submission });
+        gateway.heartbeats = heartbeats;
+        gateway.update_lanes(|_, report| {
+            let summary = report.summary.as_mut().unwrap();
+            (summary.setpoints.airspeed_m_s, summary.history.sequences[2]) = (flown_m_s, Sequence(5));
+        });
+        gateway.run_frames(150);
+        assert_eq!(gateway.journal["climb"].rejection_cause, expected);
+        assert_eq!(gateway.get_signed("climb").is_some(), expected.is_none());
+    }
+}

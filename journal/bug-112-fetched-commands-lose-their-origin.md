@@ -1,0 +1,17 @@
+# Fetched commands lost their operator and times
+
+**Found by** a model that read the journal and the manual's limits.
+
+**How it showed.** After the loss of the journal, a command that came back from the controllers had no `operator` or `ttl_ms`, and the times of the fetch.
+
+**Cause.** Its record held only the ID, the action and the value.
+
+**Fix.** The record has the command's [origin](bug-024-issue-time-forgotten.md). A fetched row gets its operator, its `ttl_ms`, the command that it restores and the time of its
+acceptance, by which the history filters. A retry with another `ttl_ms` gets 409, as it does with the journal kept.
+
+**What stays.** The journal assigns `position` after the record is signed, and the later stages and `cancelled_by` come later still, so those are not in it. Commands of earlier
+releases have no origin. This entry does not cover the bug's other parts: a diverged journal's events, the upgrade to three lanes, and foreign files.
+
+**Test.** `fetched_setpoint_keeps_its_operator_and_times_and_supersedes_an_older_one`.
+
+**Cost.** See the origin.
