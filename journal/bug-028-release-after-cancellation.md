@@ -7,10 +7,12 @@ the link from the gateway to the actuator cut (`release_after_cancellation`).
 
 **Cause.** Only the actuator was told, and for an inherited command only after the wait. The channels went on binding the signed version until its expiry.
 
-**Fix.** The gateway sends a *withdrawal* of each command that it has given up to the channels and the controllers, at once and until the command has expired. They then
+**Fix.** The gateway sends a *withdrawal* of each non-repeatable command that it has given up to the channels and the controllers, at once and until the command has expired. They then
 neither bind nor deliver it. Any two channels, both controllers or the actuator are enough, and whatever can't be reached can't be told. A withdrawal names the sequence
-number, so it also covers versions that a forgotten boot signed. An inherited discrete command is closed at once too; the proof still needs the later probe. A cancelled
-setpoint is stopped in the same way, where it could execute for 1.7 s.
+number, so it also covers versions that a forgotten boot signed. An inherited discrete command is closed at once too; the proof still needs the later probe.
+
+**Failed attempt.** Cancelled setpoints were withdrawn too. Seed 3396 of 5,000 then lost a fuel cut with a time to live of 1.4 s: only a setpoint's execution or expiry releases a
+non-repeatable successor, and the withdrawal had removed the first. A sent setpoint can therefore still execute after its cancellation, as the API says.
 
 A withdrawal is not sent for a version that is closed only because its actuator restarted, since that command is signed again under the same number.
 

@@ -42,7 +42,8 @@ def test_cancelled_command_never_executes(fleet, page):
     with fleet.pause_processes(0, "controller:0", "controller:1"):
         fleet.send_request("aircraft/0/commands", {"id": "a/b?c#%", "action": "release-cargo", "ttl_ms": 120_000})
         page.get_by_role("button", name="Cancel").click()
-        expect(page.locator("tbody .badge")).to_have_text("cancelled")
+        expect(page.locator("tbody tr")).to_contain_text("its device has closed it")
+    expect(page.locator("tbody .badge")).to_have_text("cancelled")
     expect(page.locator("tbody tr")).to_contain_text("Cancelled by loopback before it executed")
     fleet.wait_until_flying()
     assert fleet.list_executed_ids("actuator:cargo") == []
@@ -105,7 +106,8 @@ def test_cancellation_is_repeated_until_the_gateway_replies(fleet, page):
             page.get_by_role("button", name="Cancel").click()
             expect(page.locator(".history > .alert")).to_contain_text("no reply from the gateway. Retrying.")
             time.sleep(1)
-        expect(page.locator("tbody .badge")).to_have_text("cancelled")
+        expect(page.locator("tbody tr")).to_contain_text("its device has closed it")
+    expect(page.locator("tbody .badge")).to_have_text("cancelled")
     expect(page.locator(".history > .alert")).to_be_hidden()
     fleet.wait_until_flying()
     assert fleet.list_executed_ids("actuator:cargo") == []

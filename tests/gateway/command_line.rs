@@ -68,9 +68,14 @@ fn exit_codes_tell_outcomes_from_bad_input() {
         );
     }
 
-    let _pause = fleet.pause_processes(0, &Process::CONTROLLERS);
+    let pause = fleet.pause_processes(0, &Process::CONTROLLERS);
     let arguments = ["uplink", "0", "set-heading", "5", "--id", "a"];
     assert_eq!(fleet.run_client(&[&arguments[..], &["--timeout-ms", "100"]].concat()).status.code(), Some(3));
+    // The outcome is final only once a controller has stored it.
+    assert_eq!(fleet.run_client(&["cancel", "a"]).status.code(), Some(3));
+    drop(pause);
+    let get_state = || fleet.client.get_command(&"a".parse().unwrap(), std::time::Duration::ZERO).unwrap().state;
+    crate::wait::wait_until("the final state", || get_state().is_final().then_some(()));
     assert_eq!(fleet.run_client(&["cancel", "a"]).status.code(), Some(0));
     assert_eq!(fleet.run_client(&arguments).status.code(), Some(1));
 }

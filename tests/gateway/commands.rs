@@ -109,8 +109,10 @@ fn cancellation_stops_only_a_command_that_has_not_executed() {
     let request = create_request("cancelled", "cut-fuel-valve", None);
     let id = fleet.client.submit_command(0, &request, Duration::ZERO).unwrap().id;
     assert_eq!(fleet.client.cancel_command(&id).unwrap().cancelled_by.as_deref(), Some("loopback"));
-    assert_eq!(fleet.client.get_command(&id, TIMEOUT).unwrap().reason.as_deref(), Some("cancelled"));
+    let get_reason = || fleet.client.get_command(&id, TIMEOUT).unwrap().reason.unwrap_or_default();
+    wait_until("the closure", || get_reason().starts_with("not executed: cancelled").then_some(()));
     drop(pause);
+    wait_until("the final state", || (get_reason() == "cancelled").then_some(()));
     fleet.wait_until_flying();
     assert_eq!(fleet.run_uplink(0, "later", "set-heading", Some(20.0)).state, CommandState::Executed);
     assert_eq!(fleet.check_record()["commands"]["executed"], 2);

@@ -146,11 +146,11 @@ impl OpenCommand {
     pub fn report_closure(&mut self, cause: RejectionCause) {
         let state = if self.record.first_bound_frame.is_some() { "lost" } else { "refused" };
         let prefix = if self.record.signed.is_some() { "not executed" } else { "not sent" };
-        let reason = format!(
+        let explanation = format!(
             "{prefix}: {cause}; its device has closed it, and it will be {state} once a controller has stored that"
         );
         self.record.bound_frame = None;
-        self.set_state(CommandState::Unknown, Some(reason));
+        self.set_state(CommandState::Unknown, Some(explanation));
     }
 
     pub fn needs_inquiry(&self) -> bool {

@@ -248,3 +248,19 @@ fn setpoint_is_not_signed_while_it_could_evict_an_outcome_that_the_gateway_lacks
     assert_eq!(gateway.wait_for_rejection("second"), Some((50, RejectionCause::Overtaken)));
     assert!(gateway.get_signed("cut").is_some());
 }
+
+/// Simulator seed 3396: the fuel cut expired while it waited for the expiry of a withdrawn setpoint.
+#[test]
+fn setpoint_is_withdrawn_if_the_law_fails_on_it_and_not_if_it_is_cancelled() {
+    for has_failed in [true, false] {
+        let mut gateway = TestGateway::with_complete_journal();
+        gateway.submit_action("climb", SetAltitude);
+        if has_failed {
+            report_command(&mut gateway, "climb", Message::SetpointFailed);
+        } else {
+            gateway.uplink.cancel_command(&"climb".parse().unwrap());
+        }
+        gateway.run_frames(5);
+        assert_eq!(gateway.sent.iter().any(|sent| matches!(sent.1, Message::Withdrawal(_))), has_failed);
+    }
+}
