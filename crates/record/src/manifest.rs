@@ -93,7 +93,7 @@ pub struct Manifest {
     /// The devices were the user's own, and so recorded nothing.
     #[serde(default)]
     pub has_user_drivers: bool,
-    /// By aircraft, the first segment of the host's latest run, if that continued a record.
+    /// By aircraft, the first segment of the host's latest run, if that continued a record. From version 4 on.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub sessions: BTreeMap<u32, u64>,
 }

@@ -202,3 +202,26 @@ fn added_host_leaves_the_whole_flight_checked() {
     assert_eq!((violations, coverage.file_errors), (vec![], vec![]));
     assert_eq!((frames.applied, commands.counts.acknowledged), (990, 2));
 }
+
+/// Commit 829db40 simulated this flight, and reported these counts for it.
+#[test]
+fn version_3_record_opens_whole_before_and_after_an_upgrade() {
+    let (directory, fixture) =
+        (tempdir().unwrap(), Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/record-v3"));
+    fs::create_dir_all(directory.path().join("record/aircraft-0")).unwrap();
+    for path in Record::list_files(&fixture, None).unwrap() {
+        fs::copy(fixture.join(&path), directory.path().join(&path)).unwrap();
+    }
+    let assert_whole = |expected_causes: &[GapCause]| {
+        let report = check_directory(directory.path());
+        assert_eq!((report.frames.applied, report.frames.not_recomputed, report.commands.counts.executed), (50, 0, 1));
+        assert_eq!((&list_causes(&report)[..], report.violations), (expected_causes, vec![]));
+    };
+    assert_whole(&[]);
+    let mut manifest = Manifest::read_file(directory.path()).unwrap();
+    assert_eq!(manifest.version, 3);
+    (manifest.version, manifest.dropped_block_count) = (FORMAT_VERSION, None);
+    assert!(manifest.start_record(directory.path()).unwrap()[0].contains("version has changed"));
+    manifest.write_file(directory.path()).unwrap();
+    assert_whole(&[GapCause::HostDown]);
+}
