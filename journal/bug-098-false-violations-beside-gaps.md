@@ -24,7 +24,8 @@ cases, a true violation beside the gap must still be reported.
 
 - *`check` had not finished after 4 minutes on a flight with 77,669 commands* (a model that tested the core under load). Each outcome scanned the
   commands of the 120 s before it, to judge a timing clause that never applies to a service. That scan now runs only where the clause can apply, and a
-  refusal of an altitude or an airspeed reads only the commands of the other setpoint.
+  refusal of an altitude or an airspeed reads only the commands of the other setpoint. On one record of `up` with 9,032 refused commands, `check` took 0.1 s, and that
+  of 829db40 2.9 s (one run each, on a busy machine). The flight of the lead was not repeated, and no test covers the time.
 - *MCAP's `log_time` steps back.* The alignment follows a drifting host by up to 1 ms a block, backwards too. The export now keeps each aircraft's time
   monotonic (`mcap_time_never_steps_back_on_a_drifting_host`). Different aircraft are still written in interleaved batches.
 - *False alarms after restarts on shifted clocks.* The lead has no script, and was not reproduced. The second row above allows for a step of frame time

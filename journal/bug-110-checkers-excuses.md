@@ -18,6 +18,6 @@ started, or has a gap, after the command's binding. `p3_restarted_device_reports
   execution. A request to the physics names no ID, so B's effect and a repeat of an earlier command with the same action are the same bytes. The obvious
   narrowing, that only the very latest delivery counts, calls a correct flight wrong: `test_p2_duplicate_delivery_just_before_a_kill_does_not_take_the_next_effect`
   is that flight. This is from reading; nothing was changed.
-- **The other excuses were not attempted**: the simulator's waiver of gaps on a lossy link and its spared refusals; the tolerances of `gerrow check` for the safe
+- **The other excuses were not attempted**: the simulator's waiver of gaps on a lossy link; the tolerances of `gerrow check` for the safe
   output, killed events, backlogs and services; and the promise check's `may_forget_refusal`, `has_lost_only_receipt` and `has_hidden_input`. Each can go only after
   a campaign shows that the product passes without it.
