@@ -1,7 +1,7 @@
 //! Keeps the [`CallLog`]s of one aircraft in the journal. What has queued up for one sender shares a commit.
 
 use std::collections::BTreeMap;
-use std::time::SystemTime;
+use std::time::{Duration, Instant, SystemTime};
 
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::sync::oneshot;
@@ -12,11 +12,15 @@ use super::transactions::Caller;
 use crate::Gateway;
 use crate::api::ApiError;
 
+/// A claim's lease is this, and twice the duration of the previous commit.
+const MIN_LEASE: Duration = Duration::from_millis(100);
+
 pub type PendingVerdict = oneshot::Receiver<Result<Verdict, ApiError>>;
 
 enum Operation {
     Add(Reception, oneshot::Sender<Result<Verdict, ApiError>>),
-    Claim { frame_id: u64, reply: oneshot::Sender<Result<bool, ApiError>> },
+    /// The reply is the end of the lease.
+    Claim(Frame, oneshot::Sender<Result<Option<Instant>, ApiError>>),
 }
 
 /// The queue needs no bound: each of the port's transactions has one operation in it at most.
@@ -28,7 +32,14 @@ impl CallStore {
     pub fn start_task(gateway: Gateway, aircraft: u32, name: &str) -> Self {
         let (sender, receiver) = unbounded_channel();
         let key_prefix = format!("mavlink/calls-v1/{aircraft}/{name}");
-        let writer = Writer { gateway, aircraft, key_prefix, earlier_timestamps: None, unstored_frames: Vec::new() };
+        let writer = Writer {
+            gateway,
+            aircraft,
+            key_prefix,
+            lease: MIN_LEASE,
+            earlier_timestamps: None,
+            unstored_frames: Vec::new(),
+        };
         tokio::spawn(writer.perform_operations(receiver));
         Self(sender)
     }
@@ -39,11 +50,11 @@ impl CallStore {
         verdict
     }
 
-    /// See [`CallLog::claim_acknowledgement`].
-    pub async fn claim_acknowledgement(&self, caller: Caller, frame_id: u64) -> Result<bool, ApiError> {
+    /// Returns the end of the lease, or `None` if the claim is refused. See [`CallLog::claim_acknowledgement`].
+    pub async fn claim_acknowledgement(&self, caller: Caller, frame: Frame) -> Result<Option<Instant>, ApiError> {
         let (reply, result) = oneshot::channel();
-        let _ = self.0.send((caller.format_sender(), Operation::Claim { frame_id, reply }));
-        result.await.unwrap_or(Ok(false))
+        let _ = self.0.send((caller.format_sender(), Operation::Claim(frame, reply)));
+        result.await.unwrap_or(Ok(None))
     }
 }
 
@@ -51,6 +62,7 @@ struct Writer {
     gateway: Gateway,
     aircraft: u32,
     key_prefix: String,
+    lease: Duration,
     /// By sender. They are read with the first signed frame.
     earlier_timestamps: Option<BTreeMap<String, u64>>,
     /// The first frame of each call that the journal could not store, with its sender.
@@ -79,11 +91,11 @@ impl Writer {
                         .push(Reception { issue_time: self.find_issue_time(sender, &reception.frame), ..reception });
                     verdict_replies.push(reply);
                 }
-                Operation::Claim { frame_id, reply } => claims.push((frame_id, reply)),
+                Operation::Claim(frame, reply) => claims.push((frame, reply)),
             }
         }
-        let frame_ids: Vec<_> = claims.iter().map(|&(frame_id, _)| frame_id).collect();
-        let result = self.update_log(sender, &receptions, &frame_ids).await;
+        let claimed_frames: Vec<_> = claims.iter().map(|&(frame, _)| frame).collect();
+        let result = self.update_log(sender, &receptions, &claimed_frames).await;
         for (index, (Reception { frame, issue_time, .. }, reply)) in
             receptions.into_iter().zip(verdict_replies).enumerate()
         {
@@ -109,27 +121,31 @@ impl Writer {
         self.unstored_frames.iter().find(is_original).map_or(frame.arrival_time, |(_, first)| first.arrival_time)
     }
 
-    /// Returns the verdict on each of `receptions`, and the result of the claim for each of `frame_ids`.
+    /// Returns the verdict on each of `receptions`, and the result of the claim for each of `claimed_frames`.
     async fn update_log(
         &mut self,
         sender: &str,
         receptions: &[Reception],
-        frame_ids: &[u64],
-    ) -> Result<(Vec<Verdict>, Vec<bool>), ApiError> {
+        claimed_frames: &[Frame],
+    ) -> Result<(Vec<Verdict>, Vec<Option<Instant>>), ApiError> {
         if self.earlier_timestamps.is_none() && receptions.iter().any(|frame| frame.signature_timestamp.is_some()) {
             self.earlier_timestamps = Some(fetch_earlier_timestamps(&self.gateway, self.aircraft).await?);
         }
         let earlier_timestamp = self.earlier_timestamps.as_ref().and_then(|timestamps| timestamps.get(sender).copied());
-        let mut results = Default::default();
+        let (mut results, mut start_time, lease) = (Default::default(), Instant::now(), self.lease);
         let update = |stored: Option<CallLog>| {
+            start_time = Instant::now();
             let (mut log, now) = (stored.unwrap_or_default(), SystemTime::now());
             log.signature_timestamp = log.signature_timestamp.max(earlier_timestamp.unwrap_or(0));
             // Claims go first, since the new frames may evict theirs.
-            let grants = frame_ids.iter().map(|&frame_id| log.claim_acknowledgement(frame_id, now)).collect();
+            let claim = |frame| log.claim_acknowledgement(frame, now, lease).then_some(start_time + lease);
+            let grants = claimed_frames.iter().map(claim).collect();
             results = (receptions.iter().map(|reception| log.add_frame(reception, now)).collect(), grants);
             Ok(log)
         };
         let result = self.gateway.update_value(&format!("{}/{sender}", self.key_prefix), update).await;
+        // An update that changes nothing has no commit, so the estimate falls only gradually.
+        self.lease = (MIN_LEASE + 2 * start_time.elapsed()).max(lease * 3 / 4);
         // The frames may repeat a call that has executed, so no error may become a rejection.
         result.map(|_| results).map_err(|error| ApiError::Unavailable(error.to_string()))
     }

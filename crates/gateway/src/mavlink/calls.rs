@@ -20,6 +20,8 @@ pub const DUPLICATE_WINDOW: Duration = Duration::from_secs(5);
 const COPY_WINDOW: Duration = Duration::from_millis(400);
 /// How long a client may retransmit a call whose frames were evicted: the longest wait for an outcome, and 5 s more.
 const RETRANSMISSION_TIMEOUT: Duration = Duration::from_secs(20);
+/// MAVSDK sends a call four times, 0.5 s apart, and marks none as a retransmission.
+const UNMARKED_RETRANSMISSION_WINDOW: Duration = Duration::from_secs(2);
 /// How many sequence numbers a frame can be behind a re-arm that has overtaken it.
 const MAX_REORDER_DISTANCE: u8 = 32;
 const REARM_COMMAND: u16 = MavCmd::MAV_CMD_USER_2 as u16;
@@ -90,7 +92,10 @@ pub enum Verdict {
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct Acknowledgement {
     frame_id: u64,
+    receiver_id: u32,
     time: SystemTime,
+    /// How long after `time` its receiver may still send it.
+    lease: Duration,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -152,13 +157,14 @@ impl CallLog {
         // After its own re-arm, a sender's frames belong to new calls.
         let candidates =
             recent.take_while(|entry| entry.frame.command != REARM_COMMAND || frame.command == REARM_COMMAND);
-        let mut candidates = candidates.filter(|entry| entry.frame.command == frame.command);
+        let candidates = candidates.filter(|entry| entry.frame.command == frame.command);
         let latest_call_id = candidates.clone().max_by_key(|entry| entry.call.issue_time).map(|entry| entry.call.id);
         let start_call =
             |role| Some(Entry { frame, call: CallReference { id: frame.id, issue_time, role }, acknowledgement: None });
         // A time in the future is from a clock that is ahead, and proves no order.
         let precedes = |time: SystemTime, margin: Duration| frame.arrival_time < time + margin && time <= now;
-        let Some(previous) = duplicate.or_else(|| candidates.find(|entry| entry.frame.digest == frame.digest)) else {
+        let Some(previous) = duplicate.or_else(|| candidates.clone().find(|entry| entry.frame.digest == frame.digest))
+        else {
             return match self.evicted {
                 Some(evicted)
                     if evicted.receiver_id != frame.receiver_id && precedes(evicted.arrival_time, COPY_WINDOW) =>
@@ -178,10 +184,27 @@ impl CallLog {
         let is_latest = latest_call_id == Some(previous.call.id);
         let has_waited =
             previous.frame.receiver_id != frame.receiver_id && precedes(previous.frame.arrival_time, Duration::ZERO);
-        if has_waited || (duplicate.is_some() && !is_latest) {
+        // A retransmission that took a slow link can arrive after the next call.
+        let is_reordered = |later: &Entry| {
+            let get_distance = |other: &Frame| other.sequence.wrapping_sub(previous.frame.sequence);
+            later.call.issue_time > previous.frame.arrival_time
+                && (get_distance(&frame)..=MAX_REORDER_DISTANCE).contains(&get_distance(&later.frame))
+                && get_distance(&frame) > 0
+                && is_within(previous.frame.arrival_time, frame.arrival_time, DUPLICATE_WINDOW)
+        };
+        if has_waited || (duplicate.is_some() && !is_latest) || candidates.clone().any(is_reordered) {
             return None;
         }
-        let is_marked = frame.confirmation > 0 || duplicate.is_some();
+        let is_measured = !reception.round_trip_time.is_zero();
+        let follows_timeout = is_measured
+            && is_latest
+            && !is_within(previous.frame.arrival_time, frame.arrival_time, COPY_WINDOW)
+            && is_within(previous.call.issue_time, frame.arrival_time, UNMARKED_RETRANSMISSION_WINDOW);
+        let is_marked = frame.confirmation > 0 || duplicate.is_some() || follows_timeout;
+        let has_crossed = |Acknowledgement { receiver_id, time, lease, .. }| {
+            let send_delay = if is_measured && receiver_id != frame.receiver_id { lease } else { Duration::ZERO };
+            reception.precedes_acknowledgement || precedes(time, send_delay + reception.round_trip_time)
+        };
         let repeat_call = |role| {
             let role =
                 if matches!(previous.call.role, Role::Original | Role::Pending) { role } else { previous.call.role };
@@ -190,13 +213,7 @@ impl CallLog {
         let ttl = Duration::from_millis(DEFAULT_TTL_MS.into());
         match previous.acknowledgement {
             // It is stored, so that a replica that knows less about the link recognizes its copy.
-            Some(acknowledgement)
-                if is_latest
-                    && (reception.precedes_acknowledgement
-                        || precedes(acknowledgement.time, reception.round_trip_time)) =>
-            {
-                Some(Entry { frame, ..*previous })
-            }
+            Some(acknowledgement) if is_latest && has_crossed(acknowledgement) => Some(Entry { frame, ..*previous }),
             Some(_) if is_marked => repeat_call(Role::Acknowledged),
             None if is_marked || (is_latest && is_within(previous.call.issue_time, frame.arrival_time, ttl)) => {
                 repeat_call(Role::Pending)
@@ -206,33 +223,46 @@ impl CallLog {
         }
     }
 
-    /// Returns whether the receiver of the frame may send its acknowledgement, which then answers the call's other frames.
-    pub fn claim_acknowledgement(&mut self, frame_id: u64, now: SystemTime) -> bool {
-        let Some(&Entry { frame, call, acknowledgement }) =
-            self.entries.iter().find(|entry| entry.frame.id == frame_id)
-        else {
-            return true;
+    /// Returns whether the receiver of `frame` may send its acknowledgement within `lease`. That answers the call's other
+    /// frames too. A second call renews the claim, unless another replica has taken the call over.
+    pub fn claim_acknowledgement(&mut self, frame: &Frame, now: SystemTime, lease: Duration) -> bool {
+        let is_foreign = |entry: &Entry| entry.frame.receiver_id != frame.receiver_id;
+        let Some(index) = self.entries.iter().position(|entry| entry.frame.id == frame.id) else {
+            return !self.entries.iter().any(is_foreign);
         };
-        if let Some(acknowledgement) = acknowledgement {
-            return acknowledgement.frame_id == frame_id;
-        }
-        let is_open = |entry: &Entry| entry.call.id == call.id && entry.acknowledgement.is_none();
-        let latest_index = self.entries.iter().rposition(is_open).expect("the frame's own entry is open");
-        let latest = self.entries[latest_index].frame;
-        // A client that retransmits has one call at a time, so it has given this one up if it has started another.
-        let was_retransmitted =
-            self.entries.iter().any(|entry| is_open(entry) && entry.frame.sequence != latest.sequence);
-        let is_next_call =
-            |entry: &Entry| entry.frame.command == frame.command && entry.call.issue_time > latest.arrival_time;
-        if latest.receiver_id != frame.receiver_id
-            || (was_retransmitted && self.entries[latest_index..].iter().any(is_next_call))
-        {
+        let Entry { call, acknowledgement, .. } = self.entries[index];
+        let is_claimable = |entry: &Entry| entry.acknowledgement.is_none_or(|other| other.frame_id == frame.id);
+        if !is_claimable(&self.entries[index]) {
             return false;
         }
+        let is_open = |entry: &Entry| entry.call.id == call.id && is_claimable(entry);
+        let later_entries = || self.entries[index..].iter().filter(|entry| entry.frame.command == frame.command);
+        // A frame that has crossed the acknowledgement is stored with it, and its receiver sends none.
+        let is_handled = |entry: &&Entry| {
+            entry.frame.digest == frame.digest
+                && (acknowledgement.is_none() || entry.acknowledgement.is_none_or(|other| other.frame_id != frame.id))
+        };
+        let is_taken_over = later_entries().rfind(is_handled).is_some_and(is_foreign);
+        // A client that retransmits has one call at a time, so it has given this one up if it has started another.
+        let last_arrival_time =
+            later_entries().rfind(|entry| is_open(entry)).map_or(frame.arrival_time, |entry| entry.frame.arrival_time);
+        let was_retransmitted =
+            self.entries.iter().any(|entry| is_open(entry) && entry.frame.sequence != frame.sequence);
+        let is_given_up = later_entries().any(|entry| {
+            entry.call.issue_time > last_arrival_time
+                && (was_retransmitted || (is_foreign(entry) && entry.acknowledgement.is_some()))
+        });
+        if is_taken_over || is_given_up {
+            return false;
+        }
+        let acknowledgement = Acknowledgement { frame_id: frame.id, receiver_id: frame.receiver_id, time: now, lease };
         // Two addresses at one receiver are two clients that share their IDs.
-        let is_same_client = |other: &Frame| other.receiver_id != frame.receiver_id || other.address == frame.address;
-        for entry in self.entries.iter_mut().filter(|entry| is_open(entry) && is_same_client(&entry.frame)) {
-            entry.acknowledgement = Some(Acknowledgement { frame_id, time: now });
+        for entry in self
+            .entries
+            .iter_mut()
+            .filter(|entry| is_open(entry) && (is_foreign(entry) || entry.frame.address == frame.address))
+        {
+            entry.acknowledgement = Some(acknowledgement);
         }
         true
     }

@@ -42,16 +42,49 @@ fn add_frame(log: &mut CallLog, reception: Reception) -> Option<(u64, Role)> {
     Some((call.id, call.role))
 }
 
+fn claim_acknowledgement(log: &mut CallLog, frame_id: u64, time_ms: u64) -> bool {
+    let frame = log.entries.iter().find(|entry| entry.frame.id == frame_id).unwrap().frame;
+    log.claim_acknowledgement(&frame, create_time(time_ms), Duration::from_millis(500))
+}
+
+/// A setpoint from a client that answers pings, to replica 1.
+fn create_measured(digest: u64, sequence: u8, time_ms: u64) -> Reception {
+    let round_trip_time = Duration::from_millis(50);
+    Reception { round_trip_time, ..move_to_other_replica(create_setpoint(digest, sequence, 0, time_ms)) }
+}
+
+#[test]
+fn slow_or_paused_replica_and_another_never_both_acknowledge() {
+    let mut log = CallLog::default();
+    add_frame(&mut log, create_setpoint(3100, 0, 0, 0));
+    assert!(claim_acknowledgement(&mut log, 0, 300));
+    assert_eq!(add_frame(&mut log, create_measured(3100, 1, 500)), None);
+    assert!(claim_acknowledgement(&mut log, 0, 900));
+    assert_eq!(add_frame(&mut log, create_measured(3100, 2, 1000)), None);
+    assert_eq!(add_frame(&mut log, create_measured(3100, 3, 1500)), Some((0, Role::Acknowledged)));
+    assert_eq!([0, 1500, 0].map(|id| claim_acknowledgement(&mut log, id, 1600)), [false, true, false]);
+}
+
+#[test]
+fn retransmission_that_the_next_call_has_overtaken_is_ignored() {
+    let mut log = CallLog::default();
+    add_frame(&mut log, create_setpoint(3100, 255, 0, 0));
+    claim_acknowledgement(&mut log, 0, 500);
+    add_frame(&mut log, create_setpoint(3200, 1, 0, 510));
+    assert_eq!(add_frame(&mut log, create_measured(3100, 0, 650)), None);
+    assert_eq!(add_frame(&mut log, create_measured(3100, 2, 660)), Some((660, Role::Original)));
+}
+
 #[test]
 fn retransmission_joins_its_call_and_a_repeated_value_starts_another() {
     let mut log = CallLog::default();
     assert_eq!(add_frame(&mut log, create_setpoint(3100, 0, 0, 0)), Some((0, Role::Original)));
     assert_eq!(add_frame(&mut log, create_setpoint(3100, 1, 0, 1)), Some((0, Role::Pending)));
-    assert_eq!([0, 1, 0].map(|id| log.claim_acknowledgement(id, create_time(10))), [true, false, true]);
+    assert_eq!([0, 1, 0].map(|id| claim_acknowledgement(&mut log, id, 10)), [true, false, true]);
     let delayed = Reception { precedes_acknowledgement: true, ..create_setpoint(3100, 2, 0, 11) };
     assert_eq!(add_frame(&mut log, delayed), None);
     assert_eq!(add_frame(&mut log, create_setpoint(3100, 3, 1, 12)), Some((0, Role::Acknowledged)));
-    assert!(log.claim_acknowledgement(12, create_time(13)));
+    assert!(claim_acknowledgement(&mut log, 12, 13));
 
     assert_eq!(add_frame(&mut log, create_setpoint(3200, 4, 0, 14)), Some((14, Role::Original)));
     assert_eq!(add_frame(&mut log, create_setpoint(3100, 0, 0, 15)), None);
@@ -67,7 +100,7 @@ fn call_on_several_links_gets_one_command_and_one_acknowledgement() {
     assert_eq!(add_frame(&mut log, create_setpoint(3100, 0, 0, 0)), Some((0, Role::Original)));
     assert_eq!(add_frame(&mut log, move_to_other_replica(create_setpoint(3100, 0, 0, 1))), None);
     assert_eq!(add_frame(&mut log, move_to_other_replica(create_setpoint(3100, 1, 0, 500))), Some((0, Role::Pending)));
-    assert_eq!([0, 500].map(|id| log.claim_acknowledgement(id, create_time(600))), [false, true]);
+    assert_eq!([0, 500].map(|id| claim_acknowledgement(&mut log, id, 600)), [false, true]);
     assert_eq!(add_frame(&mut log, create_setpoint(3100, 1, 0, 900)), None);
 
     let next_run = Reception { link_start_time: create_time(1000), ..create_setpoint(3100, 1, 0, 1000) };
@@ -85,13 +118,15 @@ fn frame_that_waited_in_a_paused_replica_is_ignored() {
 fn retransmission_within_a_round_trip_of_the_acknowledgement_gets_no_other() {
     let mut log = CallLog::default();
     add_frame(&mut log, create_setpoint(3100, 0, 0, 0));
-    log.claim_acknowledgement(0, create_time(50));
+    claim_acknowledgement(&mut log, 0, 50);
     let create_repeat = |sequence, time_ms| Reception {
         round_trip_time: Duration::from_millis(600),
         ..create_setpoint(3100, sequence, 0, time_ms)
     };
     assert_eq!(add_frame(&mut log, create_repeat(1, 500)), None);
-    assert_eq!(add_frame(&mut log, create_repeat(2, 1000)), Some((1000, Role::Original)));
+    assert_eq!(add_frame(&mut log, create_repeat(2, 1000)), Some((0, Role::Acknowledged)));
+    claim_acknowledgement(&mut log, 1000, 1010);
+    assert_eq!(add_frame(&mut log, create_repeat(3, 3000)), Some((3000, Role::Original)));
 }
 
 #[test]
@@ -103,7 +138,7 @@ fn call_that_its_client_has_given_up_gets_no_acknowledgement() {
             add_frame(&mut log, create_setpoint(3100, 1, 0, 500));
         }
         add_frame(&mut log, create_setpoint(3200, 2, 0, 2000));
-        assert_eq!([0, 2000].map(|id| log.claim_acknowledgement(id, create_time(3000))), [expected, true]);
+        assert_eq!([0, 2000].map(|id| claim_acknowledgement(&mut log, id, 3000)), [expected, true]);
     }
 }
 
@@ -125,7 +160,7 @@ fn retransmission_of_an_evicted_call_is_never_a_new_one() {
 fn release_that_a_rearm_has_overtaken_is_ignored() {
     let mut log = CallLog::default();
     add_frame(&mut log, create_action(MavCmd::MAV_CMD_DO_GRIPPER, 254, 0));
-    log.claim_acknowledgement(0, create_time(10));
+    claim_acknowledgement(&mut log, 0, 10);
     add_frame(&mut log, create_action(MavCmd::MAV_CMD_USER_2, 0, 20));
     assert_eq!(add_frame(&mut log, create_action(MavCmd::MAV_CMD_DO_GRIPPER, 255, 30)), None);
     assert_eq!(add_frame(&mut log, create_action(MavCmd::MAV_CMD_DO_GRIPPER, 1, 40)), Some((40, Role::Original)));

@@ -197,12 +197,14 @@ impl Port {
             let progress = started.await.unwrap_or(Progress::Ignored);
             let replay = if let Progress::Replayed(timestamp) = progress { Some((address, timestamp)) } else { None };
             let mut reply = progress.wait_for_reply(&gateway).await;
-            if let Some(Reply { result: result @ Some(_), .. }) = &mut reply {
-                match store.claim_acknowledgement(caller, id).await {
-                    Ok(false) => reply = None,
+            let is_replicated = gateway.get_group().is_replicated();
+            while let Some(Reply { result: result @ Some(_), .. }) = &mut reply {
+                match store.claim_acknowledgement(caller, frame).await {
+                    Ok(None) => reply = None,
                     // Another replica may have acknowledged a retransmission.
-                    Err(_) if gateway.get_group().is_replicated() => *result = None,
-                    Ok(true) | Err(_) => {}
+                    Ok(Some(lease_end)) if is_replicated && lease_end < std::time::Instant::now() => {}
+                    Err(_) if is_replicated => *result = None,
+                    Ok(Some(_)) | Err(_) => break,
                 }
             }
             Completion { number, reply, replay }
