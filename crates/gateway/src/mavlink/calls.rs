@@ -22,6 +22,7 @@ const COPY_WINDOW: Duration = Duration::from_millis(400);
 const RETRANSMISSION_TIMEOUT: Duration = Duration::from_secs(20);
 /// MAVSDK sends a call four times, 0.5 s apart, and marks none as a retransmission.
 const UNMARKED_RETRANSMISSION_WINDOW: Duration = Duration::from_secs(2);
+const ASSUMED_ROUND_TRIP_TIME: Duration = Duration::from_secs(1);
 /// How many sequence numbers a frame can be behind a re-arm that has overtaken it.
 const MAX_REORDER_DISTANCE: u8 = 32;
 const REARM_COMMAND: u16 = MavCmd::MAV_CMD_USER_2 as u16;
@@ -52,7 +53,7 @@ pub struct Reception {
     pub signature_timestamp: Option<u64>,
     /// The arrival of this frame, or of an earlier one of its call that the journal could not store.
     pub issue_time: SystemTime,
-    /// When the receiver first heard the frame's address.
+    /// When the sender started, if the receiver heard its first frames, and otherwise the Unix epoch.
     pub link_start_time: SystemTime,
     /// An upper bound, or 0 for a client that does not answer pings.
     pub round_trip_time: Duration,
@@ -103,6 +104,8 @@ struct Entry {
     frame: Frame,
     call: CallReference,
     acknowledgement: Option<Acknowledgement>,
+    /// As in [`Reception`].
+    round_trip_time: Duration,
 }
 
 /// The replicated value for one sender's setpoints, or for its other commands.
@@ -145,7 +148,7 @@ impl CallLog {
 
     /// Returns `None` for a frame that adds nothing to the log.
     fn classify_frame(&self, reception: &Reception, now: SystemTime) -> Option<Entry> {
-        let Reception { frame, issue_time, .. } = *reception;
+        let Reception { frame, issue_time, round_trip_time, .. } = *reception;
         let recent = self.entries.iter().rev();
         let recent = recent.filter(|entry| is_within(entry.frame.arrival_time, frame.arrival_time, RETENTION));
         let duplicate = recent.clone().find(|entry| entry.is_duplicate(reception));
@@ -159,8 +162,14 @@ impl CallLog {
             recent.take_while(|entry| entry.frame.command != REARM_COMMAND || frame.command == REARM_COMMAND);
         let candidates = candidates.filter(|entry| entry.frame.command == frame.command);
         let latest_call_id = candidates.clone().max_by_key(|entry| entry.call.issue_time).map(|entry| entry.call.id);
-        let start_call =
-            |role| Some(Entry { frame, call: CallReference { id: frame.id, issue_time, role }, acknowledgement: None });
+        let start_call = |role| {
+            Some(Entry {
+                frame,
+                call: CallReference { id: frame.id, issue_time, role },
+                acknowledgement: None,
+                round_trip_time,
+            })
+        };
         // A time in the future is from a clock that is ahead, and proves no order.
         let precedes = |time: SystemTime, margin: Duration| frame.arrival_time < time + margin && time <= now;
         let Some(previous) = duplicate.or_else(|| candidates.clone().find(|entry| entry.frame.digest == frame.digest))
@@ -195,7 +204,11 @@ impl CallLog {
         if has_waited || (duplicate.is_some() && !is_latest) || candidates.clone().any(is_reordered) {
             return None;
         }
-        let is_measured = !reception.round_trip_time.is_zero();
+        // A replica that has just started has not yet measured its link to a sender that answers pings.
+        let is_unmeasured = round_trip_time.is_zero() && !previous.round_trip_time.is_zero();
+        let round_trip_time =
+            if is_unmeasured { previous.round_trip_time.max(ASSUMED_ROUND_TRIP_TIME) } else { round_trip_time };
+        let is_measured = !round_trip_time.is_zero();
         let follows_timeout = is_measured
             && is_latest
             && !is_within(previous.frame.arrival_time, frame.arrival_time, COPY_WINDOW)
@@ -203,12 +216,12 @@ impl CallLog {
         let is_marked = frame.confirmation > 0 || duplicate.is_some() || follows_timeout;
         let has_crossed = |Acknowledgement { receiver_id, time, lease, .. }| {
             let send_delay = if is_measured && receiver_id != frame.receiver_id { lease } else { Duration::ZERO };
-            reception.precedes_acknowledgement || precedes(time, send_delay + reception.round_trip_time)
+            reception.precedes_acknowledgement || precedes(time, send_delay + round_trip_time)
         };
         let repeat_call = |role| {
             let role =
                 if matches!(previous.call.role, Role::Original | Role::Pending) { role } else { previous.call.role };
-            Some(Entry { frame, call: CallReference { role, ..previous.call }, acknowledgement: None })
+            Some(Entry { frame, call: CallReference { role, ..previous.call }, acknowledgement: None, round_trip_time })
         };
         let ttl = Duration::from_millis(DEFAULT_TTL_MS.into());
         match previous.acknowledgement {

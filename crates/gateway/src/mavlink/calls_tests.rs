@@ -76,6 +76,14 @@ fn retransmission_that_the_next_call_has_overtaken_is_ignored() {
 }
 
 #[test]
+fn replica_that_has_not_measured_its_link_assumes_a_slow_one() {
+    let mut log = CallLog::default();
+    add_frame(&mut log, create_measured(3100, 0, 0));
+    claim_acknowledgement(&mut log, 0, 50);
+    assert_eq!(add_frame(&mut log, create_setpoint(3100, 1, 0, 900)), None);
+}
+
+#[test]
 fn retransmission_joins_its_call_and_a_repeated_value_starts_another() {
     let mut log = CallLog::default();
     assert_eq!(add_frame(&mut log, create_setpoint(3100, 0, 0, 0)), Some((0, Role::Original)));

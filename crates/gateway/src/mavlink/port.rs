@@ -30,13 +30,16 @@ use crate::operators::Authenticator;
 
 const MAX_DATAGRAM_BYTES: usize = 2048;
 const MAX_CLIENT_COUNT: usize = 16;
+/// A client whose first frame has a higher sequence number was running before this port heard it.
+const MAX_FIRST_SEQUENCE: u8 = 3;
 const CLIENT_TIMEOUT: Duration = Duration::from_secs(60);
 const TELEMETRY_PERIOD: Duration = Duration::from_millis(200);
 const TELEMETRY_PERIODS_PER_HEARTBEAT: u64 = 5;
 
 struct Client {
     address: SocketAddr,
-    first_arrival_time: SystemTime,
+    /// See [`Reception::link_start_time`].
+    link_start_time: SystemTime,
     last_message_time: Instant,
     round_trips: RoundTrips,
     /// Clients count gaps in this number as loss, so it is not shared between them.
@@ -127,7 +130,7 @@ impl Port {
         for result in self.codec.decode_datagram(datagram) {
             match result {
                 Ok(received) => {
-                    let client_index = self.register_client(arrival);
+                    let client_index = self.register_client(arrival, received.sequence);
                     self.handle_message(received, arrival, client_index);
                 }
                 // A client advances its timestamp to that of any signed message, so its retry is accepted.
@@ -138,7 +141,7 @@ impl Port {
     }
 
     /// Returns the client's index.
-    fn register_client(&mut self, Arrival { address, time }: Arrival) -> usize {
+    fn register_client(&mut self, Arrival { address, time }: Arrival, sequence: u8) -> usize {
         let last_message_time = Instant::now();
         if let Some(index) = self.clients.iter().position(|client| client.address == address) {
             self.clients[index].last_message_time = last_message_time;
@@ -146,8 +149,9 @@ impl Port {
         }
         self.clients.sort_by_key(|client| std::cmp::Reverse(client.last_message_time));
         self.clients.truncate(MAX_CLIENT_COUNT - 1);
+        let link_start_time = if sequence <= MAX_FIRST_SEQUENCE { time } else { SystemTime::UNIX_EPOCH };
         let round_trips = RoundTrips::default();
-        self.clients.push(Client { address, first_arrival_time: time, last_message_time, round_trips, sequence: 0 });
+        self.clients.push(Client { address, link_start_time, last_message_time, round_trips, sequence: 0 });
         self.send_heartbeat(address);
         self.send_messages(address, &[create_ping(self.receiver_id)]);
         self.clients.len() - 1
@@ -167,7 +171,7 @@ impl Port {
         if request == Err(UNSUPPORTED) {
             return self.send_reply(caller, UNSUPPORTED.into());
         }
-        let (round_trip_time, link_start_time) = (client.round_trips.estimate_upper_bound(), client.first_arrival_time);
+        let (round_trip_time, link_start_time) = (client.round_trips.estimate_upper_bound(), client.link_start_time);
         let precedes_acknowledgement = self.transactions.was_unacknowledged(caller, digest, time - round_trip_time);
         let Some(number) = self.transactions.start_transaction(caller, digest) else { return };
         if self.authenticator.as_ref().is_some_and(|authenticator| authenticator.requires_token()) {

@@ -189,6 +189,17 @@ fn release_that_arrived_before_a_rearm_is_not_the_new_attempt() {
 }
 
 #[test]
+fn copy_from_a_running_client_is_ignored_by_a_port_that_has_just_started() {
+    let test = TestGateway::start_threads();
+    let [mut first_link, mut second_link] = [(); 2].map(|()| Client { sequence: 100, ..test.start_port(false) });
+    let turn = (MavCmd::MAV_CMD_CONDITION_YAW, [9.0, 0.0]);
+    assert_eq!(first_link.call_command(turn, 0), ACCEPTED);
+    second_link.send_command(turn, 0);
+    assert_eq!(second_link.call_command(CUT_FUEL, 0), ACCEPTED);
+    assert_eq!(test.list_ids().len(), 2);
+}
+
+#[test]
 fn held_release_stops_neither_heartbeats_nor_a_fuel_cut() {
     let test = TestGateway::start_threads();
     test.faults.is_cargo_held.store(true, Ordering::Relaxed);
