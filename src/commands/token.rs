@@ -77,7 +77,9 @@ pub fn run_command(arguments: Arguments, _law: &Arc<dyn Law>) -> Result<ExitCode
                 let token = tokens.add_operator(Operator { name, rights })?;
                 write_required(&format!("{token}\n")).context("the operator was not added")
             })?;
-            if is_new_file && file.token_file.metadata().is_ok_and(|metadata| metadata.uid() == 0) {
+            // A running gateway reports a file that it can't read by itself.
+            let is_unused = matches!(confirmation, Ok(GroupTokens::NoGateway));
+            if is_new_file && is_unused && file.token_file.metadata().is_ok_and(|metadata| metadata.uid() == 0) {
                 print_warning!(
                     "note: {} belongs to root, like its directory. A gateway that runs as another user needs the file in a \
                      directory that it owns",
