@@ -109,6 +109,18 @@ fn controller_s_head_counts_only_with_an_authentic_entry() {
 }
 
 #[test]
+fn fetched_closure_of_version_1_needs_no_new_answer() {
+    let version_1 = Ancestry::Version1 { earlier_expiry: FRAME };
+    for (ancestry, expected) in [(version_1, CommandState::Refused), (Ancestry::Version2, CommandState::Unknown)] {
+        let entry = create_entry(Command { ancestry, ..create_command(6, ReleaseCargo) }, Some(Outcome::Closed));
+        let mut gateway = start_with_intact_device();
+        gateway.logs.insert(Process::CONTROLLERS[0], vec![ChainEntry::Signed(entry)]);
+        gateway.run_frames(500);
+        assert_eq!(gateway.journal["6"].state, expected);
+    }
+}
+
+#[test]
 fn entries_of_an_earlier_secret_count_if_both_controllers_agree_and_else_only_by_their_digest() {
     let old_keys = crate::keys::derive_key_rings(b"earlier", 0, Topology::THREE_LANES);
     let parent = start_with_intact_device().marks[&Process::CARGO].unwrap();
