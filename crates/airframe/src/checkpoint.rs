@@ -47,6 +47,8 @@ pub(crate) struct Checkpoint {
     /// in `devices`, however stale this one is.
     pub have_actuators_stopped: bool,
     pub version: Version,
+    /// Whether `session` began on empty disks, and a replica that may hold an earlier one is still unread.
+    pub is_session_provisional: bool,
     /// The Unix time minus the host's monotonic time, which holds until the host reboots.
     pub wall_clock_offset_us: Option<i64>,
 }
@@ -73,9 +75,17 @@ impl Checkpoint {
         (self.version, self.devices.revision, surface_revision, self.step, self.is_final)
     }
 
-    /// Returns whether `session`, which is at `step`, began without this checkpoint and must yield to its longer flight.
-    pub fn outlasts_session(&self, session: u32, step: u64) -> bool {
-        self.session != session && self.step > step
+    /// Returns whether this checkpoint's session began only because `other` was unread, and must yield to that one's.
+    pub fn must_yield_session(&self, other: &Self) -> bool {
+        let is_earlier = !other.is_session_provisional || other.step > self.step;
+        self.is_session_provisional && self.session != other.session && is_earlier
+    }
+
+    /// Returns whether `other` has confirmed effects of the same flight that this checkpoint lacks.
+    pub fn lacks_effects(&self, other: &Self) -> bool {
+        let is_same_flight =
+            self.session == other.session || self.is_session_provisional || other.is_session_provisional;
+        is_same_flight && self.devices.lacks_effects(&other.devices)
     }
 }
 
@@ -223,6 +233,7 @@ fn migrate_checkpoint<Devices: Into<DiscreteMemory>>(fields: CommonFields<Device
         surface: None,
         have_actuators_stopped: false,
         version: Version::default(),
+        is_session_provisional: false,
         wall_clock_offset_us: None,
     }
 }

@@ -20,7 +20,7 @@ pub(crate) const MAX_UNANSWERED_FRAMES: u64 = 3;
 const REPLY_TIMEOUT_NS: i64 = 1_000_000_000;
 /// Every JSON parser holds the integers up to this one exactly.
 pub(crate) const MAX_STEP: u64 = 1 << 53;
-/// A server is ahead of the airframe once this many replies in a row have the same higher step.
+/// A server is ahead of the airframe once the replies to this many requests in a row have the same higher step.
 const MIN_AHEAD_REPLY_COUNT: u32 = 3;
 /// Earlier than any clock's time.
 const PAST_TIME_S: f64 = -1e18;
@@ -83,6 +83,8 @@ pub(crate) struct ExternalPhysics {
     min_step: Option<u64>,
     /// The step of the latest replies that were ahead of the airframe, and their number.
     ahead_replies: (u64, u32),
+    /// Whether a request has been sent since the last reply, which a duplicate would repeat.
+    is_reply_due: bool,
     answered_step: Option<u64>,
     /// The time of the last reply, or else of the start. `None` once the timeout has passed.
     answered_ns: Option<i64>,
@@ -98,6 +100,7 @@ impl ExternalPhysics {
             last_request: None,
             min_step: Some(0),
             ahead_replies: (0, 0),
+            is_reply_due: false,
             answered_step: None,
             answered_ns: None,
             reading: None,
@@ -122,6 +125,7 @@ impl ExternalPhysics {
         host_ns: i64,
     ) -> PhysicsRequest {
         self.last_request = self.last_request.filter(|&(last_step, _)| last_step >= step).or(Some((step, host_ns)));
+        self.is_reply_due = true;
         let Self { aircraft, initial, .. } = *self;
         let convert_deadline_s =
             |deadline_ns: Option<i64>| Some(self.reading?.convert_time_ns(deadline_ns?) as f64 / 1e9);
@@ -159,9 +163,11 @@ impl ExternalPhysics {
     /// Returns the step with which an airframe at `step` must continue, if the server may be ignoring its requests.
     pub fn find_next_step(&mut self, reply: &PhysicsReply, step: u64) -> Option<u64> {
         let (last_step, last_count) = std::mem::take(&mut self.ahead_replies);
+        let is_new = std::mem::take(&mut self.is_reply_due);
         if reply.step > step {
-            self.ahead_replies = (reply.step, if reply.step == last_step { last_count + 1 } else { 1 });
-            if self.ahead_replies.1 < MIN_AHEAD_REPLY_COUNT {
+            self.ahead_replies = (reply.step, if reply.step == last_step { last_count + u32::from(is_new) } else { 1 });
+            // The flight must go on below `MAX_STEP`.
+            if self.ahead_replies.1 < MIN_AHEAD_REPLY_COUNT || reply.step > MAX_STEP / 2 {
                 return None;
             }
         } else if self.min_step.is_some() {

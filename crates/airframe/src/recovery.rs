@@ -100,21 +100,23 @@ impl Recovery {
     fn prepare_checkpoint(&self, proven: Option<(&Checkpoint, Proof)>) -> (Checkpoint, Freshness) {
         let newest = proven.map(|(copy, _)| copy).or(self.iter_copies().max_by_key(|copy| copy.get_rank()));
         let (mut checkpoint, proof) = (newest.unwrap_or(&self.initial).clone(), proven.map(|(_, proof)| proof));
+        checkpoint.is_session_provisional |= newest.is_none();
         if proof.is_none() && checkpoint.unsent_step.take().is_some() {
             // P2: a checkpoint that is lost may have withdrawn the effect.
             checkpoint.devices.forget_effect();
         }
         for copy in self.iter_copies() {
-            if checkpoint.devices.lacks_effects(&copy.devices) {
+            if checkpoint.lacks_effects(copy) {
                 checkpoint.unsent_step = None;
                 checkpoint.devices.forget_effect();
                 checkpoint.devices.merge_effects(&copy.devices);
             }
-            if copy.outlasts_session(checkpoint.session, checkpoint.step) {
+            if checkpoint.must_yield_session(copy) {
                 (checkpoint.session, checkpoint.step, checkpoint.model) = (copy.session, copy.step, copy.model);
             }
             checkpoint.version.generation = checkpoint.version.generation.max(copy.version.generation);
         }
+        checkpoint.is_session_provisional &= self.replies.len() < self.quorums.list_hosts().len();
         checkpoint.wall_clock_offset_us.take_if(|_| proof != Some(Proof::Local));
         if proof.is_none() {
             checkpoint.devices.forget_unlisted_boots();
@@ -208,6 +210,17 @@ mod tests {
             let is_surface_unproven = checkpoint.surface.unwrap().is_mark_unproven || freshness != Freshness::Current;
             assert_eq!(is_surface_unproven, reply.is_mark_unproven, "case {index}");
         }
+    }
+
+    #[test]
+    fn copy_of_an_abandoned_session_changes_nothing() {
+        let abandoned = Checkpoint { session: 2, step: 9000, ..create_checkpoint(1) };
+        let effects = crate::signals::Discretes { effect_count: 1, release_count: 1, is_fuel_cut: false };
+        let abandoned = Checkpoint { devices: abandoned.devices.replace_effects(effects), ..abandoned };
+        let mut recovery = create_recovery(LocalCopies { stored: Some(create_checkpoint(2)), ..<_>::default() });
+        (1..=3).for_each(|host_index| recovery.handle_state(host_index, Some(abandoned.clone()), false));
+        let (checkpoint, _) = recovery.poll_checkpoint(0).unwrap();
+        assert_eq!((checkpoint.session, checkpoint.devices.effects.release_count), (1, 0));
     }
 
     #[test]

@@ -72,8 +72,7 @@ pub(crate) enum AirframeAction {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Replication {
     Background,
-    /// The later actions, requests, lanes' messages and polls wait until a write quorum has received it. That ends in
-    /// [`RealTimeAirframe::handle_barrier_passed`].
+    /// Discrete requests wait until a write quorum has received it. That ends in [`RealTimeAirframe::handle_barrier_passed`].
     Barrier,
     /// It has an outcome, which this host and a write quorum must sync. That ends in
     /// [`RealTimeAirframe::handle_outcomes_synced`].
@@ -101,10 +100,19 @@ enum EffectState {
 
 pub(crate) struct RealTimeAirframe {
     session: u32,
+    is_session_provisional: bool,
     step: u64,
     model: Model,
     external: Option<ExternalPhysics>,
     surface: Surface,
+    /// While a new setpoint waits at its barrier: the surface before it.
+    surface_before: Option<Box<Surface>>,
+    /// Whether the physics must not step until the barrier is passed, or has timed out.
+    is_stalled: bool,
+    /// Whether the surface's reports wait for the barrier, since they deny what a replica may hold.
+    are_reports_held: bool,
+    /// The surface's memories below this revision have been taken back.
+    min_surface_revision: u64,
     /// The revisions of the surface's memory that were last stored, and last synced.
     stored_surface_revision: u64,
     synced_surface_revision: u64,
@@ -153,6 +161,7 @@ impl Checkpoint {
             surface: None,
             have_actuators_stopped: false,
             version: Version::default(),
+            is_session_provisional: false,
             wall_clock_offset_us: None,
         }
     }
@@ -166,7 +175,8 @@ impl RealTimeAirframe {
         mut external: Option<ExternalPhysics>,
         running_ns: i64,
     ) -> Self {
-        let Checkpoint { session, step, is_final, model, devices, unsent_step, .. } = checkpoint;
+        let Checkpoint { session, step, is_final, model, devices, unsent_step, is_session_provisional, .. } =
+            checkpoint;
         // An earlier release adopted any step of a reply, and only a new session takes the server back.
         let (session, step) = if step > MAX_STEP { (session.wrapping_add(1), 0) } else { (session, step) };
         let unsent_step = unsent_step.filter(|_| external.is_some());
@@ -177,6 +187,11 @@ impl RealTimeAirframe {
             model,
             external,
             surface,
+            is_session_provisional,
+            surface_before: None,
+            is_stalled: false,
+            are_reports_held: false,
+            min_surface_revision: 0,
             stored_surface_revision: 0,
             synced_surface_revision: 0,
             controls: safe_controls,
@@ -204,7 +219,7 @@ impl RealTimeAirframe {
 
     /// The first call of a boot. No replica that it has not read can then bring back what it goes on to deny.
     pub fn store_start(&mut self, actions: &mut Vec<AirframeAction>) {
-        self.store_checkpoint(Replication::Barrier, actions);
+        self.hold_reports(actions);
         if self.devices.memory.effects.effect_count > 0 {
             self.store_checkpoint(Replication::Synced, actions);
         }
@@ -212,6 +227,7 @@ impl RealTimeAirframe {
 
     pub fn store_final(&mut self, have_actuators_stopped: bool, actions: &mut Vec<AirframeAction>) {
         self.withdraw_prepared_effect();
+        self.revert_setpoint();
         let checkpoint = Box::new(Checkpoint { have_actuators_stopped, ..*self.create_checkpoint(true) });
         actions.push(AirframeAction::Store { checkpoint, is_synced: true, replication: Replication::Background });
     }
@@ -229,6 +245,7 @@ impl RealTimeAirframe {
             surface,
             have_actuators_stopped: false,
             version: Version::default(),
+            is_session_provisional: self.is_session_provisional,
             wall_clock_offset_us: None,
         })
     }
@@ -241,28 +258,33 @@ impl RealTimeAirframe {
         host_ns: i64,
         actions: &mut Vec<AirframeAction>,
     ) {
-        // P2: what decides whether the surface denies a setpoint.
-        let get_evidence = |surface: &Surface| {
-            (surface.get_memory().executions.last().copied(), surface.get_memory().known_epochs.first)
-        };
-        let (was_driven, evidence) = (self.is_surface_driven(), get_evidence(&self.surface));
+        let was_driven = self.is_surface_driven();
         match message {
             LaneMessage::Request(request) => {
                 let is_expired = request.is_epoch_expired && request.epoch == self.surface.get_memory().epoch;
                 self.expired_lanes = self.expired_lanes & !(1 << lane) | u8::from(is_expired) << lane;
+                let first_epoch = self.surface.get_memory().known_epochs.first;
                 self.surface.handle_request(lane, request, host_ns);
+                if self.surface.get_memory().known_epochs.first != first_epoch {
+                    self.hold_reports(actions);
+                }
             }
             LaneMessage::Output(output) => {
+                let summary = self.surface.get_memory().summary;
+                let last_sequence = summary.map(|last| last.history.get_last_sequence()).unwrap_or_default();
+                let has_setpoint = output.summary.history.get_last_sequence() > last_sequence;
+                let surface_before = has_setpoint.then(|| Box::new(self.surface.clone()));
                 if self.surface.handle_actuation(lane, output.fencing_token, &output.summary) {
+                    if has_setpoint {
+                        self.surface_before = self.surface_before.take().or(surface_before);
+                        self.stall_physics(actions);
+                    }
                     self.frame.take_if(|_| !was_driven);
                     (self.controls, self.new_output_frame) = (output.controls, Some(output.summary.frame));
                     self.output_expiry_ns = output.deadline_ns.saturating_add(MAX_OUTPUT_AGE_NS);
                     (self.hold_end_ns, self.expired_lanes) = (output.deadline_ns.saturating_add(HOLD_NS), 0);
                 }
             }
-        }
-        if get_evidence(&self.surface) != evidence {
-            self.store_checkpoint(Replication::Barrier, actions);
         }
         self.handle_surface_changes(actions);
     }
@@ -286,7 +308,7 @@ impl RealTimeAirframe {
             (Some(event), DiscreteOperation::Execute(actuation)) => {
                 self.prepared_effect = Some(PreparedEffect { actuation: actuation.clone(), event, memory_before });
                 self.unsent_step = Some(self.step + 1);
-                self.store_checkpoint(Replication::Barrier, actions);
+                self.stall_physics(actions);
                 self.send_reply(actuator, reply, actions);
             }
             (_, DiscreteOperation::Mark(_)) if self.synced_revision < Some(revision) => {
@@ -304,25 +326,61 @@ impl RealTimeAirframe {
         }
     }
 
-    /// Starts the prepared effect, if there is one and it is still on time.
+    /// While this holds, the caller must neither poll nor pass on a lane's request.
+    pub fn is_stalled(&self) -> bool {
+        self.is_stalled
+    }
+
+    fn stall_physics(&mut self, actions: &mut Vec<AirframeAction>) {
+        self.is_stalled = true;
+        self.store_checkpoint(Replication::Barrier, actions);
+    }
+
+    fn hold_reports(&mut self, actions: &mut Vec<AirframeAction>) {
+        self.are_reports_held = true;
+        self.store_checkpoint(Replication::Barrier, actions);
+    }
+
+    /// Ends a stall that no quorum has ended, by taking back the effect or the setpoint that waits.
+    pub fn handle_stall_timeout(&mut self, actions: &mut Vec<AirframeAction>) {
+        self.is_stalled = false;
+        self.withdraw_prepared_effect();
+        self.revert_setpoint();
+        self.store_checkpoint(Replication::Barrier, actions);
+    }
+
+    fn revert_setpoint(&mut self) {
+        if let Some(surface_before) = self.surface_before.take() {
+            self.surface.revert_actuations(*surface_before);
+            (self.min_surface_revision, self.new_output_frame) = (self.surface.get_memory().revision, None);
+            self.are_reports_held = true;
+        }
+    }
+
+    /// Shows the new setpoint, or starts the prepared effect if it is still on time.
     pub fn handle_barrier_passed(&mut self, time: DeviceTime, actions: &mut Vec<AirframeAction>) {
+        (self.is_stalled, self.are_reports_held, self.surface_before) = (false, false, None);
+        self.handle_surface_changes(actions);
         let Some(PreparedEffect { actuation, event, .. }) = &self.prepared_effect else { return };
         let is_late = self.external.is_some()
             && (time.host_ns + EFFECT_TRANSIT_NS >= actuation.deadline_ns || self.is_output_expired(time));
         let (mut event, start_frame) = (event.clone(), actuation.find_execution_frame(time.host_ns));
         let (Event::Effect { frame, .. }, Some(start_frame), false) = (&mut event, start_frame, is_late) else {
             self.withdraw_prepared_effect();
-            return self.store_checkpoint(Replication::Barrier, actions);
+            return self.stall_physics(actions);
         };
         *frame = start_frame.max(*frame);
         self.devices.memory.postpone_effect(*frame);
         (self.effect_deadline_ns, self.unsent_step) = (actuation.deadline_ns, None);
         self.prepared_effect = None;
+        // A checkpoint without `unsent_step` precedes the built-in model's effect, and follows the request to a server.
+        if self.external.is_none() {
+            self.store_checkpoint(Replication::Background, actions);
+        }
         self.start_effect(time, actions);
         actions.push(AirframeAction::Record(event));
         self.confirm_effect(actions);
         if self.effect.is_some() {
-            // A checkpoint without `unsent_step` states that the request has left.
             self.store_checkpoint(Replication::Background, actions);
         }
     }
@@ -346,8 +404,8 @@ impl RealTimeAirframe {
     /// Takes the effects and the session of `replica`, if this airframe has started without them. Returns false if that
     /// must wait for the effect in progress.
     pub fn merge_replica(&mut self, replica: &Checkpoint, actions: &mut Vec<AirframeAction>) -> bool {
-        let lacks_effects = self.devices.memory.lacks_effects(&replica.devices);
-        let lacks_session = replica.outlasts_session(self.session, self.step);
+        let own = self.create_checkpoint(false);
+        let (lacks_effects, lacks_session) = (own.lacks_effects(replica), own.must_yield_session(replica));
         if !lacks_effects && !lacks_session {
             return true;
         } else if self.devices.has_unconfirmed_effect() {
@@ -361,6 +419,11 @@ impl RealTimeAirframe {
         actions.push(AirframeAction::WarnOfStaleStart);
         self.store_checkpoint(Replication::Synced, actions);
         true
+    }
+
+    /// Called once every replica has been read.
+    pub fn confirm_session(&mut self) {
+        self.is_session_provisional = false;
     }
 
     fn send_reply(&mut self, actuator: Process, mut reply: DiscreteReply, actions: &mut Vec<AirframeAction>) {
@@ -405,11 +468,12 @@ impl RealTimeAirframe {
         }
         memory.revision += 1;
         // A later start would take the next steps for the effect's.
-        self.store_checkpoint(Replication::Barrier, actions);
+        self.stall_physics(actions);
     }
 
     pub fn handle_synced(&mut self, checkpoint: &Checkpoint, actions: &mut Vec<AirframeAction>) {
-        if let Some(memory) = &checkpoint.surface {
+        if let Some(memory) = checkpoint.surface.as_ref().filter(|memory| memory.revision >= self.min_surface_revision)
+        {
             self.synced_surface_revision = memory.revision;
             self.surface.handle_synced(memory);
         }
@@ -429,7 +493,7 @@ impl RealTimeAirframe {
         }
         self.handle_surface_changes(actions);
         let is_effect_unsent = self.devices.has_unconfirmed_effect() && self.effect.is_none();
-        if is_effect_unsent && self.probe_step.is_none() && !self.is_output_expired(time) {
+        if is_effect_unsent && self.probe_step.is_none() && !self.are_reports_held && !self.is_output_expired(time) {
             self.start_effect(time, actions);
             self.confirm_effect(actions);
         }
@@ -456,7 +520,8 @@ impl RealTimeAirframe {
                 None => self.publish_step(time, actions),
             }
         }
-        actions.extend(self.surface.take_report().map(|report| AirframeAction::PublishReport(Box::new(report))));
+        let report = if self.are_reports_held { None } else { self.surface.take_report() };
+        actions.extend(report.map(|report| AirframeAction::PublishReport(Box::new(report))));
         if self.external.as_mut().is_some_and(|physics| physics.check_timeout(running_ns)) {
             actions.extend([AirframeAction::PublishQuantities(None), AirframeAction::WarnOfPhysicsTimeout]);
         }
@@ -492,7 +557,9 @@ impl RealTimeAirframe {
         if self.surface.get_memory().revision != self.stored_surface_revision {
             self.store_checkpoint(Replication::Background, actions);
         }
-        actions.extend(self.surface.take_changes().flat_map(Event::describe_change).map(AirframeAction::Record));
+        if self.surface_before.is_none() {
+            actions.extend(self.surface.take_changes().flat_map(Event::describe_change).map(AirframeAction::Record));
+        }
     }
 
     pub fn store_checkpoint(&mut self, replication: Replication, actions: &mut Vec<AirframeAction>) {

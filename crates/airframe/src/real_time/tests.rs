@@ -20,7 +20,8 @@ fn create_checkpoint() -> Checkpoint {
 
 fn resume_airframe(checkpoint: Checkpoint) -> RealTimeAirframe {
     let physics = ExternalPhysics::new(0, create_reference_law().get_description().initial_setpoints);
-    let surface = Surface::start(1, checkpoint.surface.clone(), Freshness::Current, 1);
+    let mut surface = Surface::start(1, checkpoint.surface.clone(), Freshness::Current, 1);
+    surface.take_changes().for_each(drop);
     RealTimeAirframe::resume_from(checkpoint, (surface, <_>::default()), Some(physics), 0)
 }
 
@@ -224,9 +225,19 @@ fn p3_p4_deadlines_ignore_a_reply_that_has_waited_and_follow_a_clock_that_has_re
 #[test]
 fn step_of_the_physics_is_adopted_only_if_it_is_valid_and_repeated() {
     let mut airframe = resume_airframe(create_checkpoint());
-    for (steps, expected) in [([9000, FIRST_STEP, 9000], FIRST_STEP), ([7000, 8000, 9000], FIRST_STEP), ([500; 3], 501)]
-    {
-        steps.into_iter().for_each(|step| answer_step(&mut airframe, step));
+    for (steps, has_requests, expected) in [
+        ([9000, FIRST_STEP, 9000], true, FIRST_STEP),
+        ([7000, 8000, 9000], true, FIRST_STEP),
+        ([6000; 3], false, FIRST_STEP),
+        ([MAX_STEP; 3], true, FIRST_STEP),
+        ([500; 3], true, 501),
+    ] {
+        for step in steps {
+            if has_requests {
+                airframe.publish_step(<_>::default(), &mut Vec::new());
+            }
+            answer_step(&mut airframe, step);
+        }
         assert_eq!(airframe.step, expected);
     }
     let reply = json!({"version": 1, "session": 0, "step": u64::MAX, "quantities": Quantities::default()});
@@ -268,6 +279,7 @@ impl Flight {
             deadline_ns: (frame as i64 + 1) * FRAME_NS,
         };
         self.airframe.handle_lane_message(0, &LaneMessage::Output(output), 0, &mut self.actions);
+        self.airframe.handle_barrier_passed(<_>::default(), &mut self.actions);
     }
 
     /// Polls during `frame`, one frame later on the running clock. Returns the step and the throttle of each request.

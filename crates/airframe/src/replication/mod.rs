@@ -2,8 +2,8 @@
 //!
 //! Two rules keep its answers right when its host loses everything (journal/bug-001-release-repeats-after-stale-replica.md):
 //!
-//! - A *barrier*: nothing shows an effect, a new setpoint or a start until a write quorum has received its checkpoint.
-//!   That takes a round trip and no disk, and meanwhile the airframe is stalled.
+//! - A *barrier*: nothing shows an effect or a new setpoint, and no answer follows a start, until a write quorum has received
+//!   its checkpoint. That takes a round trip and no disk. The physics waits for at most [`STALL_TIMEOUT_NS`].
 //! - An effect's outcome is reported only once this host and a write quorum have synced it.
 
 mod quorum;
@@ -12,9 +12,9 @@ mod writer;
 
 use std::collections::VecDeque;
 
-use gerrow_law::driver::DiscreteRequest;
+use gerrow_law::driver::{DiscreteRequest, SAFE_STATE_MISSED_FRAMES};
 use gerrow_law::surface::{Freshness, Surface};
-use gerrow_record::{Frame, Process};
+use gerrow_record::{FRAME_NS, Frame, Process};
 
 pub(crate) use self::quorum::Quorums;
 pub(crate) use self::replica::{Replica, ReplicaReply, ReplicaRequest};
@@ -26,6 +26,8 @@ use crate::real_time::{AirframeAction, DeviceTime, RealTimeAirframe, Replication
 use crate::recovery::{LocalCopies, Recovery};
 use crate::signals::Controls;
 
+/// As long as the surface holds an output. The effect or the setpoint is then taken back.
+const STALL_TIMEOUT_NS: i64 = SAFE_STATE_MISSED_FRAMES as i64 * FRAME_NS;
 /// Over 2.5 s of three lanes' messages, with their repetitions.
 const MAX_LANE_MESSAGE_COUNT: usize = 2048;
 
@@ -57,14 +59,21 @@ pub(crate) struct ReplicatedAirframe {
     wall_clock_offset_us: Option<i64>,
     /// What has come from the lanes since the last tick, or since the barrier.
     lane_messages: VecDeque<(usize, LaneMessage)>,
-    /// While a barrier is not passed: the actions that follow it.
-    held_actions: Option<Vec<AirframeAction>>,
+    is_at_barrier: bool,
+    /// The host's time at the last tick of the current stall, and how long that has lasted while this process ran.
+    stall: Option<(i64, i64)>,
     new_actions: Vec<AirframeAction>,
 }
 
 impl ReplicatedAirframe {
     /// `initial` is used if no host has a checkpoint.
-    pub fn new(setup: AirframeSetup, local: LocalCopies, initial: Checkpoint) -> Self {
+    pub fn new(setup: AirframeSetup, mut local: LocalCopies, initial: Checkpoint) -> Self {
+        // P3: these copies show that the built-in model never had the effect, and its deadline has passed.
+        for last in [&mut local.shared, &mut local.successor].into_iter().flatten() {
+            if last.unsent_step.take_if(|_| setup.external.is_none()).is_some() {
+                last.devices.withdraw_effect();
+            }
+        }
         Self {
             state: State::Recovering(Box::new(Recovery::new(setup.quorums.clone(), local, initial))),
             writer: ReplicaWriter::new(setup.quorums.clone(), setup.boot),
@@ -73,7 +82,8 @@ impl ReplicatedAirframe {
             synced_number: 0,
             wall_clock_offset_us: None,
             lane_messages: VecDeque::new(),
-            held_actions: None,
+            is_at_barrier: false,
+            stall: None,
             new_actions: Vec::new(),
         }
     }
@@ -82,9 +92,9 @@ impl ReplicatedAirframe {
         matches!(self.state, State::Running(_))
     }
 
-    /// Returns whether it waits at a barrier. That time must not count on [`DeviceTime::running_ns`].
+    /// Returns whether its physics waits at a barrier. That time must not count on [`DeviceTime::running_ns`].
     pub fn is_stalled(&self) -> bool {
-        self.held_actions.is_some()
+        matches!(&self.state, State::Running(airframe) if airframe.is_stalled())
     }
 
     /// Its deadline is on this host's clock.
@@ -117,6 +127,12 @@ impl ReplicatedAirframe {
             self.state = State::Running(RealTimeAirframe::resume_from(checkpoint, surface, external, time.running_ns));
             self.call_airframe(time, actions, RealTimeAirframe::store_start);
         }
+        if let Some((last_ns, duration_ns)) = &mut self.stall {
+            *duration_ns += (time.host_ns - std::mem::replace(last_ns, time.host_ns)).min(FRAME_NS);
+            if *duration_ns >= STALL_TIMEOUT_NS {
+                self.call_airframe(time, actions, RealTimeAirframe::handle_stall_timeout);
+            }
+        }
         if !self.is_stalled() {
             let mut messages = std::mem::take(&mut self.lane_messages);
             // The lanes' backlogs are merged by frame. Requests come last, since a fence voids the outputs before it.
@@ -125,7 +141,9 @@ impl ReplicatedAirframe {
                 LaneMessage::Request(_) => Frame(u64::MAX),
             });
             self.call_airframe(time, actions, |airframe, actions| {
-                for (lane, message) in messages.drain(..) {
+                while let Some((lane, message)) = messages
+                    .pop_front_if(|(_, message)| !airframe.is_stalled() || matches!(message, LaneMessage::Output(_)))
+                {
                     airframe.handle_lane_message(lane, &message, time.host_ns, actions);
                 }
                 airframe.observe_wall_clock(unix_time_us);
@@ -138,14 +156,14 @@ impl ReplicatedAirframe {
         self.send_requests(time, actions);
     }
 
-    /// A stalled airframe drops the request, which its actuator repeats.
+    /// An airframe at a barrier drops the request, which its actuator repeats.
     pub fn handle_request(
         &mut self,
         (actuator, request): (Process, &DiscreteRequest),
         time: DeviceTime,
         actions: &mut Vec<AirframeAction>,
     ) {
-        if !self.is_stalled() {
+        if !self.is_at_barrier {
             self.call_airframe(time, actions, |airframe, actions| {
                 airframe.handle_request((actuator, request), time, actions)
             });
@@ -178,6 +196,9 @@ impl ReplicatedAirframe {
                     (State::Running(_), Some(checkpoint)) => self.merge_replica(&checkpoint, time, actions),
                 };
                 self.writer.mark_read(host_index, is_read);
+                if let (State::Running(airframe), true) = (&mut self.state, self.writer.has_read_all()) {
+                    airframe.confirm_session();
+                }
             }
             ReplicaReply::Acknowledgement { boot, received_number, synced_number } if boot == self.version.boot => {
                 self.writer.handle_acknowledgement(host_index, received_number, synced_number);
@@ -215,7 +236,7 @@ impl ReplicatedAirframe {
         is_merged
     }
 
-    /// Calls a running airframe, and passes on those of its actions that no barrier holds.
+    /// Calls a running airframe, numbers its checkpoints, and tells it what the replicas have acknowledged.
     fn call_airframe(
         &mut self,
         time: DeviceTime,
@@ -228,14 +249,14 @@ impl ReplicatedAirframe {
         loop {
             for mut action in self.new_actions.drain(..) {
                 let AirframeAction::Store { checkpoint, is_synced, replication } = &mut action else {
-                    self.held_actions.as_mut().unwrap_or(actions).push(action);
+                    actions.push(action);
                     continue;
                 };
                 self.version.number += 1;
                 (checkpoint.version, checkpoint.wall_clock_offset_us) = (self.version, self.wall_clock_offset_us);
                 if *replication == Replication::Barrier {
                     self.writer.barrier_number = self.version.number;
-                    self.held_actions.get_or_insert_default();
+                    self.is_at_barrier = true;
                 } else if *replication == Replication::Synced {
                     self.writer.sync_number = self.version.number;
                 }
@@ -243,8 +264,8 @@ impl ReplicatedAirframe {
                 self.writer.replace_checkpoint(checkpoint);
                 actions.push(action);
             }
-            if let Some(held_actions) = self.held_actions.take_if(|_| self.writer.is_barrier_passed()) {
-                actions.extend(held_actions);
+            if self.is_at_barrier && self.writer.is_barrier_passed() {
+                (self.is_at_barrier, self.stall) = (false, None);
                 airframe.handle_barrier_passed(time, &mut self.new_actions);
             } else if airframe.has_unsynced_outcome()
                 && self.synced_number >= self.writer.sync_number
@@ -255,6 +276,7 @@ impl ReplicatedAirframe {
                 break;
             }
         }
+        self.stall = airframe.is_stalled().then(|| self.stall.unwrap_or((time.host_ns, 0)));
         if self.version.number != last_number {
             self.send_requests(time, actions);
         }
@@ -263,7 +285,7 @@ impl ReplicatedAirframe {
     fn send_requests(&mut self, time: DeviceTime, actions: &mut Vec<AirframeAction>) {
         let is_awaited = match &self.state {
             State::Running(airframe) => {
-                self.is_stalled() || airframe.has_unsynced_outcome() && !self.writer.is_synced()
+                self.is_at_barrier || airframe.has_unsynced_outcome() && !self.writer.is_synced()
             }
             State::Recovering(_) => true,
         };

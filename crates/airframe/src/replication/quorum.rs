@@ -29,9 +29,15 @@ impl Quorums {
         self.0.iter().all(|group| 2 * group.iter().filter(|host| host.is_none_or(&has_host)).count() > group.len())
     }
 
-    /// Returns whether the airframe waits for a write quorum before it acts. It must not if it can fly without one.
+    /// Returns whether the airframe waits for a write quorum before it acts. It must not if that can fail while a flight
+    /// goes on after one fault: of the hosts, or of one device process, which only its lanes need.
     pub fn has_barriers(&self) -> bool {
-        !self.allows_flight(|_| false)
+        let [_, lanes] = &self.0;
+        let is_tolerated = |failed: usize| {
+            let has_lanes = 2 * lanes.iter().filter(|&&host| host != Some(failed)).count() > lanes.len();
+            !has_lanes || self.is_write_quorum(|host| host != failed)
+        };
+        !self.allows_flight(|_| false) && self.list_hosts().into_iter().all(is_tolerated)
     }
 
     /// Yields, for each group, the number of its hosts that satisfy `has_host`, and of all its hosts.

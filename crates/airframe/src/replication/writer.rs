@@ -26,6 +26,7 @@ struct Progress {
 
 pub(super) struct ReplicaWriter {
     quorums: Quorums,
+    has_barriers: bool,
     boot: u64,
     replicas: BTreeMap<usize, Progress>,
     newest: Option<Box<Checkpoint>>,
@@ -37,7 +38,15 @@ pub(super) struct ReplicaWriter {
 impl ReplicaWriter {
     pub fn new(quorums: Quorums, boot: u64) -> Self {
         let replicas = quorums.list_hosts().into_iter().map(|host_index| (host_index, Progress::default())).collect();
-        Self { quorums, boot, replicas, newest: None, barrier_number: 0, sync_number: 0 }
+        Self {
+            has_barriers: quorums.has_barriers(),
+            quorums,
+            boot,
+            replicas,
+            newest: None,
+            barrier_number: 0,
+            sync_number: 0,
+        }
     }
 
     pub fn replace_checkpoint(&mut self, checkpoint: &Checkpoint) {
@@ -61,9 +70,13 @@ impl ReplicaWriter {
         }
     }
 
+    pub fn has_read_all(&self) -> bool {
+        self.replicas.values().all(|replica| replica.is_read)
+    }
+
     pub fn is_barrier_passed(&self) -> bool {
         let has_received = |host_index| self.replicas[&host_index].received_number >= self.barrier_number;
-        !self.quorums.has_barriers() || self.quorums.is_write_quorum(has_received)
+        !self.has_barriers || self.quorums.is_write_quorum(has_received)
     }
 
     pub fn is_synced(&self) -> bool {

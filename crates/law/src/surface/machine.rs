@@ -251,6 +251,19 @@ impl Surface {
         }
     }
 
+    /// Takes back the actuations since the copy `earlier`, of which nothing has been shown, and begins a safe epoch. The
+    /// caller must not pass the memories in between to [`Self::handle_synced`].
+    pub fn revert_actuations(&mut self, earlier: Self) {
+        let later = std::mem::replace(self, earlier);
+        (self.memory.revision, self.memory.frame_floor) = (later.memory.revision + 1, later.memory.frame_floor);
+        self.clock_frame = later.clock_frame;
+        self.begin_next_epoch(if self.get_timeout_frame().is_some() {
+            EpochCause::Timeout
+        } else {
+            EpochCause::Expired
+        });
+    }
+
     pub fn take_changes(&mut self) -> impl Iterator<Item = SurfaceChange> {
         self.changes.drain(..)
     }

@@ -17,6 +17,7 @@ type Placement = ([usize; 3], &'static [usize]);
 const SEPARATE_HOST: Placement = ([1, 2, 3], &[4, 5, 6]);
 const FIVE_HOSTS: Placement = ([0, 1, 2], &[3, 4, 0]);
 const TWO_HOSTS_ONE_LANE: Placement = ([0, 1, 0], &[0]);
+const TWO_HOSTS_THREE_LANES: Placement = ([1, 0, 1], &[0, 1, 0]);
 const ONE_HOST: Placement = ([0; 3], &[0]);
 /// Those in which no flight is possible without a replica.
 const BARRIER_PLACEMENTS: [Placement; 6] =
@@ -79,7 +80,7 @@ fn p2_fault_of_one_machine_undoes_no_effect_and_leaves_no_outcome_unknown() {
             for other in hosts.into_iter().filter(|_| world.random.random_bool(0.7)) {
                 world.cuts.insert((host, other));
             }
-            run_load(&mut flight, 50, check_step);
+            run_load(&mut flight, 100, check_step);
             let restart = *RESTARTS.choose(&mut flight.world.random).unwrap();
             flight.world.stop_host(host, restart);
             run_load(&mut flight, 100, check_step);
@@ -242,4 +243,52 @@ fn p4_killed_surface_passes_its_last_frame_although_the_wall_clock_has_stepped_b
     flight.world.start_hosts();
     flight.advance_time(30);
     assert!(flight.report.unwrap().clock_frame >= last.summary.unwrap().frame);
+}
+
+#[test]
+fn p5_setpoint_without_a_quorum_is_taken_back_and_the_physics_gets_the_safe_output() {
+    let mut flight = start_flight(0, SEPARATE_HOST);
+    cut_links(&mut flight.world, 1..=6);
+    let (step, throttles) = (flight.world.physics.step, flight.world.physics.throttles.clone());
+    flight.advance_time(2000);
+    let physics = &flight.world.physics;
+    assert!(physics.is_safe && physics.step > step + 90 && physics.throttles == throttles, "{}", physics.step - step);
+    flight.world.cuts.clear();
+    flight.advance_time(300);
+    assert!(!flight.world.physics.is_safe);
+}
+
+#[test]
+fn flight_goes_on_while_an_effect_has_no_quorum_or_the_only_replica_is_down() {
+    for (placement, has_setpoints) in
+        [(([1, 2, 3], &[0][..]), false), (TWO_HOSTS_ONE_LANE, true), (TWO_HOSTS_THREE_LANES, true)]
+    {
+        let mut flight = start_flight(0, placement);
+        flight.has_setpoints = has_setpoints;
+        cut_links(&mut flight.world, 1..=3);
+        let (step, epoch) = (flight.world.physics.step, flight.report.as_ref().unwrap().epoch);
+        assert_eq!(flight.execute_command(CutFuelValve), InProgress);
+        let report = flight.report.as_ref().unwrap();
+        assert!(flight.world.physics.step >= step + 49 && report.epoch == epoch && report.missed_count == 0);
+    }
+}
+
+#[test]
+fn p3_effect_that_waits_at_its_barrier_never_reaches_the_built_in_model_after_a_kill() {
+    let mut flight = Flight::new(World::new(0, SEPARATE_HOST.0, SEPARATE_HOST.1));
+    (flight.world.has_external_physics, flight.has_setpoints) = (false, false);
+    flight.world.start_hosts();
+    flight.advance_time(200);
+    let is_fuel_cut =
+        |flight: &Flight| flight.world.hosts[&AIRFRAME_HOST].shared.as_ref().unwrap().devices.effects.is_fuel_cut;
+    cut_links(&mut flight.world, 1..=6);
+    flight.submit_command(CutFuelValve);
+    flight.advance_time(50);
+    assert!(is_fuel_cut(&flight));
+    flight.world.stop_host(AIRFRAME_HOST, Restart::Process);
+    flight.world.cuts.clear();
+    flight.advance_time(2000);
+    flight.world.start_hosts();
+    flight.advance_time(500);
+    assert!(!is_fuel_cut(&flight));
 }

@@ -28,7 +28,7 @@ pub enum Restart {
 pub struct Host {
     /// `None` on the airframe's host, or while it is down.
     replica: Option<Replica>,
-    shared: Option<Checkpoint>,
+    pub shared: Option<Checkpoint>,
     cached: Option<Checkpoint>,
     synced: Option<Checkpoint>,
     backup: Option<Checkpoint>,
@@ -49,6 +49,8 @@ pub struct Physics {
     pub effects: Vec<Sequence>,
     /// Each value that the throttle has had.
     pub throttles: BTreeSet<u64>,
+    /// Whether the last request had the safe output.
+    pub is_safe: bool,
 }
 
 pub struct World {
@@ -65,6 +67,7 @@ pub struct World {
     pub cuts: BTreeSet<(usize, usize)>,
     pub loss: f64,
     pub physics_loss: f64,
+    pub has_external_physics: bool,
     pub physics: Physics,
     physics_replies: VecDeque<Value>,
     last_started: Sequence,
@@ -95,6 +98,7 @@ impl World {
             cuts: BTreeSet::new(),
             loss: 0.0,
             physics_loss: 0.0,
+            has_external_physics: true,
             physics: Physics::default(),
             physics_replies: VecDeque::new(),
             last_started: Sequence(0),
@@ -135,7 +139,9 @@ impl World {
             let setup = AirframeSetup {
                 lane_count: 1,
                 safe_controls: <_>::default(),
-                external: Some(ExternalPhysics::new(0, law.get_description().initial_setpoints)),
+                external: self
+                    .has_external_physics
+                    .then(|| ExternalPhysics::new(0, law.get_description().initial_setpoints)),
                 quorums: self.quorums.clone(),
                 boot: self.random.random(),
             };
@@ -237,7 +243,7 @@ impl World {
         }
         if get_number("step") > physics.step && !is_late("deadline_s") {
             let is_unconfirmed = request.get("effect_deadline_s").is_some();
-            physics.step = get_number("step");
+            (physics.step, physics.is_safe) = (get_number("step"), request.get("deadline_s").is_none());
             physics.throttles.insert(request["controls"]["throttle"].as_f64().unwrap() as u64);
             if std::mem::replace(&mut physics.effect_count, get_number("effect_count")) != physics.effect_count {
                 physics.failed_effect = is_late("effect_deadline_s").then_some(physics.effect_count);
