@@ -257,16 +257,19 @@ impl DiscreteDevices {
 impl DiscreteMemory {
     /// Ends the unconfirmed effect without an outcome: its status is `Unknown` from now on.
     pub fn forget_effect(&mut self) {
-        let Some((effects_before, execution)) =
-            self.effects_before.take().and_then(|before| Some((before, self.executions.pop_back()?)))
-        else {
-            return;
-        };
-        self.effects = Discretes { effect_count: self.effects.effect_count, ..effects_before };
-        for device in self.devices.values_mut().filter(|device| device.executed_through == execution.sequence) {
-            device.evicted_through = execution.sequence;
+        if let Some(sequence) = self.remove_effect() {
+            for device in self.devices.values_mut().filter(|device| device.executed_through == sequence) {
+                device.evicted_through = sequence;
+            }
         }
+    }
+
+    /// Removes the unconfirmed execution, whose effect the physics may have counted, and returns its sequence number.
+    pub fn remove_effect(&mut self) -> Option<Sequence> {
+        let effects_before = self.effects_before.take()?;
+        self.effects = Discretes { effect_count: self.effects.effect_count, ..effects_before };
         self.revision += 1;
+        Some(self.executions.pop_back()?.sequence)
     }
 
     /// Moves the unconfirmed execution to `frame`, in which its effect starts.

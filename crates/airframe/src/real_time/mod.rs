@@ -128,6 +128,8 @@ pub(crate) struct RealTimeAirframe {
     unsent_step: Option<u64>,
     /// Until then, requests have this step. The physics has passed it, and so only replies.
     probe_step: Option<u64>,
+    /// Whether the server that answered that request has run since before the effect, so that its failure is proof.
+    has_physics_survived: bool,
     /// The last revision of the devices' memory that is on this host's disk.
     synced_revision: Option<u64>,
     /// Each actuator's latest answer about its mark, with the revision for which it waits.
@@ -205,6 +207,7 @@ impl RealTimeAirframe {
             effect_deadline_ns: INHERITED_DEADLINE_NS,
             unsent_step,
             probe_step: unsent_step.map(|step| step.saturating_sub(MAX_UNANSWERED_FRAMES + 1)),
+            has_physics_survived: false,
             frame: None,
             new_output_frame: None,
             output_expiry_ns: 0,
@@ -462,7 +465,8 @@ impl RealTimeAirframe {
         if physics_step < unsent_step {
             memory.withdraw_effect();
         }
-        if physics_step <= probe_step {
+        self.has_physics_survived = physics_step > probe_step;
+        if !self.has_physics_survived {
             // The physics may have restarted too, and forgotten the request.
             memory.forget_boots();
         }
@@ -541,7 +545,11 @@ impl RealTimeAirframe {
         let Some(EffectState::Answered { has_failed }) = self.effect else { return };
         self.effect = None;
         // P2: the physics also fails an earlier boot's effect that did occur, if this checkpoint is stale.
-        if has_failed && self.effect_deadline_ns == INHERITED_DEADLINE_NS {
+        if has_failed && self.effect_deadline_ns == INHERITED_DEADLINE_NS && self.has_physics_survived {
+            // The earlier boot may have taken it back, after its last checkpoint that reached a replica.
+            let failure = self.devices.memory.remove_effect().map(|sequence| Event::EffectFailed { sequence });
+            actions.extend(failure.map(AirframeAction::Record));
+        } else if has_failed && self.effect_deadline_ns == INHERITED_DEADLINE_NS {
             self.devices.memory.forget_effect();
         } else if self.effect_deadline_ns == INHERITED_DEADLINE_NS {
             actions.extend(self.devices.memory.describe_inherited_effect().map(AirframeAction::Record));

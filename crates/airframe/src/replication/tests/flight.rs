@@ -28,6 +28,8 @@ pub struct Flight {
     pub outcomes: Vec<(CommandAction, ExecutionStatus)>,
     pub report: Option<SurfaceReport>,
     pub has_setpoints: bool,
+    /// That of giving up a command whose actuation was declined.
+    pub expiry_probability: f64,
     history: SetpointHistory,
     /// The setpoints that have been sent, each with its epoch. The throttle is the sequence number of the last.
     setpoints: BTreeMap<Sequence, Epoch>,
@@ -47,6 +49,7 @@ impl Flight {
             outcomes: Vec::new(),
             report: None,
             has_setpoints: true,
+            expiry_probability: 0.1,
             history: SetpointHistory::default(),
             setpoints: BTreeMap::new(),
             denied_setpoints: BTreeSet::new(),
@@ -110,7 +113,8 @@ impl Flight {
                 "{sequence:?} is {:?} after {effect_count} effects",
                 reply.status
             );
-            let is_abandoned = self.actuated_through == sequence && self.world.random.random_bool(0.1);
+            let is_abandoned =
+                self.actuated_through == sequence && self.world.random.random_bool(self.expiry_probability);
             match reply.status {
                 ExecutionStatus::InProgress => {}
                 ExecutionStatus::NotExecuted if !is_abandoned => self.may_actuate = true,

@@ -3,7 +3,7 @@
 mod flight;
 mod world;
 
-use gerrow_law::driver::ExecutionStatus::{Executed, InProgress, Unknown};
+use gerrow_law::driver::ExecutionStatus::{Executed, InProgress, NotExecuted, Unknown};
 use gerrow_record::CommandAction::{self, CutFuelValve, ReleaseCargo, RestartEngine};
 use rand::Rng;
 use rand::seq::IndexedRandom;
@@ -127,6 +127,7 @@ fn p2_no_answer_is_wrong_under_any_faults_and_commands_execute_after_them() {
         flight.world.cuts.clear();
         flight.world.start_hosts();
         flight.advance_time(11_000);
+        flight.expiry_probability = 0.0;
         assert!(flight.is_idle() && matches!(flight.execute_command(ReleaseCargo), Executed { .. }));
     });
 }
@@ -291,4 +292,21 @@ fn p3_effect_that_waits_at_its_barrier_never_reaches_the_built_in_model_after_a_
     flight.world.start_hosts();
     flight.advance_time(500);
     assert!(!is_fuel_cut(&flight));
+}
+
+#[test]
+fn p2_effect_that_was_taken_back_is_denied_although_the_replicas_have_only_seen_it_prepared() {
+    let mut flight = start_flight(0, SEPARATE_HOST);
+    flight.has_setpoints = false;
+    flight.execute_command(ReleaseCargo);
+    flight.world.cuts.extend((1..=6).map(|host| (host, AIRFRAME_HOST)));
+    flight.submit_command(ReleaseCargo);
+    flight.advance_time(50);
+    cut_links(&mut flight.world, 1..=6);
+    flight.advance_time(500);
+    flight.world.stop_host(AIRFRAME_HOST, Restart::EmptyDisk);
+    flight.world.cuts.clear();
+    flight.world.start_hosts();
+    flight.advance_time(1000);
+    assert_eq!((flight.outcomes[1].1, get_levels(&flight).1), (NotExecuted, 1));
 }
