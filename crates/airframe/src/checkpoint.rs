@@ -49,6 +49,8 @@ pub(crate) struct Checkpoint {
     pub version: Version,
     /// Whether `session` began on empty disks, and a replica that may hold an earlier one is still unread.
     pub is_session_provisional: bool,
+    /// Whether `surface` has a setpoint that waits at its barrier. It may be taken back, so no disk gets this checkpoint.
+    pub is_tentative: bool,
     /// The Unix time minus the host's monotonic time, which holds until the host reboots.
     pub wall_clock_offset_us: Option<i64>,
 }
@@ -234,6 +236,7 @@ fn migrate_checkpoint<Devices: Into<DiscreteMemory>>(fields: CommonFields<Device
         have_actuators_stopped: false,
         version: Version::default(),
         is_session_provisional: false,
+        is_tentative: false,
         wall_clock_offset_us: None,
     }
 }

@@ -105,6 +105,10 @@ impl Recovery {
             // P2: a checkpoint that is lost may have withdrawn the effect.
             checkpoint.devices.forget_effect();
         }
+        if let Some(surface) = checkpoint.surface.as_mut().filter(|_| proof.is_none() && checkpoint.is_tentative) {
+            // The same holds for the setpoint. A lane's seed, or the gateway, brings the others back.
+            (surface.summary, surface.executions) = <_>::default();
+        }
         for copy in self.iter_copies() {
             if checkpoint.lacks_effects(copy) {
                 checkpoint.unsent_step = None;

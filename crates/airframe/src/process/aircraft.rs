@@ -312,7 +312,9 @@ impl ServedAircraft {
         }
         self.local_replica.iter().for_each(|replica| replica.write_checkpoint(&checkpoint));
         self.link.write_checkpoint(&checkpoint);
-        self.queue_write(checkpoint, is_synced, io);
+        if !checkpoint.is_tentative {
+            self.queue_write(checkpoint, is_synced, io);
+        }
     }
 
     fn queue_write(&self, checkpoint: Box<Checkpoint>, is_synced: bool, io: &ProcessIo) {

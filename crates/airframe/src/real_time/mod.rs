@@ -56,8 +56,8 @@ pub(crate) enum AirframeAction {
     PublishReport(Box<SurfaceReport>),
     RequestPhysics(PhysicsRequest),
     Reply(Process, DiscreteReply),
-    /// Write the checkpoint where a restart of this process finds it, before the next action, and then to the disk.
-    /// A synced write ends in [`RealTimeAirframe::handle_synced`].
+    /// Write the checkpoint where a restart of this process finds it, before the next action, and then to the disk,
+    /// unless it is tentative. A synced write ends in [`RealTimeAirframe::handle_synced`].
     Store {
         checkpoint: Box<Checkpoint>,
         is_synced: bool,
@@ -111,8 +111,6 @@ pub(crate) struct RealTimeAirframe {
     is_stalled: bool,
     /// Whether the surface's reports wait for the barrier, since they deny what a replica may hold.
     are_reports_held: bool,
-    /// The surface's memories below this revision have been taken back.
-    min_surface_revision: u64,
     /// The revisions of the surface's memory that were last stored, and last synced.
     stored_surface_revision: u64,
     synced_surface_revision: u64,
@@ -164,6 +162,7 @@ impl Checkpoint {
             have_actuators_stopped: false,
             version: Version::default(),
             is_session_provisional: false,
+            is_tentative: false,
             wall_clock_offset_us: None,
         }
     }
@@ -193,7 +192,6 @@ impl RealTimeAirframe {
             surface_before: None,
             is_stalled: false,
             are_reports_held: false,
-            min_surface_revision: 0,
             stored_surface_revision: 0,
             synced_surface_revision: 0,
             controls: safe_controls,
@@ -249,6 +247,7 @@ impl RealTimeAirframe {
             have_actuators_stopped: false,
             version: Version::default(),
             is_session_provisional: self.is_session_provisional,
+            is_tentative: self.surface_before.is_some(),
             wall_clock_offset_us: None,
         })
     }
@@ -355,14 +354,17 @@ impl RealTimeAirframe {
     fn revert_setpoint(&mut self) {
         if let Some(surface_before) = self.surface_before.take() {
             self.surface.revert_actuations(*surface_before);
-            (self.min_surface_revision, self.new_output_frame) = (self.surface.get_memory().revision, None);
+            self.new_output_frame = None;
             self.are_reports_held = true;
         }
     }
 
     /// Shows the new setpoint, or starts the prepared effect if it is still on time.
     pub fn handle_barrier_passed(&mut self, time: DeviceTime, actions: &mut Vec<AirframeAction>) {
-        (self.is_stalled, self.are_reports_held, self.surface_before) = (false, false, None);
+        (self.is_stalled, self.are_reports_held) = (false, false);
+        if self.surface_before.take().is_some() {
+            self.store_checkpoint(Replication::Background, actions);
+        }
         self.handle_surface_changes(actions);
         let Some(PreparedEffect { actuation, event, .. }) = &self.prepared_effect else { return };
         let is_late = self.external.is_some()
@@ -476,8 +478,7 @@ impl RealTimeAirframe {
     }
 
     pub fn handle_synced(&mut self, checkpoint: &Checkpoint, actions: &mut Vec<AirframeAction>) {
-        if let Some(memory) = checkpoint.surface.as_ref().filter(|memory| memory.revision >= self.min_surface_revision)
-        {
+        if let Some(memory) = &checkpoint.surface {
             self.synced_surface_revision = memory.revision;
             self.surface.handle_synced(memory);
         }

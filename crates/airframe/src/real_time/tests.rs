@@ -351,10 +351,8 @@ fn p2_setpoint_is_stored_before_it_shows_and_reported_after_its_sync_and_other_f
     assert!(flight.actions.iter().all(|action| matches!(action, AirframeAction::Record(_))));
     flight.actions.clear();
     flight.send_output(11, 9);
-    let [
-        AirframeAction::Store { checkpoint, is_synced: true, replication: Replication::Barrier },
-        AirframeAction::Record(_),
-    ] = &flight.actions[..]
+    assert!(find_stored(&[flight.actions.remove(0)], Replication::Barrier).is_tentative);
+    let [AirframeAction::Store { checkpoint, is_synced: true, .. }, AirframeAction::Record(_)] = &flight.actions[..]
     else {
         panic!("{:?}", flight.actions)
     };

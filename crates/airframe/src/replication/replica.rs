@@ -59,7 +59,8 @@ impl Replica {
                     return (ReplicaReply::Unread, None);
                 }
                 let is_new = !std::mem::replace(&mut self.is_live, true) || Some(version) != held_version;
-                let write = is_new.then(|| (checkpoint.clone(), self.get_synced_number(version.boot) < sync_number));
+                let write = (is_new && !checkpoint.is_tentative)
+                    .then(|| (checkpoint.clone(), self.get_synced_number(version.boot) < sync_number));
                 self.checkpoint = Some(checkpoint);
                 (self.create_acknowledgement(version), write)
             }

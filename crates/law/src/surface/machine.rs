@@ -251,8 +251,8 @@ impl Surface {
         }
     }
 
-    /// Takes back the actuations since the copy `earlier`, of which nothing has been shown, and begins a safe epoch. The
-    /// caller must not pass the memories in between to [`Self::handle_synced`].
+    /// Takes back the actuations since the copy `earlier`, of which nothing has been shown, and begins a safe epoch. No
+    /// memory in between may have been made durable.
     pub fn revert_actuations(&mut self, earlier: Self) {
         let later = std::mem::replace(self, earlier);
         (self.memory.revision, self.memory.frame_floor) = (later.memory.revision + 1, later.memory.frame_floor);

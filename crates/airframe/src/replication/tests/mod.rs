@@ -310,3 +310,25 @@ fn p2_effect_that_was_taken_back_is_denied_although_the_replicas_have_only_seen_
     flight.advance_time(1000);
     assert_eq!((flight.outcomes[1].1, get_levels(&flight).1), (NotExecuted, 1));
 }
+
+#[test]
+fn p2_setpoint_that_was_taken_back_stays_denied_when_only_a_copy_with_it_is_left() {
+    let mut flight = start_flight(0, SEPARATE_HOST);
+    flight.world.cuts.extend((1..=6).map(|host| (host, AIRFRAME_HOST)));
+    while !flight.world.airframe.as_ref().unwrap().is_stalled() {
+        flight.advance_step();
+    }
+    flight.advance_time(20);
+    flight.world.back_up_disks();
+    flight.has_setpoints = false;
+    cut_links(&mut flight.world, [1]);
+    flight.advance_time(200);
+    flight.world.cuts.retain(|&link| link == (AIRFRAME_HOST, 1));
+    flight.advance_time(200);
+    let denying = flight.report.take().unwrap();
+    [AIRFRAME_HOST, 2, 3, 4, 5, 6].into_iter().for_each(|host| flight.world.stop_host(host, Restart::StaleDisk));
+    flight.world.cuts.clear();
+    flight.world.start_hosts();
+    flight.advance_time(200);
+    assert!(flight.report.unwrap().executions.iter().all(|execution| denying.executions.contains(execution)));
+}

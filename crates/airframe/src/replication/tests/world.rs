@@ -199,7 +199,7 @@ impl World {
                 AirframeAction::Store { checkpoint, is_synced, .. } => {
                     let host = self.hosts.get_mut(&AIRFRAME_HOST).unwrap();
                     host.shared = Some(*checkpoint.clone());
-                    host.writes.push_back((*checkpoint, is_synced));
+                    host.writes.extend((!checkpoint.is_tentative).then_some((*checkpoint, is_synced)));
                 }
                 AirframeAction::RequestReplica(index, request) => self.requests.push_back((index, request)),
                 AirframeAction::RequestPhysics(request) => self.serve_physics(&json!(request)),
