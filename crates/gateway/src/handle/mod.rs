@@ -295,7 +295,7 @@ impl Gateway {
         self.read_journal(&self.0.search_permits, move |view| view.search_history(&query, limit)).await
     }
 
-    /// The history lists recovered commands in the order of their recovery, so this one can be on any page.
+    /// Later commands that did not execute can put this one on any page of the history.
     pub(crate) async fn find_last_execution(
         &self,
         aircraft: u32,

@@ -12,11 +12,11 @@ use rusqlite::{Connection, OpenFlags};
 use tempfile::NamedTempFile;
 
 use super::checksum::encode_row;
-use super::migration::read_old_file;
+use super::migration::verify_old_file;
 use super::owner::{find_fleet_id, open_without_writing};
 use super::rebuild::{MARKER_FILE_NAME, add_suffix, move_database};
 use super::schema::{VERSION, read_version};
-use super::verification::{verify_journal, verify_pages};
+use super::verification::verify_journal;
 use super::write_ahead_log::find_damage;
 use super::writer::lock_directory;
 use super::{FILE_NAME, FleetId, open_connection, query_rows};
@@ -42,7 +42,7 @@ fn verify_copy(path: &Path) -> Result<BackupSummary> {
     let connection = open_connection(path)?;
     match read_version(&connection)? {
         VERSION => verify_journal(path)?,
-        version => _ = verify_pages(&connection).and_then(|()| read_old_file(&connection, version))?,
+        version => verify_old_file(&connection, version)?,
     }
     let command_count: i64 = connection.query_one("SELECT count(*) FROM commands", [], |row| row.get(0))?;
     Ok(BackupSummary { fleet_id: find_fleet_id(&connection).ok().flatten(), command_count: command_count as u64 })

@@ -7,14 +7,16 @@ use gerrow_record::CommandId;
 use rusqlite::{Connection, Row};
 use serde::Deserialize;
 
-use super::chains::{ChainRow, insert_record};
+use super::chains::{ChainRow, insert_record, verify_chains};
 use super::checksum::{Damage, decode_row};
 use super::old_rows::{CommandRecordV1, CommandRecordV2, chain_migrated_records};
-use super::raft_log::{ReplicaState, read_state};
+use super::raft_log::{ReplicaState, read_state, store_state};
+use super::rebuild::{LogEnd, load_rows};
 use super::schema::read_version;
-use super::snapshot::Rows;
+use super::snapshot::{CHUNK_ROW_COUNT, SnapshotChunk};
 use super::transaction::{apply_transaction, store_entry};
 use super::values::delete_values;
+use super::verification::verify_pages;
 use super::{Change, Entry, LogPosition, Transaction, ValueEdit, Write, query_rows};
 use crate::api::{AircraftEvent, Alert, Stage};
 
@@ -99,25 +101,71 @@ pub fn find_old_decoder(connection: &Connection) -> Option<fn(&Row) -> Result<En
     }
 }
 
-/// Returns everything in an intact file of an earlier version, and the transactions that its log holds beyond its rows.
-pub fn read_old_file(connection: &Connection, version: u32) -> Result<(Rows, Vec<Transaction>)> {
-    let decode_entry = find_old_decoder(connection).unwrap_or(decode_row);
-    let mut statement = connection.prepare("SELECT entry FROM commands ORDER BY number")?;
-    let mut rows =
-        Rows { entries: statement.query_and_then([], decode_entry)?.collect::<Result<_>>()?, ..Rows::default() };
-    let mut previous_key = 0;
-    for entry in &mut rows.entries {
-        entry.order_after(previous_key);
-        previous_key = entry.order.key;
-    }
+/// Returns the rows of `table` in their order, a chunk at a time.
+fn iter_table_chunks<T>(
+    connection: &Connection,
+    table: &str,
+    decode: fn(&Row) -> Result<T>,
+) -> impl Iterator<Item = Result<Vec<T>>> {
+    let sql = format!("SELECT entry, number FROM {table} WHERE number > ? ORDER BY number LIMIT {CHUNK_ROW_COUNT}");
+    let mut last_number = i64::MIN;
+    let mut read_chunk = move || -> Result<Vec<T>> {
+        let mut statement = connection.prepare_cached(&sql)?;
+        let rows = statement.query_and_then([last_number], |row| {
+            last_number = row.get(1)?;
+            decode(row)
+        });
+        rows?.collect()
+    };
+    std::iter::from_fn(move || Some(read_chunk()).filter(|chunk| !chunk.as_ref().is_ok_and(Vec::is_empty)))
+}
+
+/// Returns all rows of an intact file of an earlier version. Stop at the first error.
+fn iter_old_chunks(connection: &Connection, version: u32) -> impl Iterator<Item = Result<SnapshotChunk>> {
+    let (decode_entry, mut previous_key) = (find_old_decoder(connection).unwrap_or(decode_row), 0);
+    let commands = iter_table_chunks(connection, "commands", decode_entry).map(move |chunk| {
+        let mut entries = chunk?;
+        for entry in &mut entries {
+            entry.order_after(previous_key);
+            previous_key = entry.order.key;
+        }
+        Ok(SnapshotChunk::Commands(entries))
+    });
+    let records =
+        iter_table_chunks(connection, "chain_records", decode_row).map(|chunk| chunk.map(SnapshotChunk::ChainRecords));
+    let values =
+        iter_table_chunks(connection, "stored_values", decode_row).map(|chunk| chunk.map(SnapshotChunk::Values));
+    let events = iter_table_chunks(connection, "events", decode_row).map(|chunk| chunk.map(SnapshotChunk::Events));
+    let (records, others) = ((version > 2).then_some(records), (version > 1).then_some(values.chain(events)));
+    commands.chain(records.into_iter().flatten()).chain(others.into_iter().flatten())
+}
+
+/// Checks a file of an earlier version as its migration does.
+pub fn verify_old_file(connection: &Connection, version: u32) -> Result<()> {
+    verify_old_structure(connection, version)?;
+    iter_old_chunks(connection, version).try_for_each(|chunk| chunk.map(drop))?;
+    read_old_log(connection, version).map(drop)
+}
+
+fn verify_old_structure(connection: &Connection, version: u32) -> Result<()> {
+    verify_pages(connection)?;
+    if version > 2 { verify_chains(connection, u32::MAX) } else { Ok(()) }
+}
+
+/// Fills the empty database `target` from `source`, which has the earlier `version`. It fails on any damage.
+pub fn migrate_file(source: &Connection, version: u32, target: &Connection) -> Result<()> {
+    verify_old_structure(source, version)?;
+    let (log_end, transactions) = read_old_log(source, version)?;
+    let mut state = load_rows(target, iter_old_chunks(source, version), log_end)?;
+    finish_migration(target, &transactions, &mut state.last_event_id)?;
+    store_state(target, &state)
+}
+
+/// Returns the end of the Raft log, if `version` has one, and the transactions that it holds beyond the rows.
+fn read_old_log(connection: &Connection, version: u32) -> Result<(Option<LogEnd>, Vec<Transaction>)> {
     if version == 1 {
-        return Ok((rows, Vec::new()));
+        return Ok((None, Vec::new()));
     }
-    if version > 2 {
-        rows.chain_rows = query_rows(connection, "SELECT entry FROM chain_records ORDER BY number", [])?;
-    }
-    rows.values = query_rows(connection, "SELECT entry FROM stored_values ORDER BY number", [])?;
-    rows.events = query_rows(connection, "SELECT entry FROM events ORDER BY number", [])?;
     // Applying an entry needs no fsync, so a client may have seen any of them. A replica whose last one was never
     // committed is behind the group's log, and is replaced like any other.
     let ReplicaState { term, applied, .. } = read_state(connection)?;
@@ -125,13 +173,13 @@ pub fn read_old_file(connection: &Connection, version: u32) -> Result<(Rows, Vec
     let unapplied: Vec<(LogPosition, Vec<u8>)> = query_rows(connection, sql, [applied.index as i64])?;
     let indexes = unapplied.iter().map(|(position, _)| position.index);
     ensure!(indexes.eq((applied.index + 1..).take(unapplied.len())), Damage("its log has a gap".into()));
-    rows.log_end = Some((term, unapplied.last().map_or(applied, |&(position, _)| position)));
+    let log_end = Some((term, unapplied.last().map_or(applied, |&(position, _)| position)));
     let payloads = unapplied.iter().map(|(_, data)| data).filter(|data| !data.is_empty());
     let transactions = payloads.map(|data| match version {
         2 => Ok(postcard::from_bytes::<TransactionV2>(data)?.into()),
         _ => Ok(postcard::from_bytes(data)?),
     });
-    Ok((rows, transactions.collect::<Result<_>>()?))
+    Ok((log_end, transactions.collect::<Result<_>>()?))
 }
 
 /// Applies `transactions` to the migrated rows in `connection`, and then creates the chains, if it has none.

@@ -17,13 +17,13 @@ use rusqlite::Connection;
 
 use super::chains::verify_chains;
 use super::checksum::{Damage, is_damage};
-use super::migration::{finish_migration, read_old_file};
-use super::raft_log::{ReplicaState, store_state};
+use super::migration::migrate_file;
+use super::raft_log::ReplicaState;
 use super::salvage::salvage_journal;
 use super::schema::{VERSION, read_version, store_version};
-use super::snapshot::{Rows, SnapshotChunk, load_chunks};
-use super::verification::{verify_journal, verify_pages};
-use super::{FILE_NAME, LogPosition, Transaction, open_connection, write_ahead_log};
+use super::snapshot::{SnapshotChunk, load_chunks};
+use super::verification::verify_journal;
+use super::{FILE_NAME, LogPosition, open_connection, write_ahead_log};
 use crate::InvalidSettings;
 
 /// A start waits this long for the check of the whole file, which then goes on beside the gateway.
@@ -49,23 +49,16 @@ pub fn prepare_file(data_directory: &Path) -> Result<Receiver<Result<()>>> {
         // A checkpoint may have copied pages of the commits that a damaged log has lost, so any page may be inconsistent.
         let is_log_damaged = write_ahead_log::keep_if_damaged(&add_suffix(&path, "-wal"));
         let timeout = if is_log_damaged { Duration::MAX } else { VERIFICATION_TIMEOUT };
-        let kept_path = match inspect_file(&path, &marker_path, timeout) {
+        let kept_path = match inspect_file(&path, &marker_path, &new_path, timeout) {
             Ok(Inspection::Current(results)) => {
                 // An interrupted restore must not take effect at a later start.
                 let _ = fs::remove_file(new_path);
                 return Ok(results);
             }
-            Ok(Inspection::Outdated { version, rows, transactions }) => {
-                build_file(&new_path, |connection| {
-                    let mut state = load_rows(connection, rows)?;
-                    finish_migration(connection, &transactions, &mut state.last_event_id)?;
-                    store_state(connection, &state)
-                })?;
-                find_unused_path(|number| match number {
-                    1 => path.with_added_extension(format!("version-{version}")),
-                    _ => path.with_added_extension(format!("version-{version}.{number}")),
-                })
-            }
+            Ok(Inspection::Migrated { version }) => find_unused_path(|number| match number {
+                1 => path.with_added_extension(format!("version-{version}")),
+                _ => path.with_added_extension(format!("version-{version}.{number}")),
+            }),
             Err(error) if is_damage(&error) => {
                 let command_count = build_file(&new_path, |connection| salvage_journal(&path, connection))?;
                 let kept_path = find_quarantine_path(&path);
@@ -81,7 +74,7 @@ pub fn prepare_file(data_directory: &Path) -> Result<Receiver<Result<()>>> {
         };
         move_database(&path, &kept_path)?;
     } else if !new_path.try_exists()? {
-        build_file(&new_path, |connection| load_rows(connection, Rows::default()))?;
+        build_file(&new_path, |connection| load_rows(connection, [], None))?;
     }
     // SQLite too discards a write-ahead log that has no database.
     for obsolete_path in [marker_path, add_suffix(&path, "-wal")].into_iter().filter(|path| path.exists()) {
@@ -119,10 +112,18 @@ pub fn move_database(path: &Path, kept_path: &Path) -> Result<()> {
 
 enum Inspection {
     Current(Receiver<Result<()>>),
-    Outdated { version: u32, rows: Rows, transactions: Vec<Transaction> },
+    /// The new file has been built from this earlier version.
+    Migrated {
+        version: u32,
+    },
 }
 
-fn inspect_file(path: &Path, marker_path: &Path, verification_timeout: Duration) -> Result<Inspection> {
+fn inspect_file(
+    path: &Path,
+    marker_path: &Path,
+    new_path: &Path,
+    verification_timeout: Duration,
+) -> Result<Inspection> {
     if let Some(message) = FILE_SUFFIXES.iter().find_map(|suffix| describe_denied_access(&add_suffix(path, suffix))) {
         bail!(InvalidSettings(message));
     }
@@ -138,12 +139,8 @@ fn inspect_file(path: &Path, marker_path: &Path, verification_timeout: Duration)
     }
     let connection = open_connection(path)?;
     if let version @ ..VERSION = read_version(&connection)? {
-        verify_pages(&connection)?;
-        if version > 2 {
-            verify_chains(&connection, u32::MAX)?;
-        }
-        let (rows, transactions) = read_old_file(&connection, version)?;
-        return Ok(Inspection::Outdated { version, rows, transactions });
+        build_file(new_path, |target| migrate_file(&connection, version, target))?;
+        return Ok(Inspection::Migrated { version });
     }
     // A backup is in rollback mode, which can't be left while the check reads it.
     connection.pragma_update(None, "journal_mode", "WAL")?;
@@ -176,21 +173,36 @@ pub fn create_log_position(last_event_id: u64, row_count: u64) -> Result<LogPosi
     Ok(LogPosition { term: last_event_id, index })
 }
 
-/// Creates the tables with `rows`, and returns the state that it has stored.
-pub fn load_rows(connection: &Connection, rows: Rows) -> Result<ReplicaState> {
-    let Rows { entries, chain_rows, values, events, log_end } = rows;
-    let event_ids = entries.iter().map(|entry| entry.event_id).chain(events.iter().map(|event| event.event_id));
-    let last_event_id = event_ids.max().unwrap_or(values.len() as u64);
-    let (term, applied) =
-        log_end.unwrap_or((0, create_log_position(last_event_id, (entries.len() + chain_rows.len()) as u64)?));
-    let chunks = [
-        SnapshotChunk::Commands(entries),
-        SnapshotChunk::ChainRecords(chain_rows),
-        SnapshotChunk::Values(values),
-        SnapshotChunk::Events(events),
-    ];
-    let (mut chunks, mut state) = (chunks.into_iter(), ReplicaState { term, ..ReplicaState::default() });
-    load_chunks(connection, &mut state, || Ok(chunks.next().unwrap_or(SnapshotChunk::End { applied, last_event_id })))?;
+/// The term and the last position of a Raft log.
+pub type LogEnd = (u64, LogPosition);
+
+/// Creates the tables with the rows of `chunks`, and returns the state that it has stored. `log_end` is given if the rows
+/// are all that a log has held.
+pub fn load_rows(
+    connection: &Connection,
+    chunks: impl IntoIterator<Item = Result<SnapshotChunk>>,
+    log_end: Option<LogEnd>,
+) -> Result<ReplicaState> {
+    let (mut chunks, mut last_event_id, mut row_count) = (chunks.into_iter(), 0, 0);
+    let mut state = ReplicaState { term: log_end.map_or(0, |(term, _)| term), ..ReplicaState::default() };
+    load_chunks(connection, &mut state, || {
+        let Some(chunk) = chunks.next().transpose()? else {
+            let applied =
+                log_end.map_or_else(|| create_log_position(last_event_id, row_count), |(_, last)| Ok(last))?;
+            return Ok(SnapshotChunk::End { applied, last_event_id });
+        };
+        match &chunk {
+            SnapshotChunk::Commands(entries) => {
+                last_event_id = entries.iter().map(|entry| entry.event_id).fold(last_event_id, u64::max);
+                row_count += entries.len() as u64;
+            }
+            SnapshotChunk::Events(events) => {
+                last_event_id = events.iter().map(|event| event.event_id).fold(last_event_id, u64::max);
+            }
+            _ => {}
+        }
+        Ok(chunk)
+    })?;
     Ok(state)
 }
 

@@ -14,7 +14,6 @@ use super::events::insert_event;
 use super::migration::{find_old_decoder, finish_migration};
 use super::raft_log::{ReplicaState, read_state, store_state};
 use super::rebuild::{add_suffix, build_file, create_log_position, load_rows};
-use super::snapshot::Rows;
 use super::transaction::{apply_transaction, find_entry, order_as_newest, store_entry};
 use super::values::insert_value;
 use super::{Entry, FILE_NAME, LogPosition, StoredValue, query_rows};
@@ -95,7 +94,7 @@ fn repair_first_page(path: &Path) -> Result<Option<TempDir>> {
     let (parent, name) = (directory_path.parent().unwrap_or(path), directory_path.file_name().unwrap_or_default());
     let directory = tempfile::Builder::new().prefix(name).rand_bytes(0).tempdir_in(parent)?;
     let copy_path = directory.path().join(FILE_NAME);
-    build_file(&copy_path, |connection| load_rows(connection, Rows::default()).map(drop))?;
+    build_file(&copy_path, |connection| load_rows(connection, [], None).map(drop))?;
     let mut new_page = fs::read(&copy_path)?[..PAGE_BYTES].to_vec();
     // SQLite then takes the file's size.
     new_page[PAGE_COUNT_FIELD].fill(0);
@@ -173,7 +172,7 @@ fn copy_rows(source: &Connection, target: &Connection) -> Result<u64> {
 
 /// Fills the empty database `target` from the damaged one at `path`, and returns the number of commands.
 pub fn salvage_journal(path: &Path, target: &Connection) -> Result<u64> {
-    load_rows(target, Rows::default())?;
+    load_rows(target, [], None)?;
     // On a disk without space for the copy, the file is read as it is.
     let repaired_directory = repair_first_page(path).unwrap_or(None);
     let source_path = repaired_directory.as_ref().map_or(path.to_owned(), |directory| directory.path().join(FILE_NAME));

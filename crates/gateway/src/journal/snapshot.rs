@@ -16,17 +16,15 @@ use super::values::insert_value;
 use super::{Entry, JournalReader, JournalWriter, LogPosition, StoredValue};
 use crate::api::AircraftEvent;
 
-const CHUNK_ROW_COUNT: usize = 2048;
+pub const CHUNK_ROW_COUNT: usize = 2048;
 
-/// The contents of a file that is being rebuilt.
+/// The contents of a journal, in memory.
 #[derive(Default)]
 pub struct Rows {
     pub entries: Vec<Entry>,
     pub chain_rows: Vec<ChainRow>,
     pub values: Vec<StoredValue>,
     pub events: Vec<AircraftEvent>,
-    /// The term and the last position of the Raft log, if the rows are all that the log has held.
-    pub log_end: Option<(u64, LogPosition)>,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -186,6 +186,20 @@ fn damaged_write_ahead_log_is_kept_and_an_intact_or_reused_one_is_not() {
     }
 }
 
+/// The rows of version 3 are valid in the current version, so a current journal can stand for a large old one.
+#[test]
+fn migration_of_several_chunks_keeps_every_command_in_order() {
+    let (directory, mut writer, reader) = create_journal();
+    fill_journal(&mut writer, 2 * snapshot::CHUNK_ROW_COUNT as u64 + 1);
+    let path = directory.path().join("migrated");
+    rebuild::build_file(&path, |target| migration::migrate_file(&writer.connection, 3, target)).unwrap();
+    let [expected, actual] = [reader, JournalReader::open_file(&path).unwrap()].map(|reader| {
+        reader.begin_read().unwrap().search_history(&HistoryQuery::default(), u32::MAX).unwrap().commands
+    });
+    assert!(actual == expected && actual.len() == 2 * snapshot::CHUNK_ROW_COUNT + 1);
+    verify_journal(&path).unwrap();
+}
+
 #[test]
 fn events_survive_a_rebuild_and_a_snapshot() {
     let (directory, mut writer, reader) = create_journal();
@@ -246,6 +260,21 @@ fn measure_check_and_copy_of_a_million_commands() {
     let start = Instant::now();
     verify_journal(&directory.path().join(FILE_NAME)).unwrap();
     println!("check: {:.1?}", start.elapsed());
+    let measure_build = |name: &str, fill_database: &dyn Fn(&Connection) -> Result<()>| {
+        let (start, path) = (Instant::now(), directory.path().join(name));
+        // This resets the peak of the resident memory.
+        fs::write("/proc/self/clear_refs", "5").unwrap();
+        let read_kib = |field: &str| -> u64 {
+            let status = fs::read_to_string("/proc/self/status").unwrap();
+            status.split_once(field).unwrap().1.split_whitespace().next().unwrap().parse().unwrap()
+        };
+        let initial_kib = read_kib("VmHWM:");
+        super::super::rebuild::build_file(&path, fill_database).unwrap();
+        println!("{name}: {:.1?}, {} MiB more memory", start.elapsed(), (read_kib("VmHWM:") - initial_kib) >> 10);
+        fs::remove_file(path).unwrap();
+    };
+    measure_build("rebuild", &|target| super::super::salvage::salvage_journal(&writer.get_path(), target).map(drop));
+    measure_build("migration", &|target| super::super::migration::migrate_file(&writer.connection, 3, target));
     let (start, (sender, chunks)) = (Instant::now(), std::sync::mpsc::sync_channel(4));
     std::thread::spawn(move || reader.export_snapshot(|chunk| sender.send(chunk).is_ok()));
     copy.import_snapshot(|| Ok(chunks.recv()?)).unwrap();
