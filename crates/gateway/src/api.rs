@@ -86,7 +86,7 @@ fn deserialize_integer<'de, D: Deserializer<'de>, T: TryFrom<u64>>(deserializer:
 }
 
 pub fn read_unix_time_ms() -> u64 {
-    std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
+    crate::replication::read_common_time_ns() / 1_000_000
 }
 
 /// Takes a name such as `actuator:cargo` or `cargo`.

@@ -32,7 +32,7 @@ mod write_ahead_log;
 mod writer;
 
 use std::path::Path;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use anyhow::Result;
 use gerrow_protocol::uplink::CommandRecord;
@@ -137,7 +137,7 @@ pub fn get_state_name(state: CommandState) -> &'static str {
 }
 
 pub fn read_unix_time_us() -> u64 {
-    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_micros() as u64)
+    crate::replication::read_common_time_ns() / 1000
 }
 
 fn open_connection(path: &Path) -> Result<Connection> {

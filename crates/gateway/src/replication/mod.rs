@@ -15,6 +15,7 @@ mod storage;
 #[cfg(test)]
 mod tests;
 mod transport;
+mod wall_clock;
 
 use std::sync::atomic::{AtomicI64, Ordering};
 use std::sync::{Arc, mpsc};
@@ -37,6 +38,7 @@ use replica::ReplicaConfig;
 use service::{Event, EventSender, Links, Service};
 use storage::{READ_ONLY_TERM, StorageThread};
 use transport::Transport;
+pub use wall_clock::read_common_time_ns;
 
 /// How long after the loss of a leader requests wait for the next one. Later ones fail at once.
 const LEADER_TIMEOUT: Duration = Duration::from_secs(2);

@@ -14,10 +14,12 @@ use super::messages::Output;
 use super::replica::{Replica, ReplicaConfig, TICK_NS};
 use super::storage::{Job, READ_ONLY_TERM};
 use super::transport::{PeerMessage, Transport};
+use super::wall_clock::{ClockReading, PeerClocks, read_machine_time_ns};
 use super::{GroupView, Leader};
 use crate::inbox::{InboxSender, Input, Relay, ReplySender, Request, TimedStatus};
 use crate::journal::{StoredLog, read_unix_time_us};
 
+const CLOCK_READING_INTERVAL_NS: i64 = 8 * TICK_NS;
 const MAX_PASS_EVENTS: usize = 1024;
 
 pub enum Event {
@@ -94,6 +96,8 @@ pub struct Service {
     forwarded_calls: HashMap<u64, ReplySender>,
     /// It starts at a random value, so that a reply to an earlier boot matches no call.
     last_call_id: u64,
+    peer_clocks: PeerClocks,
+    next_clock_reading_ns: i64,
 }
 
 fn generate_id() -> u64 {
@@ -112,6 +116,8 @@ impl Service {
             is_read_due: false,
             forwarded_calls: HashMap::new(),
             last_call_id: generate_id(),
+            peer_clocks: PeerClocks::default(),
+            next_clock_reading_ns: 0,
         }
     }
 
@@ -144,6 +150,15 @@ impl Service {
         self.reads.retain(|_, read| !read.is_closed());
         self.is_read_due = !self.reads.is_empty();
         self.forwarded_calls.retain(|_, reply| !reply.is_closed());
+        self.peer_clocks.publish_correction();
+        if now_ns >= self.next_clock_reading_ns {
+            self.next_clock_reading_ns = now_ns + CLOCK_READING_INTERVAL_NS;
+            for receiver in (0..self.config.replica_count).filter(|&index| index != self.config.index) {
+                let Some(earliest_ns) = self.replica.convert_to_peer_ns(receiver, now_ns) else { continue };
+                let reading = ClockReading { unix_ns: read_machine_time_ns(), earliest_ns };
+                self.links.transport.send_message(receiver, PeerMessage::Clock(reading));
+            }
+        }
     }
 
     fn handle_event(&mut self, event: Event) {
@@ -214,6 +229,7 @@ impl Service {
                 self.links.driver.send_input(Input::Statuses(statuses));
             }
             PeerMessage::Statuses(_) => {}
+            PeerMessage::Clock(reading) => self.peer_clocks.handle_reading(sender, reading, now_ns),
             PeerMessage::Relay(relay) => self.links.driver.send_input(Input::Relay { sender, relay }),
         }
     }

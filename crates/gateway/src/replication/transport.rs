@@ -17,6 +17,7 @@ use super::Membership;
 use super::connection::{AuthenticationFailure, Connection};
 use super::messages::{Body, Envelope};
 use super::service::{Event, EventSender};
+use super::wall_clock::ClockReading;
 use crate::api::ApiError;
 use crate::inbox::{Operation, Relay, Reply, TimedStatus};
 use crate::journal::{JournalReader, SnapshotChunk};
@@ -49,6 +50,7 @@ pub enum PeerMessage {
     /// The leader's view of some aircraft, with times on the receiver's clock.
     Statuses(Vec<TimedStatus>),
     Relay(Relay),
+    Clock(ClockReading),
 }
 
 /// The first frame of a connection.

@@ -103,6 +103,9 @@ impl DiscreteActuator {
         if let Some(pending) =
             self.admit_command(sender, &command, is_in_window, context).filter(|pending| !pending.is_closing)
         {
+            if pending.bound_frame.is_none() {
+                context.endpoint.clock.request_check();
+            }
             // A binding holds for one version of the command, and so for that version's expiry.
             if (Some(frame), command.body.expiry) > (pending.bound_frame, pending.command.body.expiry) {
                 (pending.bound_frame, pending.command) = (Some(frame), command);
@@ -163,7 +166,9 @@ impl DiscreteActuator {
                 context.record_note(Note::IntentOverrun);
                 continue;
             }
+            let check_end_ns = context.get_clock().get_check_end_ns().inspect(|&end_ns| context.wake_at(end_ns));
             if let Some(fencing_token) = self.device.fetch_token(command.body.sequence, context)
+                && check_end_ns.is_none()
                 && context.wait_in_frame(bound_frame, 0)
             {
                 *is_unconfirmed = true;

@@ -328,3 +328,36 @@ fn p3_delivery_ends_the_backoff_of_an_actuator_s_failing_round() {
         aircraft.wait_for_state("cargo", CommandState::Executed, 2);
     }
 }
+
+#[test]
+fn p3_actuator_whose_clock_stood_still_during_a_pause_does_not_execute_the_delivery_that_waited() {
+    let mut aircraft = Aircraft::start_with_lanes();
+    aircraft.run_frames(600);
+    let last_frame = aircraft.get_frame() + 1;
+    aircraft.drop_packets(move |packet| {
+        let is_kept = match &packet.message {
+            Message::CommandDelivery(delivery) => {
+                delivery.frame <= last_frame && packet.sent_ns < (last_frame + 1).get_start_ns()
+            }
+            message => matches!(message, Message::ClockReply { .. }),
+        };
+        packet.receiver == Process::CARGO && !is_kept
+    });
+    aircraft.pause_process(Process::CARGO, 400 * MILLISECOND_NS);
+    aircraft.step_clock(Process::CARGO, -390 * MILLISECOND_NS);
+    aircraft.submit_command("late", CommandAction::ReleaseCargo, None, 200);
+    aircraft.run_frames(50);
+    assert!(aircraft.history.find_record("late").unwrap().first_bound_frame.is_some());
+    assert_eq!(aircraft.history.discrete_actuation_count, 0);
+}
+
+#[test]
+fn actuator_whose_probes_get_no_reply_still_executes_within_the_window() {
+    let mut aircraft = Aircraft::start_with_lanes();
+    aircraft.drop_packets(|packet| {
+        matches!(packet.message, Message::ClockReply { .. }) && packet.receiver == Process::CARGO
+    });
+    aircraft.run_frames(5);
+    aircraft.release_cargo("drop");
+    aircraft.wait_for_state("drop", CommandState::Executed, 4);
+}

@@ -118,9 +118,9 @@ fn backup_of_a_closed_journal_creates_no_file_beside_it() {
     let (source, output) = (create_killed_journal(3), tempfile::tempdir().unwrap());
     open_connection(&source.path().join(FILE_NAME)).unwrap().execute_batch("PRAGMA wal_checkpoint").unwrap();
     let directory = fs::File::open(source.path()).unwrap();
-    directory.set_modified(SystemTime::UNIX_EPOCH).unwrap();
+    directory.set_modified(std::time::UNIX_EPOCH).unwrap();
     assert_eq!(back_up_journal(source.path(), 0, &output.path().join("backup")).unwrap().command_count, 3);
-    assert_eq!(directory.metadata().unwrap().modified().unwrap(), SystemTime::UNIX_EPOCH);
+    assert_eq!(directory.metadata().unwrap().modified().unwrap(), std::time::UNIX_EPOCH);
 }
 
 /// The reader stands for a check of the whole file that outlasts the start.
