@@ -31,8 +31,10 @@ pub struct Controller {
     lanes: LaneView,
     /// The frame last confirmed, unless that would replace one that is not over. A lock in `lanes` can go back.
     confirmed_frame: Option<Frame>,
-    /// The latest frame in which a lane was known to have missed one.
+    /// The latest frame in which a lane was known to have missed one, or that was the second in a row to need a repair.
     miss_frame: Frame,
+    /// The latest frame in which a lane asked for repair.
+    repair_frame: Frame,
     commands: CommandDispatcher,
 }
 
@@ -71,8 +73,11 @@ impl Controller {
         }
         let has_peer_delivered = status.deliveries.has_delivered(1 - self.index);
         let previous = get_lock_frame(&self.lanes);
+        // Repairs in every frame would fill the lanes' leaky bucket, and then cost a frame.
+        let is_repeated_repair =
+            status.is_repair_request() && std::mem::replace(&mut self.repair_frame, status.frame) + 1 == status.frame;
         self.lanes.update_status(sender, status, context.get_frame());
-        if self.lanes.count_miss_reports() > 0 {
+        if self.lanes.count_miss_reports() > 0 || is_repeated_repair {
             self.miss_frame = context.get_frame();
         }
         let is_active = self.lanes.get_active_controller() == self.index;

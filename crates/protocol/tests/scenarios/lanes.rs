@@ -249,3 +249,13 @@ fn p5_aircraft_whose_surface_has_stopped_is_not_shown_as_flying() {
         assert!(aircraft.get_status().processes.iter().all(|process| process.health == Health::Healthy));
     }
 }
+
+#[test]
+fn lane_that_cannot_send_to_its_peers_costs_no_frame_beside_the_only_controller() {
+    for (lane, dead) in [(LANES[0], Process::CONTROLLERS[1]), (LANES[1], Process::CONTROLLERS[0])] {
+        let mut aircraft = Aircraft::start_with_lanes();
+        aircraft.kill_process(dead);
+        aircraft.drop_packets(move |packet| packet.sender == lane && LANES.contains(&packet.receiver));
+        assert_eq!(aircraft.run_frames(1000), 0, "{lane:?}");
+    }
+}

@@ -106,3 +106,22 @@ fn p4_frame_and_sequence_numbers_pass_powers_of_two() {
         assert_eq!(fly_commands(frame, sequence - skipped_count), sequence);
     }
 }
+
+/// An expected failure (journal/bug-109-liar-chooses-record.md). Channel B loses every copy of one sample. If channel C
+/// acts as if it had lost them too, the frame's record lacks that sample.
+#[test]
+#[should_panic(expected = "the faulty channel has changed the record")]
+fn p1_faulty_channel_does_not_choose_the_record_of_a_frame_under_repair() {
+    let sample_counts = [&[CHANNEL_B][..], &[CHANNEL_B, CHANNEL_C]].map(|receivers| {
+        let mut aircraft = Aircraft::start_with_lanes();
+        aircraft.drop_packets(move |packet| {
+            let has_sample = packet.sender == Process::SENSORS[2]
+                || packet.sender == CHANNEL_A && matches!(packet.message, Message::Exchange(_))
+                || receivers.len() == 1 && packet.sender == CHANNEL_C;
+            has_sample && receivers.contains(&packet.receiver)
+        });
+        assert_eq!(aircraft.run_frames(1), 0);
+        aircraft.get_applied_record().inputs.samples.iter().flatten().count()
+    });
+    assert_eq!(sample_counts[0], sample_counts[1], "the faulty channel has changed the record");
+}
