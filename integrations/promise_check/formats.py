@@ -21,7 +21,7 @@ Fields = dict[str, Any]
 NUMBER = int | float
 STATES = ("queued", "sent", "bound", "executed", "refused", "lost", "failed", "unknown")
 PROCESSES_BUT_LANES = CHANNELS + CONTROLLERS + SENSORS + DISCRETE_ACTUATORS
-MODES = ("starting", "flying", "safe_state", "unreachable")
+MODES = ("starting", "flying", "safe_state", "unreachable", "connecting")
 
 COMMON_FIELDS: Fields = {"event": str, "aircraft": int, "process": str, "host": int, "time_ns": int}
 FRAME: Fields = {"frame": int}

@@ -8,7 +8,7 @@ heading is 200. The first argument is unused; the program is built from GERROW_U
 Promise: LAW-1, "A setpoint on which the law fails is `refused` within 2 s" (docs/control-law.md limits it to the
 first frame).
 
-Cause: the setpoint has executed, and a reset keeps it (journal/failing-setpoints.md, "What remains").
+The cause and the fix are in journal/bug-091-law-fails-in-later-frame.md.
 """
 
 import time

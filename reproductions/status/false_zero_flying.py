@@ -2,8 +2,8 @@
 
 Steps: open the fleet view, and kill the gateway three times; the aircraft fly on. Control: pause it for 1 s instead.
 Promise: gateway: Alerts and metrics (API-9), `warning` is for an aircraft that is starting; no aircraft was.
-Cause: a new gateway publishes AircraftMode::Starting for an aircraft that it has not yet heard (driver/statuses.rs),
-and console/fleet.js counts that as not flying, with no banner.
+
+The cause and the fix are in journal/bug-087-false-zero-flying.md.
 """
 
 import signal

@@ -108,7 +108,7 @@ fn lost_fleet_stays_unreachable_with_an_alert_across_a_change_of_leader() {
     let fetch_aircraft = |group: &Group| serde_json::from_value::<Aircraft>(group.fetch_aircraft(follower)).unwrap();
     wait_until("the alert", || {
         let aircraft = fetch_aircraft(&group);
-        assert_ne!(aircraft.mode, AircraftMode::Starting);
+        assert!(!aircraft.mode.is_initial(), "{:?}", aircraft.mode);
         aircraft.unacknowledged_alert.filter(|alert| alert.mode == AircraftMode::Unreachable)
     });
     let age_ms = fetch_aircraft(&group).data_age_ms.unwrap();

@@ -79,8 +79,11 @@ function createCounters(fleet) {
   };
   const countAlerts = (/** @type {string} */ level) => fleet.filter(({ alert }) => alert === level).length;
   const missedCount = fleet.reduce((sum, aircraft) => sum + (aircraft.missed_frame_count ?? 0), 0);
+  const countModes = (/** @type {string} */ name) => fleet.filter(({ mode }) => mode === name).length;
+  // A gateway that has just started doesn't know yet how many fly.
+  const shownMode = countModes("connecting") ? "connecting" : "flying";
   return [
-    createCounter(`of ${fleet.length} flying`, fleet.filter(({ mode }) => mode === "flying").length),
+    createCounter(`of ${fleet.length} ${shownMode}`, countModes(shownMode)),
     createCounter("critical", countAlerts("critical"), "critical"),
     createCounter("with a warning", countAlerts("warning"), "warning"),
     createCounter("missed frames", missedCount),

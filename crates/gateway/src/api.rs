@@ -312,7 +312,7 @@ pub enum AlertLevel {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Aircraft {
     pub number: u32,
-    /// `starting`, `flying`, `safe_state` or `unreachable`.
+    /// `starting`, `flying`, `safe_state`, `unreachable`, or `connecting` just after the gateway's start.
     #[schema(value_type = String)]
     pub mode: AircraftMode,
     /// The gateway's estimate of the current frame; null before the first contact.

@@ -186,6 +186,9 @@ pub fn list_alerts(status: &AircraftStatus) -> Vec<(AlertLevel, String)> {
     match status.mode {
         AircraftMode::Flying => {}
         AircraftMode::Starting => alerts.push((AlertLevel::Warning, "not yet flying".into())),
+        AircraftMode::Connecting => {
+            alerts.push((AlertLevel::Warning, "the gateway is connecting to the aircraft".into()))
+        }
         AircraftMode::SafeState => {
             alerts.push((AlertLevel::Critical, format!("safe state: {}", explain_safe_state(status))));
         }
@@ -201,7 +204,7 @@ pub fn list_alerts(status: &AircraftStatus) -> Vec<(AlertLevel, String)> {
             (None, Health::Silent | Health::Healthy) => continue,
         };
         let has_spare = !process.is_actuator() || process.get_lane().is_some() && has_lane_majority(status);
-        let is_critical = !has_spare && status.mode != AircraftMode::Starting;
+        let is_critical = !has_spare && !status.mode.is_initial();
         let level = if is_critical { AlertLevel::Critical } else { AlertLevel::Warning };
         let lane = process.get_lane().filter(|_| iter_lanes(status).count() > 1);
         let lane = lane.map(|lane| format!(" lane {lane}")).unwrap_or_default();

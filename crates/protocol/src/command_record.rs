@@ -95,7 +95,8 @@ impl CommandRecord {
     /// Returns the Unix time at which an operator issued this setpoint. `None` for any other command.
     pub fn get_setpoint_time_ms(&self) -> Option<u64> {
         let time_ms = self.get_origin().map(Origin::get_issue_time_ms).or(self.get_start_time_ms());
-        time_ms.filter(|_| self.restores.is_none() && self.spec.action.get_setpoint_index().is_some())
+        let is_rollback = self.get_origin().is_some_and(|origin| origin.issuer == Issuer::Rollback);
+        time_ms.filter(|_| self.restores.is_none() && !is_rollback && self.spec.action.get_setpoint_index().is_some())
     }
 
     /// Returns the command's rank among the setpoints: its sequence number, or that of the command that it restores.

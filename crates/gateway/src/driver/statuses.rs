@@ -45,7 +45,7 @@ impl StatusTable {
         if let Some(previous) = &self.rows[current.index].latest {
             let previous = advance_status(previous.status.clone(), current.time_ns - previous.time_ns);
             inherit_status(&mut current.status, &previous);
-            let is_inherited = current.time_ns < self.handover_end_ns && previous.mode != AircraftMode::Starting;
+            let is_inherited = current.time_ns < self.handover_end_ns && !previous.mode.is_initial();
             if is_inherited && has_changed(&previous, &current.status) {
                 return None;
             }
@@ -78,7 +78,7 @@ impl StatusTable {
 /// Fills in what `current` lacks because its state machine has not heard a process.
 fn inherit_status(current: &mut AircraftStatus, previous: &AircraftStatus) {
     let mut lanes = current.processes.iter().filter(|process| process.process.get_lane().is_some());
-    if previous.mode != AircraftMode::Starting && lanes.all(|lane| lane.age_ns.is_none()) {
+    if !previous.mode.is_initial() && lanes.all(|lane| lane.age_ns.is_none()) {
         current.mode = AircraftMode::Unreachable;
     }
     for (process, earlier) in current.processes.iter_mut().zip(&previous.processes) {
@@ -117,7 +117,7 @@ mod tests {
     fn new_leader_that_hears_nothing_shows_a_known_aircraft_as_unreachable_with_its_true_age() {
         let (mut table, flying) =
             (StatusTable::new(1), AircraftStatus { missed_frame_count: Some(7), ..create_healthy_status() });
-        let mut unheard = AircraftStatus { mode: AircraftMode::Starting, ..create_healthy_status() };
+        let mut unheard = AircraftStatus { mode: AircraftMode::Connecting, ..create_healthy_status() };
         unheard.processes.iter_mut().for_each(|process| (process.health, process.age_ns) = (Health::Silent, None));
         let create_timed = |status: &AircraftStatus, time_ns| TimedStatus { index: 0, status: status.clone(), time_ns };
         table.observe_status(create_timed(&flying, 0));

@@ -203,7 +203,7 @@ impl Collector {
 
     fn observe_reachability(&mut self, status: &AircraftStatus, now_ns: i64) {
         let is_unreachable = status.mode == AircraftMode::Unreachable;
-        if status.mode != AircraftMode::Starting && is_unreachable != self.state.is_unreachable {
+        if !status.mode.is_initial() && is_unreachable != self.state.is_unreachable {
             self.state.is_unreachable = is_unreachable;
             let (kind, cause) = match (is_unreachable, self.contact_since_ns) {
                 (true, None) => (EventKind::Unreachable, "the gateway hears no process"),

@@ -17,7 +17,7 @@ pub fn create_heartbeat(aircraft: &AircraftDetail) -> Option<MavMessage> {
     aircraft.summary.data_age_ms?;
     let system_status = match (aircraft.summary.mode, aircraft.summary.alert) {
         (AircraftMode::Unreachable, _) => return None,
-        (AircraftMode::Starting, _) => MavState::MAV_STATE_BOOT,
+        (AircraftMode::Starting | AircraftMode::Connecting, _) => MavState::MAV_STATE_BOOT,
         (AircraftMode::SafeState, _) => MavState::MAV_STATE_EMERGENCY,
         (AircraftMode::Flying, AlertLevel::Critical) => MavState::MAV_STATE_CRITICAL,
         (AircraftMode::Flying, _) => MavState::MAV_STATE_ACTIVE,

@@ -25,7 +25,7 @@ use std::hash::{Hash, Hasher};
 
 use commands::CommandQueue;
 use gerrow_law::LawError;
-use gerrow_record::{Digest, Event, FRAME_NS, Frame, Inputs, Note, Process, Role};
+use gerrow_record::{Digest, Epoch, Event, FRAME_NS, Frame, Inputs, Note, Process, Role};
 use parent::{Parent, ParentTracker};
 use samples::{SampleSet, SensorMask, create_mask, iter_sensors};
 use states::Computed;
@@ -71,6 +71,8 @@ pub struct Channel {
     attestation_request_frame: Frame,
     recent_votes: RecentFrames,
     law_failed: bool,
+    /// The latest epoch on whose reset the law has failed with the parent's setpoints.
+    failed_epoch: Option<Epoch>,
 }
 
 impl Channel {
@@ -136,11 +138,20 @@ impl Channel {
     /// P2 and P3: returns the setpoint that a record on `parent` may carry. No lane checks this again, since every
     /// certificate has a healthy channel's vote.
     fn find_setpoint(&self, parent: Parent) -> Option<&SignedCommand> {
-        let last_sequence = self.parents.get_record(parent)?.setpoint_history.get_last_sequence();
+        let last_sequence = match self.parents.get_record(parent) {
+            Some(record) => record.setpoint_history.get_last_sequence(),
+            // Only another setpoint may end this safe state.
+            None if self.failed_epoch == Some(parent.epoch) => {
+                self.parents.get_base(parent)?.summary?.history.get_last_sequence()
+            }
+            None => return None,
+        };
         let command = self.commands.find_setpoint(self.frame, last_sequence)?;
         let is_new =
             command.body.sequence > last_sequence && self.commands.failed_setpoint != Some(command.body.sequence);
-        (is_new && command.body.incarnation.to_epoch() == parent.epoch).then_some(command)
+        // A law that has recovered by itself keeps the operator's setpoint.
+        let is_needed = parent.needs_reset || !command.body.is_rollback();
+        (is_new && is_needed && command.body.incarnation.to_epoch() == parent.epoch).then_some(command)
     }
 
     /// Asks for attestations while only they can settle a conflict, and returns the sensors of those that are overdue. A
@@ -210,7 +221,7 @@ impl Channel {
                         note,
                         context,
                     );
-                    if !self.law_failed {
+                    if !self.law_failed || parent.needs_reset {
                         self.commands.failed_setpoint = Some(command.body.sequence);
                         return;
                     }
@@ -234,10 +245,12 @@ impl Channel {
     /// Records the vote and returns its digest. `note` is recorded if it is not the frame's first.
     fn run_law(&mut self, parent: Parent, inputs: FrameInputs, note: Note, context: &mut Context) -> Option<Digest> {
         let (frame, buffer) = (self.frame, self.parents.states.take_state_buffer());
+        let is_plain_reset = inputs.reset && inputs.command.is_none();
         let result = self.parents.get_base(parent)?.compute_record(&*context.endpoint.law, frame, inputs, buffer);
         self.law_failed = matches!(result, Err(LawError::Failed(_)));
         if let Err(LawError::Failed(reason)) = &result {
             context.record_event(Event::LawFailed { frame, reason: reason.chars().take(200).collect() });
+            self.failed_epoch = is_plain_reset.then_some(parent.epoch).or(self.failed_epoch);
         }
         let computed = result.ok()?;
         let Computed { digest, ref record, ref state } = computed;
@@ -356,7 +369,13 @@ impl Machine for Channel {
     }
 
     fn create_report(&self, frame: Frame) -> RoleReport {
-        RoleReport::Channel { recent_votes: self.recent_votes.get_mask(frame), law_failed: self.law_failed }
+        let epoch = self.parents.lanes.get_lock().map(|lock| lock.get_epoch());
+        let failed_epoch = self.failed_epoch.filter(|_| self.failed_epoch == epoch);
+        RoleReport::Channel {
+            recent_votes: self.recent_votes.get_mask(frame),
+            law_failed: self.law_failed,
+            failed_epoch,
+        }
     }
 }
 

@@ -4,7 +4,7 @@
 
 use gerrow_law::driver::Mark;
 use gerrow_law::surface::{Closure, LaneGrant, SetpointHistory, Summary, SurfaceReport, SurfaceRequest};
-use gerrow_record::{Event, FRAME_NS, Frame, Process};
+use gerrow_record::{Epoch, Event, FRAME_NS, Frame, Process};
 
 use crate::context::Context;
 use crate::message::{Lock, Message};
@@ -31,6 +31,8 @@ pub struct SurfaceLink {
     mark_request: Option<(u64, u64)>,
     /// The mark to which that message raises the surface's, with the frame of its deadline.
     closure: Option<(Mark, Frame)>,
+    /// An epoch without an output for which the gateway closes a setpoint. No frame of it shows the expiry, so it must end.
+    pub closed_epoch: Option<Epoch>,
 }
 
 impl SurfaceLink {
@@ -99,7 +101,8 @@ impl SurfaceLink {
             context.send_message([Process::GATEWAY], &reply);
         }
         let frame = context.get_frame();
-        let is_epoch_expired = lock.is_expired(frame);
+        let is_epoch_expired =
+            lock.is_expired(frame) || lock.needs_reset() && self.closed_epoch == Some(lock.get_epoch());
         let is_waiting = is_awaited || self.mark_request.is_some() || is_epoch_expired || self.is_unknown;
         self.waiting_since = is_waiting.then(|| self.waiting_since.unwrap_or(frame));
         if let Some(since) = self.waiting_since {

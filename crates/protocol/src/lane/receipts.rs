@@ -37,6 +37,10 @@ impl Lane {
         match self.link.get_report().and_then(|report| find_outcome(report, &command.body)) {
             Some(outcome @ Outcome::Executed { .. }) => send_receipt(&[], command, outcome, context),
             _ if close && self.receipts.closures.iter().all(|(held, _)| *held != command) => {
+                let epoch = command.body.incarnation.to_epoch();
+                if self.link.get_report().is_some_and(|report| report.is_safe() && report.epoch == epoch) {
+                    self.link.closed_epoch = Some(epoch);
+                }
                 push_command(&mut self.receipts.closures, command, self.link.schedule_request())
             }
             _ => {}

@@ -5,7 +5,7 @@ use gerrow_record::{CommandSpec, Digest, Epoch, Frame, Process, RejectionCause, 
 use serde::{Deserialize, Serialize};
 
 use super::chain::{ChainContent, ChainRecord};
-use super::origin::Origin;
+use super::origin::{Issuer, Origin};
 use crate::keys::{KeyRing, Purpose, SignatureBytes, Tag, hash_value};
 
 /// Enough for 100 commands a second over a 600 ms link, and few enough that no resend looks like babbling.
@@ -79,6 +79,10 @@ impl Command {
         };
         let content = ChainContent::from_command(self.spec.clone(), origin, None);
         ChainRecord { sequence: self.sequence, parents: parent.into_iter().collect(), content }
+    }
+
+    pub fn is_rollback(&self) -> bool {
+        matches!(&self.ancestry, Ancestry::ParentAndOrigin(_, origin) if origin.issuer == Issuer::Rollback)
     }
 
     pub fn compute_mark(&self) -> Mark {

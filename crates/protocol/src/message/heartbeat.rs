@@ -38,8 +38,8 @@ pub struct Heartbeat {
 /// In each `recent_*` mask, bit N stands for the frame N before the heartbeat's.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum RoleReport {
-    /// `law_failed` is about its latest computation.
-    Channel { recent_votes: u64, law_failed: bool },
+    /// `law_failed` is about its latest computation. `failed_epoch` is the surface's epoch, if the law has failed on its reset.
+    Channel { recent_votes: u64, law_failed: bool, failed_epoch: Option<Epoch> },
     /// Bit N of `excluded_channels` stands for `channel:N`. The rest is about its log, with a head for each of
     /// `Process::ACTUATORS`.
     Controller { excluded_channels: u8, head_sequences: [Sequence; 4], lacks_parents: bool },
@@ -98,8 +98,8 @@ impl LaneReport {
         }
     }
 
-    /// Returns the epoch that a setpoint must name. It is one in which the surface has already moved, so no record
-    /// carries a setpoint while the surface is safe, and a safe surface has closed every open one.
+    /// Returns the epoch that a setpoint names unless the law fails on a reset. The surface has already moved in it, so
+    /// no record carries the setpoint while the surface is safe, and a safe surface has closed every open one.
     pub fn get_flown_epoch(&self) -> Option<Epoch> {
         let (epoch, first_epoch) = (self.summary?.epoch, self.first_epoch?);
         (epoch >= first_epoch).then_some(epoch)

@@ -14,7 +14,7 @@ pub struct Origin {
     pub issued_at_ms: Option<u64>,
     pub ttl_ms: u32,
     pub issuer: Issuer,
-    /// Its index in its aircraft's order of acceptance, from 1. A restoration has none.
+    /// Its index in its aircraft's order of acceptance, from 1. The gateway's own commands have none.
     pub position: Option<u64>,
 }
 
@@ -26,6 +26,8 @@ pub enum Issuer {
         id: CommandId,
         sequence: Sequence,
     },
+    /// The gateway, which returns a setpoint to its previous value because the law fails with the current one.
+    Rollback,
 }
 
 impl Issuer {

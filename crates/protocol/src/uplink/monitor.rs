@@ -131,7 +131,7 @@ impl Monitor {
 
     pub fn get_incarnation(&self, actuator: Process, now_ns: i64) -> Option<Incarnation> {
         match actuator.get_role() {
-            Role::Surfaces => self.get_epoch(now_ns).map(Incarnation::from_epoch),
+            Role::Surfaces => self.get_epoch(now_ns).max(self.find_failed_epoch(now_ns)).map(Incarnation::from_epoch),
             _ => self.get_boot(actuator, now_ns).map(|boot| Incarnation(boot.0)),
         }
     }
@@ -141,6 +141,20 @@ impl Monitor {
         let lanes = self.topology.get_lanes().iter().filter(|&&lane| self.get_boot(lane, now_ns).is_some());
         let epochs = Vec::from_iter(lanes.filter_map(|&lane| self.get_lane_report(lane, now_ns)?.0.get_flown_epoch()));
         epochs.iter().copied().max().filter(|_| epochs.len() >= self.topology.get_lane_majority())
+    }
+
+    /// Returns the epoch on whose reset the law fails in two channels, once a majority of the lanes runs. A reset of that
+    /// epoch may carry a setpoint.
+    pub fn find_failed_epoch(&self, now_ns: i64) -> Option<Epoch> {
+        let [first, second, third] = Process::CHANNELS.map(|channel| match self.get_report(channel, now_ns) {
+            Some(&RoleReport::Channel { failed_epoch, .. }) => failed_epoch,
+            _ => None,
+        });
+        let epoch = if first == second || first == third { first } else { second.filter(|_| second == third) }?;
+        let lanes = self.topology.get_lanes().iter().filter(|&&lane| self.get_boot(lane, now_ns).is_some());
+        let first_epochs = lanes.filter_map(|&lane| self.get_lane_report(lane, now_ns)?.0.first_epoch);
+        let lane_count = first_epochs.filter(|&first_epoch| first_epoch <= epoch).count();
+        (lane_count >= self.topology.get_lane_majority()).then_some(epoch)
     }
 
     /// Returns the boot of a synchronized process, unless there is a sign of another.
@@ -256,7 +270,8 @@ impl Uplink {
             None if is_overdue || Process::LANES.into_iter().any(is_heard) => AircraftMode::Unreachable,
             Some(report) if report.has_flown() && report.safe_state => AircraftMode::SafeState,
             Some(report) if report.has_flown() && is_caught_up => AircraftMode::Flying,
-            _ => AircraftMode::Starting,
+            Some(report) if !report.has_flown() => AircraftMode::Starting,
+            _ => AircraftMode::Connecting,
         };
         let is_unrecorded =
             |&process: &_| monitor.get_recent(process, now_ns).is_some_and(|heard| heard.heartbeat.is_record_failing);

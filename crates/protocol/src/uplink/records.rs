@@ -162,6 +162,15 @@ pub enum AircraftMode {
     Flying,
     SafeState,
     Unreachable,
+    /// The gateway has started, and has not yet heard a lane or caught up with the aircraft's commands.
+    Connecting,
+}
+
+impl AircraftMode {
+    /// Returns whether a process may be unheard only because it or the gateway has just started.
+    pub fn is_initial(self) -> bool {
+        matches!(self, Self::Starting | Self::Connecting)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

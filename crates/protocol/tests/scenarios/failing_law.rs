@@ -1,9 +1,90 @@
 //! A law that fails on one setpoint fails in every channel.
 
+use gerrow_law::{Autopilot, AutopilotOutput, AutopilotSensors, ControlLaw, SensorFlags, Setpoints, create_law};
 use gerrow_protocol::message::Message;
-use gerrow_record::{CommandAction, CommandState, Process, RejectionCause};
+use gerrow_record::{CommandAction, CommandState, Process, RejectionCause, Topology};
 
 use crate::harness::*;
+
+/// Takes a heading from 200 to 220 at first, and fails with it from the 50th frame on and after any reset.
+struct LateFailingLaw;
+
+impl ControlLaw for LateFailingLaw {
+    const NAME: &'static str = "late-failing";
+    const VERSION: u32 = 1;
+    const SAFE_OUTPUT: AutopilotOutput = Autopilot::SAFE_OUTPUT;
+    const INITIAL_SETPOINTS: Setpoints = Autopilot::INITIAL_SETPOINTS;
+    /// The frames that are left until the failure.
+    type State = u32;
+    type Sensors = AutopilotSensors;
+    type Output = AutopilotOutput;
+
+    fn initialize_state(&self, _: &AutopilotOutput, _: &Setpoints) -> u32 {
+        0
+    }
+
+    fn compute_output(
+        &self,
+        left: &mut u32,
+        _: &AutopilotSensors,
+        _: SensorFlags,
+        setpoints: &Setpoints,
+    ) -> Self::Output {
+        let is_failing = (200.0..=220.0).contains(&setpoints.heading_deg);
+        let throttle = if is_failing && *left == 0 { f32::NAN } else { 0.5 };
+        *left = if is_failing { left.saturating_sub(1) } else { 50 };
+        AutopilotOutput { throttle, ..Self::SAFE_OUTPUT }
+    }
+}
+
+fn execute_setpoint(aircraft: &mut Aircraft, id: &str, action: CommandAction, value: f32) {
+    aircraft.submit_command(id, action, Some(value), 10_000);
+    aircraft.wait_for_state(id, CommandState::Executed, 100);
+}
+
+fn wait_for_safe_state(aircraft: &mut Aircraft) {
+    aircraft.wait_until(100, |aircraft| aircraft.get_status().surfaces.is_some_and(|report| report.safe_state));
+}
+
+#[test]
+fn setpoint_on_which_the_law_fails_later_is_rolled_back_and_no_other() {
+    for topology in [Topology::ONE_LANE, Topology::THREE_LANES] {
+        let mut aircraft = Aircraft::start_with_law(topology, create_law(LateFailingLaw));
+        execute_setpoint(&mut aircraft, "good", CommandAction::SetHeading, 120.0);
+        aircraft.run_frames(30);
+        execute_setpoint(&mut aircraft, "bad", CommandAction::SetHeading, 210.0);
+        execute_setpoint(&mut aircraft, "climb", CommandAction::SetAltitude, 3500.0);
+        wait_for_safe_state(&mut aircraft);
+        aircraft.wait_until(250, |aircraft| aircraft.is_flying());
+        assert_eq!(aircraft.run_frames(200), 0);
+        let Setpoints { heading_deg, altitude_m, .. } = aircraft.get_applied_record().setpoints;
+        assert_eq!((heading_deg, altitude_m), (120.0, 3500.0));
+        let rollbacks =
+            aircraft.history.journal.iter().filter(|record| record.spec.id.as_str().starts_with("rollback-"));
+        let outcomes: Vec<_> = rollbacks.map(|record| (record.spec.action, record.state)).collect();
+        let expected =
+            [(CommandAction::SetAltitude, CommandState::Refused), (CommandAction::SetHeading, CommandState::Executed)];
+        assert_eq!(outcomes, expected);
+    }
+}
+
+#[test]
+fn operator_s_setpoint_ends_the_safe_state_of_a_failing_law_or_is_refused_within_2_s() {
+    for topology in [Topology::ONE_LANE, Topology::THREE_LANES] {
+        let mut aircraft = Aircraft::start_with_law(topology, create_law(LateFailingLaw));
+        execute_setpoint(&mut aircraft, "bad", CommandAction::SetHeading, 210.0);
+        // The next gateway doesn't know the previous heading.
+        aircraft.kill_process(Process::GATEWAY);
+        aircraft.restart_process(Process::GATEWAY, Disk::Keep);
+        assert!(aircraft.run_frames(300) >= 250);
+        aircraft.submit_command("no better", CommandAction::SetHeading, Some(205.0), 10_000);
+        aircraft.wait_for_state("no better", CommandState::Refused, 100);
+        assert_eq!(aircraft.history.find_record("no better").unwrap().rejection_cause, Some(RejectionCause::LawFailed));
+        execute_setpoint(&mut aircraft, "correction", CommandAction::SetHeading, 100.0);
+        assert_eq!(aircraft.run_frames(100), 0);
+        assert_eq!(aircraft.get_applied_record().setpoints.heading_deg, 100.0);
+    }
+}
 
 #[test]
 fn p5_setpoint_that_crashes_every_channel_is_refused_and_not_sent_again() {

@@ -4,7 +4,7 @@ use gerrow_record::CommandAction::{ReleaseCargo, SetAltitude};
 use gerrow_record::Sequence;
 
 use super::*;
-use crate::message::{Command, LogEntry, MAX_IN_FLIGHT_COMMANDS, Outcome};
+use crate::message::{Ancestry, Command, Issuer, LogEntry, MAX_IN_FLIGHT_COMMANDS, Origin, Outcome};
 
 /// Returns an entry for the successor of the command `sequence - 1`.
 fn create_successor(sequence: u64, outcome: Option<Outcome>) -> LogEntry {
@@ -151,5 +151,20 @@ fn setpoint_fails_without_a_binding_when_the_law_overruns_with_it_twice_in_a_row
         let messages = process.take_messages(Process::GATEWAY);
         assert_eq!(messages.iter().filter(|message| matches!(message, Message::Binding(_))).count(), binding_count);
         assert_eq!(messages.contains(&Message::SetpointFailed(Sequence(1))), has_failed);
+    }
+}
+
+#[test]
+fn law_that_continues_from_its_parent_gets_no_rollback() {
+    for (issuer, expected) in [(Issuer::Operator(None), true), (Issuer::Rollback, false)] {
+        let ((mut channel, mut process), computed) = (start_channel(), compute_record(None, FRAME - 1));
+        let parent = Parent { digest: computed.digest, epoch: EPOCH, needs_reset: false };
+        channel.parents.states.insert_computed(computed);
+        channel.failed_epoch = Some(EPOCH);
+        let origin = Origin { received_at_ms: 0, issued_at_ms: None, ttl_ms: 1000, issuer, position: None };
+        let ancestry = Ancestry::ParentAndOrigin(PARENT, Box::new(origin));
+        let entry = create_entry(Command { ancestry, ..create_command(6, SetAltitude) }, None);
+        process.deliver_message(&mut channel, PEER, Message::Entry(entry));
+        assert_eq!(channel.find_setpoint(parent).is_some(), expected);
     }
 }

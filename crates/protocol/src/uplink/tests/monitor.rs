@@ -65,7 +65,8 @@ fn aircraft_is_starting_until_it_has_flown_and_its_marks_are_read() {
             (report.summary, report.safe_state) = (report.summary.filter(|_| has_flown), !has_flown)
         });
         gateway.run_frames(frame_count);
-        assert_eq!(get_status(&gateway).mode, AircraftMode::Starting);
+        let expected = if has_flown { AircraftMode::Connecting } else { AircraftMode::Starting };
+        assert_eq!(get_status(&gateway).mode, expected);
     }
 }
 
@@ -75,7 +76,7 @@ fn aircraft_is_unreachable_after_5_s_without_a_first_heartbeat_or_10_s_without_a
     let mut uplink = Uplink::new(create_config(Process::GATEWAY), JournalSummary::default(), start_ns);
     let mut outbox = Outbox::default();
     for timeout_ns in [5000 * MILLISECOND_NS, 10_000 * MILLISECOND_NS] {
-        for (offset_ns, expected) in [(-1, AircraftMode::Starting), (1, AircraftMode::Unreachable)] {
+        for (offset_ns, expected) in [(-1, AircraftMode::Connecting), (1, AircraftMode::Unreachable)] {
             assert_eq!(uplink.get_status(start_ns + timeout_ns + offset_ns).mode, expected, "timeout_ns {timeout_ns}");
         }
         uplink.poll_challenges(start_ns, &mut outbox);
@@ -92,7 +93,8 @@ fn status_names_the_faulty_processes_by_the_active_controller_s_report() {
     let mut applied = create_record(FRAME, Digest::GENESIS);
     applied.sensor_flags.invalid = 0b010;
     gateway.update_lanes(|_, report| (report.active_controller, report.applied) = (1, Some(applied.clone())));
-    gateway.get_heartbeat(Process::CHANNELS[0]).report = RoleReport::Channel { recent_votes: 0, law_failed: true };
+    gateway.get_heartbeat(Process::CHANNELS[0]).report =
+        RoleReport::Channel { recent_votes: 0, law_failed: true, failed_epoch: None };
     gateway.get_heartbeat(Process::CONTROLLERS[0]).report =
         RoleReport::Controller { excluded_channels: 0b010, head_sequences: Default::default(), lacks_parents: false };
     gateway.get_heartbeat(Process::CONTROLLERS[1]).report =

@@ -1,9 +1,10 @@
 //! The faults that a test can cause, and the passage of time.
 
 use std::ops::{Deref, DerefMut};
+use std::sync::Arc;
 
 use gerrow_harness::{Instance, Pause, Request, StateMachine, Step, World, WorldConfig, create_fault_event};
-use gerrow_law::create_reference_law;
+use gerrow_law::{Law, create_reference_law};
 use gerrow_protocol::message::{FrameRecord, Message, Status};
 use gerrow_protocol::node::TrafficClass;
 use gerrow_protocol::uplink::{AircraftStatus, ChainWrite, Gap, Uplink};
@@ -44,7 +45,18 @@ impl DerefMut for Aircraft {
 impl Aircraft {
     /// Returns an aircraft with no running process, whose wall clocks are at `first_frame`.
     pub fn new(topology: Topology, first_frame: Frame) -> Self {
-        let (law, epoch_ns) = (create_reference_law(), first_frame.get_start_ns());
+        Self::new_with_law(topology, first_frame, create_reference_law())
+    }
+
+    /// Like [`Self::start_flying`], with another law.
+    pub fn start_with_law(topology: Topology, law: Arc<dyn Law>) -> Self {
+        let mut aircraft = Self::new_with_law(topology, DEFAULT_FIRST_FRAME, law);
+        aircraft.start_all();
+        aircraft
+    }
+
+    fn new_with_law(topology: Topology, first_frame: Frame, law: Arc<dyn Law>) -> Self {
+        let epoch_ns = first_frame.get_start_ns();
         let script = Script::new(topology, law.clone(), epoch_ns);
         let keys = topology.iter_peers().map(|process| get_topology_keys(topology, process).clone()).collect();
         let mut world = World::new(WorldConfig { keys, law, tuning: script.tuning, seed: 0, epoch_ns }).unwrap();

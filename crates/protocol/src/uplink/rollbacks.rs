@@ -1,0 +1,99 @@
+//! Returns a setpoint to its previous value when the law, which took it at first, later fails with it in every frame.
+//!
+//! The gateway only guesses which setpoint it is, the latest first. The channels decide: they bind a rollback only in a
+//! reset on which the law has failed without it, and refuse one with which it fails too.
+
+use gerrow_law::Setpoints;
+use gerrow_law::surface::Summary;
+use gerrow_record::{CommandAction, CommandSpec, Process};
+
+use super::open_command::OpenCommand;
+use super::{CommandRecord, Uplink};
+use crate::MILLISECOND_NS;
+use crate::message::{Issuer, Origin};
+
+/// A shorter failure may end by itself.
+const ROLLBACK_DELAY_NS: i64 = 1000 * MILLISECOND_NS;
+/// Covers the longest ground round trip.
+const ROLLBACK_TTL_MS: u32 = 3000;
+
+/// Each array has one element for each of `CommandAction::SETPOINTS`.
+#[derive(Clone, Debug, Default)]
+pub struct Rollbacks {
+    /// The summary in which the setpoints last changed.
+    summary: Option<Summary>,
+    /// Whether the law has failed on a reset with those setpoints, which are then no values to return to.
+    has_failed: bool,
+    previous_values: [Option<f32>; 3],
+    /// Since when the law has failed in this safe state, and the rollbacks that were tried in it.
+    failure: Option<(i64, [bool; 3])>,
+}
+
+fn list_values(Setpoints { altitude_m, heading_deg, airspeed_m_s }: Setpoints) -> [f32; 3] {
+    [altitude_m, heading_deg, airspeed_m_s]
+}
+
+impl Rollbacks {
+    fn observe_summary(&mut self, summary: Summary) {
+        let known = *self.summary.get_or_insert(summary);
+        if summary.get_rank() <= known.get_rank() || summary.history.sequences == known.history.sequences {
+            return;
+        }
+        let (old_values, new_values) = (list_values(known.setpoints), list_values(summary.setpoints));
+        let has_changed: [bool; 3] = std::array::from_fn(|index| old_values[index] != new_values[index]);
+        for (index, previous) in self.previous_values.iter_mut().enumerate() {
+            // The envelope ties the altitude, which is first, to the airspeed, which is last.
+            if index != 1 && has_changed[2 - index] {
+                *previous = None;
+            } else if has_changed[index] {
+                *previous = Some(old_values[index]).filter(|_| !self.has_failed);
+            }
+        }
+        (self.summary, self.has_failed) = (Some(summary), false);
+    }
+
+    /// Returns the index and the previous value of the latest setpoint that this safe state has not yet tried.
+    fn take_candidate(&mut self, now_ns: i64) -> Option<(usize, f32)> {
+        let (_, tried) = self.failure.as_mut().filter(|(since_ns, _)| now_ns >= *since_ns + ROLLBACK_DELAY_NS)?;
+        let sequences = self.summary?.history.sequences;
+        let candidates = (0..3).filter(|&index| !tried[index] && self.previous_values[index].is_some());
+        let index = candidates.max_by_key(|&index| sequences[index])?;
+        tried[index] = true;
+        Some((index, self.previous_values[index]?))
+    }
+}
+
+impl Uplink {
+    /// An operator's open setpoint goes first, since it may be the correction.
+    pub(super) fn roll_back_setpoint(&mut self, now_ns: i64) {
+        let Some(report) = self.monitor.select_lane_report(now_ns) else { return };
+        let Some(summary) = report.summary else { return };
+        self.rollbacks.observe_summary(summary);
+        if !report.safe_state {
+            self.rollbacks.failure = None;
+            return;
+        }
+        if self.monitor.find_failed_epoch(now_ns).is_none_or(|epoch| epoch <= summary.epoch) {
+            return;
+        }
+        self.rollbacks.has_failed = true;
+        self.rollbacks.failure.get_or_insert((now_ns, [false; 3]));
+        if self.queue.iter().any(|open| open.get_actuator() == Process::SURFACES) {
+            return;
+        }
+        let Some((index, value)) = self.rollbacks.take_candidate(now_ns) else { return };
+        let id = format!("rollback-{}-{}-{index}", self.codec.keys.get_aircraft(), report.frame);
+        let id = id.try_into().expect("below 64 bytes");
+        let spec = CommandSpec { id, action: CommandAction::SETPOINTS[index], value: Some(value) };
+        let received_at_ms = self.estimate_unix_ms();
+        let origin = Origin {
+            received_at_ms,
+            issued_at_ms: None,
+            ttl_ms: ROLLBACK_TTL_MS,
+            issuer: Issuer::Rollback,
+            position: None,
+        };
+        let record = CommandRecord { generation: self.generation, ..CommandRecord::from_origin(spec, origin) };
+        self.queue.push_back(OpenCommand::new(record, received_at_ms, now_ns));
+    }
+}
