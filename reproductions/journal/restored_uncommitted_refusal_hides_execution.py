@@ -1,4 +1,4 @@
-"""After the restore of an earlier leader's backup, an executed cargo release is `refused`, and stays so.
+"""Checks that an executed release stays `executed` after the restore of an earlier leader's backup.
 
 Steps (three replicas): a release is `queued` while its actuator is paused. The replicas' links fail 0.15 s before
 the leader would refuse it. The leader's machine is powered off, the links return and the actuator resumes. The new
@@ -9,10 +9,7 @@ no backup: the old leader starts together with one replica on a replaced disk, a
 
 Promises: OPS-2 ("no executed command is refused"), API-2 (`executed` is final), OPS-1 (`backup` works on any replica).
 
-Cause: the backup holds the Raft log's uncommitted last entry, with the refusal, and the restored replica commits it.
-The gateway then fetches the receipt from the controllers, but `CommandRecord::supersedes`
-(protocol/src/command_record.rs:70) never replaces a final state. Replicas make an unsent refusal final before any
-device has closed it (uplink/outcomes.rs, `advance_rejection`).
+Journal: journal/bug-136-uncommitted-refusal.md
 """
 
 import os
