@@ -18,12 +18,12 @@ as one more than the highest in the journal and in its uncommitted writes. That 
 
 ## The check at a start
 
-The same report notes that a start serves before its check of the journal has ended, which takes 15 s or more for a million commands. This is narrowed, and not closed:
+The same report notes that a start serves before its check of the journal has ended, which takes 25 s for a million commands. This is narrowed, and not closed:
 
 - A start after a damaged write-ahead log waits for the whole check.
 - Every start first compares the newest 10,000 chain records with their rows, which is the case that [released cargo twice](bug-012-stale-row-executes-twice.md).
 - Every row that is read has its checksum verified, and an ID is absent only if two indexes lack it.
 
-What is left is damage in another index, which can hide a row from a search until the check finds it. Waiting at each start would not remove that, since a page can be damaged at any time between two daily checks.
-It would block a single gateway's fuel cuts for 10 s more for each day in the journal, which is never shortened. Only a checksum on each page closes it. SQLite offers that as a C extension that
+What is left is damage in another index, which can hide a row from a search until the check finds it (`search_before_check_ends`, which exits with 1). Waiting at each start would not remove that, since a page can be damaged at any time between two daily checks.
+It would block a single gateway's fuel cuts for 18 s more for each day in the journal, which is never shortened. Only a checksum on each page closes it. SQLite offers that as a C extension that
 the bundled source lacks, and a VFS of our own needs `unsafe` code and a new page format. Neither was attempted.

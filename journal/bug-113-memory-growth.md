@@ -12,7 +12,7 @@ Each controller also holds every non-repeatable command of its aircraft in memor
 
 **Open: the controllers.** Their logs are one of the three memories that exactly-once relies on, so no record of a non-repeatable command can be dropped. Moving old records to the disk would make the answer to a fetch
 a read, which the protocol's state machines can't do, and a controller's frame must never wait for. It needs an asynchronous read in the runtime, the simulator and the models, which was not attempted.
-An aircraft gets 75 commands an hour at the brief's rate, so the growth is slow.
+2,000 commands added 1.2 MiB to a controller (`controller_memory_grows`, which exits with 1). At the brief's 75 commands an hour for each aircraft, that is at most 1.1 MiB a day.
 
 **Open: the stalls.** The same item lists commit stalls and closed connections on overloaded machines, from earlier campaigns whose logs are gone. They were not reproduced, and their causes are unknown.
 
