@@ -13,6 +13,7 @@ use std::thread::{self, JoinHandle};
 
 use anyhow::{Context, ensure};
 use gerrow_law::surface::SurfaceMemory;
+use gerrow_record::ProcessSet;
 use gerrow_runtime::files::{create_directory_durably, find_quarantine_path};
 use gerrow_runtime::print_warning;
 use serde::{Deserialize, Serialize};
@@ -43,13 +44,13 @@ pub(crate) struct Checkpoint {
     pub unsent_step: Option<u64>,
     /// `None` until a surface has started on it.
     pub surface: Option<SurfaceMemory>,
-    /// Whether the discrete actuators stopped with the airframe. No later checkpoint then has another execution by a boot
-    /// in `devices`, however stale this one is.
-    pub have_actuators_stopped: bool,
+    /// The discrete actuators that stopped with this copy's host, when no later boot of the airframe had served them. So
+    /// the final checkpoint of `version.boot` has every execution by their boots in `devices`, however stale it is.
+    pub stopped_actuators: ProcessSet,
     pub version: Version,
     /// Whether `session` began on empty disks, and a replica that may hold an earlier one is still unread.
     pub is_session_provisional: bool,
-    /// Whether `surface` has a setpoint that waits at its barrier. It may be taken back, so no disk gets this checkpoint.
+    /// Whether `surface` has a setpoint that waits at its barrier. It may be taken back, so this checkpoint is not made durable.
     pub is_tentative: bool,
     /// The Unix time minus the host's monotonic time, which holds until the host reboots.
     pub wall_clock_offset_us: Option<i64>,
@@ -65,7 +66,7 @@ pub(crate) struct Version {
     pub boot: u64,
 }
 
-type Rank = (Version, u64, u64, u64, bool);
+type Rank = (Version, u64, u64, u64, bool, u32);
 
 /// The fields that every version starts with: `session`, `step`, `is_final`, `model`, `devices` and `unsent_step`.
 type CommonFields<Devices> = (u32, u64, bool, Model, Devices, Option<u64>);
@@ -74,13 +75,34 @@ impl Checkpoint {
     /// Returns the key by which the later of two checkpoints is the greater.
     pub fn get_rank(&self) -> Rank {
         let surface_revision = self.surface.as_ref().map_or(0, |surface| surface.revision);
-        (self.version, self.devices.revision, surface_revision, self.step, self.is_final)
+        (
+            self.version,
+            self.devices.revision,
+            surface_revision,
+            self.step,
+            self.is_final,
+            self.stopped_actuators.count_members(),
+        )
     }
 
     /// Returns whether this checkpoint's session began only because `other` was unread, and must yield to that one's.
     pub fn must_yield_session(&self, other: &Self) -> bool {
         let is_earlier = !other.is_session_provisional || other.step > self.step;
         self.is_session_provisional && self.session != other.session && is_earlier
+    }
+
+    /// P2: a later checkpoint may have taken the setpoint back. A lane's seed, or the gateway, brings the others again.
+    pub fn drop_tentative_setpoint(&mut self) {
+        if let Some(surface) = self.surface.as_mut().filter(|_| self.is_tentative) {
+            (surface.summary, surface.executions) = <_>::default();
+        }
+    }
+
+    /// Gives `devices`, which continue this final checkpoint, those of its boots that `witness` shows to have ended with it.
+    pub fn restore_ended_boots(&self, witness: &Self, devices: &mut DiscreteMemory) {
+        if self.is_final && witness.version.boot == self.version.boot {
+            devices.restore_boots(&self.devices, &witness.devices, witness.stopped_actuators);
+        }
     }
 
     /// Returns whether `other` has confirmed effects of the same flight that this checkpoint lacks.
@@ -217,7 +239,8 @@ fn decode_page(page: &[u8]) -> anyhow::Result<Option<Checkpoint>> {
         // Version 2 lacks the last field of `surface`, whose default is two zeros. Version 3 ends before them.
         let (fields, surface) = postcard::from_bytes(&[head, &[0, 0]].concat())?;
         let checkpoint = migrate_checkpoint::<EarlierDiscreteMemory<DeviceMemoryV2>>(fields);
-        return Ok(Some(Checkpoint { surface, have_actuators_stopped: *have_actuators_stopped != 0, ..checkpoint }));
+        let stopped_actuators = if *have_actuators_stopped != 0 { ProcessSet::ACTUATORS } else { <_>::default() };
+        return Ok(Some(Checkpoint { surface, stopped_actuators, ..checkpoint }));
     }
     ensure!(version == FORMAT_VERSION, "its format version is {version}; expected 1 to {FORMAT_VERSION}");
     Ok(Some(postcard::from_bytes(bytes)?))
@@ -233,7 +256,7 @@ fn migrate_checkpoint<Devices: Into<DiscreteMemory>>(fields: CommonFields<Device
         devices: devices.into(),
         unsent_step,
         surface: None,
-        have_actuators_stopped: false,
+        stopped_actuators: ProcessSet::default(),
         version: Version::default(),
         is_session_provisional: false,
         is_tentative: false,
@@ -328,6 +351,7 @@ mod tests {
             session: u32::MAX,
             devices: crate::discrete::tests::create_largest_devices(),
             unsent_step: Some(u64::MAX),
+            stopped_actuators: ProcessSet::ACTUATORS,
             version: Version { generation: u64::MAX, number: u64::MAX, boot: u64::MAX },
             wall_clock_offset_us: Some(i64::MIN),
             ..create_checkpoint(u64::MAX)
@@ -353,7 +377,8 @@ mod tests {
     fn page_of_version_2_keeps_the_fields_around_the_new_one() {
         let checkpoint = decode_page(include_bytes!("../tests/fixtures/checkpoint-version-2")).unwrap().unwrap();
         let surface = checkpoint.surface.unwrap();
-        assert!(checkpoint.have_actuators_stopped && surface.missed_count > 0 && !surface.executions.is_empty());
+        assert_eq!(checkpoint.stopped_actuators, ProcessSet::ACTUATORS);
+        assert!(surface.missed_count > 0 && !surface.executions.is_empty());
         assert_eq!(surface.frame_floor, <_>::default());
     }
 
@@ -362,7 +387,8 @@ mod tests {
     fn page_of_version_3_keeps_its_effects_and_ranks_below_any_later_one() {
         let checkpoint = decode_page(include_bytes!("../tests/fixtures/checkpoint-version-3")).unwrap().unwrap();
         let effects = checkpoint.devices.effects;
-        assert!(checkpoint.have_actuators_stopped && effects.is_fuel_cut && effects.release_count == 1);
+        assert_eq!(checkpoint.stopped_actuators, ProcessSet::ACTUATORS);
+        assert!(effects.is_fuel_cut && effects.release_count == 1);
         assert_eq!(checkpoint.surface.as_ref().unwrap().executions.len(), 1);
         let later = Checkpoint { version: Version { generation: 1, number: 1, boot: 0 }, ..create_checkpoint(0) };
         assert!(checkpoint.get_rank() < later.get_rank());

@@ -9,7 +9,7 @@ use gerrow_law::driver::{
     Closure, DiscreteActuation, DiscreteOperation, DiscreteReply, DiscreteRequest, ExecutionStatus,
     MAX_CLOSURE_LIFETIME_NS, Mark, RequestId,
 };
-use gerrow_record::{CommandAction, CommandId, Digest, Event, Frame, Process, Sequence};
+use gerrow_record::{CommandAction, CommandId, Digest, Event, Frame, Process, ProcessSet, Sequence};
 use serde::{Deserialize, Serialize};
 
 use crate::signals::Discretes;
@@ -338,14 +338,22 @@ impl DiscreteMemory {
 
     /// Called when this copy may lack an execution by any boot so far, so that its absence proves nothing.
     pub fn forget_boots(&mut self) {
-        self.devices.values_mut().for_each(|device| device.boots.clear());
-        self.forget_unlisted_boots();
+        self.devices.values_mut().for_each(|device| (device.boots, device.known_above) = <_>::default());
         self.distrust_marks();
     }
 
-    /// Called when this copy may lack an execution by a boot that began after it.
-    pub fn forget_unlisted_boots(&mut self) {
-        self.devices.values_mut().for_each(|device| device.known_above = None);
+    /// Lists the boots of `actuators` again that both `earlier` and `witness` list, as far as there is room.
+    pub fn restore_boots(&mut self, earlier: &Self, witness: &Self, actuators: ProcessSet) {
+        for (&actuator, device) in earlier.devices.iter().filter(|&(&actuator, _)| actuators.has_any(actuator)) {
+            for &(boot, known_above) in device.boots.iter().rev() {
+                let is_missing = witness.has_boot(actuator, boot) && !self.has_boot(actuator, boot);
+                let boots = &mut self.get_or_create_device(actuator).boots;
+                if is_missing && boots.len() < MAX_BOOT_COUNT {
+                    boots.push_front((boot, known_above));
+                    self.revision += 1;
+                }
+            }
+        }
     }
 
     /// Called when this copy may be from a backup, so that each mark is only a lower bound.

@@ -74,6 +74,10 @@ impl Recovery {
         result
     }
 
+    pub fn find_newest(&self) -> Option<&Checkpoint> {
+        self.iter_copies().max_by_key(|copy| copy.get_rank())
+    }
+
     fn iter_copies(&self) -> impl Iterator<Item = &Checkpoint> {
         let LocalCopies { stored, shared, successor } = &self.local;
         [stored, shared, successor].into_iter().chain(self.replies.values().map(|(replica, _)| replica)).flatten()
@@ -98,16 +102,15 @@ impl Recovery {
     }
 
     fn prepare_checkpoint(&self, proven: Option<(&Checkpoint, Proof)>) -> (Checkpoint, Freshness) {
-        let newest = proven.map(|(copy, _)| copy).or(self.iter_copies().max_by_key(|copy| copy.get_rank()));
+        let newest = proven.map(|(copy, _)| copy).or(self.find_newest());
         let (mut checkpoint, proof) = (newest.unwrap_or(&self.initial).clone(), proven.map(|(_, proof)| proof));
         checkpoint.is_session_provisional |= newest.is_none();
         if proof.is_none() && checkpoint.unsent_step.take().is_some() {
             // P2: a checkpoint that is lost may have withdrawn the effect.
             checkpoint.devices.forget_effect();
         }
-        if let Some(surface) = checkpoint.surface.as_mut().filter(|_| proof.is_none() && checkpoint.is_tentative) {
-            // The same holds for the setpoint. A lane's seed, or the gateway, brings the others back.
-            (surface.summary, surface.executions) = <_>::default();
+        if proof.is_none() {
+            checkpoint.drop_tentative_setpoint();
         }
         for copy in self.iter_copies() {
             if checkpoint.lacks_effects(copy) {
@@ -123,12 +126,12 @@ impl Recovery {
         checkpoint.is_session_provisional &= self.replies.len() < self.quorums.list_hosts().len();
         checkpoint.wall_clock_offset_us.take_if(|_| proof != Some(Proof::Local));
         if proof.is_none() {
-            checkpoint.devices.forget_unlisted_boots();
-        }
-        if proof.is_none() && !checkpoint.have_actuators_stopped {
             checkpoint.devices.forget_boots();
-        } else if proof != Some(Proof::Local) {
-            // P2: a backup of a clean stop lacks what later boots have executed, and a closure needs no replica.
+            for (last, witness) in newest.into_iter().cycle().zip(self.iter_copies()) {
+                last.restore_ended_boots(witness, &mut checkpoint.devices);
+            }
+        } else if proof == Some(Proof::Replicas) {
+            // P2: a closure needs no replica.
             checkpoint.devices.distrust_marks();
             checkpoint.surface.iter_mut().for_each(|surface| surface.is_mark_unproven = true);
         }
@@ -147,7 +150,7 @@ mod tests {
     use gerrow_law::driver::{
         Closure, DiscreteOperation, DiscreteReply, DiscreteRequest, ExecutionStatus, Mark, RequestId,
     };
-    use gerrow_record::{Digest, Process, Sequence};
+    use gerrow_record::{Digest, Process, ProcessSet, Sequence};
 
     use super::*;
     use crate::checkpoint::Version;
@@ -186,7 +189,8 @@ mod tests {
     fn p2_mark_is_proven_only_by_this_host_s_memory_and_a_denial_only_by_volatile_memory() {
         use ExecutionStatus::{NotExecuted, Unknown};
         let [first, second] = [1, 2].map(|boot| Some(create_checkpoint(boot)));
-        let stopped = Some(Checkpoint { is_final: true, have_actuators_stopped: true, ..create_checkpoint(1) });
+        let stopped =
+            Some(Checkpoint { is_final: true, stopped_actuators: ProcessSet::ACTUATORS, ..create_checkpoint(1) });
         let (local, unproven) = ((NotExecuted, false, Freshness::Current), (Unknown, true, Freshness::Unproven));
         let (replicated, clean) = ((NotExecuted, true, Freshness::Current), (NotExecuted, true, Freshness::Final));
         for (index, (shared, successor, replicas, expected)) in [

@@ -6,7 +6,7 @@ use std::time::SystemTime;
 use gerrow_law::LawDescription;
 use gerrow_law::driver::{DiscreteRequest, Mark, SurfaceReport};
 use gerrow_law::surface::{Epoch, MAX_LANE_COUNT};
-use gerrow_record::{Event, Process, Sequence, Topology};
+use gerrow_record::{Event, Process, ProcessSet, Sequence, Topology};
 use gerrow_runtime::print_warning;
 
 use super::config::AircraftPlacement;
@@ -156,8 +156,9 @@ impl ServedAircraft {
     }
 
     pub fn handle_request(&mut self, actuator: Process, request: &DiscreteRequest, io: &mut ProcessIo) {
+        let actuator_host = io.config.aircraft[&self.number].hosts[&actuator];
         self.call_airframe(false, io, |airframe, time, actions| {
-            airframe.handle_request((actuator, request), time, actions)
+            airframe.handle_request((actuator, request), actuator_host, time, actions)
         });
     }
 
@@ -175,15 +176,21 @@ impl ServedAircraft {
     }
 
     pub fn store_final_checkpoint(&mut self, io: &mut ProcessIo) {
-        if !matches!(&self.state, AirframeState::Local(airframe) if airframe.is_running()) {
-            return;
+        let hosts = io.config.aircraft[&self.number].hosts.iter();
+        let stopping = hosts.filter(|&(_, &host)| host == io.config.host_index && self.link.is_host_stopping());
+        let stopped_actuators =
+            stopping.map(|(&process, _)| process).collect::<ProcessSet>() & ProcessSet::ACTUATORS & !ProcessSet::LANES;
+        match &self.state {
+            AirframeState::Local(airframe) if airframe.is_running() => {}
+            AirframeState::Local(_) => return,
+            AirframeState::Remote(replica) => {
+                return replica
+                    .create_final_copy(stopped_actuators)
+                    .into_iter()
+                    .for_each(|copy| self.queue_write(copy, true, io));
+            }
         }
-        let hosts = &io.config.aircraft[&self.number].hosts;
-        let is_local = |actuator: &Process| *actuator == Process::SURFACES || hosts[actuator] == self.airframe_host;
-        let have_actuators_stopped = self.link.is_host_stopping() && Process::ACTUATORS.iter().all(is_local);
-        self.call_airframe(false, io, |airframe, time, actions| {
-            airframe.store_final(have_actuators_stopped, time, actions)
-        });
+        self.call_airframe(false, io, |airframe, time, actions| airframe.store_final(stopped_actuators, time, actions));
         self.advance_clock(true, io);
         io.recorder.record_event(self.number, io.now_ns, &Event::Stopped { pid: std::process::id() });
     }

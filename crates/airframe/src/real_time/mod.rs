@@ -10,7 +10,7 @@ use gerrow_law::driver::{
     DiscreteActuation, DiscreteOperation, DiscreteReply, DiscreteRequest, ExecutionStatus, SAFE_STATE_MISSED_FRAMES,
 };
 use gerrow_law::surface::{Surface, SurfaceReport};
-use gerrow_record::{Event, FRAME_NS, Frame, Process};
+use gerrow_record::{Event, FRAME_NS, Frame, Process, ProcessSet};
 
 use crate::checkpoint::{Checkpoint, Version};
 use crate::discrete::{DiscreteDevices, DiscreteMemory};
@@ -159,7 +159,7 @@ impl Checkpoint {
             devices: DiscreteMemory::default(),
             unsent_step: None,
             surface: None,
-            have_actuators_stopped: false,
+            stopped_actuators: ProcessSet::default(),
             version: Version::default(),
             is_session_provisional: false,
             is_tentative: false,
@@ -226,10 +226,10 @@ impl RealTimeAirframe {
         }
     }
 
-    pub fn store_final(&mut self, have_actuators_stopped: bool, actions: &mut Vec<AirframeAction>) {
+    pub fn store_final(&mut self, stopped_actuators: ProcessSet, actions: &mut Vec<AirframeAction>) {
         self.withdraw_prepared_effect();
         self.revert_setpoint();
-        let checkpoint = Box::new(Checkpoint { have_actuators_stopped, ..*self.create_checkpoint(true) });
+        let checkpoint = Box::new(Checkpoint { stopped_actuators, ..*self.create_checkpoint(true) });
         actions.push(AirframeAction::Store { checkpoint, is_synced: true, replication: Replication::Background });
     }
 
@@ -244,7 +244,7 @@ impl RealTimeAirframe {
             devices,
             unsent_step,
             surface,
-            have_actuators_stopped: false,
+            stopped_actuators: ProcessSet::default(),
             version: Version::default(),
             is_session_provisional: self.is_session_provisional,
             is_tentative: self.surface_before.is_some(),
@@ -295,16 +295,19 @@ impl RealTimeAirframe {
         self.surface.observe_wall_clock(unix_time_us);
     }
 
+    /// Without `may_start`, an actuation is declined.
     pub fn handle_request(
         &mut self,
         (actuator, request): (Process, &DiscreteRequest),
+        may_start: bool,
         time: DeviceTime,
         actions: &mut Vec<AirframeAction>,
     ) {
         let memory_before = self.devices.memory.clone();
         let is_physics_ready = (self.external.as_ref())
             .is_none_or(|physics| physics.is_ready(self.step, time.running_ns) && !self.is_output_expired(time));
-        let (reply, event) = self.devices.handle_request(actuator, request, time.host_ns, is_physics_ready);
+        let (reply, event) =
+            self.devices.handle_request(actuator, request, time.host_ns, may_start && is_physics_ready);
         let revision = self.devices.memory.revision;
         match (event, &request.operation) {
             (Some(event), DiscreteOperation::Execute(actuation)) => {
@@ -424,6 +427,11 @@ impl RealTimeAirframe {
         actions.push(AirframeAction::WarnOfStaleStart);
         self.store_checkpoint(Replication::Synced, actions);
         true
+    }
+
+    /// See [`Checkpoint::restore_ended_boots`]. The next checkpoint stores them.
+    pub fn restore_ended_boots(&mut self, last: &Checkpoint, witness: &Checkpoint) {
+        last.restore_ended_boots(witness, &mut self.devices.memory);
     }
 
     /// Called once every replica has been read.

@@ -14,7 +14,7 @@ use std::collections::VecDeque;
 
 use gerrow_law::driver::{DiscreteRequest, SAFE_STATE_MISSED_FRAMES};
 use gerrow_law::surface::{Freshness, Surface};
-use gerrow_record::{FRAME_NS, Frame, Process};
+use gerrow_record::{FRAME_NS, Frame, Process, ProcessSet};
 
 pub(crate) use self::quorum::Quorums;
 pub(crate) use self::replica::{Replica, ReplicaReply, ReplicaRequest};
@@ -51,6 +51,8 @@ pub(crate) struct ReplicatedAirframe {
     setup: AirframeSetup,
     state: State,
     writer: ReplicaWriter,
+    /// The final checkpoint from which this boot has started without proof. A late replica may show which boots ended with it.
+    stored_final: Option<Box<Checkpoint>>,
     /// Of the last checkpoint.
     version: Version,
     /// The number of the last checkpoint that this host has synced.
@@ -79,6 +81,7 @@ impl ReplicatedAirframe {
             writer: ReplicaWriter::new(setup.quorums.clone(), setup.boot),
             version: Version { generation: 0, number: 0, boot: setup.boot },
             setup,
+            stored_final: None,
             synced_number: 0,
             wall_clock_offset_us: None,
             lane_messages: VecDeque::new(),
@@ -113,6 +116,7 @@ impl ReplicatedAirframe {
         if let State::Recovering(recovery) = &mut self.state
             && let Some((checkpoint, freshness)) = recovery.poll_checkpoint(time.running_ns)
         {
+            self.stored_final = recovery.find_newest().filter(|_| freshness == Freshness::Final).cloned().map(Box::new);
             self.version.generation = checkpoint.version.generation + 1;
             // P4: the surface counts its downtime by this time, which a step back of the wall clock must not shorten.
             let start_time_us =
@@ -160,12 +164,15 @@ impl ReplicatedAirframe {
     pub fn handle_request(
         &mut self,
         (actuator, request): (Process, &DiscreteRequest),
+        actuator_host: usize,
         time: DeviceTime,
         actions: &mut Vec<AirframeAction>,
     ) {
+        // P2: at its stop, a replica that this boot has not read states that no later boot has served its host's actuators.
+        let may_start = !self.writer.unread_hosts.contains(&actuator_host);
         if !self.is_at_barrier {
             self.call_airframe(time, actions, |airframe, actions| {
-                airframe.handle_request((actuator, request), time, actions)
+                airframe.handle_request((actuator, request), may_start, time, actions)
             });
         }
     }
@@ -196,7 +203,7 @@ impl ReplicatedAirframe {
                     (State::Running(_), Some(checkpoint)) => self.merge_replica(&checkpoint, time, actions),
                 };
                 self.writer.mark_read(host_index, is_read);
-                if let (State::Running(airframe), true) = (&mut self.state, self.writer.has_read_all()) {
+                if let (State::Running(airframe), true) = (&mut self.state, self.writer.unread_hosts.is_empty()) {
                     airframe.confirm_session();
                 }
             }
@@ -215,8 +222,8 @@ impl ReplicatedAirframe {
     }
 
     /// Stores the last checkpoint of this boot.
-    pub fn store_final(&mut self, have_actuators_stopped: bool, time: DeviceTime, actions: &mut Vec<AirframeAction>) {
-        self.call_airframe(time, actions, |airframe, actions| airframe.store_final(have_actuators_stopped, actions));
+    pub fn store_final(&mut self, stopped_actuators: ProcessSet, time: DeviceTime, actions: &mut Vec<AirframeAction>) {
+        self.call_airframe(time, actions, |airframe, actions| airframe.store_final(stopped_actuators, actions));
     }
 
     /// Takes what a replica that has replied late holds beyond this airframe. Returns whether it may now be replaced.
@@ -225,6 +232,9 @@ impl ReplicatedAirframe {
             replica.version.boot != self.version.boot && replica.version.generation >= self.version.generation;
         if is_ahead {
             self.version.generation = replica.version.generation + 1;
+        }
+        if let (State::Running(airframe), Some(last)) = (&mut self.state, &self.stored_final) {
+            airframe.restore_ended_boots(last, replica);
         }
         let mut is_merged = false;
         self.call_airframe(time, actions, |airframe, actions| {

@@ -1,5 +1,6 @@
 //! A copy of an airframe's checkpoint on another host, and the messages that keep it current.
 
+use gerrow_record::ProcessSet;
 use serde::{Deserialize, Serialize};
 
 use crate::checkpoint::{Checkpoint, Version};
@@ -70,6 +71,13 @@ impl Replica {
     pub fn handle_synced(&mut self, version: Version) -> ReplicaReply {
         self.synced = Some(version);
         self.create_acknowledgement(version)
+    }
+
+    /// Returns the copy to sync when this host stops with `actuators`, unless a later boot of the airframe may have served them.
+    pub fn create_final_copy(&self, actuators: ProcessSet) -> Option<Box<Checkpoint>> {
+        let is_last_boot = |held: &&Checkpoint| self.is_live && self.reader_boot == Some(held.version.boot);
+        let held = self.checkpoint.as_deref().filter(is_last_boot).filter(|_| !actuators.is_empty())?;
+        Some(Box::new(Checkpoint { stopped_actuators: held.stopped_actuators | actuators, ..held.clone() }))
     }
 
     fn get_synced_number(&self, boot: u64) -> u64 {

@@ -1,6 +1,6 @@
 //! The airframe's side of the replication: what each replica has acknowledged, and what to send to it next.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::quorum::Quorums;
 use super::replica::ReplicaRequest;
@@ -29,6 +29,8 @@ pub(super) struct ReplicaWriter {
     has_barriers: bool,
     boot: u64,
     replicas: BTreeMap<usize, Progress>,
+    /// The hosts whose replica this boot has never read.
+    pub unread_hosts: BTreeSet<usize>,
     newest: Option<Box<Checkpoint>>,
     /// The number of the checkpoint that a write quorum must have received, and of the one that it must have synced.
     pub barrier_number: u64,
@@ -37,12 +39,14 @@ pub(super) struct ReplicaWriter {
 
 impl ReplicaWriter {
     pub fn new(quorums: Quorums, boot: u64) -> Self {
+        let unread_hosts = BTreeSet::from_iter(quorums.list_hosts());
         let replicas = quorums.list_hosts().into_iter().map(|host_index| (host_index, Progress::default())).collect();
         Self {
             has_barriers: quorums.has_barriers(),
             quorums,
             boot,
             replicas,
+            unread_hosts,
             newest: None,
             barrier_number: 0,
             sync_number: 0,
@@ -58,6 +62,7 @@ impl ReplicaWriter {
 
     /// Discards what the replica has acknowledged, since it may have restarted.
     pub fn mark_read(&mut self, host_index: usize, is_read: bool) {
+        self.unread_hosts.retain(|&unread| !is_read || unread != host_index);
         if let Some(replica) = self.replicas.get_mut(&host_index).filter(|replica| replica.is_read != is_read) {
             *replica = Progress { is_read, ..Progress::default() };
         }
@@ -68,10 +73,6 @@ impl ReplicaWriter {
             replica.received_number = replica.received_number.max(received_number);
             (replica.synced_number, replica.unanswered_ns) = (replica.synced_number.max(synced_number), None);
         }
-    }
-
-    pub fn has_read_all(&self) -> bool {
-        self.replicas.values().all(|replica| replica.is_read)
     }
 
     pub fn is_barrier_passed(&self) -> bool {

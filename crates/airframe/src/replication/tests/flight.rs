@@ -66,6 +66,11 @@ impl Flight {
         self.request_count += 1;
     }
 
+    /// The command in flight counts as actuated, and will not be actuated again.
+    pub fn lose_actuation(&mut self) {
+        (self.actuated_through, self.expiry_probability) = (self.last_sequence, 1.0);
+    }
+
     /// Returns the command's status after at most 1 s.
     pub fn execute_command(&mut self, action: CommandAction) -> ExecutionStatus {
         self.submit_command(action);
@@ -145,8 +150,9 @@ impl Flight {
             DiscreteOperation::Query { command_boot: BOOT, actuated_through, fencing_token }
         };
         let request = DiscreteRequest { id: RequestId { boot: BOOT, number: self.request_count }, sequence, operation };
+        let actuator_host = self.world.actuator_host;
         self.world.call_airframe(|airframe, time, actions| {
-            airframe.handle_request((action.get_actuator(), &request), time, actions)
+            airframe.handle_request((action.get_actuator(), &request), actuator_host, time, actions)
         });
     }
 

@@ -3,7 +3,7 @@
 mod flight;
 mod world;
 
-use gerrow_law::driver::ExecutionStatus::{Executed, InProgress, NotExecuted, Unknown};
+use gerrow_law::driver::ExecutionStatus::{self, Executed, InProgress, NotExecuted, Unknown};
 use gerrow_record::CommandAction::{self, CutFuelValve, ReleaseCargo, RestartEngine};
 use rand::Rng;
 use rand::seq::IndexedRandom;
@@ -331,4 +331,52 @@ fn p2_setpoint_that_was_taken_back_stays_denied_when_only_a_copy_with_it_is_left
     flight.world.start_hosts();
     flight.advance_time(200);
     assert!(flight.report.unwrap().executions.iter().all(|execution| denying.executions.contains(execution)));
+}
+
+/// Returns the status of a release that the actuator's boot has actuated, if its device has not seen that.
+fn query_lost_actuation(flight: &mut Flight) -> ExecutionStatus {
+    flight.submit_command(ReleaseCargo);
+    flight.lose_actuation();
+    flight.advance_time(200);
+    flight.outcomes.last().unwrap().1
+}
+
+#[test]
+fn p2_orderly_restart_of_every_host_denies_only_for_the_boots_that_ended_with_it() {
+    // The actuators' host may also outlive the airframe's boot, or return late.
+    for (has_later_boot, delay_ms, expected) in
+        [(false, 0, NotExecuted), (false, 3000, NotExecuted), (true, 0, Unknown)]
+    {
+        let mut flight = start_flight(0, SEPARATE_HOST);
+        flight.world.actuator_host = 1;
+        flight.execute_command(ReleaseCargo);
+        flight.world.shut_down_host(AIRFRAME_HOST);
+        flight.world.back_up_disks();
+        if has_later_boot {
+            flight.world.start_hosts();
+            flight.execute_command(ReleaseCargo);
+        }
+        flight.world.shut_down_host(1);
+        for host in [AIRFRAME_HOST, 2, 3, 4, 5, 6] {
+            flight.world.stop_host(host, Restart::StaleDisk);
+            flight.world.start_host(host);
+        }
+        flight.advance_time(delay_ms);
+        flight.world.start_hosts();
+        flight.advance_time(300);
+        assert_eq!(query_lost_actuation(&mut flight), expected);
+    }
+}
+
+#[test]
+fn p2_effect_starts_only_once_the_replica_beside_its_actuator_knows_this_boot() {
+    let mut flight = Flight::new(World::new(0, SEPARATE_HOST.0, SEPARATE_HOST.1));
+    (flight.world.actuator_host, flight.expiry_probability) = (1, 1.0);
+    cut_links(&mut flight.world, [1]);
+    flight.world.start_hosts();
+    flight.advance_time(1600);
+    assert_eq!(flight.execute_command(ReleaseCargo), NotExecuted);
+    flight.world.cuts.clear();
+    flight.advance_time(200);
+    assert!(matches!(flight.execute_command(ReleaseCargo), Executed { .. }));
 }

@@ -65,6 +65,7 @@ pub struct World {
     replica_replies: VecDeque<(usize, ReplicaReply)>,
     /// Each link that drops everything, as its source and its destination.
     pub cuts: BTreeSet<(usize, usize)>,
+    pub actuator_host: usize,
     pub loss: f64,
     pub physics_loss: f64,
     pub has_external_physics: bool,
@@ -96,6 +97,7 @@ impl World {
             requests: VecDeque::new(),
             replica_replies: VecDeque::new(),
             cuts: BTreeSet::new(),
+            actuator_host: AIRFRAME_HOST,
             loss: 0.0,
             physics_loss: 0.0,
             has_external_physics: true,
@@ -126,6 +128,18 @@ impl World {
             Restart::EmptyDisk => None,
         };
         (host.shared, host.cached) = (None, host.synced.clone());
+    }
+
+    /// Stops the host in order, with its actuators, and turns it off.
+    pub fn shut_down_host(&mut self, index: usize) {
+        let actuators = if index == self.actuator_host { ProcessSet::ACTUATORS } else { ProcessSet::default() };
+        if index == AIRFRAME_HOST {
+            self.call_airframe(|airframe, time, actions| airframe.store_final(actuators, time, actions));
+        }
+        let host = self.hosts.get_mut(&index).unwrap();
+        let copy = host.replica.as_ref().and_then(|replica| replica.create_final_copy(actuators));
+        host.synced = copy.map(|copy| *copy).or(host.shared.clone()).or(host.cached.clone());
+        self.stop_host(index, Restart::KeptDisk);
     }
 
     /// Does nothing if it is running. As on the wire, no message to an earlier process reaches this one.
