@@ -50,8 +50,7 @@ Scripts: `release_executes_twice`, `stale_replica_repeats_release`. Their set-up
 
 - The physics gets the output of a frame with a new setpoint one round trip later, and an effect starts one round trip later. No other output waits.
 - Up to six hosts get each checkpoint in place of three, and sync one for each effect.
-- After a restart of *every* host of an aircraft without its kernel's memory, or by SIGTERM, a discrete command in flight whose actuator is on another
-  host stays `unknown`. So does a setpoint, unless the stop was clean. The old answer there was a guess.
+- After a power cut of *every* host of an aircraft, a command in flight stays `unknown`. The old answer there was a guess. For a clean stop see
+  [bug 157](bug-157-orderly-restart-leaves-unknown.md).
 - With one replica see [bug 150](bug-150-two-hosts-wait-for-replica.md).
 - The checkpoint's format is version 4, and the device processes' wire format version 3.
-MEASURED

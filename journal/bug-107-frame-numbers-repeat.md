@@ -14,7 +14,8 @@ That was built and measured in [frame-floor.md](frame-floor.md): frame time then
 loss of the surface's memory with no clock fault at all, in 208 of 300 seeds against 24 of 1,600. A reservation of seconds needs about 100 syncs a
 second for the fleet, and fails on a full disk.
 
-**Test.** `p4_killed_surface_passes_its_last_frame_although_the_wall_clock_has_stepped_back`. The script `frames_repeat_after_power_cut` shows the
-open part.
+**Test.** `p4_killed_surface_passes_its_last_frame_although_the_wall_clock_has_stepped_back`. The open part is the expected failure
+`p4_surface_passes_its_last_frame_after_a_power_cut_although_the_wall_clock_has_stepped_back`. It has no script: `--clock-offset-ms` doesn't reach the
+device process, and the static executable ignored a preloaded clock, so a script would have to set the machine's own.
 
 **Cost.** 9 bytes in the checkpoint.

@@ -8,10 +8,7 @@ the cut, and restart it on an empty disk. With --control there is no cut.
 Promise (PHY-1, API-2, B2): with several hosts the airframe keeps its hold and valve across a lost disk, and
 `executed` is final.
 
-Cause: an effect is confirmed once the airframe's own disk has it (crates/airframe/src/real_time/mod.rs,
-confirm_effect). Its replicas are unacknowledged datagrams (crates/airframe/src/process/aircraft.rs,
-store_checkpoint). The restart takes the stale replica and sends its levels to the physics, and nothing repeats the
-commands or raises an alert.
+The cause and the fix are in journal/bug-002-acknowledged-effect-undone.md.
 """
 
 import shutil

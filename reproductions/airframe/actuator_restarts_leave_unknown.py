@@ -10,8 +10,7 @@ With --control the actuator is killed 3 times, during an outage of the same leng
 Promise B2: "Any command that is lost is reported by ID." The documented causes of a lasting `unknown` (a device that
 has lost its memory, can't prove it current, or has executed 16 to 64 later commands) don't apply.
 
-Cause: crates/airframe/src/discrete.rs, register_boot: the device keeps MAX_BOOT_COUNT = 8 boots, and get_status answers
-Unknown for an evicted boot, although its executions are complete and `executed_through` is below the sequence number.
+The cause and the fix are in journal/bug-011-actuator-restarts-leave-unknown.md.
 """
 
 import os

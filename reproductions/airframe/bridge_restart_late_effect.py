@@ -9,10 +9,7 @@ It needs the `jsbsim` package in JSBSIM_PYTHON (default: this interpreter), and 
 Promise: PHY-2 (late datagrams change nothing with `clock_s`), API-4 (never after `ttl_ms`), B3 (within 5 frames).
 docs/airframe.md: "If that effect first arrives after this time, fail it".
 
-Cause: `Aircraft.__init__` sets `self.step = request.step`, so `Bridge.answer_request` skips `advance_to`, and with
-it `accept_effect`, for the first request. Its reply has that step and no `failed_effect`, which confirms the effect
-(`handle_physics_reply`, crates/airframe/src/real_time/mod.rs). Later requests have no `effect_deadline_s`, and are
-applied.
+The cause and the fix are in journal/bug-007-bridge-restart-late-effect.md.
 """
 
 import csv

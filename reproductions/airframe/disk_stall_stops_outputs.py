@@ -9,9 +9,9 @@ With --control the disk stalls in the same way, and no command is submitted.
 Promises FLT-6: "No frame waits for the supervisor, gateway or a disk"; docs/airframe.md: "outputs never wait for" the
 checkpoint; OPS-7 and docs/deployment.md: on a failing disk "the aircraft fly".
 
-Cause: crates/airframe/src/process/aircraft.rs, handle_request (the write_ahead closure) and perform_actions
-(AirframeAction::WriteAhead) call CheckpointFile::write_slot on the device process's only serving thread.
 Needs root, a loop device, mkfs.ext4 and fsfreeze.
+
+The cause and the fix are in journal/bug-009-disk-stall-stops-outputs.md.
 """
 
 import subprocess

@@ -8,9 +8,7 @@ With --control the extra reply has the model's step.
 
 Promises PHY-3 (invalid replies are rejected), PHY-2 and API-2 (`executed` follows the execution).
 
-Cause: crates/airframe/src/real_time/mod.rs, handle_physics_reply, adopts any higher step, and advance_model
-saturates. No later request is above the model's step, so the server only replies, and that reply confirms each
-effect.
+The cause and the fix are in journal/bug-008-invalid-step-freezes-physics.md.
 """
 
 import json

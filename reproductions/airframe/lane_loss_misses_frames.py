@@ -8,9 +8,7 @@ With --control, host 6 stays up and the loss is the same.
 Promises FLT-2 ("One faulty ... lane of three ... costs no command, and no frame if a round trip is under 1 ms. With
 five or more hosts, so does a machine") with B9 (1% loss is routine).
 
-Cause: crates/airframe/src/process/aircraft.rs, forward_message, and crates/airframe/src/network.rs, send_items. A
-lane's output crosses to the surface's host in one datagram, which is neither repeated nor acknowledged. With two
-lanes left, the surface needs both. The scenarios' `bus.loss` doesn't apply to this link.
+The cause and the fix are in journal/bug-010-lane-loss-misses-frames.md.
 """
 
 import time

@@ -8,9 +8,7 @@ With --control nothing is dropped.
 
 Promise PHY-1: with several hosts the airframe keeps hold and valve across a lost disk.
 
-Cause: crates/airframe/src/network.rs sends a checkpoint as one datagram of up to MAX_DATAGRAM_BYTES = 4096. With the
-64 executions of the devices and of the surface it has over 1,472 bytes. Replicas are unacknowledged, so nothing
-reports the loss.
+The cause and the fix are in journal/bug-003-checkpoint-exceeds-mtu.md.
 """
 
 import shutil

@@ -9,9 +9,7 @@ With --control the others start 2 s later.
 Promises PHY-1 (with several hosts the airframe keeps position, hold, valve and session across a lost disk) and OPS-9
 (hosts start in any order). docs/airframe.md states the 10 s, and "starts anew" only for "no checkpoint on any host".
 
-Cause: crates/airframe/src/recovery.rs, FIRST_REPLY_TIMEOUT_NS also ends a recovery that has neither a checkpoint nor
-a reply. crates/airframe/src/process/aircraft.rs, handle_item, then lets the new session's checkpoint replace each
-replica.
+The cause and the fix are in journal/bug-004-empty-airframe-overwrites-replicas.md.
 """
 
 import shutil

@@ -8,9 +8,7 @@ With --control the server is not restarted.
 
 Promises PHY-2 (with `clock_s`, late datagrams change nothing), API-4 (never after ttl_ms) and B3 (within 5 frames).
 
-Cause: crates/airframe/src/external.rs, read_clock keeps the reading with the highest offset, and drops it only after
-1 s of silence. The old server's reading wins against every new one, so all deadlines are late by the old server's
-uptime. The error decays by 1 ms a second.
+The cause and the fix are in journal/bug-006-physics-restart-late-effect.md.
 """
 
 import time

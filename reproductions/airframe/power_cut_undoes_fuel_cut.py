@@ -11,10 +11,7 @@ With --control the file system is synced just before the power cut.
 Promises PHY-1 (the airframe keeps the valve across restarts), DRV-1 (across a power cut) and B2. The disk is not stale:
 every synced write is there.
 
-Cause: crates/airframe/src/real_time/mod.rs, confirm_effect, replies to the actuator and stores the confirmation
-without a sync. The last synced checkpoint still has the effect as unconfirmed, so the next start sends it with a
-deadline in the past. The new model fails it, and forget_effect takes the valve back. Needs root, a loop device and
-mkfs.ext4.
+The cause and the fix are in journal/bug-005-power-cut-undoes-fuel-cut.md.
 """
 
 import shutil

@@ -9,11 +9,7 @@ With --control the disk is kept.
 Promise (B2, API-2, FLT-1, DUR-2): each ID reaches its actuator at most once, and `lost` never executes, under any
 partitions and empty disks, while the device, the journal or a controller's log is intact.
 
-Cause: the airframe restarts from a replica of its checkpoint, which is unacknowledged and here lacks the effect.
-`Recovery::take_checkpoint` (crates/airframe/src/recovery.rs) calls `forget_boots` only if no replica answered, so
-the device answers `NotExecuted` for the actuator's old boot. The gateway then signs the command again, or closes it
-as `lost`. The other guard, `reply.step > self.step` (crates/airframe/src/real_time/mod.rs), misses it because the
-restart adds 64 steps.
+The cause and the fix are in journal/bug-001-release-repeats-after-stale-replica.md.
 """
 
 import shutil

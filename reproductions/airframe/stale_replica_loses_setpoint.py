@@ -11,9 +11,7 @@ With --control there is neither a cut nor a stale copy; the airframe host still 
 
 Promise FLT-4: "Acknowledged setpoints that it forgets are restored." FLT-1 covers stale or empty disks and partitions.
 
-Cause: crates/airframe/src/recovery.rs, take_checkpoint: a majority of replicas gives Freshness::Current, although
-the replicas are unacknowledged and unsynced. The surface then keeps `known_epochs.first`, so it rejects the lanes'
-newer seed, and Uplink::restore_setpoints takes the missing setpoint for an old report.
+The cause and the fix are in journal/bug-002-acknowledged-effect-undone.md.
 """
 
 import shutil

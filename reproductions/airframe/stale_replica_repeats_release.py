@@ -9,10 +9,7 @@ The journal, both controllers and the cargo actuator stay up throughout. With --
 
 Promises B2 and FLT-1: a command ID reaches its actuator at most once, with any crashes, empty disks and partitions.
 
-Cause: crates/airframe/src/recovery.rs, take_checkpoint: any replica (replica_count > 0) keeps the actuator's boot in
-the device's memory, although replicas are unacknowledged. The device answers NotExecuted for the executed sequence
-number, and the actuator executes it again. The physics' step doesn't reveal the stale checkpoint, since a restart
-skips 64 steps.
+The cause and the fix are in journal/bug-001-release-repeats-after-stale-replica.md.
 """
 
 import shutil

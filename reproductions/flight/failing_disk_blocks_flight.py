@@ -7,8 +7,7 @@ With --control the disk is read-only too, and the wall clock stays 2 s ahead.
 
 Promises FLT-6 ("No frame waits for the supervisor, gateway or a disk") and OPS-9 (any wall clocks).
 
-Cause: crates/protocol/src/lane/frames.rs. After a ClockFloor, check_frame refuses every frame until the surface answers
-`floor_request`, and crates/law/src/surface/machine.rs, answer_requests, answers only once its memory is durable.
+The cause and the fix are in journal/bug-038-failing-disk-blocks-flight.md.
 """
 
 import signal

@@ -7,8 +7,7 @@ closure either. The first argument is unused; the program is built from GERROW_U
 
 Promise: DRV-1, devices "start a sequence number once, across a power cut; `gerrow::conformance` tests that".
 
-Cause: crates/conformance/src/discrete.rs cuts the power only once, after a closure and over 200 ms after the execution.
-Any later write, or a write-behind cache, hides that the execution was confirmed before it was durable.
+The cause and the fix are in journal/bug-093-conformance-misses-volatile-execution.md.
 """
 
 from engineer_tools import IS_CONTROL, build_user_crate, create_temporary_directory, require_setup, run_tool

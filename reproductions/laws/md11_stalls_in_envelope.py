@@ -10,9 +10,7 @@ Promise: docs/control-law.md, ENVELOPE is "The setpoints that the law flies", an
 "`executed` means that the law flies the value" (LIM-1). docs/airframe.md offers the MD11 for this autopilot with no
 narrower limits.
 
-Cause: `Autopilot::ENVELOPE` (crates/law/src/autopilot.rs) fits the built-in airframe, which can't stall above 60
-m/s. The law banks to 25 degrees at any airspeed and has no limit on the angle of attack, so it holds the nose up in
-the stall.
+The cause and the fix are in journal/bug-092-jsbsim-stalls-in-envelope.md.
 """
 
 import os

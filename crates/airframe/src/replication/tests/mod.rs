@@ -232,18 +232,29 @@ fn stalled_disks_delay_an_outcome_and_neither_an_output_nor_an_effect() {
     }
 }
 
-#[test]
-fn p4_killed_surface_passes_its_last_frame_although_the_wall_clock_has_stepped_back() {
+fn check_frames_after_wall_clock_step(restart: Restart) {
     let mut flight = start_flight(0, ONE_HOST);
     flight.has_setpoints = false;
     // The last checkpoint is then 0.9 s old.
     flight.advance_time(1700);
     let last = flight.report.take().unwrap();
-    flight.world.stop_host(AIRFRAME_HOST, Restart::Process);
+    flight.world.stop_host(AIRFRAME_HOST, restart);
     flight.world.wall_clock_error_ns = -500_000_000;
     flight.world.start_hosts();
     flight.advance_time(30);
-    assert!(flight.report.unwrap().clock_frame >= last.summary.unwrap().frame);
+    assert!(flight.report.unwrap().clock_frame >= last.summary.unwrap().frame, "frame numbers repeat");
+}
+
+#[test]
+fn p4_killed_surface_passes_its_last_frame_although_the_wall_clock_has_stepped_back() {
+    check_frames_after_wall_clock_step(Restart::Process);
+}
+
+/// An expected failure: see journal/bug-107-frame-numbers-repeat.md.
+#[test]
+#[should_panic = "frame numbers repeat"]
+fn p4_surface_passes_its_last_frame_after_a_power_cut_although_the_wall_clock_has_stepped_back() {
+    check_frames_after_wall_clock_step(Restart::KeptDisk);
 }
 
 #[test]
