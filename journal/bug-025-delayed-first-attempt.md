@@ -14,7 +14,7 @@ until its chain is complete, for at most 1 s and four ground round trips after t
 command its outcome.
 
 **Failed attempt.** The wait first applied to issue times up to 1 s after the start too, to cover a client's clock lead. That made every generated fuel cut just after
-a start wait, and four scenario tests that forbid this failed.
+a start wait, and four scenario tests that forbid this failed. Leaving it out was [a bug too](bug-158-first-attempt-with-clock-lead.md).
 
 **What has no fix.** An undated first attempt whose retry's record no controller supplies in that time is the same input as a new command, which must execute. Sending
 `issued_at_ms`, as all of the project's clients do, removes the case.

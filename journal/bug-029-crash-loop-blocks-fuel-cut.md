@@ -8,7 +8,7 @@ it expired (`crash_looping_actuator_blocks_fuel_cut`).
 **Cause.** Any verdict counted as a sign of life and cleared the actuator's stall, and each new boot gave one: the closure of the old version. The command was then
 signed for the new boot with a full validity.
 
-**Fix.** Only an execution or a failure ends a stall, or the end of the actuator's last open command, and a restart begins one. A command that holds up another
+**Fix.** Only an execution or a failure ends a stall, or the end of the actuator's last open command, and a restart of [the first command's](bug-155-restart-drops-waiting-fuel-cut.md) actuator begins one. A command that holds up another
 actuator's is still signed for a new boot, since one crash must cost no command, but with the rest of its last version's validity. The first such version lasts at least
 10 frames and a ground round trip. The channels tell versions apart by their expiry, so each is one frame later; with boots of 4 frames that added up to 106 frames, so
 there are now at most four.

@@ -54,7 +54,15 @@ impl Journal {
             let executed = closed.iter().filter(|record| record.state == CommandState::Executed);
             executed.filter(|record| record.spec.action == action).max_by_key(|record| record.get_sequence()).cloned()
         });
-        JournalSummary { open, executed_setpoints, ranked_setpoints, chains, generation, envelope: None, now_unix_ms }
+        JournalSummary {
+            open,
+            executed_setpoints,
+            ranked_setpoints,
+            chains,
+            generation,
+            now_unix_ms,
+            ..Default::default()
+        }
     }
 
     /// Returns the part of `write` that changed the journal, if any.

@@ -4,7 +4,7 @@
 //! epoch, may follow the loss of a disk.
 
 use gerrow_protocol::config::{BootId, NodeConfig};
-use gerrow_protocol::uplink::{GapCause, JournalSummary, Uplink};
+use gerrow_protocol::uplink::{GapCause, JournalSummary, MAX_ISSUE_LEAD_MS, Uplink};
 use gerrow_runtime::clock::read_monotonic_ns;
 use gerrow_runtime::{print_warning, watchdog};
 
@@ -19,7 +19,8 @@ use crate::replication::get_epoch;
 /// between them can only shorten a time to live.
 fn create_uplink(config: NodeConfig, summary: JournalSummary) -> Uplink {
     let now_ns = read_monotonic_ns();
-    Uplink::new(config, JournalSummary { now_unix_ms: read_unix_time_ms(), ..summary }, now_ns)
+    let summary = JournalSummary { now_unix_ms: read_unix_time_ms(), issue_lead_ms: MAX_ISSUE_LEAD_MS, ..summary };
+    Uplink::new(config, summary, now_ns)
 }
 
 impl<N: UplinkNode> Driver<'_, N> {

@@ -128,13 +128,16 @@ impl CommandQueue {
 
     /// P3: a first binding waits for the renewal of a version that would expire inside the execution window.
     fn may_bind(&self, SignedCommand { body, .. }: &SignedCommand, frame: Frame) -> bool {
-        let has_window = body.is_last_version
+        body.is_last_version
             || frame + EXECUTION_WINDOW_FRAMES <= body.expiry
-            || self.last_binding.is_some_and(|(_, sequence)| sequence == body.sequence);
-        has_window && !self.withdrawals.contains_sequence(body.sequence)
+            || self.last_binding.is_some_and(|(_, sequence)| sequence == body.sequence)
     }
 
-    /// Returns the highest command that may be bound to `frame`.
+    fn is_withdrawn(&self, command: &SignedCommand) -> bool {
+        self.withdrawals.contains_sequence(command.body.sequence)
+    }
+
+    /// Returns the highest command that may be bound to `frame`. The caller checks whether it is withdrawn.
     pub fn find_eligible(&self, frame: Frame) -> Option<&SignedCommand> {
         self.iter_open(frame)
             .rfind(|command| self.is_released(command, frame))
@@ -149,8 +152,8 @@ impl CommandQueue {
         // expire too. No record carries a setpoint that is older than its parent's.
         let find_expired_predecessor = |command: &&SignedCommand| {
             let predecessor = &self.entries.get(&command.body.predecessor?)?.command;
-            let has_expired = predecessor.body.is_last_version && predecessor.body.expiry < frame
-                || self.withdrawals.contains_sequence(predecessor.body.sequence);
+            let has_expired =
+                predecessor.body.is_last_version && predecessor.body.expiry < frame || self.is_withdrawn(predecessor);
             (has_expired && is_setpoint(command) && is_setpoint(predecessor)).then_some(predecessor)
         };
         let is_next = |command: &SignedCommand| {
@@ -158,7 +161,7 @@ impl CommandQueue {
         };
         self.iter_open(frame)
             .rfind(|&command| std::iter::successors(Some(command), find_expired_predecessor).any(is_next))
-            .filter(|command| is_setpoint(command) && self.may_bind(command, frame))
+            .filter(|command| is_setpoint(command) && self.may_bind(command, frame) && !self.is_withdrawn(command))
     }
 
     /// Returns whether both peers, and so a healthy one, hold `command` as eligible.
@@ -186,7 +189,8 @@ impl CommandQueue {
         }
         let Some(command) = self.find_eligible(frame) else { return };
         let (sequence, actuator) = (command.body.sequence, command.get_actuator());
-        if actuator != Process::SURFACES {
+        // A withdrawn command is still reported as overdue, since a gateway with a stale journal goes on renewing it.
+        if actuator != Process::SURFACES && !self.is_withdrawn(command) {
             // P3: no other boot executes this version, so a ground round trip would follow its binding.
             if context.endpoint.peer_boots[actuator.get_index()].is_none_or(|boot| boot.0 == command.body.incarnation.0)
             {

@@ -60,7 +60,7 @@ impl Uplink {
         let issued_at_ms = open.record.get_origin().and_then(|origin| origin.issued_at_ms);
         let is_waiting = self.time.get_now_ns() < end_ns
             && open.record.mark.is_none()
-            && issued_at_ms < Some(self.started_unix_ms)
+            && issued_at_ms < Some(self.first_new_issue_ms)
             && self.find_gap(open.get_actuator()).is_some();
         is_waiting.then_some(end_ns)
     }

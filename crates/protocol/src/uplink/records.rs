@@ -151,6 +151,8 @@ pub struct JournalSummary {
     pub generation: Option<u64>,
     /// See [`Submission::envelope`]. An inherited command is checked with this.
     pub envelope: Option<(Envelope, Setpoints)>,
+    /// How far a client's clock may be ahead. An issue time less than this after the start may be from before it.
+    pub issue_lead_ms: u64,
     /// The Unix time at which the summary is passed to the state machine.
     pub now_unix_ms: u64,
 }

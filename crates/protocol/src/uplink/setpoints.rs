@@ -1,6 +1,6 @@
 //! Keeps each setpoint at the value that an operator issued last.
 
-use gerrow_record::{CommandSpec, CommandState, Event, Note, Process};
+use gerrow_record::{CommandSpec, CommandState, Event, Note, Process, RejectionCause};
 
 use super::open_command::OpenCommand;
 use super::{CommandRecord, DEFAULT_TTL_MS, MAX_ISSUE_LEAD_MS, Submission, Uplink};
@@ -66,6 +66,18 @@ fn is_plausible(issued_at_ms: u64, now_unix_ms: u64) -> bool {
 }
 
 impl Uplink {
+    /// Rejects the unsigned setpoints that `fetched` would have superseded, had the journal held it at their acceptance.
+    pub(super) fn reject_superseded_setpoints(&mut self, fetched: &CommandRecord) {
+        let now_unix_ms = self.estimate_unix_ms();
+        let later_ms = fetched.get_setpoint_time_ms().filter(|&time_ms| is_plausible(time_ms, now_unix_ms));
+        for open in self.queue.iter_mut().filter(|open| open.record.spec.action == fetched.spec.action) {
+            let issued_at_ms = open.record.get_origin().and_then(|origin| origin.issued_at_ms);
+            if open.get_sent().is_none() && issued_at_ms.is_some() && issued_at_ms < later_ms {
+                open.reject_command(RejectionCause::Superseded, self.time.get_now_ns());
+            }
+        }
+    }
+
     /// Returns the acknowledged command for setpoint `index`, if the surface flies without it and no open one replaces it.
     fn find_reverted(&self, index: usize, now_ns: i64) -> Option<&CommandRecord> {
         let report = self.monitor.select_lane_report(now_ns).filter(|report| !report.safe_state)?;

@@ -127,9 +127,15 @@ fn withdrawn_command_is_not_bound_and_only_a_setpoint_follows_it_without_a_relea
         for command in [create_command(1, first), successor] {
             process.deliver_message(&mut channel, PEER, Message::Entry(create_entry(command, None)));
         }
-        for (sender, is_withdrawn) in [(PEER, false), (Process::GATEWAY, true)] {
+        for (sender, is_withdrawn, frame) in [(PEER, false, FRAME + 1), (Process::GATEWAY, true, FRAME + 10)] {
+            process.take_messages(Process::GATEWAY);
+            process.set_frame(frame);
             process.deliver_message(&mut channel, sender, Message::Withdrawal(vec![Sequence(1)]));
-            assert_eq!(channel.commands.find_eligible(FRAME).is_none(), is_withdrawn);
+            let messages = process.take_messages(Process::GATEWAY);
+            let is_bound = messages.iter().any(|message| matches!(message, Message::Binding(_)))
+                || channel.commands.find_setpoint(frame, Sequence(0)).is_some_and(|next| next.body.sequence.0 == 1);
+            assert_eq!(is_bound, !is_withdrawn);
+            assert_eq!(messages.contains(&Message::ReceiptOverdue(Sequence(1))), is_withdrawn);
         }
         let setpoint = channel.commands.find_setpoint(FRAME, Sequence(0)).map(|command| command.body.sequence);
         assert_eq!(setpoint, is_skipped.then_some(Sequence(2)), "{first}, {second}");

@@ -264,3 +264,19 @@ fn setpoint_is_withdrawn_if_the_law_fails_on_it_and_not_if_it_is_cancelled() {
         assert_eq!(gateway.sent.iter().any(|sent| matches!(sent.1, Message::Withdrawal(_))), has_failed);
     }
 }
+
+#[test]
+fn restart_does_not_count_against_a_command_that_waits_for_another_actuator() {
+    let mut gateway = TestGateway::with_complete_journal();
+    gateway.submit_action("cut", CutFuelValve);
+    gateway.submit_action("drop", ReleaseCargo);
+    gateway.submit_action("climb", SetAltitude);
+    report_command(&mut gateway, "cut", Message::ReceiptOverdue);
+    gateway.get_heartbeat(Process::CARGO).boot = BootId([1; 8]);
+    for _ in 0..120 {
+        gateway.run_frames(1);
+        close_cargo_versions(&mut gateway);
+    }
+    let causes = ["cut", "drop"].map(|id| gateway.journal[id].rejection_cause);
+    assert_eq!(causes, [Some(RejectionCause::Overtaken), None]);
+}

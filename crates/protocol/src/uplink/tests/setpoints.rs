@@ -218,3 +218,25 @@ fn setpoint_that_precedes_the_first_report_is_checked_against_the_reported_setpo
         assert_eq!(gateway.get_signed("climb").is_some(), expected.is_none());
     }
 }
+
+#[test]
+fn generated_id_within_the_clock_lead_of_the_start_waits_for_the_setpoint_that_supersedes_it() {
+    let mut earlier = TestGateway::with_complete_journal();
+    assert_eq!(submit_altitude(&mut earlier, "later", 900), None);
+    let later = earlier.get_signed("later").unwrap();
+    let mut gateway = TestGateway::new(JournalSummary { issue_lead_ms: MAX_ISSUE_LEAD_MS, ..Default::default() });
+    gateway.marks.insert(Process::SURFACES, Some(later.compute_mark()));
+    gateway.logs.clear();
+    let issued_at_ms = Some(gateway.get_unix_ms() + 800);
+    gateway.submit_command(Submission {
+        is_new_id: true,
+        issued_at_ms,
+        ..gateway.create_submission("older", SetAltitude)
+    });
+    gateway.run_frames(VALIDITY_FRAMES + 30);
+    let entry = ChainEntry::Signed(create_entry(later, Some(create_execution(FRAME))));
+    gateway.logs.insert(Process::CONTROLLERS[0], vec![entry]);
+    gateway.run_frames(100);
+    let expected = (None, Some(RejectionCause::Superseded));
+    assert_eq!((gateway.get_signed("older"), gateway.journal["older"].rejection_cause), expected);
+}
