@@ -17,3 +17,13 @@ repeat breaks the protocol in the other. Delaying the second acknowledgement onl
 `call_that_its_client_has_given_up_gets_no_acknowledgement`. Script: `mavlink_slow_link_wrong_ack`.
 
 **Cost.** One `PING` a second for each client. An equal command directly after its acknowledgement is taken only at its retransmission.
+
+**After a timeout.** We then ran MAVSDK for 60 s on one link with a round trip of 0.6 s and 10% loss, and paused or killed the gateway every
+few seconds. 17 of 74 calls got a wrong result. An acknowledgement had crossed the client's timeout and answered the next call, whose own
+answered the one after, and so on. Now a call that crosses another's acknowledgement gets none of its own, and is not executed if that one
+reports a failure. An acknowledgement is also withheld if it would arrive after four of the client's retransmission intervals. The tests are
+`next_call_finds_only_a_result_that_it_has_crossed` and `acknowledgement_that_would_arrive_after_the_senders_timeout_is_withheld`.
+
+**What is left.** If a call's first frames are lost, the gateway takes the timeout for later than it is, and the call directly after a
+timeout can still get the late result. The frames carry no count of the attempts, so a last attempt looks like a first one, which must be
+answered. RESULTS

@@ -137,10 +137,10 @@ impl Writer {
             start_time = Instant::now();
             let (mut log, now) = (stored.unwrap_or_default(), SystemTime::now());
             log.signature_timestamp = log.signature_timestamp.max(earlier_timestamp.unwrap_or(0));
-            // Claims go first, since the new frames may evict theirs.
+            // Frames go first, since they may show that the sender no longer waits for an acknowledgement.
+            let verdicts = receptions.iter().map(|reception| log.add_frame(reception, now)).collect();
             let claim = |frame| log.claim_acknowledgement(frame, now, lease).then_some(start_time + lease);
-            let grants = claimed_frames.iter().map(claim).collect();
-            results = (receptions.iter().map(|reception| log.add_frame(reception, now)).collect(), grants);
+            results = (verdicts, claimed_frames.iter().map(claim).collect());
             Ok(log)
         };
         let result = self.gateway.update_value(&format!("{}/{sender}", self.key_prefix), update).await;

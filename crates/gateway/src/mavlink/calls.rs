@@ -22,6 +22,7 @@ const COPY_WINDOW: Duration = Duration::from_millis(400);
 const RETRANSMISSION_TIMEOUT: Duration = Duration::from_secs(20);
 /// MAVSDK sends a call four times, 0.5 s apart, and marks none as a retransmission.
 const UNMARKED_RETRANSMISSION_WINDOW: Duration = Duration::from_secs(2);
+const UNMARKED_TRANSMISSION_COUNT: u32 = 4;
 const ASSUMED_ROUND_TRIP_TIME: Duration = Duration::from_secs(1);
 /// How many sequence numbers a frame can be behind a re-arm that has overtaken it.
 const MAX_REORDER_DISTANCE: u8 = 32;
@@ -243,7 +244,11 @@ impl CallLog {
         let Some(index) = self.entries.iter().position(|entry| entry.frame.id == frame.id) else {
             return !self.entries.iter().any(is_foreign);
         };
-        let Entry { call, acknowledgement, .. } = self.entries[index];
+        let Entry { call, acknowledgement, round_trip_time, .. } = self.entries[index];
+        // A receiver that has just started has no measurement of its own.
+        let mut round_trip_times =
+            [round_trip_time].into_iter().chain(self.entries.iter().rev().map(|entry| entry.round_trip_time));
+        let round_trip_time = round_trip_times.find(|time| !time.is_zero()).unwrap_or_default();
         let is_claimable = |entry: &Entry| entry.acknowledgement.is_none_or(|other| other.frame_id == frame.id);
         if !is_claimable(&self.entries[index]) {
             return false;
@@ -256,16 +261,16 @@ impl CallLog {
                 && (acknowledgement.is_none() || entry.acknowledgement.is_none_or(|other| other.frame_id != frame.id))
         };
         let is_taken_over = later_entries().rfind(is_handled).is_some_and(is_foreign);
-        // A client that retransmits has one call at a time, so it has given this one up if it has started another.
+        // A client that retransmits or answers pings has one call at a time, so another call ends this one.
         let last_arrival_time =
             later_entries().rfind(|entry| is_open(entry)).map_or(frame.arrival_time, |entry| entry.frame.arrival_time);
-        let was_retransmitted =
-            self.entries.iter().any(|entry| is_open(entry) && entry.frame.sequence != frame.sequence);
+        let is_serial = !round_trip_time.is_zero()
+            || self.entries.iter().any(|entry| is_open(entry) && entry.frame.sequence != frame.sequence);
         let is_given_up = later_entries().any(|entry| {
             entry.call.issue_time > last_arrival_time
-                && (was_retransmitted || (is_foreign(entry) && entry.acknowledgement.is_some()))
+                && (is_serial || (is_foreign(entry) && entry.acknowledgement.is_some()))
         });
-        if is_taken_over || is_given_up {
+        if is_taken_over || is_given_up || self.would_miss_timeout(call, now, round_trip_time) {
             return false;
         }
         let acknowledgement = Acknowledgement { frame_id: frame.id, receiver_id: frame.receiver_id, time: now, lease };
@@ -278,6 +283,19 @@ impl CallLog {
             entry.acknowledgement = Some(acknowledgement);
         }
         true
+    }
+
+    /// Returns whether the sender retransmits as MAVSDK does, and would get an acknowledgement only after its timeout.
+    fn would_miss_timeout(&self, call: CallReference, now: SystemTime, round_trip_time: Duration) -> bool {
+        let frames = self.entries.iter().filter(|entry| entry.call.id == call.id && entry.frame.confirmation == 0);
+        let times: Vec<_> = frames.map(|entry| entry.frame.arrival_time).collect();
+        let intervals = times.windows(2).filter_map(|pair| pair[1].duration_since(pair[0]).ok());
+        let Some(interval) = intervals.filter(|&interval| interval >= COPY_WINDOW).min() else { return false };
+        let timeout_time = call.issue_time + interval * UNMARKED_TRANSMISSION_COUNT;
+        // A further frame shows that the sender waits for longer.
+        !round_trip_time.is_zero()
+            && now + round_trip_time > timeout_time
+            && times.iter().all(|&time| time + interval / 2 < timeout_time)
     }
 }
 

@@ -84,6 +84,17 @@ fn replica_that_has_not_measured_its_link_assumes_a_slow_one() {
 }
 
 #[test]
+fn acknowledgement_that_would_arrive_after_the_senders_timeout_is_withheld() {
+    for (frame_count, time_ms, expected) in [(4, 1900, true), (4, 1960, false), (5, 2100, true), (1, 9000, true)] {
+        let mut log = CallLog::default();
+        for index in 0..frame_count {
+            add_frame(&mut log, create_measured(3100, index, 500 * u64::from(index)));
+        }
+        assert_eq!(claim_acknowledgement(&mut log, 0, time_ms), expected, "{frame_count} frames, at {time_ms} ms");
+    }
+}
+
+#[test]
 fn retransmission_joins_its_call_and_a_repeated_value_starts_another() {
     let mut log = CallLog::default();
     assert_eq!(add_frame(&mut log, create_setpoint(3100, 0, 0, 0)), Some((0, Role::Original)));

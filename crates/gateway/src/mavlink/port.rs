@@ -173,6 +173,14 @@ impl Port {
         }
         let (round_trip_time, link_start_time) = (client.round_trips.estimate_upper_bound(), client.link_start_time);
         let precedes_acknowledgement = self.transactions.was_unacknowledged(caller, digest, time - round_trip_time);
+        // A second acknowledgement would put the client one behind for good. If the first is lost, it retransmits.
+        let min_round_trip_time = client.round_trips.estimate_lower_bound();
+        let crossing_result = self.transactions.find_crossing_result(caller, digest, time - min_round_trip_time);
+        let is_answered = match crossing_result.filter(|_| !min_round_trip_time.is_zero()) {
+            Some(MavResult::MAV_RESULT_ACCEPTED) => true,
+            Some(_) => return,
+            None => false,
+        };
         let Some(number) = self.transactions.start_transaction(caller, digest) else { return };
         if self.authenticator.as_ref().is_some_and(|authenticator| authenticator.requires_token()) {
             return self.finish_transaction(Completion {
@@ -200,7 +208,7 @@ impl Port {
         self.completions.spawn(async move {
             let progress = started.await.unwrap_or(Progress::Ignored);
             let replay = if let Progress::Replayed(timestamp) = progress { Some((address, timestamp)) } else { None };
-            let mut reply = progress.wait_for_reply(&gateway).await;
+            let mut reply = progress.wait_for_reply(&gateway).await.filter(|_| !is_answered);
             let is_replicated = gateway.get_group().is_replicated();
             while let Some(Reply { result: result @ Some(_), .. }) = &mut reply {
                 match store.claim_acknowledgement(caller, frame).await {

@@ -52,6 +52,11 @@ impl RoundTrips {
     }
 
     /// Returns 0 without a sample.
+    pub fn estimate_lower_bound(&self) -> Duration {
+        self.samples.iter().min().map_or(Duration::ZERO, |&sample| (sample * 9 / 10).saturating_sub(MARGIN))
+    }
+
+    /// Returns 0 without a sample.
     pub fn estimate_upper_bound(&self) -> Duration {
         self.samples.iter().max().map_or(Duration::ZERO, |&sample| sample * 5 / 4 + MARGIN)
     }

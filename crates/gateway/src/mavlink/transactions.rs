@@ -57,12 +57,19 @@ struct Transaction {
     follows_unknown: bool,
 }
 
+struct SentAcknowledgement {
+    caller: Caller,
+    digest: u64,
+    result: MavResult,
+    time: SystemTime,
+}
+
 #[derive(Default)]
 pub struct Transactions {
     /// Those whose reply has not been sent, oldest first.
     entries: Vec<Transaction>,
-    /// The digest and the time of the latest acknowledgements, newest first.
-    acknowledged: VecDeque<(Caller, u64, SystemTime)>,
+    /// The latest, newest first.
+    acknowledged: VecDeque<SentAcknowledgement>,
     last_number: u64,
 }
 
@@ -71,13 +78,19 @@ impl Transactions {
     pub fn was_unacknowledged(&self, caller: Caller, digest: u64, time: SystemTime) -> bool {
         match self.entries.iter().rfind(|entry| entry.caller == caller) {
             Some(entry) => entry.digest == digest,
-            None => {
-                let latest = self.acknowledged.iter().find(|&&(other, ..)| other == caller);
-                latest.is_some_and(|&(_, other, sent_time)| {
-                    other == digest && (time..=SystemTime::now()).contains(&sent_time)
-                })
-            }
+            None => self.find_latest_since(caller, time).is_some_and(|sent| sent.digest == digest),
         }
+    }
+
+    /// Returns the result of another call that has been sent since `time`. A caller that has not seen it, and has started
+    /// the call with `digest` after a timeout, takes it for that one's.
+    pub fn find_crossing_result(&self, caller: Caller, digest: u64, time: SystemTime) -> Option<MavResult> {
+        self.find_latest_since(caller, time).filter(|sent| sent.digest != digest).map(|sent| sent.result)
+    }
+
+    fn find_latest_since(&self, caller: Caller, time: SystemTime) -> Option<&SentAcknowledgement> {
+        let latest = self.acknowledged.iter().find(|sent| sent.caller == caller);
+        latest.filter(|sent| (time..=SystemTime::now()).contains(&sent.time))
     }
 
     /// Returns the number by which the transaction is finished, or `None` if the table is full.
@@ -124,8 +137,8 @@ impl Transactions {
                 entry.follows_unknown |= result.is_none() && !follows_unknown && !is_retransmission;
                 !(is_retransmission && result.is_some())
             });
-            if result.is_some() {
-                self.acknowledged.push_front((caller, digest, now));
+            if let Some(result) = result {
+                self.acknowledged.push_front(SentAcknowledgement { caller, digest, result, time: now });
                 self.acknowledged.truncate(MAX_ACKNOWLEDGED_COUNT);
             }
             replies.push((caller, Reply { result, text }));
@@ -165,6 +178,17 @@ mod tests {
             replies.extend(transactions.finish_transaction(second, Some(Reply::new(ACCEPTED, "")), NOW));
             assert_eq!(replies.iter().filter(|(_, reply)| reply.result.is_some()).count(), 1);
         }
+    }
+
+    #[test]
+    fn next_call_finds_only_a_result_that_it_has_crossed() {
+        let (mut transactions, caller) = (Transactions::default(), create_caller(1, MavCmd::MAV_CMD_CONDITION_YAW));
+        let number = transactions.start_transaction(caller, 1).unwrap();
+        transactions.finish_transaction(number, Some(Reply::new(ACCEPTED, "")), NOW);
+        let later = NOW + std::time::Duration::from_millis(1);
+        let results = [(2, NOW), (1, NOW), (2, later)]
+            .map(|(digest, time)| transactions.find_crossing_result(caller, digest, time));
+        assert_eq!(results, [Some(ACCEPTED), None, None]);
     }
 
     #[test]
