@@ -19,7 +19,8 @@
 | The channels fall back by themselves | It needs no ground link, but the surface would have to store the previous setpoints, and the aircraft would fly other values than the last executed command's with nothing in the history. |
 
 **What remains.** The gateway knows the previous values only from the reports that it has seen, so after its restart or a change of leader an operator must send the correction. A law that crashes or hangs on the
-reset ends its channel before that can report it or get a setpoint; the aircraft then stays in the safe state. That was not tried.
+reset ends its channel before that can report it or get a setpoint; the aircraft then stays in the safe state. `law_crashes_in_later_frame` shows that, and is expected to fail.
+No fix was tried. A booting channel would have to learn of its last crash, and wait for a setpoint before it computes the reset.
 
 **Tests.** `setpoint_on_which_the_law_fails_later_is_rolled_back_and_no_other`, `operator_s_setpoint_ends_the_safe_state_of_a_failing_law_or_is_refused_within_2_s` and `law_that_continues_from_its_parent_gets_no_rollback`.
 

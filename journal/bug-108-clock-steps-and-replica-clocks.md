@@ -25,6 +25,7 @@ forwarded request, but not a failover or a client's retry at another replica. Fo
 
 **What remains.** A replica that has heard only one peer since its start keeps its own clock, since two clocks have no majority. Readings are uncertain by the delay between the replicas.
 
-**Tests.** `every_replica_takes_the_median_clock` and `delay_or_a_single_peer_moves_no_clock`. They cover the choice, and not the exchange.
+**Tests.** `every_replica_takes_the_median_clock` and `delay_or_a_single_peer_moves_no_clock`. They cover the choice, and not the exchange. That was tried once on three replicas of a
+build patched to shift its wall clock: with one at -30 s, one at +60 s, or both, all showed the true time within 1 ms, and executed a command with a `ttl_ms` of 1,000.
 
 **Cost.** 10 small messages a second from each replica.
