@@ -224,7 +224,8 @@ impl Collector {
         let (previous, mut events) = (self.state.clone(), Vec::new());
         if let Some(offset_ns) = self.offset_ns {
             for Finding { frame, kind, process, cause } in self.correlate_due(status, now_ns, offset_ns) {
-                let age_ns = now_ns.saturating_sub(offset_ns).saturating_sub(frame.get_start_ns());
+                // At its frame's start an event could precede its cause, and a search from that time on would miss it.
+                let age_ns = now_ns.saturating_sub(offset_ns).saturating_sub((frame + 1).get_start_ns());
                 let time_unix_us = now_unix_us.saturating_sub(age_ns.max(0) as u64 / 1000);
                 let event = AircraftEvent::new(time_unix_us, self.aircraft, kind, process, cause);
                 events.push(AircraftEvent { frame: Some(frame.0), ..event });

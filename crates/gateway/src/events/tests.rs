@@ -97,7 +97,7 @@ fn safe_state_gets_its_own_time_and_a_cause_that_arrives_later() {
         &[(50, first, Entered(Silent)), (100, second, Entered(Silent)), (104, second, Left(Silent))],
     );
     let [entered, left] = &fixture.run_frames(200)[..] else { panic!("expected two events") };
-    assert_eq!((entered.kind, entered.time_unix_us, left.kind), (SafeStateEntered, 2_100_000, SafeStateLeft));
+    assert_eq!((entered.kind, entered.time_unix_us, left.kind), (SafeStateEntered, 2_120_000, SafeStateLeft));
     assert_eq!(entered.cause, "fewer than two healthy channels (channel:0, channel:1 silent)");
 }
 
@@ -272,7 +272,7 @@ fn changes_that_only_the_gateway_sees_wait_for_the_journal() {
     fixture.frame = Frame(2000);
     let events: Vec<_> = fixture.run_frames(1).iter().map(|event| (event.kind, event.time_unix_us / 20_000)).collect();
     let expected =
-        [(EventKind::Silent, 1110), (Recovered, 1200), (EventKind::Unreachable, 1110), (EventKind::Reachable, 1200)];
+        [(EventKind::Silent, 1111), (Recovered, 1201), (EventKind::Unreachable, 1110), (EventKind::Reachable, 1200)];
     assert_eq!(events, expected);
 }
 
@@ -323,4 +323,12 @@ fn restart_before_the_first_boot_s_observations_are_fetched_is_stored_as_a_resta
     fixture.run_frames(5);
     fixture.send_page(process, &[(1005, process, Booted(BOOT))]);
     assert_eq!(fixture.collect_kinds(), [Started, Restarted]);
+}
+
+#[test]
+fn event_is_not_dated_before_any_instant_of_its_frame() {
+    let (mut fixture, process) = (Fixture::new(Topology::ONE_LANE), CONTROLLERS[1]);
+    fixture.send_page(process, &[(999, process, Booted(BOOT))]);
+    let [event] = &fixture.run_frames(200)[..] else { panic!("expected one event") };
+    assert_eq!((event.frame, event.time_unix_us), (Some(999), Frame(1000).get_start_ns() as u64 / 1000));
 }
