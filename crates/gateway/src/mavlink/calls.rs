@@ -153,9 +153,7 @@ impl CallLog {
         let recent = self.entries.iter().rev();
         let recent = recent.filter(|entry| is_within(entry.frame.arrival_time, frame.arrival_time, RETENTION));
         let duplicate = recent.clone().find(|entry| entry.is_duplicate(reception));
-        if duplicate.is_some_and(|entry| entry.is_copy(&frame))
-            || recent.clone().any(|entry| entry.has_overtaken(&frame))
-        {
+        if duplicate.is_some_and(|entry| entry.is_copy(&frame)) || self.is_overtaken_by_rearm(reception) {
             return None;
         }
         // After its own re-arm, a sender's frames belong to new calls.
@@ -198,6 +196,8 @@ impl CallLog {
         let is_reordered = |later: &Entry| {
             let get_distance = |other: &Frame| other.sequence.wrapping_sub(previous.frame.sequence);
             later.call.issue_time > previous.frame.arrival_time
+                && reception.link_start_time <= later.frame.arrival_time
+                && (later.frame.receiver_id, later.frame.address) != (frame.receiver_id, frame.address)
                 && (get_distance(&frame)..=MAX_REORDER_DISTANCE).contains(&get_distance(&later.frame))
                 && get_distance(&frame) > 0
                 && is_within(previous.frame.arrival_time, frame.arrival_time, DUPLICATE_WINDOW)
@@ -235,6 +235,19 @@ impl CallLog {
             // The third of the setpoints A, B, A is a new command, and so is A after its acknowledgement.
             _ => start_call(Role::Original),
         }
+    }
+
+    /// Returns whether the frame repeats a request of its sender, and was sent before that sender's re-arm.
+    fn is_overtaken_by_rearm(&self, Reception { frame, link_start_time, .. }: &Reception) -> bool {
+        let Some(index) = self.entries.iter().rposition(|entry| entry.frame.digest == frame.digest) else {
+            return false;
+        };
+        self.entries[index + 1..].iter().any(|Entry { frame: rearm, .. }| {
+            rearm.command == REARM_COMMAND
+                && (frame.confirmation > 0 || *link_start_time <= rearm.arrival_time)
+                && (1..=MAX_REORDER_DISTANCE).contains(&rearm.sequence.wrapping_sub(frame.sequence))
+                && is_within(frame.arrival_time, rearm.arrival_time, DUPLICATE_WINDOW)
+        })
     }
 
     /// Returns whether the receiver of `frame` may send its acknowledgement within `lease`. That answers the call's other
@@ -319,13 +332,6 @@ impl Entry {
     fn is_copy(&self, frame: &Frame) -> bool {
         (frame.receiver_id, frame.address) != (self.frame.receiver_id, self.frame.address)
             && (self.acknowledgement.is_some() || is_within(frame.arrival_time, self.frame.arrival_time, COPY_WINDOW))
-    }
-
-    /// Returns whether this is a re-arm that its sender sent after `frame`.
-    fn has_overtaken(&self, frame: &Frame) -> bool {
-        (self.frame.command, self.frame.address) == (REARM_COMMAND, frame.address)
-            && (1..=MAX_REORDER_DISTANCE).contains(&self.frame.sequence.wrapping_sub(frame.sequence))
-            && is_within(frame.arrival_time, self.frame.arrival_time, DUPLICATE_WINDOW)
     }
 }
 

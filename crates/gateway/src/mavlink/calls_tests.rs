@@ -95,6 +95,30 @@ fn acknowledgement_that_would_arrive_after_the_senders_timeout_is_withheld() {
 }
 
 #[test]
+fn next_run_of_a_program_is_not_taken_for_delayed_frames() {
+    let mut log = CallLog::default();
+    for (digest, sequence) in [(3100, 0), (3200, 1)] {
+        add_frame(&mut log, create_setpoint(digest, sequence, 0, sequence.into()));
+        claim_acknowledgement(&mut log, sequence.into(), 10);
+    }
+    let link_start_time = create_time(1000);
+    let next_run = Reception { link_start_time, ..move_to_other_replica(create_setpoint(3100, 1, 0, 1000)) };
+    assert_eq!(add_frame(&mut log, next_run), Some((1000, Role::Original)));
+}
+
+#[test]
+fn rearm_drops_a_retransmission_from_any_link_and_no_other_action() {
+    let mut log = CallLog::default();
+    add_frame(&mut log, create_action(MavCmd::MAV_CMD_DO_GRIPPER, 0, 0));
+    claim_acknowledgement(&mut log, 0, 10);
+    add_frame(&mut log, create_action(MavCmd::MAV_CMD_USER_2, 2, 20));
+    let mut delayed = move_to_other_replica(create_action(MavCmd::MAV_CMD_DO_GRIPPER, 1, 500));
+    (delayed.frame.confirmation, delayed.link_start_time) = (1, create_time(500));
+    assert_eq!(add_frame(&mut log, delayed), None);
+    assert_eq!(add_frame(&mut log, create_action(MavCmd::MAV_CMD_USER_1, 0, 1000)), Some((1000, Role::Original)));
+}
+
+#[test]
 fn retransmission_joins_its_call_and_a_repeated_value_starts_another() {
     let mut log = CallLog::default();
     assert_eq!(add_frame(&mut log, create_setpoint(3100, 0, 0, 0)), Some((0, Role::Original)));

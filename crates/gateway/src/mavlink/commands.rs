@@ -115,9 +115,13 @@ impl Commander {
         let is_superseded = match &stored {
             _ if role == Role::Untraceable => true,
             // It may repeat an equal call whose first frame was lost, and for that the old result would be wrong.
-            Some(command) => role == Role::Acknowledged && self.find_later_command(command, action).await?.is_some(),
+            Some(command) => role != Role::Original && self.find_later_command(command, action).await?.is_some(),
             None => call.frame.confirmation > 0 && self.has_recovered_setpoint(call, action, value).await?,
         };
+        // The first frame is still waiting for its result.
+        if is_superseded && role == Role::Pending && stored.as_ref().is_some_and(|command| !command.has_outcome()) {
+            return Ok(Progress::Ignored);
+        }
         if is_superseded {
             return Ok(reject_retransmission("a later command superseded it"));
         }
@@ -133,14 +137,9 @@ impl Commander {
         let query = HistoryQuery { aircraft, action: Some(action), limit, ..Default::default() };
         let name_prefix = format!("mavlink:{}@", call.caller.format_sender());
         let is_original = |command: &Command| {
-            let accepted_us = command.stages.first().map_or(0, |stage| stage.time_unix_us);
             (command.is_fetched, command.value) == (true, Some(value))
                 && command.operator.as_ref().is_some_and(|name| name.starts_with(&name_prefix))
-                && is_within(
-                    SystemTime::UNIX_EPOCH + Duration::from_micros(accepted_us),
-                    call.frame.arrival_time,
-                    RETENTION,
-                )
+                && is_within(get_acceptance_time(command), call.frame.arrival_time, RETENTION)
         };
         Ok(self.gateway.search_history(query).await?.commands.iter().any(is_original))
     }
@@ -161,6 +160,9 @@ impl Commander {
         // Another client's submission may come first, so the result of this one is checked too.
         let command = match attempt.command {
             Some(command) => command,
+            None if action == CommandAction::RestartEngine && self.has_fuel_cut_overtaken(call).await? => {
+                return Ok(reject_retransmission("a later fuel cut superseded it"));
+            }
             None => self.submit_command(call, &id, action, None).await?,
         };
         let advice =
@@ -176,6 +178,17 @@ impl Commander {
         let denial =
             format_denial(format!("executed for {}", command.operator.as_deref().unwrap_or("an unknown client")));
         Ok(Progress::Foreign { id, text_suffix, denial })
+    }
+
+    /// Returns whether `call` is a retransmission, and a fuel cut has been accepted since its first frame.
+    async fn has_fuel_cut_overtaken(&self, call: &Call) -> Result<bool, ApiError> {
+        if call.reference.issue_time == call.frame.arrival_time {
+            return Ok(false);
+        }
+        let (aircraft, action) = (Some(self.aircraft), Some(CommandAction::CutFuelValve));
+        let page = self.gateway.search_history(HistoryQuery { aircraft, action, ..Default::default() }).await?;
+        let interval = call.reference.issue_time..=SystemTime::now();
+        Ok(page.commands.iter().any(|cut| may_have_effect(cut) && interval.contains(&get_acceptance_time(cut))))
     }
 
     async fn submit_command(
@@ -225,7 +238,6 @@ impl Commander {
 
     /// Returns a command with `action` that takes effect after `command`, or may do so.
     async fn find_later_command(&self, command: &Command, action: CommandAction) -> Result<Option<Command>, ApiError> {
-        let may_have_effect = |command: &Command| command.state == CommandState::Executed || !command.state.is_final();
         if !may_have_effect(command) {
             return Ok(None);
         }
@@ -254,6 +266,14 @@ impl Commander {
         let text = format!("{} attempt {number} is armed", CommandAction::NON_REPEATABLE[action_index]);
         Ok(Progress::Finished(Reply::new(MavResult::MAV_RESULT_ACCEPTED, text)))
     }
+}
+
+fn may_have_effect(command: &Command) -> bool {
+    command.state == CommandState::Executed || !command.state.is_final()
+}
+
+fn get_acceptance_time(command: &Command) -> SystemTime {
+    SystemTime::UNIX_EPOCH + Duration::from_micros(command.stages.first().map_or(0, |stage| stage.time_unix_us))
 }
 
 fn reject_retransmission(cause: &str) -> Progress {

@@ -42,6 +42,7 @@ struct Client {
     link_start_time: SystemTime,
     last_message_time: Instant,
     round_trips: RoundTrips,
+    received_sequence: u8,
     /// Clients count gaps in this number as loss, so it is not shared between them.
     sequence: u8,
 }
@@ -151,7 +152,14 @@ impl Port {
         self.clients.truncate(MAX_CLIENT_COUNT - 1);
         let link_start_time = if sequence <= MAX_FIRST_SEQUENCE { time } else { SystemTime::UNIX_EPOCH };
         let round_trips = RoundTrips::default();
-        self.clients.push(Client { address, link_start_time, last_message_time, round_trips, sequence: 0 });
+        self.clients.push(Client {
+            address,
+            link_start_time,
+            last_message_time,
+            round_trips,
+            received_sequence: sequence,
+            sequence: 0,
+        });
         self.send_heartbeat(address);
         self.send_messages(address, &[create_ping(self.receiver_id)]);
         self.clients.len() - 1
@@ -162,6 +170,11 @@ impl Port {
         let client = &mut self.clients[client_index];
         if let Some(echo) = echo.filter(|echo| echo.receiver_id == self.receiver_id) {
             client.round_trips.add_sample(echo, time);
+        }
+        // The next run of a program with a fixed port. A command that goes back may only have been delayed.
+        let last_sequence = std::mem::replace(&mut client.received_sequence, sequence);
+        if command.is_none() && sequence == 0 && last_sequence < u8::MAX - MAX_FIRST_SEQUENCE {
+            client.link_start_time = time;
         }
         let Some(message) = command else { return };
         let Some(request) = parse_request(&message, self.aircraft) else { return };

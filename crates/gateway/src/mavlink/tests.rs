@@ -56,7 +56,12 @@ fn run_driver(inbox: Inbox, gateway: &Gateway, faults: &Faults) {
                 let record =
                     Box::new(CommandRecord { state: CommandState::Executed, ..CommandRecord::from(&submission) });
                 let change = Change::Submitted { record, operator };
-                let write = Write { aircraft, id: submission.spec.id, time_unix_us: 1, change };
+                let write = Write {
+                    aircraft,
+                    id: submission.spec.id,
+                    time_unix_us: crate::journal::read_unix_time_us(),
+                    change,
+                };
                 Transaction { writes: vec![write], ..Default::default() }
             }
             Operation::Find { id, .. }
@@ -197,6 +202,44 @@ fn copy_from_a_running_client_is_ignored_by_a_port_that_has_just_started() {
     second_link.send_command(turn, 0);
     assert_eq!(second_link.call_command(CUT_FUEL, 0), ACCEPTED);
     assert_eq!(test.list_ids().len(), 2);
+}
+
+#[test]
+fn retransmitted_restart_does_not_undo_a_later_fuel_cut() {
+    let test = TestGateway::start_threads();
+    let (mut client, restart) = (test.start_port(false), (MavCmd::MAV_CMD_DO_ENGINE_CONTROL, [1.0, 0.0]));
+    test.faults.is_cargo_held.store(true, Ordering::Relaxed);
+    client.send_command(RELEASE_CARGO, 0);
+    client.send_command(restart, 0);
+    assert_eq!(client.call_command(CUT_FUEL, 0), ACCEPTED);
+    assert_eq!(client.call_command(restart, 1), MavResult::MAV_RESULT_TEMPORARILY_REJECTED);
+    assert_eq!(test.list_ids(), ["mavlink-0-cut-fuel-valve-1"]);
+    assert_eq!(client.call_command(restart, 0), ACCEPTED);
+}
+
+#[test]
+fn call_that_was_given_up_gives_no_result_to_an_equal_one() {
+    let test = TestGateway::start_threads();
+    let create_turn = |heading_deg| (MavCmd::MAV_CMD_CONDITION_YAW, [heading_deg, 0.0]);
+    let mut client = test.start_port(false);
+    // The held release keeps the first turn from being acknowledged before the second arrives.
+    test.faults.is_cargo_held.store(true, Ordering::Relaxed);
+    for (command, confirmation) in
+        [(RELEASE_CARGO, 0), (create_turn(9.0), 0), (create_turn(9.0), 1), (create_turn(20.0), 0)]
+    {
+        client.send_command(command, confirmation);
+    }
+    for _ in 0..2 {
+        client.wait_for_message(|message| matches!(message, MavMessage::HEARTBEAT(_)).then_some(()));
+    }
+    test.faults.is_cargo_held.store(false, Ordering::Relaxed);
+    test.faults.held_requests.lock().unwrap().clear();
+    let get_turn_result = |message| match message {
+        MavMessage::COMMAND_ACK(data) if data.command == MavCmd::MAV_CMD_CONDITION_YAW => Some(data.result),
+        _ => None,
+    };
+    assert_eq!(client.wait_for_message(get_turn_result), ACCEPTED);
+    assert_eq!(client.call_command(create_turn(9.0), 1), MavResult::MAV_RESULT_TEMPORARILY_REJECTED);
 }
 
 #[test]
