@@ -138,7 +138,8 @@ impl Client {
         self.urls.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    /// Tries each replica once. An indeterminate error takes precedence over any later error.
+    /// Tries each replica once, and then the first late one with the long timeout, since its link may only be slow. An
+    /// indeterminate error takes precedence over any later error.
     fn send_request<T: DeserializeOwned>(
         &self,
         method: Method,
@@ -147,8 +148,9 @@ impl Client {
         wait: Duration,
     ) -> Result<T, ClientError> {
         let urls = self.lock_urls().clone();
-        let mut failure = None;
-        for (index, url) in urls.iter().enumerate() {
+        let (mut failure, mut late_url) = (None, None);
+        for index in 0..=urls.len() {
+            let Some(url) = urls.get(index).or(late_url) else { break };
             let timeout = wait + if index + 1 < urls.len() { FAILOVER_TIMEOUT } else { REPLY_TIMEOUT };
             let error = match self.send_to_replica(url, &method, path, body.as_ref(), timeout) {
                 Ok(reply) => return Ok(reply),
@@ -156,6 +158,9 @@ impl Client {
             };
             if let Some(body) = body.as_mut().filter(|_| error.is_indeterminate()) {
                 body.is_new_id = false;
+            }
+            if index + 1 < urls.len() && matches!(error, ClientError::NoReply(_)) {
+                late_url.get_or_insert(url);
             }
             let is_rejection = matches!(error, ClientError::Status { status: ..500, .. });
             failure = failure.filter(ClientError::is_indeterminate).or(Some(error));
@@ -230,18 +235,41 @@ pub fn generate_command_id() -> anyhow::Result<String> {
 
 #[cfg(test)]
 mod tests {
-    use std::net::TcpListener;
+    use std::io::{BufRead, BufReader, Write};
+    use std::net::{SocketAddr, TcpListener};
 
     use super::*;
 
+    /// Returns the address of a server that answers each request after `delay`.
+    fn start_server(delay: Duration) -> SocketAddr {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let address = listener.local_addr().unwrap();
+        std::thread::spawn(move || {
+            for mut stream in listener.incoming().flatten() {
+                BufReader::new(&stream).lines().map_while(Result::ok).find(String::is_empty);
+                std::thread::sleep(delay);
+                let _ = stream.write_all(b"HTTP/1.1 204 No Content\r\n\r\n");
+            }
+        });
+        address
+    }
+
+    fn find_closed_address() -> SocketAddr {
+        TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap()
+    }
+
     #[test]
     fn every_replica_but_the_last_gets_the_short_timeout() {
-        let bind_listener = || TcpListener::bind("127.0.0.1:0").unwrap();
-        let (paused, [first_down, last_down]) =
-            (bind_listener(), [(); 2].map(|()| bind_listener().local_addr().unwrap()));
-        let client = Client::new(&format!("{first_down},{},{last_down}", paused.local_addr().unwrap()), None);
+        let [paused, working] = [REPLY_TIMEOUT * 2, Duration::ZERO].map(start_server);
+        let client = Client::new(&format!("{},{paused},{working}", find_closed_address()), None);
         let start_time = Instant::now();
-        assert!(matches!(client.fetch_json::<GatewayInfo>("/v1/gateway"), Err(ClientError::NoReply(_))));
+        client.fetch_json::<()>("/").unwrap();
         assert!((FAILOVER_TIMEOUT..REPLY_TIMEOUT).contains(&start_time.elapsed()), "{:?}", start_time.elapsed());
+    }
+
+    #[test]
+    fn slow_replica_is_used_when_the_last_is_down() {
+        let slow = start_server(FAILOVER_TIMEOUT + Duration::from_millis(200));
+        Client::new(&format!("{slow},{}", find_closed_address()), None).fetch_json::<()>("/").unwrap();
     }
 }

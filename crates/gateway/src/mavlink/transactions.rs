@@ -127,7 +127,7 @@ impl Transactions {
             let Transaction { digest, reply, follows_unknown, .. } = self.entries.remove(index);
             let Some(Reply { result, text }) = reply else { continue };
             let result = result.filter(|_| !follows_unknown);
-            // The frames with an equal digest that follow directly are its retransmissions.
+            // The frames with an equal digest that follow directly are its retransmissions, unless a re-arm can lie between.
             let mut is_retransmission = true;
             self.entries.retain_mut(|entry| {
                 if entry.caller != caller {
@@ -135,7 +135,7 @@ impl Transactions {
                 }
                 is_retransmission &= entry.digest == digest;
                 entry.follows_unknown |= result.is_none() && !follows_unknown && !is_retransmission;
-                !(is_retransmission && result.is_some())
+                !(is_retransmission && result.is_some() && is_setpoint_command(caller.command))
             });
             if let Some(result) = result {
                 self.acknowledged.push_front(SentAcknowledgement { caller, digest, result, time: now });
@@ -189,6 +189,14 @@ mod tests {
         let results = [(2, NOW), (1, NOW), (2, later)]
             .map(|(digest, time)| transactions.find_crossing_result(caller, digest, time));
         assert_eq!(results, [Some(ACCEPTED), None, None]);
+    }
+
+    #[test]
+    fn equal_action_that_follows_keeps_its_acknowledgement() {
+        let (mut transactions, caller) = (Transactions::default(), create_caller(1, MavCmd::MAV_CMD_USER_1));
+        for number in [1, 1].map(|digest| transactions.start_transaction(caller, digest).unwrap()) {
+            assert_eq!(transactions.finish_transaction(number, Some(Reply::new(ACCEPTED, "")), NOW).len(), 1);
+        }
     }
 
     #[test]
