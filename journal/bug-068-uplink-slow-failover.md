@@ -9,4 +9,4 @@ expired.
 
 **Test.** `every_replica_but_the_last_gets_the_short_timeout`. Script: `uplink_slow_failover`.
 
-**Cost.** See [bug 186](bug-186-uplink-slow-link-dead-replica.md), which the first version caused.
+**Cost.** See [bug 184](bug-184-uplink-slow-link-dead-replica.md), which the first version caused.

@@ -5,7 +5,7 @@ its re-arm, and the fuel cut again. With --control it waits for each acknowledge
 
 Promise: MAV-2, a command gets one final COMMAND_ACK, and DENIED means that nothing was submitted.
 
-This is fixed: see journal/bug-185-mavlink-denied-but-executed.md.
+This is fixed: see journal/bug-186-mavlink-denied-but-executed.md.
 """
 
 import os

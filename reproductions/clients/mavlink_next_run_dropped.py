@@ -6,7 +6,7 @@ run, with a new socket, sets 3300 m and 3100 m. With --control the second run st
 Promise: MAV-2, a command gets one final COMMAND_ACK; B6, no command is lost. The frame has `confirmation` 0 and is no
 duplicate, so mavlink.md makes it a new command.
 
-This is fixed: see journal/bug-184-mavlink-next-run-dropped.md.
+This is fixed: see journal/bug-185-mavlink-next-run-dropped.md.
 """
 
 import time

@@ -1,12 +1,12 @@
 """On a link with a round trip of 0.6 s, the command line can't use two healthy replicas while the third is down.
 
-Steps: start three replicas, each behind a TCP proxy that delays data by 0.3 s in each direction. Stop the last replica's
-host and its proxy. Run `gerrow status` and `gerrow uplink 0 cut-fuel-valve --yes` with the three URLs.
+Steps: start three replicas, each behind a TCP proxy that delays data by 0.3 s in each direction. Stop the last
+replica's host and its proxy. Run `gerrow status` and `gerrow uplink 0 cut-fuel-valve --yes` with the three URLs.
 With --control no replica is stopped.
 
 Promise: DUR-6 and CLI-3: two replicas go on, and the client changes replica after a failed connection.
 
-This is fixed: see journal/bug-186-uplink-slow-link-dead-replica.md.
+This is fixed: see journal/bug-184-uplink-slow-link-dead-replica.md.
 """
 
 import contextlib

@@ -1,4 +1,4 @@
-# Bug 184: a setpoint of a program's next run was dropped
+# Bug 185: a setpoint of a program's next run was dropped
 
 **Found by** a model that tested the fixes of the clients. The fix of bug 58 caused it.
 

@@ -1,4 +1,4 @@
-# Bug 185: a fuel cut directly behind its re-arm executed without an acknowledgement
+# Bug 186: a fuel cut directly behind its re-arm executed without an acknowledgement
 
 **Found by** a model that tested the fixes of the clients. The fix of bug 58 caused it. The only acknowledgement was `DENIED`, for the cut
 before the re-arm.

@@ -1,4 +1,4 @@
-# Bug 186: on a slow link, the command line failed while one replica was down
+# Bug 184: on a slow link, the command line failed while one replica was down
 
 **Found by** a model that tested the fixes of the clients. The fix of bug 68 caused it, with a round trip of 0.6 s.
 
