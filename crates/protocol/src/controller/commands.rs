@@ -10,7 +10,6 @@ use gerrow_record::{Event, FRAME_NS, Note, Process, Role, Sequence};
 use super::log::CommandLog;
 use crate::context::Context;
 use crate::message::{Binding, ChainEntry, CommandDelivery, LogEntry, MarkPage, Message, Outcome, SignedCommand};
-use crate::withdrawals::Withdrawals;
 use crate::{EXECUTION_WINDOW_FRAMES, MILLISECOND_NS};
 
 const BINDINGS_PER_CHANNEL: usize = 16;
@@ -42,7 +41,6 @@ pub struct CommandDispatcher {
     /// Each channel's latest bindings. Separate queues keep a babbling channel from evicting the others'.
     bindings: [VecDeque<Binding>; 3],
     open: BTreeMap<Sequence, BoundCommand>,
-    withdrawals: Withdrawals,
 }
 
 impl CommandDispatcher {
@@ -72,7 +70,6 @@ impl CommandDispatcher {
                     _ => {}
                 }
             }
-            (Role::Gateway, Message::Withdrawal(sequences)) => self.withdrawals.insert_sequences(sequences),
             (Role::Gateway, message) => self.log.answer_request(message, context),
             _ => {}
         }
@@ -132,10 +129,7 @@ impl CommandDispatcher {
 
     pub fn poll(&mut self, is_active: bool, context: &mut Context) {
         let (frame, now_ns) = (context.get_frame(), context.get_now_ns());
-        self.open.retain(|&sequence, open| {
-            frame <= open.delivery.command.body.expiry + INQUIRY_FRAMES_AFTER_EXPIRY
-                && !self.withdrawals.contains_sequence(sequence)
-        });
+        self.open.retain(|_, open| frame <= open.delivery.command.body.expiry + INQUIRY_FRAMES_AFTER_EXPIRY);
         for open in self.open.values_mut() {
             if is_active && open.stage != Stage::Delivering {
                 (open.stage, open.timer_ns) = (Stage::Delivering, now_ns);

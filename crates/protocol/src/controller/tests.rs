@@ -112,20 +112,6 @@ fn p3_command_is_not_delivered_after_its_window_or_its_expiry() {
 }
 
 #[test]
-fn command_that_the_gateway_has_withdrawn_is_not_delivered() {
-    for (sender, expected_count) in [(Process::GATEWAY, 0), (PEER, 1)] {
-        let (mut controller, mut process) = start_controller();
-        let command = sign_command(create_command(1, ReleaseCargo));
-        process.deliver_message(&mut controller, sender, Message::Withdrawal(vec![command.body.sequence]));
-        for channel in Process::CHANNELS {
-            let binding = Binding::new(get_keys(channel), FRAME, command.clone());
-            process.deliver_message(&mut controller, channel, Message::Binding(binding));
-        }
-        assert_eq!(process.take_messages(Process::CARGO).len(), expected_count, "{sender}");
-    }
-}
-
-#[test]
 fn p2_no_computer_can_add_a_log_entry() {
     let entry = create_entry(create_command(1, ReleaseCargo), Some(Outcome::Closed));
     let page = Message::Records(Box::new([ChainEntry::Signed(entry.clone())].into_iter().collect()));

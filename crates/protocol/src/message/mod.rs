@@ -98,7 +98,7 @@ pub enum Message {
     ObservationRequest { boot: BootId, first_index: u64 },
     /// Controller to gateway: its log has no outcome for the command of this probe.
     Denial(SignedCommand),
-    /// Gateway to computer: the gateway has given these commands up, so they are neither bound nor delivered any more.
+    /// Gateway to channel: the gateway has given these commands up, so they are not bound any more.
     Withdrawal(Vec<Sequence>),
     /// Controller to gateway: its log holds these records of rejected commands, which the gateway has just sent.
     RecordsHeld(MarkPage),

@@ -327,7 +327,7 @@ fn cancellation_of_an_inherited_command_is_sent_during_the_wait() {
     gateway.uplink.cancel_command(&own.spec.id);
     gateway.poll_uplink();
     assert_eq!(find_probe(&gateway), sign_command(own.clone()));
-    for computer in Process::COMPUTERS {
-        assert!(gateway.sent.contains(&(computer, Message::Withdrawal(vec![own.sequence]))), "{computer}");
+    for channel in Process::CHANNELS {
+        assert!(gateway.sent.contains(&(channel, Message::Withdrawal(vec![own.sequence]))), "{channel}");
     }
 }
