@@ -44,8 +44,7 @@ mount, a reflink or `O_NOATIME` leaves no trace, so this evidence is used in no 
 Keys of earlier releases and of `up` have no stored layout. If the first change with this build also drops *every* machine that held an aircraft's data,
 nothing is left that could object. Running `keygen` once on the unchanged file closes that, and the changelog has the step.
 
-Each layout is compared with the one before it. Several `keygen` runs that each replace one machine, with no flight between them, count as that many lost
-disks. Comparing with all earlier layouts would have demanded a move at every second replacement.
+A tester then found ten holes in this fix, which have the entries [170](bug-170-one-of-three-replicas.md) to 179.
 
 ## Tests
 

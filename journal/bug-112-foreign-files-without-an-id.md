@@ -12,7 +12,7 @@ holds, every log with signed commands must have one that verifies, or the host r
 
 - A directory of 7151f6f or earlier without a signed command has nothing that tells it from this fleet's own. Refusing all of them would refuse every upgrade
   of an airframe host. After a change of the secret, the same holds for a single log.
-- A checkpoint has neither an ID nor a signature. `reproductions/operations/foreign_checkpoint_is_adopted.py` shows it.
+- A checkpoint has neither an ID nor a signature. Storing the fleet ID in it would fix that for new files, and has not been tried. `reproductions/operations/foreign_checkpoint_is_adopted.py` shows it.
 
 **Test.** `up_refuses_a_controllers_log_of_another_fleet`.
 

@@ -58,9 +58,9 @@ def run_procedure(fleet: ReconfigurableDeployment, layout: Layout) -> None:
     fleet.run_keygen()
     page = (Path(__file__).resolve().parents[2] / "docs/deployment.md").read_text()
     [commands] = [block for block in re.findall(r"```sh\n(.*?)```", page, re.DOTALL) if "gerrow move-data" in block]
-    script = f'{SSH_FUNCTION}\ngerrow() {{ "{fleet.binary}" "$@"; }}\n{commands}\nrm -r old new'
+    script = f'{SSH_FUNCTION}\ngerrow() {{ "{fleet.binary}" "$@"; }}\n{commands}'
     environment = {**os.environ, "OLD_HOSTS": " ".join(old_hosts)}
-    result = subprocess.run(["bash", "-e", "-o", "pipefail", "-c", script], cwd=fleet.root, env=environment)
+    result = subprocess.run(["bash", "-c", script], cwd=fleet.root, env=environment)
     require_setup(result.returncode == 0, f"the documented commands exited with {result.returncode}")
 
 

@@ -5,6 +5,7 @@ use std::process::ExitCode;
 
 use anyhow::{Context, ensure};
 use gerrow_fleet::supervisor::{get_gateway_directory, list_gateway_indexes, lock_directory};
+use gerrow_fleet::{read_completed_generation, restore_completed_generation};
 use gerrow_gateway::{BackupOrigin, BackupSummary, back_up_journal, read_backup_origin, restore_journal};
 use gerrow_runtime::files::create_inherited_directory;
 use gerrow_runtime::output::write_result;
@@ -32,7 +33,7 @@ impl Arguments {
 
     fn find_restored_gateway(&self) -> anyhow::Result<usize> {
         match (self.gateway_index, read_backup_origin(&self.file)) {
-            (Some(index), _) | (None, BackupOrigin::Gateway(index)) => Ok(index),
+            (Some(index), _) | (None, BackupOrigin::Gateway(index, _)) => Ok(index),
             (None, BackupOrigin::Unknown) => Ok(self.find_only_gateway()?.unwrap_or(0)),
             (None, BackupOrigin::LaterGateway) => self.find_only_gateway()?.with_context(|| {
                 format!("{} is not a journal of gateway 0; name its gateway with --gateway-index", self.file.display())
@@ -47,7 +48,8 @@ pub fn run_backup(arguments: Arguments) -> anyhow::Result<ExitCode> {
         None => arguments.find_only_gateway()?.unwrap_or(0),
     };
     let (directory, name) = (get_gateway_directory(&arguments.data_directory, index), arguments.file.display());
-    let summary = back_up_journal(&directory, index, &arguments.file)
+    let generation = read_completed_generation(&arguments.data_directory);
+    let summary = back_up_journal(&directory, (index, generation.as_deref()), &arguments.file)
         .with_context(|| format!("cannot back up the journal in {} to {name}", directory.display()))?;
     write_result(&format!("backed up {} to {name}\n", format_summary(&summary)))?;
     Ok(ExitCode::SUCCESS)
@@ -59,6 +61,9 @@ pub fn run_restore(arguments: Arguments) -> anyhow::Result<ExitCode> {
     create_inherited_directory(&arguments.data_directory).with_context(describe_failure)?;
     let _lock = lock_directory(&arguments.data_directory).with_context(describe_failure)?;
     let (summary, kept_path) = restore_journal(&arguments.file, &directory).with_context(describe_failure)?;
+    if let BackupOrigin::Gateway(_, Some(generation)) = read_backup_origin(&arguments.file) {
+        restore_completed_generation(&arguments.data_directory, generation).with_context(describe_failure)?;
+    }
     let kept =
         kept_path.map(|path| format!("the replaced journal is kept as {}\n", path.display())).unwrap_or_default();
     write_result(&format!("restored {} to {}\n{kept}", format_summary(&summary), directory.display()))?;

@@ -1,7 +1,7 @@
 //! `gerrow keygen`: one key file for each host of a fleet file.
 
 use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::Arc;
 
@@ -39,8 +39,16 @@ pub fn run_command(arguments: Arguments, _law: &Arc<dyn Law>) -> anyhow::Result<
         "{} is damaged. Restore it, or move it away and give the fleet's first secret with --secret-file",
         id_file.display()
     );
-    let has_had_keys = given_secret.is_some() || id_file.exists();
-    let mut history = LayoutHistory::read_file(&history_file)?.unwrap_or(LayoutHistory::new(has_had_keys));
+    let stored_history = LayoutHistory::read_file(&history_file)?;
+    let is_change_unknown = stored_history.is_none() && (given_secret.is_some() || id_file.exists());
+    let mut history = match stored_history {
+        Some(history) => history,
+        None if is_change_unknown => {
+            let secret_file = arguments.secret_file.as_deref().map(std::path::absolute).transpose()?;
+            LayoutHistory::from_key_directory(secret_file.as_deref().and_then(Path::parent), &fleet)
+        }
+        None => LayoutHistory::new(false),
+    };
     let is_new_generation = history.add_layout(&fleet)?;
     history.write_file(&history_file)?;
     fs::create_dir_all(directory).with_context(|| format!("cannot create the directory {}", directory.display()))?;
@@ -66,7 +74,12 @@ pub fn run_command(arguments: Arguments, _law: &Arc<dyn Law>) -> anyhow::Result<
         id_file.display(),
         history_file.display()
     );
-    if is_new_generation {
+    if is_change_unknown {
+        print_warning!(
+            "No earlier layout is stored. If the fleet has flown with other hosts or gateways, stop it and move its data as in \
+             docs/deployment.md, \"Changing the fleet\"."
+        );
+    } else if is_new_generation {
         print_warning!(
             "This change moves aircraft to other hosts or gateways. If the fleet has flown, stop it and move its data with \
              `gerrow move-data` (docs/deployment.md, \"Changing the fleet\")."

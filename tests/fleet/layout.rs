@@ -91,3 +91,36 @@ fn added_host_needs_no_step_before_the_first_flight_and_is_refused_after_it() {
         &format!("data/gateway-0 (now on {})", hosts[2]),
     );
 }
+
+#[test]
+fn only_host_starts_on_a_backup_from_after_its_move() {
+    let (root, hosts) = (tempdir().unwrap(), list_hosts(7, 2));
+    let (directory, command) = (root.path(), format_host_command("fleet.toml", &hosts[1]));
+    configure_fleet(directory, 7800, &hosts[..1]);
+    fly_and_release(directory, &format_host_command("fleet.toml", &hosts[0]), &["first"]);
+    configure_fleet(directory, 7800, &hosts[1..]);
+    run_gerrow(directory, "move-data fleet.toml . --output-directory new", 0);
+    fs::rename(directory.join("new").join(&hosts[1]), directory.join(&hosts[1])).unwrap();
+    fly_and_release(directory, &command, &["first"]);
+    run_gerrow(directory, &format!("backup copy --data-directory {}", hosts[1]), 0);
+    fs::remove_dir_all(directory.join(&hosts[1])).unwrap();
+    run_gerrow(directory, &format!("restore copy --data-directory {}", hosts[1]), 0);
+    fly_and_release(directory, &command, &["first", "second"]);
+    assert_eq!(list_executed_ids(directory, &hosts[1]), ["second"]);
+}
+
+#[test]
+fn move_carries_the_tokens_and_finds_a_retired_log() {
+    let (root, hosts) = (tempdir().unwrap(), list_hosts(7, 2));
+    let (directory, data) = (root.path(), root.path().join(&hosts[0]).join("data"));
+    configure_fleet(directory, 7900, &hosts[..1]);
+    fly_and_release(directory, &format_host_command("fleet.toml", &hosts[0]), &["first"]);
+    run_gerrow(directory, &format!("token add night --rights view --token-file {}/tokens.json", hosts[0]), 0);
+    fs::create_dir_all(data.join("retired-1/aircraft-0")).unwrap();
+    fs::rename(data.join("aircraft-0/controller-1"), data.join("retired-1/aircraft-0/controller-1")).unwrap();
+    configure_fleet(directory, 7900, &hosts[1..]);
+    run_gerrow(directory, "move-data fleet.toml . --output-directory new", 0);
+    assert!(
+        run_gerrow(directory, &format!("token list --token-file new/{}/tokens.json", hosts[1]), 0).contains("night")
+    );
+}

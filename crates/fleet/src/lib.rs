@@ -22,7 +22,7 @@ pub use addresses::AddressBook;
 pub use file::{DisabledRelays, read_bounded_file};
 pub use identity::{read_fleet_id, read_or_create_fleet_id};
 pub use keys::{HostKeys, peek_mirrored_secret, read_hexadecimal_key, read_mirrored_secret, read_or_create_secret};
-pub use layout::{Generation, LayoutHistory, transfer_data};
+pub use layout::{Generation, LayoutHistory, read_completed_generation, restore_completed_generation, transfer_data};
 pub use placement::compute_gateway_aircraft;
 
 pub const MAX_AIRCRAFT_COUNT: u32 = 100_000;

@@ -1,7 +1,7 @@
 //! `FLEET_FILE.layouts`: every layout for which `gerrow keygen` has written keys.
 //!
-//! Consecutive layouts form one *generation* as long as every memory survives each change. `keygen` can't know which of them
-//! have flown, so it only tells each host whom to ask.
+//! Consecutive layouts form one *generation* as long as every memory survives the change from each of them. `keygen` can't know
+//! which of them have flown, so it only tells each host whom to ask.
 
 use std::collections::BTreeSet;
 use std::fs::{self, File, FileTimes};
@@ -88,6 +88,11 @@ struct Entry {
 }
 
 impl Entry {
+    fn compute_id(&self) -> String {
+        let bytes = postcard::to_stdvec(&(&self.generation, &self.layout)).expect("a vector can't be full");
+        hex::encode(&blake3::hash(&bytes).as_bytes()[..8])
+    }
+
     /// Returns whether every key file still has the access time that [`LayoutHistory::record_keys`] gave it.
     fn has_only_unread_keys(&self) -> bool {
         let is_unread = |path: PathBuf| fs::metadata(path).is_ok_and(|file| file.atime() == 0 && file.nlink() == 1);
@@ -127,6 +132,11 @@ pub struct Generation {
     pub(crate) has_unknown_predecessor: bool,
     /// The generations after which the fleet may have flown without this host.
     pub(crate) outdated_ids: Vec<String>,
+    /// Those of them for which no other host can show that it has not.
+    pub(crate) abandoned_ids: Vec<String>,
+    pub(crate) layout_id: String,
+    /// The latest layouts, from each of which every memory survives the change to this one.
+    pub(crate) surviving_layout_ids: Vec<String>,
 }
 
 impl Generation {
@@ -141,6 +151,9 @@ pub struct LayoutHistory {
     version: u32,
     /// Whether the fleet had keys before this file existed.
     has_unknown_predecessor: bool,
+    /// Whether those keys were for machines of which the fleet has lost more than the protocol tolerates.
+    #[serde(default)]
+    has_dropped_hosts: bool,
     /// Oldest first.
     #[serde(default, rename = "layout")]
     entries: Vec<Entry>,
@@ -148,7 +161,17 @@ pub struct LayoutHistory {
 
 impl LayoutHistory {
     pub fn new(has_unknown_predecessor: bool) -> Self {
-        Self { version: VERSION, has_unknown_predecessor, entries: Vec::new() }
+        Self { version: VERSION, has_unknown_predecessor, has_dropped_hosts: false, entries: Vec::new() }
+    }
+
+    /// Returns the history of a fleet whose earlier layouts are unknown. The key files that are still in `key_directory`
+    /// show at least its hosts.
+    pub fn from_key_directory(key_directory: Option<&Path>, fleet: &Fleet) -> Self {
+        let paths = key_directory.and_then(|directory| list_key_files(directory).ok()).unwrap_or_default();
+        let is_dropped =
+            |path: &&PathBuf| path.file_stem().is_some_and(|host| fleet.find_host(&host.to_string_lossy()).is_none());
+        let dropped_count = paths.iter().filter(is_dropped).count();
+        Self { has_dropped_hosts: dropped_count > 1 || (dropped_count, paths.len()) == (1, 1), ..Self::new(true) }
     }
 
     pub fn get_path(fleet_file: &Path) -> PathBuf {
@@ -191,35 +214,44 @@ impl LayoutHistory {
         self.entries
             .retain(|entry| !entry.layout.list_witnesses(&layout.hosts).is_empty() || !entry.has_only_unread_keys());
         let previous_id = self.entries.last().map(|last| last.generation.clone());
-        let is_new_generation = previous_id.is_some() && !self.do_memories_survive(&layout);
+        let surviving_count = self.count_surviving_entries(&layout);
+        let last_lost = self.entries.iter().rev().nth(surviving_count);
+        let is_new_generation = last_lost.is_some_and(|entry| Some(&entry.generation) == previous_id.as_ref());
+        let is_move = surviving_count == 0 && is_new_generation || self.has_returning_aircraft(&layout);
         let generation = match previous_id {
-            Some(id) if !is_new_generation => id,
+            Some(id) if !is_new_generation && !is_move => id,
             _ => hex::encode(&blake3::hash(&postcard::to_stdvec(&(previous_id, &layout))?).as_bytes()[..8]),
         };
         self.entries.push(Entry { generation, key_directories: Vec::new(), layout });
-        Ok(is_new_generation)
+        Ok(is_move)
     }
 
-    /// Compares each aircraft with the last layout that had it.
-    fn do_memories_survive(&self, layout: &Layout) -> bool {
+    /// Returns for how many of the latest entries every memory survives the change to `layout`.
+    fn count_surviving_entries(&self, layout: &Layout) -> usize {
         let list_holders = |fleet: &Fleet, memory: Memory, aircraft| {
             let gateway_index = (memory == Memory::Journal).then(|| fleet.get_gateway_index(aircraft));
             let hosts = memory.list_hosts(fleet, aircraft).into_iter();
             BTreeSet::from_iter(hosts.map(|index| (fleet.hosts[index].clone(), gateway_index)))
         };
-        let (new_fleet, mut compared_count) = (layout.to_fleet(), 0);
-        self.entries.iter().rev().all(|entry| {
-            let (old_fleet, first_aircraft) = (entry.layout.to_fleet(), compared_count);
-            compared_count = compared_count.max(old_fleet.aircraft_count.min(layout.aircraft_count));
-            (first_aircraft..compared_count).all(|aircraft| {
-                // `gerrow move-data` has not kept a removed aircraft's data on its hosts.
-                entry.generation == self.get_current().generation
-                    && Memory::ALL.into_iter().all(|memory| {
-                        let [old, new] = [&old_fleet, &new_fleet].map(|fleet| list_holders(fleet, memory, aircraft));
-                        memory.survives_change(&old, &new)
-                    })
+        let new_fleet = layout.to_fleet();
+        let survives_change = |entry: &&Entry| {
+            let old_fleet = entry.layout.to_fleet();
+            (0..old_fleet.aircraft_count.min(layout.aircraft_count)).all(|aircraft| {
+                Memory::ALL.into_iter().all(|memory| {
+                    let [old, new] = [&old_fleet, &new_fleet].map(|fleet| list_holders(fleet, memory, aircraft));
+                    memory.survives_change(&old, &new)
+                })
             })
-        })
+        };
+        self.entries.iter().rev().take_while(survives_change).count()
+    }
+
+    /// Returns whether `layout` has an aircraft that only earlier generations had. `gerrow move-data` has not kept its data on
+    /// its hosts.
+    fn has_returning_aircraft(&self, layout: &Layout) -> bool {
+        let get_count = |entry: &Entry| entry.layout.aircraft_count.min(layout.aircraft_count);
+        let current_entries = self.entries.iter().filter(|entry| entry.generation == self.get_current().generation);
+        self.entries.iter().map(get_count).max() > current_entries.map(get_count).max()
     }
 
     /// Notes that `directory` has the new key files of the current layout.
@@ -252,17 +284,27 @@ impl LayoutHistory {
 
     /// Panics unless [`Self::add_layout`] was called.
     pub fn get_generation(&self, host_index: usize) -> Generation {
-        let Entry { generation, layout: Layout { hosts, .. }, .. } = self.get_current();
-        let absence_index = self.entries.iter().rposition(|entry| !entry.layout.hosts.contains(&hosts[host_index]));
-        let outdated_entries = self.entries[..absence_index.unwrap_or(0)].iter();
+        let current @ Entry { generation, layout, .. } = self.get_current();
+        let hosts = &layout.hosts;
+        let list_ids_before = |is_later: &dyn Fn(&Layout) -> bool| {
+            let entries = &self.entries[..self.entries.iter().rposition(|entry| is_later(&entry.layout)).unwrap_or(0)];
+            entries.iter().map(|entry| entry.generation.clone()).filter(|id| id != generation).collect()
+        };
+        let lacks_host = |layout: &Layout| !layout.hosts.contains(&hosts[host_index]);
+        let surviving_entries = self.entries.iter().rev().take(self.count_surviving_entries(layout));
+        let surviving_entries = surviving_entries.filter(|entry| entry.layout.aircraft_count >= layout.aircraft_count);
         Generation {
             id: generation.clone(),
-            earlier_host_indexes: self.iter_earlier_entries().map(|entry| entry.layout.list_witnesses(hosts)).collect(),
-            has_unknown_predecessor: self.has_unknown_predecessor,
-            outdated_ids: outdated_entries
-                .map(|entry| entry.generation.clone())
-                .filter(|id| id != generation)
+            earlier_host_indexes: self
+                .iter_earlier_entries()
+                .map(|entry| entry.layout.list_witnesses(hosts))
+                .chain(self.has_dropped_hosts.then(Vec::new))
                 .collect(),
+            has_unknown_predecessor: self.has_unknown_predecessor,
+            outdated_ids: list_ids_before(&lacks_host),
+            abandoned_ids: list_ids_before(&|layout| lacks_host(layout) && layout.list_witnesses(hosts).is_empty()),
+            layout_id: current.compute_id(),
+            surviving_layout_ids: surviving_entries.map(Entry::compute_id).collect(),
         }
     }
 }

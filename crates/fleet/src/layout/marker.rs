@@ -3,6 +3,7 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
+use gerrow_runtime::files::inherit_owner;
 use serde::{Deserialize, Serialize};
 
 use crate::keys::replace_file;
@@ -13,6 +14,13 @@ pub(crate) struct Marker {
     version: u32,
     /// `None` under `gerrow up`, and with a key file that is older than generations.
     pub generation: Option<String>,
+    /// The layout of the last start. `None` also after `gerrow move-data` or `gerrow restore`.
+    pub layout_id: Option<String>,
+    /// Whether `gerrow move-data` wrote the directory, and no host has started on it since.
+    #[serde(default)]
+    pub is_moved_in: bool,
+    /// The generation of the last start before this one.
+    pub earlier_generation: Option<String>,
     /// Whether the directory had data before this generation.
     pub has_earlier_data: bool,
     /// Whether no data is left to move anywhere in the fleet, so that a blank directory is only a lost disk.
@@ -35,6 +43,9 @@ impl Marker {
         Self {
             version: VERSION,
             generation,
+            layout_id: None,
+            is_moved_in: false,
+            earlier_generation: None,
             has_earlier_data,
             is_complete: false,
             has_host_keys: false,
@@ -52,4 +63,18 @@ impl Marker {
     pub fn write_file(&self, directory: &Path) -> anyhow::Result<()> {
         replace_file(&Self::get_path(directory), toml::to_string(self)?.as_bytes())
     }
+}
+
+/// Returns the generation for which the host in `directory` knows that no data is left to move. A backup keeps it.
+pub fn read_completed_generation(directory: &Path) -> Option<String> {
+    Marker::read_file(directory).filter(|marker| marker.is_complete)?.generation
+}
+
+/// Passes that knowledge to a directory that has none, since no other host may be left to give it.
+pub fn restore_completed_generation(directory: &Path, generation: String) -> anyhow::Result<()> {
+    if Marker::read_file(directory).is_none() {
+        Marker { is_complete: true, ..Marker::new(Some(generation), true) }.write_file(directory)?;
+        inherit_owner(&Marker::get_path(directory))?;
+    }
+    Ok(())
 }

@@ -16,8 +16,11 @@ use gerrow_record::{Manifest, Process, Topology};
 
 pub use self::history::{Generation, LayoutHistory};
 pub(crate) use self::marker::Marker;
+pub use self::marker::{read_completed_generation, restore_completed_generation};
 pub use self::transfer::transfer_data;
-use crate::supervisor::{get_gateway_directory, get_process_directory, list_aircraft_numbers, list_gateway_indexes};
+use crate::supervisor::{
+    get_data_root, get_gateway_directory, get_process_directory, list_aircraft_numbers, list_gateway_indexes,
+};
 use crate::{Fleet, ProcessId};
 
 /// What an aircraft stores. Each kind has copies on several hosts.
@@ -36,8 +39,8 @@ impl Memory {
         let required_count = match self {
             Self::Log => 1,
             Self::Checkpoint => new_hosts.len() / 2 + 1,
-            // Two empty replicas wait for the third.
-            Self::Journal => old_hosts.len().min(new_hosts.len()).min(2),
+            // Only a majority has every confirmed change. Two empty replicas wait for the third.
+            Self::Journal => old_hosts.len() / 2 + 1,
         };
         old_hosts.intersection(new_hosts).count() >= required_count
     }
@@ -91,6 +94,12 @@ impl Store {
         }
     }
 
+    /// `retired_root` is a result of [`get_retired_root`].
+    pub fn get_retired_path(self, retired_root: &Path) -> PathBuf {
+        // The first component is the data root.
+        retired_root.join(PathBuf::from_iter(self.get_path(Path::new("")).iter().skip(1)))
+    }
+
     pub fn has_files(self, directory: &Path) -> bool {
         fs::read_dir(self.get_path(directory)).is_ok_and(|mut files| files.next().is_some())
     }
@@ -127,6 +136,11 @@ impl Store {
         let gateways = list_gateway_indexes(directory).unwrap_or_default().into_iter().map(Self::Gateway);
         aircraft.chain(gateways).filter(|store| store.has_files(directory)).collect()
     }
+}
+
+/// Returns where the host in `directory` keeps the copies that its `number`th change of the layout has made redundant.
+pub(crate) fn get_retired_root(directory: &Path, number: u64) -> PathBuf {
+    get_data_root(directory).join(format!("retired-{number}"))
 }
 
 /// Returns the first few of `items` for a message.

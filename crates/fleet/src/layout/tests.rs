@@ -41,6 +41,7 @@ fn only_a_change_that_a_memory_does_not_survive_begins_a_generation() {
     ] {
         assert_eq!(create_history(&[&base, &fleet]).1, expected, "{name}");
     }
+    assert!(create_history(&[&parse_fleet(8, 0..6, ""), &base]).1, "one of three replicas");
     assert!(create_history(&[&parse_fleet(4, 0..6, &two_gateways), &parse_fleet(5, 0..6, &two_gateways)]).1);
 }
 
@@ -89,8 +90,10 @@ fn layout_without_a_common_host_counts_once_a_key_file_was_read() {
 #[test]
 fn blank_host_waits_until_every_host_has_its_data_or_the_earlier_layout_never_flew() {
     let blank = Some(Status::default());
-    let ready = Some(Status { is_ready: true, has_earlier_data: true, is_complete: false });
+    let ready = Some(Status { is_ready: true, has_earlier_data: true, ..Status::default() });
     let complete = ready.map(|status| Status { is_complete: true, ..status });
+    let returned = ready.map(|status| Status { may_be_outdated: true, ..status });
+    let later = ready.map(|status| Status { earlier_generation: Some([1; 32]), ..status });
     let grown = Generation { earlier_host_indexes: vec![vec![0, 1, 2]], ..Generation::default() };
     let replaced = Generation { earlier_host_indexes: vec![Vec::new()], ..Generation::default() };
     let unknown = Generation { has_unknown_predecessor: true, ..Generation::default() };
@@ -102,6 +105,8 @@ fn blank_host_waits_until_every_host_has_its_data_or_the_earlier_layout_never_fl
         ("the data has not arrived", &grown, [ready, ready, ready, blank], false),
         ("one is unheard", &grown, [ready, ready, None, ready], false),
         ("all have their data", &grown, [ready; 4], true),
+        ("a layout without one host never flew", &grown, [ready, ready, ready, returned], true),
+        ("it has flown", &grown, [later, later, later, returned], false),
         ("a disk is replaced later", &grown, [None, complete, None, blank], true),
         ("no old host remains", &replaced, [blank; 4], false),
         ("one may refuse", &unknown, [None, blank, blank, blank], false),
@@ -196,5 +201,76 @@ fn host_that_returns_after_flights_elsewhere_is_not_ready() {
     for (fleets, expected) in [(&[&first][..], true), (&[&first, &elsewhere, &first], false)] {
         config.keys.generation = Some(create_history(fleets).0.get_generation(0));
         assert_eq!(inspect_directory(&config).unwrap().is_ready, expected);
+    }
+}
+
+/// Returns the inspection of `directory` as host 0 under the last of `fleets`, and stores its marker as a start does.
+fn start_first_host(fleets: &[&Fleet], directory: &TempDir) -> anyhow::Result<Marker> {
+    let mut config = create_config(fleets[fleets.len() - 1], 0, directory);
+    config.keys.generation = Some(create_history(fleets).0.get_generation(0));
+    let marker = inspect_directory(&config)?.marker;
+    marker.write_file(directory.path()).map(|()| marker)
+}
+
+#[test]
+fn second_replaced_machine_needs_a_flight_after_the_first() {
+    let fleets = [[0, 1, 2, 3, 4], [0, 1, 2, 13, 4], [0, 1, 2, 13, 14]].map(|hosts| parse_fleet(1, hosts, ONE_GATEWAY));
+    let fleets = fleets.each_ref();
+    let (history, is_move) = create_history(&fleets);
+    assert!(!is_move && history.get_generation(4).has_predecessor());
+    for flown_count in [1, 2] {
+        let directory = create_flown_directory(fleets[0], 0);
+        start_first_host(&fleets[..flown_count], &directory).unwrap();
+        assert_eq!(start_first_host(&fleets, &directory).unwrap().is_complete, flown_count == 2);
+    }
+}
+
+#[test]
+fn directory_that_was_moved_in_for_an_earlier_change_is_refused() {
+    let fleets = ["h0", "h1", "h2"].map(|host| parse_fleet(1, 0..6, &format!("[[gateway]]\nhost = '{host}'")));
+    let (fleets, directory) = (fleets.each_ref(), create_flown_directory(&fleets[1], 0));
+    let mut marker = Marker::new(Some(create_history(&fleets[..2]).0.get_generation(0).id), true);
+    marker.is_moved_in = true;
+    marker.write_file(directory.path()).unwrap();
+    assert!(start_first_host(&fleets, &directory).unwrap_err().to_string().contains("for another fleet file"));
+    assert!(!start_first_host(&fleets[..2], &directory).unwrap().is_moved_in);
+}
+
+#[test]
+fn airframe_host_starts_when_further_gateway_hosts_shift_its_index() {
+    let [old_fleet, new_fleet] = ["['g0']", "['g0', 'g1', 'g2']"].map(|hosts| {
+        parse_fleet(
+            2,
+            0..5,
+            &format!("airframe_hosts = ['rig']\ngateway_hosts = {hosts}\n[[gateway]]\nhosts = {hosts}"),
+        )
+    });
+    let directory = create_flown_directory(&old_fleet, 6);
+    assert!(inspect_directory(&create_config(&new_fleet, 8, &directory)).unwrap().is_ready);
+}
+
+#[test]
+fn reordered_host_starts_if_keygen_has_found_that_every_memory_survives() {
+    let [old_fleet, new_fleet] = [[0, 1, 2, 3, 4], [0, 1, 3, 2, 4]].map(|hosts| parse_fleet(1, hosts, ONE_GATEWAY));
+    let directory = create_flown_directory(&old_fleet, 3);
+    for (fleets, host_index) in [(&[&old_fleet][..], 3), (&[&old_fleet, &new_fleet], 2)] {
+        let (history, is_move) = create_history(fleets);
+        let mut config = create_config(fleets[fleets.len() - 1], host_index, &directory);
+        config.keys.generation = Some(history.get_generation(host_index));
+        let inspection = inspect_directory(&config).unwrap();
+        assert!(!is_move && inspection.is_ready);
+        inspection.marker.write_file(directory.path()).unwrap();
+    }
+}
+
+#[test]
+fn key_files_of_an_unknown_layout_show_that_its_hosts_were_dropped() {
+    let directory = tempfile::tempdir().unwrap();
+    (0..5).for_each(|index| fs::write(directory.path().join(format!("h{index}.keys")), "").unwrap());
+    for (hosts, expected) in [([0, 1, 2, 3, 14], true), ([0, 1, 2, 13, 14], false)] {
+        let fleet = parse_fleet(1, hosts, ONE_GATEWAY);
+        let mut history = LayoutHistory::from_key_directory(Some(directory.path()), &fleet);
+        history.add_layout(&fleet).unwrap();
+        assert_eq!(is_change_complete(&history.get_generation(4), &[Some(Status::default()); 5]), expected);
     }
 }

@@ -8,12 +8,13 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use gerrow_airframe::read_checkpoint_rank;
+use gerrow_gateway::operators::{TOKEN_FILE_NAME, TokenFile};
 use gerrow_gateway::{FleetId, count_journal_commands, merge_journals};
 use gerrow_protocol::decode_stored_entry;
 use gerrow_record::Process;
 use gerrow_runtime::Storage;
 
-use super::{LayoutHistory, Marker, Store, format_list};
+use super::{LayoutHistory, Marker, Store, format_list, get_retired_root};
 use crate::identity::{read_fleet_id, write_fleet_id};
 use crate::supervisor::{get_data_root, get_id_path, list_aircraft_numbers, lock_directory};
 use crate::{Fleet, ProcessId};
@@ -24,6 +25,8 @@ struct Transfer<'a> {
     sources: Vec<PathBuf>,
     /// Each directory to copy, with the index of its new host and its place there.
     copies: Vec<(PathBuf, usize, Store)>,
+    /// Each old token file, with the index of a host that gets its operators and revocations.
+    token_files: Vec<(PathBuf, usize)>,
     /// What the sources should have had.
     missing: Vec<String>,
 }
@@ -59,7 +62,7 @@ pub fn transfer_data(
     };
     let absent_hosts = history.list_previous_hosts().iter().filter(|host| !has_source(host));
     let missing = absent_hosts.map(|host| format!("{host}/data")).collect();
-    let mut transfer = Transfer { fleet: &fleet, sources, copies: Vec::new(), missing };
+    let mut transfer = Transfer { fleet: &fleet, sources, copies: Vec::new(), token_files: Vec::new(), missing };
     let aircraft_numbers = transfer.sources.iter().map(|source| list_aircraft_numbers(source));
     for aircraft in BTreeSet::from_iter(aircraft_numbers.collect::<io::Result<Vec<_>>>()?.concat()) {
         transfer.plan_aircraft(aircraft)?;
@@ -80,12 +83,22 @@ pub fn transfer_data(
 
     for (host_index, host) in fleet.hosts.iter().enumerate() {
         let directory = output.path().join(host);
-        Marker::new(Some(history.get_generation(host_index).id), true).write_file(&directory)?;
+        let mut marker = Marker::new(Some(history.get_generation(host_index).id), true);
+        marker.is_moved_in = true;
+        marker.write_file(&directory)?;
         write_fleet_id(&get_id_path(&directory), fleet_id)?;
     }
     for (source, host_index, store) in &transfer.copies {
         copy_directory(source, &store.get_path(&output.path().join(&fleet.hosts[*host_index])))
             .with_context(|| format!("cannot copy {}", source.display()))?;
+    }
+    for (source, host_index) in &transfer.token_files {
+        if let Some(tokens) = TokenFile::read_file(source)? {
+            TokenFile::update_file(&output.path().join(&fleet.hosts[*host_index]).join(TOKEN_FILE_NAME), |merged| {
+                merged.include_tokens(tokens);
+                Ok(())
+            })?;
+        }
     }
     // The output appears only when it is complete.
     rustix::fs::syncfs(File::open(output.path())?)?;
@@ -138,6 +151,17 @@ impl Transfer<'_> {
         self.sources.iter().filter(|source| store.has_files(source)).map(|source| store.get_path(source)).collect()
     }
 
+    /// Includes the empty ones, and those that a host has retired at a start that other hosts refused.
+    fn list_logs(&self, store: Store) -> Vec<PathBuf> {
+        let mut paths = Vec::new();
+        for source in &self.sources {
+            let retired_paths = (1..).map(|number| get_retired_root(source, number)).take_while(|root| root.exists());
+            paths.extend(retired_paths.map(|root| store.get_retired_path(&root)).chain([store.get_path(source)]));
+        }
+        paths.retain(|path| path.is_dir());
+        paths
+    }
+
     /// What no host uses, such as a removed aircraft's data, is kept on the first.
     fn add_copies(&mut self, source: &Path, store: Store) {
         let hosts = Some(store.list_hosts(self.fleet)).filter(|hosts| !hosts.is_empty()).unwrap_or([0].into());
@@ -146,7 +170,7 @@ impl Transfer<'_> {
 
     fn plan_aircraft(&mut self, aircraft: u32) -> Result<()> {
         let [first_log, second_log, checkpoint] = Store::list_for_aircraft(aircraft);
-        let mut logs = [first_log, second_log].map(|store| self.list_copies(store)).concat();
+        let mut logs = [first_log, second_log].map(|store| self.list_logs(store)).concat();
         logs.sort_by_cached_key(|path| Reverse(compute_log_rank(path)));
         if logs.len() < Process::CONTROLLERS.len() && aircraft < self.fleet.aircraft_count {
             self.missing.push(format!("a controller's log of aircraft {aircraft}"));
@@ -196,7 +220,7 @@ impl Transfer<'_> {
         }
         for gateway_index in 0..=self.fleet.get_gateway_index(last_aircraft) {
             let mut assignment = Vec::from_iter(assignments.remove(&gateway_index).unwrap_or_default());
-            // The gateway's own journal has its tokens.
+            // The first source decides whose tokens and counters the gateway gets.
             let own_numbers = (0..journals.len()).filter(|&number| journals[number].index == gateway_index);
             if let Some(own) = own_numbers.max_by_key(|&number| journals[number].applied_index) {
                 let position = assignment.iter().position(|&(number, _)| number == own);
@@ -210,6 +234,12 @@ impl Transfer<'_> {
                 build_gateway_directory(&sources, fleet_id, work_directory, &directory)
                     .with_context(|| format!("cannot build the journal of gateway {gateway_index}"))?;
                 self.add_copies(&directory, Store::Gateway(gateway_index));
+                // A replica that was down lacks revocations, so the files of all count.
+                let old_store = Store::Gateway(journals[assignment[0].0].index);
+                for source in self.sources.iter().filter(|source| old_store.has_files(source)) {
+                    let hosts = Store::Gateway(gateway_index).list_hosts(self.fleet).into_iter();
+                    self.token_files.extend(hosts.map(|host_index| (source.join(TOKEN_FILE_NAME), host_index)));
+                }
             }
         }
         Ok(())

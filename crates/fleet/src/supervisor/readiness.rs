@@ -30,6 +30,10 @@ const MAX_REPLY_BYTES: u64 = 1 << 20;
 pub(crate) struct Status {
     /// Whether the host has all that it should store.
     pub is_ready: bool,
+    /// Whether the fleet may have flown without this host since it stored that.
+    pub may_be_outdated: bool,
+    /// The digest of the generation in which it last started before this one.
+    pub earlier_generation: Option<[u8; 32]>,
     pub has_earlier_data: bool,
     pub is_complete: bool,
 }
@@ -43,10 +47,21 @@ pub(crate) fn is_change_complete(generation: &Generation, statuses: &[Option<Sta
         let heard_count = host_indexes.iter().filter(|&&index| statuses[index].is_some()).count();
         2 * heard_count > host_indexes.len() && iter_heard().all(|status| !status.has_earlier_data)
     };
+    // No later layout has flown if the hosts that it had are still at the same generation.
+    let is_current = |own: &Status| {
+        !own.may_be_outdated || iter_heard().all(|status| status.earlier_generation == own.earlier_generation)
+    };
     iter_heard().any(|status| status.is_complete)
-        || has_heard_all && iter_heard().all(|status| status.is_ready)
+        || has_heard_all && iter_heard().all(|status| status.is_ready && is_current(status))
         || generation.earlier_host_indexes.iter().all(has_never_flown)
             && (has_heard_all || !generation.has_unknown_predecessor)
+}
+
+impl Status {
+    /// Returns whether the host needs the others' word before it starts.
+    pub fn must_wait(self) -> bool {
+        !self.is_ready || self.may_be_outdated
+    }
 }
 
 #[derive(Clone)]
@@ -143,7 +158,7 @@ impl Readiness {
             if is_change_complete(&self.generation, &statuses) {
                 break;
             }
-            if !self.get_status().is_ready && poll_count >= QUIET_POLL_COUNT {
+            if self.get_status().must_wait() && poll_count >= QUIET_POLL_COUNT {
                 let message = self.describe_wait(&statuses);
                 if last_message.replace(message.clone()).as_ref() != Some(&message) {
                     log_warning(message);
@@ -168,8 +183,8 @@ impl Readiness {
         };
         format!(
             "Waiting: this host lacks data that other machines may hold from an earlier fleet file.{unheard} If the fleet has \
-             flown: {MOVE_ADVICE}. If it has not, start the other hosts, or delete the fleet file's `.layouts` and rerun \
-             `gerrow keygen`."
+             flown: {MOVE_ADVICE}. If it has not, or its data is lost, start the other hosts, or delete the fleet file's \
+             `.layouts` and the old key files, and rerun `gerrow keygen`."
         )
     }
 

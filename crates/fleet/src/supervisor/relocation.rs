@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::path::Path;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use gerrow_gateway::count_journal_commands;
 use gerrow_record::{Manifest, Process};
 use gerrow_runtime::files::{create_directory_durably, find_unused_path};
@@ -15,7 +15,7 @@ use gerrow_runtime::files::{create_directory_durably, find_unused_path};
 use super::log::log_warning;
 use super::readiness::{Readiness, Status};
 use super::{SupervisorConfig, get_data_root};
-use crate::layout::{Marker, Memory, Store, format_list};
+use crate::layout::{Marker, Memory, Store, format_list, get_retired_root};
 use crate::{AddressBook, Fleet, ProcessId};
 
 pub(super) const MOVE_ADVICE: &str =
@@ -24,11 +24,13 @@ pub(super) const MOVE_ADVICE: &str =
 /// A host's directory, judged under the current fleet file.
 pub(crate) struct Inspection {
     stored_marker: Option<Marker>,
-    marker: Marker,
+    pub marker: Marker,
     /// The copies that the host no longer uses, and whose memories survive without them.
     surplus: Vec<Store>,
     /// Whether the host has all that it should store.
     pub is_ready: bool,
+    /// Whether the fleet may have flown without this host since its last start.
+    pub may_be_outdated: bool,
 }
 
 /// Returns whether the host may start, which is false only if `is_stopping` returned true during a wait.
@@ -38,10 +40,16 @@ pub fn admit_host(
     is_stopping: impl FnMut() -> bool,
 ) -> Result<bool> {
     let inspection = inspect_directory(config)?;
-    let (is_ready, mut marker) = (inspection.is_ready, inspection.marker.clone());
-    let status = Status { is_ready, has_earlier_data: marker.has_earlier_data, is_complete: marker.is_complete };
+    let mut marker = inspection.marker.clone();
+    let status = Status {
+        is_ready: inspection.is_ready,
+        may_be_outdated: inspection.may_be_outdated,
+        earlier_generation: marker.earlier_generation.as_ref().map(|id| blake3::hash(id.as_bytes()).into()),
+        has_earlier_data: marker.has_earlier_data,
+        is_complete: marker.is_complete,
+    };
     let readiness = Readiness::start_server(config, addresses, status)?;
-    if let Some(readiness) = readiness.as_ref().filter(|_| !is_ready) {
+    if let Some(readiness) = readiness.as_ref().filter(|_| status.must_wait()) {
         if !readiness.wait_until_complete(is_stopping)? {
             return Ok(false);
         }
@@ -71,14 +79,32 @@ pub(crate) fn inspect_directory(config: &SupervisorConfig) -> Result<Inspection>
     let SupervisorConfig { fleet, host_index, directory, keys, .. } = config;
     let (stored_marker, stores) = (Marker::read_file(directory), Store::list_present(directory));
     let id = keys.generation.as_ref().map(|generation| generation.id.clone());
-    let current_marker = stored_marker.clone().filter(|marker| marker.generation == id);
+    // `keygen` has compared the layout of the last start with this one, by the hosts' names.
+    let layouts = keys.generation.as_ref().zip(stored_marker.as_ref().and_then(|marker| marker.layout_id.as_ref()));
+    let has_survived =
+        layouts.is_some_and(|(current, id)| *id != current.layout_id && current.surviving_layout_ids.contains(id));
+    let is_current = |marker: &Marker| marker.generation == id || has_survived && marker.is_complete;
+    let current_marker = stored_marker.clone().filter(is_current);
+    ensure!(
+        current_marker.is_some() || !stored_marker.as_ref().is_some_and(|marker| marker.is_moved_in),
+        "`gerrow move-data` wrote {} for another fleet file than that of the key file. It was not changed. If this host has \
+         flown since, put back the directory that it replaced. {MOVE_ADVICE}",
+        get_data_root(directory).display()
+    );
     let is_prepared = current_marker.is_some() && id.is_some();
     // It names hosts by their indexes, which have probably all changed if this host's has.
     let manifest = Manifest::read_file(directory).ok();
     let survives_change = |manifest: &Manifest, memory: Memory, aircraft| {
-        let (old_hosts, new_hosts) =
-            (memory.list_recorded_hosts(manifest, aircraft), memory.list_hosts(fleet, aircraft));
-        manifest.host_index as usize == *host_index && memory.survives_change(&old_hosts, &new_hosts)
+        let (old_index, mut old_hosts) = (manifest.host_index as usize, memory.list_recorded_hosts(manifest, aircraft));
+        // Airframe hosts are numbered last, so each further gateway host shifts them.
+        let is_shifted = fleet.airframe_host_indexes.contains(host_index)
+            && old_index + fleet.hosts.len() == host_index + manifest.host_count as usize;
+        if is_shifted && old_hosts.remove(&old_index) {
+            old_hosts.insert(*host_index);
+        }
+        has_survived
+            || (old_index == *host_index || is_shifted)
+                && memory.survives_change(&old_hosts, &memory.list_hosts(fleet, aircraft))
     };
 
     let (mut surplus, mut moved) = (Vec::new(), Vec::new());
@@ -86,7 +112,7 @@ pub(crate) fn inspect_directory(config: &SupervisorConfig) -> Result<Inspection>
         let (memory, hosts) = (store.get_memory(), store.list_hosts(fleet));
         let Some(aircraft) = find_aircraft(store, fleet, directory) else { continue };
         let is_surplus = |manifest: &Manifest| {
-            let was_used = memory.list_recorded_hosts(manifest, aircraft).contains(host_index);
+            let was_used = memory.list_recorded_hosts(manifest, aircraft).contains(&(manifest.host_index as usize));
             // Earlier releases left such copies behind. The gateways of one host can't share a journal.
             let is_leftover = stored_marker.is_none() && !was_used;
             let is_merged =
@@ -151,18 +177,24 @@ pub(crate) fn inspect_directory(config: &SupervisorConfig) -> Result<Inspection>
     }
 
     let stored_id = stored_marker.as_ref().and_then(|marker| marker.generation.as_ref());
-    let is_outdated =
-        keys.generation.as_ref().zip(stored_id).is_some_and(|(current, id)| current.outdated_ids.contains(id));
+    let earlier = keys.generation.as_ref().zip(stored_id).filter(|_| !is_prepared);
+    let may_be_outdated = earlier.is_some_and(|(current, id)| current.outdated_ids.contains(id));
+    let is_outdated = earlier.is_some_and(|(current, id)| current.abandoned_ids.contains(id));
     // An aircraft that is added may have flown before.
     let has_no_new_aircraft = manifest.is_some_and(|manifest| manifest.aircraft_count >= fleet.aircraft_count);
     let is_ready = is_prepared || has_all_stores && has_no_new_aircraft && !is_outdated;
-    let mut marker = current_marker.unwrap_or_else(|| Marker::new(id, !stores.is_empty()));
+    let mut marker = current_marker.unwrap_or_else(|| Marker::new(None, !stores.is_empty()));
+    if marker.generation != id {
+        (marker.generation, marker.earlier_generation) = (id, stored_id.cloned());
+    }
+    (marker.layout_id, marker.is_moved_in) = (keys.generation.as_ref().map(|current| current.layout_id.clone()), false);
+    marker.is_complete |= keys.generation.as_ref().is_some_and(|current| !current.has_predecessor());
     marker.has_host_keys = keys.get_host_key(*host_index).is_some();
     let stored_digest = stored_marker.as_ref().map(|marker| &marker.key_digest);
     marker.key_digest = keys
         .compute_digest()
         .filter(|digest| stored_digest.map_or(stores.is_empty(), |stored| stored.as_ref() == Some(digest)));
-    Ok(Inspection { stored_marker, marker, surplus, is_ready })
+    Ok(Inspection { stored_marker, marker, surplus, is_ready, may_be_outdated })
 }
 
 /// Returns an aircraft of `fleet` whose data `store` holds. A removed aircraft's data stays where it is.
@@ -195,8 +227,7 @@ impl Inspection {
     /// have the same contents, so a host whose controller has changed its number keeps using its log.
     pub fn retire_surplus(&self, config: &SupervisorConfig) -> Result<()> {
         let SupervisorConfig { fleet, host_index, directory, .. } = config;
-        let root = get_data_root(directory);
-        let retired_root = find_unused_path(|number| root.join(format!("retired-{number}")));
+        let retired_root = find_unused_path(|number| get_retired_root(directory, number));
         for &store in &self.surplus {
             let path = store.get_path(directory);
             let is_blank_log = |log: &Store| {
@@ -210,8 +241,7 @@ impl Inspection {
                 }
                 _ => None,
             };
-            let new_path =
-                successor.map_or(retired_root.join(path.strip_prefix(&root)?), |log| log.get_path(directory));
+            let new_path = successor.map_or(store.get_retired_path(&retired_root), |log| log.get_path(directory));
             (new_path.parent().map_or(Ok(()), create_directory_durably))
                 .and_then(|()| fs::rename(&path, &new_path))
                 .with_context(|| format!("cannot rename {} to {}", path.display(), new_path.display()))?;

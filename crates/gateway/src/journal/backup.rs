@@ -21,7 +21,7 @@ use super::write_ahead_log::find_damage;
 use super::writer::lock_directory;
 use super::{FILE_NAME, FleetId, open_connection, query_rows};
 
-/// The row of `replica_state` in which a backup names its gateway's index. No live journal has it.
+/// The row of `replica_state` in which a backup names its gateway's index and its layout's generation. No live journal has it.
 const GATEWAY_INDEX_ROW: i64 = 3;
 
 pub struct BackupSummary {
@@ -89,13 +89,13 @@ fn copy_journal(data_directory: &Path, output_directory: &Path) -> Result<NamedT
     }
 }
 
-/// Version 1 has no table for the index.
-fn store_gateway_index(path: &Path, gateway_index: Option<usize>) -> Result<()> {
+/// Version 1 has no table for it.
+fn store_origin(path: &Path, origin: Option<(usize, Option<&str>)>) -> Result<()> {
     let connection = open_connection(path)?;
     if connection.table_exists(None, "replica_state")? {
         connection.execute("DELETE FROM replica_state WHERE number = ?", [GATEWAY_INDEX_ROW])?;
-        if let Some(index) = gateway_index {
-            connection.execute("INSERT INTO replica_state VALUES (?, ?)", (GATEWAY_INDEX_ROW, encode_row(&index)?))?;
+        if let Some(origin) = origin {
+            connection.execute("INSERT INTO replica_state VALUES (?, ?)", (GATEWAY_INDEX_ROW, encode_row(&origin)?))?;
         }
     }
     Ok(())
@@ -104,7 +104,8 @@ fn store_gateway_index(path: &Path, gateway_index: Option<usize>) -> Result<()> 
 /// What a backup says about the gateway that wrote it.
 #[derive(Debug, PartialEq, Eq)]
 pub enum BackupOrigin {
-    Gateway(usize),
+    /// The index of its gateway, and the generation of the layout that its host knew to be complete.
+    Gateway(usize, Option<String>),
     /// It names no gateway, and is not from gateway 0, since its chains begin at a later aircraft.
     LaterGateway,
     Unknown,
@@ -116,20 +117,24 @@ pub fn read_backup_origin(backup_path: &Path) -> BackupOrigin {
     let indexes = query_rows(&connection, "SELECT entry FROM replica_state WHERE number = ?", [GATEWAY_INDEX_ROW]);
     let first_aircraft = connection.query_one("SELECT min(aircraft) FROM chain_records", [], |row| row.get(0));
     match (indexes.unwrap_or_default().pop(), first_aircraft) {
-        (Some(index), _) => BackupOrigin::Gateway(index),
+        (Some((index, generation)), _) => BackupOrigin::Gateway(index, generation),
         (None, Ok(1..=u32::MAX)) => BackupOrigin::LaterGateway,
         (None, _) => BackupOrigin::Unknown,
     }
 }
 
-/// Writes a verified copy of the journal of gateway `gateway_index` to the new file `backup_path`. The gateway may be
-/// running.
-pub fn back_up_journal(data_directory: &Path, gateway_index: usize, backup_path: &Path) -> Result<BackupSummary> {
+/// Writes a verified copy of the journal to the new file `backup_path`. `origin` is as in [`BackupOrigin::Gateway`].
+/// The gateway may be running.
+pub fn back_up_journal(
+    data_directory: &Path,
+    origin: (usize, Option<&str>),
+    backup_path: &Path,
+) -> Result<BackupSummary> {
     ensure!(!backup_path.try_exists()?, "the output file exists; choose another name");
     let backup_path = std::path::absolute(backup_path)?;
     let output_directory = backup_path.parent().context("the output path names no file")?;
     let copy = copy_journal(data_directory, output_directory)?;
-    store_gateway_index(copy.path(), Some(gateway_index))?;
+    store_origin(copy.path(), Some(origin))?;
     let summary = verify_copy(copy.path()).context("the journal is damaged")?;
     copy.persist_noclobber(&backup_path)?;
     File::open(output_directory)?.sync_all()?;
@@ -145,7 +150,7 @@ pub fn restore_journal(backup_path: &Path, data_directory: &Path) -> Result<(Bac
     let directory = lock_directory(data_directory)?;
     let read_backup = || {
         let copy = copy_closed_database(backup_path, data_directory)?;
-        store_gateway_index(copy.path(), None)?;
+        store_origin(copy.path(), None)?;
         anyhow::Ok((verify_copy(copy.path())?, copy))
     };
     let (summary, copy) = read_backup().context("the file is not an intact journal")?;

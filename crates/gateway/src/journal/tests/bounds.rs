@@ -52,9 +52,9 @@ fn restore_refuses_a_running_gateway_another_fleet_and_a_damaged_backup_and_keep
     fill_journal(&mut writer, 50);
     fill_journal(&mut target_writer, 3);
     let (path, damaged_path) = (source.path().join("backup"), source.path().join("damaged"));
-    let summary = back_up_journal(source.path(), 0, &path).unwrap();
+    let summary = back_up_journal(source.path(), (0, None), &path).unwrap();
     assert_eq!((summary.fleet_id, summary.command_count), (Some(FleetId(1)), 50));
-    assert!(back_up_journal(source.path(), 0, &path).is_err());
+    assert!(back_up_journal(source.path(), (0, None), &path).is_err());
     let mut bytes = fs::read(&path).unwrap();
     let offset = bytes.windows(6).rposition(|window| window == b"\x05night").unwrap();
     bytes[offset + 1] ^= 1;
@@ -98,7 +98,7 @@ fn backup_of_a_stopped_gateway_changes_no_file_and_refuses_a_damaged_log() {
     let (source, output) = (create_killed_journal(20), tempfile::tempdir().unwrap());
     let back_up = |name: &str| {
         let files = read_files(source.path());
-        let result = back_up_journal(source.path(), 0, &output.path().join(name));
+        let result = back_up_journal(source.path(), (0, None), &output.path().join(name));
         assert!(read_files(source.path()) == files, "{name}");
         result.map(|summary| summary.command_count)
     };
@@ -119,7 +119,7 @@ fn backup_of_a_closed_journal_creates_no_file_beside_it() {
     open_connection(&source.path().join(FILE_NAME)).unwrap().execute_batch("PRAGMA wal_checkpoint").unwrap();
     let directory = fs::File::open(source.path()).unwrap();
     directory.set_modified(std::time::UNIX_EPOCH).unwrap();
-    assert_eq!(back_up_journal(source.path(), 0, &output.path().join("backup")).unwrap().command_count, 3);
+    assert_eq!(back_up_journal(source.path(), (0, None), &output.path().join("backup")).unwrap().command_count, 3);
     assert_eq!(directory.metadata().unwrap().modified().unwrap(), std::time::UNIX_EPOCH);
 }
 
@@ -129,7 +129,7 @@ fn restored_journal_opens_while_its_check_is_reading() {
     let ((source, mut writer, _reader), target) = (create_journal(), tempfile::tempdir().unwrap());
     fill_journal(&mut writer, 5);
     let path = source.path().join("backup");
-    back_up_journal(source.path(), 0, &path).unwrap();
+    back_up_journal(source.path(), (0, None), &path).unwrap();
     restore_journal(&path, target.path()).unwrap();
     super::super::rebuild::prepare_file(target.path()).unwrap();
     let reader = JournalReader::open_journal(target.path()).unwrap();
@@ -158,8 +158,8 @@ fn backup_names_its_gateway() {
     let spec = create_spec("drop", CommandAction::ReleaseCargo);
     writer.commit_writes(&[create_transition(7, &spec, CommandState::Executed, 1)]).unwrap();
     let path = source.path().join("backup");
-    back_up_journal(source.path(), 2, &path).unwrap();
-    assert_eq!(read_backup_origin(&path), BackupOrigin::Gateway(2));
+    back_up_journal(source.path(), (2, None), &path).unwrap();
+    assert_eq!(read_backup_origin(&path), BackupOrigin::Gateway(2, None));
     restore_journal(&path, target.path()).unwrap();
     assert_eq!(read_backup_origin(&target.path().join(FILE_NAME)), BackupOrigin::LaterGateway);
 }
@@ -185,7 +185,7 @@ fn restored_journal_belongs_to_the_directorys_user_and_a_denied_one_is_no_damage
     let (backup_path, directory) = (source.path().join("backup"), root.path().join("data/gateway-0"));
     let is_root = rustix::process::geteuid().is_root();
     chown(root.path(), is_root.then_some(SERVICE_UID), None).unwrap();
-    back_up_journal(source.path(), 0, &backup_path).unwrap();
+    back_up_journal(source.path(), (0, None), &backup_path).unwrap();
     restore_journal(&backup_path, &directory).unwrap();
     let run_service = move || {
         if is_root {
@@ -210,7 +210,7 @@ fn old_journal_with_a_wrong_checksum_is_neither_backed_up_nor_restored() {
     let sql = "UPDATE commands SET entry = CAST(entry || x'00' AS BLOB) WHERE number = 1";
     open_connection(&path).unwrap().execute(sql, []).unwrap();
     let results = [
-        back_up_journal(source.path(), 0, &target.path().join("backup")).map(drop),
+        back_up_journal(source.path(), (0, None), &target.path().join("backup")).map(drop),
         restore_journal(&path, target.path()).map(drop),
     ];
     assert!(results.into_iter().all(|result| format!("{:#}", result.unwrap_err()).contains("wrong checksum")));
