@@ -29,3 +29,5 @@ forwarded request, but not a failover or a client's retry at another replica. Fo
 build patched to shift its wall clock: with one at -30 s, one at +60 s, or both, all showed the true time within 1 ms, and executed a command with a `ttl_ms` of 1,000.
 
 **Cost.** 10 small messages a second from each replica.
+
+**Expected failure.** `p4_lane_whose_clock_stood_still_during_a_pause_applies_no_late_frame`.

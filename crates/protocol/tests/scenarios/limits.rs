@@ -6,7 +6,7 @@ use std::rc::Rc;
 use gerrow_protocol::message::Message;
 use gerrow_protocol::message::{ChainContent, ChainRecord};
 use gerrow_protocol::uplink::ChainWrite;
-use gerrow_record::{CommandAction, CommandState, FRAME_NS, Frame, Process, Sequence};
+use gerrow_record::{CommandAction, CommandState, Event, FRAME_NS, Frame, Process, Sequence};
 
 use crate::harness::*;
 
@@ -124,4 +124,50 @@ fn p1_faulty_channel_does_not_choose_the_record_of_a_frame_under_repair() {
         aircraft.get_applied_record().inputs.samples.iter().flatten().count()
     });
     assert_eq!(sample_counts[0], sample_counts[1], "the faulty channel has changed the record");
+}
+
+/// An expected failure (journal/bug-108-clock-steps-and-replica-clocks.md). The lane's clock stands still during a pause, so the
+/// delivery that has waited in its socket looks current.
+#[test]
+#[should_panic(expected = "the lane has applied a frame after its deadline")]
+fn p4_lane_whose_clock_stood_still_during_a_pause_applies_no_late_frame() {
+    let late_counts = [0, -3 * FRAME_NS].map(|step_ns| {
+        let mut aircraft = Aircraft::start_flying();
+        aircraft.run_frames(600);
+        let frame = aircraft.get_frame() + 1;
+        aircraft.drop_packets(move |packet| {
+            packet.receiver == Process::SURFACES && packet.sent_ns >= (frame + 1).get_start_ns()
+        });
+        aircraft.run_for(frame.get_start_ns() + HOP_NS - aircraft.get_frame_time_ns());
+        aircraft.pause_process(Process::SURFACES, 3 * FRAME_NS + 5 * MILLISECOND_NS);
+        aircraft.run_for(3 * FRAME_NS);
+        aircraft.history.events.clear();
+        aircraft.step_clock(Process::SURFACES, step_ns);
+        aircraft.run_frames(2);
+        aircraft
+            .history
+            .count_events(|event| matches!(event, Event::Applied { frame: applied, .. } if *applied == frame))
+    });
+    assert_eq!(late_counts[0], 0, "a correct clock prevents it");
+    assert_eq!(late_counts[1], 0, "the lane has applied a frame after its deadline");
+}
+
+/// An expected failure (journal/bug-111-faults-that-cost-frames.md). One lane can't send to its peers and another is cut
+/// off for one frame, so only the first learns that the frame's record is chosen.
+#[test]
+#[should_panic(expected = "the lock that one lane knows has cost frames")]
+fn p4_lock_that_only_one_lane_knows_costs_no_frame() {
+    let [mute_lane, _, isolated_lane] = Process::LANES;
+    let missed_counts = [false, true].map(|is_isolated| {
+        let mut aircraft = Aircraft::start_with_lanes();
+        aircraft.drop_packets(move |packet| packet.sender == mute_lane && Process::LANES.contains(&packet.receiver));
+        aircraft.run_frames(50);
+        let frame = aircraft.get_frame() + 1;
+        aircraft.drop_packets(move |packet| {
+            is_isolated && packet.involves_process(isolated_lane) && Frame::from_time_ns(packet.sent_ns) == frame
+        });
+        aircraft.run_frames(20)
+    });
+    assert_eq!(missed_counts[0], 0, "the first fault alone costs no frame");
+    assert_eq!(missed_counts[1], 0, "the lock that one lane knows has cost frames");
 }
