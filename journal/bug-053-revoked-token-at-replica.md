@@ -18,3 +18,6 @@ that age.
 
 **Cost.** With replicas, one or two Raft reads for each write and each authenticated read. A follower with a slow disk answers them only
 once it has applied the log, or with 503.
+
+The first version read the tokens with the permits of clients' look-ups, so slow look-ups could give any submission a 429. Values now have
+their own permits, which the tests of handle/write_tests.rs check with every other permit taken.

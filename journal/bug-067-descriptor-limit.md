@@ -11,3 +11,6 @@
 **Test.** `connection_beyond_the_limit_of_open_files_gets_503`. Script: `descriptor_limit_hangs_new_clients`.
 
 **Cost.** None with the descriptors for 4,096 connections.
+
+**A second cause.** The script then failed in one run of three with a broken pipe: the refusal closed the socket at once, which reset a client
+that was still sending. The latest 32 refused connections are now read for up to 2 s.

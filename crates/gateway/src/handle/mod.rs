@@ -57,6 +57,8 @@ struct Shared {
     /// Searches have their own permits, so that many of them don't delay a client that follows its command.
     lookup_permits: Arc<Semaphore>,
     search_permits: Arc<Semaphore>,
+    /// A submission waits for the value of the tokens or of its MAVLink sender, and must not wait for clients' reads.
+    value_permits: Arc<Semaphore>,
 }
 
 struct AircraftSlot {
@@ -127,6 +129,7 @@ impl Gateway {
             idle_readers: Mutex::default(),
             lookup_permits: Arc::new(Semaphore::new(4)),
             search_permits: Arc::new(Semaphore::new(2)),
+            value_permits: Arc::new(Semaphore::new(4)),
         }))
     }
 

@@ -84,7 +84,7 @@ impl Gateway {
 
     async fn read_json(&self, key: &str) -> Result<Option<String>, ApiError> {
         let key = key.to_owned();
-        self.read_journal(&self.0.lookup_permits, move |view| view.find_value(&key)).await
+        self.read_journal(&self.0.value_permits, move |view| view.find_value(&key)).await
     }
 
     async fn commit_edit(&self, edit: ValueEdit) -> Result<bool, ApiError> {

@@ -32,6 +32,7 @@ fn submit_with_replies(create_replies: fn(Command) -> Vec<MockReply>) -> ApiErro
         Operation::Submit { aircraft: 0, submission: Submission::new(spec, 500, 0), operator: "day".into() };
     tokio::runtime::Runtime::new().unwrap().block_on(async {
         gateway.0.group.view.clone().wait_for(|view| view.leader.is_some()).await.unwrap();
+        assert_eq!(gateway.get_value::<u8>("operators/tokens").await, Ok(None));
         gateway.write_command(0, action, operation, SlotPolicy::Reject).await.unwrap_err()
     })
 }

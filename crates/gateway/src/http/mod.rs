@@ -9,8 +9,8 @@ mod routes;
 #[cfg(test)]
 pub mod tests;
 
-use std::collections::HashMap;
-use std::io::{ErrorKind, Write};
+use std::collections::{HashMap, VecDeque};
+use std::io::ErrorKind;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
@@ -23,8 +23,10 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use rustix::process::{Resource, getrlimit};
 use socket2::SockRef;
+use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::Semaphore;
+use tokio::task::JoinHandle;
 
 use crate::Gateway;
 use crate::operators::Authenticator;
@@ -32,8 +34,10 @@ use crate::operators::Authenticator;
 const MAX_CONNECTIONS: usize = 4096;
 /// For one address beyond loopback, so that one machine can't take every connection.
 const MAX_PEER_CONNECTIONS: usize = 512;
-/// For the journal's readers, the peers' connections and the connection that is being refused.
+/// For the journal's readers, the peers' connections and those that are being refused.
 const RESERVED_DESCRIPTOR_COUNT: usize = 128;
+const MAX_REFUSAL_COUNT: usize = 32;
+const REFUSAL_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_HEADER_BYTES: usize = 16 * 1024;
 /// For a request's headers. It also ends an idle connection.
 const HEADER_TIMEOUT: Duration = Duration::from_secs(10);
@@ -84,6 +88,7 @@ async fn accept_connections(listener: TcpListener, router: Router, connection_li
     let permits = Arc::new(Semaphore::new(connection_limit));
     // Each connection holds a clone of its address's counter.
     let mut peers = HashMap::<IpAddr, Arc<()>>::new();
+    let mut refusals = VecDeque::<JoinHandle<()>>::new();
     loop {
         let Ok((stream, address)) = listener.accept().await else {
             // Most likely out of file descriptors, so wait for connections to close.
@@ -95,7 +100,14 @@ async fn accept_connections(listener: TcpListener, router: Router, connection_li
         let counter = peers.entry(ip).or_default();
         let is_within_share = ip.is_loopback() || Arc::strong_count(counter) <= MAX_PEER_CONNECTIONS;
         let Some(permit) = permits.clone().try_acquire_owned().ok().filter(|_| is_within_share) else {
-            refuse_connection(stream);
+            if refusals.len() == MAX_REFUSAL_COUNT
+                && let Some(oldest) = refusals.pop_front()
+            {
+                oldest.abort();
+                // Its descriptor is free only once the task has ended.
+                let _ = oldest.await;
+            }
+            refusals.push_back(tokio::spawn(refuse_connection(stream)));
             continue;
         };
         let (router, guards) = (router.clone(), (permit, counter.clone()));
@@ -106,11 +118,14 @@ async fn accept_connections(listener: TcpListener, router: Router, connection_li
     }
 }
 
-fn refuse_connection(stream: TcpStream) {
+/// Reads on, since a close would reset a client that is still sending its request, before it reads the reply.
+async fn refuse_connection(mut stream: TcpStream) {
     let body = r#"{"error":"the gateway has too many connections"}"#;
     let headers = format!("content-type: application/json\r\ncontent-length: {}\r\nconnection: close", body.len());
     let response = format!("HTTP/1.1 503 Service Unavailable\r\n{headers}\r\n\r\n{body}");
-    let _ = stream.into_std().and_then(|mut stream| stream.write(response.as_bytes()));
+    let _ = SockRef::from(&stream).send(response.as_bytes());
+    let _ = stream.shutdown().await;
+    let _ = tokio::time::timeout(REFUSAL_TIMEOUT, tokio::io::copy(&mut stream, &mut tokio::io::sink())).await;
 }
 
 async fn serve_connection(stream: TcpStream, router: Router) {

@@ -1,6 +1,6 @@
 //! The server on a loopback socket, with a journal and fixed statuses in place of the driver.
 
-use std::io::Read;
+use std::io::{Read, Write};
 use std::time::Instant;
 
 use gerrow_protocol::uplink::{AircraftMode, AircraftStatus, Health, ProcessStatus};
