@@ -17,3 +17,6 @@ with `--unwritable`.
 
 **Cost.** A revocation on a stopped replica's machine exits with 3, also when all replicas are stopped. The command must run in the
 gateway's network namespace to be confirmed.
+
+The first version read the result from a follower's own journal, which could still lack the merge, so a confirmed revocation sometimes
+exited with 3. It now waits until that journal is current.

@@ -31,7 +31,7 @@ def test_half_close(binary: str) -> str | None:
                 time.sleep(0.002)
                 if not IS_CONTROL:
                     connection.shutdown(socket.SHUT_WR)
-                unanswered_count += not connection.makefile("rb").read().startswith(b"HTTP/1.1 200 ")
+                unanswered_count += not connection.makefile("rb").readline().startswith(b"HTTP/1.1 200 ")
             time.sleep(0.3)
         return (
             (f"{unanswered_count} of 5 submissions got no reply; release_count is {fleet.physics.count_releases()}")

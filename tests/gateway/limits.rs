@@ -107,12 +107,11 @@ fn connection_beyond_the_limit_of_open_files_gets_503() {
     let _streams: Vec<_> = (0..DESCRIPTOR_LIMIT).map(|_| fleet.open_request("GET /v1/events", "", "")).collect();
     let mut stream = TcpStream::connect(&fleet.address).unwrap();
     stream.set_read_timeout(Some(Duration::from_secs(4))).unwrap();
-    stream.peek(&mut [0]).unwrap();
+    let mut reply = String::new();
+    stream.read_to_string(&mut reply).unwrap();
+    assert!(reply.starts_with("HTTP/1.1 503"), "{reply}");
     // A closed socket answers the first part with a reset, which fails the second.
     for part in ["POST /v1/aircraft/0/commands HTTP/1.1\r\nContent-Length: 2\r\n\r\n", "{}"] {
         stream.write_all(part.as_bytes()).unwrap();
     }
-    let mut status_line = [0; 12];
-    stream.read_exact(&mut status_line).unwrap();
-    assert_eq!(&status_line, b"HTTP/1.1 503");
 }

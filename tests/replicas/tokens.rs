@@ -32,6 +32,10 @@ fn token_change_applies_at_every_replica_when_the_command_returns() {
     let [leader, follower, other] = group.find_roles();
     let first_token = group.add_operator(leader, "day");
     wait_until("the first token", || (0..3).all(|index| group.is_token_accepted(index, &first_token)).then_some(()));
+    for _ in 0..10 {
+        group.add_operator(follower, "visitor");
+        group.run_token(follower, "revoke visitor", 0);
+    }
     let token = group.add_operator(leader, "night");
     assert!(group.is_token_accepted(follower, &token) && group.is_token_accepted(other, &token));
 

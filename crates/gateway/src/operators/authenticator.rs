@@ -118,7 +118,8 @@ impl Authenticator {
             return Ok(None);
         }
         self.wait_until_current(gateway, Instant::now()).await?;
-        Ok(Some(gateway.get_local_value::<SharedTokens>(VALUE_KEY).await?.unwrap_or_default().tokens))
+        // A follower may not have applied its own merge yet.
+        Ok(Some(gateway.get_value::<SharedTokens>(VALUE_KEY).await?.unwrap_or_default().tokens))
     }
 
     fn refresh_cache(&self) -> Result<MutexGuard<'_, Cache>, ApiError> {
