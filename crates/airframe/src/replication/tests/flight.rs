@@ -82,6 +82,15 @@ impl Flight {
         (0..duration_ms * 1_000_000 / STEP_NS).for_each(|_| self.advance_step());
     }
 
+    #[track_caller]
+    pub fn advance_until(&mut self, condition: impl Fn(&Self) -> bool) {
+        let deadline_ns = self.world.now_ns + 10_000_000_000;
+        while !condition(self) {
+            assert!(self.world.now_ns < deadline_ns, "timeout after 10 s of virtual time");
+            self.advance_step();
+        }
+    }
+
     pub fn advance_step(&mut self) {
         self.world.advance_step();
         std::mem::take(&mut self.world.reports).into_iter().for_each(|report| self.check_report(report));

@@ -140,9 +140,7 @@ fn p2_acknowledged_effects_survive_a_power_cut_of_every_host_and_the_loss_of_any
             let mut flight = start_flight(0, placement);
             for action in [ReleaseCargo, CutFuelValve] {
                 flight.submit_command(action);
-                while !flight.is_idle() {
-                    flight.advance_step();
-                }
+                flight.advance_until(Flight::is_idle);
             }
             let (session, ..) = get_levels(&flight);
             for &host in &hosts {
@@ -326,9 +324,7 @@ fn p2_effect_that_was_taken_back_is_denied_although_the_replicas_have_only_seen_
 fn p2_setpoint_that_was_taken_back_stays_denied_when_only_a_copy_with_it_is_left() {
     let mut flight = start_flight(0, SEPARATE_HOST);
     flight.world.cuts.extend((1..=6).map(|host| (host, AIRFRAME_HOST)));
-    while !flight.world.airframe.as_ref().unwrap().is_stalled() {
-        flight.advance_step();
-    }
+    flight.advance_until(|flight| flight.world.airframe.as_ref().unwrap().is_stalled());
     flight.advance_time(20);
     flight.world.back_up_disks();
     flight.has_setpoints = false;
