@@ -54,3 +54,15 @@ Scripts: `release_executes_twice`, `stale_replica_repeats_release`. Their set-up
   [bug 157](bug-157-orderly-restart-leaves-unknown.md).
 - With one replica see [bug 150](bug-150-two-hosts-wait-for-replica.md).
 - The checkpoint's format is version 4, and the device processes' wire format version 3.
+
+Measured from the submission to `executed`, on six hosts and an airframe host on loopback, with external physics: medians of 60 commands, in ms. The builds
+alternated on four cores of a machine with a load average above 100, and the new one was a development build. The first run of 829db40 was not kept.
+
+| | 829db40 | Now |
+|---|---|---|
+| `restart-engine` | 11.9, 9.0 | 16.2, 15.4, 17.7 |
+| `set-heading` | 22.9, 22.9 | 24.5, 22.9, 23.6 |
+
+Three runs of `reproductions/load` failed one machine at a time, mostly the airframe's, with cuts, stale and empty disks and 1% loss. In their 120 faults and 10,946
+commands none repeated, had a wrong outcome or stayed `unknown`. They did miss frames and refuse commands, as they must while the simulated physics is down. In the first,
+before [bug 151](bug-151-barrier-withholds-safe-output.md) was fixed, the status also lacked a setpoint that waited at its barrier.

@@ -11,3 +11,5 @@
 
 **Cost.** Three times the bytes on that link, and a datagram in each tick in place of each frame. An output that was lost moves the surface 10 or 20
 ms later. Nothing changes on one host.
+
+**Result.** The script missed 0 of 2,000 frames in each of three runs. The tester had seen 36 to 42.

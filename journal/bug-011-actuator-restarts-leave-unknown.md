@@ -14,3 +14,5 @@ like a lost memory to the device, so only a longer list would narrow that.
 **Test.** `p2_command_is_denied_after_any_number_of_restarts_of_its_actuator`. Script: `actuator_restarts_leave_unknown`.
 
 **Cost.** Up to 20 bytes for each device in the checkpoint.
+
+**Expected failure.** `p2_first_command_is_denied_after_four_restarts_that_the_gateway_saw_and_four_that_it_missed`.

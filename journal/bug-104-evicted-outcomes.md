@@ -10,3 +10,5 @@ for as long as a command is `unknown`. Those entries have the tests and the cost
 **What stays.** A discrete actuator's commands are not held in this way. For its device to forget an outcome, the gateway and both controllers must miss the receipt, and every
 inquiry must be lost while 16 more of its commands execute. Holding them would then refuse a fuel cut to protect an older one's report, which is the worse failure. A lost receipt
 together with a lost device memory leaves no evidence at all, so `unknown` is the right answer.
+
+**Expected failures.** `p2_execution_without_a_receipt_outlives_three_more_restarts_and_64_executions`, `p2_command_in_flight_is_denied_after_a_power_cut_of_every_host`.

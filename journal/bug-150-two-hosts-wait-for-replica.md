@@ -16,3 +16,6 @@ actuator's next command waits until then. With three hosts or more, any one may 
 
 **Cost.** As above. One replica also proves nothing at a start, so a command in flight stays `unknown` when the airframe's host of two loses its
 memory.
+
+**The return.** Both commands became `executed` within 5 s of the second host's start, on a kept disk and on an empty one.
+`p2_effect_is_reported_once_the_only_replica_returns` tests that.

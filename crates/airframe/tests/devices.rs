@@ -135,3 +135,23 @@ fn p2_commands_in_flight_at_a_restart_of_their_actuator_outlive_any_number_of_la
     let statuses = [3, 5, 6, 7].map(|sequence| cargo.query_device(2, sequence, 1).0);
     assert_eq!(statuses, [Unknown, executed, NotExecuted, Unknown]);
 }
+
+/// An expected failure: see journal/bug-011-actuator-restarts-leave-unknown.md.
+#[test]
+#[should_panic = "the command is unknown"]
+fn p2_first_command_is_denied_after_four_restarts_that_the_gateway_saw_and_four_that_it_missed() {
+    let mut cargo = Cargo::new();
+    cargo.request_mark(1, None);
+    (2..=9).for_each(|boot| _ = cargo.query_device(boot, 0, boot));
+    assert_eq!(cargo.query_device(9, 5, 5).0, NotExecuted, "the command is unknown");
+}
+
+/// An expected failure: see journal/bug-104-evicted-execution-stays-unknown.md.
+#[test]
+#[should_panic = "the command is unknown"]
+fn p2_execution_without_a_receipt_outlives_three_more_restarts_and_64_executions() {
+    let mut cargo = Cargo::new();
+    assert!((1..=5).all(|boot| cargo.release_cargo(boot, boot.into(), 12 * FRAME_NS) == 1));
+    assert!((6..70).all(|sequence| cargo.release_cargo(5, sequence, 12 * FRAME_NS) == 1));
+    assert_ne!(cargo.query_device(5, 1, 1).0, Unknown, "the command is unknown");
+}

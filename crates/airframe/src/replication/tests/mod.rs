@@ -387,3 +387,28 @@ fn p2_effect_starts_only_once_the_replica_beside_its_actuator_knows_this_boot() 
     flight.advance_time(200);
     assert!(matches!(flight.execute_command(ReleaseCargo), Executed { .. }));
 }
+
+/// An expected failure: see journal/bug-104-evicted-execution-stays-unknown.md.
+#[test]
+#[should_panic = "the command is unknown"]
+fn p2_command_in_flight_is_denied_after_a_power_cut_of_every_host() {
+    let mut flight = start_flight(0, SEPARATE_HOST);
+    flight.execute_command(ReleaseCargo);
+    flight.world.list_hosts().into_iter().for_each(|host| flight.world.stop_host(host, Restart::KeptDisk));
+    flight.world.start_hosts();
+    flight.advance_time(300);
+    assert_eq!(query_lost_actuation(&mut flight), NotExecuted, "the command is unknown");
+}
+
+#[test]
+fn p2_effect_is_reported_once_the_only_replica_returns() {
+    for restart in [Restart::KeptDisk, Restart::EmptyDisk] {
+        let mut flight = start_flight(0, TWO_HOSTS_ONE_LANE);
+        flight.world.stop_host(1, restart);
+        assert_eq!((flight.execute_command(ReleaseCargo), get_levels(&flight).1), (InProgress, 1));
+        flight.advance_time(10_000);
+        flight.world.start_hosts();
+        flight.advance_until(Flight::is_idle);
+        assert_eq!((flight.count_releases(), get_levels(&flight).1), (1, 1));
+    }
+}
