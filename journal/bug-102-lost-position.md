@@ -10,11 +10,14 @@ byte in a different row on each replica, and gives the same symptom on 829db40. 
 **Fix.** A command's record on the chain has its origin, with the operator and the time to live ([bug 24](bug-024-issue-time-forgotten.md)). The origin now has the position too, so the leader assigns it before it signs,
 as one more than the highest in the journal and in its uncommitted writes. That covers every loss of a journal, also a single gateway's.
 
+The first version gave every fetched command its position. A load with lost journals then showed position 1 executing after position 3: a command with a generated ID is accepted during the gap, and follows only
+the positions that the journal has kept. A fetched command now has none where its neighbours' positions and times contradict it.
+
 **Rejected.** The losers of the election still have the rows, and could offer them to the leader. That needs a new request between replicas, helps no single gateway, and leaves a time in which clients see no position.
 
-**Test.** `fetched_commands_keep_their_positions_and_their_order_in_the_history`.
+**Tests.** `fetched_commands_keep_their_positions_and_their_order_in_the_history`, `fetched_command_has_no_position_above_one_that_was_accepted_during_the_gap`.
 
-**Cost.** About 3 bytes in each signed command, and one more index. A command that is accepted during a gap can get a position that a fetched one has too. Clients had seen both before.
+**Cost.** About 3 bytes in each signed command, and one more index. A fetched command still loses its position if a command was accepted during the gap with the same or a lower one, or if it had waited for over 100 ms while a later request was accepted.
 
 ## The check at a start
 

@@ -149,7 +149,7 @@ pub struct Command {
     pub executed_frame: Option<u64>,
     pub reason: Option<String>,
     /// The position among its aircraft's accepted submissions, from 1; null for a restoration, and for a command
-    /// of an earlier release that was fetched from the aircraft.
+    /// from the aircraft's logs whose position is unknown or contradicts that of a command accepted during the gap.
     pub position: Option<u64>,
     /// Who submitted it.
     pub operator: Option<String>,

@@ -18,6 +18,8 @@ use super::values::{delete_values, find_value, insert_value};
 use super::{Entry, HistoryOrder, JournalView, StoredValue, get_state_name, query_rows};
 use crate::api::{AircraftEvent, Alert, Command, Stage};
 
+/// Concurrent requests can be accepted in another order than they were received.
+const MAX_ACCEPTANCE_INVERSION_MS: i64 = 100;
 pub const RECORDED_EVENT_KEY: &str = "record/last-event-id";
 pub const COLUMN_NAMES: &str =
     "id, aircraft, action, operator, position, state, sequence, event_id, setpoint_time_ms, order_key";
@@ -139,6 +141,26 @@ impl JournalView<'_> {
     }
 }
 
+/// Returns the position in the `origin` of a fetched command, unless it contradicts the journal's order of acceptance. A
+/// command that was accepted during the gap has a position that follows only those that the journal had kept.
+fn select_fetched_position(connection: &Connection, aircraft: u32, origin: &Origin) -> Result<Option<u64>> {
+    let Some(position) = origin.position else { return Ok(None) };
+    for (condition, sign) in [("<= ? ORDER BY position DESC", 1), (">= ? ORDER BY position", -1)] {
+        let sql = format!(
+            "SELECT entry FROM commands INDEXED BY by_position WHERE aircraft = ? AND position {condition} LIMIT 1"
+        );
+        let Some(other) = query_rows::<Entry>(connection, &sql, params![aircraft, position as i64])?.pop() else {
+            continue;
+        };
+        let other_time_ms = other.record.get_origin().map(|origin| origin.received_at_ms);
+        let inversion_ms = other_time_ms.map_or(0, |time_ms| sign * (time_ms as i64 - origin.received_at_ms as i64));
+        if other.position == Some(position) || inversion_ms > MAX_ACCEPTANCE_INVERSION_MS {
+            return Ok(None);
+        }
+    }
+    Ok(Some(position))
+}
+
 /// Makes `entry` the newest command of the history.
 pub fn order_as_newest(connection: &Connection, entry: &mut Entry) -> Result<()> {
     let mut statement = connection.prepare_cached("SELECT coalesce(max(order_key), 0) FROM commands")?;
@@ -147,9 +169,9 @@ pub fn order_as_newest(connection: &Connection, entry: &mut Entry) -> Result<()>
 }
 
 /// Gives a command from the aircraft's logs the first unused key from the time of its acceptance on.
-fn order_as_fetched(connection: &Connection, entry: &mut Entry, received_at_ms: u64) -> Result<()> {
+fn order_as_fetched(connection: &Connection, entry: &mut Entry, origin: &Origin) -> Result<()> {
     // The positions order one aircraft's commands of one millisecond, which a fetch reads backwards.
-    let mut key = (received_at_ms.saturating_mul(1000) + entry.position.unwrap_or(0) % 1000) as i64;
+    let mut key = (origin.received_at_ms.saturating_mul(1000) + origin.position.unwrap_or(0) % 1000) as i64;
     while connection.prepare_cached("SELECT 1 FROM commands WHERE order_key = ?")?.exists([key])? {
         key += 1;
     }
@@ -208,8 +230,8 @@ fn apply_write(connection: &Connection, slot: &mut Option<Entry>, write: &Write)
         }
         (Change::Record(record), None) => {
             let origin = record.get_origin();
-            let (position, operator) =
-                (origin.and_then(|origin| origin.position), origin.and_then(Origin::get_operator));
+            let position = origin.map_or(Ok(None), |origin| select_fetched_position(connection, aircraft, origin))?;
+            let operator = origin.and_then(Origin::get_operator);
             let entry = slot.insert(create_entry((**record).clone(), position, operator.map(str::to_owned)));
             // The command is from the aircraft's logs, and its record has the time of its acceptance.
             if let Some(origin) = origin.filter(|_| record.restores.is_none()) {
@@ -219,8 +241,10 @@ fn apply_write(connection: &Connection, slot: &mut Option<Entry>, write: &Write)
             }
             match origin {
                 // A restoration that this gateway has just begun has no outcome and no rejection.
-                Some(origin) if position.is_some() || record.rejection_cause.is_some() || record.state.is_final() => {
-                    order_as_fetched(connection, entry, origin.received_at_ms)?
+                Some(origin)
+                    if origin.position.is_some() || record.rejection_cause.is_some() || record.state.is_final() =>
+                {
+                    order_as_fetched(connection, entry, origin)?
                 }
                 _ => order_as_newest(connection, entry)?,
             }

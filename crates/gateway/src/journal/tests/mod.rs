@@ -246,6 +246,25 @@ fn fetched_commands_keep_their_positions_and_their_order_in_the_history() {
     assert_eq!(commands, [5, 4, 3, 2, 1].map(|position| (create_id(position).id, Some(position))));
 }
 
+/// P3: the positions of one journal are in the order of execution.
+#[test]
+fn fetched_command_has_no_position_above_one_that_was_accepted_during_the_gap() {
+    let (_directory, mut writer, _reader) = create_journal();
+    let create_write = |(id, position, received_at_ms, is_submitted): (&str, u64, u64, bool)| {
+        let (issuer, spec) = (message::Issuer::Operator(None), create_spec(id, CommandAction::SetHeading));
+        let origin =
+            message::Origin { received_at_ms, issued_at_ms: None, ttl_ms: 1, issuer, position: Some(position) };
+        let record = Box::new(CommandRecord::from_origin(spec.clone(), origin));
+        let change =
+            if is_submitted { Change::Submitted { record, operator: "day".into() } } else { Change::Record(record) };
+        Write { aircraft: 0, id: spec.id, time_unix_us: 1000 * received_at_ms, change }
+    };
+    let commands =
+        [("new", 2, 9000, true), ("third", 3, 3000, false), ("second", 2, 2000, false), ("first", 1, 1000, false)];
+    let committed = writer.commit_writes(&commands.map(create_write)).unwrap();
+    assert!(committed.iter().map(|committed| committed.command.position).eq([Some(2), None, None, Some(1)]));
+}
+
 #[test]
 fn full_disk_fails_the_whole_transaction_and_a_retry_succeeds() {
     let (_directory, mut writer, reader) = create_journal();
