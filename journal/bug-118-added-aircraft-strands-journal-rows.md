@@ -19,4 +19,6 @@ Two gateways may have accepted one ID for different aircraft. The merged journal
 **Tests.** `both_gateways_refuse_when_an_aircraft_changes_between_them`, `merged_journal_has_each_aircrafts_rows_from_its_own_source`, and
 `reproductions/operations/documented_fleet_change.py --added-aircraft`.
 
+A refusal without a link is now `unknown` until the aircraft holds it, so the finder's script accepts that state in its set-up. It still demands `refused` afterwards.
+
 **Cost.** The merge holds one gateway's rows in memory. The plots' telemetry of a gateway whose range changes starts anew, as it did before.
