@@ -9,7 +9,7 @@ known, so the gateway went on signing. Afterwards 64 new setpoints executed befo
 
 **Fix.** The gateway signs a setpoint only while fewer than 64 have been signed since the oldest for which the surface has not answered. So no outcome is evicted before it has been
 read. Any receipt counts as an answer, also one that still needs the controllers' word; otherwise a dead controller would stop all setpoints. A setpoint that waits in this way
-for an unresponsive surface is refused after 1 s if another actuator's command is behind it.
+for an unresponsive surface is refused after 1 s if another actuator's command is behind it. A surface that flies and [confirms nothing](bug-191-failing-disk-blocks-setpoints.md) gets a timeout.
 
 **Test.** `setpoint_is_not_signed_while_it_could_evict_an_outcome_that_the_gateway_lacks`.
 

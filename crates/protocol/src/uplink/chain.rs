@@ -46,6 +46,8 @@ pub struct Chain {
     pub has_merged: bool,
     /// For the surface, the next [`super::open_command::OpenCommand::setpoint_number`].
     pub setpoint_count: u64,
+    /// For the surface, since when new setpoints have waited only for the outcomes of those that it has flown past.
+    pub outcome_wait_ns: Option<i64>,
     /// Whether it had no gap in the last poll.
     pub is_complete: bool,
     /// Whether the next poll gives up the missing records.

@@ -280,3 +280,19 @@ fn restart_does_not_count_against_a_command_that_waits_for_another_actuator() {
     let causes = ["cut", "drop"].map(|id| gateway.journal[id].rejection_cause);
     assert_eq!(causes, [Some(RejectionCause::Overtaken), None]);
 }
+
+#[test]
+fn surface_that_flies_setpoints_and_confirms_none_gets_more_after_2_s() {
+    let mut gateway = TestGateway::with_complete_journal();
+    for index in 0..MAX_OPEN_COMMANDS {
+        gateway
+            .submit_command(Submission { ttl_ms: 100, ..gateway.create_submission(&index.to_string(), SetAltitude) });
+    }
+    let sequence = gateway.get_signed("63").unwrap().sequence;
+    gateway.update_lanes(|_, report| report.summary.as_mut().unwrap().history.sequences[0] = sequence);
+    gateway.wait_until(|gateway| gateway.uplink.queue.is_empty()).unwrap();
+    for (id, expected_frames) in [("first", 100), ("second", 0)] {
+        gateway.submit_action(id, SetAltitude);
+        assert_eq!(gateway.wait_until(|gateway| gateway.get_signed(id).is_some()), Some(expected_frames));
+    }
+}
