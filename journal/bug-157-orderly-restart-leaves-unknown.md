@@ -6,13 +6,13 @@
 may have outlived the airframe, and been served by a later boot whose checkpoints a restore has taken back.
 
 **Fix.** The actuator's host is a replica, and knows. When it stops with its actuators, it syncs its copy with their names, provided that no later boot of the airframe
-has read it. No boot starts an effect before it has read the replica beside that actuator. A start from a final checkpoint keeps the boots that such a copy lists,
+has [sent it a datagram](bug-190-unread-replica-blocks-fuel-cut.md). A start from a final checkpoint keeps the boots that such a copy lists,
 also if that host returns later.
 
 Keeping the copy in `/dev/shm` after a clean stop would have been shorter, but would not survive a reboot. 829db40 wrote no such names on several hosts, so
 the upgrade from it should wait for open commands.
 
-**Test.** `p2_orderly_restart_of_every_host_denies_only_for_the_boots_that_ended_with_it`, `p2_effect_starts_only_once_the_replica_beside_its_actuator_knows_this_boot`.
+**Test.** `p2_orderly_restart_of_every_host_denies_only_for_the_boots_that_ended_with_it`.
 Script: `orderly_restart_leaves_unknown`.
 
-**Cost.** One sync for each aircraft at a stop. An actuator's commands wait while its host's device process has been down ever since the airframe's start.
+**Cost.** One sync for each aircraft at a stop.

@@ -178,6 +178,8 @@ pub(crate) struct HostConnection {
     items: Vec<u8>,
     /// The ID of the item whose fragments are arriving, and its bytes so far.
     partial_item: (u64, Vec<u8>),
+    /// When the last authentic datagram without a current echo was read. A peer that has restarted begins with those.
+    pub handshake_ns: Option<i64>,
     /// Whether the queued items must not wait for the peer's tick.
     pub is_urgent: bool,
 }
@@ -195,6 +197,7 @@ impl HostConnection {
             reading: None,
             items: Vec::new(),
             partial_item: (0, Vec::new()),
+            handshake_ns: None,
             is_urgent: false,
         }
     }
@@ -262,6 +265,7 @@ impl HostConnection {
     ) -> bool {
         let current_echoes = now_ns + self.clock_offset_ns - MAX_ECHO_AGE_NS..=self.sent_ns.unwrap_or(0);
         let Some(echo_ns) = echo_ns.filter(|echo_ns| current_echoes.contains(echo_ns)) else {
+            self.handshake_ns = Some(now_ns);
             self.send_items(socket, now_ns, Some(sent_ns), 0);
             return false;
         };
@@ -386,6 +390,17 @@ mod tests {
                 }
             }
             assert_eq!(received_step, expected);
+        }
+    }
+
+    #[test]
+    fn p2_restart_of_a_peer_shows_although_none_of_its_datagrams_is_accepted() {
+        let [mut sender, mut receiver] = connect_peers();
+        for (now_ns, expected) in [(1, 0), (2, 2)] {
+            sender.send_items(now_ns, 1);
+            receiver.accept_datagram(now_ns, &receiver.receive_datagram());
+            assert_eq!(receiver.connection.handshake_ns, Some(expected));
+            sender.restart_connection();
         }
     }
 

@@ -56,6 +56,8 @@ pub(super) struct ServedAircraft {
     sensor_hosts: Vec<usize>,
     /// Of the last checkpoint.
     session: Option<u32>,
+    /// When the airframe's host last sent this replica a checkpoint.
+    replicated_ns: Option<i64>,
     local_replica: Option<LocalReplica>,
     file: CheckpointFile,
     state: AirframeState,
@@ -111,6 +113,7 @@ impl ServedAircraft {
             lane_hosts: placement.list_hosts(lanes),
             sensor_hosts: placement.list_hosts(&Process::SENSORS),
             session: None,
+            replicated_ns: None,
             local_replica,
             file,
             state,
@@ -147,6 +150,9 @@ impl ServedAircraft {
                 if matches!(request, ReplicaRequest::Write { is_awaited: true, .. }) {
                     io.mark_urgent(&[sender]);
                 }
+                if matches!(request, ReplicaRequest::Write { .. }) {
+                    self.replicated_ns = Some(io.now_ns);
+                }
                 let (reply, write) = replica.handle_request(request);
                 io.queue_item(&[sender], self.number, &Item::ReplicaReply(reply));
                 write.into_iter().for_each(|(checkpoint, is_synced)| self.queue_write(checkpoint, is_synced, io));
@@ -156,9 +162,8 @@ impl ServedAircraft {
     }
 
     pub fn handle_request(&mut self, actuator: Process, request: &DiscreteRequest, io: &mut ProcessIo) {
-        let actuator_host = io.config.aircraft[&self.number].hosts[&actuator];
         self.call_airframe(false, io, |airframe, time, actions| {
-            airframe.handle_request((actuator, request), actuator_host, time, actions)
+            airframe.handle_request((actuator, request), time, actions)
         });
     }
 
@@ -184,10 +189,11 @@ impl ServedAircraft {
             AirframeState::Local(airframe) if airframe.is_running() => {}
             AirframeState::Local(_) => return,
             AirframeState::Remote(replica) => {
-                return replica
-                    .create_final_copy(stopped_actuators)
-                    .into_iter()
-                    .for_each(|copy| self.queue_write(copy, true, io));
+                // P2: a later boot may have served the actuators while this process was paused, and never completed a read.
+                let handshake_ns =
+                    io.connections.get(&self.airframe_host).and_then(|connection| connection.handshake_ns);
+                let copy = replica.create_final_copy(stopped_actuators).filter(|_| handshake_ns < self.replicated_ns);
+                return copy.into_iter().for_each(|copy| self.queue_write(copy, true, io));
             }
         }
         self.call_airframe(false, io, |airframe, time, actions| airframe.store_final(stopped_actuators, time, actions));

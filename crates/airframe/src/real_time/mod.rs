@@ -295,19 +295,16 @@ impl RealTimeAirframe {
         self.surface.observe_wall_clock(unix_time_us);
     }
 
-    /// Without `may_start`, an actuation is declined.
     pub fn handle_request(
         &mut self,
         (actuator, request): (Process, &DiscreteRequest),
-        may_start: bool,
         time: DeviceTime,
         actions: &mut Vec<AirframeAction>,
     ) {
         let memory_before = self.devices.memory.clone();
         let is_physics_ready = (self.external.as_ref())
             .is_none_or(|physics| physics.is_ready(self.step, time.running_ns) && !self.is_output_expired(time));
-        let (reply, event) =
-            self.devices.handle_request(actuator, request, time.host_ns, may_start && is_physics_ready);
+        let (reply, event) = self.devices.handle_request(actuator, request, time.host_ns, is_physics_ready);
         let revision = self.devices.memory.revision;
         match (event, &request.operation) {
             (Some(event), DiscreteOperation::Execute(actuation)) => {

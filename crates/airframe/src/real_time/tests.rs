@@ -66,7 +66,7 @@ fn release_cargo(is_barrier_timely: bool) -> (RealTimeAirframe, Vec<AirframeActi
         deadline_ns: FRAME_NS,
     };
     let request = create_request(2, DiscreteOperation::Execute(actuation));
-    airframe.handle_request((Process::CARGO, &request), true, <_>::default(), &mut actions);
+    airframe.handle_request((Process::CARGO, &request), <_>::default(), &mut actions);
     assert!(list_requests(&actions).is_empty());
     let prepared = find_stored(&std::mem::take(&mut actions), Replication::Barrier);
     let host_ns = if is_barrier_timely { 0 } else { FRAME_NS - 1 };
@@ -99,7 +99,7 @@ fn p2_confirmation_needs_the_physics_and_then_a_sync_also_after_a_kill() {
     let request_status = |airframe: &mut RealTimeAirframe| {
         let query = DiscreteOperation::Query { command_boot: [1; 8], actuated_through: Sequence(5), fencing_token: 0 };
         let mut actions = Vec::new();
-        airframe.handle_request((Process::CARGO, &create_request(3, query)), true, <_>::default(), &mut actions);
+        airframe.handle_request((Process::CARGO, &create_request(3, query)), <_>::default(), &mut actions);
         let [AirframeAction::Reply(_, reply)] = &actions[..] else { panic!("{actions:?}") };
         reply.status
     };

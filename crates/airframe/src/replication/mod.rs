@@ -164,15 +164,12 @@ impl ReplicatedAirframe {
     pub fn handle_request(
         &mut self,
         (actuator, request): (Process, &DiscreteRequest),
-        actuator_host: usize,
         time: DeviceTime,
         actions: &mut Vec<AirframeAction>,
     ) {
-        // P2: at its stop, a replica that this boot has not read states that no later boot has served its host's actuators.
-        let may_start = !self.writer.unread_hosts.contains(&actuator_host);
         if !self.is_at_barrier {
             self.call_airframe(time, actions, |airframe, actions| {
-                airframe.handle_request((actuator, request), may_start, time, actions)
+                airframe.handle_request((actuator, request), time, actions)
             });
         }
     }

@@ -159,9 +159,8 @@ impl Flight {
             DiscreteOperation::Query { command_boot: BOOT, actuated_through, fencing_token }
         };
         let request = DiscreteRequest { id: RequestId { boot: BOOT, number: self.request_count }, sequence, operation };
-        let actuator_host = self.world.actuator_host;
         self.world.call_airframe(|airframe, time, actions| {
-            airframe.handle_request((action.get_actuator(), &request), actuator_host, time, actions)
+            airframe.handle_request((action.get_actuator(), &request), time, actions)
         });
     }
 

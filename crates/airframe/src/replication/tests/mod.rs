@@ -376,15 +376,12 @@ fn p2_orderly_restart_of_every_host_denies_only_for_the_boots_that_ended_with_it
 }
 
 #[test]
-fn p2_effect_starts_only_once_the_replica_beside_its_actuator_knows_this_boot() {
+fn p2_effect_starts_although_the_replica_beside_its_actuator_has_never_replied() {
     let mut flight = Flight::new(World::new(0, SEPARATE_HOST.0, SEPARATE_HOST.1));
     (flight.world.actuator_host, flight.expiry_probability) = (1, 1.0);
     cut_links(&mut flight.world, [1]);
     flight.world.start_hosts();
     flight.advance_time(1600);
-    assert_eq!(flight.execute_command(ReleaseCargo), NotExecuted);
-    flight.world.cuts.clear();
-    flight.advance_time(200);
     assert!(matches!(flight.execute_command(ReleaseCargo), Executed { .. }));
 }
 
