@@ -128,6 +128,8 @@ pub(crate) struct RealTimeAirframe {
     probe_step: Option<u64>,
     /// Whether the server that answered that request has run since before the effect, so that its failure is proof.
     has_physics_survived: bool,
+    /// Whether it has started from a replica or a disk, whose step can be of any age.
+    pub may_trail_physics: bool,
     /// The last revision of the devices' memory that is on this host's disk.
     synced_revision: Option<u64>,
     /// Each actuator's latest answer about its mark, with the revision for which it waits.
@@ -206,6 +208,7 @@ impl RealTimeAirframe {
             unsent_step,
             probe_step: unsent_step.map(|step| step.saturating_sub(MAX_UNANSWERED_FRAMES + 1)),
             has_physics_survived: false,
+            may_trail_physics: false,
             frame: None,
             new_output_frame: None,
             output_expiry_ns: 0,
@@ -450,6 +453,10 @@ impl RealTimeAirframe {
         physics.read_clock(reply, time.host_ns);
         if let Some(probe_step) = self.probe_step.take() {
             return self.resolve_unsent_effect(probe_step, reply.step, actions);
+        }
+        if reply.step > self.step && !self.may_trail_physics {
+            // P2: this host's memory was stale, as in a restored snapshot of the machine.
+            self.devices.memory.forget_boots();
         }
         // A prepared effect has named its step.
         if self.prepared_effect.is_none() {

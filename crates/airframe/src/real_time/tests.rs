@@ -179,6 +179,19 @@ fn p3_kill_before_the_request_is_marked_as_sent_never_delivers_the_effect_late()
     }
 }
 
+#[test]
+fn p2_host_s_own_memory_denies_nothing_once_the_physics_is_ahead_of_it() {
+    use ExecutionStatus::{NotExecuted, Unknown};
+    let checkpoint = find_stored(&release_cargo(false).1, Replication::Barrier);
+    for (may_trail_physics, physics_step, expected) in
+        [(false, 0, NotExecuted), (false, 1000, Unknown), (true, 1000, NotExecuted)]
+    {
+        let mut airframe = RealTimeAirframe { may_trail_physics, ..resume_airframe(checkpoint.clone()) };
+        answer_step(&mut airframe, physics_step);
+        assert_eq!(get_status(&mut airframe), expected);
+    }
+}
+
 fn answer_with_clock(airframe: &mut RealTimeAirframe, clock_s: f64, host_ns: i64) {
     let quantities = Quantities::default();
     let reply =

@@ -128,7 +128,11 @@ impl ReplicatedAirframe {
                 .filter(|_| freshness != Freshness::Current)
                 .for_each(ExternalPhysics::forget_step);
             let (surface, external) = ((surface, self.setup.safe_controls), self.setup.external.take());
-            self.state = State::Running(RealTimeAirframe::resume_from(checkpoint, surface, external, time.running_ns));
+            // Only a checkpoint from this host's memory has that offset.
+            let may_trail_physics = checkpoint.wall_clock_offset_us.is_none();
+            let mut airframe = RealTimeAirframe::resume_from(checkpoint, surface, external, time.running_ns);
+            airframe.may_trail_physics = may_trail_physics;
+            self.state = State::Running(airframe);
             self.call_airframe(time, actions, RealTimeAirframe::store_start);
         }
         if let Some((last_ns, duration_ns)) = &mut self.stall {
