@@ -13,7 +13,7 @@ its own chain.
 
 **What stays open, by choice.** A fuel cut can't wait for a waiver, for a dead device whose controllers have been read, for the fetch of thousands of setpoints, or for
 another aircraft. Behind those, a client that reuses an ID for another action or aircraft gets a second command and not 409. A retry, which has the same action and
-aircraft, always waits for its own chain, so nothing executes twice.
+aircraft, always waits for its own chain, so nothing executes twice. `id_reused_in_other_aircraft_gap` shows the last case, as an expected failure.
 
 **Test.** `typed_id_waits_for_another_actuator_s_gap_while_a_controller_may_fill_it`.
 
