@@ -5,8 +5,7 @@ cut.
 
 **Cause.** The third press became a retry of the first. The queue of each aircraft lived only in memory.
 
-**Fix.** A command supersedes its open inverse, so the next press is a new command. A page that loads puts every unexpired open command and
-retry back into its queue.
+**Fix.** A command supersedes its open inverse, so the next press is a new command. A page that loads puts every unexpired open command back into its queue.
 
 The first version resumed the queue before `main.js` had declared a variable that rendering uses, so a reloaded page stayed empty; the new
 test caught that. An older test relied on a reloaded page not resending, and now keeps its replies blocked until after the confirmation,

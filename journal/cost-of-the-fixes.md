@@ -14,3 +14,21 @@ alternating. No run violated a promise, and each executed 234 of 234 commands.
 
 The first run of 829db40 waited 180 core-seconds for its host, and the checker put 27 of its misses down to stalls. It put none of the 11 of ba10c17 down
 to one, and they were not traced. Against the two undisturbed runs, the median command takes about 1.3 ms longer; the other figures overlap.
+
+## Six hosts
+
+The same scenario with 48 aircraft and 283 commands, on six hosts that have five cores each of that machine and share its disk and its loopback interface:
+`--aircraft 48 --scale-rates --set uplinks.per_hour=300000 --hosts ...`. No run violated a promise or missed one of its 72,000 frames, and every command executed.
+
+| Commit | Frame p50, ms | Uplink p50, ms | Uplink p99, ms | CPU per aircraft-frame, µs |
+|---|---|---|---|---|
+| 829db40 | 0.33; 0.32; 0.32 | 12.0; 12.1; 12.3 | 28.7; 28.6; 28.3 | 1,089; 1,050; 1,066 |
+| f26ba4d | 0.33; 0.35; 0.32 | 14.6; 15.2; 14.5 | 29.8; 30.7; 29.7 | 1,107; 1,178; 1,090 |
+
+The median command takes 2.5 ms longer, and the CPU time is 4% higher at the median. Separate machines were not measured.
+
+## Availability
+
+The changelog's upgrade steps have each case. A refusal is `unknown` until its device and a controller hold it. With two onboard hosts, a discrete command
+is reported only while both run. A typed ID gets 503 after a start with an actuator and a controller both down. A host waits or refuses to start after a change of the fleet
+until its data has moved.

@@ -149,13 +149,13 @@ def main() -> None:
     )
     if not options.expected_failures:
         sys.exit(int(any(exit_codes)))
-    passed_names = [
+    unexpected_names = [
         script.stem
         for (script, flags), exit_code in zip(runs, exit_codes, strict=True)
-        if exit_code == 0 and expected_failures[script, tuple(flags)]
+        if exit_code != 1 and expected_failures[script, tuple(flags)]
     ]
-    if passed_names:
-        sys.exit(f"these no longer show their bug, so update expected-failures.toml and the README: {passed_names}")
+    if unexpected_names:
+        sys.exit(f"expected exit code 1; update expected-failures.toml and the README: {unexpected_names}")
 
 
 if __name__ == "__main__":

@@ -225,3 +225,39 @@ def test_fuel_cut_does_not_wait_for_a_setpoint_to_the_whole_fleet(fleet, page):
         wait_until(lambda: page.wait_for_timeout(20) or len(held_routes) >= answered_count + 3, "3 requests")  # noqa: B023
     assert answered_count <= 6
     page.unroute_all(behavior="ignoreErrors")
+
+
+def test_p3_later_setpoint_waits_for_the_successor_of_a_retried_fuel_cut(gateway, page):
+    first_id = page.locator("#next-id").inner_text()
+    gateway.states[first_id] = "queued"
+    send_hazard(page, CUT)
+    send_hazard(page, CUT)
+    enter_text(page, "Heading (°)", "95")
+    page.wait_for_event("response", lambda response: "/v1/command?" in response.url)
+    gateway.states[first_id] = "refused"
+    gateway.wait_for_commands(3)
+    assert gateway.list_actions() == ["cut-fuel-valve", "cut-fuel-valve", "set-heading"]
+
+
+def test_confirmation_follows_a_successor_that_was_refused_while_its_dialog_was_open(gateway, page):
+    first_id = page.locator("#next-id").inner_text()
+    gateway.states |= {first_id: "queued", f"{first_id}-2": "refused"}
+    send_hazard(page, CUT)
+    send_hazard(page, CUT)
+    page.locator("main").get_by_role("button", name=CUT).click()
+    gateway.states[first_id] = "refused"
+    expect(get_badges(page)).to_have_text(["refused", "refused"])
+    confirm_hazard(page, CUT, 0)
+    expect(get_badges(page)).to_have_text(["executed", "refused", "refused"])
+
+
+def test_p3_copy_of_a_tab_sends_no_successor_by_itself(gateway, page):
+    first_id = page.locator("#next-id").inner_text()
+    gateway.states[first_id] = "queued"
+    send_hazard(page, CUT)
+    send_hazard(page, CUT)
+    page.reload()
+    gateway.states[first_id] = "refused"
+    expect(get_badges(page).last).to_have_text("refused")
+    gateway.advance_clock(11_000)
+    assert list(gateway.commands) == [first_id]

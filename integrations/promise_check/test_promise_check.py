@@ -749,3 +749,14 @@ def test_run_directory_holds_until_its_report_is_changed(tmp_path):
     assert result.returncode == 1
     assert "report.counts: 1 violations" in result.stdout
     assert "format.report: 1 violations" in result.stdout
+
+
+@pytest.mark.xfail(strict=True, reason="a delivery stands for the lost event, so a repeated effect passes under its ID")
+def test_p2_effect_that_no_device_recorded_is_reported_on_one_host_too(pickled_evidence):
+    evidence = pickle.loads(pickled_evidence)
+    execution = evidence.get_execution(1)
+    for event in evidence.list_events("started"):
+        event["host"] = 0
+    evidence.remove_events([execution])
+    evidence.faults.append(Fault(0, "airframe", "kill", "empty", execution["time_ns"], execution["time_ns"]))
+    assert "P2.once" in evidence.list_violated_clauses()

@@ -78,8 +78,8 @@ export async function confirmHazard(store, aircraft, action, id) {
   const warning = ownCommands.every(isOther)
     ? `This is a new command. ${hasOpenCommand ? "It and the earlier one can both execute. " : ""}` +
       "It cannot be undone once it has executed."
-    : "This retries the earlier command under the same ID. If that is refused or lost within 10 s, and before your " +
-      "next command, a new command is sent in its place.";
+    : "This retries the earlier command under the same ID. If that is refused or lost within 10 s, " +
+      "a new command is sent in its place.";
   const isConfirmed = await requestConfirmation({
     title: `${HAZARD_LABELS[action]} on aircraft ${aircraft}?`,
     paragraphs: [

@@ -23,8 +23,10 @@ import { openStoredValue } from "./storage.js";
 /** A browser opens six connections to a host, and a request that waits for one is already using up its timeout. */
 const MAX_PARALLEL_REQUESTS = 3;
 const TTL_MS = 10_000;
-/** How long the gateway may hold a retry for its outcome. It is below the delay of a failover. */
-const OUTCOME_WAIT_MS = 500;
+/** A command that is held in the tab leaves it this long before its expiry. */
+const EXPIRY_MARGIN_MS = 3000;
+/** A retry waits this many times `RETRY_DELAY_MS` for its outcome, even if a fuel cut follows it. */
+const MIN_RETRY_WAIT_COUNT = 2;
 
 /** The estimate of the gateway's clock goes back by less than this, unless that clock was stepped. */
 const MAX_CLOCK_CORRECTION_MS = 5000;
@@ -128,7 +130,7 @@ export function createSubmissionStore(operator, handleChange, signal) {
   }
 
   /** Returns whether a gateway gave a definite reply. @param {Submission} submission */
-  async function sendAttempt(submission, query = "") {
+  async function sendAttempt(submission) {
     // Only the first attempt can vouch that no gateway and no aircraft has seen the ID.
     const createBody = () => {
       submission.attemptCount += 1;
@@ -136,7 +138,7 @@ export function createSubmissionStore(operator, handleChange, signal) {
       return { ...submission.request, is_new_id: submission.attemptCount === 1 };
     };
     try {
-      setOutcome(submission, await sendRequest("POST", `aircraft/${submission.aircraft}/commands${query}`, createBody));
+      setOutcome(submission, await sendRequest("POST", `aircraft/${submission.aircraft}/commands`, createBody));
       return true;
     } catch (error) {
       // A 4xx reply proves that this attempt was not stored, but says nothing about another one.
@@ -166,8 +168,8 @@ export function createSubmissionStore(operator, handleChange, signal) {
   }
 
   /** @param {Submission} submission */
-  async function deliverSubmission(submission, canRepeat = () => needsRetry(submission), query = "") {
-    while (!(await runLimited(submission, true, () => sendAttempt(submission, query)))) {
+  async function deliverSubmission(submission, canRepeat = () => needsRetry(submission)) {
+    while (!(await runLimited(submission, true, () => sendAttempt(submission)))) {
       await waitForDelay(RETRY_DELAY_MS);
       if (!canRepeat()) break;
     }
@@ -179,7 +181,6 @@ export function createSubmissionStore(operator, handleChange, signal) {
     setOutcome(submission, { state: "sending", reason: null });
     const delivery = Promise.resolve(lastDeliveries.get(submission.aircraft)).then(() => deliver(submission));
     lastDeliveries.set(submission.aircraft, delivery);
-    return delivery;
   }
 
   /** A confirmation is valid for one time to live. @param {Submission} submission @param {Retry} retry */
@@ -194,7 +195,6 @@ export function createSubmissionStore(operator, handleChange, signal) {
     const id = getSuccessorId(request.id);
     if (!["refused", "lost"].includes(outcome.state) || !isRetryValid(submission, retry)) return null;
     if (outcome.cancel_requested && !retry.followsCancellation) return null;
-    if (submissions.some((other) => other.request.id === id)) return null;
     // The attempt count of 1 keeps it from vouching that its ID is new.
     const successor = {
       ...createSubmission(aircraft, id, request.action, retry.issuedAtMs),
@@ -206,44 +206,42 @@ export function createSubmissionStore(operator, handleChange, signal) {
     return successor;
   }
 
-  /** Repeats the ID of a non-repeatable command. Its successor goes out only ahead of the aircraft's later commands.
+  /** Returns whether a retry must give up its successor for a later command: at once for a fuel cut, and for any other
+   * before that expires. A retried fuel cut gives way only to a fuel cut.
    * @param {Submission} submission @param {Retry} retry */
-  async function sendRetry(submission, retry) {
-    const { aircraft, request } = submission;
-    const canRepeat = () =>
-      needsRetry(submission) || (isRetryValid(submission, retry) && !isFinal(submission.outcome.state));
-    // An expired or accepted command can't be overtaken, so only its successor is at stake.
-    const mustYield = () =>
-      (hasExpired(request.issued_at_ms) || isAccepted) &&
-      submissions.some(
-        (other) =>
-          other.aircraft === aircraft &&
-          other.request.action === FUEL_CUT &&
-          getLastIssueTimeMs(other) > retry.issuedAtMs,
-      );
-    const isAccepted = Boolean(submission.outcome.stages);
-    const delivery = sendSubmission(submission, async () => {
-      const reply = deliverSubmission(submission, canRepeat, `?wait_ms=${OUTCOME_WAIT_MS}`).then(() => true);
-      while (!(await Promise.race([reply, waitForDelay(OUTCOME_WAIT_MS)])) && !mustYield());
-      const successor = createSuccessor(submission, retry);
-      if (successor) await deliverSubmission(successor);
-    });
-    await delivery;
-    while (lastDeliveries.get(aircraft) === delivery && isRetryValid(submission, retry)) {
-      const successor = createSuccessor(submission, retry);
-      if (successor) sendSubmission(successor);
-      await waitForDelay(RETRY_DELAY_MS);
-    }
-    if (submission.retry === retry) submission.retry = undefined;
-    storeSubmissions();
+  function mustYield({ aircraft, request }, retry) {
+    const later = submissions.filter(
+      (other) => other.aircraft === aircraft && getLastIssueTimeMs(other) > retry.issuedAtMs,
+    );
+    const isExpiring = (/** @type {Submission} */ other) => hasExpired(getLastIssueTimeMs(other) - EXPIRY_MARGIN_MS);
+    return later.some(
+      (other) => other.request.action === FUEL_CUT || (request.action !== FUEL_CUT && isExpiring(other)),
+    );
   }
 
-  /** @param {Submission} submission */
+  /** Repeats the ID of a non-repeatable command, and holds the aircraft's queue for its successor. If the command already
+   * has one, the latest is repeated instead. @param {Submission} submission */
   function retryHazard(submission) {
+    const earlierSuccessor = submissions.find(({ request }) => request.id === getSuccessorId(submission.request.id));
+    if (earlierSuccessor) return void retryHazard(earlierSuccessor);
     lastIssueTimeMs = getIssueTimeMs(lastIssueTimeMs);
     const followsCancellation = Boolean(submission.isCancelled || submission.outcome.cancel_requested);
-    submission.retry = { issuedAtMs: lastIssueTimeMs, followsCancellation };
-    sendRetry(submission, submission.retry);
+    const retry = (submission.retry = { issuedAtMs: lastIssueTimeMs, followsCancellation });
+    const isAccepted = Boolean(submission.outcome.stages);
+    const isAwaited = () => isRetryValid(submission, retry) && !isFinal(submission.outcome.state);
+    sendSubmission(submission, async () => {
+      let isDelivered = false;
+      deliverSubmission(submission, () => needsRetry(submission) || isAwaited()).then(() => (isDelivered = true));
+      // An expired or accepted command can't be overtaken.
+      const isOrdered = () => isDelivered || isAccepted || hasExpired(submission.request.issued_at_ms);
+      for (let waitCount = 0; !isOrdered() || isAwaited(); waitCount += 1) {
+        if (waitCount >= MIN_RETRY_WAIT_COUNT && isOrdered() && mustYield(submission, retry)) break;
+        await waitForDelay(RETRY_DELAY_MS);
+      }
+      const successor = createSuccessor(submission, retry);
+      if (submission.retry === retry) submission.retry = undefined;
+      if (successor) await deliverSubmission(successor);
+    });
   }
 
   /** Sends one new command to each of `targets`. It removes earlier executions from the list, and no other outcome.
@@ -279,20 +277,16 @@ export function createSubmissionStore(operator, handleChange, signal) {
     }
   }
 
-  /** Puts the commands of the page's previous load back into their queues, in the operator's order. */
+  /** Puts the commands of the page's previous load back into their queues, in the operator's order. The tab may be a
+   * duplicate, which never learns of the other's later commands. So it vouches for no ID, and sends no successor. */
   function resumeSubmissions() {
-    const steps = submissions.flatMap((submission) => {
-      const { request, retry, outcome } = submission;
-      if (isFinal(outcome.state))
-        return retry ? { timeMs: retry.issuedAtMs, resume: () => sendRetry(submission, retry) } : [];
-      outcome.state = "unknown";
-      // The tab may be a duplicate of one that sends this ID too.
+    for (const submission of submissions) submission.retry = undefined;
+    const open = submissions.filter(({ outcome }) => !isFinal(outcome.state));
+    for (const submission of open.sort((first, second) => first.request.issued_at_ms - second.request.issued_at_ms)) {
+      submission.outcome.state = "unknown";
       submission.attemptCount ||= 1;
-      const first = { timeMs: request.issued_at_ms, resume: () => sendSubmission(submission) };
-      return retry ? [first, { timeMs: retry.issuedAtMs, resume: () => sendRetry(submission, retry) }] : first;
-    });
-    steps.sort((first, second) => first.timeMs - second.timeMs);
-    for (const { timeMs, resume } of steps) if (!hasExpired(timeMs)) resume();
+      if (!hasExpired(submission.request.issued_at_ms)) sendSubmission(submission);
+    }
   }
 
   resumeSubmissions();
