@@ -80,6 +80,7 @@ def load_expected_failures() -> dict[tuple[Path, tuple[str, ...]], bool]:
     return {
         (find_scripts([failure["script"]])[0], tuple(failure.get("flags", []))): not failure.get("is_intermittent")
         for failure in failures
+        if not failure.get("needs_build")
     }
 
 
