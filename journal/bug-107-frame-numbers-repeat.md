@@ -16,6 +16,6 @@ second for the fleet, and fails on a full disk.
 
 **Test.** `p4_killed_surface_passes_its_last_frame_although_the_wall_clock_has_stepped_back`. The open part is the expected failure
 `p4_surface_passes_its_last_frame_after_a_power_cut_although_the_wall_clock_has_stepped_back`. It has no script: `--clock-offset-ms` doesn't reach the
-device process, and the static executable ignored a preloaded clock, so a script would have to set the machine's own.
+device process, and the static executable ignored a preloaded clock.
 
 **Cost.** 9 bytes in the checkpoint.
