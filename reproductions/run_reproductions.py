@@ -29,6 +29,7 @@ VARIANTS = {
     "expiring_setpoints_block_fuel_cut": ["--cargo"],
     "group_setpoint_blocks_fuel_cut": ["--flying"],
     "mavlink_retransmission_undo": ["--failover", "--stream"],
+    "move_data_loses_tokens": ["--from-replicas"],
     "new_secret_voids_controller_logs": ["--empty-disk"],
     "restarted_valve_loses_queued_fuel_cut": ["--cancelled"],
     "restoration_undoes_acknowledged_setpoint": ["--replicas", "--simultaneous"],
