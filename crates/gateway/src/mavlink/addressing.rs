@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::calls::{DUPLICATE_WINDOW, is_within};
 use super::commands::Call;
 use super::request::Request;
+use super::socket::read_common_time;
 use crate::Gateway;
 use crate::api::ApiError;
 
@@ -50,7 +51,7 @@ pub async fn check_single_receiver(
     call: &Call,
     request: Request,
 ) -> Result<(), ApiError> {
-    let (caller, time, now) = (call.caller, call.frame.arrival_time, SystemTime::now());
+    let (caller, time, now) = (call.caller, call.frame.arrival_time, read_common_time());
     let reception = Reception { aircraft, time, request };
     let add_reception = |stored: Option<Vec<Reception>>| {
         let mut receptions = stored.unwrap_or_default();

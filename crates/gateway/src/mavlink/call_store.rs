@@ -8,6 +8,7 @@ use tokio::sync::oneshot;
 
 use super::attempts::fetch_earlier_timestamps;
 use super::calls::{CallLog, Frame, MAX_FRAME_COUNT, RETENTION, Reception, Verdict, is_within};
+use super::socket::read_common_time;
 use super::transactions::Caller;
 use crate::Gateway;
 use crate::api::ApiError;
@@ -135,7 +136,7 @@ impl Writer {
         let (mut results, mut start_time, lease) = (Default::default(), Instant::now(), self.lease);
         let update = |stored: Option<CallLog>| {
             start_time = Instant::now();
-            let (mut log, now) = (stored.unwrap_or_default(), SystemTime::now());
+            let (mut log, now) = (stored.unwrap_or_default(), read_common_time());
             log.signature_timestamp = log.signature_timestamp.max(earlier_timestamp.unwrap_or(0));
             // Frames go first, since they may show that the sender no longer waits for an acknowledgement.
             let verdicts = receptions.iter().map(|reception| log.add_frame(reception, now)).collect();

@@ -9,6 +9,7 @@ use mavlink::dialects::common::MavResult;
 use super::attempts::AttemptStore;
 use super::calls::{CallReference, Frame, RETENTION, Role, is_within};
 use super::request::Request;
+use super::socket::read_common_time;
 use super::transactions::{Caller, Reply};
 use crate::api::{ApiError, Command, CommandRequest, HistoryQuery};
 use crate::handle::{MAX_PAGE_ROWS, SlotPolicy};
@@ -147,7 +148,7 @@ impl Commander {
     async fn start_action(&self, call: &Call, action_index: usize) -> Result<Progress, ApiError> {
         let attempt = self.attempts.find_attempt(&self.gateway, action_index).await?;
         // A time in the future shows that the clock has stepped back, and must not block the action.
-        match attempt.rearm_time.filter(|&time| time <= SystemTime::now()) {
+        match attempt.rearm_time.filter(|&time| time <= read_common_time()) {
             // The client has had its result from another frame, and would take a second for that of the new attempt.
             Some(time) if call.frame.arrival_time < time => return Ok(Progress::Ignored),
             Some(time) if call.reference.issue_time < time => {
@@ -187,7 +188,7 @@ impl Commander {
         }
         let (aircraft, action) = (Some(self.aircraft), Some(CommandAction::CutFuelValve));
         let page = self.gateway.search_history(HistoryQuery { aircraft, action, ..Default::default() }).await?;
-        let interval = call.reference.issue_time..=SystemTime::now();
+        let interval = call.reference.issue_time..=read_common_time();
         Ok(page.commands.iter().any(|cut| may_have_effect(cut) && interval.contains(&get_acceptance_time(cut))))
     }
 

@@ -21,7 +21,7 @@ use super::commands::{Commander, Progress};
 use super::queue::{Job, Queue};
 use super::request::{Request, SIGNATURE_REQUIRED, UNSUPPORTED, is_setpoint_command, parse_request};
 use super::round_trips::{RoundTrips, create_ping};
-use super::socket::{Arrival, Socket, receive_datagram};
+use super::socket::{Arrival, Socket, read_common_time, receive_datagram};
 use super::telemetry::{create_heartbeat, create_state_messages, create_status_text};
 use super::transactions::{Caller, Reply, Transactions};
 use crate::Gateway;
@@ -241,7 +241,7 @@ impl Port {
         if let Some((address, _)) = replay.filter(|&(_, timestamp)| self.codec.advance_timestamp(timestamp)) {
             self.send_heartbeat(address);
         }
-        for (caller, reply) in self.transactions.finish_transaction(number, reply, SystemTime::now()) {
+        for (caller, reply) in self.transactions.finish_transaction(number, reply, read_common_time()) {
             self.send_reply(caller, reply);
         }
     }

@@ -14,6 +14,7 @@ use super::call_store::PendingVerdict;
 use super::calls::{CallReference, Frame, Role, Verdict};
 use super::commands::{Call, Commander, Progress};
 use super::request::{Denial, Request, SIGNATURE_REQUIRED};
+use super::socket::read_common_time;
 use super::transactions::{Caller, Reply};
 use crate::api::ApiError;
 use crate::operators::Authenticator;
@@ -83,7 +84,7 @@ impl Queue {
         }
         let result = self.start_call(job, reference, request).await;
         if let Err(ApiError::Unavailable(_)) = result {
-            self.last_failure = Some((reference.id, SystemTime::now()));
+            self.last_failure = Some((reference.id, read_common_time()));
         }
         result
     }
@@ -115,7 +116,7 @@ impl Queue {
 
     async fn admit_request(&mut self, call: &Call, request: Request) -> Result<(), ApiError> {
         let is_setpoint = matches!(request, Request::Setpoint { .. });
-        if is_setpoint && !self.backlog.try_admit_setpoint(call.frame.arrival_time, SystemTime::now()) {
+        if is_setpoint && !self.backlog.try_admit_setpoint(call.frame.arrival_time, read_common_time()) {
             return Err(ApiError::Overloaded("setpoints arrive faster than they are stored".into()));
         }
         if self.is_ambiguous {

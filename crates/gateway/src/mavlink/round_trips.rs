@@ -11,6 +11,8 @@ use std::time::{Duration, SystemTime};
 use mavlink::dialects::common::{MavMessage, PING_DATA};
 use mavlink::{MAVLinkMessageRaw, MessageData};
 
+use super::socket::read_common_time;
+
 const SAMPLE_COUNT: usize = 8;
 const MAX_SAMPLE: Duration = Duration::from_secs(10);
 /// For the time between the claim of an acknowledgement and its transmission, and for the client's own delays.
@@ -25,7 +27,7 @@ pub struct Echo {
 
 /// A client answers on all of its links, so `receiver_id` tells whose ping it answers.
 pub fn create_ping(receiver_id: u32) -> MavMessage {
-    let time_usec = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
+    let time_usec = read_common_time().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_micros() as u64;
     MavMessage::PING(PING_DATA { time_usec, seq: receiver_id, ..Default::default() })
 }
 

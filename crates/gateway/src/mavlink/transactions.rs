@@ -9,6 +9,7 @@ use std::time::SystemTime;
 use mavlink::dialects::common::MavResult;
 
 use super::request::is_setpoint_command;
+use super::socket::read_common_time;
 
 /// Of one `MAV_CMD`, so that no flood of others leaves a fuel cut without a slot.
 const MAX_SETPOINT_TRANSACTIONS: usize = 4096;
@@ -90,7 +91,7 @@ impl Transactions {
 
     fn find_latest_since(&self, caller: Caller, time: SystemTime) -> Option<&SentAcknowledgement> {
         let latest = self.acknowledged.iter().find(|sent| sent.caller == caller);
-        latest.filter(|sent| (time..=SystemTime::now()).contains(&sent.time))
+        latest.filter(|sent| (time..=read_common_time()).contains(&sent.time))
     }
 
     /// Returns the number by which the transaction is finished, or `None` if the table is full.

@@ -38,7 +38,9 @@ use replica::ReplicaConfig;
 use service::{Event, EventSender, Links, Service};
 use storage::{READ_ONLY_TERM, StorageThread};
 use transport::Transport;
-pub use wall_clock::read_common_time_ns;
+#[cfg(test)]
+pub use wall_clock::set_correction_ns;
+pub use wall_clock::{convert_to_common_time, read_common_time_ns};
 
 /// How long after the loss of a leader requests wait for the next one. Later ones fail at once.
 const LEADER_TIMEOUT: Duration = Duration::from_secs(2);

@@ -4,7 +4,7 @@
 //! peers' uses the nearer of theirs. As for frame time, a reading is an interval that a delay only widens.
 
 use std::sync::atomic::{AtomicI64, Ordering};
-use std::time::UNIX_EPOCH;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use serde::{Deserialize, Serialize};
 
@@ -25,6 +25,18 @@ pub(super) fn read_machine_time_ns() -> i64 {
 /// Returns the Unix time on the replicas' common clock.
 pub fn read_common_time_ns() -> u64 {
     read_machine_time_ns().saturating_add(CORRECTION_NS.load(Ordering::Relaxed)).max(0) as u64
+}
+
+#[cfg(test)]
+pub fn set_correction_ns(correction_ns: i64) {
+    CORRECTION_NS.store(correction_ns, Ordering::Relaxed);
+}
+
+/// Converts a time on this machine's clock, such as a socket's timestamp, to the common clock.
+pub fn convert_to_common_time(machine_time: SystemTime) -> SystemTime {
+    let correction_ns = CORRECTION_NS.load(Ordering::Relaxed);
+    let distance = Duration::from_nanos(correction_ns.unsigned_abs());
+    if correction_ns < 0 { machine_time - distance } else { machine_time + distance }
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
