@@ -152,6 +152,7 @@ impl CallLog {
         let Reception { frame, issue_time, round_trip_time, .. } = *reception;
         let recent = self.entries.iter().rev();
         let recent = recent.filter(|entry| is_within(entry.frame.arrival_time, frame.arrival_time, RETENTION));
+        let recent = recent.take_while(|entry| !entry.is_settled_rearm(&frame));
         let duplicate = recent.clone().find(|entry| entry.is_duplicate(reception));
         if duplicate.is_some_and(|entry| entry.is_copy(&frame)) || self.is_overtaken_by_rearm(reception) {
             return None;
@@ -242,12 +243,14 @@ impl CallLog {
         let Some(index) = self.entries.iter().rposition(|entry| entry.frame.digest == frame.digest) else {
             return false;
         };
-        self.entries[index + 1..].iter().any(|Entry { frame: rearm, .. }| {
-            rearm.command == REARM_COMMAND
-                && (frame.confirmation > 0 || *link_start_time <= rearm.arrival_time)
-                && (1..=MAX_REORDER_DISTANCE).contains(&rearm.sequence.wrapping_sub(frame.sequence))
-                && is_within(frame.arrival_time, rearm.arrival_time, DUPLICATE_WINDOW)
-        })
+        let later_entries = &self.entries[index + 1..];
+        !later_entries.iter().any(|entry| entry.is_settled_rearm(frame))
+            && later_entries.iter().any(|Entry { frame: rearm, .. }| {
+                rearm.command == REARM_COMMAND
+                    && (frame.confirmation > 0 || *link_start_time <= rearm.arrival_time)
+                    && (1..=MAX_REORDER_DISTANCE).contains(&rearm.sequence.wrapping_sub(frame.sequence))
+                    && is_within(frame.arrival_time, rearm.arrival_time, DUPLICATE_WINDOW)
+            })
     }
 
     /// Returns whether the receiver of `frame` may send its acknowledgement within `lease`. That answers the call's other
@@ -315,6 +318,14 @@ impl CallLog {
 impl Entry {
     fn get_verdict(&self) -> Verdict {
         if self.acknowledgement.is_some() { Verdict::Ignore } else { Verdict::Handle(self.call) }
+    }
+
+    /// Returns whether `frame` is a fuel cut that follows this re-arm on its link, later than a link reorders frames. Its
+    /// sequence number then proves nothing, since it may have wrapped or restarted, and a cut must not be dropped in doubt.
+    fn is_settled_rearm(&self, frame: &Frame) -> bool {
+        (self.frame.command, frame.command) == (REARM_COMMAND, MavCmd::MAV_CMD_USER_1 as u16)
+            && (self.frame.receiver_id, self.frame.address) == (frame.receiver_id, frame.address)
+            && frame.arrival_time >= self.frame.arrival_time + COPY_WINDOW
     }
 
     fn is_duplicate(&self, Reception { frame, link_start_time, .. }: &Reception) -> bool {

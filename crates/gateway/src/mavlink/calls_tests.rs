@@ -119,6 +119,18 @@ fn rearm_drops_a_retransmission_from_any_link_and_no_other_action() {
 }
 
 #[test]
+fn rearmed_fuel_cut_is_new_whatever_its_sequence_number() {
+    for (sequence, time_ms, expected) in [(0, 1000, true), (243, 4000, true), (0, 100, false)] {
+        let mut log = CallLog::default();
+        add_frame(&mut log, create_action(MavCmd::MAV_CMD_USER_1, 0, 0));
+        claim_acknowledgement(&mut log, 0, 10);
+        add_frame(&mut log, create_action(MavCmd::MAV_CMD_USER_2, 2, 20));
+        let call = add_frame(&mut log, create_action(MavCmd::MAV_CMD_USER_1, sequence, time_ms));
+        assert_eq!(call, expected.then_some((time_ms, Role::Original)), "sequence {sequence} at {time_ms} ms");
+    }
+}
+
+#[test]
 fn retransmission_joins_its_call_and_a_repeated_value_starts_another() {
     let mut log = CallLog::default();
     assert_eq!(add_frame(&mut log, create_setpoint(3100, 0, 0, 0)), Some((0, Role::Original)));
