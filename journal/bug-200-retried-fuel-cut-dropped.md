@@ -13,3 +13,6 @@ is a fuel cut itself, to a command that has waited 7 s.
 `retried_fuel_cut_dropped`.
 
 **Cost.** A command behind a retried fuel cut can expire in the tab, as in 829db40.
+
+The first version of this fix sent the retry only until its first reply, so without the polls it never saw the refusal.
+`test_p2_one_confirmation_replaces_an_expired_command_unless_it_executed` caught that, and the retry is now repeated until it is final.

@@ -28,6 +28,7 @@ VARIANTS = {
     "documented_fleet_change": ["--new-hosts", "--from-up", "--added-aircraft", "--removed-aircraft"],
     "expiring_setpoints_block_fuel_cut": ["--cargo"],
     "group_setpoint_blocks_fuel_cut": ["--flying"],
+    "mavlink_fuel_cut_dropped_after_rearm": ["--fixed-port"],
     "mavlink_retransmission_undo": ["--failover", "--stream"],
     "move_data_loses_tokens": ["--from-replicas"],
     "new_secret_voids_controller_logs": ["--empty-disk"],

@@ -231,7 +231,15 @@ export function createSubmissionStore(operator, handleChange, signal) {
     const isAwaited = () => isRetryValid(submission, retry) && !isFinal(submission.outcome.state);
     sendSubmission(submission, async () => {
       let isDelivered = false;
-      deliverSubmission(submission, () => needsRetry(submission) || isAwaited()).then(() => (isDelivered = true));
+      // A reply need not be final, and the polls may be failing.
+      const repeatAttempts = async () => {
+        do {
+          await deliverSubmission(submission, () => needsRetry(submission) || isAwaited());
+          isDelivered = true;
+          await waitForDelay(RETRY_DELAY_MS);
+        } while (isAwaited());
+      };
+      repeatAttempts();
       // An expired or accepted command can't be overtaken.
       const isOrdered = () => isDelivered || isAccepted || hasExpired(submission.request.issued_at_ms);
       for (let waitCount = 0; !isOrdered() || isAwaited(); waitCount += 1) {
