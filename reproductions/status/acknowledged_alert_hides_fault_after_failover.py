@@ -3,8 +3,7 @@
 Steps: three replicas. Pause actuator:cargo and actuator:fuel, and acknowledge the alert. Resume actuator:fuel for 5 s.
 Cut the links between the replicas for 4 s, and pause actuator:fuel again. Control: the links stay up.
 Promise: DUR-8; events.md, a new critical condition replaces the alert with an unacknowledged one.
-Cause: gateway/src/events/alerts.rs keeps `critical_reasons` only in memory (line 28), and the stored alert still lists
-the reason that has ended, so `is_known` (line 38) holds at the new leader.
+See journal/bug-203-alert-hides-fault-after-failover.md.
 """
 
 import contextlib

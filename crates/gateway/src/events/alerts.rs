@@ -17,31 +17,27 @@ const MAX_EARLIER_REASONS: usize = 32;
 
 pub struct AlertLatch {
     aircraft: u32,
+    /// Once it is acknowledged, it drops each reason that ends, so that every later leader takes its return as a new fault.
     alert: Option<Alert>,
-    /// The critical reasons of the last status with stable contact. One that ends and returns is a new fault.
-    critical_reasons: Option<Vec<String>>,
     is_dirty: bool,
 }
 
 impl AlertLatch {
     pub fn new(aircraft: u32, alert: Option<Alert>) -> Self {
-        Self { aircraft, alert, critical_reasons: None, is_dirty: false }
+        Self { aircraft, alert, is_dirty: false }
     }
 
     /// Without `has_stable_contact`, a process may be silent only because its first heartbeat is still to come.
     pub fn observe_status(&mut self, status: &AircraftStatus, has_stable_contact: bool, now_unix_us: u64) {
         let (levels, reasons): (Vec<_>, Vec<_>) = list_alerts(status).into_iter().unzip();
         let active = self.alert.as_mut().filter(|alert| alert.end_time_unix_us.is_none());
-        let critical = &reasons[..levels.iter().filter(|&&level| level == AlertLevel::Critical).count()];
-        let previous = if has_stable_contact { self.critical_reasons.replace(critical.to_vec()) } else { None };
-        if !critical.is_empty() {
+        if levels.contains(&AlertLevel::Critical) {
             let is_known = active.is_some_and(|alert| {
-                let is_repeated = previous.is_some_and(|previous| !contains_reasons(&previous, critical));
-                alert.mode == status.mode
-                    && contains_reasons(&alert.reasons, &reasons)
-                    && !(is_repeated && alert.acknowledged_by.is_some())
+                alert.mode == status.mode && reasons.iter().all(|reason| contains_reason(&alert.reasons, reason))
             });
-            if !is_known && (has_stable_contact || self.is_new_mode(status.mode)) {
+            if is_known {
+                self.drop_acknowledged_reasons(|reason| has_stable_contact && !contains_reason(&reasons, reason));
+            } else if has_stable_contact || self.is_new_mode(status.mode) {
                 self.raise_alert(now_unix_us, status.mode, reasons);
             }
         } else if let Some(alert) = active.filter(|_| status.mode == AircraftMode::Flying) {
@@ -59,6 +55,12 @@ impl AlertLatch {
         };
         if let Some(alert) = self.alert.as_mut().filter(is_ended) {
             (alert.end_time_unix_us, self.is_dirty) = (Some(event.time_unix_us), true);
+        }
+        // No status shows the end of a fault that returns before the replicas have a leader again.
+        if matches!(event.kind, EventKind::Silent | EventKind::Faulty)
+            && self.alert.as_ref().is_some_and(|alert| alert.time_unix_us < event.time_unix_us)
+        {
+            self.drop_acknowledged_reasons(|reason| reason.starts_with(event.process.get_name()));
         }
         if event.kind != EventKind::SafeStateEntered {
             return;
@@ -101,6 +103,12 @@ impl AlertLatch {
         self.alert.as_ref().filter(|_| std::mem::take(&mut self.is_dirty)).cloned()
     }
 
+    fn drop_acknowledged_reasons(&mut self, has_ended: impl Fn(&str) -> bool) {
+        if let Some(alert) = self.alert.as_mut().filter(|alert| alert.acknowledged_by.is_some()) {
+            self.is_dirty |= alert.reasons.extract_if(.., |reason| has_ended(reason)).count() > 0;
+        }
+    }
+
     fn is_new_mode(&self, mode: AircraftMode) -> bool {
         mode != AircraftMode::Flying
             && self.alert.as_ref().is_none_or(|alert| alert.end_time_unix_us.is_some() || alert.mode != mode)
@@ -117,10 +125,10 @@ impl AlertLatch {
     }
 }
 
-/// Returns whether `known` has each of `reasons`. An event may have given a safe state a more precise cause.
-fn contains_reasons(known: &[String], reasons: &[String]) -> bool {
-    let is_safe_state = |reason: &String| reason.starts_with(SAFE_STATE_PREFIX);
-    reasons.iter().all(|reason| known.contains(reason) || is_safe_state(reason) && known.iter().any(is_safe_state))
+/// An event may have given a safe state a more precise cause, so all of its reasons are equal.
+fn contains_reason(known: &[String], reason: &str) -> bool {
+    let is_safe_state = |reason: &str| reason.starts_with(SAFE_STATE_PREFIX);
+    known.iter().any(|other| other == reason || is_safe_state(reason) && is_safe_state(other))
 }
 
 /// Returns the reasons of `replaced` that `current` lacks, oldest first, each once and with its time.

@@ -212,6 +212,29 @@ fn acknowledged_alert_hides_no_fault_that_takes_the_place_of_another_or_returns(
 }
 
 #[test]
+fn acknowledged_alert_hides_no_fault_that_returns_during_a_change_of_leader() {
+    let fuel = Process::ACTUATORS[2];
+    for is_end_observed in [true, false] {
+        let (mut latch, status) = (AlertLatch::new(0, None), create_silent_status(&[Process::CARGO, fuel]));
+        latch.observe_status(&status, true, 10);
+        latch.acknowledge_alert(10, "day", 11).unwrap();
+        if is_end_observed {
+            latch.observe_status(&create_silent_status(&[Process::CARGO]), true, 20);
+        }
+        let mut latch = AlertLatch::new(0, latch.take_change());
+        if !is_end_observed {
+            latch.observe_event(&AircraftEvent::new(5, 0, EventKind::Silent, fuel, String::new()));
+            latch.observe_status(&status, true, 25);
+            assert_eq!(latch.take_change(), None, "the event of the acknowledged fault raises nothing");
+            latch.observe_event(&AircraftEvent::new(30, 0, EventKind::Silent, fuel, String::new()));
+        }
+        latch.observe_status(&status, true, 40);
+        let alert = latch.take_change().map(|alert| (alert.time_unix_us, alert.acknowledged_by));
+        assert_eq!(alert, Some((40, None)), "is_end_observed = {is_end_observed}");
+    }
+}
+
+#[test]
 fn alert_keeps_the_reasons_and_the_time_of_the_unacknowledged_one_that_it_replaces() {
     let mut latch = AlertLatch::new(0, None);
     for second in [10, 20, 30] {
