@@ -35,6 +35,7 @@ VARIANTS = {
     "restarted_valve_loses_queued_fuel_cut": ["--cancelled"],
     "restoration_undoes_acknowledged_setpoint": ["--replicas", "--simultaneous"],
     "restored_uncommitted_refusal_hides_execution": ["--no-restore"],
+    "retried_cut_expires_next_command": ["--setpoint"],
     "revoke_is_not_replicated": ["--unwritable"],
     "root_tools_write_unreadable_files": ["--token"],
     "stale_replica_loses_setpoint": ["--snapshot"],

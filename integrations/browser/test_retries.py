@@ -53,6 +53,12 @@ class ScriptedGateway:
         for _ in range(3):
             self.page.wait_for_event("request", lambda request: request.url.endswith("/v1/gateway"))
 
+    def stop_clock(self):
+        """No confirmation expires from now on."""
+        self.page.unroute("**/v1/gateway")
+        self.page.route("**/v1/gateway", lambda route: None)
+        self.page.evaluate("performance.now = (timeMs => () => timeMs)(performance.now())")
+
     def list_actions(self):
         return [command["action"] for command in self.commands.values()]
 
@@ -160,10 +166,7 @@ def test_retried_release_does_not_hold_a_fuel_cut(gateway, page, is_answered):
     expect(get_badges(page)).to_have_text("sent")
     if not is_answered:
         gateway.unanswered_actions.add("release-cargo")
-    # The page's clock stops, so no confirmation expires.
-    page.unroute("**/v1/gateway")
-    page.route("**/v1/gateway", lambda route: None)
-    page.evaluate("performance.now = (timeMs => () => timeMs)(performance.now())")
+    gateway.stop_clock()
     send_hazard(page, RELEASE)
     send_hazard(page, CUT)
     gateway.wait_for_commands(2)
@@ -237,6 +240,24 @@ def test_p3_later_setpoint_waits_for_the_successor_of_a_retried_fuel_cut(gateway
     gateway.states[first_id] = "refused"
     gateway.wait_for_commands(3)
     assert gateway.list_actions() == ["cut-fuel-valve", "cut-fuel-valve", "set-heading"]
+
+
+def test_retried_fuel_cut_holds_no_command_while_its_actuator_is_down(gateway, page):
+    def report_silent_valve(route):
+        status = route.fetch().json()
+        for process in status["processes"]:
+            process["health"] = "silent" if process["name"] == "actuator:fuel" else process["health"]
+        route.fulfill(json=status)
+
+    page.route("**/v1/aircraft/0", report_silent_valve)
+    gateway.states["cut-fuel-valve"] = "sent"
+    send_hazard(page, CUT)
+    expect(get_badges(page)).to_have_text("sent")
+    gateway.stop_clock()
+    send_hazard(page, CUT)
+    send_hazard(page, RELEASE)
+    gateway.wait_for_commands(2)
+    assert gateway.list_actions() == ["cut-fuel-valve", "release-cargo"]
 
 
 def test_confirmation_follows_a_successor_that_was_refused_while_its_dialog_was_open(gateway, page):

@@ -3,8 +3,7 @@
 Steps: stop the fuel actuator. Confirm Cut fuel valve; it stays `sent`. Press and confirm it again, which is a Retry.
 Confirm Release cargo, whose actuator is healthy. With --setpoint, set the heading instead. Control: no second press.
 Promise: API-7, a dead actuator's commands are given up within 2 s if another actuator's command waits; B2.
-Cause: console/submissions.js `mustYield` lets a retried fuel cut give way only to a fuel cut, so the gateway never sees
-the waiting command in time.
+See journal/bug-214-commands-wait-behind-retried-cut.md.
 """
 
 import sys

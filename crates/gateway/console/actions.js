@@ -29,6 +29,13 @@ export const HAZARD_LABELS = {
   "cut-fuel-valve": "Cut fuel valve",
 };
 
+/** @type {Record<string, string>} */
+export const HAZARD_ACTUATORS = {
+  "release-cargo": "actuator:cargo",
+  "restart-engine": "actuator:engine",
+  "cut-fuel-valve": "actuator:fuel",
+};
+
 export const FUEL_CUT = "cut-fuel-valve";
 
 /** @type {Record<string, string>} */

@@ -41,6 +41,15 @@ export function getCommandPath(id) {
   return `command?${new URLSearchParams({ id })}`;
 }
 
+/** Returns whether the gateway hears a controller of the aircraft, and not `name`. Without a reply it returns false.
+ * @param {number} aircraft @param {string} name */
+export async function isProcessDown(aircraft, name) {
+  /** @type {Aircraft | null} */
+  const status = await sendRequest("GET", `aircraft/${aircraft}`).catch(() => null);
+  const heardNames = status?.processes.flatMap((process) => (process.health === "silent" ? [] : process.name)) ?? [];
+  return heardNames.some((heard) => heard.startsWith("controller:")) && !heardNames.includes(name);
+}
+
 /** @param {string} path @param {Query} query */
 function sendQuery(path, query) {
   const entries = Object.entries(query).map(([name, value]) => [name, String(value)]);

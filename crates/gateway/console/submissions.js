@@ -4,8 +4,8 @@
 // retry repeats its ID, which the gateway deduplicates (P2), and its `issued_at_ms`, by which the gateway expires it
 // and orders it among the aircraft's setpoints (journal/console-order.md).
 
-import { FUEL_CUT, HAZARD_LABELS, INVERSE_ACTIONS, isFinal } from "./actions.js";
-import { getCommandPath } from "./api.js";
+import { FUEL_CUT, HAZARD_ACTUATORS, HAZARD_LABELS, INVERSE_ACTIONS, isFinal } from "./actions.js";
+import { getCommandPath, isProcessDown } from "./api.js";
 import { RETRY_DELAY_MS, getGatewayTimeMs, getMessage, getStatus, sendRequest, waitForDelay } from "./connection.js";
 import { openStoredValue } from "./storage.js";
 
@@ -27,6 +27,8 @@ const TTL_MS = 10_000;
 const EXPIRY_MARGIN_MS = 3000;
 /** A retry waits this many times `RETRY_DELAY_MS` for its outcome, even if a fuel cut follows it. */
 const MIN_RETRY_WAIT_COUNT = 2;
+/** After an outage of the link, an actuator can be heard a second later than the controllers. */
+const MIN_DOWN_POLL_COUNT = 5;
 
 /** The estimate of the gateway's clock goes back by less than this, unless that clock was stepped. */
 const MAX_CLOCK_CORRECTION_MS = 5000;
@@ -207,15 +209,17 @@ export function createSubmissionStore(operator, handleChange, signal) {
   }
 
   /** Returns whether a retry must give up its successor for a later command: at once for a fuel cut, and for any other
-   * before that expires. A retried fuel cut gives way only to a fuel cut.
-   * @param {Submission} submission @param {Retry} retry */
-  function mustYield({ aircraft, request }, retry) {
+   * before that expires. A retried fuel cut gives way only to a fuel cut. While its actuator is down, a retry gives way to
+   * any command, for which the gateway would give up the successor too.
+   * @param {Submission} submission @param {Retry} retry @param {boolean} isActuatorDown */
+  function mustYield({ aircraft, request }, retry, isActuatorDown) {
     const later = submissions.filter(
       (other) => other.aircraft === aircraft && getLastIssueTimeMs(other) > retry.issuedAtMs,
     );
     const isExpiring = (/** @type {Submission} */ other) => hasExpired(getLastIssueTimeMs(other) - EXPIRY_MARGIN_MS);
     return later.some(
-      (other) => other.request.action === FUEL_CUT || (request.action !== FUEL_CUT && isExpiring(other)),
+      (other) =>
+        isActuatorDown || other.request.action === FUEL_CUT || (request.action !== FUEL_CUT && isExpiring(other)),
     );
   }
 
@@ -240,10 +244,20 @@ export function createSubmissionStore(operator, handleChange, signal) {
         } while (isAwaited());
       };
       repeatAttempts();
+      let downPollCount = 0;
+      const pollActuator = async () => {
+        while (isAwaited()) {
+          const isDown = await isProcessDown(submission.aircraft, HAZARD_ACTUATORS[submission.request.action]);
+          downPollCount = isDown ? downPollCount + 1 : 0;
+          await waitForDelay(RETRY_DELAY_MS);
+        }
+      };
+      pollActuator();
       // An expired or accepted command can't be overtaken.
       const isOrdered = () => isDelivered || isAccepted || hasExpired(submission.request.issued_at_ms);
       for (let waitCount = 0; !isOrdered() || isAwaited(); waitCount += 1) {
-        if (waitCount >= MIN_RETRY_WAIT_COUNT && isOrdered() && mustYield(submission, retry)) break;
+        const isActuatorDown = downPollCount >= MIN_DOWN_POLL_COUNT;
+        if (waitCount >= MIN_RETRY_WAIT_COUNT && isOrdered() && mustYield(submission, retry, isActuatorDown)) break;
         await waitForDelay(RETRY_DELAY_MS);
       }
       const successor = createSuccessor(submission, retry);
