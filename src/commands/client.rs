@@ -5,8 +5,8 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use gerrow_gateway::api::Command;
-use gerrow_gateway::client::{Client, ClientError};
+use gerrow_gateway::api::{BODY_TIMEOUT_MESSAGE, Command};
+use gerrow_gateway::client::{Client, ClientError, FOREIGN_REPLY_MESSAGE};
 use gerrow_gateway::get_state_name;
 use gerrow_record::CommandState;
 use gerrow_runtime::{print_line, print_warning};
@@ -54,7 +54,8 @@ pub fn follow_command(
     let deadline = Instant::now() + timeout;
     let (mut latest, mut may_be_accepted) = (None, false);
     let is_rejection = |error: &ClientError| match may_be_retry {
-        true => matches!(error, ClientError::Status { status: 400 | 409, .. }),
+        true => matches!(error, ClientError::Status { status: 400 | 409, message }
+            if ![BODY_TIMEOUT_MESSAGE, FOREIGN_REPLY_MESSAGE].contains(&message.as_str())),
         false => !error.is_indeterminate(),
     };
     let reason = loop {
@@ -105,4 +106,18 @@ pub fn confirm_hazard(aircraft: u32, action: &str) -> Result<()> {
     io::stdin().read_line(&mut answer)?;
     ensure!(answer.trim() == aircraft.to_string(), "expected {aircraft}, got {:?}; nothing was sent", answer.trim());
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn retry_is_rejected_only_by_a_gateway_that_has_read_it() {
+        let messages = [(BODY_TIMEOUT_MESSAGE, false), (FOREIGN_REPLY_MESSAGE, false), ("ttl_ms is 0", true)];
+        for (message, is_rejected) in messages {
+            let send_request = |_| Err(ClientError::Status { status: 400, message: message.into() });
+            assert_eq!(follow_command(Duration::ZERO, true, send_request).is_err(), is_rejected, "{message}");
+        }
+    }
 }

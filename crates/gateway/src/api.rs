@@ -12,6 +12,9 @@ use utoipa::{IntoParams, ToSchema};
 pub use crate::events::{AircraftEvent, Alert, EventKind, EventPage, EventQuery};
 pub use crate::telemetry::{Telemetry, TelemetryPoint, TelemetryQuery};
 
+/// The only error with status 400 that the link causes, and not the request.
+pub const BODY_TIMEOUT_MESSAGE: &str = "the body did not arrive within 2s";
+
 /// Why a request failed. Only `Unavailable` leaves open whether a command was stored.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum ApiError {

@@ -23,6 +23,7 @@ use crate::api::{Command, CommandRequest, ErrorBody, GatewayInfo};
 const REPLY_TIMEOUT: Duration = Duration::from_secs(3);
 /// The same for each replica but the last. A paused one accepts connections and never replies.
 const FAILOVER_TIMEOUT: Duration = Duration::from_millis(500);
+pub const FOREIGN_REPLY_MESSAGE: &str = "the reply is not a gateway's";
 
 #[derive(Debug, thiserror::Error)]
 pub enum ClientError {
@@ -197,8 +198,7 @@ impl Client {
         if parts.status.is_success() {
             return body.read_json().map_err(|error| convert_error(url, method, error));
         }
-        let message =
-            body.read_json().map_or_else(|_| "the reply is not a gateway's".into(), |body: ErrorBody| body.error);
+        let message = body.read_json().map_or_else(|_| FOREIGN_REPLY_MESSAGE.into(), |body: ErrorBody| body.error);
         Err(ClientError::Status { status: parts.status.as_u16(), message })
     }
 }

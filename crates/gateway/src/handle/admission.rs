@@ -20,7 +20,7 @@ const SLOT_POLL_INTERVAL: Duration = Duration::from_millis(10);
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum SlotPolicy {
     Wait,
-    /// For a caller that serves several clients in turn, where a wait would delay another's fuel cut.
+    /// For a caller that submits one command at a time, where a wait would delay a later fuel cut.
     Reject,
 }
 

@@ -259,10 +259,11 @@ impl Gateway {
         aircraft: u32,
         request: &CommandRequest,
         operator: &Operator,
+        slot_policy: SlotPolicy,
         timeout: Duration,
     ) -> Result<Command, ApiError> {
         let outcomes = self.get_slot(aircraft)?.outcomes.subscribe();
-        let command = self.submit_command(aircraft, request, operator, SlotPolicy::Wait).await?;
+        let command = self.submit_command(aircraft, request, operator, slot_policy).await?;
         Ok(self.follow_command(command, outcomes, timeout).await)
     }
 

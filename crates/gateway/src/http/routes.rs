@@ -7,7 +7,7 @@ use axum::body::{Body, to_bytes};
 use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::extract::{Extension, Path, Query, State};
 use axum::http::header::{CACHE_CONTROL, CONTENT_TYPE, RETRY_AFTER, WWW_AUTHENTICATE, X_CONTENT_TYPE_OPTIONS};
-use axum::http::{HeaderValue, Method, StatusCode, Uri};
+use axum::http::{HeaderMap, HeaderValue, Method, StatusCode, Uri};
 use axum::middleware::{from_fn_with_state, map_response_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
@@ -18,14 +18,14 @@ use utoipa::{IntoParams, OpenApi};
 
 use super::{access, description, events, history};
 use crate::api::{
-    ActionInfo, AircraftDetail, ApiError, Command, CommandRequest, ErrorBody, Fleet, GatewayInfo, HistoryPage,
-    HistoryQuery, parse_actuator, read_unix_time_ms,
+    ActionInfo, AircraftDetail, ApiError, BODY_TIMEOUT_MESSAGE, Command, CommandRequest, ErrorBody, Fleet, GatewayInfo,
+    HistoryPage, HistoryQuery, parse_actuator, read_unix_time_ms,
 };
 use crate::journal::StageCounts;
 use crate::mavlink::is_attempt_id;
 use crate::operators::{Authenticator, Operator};
 use crate::setpoints::compute_range;
-use crate::{Gateway, console};
+use crate::{Gateway, SlotPolicy, console};
 
 const MAX_BODY_BYTES: usize = 4096;
 const BODY_TIMEOUT: Duration = Duration::from_secs(2);
@@ -80,7 +80,8 @@ pub fn create_router(gateway: Gateway, authenticator: Arc<Authenticator>) -> Rou
 ///
 /// Replies once the command is durable. After a timeout or a 503, send the same ID and body again.
 #[utoipa::path(post, path = "/v1/aircraft/{aircraft}/commands", request_body = CommandRequest,
-    params(("aircraft" = u32, Path), WaitQuery),
+    params(("aircraft" = u32, Path), WaitQuery,
+        ("Prefer" = Option<String>, Header, description = "With `wait=0`, a full queue gives 429 at once")),
     responses(
         (status = 200, description = "The command, also if it is refused or a resubmission", body = Command),
         (status = 400, description = "Invalid input", body = ErrorBody),
@@ -94,12 +95,16 @@ async fn submit_command(
     Extension(operator): Extension<Operator>,
     aircraft: PathResult<u32>,
     query: QueryResult<WaitQuery>,
+    headers: HeaderMap,
     body: Body,
 ) -> Reply<Command> {
     let request = read_request(body).await?;
     let timeout = query?.get_timeout()?;
     check_reserved_id(&gateway, &request.id).await?;
-    gateway.submit_and_wait(aircraft?.0, &request, &operator, timeout).await.map(Json).map_err(|error| match error {
+    let skips_wait = headers.get("prefer").is_some_and(|preference| preference == "wait=0");
+    let slot_policy = if skips_wait { SlotPolicy::Reject } else { SlotPolicy::Wait };
+    let result = gateway.submit_and_wait(aircraft?.0, &request, &operator, slot_policy, timeout).await;
+    result.map(Json).map_err(|error| match error {
         ApiError::NotFound(message) => ApiError::Invalid(message),
         error => error,
     })
@@ -122,7 +127,7 @@ async fn read_request(body: Body) -> Result<CommandRequest, ApiError> {
         Ok(Err(error)) => {
             Err(ApiError::Invalid(format!("expected a body of at most {MAX_BODY_BYTES} bytes: {error}")))?
         }
-        Err(_) => Err(ApiError::Invalid(format!("the body did not arrive within {BODY_TIMEOUT:?}")))?,
+        Err(_) => Err(ApiError::Invalid(BODY_TIMEOUT_MESSAGE.into()))?,
     };
     let text = bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&bytes);
     Json::from_bytes(text).map(|Json(request)| request).map_err(|error| ApiError::Invalid(error.body_text()))
