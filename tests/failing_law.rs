@@ -6,6 +6,7 @@ mod service;
 #[path = "support/wait.rs"]
 mod wait;
 
+use std::path::Path;
 use std::process::{Command, ExitCode};
 use std::sync::atomic::{AtomicU32, Ordering};
 
@@ -18,6 +19,10 @@ const PROGRAM_VARIABLE: &str = "GERROW_TEST_FAILING_LAW";
 /// Each failure, and whether it ends the process. Its index is the heading that causes it.
 const FAILURES: [(&str, bool); 5] =
     [("panic", false), ("invalid output", false), ("abort", true), ("endless loop", true), ("deadlock", true)];
+
+/// Added to the heading of a failure, which then begins once the file `FAILURE_FILE_NAME` exists.
+const LATE_HEADING_DEG: usize = 200;
+const FAILURE_FILE_NAME: &str = "fail-now";
 
 /// If set, the law prints in its first frames, and aborts after this many calls.
 const CALL_LIMIT_VARIABLE: &str = "GERROW_TEST_CALL_LIMIT";
@@ -49,7 +54,9 @@ impl ControlLaw for FailingLaw {
             }
             return Output { throttle: 0.4 };
         }
-        match FAILURES.get(setpoints.heading_deg as usize).map(|&(name, _)| name) {
+        let heading_deg = setpoints.heading_deg as usize;
+        let late_index = heading_deg.checked_sub(LATE_HEADING_DEG).filter(|_| Path::new(FAILURE_FILE_NAME).exists());
+        match FAILURES.get(late_index.unwrap_or(heading_deg)).map(|&(name, _)| name) {
             Some("panic") => panic!("planted failure"),
             Some("invalid output") => Output { throttle: f32::NAN },
             Some("abort") => std::process::abort(),
@@ -64,13 +71,17 @@ impl ControlLaw for FailingLaw {
     }
 }
 
+fn start_fleet(directory: &Path) -> Service {
+    let mut command = Command::new(std::env::current_exe().unwrap());
+    command.env(PROGRAM_VARIABLE, "1").env("RUST_BACKTRACE", "1").current_dir(directory);
+    command.args("up --aircraft 1 --surface-lanes 3 --listen 127.0.0.1:0 --data-directory data".split(' '));
+    Service::start_command(directory, command)
+}
+
 /// P5: the setpoint is refused with its cause, and the aircraft flies on and takes the next one.
 fn check_failure(heading_deg: usize, name: &str, ends_process: bool) {
     let directory = tempfile::tempdir().unwrap();
-    let mut command = Command::new(std::env::current_exe().unwrap());
-    command.env(PROGRAM_VARIABLE, "1").env("RUST_BACKTRACE", "1").current_dir(&directory);
-    command.args("up --aircraft 1 --surface-lanes 3 --listen 127.0.0.1:0 --data-directory data".split(' '));
-    let service = Service::start_command(directory.path(), command);
+    let service = start_fleet(directory.path());
     let count_missed_frames = || service.wait_until_healthy(None)["missed_frame_count"].as_u64().unwrap();
     let initial_count = count_missed_frames();
     let set_heading = |heading_deg, exit_code| {
@@ -84,6 +95,28 @@ fn check_failure(heading_deg: usize, name: &str, ends_process: bool) {
     let missed_count = count_missed_frames() - initial_count;
     assert!(missed_count < if ends_process { 100 } else { 5 }, "{name}: {missed_count} missed frames");
     println!("test failing_law: {name} ... ok, with {missed_count} missed frames");
+}
+
+/// P5: the law takes the setpoint and then fails with it, also on each reset. The gateway restores the initial heading, which
+/// after a restart of the fleet only its journal shows to be the previous one.
+fn check_late_failure(index: usize, name: &str, has_restart: bool) {
+    let directory = tempfile::tempdir().unwrap();
+    let mut service = start_fleet(directory.path());
+    service.wait_until_healthy(None);
+    let arguments = format!("uplink 0 set-heading {}", LATE_HEADING_DEG + index);
+    run_gerrow(directory.path(), &format!("{arguments} --gateway http://{}", service.wait_for_output("http://")), 0);
+    if has_restart {
+        service.stop_process();
+        service = start_fleet(directory.path());
+    }
+    std::fs::write(directory.path().join(FAILURE_FILE_NAME), "").unwrap();
+    service.wait_for_aircraft(|aircraft| {
+        aircraft["mode"] == "flying"
+            && aircraft["setpoints"]["heading_deg"] == 90.0
+            && aircraft["missed_frame_count"] != 0
+    });
+    assert_eq!(service.release_cargo("after"), "executed");
+    println!("test failing_law: late {name} ... ok");
 }
 
 /// `determinism` gives a verdict on a law that prints, and names the frame in which one crashes.
@@ -107,6 +140,9 @@ fn main() -> ExitCode {
     check_determinism_verdicts();
     for (heading_deg, (name, ends_process)) in FAILURES.into_iter().enumerate() {
         check_failure(heading_deg, name, ends_process);
+        if ends_process {
+            check_late_failure(heading_deg, name, name == "abort");
+        }
     }
     ExitCode::SUCCESS
 }

@@ -6,8 +6,7 @@ is 200. The first argument is unused; the program is built from GERROW_URL.
 
 Promise: LAW-1, as for law_fails_in_later_frame.py, whose law panics.
 
-Cause: each boot of a channel computes the reset, and crashes before it can report that or get a setpoint
-(journal/bug-091-law-fails-in-later-frame.md).
+The cause and the fix are in journal/bug-091-law-fails-in-later-frame.md.
 """
 
 import time

@@ -8,7 +8,7 @@ use gerrow_law::Law;
 use gerrow_record::{FRAME_NS, Frame, Process, ProcessSet, Role};
 
 use crate::actuator::DiscreteActuator;
-use crate::channel::Channel;
+use crate::channel::{Channel, CrashCounter, ResetGuard};
 use crate::clock::{ClockOutput, FrameClock};
 use crate::config::NodeConfig;
 use crate::context::{Context, Endpoint, Machine};
@@ -92,6 +92,14 @@ impl OnboardNode {
             challenge_nonce: 0,
             mismatched_peers: ProcessSet::default(),
         }
+    }
+
+    /// Lets a channel outlast a law that crashes or hangs on the reset. The other roles ignore `counter`.
+    pub fn with_crash_counter(mut self, counter: Rc<dyn CrashCounter>) -> Self {
+        if let AnyMachine::Channel(channel) = &mut self.machine {
+            channel.reset_guard = ResetGuard(Some(counter));
+        }
+        self
     }
 
     fn send_heartbeat(&mut self, now_ns: i64, is_stopping: bool, outbox: &mut Outbox) {

@@ -9,8 +9,9 @@
 
 use std::ops::Range;
 use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
 
+use gerrow_protocol::CrashCounter;
 use gerrow_record::{Event, Frame, Note, Process, encode_entry};
 
 use crate::Mailbox;
@@ -32,6 +33,8 @@ const TAIL: usize = 8;
 /// See [`crate::watchdog`].
 const WORK_START_NS: usize = 9;
 const IS_RECORD_FAILING: usize = 10;
+/// See [`CrashCounter`].
+const CRASH_COUNT: usize = 11;
 const REPLY_MAILBOX: usize = 16;
 const MAILBOX: usize = 32;
 const HEADER_WORDS: usize = PAGE_BYTES / 8;
@@ -65,6 +68,16 @@ pub struct Entry<'a> {
 #[derive(Clone, Debug)]
 pub struct Ring {
     memory: SharedMemory,
+}
+
+impl CrashCounter for Ring {
+    fn get_crash_count(&self) -> u64 {
+        self.memory[CRASH_COUNT].load(Relaxed)
+    }
+
+    fn set_crash_count(&self, crash_count: u64) {
+        self.memory[CRASH_COUNT].store(crash_count, SeqCst);
+    }
 }
 
 impl Ring {

@@ -1,5 +1,6 @@
 //! The body of `gerrow node`: one supervised process.
 
+use std::rc::Rc;
 use std::sync::Arc;
 
 use anyhow::Context;
@@ -109,7 +110,10 @@ impl OnboardProcess<'_> {
             stored_entries.extend(read_actuator_entries(&launch.data_directory, &stored_entries, &membership.keys));
         }
         (config.stored_entries, config.last_recorded_frame) = (stored_entries, ring.get_progress().last_recorded_frame);
-        let create_node = |config, law| OnboardNode::new(config, law, drivers.sensor.clone(), read_monotonic_ns());
+        let create_node = |config, law| {
+            OnboardNode::new(config, law, drivers.sensor.clone(), read_monotonic_ns())
+                .with_crash_counter(Rc::new(ring.clone()))
+        };
         let mut node = wrap_node(config, Arc::clone(law), &create_node);
         // Start-up work is done at normal priority on any core, where it delays no frame.
         enter_frame_scheduling(launch.core, launch.priority);

@@ -148,6 +148,7 @@ impl JournalView<'_> {
             let parameters = params![aircraft, action.get_name(), (now_unix_ms + MAX_ISSUE_LEAD_MS) as i64];
             entries.extend(query_rows::<Entry>(&self.connection, sql, parameters)?);
             entries.extend(self.find_last_original(aircraft, action)?);
+            entries.extend(self.find_replaced_setpoint(aircraft, action)?);
         }
         Ok(entries.into_iter().map(|entry| entry.record).collect())
     }
@@ -160,6 +161,18 @@ impl JournalView<'_> {
         let mut statement = self.connection.prepare_cached(sql)?;
         let mut entries = statement.query_and_then(params![aircraft, action.get_name()], decode_row::<Entry>)?;
         entries.find(|entry| !entry.as_ref().is_ok_and(|entry| entry.record.restores.is_some())).transpose()
+    }
+
+    /// Returns the last execution of `action` with another value than the last one's. It reads at most 64 rows, so that a
+    /// client which repeats one value doesn't delay a start.
+    fn find_replaced_setpoint(&self, aircraft: u32, action: CommandAction) -> Result<Option<Entry>> {
+        let sql = "SELECT entry FROM commands INDEXED BY by_sequence
+                   WHERE aircraft = ? AND action = ? AND sequence IS NOT NULL AND state = 'executed'
+                   ORDER BY sequence DESC LIMIT 64";
+        let mut statement = self.connection.prepare_cached(sql)?;
+        let mut entries = statement.query_and_then(params![aircraft, action.get_name()], decode_row::<Entry>)?;
+        let last_value = entries.next().transpose()?.and_then(|last| last.record.spec.value);
+        entries.find(|entry| !entry.as_ref().is_ok_and(|entry| entry.record.spec.value == last_value)).transpose()
     }
 
     pub(super) fn query_commands(&self, sql: &str, parameters: impl Params) -> Result<Vec<Command>> {

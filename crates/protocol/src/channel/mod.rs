@@ -17,6 +17,7 @@
 
 mod commands;
 mod parent;
+mod reset_guard;
 mod samples;
 mod states;
 mod transfer;
@@ -27,6 +28,7 @@ use commands::CommandQueue;
 use gerrow_law::LawError;
 use gerrow_record::{Digest, Epoch, Event, FRAME_NS, Frame, Inputs, Note, Process, Role};
 use parent::{Parent, ParentTracker};
+pub use reset_guard::{CrashCounter, ResetGuard};
 use samples::{SampleSet, SensorMask, create_mask, iter_sensors};
 use states::Computed;
 
@@ -73,6 +75,7 @@ pub struct Channel {
     law_failed: bool,
     /// The latest epoch on whose reset the law has failed with the parent's setpoints.
     failed_epoch: Option<Epoch>,
+    pub reset_guard: ResetGuard,
 }
 
 impl Channel {
@@ -246,7 +249,12 @@ impl Channel {
     fn run_law(&mut self, parent: Parent, inputs: FrameInputs, note: Note, context: &mut Context) -> Option<Digest> {
         let (frame, buffer) = (self.frame, self.parents.states.take_state_buffer());
         let is_plain_reset = inputs.reset && inputs.command.is_none();
-        let result = self.parents.get_base(parent)?.compute_record(&*context.endpoint.law, frame, inputs, buffer);
+        let base = self.parents.get_base(parent)?;
+        let compute_record = || base.compute_record(&*context.endpoint.law, frame, inputs, buffer);
+        let result = match is_plain_reset {
+            true => self.reset_guard.call_law(frame, context.get_process().get_index(), compute_record),
+            false => compute_record(),
+        };
         self.law_failed = matches!(result, Err(LawError::Failed(_)));
         if let Err(LawError::Failed(reason)) = &result {
             context.record_event(Event::LawFailed { frame, reason: reason.chars().take(200).collect() });
@@ -255,6 +263,9 @@ impl Channel {
         let computed = result.ok()?;
         let Computed { digest, ref record, ref state } = computed;
         let FrameInputs { ref samples, ref command, reset } = record.inputs;
+        if !reset {
+            self.reset_guard.clear_crashes();
+        }
         let round = self.attempts.iter().filter(|attempt| attempt.digest.is_some()).count() as u8;
         let spec = command.as_ref().map(|command| command.body.spec.clone());
         let (inputs, output) = (Inputs { samples: samples.clone(), command: spec, reset }, record.output.clone());

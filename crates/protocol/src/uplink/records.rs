@@ -142,7 +142,8 @@ pub struct JournalSummary {
     /// For each of `CommandAction::SETPOINTS`, the executed row with the highest sequence number.
     pub executed_setpoints: [Option<CommandRecord>; 3],
     /// Further setpoint rows, in any order. For each action they include the executed row with the highest sequence
-    /// number that is no restoration, and the row with the latest issue time that is not in the future.
+    /// number that is no restoration, a recent one with the value before the current one, and the row with the latest issue
+    /// time that is not in the future.
     pub ranked_setpoints: Vec<CommandRecord>,
     /// One for each of `Process::ACTUATORS`.
     pub chains: [StoredChain; 4],

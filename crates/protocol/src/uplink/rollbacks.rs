@@ -25,6 +25,8 @@ pub struct Rollbacks {
     /// Whether the law has failed on a reset with those setpoints, which are then no values to return to.
     has_failed: bool,
     previous_values: [Option<f32>; 3],
+    /// Whether this boot has seen the value change. Otherwise only the journal has the previous one.
+    has_seen_change: [bool; 3],
     /// Since when the law has failed in this safe state, and the rollbacks that were tried in it.
     failure: Option<(i64, [bool; 3])>,
 }
@@ -42,6 +44,7 @@ impl Rollbacks {
         let (old_values, new_values) = (list_values(known.setpoints), list_values(summary.setpoints));
         let has_changed: [bool; 3] = std::array::from_fn(|index| old_values[index] != new_values[index]);
         for (index, previous) in self.previous_values.iter_mut().enumerate() {
+            self.has_seen_change[index] |= has_changed[index];
             // The envelope ties the altitude, which is first, to the airspeed, which is last.
             if index != 1 && has_changed[2 - index] {
                 *previous = None;
@@ -53,17 +56,36 @@ impl Rollbacks {
     }
 
     /// Returns the index and the previous value of the latest setpoint that this safe state has not yet tried.
-    fn take_candidate(&mut self, now_ns: i64) -> Option<(usize, f32)> {
+    fn take_candidate(&mut self, stored_values: [Option<f32>; 3], now_ns: i64) -> Option<(usize, f32)> {
+        let values: [_; 3] = std::array::from_fn(|index| {
+            if self.has_seen_change[index] { self.previous_values[index] } else { stored_values[index] }
+        });
         let (_, tried) = self.failure.as_mut().filter(|(since_ns, _)| now_ns >= *since_ns + ROLLBACK_DELAY_NS)?;
         let sequences = self.summary?.history.sequences;
-        let candidates = (0..3).filter(|&index| !tried[index] && self.previous_values[index].is_some());
+        let candidates = (0..3).filter(|&index| !tried[index] && values[index].is_some());
         let index = candidates.max_by_key(|&index| sequences[index])?;
         tried[index] = true;
-        Some((index, self.previous_values[index]?))
+        Some((index, values[index]?))
     }
 }
 
 impl Uplink {
+    /// Returns the value that the journal shows before the one of setpoint `index` in `summary`. The value before a
+    /// rollback is one with which the law has failed.
+    fn find_stored_value(&self, summary: &Summary, index: usize) -> Option<f32> {
+        let executed = self.setpoints.executed[index].as_ref().filter(|executed| {
+            executed.get_sequence() == Some(summary.history.sequences[index])
+                && executed.get_origin().is_none_or(|origin| origin.issuer != Issuer::Rollback)
+        })?;
+        match (&self.setpoints.replaced[index], self.find_gap(Process::SURFACES)) {
+            (Some(replaced), gap) if gap.is_none_or(|gap| !gap.is_progressing) => replaced.spec.value,
+            (None, None) => {
+                Some(list_values(self.envelope?.1)[index]).filter(|&value| Some(value) != executed.spec.value)
+            }
+            _ => None,
+        }
+    }
+
     /// An operator's open setpoint goes first, since it may be the correction.
     pub(super) fn roll_back_setpoint(&mut self, now_ns: i64) {
         let Some(report) = self.monitor.select_lane_report(now_ns) else { return };
@@ -81,7 +103,8 @@ impl Uplink {
         if self.queue.iter().any(|open| open.get_actuator() == Process::SURFACES) {
             return;
         }
-        let Some((index, value)) = self.rollbacks.take_candidate(now_ns) else { return };
+        let stored_values = std::array::from_fn(|index| self.find_stored_value(&summary, index));
+        let Some((index, value)) = self.rollbacks.take_candidate(stored_values, now_ns) else { return };
         let id = format!("rollback-{}-{}-{index}", self.codec.keys.get_aircraft(), report.frame);
         let id = id.try_into().expect("below 64 bytes");
         let spec = CommandSpec { id, action: CommandAction::SETPOINTS[index], value: Some(value) };

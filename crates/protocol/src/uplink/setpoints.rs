@@ -17,6 +17,8 @@ const EVIDENCE_TIMEOUT_NS: i64 = 3000 * MILLISECOND_NS;
 pub struct LatestSetpoints {
     /// The command that executed last.
     pub executed: [Option<CommandRecord>; 3],
+    /// The last executed command whose value differs from that of `executed`.
+    pub replaced: [Option<CommandRecord>; 3],
     /// The executed command with the highest [`CommandRecord::get_original_sequence`].
     latest: [Option<CommandRecord>; 3],
     issued_at_ms: [Option<u64>; 3],
@@ -36,8 +38,16 @@ impl LatestSetpoints {
     pub fn observe_execution(&mut self, record: &CommandRecord) {
         let index = record.spec.action.get_setpoint_index();
         let Some(index) = index.filter(|_| record.state == CommandState::Executed) else { return };
+        let mut older = Some(record.clone());
         if self.executed[index].as_ref().and_then(CommandRecord::get_sequence) < record.get_sequence() {
-            self.executed[index] = Some(record.clone());
+            std::mem::swap(&mut self.executed[index], &mut older);
+        }
+        let value = self.executed[index].as_ref().and_then(|executed| executed.spec.value);
+        let older = older.filter(|older| older.spec.value != value);
+        if older.as_ref().and_then(CommandRecord::get_sequence)
+            > self.replaced[index].as_ref().and_then(CommandRecord::get_sequence)
+        {
+            self.replaced[index] = older;
         }
         if self.latest[index].as_ref().and_then(CommandRecord::get_original_sequence) < record.get_original_sequence() {
             self.latest[index] = Some(record.clone());

@@ -69,11 +69,28 @@ fn setpoint_on_which_the_law_fails_later_is_rolled_back_and_no_other() {
 }
 
 #[test]
+fn setpoint_is_rolled_back_after_a_restart_of_the_gateway_also_on_an_empty_disk() {
+    for disk in [Disk::Keep, Disk::Empty] {
+        let mut aircraft = Aircraft::start_with_law(Topology::THREE_LANES, create_law(LateFailingLaw));
+        for (id, heading_deg) in [("old", 110.0), ("good", 120.0), ("bad", 210.0), ("repeated", 210.0)] {
+            execute_setpoint(&mut aircraft, id, CommandAction::SetHeading, heading_deg);
+        }
+        aircraft.kill_process(Process::GATEWAY);
+        assert!(aircraft.run_frames(100) >= 50);
+        aircraft.restart_process(Process::GATEWAY, disk);
+        aircraft.wait_until(250, |aircraft| aircraft.is_flying());
+        assert_eq!(aircraft.run_frames(200), 0);
+        assert_eq!(aircraft.get_applied_record().setpoints.heading_deg, 120.0);
+    }
+}
+
+#[test]
 fn operator_s_setpoint_ends_the_safe_state_of_a_failing_law_or_is_refused_within_2_s() {
     for topology in [Topology::ONE_LANE, Topology::THREE_LANES] {
         let mut aircraft = Aircraft::start_with_law(topology, create_law(LateFailingLaw));
+        // The law fails with the previous heading too, so no rollback executes.
+        execute_setpoint(&mut aircraft, "previous", CommandAction::SetHeading, 215.0);
         execute_setpoint(&mut aircraft, "bad", CommandAction::SetHeading, 210.0);
-        // The next gateway doesn't know the previous heading.
         aircraft.kill_process(Process::GATEWAY);
         aircraft.restart_process(Process::GATEWAY, Disk::Keep);
         assert!(aircraft.run_frames(300) >= 250);

@@ -152,6 +152,20 @@ fn summary_has_the_latest_issue_time_and_the_last_execution_that_is_no_restorati
 }
 
 #[test]
+fn summary_has_the_last_execution_with_another_value() {
+    use CommandState::{Executed, Refused};
+    let (_directory, mut writer, reader) = create_journal();
+    let rows = [(10.0, Executed), (20.0, Executed), (30.0, Refused), (40.0, Executed), (40.0, Executed)];
+    for ((value, state), sequence) in rows.into_iter().zip(1..) {
+        let mut spec = create_spec(&sequence.to_string(), CommandAction::SetHeading);
+        spec.value = Some(value);
+        writer.commit_writes(&[create_transition(0, &spec, state, sequence)]).unwrap();
+    }
+    let ranked = reader.begin_read().unwrap().read_summary(0).unwrap().ranked_setpoints;
+    assert_eq!(Vec::from_iter(ranked.iter().map(|record| record.spec.id.as_str())), ["5", "2"]);
+}
+
+#[test]
 fn version_2_with_a_damaged_header_keeps_its_rows() {
     let mut bytes = VERSION_2.0.to_vec();
     bytes[63] ^= 1;
