@@ -1,4 +1,4 @@
-"""A checkpoint that is copied in from another fleet becomes this fleet's airframe.
+"""A checkpoint that is copied in from another fleet must not become this fleet's airframe.
 
 Steps: two fleets of one host fly in turn, and the first cuts its fuel valve. Copy its checkpoint over the second's, and
 start the second. `--control` copies nothing. A start that exits with 2 passes.

@@ -99,3 +99,26 @@ fn up_refuses_a_controllers_log_of_another_fleet() {
     run_gerrow(directory.path(), &format!("{own} --adopt-data"), 0);
     Service::start_process(directory.path(), &own).wait_for_output("Started ");
 }
+
+#[test]
+fn up_refuses_a_checkpoint_of_another_fleet_or_aircraft() {
+    let directory = tempdir().unwrap();
+    let [own, other] =
+        ["own", "other"].map(|name| format!("up --aircraft 2 --listen 127.0.0.1:0 --data-directory {name}"));
+    for arguments in [&own, &other] {
+        let service = Service::start_process(directory.path(), arguments);
+        service.wait_for_output("2 aircraft flying");
+        service.stop_process();
+    }
+    let get_path =
+        |name, aircraft| directory.path().join(format!("{name}/data/aircraft-{aircraft}/airframe/checkpoint"));
+    for (source, expected_text) in [
+        (get_path("own", 1), "airframe holds the checkpoint of aircraft 1; expected aircraft 0"),
+        (get_path("other", 0), "airframe belongs to another fleet"),
+    ] {
+        fs::copy(source, get_path("own", 0)).unwrap();
+        assert_refusal(directory.path(), &own, expected_text);
+    }
+    run_gerrow(directory.path(), &format!("{own} --adopt-data"), 0);
+    fly_and_release(directory.path(), &own, &["drop"]);
+}

@@ -14,14 +14,14 @@ use std::thread::{self, JoinHandle};
 use anyhow::{Context, ensure};
 use gerrow_law::surface::SurfaceMemory;
 use gerrow_record::ProcessSet;
-use gerrow_runtime::files::{create_directory_durably, find_quarantine_path};
+use gerrow_runtime::files::{create_directory_durably, find_quarantine_path, inherit_owner};
 use gerrow_runtime::print_warning;
 use serde::{Deserialize, Serialize};
 
 use crate::discrete::{DeviceMemoryV1, DeviceMemoryV2, DiscreteMemory, EarlierDiscreteMemory};
 use crate::model::Model;
 
-pub(crate) const FORMAT_VERSION: u8 = 4;
+const FORMAT_VERSION: u8 = 5;
 const FILE_NAME: &str = "checkpoint";
 pub(crate) const SLOT_BYTES: usize = 4096;
 /// Only earlier releases wrote the fourth page.
@@ -116,8 +116,65 @@ impl Checkpoint {
 /// Returns a key for the checkpoint in `data_directory`, if it has one. A starting airframe prefers the greatest.
 /// The file is not changed.
 pub fn read_checkpoint_rank(data_directory: &Path) -> anyhow::Result<Option<impl Ord + use<>>> {
-    let (checkpoint, _) = CheckpointFile::new(data_directory).read_slots()?;
-    Ok(checkpoint.as_ref().map(Checkpoint::get_rank))
+    let (page, _) = read_slots(&data_directory.join(FILE_NAME))?;
+    Ok(page.map(|page| page.checkpoint.get_rank()))
+}
+
+/// Returns the owner of the checkpoint in `data_directory`, unless it has none or is older than version 5. The file is not
+/// changed.
+pub fn read_checkpoint_owner(data_directory: &Path) -> anyhow::Result<Option<CheckpointOwner>> {
+    let (page, _) = read_slots(&data_directory.join(FILE_NAME))?;
+    Ok(page.and_then(|page| page.owner))
+}
+
+/// Gives the checkpoint in `data_directory` to `owner`, if it names another. The file is replaced atomically.
+pub fn adopt_checkpoint(data_directory: &Path, owner: CheckpointOwner) -> anyhow::Result<()> {
+    let path = data_directory.join(FILE_NAME);
+    let (page, _) = read_slots(&path)?;
+    let Some(page) = page.filter(|page| page.owner.is_some_and(|stored| stored != owner)) else { return Ok(()) };
+    let new_file = CheckpointFile { path: path.with_added_extension("new"), owner };
+    File::create(&new_file.path)?.set_permissions(fs::metadata(&path)?.permissions())?;
+    inherit_owner(&new_file.path)?;
+    new_file.write_slot(Slot::FirstSynced, &page.checkpoint)?.sync_all()?;
+    fs::rename(&new_file.path, &path)?;
+    Ok(File::open(data_directory)?.sync_all()?)
+}
+
+/// The aircraft whose state a checkpoint file holds.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CheckpointOwner {
+    /// `None` if the host's key file has no fleet ID.
+    pub fleet_id: Option<u128>,
+    pub aircraft: u32,
+}
+
+/// The contents of a valid slot.
+struct Page {
+    /// `None` before version 5.
+    owner: Option<CheckpointOwner>,
+    checkpoint: Checkpoint,
+}
+
+/// Returns the newest valid slot, and whether the file is damaged. One that the disk can't read counts as damaged.
+fn read_slots(path: &Path) -> anyhow::Result<(Option<Page>, bool)> {
+    let describe_failure = || format!("cannot read {}", path.display());
+    let bytes = match fs::read(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok((None, false)),
+        Err(error) if error.kind() == ErrorKind::PermissionDenied => {
+            return Err(error).with_context(describe_failure);
+        }
+        result => result.unwrap_or_default(),
+    };
+    let (mut pages, mut is_damaged) = (Vec::new(), false);
+    for page in bytes.chunks(SLOT_BYTES).filter(|page| page.iter().any(|&byte| byte != 0)) {
+        let page = decode_page(page).with_context(describe_failure)?;
+        is_damaged |= page.is_none();
+        pages.extend(page);
+    }
+    // Version 1 ends after its last used slot.
+    let is_version_1 = pages.first().is_some_and(|page| page.checkpoint.surface.is_none());
+    is_damaged |= bytes.len() != FILE_BYTES && !(is_version_1 && bytes.len().is_multiple_of(SLOT_BYTES));
+    Ok((pages.into_iter().max_by_key(|page| page.checkpoint.get_rank()), is_damaged))
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -128,42 +185,24 @@ pub(crate) enum Slot {
 }
 
 #[derive(Clone, Debug)]
-pub(crate) struct CheckpointFile(pub PathBuf);
+pub(crate) struct CheckpointFile {
+    pub path: PathBuf,
+    /// Stored with each checkpoint. The supervisor has compared it with the file's before the start.
+    owner: CheckpointOwner,
+}
 
 impl CheckpointFile {
-    pub fn new(data_directory: &Path) -> Self {
-        Self(data_directory.join(FILE_NAME))
-    }
-
-    /// Returns the newest valid slot, and whether the file is damaged. One that the disk can't read counts as damaged.
-    fn read_slots(&self) -> anyhow::Result<(Option<Checkpoint>, bool)> {
-        let describe_failure = || format!("cannot read {}", self.0.display());
-        let bytes = match fs::read(&self.0) {
-            Err(error) if error.kind() == ErrorKind::NotFound => return Ok((None, false)),
-            Err(error) if error.kind() == ErrorKind::PermissionDenied => {
-                return Err(error).with_context(describe_failure);
-            }
-            result => result.unwrap_or_default(),
-        };
-        let (mut checkpoints, mut is_damaged) = (Vec::new(), false);
-        for page in bytes.chunks(SLOT_BYTES).filter(|page| page.iter().any(|&byte| byte != 0)) {
-            let checkpoint = decode_page(page).with_context(describe_failure)?;
-            is_damaged |= checkpoint.is_none();
-            checkpoints.extend(checkpoint);
-        }
-        // Version 1 ends after its last used slot.
-        let is_version_1 = checkpoints.first().is_some_and(|checkpoint| checkpoint.surface.is_none());
-        is_damaged |= bytes.len() != FILE_BYTES && !(is_version_1 && bytes.len().is_multiple_of(SLOT_BYTES));
-        Ok((checkpoints.into_iter().max_by_key(Checkpoint::get_rank), is_damaged))
+    pub fn new(data_directory: &Path, owner: CheckpointOwner) -> Self {
+        Self { path: data_directory.join(FILE_NAME), owner }
     }
 
     /// Returns the newest valid slot, and renames a damaged file. Fails only for a file of an unknown format version, or
     /// without read permission.
     pub fn read_checkpoint(&self) -> anyhow::Result<Option<Checkpoint>> {
-        let (checkpoint, is_damaged) = self.read_slots()?;
+        let (page, is_damaged) = read_slots(&self.path)?;
         if is_damaged {
-            let (path, quarantine_path) = (self.0.display(), find_quarantine_path(&self.0));
-            match fs::rename(&self.0, &quarantine_path) {
+            let (path, quarantine_path) = (self.path.display(), find_quarantine_path(&self.path));
+            match fs::rename(&self.path, &quarantine_path) {
                 Ok(()) => print_warning!(
                     "warning: {path} is damaged; it is kept as {}; check the disk",
                     quarantine_path.display()
@@ -171,13 +210,13 @@ impl CheckpointFile {
                 Err(error) => print_warning!("warning: {path} is damaged, and cannot be renamed: {error}"),
             }
         }
-        Ok(checkpoint)
+        Ok(page.map(|page| page.checkpoint))
     }
 
     fn write_slot(&self, slot: Slot, checkpoint: &Checkpoint) -> io::Result<File> {
-        let open_file = || File::options().create(true).truncate(false).write(true).open(&self.0);
-        let file = open_file().or_else(|_| self.0.parent().map_or(Ok(()), fs::create_dir_all).and(open_file()))?;
-        let payload = postcard::to_stdvec(&(FORMAT_VERSION, checkpoint)).map_err(io::Error::other)?;
+        let open_file = || File::options().create(true).truncate(false).write(true).open(&self.path);
+        let file = open_file().or_else(|_| self.path.parent().map_or(Ok(()), fs::create_dir_all).and(open_file()))?;
+        let payload = postcard::to_stdvec(&(FORMAT_VERSION, self.owner, checkpoint)).map_err(io::Error::other)?;
         let mut page = [0; SLOT_BYTES];
         postcard::to_slice(&(blake3::hash(&payload).as_bytes(), &payload), &mut page).map_err(io::Error::other)?;
         if file.metadata()?.len() != FILE_BYTES as u64 {
@@ -188,9 +227,9 @@ impl CheckpointFile {
     }
 
     fn find_older_synced_slot(&self) -> Slot {
-        let bytes = fs::read(&self.0).unwrap_or_default();
+        let bytes = fs::read(&self.path).unwrap_or_default();
         let [first_rank, second_rank] = [Slot::FirstSynced, Slot::SecondSynced]
-            .map(|slot| Some(decode_page(bytes.chunks(SLOT_BYTES).nth(slot as usize)?).ok()??.get_rank()));
+            .map(|slot| Some(decode_page(bytes.chunks(SLOT_BYTES).nth(slot as usize)?).ok()??.checkpoint.get_rank()));
         if first_rank <= second_rank { Slot::FirstSynced } else { Slot::SecondSynced }
     }
 }
@@ -215,7 +254,7 @@ impl SyncState {
         let handle = file.write_slot(slot, checkpoint)?;
         sync_file(&handle)?;
         let inode = Some(handle.metadata()?.ino());
-        if let Some(directory) = file.0.parent().filter(|_| self.linked_inode != inode) {
+        if let Some(directory) = file.path.parent().filter(|_| self.linked_inode != inode) {
             create_directory_durably(directory)?;
             sync_file(&File::open(directory)?)?;
         }
@@ -226,24 +265,32 @@ impl SyncState {
 }
 
 /// Returns `None` if the checksum is wrong.
-fn decode_page(page: &[u8]) -> anyhow::Result<Option<Checkpoint>> {
+fn decode_page(page: &[u8]) -> anyhow::Result<Option<Page>> {
     let entry = postcard::from_bytes::<([u8; 32], &[u8])>(page).ok();
     let Some((_, payload)) = entry.filter(|(checksum, payload)| blake3::hash(payload) == *checksum) else {
         return Ok(None);
     };
     let (version, bytes) = postcard::take_from_bytes::<u8>(payload)?;
+    if version != FORMAT_VERSION {
+        return Ok(Some(Page { owner: None, checkpoint: decode_earlier_checkpoint(version, bytes)? }));
+    }
+    let (owner, checkpoint) = postcard::from_bytes(bytes)?;
+    Ok(Some(Page { owner: Some(owner), checkpoint }))
+}
+
+fn decode_earlier_checkpoint(version: u8, bytes: &[u8]) -> anyhow::Result<Checkpoint> {
     if version == 1 {
-        return Ok(Some(migrate_checkpoint::<EarlierDiscreteMemory<DeviceMemoryV1>>(postcard::from_bytes(bytes)?)));
+        return Ok(migrate_checkpoint::<EarlierDiscreteMemory<DeviceMemoryV1>>(postcard::from_bytes(bytes)?));
     }
     if let (2 | 3, Some((have_actuators_stopped, head))) = (version, bytes.split_last()) {
         // Version 2 lacks the last field of `surface`, whose default is two zeros. Version 3 ends before them.
         let (fields, surface) = postcard::from_bytes(&[head, &[0, 0]].concat())?;
         let checkpoint = migrate_checkpoint::<EarlierDiscreteMemory<DeviceMemoryV2>>(fields);
         let stopped_actuators = if *have_actuators_stopped != 0 { ProcessSet::ACTUATORS } else { <_>::default() };
-        return Ok(Some(Checkpoint { surface, stopped_actuators, ..checkpoint }));
+        return Ok(Checkpoint { surface, stopped_actuators, ..checkpoint });
     }
-    ensure!(version == FORMAT_VERSION, "its format version is {version}; expected 1 to {FORMAT_VERSION}");
-    Ok(Some(postcard::from_bytes(bytes)?))
+    ensure!(version == 4, "its format version is {version}; expected 1 to {FORMAT_VERSION}");
+    Ok(postcard::from_bytes(bytes)?)
 }
 
 fn migrate_checkpoint<Devices: Into<DiscreteMemory>>(fields: CommonFields<Devices>) -> Checkpoint {
@@ -339,6 +386,8 @@ mod tests {
     use super::*;
     use crate::link::tests::create_largest_memory;
 
+    const OWNER: CheckpointOwner = CheckpointOwner { fleet_id: Some(u128::MAX), aircraft: u32::MAX };
+
     fn create_checkpoint(step: u64) -> Checkpoint {
         let initial = Checkpoint::create_initial(create_reference_law().get_description(), 1, 0);
         Checkpoint { step, surface: Some(create_largest_memory()), ..initial }
@@ -356,7 +405,7 @@ mod tests {
             wall_clock_offset_us: Some(i64::MIN),
             ..create_checkpoint(u64::MAX)
         };
-        let file = CheckpointFile::new(directory.path());
+        let file = CheckpointFile::new(directory.path(), OWNER);
         file.write_slot(Slot::Unsynced, &checkpoint).unwrap();
         assert_eq!(file.read_checkpoint().unwrap().unwrap().devices, checkpoint.devices);
     }
@@ -364,18 +413,19 @@ mod tests {
     #[test]
     fn file_that_is_truncated_at_a_page_boundary_is_damaged() {
         let directory = tempfile::tempdir().unwrap();
-        let file = CheckpointFile::new(directory.path());
+        let file = CheckpointFile::new(directory.path(), OWNER);
         for (page_count, is_damaged) in [(4, false), (1, true)] {
             file.write_slot(Slot::FirstSynced, &create_checkpoint(0)).unwrap().set_len(page_count * 4096).unwrap();
             assert_eq!(file.read_checkpoint().unwrap().unwrap().surface, Some(create_largest_memory()));
-            assert_eq!(file.0.with_extension("damaged-1").exists(), is_damaged);
+            assert_eq!(file.path.with_extension("damaged-1").exists(), is_damaged);
         }
     }
 
     /// The fixture is a page that commit 13d1683 wrote at a clean stop, without its trailing zeros.
     #[test]
     fn page_of_version_2_keeps_the_fields_around_the_new_one() {
-        let checkpoint = decode_page(include_bytes!("../tests/fixtures/checkpoint-version-2")).unwrap().unwrap();
+        let checkpoint =
+            decode_page(include_bytes!("../tests/fixtures/checkpoint-version-2")).unwrap().unwrap().checkpoint;
         let surface = checkpoint.surface.unwrap();
         assert_eq!(checkpoint.stopped_actuators, ProcessSet::ACTUATORS);
         assert!(surface.missed_count > 0 && !surface.executions.is_empty());
@@ -385,7 +435,8 @@ mod tests {
     /// The fixture is a page that commit 829db40 wrote at a clean stop, after a release, a fuel cut and a setpoint.
     #[test]
     fn page_of_version_3_keeps_its_effects_and_ranks_below_any_later_one() {
-        let checkpoint = decode_page(include_bytes!("../tests/fixtures/checkpoint-version-3")).unwrap().unwrap();
+        let checkpoint =
+            decode_page(include_bytes!("../tests/fixtures/checkpoint-version-3")).unwrap().unwrap().checkpoint;
         let effects = checkpoint.devices.effects;
         assert_eq!(checkpoint.stopped_actuators, ProcessSet::ACTUATORS);
         assert!(effects.is_fuel_cut && effects.release_count == 1);
@@ -394,10 +445,34 @@ mod tests {
         assert!(checkpoint.get_rank() < later.get_rank());
     }
 
+    /// The fixture is a page that commit f09077b wrote at a clean stop, after a release, a fuel cut and a setpoint.
+    #[test]
+    fn page_of_version_4_keeps_its_effects_and_has_no_owner() {
+        let Page { owner, checkpoint } =
+            decode_page(include_bytes!("../tests/fixtures/checkpoint-version-4")).unwrap().unwrap();
+        let effects = checkpoint.devices.effects;
+        assert!(owner.is_none() && checkpoint.is_final && effects.is_fuel_cut && effects.release_count == 1);
+        assert_eq!((checkpoint.version.generation, checkpoint.surface.unwrap().executions.len()), (1, 1));
+    }
+
+    #[test]
+    fn adoption_changes_the_owner_and_keeps_the_newest_checkpoint() {
+        let directory = tempfile::tempdir().unwrap();
+        let (file, new_owner) = (CheckpointFile::new(directory.path(), OWNER), CheckpointOwner::default());
+        for (slot, step) in [(Slot::FirstSynced, 1), (Slot::SecondSynced, 3), (Slot::Unsynced, 2)] {
+            file.write_slot(slot, &create_checkpoint(step)).unwrap();
+        }
+        assert_eq!(read_checkpoint_owner(directory.path()).unwrap(), Some(OWNER));
+        adopt_checkpoint(directory.path(), new_owner).unwrap();
+        assert_eq!(read_checkpoint_owner(directory.path()).unwrap(), Some(new_owner));
+        assert_eq!(file.read_checkpoint().unwrap().unwrap().step, 3);
+        assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 1);
+    }
+
     #[test]
     fn write_after_a_failed_sync_spares_the_last_synced_slot_and_syncs_the_directory() {
         let (directory, mut state) = (tempfile::tempdir().unwrap(), SyncState::default());
-        let file = CheckpointFile::new(directory.path());
+        let file = CheckpointFile::new(directory.path(), OWNER);
         // Returns whether the directory was synced.
         let mut write_step = |step: u64, has_failure: bool| {
             let (file, checkpoint, mut is_linked) = (file.clone(), Box::new(create_checkpoint(step)), false);
@@ -411,8 +486,8 @@ mod tests {
         };
         assert_eq!([write_step(1, true), write_step(2, false), write_step(3, true)], [false, true, false]);
         write_step(4, true);
-        let bytes = fs::read(&file.0).unwrap();
-        let steps = bytes.chunks(SLOT_BYTES).take(2).map(|page| decode_page(page).unwrap().unwrap().step);
+        let bytes = fs::read(&file.path).unwrap();
+        let steps = bytes.chunks(SLOT_BYTES).take(2).map(|page| decode_page(page).unwrap().unwrap().checkpoint.step);
         assert_eq!(steps.collect::<Vec<_>>(), [2, 4]);
     }
 
@@ -420,7 +495,7 @@ mod tests {
     fn waiting_writes_of_one_aircraft_become_one_that_is_synced_if_any_was() {
         let (sender, receiver) = mpsc::channel();
         for (aircraft, step, is_synced) in [(0, 1, true), (1, 2, false), (0, 3, false)] {
-            let (file, checkpoint) = (CheckpointFile(PathBuf::new()), Box::new(create_checkpoint(step)));
+            let (file, checkpoint) = (CheckpointFile::new(Path::new(""), OWNER), Box::new(create_checkpoint(step)));
             sender.send(CheckpointWrite { aircraft, file, checkpoint, is_synced }).unwrap();
         }
         drop(sender);

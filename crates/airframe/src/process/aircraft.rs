@@ -12,7 +12,7 @@ use gerrow_runtime::print_warning;
 use super::config::AircraftPlacement;
 use super::io::ProcessIo;
 use super::running_clock::RunningClock;
-use crate::checkpoint::{Checkpoint, CheckpointFile, CheckpointWrite};
+use crate::checkpoint::{Checkpoint, CheckpointFile, CheckpointOwner, CheckpointWrite};
 use crate::external::{ExternalPhysics, PhysicsReply};
 use crate::link::{AirframeLink, Arrival, LaneOutput, check_arrival};
 use crate::local_replica::LocalReplica;
@@ -74,22 +74,27 @@ impl ServedAircraft {
     ) -> anyhow::Result<Self> {
         let (AircraftPlacement { topology, airframe_host, .. }, own_index) = (placement, io.config.host_index);
         let (topology, airframe_host, lanes) = (*topology, *airframe_host, topology.get_lanes());
-        let linked_hosts = placement.list_hosts(&[&Process::CHANNELS, &Process::SENSORS, lanes].concat());
+        let mut linked_hosts = placement.list_hosts(&[&Process::CHANNELS, &Process::SENSORS, lanes].concat());
+        linked_hosts.extend(&placement.ground_hosts);
         if airframe_host == own_index {
             linked_hosts.iter().for_each(|&host_index| io.connect_host(host_index));
         } else if linked_hosts.contains(&own_index) {
             io.connect_host(airframe_host);
         }
-        let file = CheckpointFile::new(&placement.data_directory);
+        let owner = CheckpointOwner { fleet_id: io.config.fleet_id, aircraft: number };
+        let file = CheckpointFile::new(&placement.data_directory, owner);
         let (stored, mut local_replica) = (file.read_checkpoint()?, None);
         let state = if airframe_host == own_index {
-            let find_replica =
-                |process| Some(placement.hosts[process]).filter(|host_index| io.connections.contains_key(host_index));
+            let is_connected = |host_index: &usize| io.connections.contains_key(host_index);
+            let find_replica = |process| Some(placement.hosts[process]).filter(is_connected);
             let setup = AirframeSetup {
                 lane_count: lanes.len(),
                 safe_controls: link.mapping.convert_output(&law.safe_output),
                 external: io.config.external.map(|_| ExternalPhysics::new(number, law.initial_setpoints)),
-                quorums: Quorums([&Process::CHANNELS, lanes].map(|group| group.iter().map(find_replica).collect())),
+                quorums: Quorums {
+                    groups: [&Process::CHANNELS, lanes].map(|group| group.iter().map(find_replica).collect()),
+                    ground_hosts: placement.ground_hosts.iter().copied().filter(is_connected).collect(),
+                },
                 boot: rand::random(),
             };
             local_replica = stored.as_ref().and_then(|stored| open_local_replica(placement, stored.session));

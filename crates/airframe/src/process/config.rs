@@ -14,6 +14,8 @@ use crate::network::DeviceKey;
 pub struct DeviceProcessConfig {
     /// Seeds the turbulence.
     pub seed: u64,
+    /// Stored in the checkpoint files.
+    pub fleet_id: Option<u128>,
     /// The UDP address of external physics, which then replaces the built-in model.
     pub external: Option<SocketAddr>,
     pub host_index: usize,
@@ -42,6 +44,8 @@ pub struct AircraftPlacement {
     pub airframe_host: usize,
     /// The host index of each onboard process.
     pub hosts: BTreeMap<Process, usize>,
+    /// The gateway's hosts that keep a replica too, and run nothing else of this aircraft.
+    pub ground_hosts: Vec<usize>,
     /// For the airframe's checkpoint, or a replica of it.
     pub data_directory: PathBuf,
 }

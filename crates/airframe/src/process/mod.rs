@@ -153,7 +153,7 @@ impl<'a> DeviceProcess<'a> {
                 (Err(error), _) if !was_failing => {
                     print_warning!(
                         "warning: cannot write {}: {error}; free space or repair the disk",
-                        write.file.0.display()
+                        write.file.path.display()
                     );
                 }
                 _ => {}

@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
+use gerrow_airframe::{CheckpointOwner, adopt_checkpoint, read_checkpoint_owner};
 use gerrow_gateway::{FleetId, adopt_journal, verify_journal_owner, verify_owner};
 use gerrow_protocol::decode_stored_entry;
 use gerrow_record::{Process, Role};
@@ -14,7 +15,7 @@ use gerrow_runtime::files::{
 };
 
 use super::log::log_warning;
-use super::{SupervisorConfig, get_id_path, lock_directory};
+use super::{SupervisorConfig, get_id_path, list_aircraft_numbers, lock_directory};
 use crate::ProcessId;
 use crate::identity::{read_fleet_id, write_fleet_id};
 use crate::layout::Marker;
@@ -22,7 +23,7 @@ use crate::layout::Marker;
 /// The files of a process's directory from which it starts.
 const STORED_FILE_NAMES: [&str; 4] = ["entries", "checkpoint", "journal.sqlite", "journal.sqlite-wal"];
 
-/// Fails if the directory or a journal in it belongs to another fleet, and otherwise returns the ID that the directory
+/// Fails if the directory, or a journal or a checkpoint in it, belongs to another fleet, and otherwise returns the ID that the directory
 /// names. It writes nothing.
 pub fn verify_directory(config: &SupervisorConfig) -> Result<Option<FleetId>> {
     verify_permissions(config)?;
@@ -48,7 +49,24 @@ pub fn verify_directory(config: &SupervisorConfig) -> Result<Option<FleetId>> {
         let find_keys = |aircraft| config.keys.get_ring(ProcessId { aircraft, process: Process::GATEWAY });
         verify_journal_owner(&directory, own_id, find_keys)?;
     }
+    for aircraft in config.fleet.list_aircraft(config.host_index) {
+        verify_checkpoint_owner(config, aircraft)?;
+    }
     Ok(stored_id)
+}
+
+fn verify_checkpoint_owner(config: &SupervisorConfig, aircraft: u32) -> Result<()> {
+    let directory = config.get_data_directory(ProcessId { aircraft, process: Process::AIRFRAME });
+    // The device process reports a file that it can't decode.
+    let Ok(Some(owner)) = read_checkpoint_owner(&directory) else { return Ok(()) };
+    verify_owner(&directory, owner.fleet_id.map(FleetId), config.keys.fleet_id, std::iter::empty())?;
+    ensure!(
+        owner.aircraft == aircraft,
+        "{} holds the checkpoint of aircraft {}; expected aircraft {aircraft}. It was not changed. Move it away",
+        directory.display(),
+        owner.aircraft
+    );
+    Ok(())
 }
 
 /// Calls [`verify_directory`], and stores this fleet's ID in the directory.
@@ -72,7 +90,7 @@ fn verify_permissions(config: &SupervisorConfig) -> Result<()> {
     paths.find_map(|path| describe_denied_access(&path)).map_or(Ok(()), |message| Err(anyhow!(message)))
 }
 
-/// Makes the directory and its journals this fleet's, whichever fleet they name, and returns its ID.
+/// Makes the directory, its journals and its checkpoints this fleet's, whichever fleet they name, and returns its ID.
 pub fn adopt_directory(config: &SupervisorConfig) -> Result<FleetId> {
     config.keys.validate_owners(&config.fleet, config.host_index)?;
     let id = config.keys.fleet_id.context("the key file has no fleet ID; write a new one with `gerrow keygen`")?;
@@ -84,6 +102,11 @@ pub fn adopt_directory(config: &SupervisorConfig) -> Result<FleetId> {
         fs::remove_file(get_id_path(&config.directory))?;
     }
     create_inherited_directory(&config.get_data_root())?;
+    for aircraft in list_aircraft_numbers(&config.directory)? {
+        let directory = config.get_data_directory(ProcessId { aircraft, process: Process::AIRFRAME });
+        adopt_checkpoint(&directory, CheckpointOwner { fleet_id: Some(id.0), aircraft })
+            .with_context(|| format!("cannot adopt {}", directory.display()))?;
+    }
     store_id(config, id)?;
     inherit_owner(&get_id_path(&config.directory))?;
     if let Some(mut marker) = Marker::read_file(&config.directory) {

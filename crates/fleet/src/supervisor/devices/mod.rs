@@ -70,6 +70,7 @@ impl DeviceLaunch {
                 topology: fleet.topology,
                 airframe_host: get_host(Process::AIRFRAME),
                 hosts: fleet.topology.iter_onboard().map(|process| (process, get_host(process))).collect(),
+                ground_hosts: Vec::new(),
                 data_directory: config.get_data_directory(ProcessId { aircraft, process: Process::AIRFRAME }),
             };
             (aircraft, placement)
@@ -81,6 +82,7 @@ impl DeviceLaunch {
         };
         let config = DeviceProcessConfig {
             seed: config.seed,
+            fleet_id: config.keys.fleet_id.map(|id| id.0),
             external: config.external_airframe,
             host_index: own_index,
             peers: (0..fleet.hosts.len()).filter_map(create_peer).collect(),
