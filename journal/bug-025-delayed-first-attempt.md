@@ -16,9 +16,28 @@ command its outcome.
 **Failed attempt.** The wait first applied to issue times up to 1 s after the start too, to cover a client's clock lead. That made every generated fuel cut just after
 a start wait, and four scenario tests that forbid this failed. Leaving it out was [a bug too](bug-158-first-attempt-with-clock-lead.md).
 
-**What has no fix.** An undated first attempt whose retry's record no controller supplies in that time is the same input as a new command, which must execute. Sending
-`issued_at_ms`, as all of the project's clients do, removes the case.
+**Second fix.** That wait was a timeout, and a timeout proves nothing. With both controllers paused for 6 s, the attempt released the cargo again beside two intact logs
+(`undated_first_attempt_with_paused_controllers`). Reading the code showed three more ways: a new leader did not wait at all, a long fetch outlasted the second, and an attempt
+that expired before its mark was read could be `refused` although its retry had executed.
 
-**Tests.** `request_that_was_issued_before_the_first_epoch_may_have_been_forgotten` and `delayed_first_attempt_without_an_issue_time_gets_the_outcome_of_its_retry`.
+The invariant is now that such a command gets no signature and no final state while a controller may still supply a record of its chain. It holds up no other: when a later command could be
+signed, it is given up after 1 s, stays `unknown`, and gets its retry's outcome or `refused` once the chain is complete. The gateway's own restorations no longer wait.
 
-**Cost.** Up to 1 s more for a generated ID without `issued_at_ms`, only during a gap and just after a start.
+A fuel cut keeps the timeout. It now starts only once a controller has answered or a frame shows that one runs, since no cut can execute before that.
+
+**What has no fix.** In these two histories the gateway and every process that it hears get the same inputs:
+
+1. The journal is lost, one controller has an empty disk, and the other is paused. A client sends a new, undated command with `is_new_id`.
+2. The same, but the request is a delayed first attempt, and the missing record is its retry.
+
+The first must execute and the second must not. The device's mark names the missing record only by a digest that also covers its parent and its times. Waiting is right in the second, and is what every action but the fuel cut now does.
+A fuel cut must not wait in the first, so it repeats in the second. The same holds for any action behind a waivable gap: no answer can end that wait, and `is_new_id` is the documented way to command then.
+`issued_at_ms` tells the histories apart, unless it is within the permitted lead of the start. `gerrow uplink`, the console and the MAVLink adapter send it.
+
+**Tests.** `request_that_was_issued_before_the_first_epoch_may_have_been_forgotten`, `delayed_first_attempt_without_an_issue_time_gets_the_outcome_of_its_retry`, and the tests named `undated_…`. The undated case of
+`generated_id_waits_for_the_expiry…` expected a signature while no controller answers, which was this bug.
+
+**Expected failure.** `undated_fuel_cut_gets_the_outcome_of_a_retry_that_only_an_unheard_controller_holds`.
+
+**Cost.** While its actuator's records are being fetched, or a controller that may hold them is silent, a generated ID without `issued_at_ms` waits, and can expire. So does one that was issued in the first
+second after the start, or before a change of the leader.

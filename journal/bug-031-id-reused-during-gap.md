@@ -11,10 +11,28 @@ then got 409 (`reused_id_during_gap`).
 non-repeatable action are being fetched or a controller that may hold them does not answer. An ID that only one actuator can have, as the MAVLink adapter's, waits only for
 its own chain.
 
-**What stays open, by choice.** A fuel cut can't wait for a waiver, for a dead device whose controllers have been read, for the fetch of thousands of setpoints, or for
-another aircraft. Behind those, a client that reuses an ID for another action or aircraft gets a second command and not 409. A retry, which has the same action and
-aircraft, always waits for its own chain, so nothing executes twice. `id_reused_in_other_aircraft_gap` shows the last case, as an expected failure.
+**Second fix.** The first gave every action the exceptions of a fuel cut, so an ID could still be reused behind a fetch of setpoints or another aircraft's gap (`id_reused_in_other_aircraft_gap`). Now a typed ID
+for any other action waits while a controller may supply a record of any chain of the gateway. For another aircraft that needs evidence: a record that is known to be missing, or an unread chain
+together with a record, of any aircraft, that this boot found and the journal lacked. An ordinary restart has neither, so there one aircraft's faults delay no other.
 
-**Test.** `typed_id_waits_for_another_actuator_s_gap_while_a_controller_may_fill_it`.
+**Failed attempt.** Waiting until both logs were exhausted delayed every typed ID by 1 s after each start, for as long as an old gap was not waived, and
+`p2_mark_keeps_an_id_from_executing_again…` failed. For a gap that this boot has not advanced, one answer of each controller is enough.
 
-**Cost.** After a start with both an actuator and a controller down, typed IDs get 503 until one returns. Generated IDs and MAVLink go on.
+**What has no fix.** Each case has two histories with the same inputs at the gateway. In one the ID is new and must execute, and in the other its first use is in a memory that does not answer.
+
+| The first use is | Why the new ID can't wait |
+|---|---|
+| on an aircraft that is not heard | That is also an aircraft that is switched off. It would stop the whole fleet's typed IDs for good. |
+| in an unread chain, and nothing else shows that the journal is stale | That is also an ordinary restart beside an aircraft with a dead actuator and a dead controller. |
+| behind a waivable gap | No controller can supply it, or the gap is that of [a dead controller after a restart](bug-105-commands-dropped-by-two-restarts.md). |
+| among missing setpoints or on another aircraft, and the reuse is a fuel cut | A fuel cut [must not wait for those](bug-134-fetch-blocks-other-aircraft.md). |
+
+The client then gets a second command and not 409. A retry, which has the same action and aircraft, always waits for its own chain, so nothing executes twice.
+
+**Tests.** `typed_id_waits_for_another_actuator_s_gap_while_a_controller_may_fill_it`, `gap_holds_other_aircraft_s_ids_while_the_aircraft_is_heard_and_a_controller_may_fill_it` and
+`typed_fuel_cut_does_not_wait_for_missing_setpoints`. The promise check now looks for a 503's gap in the status of the aircraft that the error names.
+
+**Expected failure.** `id_reused_in_other_aircraft_gap --fuel-cut`.
+
+**Cost.** After a start with both an actuator and a controller down, that aircraft's typed IDs get 503 until one returns. After a loss of the journal, all typed IDs but those of fuel cuts get 503 until the last
+aircraft that is heard has been fetched. Generated IDs and MAVLink go on.

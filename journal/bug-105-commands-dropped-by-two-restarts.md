@@ -1,14 +1,41 @@
-# Commands are refused with both controllers up (open)
+# Commands are refused with both controllers up (partly fixed)
 
-**Found by** the project's own campaigns, and listed by a model that read the journal. `double_restart_drops_open_command` shows the first case.
+**Found by** the project's own campaigns, and listed by a model that read the journal.
 
-In each case the command's outcome is true, it is reported by ID, and a new ID executes. None is fixed. These are arguments, and no fix was built.
+**How it showed.** An open fuel cut was refused when a single gateway and its actuator both restarted on intact disks (`double_restart_drops_open_command`).
 
-| Case | Cause | Why it stays |
-|---|---|---|
-| A single gateway and the command's actuator both restart. | An inherited command is not signed for a new boot. | The disks then equal a restored backup, after which the command may have executed under a boot that both have forgotten. The closure and both controllers' denials are proof enough for `lost`, where a receipt that both controllers missed gives a wrong state. Signing again on that proof would make it a second release. A fix is possible: the controllers would have to deny every other boot's version too, and all successors would wait for that. |
-| Two channels restart while a setpoint is first in the queue. | That is also how a law that crashes on the setpoint shows. | Trying it once more costs a second safe state whenever the law is the cause, and passes the 2 s. P5 allows a refusal with one channel. |
-| A gateway's pause ends a time to live up to 1.7 s early. | A last version is never renewed. | A renewal could execute long after the first binding, which P3 forbids. |
-| After a restart of the whole fleet, one dead controller blocks typed IDs. | The device can't prove its mark current. | The same disks follow a restore, where only the dead controller knows the ID. Generated IDs work, and a waiver ends it. |
+**Cause.** An inherited command was never signed for a new boot. Such a version adds no record to the chain, so each start from one backup of the journal and the device would execute it again.
 
-[A refusal's mark](bug-032-refusal-drops-open-command.md), which had the same effect with one restart, is fixed.
+**Fix.** That needs a device that may have forgotten something, and the device says whether it may have. Every execution raises its mark. So a *proven* mark below the command shows that no boot has
+started it, nor a later one. The command is then resumed, closed for the old boot and signed for the new one, as under a gateway that never stopped. A typed retry is accepted on the same proof. Setpoints
+follow the same rule for a new epoch.
+
+**Wrong guess.** This entry used to say that a fix needs both controllers to deny every other boot's version, with all successors waiting for that. It overlooked the proof that the mark already carries.
+
+**Test.** `p2_open_command_executes_once_after_a_restart_of_the_gateway_and_its_actuator`, which starts twice from one journal. `p2_inherited_release_is_refused_although…` relied on the refusal, and
+now gives its command a time to live that ends during the start.
+
+**Cost.** None.
+
+## What stays
+
+In the first four cases the outcome is true, it is reported by ID, and a new ID executes.
+
+| Case | The other history with the same inputs |
+|---|---|
+| The device restarts too, and can't prove its mark. | A restored backup, after which the command has executed under a boot that the journal and the device have forgotten. |
+| The gateway's periodic closure has reached the open command's record before the restart. | A forgotten boot has shown it as `refused`, which needs that same closure. |
+| Two channels restart while a setpoint is first in the queue. | The law crashes on that setpoint. Trying it again costs a second safe state, and delays a fuel cut past its 2 s. P5 allows a refusal with one channel. |
+| A gateway's pause ends a time to live up to 1.7 s early. | The channels have bound its last version, and those reports were lost. A renewal would execute long after that binding, which P3 forbids. |
+| After a restart of the fleet, one controller stays down, and typed IDs get 503. | See below. |
+
+For the last case, take a backup of every machine at a clean stop.
+
+1. Start the fleet, with controller 1 dead. A client submits `cut-1` for the first time.
+2. Start the fleet and execute `cut-1`. Restore every machine but that of controller 1, which runs and is cut off. The client retries `cut-1`.
+
+Every disk that can be read, and every datagram, is the same. The first needs an execution, and the second forbids one, since a running controller's log is intact. No protocol gives both answers, and at most once
+comes first. The adapter's IDs are typed ones, because MAVLink can't mark a first attempt. Giving its fuel cut another ID in such a gap was rejected: the valve would still close twice in the second history, and the
+adapter could not find that attempt again after a loss of the journal. `gerrow uplink` and the console generate their IDs, so their fuel cuts execute, and the gap raises a critical alert that names the waiver.
+
+**Expected failure.** `dead_controller_blocks_typed_ids`.

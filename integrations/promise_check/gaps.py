@@ -22,9 +22,13 @@ class GapReading:
 
 
 class GapHistory:
-    """One aircraft's readings. Only faults that `is_overlapping` may leave a gap."""
+    """One aircraft's readings. Only faults that `is_overlapping` may leave a gap. `others` has each other
+    aircraft's history, by its number."""
 
-    def __init__(self, readings: list[GapReading], is_overlapping: bool) -> None:
+    def __init__(
+        self, readings: list[GapReading], is_overlapping: bool, others: dict[int, "GapHistory"] | None = None
+    ) -> None:
+        self.others = others or {}
         self.readings, self.is_overlapping = readings, is_overlapping
         self.final_actuators = readings[-1].actuators if readings else []
 
@@ -52,9 +56,11 @@ def check_rejections(flight: Flight, exchanges: list[Exchange], gaps: GapHistory
     posts = [(exchange, exchange.body) for exchange in exchanges if exchange.body]
     rejections = [(exchange, body) for exchange, body in posts if exchange.is_gap_rejection()]
     for exchange, body in rejections:
-        # The error names the actuator whose gap may hide the ID.
+        # The error names the aircraft and the actuator whose gap may hide the ID.
+        histories = (other for number, other in gaps.others.items() if f"on aircraft {number} " in exchange.reply["error"])
+        named_gaps = next(histories, gaps)
         named = [name for name in set(ACTUATOR_OF_ACTION.values()) if f"history of {name} " in exchange.reply["error"]]
-        if not gaps.is_visible(named[0] if named else ACTUATOR_OF_ACTION[body["action"]], exchange):
+        if not named_gaps.is_visible(named[0] if named else ACTUATOR_OF_ACTION[body["action"]], exchange):
             yield flight.report_violation("api.gap", f"no status shows the gap of {exchange}")
         is_typed_excused = gaps.is_overlapping or has_recent_gateway_fault(flight, exchange)
         if not (may_precede_group_start(flight, exchange) if body.get("is_new_id") else is_typed_excused):

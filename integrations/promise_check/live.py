@@ -82,8 +82,12 @@ def check_aircraft(
         summary.layout.gateway_count,
         has_reached_physics=partial(has_reached_physics, requests),
     )
-    readings = [reading for reading in summary.gap_readings if reading.aircraft == aircraft]
-    gaps = GapHistory(readings, summary.fault_mode == "overlapping")
+    is_overlapping, readings = summary.fault_mode == "overlapping", summary.gap_readings
+    others = {
+        number: GapHistory([reading for reading in readings if reading.aircraft == number], is_overlapping)
+        for number in {reading.aircraft for reading in readings} - {aircraft}
+    }
+    gaps = GapHistory([reading for reading in readings if reading.aircraft == aircraft], is_overlapping, others)
     violations = [*known_violations, *check_flight(flight, exchanges, requests, gaps)]
     violations += check_placement(flight) if summary.layout.onboard_host_count else ()
     violations = add_timelines(flight, exchanges, requests, summary.core_samples, violations)

@@ -1,11 +1,12 @@
-"""An open fuel cut is dropped when its actuator and a single gateway both restart on intact disks.
+"""Checks that an open fuel cut executes when its actuator and a single gateway both restart on intact disks.
 
 Steps: `gerrow up`. Pause `actuator:fuel`, and submit `cut-fuel-valve` with `ttl_ms` 60,000. Kill the gateway and the
 actuator. With --control only the actuator is killed.
 
 Promise: B2, "exactly once unless both output controllers are down".
 
-Cause: journal/bug-105-commands-dropped-by-two-restarts.md.
+The steps name the failure that the script detects. Its cause and its fix are in
+journal/bug-105-commands-dropped-by-two-restarts.md.
 """
 
 import os

@@ -1,12 +1,12 @@
 //! P2: requests for an absent or open ID while the journal may be incomplete, and an operator's waiver of a gap.
 //!
-//! An aircraft's state machine decides whether an ID is proven new for its actuator. The hold only spares a client the
-//! 503 while the proof is on its way, and lets a forgotten ID of another actuator or aircraft come back first.
+//! An aircraft's state machine decides whether an ID is proven new for its actuator. The driver adds the other
+//! aircraft's gaps. The hold only spares a client the 503 while the proof is on its way.
 
 use std::time::Duration;
 
-use gerrow_protocol::uplink::{Gap, GapCause};
-use gerrow_record::{CommandId, CommandState};
+use gerrow_protocol::uplink::{Gap, GapCause, Submission};
+use gerrow_record::{CommandId, CommandState, Process};
 
 use super::requests::Progress;
 use super::{Driver, Slot, UplinkNode};
@@ -37,7 +37,7 @@ pub fn describe_unproven_id(aircraft: u32, gap: Gap) -> ApiError {
 }
 
 impl<N: UplinkNode> Driver<'_, N> {
-    fn find_gap(&self, Target { aircraft, actuator }: Target) -> Option<Gap> {
+    pub(super) fn find_gap(&self, Target { aircraft, actuator }: Target) -> Option<Gap> {
         self.slots[self.get_index(aircraft)].node.borrow().iter_gaps().find(|gap| gap.actuator == actuator)
     }
 
@@ -55,6 +55,17 @@ impl<N: UplinkNode> Driver<'_, N> {
         target.and_then(|target| self.find_gap(target)).is_some_and(|gap| gap.is_progressing)
             || !is_id_scoped
                 && self.slots.iter().any(|slot| slot.node.borrow().iter_gaps().any(|gap| is_awaited(slot, gap)))
+    }
+
+    /// Returns another aircraft with a gap that may hide the ID of `submission`. A fuel cut waits for none.
+    pub(super) fn find_other_aircraft_gap(&self, aircraft: u32, submission: &Submission) -> Option<(u32, Gap)> {
+        if submission.is_new_id || submission.is_id_scoped || submission.spec.action.get_actuator() == Process::FUEL {
+            return None;
+        }
+        let is_journal_stale = self.slots.iter().any(|slot| slot.node.borrow().has_found_lost_record());
+        let mut others = self.gateway.get_aircraft_range().zip(&self.slots).filter(|&(other, _)| other != aircraft);
+        others
+            .find_map(|(other, slot)| Some((other, slot.node.borrow().find_gap_for_other_aircraft(is_journal_stale)?)))
     }
 
     /// Answers with the row `stored`, unless a commit that the journal has lost may have given it an outcome.

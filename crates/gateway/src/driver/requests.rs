@@ -108,6 +108,13 @@ impl<N: UplinkNode> Driver<'_, N> {
             }
             (&Operation::Submit { aircraft, ref submission, ref operator }, None) => {
                 self.check_journal()?;
+                // The error names the command's own gap, if it has one.
+                if target.is_some_and(|target| self.find_gap(target).is_none())
+                    && let Some((other, gap)) = self.find_other_aircraft_gap(aircraft, submission)
+                {
+                    let is_held = may_hold && gap.is_progressing;
+                    return if is_held { Ok(Progress::Held) } else { Err(describe_unproven_id(other, gap)) };
+                }
                 let index = self.get_index(aircraft);
                 let stored_position = self.reader.begin_read().and_then(|view| view.find_last_position(aircraft));
                 let stored_position = stored_position.map_err(|error| self.gateway.report_read_error(error))?;

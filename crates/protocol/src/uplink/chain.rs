@@ -40,6 +40,8 @@ pub struct Chain {
     pub has_read_mark: bool,
     /// That mark's sequence number, if this boot read it. Records that are known to be refused are skipped.
     pub first_mark_sequence: Option<Sequence>,
+    /// Whether its device can have forgotten no higher one, so that no boot of the actuator has started a higher command.
+    pub is_first_mark_proven: bool,
     /// When this boot read it.
     pub first_mark_ns: Option<i64>,
     /// Whether this boot has found a record that the journal lacked.
@@ -88,6 +90,12 @@ impl Chain {
         self.get_head_sequence()
     }
 
+    /// Has the mark read through a new boot of the actuator. A device remembers the boot through which it was last asked,
+    /// which is the one that commands name, however often the actuator restarts during an outage.
+    pub fn contact_new_boot(&mut self) {
+        self.is_probe_due = true;
+    }
+
     /// Has the mark read, unless the device has just answered. Returns whether its answer is overdue.
     pub fn probe_device(&mut self, round_trip_ns: i64, now_ns: i64) -> bool {
         self.is_probe_due = self.request.is_none() && now_ns >= self.last_reply_ns + RESPONSE_TIMEOUT_NS;
@@ -112,7 +120,8 @@ impl Chain {
         if !self.has_read_mark {
             self.first_mark_ns = Some(now_ns);
             self.first_mark_sequence = Some(mark.map(|mark| mark.sequence).unwrap_or_default());
-            self.state.missing.extend((is_unproven || mark.is_none()).then_some(UNREAD_LOG));
+            self.is_first_mark_proven = !(is_unproven || mark.is_none());
+            self.state.missing.extend((!self.is_first_mark_proven).then_some(UNREAD_LOG));
         }
         true
     }

@@ -6,7 +6,7 @@ use super::chain::UNREAD_LOG;
 use super::open_command::OpenCommand;
 use super::{Gap, GapCause, Submission, Uplink};
 use crate::MILLISECOND_NS;
-use crate::message::get_chain_index;
+use crate::message::{Issuer, get_chain_index};
 
 /// How long after its mark was read, besides [`FETCH_ROUND_TRIPS`], a chain's newest records may still be on their way.
 const FETCH_WAIT_NS: i64 = 1000 * MILLISECOND_NS;
@@ -32,36 +32,73 @@ impl Uplink {
         Some(Gap { actuator, cause, is_progressing })
     }
 
+    /// Returns whether the journal lacks a record of `actuator` that the controllers have not both denied. For a gap that
+    /// an earlier boot has left, one answer of each is enough, since it must not delay the others after each start.
+    fn is_fetching(&self, actuator: Process) -> bool {
+        let chain = &self.chains[get_chain_index(actuator)];
+        chain.state.missing.last().is_some_and(|&mark| mark != UNREAD_LOG)
+            && !self.recovery.has_exhausted_logs
+            && (chain.has_merged || !self.recovery.have_both_answered())
+    }
+
+    /// Returns whether a controller may still supply records behind `gap`. One that only a waiver or a dead device can end
+    /// holds up no other actuator's commands, and no generated ID.
+    fn may_be_filled(&self, gap: &Gap) -> bool {
+        self.is_fetching(gap.actuator)
+            || !self.recovery.has_read_heads
+            || gap.cause == GapCause::MarkUnread && !self.recovery.has_read_both_logs()
+    }
+
     /// Returns a gap behind which the ID of `submission` may be. Another actuator's counts while a controller may still
-    /// fill it. A fuel cut can't wait for a waiver, a dead device or a long history of setpoints, so those don't.
+    /// fill it. A fuel cut doesn't wait for a history of setpoints, or for a gap that an earlier boot has left.
     pub(super) fn find_hiding_gap(&self, submission: &Submission) -> Option<Gap> {
-        let may_be_filled = |gap: &Gap| {
-            let chain = &self.chains[get_chain_index(gap.actuator)];
-            let is_fetching = gap.actuator != Process::SURFACES
-                && chain.state.missing.last().is_some_and(|&mark| mark != UNREAD_LOG)
-                && !self.recovery.are_logs_exhausted(self.time.get_now_ns());
+        let actuator = submission.spec.action.get_actuator();
+        let delays_fuel_cut = |gap: &Gap| {
+            let is_fetching = gap.actuator != Process::SURFACES && self.is_fetching(gap.actuator);
             match gap.cause {
                 GapCause::MarkUnread => is_fetching || !self.recovery.has_read_both_logs(),
-                // A gap that an earlier boot has left must not delay the others after each start.
-                GapCause::RecordMissing { .. } => is_fetching && chain.has_merged,
+                GapCause::RecordMissing { .. } => is_fetching && self.chains[get_chain_index(gap.actuator)].has_merged,
                 GapCause::ControllerUnheard { .. } => is_fetching,
                 GapCause::ControllersUnread => true,
             }
         };
-        let others = self.iter_gaps().filter(|_| !submission.is_id_scoped);
-        self.find_gap(submission.spec.action.get_actuator()).into_iter().chain(others.filter(may_be_filled)).next()
+        let is_hiding =
+            |gap: &Gap| if actuator == Process::FUEL { delays_fuel_cut(gap) } else { self.may_be_filled(gap) };
+        self.find_gap(actuator).or_else(|| self.iter_gaps().filter(|_| !submission.is_id_scoped).find(is_hiding))
     }
 
-    /// Returns until when an unsigned command waits for the records of its chain, if it does. Its `is_new_id` was true when
-    /// it was sent. Unless its issue time shows that this was after the start, a retry may have executed meanwhile.
-    pub(super) fn find_fetch_wait_end(&self, open: &OpenCommand) -> Option<i64> {
-        let read_ns = self.chains[get_chain_index(open.get_actuator())].first_mark_ns?;
-        let end_ns = read_ns + FETCH_WAIT_NS + FETCH_ROUND_TRIPS * self.estimate_round_trip_ns();
-        let issued_at_ms = open.record.get_origin().and_then(|origin| origin.issued_at_ms);
-        let is_waiting = self.time.get_now_ns() < end_ns
-            && open.record.mark.is_none()
-            && issued_at_ms < Some(self.first_new_issue_ms)
-            && self.find_gap(open.get_actuator()).is_some();
-        is_waiting.then_some(end_ns)
+    /// Returns whether this boot has found a record that the journal lacked, which proves that a disk was stale or empty.
+    pub fn has_found_lost_record(&self) -> bool {
+        self.chains.iter().any(|chain| chain.has_merged)
+    }
+
+    /// Returns a gap that may hide an ID which is submitted for another aircraft. A chain that is only unread counts if
+    /// `is_journal_stale`. An aircraft that is not heard may be switched off for good, so its gaps don't.
+    pub fn find_gap_for_other_aircraft(&self, is_journal_stale: bool) -> Option<Gap> {
+        let is_hiding = |gap: &Gap| self.is_fetching(gap.actuator) || is_journal_stale && self.may_be_filled(gap);
+        self.iter_gaps().find(is_hiding).filter(|_| self.monitor.is_link_up(self.time.get_now_ns()))
+    }
+
+    /// Returns the gap behind which a retry of the unsigned command `open` may have executed. Its `is_new_id` was true when
+    /// it was sent, and only its issue time can show that this was after the journal's loss.
+    fn find_retry_gap(&self, open: &OpenCommand) -> Option<Gap> {
+        let origin = open.record.get_origin().filter(|origin| matches!(origin.issuer, Issuer::Operator(_)))?;
+        let is_in_doubt = open.record.signed.is_none() && origin.issued_at_ms < Some(self.first_new_issue_ms);
+        self.find_gap(open.get_actuator()).filter(|_| is_in_doubt)
+    }
+
+    /// Returns whether a controller may yet show that the ID of the unsigned command `open` has an outcome.
+    pub(super) fn may_fetch_retry(&self, open: &OpenCommand) -> bool {
+        self.find_retry_gap(open).is_some_and(|gap| self.may_be_filled(&gap))
+    }
+
+    /// Returns whether `open` must not be signed yet, since its retry may have executed. A fuel cut waits only for the
+    /// newest records, counted from when a controller could first have delivered it.
+    pub(super) fn must_wait_for_fetch(&self, open: &OpenCommand) -> bool {
+        let read_ns = self.chains[get_chain_index(open.get_actuator())].first_mark_ns.unwrap_or(self.started_ns);
+        let start_ns = read_ns.max(self.recovery.controllers_down_ns.unwrap_or(read_ns));
+        let end_ns = start_ns + FETCH_WAIT_NS + FETCH_ROUND_TRIPS * self.estimate_round_trip_ns();
+        self.find_retry_gap(open).is_some() && self.time.get_now_ns() < end_ns
+            || open.get_actuator() != Process::FUEL && self.may_fetch_retry(open)
     }
 }

@@ -69,6 +69,10 @@ pub struct Recovery {
     pub earlier_expiry: Option<Frame>,
     readers: [HeadReader; 2],
     pub has_read_heads: bool,
+    /// Whether [`Self::are_logs_exhausted`] has held since the missing records last changed.
+    pub has_exhausted_logs: bool,
+    /// The last time at which no controller had answered this boot, and no frame showed that one runs.
+    pub controllers_down_ns: Option<i64>,
     /// Verified entries that may be missing from the journal.
     fetched: BTreeMap<Mark, ChainEntry>,
     unverified: UnverifiedEntries,
@@ -118,6 +122,11 @@ impl Recovery {
         self.readers.iter().all(HeadReader::is_finished)
     }
 
+    /// Returns whether each controller has answered a request for records.
+    pub fn have_both_answered(&self) -> bool {
+        self.readers.iter().all(|reader| reader.answer_times_ns.is_some())
+    }
+
     pub fn note_answer(&mut self, controller: usize, now_ns: i64) {
         let times_ns = &mut self.readers[controller].answer_times_ns;
         let run = times_ns.filter(|&(_, last_ns)| now_ns < last_ns + SECOND_CONTROLLER_TIMEOUT_NS);
@@ -134,6 +143,7 @@ impl Recovery {
 
     fn note_import(&mut self, mark: Mark, now_ns: i64) {
         self.readers.iter_mut().for_each(|reader| _ = reader.claims.remove(&mark));
+        self.has_exhausted_logs = false;
         self.note_progress(now_ns);
         self.fetch_backoff = Backoff { next_send_ns: Some(now_ns + FRAME_NS / 2), ..Backoff::default() };
     }
@@ -190,6 +200,7 @@ impl Uplink {
         chain.store_state(Some(record.clone()), None, outbox);
         self.push_sealed_record(record, None);
         self.recovery.fetch_backoff = Backoff::default();
+        self.recovery.has_exhausted_logs &= marks.is_empty();
     }
 
     /// Takes a controller's `entry`, which is used only if it settles an open command or has been requested.
@@ -254,6 +265,7 @@ impl Uplink {
                 }
                 self.chains[index].state.missing.remove(&mark);
                 self.chains[index].state.missing.extend(missing_parents);
+                self.chains[index].has_merged = true;
                 let command = self.import_entry(&entry);
                 self.chains[index].store_state(Some(record), command, outbox);
                 self.recovery.note_import(mark, self.time.get_now_ns());
@@ -389,6 +401,14 @@ impl Uplink {
 
     /// Decides whether the controllers have been read, and journals that and the waivers.
     pub(super) fn store_chain_states(&mut self, now_ns: i64, outbox: &mut Outbox) {
+        self.recovery.has_exhausted_logs |= self.recovery.are_logs_exhausted(now_ns);
+        let has_answered = |reader: &HeadReader| reader.has_last_page || reader.below.is_some();
+        if !self.recovery.has_read_heads
+            && !self.recovery.readers.iter().any(has_answered)
+            && self.monitor.select_lane_report(now_ns).is_none_or(|report| report.safe_state)
+        {
+            self.recovery.controllers_down_ns = Some(now_ns);
+        }
         let Recovery { readers, has_read_heads, progress_ns, .. } = &mut self.recovery;
         let is_awaited = |(reader, controller): (&HeadReader, Process)| {
             !reader.is_finished()

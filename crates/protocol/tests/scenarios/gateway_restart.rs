@@ -227,3 +227,44 @@ fn p3_second_boot_on_a_stale_journal_does_not_resume_an_overtaken_command() {
     aircraft.wait_for_state("earlier", CommandState::Refused, 150);
     assert_eq!(aircraft.history.list_executed_ids(), ["later"]);
 }
+
+#[test]
+fn p2_open_command_executes_once_after_a_restart_of_the_gateway_and_its_actuator() {
+    for action in [CommandAction::CutFuelValve, CommandAction::SetHeading] {
+        let mut aircraft = Aircraft::start_flying();
+        aircraft.run_frames(150);
+        aircraft.drop_packets(is_uplink);
+        aircraft.submit_command("command", action, action.get_value_range().map(|_| 90.0), 60_000);
+        aircraft.run_frames(2);
+        let backup = aircraft.back_up_journal();
+        // The second start is on a journal that still has the command as open.
+        for _ in 0..2 {
+            aircraft.world.start_surface(gerrow_harness::SurfaceRestart::Killed);
+            aircraft.restart_process(action.get_actuator(), Disk::Keep);
+            aircraft.restore_journal(backup.clone());
+            aircraft.clear_filters();
+            aircraft.wait_for_state("command", CommandState::Executed, 200);
+            aircraft.run_frames(100);
+            assert_eq!(aircraft.history.list_executed_ids(), ["command"], "{action}");
+        }
+    }
+}
+
+#[test]
+fn p2_first_command_executes_after_four_restarts_that_the_gateway_saw_and_many_that_it_missed() {
+    let mut aircraft = Aircraft::new_stopped();
+    // The unread log withholds the closure, after which the device could answer for any boot.
+    aircraft.drop_packets(|packet| packet.sender == Process::CONTROLLERS[1] && packet.receiver == Process::GATEWAY);
+    aircraft.start_all();
+    let restart_actuator = |aircraft: &mut Aircraft| {
+        aircraft.restart_process(Process::CARGO, Disk::Keep);
+        aircraft.run_frames(20);
+    };
+    aircraft.run_frames(200);
+    (0..4).for_each(|_| restart_actuator(&mut aircraft));
+    aircraft.drop_packets(|packet| packet.involves_process(Process::GATEWAY));
+    aircraft.submit_new_id("cargo", CommandAction::ReleaseCargo);
+    (0..9).for_each(|_| restart_actuator(&mut aircraft));
+    aircraft.clear_filters();
+    aircraft.wait_for_state("cargo", CommandState::Executed, 150);
+}

@@ -634,9 +634,9 @@ fn p2_command_of_a_backup_is_not_refused_while_a_controller_may_hold_its_receipt
 fn p2_inherited_release_is_refused_although_the_controllers_have_logged_its_closure_first() {
     let mut aircraft = Aircraft::start_flying();
     aircraft.drop_packets(|packet| matches!(packet.message, Message::Uplink { .. }));
-    aircraft.release_cargo("cargo");
-    aircraft.run_frames(2);
-    // The command names an earlier boot, so the refusal needs both controllers.
+    aircraft.submit_command("cargo", CommandAction::ReleaseCargo, None, 1900);
+    aircraft.run_frames(10);
+    // The command expires during the start and names an earlier boot, so the refusal needs both controllers.
     [Process::GATEWAY, Process::CARGO].into_iter().for_each(|process| aircraft.restart_process(process, Disk::Keep));
     aircraft.rewrite_packets(|packet| {
         let is_inquiry = matches!(packet.message, Message::Inquiry { .. }) && packet.receiver != Process::CARGO;

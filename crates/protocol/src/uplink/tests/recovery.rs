@@ -42,11 +42,9 @@ fn close_version(gateway: &mut TestGateway, command: SignedCommand) {
 
 #[test]
 fn generated_id_waits_for_the_expiry_of_earlier_commands_and_for_its_own_mark_only() {
-    for (answering, has_issue_time, expected) in [
-        (Process::CARGO, true, Some(VALIDITY_FRAMES + 4)),
-        (Process::CARGO, false, Some(VALIDITY_FRAMES + 53)),
-        (Process::FUEL, true, None),
-    ] {
+    for (answering, has_issue_time, expected) in
+        [(Process::CARGO, true, Some(VALIDITY_FRAMES + 4)), (Process::CARGO, false, None), (Process::FUEL, true, None)]
+    {
         let mut gateway = TestGateway::new(JournalSummary::default());
         gateway.logs.clear();
         gateway.marks.retain(|&actuator, _| actuator == answering);
@@ -289,7 +287,8 @@ fn typed_id_waits_for_another_actuator_s_gap_while_a_controller_may_fill_it() {
         (Process::FUEL, None, 2, false, true),
         (Process::FUEL, Some(lost_mark), 1, false, false),
         (Process::FUEL, Some(lost_mark), 2, false, true),
-        (Process::SURFACES, Some(lost_mark), 1, false, true),
+        (Process::SURFACES, Some(lost_mark), 1, false, false),
+        (Process::SURFACES, Some(lost_mark), 2, false, true),
     ] {
         let mut gateway = start_with_intact_device();
         gateway.logs.retain(|process, _| Process::CONTROLLERS[..answering_count].contains(process));
@@ -329,5 +328,110 @@ fn cancellation_of_an_inherited_command_is_sent_during_the_wait() {
     assert_eq!(find_probe(&gateway), sign_command(own.clone()));
     for channel in Process::CHANNELS {
         assert!(gateway.sent.contains(&(channel, Message::Withdrawal(vec![own.sequence]))), "{channel}");
+    }
+}
+
+/// Returns a gateway with an empty journal that no controller answers, and the record of `action` at its device's mark.
+/// It has accepted that record's ID as new, without an issue time.
+fn accept_delayed_attempt(action: CommandAction) -> (TestGateway, Command) {
+    let retry = create_fork(5, action);
+    let mut gateway = TestGateway::new(JournalSummary::default());
+    gateway.marks.insert(action.get_actuator(), Some(retry.compute_mark()));
+    gateway.logs.clear();
+    gateway.submit_command(Submission { is_new_id: true, ..gateway.create_submission("5", action) });
+    (gateway, retry)
+}
+
+fn supply_execution(gateway: &mut TestGateway, command: &Command) {
+    let entry = ChainEntry::Signed(create_entry(command.clone(), Some(create_execution(FRAME))));
+    gateway.logs.insert(Process::CONTROLLERS[0], vec![entry]);
+    gateway.run_frames(100);
+    assert_eq!(gateway.journal["5"].state, CommandState::Executed);
+    assert_eq!(gateway.get_signed("5").as_ref(), Some(command));
+}
+
+#[test]
+fn undated_first_attempt_is_neither_signed_nor_refused_however_late_a_controller_supplies_its_retry() {
+    for (action, frame_count) in [(ReleaseCargo, 300), (ReleaseCargo, 900), (SetAltitude, 300), (SetAltitude, 900)] {
+        let (mut gateway, retry) = accept_delayed_attempt(action);
+        // This controller has lost its disk, and confirms any refusal.
+        gateway.logs.insert(Process::CONTROLLERS[1], Vec::new());
+        gateway.run_frames(frame_count);
+        assert_eq!(gateway.get_signed("5"), None, "{action}");
+        assert!(!gateway.journal["5"].state.is_final(), "{action}");
+        supply_execution(&mut gateway, &retry);
+    }
+}
+
+#[test]
+fn undated_first_attempt_is_signed_once_both_controllers_lack_the_missing_record() {
+    let (mut gateway, _) = accept_delayed_attempt(ReleaseCargo);
+    gateway.logs = Process::CONTROLLERS.map(|controller| (controller, Vec::new())).into();
+    let frame_count = gateway.wait_until(|gateway| gateway.get_signed("5").is_some());
+    assert!(frame_count.is_some_and(|count| count < VALIDITY_FRAMES + 75), "{frame_count:?}");
+}
+
+#[test]
+fn undated_first_attempt_delays_a_fuel_cut_for_1_s_and_then_still_gets_the_outcome_of_its_retry() {
+    let (mut gateway, retry) = accept_delayed_attempt(ReleaseCargo);
+    gateway.run_frames(200);
+    gateway.submit_command(Submission { is_new_id: true, ..gateway.create_submission("cut", CutFuelValve) });
+    assert_eq!(gateway.wait_until(|gateway| gateway.get_signed("cut").is_some()), Some(50));
+    supply_execution(&mut gateway, &retry);
+}
+
+#[test]
+fn undated_fuel_cut_waits_for_its_retry_while_no_controller_can_deliver_it() {
+    let (mut gateway, retry) = accept_delayed_attempt(CutFuelValve);
+    gateway.update_lanes(|_, report| report.safe_state = true);
+    gateway.run_frames(300);
+    gateway.update_lanes(|_, report| report.safe_state = false);
+    gateway.run_frames(10);
+    assert_eq!(gateway.get_signed("5"), None);
+    supply_execution(&mut gateway, &retry);
+}
+
+/// An expected failure (journal/bug-025-delayed-first-attempt.md).
+#[test]
+#[should_panic(expected = "the fuel cut was signed again")]
+fn undated_fuel_cut_gets_the_outcome_of_a_retry_that_only_an_unheard_controller_holds() {
+    let (mut gateway, _) = accept_delayed_attempt(CutFuelValve);
+    gateway.logs.insert(Process::CONTROLLERS[1], Vec::new());
+    gateway.run_frames(VALIDITY_FRAMES + 55);
+    assert_eq!(gateway.get_signed("5"), None, "the fuel cut was signed again");
+}
+
+#[test]
+fn typed_fuel_cut_does_not_wait_for_missing_setpoints() {
+    let mut gateway = TestGateway::new(JournalSummary::default());
+    let content = crate::message::ChainContent::Merge(Process::FUEL);
+    let first = ChainRecord { sequence: Sequence(1), parents: Default::default(), content };
+    gateway.marks.insert(Process::FUEL, Some(first.compute_mark()));
+    gateway.marks.insert(Process::SURFACES, Some(create_command(6, SetAltitude).compute_mark()));
+    gateway.logs.remove(&Process::CONTROLLERS[1]);
+    gateway.run_frames(300);
+    assert_eq!(gateway.uplink.submit_command(gateway.now_ns, gateway.create_submission("cut", CutFuelValve)), Ok(()));
+}
+
+#[test]
+fn gap_holds_other_aircraft_s_ids_while_the_aircraft_is_heard_and_a_controller_may_fill_it() {
+    let lost_mark = Some(create_command(6, ReleaseCargo).compute_mark());
+    // `expected` is for a journal that is not known to be stale, and for one that is.
+    for (cargo_mark, answering_count, is_heard, expected) in [
+        (None, 0, true, [false, true]),
+        (None, 0, false, [false, false]),
+        (None, 2, true, [false, false]),
+        (lost_mark, 1, true, [true, true]),
+        (lost_mark, 2, true, [false, false]),
+    ] {
+        let mut gateway = TestGateway::new(JournalSummary::default());
+        gateway.logs.retain(|process, _| Process::CONTROLLERS[..answering_count].contains(process));
+        gateway.marks.remove(&Process::CARGO);
+        gateway.marks.extend(cargo_mark.map(|mark| (Process::CARGO, Some(mark))));
+        gateway.heartbeats.retain(|_, _| is_heard);
+        gateway.run_frames(300);
+        let actual = [false, true].map(|is_stale| gateway.uplink.find_gap_for_other_aircraft(is_stale).is_some());
+        assert_eq!(actual, expected, "{cargo_mark:?}, {answering_count}, {is_heard}");
+        assert_eq!(gateway.uplink.has_found_lost_record(), cargo_mark.is_some());
     }
 }
