@@ -1,4 +1,4 @@
-"""A typed fuel cut gets no service after a restart of the fleet, while one controller stays away.
+"""A typed fuel cut gets no service after an orderly restart of the fleet, while one controller stays away.
 
 Steps: a fleet flies, stops in order, and starts again on its disks. `controller:1` is paused before the gateway has
 read its log. A fuel cut is submitted under a typed ID, as the MAVLink adapter's is. With `--control` nothing is paused.
@@ -25,7 +25,7 @@ def test_typed_fuel_cut(binary: str) -> str | None:
         host = fleet.gateway_hosts[0]
         require_executed(submit_command(host, "turn"))
         time.sleep(3)
-        fleet.stop_hosts(host, *fleet.onboard_hosts)
+        fleet.stop_hosts(signal_number=signal.SIGTERM)
         fleet.start_hosts(*fleet.onboard_hosts)
         time.sleep(2)
         if not IS_CONTROL:
