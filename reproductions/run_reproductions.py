@@ -40,6 +40,7 @@ VARIANTS = {
     "root_tools_write_unreadable_files": ["--token"],
     "stale_replica_loses_setpoint": ["--snapshot"],
     "superseded_setpoint_after_failover": ["--cancelled"],
+    "undated_first_attempt_with_paused_controllers": ["--fuel"],
     "upgrade_forgets_evicted_release": ["--empty-disk"],
     "upgraded_refusals_become_unknown": ["--at-upgrade"],
 }
