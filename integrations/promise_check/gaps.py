@@ -57,9 +57,9 @@ def check_rejections(flight: Flight, exchanges: list[Exchange], gaps: GapHistory
     rejections = [(exchange, body) for exchange, body in posts if exchange.is_gap_rejection()]
     for exchange, body in rejections:
         # The error names the aircraft and the actuator whose gap may hide the ID.
-        histories = (other for number, other in gaps.others.items() if f"on aircraft {number} " in exchange.reply["error"])
-        named_gaps = next(histories, gaps)
-        named = [name for name in set(ACTUATOR_OF_ACTION.values()) if f"history of {name} " in exchange.reply["error"]]
+        error = exchange.reply["error"]
+        named_gaps = next((other for number, other in gaps.others.items() if f"on aircraft {number} " in error), gaps)
+        named = [name for name in set(ACTUATOR_OF_ACTION.values()) if f"history of {name} " in error]
         if not named_gaps.is_visible(named[0] if named else ACTUATOR_OF_ACTION[body["action"]], exchange):
             yield flight.report_violation("api.gap", f"no status shows the gap of {exchange}")
         is_typed_excused = gaps.is_overlapping or has_recent_gateway_fault(flight, exchange)
