@@ -282,3 +282,43 @@ def test_p3_copy_of_a_tab_sends_no_successor_by_itself(gateway, page):
     expect(get_badges(page).last).to_have_text("refused")
     gateway.advance_clock(11_000)
     assert list(gateway.commands) == [first_id]
+
+
+def test_setpoint_without_a_free_slot_does_not_hold_a_fuel_cut(fleet, page):
+    open_aircraft(page, fleet.url)
+    with fleet.pause_processes(0, "actuator:surfaces"):
+        for index in range(64):
+            body = {"id": f"route-{index}", "action": "set-heading", "value": index, "ttl_ms": 120_000}
+            fleet.send_request("aircraft/0/commands", body | {"is_new_id": True})
+        enter_text(page, "Altitude (m)", "3100")
+        expect(get_badges(page)).to_have_text("rejected")
+        send_hazard(page, CUT)
+        expect(get_badges(page)).to_have_text(["executed", "rejected"])
+
+
+def test_request_without_a_reply_holds_no_command_after_its_expiry(gateway, page):
+    page.evaluate("AbortSignal.timeout = () => undefined")
+    page.route("**/v1/aircraft/0/commands", lambda route: "value" in route.request.post_data_json or route.fallback())
+    enter_text(page, "Heading (°)", "95")
+    send_hazard(page, CUT)
+    gateway.advance_clock(11_000)
+    gateway.wait_for_commands(1)
+    assert gateway.list_actions() == ["cut-fuel-valve"]
+
+
+def test_full_storage_blocks_no_command_and_keeps_the_open_ones(gateway, page):
+    gateway.states |= {"set-heading": "refused", "cut-fuel-valve": "sent"}
+    for count in range(1, 5):
+        enter_text(page, "Heading (°)", str(90 + count))
+        expect(get_badges(page)).to_have_text(["refused"] * count)
+    page.evaluate("""() => {
+        for (let size = 1 << 23; size; size >>= 1) {
+            try { sessionStorage.filler = (sessionStorage.filler ?? "") + "x".repeat(size); } catch {}
+        }
+    }""")
+    command_id = send_hazard(page, CUT)
+    gateway.wait_for_commands(5)
+    expect(get_badges(page)).to_have_text(["sent"] + ["refused"] * 4)
+    expect(page.locator(".outcomes").first).to_contain_text("storage is full")
+    page.reload()
+    expect(page.locator(".submissions li").first).to_contain_text(command_id)

@@ -5,6 +5,8 @@ const REQUEST_TIMEOUT_MS = 3000;
 const FAILOVER_DELAY_MS = 750;
 export const RETRY_DELAY_MS = 250;
 const RECONNECT_DELAY_MS = 1000;
+/** A command that waited for a slot at the gateway would hold the aircraft's later ones in the tab, a fuel cut too. */
+const SUBMISSION_HEADERS = { "Content-Type": "application/json", Prefer: "wait=0" };
 const TOKEN_KEY = "gerrow-token";
 /** It includes a reverse proxy's path prefix. */
 const PAGE_URL = new URL(".", location.href).href;
@@ -64,7 +66,7 @@ async function sendToReplica(url, method, path, headers, body) {
   try {
     response = await fetch(`${url}v1/${path}`, {
       method,
-      headers: { ...headers, ...(body && { "Content-Type": "application/json" }) },
+      headers: { ...headers, ...(body && SUBMISSION_HEADERS) },
       body: body && JSON.stringify(body),
       signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
     });

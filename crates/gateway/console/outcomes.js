@@ -65,13 +65,19 @@ function createGroupSummaries(submissions) {
 export function createOutcomeList(store, isListed, hasGroups = false) {
   const summary = createElement("div", { class: "summaries", role: "status" });
   const list = createElement("ul", { class: "submissions", "aria-live": "polite" });
-  const element = createElement("div", { class: "outcomes", tabindex: -1 }, summary, list);
+  const storageNote = createElement("p", {});
+  const element = createElement("div", { class: "outcomes", tabindex: -1 }, storageNote, summary, list);
 
   function renderOutcomes() {
     const submissions = store.listSubmissions().filter(isListed);
     submissions.sort(compareSubmissions);
     if (hasGroups) updateChildren(summary, createGroupSummaries(submissions));
     else summary.textContent = submissions.length > 1 ? describeStateCounts(submissions) : "";
+    const count = store.countUnstored();
+    storageNote.setAttribute("class", count ? "alert warning" : "");
+    storageNote.textContent = count
+      ? `The tab's storage is full, so a reload forgets its ${count} oldest outcomes.`
+      : "";
     updateChildren(list, submissions.map(createOutcomeItem));
   }
 

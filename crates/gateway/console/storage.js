@@ -12,6 +12,14 @@ export function openStoredValue(operator, name, defaultValue) {
   return {
     /** @returns {T} */
     loadValue: () => JSON.parse(sessionStorage.getItem(key) ?? "null") ?? defaultValue,
-    storeValue: (/** @type {T} */ value) => sessionStorage.setItem(key, JSON.stringify(value)),
+    /** Returns false, and keeps the old value, if the storage is full. @param {T} value */
+    storeValue(value) {
+      try {
+        sessionStorage.setItem(key, JSON.stringify(value));
+        return true;
+      } catch {
+        return false;
+      }
+    },
   };
 }

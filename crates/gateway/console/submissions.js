@@ -97,6 +97,9 @@ export function createSubmissionStore(operator, handleChange, signal) {
   const limitTask = createLimiter();
   /** The aircraft with an open non-repeatable command. @type {Set<number>} */
   let urgentAircraft = new Set();
+  /** How many final outcomes the storage has room for. */
+  let maxStoredCount = Infinity;
+  let unstoredCount = 0;
 
   /** A fuel cut, and any command that it waits behind, must not wait for a setpoint to the whole fleet.
    * @template T @param {Submission} submission @param {boolean} isDelivery @param {() => Promise<T>} runTask */
@@ -105,6 +108,18 @@ export function createSubmissionStore(operator, handleChange, signal) {
     return limitTask(getPriority, () =>
       signal.aborted ? /** @type {Promise<T>} */ (new Promise(() => {})) : runTask(),
     );
+  }
+
+  /** A full storage must stop no command, so the oldest final outcomes are then kept only in memory. */
+  function writeStorage() {
+    const finals = submissions.filter(({ outcome }) => isFinal(outcome.state));
+    for (;;) {
+      const unstored = new Set(finals.slice(maxStoredCount));
+      const isStored = storage.storeValue(submissions.filter((submission) => !unstored.has(submission)));
+      unstoredCount = isStored ? unstored.size : submissions.length;
+      if (isStored || maxStoredCount === 0) return;
+      maxStoredCount = Math.floor(Math.min(maxStoredCount, finals.length) / 2);
+    }
   }
 
   /** @param {Submission[]} newSubmissions */
@@ -119,7 +134,7 @@ export function createSubmissionStore(operator, handleChange, signal) {
       ({ request, outcome }) => request.action in HAZARD_LABELS && !isFinal(outcome.state),
     );
     urgentAircraft = new Set(urgent.map(({ aircraft }) => aircraft));
-    storage.storeValue(submissions);
+    writeStorage();
     handleChange();
   }
 
@@ -177,9 +192,17 @@ export function createSubmissionStore(operator, handleChange, signal) {
     }
   }
 
+  /** An expired command can overtake none, so its last attempt is not awaited. @param {Submission} submission */
+  async function deliverUntilExpiry(submission) {
+    const delivery = deliverSubmission(submission).then(() => true);
+    while (!(await Promise.race([delivery, waitForDelay(RETRY_DELAY_MS)]))) {
+      if (hasExpired(submission.request.issued_at_ms)) return;
+    }
+  }
+
   /** Parallel requests can overtake each other, so each aircraft has one in flight.
    * @param {Submission} submission @param {(submission: Submission) => Promise<void>} deliver */
-  function sendSubmission(submission, deliver = deliverSubmission) {
+  function sendSubmission(submission, deliver = deliverUntilExpiry) {
     setOutcome(submission, { state: "sending", reason: null });
     const delivery = Promise.resolve(lastDeliveries.get(submission.aircraft)).then(() => deliver(submission));
     lastDeliveries.set(submission.aircraft, delivery);
@@ -262,7 +285,7 @@ export function createSubmissionStore(operator, handleChange, signal) {
       }
       const successor = createSuccessor(submission, retry);
       if (submission.retry === retry) submission.retry = undefined;
-      if (successor) await deliverSubmission(successor);
+      if (successor) await deliverUntilExpiry(successor);
     });
   }
 
@@ -314,6 +337,7 @@ export function createSubmissionStore(operator, handleChange, signal) {
   resumeSubmissions();
   return {
     listSubmissions: () => submissions.filter(({ isDismissed }) => !isDismissed),
+    countUnstored: () => unstoredCount,
     submitCommands,
     /** @param {Submission} submission */
     retrySubmission: (submission) =>
@@ -344,6 +368,7 @@ export function createSubmissionStore(operator, handleChange, signal) {
     /** @param {Submission[]} dismissed */
     dismissSubmissions(dismissed) {
       for (const submission of dismissed) [submission.isDismissed, submission.retry] = [true, undefined];
+      maxStoredCount = Infinity;
       storeSubmissions();
     },
   };
