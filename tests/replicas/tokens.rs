@@ -1,5 +1,7 @@
 //! Changes of the token file, at replicas that lag, are down or start from a backup.
 
+use std::os::unix::fs::PermissionsExt;
+
 use gerrow_gateway::operators::Operator;
 
 use super::*;
@@ -80,4 +82,35 @@ fn restored_backup_revives_no_revoked_token() {
     fs::rename(saved_file, token_file).unwrap();
     wait_until("the saved token", || group.is_token_accepted(1, &tokens[1]).then_some(()));
     assert!(!group.is_token_accepted(1, &tokens[0]));
+}
+
+#[test]
+fn stale_token_file_vouches_for_nobody_after_a_restore_until_a_second_file_is_merged() {
+    let mut group = Group::prepare_files(41);
+    group.start_hosts(0..4);
+    let token = group.add_operator(0, "former");
+    let paths = [0, 1, 2].map(|index| group.directory.path().join(&group.hosts[index]).join("tokens.json"));
+    let has_operator = |path| fs::read_to_string(path).is_ok_and(|text| text.contains("former"));
+    wait_until("three token files", || paths.iter().all(has_operator).then_some(()));
+    let data_directory = group.hosts[2].clone();
+    run_gerrow(group.directory.path(), &format!("backup backup.sqlite --data-directory {data_directory}"), 0);
+    group.services[2].take().unwrap().stop_process();
+    wait_until("a majority", || group.is_token_accepted(0, &token).then_some(()));
+    group.run_token(0, "revoke former", 0);
+    wait_until("the second revocation", || (!has_operator(&paths[1])).then_some(()));
+    (0..2).for_each(|index| group.services[index].take().unwrap().stop_process());
+    (0..3).for_each(|index| fs::remove_dir_all(group.get_journal_directory(index)).unwrap());
+    run_gerrow(group.directory.path(), &format!("restore backup.sqlite --data-directory {data_directory}"), 0);
+
+    // A replica can't merge a file that others may read.
+    let set_mode = |index: usize, mode| fs::set_permissions(&paths[index], fs::Permissions::from_mode(mode)).unwrap();
+    (0..2).for_each(|index| set_mode(index, 0o644));
+    group.spawn_hosts(0..3);
+    let client = Client::new(&group.get_url(2), Some(&token));
+    wait_until("the wait for a second file", || {
+        let error = client.fetch_json::<Operator>("/v1/operator").expect_err("the revoked token was accepted");
+        error.to_string().contains("token file").then_some(())
+    });
+    set_mode(1, 0o600);
+    assert!(!group.is_token_accepted(2, &token));
 }

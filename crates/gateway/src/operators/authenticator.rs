@@ -3,6 +3,7 @@
 //! Each replica merges its file with a replicated value and writes the result back, so `gerrow token` on any one of
 //! their machines changes all of them. A replica may have been paused or cut off, so it merges again for each request.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
@@ -22,6 +23,8 @@ use crate::{Gateway, InvalidSettings};
 const VALUE_KEY: &str = "operators/tokens";
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const MERGE_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long a new epoch waits for the token file of the last replica, which may be down.
+const LAST_FILE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The inode number and the change time of a file.
 type FileVersion = (u64, i64, i64);
@@ -33,6 +36,9 @@ struct SharedTokens {
     tokens: TokenFile,
     /// The epoch of the journal in which a replica last merged it.
     epoch: Option<u64>,
+    /// The replicas whose files are still awaited in that epoch. They may hold revocations that the journal has lost.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    awaited_replicas: BTreeSet<usize>,
 }
 
 #[derive(Default)]
@@ -171,23 +177,46 @@ impl Authenticator {
     }
 
     async fn merge_with_group(&self, gateway: &Gateway) -> Result<(), ApiError> {
+        let mut deadline = None;
+        loop {
+            let is_overdue = deadline.is_some_and(|deadline| Instant::now() > deadline);
+            match self.merge_file(gateway, is_overdue).await? {
+                0 => return Ok(()),
+                count if is_overdue => {
+                    return Err(ApiError::Unavailable(format!(
+                        "the journal may lack revocations, and {count} replicas have not merged their token files yet"
+                    )));
+                }
+                _ => deadline = deadline.or(Some(Instant::now() + LAST_FILE_TIMEOUT)),
+            }
+            tokio::time::sleep(POLL_INTERVAL / 4).await;
+        }
+    }
+
+    /// Returns the number of replicas whose files are still awaited. With `is_overdue`, a single one is given up.
+    async fn merge_file(&self, gateway: &Gateway, is_overdue: bool) -> Result<usize, ApiError> {
         let epoch = Some(get_epoch(gateway.get_group().wait_for_leader().await?.term));
         let local = self.refresh_cache()?.tokens.clone();
         if local.is_none() && gateway.get_value::<SharedTokens>(VALUE_KEY).await?.is_none() {
-            return Ok(());
+            return Ok(0);
         }
+        let membership = gateway.get_group().get_membership();
         let merge = |shared: Option<SharedTokens>| {
             let mut shared = shared.unwrap_or_default();
             // A journal of an earlier epoch may be a backup that lacks revocations, so only token files vouch for operators.
             if shared.epoch != epoch {
                 shared.tokens.operators.clear();
+                shared.awaited_replicas = (0..membership.count_replicas()).collect();
             }
-            Ok(SharedTokens { tokens: shared.tokens.merge_with(local.clone().unwrap_or_default()), epoch })
+            shared.awaited_replicas.remove(&membership.own_index);
+            if is_overdue && shared.awaited_replicas.len() == 1 {
+                shared.awaited_replicas.clear();
+            }
+            Ok(SharedTokens { tokens: shared.tokens.merge_with(local.clone().unwrap_or_default()), epoch, ..shared })
         };
-        let shared = gateway.update_value(VALUE_KEY, merge).await?.tokens;
-        let mut cache = self.refresh_cache()?;
-        cache.tokens.get_or_insert_default().include_tokens(shared);
-        Ok(())
+        let shared = gateway.update_value(VALUE_KEY, merge).await?;
+        self.refresh_cache()?.tokens.get_or_insert_default().include_tokens(shared.tokens);
+        Ok(shared.awaited_replicas.len())
     }
 
     /// Returns the tokens if the file differs from them.

@@ -211,6 +211,10 @@ impl Group {
         self.membership.count_replicas() > 1
     }
 
+    pub fn get_membership(&self) -> &Membership {
+        &self.membership
+    }
+
     pub fn is_leader(&self) -> bool {
         self.view.borrow().leader.is_some_and(|leader| leader.index == self.membership.own_index)
     }
