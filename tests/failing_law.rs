@@ -8,6 +8,7 @@ mod wait;
 
 use std::path::Path;
 use std::process::{Command, ExitCode};
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU32, Ordering};
 
 use gerrow::{ControlLaw, SensorFlags, Setpoints, define_fields};
@@ -27,6 +28,9 @@ const FAILURE_FILE_NAME: &str = "fail-now";
 /// If set, the law prints in its first frames, and aborts after this many calls.
 const CALL_LIMIT_VARIABLE: &str = "GERROW_TEST_CALL_LIMIT";
 static CALL_COUNT: AtomicU32 = AtomicU32::new(0);
+/// With this limit, the law's output also depends on the input of its process's first call.
+const FIRST_INPUT_LIMIT: u32 = u32::MAX - 1;
+static FIRST_ROLL_DEG: OnceLock<f32> = OnceLock::new();
 
 define_fields! { struct Sensors { roll_deg: -180.0..=180.0 wrapping } }
 define_fields! { struct Output { throttle: 0.0..=1.0 } }
@@ -45,14 +49,16 @@ impl ControlLaw for FailingLaw {
 
     fn initialize_state(&self, _: &Output, _: &Setpoints) {}
 
-    fn compute_output(&self, _: &mut (), _: &Sensors, _: SensorFlags, setpoints: &Setpoints) -> Output {
+    fn compute_output(&self, _: &mut (), sensors: &Sensors, _: SensorFlags, setpoints: &Setpoints) -> Output {
         if let Ok(limit) = std::env::var(CALL_LIMIT_VARIABLE) {
             match CALL_COUNT.fetch_add(1, Ordering::Relaxed) {
                 count if count == limit.parse::<u32>().unwrap() => std::process::abort(),
                 count if count < 20 => println!("call {count}"),
                 _ => {}
             }
-            return Output { throttle: 0.4 };
+            let first_roll_deg = *FIRST_ROLL_DEG.get_or_init(|| sensors.roll_deg);
+            let offset = if limit == FIRST_INPUT_LIMIT.to_string() { first_roll_deg / 1000.0 } else { 0.0 };
+            return Output { throttle: 0.4 + offset };
         }
         let heading_deg = setpoints.heading_deg as usize;
         let late_index = heading_deg.checked_sub(LATE_HEADING_DEG).filter(|_| Path::new(FAILURE_FILE_NAME).exists());
@@ -119,11 +125,13 @@ fn check_late_failure(index: usize, name: &str, has_restart: bool) {
     println!("test failing_law: late {name} ... ok");
 }
 
-/// `determinism` gives a verdict on a law that prints, and names the frame in which one crashes.
+/// `determinism` gives a verdict on a law that prints, names the frame in which one crashes, and finds a stored first input.
 fn check_determinism_verdicts() {
-    for (call_limit, exit_code, expected) in
-        [(u32::MAX, 0, "100 frames are identical"), (60, 1, "in frame 30, the law ends")]
-    {
+    for (call_limit, exit_code, expected) in [
+        (u32::MAX, 0, "100 frames are identical"),
+        (60, 1, "in frame 30, the law ends"),
+        (FIRST_INPUT_LIMIT, 1, "in a restarted process"),
+    ] {
         let mut command = Command::new(std::env::current_exe().unwrap());
         command.env(PROGRAM_VARIABLE, "1").env(CALL_LIMIT_VARIABLE, call_limit.to_string());
         let output = command.args(["determinism", "--frames", "100"]).output().unwrap();

@@ -75,7 +75,8 @@ def test_fuel_cut(binary: str) -> str | None:
             [c["state"] for c in fleet.request("GET", f"/v1/commands?action={a}")[1]["commands"]] for a in actions
         ]
         summary = (
-            f"the gateway has {dict(zip(actions, states))}; the page shows {page.list_outcomes()[:3]}, "
+            f"the gateway has {dict(zip(actions, states, strict=True))}; "
+            f"the page shows {page.list_outcomes()[:3]}, "
             f"and the banner {page.read('#connection-error')!r}"
         )
         print(summary)

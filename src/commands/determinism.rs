@@ -1,4 +1,4 @@
-//! `gerrow determinism`: flies the law in two processes and on several threads, and compares every frame, bit for bit.
+//! `gerrow determinism`: flies the law in separate processes and on several threads, and compares every frame, bit for bit.
 
 use std::io::{BufReader, ErrorKind};
 use std::os::fd::{AsFd, OwnedFd};
@@ -36,6 +36,8 @@ pub struct Arguments {
 enum RunKind {
     First,
     Second,
+    /// Begins in the middle of the first run's flight, as a restarted channel does.
+    Restarted,
 }
 
 /// A child process that calls the law. Its trace has a socket of its own, since the law may print.
@@ -98,7 +100,7 @@ pub fn run_command(arguments: Arguments, law: &Arc<dyn Law>) -> anyhow::Result<E
     let runs = [Run::start_program(&program, "first", &arguments)?, second];
     let (description, mut durations) = (law.get_description(), Vec::new());
     let title = format!("{} version {}", description.name, description.version);
-    if let Some(failure) = find_failure(runs, arguments.frames, &mut durations, &**law)? {
+    if let Some(failure) = find_failure(runs, &arguments, &mut durations, &**law)? {
         print_line!("{title}: {failure}");
         return Ok(ExitCode::FAILURE);
     }
@@ -112,11 +114,19 @@ pub fn run_command(arguments: Arguments, law: &Arc<dyn Law>) -> anyhow::Result<E
     Ok(ExitCode::SUCCESS)
 }
 
-/// Flies one run. The first then checks for state outside `State`.
+/// Flies one run. The first and the restarted one check for state outside `State`.
 fn write_trace(mut recorder: TraceRecorder, arguments: &Arguments, law: &dyn Law) -> anyhow::Result<()> {
     let mut trace = UnixStream::from(std::io::stdin().as_fd().try_clone_to_owned()?);
-    for _ in 0..arguments.frames {
-        TraceMessage::Frame(recorder.record_frame(), recorder.step_duration).write_to(&mut trace)?;
+    let is_restarted = arguments.run == Some(RunKind::Restarted);
+    if is_restarted {
+        let TraceMessage::KeptFrames(frames) = TraceMessage::read_from(&mut trace)? else {
+            anyhow::bail!("expected the first run's frames")
+        };
+        recorder.kept_frames = frames;
+    } else {
+        for _ in 0..arguments.frames {
+            TraceMessage::Frame(recorder.record_frame(), recorder.step_duration).write_to(&mut trace)?;
+        }
     }
     if arguments.run == Some(RunKind::Second) {
         return Ok(());
@@ -127,6 +137,10 @@ fn write_trace(mut recorder: TraceRecorder, arguments: &Arguments, law: &dyn Law
         let failure = format!("{difference}\nthe law keeps state outside `State`");
         return TraceMessage::End(Some(failure)).write_to(&mut trace);
     }
+    if is_restarted {
+        return TraceMessage::End(None).write_to(&mut trace);
+    }
+    TraceMessage::KeptFrames(recorder.kept_frames).write_to(&mut trace)?;
     TraceMessage::Threads.write_to(&mut trace)?;
     let failure = find_concurrent_difference(law, arguments.seed)?.map(|difference| {
         format!(
@@ -139,11 +153,11 @@ fn write_trace(mut recorder: TraceRecorder, arguments: &Arguments, law: &dyn Law
 /// Describes the first frame in which the runs differ or the law fails. `durations` gets those of the first run's frames.
 fn find_failure(
     mut runs: [Run; 2],
-    frame_count: u64,
+    arguments: &Arguments,
     durations: &mut Vec<Duration>,
     law: &dyn Law,
 ) -> anyhow::Result<Option<String>> {
-    for frame in 0..frame_count {
+    for frame in 0..arguments.frames {
         let mut results = Vec::new();
         for run in &mut runs {
             match run.read_message()? {
@@ -161,13 +175,27 @@ fn find_failure(
         }
         durations.push(*duration);
     }
+    find_replay_failure(&mut runs[0], arguments)
+}
+
+/// Describes a failure of the checks that follow the flight of `run`.
+fn find_replay_failure(run: &mut Run, arguments: &Arguments) -> anyhow::Result<Option<String>> {
     let mut stage = "after the flight".to_owned();
     loop {
-        match runs[0].read_message()? {
+        match run.read_message()? {
             Ok(TraceMessage::Replay(frame)) => stage = format!("when frame {frame} follows another frame"),
             Ok(TraceMessage::Threads) => stage = "on several threads".into(),
+            Ok(frames @ TraceMessage::KeptFrames(_)) => {
+                let mut restarted = Run::start_program(&std::env::current_exe()?, "restarted", arguments)?;
+                frames.write_to(restarted.trace.get_mut())?;
+                if let Some(failure) = find_replay_failure(&mut restarted, arguments)? {
+                    return Ok(Some(format!("in a restarted process, {failure}")));
+                }
+            }
             Ok(TraceMessage::End(failure)) => return Ok(failure),
-            Ok(TraceMessage::Frame(..)) => anyhow::bail!("the first run has more than {frame_count} frames"),
+            Ok(TraceMessage::Frame(..)) => {
+                anyhow::bail!("the {} run has more than {} frames", run.name, arguments.frames)
+            }
             Err(failure) => return Ok(Some(format!("{stage}, {failure}"))),
         }
     }

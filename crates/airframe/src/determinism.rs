@@ -40,7 +40,7 @@ pub struct TraceFrame {
 }
 
 /// What a run tells the process that has started it, which outlives a crash of the law.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum TraceMessage {
     /// The flight's next frame, and the duration of its computation.
     Frame(TraceFrame, Duration),
@@ -50,6 +50,8 @@ pub enum TraceMessage {
     Threads,
     /// The run has ended, with the description of a failure if it found one.
     End(Option<String>),
+    /// The frames for a new process to compute again.
+    KeptFrames(Vec<(Frame, StepArguments, TraceFrame)>),
 }
 
 impl TraceMessage {
@@ -112,7 +114,8 @@ fn find_difference(path: &str, first: &Value, second: &Value) -> Option<String> 
 }
 
 /// All that a pure law's result in one frame depends on.
-struct StepArguments {
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct StepArguments {
     samples: Samples,
     setpoints: Setpoints,
     last_output: Values,
@@ -147,7 +150,7 @@ pub struct TraceRecorder<'a> {
     state: Option<Vec<u8>>,
     repeats_frames: bool,
     /// The frames whose numbers are multiples of `kept_interval`.
-    kept_frames: Vec<(Frame, StepArguments, TraceFrame)>,
+    pub kept_frames: Vec<(Frame, StepArguments, TraceFrame)>,
     kept_interval: u64,
     /// The duration of the last frame's computation.
     pub step_duration: Duration,
