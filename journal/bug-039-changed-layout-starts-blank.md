@@ -39,12 +39,10 @@ A witness is a remaining host that stored a log or a journal. At first any host 
 layout only if its key files still have the access time 0 that it gave them, on a file system that updates access times. A read through a read-only
 mount, a reflink or `O_NOATIME` leaves no trace, so this evidence is used in no other case.
 
-## What remains
+## Later changes
 
-Keys of earlier releases and of `up` have no stored layout. If the first change with this build also drops *every* machine that held an aircraft's data,
-nothing is left that could object. Running `keygen` once on the unchanged file closes that, and the changelog has the step.
-
-A tester then found ten holes in this fix, which have the entries [170](bug-170-one-of-three-replicas.md) to 179.
+Testers found holes in this fix, which have the entries [170](bug-170-one-of-three-replicas.md) to 179 and 220 to 222. [Bug 221](bug-221-replaced-host-with-added-aircraft.md)
+replaced the generations by one rule, and states the invariant.
 
 ## Tests
 

@@ -6,9 +6,14 @@
 
 **Cause.** No layout was stored, and the remaining host compares indexes, which had not changed.
 
-**Fix.** Without a stored layout, `keygen` reads the hosts' names from the key files beside the secret. If more than one is gone, blank hosts wait for
-their data. It also says that it can't judge the change. If the secret is kept apart from those files, only that message and the upgrade step remain.
+**First fix.** Without a stored layout, `keygen` read the hosts' names from the key files beside the secret, and blank hosts waited if more than one was gone.
+That took the absence of evidence for safety: it missed a secret that is kept apart, and a fleet whose only onboard machine is replaced.
 
-**Test.** `key_files_of_an_unknown_layout_show_that_its_hosts_were_dropped`, and the script `first_change_after_upgrade_resets_airframe`.
+**Fix.** The burden of proof is reversed. Unless those key files exist and show that no host is gone, a blank host starts only once every host has been
+heard, and those with data hold a quorum of each aircraft's memories.
 
-**Cost.** Key files that are long outdated can make a blank host wait needlessly.
+**Test.** `unknown_layout_needs_a_move_unless_its_key_files_or_the_remaining_data_show_otherwise`, and the script
+`first_change_after_upgrade_resets_airframe`, also with `--secret-elsewhere`.
+
+**Cost.** A fleet that has never flown, and gets other hosts under an existing secret without its history, needs `move-data --allow-missing`. Deleting
+`fleet.toml.layouts` no longer ends a wait, since that is exactly this bug's situation.

@@ -6,8 +6,14 @@
 
 **Cause.** Only the lost directory knew that the change was complete.
 
-**Fix.** A backup keeps that generation, and `restore` writes it into a directory that has none. Without a backup, nothing tells such a host from one
-whose data has yet to move, and its message says how to start anew.
+**Fix.** A backup keeps that generation, and `restore` writes it into a directory that has none.
+Since [bug 222](bug-222-backup-from-before-move.md), any backup will do.
+
+**Still open: no backup.** The host then has its fleet file, its key file and a blank directory. A new machine to which the data has yet to move has exactly
+the same three, and starting there is [bug 39](bug-039-changed-layout-starts-blank.md), which releases cargo twice. No rule on the host can tell them apart.
+I considered having `move-data` note in the history that it has run, so that later keys permit a blank start. That still needs a step by the operator, and is
+wrong if the output was never installed. So the operator says that the data is lost, with `move-data --allow-missing` on an empty directory, which the
+host's message names. `single_host_waits_after_disk_loss --no-backup` shows the wait, and `--declared-lost` that this step ends it.
 
 **Test.** `only_host_starts_on_a_backup_from_after_its_move`, and the script `single_host_waits_after_disk_loss`.
 

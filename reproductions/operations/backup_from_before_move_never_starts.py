@@ -6,8 +6,7 @@ data directory, run `gerrow restore`, and start. `--control` takes the backup af
 
 Promise: OPS-1; docs/deployment.md, "Changing the fleet" ("Later, one running machine or a restored backup is enough").
 
-Cause: `run_restore` (src/commands/backup.rs) stores the backup's generation, which `inspect_directory`
-(supervisor/relocation.rs) ignores if it is not the key file's. The only host then waits for itself.
+This is fixed: see journal/bug-222-backup-from-before-move.md.
 """
 
 import shutil

@@ -3,7 +3,8 @@
 Steps: an aircraft flies on five hosts and a gateway host, with the build in GERROW_829DB40, releases cargo and cuts its
 fuel valve. Upgrade, and fly. Stop, replace the five onboard machines, keep the gateway's, and run `keygen
 --secret-file`. It reports no move, so start every machine. `--control` runs `keygen` on the unchanged file first, which
-no page asks for; then `keygen` reports the move, which passes.
+no page asks for; then `keygen` reports the move, which passes. `--secret-elsewhere` keeps the secret apart from the
+old key files.
 
 Promise: PHY-1, and docs/deployment.md, "Changing the fleet": "Otherwise `keygen` says that the data must move", and
 "old machines that remain in the fleet can stop the start".
@@ -12,6 +13,8 @@ This is fixed: see journal/bug-173-first-change-after-upgrade.md.
 """
 
 import os
+import shutil
+import sys
 import time
 
 from operator_procedures import IS_CONTROL, ReconfigurableDeployment, execute_action, list_addresses, run_isolated
@@ -37,6 +40,8 @@ def test_change(binary: str) -> str | None:
             time.sleep(2)
             expected = read_airframe()
             fleet.terminate_hosts()
+        if "--secret-elsewhere" in sys.argv:
+            fleet.secret_file = str(shutil.copy2(fleet.root / "keys-1/fleet.secret", fleet.root / "secret"))
         if IS_CONTROL:
             fleet.run_keygen()
         fleet.write_fleet_file(1, list_addresses(21, 5), [ground])

@@ -7,8 +7,7 @@ Steps: two aircraft have one gateway each, with copies of one token file. At the
 Promise: SEC-2; docs/deployment.md ("Each gateway's machines get the operators and revocations of all its old machines'
 `tokens.json`").
 
-Cause: `plan_journals` (fleet/src/layout/transfer.rs) reads only the token files of `assignment[0]`'s gateway, and the
-manual's `mv` then replaces the machine's own file.
+This is fixed: see journal/bug-220-merged-gateways-lose-revocation.md.
 """
 
 import contextlib

@@ -6,9 +6,7 @@ an aircraft in one change, run `keygen`, and start every host. `--control` adds 
 
 Promise: docs/deployment.md, "Changing the fleet" ("That is all ... when one machine of five is replaced"), OPS-9.
 
-Cause: `add_layout` (fleet/src/layout/history.rs) begins a generation without reporting a move. `get_generation` omits
-layouts with fewer aircraft from `surviving_layout_ids`, and `inspect_directory` (supervisor/relocation.rs) finds no
-host ready, since `has_no_new_aircraft` is false.
+This is fixed: see journal/bug-221-replaced-host-with-added-aircraft.md.
 """
 
 import time

@@ -1,14 +1,16 @@
 """A fleet on one machine that has once moved its data never starts again after the loss of its disk and a restore.
 
 Steps: a fleet flies on one machine, and moves to another by the manual, with `move-data`. It flies there, and is
-backed up. Empty the data directory, run `gerrow restore`, and start. `--control` never moves the fleet.
+backed up. Empty the data directory, run `gerrow restore`, and start. `--control` never moves the fleet. `--no-backup`
+restores nothing, and `--declared-lost` installs the output of `move-data --allow-missing` in place of the backup.
 
 Promise: OPS-1, restore on one stopped machine. The restored host is the only one, and waits for no other.
 
-This is fixed: see journal/bug-177-single-host-waits-after-restore.md.
+Only `--no-backup` is open: see journal/bug-177-single-host-waits-after-restore.md.
 """
 
 import shutil
+import sys
 
 from operator_procedures import IS_CONTROL, ReconfigurableDeployment, execute_action, list_addresses, run_isolated
 
@@ -31,7 +33,12 @@ def test_restore(binary: str) -> str | None:
             fleet.terminate_hosts()
         fleet.require_success("backup", "backup.sqlite", "--data-directory", host)
         shutil.rmtree(fleet.root / host)
-        fleet.require_success("restore", "backup.sqlite", "--data-directory", host)
+        if "--declared-lost" in sys.argv:
+            (fleet.root / "empty").mkdir()
+            fleet.require_success("move-data", "fleet.toml", "empty", "--output-directory", "blank", "--allow-missing")
+            shutil.move(fleet.root / "blank" / host, fleet.root / host)
+        elif "--no-backup" not in sys.argv:
+            fleet.require_success("restore", "backup.sqlite", "--data-directory", host)
         fleet.start_hosts()
         return None if wait_until(fleet.is_fleet_flying, 20, 0.1) else fleet.read_log(host).splitlines()[-1]
 

@@ -61,9 +61,11 @@ pub fn run_restore(arguments: Arguments) -> anyhow::Result<ExitCode> {
     create_inherited_directory(&arguments.data_directory).with_context(describe_failure)?;
     let _lock = lock_directory(&arguments.data_directory).with_context(describe_failure)?;
     let (summary, kept_path) = restore_journal(&arguments.file, &directory).with_context(describe_failure)?;
-    if let BackupOrigin::Gateway(_, Some(generation)) = read_backup_origin(&arguments.file) {
-        restore_completed_generation(&arguments.data_directory, generation).with_context(describe_failure)?;
-    }
+    let generation = match read_backup_origin(&arguments.file) {
+        BackupOrigin::Gateway(_, generation) => generation,
+        BackupOrigin::LaterGateway | BackupOrigin::Unknown => None,
+    };
+    restore_completed_generation(&arguments.data_directory, generation).with_context(describe_failure)?;
     let kept =
         kept_path.map(|path| format!("the replaced journal is kept as {}\n", path.display())).unwrap_or_default();
     write_result(&format!("restored {} to {}\n{kept}", format_summary(&summary), directory.display()))?;

@@ -49,7 +49,7 @@ pub fn run_command(arguments: Arguments, _law: &Arc<dyn Law>) -> anyhow::Result<
         }
         None => LayoutHistory::new(false),
     };
-    let is_new_generation = history.add_layout(&fleet)?;
+    let is_move = history.add_layout(&fleet)?;
     history.write_file(&history_file)?;
     fs::create_dir_all(directory).with_context(|| format!("cannot create the directory {}", directory.display()))?;
     let secret_file = arguments.secret_file.unwrap_or_else(|| directory.join("fleet.secret"));
@@ -60,9 +60,10 @@ pub fn run_command(arguments: Arguments, _law: &Arc<dyn Law>) -> anyhow::Result<
     }
     let secret = given_secret.map_or_else(|| read_or_create_secret(&secret_file), Ok)?;
     let fleet_id = read_or_create_fleet_id(&id_file, &secret)?;
+    let generation = history.compute_generation();
     for (host_index, path) in paths.iter().enumerate() {
         let mut keys = HostKeys::derive_for_host(&fleet, host_index, &secret)?;
-        (keys.fleet_id, keys.generation) = (Some(fleet_id), Some(history.get_generation(host_index)));
+        (keys.fleet_id, keys.generation) = (Some(fleet_id), Some(generation.clone()));
         keys.write_file(path)?;
         print_line!("{}", path.display());
     }
@@ -79,7 +80,7 @@ pub fn run_command(arguments: Arguments, _law: &Arc<dyn Law>) -> anyhow::Result<
             "No earlier layout is stored. If the fleet has flown with other hosts or gateways, stop it and move its data as in \
              docs/deployment.md, \"Changing the fleet\"."
         );
-    } else if is_new_generation {
+    } else if is_move {
         print_warning!(
             "This change moves aircraft to other hosts or gateways. If the fleet has flown, stop it and move its data with \
              `gerrow move-data` (docs/deployment.md, \"Changing the fleet\")."

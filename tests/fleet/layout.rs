@@ -124,3 +124,62 @@ fn move_carries_the_tokens_and_finds_a_retired_log() {
         run_gerrow(directory, &format!("token list --token-file new/{}/tokens.json", hosts[1]), 0).contains("night")
     );
 }
+
+#[test]
+fn only_host_starts_on_a_backup_from_before_its_move() {
+    let (root, hosts) = (tempdir().unwrap(), list_hosts(7, 2));
+    let directory = root.path();
+    configure_fleet(directory, 7950, &hosts[..1]);
+    fly_and_release(directory, &format_host_command("fleet.toml", &hosts[0]), &["first"]);
+    run_gerrow(directory, &format!("backup copy --data-directory {}", hosts[0]), 0);
+    configure_fleet(directory, 7950, &hosts[1..]);
+    run_gerrow(directory, &format!("restore copy --data-directory {}", hosts[1]), 0);
+    fly_and_release(directory, &format_host_command("fleet.toml", &hosts[1]), &["first", "second"]);
+    assert_eq!(list_executed_ids(directory, &hosts[1]), ["second"]);
+}
+
+#[test]
+fn api_may_have_the_port_on_which_hosts_report_their_readiness() {
+    let (root, hosts) = (tempdir().unwrap(), list_hosts(7, 2));
+    let (directory, path) = (root.path(), root.path().join("fleet.toml"));
+    configure_fleet(directory, 7650, &hosts[..1]);
+    fs::read(directory.join(format!("keys/{}.keys", hosts[0]))).unwrap();
+    configure_fleet(directory, 7650, &hosts[1..]);
+    let api_address = format!("{}:{}", hosts[1], 7650 + 25);
+    fs::write(&path, fs::read_to_string(&path).unwrap().replace("127.0.0.1:0", &api_address)).unwrap();
+    fs::create_dir(directory.join("old")).unwrap();
+    run_gerrow(directory, "move-data fleet.toml old --output-directory new --allow-missing", 0);
+    fs::rename(directory.join("new").join(&hosts[1]), directory.join(&hosts[1])).unwrap();
+    fly_and_release(directory, &format_host_command("fleet.toml", &hosts[1]), &["first"]);
+}
+
+/// The old machines have lost their `data/`, so only the stored layout shows whose token files they hold.
+#[test]
+fn gateway_gets_the_operators_and_revocations_of_each_gateway_whose_aircraft_it_takes() {
+    for (new_gateways, expected) in
+        [(&["b"][..], &[("b", "first second")][..]), (&["a", "c"], &[("a", "first former"), ("c", "second")])]
+    {
+        let root = tempdir().unwrap();
+        let directory = root.path();
+        for (number, gateways) in [&["a", "b"], new_gateways].into_iter().enumerate() {
+            let tables = String::from_iter(gateways.iter().map(|host| format!("[[gateway]]\nhost = '{host}'\n")));
+            fs::write(directory.join("fleet.toml"), format!("aircraft = 2\nhosts = ['a', 'b', 'c']\n{tables}"))
+                .unwrap();
+            run_gerrow(directory, &format!("keygen fleet.toml --output-directory keys-{number}"), 0);
+        }
+        let change_tokens =
+            |host, change| run_gerrow(directory, &format!("token {change} --token-file old/{host}/tokens.json"), 0);
+        change_tokens("a", "add former --rights view");
+        fs::create_dir(directory.join("old/b")).unwrap();
+        fs::copy(directory.join("old/a/tokens.json"), directory.join("old/b/tokens.json")).unwrap();
+        change_tokens("a", "add first --rights view");
+        change_tokens("b", "add second --rights view");
+        change_tokens("b", "revoke former");
+        run_gerrow(directory, "move-data fleet.toml old --output-directory new --allow-missing", 0);
+        for (host, expected_names) in expected {
+            let listing = run_gerrow(directory, &format!("token list --token-file new/{host}/tokens.json"), 0);
+            let names = Vec::from_iter(["first", "former", "second"].into_iter().filter(|name| listing.contains(name)));
+            assert_eq!(names.join(" "), *expected_names, "{new_gateways:?}");
+        }
+    }
+}

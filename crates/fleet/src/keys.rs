@@ -15,12 +15,13 @@ use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use crate::identity::derive_fleet_id;
+use crate::layout::GenerationV4;
 use crate::{Fleet, Generation, ProcessId};
 
 /// Followed by the version, the hash of the rest, and `HostKeys` in postcard. Version 1 holds only the rings,
-/// version 2 lacks the fleet ID, and version 3 the generation.
+/// version 2 lacks the fleet ID, and version 3 the generation. Version 4 has a [`GenerationV4`].
 const MAGIC: &[u8] = b"gerrow keys\n";
-const VERSION: u8 = 4;
+const VERSION: u8 = 5;
 const SECRET_COPY_VERSION: u8 = 1;
 const MAX_FILE_BYTES: u64 = 1 << 30;
 
@@ -124,6 +125,11 @@ impl HostKeys {
                 ),
                 2 => (postcard::from_bytes(body)?, None),
                 3 => postcard::from_bytes(body)?,
+                4 => {
+                    let (rings, host_ring, fleet_id, old): (_, _, _, Option<GenerationV4>) =
+                        postcard::from_bytes(body)?;
+                    return Ok(Self { rings, host_ring, fleet_id, generation: old.map(Generation::from) });
+                }
                 _ => return Ok(postcard::from_bytes(body)?),
             };
             Ok(Self { rings, host_ring, fleet_id, generation: None })

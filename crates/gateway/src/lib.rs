@@ -36,8 +36,8 @@ use driver::{Committer, Driver, Effects};
 pub use handle::{Gateway, SlotPolicy};
 use journal::JournalReader;
 pub use journal::{
-    BackupOrigin, BackupSummary, FleetId, adopt_journal, back_up_journal, count_journal_commands, get_state_name,
-    merge_journals, read_backup_origin, restore_journal, verify_journal_owner, verify_owner,
+    BackupOrigin, BackupSummary, FleetId, adopt_journal, apply_stored_entries, back_up_journal, count_journal_commands,
+    get_state_name, merge_journals, read_backup_origin, restore_journal, verify_journal_owner, verify_owner,
 };
 use operators::Authenticator;
 use replication::Membership;

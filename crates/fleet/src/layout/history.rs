@@ -1,7 +1,6 @@
 //! `FLEET_FILE.layouts`: every layout for which `gerrow keygen` has written keys.
 //!
-//! Consecutive layouts form one *generation* as long as every memory survives the change from each of them. `keygen` can't know
-//! which of them have flown, so it only tells each host whom to ask.
+//! `keygen` can't know which of them have flown, so it compares each with the current one, and leaves the rest to the hosts.
 
 use std::collections::BTreeSet;
 use std::fs::{self, File, FileTimes};
@@ -14,11 +13,13 @@ use anyhow::{Context, Result, ensure};
 use gerrow_record::Topology;
 use serde::{Deserialize, Serialize};
 
-use super::Memory;
+use super::generation::LayoutSummary;
+use super::{Generation, Memory, find_journal_index};
 use crate::keys::replace_file;
 use crate::{ApiAddress, DEFAULT_BASE_PORT, Fleet, GatewaySettings};
 
-const VERSION: u32 = 1;
+/// In version 1, consecutive layouts could share a generation, and the data of removed aircraft had no fixed hosts.
+const VERSION: u32 = 2;
 
 /// The values of a fleet file that decide where data is stored.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -83,6 +84,9 @@ struct Entry {
     generation: String,
     /// Each `--output-directory` of this layout.
     key_directories: Vec<PathBuf>,
+    /// Whether the data of removed aircraft may be on other hosts than this layout gives it.
+    #[serde(default)]
+    has_displaced_data: bool,
     #[serde(flatten)]
     layout: Layout,
 }
@@ -123,37 +127,14 @@ fn updates_access_times(directory: &Path) -> Result<bool> {
     Ok(file.metadata()?.atime() != 0)
 }
 
-/// What a host's key file says about the fleet's layouts.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Generation {
-    pub(crate) id: String,
-    /// For each layout of an earlier generation, the current indexes of the remaining hosts that stored its logs and journals.
-    pub(crate) earlier_host_indexes: Vec<Vec<usize>>,
-    pub(crate) has_unknown_predecessor: bool,
-    /// The generations after which the fleet may have flown without this host.
-    pub(crate) outdated_ids: Vec<String>,
-    /// Those of them for which no other host can show that it has not.
-    pub(crate) abandoned_ids: Vec<String>,
-    pub(crate) layout_id: String,
-    /// The latest layouts, from each of which every memory survives the change to this one.
-    pub(crate) surviving_layout_ids: Vec<String>,
-}
-
-impl Generation {
-    /// Returns whether data may exist that has to move.
-    pub(crate) fn has_predecessor(&self) -> bool {
-        self.has_unknown_predecessor || !self.earlier_host_indexes.is_empty()
-    }
-}
-
 #[derive(Serialize, Deserialize)]
 pub struct LayoutHistory {
     version: u32,
     /// Whether the fleet had keys before this file existed.
     has_unknown_predecessor: bool,
-    /// Whether those keys were for machines of which the fleet has lost more than the protocol tolerates.
-    #[serde(default)]
-    has_dropped_hosts: bool,
+    /// Whether those keys may have been for a host that the first entry lacks.
+    #[serde(default, alias = "has_dropped_hosts")]
+    may_have_dropped_hosts: bool,
     /// Oldest first.
     #[serde(default, rename = "layout")]
     entries: Vec<Entry>,
@@ -161,7 +142,7 @@ pub struct LayoutHistory {
 
 impl LayoutHistory {
     pub fn new(has_unknown_predecessor: bool) -> Self {
-        Self { version: VERSION, has_unknown_predecessor, has_dropped_hosts: false, entries: Vec::new() }
+        Self { version: VERSION, has_unknown_predecessor, may_have_dropped_hosts: false, entries: Vec::new() }
     }
 
     /// Returns the history of a fleet whose earlier layouts are unknown. The key files that are still in `key_directory`
@@ -169,9 +150,8 @@ impl LayoutHistory {
     pub fn from_key_directory(key_directory: Option<&Path>, fleet: &Fleet) -> Self {
         let paths = key_directory.and_then(|directory| list_key_files(directory).ok()).unwrap_or_default();
         let is_dropped =
-            |path: &&PathBuf| path.file_stem().is_some_and(|host| fleet.find_host(&host.to_string_lossy()).is_none());
-        let dropped_count = paths.iter().filter(is_dropped).count();
-        Self { has_dropped_hosts: dropped_count > 1 || (dropped_count, paths.len()) == (1, 1), ..Self::new(true) }
+            |path: &PathBuf| path.file_stem().is_some_and(|host| fleet.find_host(&host.to_string_lossy()).is_none());
+        Self { may_have_dropped_hosts: paths.is_empty() || paths.iter().any(is_dropped), ..Self::new(true) }
     }
 
     pub fn get_path(fleet_file: &Path) -> PathBuf {
@@ -185,19 +165,34 @@ impl LayoutHistory {
                 Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
                 result => result?,
             };
-            let history: Self = toml::from_str(text.trim_start_matches('\u{feff}'))?;
+            let mut history: Self = toml::from_str(text.trim_start_matches('\u{feff}'))?;
             ensure!(
-                history.version == VERSION,
-                "its version is {}; this build reads version {VERSION}",
+                (1..=VERSION).contains(&history.version),
+                "its version is {}; this build reads 1 to {VERSION}",
                 history.version
             );
             ensure!(
                 history.entries.iter().all(|entry| entry.layout.is_valid()),
                 "a [[layout]] describes no valid fleet"
             );
+            if history.version == 1 {
+                history.migrate_version_1();
+            }
             Ok(Some(history))
         };
         parse_file().with_context(|| format!("cannot read {}; restore it, or move it away", path.display()))
+    }
+
+    fn migrate_version_1(&mut self) {
+        for index in 0..self.entries.len() {
+            let layout = &self.entries[index].layout;
+            let has_other_hosts = |earlier: &Entry| {
+                earlier.layout.aircraft_count > layout.aircraft_count
+                    && Layout { aircraft_count: layout.aircraft_count, ..earlier.layout.clone() } != *layout
+            };
+            self.entries[index].has_displaced_data = self.entries[..index].iter().any(has_other_hosts);
+        }
+        self.version = VERSION;
     }
 
     pub fn write_file(&self, path: &Path) -> Result<()> {
@@ -213,45 +208,38 @@ impl LayoutHistory {
         // Without a witness, no machine can say that a layout never flew. Keys that nobody has read show it too.
         self.entries
             .retain(|entry| !entry.layout.list_witnesses(&layout.hosts).is_empty() || !entry.has_only_unread_keys());
-        let previous_id = self.entries.last().map(|last| last.generation.clone());
-        let surviving_count = self.count_surviving_entries(&layout);
-        let last_lost = self.entries.iter().rev().nth(surviving_count);
-        let is_new_generation = last_lost.is_some_and(|entry| Some(&entry.generation) == previous_id.as_ref());
-        let is_move = surviving_count == 0 && is_new_generation || self.has_returning_aircraft(&layout);
-        let generation = match previous_id {
-            Some(id) if !is_new_generation && !is_move => id,
-            _ => hex::encode(&blake3::hash(&postcard::to_stdvec(&(previous_id, &layout))?).as_bytes()[..8]),
-        };
-        self.entries.push(Entry { generation, key_directories: Vec::new(), layout });
-        Ok(is_move)
+        let previous_id = self.entries.last().map(|last| &last.generation);
+        let generation = hex::encode(&blake3::hash(&postcard::to_stdvec(&(previous_id, &layout))?).as_bytes()[..8]);
+        self.entries.push(Entry { generation, key_directories: Vec::new(), has_displaced_data: false, layout });
+        Ok(self.entries.len().checked_sub(2).is_some_and(|previous_index| !self.survives_change(previous_index)))
     }
 
-    /// Returns for how many of the latest entries every memory survives the change to `layout`.
-    fn count_surviving_entries(&self, layout: &Layout) -> usize {
-        let list_holders = |fleet: &Fleet, memory: Memory, aircraft| {
-            let gateway_index = (memory == Memory::Journal).then(|| fleet.get_gateway_index(aircraft));
-            let hosts = memory.list_hosts(fleet, aircraft).into_iter();
-            BTreeSet::from_iter(hosts.map(|index| (fleet.hosts[index].clone(), gateway_index)))
-        };
-        let new_fleet = layout.to_fleet();
-        let survives_change = |entry: &&Entry| {
-            let old_fleet = entry.layout.to_fleet();
-            (0..old_fleet.aircraft_count.min(layout.aircraft_count)).all(|aircraft| {
-                Memory::ALL.into_iter().all(|memory| {
-                    let [old, new] = [&old_fleet, &new_fleet].map(|fleet| list_holders(fleet, memory, aircraft));
-                    memory.survives_change(&old, &new)
-                })
-            })
-        };
-        self.entries.iter().rev().take_while(survives_change).count()
+    /// Returns the number of aircraft that can have data under the entry `index`, the removed ones included.
+    fn count_stored_aircraft(&self, index: usize) -> u32 {
+        self.entries[..=index].iter().map(|entry| entry.layout.aircraft_count).max().unwrap_or(0)
     }
 
-    /// Returns whether `layout` has an aircraft that only earlier generations had. `gerrow move-data` has not kept its data on
-    /// its hosts.
-    fn has_returning_aircraft(&self, layout: &Layout) -> bool {
-        let get_count = |entry: &Entry| entry.layout.aircraft_count.min(layout.aircraft_count);
-        let current_entries = self.entries.iter().filter(|entry| entry.generation == self.get_current().generation);
-        self.entries.iter().map(get_count).max() > current_entries.map(get_count).max()
+    /// Returns whether every memory survives the change from the entry `index` to the current one.
+    fn survives_change(&self, index: usize) -> bool {
+        let (old_fleet, new_fleet) = (self.get_fleet(index), self.get_fleet(self.entries.len() - 1));
+        let survives_change = |aircraft, memory: Memory| {
+            let list_holders = |fleet: &Fleet, is_onboard_only: bool| {
+                let gateway_index = (memory == Memory::Journal).then(|| find_journal_index(fleet, aircraft));
+                let hosts = memory.list_hosts(fleet, aircraft).into_iter();
+                let hosts = hosts.filter(|&index| !is_onboard_only || index < fleet.onboard_host_count);
+                BTreeSet::from_iter(hosts.map(|index| (fleet.hosts[index].clone(), gateway_index)))
+            };
+            // No process of a removed aircraft fills a new host's copy, or one whose disk was lost, so none may be dropped.
+            let is_removed = |fleet: &Fleet| aircraft >= fleet.aircraft_count && memory != Memory::Journal;
+            let is_repaired = !is_removed(&old_fleet) && !is_removed(&new_fleet);
+            (is_repaired || list_holders(&old_fleet, true) == list_holders(&new_fleet, true))
+                && (is_removed(&new_fleet)
+                    || memory.survives_change(&list_holders(&old_fleet, false), &list_holders(&new_fleet, false)))
+        };
+        index + 1 == self.entries.len()
+            || !self.entries[index].has_displaced_data
+                && (0..self.count_stored_aircraft(index))
+                    .all(|aircraft| Memory::ALL.into_iter().all(|memory| survives_change(aircraft, memory)))
     }
 
     /// Notes that `directory` has the new key files of the current layout.
@@ -265,46 +253,32 @@ impl LayoutHistory {
         Ok(())
     }
 
-    fn get_current(&self) -> &Entry {
-        self.entries.last().expect("a layout has been added")
-    }
-
-    fn iter_earlier_entries(&self) -> impl DoubleEndedIterator<Item = &Entry> {
-        self.entries.iter().filter(|entry| entry.generation != self.get_current().generation)
+    /// Returns the placement of the entry `index`, with the hosts' names in lower case.
+    pub(super) fn get_fleet(&self, index: usize) -> Fleet {
+        self.entries[index].layout.to_fleet()
     }
 
     pub(super) fn is_current(&self, fleet: &Fleet) -> bool {
         self.entries.last().is_some_and(|last| last.layout == Layout::new(fleet))
     }
 
-    /// Returns the hosts of the last layout before the current generation.
-    pub(super) fn list_previous_hosts(&self) -> &[String] {
-        self.iter_earlier_entries().next_back().map_or(&[], |entry| &entry.layout.hosts)
-    }
-
     /// Panics unless [`Self::add_layout`] was called.
-    pub fn get_generation(&self, host_index: usize) -> Generation {
-        let current @ Entry { generation, layout, .. } = self.get_current();
-        let hosts = &layout.hosts;
-        let list_ids_before = |is_later: &dyn Fn(&Layout) -> bool| {
-            let entries = &self.entries[..self.entries.iter().rposition(|entry| is_later(&entry.layout)).unwrap_or(0)];
-            entries.iter().map(|entry| entry.generation.clone()).filter(|id| id != generation).collect()
+    pub fn compute_generation(&self) -> Generation {
+        let current @ Layout { hosts, .. } = &self.entries.last().expect("a layout has been added").layout;
+        let summarize_entry = |(index, entry): (usize, &Entry)| LayoutSummary {
+            generation: entry.generation.clone(),
+            layout_id: entry.compute_id(),
+            survives_change: self.survives_change(index),
+            has_same_placement: !entry.has_displaced_data
+                && entry.layout.hosts.len() == hosts.len()
+                && Layout { hosts: hosts.clone(), ..entry.layout.clone() } == *current,
+            stored_aircraft_count: self.count_stored_aircraft(index),
+            witness_indexes: entry.layout.list_witnesses(hosts),
         };
-        let lacks_host = |layout: &Layout| !layout.hosts.contains(&hosts[host_index]);
-        let surviving_entries = self.entries.iter().rev().take(self.count_surviving_entries(layout));
-        let surviving_entries = surviving_entries.filter(|entry| entry.layout.aircraft_count >= layout.aircraft_count);
         Generation {
-            id: generation.clone(),
-            earlier_host_indexes: self
-                .iter_earlier_entries()
-                .map(|entry| entry.layout.list_witnesses(hosts))
-                .chain(self.has_dropped_hosts.then(Vec::new))
-                .collect(),
+            layouts: self.entries.iter().enumerate().map(summarize_entry).collect(),
             has_unknown_predecessor: self.has_unknown_predecessor,
-            outdated_ids: list_ids_before(&lacks_host),
-            abandoned_ids: list_ids_before(&|layout| lacks_host(layout) && layout.list_witnesses(hosts).is_empty()),
-            layout_id: current.compute_id(),
-            surviving_layout_ids: surviving_entries.map(Entry::compute_id).collect(),
+            may_have_dropped_hosts: self.may_have_dropped_hosts,
         }
     }
 }

@@ -1,4 +1,4 @@
-//! `data/layout.toml`: the generation of the layout for which a host's directory holds the right data.
+//! `data/layout.toml`: the layout for which a host's directory holds the right data.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -6,6 +6,8 @@ use std::path::{Path, PathBuf};
 use gerrow_runtime::files::inherit_owner;
 use serde::{Deserialize, Serialize};
 
+use super::Store;
+use super::generation::LayoutSummary;
 use crate::keys::replace_file;
 use crate::supervisor::get_data_root;
 
@@ -16,13 +18,12 @@ pub(crate) struct Marker {
     pub generation: Option<String>,
     /// The layout of the last start. `None` also after `gerrow move-data` or `gerrow restore`.
     pub layout_id: Option<String>,
-    /// Whether `gerrow move-data` wrote the directory, and no host has started on it since.
+    /// Whether `gerrow move-data` wrote the directory, and the change is not known to be complete.
     #[serde(default)]
     pub is_moved_in: bool,
-    /// The generation of the last start before this one.
-    pub earlier_generation: Option<String>,
-    /// Whether the directory had data before this generation.
-    pub has_earlier_data: bool,
+    /// Whether `gerrow restore` wrote the blank directory, and no host has started on it since.
+    #[serde(default)]
+    pub is_restored: bool,
     /// Whether no data is left to move anywhere in the fleet, so that a blank directory is only a lost disk.
     pub is_complete: bool,
     /// Whether the last start had the keys with which an airframe copies its checkpoint to other hosts.
@@ -32,32 +33,48 @@ pub(crate) struct Marker {
     pub key_digest: Option<String>,
 }
 
-const VERSION: u32 = 1;
+/// Version 1 lacks `is_restored`.
+const VERSION: u32 = 2;
 
 impl Marker {
     pub fn get_path(directory: &Path) -> PathBuf {
         get_data_root(directory).join("layout.toml")
     }
 
-    pub fn new(generation: Option<String>, has_earlier_data: bool) -> Self {
+    pub fn new(generation: Option<String>) -> Self {
         Self {
             version: VERSION,
             generation,
             layout_id: None,
             is_moved_in: false,
-            earlier_generation: None,
-            has_earlier_data,
+            is_restored: false,
             is_complete: false,
             has_host_keys: false,
             key_digest: None,
         }
     }
 
+    /// Notes a start under `layout`, which is `None` with a key file that names none.
+    pub fn set_layout(&mut self, layout: Option<&LayoutSummary>) {
+        self.generation = layout.map(|layout| layout.generation.clone());
+        (self.layout_id, self.is_restored) = (layout.map(|layout| layout.layout_id.clone()), false);
+    }
+
+    pub fn set_complete(&mut self) {
+        (self.is_complete, self.is_moved_in) = (true, false);
+    }
+
     /// A damaged file counts as absent, so the directory's contents are checked again.
     pub fn read_file(directory: &Path) -> Option<Self> {
-        toml::from_str::<Self>(&fs::read_to_string(Self::get_path(directory)).ok()?)
-            .ok()
-            .filter(|marker| marker.version == VERSION)
+        let marker: Self = toml::from_str(&fs::read_to_string(Self::get_path(directory)).ok()?).ok()?;
+        match marker.version {
+            1 => {
+                let is_restored = marker.generation.is_some() && marker.layout_id.is_none() && !marker.is_moved_in;
+                Some(Self { version: VERSION, is_restored, ..marker })
+            }
+            VERSION => Some(marker),
+            _ => None,
+        }
     }
 
     pub fn write_file(&self, directory: &Path) -> anyhow::Result<()> {
@@ -70,10 +87,13 @@ pub fn read_completed_generation(directory: &Path) -> Option<String> {
     Marker::read_file(directory).filter(|marker| marker.is_complete)?.generation
 }
 
-/// Passes that knowledge to a directory that has none, since no other host may be left to give it.
-pub fn restore_completed_generation(directory: &Path, generation: String) -> anyhow::Result<()> {
-    if Marker::read_file(directory).is_none() {
-        Marker { is_complete: true, ..Marker::new(Some(generation), true) }.write_file(directory)?;
+/// Marks a directory as restored if it was blank, with the `generation` that the backup has from [`read_completed_generation`].
+/// No other host may be left to say that its data is lost, and not yet to move.
+pub fn restore_completed_generation(directory: &Path, generation: Option<String>) -> anyhow::Result<()> {
+    let has_aircraft_data = Store::list_present(directory).iter().any(|store| matches!(store, Store::Aircraft(_)));
+    if Marker::read_file(directory).is_none() && !has_aircraft_data {
+        Marker { is_restored: true, is_complete: generation.is_some(), ..Marker::new(generation) }
+            .write_file(directory)?;
         inherit_owner(&Marker::get_path(directory))?;
     }
     Ok(())

@@ -4,6 +4,8 @@
 //! blank memories look like a first flight: every old ID would be new, and the hold full. See
 //! `journal/bug-039-changed-layout-starts-blank.md`.
 
+mod gateway_transfer;
+mod generation;
 mod history;
 mod marker;
 mod transfer;
@@ -14,7 +16,9 @@ use std::path::{Path, PathBuf};
 
 use gerrow_record::{Manifest, Process, Topology};
 
-pub use self::history::{Generation, LayoutHistory};
+pub use self::generation::Generation;
+pub(crate) use self::generation::{GenerationV4, Status};
+pub use self::history::LayoutHistory;
 pub(crate) use self::marker::Marker;
 pub use self::marker::{read_completed_generation, restore_completed_generation};
 pub use self::transfer::transfer_data;
@@ -54,13 +58,16 @@ impl Memory {
         }
     }
 
-    /// Returns the indexes of the hosts that store a copy.
+    /// Returns the indexes of the hosts that store a copy. A removed aircraft's rows are in the last gateway's journal, and its
+    /// checkpoint only with its replicas.
     pub fn list_hosts(self, fleet: &Fleet, aircraft: u32) -> BTreeSet<usize> {
         if self == Self::Journal {
-            return fleet.get_gateway(aircraft).host_indexes.iter().copied().collect();
+            return fleet.gateways[find_journal_index(fleet, aircraft)].host_indexes.iter().copied().collect();
         }
-        let get_host = |process| fleet.get_host(ProcessId { aircraft, process });
-        self.list_processes(fleet.topology).into_iter().map(get_host).collect()
+        let has_airframe = aircraft < fleet.aircraft_count;
+        let processes = self.list_processes(fleet.topology).into_iter();
+        let processes = processes.filter(|&process| has_airframe || process != Process::AIRFRAME);
+        processes.map(|process| fleet.get_host(ProcessId { aircraft, process })).collect()
     }
 
     /// As [`Self::list_hosts`], for the flight that `manifest` describes. It is empty for an aircraft that did not fly.
@@ -76,6 +83,11 @@ impl Memory {
         };
         hosts.into_iter().map(|host| host as usize).collect()
     }
+}
+
+/// Returns the index of the gateway whose journal has the rows of `aircraft`, which may have been removed.
+fn find_journal_index(fleet: &Fleet, aircraft: u32) -> usize {
+    fleet.get_gateway_index(aircraft.min(fleet.aircraft_count - 1))
 }
 
 /// One copy of a memory, in a host's directory.
@@ -112,10 +124,9 @@ impl Store {
         }
     }
 
-    /// Returns the indexes of the hosts that use this path: none for an aircraft or a gateway that `fleet` lacks.
+    /// Returns the indexes of the hosts that use this path: none for a gateway that `fleet` lacks.
     pub fn list_hosts(self, fleet: &Fleet) -> BTreeSet<usize> {
         match self {
-            Self::Aircraft(id) if id.aircraft >= fleet.aircraft_count => BTreeSet::new(),
             Self::Aircraft(id) if id.process == Process::AIRFRAME => Memory::Checkpoint.list_hosts(fleet, id.aircraft),
             Self::Aircraft(id) => [fleet.get_host(id)].into(),
             Self::Gateway(index) => {
@@ -152,5 +163,7 @@ pub(crate) fn format_list(items: &[String]) -> String {
     }
 }
 
+#[cfg(test)]
+mod sequence_tests;
 #[cfg(test)]
 mod tests;

@@ -1,10 +1,10 @@
 use gerrow_record::FlightKind;
 use tempfile::TempDir;
 
+use super::generation::LayoutSummary;
 use super::*;
 use crate::HostKeys;
 use crate::supervisor::SupervisorConfig;
-use crate::supervisor::readiness::{Status, is_change_complete};
 use crate::supervisor::relocation::inspect_directory;
 
 const ONE_GATEWAY: &str = "[[gateway]]\nhost = 'h0'";
@@ -16,7 +16,7 @@ fn parse_fleet(aircraft_count: u32, hosts: impl IntoIterator<Item = usize>, othe
     Fleet::read_file(file.path()).unwrap()
 }
 
-/// Returns the history after `fleets`, and whether the last began a generation.
+/// Returns the history after `fleets`, and whether `keygen` reported a move for the last.
 fn create_history(fleets: &[&Fleet]) -> (LayoutHistory, bool) {
     let mut history = LayoutHistory::new(false);
     let results = Vec::from_iter(fleets.iter().map(|fleet| history.add_layout(fleet).unwrap()));
@@ -50,13 +50,16 @@ fn aircraft_that_returns_is_compared_with_its_last_layout() {
     let [first, removed] = [8, 4].map(|count| parse_fleet(count, 0..6, ONE_GATEWAY));
     assert!(!create_history(&[&first, &removed, &first]).1);
     let [reordered, returned] = [4, 8].map(|count| parse_fleet(count, [2, 3, 4, 5, 0, 1], ONE_GATEWAY));
-    assert!(create_history(&[&first, &removed, &reordered, &returned]).1);
+    assert!(create_history(&[&first, &removed, &returned]).1);
+    // `move-data` has then taken the removed aircraft's data along.
+    assert!(create_history(&[&first, &removed, &reordered]).1);
+    assert!(!create_history(&[&first, &removed, &reordered, &returned]).1);
 }
 
 #[test]
 fn only_hosts_that_stored_a_log_or_a_journal_can_say_that_a_layout_never_flew() {
     let [old_fleet, new_fleet] = [12, 24].map(|host_count| parse_fleet(1, 0..host_count, ONE_GATEWAY));
-    assert_eq!(create_history(&[&old_fleet, &new_fleet]).0.get_generation(20).earlier_host_indexes, [[0, 6, 8]]);
+    assert_eq!(create_history(&[&old_fleet, &new_fleet]).0.compute_generation().layouts[0].witness_indexes, [0, 6, 8]);
 }
 
 #[test]
@@ -64,7 +67,7 @@ fn renamed_host_that_stores_nothing_is_ready() {
     let fleet = parse_fleet(1, 0..12, ONE_GATEWAY);
     let directory = create_flown_directory(&fleet, 1);
     assert!(Store::list_present(directory.path()).is_empty());
-    assert!(inspect_directory(&create_config(&fleet, 1, &directory)).unwrap().is_ready);
+    assert!(inspect_directory(&create_config(&fleet, 1, &directory)).unwrap().status.is_ready);
 }
 
 #[test]
@@ -83,37 +86,58 @@ fn layout_without_a_common_host_counts_once_a_key_file_was_read() {
         history.write_file(&path).unwrap();
         let mut history = LayoutHistory::read_file(&path).unwrap().unwrap();
         history.add_layout(&parse_fleet(1, [1], "")).unwrap();
-        assert_eq!(history.get_generation(0).has_predecessor(), is_read || has_no_access_times);
+        assert_eq!(history.compute_generation().has_predecessor(), is_read || has_no_access_times);
     }
 }
 
 #[test]
 fn blank_host_waits_until_every_host_has_its_data_or_the_earlier_layout_never_flew() {
-    let blank = Some(Status::default());
-    let ready = Some(Status { is_ready: true, has_earlier_data: true, ..Status::default() });
-    let complete = ready.map(|status| Status { is_complete: true, ..status });
-    let returned = ready.map(|status| Status { may_be_outdated: true, ..status });
-    let later = ready.map(|status| Status { earlier_generation: Some([1; 32]), ..status });
-    let grown = Generation { earlier_host_indexes: vec![vec![0, 1, 2]], ..Generation::default() };
-    let replaced = Generation { earlier_host_indexes: vec![Vec::new()], ..Generation::default() };
-    let unknown = Generation { has_unknown_predecessor: true, ..Generation::default() };
+    let (blank, flown) = (create_status(None, false), create_status(Some("0"), true));
+    let edit_marker = |edit: fn(&mut Marker)| {
+        let mut status = create_status(Some("2"), true);
+        edit(&mut status.as_mut().unwrap().marker);
+        status
+    };
+    let (ready, complete) = (edit_marker(|_| ()), edit_marker(Marker::set_complete));
+    let (moved, later) = (edit_marker(|marker| marker.is_moved_in = true), create_status(Some("1"), true));
+    let create_generation = |survivals: [bool; 2], witness_indexes: &[usize]| {
+        let create_layout = |(index, survives_change): (usize, bool)| LayoutSummary {
+            generation: index.to_string(),
+            survives_change,
+            witness_indexes: witness_indexes.into(),
+            ..LayoutSummary::default()
+        };
+        let layouts = survivals.into_iter().chain([true]).enumerate().map(create_layout).collect();
+        Generation { layouts, has_unknown_predecessor: false, may_have_dropped_hosts: false }
+    };
+    let (grown, replaced) = (create_generation([false, true], &[0, 1, 2]), create_generation([false, true], &[]));
+    let corrected = create_generation([true, false], &[0, 1, 2]);
+    let unknown = Generation { has_unknown_predecessor: true, ..create_generation([true; 2], &[]) };
+    let (unheard, fleet) = (None, parse_fleet(1, 0..4, &format!("surface_lanes = 1\n{ONE_GATEWAY}")));
     for (name, generation, statuses, expected) in [
-        ("the old hosts refuse", &grown, [None, None, None, blank], false),
-        ("one has lost its disk", &grown, [blank, None, None, blank], false),
-        ("a first flight with a host away", &grown, [blank, blank, None, blank], true),
-        ("one has flown", &grown, [blank, blank, ready, blank], false),
-        ("the data has not arrived", &grown, [ready, ready, ready, blank], false),
-        ("one is unheard", &grown, [ready, ready, None, ready], false),
-        ("all have their data", &grown, [ready; 4], true),
-        ("a layout without one host never flew", &grown, [ready, ready, ready, returned], true),
-        ("it has flown", &grown, [later, later, later, returned], false),
-        ("a disk is replaced later", &grown, [None, complete, None, blank], true),
-        ("no old host remains", &replaced, [blank; 4], false),
-        ("one may refuse", &unknown, [None, blank, blank, blank], false),
-        ("none refuses", &unknown, [ready, blank, blank, blank], true),
+        ("the old hosts refuse", &grown, [&unheard, &unheard, &unheard, &blank], false),
+        ("one has lost its disk", &grown, [&blank, &unheard, &unheard, &blank], false),
+        ("a first flight with a host away", &grown, [&blank, &blank, &unheard, &blank], true),
+        ("one has flown", &grown, [&blank, &blank, &flown, &blank], false),
+        ("the data has not arrived", &grown, [&ready, &ready, &ready, &blank], false),
+        ("one is unheard", &grown, [&ready, &ready, &unheard, &ready], false),
+        ("all have their data", &grown, [&ready; 4], true),
+        ("all have other names", &replaced, [&flown; 4], true),
+        ("a disk is lost after the move", &grown, [&moved, &moved, &blank, &moved], true),
+        ("the move has reached half", &grown, [&moved, &blank, &blank, &moved], false),
+        ("a layout without one host never flew", &corrected, [&flown; 4], true),
+        ("it has flown", &corrected, [&later, &later, &later, &flown], false),
+        ("a disk is replaced later", &grown, [&unheard, &complete, &unheard, &blank], true),
+        ("no old host remains", &replaced, [&blank; 4], false),
+        ("one may refuse", &unknown, [&unheard, &blank, &blank, &blank], false),
+        ("none refuses", &unknown, [&ready, &blank, &blank, &blank], true),
     ] {
-        assert_eq!(is_change_complete(generation, &statuses), expected, "{name}");
+        assert_eq!(generation.is_change_complete(&fleet, &statuses.map(Clone::clone)), expected, "{name}");
     }
+}
+
+fn create_status(generation: Option<&str>, has_data: bool) -> Option<Status> {
+    Some(Status { marker: Marker::new(generation.map(String::from)), has_data, is_ready: has_data })
 }
 
 /// Returns the directory that host `host_index` of `fleet` has after a flight without markers, as in earlier releases.
@@ -124,14 +148,18 @@ fn create_flown_directory(fleet: &Fleet, host_index: usize) -> TempDir {
         let path = store.get_path(directory.path());
         fs::create_dir_all(&path).and_then(|()| fs::write(path.join("file"), format!("{store:?}"))).unwrap();
     }
-    let mut manifest = Manifest::new(FlightKind::Up, create_law(), fleet.aircraft_count);
-    fleet.describe_placement(&mut manifest);
-    manifest.host_index = host_index as u32;
-    manifest.write_file(directory.path()).unwrap();
+    write_manifest(fleet, host_index, directory.path());
     directory
 }
 
-fn create_law() -> gerrow_law::LawDescription {
+pub(super) fn write_manifest(fleet: &Fleet, host_index: usize, directory: &Path) {
+    let mut manifest = Manifest::new(FlightKind::Up, create_law(), fleet.aircraft_count);
+    fleet.describe_placement(&mut manifest);
+    manifest.host_index = host_index as u32;
+    manifest.write_file(directory).unwrap();
+}
+
+pub(super) fn create_law() -> gerrow_law::LawDescription {
     gerrow_law::create_reference_law().get_description().clone()
 }
 
@@ -145,7 +173,7 @@ fn host_that_has_flown_refuses_a_layout_that_strands_data() {
     let (old_fleet, new_fleet) = (parse_fleet(8, 0..6, ONE_GATEWAY), parse_fleet(8, 0..12, ONE_GATEWAY));
     for host_index in 0..6 {
         let directory = create_flown_directory(&old_fleet, host_index);
-        assert!(inspect_directory(&create_config(&old_fleet, host_index, &directory)).unwrap().is_ready);
+        assert!(inspect_directory(&create_config(&old_fleet, host_index, &directory)).unwrap().status.is_ready);
         let error = inspect_directory(&create_config(&new_fleet, host_index, &directory)).err().unwrap().to_string();
         assert!(error.contains("/data/aircraft-") && error.contains("gerrow move-data"), "{error}");
         let fewer_aircraft = parse_fleet(1, 0..6, ONE_GATEWAY);
@@ -170,7 +198,7 @@ fn controller_that_changes_its_number_keeps_the_hosts_log() {
     let directory = create_flown_directory(&old_fleet, 3);
     let config = create_config(&parse_fleet(1, 0..6, ONE_GATEWAY), 3, &directory);
     let inspection = inspect_directory(&config).unwrap();
-    assert!(inspection.is_ready);
+    assert!(inspection.status.is_ready && !inspection.must_wait);
     inspection.retire_surplus(&config).unwrap();
     let [new_log, old_log, _] = Store::list_for_aircraft(0);
     assert_eq!(Store::list_present(directory.path()), [new_log]);
@@ -183,10 +211,10 @@ fn airframe_whose_checkpoint_may_have_no_replica_does_not_move_by_itself() {
     let [old_directory, new_directory] = [4, 0].map(|host_index| create_flown_directory(&old_fleet, host_index));
     let new_fleet = parse_fleet(1, 0..5, ONE_GATEWAY);
     fs::remove_dir_all(new_directory.path().join("data/aircraft-0/airframe")).unwrap();
-    assert!(!inspect_directory(&create_config(&new_fleet, 0, &new_directory)).unwrap().is_ready);
+    assert!(!inspect_directory(&create_config(&new_fleet, 0, &new_directory)).unwrap().status.is_ready);
     let config = create_config(&new_fleet, 4, &old_directory);
     assert!(inspect_directory(&config).is_err());
-    let mut marker = Marker::new(None, false);
+    let mut marker = Marker::new(None);
     marker.has_host_keys = true;
     marker.write_file(old_directory.path()).unwrap();
     assert!(inspect_directory(&config).is_ok());
@@ -196,18 +224,22 @@ fn airframe_whose_checkpoint_may_have_no_replica_does_not_move_by_itself() {
 fn host_that_returns_after_flights_elsewhere_is_not_ready() {
     let [first, elsewhere] = [0, 1].map(|host| parse_fleet(1, [host], ""));
     let directory = create_flown_directory(&first, 0);
-    Marker::new(Some(create_history(&[&first]).0.get_generation(0).id), false).write_file(directory.path()).unwrap();
+    Marker::new(Some(create_history(&[&first]).0.compute_generation().get_current().generation.clone()))
+        .write_file(directory.path())
+        .unwrap();
     let mut config = create_config(&first, 0, &directory);
     for (fleets, expected) in [(&[&first][..], true), (&[&first, &elsewhere, &first], false)] {
-        config.keys.generation = Some(create_history(fleets).0.get_generation(0));
-        assert_eq!(inspect_directory(&config).unwrap().is_ready, expected);
+        config.keys.generation = Some(create_history(fleets).0.compute_generation());
+        let (inspection, generation) = (inspect_directory(&config).unwrap(), config.keys.generation.as_ref().unwrap());
+        assert_eq!(!inspection.must_wait, expected);
+        assert_eq!(generation.is_change_complete(&first, &[Some(inspection.status)]), expected);
     }
 }
 
 /// Returns the inspection of `directory` as host 0 under the last of `fleets`, and stores its marker as a start does.
 fn start_first_host(fleets: &[&Fleet], directory: &TempDir) -> anyhow::Result<Marker> {
     let mut config = create_config(fleets[fleets.len() - 1], 0, directory);
-    config.keys.generation = Some(create_history(fleets).0.get_generation(0));
+    config.keys.generation = Some(create_history(fleets).0.compute_generation());
     let marker = inspect_directory(&config)?.marker;
     marker.write_file(directory.path()).map(|()| marker)
 }
@@ -217,7 +249,7 @@ fn second_replaced_machine_needs_a_flight_after_the_first() {
     let fleets = [[0, 1, 2, 3, 4], [0, 1, 2, 13, 4], [0, 1, 2, 13, 14]].map(|hosts| parse_fleet(1, hosts, ONE_GATEWAY));
     let fleets = fleets.each_ref();
     let (history, is_move) = create_history(&fleets);
-    assert!(!is_move && history.get_generation(4).has_predecessor());
+    assert!(!is_move && history.compute_generation().has_predecessor());
     for flown_count in [1, 2] {
         let directory = create_flown_directory(fleets[0], 0);
         start_first_host(&fleets[..flown_count], &directory).unwrap();
@@ -229,11 +261,12 @@ fn second_replaced_machine_needs_a_flight_after_the_first() {
 fn directory_that_was_moved_in_for_an_earlier_change_is_refused() {
     let fleets = ["h0", "h1", "h2"].map(|host| parse_fleet(1, 0..6, &format!("[[gateway]]\nhost = '{host}'")));
     let (fleets, directory) = (fleets.each_ref(), create_flown_directory(&fleets[1], 0));
-    let mut marker = Marker::new(Some(create_history(&fleets[..2]).0.get_generation(0).id), true);
+    let mut marker =
+        Marker::new(Some(create_history(&fleets[..2]).0.compute_generation().get_current().generation.clone()));
     marker.is_moved_in = true;
     marker.write_file(directory.path()).unwrap();
     assert!(start_first_host(&fleets, &directory).unwrap_err().to_string().contains("for another fleet file"));
-    assert!(!start_first_host(&fleets[..2], &directory).unwrap().is_moved_in);
+    assert!(start_first_host(&fleets[..2], &directory).unwrap().layout_id.is_some());
 }
 
 #[test]
@@ -246,7 +279,7 @@ fn airframe_host_starts_when_further_gateway_hosts_shift_its_index() {
         )
     });
     let directory = create_flown_directory(&old_fleet, 6);
-    assert!(inspect_directory(&create_config(&new_fleet, 8, &directory)).unwrap().is_ready);
+    assert!(inspect_directory(&create_config(&new_fleet, 8, &directory)).unwrap().status.is_ready);
 }
 
 #[test]
@@ -256,21 +289,86 @@ fn reordered_host_starts_if_keygen_has_found_that_every_memory_survives() {
     for (fleets, host_index) in [(&[&old_fleet][..], 3), (&[&old_fleet, &new_fleet], 2)] {
         let (history, is_move) = create_history(fleets);
         let mut config = create_config(fleets[fleets.len() - 1], host_index, &directory);
-        config.keys.generation = Some(history.get_generation(host_index));
+        config.keys.generation = Some(history.compute_generation());
         let inspection = inspect_directory(&config).unwrap();
-        assert!(!is_move && inspection.is_ready);
+        assert!(!is_move && inspection.status.is_ready && !inspection.must_wait);
         inspection.marker.write_file(directory.path()).unwrap();
     }
 }
 
 #[test]
-fn key_files_of_an_unknown_layout_show_that_its_hosts_were_dropped() {
+fn unknown_layout_needs_a_move_unless_its_key_files_or_the_remaining_data_show_otherwise() {
     let directory = tempfile::tempdir().unwrap();
-    (0..5).for_each(|index| fs::write(directory.path().join(format!("h{index}.keys")), "").unwrap());
-    for (hosts, expected) in [([0, 1, 2, 3, 14], true), ([0, 1, 2, 13, 14], false)] {
-        let fleet = parse_fleet(1, hosts, ONE_GATEWAY);
-        let mut history = LayoutHistory::from_key_directory(Some(directory.path()), &fleet);
+    (0..6).for_each(|index| fs::write(directory.path().join(format!("h{index}.keys")), "").unwrap());
+    let (old_keys, gateway) = (Some(directory.path()), "gateway_hosts = ['h5']\n[[gateway]]\nhost = 'h5'");
+    for (name, key_directory, hosts, data_indexes, expected) in [
+        ("the same hosts have never flown", old_keys, &[0, 1, 2, 3, 4][..], &[][..], true),
+        ("two are replaced", old_keys, &[0, 1, 2, 13, 14], &[0, 1, 2, 5], false),
+        ("one is replaced", None, &[0, 1, 2, 3, 14], &[0, 1, 2, 3, 5], true),
+        ("only the gateway remains", None, &[10, 11, 12, 13, 14], &[5], false),
+        ("none has data", None, &[10, 11, 12, 13, 14], &[], false),
+    ] {
+        let fleet = parse_fleet(1, hosts.iter().copied(), gateway);
+        let mut history = LayoutHistory::from_key_directory(key_directory, &fleet);
         history.add_layout(&fleet).unwrap();
-        assert_eq!(is_change_complete(&history.get_generation(4), &[Some(Status::default()); 5]), expected);
+        let statuses = Vec::from_iter((0..6).map(|index| create_status(None, data_indexes.contains(&index))));
+        assert_eq!(history.compute_generation().is_change_complete(&fleet, &statuses), expected, "{name}");
     }
+}
+
+#[test]
+fn host_with_a_removed_aircrafts_data_is_not_replaced_without_a_move() {
+    let [first, removed] = [2, 1].map(|count| parse_fleet(count, 0..5, ONE_GATEWAY));
+    assert!(create_history(&[&first, &removed, &parse_fleet(1, [0, 1, 2, 3, 14], ONE_GATEWAY)]).1);
+}
+
+#[test]
+fn renamed_hosts_that_keep_their_directories_need_no_move() {
+    let [old_fleet, new_fleet] = [0, 10].map(|first| parse_fleet(2, first..first + 5, ""));
+    let generations =
+        [&[&old_fleet][..], &[&old_fleet, &new_fleet]].map(|fleets| create_history(fleets).0.compute_generation());
+    let inspect_host = |host_index| {
+        let directory = create_flown_directory(&old_fleet, host_index);
+        Marker::new(Some(generations[0].get_current().generation.clone())).write_file(directory.path()).unwrap();
+        let mut config = create_config(&new_fleet, host_index, &directory);
+        config.keys.generation = Some(generations[1].clone());
+        Some(inspect_directory(&config).unwrap().status)
+    };
+    assert!(generations[1].is_change_complete(&new_fleet, &Vec::from_iter((0..5).map(inspect_host))));
+}
+
+#[test]
+fn aircraft_is_added_while_a_second_machine_is_replaced() {
+    let layouts = [(1, [0, 1, 2, 3, 4]), (1, [0, 1, 2, 13, 4]), (2, [0, 1, 2, 13, 14])];
+    let fleets = layouts.map(|(aircraft_count, hosts)| parse_fleet(aircraft_count, hosts, ONE_GATEWAY));
+    let directory = create_flown_directory(&fleets[0], 0);
+    for count in 1..=3 {
+        assert!(start_first_host(&fleets.each_ref()[..count], &directory).unwrap().is_complete);
+    }
+}
+
+/// Commit f09077b wrote the fixtures. Two aircraft flew on 127.0.0.1, one was removed, and the data moved to 127.0.0.2.
+#[test]
+fn files_of_the_previous_release_stay_valid() {
+    let directory = tempfile::tempdir().unwrap();
+    let [history_path, key_path] = ["layouts", "keys"].map(|name| directory.path().join(name));
+    fs::write(&history_path, include_str!("../../fixtures/version-1.layouts")).unwrap();
+    crate::keys::create_private_file(&key_path, include_bytes!("../../fixtures/version-4.keys")).unwrap();
+    let mut history = LayoutHistory::read_file(&history_path).unwrap().unwrap();
+    let fleet = history.get_fleet(1);
+    let mut config = create_config(&fleet, 0, &directory);
+    assert!(!history.add_layout(&fleet).unwrap());
+    for generation in [HostKeys::read_file(&key_path).unwrap().generation, Some(history.compute_generation())] {
+        config.keys.generation = generation;
+        let _ = fs::remove_file(Marker::get_path(directory.path()));
+        assert!(inspect_directory(&config).unwrap().must_wait);
+        crate::keys::replace_file(
+            &Marker::get_path(directory.path()),
+            include_bytes!("../../fixtures/version-1.marker"),
+        )
+        .unwrap();
+        assert!(!inspect_directory(&config).unwrap().must_wait);
+    }
+    // That release put a removed aircraft's data on the first host.
+    assert!(history.add_layout(&Fleet { aircraft_count: 2, ..fleet }).unwrap());
 }

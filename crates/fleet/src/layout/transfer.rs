@@ -1,7 +1,7 @@
 //! `gerrow move-data`: builds each host's `data/` for a new layout from the old hosts' directories, which it only reads.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
@@ -9,12 +9,12 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use gerrow_airframe::read_checkpoint_rank;
 use gerrow_gateway::operators::{TOKEN_FILE_NAME, TokenFile};
-use gerrow_gateway::{FleetId, count_journal_commands, merge_journals};
 use gerrow_protocol::decode_stored_entry;
 use gerrow_record::Process;
 use gerrow_runtime::Storage;
 
-use super::{LayoutHistory, Marker, Store, format_list, get_retired_root};
+use super::gateway_transfer::{build_journals, list_token_copies};
+use super::{Generation, LayoutHistory, Marker, Store, format_list, get_retired_root};
 use crate::identity::{read_fleet_id, write_fleet_id};
 use crate::supervisor::{get_data_root, get_id_path, list_aircraft_numbers, lock_directory};
 use crate::{Fleet, ProcessId};
@@ -25,8 +25,6 @@ struct Transfer<'a> {
     sources: Vec<PathBuf>,
     /// Each directory to copy, with the index of its new host and its place there.
     copies: Vec<(PathBuf, usize, Store)>,
-    /// Each old token file, with the index of a host that gets its operators and revocations.
-    token_files: Vec<(PathBuf, usize)>,
     /// What the sources should have had.
     missing: Vec<String>,
 }
@@ -50,19 +48,18 @@ pub fn transfer_data(
         output_directory.display()
     );
 
-    let sources =
-        list_sources(input_directory).with_context(|| format!("cannot read {}", input_directory.display()))?;
+    let describe_failure = || format!("cannot read {}", input_directory.display());
+    let host_directories = list_directories(input_directory).with_context(describe_failure)?;
+    let sources = list_sources(&host_directories).with_context(describe_failure)?;
     let _locks = sources.iter().map(|source| lock_directory(source)).collect::<Result<Vec<_>>>()?;
     for source in &sources {
         let stored_id = read_fleet_id(&get_id_path(source))?.unwrap_or(fleet_id);
         ensure!(stored_id == fleet_id, "{} belongs to fleet {stored_id}; expected {fleet_id}", source.display());
     }
-    let has_source = |host: &&String| {
-        sources.iter().any(|path| path.file_name().is_some_and(|name| name.eq_ignore_ascii_case(host)))
-    };
-    let absent_hosts = history.list_previous_hosts().iter().filter(|host| !has_source(host));
-    let missing = absent_hosts.map(|host| format!("{host}/data")).collect();
-    let mut transfer = Transfer { fleet: &fleet, sources, copies: Vec::new(), token_files: Vec::new(), missing };
+    let generation = history.compute_generation();
+    let (old_fleet, absent_hosts) = find_old_fleet(&history, &generation, &sources);
+    let missing = absent_hosts.iter().map(|host| format!("{host}/data")).collect();
+    let mut transfer = Transfer { fleet: &fleet, sources, copies: Vec::new(), missing };
     let aircraft_numbers = transfer.sources.iter().map(|source| list_aircraft_numbers(source));
     for aircraft in BTreeSet::from_iter(aircraft_numbers.collect::<io::Result<Vec<_>>>()?.concat()) {
         transfer.plan_aircraft(aircraft)?;
@@ -72,7 +69,11 @@ pub fn transfer_data(
     let create_directory =
         || tempfile::tempdir_in(&parent).with_context(|| format!("cannot write to {}", parent.display()));
     let (work_directory, output) = (create_directory()?, create_directory()?);
-    transfer.plan_journals(fleet_id, work_directory.path())?;
+    let journals = build_journals(&fleet, old_fleet.as_ref(), &transfer.sources, fleet_id, work_directory.path())?;
+    for &store in &journals.stores {
+        transfer.add_copies(&store.get_path(work_directory.path()), store);
+    }
+    transfer.missing.extend(journals.missing);
     ensure!(
         allows_missing || transfer.missing.is_empty(),
         "{} lacks {}. Copy every old host's directory there. If that data is lost for good, add --allow-missing; an ID that \
@@ -81,20 +82,19 @@ pub fn transfer_data(
         format_list(&transfer.missing)
     );
 
-    for (host_index, host) in fleet.hosts.iter().enumerate() {
+    for host in &fleet.hosts {
         let directory = output.path().join(host);
-        let mut marker = Marker::new(Some(history.get_generation(host_index).id), true);
-        marker.is_moved_in = true;
-        marker.write_file(&directory)?;
+        create_moved_marker(&generation).write_file(&directory)?;
         write_fleet_id(&get_id_path(&directory), fleet_id)?;
     }
     for (source, host_index, store) in &transfer.copies {
         copy_directory(source, &store.get_path(&output.path().join(&fleet.hosts[*host_index])))
             .with_context(|| format!("cannot copy {}", source.display()))?;
     }
-    for (source, host_index) in &transfer.token_files {
-        if let Some(tokens) = TokenFile::read_file(source)? {
-            TokenFile::update_file(&output.path().join(&fleet.hosts[*host_index]).join(TOKEN_FILE_NAME), |merged| {
+    for (source, host_index) in list_token_copies(&fleet, old_fleet.as_ref(), &host_directories, &journals.successions)
+    {
+        if let Some(tokens) = TokenFile::read_file(&source.join(TOKEN_FILE_NAME))? {
+            TokenFile::update_file(&output.path().join(&fleet.hosts[host_index]).join(TOKEN_FILE_NAME), |merged| {
                 merged.include_tokens(tokens);
                 Ok(())
             })?;
@@ -106,17 +106,62 @@ pub fn transfer_data(
     Ok(File::open(parent)?.sync_all()?)
 }
 
-fn list_sources(input_directory: &Path) -> io::Result<Vec<PathBuf>> {
-    let mut sources = BTreeSet::new();
-    for entry in fs::read_dir(input_directory)? {
-        let path = entry?.path();
-        if path.is_dir() && get_data_root(&path).try_exists()? {
+pub(super) fn create_moved_marker(generation: &Generation) -> Marker {
+    let mut marker = Marker::new(Some(generation.get_current().generation.clone()));
+    marker.is_moved_in = true;
+    marker
+}
+
+/// Returns the index in `fleet` of the host after which `directory` is named.
+pub(super) fn find_source_host(fleet: &Fleet, directory: &Path) -> Option<usize> {
+    fleet.find_host(directory.file_name()?.to_str()?)
+}
+
+/// Returns the latest layout that the data in `sources` fits, if it is known, and the hosts whose data may be needed too.
+pub(super) fn find_old_fleet(
+    history: &LayoutHistory,
+    generation: &Generation,
+    sources: &[PathBuf],
+) -> (Option<Fleet>, BTreeSet<String>) {
+    let current_index = generation.layouts.len() - 1;
+    let find_index = |source: &PathBuf| {
+        let marker = Marker::read_file(source)?;
+        // A host may have started under the current layout while others refused to.
+        let is_arranged = marker.is_complete || marker.is_moved_in;
+        generation.find_layout(&marker).filter(|&index| index < current_index || is_arranged)
+    };
+    let old_index = sources.iter().filter_map(find_index).max().or((current_index > 0).then_some(0));
+    let Some(old_index) = old_index else { return (None, BTreeSet::new()) };
+    let used_sources = Vec::from_iter(sources.iter().filter(|source| !Store::list_present(source).is_empty()));
+    // A later layout has not flown if one of its hosts still has earlier data.
+    let may_have_flown = |fleet: &Fleet| used_sources.iter().all(|source| find_source_host(fleet, source).is_none());
+    let later_fleets = (old_index + 1..current_index).map(|index| history.get_fleet(index)).filter(may_have_flown);
+    let mut absent_hosts = BTreeSet::new();
+    for fleet in later_fleets.chain([history.get_fleet(old_index)]) {
+        let present = BTreeSet::from_iter(sources.iter().filter_map(|source| find_source_host(&fleet, source)));
+        let absent = (0..fleet.hosts.len()).filter(|index| !present.contains(index));
+        absent_hosts.extend(absent.map(|index| fleet.hosts[index].clone()));
+    }
+    (Some(history.get_fleet(old_index)), absent_hosts)
+}
+
+fn list_directories(input_directory: &Path) -> io::Result<Vec<PathBuf>> {
+    let mut paths = fs::read_dir(input_directory)?.map(|entry| Ok(entry?.path())).collect::<io::Result<Vec<_>>>()?;
+    paths.retain(|path| path.is_dir());
+    paths.sort();
+    Ok(paths)
+}
+
+fn list_sources(host_directories: &[PathBuf]) -> io::Result<Vec<PathBuf>> {
+    let mut sources = Vec::new();
+    for path in host_directories {
+        if get_data_root(path).try_exists()? {
             // The readers of the logs and the checkpoints would take an unreadable file for an empty one.
-            visit_files(&get_data_root(&path), &mut |file| File::open(file).map(drop))?;
-            sources.insert(path);
+            visit_files(&get_data_root(path), &mut |file| File::open(file).map(drop))?;
+            sources.push(path.clone());
         }
     }
-    Ok(sources.into_iter().collect())
+    Ok(sources)
 }
 
 fn visit_files(path: &Path, visit_file: &mut impl FnMut(&Path) -> io::Result<()>) -> io::Result<()> {
@@ -128,7 +173,7 @@ fn visit_files(path: &Path, visit_file: &mut impl FnMut(&Path) -> io::Result<()>
     }
 }
 
-fn copy_directory(source: &Path, destination: &Path) -> io::Result<()> {
+pub(super) fn copy_directory(source: &Path, destination: &Path) -> io::Result<()> {
     visit_files(source, &mut |file| {
         let path = PathBuf::from_iter(destination.iter().chain(file.strip_prefix(source).map_err(io::Error::other)?));
         path.parent().map_or(Ok(()), fs::create_dir_all)?;
@@ -162,9 +207,8 @@ impl Transfer<'_> {
         paths
     }
 
-    /// What no host uses, such as a removed aircraft's data, is kept on the first.
     fn add_copies(&mut self, source: &Path, store: Store) {
-        let hosts = Some(store.list_hosts(self.fleet)).filter(|hosts| !hosts.is_empty()).unwrap_or([0].into());
+        let hosts = store.list_hosts(self.fleet);
         self.copies.extend(hosts.into_iter().map(|host_index| (source.to_owned(), host_index, store)));
     }
 
@@ -193,87 +237,4 @@ impl Transfer<'_> {
         }
         Ok(())
     }
-
-    /// Builds each gateway's journal under `work_directory`. An aircraft's rows come from the journal that has most of them.
-    fn plan_journals(&mut self, fleet_id: FleetId, work_directory: &Path) -> Result<()> {
-        let mut journals = Vec::new();
-        for source in &self.sources {
-            for store in Store::list_present(source) {
-                let (Store::Gateway(index), path) = (store, store.get_path(source)) else { continue };
-                match count_journal_commands(&path) {
-                    Ok((counts, applied_index)) => journals.push(Journal { index, path, counts, applied_index }),
-                    Err(error) => self.missing.push(format!("a readable journal in {} ({error:#})", path.display())),
-                }
-            }
-        }
-        if journals.is_empty() {
-            self.missing.push("a gateway's journal".into());
-        }
-        // A removed aircraft's rows stay in the last gateway's journal.
-        let last_aircraft = self.fleet.aircraft_count - 1;
-        let mut assignments = BTreeMap::<usize, BTreeMap<usize, BTreeSet<u32>>>::new();
-        for &aircraft in BTreeSet::from_iter(journals.iter().flat_map(|journal| journal.counts.keys())) {
-            let get_rank = |&number: &usize| (journals[number].counts.get(&aircraft), journals[number].applied_index);
-            let number = (0..journals.len()).max_by_key(get_rank).expect("a journal has the aircraft");
-            let gateway_index = self.fleet.get_gateway_index(aircraft.min(last_aircraft));
-            assignments.entry(gateway_index).or_default().entry(number).or_default().insert(aircraft);
-        }
-        for gateway_index in 0..=self.fleet.get_gateway_index(last_aircraft) {
-            let mut assignment = Vec::from_iter(assignments.remove(&gateway_index).unwrap_or_default());
-            // The first source decides whose tokens and counters the gateway gets.
-            let own_numbers = (0..journals.len()).filter(|&number| journals[number].index == gateway_index);
-            if let Some(own) = own_numbers.max_by_key(|&number| journals[number].applied_index) {
-                let position = assignment.iter().position(|&(number, _)| number == own);
-                let first = position.map_or((own, BTreeSet::new()), |position| assignment.remove(position));
-                assignment.insert(0, first);
-            }
-            if !assignment.is_empty() {
-                let sources =
-                    Vec::from_iter(assignment.iter().map(|(number, aircraft)| (&*journals[*number].path, aircraft)));
-                let directory = Store::Gateway(gateway_index).get_path(work_directory);
-                build_gateway_directory(&sources, fleet_id, work_directory, &directory)
-                    .with_context(|| format!("cannot build the journal of gateway {gateway_index}"))?;
-                self.add_copies(&directory, Store::Gateway(gateway_index));
-                // A replica that was down lacks revocations, so the files of all count.
-                let old_store = Store::Gateway(journals[assignment[0].0].index);
-                for source in self.sources.iter().filter(|source| old_store.has_files(source)) {
-                    let hosts = Store::Gateway(gateway_index).list_hosts(self.fleet).into_iter();
-                    self.token_files.extend(hosts.map(|host_index| (source.join(TOKEN_FILE_NAME), host_index)));
-                }
-            }
-        }
-        Ok(())
-    }
-}
-
-struct Journal {
-    /// The index of its gateway under the earlier fleet file.
-    index: usize,
-    path: PathBuf,
-    /// The number of commands of each aircraft that it has served.
-    counts: BTreeMap<u32, u32>,
-    applied_index: u64,
-}
-
-fn build_gateway_directory(
-    sources: &[(&Path, &BTreeSet<u32>)],
-    fleet_id: FleetId,
-    work_directory: &Path,
-    output_directory: &Path,
-) -> Result<()> {
-    let mut copies = Vec::new();
-    fs::create_dir_all(output_directory)?;
-    for &(source, aircraft) in sources.iter().rev() {
-        // Opening a journal writes to it.
-        let copy = tempfile::tempdir_in(work_directory)?.keep();
-        for file in fs::read_dir(source)? {
-            let (path, name) = file.map(|file| (file.path(), file.file_name()))?;
-            let is_journal = name.to_string_lossy().starts_with("journal");
-            copy_directory(&path, &if is_journal { &copy } else { output_directory }.join(name))?;
-        }
-        copies.insert(0, (copy, aircraft));
-    }
-    let sources = Vec::from_iter(copies.iter().map(|(copy, aircraft)| (copy.as_path(), *aircraft)));
-    merge_journals(&sources, fleet_id, output_directory)?;
-    Ok(copies.iter().try_for_each(|(copy, _)| fs::remove_dir_all(copy))?)
 }

@@ -1,7 +1,7 @@
 //! P2: how the hosts agree, after a change of the layout, that no data is left to move.
 //!
-//! Each host sends its [`Status`] to whoever connects to its TCP port. A host that lacks data starts only once the change is
-//! *complete*: every host has had its data, or the earlier layouts never flew. A host that refuses to start is never heard.
+//! Each host sends its [`Status`] to whoever connects to its TCP port. A host that lacks data starts only once the statuses show
+//! that [the change is complete](Generation::is_change_complete). A host that refuses to start is never heard.
 
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
@@ -10,14 +10,13 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::Result;
-use serde::{Deserialize, Serialize};
 
 use super::SupervisorConfig;
 use super::log::{log_status, log_warning};
 use super::relocation::MOVE_ADVICE;
 use super::service::wait_for_message;
-use crate::AddressBook;
-use crate::layout::{Generation, format_list};
+use crate::layout::{Generation, Status, format_list};
+use crate::{AddressBook, ApiAddress};
 
 const REPLY_TIMEOUT: Duration = Duration::from_secs(1);
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -25,44 +24,6 @@ const MAX_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// The hosts of a first flight normally find each other within this many polls, so the wait is not logged before.
 const QUIET_POLL_COUNT: u32 = 5;
 const MAX_REPLY_BYTES: u64 = 1 << 20;
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Status {
-    /// Whether the host has all that it should store.
-    pub is_ready: bool,
-    /// Whether the fleet may have flown without this host since it stored that.
-    pub may_be_outdated: bool,
-    /// The digest of the generation in which it last started before this one.
-    pub earlier_generation: Option<[u8; 32]>,
-    pub has_earlier_data: bool,
-    pub is_complete: bool,
-}
-
-/// `statuses` has the latest of each host that has been heard, this one included.
-pub(crate) fn is_change_complete(generation: &Generation, statuses: &[Option<Status>]) -> bool {
-    let iter_heard = || statuses.iter().flatten();
-    let has_heard_all = iter_heard().count() == statuses.len();
-    // One blank host proves nothing, since it may have lost its disk.
-    let has_never_flown = |host_indexes: &Vec<usize>| {
-        let heard_count = host_indexes.iter().filter(|&&index| statuses[index].is_some()).count();
-        2 * heard_count > host_indexes.len() && iter_heard().all(|status| !status.has_earlier_data)
-    };
-    // No later layout has flown if the hosts that it had are still at the same generation.
-    let is_current = |own: &Status| {
-        !own.may_be_outdated || iter_heard().all(|status| status.earlier_generation == own.earlier_generation)
-    };
-    iter_heard().any(|status| status.is_complete)
-        || has_heard_all && iter_heard().all(|status| status.is_ready && is_current(status))
-        || generation.earlier_host_indexes.iter().all(has_never_flown)
-            && (has_heard_all || !generation.has_unknown_predecessor)
-}
-
-impl Status {
-    /// Returns whether the host needs the others' word before it starts.
-    pub fn must_wait(self) -> bool {
-        !self.is_ready || self.may_be_outdated
-    }
-}
 
 #[derive(Clone)]
 pub(super) struct Readiness {
@@ -97,17 +58,28 @@ impl Readiness {
     }
 
     fn get_address(&self, host_index: usize) -> SocketAddr {
-        self.addresses.get_device_endpoint(host_index).prompt.into()
+        let mut address = SocketAddr::from(self.addresses.get_device_endpoint(host_index).prompt);
+        let is_api_port = |port| {
+            self.addresses.fleet.gateways.iter().any(|gateway| match gateway.api_address {
+                ApiAddress::Fixed(api) => api.port() == port,
+                ApiAddress::HostPort(api_port) | ApiAddress::LoopbackPort(api_port) => api_port == port,
+            })
+        };
+        // An unresolved host has port 0.
+        while address.port() > 0 && is_api_port(address.port()) {
+            address.set_port(address.port() - 1);
+        }
+        address
     }
 
     fn get_status(&self) -> Status {
-        *self.status.lock().expect("no holder panics")
+        self.status.lock().expect("no holder panics").clone()
     }
 
     /// A status stays true for its generation, or can only delay a start, so it needs no nonce.
-    fn compute_tag(&self, key: &[u8; 32], sender_index: usize, status: Status) -> blake3::Hash {
-        let statement =
-            postcard::to_stdvec(&(&self.generation.id, sender_index, status)).expect("a vector can't be full");
+    fn compute_tag(&self, key: &[u8; 32], sender_index: usize, status: &Status) -> blake3::Hash {
+        let statement = postcard::to_stdvec(&(&self.generation.get_current().generation, sender_index, status))
+            .expect("a vector can't be full");
         blake3::keyed_hash(&blake3::derive_key("gerrow 2027-01-08 readiness", key), &statement)
     }
 
@@ -116,7 +88,7 @@ impl Readiness {
         for connection in listener.incoming() {
             let status = self.get_status();
             let tags =
-                Vec::from_iter(self.keys.iter().map(|key| *self.compute_tag(key, self.host_index, status).as_bytes()));
+                Vec::from_iter(self.keys.iter().map(|key| *self.compute_tag(key, self.host_index, &status).as_bytes()));
             let reply = postcard::to_stdvec(&(status, tags)).expect("a vector can't be full");
             let send_reply = |mut stream: TcpStream| {
                 stream.set_write_timeout(Some(REPLY_TIMEOUT)).and_then(|()| stream.write_all(&reply))
@@ -138,7 +110,7 @@ impl Readiness {
             .and_then(|()| stream.take(MAX_REPLY_BYTES).read_to_end(&mut reply))
             .ok()?;
         let (status, tags): (Status, Vec<[u8; 32]>) = postcard::from_bytes(&reply).ok()?;
-        (self.compute_tag(&self.keys[host_index], host_index, status) == *tags.get(self.host_index)?).then_some(status)
+        (self.compute_tag(&self.keys[host_index], host_index, &status) == *tags.get(self.host_index)?).then_some(status)
     }
 
     /// Asks every host at once, so that those that are down delay no other.
@@ -150,15 +122,15 @@ impl Readiness {
         })
     }
 
-    fn poll_until_complete(&mut self) {
+    fn poll_until_complete(&mut self, is_waiting: bool) {
         let mut last_message = None;
         for poll_count in 1.. {
             let _ = self.addresses.resolve_remaining_hosts();
             let statuses = self.fetch_statuses();
-            if is_change_complete(&self.generation, &statuses) {
+            if self.generation.is_change_complete(&self.addresses.fleet, &statuses) {
                 break;
             }
-            if self.get_status().must_wait() && poll_count >= QUIET_POLL_COUNT {
+            if is_waiting && poll_count >= QUIET_POLL_COUNT {
                 let message = self.describe_wait(&statuses);
                 if last_message.replace(message.clone()).as_ref() != Some(&message) {
                     log_warning(message);
@@ -167,7 +139,9 @@ impl Readiness {
             thread::sleep(MIN_POLL_INTERVAL.saturating_mul(poll_count).min(MAX_POLL_INTERVAL));
         }
         last_message.inspect(|_| log_status("No data is left to move."));
-        self.status.lock().expect("no holder panics").is_complete = true;
+        let mut status = self.status.lock().expect("no holder panics");
+        status.marker.set_layout(Some(self.generation.get_current()));
+        status.marker.set_complete();
     }
 
     fn describe_wait(&self, statuses: &[Option<Status>]) -> String {
@@ -183,15 +157,19 @@ impl Readiness {
         };
         format!(
             "Waiting: this host lacks data that other machines may hold from an earlier fleet file.{unheard} If the fleet has \
-             flown: {MOVE_ADVICE}. If it has not, or its data is lost, start the other hosts, or delete the fleet file's \
-             `.layouts` and the old key files, and rerun `gerrow keygen`."
+             flown: {MOVE_ADVICE}. If it has not, start the other hosts. If there is no data to move, restore a backup, or run \
+             `gerrow move-data --allow-missing` on an empty directory."
         )
     }
 
     /// Has a thread call `handle_completion` once the change is complete.
-    pub fn call_when_complete(mut self, handle_completion: impl FnOnce() + Send + 'static) -> Result<()> {
+    pub fn call_when_complete(self, handle_completion: impl FnOnce() + Send + 'static) -> Result<()> {
+        self.start_polling(false, handle_completion)
+    }
+
+    fn start_polling(mut self, is_waiting: bool, handle_completion: impl FnOnce() + Send + 'static) -> Result<()> {
         thread::Builder::new().name("readiness-poll".into()).spawn(move || {
-            self.poll_until_complete();
+            self.poll_until_complete(is_waiting);
             handle_completion();
         })?;
         Ok(())
@@ -200,7 +178,7 @@ impl Readiness {
     /// Returns false as soon as `is_stopping` returns true.
     pub fn wait_until_complete(&self, is_stopping: impl FnMut() -> bool) -> Result<bool> {
         let (sender, completion) = mpsc::channel();
-        self.clone().call_when_complete(move || _ = sender.send(()))?;
+        self.clone().start_polling(true, move || _ = sender.send(()))?;
         Ok(wait_for_message(&completion, is_stopping)?.is_some())
     }
 }

@@ -13,9 +13,9 @@ use gerrow_record::{Manifest, Process};
 use gerrow_runtime::files::{create_directory_durably, find_unused_path};
 
 use super::log::log_warning;
-use super::readiness::{Readiness, Status};
+use super::readiness::Readiness;
 use super::{SupervisorConfig, get_data_root};
-use crate::layout::{Marker, Memory, Store, format_list, get_retired_root};
+use crate::layout::{Marker, Memory, Status, Store, format_list, get_retired_root};
 use crate::{AddressBook, Fleet, ProcessId};
 
 pub(super) const MOVE_ADVICE: &str =
@@ -24,13 +24,13 @@ pub(super) const MOVE_ADVICE: &str =
 /// A host's directory, judged under the current fleet file.
 pub(crate) struct Inspection {
     stored_marker: Option<Marker>,
+    /// What the host stores once it starts.
     pub marker: Marker,
     /// The copies that the host no longer uses, and whose memories survive without them.
     surplus: Vec<Store>,
-    /// Whether the host has all that it should store.
-    pub is_ready: bool,
-    /// Whether the fleet may have flown without this host since its last start.
-    pub may_be_outdated: bool,
+    pub status: Status,
+    /// Whether the host may start only once the change is complete.
+    pub must_wait: bool,
 }
 
 /// Returns whether the host may start, which is false only if `is_stopping` returned true during a wait.
@@ -41,19 +41,12 @@ pub fn admit_host(
 ) -> Result<bool> {
     let inspection = inspect_directory(config)?;
     let mut marker = inspection.marker.clone();
-    let status = Status {
-        is_ready: inspection.is_ready,
-        may_be_outdated: inspection.may_be_outdated,
-        earlier_generation: marker.earlier_generation.as_ref().map(|id| blake3::hash(id.as_bytes()).into()),
-        has_earlier_data: marker.has_earlier_data,
-        is_complete: marker.is_complete,
-    };
-    let readiness = Readiness::start_server(config, addresses, status)?;
-    if let Some(readiness) = readiness.as_ref().filter(|_| status.must_wait()) {
+    let readiness = Readiness::start_server(config, addresses, inspection.status.clone())?;
+    if let Some(readiness) = readiness.as_ref().filter(|_| inspection.must_wait) {
         if !readiness.wait_until_complete(is_stopping)? {
             return Ok(false);
         }
-        marker.is_complete = true;
+        marker.set_complete();
     }
     let directory = config.directory.clone();
     // A full disk must not keep the aircraft from flying; the next start checks the directory again.
@@ -67,7 +60,7 @@ pub fn admit_host(
     }
     if let Some(readiness) = readiness.filter(|_| !marker.is_complete) {
         readiness.call_when_complete(move || {
-            marker.is_complete = true;
+            marker.set_complete();
             write_marker(&marker);
         })?;
     }
@@ -78,20 +71,22 @@ pub fn admit_host(
 pub(crate) fn inspect_directory(config: &SupervisorConfig) -> Result<Inspection> {
     let SupervisorConfig { fleet, host_index, directory, keys, .. } = config;
     let (stored_marker, stores) = (Marker::read_file(directory), Store::list_present(directory));
-    let id = keys.generation.as_ref().map(|generation| generation.id.clone());
+    let generation = keys.generation.as_ref();
+    let old_marker = stored_marker.clone().unwrap_or_else(|| Marker::new(None));
+    let layouts = generation.map_or(&[][..], |generation| &generation.layouts);
+    let old_index = generation.and_then(|generation| generation.find_layout(&old_marker));
     // `keygen` has compared the layout of the last start with this one, by the hosts' names.
-    let layouts = keys.generation.as_ref().zip(stored_marker.as_ref().and_then(|marker| marker.layout_id.as_ref()));
-    let has_survived =
-        layouts.is_some_and(|(current, id)| *id != current.layout_id && current.surviving_layout_ids.contains(id));
-    let is_current = |marker: &Marker| marker.generation == id || has_survived && marker.is_complete;
-    let current_marker = stored_marker.clone().filter(is_current);
+    let is_prepared = old_index.is_some_and(|index| layouts[index].survives_change);
+    // If the data has last been arranged for one of these, this host is only a stale disk.
+    let passed_layouts = old_index.map_or(&[][..], |index| &layouts[index..layouts.len() - 1]);
+    let has_survived = !old_marker.is_restored && passed_layouts.iter().any(|layout| layout.survives_change);
+    let is_unused_copy = old_marker.is_moved_in && old_marker.layout_id.is_none();
     ensure!(
-        current_marker.is_some() || !stored_marker.as_ref().is_some_and(|marker| marker.is_moved_in),
+        is_prepared || has_survived || !is_unused_copy,
         "`gerrow move-data` wrote {} for another fleet file than that of the key file. It was not changed. If this host has \
          flown since, put back the directory that it replaced. {MOVE_ADVICE}",
         get_data_root(directory).display()
     );
-    let is_prepared = current_marker.is_some() && id.is_some();
     // It names hosts by their indexes, which have probably all changed if this host's has.
     let manifest = Manifest::read_file(directory).ok();
     let survives_change = |manifest: &Manifest, memory: Memory, aircraft| {
@@ -102,26 +97,31 @@ pub(crate) fn inspect_directory(config: &SupervisorConfig) -> Result<Inspection>
         if is_shifted && old_hosts.remove(&old_index) {
             old_hosts.insert(*host_index);
         }
-        has_survived
-            || (old_index == *host_index || is_shifted)
-                && memory.survives_change(&old_hosts, &memory.list_hosts(fleet, aircraft))
+        (old_index == *host_index || is_shifted)
+            && memory.survives_change(&old_hosts, &memory.list_hosts(fleet, aircraft))
     };
 
     let (mut surplus, mut moved) = (Vec::new(), Vec::new());
     for &store in &stores {
         let (memory, hosts) = (store.get_memory(), store.list_hosts(fleet));
-        let Some(aircraft) = find_aircraft(store, fleet, directory) else { continue };
+        let is_known = |aircraft| passed_layouts.first().is_some_and(|layout| aircraft < layout.stored_aircraft_count);
+        let aircraft = match store {
+            // A removed aircraft's log follows its controller's number too.
+            Store::Aircraft(id) if memory == Memory::Log && has_survived && is_known(id.aircraft) => Some(id.aircraft),
+            _ => find_aircraft(store, fleet, directory),
+        };
+        let Some(aircraft) = aircraft else { continue };
         let is_surplus = |manifest: &Manifest| {
             let was_used = memory.list_recorded_hosts(manifest, aircraft).contains(&(manifest.host_index as usize));
             // Earlier releases left such copies behind. The gateways of one host can't share a journal.
             let is_leftover = stored_marker.is_none() && !was_used;
             let is_merged =
                 memory == Memory::Journal && was_used && memory.list_hosts(fleet, aircraft).contains(host_index);
-            (was_used && !is_merged || is_leftover) && survives_change(manifest, memory, aircraft)
+            (was_used && !is_merged || is_leftover) && (has_survived || survives_change(manifest, memory, aircraft))
         };
         if hosts.contains(host_index) {
             continue;
-        } else if manifest.as_ref().is_some_and(is_surplus) {
+        } else if has_survived && is_known(aircraft) || manifest.as_ref().is_some_and(is_surplus) {
             surplus.push(store);
         } else {
             let hosts = if hosts.is_empty() { memory.list_hosts(fleet, aircraft) } else { hosts };
@@ -167,7 +167,7 @@ pub(crate) fn inspect_directory(config: &SupervisorConfig) -> Result<Inspection>
             moved.extend(stores.iter().flat_map(|&store| list_unserved_aircraft(store, fleet, directory)));
         }
     }
-    if !moved.is_empty() {
+    if !moved.is_empty() && !has_survived {
         bail!(
             "{} is from a flight in which the data of aircraft {} was on other hosts or gateways than the fleet file says. It \
              was not changed. {MOVE_ADVICE}",
@@ -176,25 +176,33 @@ pub(crate) fn inspect_directory(config: &SupervisorConfig) -> Result<Inspection>
         );
     }
 
-    let stored_id = stored_marker.as_ref().and_then(|marker| marker.generation.as_ref());
-    let earlier = keys.generation.as_ref().zip(stored_id).filter(|_| !is_prepared);
-    let may_be_outdated = earlier.is_some_and(|(current, id)| current.outdated_ids.contains(id));
-    let is_outdated = earlier.is_some_and(|(current, id)| current.abandoned_ids.contains(id));
     // An aircraft that is added may have flown before.
     let has_no_new_aircraft = manifest.is_some_and(|manifest| manifest.aircraft_count >= fleet.aircraft_count);
-    let is_ready = is_prepared || has_all_stores && has_no_new_aircraft && !is_outdated;
-    let mut marker = current_marker.unwrap_or_else(|| Marker::new(None, !stores.is_empty()));
-    if marker.generation != id {
-        (marker.generation, marker.earlier_generation) = (id, stored_id.cloned());
+    let may_be_renamed = old_index.is_none_or(|index| layouts[index].has_same_placement) && !is_unused_copy;
+    let has_own_data = has_all_stores && has_no_new_aircraft && moved.is_empty() && may_be_renamed;
+    let must_wait = generation.is_some_and(|generation| match old_index {
+        Some(index) => !generation.survives_from(index),
+        None => generation.has_predecessor() && !has_own_data,
+    });
+    let mut marker = old_marker.clone();
+    marker.set_layout(layouts.last());
+    if !is_prepared || must_wait {
+        (marker.is_complete, marker.is_moved_in) = (false, false);
     }
-    (marker.layout_id, marker.is_moved_in) = (keys.generation.as_ref().map(|current| current.layout_id.clone()), false);
-    marker.is_complete |= keys.generation.as_ref().is_some_and(|current| !current.has_predecessor());
+    if generation.is_some_and(|generation| !generation.has_predecessor()) {
+        marker.set_complete();
+    }
     marker.has_host_keys = keys.get_host_key(*host_index).is_some();
     let stored_digest = stored_marker.as_ref().map(|marker| &marker.key_digest);
     marker.key_digest = keys
         .compute_digest()
         .filter(|digest| stored_digest.map_or(stores.is_empty(), |stored| stored.as_ref() == Some(digest)));
-    Ok(Inspection { stored_marker, marker, surplus, is_ready, may_be_outdated })
+    let status = Status {
+        is_ready: is_prepared || has_own_data || old_marker.is_restored,
+        has_data: !stores.is_empty(),
+        marker: if must_wait { old_marker } else { marker.clone() },
+    };
+    Ok(Inspection { stored_marker, marker, surplus, status, must_wait })
 }
 
 /// Returns an aircraft of `fleet` whose data `store` holds. A removed aircraft's data stays where it is.

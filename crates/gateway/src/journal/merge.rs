@@ -13,15 +13,21 @@ fn parse_key_aircraft(key: &str) -> Option<u32> {
     key.split('/').find_map(|segment| segment.parse().ok())
 }
 
-/// Returns the rows of `aircraft`, with those of the log's entries that were not applied yet: a client may have seen them.
+/// Applies the rest of the journal's log. A power cut takes back entries' application, whose result a client may have seen.
+pub fn apply_stored_entries(data_directory: &Path) -> Result<()> {
+    let (mut writer, _) = JournalWriter::open_journal(data_directory)?;
+    let log = writer.read_log()?;
+    writer.apply_entries(&Vec::from_iter(log.entries.iter().filter(|entry| entry.index > log.applied.index)))?;
+    Ok(())
+}
+
+/// Returns the rows of `aircraft`.
 fn read_rows(
     data_directory: &Path,
     aircraft: &BTreeSet<u32>,
     has_shared_values: bool,
 ) -> Result<(Rows, LogPosition, u64)> {
-    let (mut writer, _) = JournalWriter::open_journal(data_directory)?;
-    let log = writer.read_log()?;
-    writer.apply_entries(&Vec::from_iter(log.entries.iter().filter(|entry| entry.index > log.applied.index)))?;
+    let (writer, _) = JournalWriter::open_journal(data_directory)?;
     let mut rows = Rows::default();
     JournalReader::open_journal(data_directory)?.export_snapshot(|chunk| {
         match chunk {
@@ -58,8 +64,8 @@ fn merge_by_time<T>(lists: Vec<Vec<T>>, get_time_us: impl Fn(&T) -> u64) -> Vec<
     rows.into_iter().map(|(_, row)| row).collect()
 }
 
-/// Creates a journal in `output_directory` from the given aircraft's rows in each of `sources`, which it migrates or rebuilds
-/// as a start does. Values that belong to no aircraft, such as the tokens, come from the first.
+/// Creates a journal in `output_directory` from the given aircraft's rows in each of `sources`, on which
+/// [`apply_stored_entries`] has run. Values that belong to no aircraft, such as the tokens, come from the first.
 pub fn merge_journals(sources: &[(&Path, &BTreeSet<u32>)], fleet_id: FleetId, output_directory: &Path) -> Result<()> {
     let (mut entry_lists, mut event_lists, mut chain_rows, mut values) =
         (Vec::new(), Vec::new(), Vec::new(), Vec::new());

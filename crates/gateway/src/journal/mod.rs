@@ -46,7 +46,7 @@ pub use backup::{BackupOrigin, BackupSummary, back_up_journal, read_backup_origi
 pub use chains::ChainChange;
 pub use checksum::is_damage;
 pub use counts::StageCounts;
-pub use merge::merge_journals;
+pub use merge::{apply_stored_entries, merge_journals};
 pub use owner::{FleetId, adopt_journal, count_journal_commands, verify_journal_owner, verify_owner};
 pub use raft_log::{LogPosition, LogWrite, StoredLog};
 pub use reader::{JournalReader, JournalView};

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use super::checksum::{decode_row, encode_row};
 use super::migration::find_old_decoder;
-use super::raft_log::read_state;
+use super::raft_log::{LogPosition, read_log};
 use super::salvage::salvage_table;
 use super::{Entry, FILE_NAME, JournalWriter, query_rows};
 use crate::InvalidSettings;
@@ -94,9 +94,9 @@ pub fn adopt_journal(data_directory: &Path, id: FleetId) -> Result<()> {
     Ok(())
 }
 
-/// Returns how many commands of each aircraft the journal in `data_directory` has, and the index of its last applied log entry. It writes
-/// nothing.
-pub fn count_journal_commands(data_directory: &Path) -> Result<(BTreeMap<u32, u32>, u64)> {
+/// Returns how many commands of each aircraft the journal in `data_directory` has, and the position of its last log entry. It writes
+/// nothing, so the counts lack the entries that are not applied.
+pub fn count_journal_commands(data_directory: &Path) -> Result<(BTreeMap<u32, u32>, LogPosition)> {
     let connection = open_without_writing(&data_directory.join(FILE_NAME))?;
     let mut statement = connection.prepare("SELECT aircraft, count(*) FROM commands GROUP BY aircraft")?;
     let mut counts: BTreeMap<u32, u32> =
@@ -111,7 +111,8 @@ pub fn count_journal_commands(data_directory: &Path) -> Result<(BTreeMap<u32, u3
             counts.entry(aircraft?).or_default();
         }
     }
-    Ok((counts, read_state(&connection).map_or(0, |state| state.applied.index)))
+    let log = read_log(&connection).unwrap_or_default();
+    Ok((counts, log.entries.last().map_or(log.applied, LogPosition::from)))
 }
 
 /// An ordinary read-only connection creates the `-wal` file and writes the `-shm` file.

@@ -125,3 +125,19 @@ fn merged_journal_has_each_aircrafts_rows_from_its_own_source() {
     let values = ["mavlink/2", "mavlink/3", "shared"].map(|key| view.decode_value::<u32>(key).unwrap());
     assert_eq!(values, [Some(2), None, Some(1)]);
 }
+
+/// P2: a power cut takes back the application of committed entries.
+#[test]
+fn entry_that_is_not_applied_counts_for_the_last_position_and_reaches_the_counts() {
+    let (directory, mut writer, _) = create_journal();
+    let writes = vec![create_submission(3, &create_spec("drop", CommandAction::ReleaseCargo), "night")];
+    let data = postcard::to_stdvec(&Transaction { writes, ..Transaction::default() }).unwrap().into();
+    let entries = vec![raft::eraftpb::Entry { term: 7, index: 1, data, ..Default::default() }];
+    let write = LogWrite { number: 0, term: 7, base: LogPosition::default(), entries, committed: Vec::new() };
+    writer.append_entries(&[write]).unwrap();
+    drop(writer);
+    let last_position = LogPosition { term: 7, index: 1 };
+    assert_eq!(count_journal_commands(directory.path()).unwrap(), ([].into(), last_position));
+    apply_stored_entries(directory.path()).unwrap();
+    assert_eq!(count_journal_commands(directory.path()).unwrap(), ([(3, 1)].into(), last_position));
+}
