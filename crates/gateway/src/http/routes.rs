@@ -3,12 +3,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::body::{Body, to_bytes};
+use axum::body::{Bytes, to_bytes};
 use axum::extract::rejection::{PathRejection, QueryRejection};
-use axum::extract::{Extension, Path, Query, State};
-use axum::http::header::{CACHE_CONTROL, CONTENT_TYPE, RETRY_AFTER, WWW_AUTHENTICATE, X_CONTENT_TYPE_OPTIONS};
+use axum::extract::{Extension, Path, Query, Request, State};
+use axum::http::header::{
+    CACHE_CONTROL, CONNECTION, CONTENT_TYPE, RETRY_AFTER, WWW_AUTHENTICATE, X_CONTENT_TYPE_OPTIONS,
+};
 use axum::http::{HeaderMap, HeaderValue, Method, StatusCode, Uri};
-use axum::middleware::{from_fn_with_state, map_response_with_state};
+use axum::middleware::{Next, from_fn, from_fn_with_state, map_response_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
@@ -72,6 +74,7 @@ pub fn create_router(gateway: Gateway, authenticator: Arc<Authenticator>) -> Rou
         .with_state(gateway.clone())
         .fallback(async |uri: Uri| ApiError::NotFound(format!("there is no path {}; see /openapi.json", uri.path())))
         .layer(from_fn_with_state((gateway.clone(), authenticator), access::check_origin))
+        .layer(from_fn(receive_body))
         .layer(access::create_cors_layer(gateway.clone()))
         .layer(map_response_with_state(gateway, finish_response))
 }
@@ -96,9 +99,9 @@ async fn submit_command(
     aircraft: PathResult<u32>,
     query: QueryResult<WaitQuery>,
     headers: HeaderMap,
-    body: Body,
+    body: Bytes,
 ) -> Reply<Command> {
-    let request = read_request(body).await?;
+    let request = read_request(&body)?;
     let timeout = query?.get_timeout()?;
     check_reserved_id(&gateway, &request.id).await?;
     let skips_wait = headers.get("prefer").is_some_and(|preference| preference == "wait=0");
@@ -121,15 +124,20 @@ async fn check_reserved_id(gateway: &Gateway, id: &str) -> Result<(), ApiError> 
     })
 }
 
-async fn read_request(body: Body) -> Result<CommandRequest, ApiError> {
-    let bytes = match tokio::time::timeout(BODY_TIMEOUT, to_bytes(body, MAX_BODY_BYTES)).await {
-        Ok(Ok(bytes)) => bytes,
-        Ok(Err(error)) => {
-            Err(ApiError::Invalid(format!("expected a body of at most {MAX_BODY_BYTES} bytes: {error}")))?
-        }
-        Err(_) => Err(ApiError::Invalid(BODY_TIMEOUT_MESSAGE.into()))?,
+/// Receives the body before any reply. The server closes a connection whose body has not arrived by then, without telling
+/// the client, whose next request would fail.
+async fn receive_body(request: Request, next: Next) -> Response {
+    let (parts, body) = request.into_parts();
+    let message = match tokio::time::timeout(BODY_TIMEOUT, to_bytes(body, MAX_BODY_BYTES)).await {
+        Ok(Ok(bytes)) => return next.run(Request::from_parts(parts, bytes.into())).await,
+        Ok(Err(error)) => format!("expected a body of at most {MAX_BODY_BYTES} bytes: {error}"),
+        Err(_) => BODY_TIMEOUT_MESSAGE.into(),
     };
-    let text = bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&bytes);
+    ([(CONNECTION, "close")], ApiError::Invalid(message)).into_response()
+}
+
+fn read_request(bytes: &[u8]) -> Result<CommandRequest, ApiError> {
+    let text = bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(bytes);
     Json::from_bytes(text).map(|Json(request)| request).map_err(|error| ApiError::Invalid(error.body_text()))
 }
 

@@ -78,6 +78,22 @@ fn send_request(address: SocketAddr, method_and_path: &str, headers: &str) -> (u
 }
 
 #[test]
+fn connection_outlasts_a_request_that_is_refused_before_its_body_arrives() {
+    let (_directory, writer, _reader) = create_journal();
+    let (_runtime, address) = start_test_server(writer, true);
+    let mut stream = std::net::TcpStream::connect(address).unwrap();
+    stream.set_read_timeout(Some(HEADER_TIMEOUT)).unwrap();
+    let headers = "Host: gateway.example\r\nExpect: 100-continue\r\nContent-Length: 2";
+    stream.write_all(format!("POST /v1/aircraft/0/commands HTTP/1.1\r\n{headers}\r\n\r\n").as_bytes()).unwrap();
+    stream.peek(&mut [0]).unwrap();
+    stream.write_all(b"{}GET /v1/operator HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n").unwrap();
+    let mut replies = String::new();
+    stream.read_to_string(&mut replies).unwrap();
+    let statuses: Vec<_> = replies.split("HTTP/1.1 ").skip(1).map(|reply| &reply[..3]).collect();
+    assert_eq!(statuses, ["100", "403", "200"]);
+}
+
+#[test]
 fn every_api_route_needs_a_token_beyond_loopback_whatever_the_host_header() {
     let (directory, writer, _reader) = create_journal();
     let (path, operator) =
