@@ -52,6 +52,8 @@ pub(super) struct SimulatedAircraft<'a> {
     released_write_count: usize,
     /// The records whose copies to the controllers had not left the gateway when it was killed.
     unsent_sequences: BTreeSet<Sequence>,
+    /// The records whose commands had a final state when the gateway was killed. A controller must have stored them.
+    final_sequences: BTreeSet<Sequence>,
     /// The time that the clocks of the computers and lanes have missed while suspended, because they stepped back.
     pub hidden_ns: i64,
     /// The processes that are about to be stopped, as soon as one of them is between two actions.
@@ -120,6 +122,7 @@ impl<'a> SimulatedAircraft<'a> {
             relies_on_devices: simulation.may_lose_journal_and_logs(aircraft),
             released_write_count: 0,
             unsent_sequences: BTreeSet::new(),
+            final_sequences: BTreeSet::new(),
             hidden_ns: 0,
             pending_stops: ProcessSet::default(),
             running_process: Process::RUNNER,
@@ -201,10 +204,12 @@ impl<'a> SimulatedAircraft<'a> {
 
     /// Returns whether the faults can have destroyed each copy of the record `sequence`. A spared controller keeps what
     /// reaches it, but a kill or the ground link can drop the copies, and the journal be lost before they are repeated.
+    /// The command then has had no final state.
     pub fn may_lose_record(&self, sequence: Sequence) -> bool {
         let simulation = self.environment.simulation;
         let ground_link = &simulation.scenario.ground_link;
         let may_drop_copies = ground_link.loss + ground_link.corrupt > 0.0 || self.unsent_sequences.contains(&sequence);
+        let may_drop_copies = may_drop_copies && !self.final_sequences.contains(&sequence);
         let files = Process::CONTROLLERS.map(|controller| self.world.get_instance(controller).disk.read_entries());
         let mut entries = files.iter().flatten().filter_map(|bytes| decode_stored_entry(bytes));
         let is_logged = entries.any(|entry| entry.to_record().sequence == sequence);
@@ -274,6 +279,11 @@ impl<'a> SimulatedAircraft<'a> {
             let write_count = instance.disk.count_writes();
             let writes = instance.disk.iter_journal_writes(self.released_write_count.min(write_count)..write_count);
             self.unsent_sequences.extend(writes.filter_map(|write| Some(write.record.as_ref()?.sequence)));
+            let records = instance.disk.iter_journal_writes(0..write_count).filter_map(|write| write.record.as_ref());
+            let final_ids = &self.environment.monitor.final_ids;
+            let final_records =
+                records.filter(|record| record.get_spec().is_some_and(|spec| final_ids.contains(&spec.id)));
+            self.final_sequences.extend(final_records.map(|record| record.sequence));
         }
         let kept_count = self.environment.random.random_range(0..=unsynced_count);
         self.add_count("simulator.outboxes_cut", (!instance.outbox.actions.is_empty()).into());

@@ -16,6 +16,8 @@ pub(super) struct Monitor {
     is_surface_driven: bool,
     /// The probe commands that are not yet acknowledged.
     pub open_probe_ids: BTreeSet<CommandId>,
+    /// The commands of which the client has seen a final state.
+    pub final_ids: BTreeSet<CommandId>,
 }
 
 impl Monitor {
@@ -28,7 +30,11 @@ impl Monitor {
             (Event::SurfaceMoved { .. }, _) => self.is_surface_driven = true,
             (Event::EpochBegan { .. }, _) => self.is_surface_driven = false,
             (Event::Note { note: Note::BecameActive, .. }, Role::Controller(index)) => self.active_controller = index,
-            (Event::Acknowledged { id, .. }, _) => _ = self.open_probe_ids.remove(id),
+            (Event::Acknowledged { id, .. }, _) => {
+                self.open_probe_ids.remove(id);
+                self.final_ids.insert(id.clone());
+            }
+            (Event::Reported { id, state, .. }, _) if state.is_final() => _ = self.final_ids.insert(id.clone()),
             _ => return,
         }
         for (channel, last_vote) in Process::CHANNELS.into_iter().zip(self.last_votes) {

@@ -1,5 +1,5 @@
 use gerrow_law::create_reference_law;
-use gerrow_record::{Event, Sequence, TimedEvent};
+use gerrow_record::{Event, Process, Sequence, TimedEvent};
 
 use super::Simulation;
 use super::aircraft::SimulatedAircraft;
@@ -29,5 +29,10 @@ fn p2_gap_beside_spared_controllers_is_waived_only_if_the_record_can_have_been_d
         assert_eq!(aircraft.may_lose_record(Sequence(1)), expected, "{text}");
         aircraft.relies_on_devices = true;
         assert!(!aircraft.may_lose_record(sequences[0]), "a record that survived must be fetched: {text}");
+        aircraft.relies_on_devices = false;
+        for controller in Process::CONTROLLERS {
+            aircraft.world.get_instance_mut(controller).disk.keep_prefix(0);
+        }
+        assert!(!aircraft.may_lose_record(sequences[0]), "the first record's outcome was shown: {text}");
     }
 }
