@@ -13,8 +13,10 @@ use crate::{ClockId, FRAME_NS};
 
 /// An offset is the median over this many blocks.
 const MEDIAN_BLOCK_COUNT: usize = 64;
-/// Fewer consecutive blocks with another offset are a delay or one process's clock fault.
+/// Fewer consecutive blocks with another offset are a delay or one process's clock fault, if the offset then returns.
 const MIN_PERIOD_BLOCK_COUNT: usize = 3;
+/// A starting host follows its own or a neighbor's wall clock until it learns the aircraft's frame time.
+const MAX_PROVISIONAL_NS: i64 = 5_000_000_000;
 /// A smaller change of the offset is drift.
 const MIN_STEP_NS: u64 = 5 * FRAME_NS as u64;
 const MAX_ERROR_NS: u64 = 500_000_000;
@@ -31,6 +33,8 @@ struct Period {
     /// The host time from which it applies.
     host_start_ns: i64,
     block_count: usize,
+    /// The host left it soon, so other hosts may have shown these frame times at another moment.
+    is_provisional: bool,
 }
 
 impl Period {
@@ -54,6 +58,8 @@ pub struct Session {
     end_ns: i64,
     frame_periods: Vec<Period>,
     wall_period: Period,
+    first_header: BlockHeader,
+    last_header: BlockHeader,
     /// Sessions with the same index have fixed distances.
     group_index: usize,
 }
@@ -63,7 +69,8 @@ impl Session {
     fn from_headers(clock: ClockId, headers: &[BlockHeader]) -> Self {
         let (first, last) = (headers[0], headers[headers.len() - 1]);
         let (mut first_offset_ns, mut last_offset_ns, mut frame_periods) = (None, None, Vec::new());
-        for blocks in split_at_steps(headers) {
+        let runs = split_at_steps(headers);
+        for (index, blocks) in runs.iter().enumerate() {
             let (start, end) = (blocks[0], blocks[blocks.len() - 1]);
             let (start_offset_ns, end_offset_ns) = (find_median_ns(blocks.iter()), find_median_ns(blocks.iter().rev()));
             first_offset_ns.get_or_insert(start_offset_ns);
@@ -75,6 +82,8 @@ impl Session {
                 shift_ns,
                 host_start_ns: start.start_ns,
                 block_count: blocks.len(),
+                is_provisional: index + 1 < runs.len()
+                    && end.end_ns.saturating_sub(start.start_ns) < MAX_PROVISIONAL_NS,
             });
         }
         let offset_ns = first_offset_ns.unwrap_or(first.wall_offset_ns);
@@ -84,9 +93,19 @@ impl Session {
             shift_ns: offset_ns.saturating_sub(first.wall_offset_ns),
             host_start_ns: first.start_ns,
             block_count: headers.len(),
+            is_provisional: false,
         };
         let end_ns = last.end_ns.saturating_add(last_offset_ns.unwrap_or(offset_ns));
-        Self { clock, offset_ns, end_ns, frame_periods, wall_period, group_index: 0 }
+        Self {
+            clock,
+            offset_ns,
+            end_ns,
+            frame_periods,
+            wall_period,
+            first_header: first,
+            last_header: last,
+            group_index: 0,
+        }
     }
 
     /// For a session that began after the alignment was computed. It continues the frame time of `previous`.
@@ -116,6 +135,18 @@ impl Session {
         self.frame_periods.first().map(|period| period.start_ns.saturating_add(period.shift_ns))
     }
 
+    /// Returns whether `later` has the same host clock. A reboot restarts that clock, and moves it against the wall clock.
+    fn is_on_same_boot(&self, later: &Self) -> bool {
+        let (last, first) = (self.last_header, later.first_header);
+        self.clock.host == later.clock.host
+            && last.end_ns <= first.start_ns
+            && last.wall_offset_ns.abs_diff(first.wall_offset_ns) < MAX_ERROR_NS
+    }
+
+    fn find_first_lasting_period(&self) -> Option<Period> {
+        self.frame_periods.iter().copied().find(|period| !period.is_provisional)
+    }
+
     pub fn get_start_ns(&self) -> i64 {
         self.wall_period.start_ns.saturating_add(self.wall_period.shift_ns)
     }
@@ -128,20 +159,26 @@ impl Session {
     }
 }
 
-/// Returns the blocks of each frame time that lasts, or else all that show one.
+/// Returns the blocks of each frame time, without the short excursions from one.
 fn split_at_steps(headers: &[BlockHeader]) -> Vec<Vec<&BlockHeader>> {
     let is_continuous = |first: &&BlockHeader, second: &&BlockHeader| {
         first.get_offset_ns().abs_diff(second.get_offset_ns()) < MIN_STEP_NS
     };
     let blocks: Vec<_> = headers.iter().filter(|header| header.frame_offset_ns.is_some()).collect();
     let mut periods: Vec<Vec<_>> = Vec::new();
-    for run in blocks.chunk_by(is_continuous).filter(|run| run.len() >= MIN_PERIOD_BLOCK_COUNT) {
-        match periods.last_mut().filter(|period| is_continuous(&period[period.len() - 1], &run[0])) {
-            Some(period) => period.extend(run),
+    for run in blocks.chunk_by(is_continuous) {
+        let last_long_index = periods.iter().rposition(|period| period.len() >= MIN_PERIOD_BLOCK_COUNT).unwrap_or(0);
+        let resumed_index = (last_long_index..periods.len())
+            .find(|&index| periods[index].last().is_some_and(|last| is_continuous(last, &run[0])));
+        match resumed_index {
+            Some(index) => {
+                periods.truncate(index + 1);
+                periods[index].extend(run);
+            }
             None => periods.push(run.to_vec()),
         }
     }
-    if periods.is_empty() && !blocks.is_empty() { vec![blocks] } else { periods }
+    periods
 }
 
 fn find_median_ns<'a>(blocks: impl Iterator<Item = &'a &'a BlockHeader>) -> i64 {
@@ -171,16 +208,11 @@ type PeriodIndex = (usize, usize);
 pub fn align_sessions(sessions: &mut [Session]) {
     sessions.iter_mut().enumerate().for_each(|(index, session)| session.group_index = index);
     let overlaps = list_overlaps(sessions);
-    for &(longer, shorter) in &overlaps {
-        let (fixed, moved) = (sessions[longer.0].group_index, sessions[shorter.0].group_index);
-        if fixed == moved {
-            continue;
-        }
-        let distance_ns = get_period(sessions, longer).shift_ns.saturating_sub(get_period(sessions, shorter).shift_ns);
-        if limit_distance_ns(sessions, fixed, moved, distance_ns).abs_diff(distance_ns) < MIN_STEP_NS {
-            merge_groups(sessions, fixed, moved, distance_ns);
-        }
-    }
+    let is_provisional = |index| get_period(sessions, index).is_provisional;
+    let lasting_count = overlaps.partition_point(|&(first, second)| !is_provisional(first) && !is_provisional(second));
+    join_overlapping_groups(sessions, &overlaps[..lasting_count]);
+    join_groups_of_one_boot(sessions);
+    join_overlapping_groups(sessions, &overlaps[lasting_count..]);
     join_successive_groups(sessions);
     join_remaining_groups(sessions);
     unify_shifts(sessions, overlaps);
@@ -214,7 +246,9 @@ fn list_overlaps(sessions: &[Session]) -> Vec<(PeriodIndex, PeriodIndex)> {
             let factor = if get_wall_lead_ns(first).abs_diff(get_wall_lead_ns(second)) < MAX_ERROR_NS { 2 } else { 1 };
             let is_longer = first.0.get_length_ns() >= second.0.get_length_ns();
             let pair = if is_longer { (first.1, second.1) } else { (second.1, first.1) };
-            overlaps.push((Reverse(first.0.measure_overlap_ns(&second.0).saturating_mul(factor)), pair));
+            let provisional_count = u8::from(first.0.is_provisional) + u8::from(second.0.is_provisional);
+            let weight = first.0.measure_overlap_ns(&second.0).saturating_mul(factor);
+            overlaps.push(((provisional_count, Reverse(weight)), pair));
         }
     }
     overlaps.sort_unstable();
@@ -244,12 +278,41 @@ fn merge_groups(sessions: &mut [Session], fixed: usize, moved: usize, distance_n
     }
 }
 
+fn join_overlapping_groups(sessions: &mut [Session], overlaps: &[(PeriodIndex, PeriodIndex)]) {
+    for &(longer, shorter) in overlaps {
+        let (fixed, moved) = (sessions[longer.0].group_index, sessions[shorter.0].group_index);
+        if fixed == moved {
+            continue;
+        }
+        let distance_ns = get_period(sessions, longer).shift_ns.saturating_sub(get_period(sessions, shorter).shift_ns);
+        if limit_distance_ns(sessions, fixed, moved, distance_ns).abs_diff(distance_ns) < MIN_STEP_NS {
+            merge_groups(sessions, fixed, moved, distance_ns);
+        }
+    }
+}
+
+/// Two sessions of one boot are as far apart as their host's clock says. The shortest downtimes have the least drift.
+fn join_groups_of_one_boot(sessions: &mut [Session]) {
+    let mut indexes: Vec<_> =
+        (1..sessions.len()).filter(|&index| sessions[index - 1].is_on_same_boot(&sessions[index])).collect();
+    indexes
+        .sort_by_key(|&index| sessions[index].first_header.start_ns.abs_diff(sessions[index - 1].last_header.end_ns));
+    for index in indexes {
+        let (earlier, later) = (&sessions[index - 1], &sessions[index]);
+        let (fixed, moved) = (earlier.group_index, later.group_index);
+        if fixed != moved {
+            let distance_ns = earlier.end_ns.saturating_sub(earlier.last_header.end_ns).saturating_sub(later.offset_ns);
+            merge_groups(sessions, fixed, moved, limit_distance_ns(sessions, fixed, moved, distance_ns));
+        }
+    }
+}
+
 /// After a restart of all hosts, a session continues the frame time of its predecessor, or without one its wall time.
 /// The nearest come first, so that no group is left to fit between two that are already joined.
 fn join_successive_groups(sessions: &mut [Session]) {
     let get_periods = |sessions: &[Session], index: usize| {
         let (earlier, later) = (&sessions[index - 1], &sessions[index]);
-        let periods = earlier.frame_periods.last().copied().zip(later.frame_periods.first().copied());
+        let periods = earlier.frame_periods.last().copied().zip(later.find_first_lasting_period());
         (periods.is_none(), periods.unwrap_or((earlier.wall_period, later.wall_period)))
     };
     let mut indexes: Vec<_> =
@@ -303,6 +366,65 @@ fn unify_shifts(sessions: &mut [Session], mut overlaps: Vec<(PeriodIndex, Period
             && unified.insert(index)
         {
             sessions[index.0].frame_periods[index.1].shift_ns = longer.shift_ns;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SECOND_NS: i64 = 1_000_000_000;
+    const HOUR_S: i64 = 3600;
+
+    /// The true times of consecutive blocks of one second, and frame time minus those times.
+    type Blocks = (std::ops::Range<i64>, Option<i64>);
+
+    /// Asserts that every session is aligned to its true time plus one constant. With `has_reboots`, each session has a
+    /// host clock and a wall clock of its own.
+    #[track_caller]
+    fn assert_aligned(hosts: &[&[&[Blocks]]], has_reboots: bool) {
+        let (mut sessions, mut skews_ns) = (Vec::new(), Vec::new());
+        for (host, own_sessions) in (0..).zip(hosts) {
+            for (session, periods) in (0..).zip(*own_sessions) {
+                let skew_ns = (i64::from(host) * 10 + if has_reboots { session as i64 } else { 0 }) * 1000 * SECOND_NS;
+                let create_header = |time_s: i64, lead_s: Option<i64>| BlockHeader {
+                    start_ns: time_s * SECOND_NS + skew_ns,
+                    end_ns: (time_s + 1) * SECOND_NS + skew_ns,
+                    frame_offset_ns: lead_s.map(|lead_s| lead_s * SECOND_NS - skew_ns),
+                    wall_offset_ns: 7 * skew_ns,
+                    ..<_>::default()
+                };
+                let blocks =
+                    periods.iter().flat_map(|(times_s, lead_s)| times_s.clone().map(|time_s| (time_s, *lead_s)));
+                let headers: Vec<_> = blocks.map(|(time_s, lead_s)| create_header(time_s, lead_s)).collect();
+                sessions.push(Session::from_headers(ClockId { host, part: 0, session }, &headers));
+                skews_ns.push(skew_ns);
+            }
+        }
+        align_sessions(&mut sessions);
+        let errors_s: Vec<_> =
+            sessions.iter().zip(skews_ns).map(|(session, skew_ns)| (session.offset_ns + skew_ns) / SECOND_NS).collect();
+        assert_eq!(errors_s, vec![errors_s[0]; errors_s.len()]);
+    }
+
+    #[test]
+    fn short_session_is_aligned_by_the_frame_time_that_it_adopted() {
+        let steady: &[&[Blocks]] = &[&[(0..30, Some(0))]];
+        for provisional_end_s in [12, 13] {
+            for lead_s in [-HOUR_S, -1, 5] {
+                let short = [(10..provisional_end_s, Some(lead_s)), (provisional_end_s..14, Some(0))];
+                assert_aligned(&[steady, &[&[(0..5, Some(0))], &short, &[(20..30, Some(0))]]], true);
+            }
+        }
+    }
+
+    #[test]
+    fn sessions_of_one_boot_keep_their_distance_when_frame_time_steps_between_them() {
+        for lead_s in [-HOUR_S, 2, HOUR_S] {
+            let onboard: &[&[Blocks]] = &[&[(0..10, Some(0))], &[(15..25, Some(lead_s))]];
+            let gateway: &[&[Blocks]] = &[&[(0..10, None)], &[(15..25, Some(lead_s))]];
+            assert_aligned(&[onboard, onboard, gateway], false);
         }
     }
 }
