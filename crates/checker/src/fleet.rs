@@ -13,9 +13,6 @@ use crate::html::format_html;
 use crate::impairments::SECOND_NS;
 use crate::{AircraftChecker, Coverage, Report};
 
-/// From the exit of a host's device process to the last drain of its recorder.
-const MAX_SHUTDOWN_NS: i64 = 2 * SECOND_NS;
-
 pub fn check_record(record: &Record, law: &Arc<dyn Law>) -> Result<Report, RecordError> {
     let aircraft: Vec<_> = (0..record.get_aircraft_count().max(1)).collect();
     let mut report = check_aircraft_subset(record, law, &aircraft)?;
@@ -73,13 +70,7 @@ pub(crate) fn check_events(
         }
         checker.observe_recorded(event);
     }
-    // A host with only the surface records no event while the surface has no output.
-    if let Some(end) = checker.get_surface_end()
-        && let Some(drain_ns) = end.clock.and_then(|clock| events.find_last_drain_ns(clock))
-    {
-        let idle_ns = drain_ns.saturating_sub(MAX_SHUTDOWN_NS).saturating_sub(end.time_ns).max(0);
-        (end.time_ns, end.aligned_ns) = (end.time_ns.saturating_add(idle_ns), end.aligned_ns.saturating_add(idle_ns));
-    }
+    checker.extend_surface_end(|clock| events.find_last_drain_ns(clock));
     let mut report = checker.finish_report();
     report.coverage.add_file_errors(events.list_file_errors());
     report

@@ -32,6 +32,11 @@ use crate::omissions::Omissions;
 use crate::rejoin::Rejoins;
 
 const JUDGMENT_DELAY_NS: i64 = SECOND_NS;
+/// From the exit of a host's device process to the last drain of its recorder.
+const MAX_SHUTDOWN_NS: i64 = 2 * SECOND_NS;
+/// Three times as long as a supervisor waits for the processes that it stops. A host that records for longer after the
+/// surface's stop was not shutting down.
+const MAX_STOP_DURATION_NS: i64 = 15 * SECOND_NS;
 
 #[derive(Clone)]
 pub struct AircraftChecker {
@@ -65,6 +70,8 @@ pub struct AircraftChecker {
     undecided_span: Option<Span>,
     /// The frames in that span that a majority of the devices accepted. A stalled surface may take them in the gap.
     undecided_arrivals: Vec<(Frame, Moment)>,
+    /// The frames since the last output that a majority of the devices accepted.
+    unmoved_frames: Vec<Frame>,
     /// The surface's last output and its time, unless it may have lost its memory since.
     remembered_move: Option<(Frame, i64)>,
     /// For each start of the surface that is not yet judged, the last frame that it must have known.
@@ -101,6 +108,7 @@ impl AircraftChecker {
             surface_horizon_ns: i64::MIN,
             undecided_span: None,
             undecided_arrivals: Vec::new(),
+            unmoved_frames: Vec::new(),
             remembered_move: None,
             surface_floors: VecDeque::new(),
             surface_end: None,
@@ -136,8 +144,8 @@ impl AircraftChecker {
         if process == Process::AIRFRAME {
             (self.surface_end, self.has_surface_stopped) =
                 (Some(moment), matches!(event.timed.event, Event::Stopped { .. }));
-        } else if is_on_surface_host && !self.has_surface_stopped {
-            self.surface_end = Some(moment);
+        } else if is_on_surface_host && self.must_surface_run(moment.time_ns) {
+            (self.surface_end, self.has_surface_stopped) = (Some(moment), false);
         }
         if let (Event::Sample { frame, .. }, Role::Sensor(_)) = (&event.timed.event, process.get_role())
             && self.sensor_clocks.is_early(&event, *frame)
@@ -180,9 +188,22 @@ impl AircraftChecker {
         self.history.change_law(description, law);
     }
 
-    /// Returns the last event's moment on the host of the surface, unless the surface has recorded its stop.
-    pub(crate) fn get_surface_end(&mut self) -> Option<&mut Moment> {
-        self.surface_end.as_mut().filter(|_| !self.has_surface_stopped)
+    /// Returns false if the surface has stopped, and its host may be shutting down at its time `time_ns`.
+    fn must_surface_run(&self, time_ns: i64) -> bool {
+        let stop = self.surface_end.filter(|_| self.has_surface_stopped);
+        stop.is_none_or(|stop| time_ns.saturating_sub(stop.time_ns) > MAX_STOP_DURATION_NS)
+    }
+
+    /// A host with only the surface records no event while the surface has no output, so its last drain counts.
+    pub(crate) fn extend_surface_end(&mut self, find_last_drain_ns: impl Fn(ClockId) -> Option<i64>) {
+        let drain_ns = self.surface_end.and_then(|end| find_last_drain_ns(end.clock?));
+        if let Some(drain_ns) = drain_ns.filter(|&drain_ns| self.must_surface_run(drain_ns))
+            && let Some(end) = &mut self.surface_end
+        {
+            let idle_ns = drain_ns.saturating_sub(MAX_SHUTDOWN_NS).saturating_sub(end.time_ns).max(0);
+            (end.time_ns, end.aligned_ns) =
+                (end.time_ns.saturating_add(idle_ns), end.aligned_ns.saturating_add(idle_ns));
+        }
     }
 
     /// Sets the measured interval ahead of its `Window` event.

@@ -77,3 +77,20 @@ fn p3_setpoint_may_have_executed_in_any_unchecked_frame() {
     create_flight(CLIMB_FRAME - 10).assert_clean();
     create_flight(CLIMB_FRAME + 10).assert_violation(P3, "outside 0 to 5 frames");
 }
+
+#[test]
+fn p2_restart_of_a_gateway_excuses_only_a_command_that_can_have_been_open() {
+    let create_flight = |restart_frame| {
+        let mut flight = Flight::new();
+        flight.manifest.kind = FlightKind::Up;
+        flight.remove_events(&[Process::RUNNER], 0..FRAMES.end);
+        for (id, position, frame) in [("dropped", 2, 1600), ("later", 3, 14_000)] {
+            flight.add_event(Process::CLIENT, frame, 0, Event::Submitted { spec: create_release(id), position });
+        }
+        flight.add_event(Process::GATEWAY, restart_frame, 0, Event::Started { pid: 2 });
+        flight.add_event(Process::AIRFRAME, FRAMES.end, 0, Event::Stopped { pid: 1 });
+        flight
+    };
+    assert!(create_flight(13_999).check_events().verdicts[&P2].held);
+    create_flight(14_001).assert_violation(P2, "`dropped` has no reported outcome");
+}

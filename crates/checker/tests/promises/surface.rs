@@ -163,10 +163,10 @@ fn p5_safe_output_begins_after_exactly_five_frames_whatever_the_faults() {
         flight.get_event(AIRFRAME, 1205, 1).event = Event::SafeOutput { frame: Frame(frame), entered: true };
         flight.assert_violation(P5, detail);
     }
-    for (frame, detail) in [(1204, "only 100 ms"), (1208, "as late as 179 ms")] {
+    for (frame, offset_us, detail) in [(1204, 0, "only 100 ms"), (1206, 7000, "as late as 146 ms")] {
         let mut flight = create_flight();
-        flight.get_event(AIRFRAME, 1205, 1).time_ns = get_time_ns(frame, 1);
-        flight.get_event(AIRFRAME, 1205, 2).time_ns = get_time_ns(frame, 2);
+        flight.get_event(AIRFRAME, 1205, 1).time_ns = get_time_ns(frame, offset_us + 1);
+        flight.get_event(AIRFRAME, 1205, 2).time_ns = get_time_ns(frame, offset_us + 2);
         flight.assert_violation(P5, detail);
     }
     let mut flight = create_flight();
@@ -183,6 +183,19 @@ fn p5_last_outage_is_judged_up_to_the_recorded_stop_of_the_surface() {
         let violations = flight.check_events().violations;
         assert_eq!(violations.iter().any(|violation| violation.promise == P5), is_violation, "{violations:?}");
     }
+}
+
+#[test]
+fn p5_stop_of_the_surface_is_no_excuse_on_a_host_that_keeps_running() {
+    let create_flight = |last_frame| {
+        let mut flight = Flight::with_missed(1980..FRAMES.end, true);
+        flight.remove_events(&[AIRFRAME], 1980..FRAMES.end);
+        flight.add_event(AIRFRAME, 1980, 0, Event::Stopped { pid: 1 });
+        flight.add_event(Process::CARGO, last_frame, 0, Event::Started { pid: 2 });
+        flight
+    };
+    create_flight(2700).assert_clean();
+    create_flight(2800).assert_violation(P5, "without entering the safe state");
 }
 
 #[test]
@@ -232,6 +245,23 @@ fn p3_setpoint_whose_move_is_unrecorded_is_not_late_by_the_frame_of_the_next_bas
     flight.remove_events(&[AIRFRAME, Process::DEVICES[0], Process::SURFACES], CLIMB_FRAME..1200);
     let report = flight.check_events();
     assert!(report.violations.iter().all(|violation| violation.promise != P3), "{:?}", report.violations);
+}
+
+/// A kill destroys the event of the surface's only move under `climb`, and the next epoch names that move.
+#[test]
+fn p3_setpoint_whose_move_is_unrecorded_is_late_if_no_earlier_output_reached_the_devices() {
+    let create_flight = |moved_frame| {
+        let missed = moved_frame + 1..1120;
+        let mut flight = Flight::from_plan(Plan { missed, reset: true, base: Some(moved_frame), ..<_>::default() });
+        flight.remove_events(&[AIRFRAME], CLIMB_FRAME..1120);
+        flight.remove_events(&[Process::DEVICES[0]], CLIMB_FRAME..moved_frame);
+        flight.add_event(AIRFRAME, 1118, 0, Event::Started { pid: 2 });
+        flight.add_epoch(1118, 2, EpochCause::Restart, moved_frame, None);
+        flight.get_event(Process::CLIENT, CLIMB_FRAME, 900).time_ns = get_time_ns(1119, 0);
+        flight
+    };
+    create_flight(CLIMB_FRAME + 5).assert_clean();
+    create_flight(CLIMB_FRAME + 6).assert_violation(P3, "outside 0 to 5 frames");
 }
 
 /// The lane applied `climb`, and the surface timed out without it.
