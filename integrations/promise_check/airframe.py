@@ -7,8 +7,18 @@ from collections.abc import Iterable, Iterator
 from dataclasses import replace
 
 from promise_check.commands import WINDOW_FRAME_COUNT
-from promise_check.flight import ACTUATOR_OF_ACTION, AIRFRAME, FRAME_NS, SURFACES, Flight, Json, Violation, get_time_ns
-from promise_check.frames import CLOCK_ERROR_NS, get_offset_ns
+from promise_check.flight import (
+    ACTUATOR_OF_ACTION,
+    AIRFRAME,
+    FRAME_NS,
+    SECOND_NS,
+    SURFACES,
+    Flight,
+    Json,
+    Violation,
+    get_time_ns,
+)
+from promise_check.frames import CLOCK_ERROR_NS, get_offset_ns, is_in_cold_start
 from promise_check.physics import PhysicsRequest
 
 SAFE_OUTPUT = (0.0, 0.0, 0.35)
@@ -98,21 +108,32 @@ def list_inherited_executions(flight: Flight) -> list[Json]:
     return list(executions.values())
 
 
-def find_witness(flight: Flight, recorded: list[Json], previous_ns: int, time_ns: int) -> Json | None:
+def has_deadline(flight: Flight, sent: Json, deadline_s: float | None) -> bool:
+    """Returns whether the delivery `sent` can give its effect `deadline_s`: the end of its window, or its expiry."""
+    expiries = [event["expiry"] for event in flight.by_id["signed", sent["id"]] if event["expiry"] >= sent["frame"]]
+    last_frames = {min(expiry, sent["frame"] + WINDOW_FRAME_COUNT) for expiry in expiries}
+    return deadline_s is not None and any(
+        abs(flight.get_frame_start_ns(frame + 1) - deadline_s * SECOND_NS) < FRAME_NS / 2 for frame in last_frames
+    )
+
+
+def find_witness(flight: Flight, recorded: list[Json], previous_ns: int, request: PhysicsRequest) -> Json | None:
     """Returns the latest recorded execution. `previous_ns` is the time of the previous effect.
 
-    On one host, a kill can destroy both an effect's event and the only memory of it. The controllers' latest delivery
-    of a command that has no recorded execution then stands for the event.
+    On one host, a kill can destroy both an effect's event and the only memory of it. The effect's deadline then
+    identifies its delivery, unless deliveries of two commands have that deadline.
     """
+    time_ns = request.time_ns
     count = bisect.bisect(recorded, time_ns, key=get_time_ns)
     witness = recorded[count - 1] if count else None
     is_disk_lost = AIRFRAME in flight.list_lost_disks(time_ns - KILL_DELAY_NS, time_ns + KILL_DELAY_NS)
     if (witness and witness["time_ns"] > previous_ns) or not is_disk_lost or not flight.is_on_one_host():
         return witness
-    recorded_ids = {execution["id"] for execution in recorded}
-    sends = [sent for sent in flight.by_name["sent"] if "id" in sent and previous_ns < sent["time_ns"] < time_ns]
-    if not (sent := next((sent for sent in reversed(sends) if sent["id"] not in recorded_ids), None)):
+    sends = [sent for sent in flight.by_name["sent"] if "id" in sent and sent["time_ns"] < time_ns]
+    sends = [sent for sent in sends if has_deadline(flight, sent, request.effect_deadline_s)]
+    if len({sent["id"] for sent in sends}) != 1:
         return witness
+    sent = sends[-1]
     frame = (time_ns - flight.get_frame_start_ns(sent["frame"])) // FRAME_NS + sent["frame"]
     return {"id": sent["id"], "bound_frame": sent["frame"], "frame": max(frame, sent["frame"])}
 
@@ -129,7 +150,7 @@ def adopt_effects(flight: Flight, requests: list[PhysicsRequest]) -> list[Violat
     violations, previous_ns = [], 0
     initial = replace(requests[0], effect_count=0, release_count=0, is_fuel_cut=False)
     for before, after in itertools.pairwise([initial, *requests]):
-        if replace(before, time_ns=after.time_ns, controls=after.controls) == after:
+        if before.get_effect_state() == after.get_effect_state():
             continue
         # On one host the simulated world has no replica, so it goes back or starts anew with the airframe's disk.
         if flight.is_on_one_host() and AIRFRAME in flight.list_lost_disks(before.time_ns, after.time_ns):
@@ -137,7 +158,7 @@ def adopt_effects(flight: Flight, requests: list[PhysicsRequest]) -> list[Violat
                 continue
             if after.session != before.session:
                 before = replace(before, session=after.session, release_count=0, is_fuel_cut=False)
-        witness, previous_ns = find_witness(flight, recorded, previous_ns, after.time_ns), after.time_ns
+        witness, previous_ns = find_witness(flight, recorded, previous_ns, after), after.time_ns
         if (action := identify_action(before, after)) and witness:
             executions.append(witness | {"time_ns": after.time_ns, "process": ACTUATOR_OF_ACTION[action]})
         else:
@@ -146,11 +167,25 @@ def adopt_effects(flight: Flight, requests: list[PhysicsRequest]) -> list[Violat
     return violations
 
 
+def list_time_references(flight: Flight, effect: Json) -> list[Json]:
+    """Returns the outputs on both sides of `effect`.
+
+    In a cold start the channels can bind a command in a frame time that no output has, so their clocks count instead.
+    """
+    clocks = []
+    if is_in_cold_start(flight, effect["time_ns"]):
+        for bound in (
+            event for event in flight.by_id["bound", effect["id"]] if event["frame"] == effect["bound_frame"]
+        ):
+            own_clocks = [clock for clock in flight.by_name["clock"] if clock["process"] == bound["process"]]
+            clocks += [clock for clock in own_clocks if clock["time_ns"] <= bound["time_ns"]][-1:]
+    count = bisect.bisect(flight.outputs, effect["time_ns"], key=get_time_ns)
+    return clocks or flight.outputs[max(count - 1, 0) : count + 1]
+
+
 def check_effect_times(flight: Flight) -> Iterator[Violation]:
-    """A cold start changes the frame time, so an effect is late only by that of the outputs on both sides of it."""
     for effect in (execution for execution in flight.executions if execution["process"] != SURFACES):
-        count = bisect.bisect(flight.outputs, effect["time_ns"], key=get_time_ns)
-        offset_ns = min(map(get_offset_ns, flight.outputs[max(count - 1, 0) : count + 1]))
+        offset_ns = min(map(get_offset_ns, list_time_references(flight, effect)))
         late_ns = effect["time_ns"] + offset_ns - (effect["bound_frame"] + WINDOW_FRAME_COUNT + 1) * FRAME_NS
         if late_ns > CLOCK_ERROR_NS:
             yield flight.report_violation("P4.physics", f"an effect came {late_ns} ns after its window: {effect}")

@@ -17,7 +17,6 @@ from promise_check.flight import (
     DISCRETE_ACTUATORS,
     FRAME_NS,
     GATEWAY,
-    GATEWAY_HOLD_NS,
     SECOND_NS,
     SENSORS,
     SURFACES,
@@ -106,22 +105,6 @@ def list_device_path(flight: Flight, action: str) -> list[Sequence[str]]:
     return [flight.lanes if actuator == SURFACES else [actuator], [AIRFRAME]]
 
 
-def may_forget_refusal(flight: Flight, command_id: str, action: str, shown_ns: int, until_ns: int) -> bool:
-    """Three replicas show an unsigned command's refusal before the aircraft has it.
-
-    They may forget it only if it can't have reached the device, nor a controller that then had no fault.
-    """
-    losses = flight.list_journal_losses(shown_ns, until_ns)
-    is_signed = any(event["time_ns"] < shown_ns for event in flight.by_id["signed", command_id])
-    if len(flight.gateways) == 1 or is_signed or not losses:
-        return False
-    loss_ns, recovery_ns = min(loss.start_ns for loss in losses), max(loss.end_ns for loss in losses) + GATEWAY_HOLD_NS
-    targets = {fault.target for fault in flight.list_faults(shown_ns, recovery_ns)}
-    paths = [list_device_path(flight, action)]
-    paths += ([[name]] for name in CONTROLLERS if name not in targets)
-    return not any(has_contact(flight, path, shown_ns, loss_ns) for path in paths)
-
-
 def get_last_acceptance(flight: Flight, command: Command, until_ns: int) -> Command:
     """An open command that is lost with the journal is accepted anew by its retry, with another position."""
     losses = flight.list_journal_losses(command.first_request_ns, min(until_ns, command.last_request_ns))
@@ -149,10 +132,8 @@ def check_effects(flight: Flight, command: Command) -> Iterator[Violation]:
         yield flight.report_violation("P2.once", f"executed {len(executions)} times: {executions}")
     for observation in command.observations:
         if observation.state in ("refused", "lost", "failed") and executions:
-            interval = observation.time_ns, executions[0]["time_ns"]
-            if interval[0] > interval[1] or not may_forget_refusal(flight, command.id, command.action, *interval):
-                yield flight.report_violation("P2.final", f"{executions[0]} contradicts {observation}")
-                break
+            yield flight.report_violation("P2.final", f"{executions[0]} contradicts {observation}")
+            break
     if not command.is_locked_out and (not command.observations or command.observations[-1].state not in OUTCOMES):
         yield flight.report_violation("P2.outcome", f"{command.id} has no outcome: {command.observations[-1:]}")
 
@@ -211,8 +192,9 @@ def check_refusal_without_majority(flight: Flight, command: Command) -> Iterator
     has_gateway_fault = any(fault.target in flight.gateways for fault in flight.list_faults(start_ns, end_ns))
     if len(stopped_processes.intersection(CHANNELS)) >= 2 and flight.has_good_links and not has_gateway_fault:
         states = [observation.state for observation in command.observations]
-        # A single gateway shows a refusal as `unknown` until it reaches the device, and a gap rejects a typed ID.
-        is_unsent = ("unknown" in states or not states) and not flight.by_id["signed", command.id]
+        # A refusal is `unknown` until the aircraft has stored it, and a gap rejects a typed ID.
+        is_announced = any((observation.reason or "").startswith("not sent") for observation in command.observations)
+        is_unsent = (is_announced or not states) and not flight.by_id["signed", command.id]
         if "refused" not in states and not is_unsent:
             yield flight.report_violation("P5.refusal", f"{command.id} went through {states} with two channels stopped")
 

@@ -61,19 +61,26 @@ def check_majority(flight: Flight) -> Iterator[Violation]:
                 yield flight.report_violation("P1.inputs", f"frame {frame} has {command}, which was never signed")
 
 
+def count_later_epochs(flight: Flight, vote: Json) -> int:
+    """Returns how many epochs began before `vote`, and after the last output among its ancestors."""
+    ancestors = flight.iterate_ancestry(vote["parent"])
+    moves = (m for r in ancestors for m in flight.by_frame["surface_moved", r["frame"]] if m["digest"] == r["digest"])
+    start_ns = next(map(get_time_ns, moves), 0)
+    return sum(start_ns < epoch["time_ns"] < vote["time_ns"] for epoch in flight.by_name["epoch_began"])
+
+
 def count_hidden_inputs(flight: Flight, vote: Json) -> int:
     """A digest also covers a reset's epoch and the signed version of a setpoint, which the export omits.
 
     Returns how many values they can have had. Only an unexpired version can be bound.
     """
-    if vote["inputs"]["reset"]:
-        return len(flight.by_frame["vote", vote["frame"]])
+    epoch_count = count_later_epochs(flight, vote) if vote["inputs"]["reset"] else 1
     signatures = flight.by_id["signed", command["id"]] if (command := vote["inputs"]["command"]) else []
     frame_end_ns = flight.get_frame_start_ns(vote["frame"] + 1)
     versions = {
         (e["sequence"], e["expiry"]) for e in signatures if e["time_ns"] < frame_end_ns and e["expiry"] >= vote["frame"]
     }
-    return max(len(versions), 1)
+    return max(len(versions), 1) * max(epoch_count, 1)
 
 
 def check_lockstep(flight: Flight) -> Iterator[Violation]:

@@ -8,8 +8,18 @@ from collections import defaultdict
 from collections.abc import Iterator
 
 from promise_check.client import FINAL_STATES, Exchange
-from promise_check.commands import Command, Observation, has_contact, list_device_path, may_forget_refusal
-from promise_check.flight import ACTUATOR_OF_ACTION, AIRFRAME, FRAME_NS, MILLISECOND_NS, Flight, Json, Violation
+from promise_check.commands import Command, Observation, has_contact, list_device_path
+from promise_check.flight import (
+    ACTUATOR_OF_ACTION,
+    AIRFRAME,
+    CONTROLLERS,
+    FRAME_NS,
+    GATEWAY_HOLD_NS,
+    MILLISECOND_NS,
+    Flight,
+    Json,
+    Violation,
+)
 from promise_check.formats import is_valid_command
 from promise_check.gaps import GapHistory, check_rejections, has_recent_gateway_fault
 
@@ -50,18 +60,28 @@ def get_compared_fields(body: Json) -> list[object]:
     return [body.get(field) for field in ("action", "value", "ttl_ms")]
 
 
+def has_intact_copy(flight: Flight, first: Exchange, earlier: Exchange, later: Exchange) -> bool:
+    """Returns whether a controller must have stored the final state of `earlier`, kept it, and run at `later`.
+
+    `first` is the command's first request.
+    """
+    faults = flight.list_faults(first.start_ns, earlier.end_ns)
+    faults += flight.list_faults(later.start_ns - GATEWAY_HOLD_NS, later.end_ns)
+    impaired = {fault.target for fault in faults} | flight.list_lost_disks(first.start_ns, later.end_ns)
+    return not impaired.issuperset(CONTROLLERS)
+
+
 def find_changed_outcome(
-    flight: Flight, gaps: GapHistory, earlier: Exchange, later: Exchange
+    flight: Flight, gaps: GapHistory, first: Exchange, earlier: Exchange, later: Exchange
 ) -> tuple[str, str] | None:
     """As `find_contradiction`, across a loss of the journal. The aircraft then has only the final states."""
     action, state = earlier.reply["action"], earlier.reply["state"]
     if state not in FINAL_STATES or later.is_gap_rejection():
         return None
-    if state == "refused" and may_forget_refusal(flight, earlier.command_id, action, earlier.end_ns, later.end_ns):
-        return None
     if later.status == 404 or later.reply.get("state") == "unknown":
         is_behind_gap = gaps.is_overlapping and gaps.is_visible(ACTUATOR_OF_ACTION[action], later)
-        return None if is_behind_gap else ("api.durability", "the outcome was forgotten")
+        is_excused = is_behind_gap and not has_intact_copy(flight, first, earlier, later)
+        return None if is_excused else ("api.durability", "the outcome was forgotten")
     if later.status != 200:
         return None
     has_changed = any(earlier.reply[field] != later.reply[field] for field in OUTCOME_FIELDS)
@@ -100,7 +120,7 @@ def check_replies(flight: Flight, history: list[Exchange], gaps: GapHistory) -> 
                 continue
             contradiction = find_contradiction(earlier, later)
             if contradiction and flight.list_journal_losses(earlier.start_ns, later.end_ns):
-                contradiction = find_changed_outcome(flight, gaps, earlier, later)
+                contradiction = find_changed_outcome(flight, gaps, exchanges[0], earlier, later)
             if contradiction:
                 yield flight.report_violation(contradiction[0], f"{contradiction[1]}: {earlier}, then {later}")
                 break

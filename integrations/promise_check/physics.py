@@ -36,6 +36,10 @@ class PhysicsRequest:
     effect_count: int
     release_count: int
     is_fuel_cut: bool
+    effect_deadline_s: float | None = None
+
+    def get_effect_state(self) -> tuple[int, int, int, bool]:
+        return self.session, self.effect_count, self.release_count, self.is_fuel_cut
 
 
 @dataclass
@@ -106,7 +110,7 @@ def serve_requests(server: socket.socket, directory: Path, aircraft_count: int) 
             if is_applied:
                 controls = [request["controls"][name] for name in CONTROL_NAMES]
                 row = [time_ns, controls, model.session, model.effect_count, model.release_count, model.is_fuel_cut]
-                print(json.dumps(row), file=files[request["aircraft"]])
+                print(json.dumps([*row, request.get("effect_deadline_s")]), file=files[request["aircraft"]])
 
 
 @contextmanager

@@ -12,9 +12,9 @@ import pytest
 
 from promise_check import live, runs
 from promise_check.__main__ import format_violations
-from promise_check.airframe import SAFE_OUTPUT, has_reached_physics
+from promise_check.airframe import SAFE_OUTPUT, check_effect_times, has_reached_physics
 from promise_check.campaign import Plan, fly_fleet, read_exchanges, read_summary
-from promise_check.commands import Command, Observation, check_refusal_without_majority, may_forget_refusal
+from promise_check.commands import Command, Observation, check_refusal_without_majority
 from promise_check.fleet import Fleet, check_placement
 from promise_check.flight import (
     CHANNELS,
@@ -489,33 +489,25 @@ def test_corruption_violates_its_clause(pickled_evidence, clause, corrupt):
     assert clause in evidence.list_violated_clauses()
 
 
-def test_p2_visible_gap_excuses_a_rejection_and_a_forgotten_outcome(pickled_evidence):
+@pytest.mark.parametrize(("lost_log_count", "expected"), [(2, set()), (1, {"api.durability"})])
+def test_p2_visible_gap_excuses_a_rejection_and_an_outcome_that_no_log_has(pickled_evidence, lost_log_count, expected):
     evidence = pickle.loads(pickled_evidence)
     show_gap_after_overlapping_faults(evidence)
     forget_command_with_every_journal(evidence)
+    time_ns = evidence.exchanges[-1].start_ns
+    evidence.faults += [Fault(0, name, "kill", "empty", time_ns, time_ns) for name in CONTROLLERS[:lost_log_count]]
     reject_new_id(evidence)
-    assert evidence.list_violated_clauses() == set()
+    assert evidence.list_violated_clauses() == expected
 
 
-@pytest.mark.parametrize(
-    ("gateway_count", "loss_s", "paused_processes", "expected"),
-    [
-        (3, 0.1, [], True),
-        (1, 0.1, [], False),
-        (3, 0.5, [], False),
-        (3, 9, ["actuator:cargo", *CONTROLLERS], True),
-        (3, 9, ["actuator:cargo", CONTROLLERS[0]], False),
-        (3, 9, [GATEWAYS[0], *CONTROLLERS], False),
-        (3, 9, GATEWAYS[:2], True),
-    ],
-)
-def test_p2_only_replicas_may_forget_a_refusal_and_only_before_it_can_reach_the_aircraft(
-    gateway_count, loss_s, paused_processes, expected
-):
-    loss_ns = int(loss_s * SECOND_NS)
-    faults = [Fault(0, gateway, "kill", "empty", loss_ns, loss_ns) for gateway in GATEWAYS[:gateway_count]]
-    faults += [Fault(0, process, "pause", None, 0, loss_ns) for process in paused_processes]
-    assert may_forget_refusal(Flight(0, [], faults, gateway_count), "a", "release-cargo", 0, 10 * SECOND_NS) == expected
+def test_p2_replicas_may_not_forget_a_refusal_with_their_disks(pickled_evidence):
+    """The first request is refused 1 ns before every replica loses its disk, and its retry executes."""
+    evidence = pickle.loads(pickled_evidence)
+    first = evidence.list_exchanges(evidence.get_execution()["id"])[0]
+    reply, time_ns = first.reply | {"state": "refused"}, first.start_ns - 2
+    evidence.exchanges.append(replace(first, start_ns=time_ns - 1, end_ns=time_ns, reply=reply))
+    evidence.faults += [Fault(0, name, "kill", "empty", time_ns + 1, time_ns + 1) for name in GATEWAYS]
+    assert {"P2.final", "api.durability"} <= evidence.list_violated_clauses()
 
 
 @pytest.mark.parametrize(("loss_delay_ms", "expected"), [(10, True), (500, False)])
@@ -697,20 +689,21 @@ def test_p4_send_after_a_cold_start_is_judged_by_the_new_frame_time(running_coun
 
 
 @pytest.mark.parametrize(
-    ("is_reachable", "state", "is_signed", "is_violation"),
+    ("is_reachable", "state", "reason", "is_signed", "is_violation"),
     [
-        (False, "executed", True, False),
-        (True, "executed", True, True),
-        (True, "unknown", False, False),
-        (True, "unknown", True, True),
+        (False, "executed", None, True, False),
+        (True, "executed", None, True, True),
+        (True, "unknown", "not sent: fewer than two channels are healthy", False, False),
+        (True, "unknown", "not sent: fewer than two channels are healthy", True, True),
+        (True, "unknown", "its actuator has not said whether it executed", False, True),
     ],
 )
-def test_p5_refusal_is_required_only_of_a_reachable_aircraft(is_reachable, state, is_signed, is_violation):
+def test_p5_refusal_is_required_only_of_a_reachable_aircraft(is_reachable, state, reason, is_signed, is_violation):
     stopped = (*CHANNELS, *CONTROLLERS[is_reachable:], *SENSORS, SURFACES, *DISCRETE_ACTUATORS)
     events = [{"event": "signed", "process": "gateway", "id": "a", "time_ns": 9 * SECOND_NS}] * is_signed
     flight = Flight(0, events, [Fault(0, name, "kill", "keep", 0, 8 * SECOND_NS) for name in stopped])
     command = Command("a", "release-cargo", 9 * SECOND_NS, 3 * SECOND_NS, 3 * SECOND_NS, 3 * SECOND_NS, None)
-    command.observations.append(Observation(10 * SECOND_NS, state))
+    command.observations.append(Observation(10 * SECOND_NS, state, reason=reason))
     assert len(list(check_refusal_without_majority(flight, command))) == is_violation
 
 
@@ -751,12 +744,49 @@ def test_run_directory_holds_until_its_report_is_changed(tmp_path):
     assert "format.report: 1 violations" in result.stdout
 
 
-@pytest.mark.xfail(strict=True, reason="a delivery stands for the lost event, so a repeated effect passes under its ID")
-def test_p2_effect_that_no_device_recorded_is_reported_on_one_host_too(pickled_evidence):
+def test_p2_repeated_effect_does_not_pass_under_the_id_of_a_later_delivery(pickled_evidence):
+    """On one host, the airframe loses its disk and an effect's event. That effect has the previous one's deadline."""
     evidence = pickle.loads(pickled_evidence)
     execution = evidence.get_execution(1)
     for event in evidence.list_events("started"):
         event["host"] = 0
     evidence.remove_events([execution])
     evidence.faults.append(Fault(0, "airframe", "kill", "empty", execution["time_ns"], execution["time_ns"]))
+    assert "P2.once" not in evidence.list_violated_clauses()
+    first, second = (next(r for r in evidence.requests if r.release_count == count) for count in (1, 2))
+    evidence.change_requests(second.time_ns, second.time_ns + 1, effect_deadline_s=first.effect_deadline_s)
     assert "P2.once" in evidence.list_violated_clauses()
+
+
+@pytest.mark.parametrize(("epoch_count", "is_violation"), [(1, True), (2, False)])
+def test_p1_each_further_digest_of_a_reset_needs_an_epoch(pickled_evidence, epoch_count, is_violation):
+    evidence = pickle.loads(pickled_evidence)
+    frame = evidence.get_applied()["frame"]
+    reset_in_flight(evidence)
+    add_divergent_vote(evidence)
+    vote = evidence.list_events("vote", frame=frame)[0]
+    evidence.list_events("surface_moved", digest=vote["parent"])[0]["time_ns"] = vote["time_ns"] - 2
+    evidence.events += [evidence.list_events("epoch_began")[0] | {"time_ns": vote["time_ns"] - 1}] * epoch_count
+    assert bool(list(check_lockstep(Flight(0, evidence.events, [])))) == is_violation
+
+
+@pytest.mark.parametrize(("channel_lead", "output_lead"), [(-1000, 0), (1000, 1000)])
+@pytest.mark.parametrize(("delay_ms", "expected"), [(120, []), (125, ["P4.physics"])])
+def test_p4_effect_in_a_cold_start_is_judged_by_the_frame_time_of_its_binding(
+    channel_lead, output_lead, delay_ms, expected
+):
+    """Each lead is frame time minus host time, in frames."""
+    output = {"event": "applied", "process": SURFACES, "lane": 0, "offset_us": 0, "digest": "1", "parent": "0"}
+    channel, frame = {"process": CHANNELS[0], "time_ns": 2100 * FRAME_NS}, 2100 + channel_lead
+    effect = {"event": "executed", "process": "actuator:cargo", "id": "a", "frame": frame, "bound_frame": frame}
+    events = [
+        *(channel | {"event": "started", "host": host} for host in range(2)),
+        output | {"frame": 2010, "time_ns": 2010 * FRAME_NS, "output": []},
+        channel | {"event": "clock", "frame_time_ns": frame * FRAME_NS},
+        channel | {"event": "bound", "id": "a", "frame": frame},
+        effect | {"time_ns": 2100 * FRAME_NS + delay_ms * MILLISECOND_NS},
+        output | {"frame": 2200 + output_lead, "time_ns": 2200 * FRAME_NS, "output": []},
+    ]
+    stopped = (*CHANNELS, *CONTROLLERS, SURFACES)
+    flight = Flight(0, events, [Fault(0, name, "kill", "keep", 2020 * FRAME_NS, 2090 * FRAME_NS) for name in stopped])
+    assert [violation.clause for violation in check_effect_times(flight)] == expected
