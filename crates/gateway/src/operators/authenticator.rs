@@ -15,6 +15,7 @@ use gerrow_runtime::print_warning;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout};
 
+use super::shared_merge::SharedMerge;
 use super::{Operator, Rights, TokenFile, confirmation};
 use crate::api::ApiError;
 use crate::replication::get_epoch;
@@ -53,8 +54,7 @@ pub struct Authenticator {
     path: PathBuf,
     is_replicated: bool,
     cache: Mutex<Cache>,
-    /// When the latest successful merge started. Its lock is held during a merge, which serves all requests before it.
-    merge_time: tokio::sync::Mutex<Option<Instant>>,
+    shared_merge: SharedMerge,
 }
 
 impl Authenticator {
@@ -77,7 +77,7 @@ impl Authenticator {
         );
         let tokens = (has_file || !is_loopback).then(TokenFile::default);
         let cache = Mutex::new(Cache { tokens, ..Cache::default() });
-        Ok(Self { path, is_replicated, cache, merge_time: Default::default() })
+        Ok(Self { path, is_replicated, cache, shared_merge: SharedMerge::default() })
     }
 
     pub fn requires_token(&self) -> bool {
@@ -94,32 +94,30 @@ impl Authenticator {
     }
 
     /// Waits until the cache has every change that any replica had committed at `time`.
-    pub async fn wait_until_current(&self, gateway: &Gateway, time: Instant) -> Result<(), ApiError> {
+    pub async fn wait_until_current(self: &Arc<Self>, gateway: &Gateway, time: Instant) -> Result<(), ApiError> {
         if !self.is_replicated {
             return Ok(());
         }
-        let merge = async {
-            let mut merge_time = self.merge_time.lock().await;
-            if *merge_time <= Some(time) {
-                let start_time = Instant::now();
-                self.merge_with_group(gateway).await?;
-                *merge_time = Some(start_time);
-            }
-            Ok(())
-        };
         let describe_timeout = |_| {
             let cause = format!("this replica of the gateway did not catch up within {MERGE_TIMEOUT:?}");
             ApiError::Unavailable(format!("{cause}, so it can't check tokens; use another"))
         };
+        let (authenticator, merging_gateway) = (self.clone(), gateway.clone());
+        let merge = async move {
+            timeout(MERGE_TIMEOUT, authenticator.merge_with_group(&merging_gateway)).await.map_err(describe_timeout)?
+        };
         tokio::select! {
             biased;
-            result = timeout(MERGE_TIMEOUT, merge) => result.map_err(describe_timeout)?,
+            result = timeout(MERGE_TIMEOUT, self.shared_merge.wait_for_merge(time, merge)) => result.map_err(describe_timeout)?,
             outage = gateway.get_group().wait_for_outage() => Err(outage),
         }
     }
 
     /// Returns the replicas' tokens after a merge with the file, or `None` if the gateway is not replicated.
-    pub(super) async fn fetch_committed_tokens(&self, gateway: &Gateway) -> Result<Option<TokenFile>, ApiError> {
+    pub(super) async fn fetch_committed_tokens(
+        self: &Arc<Self>,
+        gateway: &Gateway,
+    ) -> Result<Option<TokenFile>, ApiError> {
         if !self.is_replicated {
             return Ok(None);
         }

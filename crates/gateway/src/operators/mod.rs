@@ -4,6 +4,7 @@
 
 mod authenticator;
 mod confirmation;
+mod shared_merge;
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};

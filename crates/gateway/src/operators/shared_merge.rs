@@ -1,0 +1,62 @@
+//! Lets concurrent requests share one merge of the token file.
+
+use std::sync::Arc;
+
+use tokio::sync::Mutex;
+use tokio::time::Instant;
+
+use crate::api::ApiError;
+
+#[derive(Default)]
+pub struct SharedMerge {
+    /// When the latest successful merge started. Its lock is held during a merge, which serves all requests before it.
+    start_time: Arc<Mutex<Option<Instant>>>,
+}
+
+impl SharedMerge {
+    /// Returns once a merge that started after `time` has ended, and runs `merge` if none has.
+    pub async fn wait_for_merge(
+        &self,
+        time: Instant,
+        merge: impl Future<Output = Result<(), ApiError>> + Send + 'static,
+    ) -> Result<(), ApiError> {
+        let mut latest_time = self.start_time.clone().lock_owned().await;
+        if *latest_time > Some(time) {
+            return Ok(());
+        }
+        // It outlives its request, which may have used up its timeout in the queue.
+        let task = async move {
+            let start_time = Instant::now();
+            merge.await.map(|()| *latest_time = Some(start_time))
+        };
+        tokio::spawn(task).await.map_err(|error| ApiError::Unavailable(format!("can't check tokens: {error}")))?
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use tokio::time::{sleep, timeout};
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn requests_succeed_again_after_a_merge_that_outlasted_their_timeout() {
+        let (shared, outage_end) = (Arc::new(SharedMerge::default()), Instant::now() + Duration::from_secs(4));
+        let merge = move || async move {
+            sleep(outage_end.saturating_duration_since(Instant::now()) + Duration::from_millis(400)).await;
+            Ok(())
+        };
+        let mut requests = Vec::new();
+        for _ in 0..100 {
+            let shared = shared.clone();
+            let request = async move { shared.wait_for_merge(Instant::now(), merge()).await };
+            requests.push(tokio::spawn(timeout(Duration::from_secs(3), request)));
+            sleep(Duration::from_millis(100)).await;
+        }
+        for request in requests.split_off(40) {
+            assert_eq!(request.await.unwrap(), Ok(Ok(())));
+        }
+    }
+}
