@@ -13,24 +13,31 @@ use crate::disagreement::{DisagreementMonitor, create_mask};
 use crate::{FieldRange, Fields, Samples, SensorFlags, Values};
 
 /// Increment it with each change of behavior. A record replays with the revision that flew it.
-pub(crate) const SELECTION_VERSION: u32 = 2;
+pub(crate) const SELECTION_VERSION: u32 = 3;
 
 /// Below 0.5, so that after one wrong selection the prediction is still nearer the healthy sensor.
 const PREDICTION_GAIN: f32 = 0.3;
 
-/// A sensor is frozen after this many repetitions of its sample, in frames in which all other samples changed.
+/// A sensor is frozen after this many rounds in which it repeated its sample, and every other sample changed.
 const FROZEN_REPEAT_COUNT: u8 = 10;
+
+// The parts of `SensorHistory::repeats`. They share a byte, so that every revision has the same layout.
+const COUNT_MASK: u8 = 0b1111;
+/// Shifted left by a sensor's index: that sensor has changed in this round.
+const CHANGED_BIT: u8 = 0b1_0000;
+/// The last frame had no valid sample.
+const ABSENT_BIT: u8 = 0b1000_0000;
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 struct SensorHistory {
     /// Bytes, because a variable-length integer would change the size of the state from frame to frame.
     sample_hash: [u8; 4],
-    repeat_count: u8,
+    repeats: u8,
 }
 
 impl SensorHistory {
     fn is_frozen(self) -> bool {
-        self.repeat_count >= FROZEN_REPEAT_COUNT
+        self.repeats & COUNT_MASK >= FROZEN_REPEAT_COUNT
     }
 }
 
@@ -50,7 +57,12 @@ impl Selector {
         let valid_samples =
             samples.each_ref().map(|sample| sample.as_deref().filter(|values| S::accepts_values(values)));
         let frozen_count = self.count_frozen();
-        self.update_histories(valid_samples, version);
+        let hashes = valid_samples.map(|sample| sample.map(hash_values));
+        if version >= 3 {
+            self.count_rounds(hashes);
+        } else {
+            self.update_histories(hashes, version);
+        }
 
         let mut flags = SensorFlags::default();
         let mut candidates = [None; 3];
@@ -96,8 +108,39 @@ impl Selector {
         self.histories.iter().filter(|history| history.is_frozen()).count()
     }
 
-    fn update_histories(&mut self, valid_samples: [Option<&[f32]>; 3], version: u32) {
-        let hashes = valid_samples.map(|sample| sample.map(hash_values));
+    /// A round lasts until every other present sensor has changed, so the sensors may differ in rate and phase. A second
+    /// constant sensor is evidence that the quantities themselves are constant, and ends no round.
+    fn count_rounds(&mut self, hashes: [Option<[u8; 4]>; 3]) {
+        let (mut present_bits, mut changed_bits, mut has_constant_return) = (0, 0, false);
+        for (index, (history, hash)) in self.histories.iter().zip(hashes).enumerate() {
+            let Some(hash) = hash else { continue };
+            present_bits |= CHANGED_BIT << index;
+            changed_bits |= if hash == history.sample_hash { 0 } else { CHANGED_BIT << index };
+            has_constant_return |= hash == history.sample_hash && history.repeats & ABSENT_BIT != 0;
+        }
+        let was_absent = self.histories.map(|history| history.repeats & ABSENT_BIT != 0);
+        for (index, (history, hash)) in self.histories.iter_mut().zip(hashes).enumerate() {
+            let other_bits = present_bits & !(CHANGED_BIT << index);
+            match hash {
+                None => history.repeats |= ABSENT_BIT,
+                Some(sample_hash) if sample_hash != history.sample_hash => {
+                    *history = SensorHistory { sample_hash, repeats: 0 }
+                }
+                Some(_) if history.is_frozen() => history.repeats = FROZEN_REPEAT_COUNT,
+                // The rounds that ended during that sensor's absence prove nothing.
+                Some(_) if has_constant_return && !was_absent[index] => history.repeats = 0,
+                Some(_) => {
+                    history.repeats = history.repeats & !ABSENT_BIT | changed_bits;
+                    if other_bits != 0 && history.repeats & other_bits == other_bits {
+                        history.repeats = (history.repeats & COUNT_MASK) + 1;
+                    }
+                }
+            }
+        }
+    }
+
+    /// The rule of revisions 0 to 2, which counts single frames.
+    fn update_histories(&mut self, hashes: [Option<[u8; 4]>; 3], version: u32) {
         let sample_count = hashes.iter().flatten().count();
         let repeated_count =
             self.histories.iter().zip(hashes).filter(|(history, hash)| *hash == Some(history.sample_hash)).count();
@@ -106,10 +149,10 @@ impl Selector {
         for (history, hash) in self.histories.iter_mut().zip(hashes) {
             let Some(sample_hash) = hash else { continue };
             if sample_hash != history.sample_hash {
-                *history = SensorHistory { sample_hash, repeat_count: 0 };
+                *history = SensorHistory { sample_hash, repeats: 0 };
             } else if has_evidence && !history.is_frozen() {
                 // A second constant sensor is evidence that the quantities themselves are constant.
-                history.repeat_count = if repeated_count == 1 { history.repeat_count + 1 } else { 0 };
+                history.repeats = if repeated_count == 1 { history.repeats + 1 } else { 0 };
             }
         }
     }

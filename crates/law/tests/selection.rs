@@ -147,3 +147,17 @@ fn frozen_sensor_beside_one_slower_sensor_is_left_out() {
         assert_eq!(step.sensor_flags, SensorFlags { used: 0b010, invalid: 0, frozen: 0b001, disagreeing: 0 });
     }
 }
+
+#[test]
+fn frozen_sensor_beside_two_of_any_rate_and_phase_is_left_out() {
+    for (intervals, phase) in [([1, 2], 0), ([2, 2], 1), ([5, 5], 2), ([1, 7], 0)] {
+        let mut channel = Channel::new();
+        let select_flags = |index: u32| {
+            let [second, third] =
+                [index / intervals[0], (index + phase) / intervals[1]].map(|value| [value as f32, 0.0]);
+            channel.select_flags([&[0.5, 0.0], &second, &third]).frozen
+        };
+        let masks: Vec<_> = (0..=11 * intervals[1]).map(select_flags).collect();
+        assert!(masks.iter().all(|&mask| mask <= 0b001) && masks.last() == Some(&0b001), "{intervals:?}: {masks:?}");
+    }
+}
