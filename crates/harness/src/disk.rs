@@ -1,8 +1,15 @@
 //! One process's disk, as the list of all writes to it. A crash, a stale copy and an empty disk are prefixes of it.
 
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::hash::{Hash, Hasher};
 use std::ops::Range;
 use std::rc::Rc;
 
+use gerrow_law::driver::Mark;
+use gerrow_protocol::decode_stored_entry;
+use gerrow_protocol::message::{ChainEntry, RecordRequest};
+use gerrow_protocol::node::LogReply;
 use gerrow_protocol::uplink::ChainWrite;
 
 #[derive(Hash)]
@@ -10,6 +17,16 @@ pub(super) enum Write {
     Append(Vec<u8>),
     Rewrite(Vec<Vec<u8>>),
     Journal(Box<ChainWrite>),
+}
+
+impl Write {
+    fn get_entries(&self) -> &[Vec<u8>] {
+        match self {
+            Self::Append(entry) => std::slice::from_ref(entry),
+            Self::Rewrite(entries) => entries,
+            Self::Journal(_) => &[],
+        }
+    }
 }
 
 /// An fsync of the writes with indexes in `writes`.
@@ -20,11 +37,26 @@ pub(super) struct Fsync {
     pub end_ns: i64,
 }
 
+/// The best entry of each record in the first `write_count` writes of a controller.
+#[derive(Clone, Default)]
+struct LogIndex {
+    write_count: usize,
+    entries: BTreeMap<Mark, ChainEntry>,
+}
+
+/// It follows from the writes.
+impl Hash for LogIndex {
+    fn hash<H: Hasher>(&self, _: &mut H) {}
+}
+
 #[derive(Clone, Default, Hash)]
 pub struct Disk {
     writes: Vec<Rc<Write>>,
     durable_count: usize,
     fsync: Option<Fsync>,
+    log_index: Rc<LogIndex>,
+    /// Each with the number of writes that must be durable before the process gets it.
+    log_replies: Vec<(usize, LogReply)>,
 }
 
 impl Disk {
@@ -49,6 +81,7 @@ impl Disk {
     pub fn keep_prefix(&mut self, write_count: usize) {
         self.writes.truncate(write_count);
         (self.durable_count, self.fsync) = (self.writes.len(), None);
+        (self.log_index, self.log_replies) = Default::default();
     }
 
     /// Replaces the file of an onboard process that is not running.
@@ -69,12 +102,40 @@ impl Disk {
     /// Returns the entries of an onboard process's file.
     pub fn read_entries(&self) -> Vec<Vec<u8>> {
         let first_index = self.writes.iter().rposition(|write| matches!(**write, Write::Rewrite(_))).unwrap_or(0);
-        let entries = self.writes[first_index..].iter().flat_map(|write| match &**write {
-            Write::Append(entry) => std::slice::from_ref(entry),
-            Write::Rewrite(entries) => entries,
-            Write::Journal(_) => &[],
-        });
-        entries.cloned().collect()
+        self.writes[first_index..].iter().flat_map(|write| write.get_entries()).cloned().collect()
+    }
+
+    /// Returns the entries of a controller's file and of its earlier segments.
+    pub fn iter_log_entries(&self) -> impl Iterator<Item = &Vec<u8>> {
+        self.writes.iter().flat_map(|write| write.get_entries())
+    }
+
+    pub(super) fn read_log(&mut self, id: u64, request: &RecordRequest) {
+        let index = Rc::make_mut(&mut self.log_index);
+        let new_writes = &self.writes[std::mem::replace(&mut index.write_count, self.writes.len())..];
+        for entry in
+            new_writes.iter().flat_map(|write| write.get_entries()).filter_map(|bytes| decode_stored_entry(bytes))
+        {
+            let mark = entry.to_record().compute_mark();
+            if index.entries.get(&mark).is_none_or(|known| entry.supersedes(known)) {
+                index.entries.insert(mark, entry);
+            }
+        }
+        let Ok(entries) = request.list_entries(|mark| Ok::<_, Infallible>(index.entries.get(&mark).cloned()));
+        self.log_replies.push((0, LogReply { id, entries }));
+    }
+
+    pub(super) fn sync_log(&mut self, id: u64) {
+        self.log_replies.push((self.writes.len(), LogReply { id, entries: Vec::new() }));
+    }
+
+    pub(super) fn has_log_reply(&self) -> bool {
+        self.log_replies.iter().any(|&(write_count, _)| write_count <= self.durable_count)
+    }
+
+    pub(super) fn take_log_replies(&mut self) -> impl Iterator<Item = LogReply> {
+        let durable_count = self.durable_count;
+        self.log_replies.extract_if(.., move |(write_count, _)| *write_count <= durable_count).map(|(_, reply)| reply)
     }
 
     /// Returns the journal's writes among those with these `indexes`.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use gerrow_law::Law;
 use gerrow_protocol::OnboardNode;
 use gerrow_protocol::config::NodeConfig;
-use gerrow_protocol::node::{DiscreteReply, Node, Outbox, SensorDriver, SurfaceReport, Wakeup};
+use gerrow_protocol::node::{DiscreteReply, LogReply, Node, Outbox, SensorDriver, SurfaceReport, Wakeup};
 use gerrow_protocol::uplink::{JournalSummary, Uplink};
 
 /// What a process is given when it starts.
@@ -53,6 +53,10 @@ impl StateMachine {
 impl Node for StateMachine {
     fn handle_datagram(&mut self, now_ns: i64, datagram: &[u8], outbox: &mut Outbox) {
         self.get_node().handle_datagram(now_ns, datagram, outbox);
+    }
+
+    fn handle_log_reply(&mut self, now_ns: i64, reply: LogReply, outbox: &mut Outbox) {
+        self.get_node().handle_log_reply(now_ns, reply, outbox);
     }
 
     fn handle_device_reply(&mut self, now_ns: i64, reply: DiscreteReply, outbox: &mut Outbox) {

@@ -35,6 +35,7 @@ impl<N: HarnessNode> World<N> {
         let node = instance.node.as_mut().expect("the process has started");
         instance.inbox.drain_datagrams(now_ns, |bytes| node.handle_datagram(host_ns, bytes, outbox));
         instance.device_replies.drain(..).for_each(|reply| node.handle_device_reply(host_ns, reply, outbox));
+        instance.disk.take_log_replies().for_each(|reply| node.handle_log_reply(host_ns, reply, outbox));
         instance.surface_reports.drain(..).for_each(|report| node.handle_surface_report(host_ns, &report, outbox));
         let mut wakeup = self.devices.share_airframe(|| node.poll(host_ns, outbox));
         if let Some(uplink) = node.get_state_machine(host_ns).0.get_uplink()
@@ -80,7 +81,9 @@ impl<N: HarnessNode> World<N> {
                     self.devices.send_message(now_ns, DeviceMessage::Request(process, request), environment);
                 }
                 Action::Append(entry) => instance.disk.push_write(Write::Append(entry)),
-                Action::Rewrite(entries) => instance.disk.push_write(Write::Rewrite(entries)),
+                Action::Rewrite(entries) | Action::Rotate(entries) => instance.disk.push_write(Write::Rewrite(entries)),
+                Action::ReadLog { id, request } => instance.disk.read_log(id, &request),
+                Action::SyncLog { id } => instance.disk.sync_log(id),
                 Action::Journal(command) => self.write_journal(create_row_write(*command)),
                 Action::JournalChain(write) => self.write_journal(*write),
             }
@@ -90,6 +93,9 @@ impl<N: HarnessNode> World<N> {
         }
         let instance = &mut self.instances[process.get_index()];
         instance.outbox = outbox;
+        if instance.disk.has_log_reply() {
+            instance.request_poll(now_ns);
+        }
         instance.disk.start_fsync(now_ns, || instance.fsync_ns + environment.draw_fsync_delay_ns(now_ns));
         if process == Process::GATEWAY {
             self.finish_fsync(process, environment);

@@ -3,7 +3,7 @@
 use std::rc::Rc;
 
 use gerrow_harness::{Boot, HarnessNode, StateMachine};
-use gerrow_protocol::node::{DiscreteReply, Node, Outbox, SurfaceReport, Wakeup};
+use gerrow_protocol::node::{DiscreteReply, LogReply, Node, Outbox, SurfaceReport, Wakeup};
 
 use crate::compute_hash;
 
@@ -38,6 +38,10 @@ impl HarnessNode for SharedNode {
 impl Node for SharedNode {
     fn handle_datagram(&mut self, now_ns: i64, datagram: &[u8], outbox: &mut Outbox) {
         self.make_unique().handle_datagram(now_ns, datagram, outbox);
+    }
+
+    fn handle_log_reply(&mut self, now_ns: i64, reply: LogReply, outbox: &mut Outbox) {
+        self.make_unique().handle_log_reply(now_ns, reply, outbox);
     }
 
     fn handle_device_reply(&mut self, now_ns: i64, reply: DiscreteReply, outbox: &mut Outbox) {

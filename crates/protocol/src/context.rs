@@ -9,7 +9,7 @@ use crate::clock::FrameClock;
 use crate::config::{BootId, MAX_CLOCK_LEAD_NS, Tuning};
 use crate::keys::KeyRing;
 use crate::message::{LogEntry, Message, RoleReport};
-use crate::node::{DiscreteReply, Outbox, SurfaceReport, TrafficClass};
+use crate::node::{DiscreteReply, LogReply, Outbox, SurfaceReport, TrafficClass};
 use crate::wire::Codec;
 
 /// The costly operations, such as a signature check or a recomputed frame, that one computer can cause in a frame.
@@ -23,6 +23,8 @@ pub trait Machine {
     fn handle_device_reply(&mut self, _reply: DiscreteReply, _context: &mut Context) {}
 
     fn handle_surface_report(&mut self, _report: &SurfaceReport, _context: &mut Context) {}
+
+    fn handle_log_reply(&mut self, _reply: LogReply, _context: &mut Context) {}
 
     /// Called only while the clock is synchronized.
     fn poll(&mut self, context: &mut Context);

@@ -8,7 +8,7 @@ pub use gerrow_law::driver::{
 use gerrow_record::{Event, Process};
 
 use crate::command_record::{ChainWrite, CommandRecord};
-use crate::message::Condition;
+use crate::message::{ChainEntry, Condition, RecordRequest};
 
 /// A state machine. `now_ns` is the process's local monotonic clock, read after the input arrived.
 ///
@@ -22,6 +22,9 @@ pub trait Node {
 
     /// Passes a lane a report of its surface. A driver looks for one at each wake-up, and need not wake for it.
     fn handle_surface_report(&mut self, _now_ns: i64, _report: &SurfaceReport, _outbox: &mut Outbox) {}
+
+    /// Passes a controller the result of an [`Action::ReadLog`] or an [`Action::SyncLog`].
+    fn handle_log_reply(&mut self, _now_ns: i64, _reply: LogReply, _outbox: &mut Outbox) {}
 
     /// Says whether the node's flight record or file has `condition`, which an onboard node reports and doesn't act on.
     fn set_condition(&mut self, _condition: Condition, _is_active: bool) {}
@@ -78,6 +81,13 @@ impl Actuation {
     }
 }
 
+/// The result of the action with this `id`.
+#[derive(Clone, Debug, PartialEq, Hash)]
+pub struct LogReply {
+    pub id: u64,
+    pub entries: Vec<ChainEntry>,
+}
+
 #[derive(Clone, Debug, PartialEq)]
 pub enum Action {
     /// Send the range `datagram` of [`Outbox::bytes`].
@@ -90,6 +100,13 @@ pub enum Action {
     Append(Vec<u8>),
     /// Replace the process's file atomically with these entries and sync it, without blocking the node.
     Rewrite(Vec<Vec<u8>>),
+    /// Like [`Action::Rewrite`], but the replaced file is kept as a segment of the log, which a start does not read.
+    Rotate(Vec<Vec<u8>>),
+    /// Answer `request` from all entries that were written to the log, without blocking the node. Of a record's entries,
+    /// the answer has the one that supersedes the others.
+    ReadLog { id: u64, request: RecordRequest },
+    /// Reply, with no entries, once all earlier writes are durable.
+    SyncLog { id: u64 },
     /// Gateway only: store the record under its ID, as [`CommandRecord::supersedes`] allows. It must be durable
     /// before any later datagram is sent and before a client sees it.
     Journal(Box<CommandRecord>),

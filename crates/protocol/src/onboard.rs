@@ -15,7 +15,7 @@ use crate::context::{Context, Endpoint, Machine};
 use crate::controller::Controller;
 use crate::lane::Lane;
 use crate::message::{Condition, Heartbeat, Message, RoleReport, get_heartbeat_interval_frames};
-use crate::node::{DiscreteReply, Node, Outbox, SensorDriver, SurfaceReport, Wakeup};
+use crate::node::{DiscreteReply, LogReply, Node, Outbox, SensorDriver, SurfaceReport, Wakeup};
 use crate::observer::Observer;
 use crate::sensor::Sensor;
 use crate::wire::{Authenticated, Codec, record_mismatch};
@@ -189,6 +189,10 @@ impl Node for OnboardNode {
             }
         }
         self.observer.observe_actions(&context.outbox.actions[action_count..]);
+    }
+
+    fn handle_log_reply(&mut self, now_ns: i64, reply: LogReply, outbox: &mut Outbox) {
+        self.machine.as_machine().handle_log_reply(reply, &mut Context::new(&mut self.endpoint, now_ns, outbox));
     }
 
     fn handle_device_reply(&mut self, now_ns: i64, reply: DiscreteReply, outbox: &mut Outbox) {

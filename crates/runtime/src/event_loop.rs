@@ -114,6 +114,9 @@ impl EventLoop {
             if let Some(duration_us) = self.storage.take_slow_sync_us() {
                 outbox.record_event(Event::SlowSync { duration_us });
             }
+            while let Some(reply) = self.storage.take_reply() {
+                node.handle_log_reply(now_ns, reply, outbox);
+            }
             match &mut self.driver {
                 Some(ActuatorDriver::Discrete(driver)) => {
                     while let Some(reply) = driver.receive_reply() {
@@ -162,6 +165,9 @@ impl EventLoop {
                 },
                 Action::Append(entry) => self.storage.append_entry(std::mem::take(entry))?,
                 Action::Rewrite(entries) => self.storage.replace_entries(std::mem::take(entries))?,
+                Action::Rotate(entries) => self.storage.rotate_file(std::mem::take(entries))?,
+                Action::ReadLog { id, request } => self.storage.request_read(*id, request.clone())?,
+                Action::SyncLog { id } => self.storage.request_sync(*id)?,
                 Action::Send { .. } | Action::Journal(_) | Action::JournalChain(_) => {}
             }
         }

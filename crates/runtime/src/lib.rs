@@ -4,6 +4,7 @@ mod bus;
 pub mod clock;
 mod event_loop;
 pub mod files;
+mod log_reader;
 mod mailbox;
 mod muting;
 pub mod output;

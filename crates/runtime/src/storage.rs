@@ -5,12 +5,15 @@
 //! file is kept under another name. A replacement is renamed into place. The thread runs
 //! below the frame path and above all other work.
 //!
+//! A rotation is a replacement that keeps the old file as the next segment, `entries.1` and so on. Only the
+//! [reader](crate::log_reader) opens those.
+//!
 //! When an fsync fails, Linux marks the pages that it could not write as clean. Reads still return them, and the next
 //! fsync succeeds without them. So bytes stay in memory until they are synced, and are written again after a failure. A
 //! start can't tell whether its predecessor ended after such a failure, and writes all that it has read again.
 
 use std::fs::{self, File};
-use std::io::{self, ErrorKind};
+use std::io::{self, ErrorKind, Read};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -19,14 +22,18 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
+use gerrow_protocol::message::RecordRequest;
+use gerrow_protocol::node::LogReply;
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
 use crate::files::{create_directory_durably, find_quarantine_path};
+use crate::log_reader::{ReadJob, start_reader};
 use crate::system::{get_realtime_priority, set_realtime_priority};
 
 const FILE_NAME: &str = "entries";
 const MAGIC: &[u8] = b"gerrow entries\n";
 const VERSION: u8 = 1;
+pub(crate) const HEADER_BYTES: u64 = MAGIC.len() as u64 + 1;
 const DEFERRED_SYNC: Duration = Duration::from_secs(1);
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 /// The promises' timing clauses assume a shorter fsync.
@@ -36,6 +43,7 @@ const SLOW_SYNC: Duration = Duration::from_millis(20);
 enum WriteKind {
     Append,
     Replace,
+    Rotate,
     /// A replacement that the node did not request, and so does not count.
     Repair,
 }
@@ -44,6 +52,26 @@ struct Write {
     queued_at: Instant,
     kind: WriteKind,
     entries: Vec<Vec<u8>>,
+}
+
+enum Task {
+    Write(Write),
+    Read { id: u64, request: RecordRequest },
+    Sync { id: u64 },
+}
+
+/// Passes replies to the node's thread.
+#[derive(Clone)]
+pub(crate) struct Replier {
+    replies: mpsc::Sender<LogReply>,
+    wake: Arc<dyn Fn() + Send + Sync>,
+}
+
+impl Replier {
+    pub(crate) fn send_reply(&self, reply: LogReply) {
+        let _ = self.replies.send(reply);
+        (self.wake)();
+    }
 }
 
 #[derive(Default)]
@@ -56,14 +84,19 @@ struct Completions {
 
 pub struct Storage {
     completions: Arc<Completions>,
-    writes: mpsc::Sender<Write>,
+    tasks: mpsc::Sender<Task>,
+    replies: mpsc::Receiver<LogReply>,
+    awaited_reply_count: usize,
     unstarted_writer: Option<Box<Writer>>,
     was_damaged: bool,
 }
 
 impl Storage {
-    /// Creates `directory` if needed, and returns its entries, oldest first. `wake` is called after each sync.
-    pub fn open_directory(directory: &Path, wake: impl Fn() + Send + 'static) -> anyhow::Result<(Self, Vec<Vec<u8>>)> {
+    /// Creates `directory` if needed, and returns its entries, oldest first. `wake` is called after each sync and reply.
+    pub fn open_directory(
+        directory: &Path,
+        wake: impl Fn() + Send + Sync + 'static,
+    ) -> anyhow::Result<(Self, Vec<Vec<u8>>)> {
         // A stalled disk blocks even the `mkdir` of an existing directory, and a restart must not wait for it.
         if !directory.exists() {
             // A full disk must not keep the process from flying; the writer creates the directory again.
@@ -87,7 +120,7 @@ impl Storage {
             quarantine_path
         });
         let is_damaged = quarantine_path.is_some();
-        let (writes, receiver) = mpsc::channel();
+        let ((tasks, task_receiver), (reply_sender, replies)) = (mpsc::channel(), mpsc::channel());
         let completions = Arc::default();
         let writer = Writer {
             directory: directory.to_owned(),
@@ -96,15 +129,23 @@ impl Storage {
             file: None,
             is_replacement_due: bytes.is_empty(),
             tail: FileTail { unsynced: if bytes.is_empty() { create_header() } else { bytes }, ..FileTail::default() },
-            writes: receiver,
+            replacement_count: 0,
+            tasks: task_receiver,
+            reader: None,
             completions: Arc::clone(&completions),
-            wake: Box::new(wake),
+            replier: Replier { replies: reply_sender, wake: Arc::new(wake) },
             defers_syncs: false,
             unsynced_since: None,
             affinity: sched_getaffinity(None)?,
         };
-        let mut storage =
-            Self { completions, writes, unstarted_writer: Some(Box::new(writer)), was_damaged: is_damaged };
+        let mut storage = Self {
+            completions,
+            tasks,
+            replies,
+            awaited_reply_count: 0,
+            unstarted_writer: Some(Box::new(writer)),
+            was_damaged: is_damaged,
+        };
         if is_damaged {
             storage.queue_write(WriteKind::Repair, entries.clone())?;
         }
@@ -116,7 +157,14 @@ impl Storage {
         fs::read(directory.join(FILE_NAME)).map(|bytes| decode_file(&bytes).entries).unwrap_or_default()
     }
 
-    /// Writes still reach the kernel at once, but are synced once a second and never reported. Each sync delays those of
+    /// As [`Self::read_entries`], preceded by those of the segments.
+    pub fn iter_all_entries(directory: &Path) -> impl Iterator<Item = Vec<u8>> {
+        let segment_paths = list_segments(directory).unwrap_or_default().into_iter().map(|(_, path)| path);
+        let paths = segment_paths.chain([directory.join(FILE_NAME)]);
+        paths.flat_map(|path| fs::read(path).map(|bytes| decode_file(&bytes).entries).unwrap_or_default())
+    }
+
+    /// Writes still reach the kernel at once, but are synced once a second or on request. Each sync delays those of
     /// the devices on the same disk.
     pub fn defer_syncs(&mut self) {
         if let Some(writer) = &mut self.unstarted_writer {
@@ -154,12 +202,40 @@ impl Storage {
         self.start_writer()
     }
 
-    #[cold]
+    /// Replaces the file, and keeps the old one as a segment. If that fails, `entries` are appended to it.
+    pub fn rotate_file(&mut self, entries: Vec<Vec<u8>>) -> anyhow::Result<()> {
+        self.queue_write(WriteKind::Rotate, entries)?;
+        self.start_writer()
+    }
+
+    /// Has `request` answered from the segments, the file and the writes that have not reached it.
+    pub fn request_read(&mut self, id: u64, request: RecordRequest) -> anyhow::Result<()> {
+        self.queue_query(Task::Read { id, request })
+    }
+
+    /// The reply comes once all earlier writes are durable.
+    pub fn request_sync(&mut self, id: u64) -> anyhow::Result<()> {
+        self.queue_query(Task::Sync { id })
+    }
+
+    pub fn take_reply(&mut self) -> Option<LogReply> {
+        let remaining_count = self.awaited_reply_count.checked_sub(1)?;
+        self.replies.try_recv().ok().inspect(|_| self.awaited_reply_count = remaining_count)
+    }
+
+    fn queue_query(&mut self, task: Task) -> anyhow::Result<()> {
+        self.awaited_reply_count += 1;
+        self.queue_task(task)?;
+        self.start_writer()
+    }
+
     fn queue_write(&mut self, kind: WriteKind, entries: Vec<Vec<u8>>) -> anyhow::Result<()> {
-        self.writes
-            .send(Write { queued_at: Instant::now(), kind, entries })
-            .ok()
-            .context("the storage thread has exited")
+        self.queue_task(Task::Write(Write { queued_at: Instant::now(), kind, entries }))
+    }
+
+    #[cold]
+    fn queue_task(&mut self, task: Task) -> anyhow::Result<()> {
+        self.tasks.send(task).ok().context("the storage thread has exited")
     }
 
     /// Starts the thread, which otherwise the first write does.
@@ -186,6 +262,32 @@ struct Contents {
     damage: Option<String>,
 }
 
+/// Returns the entry at the position of `source` and moves past it, unless it is incomplete or damaged.
+pub(crate) fn read_entry(source: &mut impl Read) -> Option<Vec<u8>> {
+    let (mut length, mut checksum, mut entry) = ([0; 4], [0; 8], Vec::new());
+    source.read_exact(&mut length).and_then(|()| source.read_exact(&mut checksum)).ok()?;
+    let length = u32::from_le_bytes(length);
+    source.take(length.into()).read_to_end(&mut entry).ok()?;
+    (entry.len() == length as usize && compute_checksum(&entry) == checksum).then_some(entry)
+}
+
+/// Returns the number of bytes that `entry` takes in a file.
+pub(crate) fn count_stored_bytes(entry: &[u8]) -> u64 {
+    (size_of::<u32>() + size_of::<u64>() + entry.len()) as u64
+}
+
+/// Returns the number and the path of each segment, oldest first.
+pub(crate) fn list_segments(directory: &Path) -> io::Result<Vec<(u64, PathBuf)>> {
+    let mut segments = Vec::new();
+    for entry in fs::read_dir(directory)? {
+        let path = entry?.path();
+        let number = path.extension().and_then(|extension| extension.to_str()?.parse().ok());
+        segments.extend(number.filter(|_| path.file_stem().is_some_and(|stem| stem == FILE_NAME)).zip(Some(path)));
+    }
+    segments.sort();
+    Ok(segments)
+}
+
 fn decode_file(bytes: &[u8]) -> Contents {
     let reject_file = |damage| Contents { damage: Some(damage), ..Contents::default() };
     let mut rest = match bytes.strip_prefix(MAGIC).and_then(<[u8]>::split_first) {
@@ -195,17 +297,10 @@ fn decode_file(bytes: &[u8]) -> Contents {
         }
         None => return reject_file("its header is invalid".to_owned()),
     };
-    let entries = std::iter::from_fn(|| {
-        let (length, after_length) = rest.split_first_chunk()?;
-        let (checksum, after_checksum) = after_length.split_first_chunk()?;
-        let (entry, after_entry) = after_checksum.split_at_checked(u32::from_le_bytes(*length) as usize)?;
-        (compute_checksum(entry) == *checksum).then(|| {
-            rest = after_entry;
-            entry.to_vec()
-        })
-    });
-    let (entries, valid_bytes) = (entries.collect(), bytes.len() - rest.len());
-    let damage = (!rest.is_empty()).then(|| format!("the entry at byte {valid_bytes} is incomplete or damaged"));
+    let entries = Vec::from_iter(std::iter::from_fn(|| read_entry(&mut rest)));
+    let valid_bytes = HEADER_BYTES + entries.iter().map(|entry| count_stored_bytes(entry)).sum::<u64>();
+    let damage =
+        (valid_bytes < bytes.len() as u64).then(|| format!("the entry at byte {valid_bytes} is incomplete or damaged"));
     Contents { entries, damage }
 }
 
@@ -244,9 +339,12 @@ struct Writer {
     /// Whether `tail` is the whole of a new file.
     is_replacement_due: bool,
     tail: FileTail,
-    writes: mpsc::Receiver<Write>,
+    replacement_count: u64,
+    tasks: mpsc::Receiver<Task>,
+    /// Its thread starts with the first read.
+    reader: Option<mpsc::Sender<ReadJob>>,
     completions: Arc<Completions>,
-    wake: Box<dyn Fn() + Send>,
+    replier: Replier,
     defers_syncs: bool,
     unsynced_since: Option<Instant>,
     /// The process's mask from before it was pinned. On the pinned core this thread would wait for every frame.
@@ -265,20 +363,38 @@ impl Writer {
         // The node relies on the entries of earlier boots, so they don't wait for its first write.
         let mut is_rewrite_due = !self.is_replacement_due;
         let is_deferred = self.defers_syncs;
+        let (mut sync_ids, mut reads) = (Vec::new(), Vec::new());
         loop {
             let is_failing = oldest_queued_at.is_some();
             let sync_timeout =
                 self.unsynced_since.map_or(Duration::MAX, |since| DEFERRED_SYNC.saturating_sub(since.elapsed()));
-            let timeout = if is_failing { RETRY_INTERVAL } else { sync_timeout };
+            let timeout = if is_failing || !reads.is_empty() { RETRY_INTERVAL } else { sync_timeout };
             let is_rewrite = std::mem::take(&mut is_rewrite_due);
-            let first = match self.writes.recv_timeout(if is_rewrite { Duration::ZERO } else { timeout }) {
+            let first = match self.tasks.recv_timeout(if is_rewrite { Duration::ZERO } else { timeout }) {
                 Err(mpsc::RecvTimeoutError::Disconnected) => return,
                 result => result.ok(),
             };
-            for write in first.into_iter().chain(self.writes.try_iter()) {
-                write_count += u64::from(matches!(write.kind, WriteKind::Append | WriteKind::Replace));
+            for task in Vec::from_iter(first.into_iter().chain(self.tasks.try_iter())) {
+                let write = match task {
+                    Task::Write(write) => write,
+                    Task::Read { id, request } => {
+                        reads.push((id, request));
+                        continue;
+                    }
+                    Task::Sync { id } => {
+                        sync_ids.push(id);
+                        continue;
+                    }
+                };
+                write_count += u64::from(write.kind != WriteKind::Repair);
                 oldest_queued_at.get_or_insert(write.queued_at);
-                if matches!(write.kind, WriteKind::Replace | WriteKind::Repair) {
+                let is_replacement = match write.kind {
+                    WriteKind::Append => false,
+                    WriteKind::Replace | WriteKind::Repair => true,
+                    WriteKind::Rotate => self.keep_segment().is_ok(),
+                };
+                if is_replacement {
+                    self.replacement_count += 1;
                     (self.tail, self.is_replacement_due) =
                         (FileTail { unsynced: create_header(), ..FileTail::default() }, true);
                 }
@@ -287,12 +403,13 @@ impl Writer {
                     self.tail.unsynced.extend([&length[..], &compute_checksum(entry), entry].concat());
                 }
             }
+            // Without a thread, they are tried again.
+            let _ = self.forward_reads(&mut reads);
             let start = oldest_queued_at.unwrap_or_else(Instant::now);
-            let result = if self.is_replacement_due {
-                self.replace_file()
-            } else {
-                self.append_bytes(is_deferred && !is_failing)
-            };
+            let result = self.write_tail(is_deferred && !is_failing && sync_ids.is_empty());
+            if result.is_ok() {
+                sync_ids.drain(..).for_each(|id| self.replier.send_reply(LogReply { id, entries: Vec::new() }));
+            }
             match &result {
                 Ok(()) if is_deferred || write_count == 0 => {}
                 Ok(()) => {
@@ -300,7 +417,7 @@ impl Writer {
                         self.completions.slow_sync_us.fetch_max(start.elapsed().as_micros() as u64, Ordering::Relaxed);
                     }
                     self.completions.synced_count.store(write_count, Ordering::Release);
-                    (self.wake)();
+                    (self.replier.wake)();
                 }
                 Err(error) if !is_failing => {
                     crate::print_warning!(
@@ -313,6 +430,35 @@ impl Writer {
             self.completions.is_failing.store(result.is_err(), Ordering::Relaxed);
             oldest_queued_at = result.err().map(|_| start);
         }
+    }
+
+    fn forward_reads(&mut self, reads: &mut Vec<(u64, RecordRequest)>) -> io::Result<()> {
+        while let Some((id, request)) = reads.first().cloned() {
+            let reader = match &self.reader {
+                Some(reader) => reader,
+                None => self.reader.insert(start_reader(self.directory.clone(), self.replier.clone())?),
+            };
+            // The reader must see this file, even if it has been replaced by then.
+            let file = File::open(self.directory.join(FILE_NAME)).ok();
+            let (replacement_count, synced_bytes) = (self.replacement_count, self.tail.offset);
+            let unsynced = self.tail.unsynced.clone();
+            let _ = reader.send(ReadJob { id, request, file, replacement_count, synced_bytes, unsynced });
+            reads.remove(0);
+        }
+        Ok(())
+    }
+
+    fn write_tail(&mut self, is_deferred: bool) -> io::Result<()> {
+        if self.is_replacement_due { self.replace_file() } else { self.append_bytes(is_deferred) }
+    }
+
+    /// Makes the whole file durable, also under the name of the next segment.
+    fn keep_segment(&mut self) -> io::Result<()> {
+        self.write_tail(false)?;
+        let number = list_segments(&self.directory)?.last().map_or(1, |(number, _)| number + 1);
+        let path = self.directory.join(FILE_NAME);
+        fs::hard_link(&path, path.with_extension(number.to_string()))?;
+        File::open(&self.directory)?.sync_all()
     }
 
     fn append_bytes(&mut self, is_deferred: bool) -> io::Result<()> {
@@ -357,6 +503,10 @@ impl Writer {
 
 #[cfg(test)]
 mod tests {
+    use gerrow_protocol::keys::derive_key_rings;
+    use gerrow_protocol::message::{ChainContent, ChainEntry, ChainRecord};
+    use gerrow_record::{Process, Sequence, Topology};
+
     use super::*;
 
     /// Opens `directory`, calls `write`, waits until `write_count` writes are durable, and returns what it had read.
@@ -446,6 +596,67 @@ mod tests {
             assert_eq!(run_boot(directory.path(), 0, |_| {}), [recovered, vec![vec![7]]].concat());
             assert_eq!(fs::read(directory.path().join(format!("entries.damaged-{number}"))).unwrap(), damaged);
         }
+    }
+
+    /// Returns a chain of merges, whose parents are all settled.
+    fn create_chain(record_count: u64) -> Vec<ChainEntry> {
+        let (keys, mut head) = (derive_key_rings(b"secret", 0, Topology::ONE_LANE), None);
+        let create_entry = |sequence| {
+            let (parents, content) = (head.into_iter().collect(), ChainContent::Merge(Process::CARGO));
+            let record = ChainRecord { sequence: Sequence(sequence), parents, content };
+            head = Some(record.compute_mark());
+            ChainEntry::seal_record(&keys[Process::GATEWAY.get_index()], record, None)
+        };
+        (1..=record_count).map(create_entry).collect()
+    }
+
+    fn wait_for_reply(storage: &mut Storage) -> LogReply {
+        let deadline = Instant::now() + Duration::from_secs(60);
+        loop {
+            match storage.take_reply() {
+                Some(reply) => return reply,
+                None => assert!(Instant::now() < deadline, "no reply within 60 s"),
+            }
+            thread::sleep(Duration::from_millis(1));
+        }
+    }
+
+    fn count_ancestors(storage: &mut Storage, head: &ChainEntry) -> usize {
+        let marks = [head.to_record().compute_mark()].into();
+        storage.request_read(1, RecordRequest::from_marks(&marks, &mut None, true).unwrap()).unwrap();
+        let reply = wait_for_reply(storage);
+        assert_eq!(reply.id, 1);
+        reply.entries.len()
+    }
+
+    #[test]
+    fn read_finds_the_records_of_every_segment_and_of_writes_that_fail_and_a_sync_waits_for_those() {
+        let (directory, chain) = (tempfile::tempdir().unwrap(), create_chain(40));
+        let blocked_path = directory.path().join("entries.new");
+        let (mut storage, _) = Storage::open_directory(directory.path(), || {}).unwrap();
+        storage.defer_syncs();
+        for (index, entry) in chain.iter().enumerate() {
+            if index == 25 {
+                storage.request_sync(2).unwrap();
+                wait_for_reply(&mut storage);
+                fs::create_dir(&blocked_path).unwrap();
+            }
+            // 4 is the variant of a stored `ChainEntry`.
+            let bytes = postcard::to_stdvec(&(4u8, entry)).unwrap();
+            if index % 10 == 9 { storage.rotate_file(vec![bytes]) } else { storage.append_entry(bytes) }.unwrap();
+            assert_eq!(count_ancestors(&mut storage, entry), index + 1);
+        }
+        storage.request_sync(2).unwrap();
+        thread::sleep(RETRY_INTERVAL);
+        assert_eq!(storage.take_reply(), None);
+        fs::remove_dir(&blocked_path).unwrap();
+        assert_eq!(wait_for_reply(&mut storage).id, 2);
+
+        let (mut storage, entries) = Storage::open_directory(directory.path(), || {}).unwrap();
+        assert_eq!((entries.len(), count_ancestors(&mut storage, &chain[39])), (11, 40));
+        assert_eq!(Storage::iter_all_entries(directory.path()).count(), 40);
+        fs::write(directory.path().join("entries.1"), "damaged").unwrap();
+        assert_eq!(count_ancestors(&mut storage, &chain[39]), 31);
     }
 
     /// A directory in the file's position is unreadable for root too.

@@ -377,7 +377,12 @@ impl<'a, N: UplinkNode> Driver<'a, N> {
                     self.effects.committer.add_write(aircraft, record.spec.id.clone(), Change::Record(record));
                 }
                 Action::JournalChain(write) => self.effects.committer.add_chain_write(aircraft, *write),
-                Action::Actuate(_) | Action::Append(_) | Action::Rewrite(_) => {}
+                Action::Actuate(_)
+                | Action::Append(_)
+                | Action::Rewrite(_)
+                | Action::Rotate(_)
+                | Action::ReadLog { .. }
+                | Action::SyncLog { .. } => {}
             }
         }
         self.outbox.clear();

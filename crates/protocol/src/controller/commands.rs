@@ -9,7 +9,7 @@ use gerrow_record::{Event, FRAME_NS, Note, Process, Role, Sequence};
 
 use super::log::CommandLog;
 use crate::context::Context;
-use crate::message::{Binding, ChainEntry, CommandDelivery, LogEntry, MarkPage, Message, Outcome, SignedCommand};
+use crate::message::{Binding, ChainEntry, CommandDelivery, LogEntry, Message, Outcome, SignedCommand};
 use crate::{EXECUTION_WINDOW_FRAMES, MILLISECOND_NS};
 
 const BINDINGS_PER_CHANNEL: usize = 16;
@@ -52,11 +52,9 @@ impl CommandDispatcher {
             }
             (Role::Gateway, Message::Records(entries)) => {
                 let rejections = entries.iter().filter(|entry| is_sealed_rejection(entry));
-                let marks: MarkPage = Box::new(rejections.map(|entry| entry.to_record().compute_mark()).collect());
+                let marks = Vec::from_iter(rejections.map(|entry| entry.to_record().compute_mark()));
                 (*entries).into_iter().for_each(|entry| self.log_entry(entry, false, context));
-                if !marks.is_empty() {
-                    context.send_message([Process::GATEWAY], &Message::RecordsHeld(marks));
-                }
+                self.log.confirm_records(marks, context.outbox);
             }
             (Role::DiscreteActuator, Message::InquiryReply { sequence, in_progress }) => {
                 let Some(open) = self.open.get_mut(&sequence).filter(|open| !open.is_window_over(context)) else {

@@ -17,6 +17,7 @@ use crate::config::NodeConfig;
 use crate::context::{Context, Machine};
 use crate::lane_view::{LaneView, REDUNDANT_FRAMES};
 use crate::message::{Delivery, Lock, Message, RoleReport, Status};
+use crate::node::LogReply;
 
 #[derive(Clone, Debug, Default, Hash)]
 pub struct Controller {
@@ -158,6 +159,10 @@ impl Machine for Controller {
             (Role::Surfaces, Message::Status(status)) => self.handle_status(sender, status, context),
             (_, message) => self.commands.handle_message(sender, message, context),
         }
+    }
+
+    fn handle_log_reply(&mut self, reply: LogReply, context: &mut Context) {
+        self.commands.log.handle_reply(reply, context);
     }
 
     fn poll(&mut self, context: &mut Context) {

@@ -65,7 +65,7 @@ fn execute_commands() -> Aircraft {
 }
 
 /// Has the gateway refuse `count` commands, whose IDs are their indexes.
-fn refuse_commands(aircraft: &mut Aircraft, action: CommandAction, count: usize) {
+pub fn refuse_commands(aircraft: &mut Aircraft, action: CommandAction, count: usize) {
     for index in 0..count {
         let spec = CommandSpec {
             id: index.to_string().parse().unwrap(),

@@ -16,6 +16,7 @@ mod lanes;
 mod limits;
 mod migration;
 mod observations;
+mod old_records;
 mod overload;
 mod rejoin;
 mod renewal;

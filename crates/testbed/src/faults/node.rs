@@ -7,7 +7,7 @@ use std::sync::Arc;
 use gerrow_law::Law;
 use gerrow_protocol::config::NodeConfig;
 use gerrow_protocol::message::Condition;
-use gerrow_protocol::node::{Action, DiscreteReply, Node, Outbox, SurfaceReport, Wakeup};
+use gerrow_protocol::node::{Action, DiscreteReply, LogReply, Node, Outbox, SurfaceReport, Wakeup};
 use gerrow_protocol::wire::peek_header;
 use gerrow_record::Process;
 use rand::SeedableRng;
@@ -141,6 +141,12 @@ impl<N: Node> Node for FaultyNode<N> {
     fn handle_surface_report(&mut self, host_ns: i64, report: &SurfaceReport, outbox: &mut Outbox) {
         self.call_inner(host_ns, None, outbox, |inner, local_ns, outbox| {
             inner.handle_surface_report(local_ns, report, outbox)
+        });
+    }
+
+    fn handle_log_reply(&mut self, host_ns: i64, reply: LogReply, outbox: &mut Outbox) {
+        self.call_inner(host_ns, None, outbox, |inner, local_ns, outbox| {
+            inner.handle_log_reply(local_ns, reply, outbox)
         });
     }
 

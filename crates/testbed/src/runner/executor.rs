@@ -5,7 +5,7 @@ use std::borrow::{Borrow, BorrowMut};
 use gerrow_fleet::supervisor::{Executor, FlightExecutor, GatewayProcess, Launch, OnboardProcess};
 use gerrow_gateway::UplinkNode;
 use gerrow_protocol::OnboardNode;
-use gerrow_protocol::node::{DiscreteReply, Node, Outbox, SurfaceReport, Wakeup};
+use gerrow_protocol::node::{DiscreteReply, LogReply, Node, Outbox, SurfaceReport, Wakeup};
 use gerrow_protocol::uplink::Uplink;
 use gerrow_record::{Process, ProcessSet};
 use gerrow_runtime::Mailbox;
@@ -102,6 +102,10 @@ impl<N: Node> Node for ScenarioNode<N> {
 
     fn handle_surface_report(&mut self, now_ns: i64, report: &SurfaceReport, outbox: &mut Outbox) {
         self.refresh_faults(now_ns).handle_surface_report(now_ns, report, outbox);
+    }
+
+    fn handle_log_reply(&mut self, now_ns: i64, reply: LogReply, outbox: &mut Outbox) {
+        self.refresh_faults(now_ns).handle_log_reply(now_ns, reply, outbox);
     }
 
     fn handle_device_reply(&mut self, now_ns: i64, reply: DiscreteReply, outbox: &mut Outbox) {

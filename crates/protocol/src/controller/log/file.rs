@@ -1,6 +1,6 @@
-//! The file of a controller's command log: its entries in any order, and its compaction.
+//! The file of a controller's command log: its entries in any order, and its rotation, which bounds what a start reads.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 
 use gerrow_law::driver::Mark;
@@ -13,7 +13,7 @@ use crate::migration::{SignedCommandV1, SignedCommandV2};
 use crate::node::Action;
 
 /// The file is compacted once it has this many entries more than twice the live ones.
-const COMPACTION_SLACK_ENTRIES: usize = 16_384;
+pub const COMPACTION_SLACK_ENTRIES: usize = 16_384;
 /// How many entries a compaction encodes with each write. Encoding a long log at once would take several frames.
 const COMPACTION_STEP_ENTRIES: usize = 64;
 
@@ -28,6 +28,21 @@ enum Stored {
     CommandV2(SignedCommandV2, Option<Receipt>, Sequence),
     CoverageV2(Option<Sequence>),
     ChainV3(ChainEntry),
+    FrontierV4(Frontier),
+}
+
+/// What the log knows about the records in its earlier segments. It follows the entries with which a rotation begins a file.
+#[derive(Serialize, Deserialize)]
+pub struct Frontier {
+    pub heads: BTreeSet<Mark>,
+    pub missing_parents: BTreeSet<Mark>,
+    pub evicted_through: [Sequence; 4],
+}
+
+#[expect(clippy::large_enum_variant, reason = "a start handles one at a time")]
+pub enum LoadedItem {
+    Entry(ChainEntry),
+    Frontier(Frontier),
 }
 
 impl Stored {
@@ -40,7 +55,7 @@ impl Stored {
             }
             Self::CommandV2(command, receipt, _) => (command.into(), receipt),
             Self::ChainV3(entry) => return Some(entry),
-            Self::ConfirmationV1 | Self::CoverageV2(_) => return None,
+            Self::ConfirmationV1 | Self::CoverageV2(_) | Self::FrontierV4(_) => return None,
         };
         Some(ChainEntry::Signed(LogEntry { command, receipt }))
     }
@@ -52,7 +67,11 @@ pub fn decode_stored_entry(bytes: &[u8]) -> Option<ChainEntry> {
 }
 
 fn encode_entry(entry: &ChainEntry) -> Vec<u8> {
-    postcard::to_stdvec(&Stored::ChainV3(entry.clone())).expect("encoding to a vector can't fail")
+    encode_stored(&Stored::ChainV3(entry.clone()))
+}
+
+fn encode_stored(stored: &Stored) -> Vec<u8> {
+    postcard::to_stdvec(stored).expect("encoding to a vector can't fail")
 }
 
 #[derive(Clone, Debug, Default)]
@@ -65,19 +84,25 @@ pub struct LogFile {
 }
 
 impl LogFile {
-    pub fn load_entries(stored_entries: &[Vec<u8>], mut insert_entry: impl FnMut(ChainEntry)) -> Self {
+    pub fn load_entries(stored_entries: &[Vec<u8>], mut load_item: impl FnMut(LoadedItem)) -> Self {
         let mut file = Self { entry_count: stored_entries.len(), ..Self::default() };
         for bytes in stored_entries {
             match postcard::from_bytes::<Stored>(bytes) {
-                Ok(stored) => stored.into_entry().into_iter().for_each(&mut insert_entry),
+                Ok(Stored::FrontierV4(frontier)) => load_item(LoadedItem::Frontier(frontier)),
+                Ok(stored) => stored.into_entry().into_iter().map(LoadedItem::Entry).for_each(&mut load_item),
                 Err(_) => file.undecodable_entries.push(bytes.clone()),
             }
         }
         file
     }
 
-    /// Returns the write that stores `entry`, which is among the `live` ones.
-    pub fn write_entry(&mut self, entry: &ChainEntry, live: &BTreeMap<Mark, Box<ChainEntry>>) -> Action {
+    /// Returns the write that stores `entry`, after which the log has the `live` ones in memory.
+    pub fn write_entry(
+        &mut self,
+        entry: &ChainEntry,
+        live: &BTreeMap<Mark, Box<ChainEntry>>,
+        create_frontier: impl FnOnce() -> Frontier,
+    ) -> Action {
         self.entry_count += 1;
         if self.entry_count > 2 * live.len() + self.undecodable_entries.len() + COMPACTION_SLACK_ENTRIES {
             self.compaction.get_or_insert_with(|| (Bound::Unbounded, self.undecodable_entries.clone()));
@@ -86,8 +111,9 @@ impl LogFile {
             let step = live.range((start, Bound::Unbounded)).take(COMPACTION_STEP_ENTRIES);
             encoded_entries.extend([entry].into_iter().chain(step.clone().map(|(_, live)| &**live)).map(encode_entry));
             let Some((&last, _)) = step.clone().nth(COMPACTION_STEP_ENTRIES - 1) else {
+                encoded_entries.push(encode_stored(&Stored::FrontierV4(create_frontier())));
                 self.entry_count = encoded_entries.len();
-                return Action::Rewrite(encoded_entries);
+                return Action::Rotate(encoded_entries);
             };
             self.compaction = Some((Bound::Excluded(last), encoded_entries));
         }

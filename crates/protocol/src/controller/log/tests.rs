@@ -3,6 +3,7 @@
 use gerrow_record::CommandAction::{ReleaseCargo, SetAltitude};
 use gerrow_record::{CommandAction, Event, Frame};
 
+use super::file::COMPACTION_SLACK_ENTRIES;
 use super::*;
 use crate::fixtures::*;
 use crate::message::{ChainContent, ChainRecord, Command, Outcome};
@@ -31,7 +32,7 @@ fn append_entries<'a>(
     for action in outbox.actions {
         match action {
             Action::Append(bytes) => file.push(bytes),
-            Action::Rewrite(entries) => *file = entries,
+            Action::Rotate(entries) => *file = entries,
             action => panic!("{action:?} is no write"),
         }
     }
@@ -55,15 +56,18 @@ fn log_knows_its_heads_and_its_missing_parents_in_any_order_and_after_a_restart(
 }
 
 #[test]
-fn compaction_drops_only_the_oldest_surface_records_and_keeps_what_it_cannot_decode() {
+fn memory_and_the_newest_file_hold_only_each_chain_s_newest_records_and_what_cannot_be_decoded() {
     let (mut log, mut file) = (CommandLog::load_entries(&[vec![0xff]]), vec![vec![0xff]]);
-    let (releases, setpoints) = (create_chain(ReleaseCargo, [1]), create_chain(SetAltitude, 2..42_000));
-    append_entries(&mut log, &mut file, releases.iter().chain(&setpoints).chain(&setpoints[..1]));
-    assert!(file.len() < 15_000, "the file has {} entries", file.len());
-    let (mut log, mut process) = (CommandLog::load_entries(&file), TestProcess::new(Process::CONTROLLERS[0]));
-    let expected = [1].into_iter().chain(42_000 - MAX_SURFACE_RECORDS as u64..42_000);
-    assert!(list_sequences(log.entries.keys()).into_iter().eq(expected));
-    (0..3).for_each(|_| log.poll_refill(&mut process.create_context()));
+    let (releases, setpoints) = (create_chain(ReleaseCargo, 1..2000), create_chain(SetAltitude, 2000..42_000));
+    append_entries(&mut log, &mut file, releases[..100].iter().chain(&releases[101..]).chain(&setpoints));
+    assert!(file.len() < COMPACTION_SLACK_ENTRIES + 5 * MAX_CACHED_RECORDS, "the file has {} entries", file.len());
+    let (mut restarted, mut process) = (CommandLog::load_entries(&file), TestProcess::new(Process::CONTROLLERS[0]));
+    for log in [&log, &restarted] {
+        let expected = [2000, 42_000].into_iter().flat_map(|end| end - MAX_CACHED_RECORDS as u64..end);
+        assert!(list_sequences(log.entries.keys()).into_iter().eq(expected));
+        assert_eq!([&log.heads, &log.missing_parents.marks].map(list_sequences), [vec![100, 1999, 41_999], vec![101]]);
+    }
+    (0..3).for_each(|_| restarted.poll_refill(&mut process.create_context()));
     assert_eq!(process.take_events(), [Event::Note { frame: FRAME, note: Note::LogEntryUndecodable }]);
 }
 
