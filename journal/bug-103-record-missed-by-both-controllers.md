@@ -13,8 +13,28 @@ muting the gateway. An executed command needs nothing new: the controller that d
 
 So a record that both controllers lack has had no final state. Its loss can still leave a gap that needs a waiver, and that waiver gives up an ID which never executed.
 
-**What stays.** The controllers keep 12,288 setpoints, so older ones rely on the journal and its backups.
-
 **Test.** `rejection_is_final_only_once_a_controller_has_confirmed_its_own_record`.
 
 **Cost.** One more ground round trip before a signed command is `lost` or `refused`. The heartbeats that were requested for the comparison are gone.
+
+## Old setpoints
+
+**How it showed.** The controllers kept only 12,288 setpoints. After 14,000 and the loss of the journal, the first ID got 503 until a waiver, after which it would have executed again
+(`old_setpoint_after_journal_loss`). Keeping them all in memory would have made [its growth](bug-113-memory-growth.md) worse, so the two have one fix.
+
+**Fix.** A compaction now keeps the old file as a segment, `entries.1` and so on, and begins the new one with what is in memory and the log's heads and missing parents. A start reads only that file. The memory has
+each chain's newest 512 records and those without an outcome. Anything older is read by a thread of its own, so no frame waits, and that includes writes which a failing disk has not taken.
+
+| Invariant | Why |
+|---|---|
+| No denial and no empty page comes from memory while the disk may know better. | The gateway takes those as proof, for `lost` and for a waiver. A restored journal sends its old head without the outcome, so an entry in memory can say less than the disk. |
+| A parent that is not in memory is looked up on the disk before it is requested. | A merge names old records, and each restore would otherwise copy the whole history again. |
+| After a start, the log walks its chains through the segments in the background. | A start used to find any damage in the log. What a damaged or deleted segment has lost is refilled. |
+| A rotation that fails appends instead. | The old file is the only copy. |
+
+**Rejected.** One file that is never compacted needs no new mechanism, but a start reads and rewrites all of it. SQLite would need its own handling of failed syncs, damage and copies.
+
+**Tests.** `scenarios/old_records.rs`, `read_finds_the_records_of_every_segment…` and `memory_and_the_newest_file_hold_only…`, which replaces the test of the old eviction.
+
+**Cost.** A controller's disk grows by BYTES bytes for each command, and an empty controller is `starting` until it has copied the whole history, at about 1,500 records a second. A lost journal is fetched whole too, at 64 records
+for each round trip, so restore a backup first. Earlier builds can't use the segments. Setpoints that they have already evicted come back from the journal.

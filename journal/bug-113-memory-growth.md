@@ -10,10 +10,10 @@ Each controller also holds every non-repeatable command of its aircraft in memor
 
 **Tests.** `migration_of_several_chunks_keeps_every_command_in_order`, and the tests of damaged files. The bound itself has only the measurement.
 
-**Open: the controllers.** Their logs are one of the three memories that exactly-once relies on, so no record of a non-repeatable command can be dropped. Moving old records to the disk would make the answer to a fetch
-a read, which the protocol's state machines can't do, and a controller's frame must never wait for. It needs an asynchronous read in the runtime, the simulator and the models, which was not attempted.
-2,000 commands added 1.2 MiB to a controller (`controller_memory_grows`, which exits with 1). At the brief's 75 commands an hour for each aircraft, that is at most 1.1 MiB a day.
+**Fix, for the controllers.** 2,000 commands added 1.2 MiB to a controller (`controller_memory_grows`). Its log is one of the three memories that exactly-once relies on, so no record can be dropped. Old ones now
+[stay on the disk](bug-103-record-missed-by-both-controllers.md#old-setpoints), and the memory has each chain's newest 512. The reader's index takes 8 bytes for each entry that a search has passed, and is dropped 30 s after the last search.
+Records from before the chains, and non-repeatable commands that stay `unknown`, remain in memory.
 
-**Open: the stalls.** The same item lists commit stalls and closed connections on overloaded machines, from earlier campaigns whose logs are gone. They were not reproduced, and their causes are unknown.
+**Not reproduced: the stalls.** The same item lists commit stalls and closed connections on overloaded machines, from earlier campaigns whose logs are gone. They were not reproduced, and their causes are unknown.
 
 **Cost.** A rebuild inserts into the indexes instead of sorting them at the end, which is slower.

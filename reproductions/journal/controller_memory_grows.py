@@ -1,11 +1,11 @@
-"""A controller's memory grows with each non-repeatable command, without a bound.
+"""Checks that a controller's memory does not grow with each non-repeatable command.
 
 Steps: 500 engine restarts execute, and then 2,000 more. The anonymous memory of a controller is read before and after
 those. With `--control` the later ones are left out.
 
-Promise: none states a bound; docs/fault-model.md lists the limit.
+Promise: docs/protocol.md, a controller has only its newest records in memory.
 
-Cause: a controller keeps all of these records in memory; see journal/bug-113-memory-growth.md.
+The steps name the failure that the script detects. Its cause and its fix are in journal/bug-113-memory-growth.md.
 """
 
 import re

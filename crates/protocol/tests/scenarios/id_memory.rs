@@ -231,8 +231,9 @@ fn p2_refused_id_is_not_signed_after_a_power_loss_of_the_aircraft_during_a_slow_
     aircraft.restart_process(Process::GATEWAY, Disk::Empty);
     aircraft.release_cargo("cargo");
     aircraft.run_frames(650);
-    assert_eq!((aircraft.history.get_state("cargo"), count_signatures(&aircraft, "cargo")), (None, 0));
-    assert!(has_missing_record(&mut aircraft, Process::CARGO));
+    let expected = (Some(CommandState::Refused), 0);
+    assert_eq!((aircraft.history.get_state("cargo"), count_signatures(&aircraft, "cargo")), expected);
+    assert_eq!(aircraft.find_gap(Process::CARGO), None);
 }
 
 #[test]

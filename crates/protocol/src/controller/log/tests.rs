@@ -63,7 +63,9 @@ fn memory_and_the_newest_file_hold_only_each_chain_s_newest_records_and_what_can
     assert!(file.len() < COMPACTION_SLACK_ENTRIES + 5 * MAX_CACHED_RECORDS, "the file has {} entries", file.len());
     let (mut restarted, mut process) = (CommandLog::load_entries(&file), TestProcess::new(Process::CONTROLLERS[0]));
     for log in [&log, &restarted] {
-        let expected = [2000, 42_000].into_iter().flat_map(|end| end - MAX_CACHED_RECORDS as u64..end);
+        // Each first record has no parent, like one from before the chains.
+        let create_range = |first: u64, end: u64| [first].into_iter().chain(end - MAX_CACHED_RECORDS as u64..end);
+        let expected = create_range(1, 2000).chain(create_range(2000, 42_000));
         assert!(list_sequences(log.entries.keys()).into_iter().eq(expected));
         assert_eq!([&log.heads, &log.missing_parents.marks].map(list_sequences), [vec![100, 1999, 41_999], vec![101]]);
     }
