@@ -36,5 +36,5 @@ each chain's newest 512 records and those without an outcome. Anything older is 
 
 **Tests.** `scenarios/old_records.rs`, `read_finds_the_records_of_every_segment…` and `memory_and_the_newest_file_hold_only…`, which replaces the test of the old eviction.
 
-**Cost.** A controller's disk grows by BYTES bytes for each command, and an empty controller is `starting` until it has copied the whole history, at about 1,500 records a second. A lost journal is fetched whole too, at 64 records
+**Cost.** A controller's disk grows with every command, without a bound, and an empty controller is `starting` until it has copied the whole history, at about 1,500 records a second. A lost journal is fetched whole too, at 64 records
 for each round trip, so restore a backup first. Earlier builds can't use the segments. Setpoints that they have already evicted come back from the journal.

@@ -32,6 +32,7 @@ VARIANTS = {
     "mavlink_retransmission_undo": ["--failover", "--stream"],
     "move_data_loses_tokens": ["--from-replicas"],
     "new_secret_voids_controller_logs": ["--empty-disk"],
+    "old_setpoint_after_journal_loss": ["--refilled"],
     "restarted_valve_loses_queued_fuel_cut": ["--cancelled"],
     "restoration_undoes_acknowledged_setpoint": ["--replicas", "--simultaneous"],
     "restored_uncommitted_refusal_hides_execution": ["--no-restore"],

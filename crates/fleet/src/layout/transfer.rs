@@ -183,8 +183,8 @@ pub(super) fn copy_directory(source: &Path, destination: &Path) -> io::Result<()
 
 /// Returns the key by which the more complete of two controllers' logs is the greater.
 fn compute_log_rank(directory: &Path) -> impl Ord + use<> {
-    let entries = Storage::read_entries(directory);
-    let records = Vec::from_iter(entries.iter().filter_map(|bytes| Some(decode_stored_entry(bytes)?.to_record())));
+    let entries = Storage::iter_all_entries(directory);
+    let records = Vec::from_iter(entries.filter_map(|bytes| Some(decode_stored_entry(&bytes)?.to_record())));
     let discrete_commands =
         records.iter().filter(|record| record.get_spec().is_some() && record.get_actuator() != Process::SURFACES);
     let discrete_count = BTreeSet::from_iter(discrete_commands.map(|record| record.compute_mark())).len();
