@@ -27,6 +27,7 @@ class Group:
         port, self.mavlink_port = find_free_ports(socket.SOCK_STREAM, 1), 8120
         self.urls = [f"http://{host}:{port}" for host in self.hosts]
         self.supervisors: dict[int, subprocess.Popen[bytes]] = {}
+        self.mavlink_link = mavutil.mavlink_connection(f"udpout:{self.hosts[0]}:{self.mavlink_port}")
         (directory / "fleet.toml").write_text(f"""
             version = 2
             aircraft = {aircraft_count}
@@ -60,7 +61,8 @@ class Group:
         wait_until(has_text, f"{expected_text!r} from replica {index}")
 
     def send_mavlink(self, index: int, command: int, *parameters: int) -> int:
-        link = mavutil.mavlink_connection(f"udpout:{self.hosts[index]}:{self.mavlink_port}")
+        link = self.mavlink_link
+        link.destination_addr = (self.hosts[index], self.mavlink_port)
         link.mav.command_long_send(1, 1, command, 0, *(parameters + (0,) * 7)[:7])
         return int(link.recv_match(type="COMMAND_ACK", blocking=True, timeout=TIMEOUT_S).result)
 

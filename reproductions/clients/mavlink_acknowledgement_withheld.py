@@ -4,8 +4,7 @@ Steps: stop the cargo actuator. A pymavlink client that answers pings sends a re
 after 0.5 s, and waits for 8 s. The actuator resumes 2.5 s after the first frame. With --control the client does not
 repeat it.
 Promise: MAV-2, a command gets one final COMMAND_ACK, and none only if it is `unknown`.
-Cause: mavlink/calls.rs `would_miss_timeout` takes any two unmarked frames for MAVSDK's, whose timeout is four
-intervals.
+This is fixed: see journal/bug-213-acknowledgement-withheld.md.
 """
 
 import os

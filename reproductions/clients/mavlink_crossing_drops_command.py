@@ -4,7 +4,7 @@ Steps: a pymavlink client answers pings, over a link with a round trip of 0.4 s.
 denied, and 0.15 s later 3300 m. With --accepted the first is 3100 m and the second 50 m. With --recovered the round
 trip falls to 0 first, and the client sends 3300 m only after it has received DENIED. With --control it answers no ping.
 Promise: MAV-2, a command gets one final COMMAND_ACK, and none only if it is `unknown`.
-Cause: mavlink/port.rs `handle_message` returns for `crossing_result` `Some(_)`, and drops the reply for `ACCEPTED`.
+This is fixed: see journal/bug-212-command-after-denial-dropped.md.
 """
 
 import sys

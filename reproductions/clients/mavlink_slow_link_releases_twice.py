@@ -6,8 +6,7 @@ second release. With --retransmission it has one socket, and the slow link carri
 the next sequence number. With --control both links have carried heartbeats for 1.5 s before the release.
 Promise: MAV-1, B2. mavlink: "A request never counts as the new attempt if ... its sequence number shows that it
 repeats".
-Cause: mavlink/port.rs `register_client` takes the arrival of a link's first frame for the start of the program, so
-calls.rs `is_duplicate` (`is_next_run`) and `is_overtaken_by_rearm` (`link_start_time`) take the copy for a new run's.
+This is fixed: see journal/bug-210-copy-on-slower-link.md.
 """
 
 import socket

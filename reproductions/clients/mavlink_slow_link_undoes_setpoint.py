@@ -4,8 +4,7 @@ Steps: a pymavlink program starts, and sends each frame to two replicas, as docs
 delays every frame by 0.8 s, in order. It sends a heartbeat and the altitude 3100 m, and gets ACCEPTED. Another operator
 sets 4000 m over HTTP. With --control both links have carried heartbeats for 1.5 s before the setpoint.
 Promise: MAV-2, a retransmitted setpoint never undoes a later one; mavlink: "the frames become one command".
-Cause: mavlink/port.rs `register_client` takes the arrival of a link's first frame for the start of the program, so
-calls.rs `is_duplicate` (`is_next_run`) takes the copy for a new run's.
+This is fixed: see journal/bug-210-copy-on-slower-link.md.
 """
 
 import socket

@@ -7,7 +7,7 @@ use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::sync::oneshot;
 
 use super::attempts::fetch_earlier_timestamps;
-use super::calls::{CallLog, Frame, MAX_FRAME_COUNT, RETENTION, Reception, Verdict, is_within};
+use super::calls::{CallLog, Claim, Frame, MAX_FRAME_COUNT, RETENTION, Reception, Verdict, is_within};
 use super::socket::read_common_time;
 use super::transactions::Caller;
 use crate::Gateway;
@@ -21,7 +21,7 @@ pub type PendingVerdict = oneshot::Receiver<Result<Verdict, ApiError>>;
 enum Operation {
     Add(Reception, oneshot::Sender<Result<Verdict, ApiError>>),
     /// The reply is the end of the lease.
-    Claim(Frame, oneshot::Sender<Result<Option<Instant>, ApiError>>),
+    Claim(Claim, oneshot::Sender<Result<Option<Instant>, ApiError>>),
 }
 
 /// The queue needs no bound: each of the port's transactions has one operation in it at most.
@@ -52,9 +52,9 @@ impl CallStore {
     }
 
     /// Returns the end of the lease, or `None` if the claim is refused. See [`CallLog::claim_acknowledgement`].
-    pub async fn claim_acknowledgement(&self, caller: Caller, frame: Frame) -> Result<Option<Instant>, ApiError> {
+    pub async fn claim_acknowledgement(&self, caller: Caller, claim: Claim) -> Result<Option<Instant>, ApiError> {
         let (reply, result) = oneshot::channel();
-        let _ = self.0.send((caller.format_sender(), Operation::Claim(frame, reply)));
+        let _ = self.0.send((caller.format_sender(), Operation::Claim(claim, reply)));
         result.await.unwrap_or(Ok(None))
     }
 }
@@ -92,10 +92,10 @@ impl Writer {
                         .push(Reception { issue_time: self.find_issue_time(sender, &reception.frame), ..reception });
                     verdict_replies.push(reply);
                 }
-                Operation::Claim(frame, reply) => claims.push((frame, reply)),
+                Operation::Claim(claim, reply) => claims.push((claim, reply)),
             }
         }
-        let claimed_frames: Vec<_> = claims.iter().map(|&(frame, _)| frame).collect();
+        let claimed_frames: Vec<_> = claims.iter().map(|&(claim, _)| claim).collect();
         let result = self.update_log(sender, &receptions, &claimed_frames).await;
         for (index, (Reception { frame, issue_time, .. }, reply)) in
             receptions.into_iter().zip(verdict_replies).enumerate()
@@ -127,7 +127,7 @@ impl Writer {
         &mut self,
         sender: &str,
         receptions: &[Reception],
-        claimed_frames: &[Frame],
+        claimed_frames: &[Claim],
     ) -> Result<(Vec<Verdict>, Vec<Option<Instant>>), ApiError> {
         if self.earlier_timestamps.is_none() && receptions.iter().any(|frame| frame.signature_timestamp.is_some()) {
             self.earlier_timestamps = Some(fetch_earlier_timestamps(&self.gateway, self.aircraft).await?);
@@ -140,7 +140,7 @@ impl Writer {
             log.signature_timestamp = log.signature_timestamp.max(earlier_timestamp.unwrap_or(0));
             // Frames go first, since they may show that the sender no longer waits for an acknowledgement.
             let verdicts = receptions.iter().map(|reception| log.add_frame(reception, now)).collect();
-            let claim = |frame| log.claim_acknowledgement(frame, now, lease).then_some(start_time + lease);
+            let claim = |claim| log.claim_acknowledgement(claim, now, lease).then_some(start_time + lease);
             results = (verdicts, claimed_frames.iter().map(claim).collect());
             Ok(log)
         };

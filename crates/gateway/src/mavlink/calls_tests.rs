@@ -1,3 +1,5 @@
+use mavlink::dialects::common::MavCmd;
+
 use super::*;
 
 const SETPOINT_COMMAND: u16 = MavCmd::MAV_CMD_DO_CHANGE_ALTITUDE as u16;
@@ -11,19 +13,39 @@ fn create_setpoint(digest: u64, sequence: u8, confirmation: u8, time_ms: u64) ->
     let (address, arrival_time) = (([127, 0, 0, 1], 1).into(), create_time(time_ms));
     let command = SETPOINT_COMMAND;
     Reception {
-        frame: Frame { id: time_ms, receiver_id: 0, address, command, digest, sequence, confirmation, arrival_time },
+        frame: Frame {
+            id: time_ms,
+            receiver_id: 0,
+            address,
+            command,
+            digest,
+            sequence,
+            confirmation,
+            arrival_time,
+            rearmed_command: None,
+            signature_link_id: None,
+            may_follow_timeout: false,
+        },
         is_setpoint: true,
+        has_confirmation: true,
         signature_timestamp: None,
         issue_time: arrival_time,
         link_start_time: SystemTime::UNIX_EPOCH,
         round_trip_time: Duration::ZERO,
         precedes_acknowledgement: false,
+        repeats_on_link: false,
     }
 }
 
 fn create_action(command: MavCmd, sequence: u8, time_ms: u64) -> Reception {
     let setpoint = create_setpoint(command as u64, sequence, 0, time_ms);
     Reception { frame: Frame { command: command as u16, ..setpoint.frame }, is_setpoint: false, ..setpoint }
+}
+
+fn create_rearm(command: MavCmd, sequence: u8, time_ms: u64) -> Reception {
+    let mut rearm = create_action(MavCmd::MAV_CMD_USER_2, sequence, time_ms);
+    rearm.frame.rearmed_command = Some(command as u16);
+    rearm
 }
 
 fn move_to_other_replica(reception: Reception) -> Reception {
@@ -44,7 +66,11 @@ fn add_frame(log: &mut CallLog, reception: Reception) -> Option<(u64, Role)> {
 
 fn claim_acknowledgement(log: &mut CallLog, frame_id: u64, time_ms: u64) -> bool {
     let frame = log.entries.iter().find(|entry| entry.frame.id == frame_id).unwrap().frame;
-    log.claim_acknowledgement(&frame, create_time(time_ms), Duration::from_millis(500))
+    log.claim_acknowledgement(
+        &Claim { frame, missing_count: 0, is_accepted: true },
+        create_time(time_ms),
+        Duration::from_millis(500),
+    )
 }
 
 /// A setpoint from a client that answers pings, to replica 1.
@@ -111,7 +137,7 @@ fn rearm_drops_a_retransmission_from_any_link_and_no_other_action() {
     let mut log = CallLog::default();
     add_frame(&mut log, create_action(MavCmd::MAV_CMD_DO_GRIPPER, 0, 0));
     claim_acknowledgement(&mut log, 0, 10);
-    add_frame(&mut log, create_action(MavCmd::MAV_CMD_USER_2, 2, 20));
+    add_frame(&mut log, create_rearm(MavCmd::MAV_CMD_DO_GRIPPER, 2, 20));
     let mut delayed = move_to_other_replica(create_action(MavCmd::MAV_CMD_DO_GRIPPER, 1, 500));
     (delayed.frame.confirmation, delayed.link_start_time) = (1, create_time(500));
     assert_eq!(add_frame(&mut log, delayed), None);
@@ -124,7 +150,7 @@ fn rearmed_fuel_cut_is_new_whatever_its_sequence_number() {
         let mut log = CallLog::default();
         add_frame(&mut log, create_action(MavCmd::MAV_CMD_USER_1, 0, 0));
         claim_acknowledgement(&mut log, 0, 10);
-        add_frame(&mut log, create_action(MavCmd::MAV_CMD_USER_2, 2, 20));
+        add_frame(&mut log, create_rearm(MavCmd::MAV_CMD_USER_1, 2, 20));
         let call = add_frame(&mut log, create_action(MavCmd::MAV_CMD_USER_1, sequence, time_ms));
         assert_eq!(call, expected.then_some((time_ms, Role::Original)), "sequence {sequence} at {time_ms} ms");
     }
@@ -158,8 +184,10 @@ fn call_on_several_links_gets_one_command_and_one_acknowledgement() {
     assert_eq!([0, 500].map(|id| claim_acknowledgement(&mut log, id, 600)), [false, true]);
     assert_eq!(add_frame(&mut log, create_setpoint(3100, 1, 0, 900)), None);
 
-    let next_run = Reception { link_start_time: create_time(1000), ..create_setpoint(3100, 1, 0, 1000) };
-    assert_eq!(add_frame(&mut log, next_run), Some((1000, Role::Original)));
+    // The program's next run is answered at the replica that took the equal frame, and can't execute the command again.
+    let mut next_run = move_to_other_replica(create_setpoint(3100, 1, 0, 1000));
+    (next_run.link_start_time, next_run.frame.address) = (create_time(1000), ([127, 0, 0, 1], 3).into());
+    assert_eq!(add_frame(&mut log, next_run), Some((0, Role::Acknowledged)));
 }
 
 #[test]
@@ -181,7 +209,9 @@ fn retransmission_within_a_round_trip_of_the_acknowledgement_gets_no_other() {
     assert_eq!(add_frame(&mut log, create_repeat(1, 500)), None);
     assert_eq!(add_frame(&mut log, create_repeat(2, 1000)), Some((0, Role::Acknowledged)));
     claim_acknowledgement(&mut log, 1000, 1010);
-    assert_eq!(add_frame(&mut log, create_repeat(3, 3000)), Some((3000, Role::Original)));
+    assert_eq!(add_frame(&mut log, create_repeat(3, 3000)), Some((0, Role::Acknowledged)));
+    claim_acknowledgement(&mut log, 3000, 3010);
+    assert_eq!(add_frame(&mut log, create_repeat(4, 8010)), Some((8010, Role::Original)));
 }
 
 #[test]
@@ -216,7 +246,7 @@ fn release_that_a_rearm_has_overtaken_is_ignored() {
     let mut log = CallLog::default();
     add_frame(&mut log, create_action(MavCmd::MAV_CMD_DO_GRIPPER, 254, 0));
     claim_acknowledgement(&mut log, 0, 10);
-    add_frame(&mut log, create_action(MavCmd::MAV_CMD_USER_2, 0, 20));
+    add_frame(&mut log, create_rearm(MavCmd::MAV_CMD_DO_GRIPPER, 0, 20));
     assert_eq!(add_frame(&mut log, create_action(MavCmd::MAV_CMD_DO_GRIPPER, 255, 30)), None);
     assert_eq!(add_frame(&mut log, create_action(MavCmd::MAV_CMD_DO_GRIPPER, 1, 40)), Some((40, Role::Original)));
 }
@@ -231,4 +261,86 @@ fn timestamp_of_every_signed_frame_is_stored() {
     add_frame(&mut log, create_signed(7, 0));
     add_frame(&mut log, create_signed(8, 1));
     assert_eq!(log.add_frame(&move_to_other_replica(create_signed(8, 9000)), create_time(9000)), Verdict::Replay(8));
+}
+
+#[test]
+fn copy_on_a_link_that_starts_late_is_ignored() {
+    let move_to_late_link =
+        |reception: Reception| Reception { link_start_time: create_time(790), ..move_to_other_replica(reception) };
+    let mut log = CallLog::default();
+    add_frame(&mut log, create_setpoint(3100, 1, 0, 0));
+    claim_acknowledgement(&mut log, 0, 50);
+    assert_eq!(add_frame(&mut log, move_to_late_link(create_setpoint(3100, 1, 0, 800))), None);
+    for sequence in [1, 2] {
+        let mut log = CallLog::default();
+        add_frame(&mut log, create_action(MavCmd::MAV_CMD_DO_GRIPPER, 1, 0));
+        claim_acknowledgement(&mut log, 0, 50);
+        add_frame(&mut log, create_rearm(MavCmd::MAV_CMD_DO_GRIPPER, 3, 60));
+        let copy = move_to_late_link(create_action(MavCmd::MAV_CMD_DO_GRIPPER, sequence, 800));
+        assert_eq!(add_frame(&mut log, copy), None, "sequence {sequence}");
+    }
+}
+
+#[test]
+fn frame_of_a_next_run_is_new_only_after_the_window_or_with_a_signature() {
+    for (is_signed, time_ms, expected) in [
+        (false, 1000, (0, Role::Acknowledged)),
+        (false, 5100, (5100, Role::Original)),
+        (true, 1000, (1000, Role::Original)),
+    ] {
+        let start_run = |mut reception: Reception| {
+            let id = reception.frame.id;
+            (reception.frame.address, reception.link_start_time) =
+                (([127, 0, 0, 1], id as u16).into(), create_time(id));
+            (reception.signature_timestamp, reception.frame.signature_link_id) =
+                is_signed.then_some((id + 1, 0)).unzip();
+            reception
+        };
+        let mut log = CallLog::default();
+        add_frame(&mut log, start_run(create_action(MavCmd::MAV_CMD_DO_GRIPPER, 0, 0)));
+        claim_acknowledgement(&mut log, 0, 50);
+        add_frame(&mut log, start_run(create_rearm(MavCmd::MAV_CMD_DO_GRIPPER, 0, 500)));
+        let release = start_run(create_action(MavCmd::MAV_CMD_DO_GRIPPER, 0, time_ms));
+        assert_eq!(add_frame(&mut log, release), Some(expected));
+    }
+}
+
+#[test]
+fn copy_of_an_evicted_frame_on_a_slow_link_is_ignored() {
+    let mut log = CallLog::default();
+    for index in 0..200 {
+        add_frame(&mut log, create_setpoint(index.into(), index, 0, 5 * u64::from(index)));
+    }
+    assert_eq!(add_frame(&mut log, move_to_other_replica(create_setpoint(0, 0, 0, 2000))), None);
+    assert_eq!(
+        add_frame(&mut log, move_to_other_replica(create_setpoint(200, 200, 0, 2001))),
+        Some((2001, Role::Original))
+    );
+}
+
+#[test]
+fn acknowledgement_is_withheld_only_if_the_sender_can_have_sent_four_frames() {
+    for (missing_count, expected) in [(0, true), (2, false)] {
+        let mut log = CallLog::default();
+        let [first, second] = [0, 1].map(|index| create_measured(3100, index, 500 * u64::from(index)));
+        for reception in [first, second] {
+            add_frame(&mut log, reception);
+        }
+        let claim = Claim { frame: first.frame, missing_count, is_accepted: true };
+        assert_eq!(log.claim_acknowledgement(&claim, create_time(2500), Duration::ZERO), expected);
+    }
+}
+
+#[test]
+fn log_of_the_previous_release_is_read() {
+    let json = r#"{"signature_timestamp":7,"evicted":null,"entries":[{
+        "frame":{"id":0,"receiver_id":3735928559,"address":"127.0.0.1:1","command":186,"digest":3100,"sequence":0,
+            "confirmation":0,"arrival_time":{"secs_since_epoch":1000,"nanos_since_epoch":0}},
+        "call":{"id":0,"issue_time":{"secs_since_epoch":1000,"nanos_since_epoch":0},"role":"Original"},
+        "acknowledgement":{"frame_id":0,"receiver_id":3735928559,"time":{"secs_since_epoch":1000,"nanos_since_epoch":9},
+            "lease":{"secs":0,"nanos":100000000}},
+        "round_trip_time":{"secs":0,"nanos":0}}]}"#;
+    let mut log: CallLog = serde_json::from_str(json).unwrap();
+    assert_eq!(log.signature_timestamp, 7);
+    assert_eq!(add_frame(&mut log, create_setpoint(3100, 1, 1, 30_000)), Some((0, Role::Acknowledged)));
 }

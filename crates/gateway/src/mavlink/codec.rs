@@ -25,6 +25,7 @@ pub struct Received {
     pub system_id: u8,
     pub component_id: u8,
     pub signature_timestamp: Option<u64>,
+    pub signature_link_id: Option<u8>,
     pub sequence: u8,
     /// `None` for any other message.
     pub command: Option<CommandMessage>,
@@ -69,7 +70,8 @@ impl Signing {
         signature
     }
 
-    fn verify_frame(&mut self, frame: &MAVLinkMessageRaw) -> Result<u64, Rejection> {
+    /// Returns the signature's timestamp and link ID.
+    fn verify_frame(&mut self, frame: &MAVLinkMessageRaw) -> Result<(u64, u8), Rejection> {
         let frame = match frame {
             MAVLinkMessageRaw::V2(frame) if frame.incompatibility_flags() & mavlink::consts::v2::IFLAG_SIGNED != 0 => {
                 frame
@@ -88,7 +90,7 @@ impl Signing {
         }
         *previous = timestamp;
         self.sent_timestamp = self.sent_timestamp.max(timestamp);
-        Ok(timestamp)
+        Ok((timestamp, frame.signature_link_id()))
     }
 
     fn sign_frame(&mut self, frame: &mut MAVLinkV2MessageRaw) {
@@ -125,11 +127,13 @@ impl Codec {
     }
 
     fn decode_frame(&mut self, frame: &MAVLinkMessageRaw) -> Result<Received, Rejection> {
-        let signature_timestamp = self.signing.as_mut().map(|signing| signing.verify_frame(frame)).transpose()?;
+        let (signature_timestamp, signature_link_id) =
+            self.signing.as_mut().map(|signing| signing.verify_frame(frame)).transpose()?.unzip();
         Ok(Received {
             system_id: frame.system_id().try_into().map_err(|_| Rejection::Malformed)?,
             component_id: frame.component_id(),
             signature_timestamp,
+            signature_link_id,
             sequence: frame.sequence(),
             command: decode_command(frame),
             echo: decode_echo(frame),
@@ -212,14 +216,14 @@ fn decode_command(frame: &MAVLinkMessageRaw) -> Option<CommandMessage> {
     let [command_low, command_high, target_system, target_component] = words[7];
     let mut parameters = std::array::from_fn(|index| f32::from_le_bytes(words[index]));
     let (confirmation, coordinate_frame) = match frame.message_id() {
-        COMMAND_LONG_DATA::ID => (tail[0], 0),
+        COMMAND_LONG_DATA::ID => (Some(tail[0]), 0),
         COMMAND_INT_DATA::ID => {
             for index in [4, 5] {
                 // The specification's "no value" is `i32::MAX`; a client that casts a NaN produces `i32::MIN`.
                 let value = i32::from_le_bytes(words[index]);
                 parameters[index] = if matches!(value, i32::MIN | i32::MAX) { f32::NAN } else { value as f32 };
             }
-            (0, tail[0])
+            (None, tail[0])
         }
         _ => return None,
     };

@@ -132,13 +132,15 @@ impl Commander {
         Ok(Progress::Submitted { id, text_suffix: String::new() })
     }
 
-    /// Returns whether the sender has recently set `value`, in a call that was lost with the journal.
+    /// Returns whether the sender has recently set `value`, in a call that the log lacks: one that was lost with the
+    /// journal, was evicted, or precedes an upgrade from a release without the log.
     async fn has_recovered_setpoint(&self, call: &Call, action: CommandAction, value: f32) -> Result<bool, ApiError> {
         let (aircraft, limit) = (Some(self.aircraft), Some(MAX_PAGE_ROWS));
         let query = HistoryQuery { aircraft, action: Some(action), limit, ..Default::default() };
         let name_prefix = format!("mavlink:{}@", call.caller.format_sender());
         let is_original = |command: &Command| {
-            (command.is_fetched, command.value) == (true, Some(value))
+            (command.is_fetched || call.reference.role == Role::Original)
+                && command.value == Some(value)
                 && command.operator.as_ref().is_some_and(|name| name.starts_with(&name_prefix))
                 && is_within(get_acceptance_time(command), call.frame.arrival_time, RETENTION)
         };
@@ -151,8 +153,8 @@ impl Commander {
         match attempt.rearm_time.filter(|&time| time <= read_common_time()) {
             // The client has had its result from another frame, and would take a second for that of the new attempt.
             Some(time) if call.frame.arrival_time < time => return Ok(Progress::Ignored),
-            Some(time) if call.reference.issue_time < time => {
-                return Ok(reject_retransmission("it repeats a request from before the re-arm"));
+            Some(time) if call.reference.issue_time < time || call.reference.role == Role::Untraceable => {
+                return Ok(reject_retransmission("it may repeat a request from before the re-arm"));
             }
             _ => {}
         }
@@ -278,7 +280,7 @@ fn get_acceptance_time(command: &Command) -> SystemTime {
 }
 
 fn reject_retransmission(cause: &str) -> Progress {
-    let text = format!("{cause}; send it again with confirmation 0");
+    let text = format!("{cause}; send it again with confirmation 0, now or after 5 s");
     Progress::Finished(Reply::new(MavResult::MAV_RESULT_TEMPORARILY_REJECTED, text))
 }
 

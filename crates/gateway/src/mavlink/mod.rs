@@ -7,10 +7,14 @@ mod call_store;
 mod calls;
 mod codec;
 mod commands;
+mod link;
 mod port;
 mod queue;
+mod repeats;
 mod request;
 mod round_trips;
+#[cfg(test)]
+mod simulation;
 mod socket;
 mod telemetry;
 #[cfg(test)]
@@ -76,7 +80,9 @@ pub fn start_adapter(
         let id_index = aircraft % SYSTEM_ID_COUNT;
         let is_ambiguous = signing.is_none() && id_index + SYSTEM_ID_COUNT < end;
         let commander = Commander { gateway: gateway.clone(), aircraft, attempts };
-        let port = Port::new(commander, socket, Codec::new(aircraft, signing), authenticator, is_ambiguous);
+        let replica_index = gateway.get_group().membership.own_index as u32;
+        let port =
+            Port::new(commander, replica_index, socket, Codec::new(aircraft, signing), authenticator, is_ambiguous);
         tokio::spawn(port.serve_clients());
     }
     Ok(())

@@ -4,8 +4,8 @@
 //! blocking calls.
 
 use std::net::SocketAddr;
-use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use mavlink::MAVLinkV2MessageRaw;
 use mavlink::dialects::common::{MavMessage, MavResult, MavSeverity};
@@ -15,12 +15,13 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior};
 
 use super::call_store::CallStore;
-use super::calls::{Frame, Reception};
+use super::calls::{Claim, Frame, Reception};
 use super::codec::{Codec, Received, Rejection};
 use super::commands::{Commander, Progress};
+use super::link::Link;
 use super::queue::{Job, Queue};
 use super::request::{Request, SIGNATURE_REQUIRED, UNSUPPORTED, is_setpoint_command, parse_request};
-use super::round_trips::{RoundTrips, create_ping};
+use super::round_trips::create_ping;
 use super::socket::{Arrival, Socket, read_common_time, receive_datagram};
 use super::telemetry::{create_heartbeat, create_state_messages, create_status_text};
 use super::transactions::{Caller, Reply, Transactions};
@@ -30,19 +31,16 @@ use crate::operators::Authenticator;
 
 const MAX_DATAGRAM_BYTES: usize = 2048;
 const MAX_CLIENT_COUNT: usize = 16;
-/// A client whose first frame has a higher sequence number was running before this port heard it.
-const MAX_FIRST_SEQUENCE: u8 = 3;
 const CLIENT_TIMEOUT: Duration = Duration::from_secs(60);
 const TELEMETRY_PERIOD: Duration = Duration::from_millis(200);
 const TELEMETRY_PERIODS_PER_HEARTBEAT: u64 = 5;
+const LOCK_EXPECTATION: &str = "no holder of a link panics";
 
 struct Client {
     address: SocketAddr,
-    /// See [`Reception::link_start_time`].
-    link_start_time: SystemTime,
     last_message_time: Instant,
-    round_trips: RoundTrips,
-    received_sequence: u8,
+    /// The tasks of its open commands read it.
+    link: Arc<Mutex<Link>>,
     /// Clients count gaps in this number as loss, so it is not shared between them.
     sequence: u8,
 }
@@ -59,7 +57,9 @@ struct Completion {
 pub struct Port {
     gateway: Gateway,
     aircraft: u32,
-    receiver_id: u32,
+    replica_index: u32,
+    /// Random, since a client answers on all of its links.
+    ping_id: u32,
     socket: Socket,
     codec: Codec,
     /// `None` with signing.
@@ -83,6 +83,7 @@ impl Port {
     /// Spawns the tasks that store and start the port's requests.
     pub fn new(
         commander: Commander,
+        replica_index: u32,
         socket: Socket,
         codec: Codec,
         authenticator: &Arc<Authenticator>,
@@ -97,7 +98,8 @@ impl Port {
             action_store: CallStore::start_task(gateway.clone(), aircraft, "actions"),
             gateway,
             aircraft,
-            receiver_id: generate_id() as u32,
+            replica_index,
+            ping_id: generate_id() as u32,
             socket,
             codec,
             authenticator,
@@ -150,46 +152,39 @@ impl Port {
         }
         self.clients.sort_by_key(|client| std::cmp::Reverse(client.last_message_time));
         self.clients.truncate(MAX_CLIENT_COUNT - 1);
-        let link_start_time = if sequence <= MAX_FIRST_SEQUENCE { time } else { SystemTime::UNIX_EPOCH };
-        let round_trips = RoundTrips::default();
-        self.clients.push(Client {
-            address,
-            link_start_time,
-            last_message_time,
-            round_trips,
-            received_sequence: sequence,
-            sequence: 0,
-        });
+        let link = Arc::new(Mutex::new(Link::new(sequence, time)));
+        self.clients.push(Client { address, last_message_time, link, sequence: 0 });
         self.send_heartbeat(address);
-        self.send_messages(address, &[create_ping(self.receiver_id)]);
+        self.send_messages(address, &[create_ping(self.ping_id)]);
         self.clients.len() - 1
     }
 
     fn handle_message(&mut self, received: Received, Arrival { address, time }: Arrival, client_index: usize) {
-        let Received { system_id, component_id, signature_timestamp, sequence, command, echo } = received;
-        let client = &mut self.clients[client_index];
-        if let Some(echo) = echo.filter(|echo| echo.receiver_id == self.receiver_id) {
-            client.round_trips.add_sample(echo, time);
+        let Received { system_id, component_id, signature_timestamp, signature_link_id, sequence, command, echo } =
+            received;
+        let shared_link = self.clients[client_index].link.clone();
+        let mut link = shared_link.lock().expect(LOCK_EXPECTATION);
+        if let Some(echo) = echo.filter(|echo| echo.receiver_id == self.ping_id) {
+            link.round_trips.add_sample(echo, time);
         }
-        // The next run of a program with a fixed port. A command that goes back may only have been delayed.
-        let last_sequence = std::mem::replace(&mut client.received_sequence, sequence);
-        if command.is_none() && sequence == 0 && last_sequence < u8::MAX - MAX_FIRST_SEQUENCE {
-            client.link_start_time = time;
-        }
-        let Some(message) = command else { return };
+        let content = command.map(|message| (message.command, message.compute_digest()));
+        link.add_frame(sequence, content, time);
+        let Some((message, (command, digest))) = command.zip(content) else { return };
         let Some(request) = parse_request(&message, self.aircraft) else { return };
-        let (command, digest, confirmation) = (message.command, message.compute_digest(), message.confirmation);
         let caller = Caller { address, system_id, component_id, command };
         // Every call of this `MAV_CMD` gets the same result, so a surplus acknowledgement is harmless.
         if request == Err(UNSUPPORTED) {
             return self.send_reply(caller, UNSUPPORTED.into());
         }
-        let (round_trip_time, link_start_time) = (client.round_trips.estimate_upper_bound(), client.link_start_time);
+        let (round_trip_time, link_start_time) = (link.round_trips.estimate_upper_bound(), link.start_time);
+        let min_round_trip_time = link.round_trips.estimate_lower_bound();
+        let may_follow_timeout = !round_trip_time.is_zero() && link.may_follow_timeout((command, digest), time);
+        let repeats_on_link = link.is_repeating((command, digest), time);
+        drop(link);
         let precedes_acknowledgement = self.transactions.was_unacknowledged(caller, digest, time - round_trip_time);
         // A second acknowledgement would put the client one behind for good. If the first is lost, it retransmits.
-        let min_round_trip_time = client.round_trips.estimate_lower_bound();
         let crossing_result = self.transactions.find_crossing_result(caller, digest, time - min_round_trip_time);
-        let is_answered = match crossing_result.filter(|_| !min_round_trip_time.is_zero()) {
+        let is_answered = match crossing_result.filter(|_| may_follow_timeout && !min_round_trip_time.is_zero()) {
             Some(MavResult::MAV_RESULT_ACCEPTED) => true,
             Some(_) => return,
             None => false,
@@ -202,17 +197,30 @@ impl Port {
                 replay: None,
             });
         }
-        let (id, receiver_id) = (generate_id(), self.receiver_id);
-        let frame = Frame { id, receiver_id, address, command, digest, sequence, confirmation, arrival_time: time };
+        let frame = Frame {
+            id: generate_id(),
+            receiver_id: self.replica_index,
+            address,
+            command,
+            digest,
+            sequence,
+            confirmation: message.confirmation.unwrap_or(0),
+            arrival_time: time,
+            rearmed_command: request.ok().and_then(Request::get_rearmed_command),
+            signature_link_id,
+            may_follow_timeout,
+        };
         let is_setpoint = matches!(request, Ok(Request::Setpoint { .. }));
         let reception = Reception {
             frame,
             is_setpoint,
+            has_confirmation: message.confirmation.is_some(),
             signature_timestamp,
             issue_time: time,
             link_start_time,
             round_trip_time,
             precedes_acknowledgement,
+            repeats_on_link,
         };
         let store = if is_setpoint_command(command) { &self.setpoint_store } else { &self.action_store };
         let (verdict, (progress, started)) = (store.add_frame(caller, reception), oneshot::channel());
@@ -224,7 +232,10 @@ impl Port {
             let mut reply = progress.wait_for_reply(&gateway).await.filter(|_| !is_answered);
             let is_replicated = gateway.get_group().is_replicated();
             while let Some(Reply { result: result @ Some(_), .. }) = &mut reply {
-                match store.claim_acknowledgement(caller, frame).await {
+                let missing_count =
+                    shared_link.lock().expect(LOCK_EXPECTATION).count_missing_frames(read_common_time());
+                let is_accepted = *result == Some(MavResult::MAV_RESULT_ACCEPTED);
+                match store.claim_acknowledgement(caller, Claim { frame, missing_count, is_accepted }).await {
                     Ok(None) => reply = None,
                     // Another replica may have acknowledged a retransmission.
                     Ok(Some(lease_end)) if is_replicated && lease_end < std::time::Instant::now() => {}
@@ -275,7 +286,7 @@ impl Port {
         self.telemetry_count += 1;
         if self.telemetry_count.is_multiple_of(TELEMETRY_PERIODS_PER_HEARTBEAT) {
             messages.extend(create_heartbeat(&aircraft));
-            messages.push(create_ping(self.receiver_id));
+            messages.push(create_ping(self.ping_id));
         }
         if std::mem::replace(&mut self.reported_frame, aircraft.sample_frame) != aircraft.sample_frame {
             messages.extend(create_state_messages(&aircraft));

@@ -23,6 +23,9 @@ const PARAMETER_COUNTS: [(MavCmd, usize); 8] = [
 
 /// How many of the first entries of [`PARAMETER_COUNTS`] are setpoints.
 const SETPOINT_COMMAND_COUNT: usize = 4;
+/// In the order of `CommandAction::NON_REPEATABLE`.
+const ACTION_COMMANDS: [MavCmd; 3] =
+    [MavCmd::MAV_CMD_DO_GRIPPER, MavCmd::MAV_CMD_DO_ENGINE_CONTROL, MavCmd::MAV_CMD_USER_1];
 /// The index of `CommandAction::CutFuelValve` in `CommandAction::NON_REPEATABLE`.
 const FUEL_CUT_INDEX: usize = 2;
 
@@ -41,7 +44,8 @@ pub struct CommandMessage {
     pub target_system: u8,
     pub target_component: u8,
     pub command: u16,
-    pub confirmation: u8,
+    /// `None` in a `COMMAND_INT`.
+    pub confirmation: Option<u8>,
     pub coordinate_frame: u8,
     pub parameters: [f32; 7],
 }
@@ -71,6 +75,12 @@ pub enum Request {
 impl Request {
     pub fn is_fuel_cut(self) -> bool {
         self == Self::NonRepeatable { action_index: FUEL_CUT_INDEX }
+    }
+
+    /// Returns the number of the `MAV_CMD` that this request re-arms.
+    pub fn get_rearmed_command(self) -> Option<u16> {
+        let Self::Rearm { action_index, .. } = self else { return None };
+        Some(ACTION_COMMANDS[action_index] as u16)
     }
 
     /// Returns whether this is a fuel cut or its re-arm.

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::net::UdpSocket;
 use std::sync::Mutex;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::time::{Duration, Instant};
 
 use gerrow_protocol::message::LaneReport;
@@ -89,6 +89,7 @@ struct TestGateway {
     runtime: Runtime,
     _threads: ReplicaThreads,
     directory: TempDir,
+    port_count: AtomicU32,
 }
 
 impl TestGateway {
@@ -110,7 +111,7 @@ impl TestGateway {
             }
         });
         runtime.block_on(gateway.get_group().view.clone().wait_for(|view| view.leader.is_some())).unwrap();
-        Self { gateway, faults, runtime, _threads, directory }
+        Self { gateway, faults, runtime, _threads, directory, port_count: AtomicU32::new(0) }
     }
 
     /// Returns a port of aircraft 0 that is not served yet, as in a paused replica, and a client of it.
@@ -123,7 +124,8 @@ impl TestGateway {
         let attempts = AttemptStore::new(self.directory.path(), 0);
         let commander = Commander { gateway: self.gateway.clone(), aircraft: 0, attempts };
         let authenticator = Arc::new(Authenticator::new(self.directory.path().join("tokens"), true, false).unwrap());
-        (Port::new(commander, socket, Codec::new(0, None), &authenticator, is_ambiguous), client)
+        let replica_index = self.port_count.fetch_add(1, Ordering::Relaxed);
+        (Port::new(commander, replica_index, socket, Codec::new(0, None), &authenticator, is_ambiguous), client)
     }
 
     fn start_port(&self, is_ambiguous: bool) -> Client {
@@ -240,6 +242,22 @@ fn call_that_was_given_up_gives_no_result_to_an_equal_one() {
     };
     assert_eq!(client.wait_for_message(get_turn_result), ACCEPTED);
     assert_eq!(client.call_command(create_turn(9.0), 1), MavResult::MAV_RESULT_TEMPORARILY_REJECTED);
+}
+
+#[test]
+fn retransmission_of_a_setpoint_from_before_the_call_log_undoes_no_later_one() {
+    let test = TestGateway::start_threads();
+    for (name, value) in [("mavlink:255/0@127.0.0.1", 9.0), ("day", 20.0)] {
+        let operator = Operator { name: name.into(), rights: Rights::Command };
+        let (id, action) = (format!("turn-{value}"), "set-heading".into());
+        let request = CommandRequest { id, action, value: Some(value), ..Default::default() };
+        test.runtime.block_on(test.gateway.submit_command(0, &request, &operator, SlotPolicy::Reject)).unwrap();
+    }
+    let (mut client, turn) = (test.start_port(false), (MavCmd::MAV_CMD_CONDITION_YAW, [9.0, 0.0]));
+    assert_eq!(client.call_command(turn, 1), MavResult::MAV_RESULT_TEMPORARILY_REJECTED);
+    assert_eq!(test.list_ids().len(), 2);
+    assert_eq!(client.call_command(turn, 0), ACCEPTED);
+    assert_eq!(test.list_ids().len(), 3);
 }
 
 #[test]

@@ -1,0 +1,97 @@
+//! What a port has observed of one client address. None of it can make a frame a new command.
+
+use std::collections::VecDeque;
+use std::time::{Duration, SystemTime};
+
+use mavlink::dialects::common::MavCmd;
+
+use super::calls::{UNMARKED_TRANSMISSION_COUNT, is_within};
+use super::round_trips::RoundTrips;
+
+/// A client whose first frame has a higher sequence number was running before this port heard it.
+const MAX_FIRST_SEQUENCE: u8 = 3;
+/// Longer than a call of MAVSDK.
+const HISTORY_DURATION: Duration = Duration::from_secs(5);
+const MAX_HISTORY_LENGTH: usize = 32;
+
+/// The number of a frame's `MAV_CMD`, and its digest.
+pub type Content = (u16, u64);
+
+struct Observation {
+    time: SystemTime,
+    /// How many sequence numbers the frame has skipped.
+    missing_count: u8,
+    content: Option<Content>,
+}
+
+pub struct Link {
+    /// When the client started, if the port heard its first frames, and otherwise the Unix epoch.
+    pub start_time: SystemTime,
+    pub round_trips: RoundTrips,
+    next_sequence: u8,
+    /// The commands and the gaps, newest first.
+    history: VecDeque<Observation>,
+}
+
+impl Link {
+    pub fn new(first_sequence: u8, time: SystemTime) -> Self {
+        let start_time = if first_sequence <= MAX_FIRST_SEQUENCE { time } else { SystemTime::UNIX_EPOCH };
+        Self { start_time, round_trips: RoundTrips::default(), next_sequence: 0, history: VecDeque::new() }
+    }
+
+    /// `content` is `None` unless the frame is a command.
+    pub fn add_frame(&mut self, sequence: u8, content: Option<Content>, time: SystemTime) {
+        let distance = sequence.wrapping_sub(std::mem::replace(&mut self.next_sequence, sequence.wrapping_add(1)));
+        // A frame that goes back a little was reordered or duplicated.
+        let missing_count = if usize::from(u8::MAX - distance) < MAX_HISTORY_LENGTH { 0 } else { distance };
+        if missing_count > 0 || content.is_some() {
+            self.history.push_front(Observation { time, missing_count, content });
+            self.history.truncate(MAX_HISTORY_LENGTH);
+        }
+    }
+
+    fn iter_recent(&self, now: SystemTime) -> impl Iterator<Item = &Observation> {
+        self.history.iter().filter(move |observation| is_within(observation.time, now, HISTORY_DURATION))
+    }
+
+    /// Returns how many of the client's recent frames the port has not received.
+    pub fn count_missing_frames(&self, now: SystemTime) -> usize {
+        self.iter_recent(now).map(|observation| usize::from(observation.missing_count)).sum()
+    }
+
+    /// Returns whether the latest frame, which has `content`, follows an equal one with no other call or re-arm between.
+    pub fn is_repeating(&self, content: Content, now: SystemTime) -> bool {
+        let mut contents = self.iter_recent(now).filter_map(|observation| observation.content).skip(1);
+        contents.find(|other| [content.0, MavCmd::MAV_CMD_USER_2 as u16].contains(&other.0)) == Some(content)
+    }
+
+    /// Returns whether the client's call before the one with `content` can have timed out. MAVSDK has then sent it four
+    /// times, and each transmission has either arrived or left a gap in the sequence numbers.
+    pub fn may_follow_timeout(&self, (command, digest): Content, now: SystemTime) -> bool {
+        let contents = self.iter_recent(now).filter_map(|observation| observation.content);
+        let mut digests =
+            contents.filter(|content| content.0 == command && content.1 != digest).map(|content| content.1);
+        let received_count = digests.next().map_or(0, |last| 1 + digests.take_while(|&other| other == last).count());
+        received_count + self.count_missing_frames(now) >= UNMARKED_TRANSMISSION_COUNT
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const NOW: SystemTime = SystemTime::UNIX_EPOCH;
+
+    #[test]
+    fn call_can_have_timed_out_only_after_four_received_or_missing_frames() {
+        for (sequences, expected) in
+            [(&[0, 1][..], false), (&[0, 1, 2, 3], false), (&[0, 1, 2, 3, 4], true), (&[3, 4], true), (&[0, 4], true)]
+        {
+            let mut link = Link::new(sequences[0], NOW);
+            for (index, &sequence) in sequences.iter().enumerate() {
+                link.add_frame(sequence, Some((1, u64::from(index + 1 == sequences.len()))), NOW);
+            }
+            assert_eq!(link.may_follow_timeout((1, 1), NOW), expected, "{sequences:?}");
+        }
+    }
+}
