@@ -39,10 +39,9 @@ def test_upgrade(binary: str) -> str | None:
         result = first_client.call_command(MAV.MAV_CMD_CONDITION_YAW, 10, confirmation=1)
         time.sleep(1)
         heading_deg = get_aircraft_status(host)["setpoints"]["heading_deg"]
-        return None if heading_deg == 20 else (
-                f"the retransmission got {result}; heading_deg is {heading_deg}, expected "
-                "20"
-)
+        if heading_deg != 20:
+            return f"the retransmission got {result}; heading_deg is {heading_deg}, expected 20"
+    return None
 
 
 run_isolated(test_upgrade)
